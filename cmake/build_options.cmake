@@ -1,0 +1,17 @@
+set(CMAKE_CXX_STANDARD 20)
+set(CMAKE_CXX_STANDARD_REQUIRED ON)
+set(CMAKE_CXX_EXTENSIONS ON)
+set(CMAKE_EXPORT_COMPILE_COMMANDS ON)
+set(CMAKE_RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR})
+
+if(NOT CMAKE_BUILD_TYPE)
+  set(CMAKE_BUILD_TYPE Release CACHE STRING "Build type" FORCE)
+endif()
+set(CMAKE_CXX_FLAGS_RELEASE "-O2 -g1 -DNDEBUG")
+add_compile_options(-Wall -Wextra -Wno-missing-field-initializers -fno-omit-frame-pointer)
+
+set(TIDELINE_SANITIZER "" CACHE STRING "Value of -fsanitize, such as address,undefined or thread")
+if(TIDELINE_SANITIZER)
+  add_compile_options(-fsanitize=${TIDELINE_SANITIZER} -fno-sanitize-recover=all)
+  add_link_options(-fsanitize=${TIDELINE_SANITIZER})
+endif()

@@ -1,0 +1,25 @@
+find_package(GTest REQUIRED)
+find_package(PkgConfig REQUIRED)
+find_package(Threads REQUIRED)
+include(GoogleTest)
+
+# Defines the static library tideline_<name> from the sources in and below the current directory.
+# The other arguments are the libraries that it links.
+function(add_component name)
+  file(GLOB_RECURSE sources CONFIGURE_DEPENDS *.cc)
+  add_library(tideline_${name} STATIC ${sources})
+  target_include_directories(tideline_${name} PUBLIC ${PROJECT_SOURCE_DIR}/src)
+  target_link_libraries(tideline_${name} PUBLIC ${ARGN})
+endfunction()
+
+# Defines the GoogleTest program <name>_test from the sources in the current directory.
+# The other arguments are the libraries that it links.
+function(add_component_test name)
+  file(GLOB sources CONFIGURE_DEPENDS *.cc)
+  add_executable(${name}_test ${sources})
+  set_target_properties(${name}_test PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/test_programs)
+  target_include_directories(${name}_test PRIVATE ${PROJECT_SOURCE_DIR}/tests)
+  target_link_libraries(${name}_test PRIVATE GTest::gmock GTest::gtest_main ${ARGN})
+  gtest_discover_tests(${name}_test DISCOVERY_MODE PRE_TEST DISCOVERY_TIMEOUT 60
+                       PROPERTIES LABELS ${name} TIMEOUT 900)
+endfunction()

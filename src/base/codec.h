@@ -1,0 +1,178 @@
+// The binary encoding of log records and peer messages.
+//
+// Unsigned integers, enums and booleans are LEB128 varints, and signed integers are zigzag varints. A string
+// or a sequence is a count followed by its elements. A struct is the fields that TIDELINE_FIELDS lists, in
+// order; a struct with conditional fields defines visit_fields itself. Decoding into a std::string_view
+// does not copy, and decoding never reads past its input.
+#pragma once
+
+#include <concepts>
+#include <cstdint>
+#include <cstring>
+#include <limits>
+#include <string>
+#include <string_view>
+#include <type_traits>
+
+#define TIDELINE_FIELDS(...) \
+  void visit_fields(auto& visit) { visit(__VA_ARGS__); }
+
+namespace tideline {
+namespace codec_internal {
+
+template <typename T>
+concept Text = std::same_as<T, std::string> || std::same_as<T, std::string_view>;
+
+template <typename T>
+concept Sequence = !Text<T> && requires(T sequence) {
+  sequence.emplace_back();
+};
+
+constexpr size_t kMaxVarintBytes = 10;
+
+// Traverses values and passes their varints and bytes to `Sink`.
+template <typename Sink>
+struct Encoder : Sink {
+  void operator()(const auto&... values) { (encode_value(values), ...); }
+
+  template <typename T>
+  void encode_value(const T& value) {
+    if constexpr (std::is_enum_v<T> || std::unsigned_integral<T>) {
+      this->put_varint(static_cast<uint64_t>(value));
+    } else if constexpr (std::signed_integral<T>) {
+      this->put_varint((static_cast<uint64_t>(value) << 1) ^ static_cast<uint64_t>(int64_t{value} >> 63));
+    } else if constexpr (Text<T>) {
+      this->put_varint(value.size());
+      this->put_bytes(value);
+    } else if constexpr (Sequence<T>) {
+      this->put_varint(value.size());
+      for (const auto& element : value) encode_value(element);
+    } else {
+      // One field list serves both directions, and an Encoder does not modify the fields.
+      const_cast<T&>(value).visit_fields(*this);
+    }
+  }
+};
+
+struct SizeSink {
+  size_t size = 0;
+  void put_varint(uint64_t value) { size += (70 - __builtin_clzll(value | 1)) / 7; }
+  void put_bytes(std::string_view bytes) { size += bytes.size(); }
+};
+
+struct MemorySink {
+  char* cursor = nullptr;
+  void put_varint(uint64_t value) {
+    char* next = cursor;
+    for (; value >= 0x80; value >>= 7) *next++ = static_cast<char>(value | 0x80);
+    *next++ = static_cast<char>(value);
+    cursor = next;
+  }
+  void put_bytes(std::string_view bytes) {
+    if (!bytes.empty()) std::memcpy(cursor, bytes.data(), bytes.size());
+    cursor += bytes.size();
+  }
+};
+
+}  // namespace codec_internal
+
+size_t get_encoded_size(const auto&... values) {
+  codec_internal::Encoder<codec_internal::SizeSink> encoder;
+  encoder(values...);
+  return encoder.size;
+}
+
+// Appends the encoding of `values` to `output`, which they must not point into.
+void append_encoded(std::string& output, const auto&... values) {
+  const size_t offset = output.size();
+  output.resize(offset + get_encoded_size(values...));
+  codec_internal::Encoder<codec_internal::MemorySink> encoder{{output.data() + offset}};
+  encoder(values...);
+}
+
+// Appends `values` as one length-prefixed string, which a reader can skip without decoding it.
+void append_delimited(std::string& output, const auto&... values) {
+  const size_t size = get_encoded_size(values...);
+  const size_t offset = output.size();
+  output.resize(offset + get_encoded_size(size) + size);
+  codec_internal::Encoder<codec_internal::MemorySink> encoder{{output.data() + offset}};
+  encoder(size, values...);
+}
+
+std::string encode(const auto&... values) {
+  std::string output;
+  append_encoded(output, values...);
+  return output;
+}
+
+// Reads values from bytes. After the first malformed value, the input is empty and every read fails.
+class Decoder {
+ public:
+  explicit Decoder(std::string_view input) : cursor_(input.data()), end_(cursor_ + input.size()) {}
+
+  [[nodiscard]] bool read(auto&... values) {
+    (*this)(values...);
+    return is_valid_;
+  }
+  // Like read, but the values must be all that remains.
+  [[nodiscard]] bool read_all(auto&... values) { return read(values...) && is_empty(); }
+  bool is_empty() const { return cursor_ == end_; }
+  std::string_view get_remainder() const { return {cursor_, static_cast<size_t>(end_ - cursor_)}; }
+
+  void operator()(auto&... values) { (decode_value(values), ...); }
+
+ private:
+  template <typename T>
+  void decode_value(T& value) {
+    if constexpr (std::is_enum_v<T>) {
+      // An encoded enum names its largest value kLast.
+      value = static_cast<T>(read_varint(static_cast<uint64_t>(T::kLast)));
+    } else if constexpr (std::unsigned_integral<T>) {
+      value = static_cast<T>(read_varint(std::numeric_limits<T>::max()));
+    } else if constexpr (std::signed_integral<T>) {
+      const uint64_t zigzag = read_varint(std::numeric_limits<std::make_unsigned_t<T>>::max());
+      value = static_cast<T>((zigzag >> 1) ^ -(zigzag & 1));
+    } else if constexpr (codec_internal::Text<T>) {
+      const size_t size = read_count();
+      value = std::string_view(cursor_, size);
+      cursor_ += size;
+    } else if constexpr (codec_internal::Sequence<T>) {
+      value.clear();
+      for (size_t count = read_count(); count > 0 && is_valid_; --count) decode_value(value.emplace_back());
+    } else {
+      value.visit_fields(*this);
+    }
+  }
+
+  uint64_t read_varint(uint64_t max_value) {
+    uint64_t value = 0;
+    for (unsigned shift = 0; cursor_ != end_ && shift < 7 * codec_internal::kMaxVarintBytes; shift += 7) {
+      const auto byte = static_cast<uint8_t>(*cursor_++);
+      value |= uint64_t{byte & 0x7FU} << shift;
+      if (byte < 0x80) return value <= max_value ? value : mark_invalid();
+    }
+    return mark_invalid();
+  }
+
+  // Every element takes at least one byte, so the remaining input bounds a count.
+  size_t read_count() {
+    const uint64_t count = read_varint(std::numeric_limits<uint64_t>::max());
+    return count <= static_cast<size_t>(end_ - cursor_) ? count : mark_invalid();
+  }
+
+  uint64_t mark_invalid() {
+    is_valid_ = false;
+    cursor_ = end_;
+    return 0;
+  }
+
+  const char* cursor_;
+  const char* end_;
+  bool is_valid_ = true;
+};
+
+[[nodiscard]] bool decode(std::string_view input, auto&... values) {
+  return Decoder(input).read_all(values...);
+}
+
+}  // namespace tideline

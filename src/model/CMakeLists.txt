@@ -1,0 +1,1 @@
+add_component(model tideline_base)

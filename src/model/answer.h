@@ -1,0 +1,120 @@
+// What a client is told about one send of a transaction. These structs do not own their bytes.
+#pragma once
+
+#include <cstdint>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "base/codec.h"
+#include "model/ids.h"
+#include "model/value.h"
+
+namespace tideline {
+
+enum class Outcome : uint8_t {
+  kCommitted,
+  kRejected,
+  // This send certainly had no effect. Another send of the same request id may have committed.
+  kAborted,
+  // The gateway cannot learn the outcome. A resend with the same request id is safe.
+  kUnknown,
+  // A look-up found no outcome, which means unknown.
+  kNotFound,
+  // The request id is stored with different operations. This send had no effect.
+  kIdConflict,
+  kLast = kIdConflict,
+};
+
+enum class RejectReason : uint8_t {
+  kNone,
+  kCheckFailed,
+  kBelowMin,
+  kAboveMax,
+  kOverflow,
+  // An add with must_exist found no value.
+  kMissingKey,
+  // An add found bytes, or an append found an integer.
+  kWrongType,
+  kValueTooLarge,
+  kResultTooLarge,
+  kLast = kResultTooLarge,
+};
+
+enum class AbortReason : uint8_t {
+  kNone,
+  // The send executed, but something that it depends on was lost.
+  kRolledBack,
+  // It lost a lock conflict, or waited past the lock timeout.
+  kConflict,
+  // A shard refused it. Answer::retry_after_ms is set.
+  kOverloaded,
+  // A shard has no reachable leader, or changed its leader.
+  kUnavailable,
+  kLast = kUnavailable,
+};
+
+// Identifies a commit, and orders the rows of stamped puts.
+struct Stamp {
+  // A hybrid logical clock, in microseconds since the Unix epoch. It is 0 if the transaction wrote nothing.
+  uint64_t clock = 0;
+  ShardId decider = 0;
+  Term term = 0;
+
+  bool operator==(const Stamp&) const = default;
+  TIDELINE_FIELDS(clock, decider, term)
+};
+
+// Appends the 14 big-endian bytes of `stamp`.
+void append_stamp(std::string& output, const Stamp& stamp);
+// Appends what a stamped put adds to its item: `stamp`, then `operation_index` as 2 big-endian bytes.
+void append_stamp_suffix(std::string& output, const Stamp& stamp, uint16_t operation_index);
+
+// The data that one get or scan returned. A get has one entry with an empty item, whose value may be absent.
+struct OperationResult {
+  uint16_t operation_index = 0;
+  std::string_view entries;
+
+  TIDELINE_FIELDS(operation_index, entries)
+};
+
+// The part of an answer that is stored under the request id.
+struct Verdict {
+  Outcome outcome = Outcome::kUnknown;
+  // kRejected: the operation that failed, and why.
+  RejectReason reject_reason = RejectReason::kNone;
+  uint16_t failed_operation = 0;
+  // kAborted.
+  AbortReason abort_reason = AbortReason::kNone;
+  // kCommitted. Only a final answer has a stamp.
+  Stamp stamp;
+  // kCommitted: concatenated OperationResults, in any order.
+  std::string_view results;
+
+  void visit_fields(auto& visit) {
+    visit(outcome);
+    if (outcome == Outcome::kCommitted) visit(stamp, results);
+    if (outcome == Outcome::kRejected) visit(reject_reason, failed_operation);
+    if (outcome == Outcome::kAborted) visit(abort_reason);
+  }
+};
+
+// Each send gets at most one provisional answer (kCommitted or kRejected), and then exactly one final answer.
+struct Answer {
+  bool is_final = false;
+  Verdict verdict;
+  // The verdict was stored by an earlier send of the request id.
+  bool is_duplicate = false;
+  // kAborted: the value for Transaction::age of the resend, and the minimum delay before it.
+  uint64_t age = 0;
+  uint32_t retry_after_ms = 0;
+
+  TIDELINE_FIELDS(is_final, verdict, is_duplicate, age, retry_after_ms)
+};
+
+// Replaces `results` with the contents of Verdict::results, sorted by operation index.
+[[nodiscard]] bool decode_results(std::string_view bytes, std::vector<OperationResult>& results);
+// Replaces `entries` with the contents of an encoded list of entries.
+[[nodiscard]] bool decode_entries(std::string_view bytes, std::vector<Entry>& entries);
+
+}  // namespace tideline

@@ -1,0 +1,21 @@
+// Limits on requests and results. docs/api.md states them for users.
+#pragma once
+
+#include <cstddef>
+
+namespace tideline {
+
+constexpr size_t kMaxPartitionBytes = 1024;
+// A stamped put appends this many bytes to its item: a commit stamp and a two-byte operation index.
+constexpr size_t kStampSuffixBytes = 16;
+constexpr size_t kMaxStampedPrefixBytes = 1024;
+constexpr size_t kMaxItemBytes = kMaxStampedPrefixBytes + kStampSuffixBytes;
+constexpr size_t kMaxValueBytes = size_t{1} << 20;
+constexpr size_t kMaxRequestIdBytes = 255;
+constexpr size_t kMaxOperationCount = 20'000;
+constexpr size_t kMaxTransactionBytes = size_t{8} << 20;
+constexpr size_t kMaxScanLimit = 10'000;
+// All results of one transaction. A transaction that exceeds it is rejected.
+constexpr size_t kMaxResultBytes = size_t{8} << 20;
+
+}  // namespace tideline

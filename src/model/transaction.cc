@@ -1,0 +1,82 @@
+#include "model/transaction.h"
+
+#include <fmt/core.h>
+
+#include "model/limits.h"
+
+namespace tideline {
+namespace {
+
+std::string describe_excess(std::string_view field, size_t size, size_t limit) {
+  return fmt::format("{} has {} bytes; the limit is {}", field, size, limit);
+}
+
+// Returns the reason why `operation` is malformed, or an empty string.
+std::string find_operation_error(const Operation& operation) {
+  if (operation.partition.empty()) return "partition is empty";
+  if (operation.partition.size() > kMaxPartitionBytes) {
+    return describe_excess("partition", operation.partition.size(), kMaxPartitionBytes);
+  }
+  if (operation.kind == OperationKind::kLookUp) {
+    if (operation.item.empty()) return "request_id is empty";
+    if (operation.item.size() <= kMaxRequestIdBytes) return {};
+    return describe_excess("request_id", operation.item.size(), kMaxRequestIdBytes);
+  }
+  // A range bound may be one byte longer than an item, so that it can follow the longest item.
+  const size_t item_limit = operation.kind == OperationKind::kStampedPut
+                                ? kMaxStampedPrefixBytes
+                                : kMaxItemBytes + (operation.is_range() ? 1 : 0);
+  if (operation.item.size() > item_limit) return describe_excess("item", operation.item.size(), item_limit);
+  if (operation.end_item.size() > item_limit) {
+    return describe_excess("end item", operation.end_item.size(), item_limit);
+  }
+  if (operation.has_value() && !operation.value.is_present()) return "value is not set";
+  if (operation.value.bytes.size() > kMaxValueBytes) {
+    return describe_excess("value", operation.value.bytes.size(), kMaxValueBytes);
+  }
+  if (operation.kind == OperationKind::kAppend && operation.value.kind != ValueKind::kBytes) {
+    return "append requires a bytes value";
+  }
+  if (operation.has_min && operation.has_max && operation.min > operation.max) {
+    return fmt::format("min {} is greater than max {}", operation.min, operation.max);
+  }
+  if (operation.is_range() && (operation.limit == 0 || operation.limit > kMaxScanLimit)) {
+    return fmt::format("limit is {}; it must be from 1 to {}", operation.limit, kMaxScanLimit);
+  }
+  if (!operation.end_item.empty() && operation.end_item < operation.item) {
+    return "the end of the range is less than its start";
+  }
+  return {};
+}
+
+}  // namespace
+
+absl::Status validate_transaction(const Transaction& transaction) {
+  const std::vector<Operation>& operations = transaction.operations;
+  if (operations.empty() || operations.size() > kMaxOperationCount) {
+    return absl::InvalidArgumentError(fmt::format("transaction has {} operations; it must have from 1 to {}",
+                                                  operations.size(), kMaxOperationCount));
+  }
+  if (transaction.request_id.size() > kMaxRequestIdBytes) {
+    return absl::InvalidArgumentError(
+        describe_excess("request_id", transaction.request_id.size(), kMaxRequestIdBytes));
+  }
+  size_t total_bytes = 0;
+  for (size_t index = 0; index < operations.size(); ++index) {
+    const Operation& operation = operations[index];
+    std::string error = find_operation_error(operation);
+    if (operation.is_write() && transaction.request_id.empty()) error = "a write requires a request_id";
+    if (operation.kind == OperationKind::kLookUp && operations.size() > 1) {
+      error = "a look-up must be the only operation";
+    }
+    if (!error.empty()) return absl::InvalidArgumentError(fmt::format("operation {}: {}", index, error));
+    total_bytes += operation.partition.size() + operation.item.size() + operation.value.bytes.size() +
+                   operation.end_item.size() + operation.expected_entries.size();
+  }
+  if (total_bytes > kMaxTransactionBytes) {
+    return absl::InvalidArgumentError(describe_excess("transaction", total_bytes, kMaxTransactionBytes));
+  }
+  return absl::OkStatus();
+}
+
+}  // namespace tideline

@@ -1,0 +1,87 @@
+// A transaction as the protocol receives it. These structs do not own their bytes.
+#pragma once
+
+#include <absl/status/status.h>
+
+#include <cstdint>
+#include <string_view>
+#include <vector>
+
+#include "base/codec.h"
+#include "model/value.h"
+
+namespace tideline {
+
+enum class OperationKind : uint8_t {
+  kGet,
+  kScan,
+  kPut,
+  kDelete,
+  kAppend,
+  kAdd,
+  // Writes `value` under item + commit stamp + operation index. The same transaction does not see the row.
+  kStampedPut,
+  kCheckEquals,
+  kCheckExists,
+  kCheckAbsent,
+  // Passes if a scan with the same parameters returns exactly `expected_entries`.
+  kCheckRange,
+  // Returns the stored outcome of the request id `item`. It is the only operation of its transaction.
+  kLookUp,
+  kLast = kLookUp,
+};
+
+struct Operation {
+  OperationKind kind = OperationKind::kGet;
+  std::string_view partition;
+  // For kScan and kCheckRange, the inclusive lower bound.
+  std::string_view item;
+  // kPut, kStampedPut and kCheckEquals: bytes or an integer. kAppend: bytes.
+  Value value;
+
+  // kAdd. `min` and `max` bound the result.
+  int64_t amount = 0;
+  bool has_min = false;
+  bool has_max = false;
+  bool must_exist = false;
+  int64_t min = 0;
+  int64_t max = 0;
+
+  // kScan and kCheckRange. `end_item` is the exclusive upper bound; empty means none.
+  std::string_view end_item;
+  uint32_t limit = 0;
+  bool is_reverse = false;
+  std::string_view expected_entries;
+
+  bool is_range() const { return kind == OperationKind::kScan || kind == OperationKind::kCheckRange; }
+  bool is_write() const { return kind >= OperationKind::kPut && kind <= OperationKind::kStampedPut; }
+  bool has_value() const {
+    return kind == OperationKind::kPut || kind == OperationKind::kAppend ||
+           kind == OperationKind::kStampedPut || kind == OperationKind::kCheckEquals;
+  }
+
+  void visit_fields(auto& visit) {
+    visit(kind, partition, item);
+    if (has_value()) visit(value);
+    if (is_range()) visit(end_item, limit, is_reverse, expected_entries);
+    if (kind != OperationKind::kAdd) return;
+    visit(amount, must_exist, has_min, has_max);
+    if (has_min) visit(min);
+    if (has_max) visit(max);
+  }
+};
+
+struct Transaction {
+  // Required if an operation writes, and otherwise ignored.
+  std::string_view request_id;
+  // Answer::age of an earlier aborted send of this request, or 0. Older requests win lock conflicts.
+  uint64_t age = 0;
+  std::vector<Operation> operations;
+
+  TIDELINE_FIELDS(request_id, age, operations)
+};
+
+// Returns InvalidArgument, with the field, the value and the limit, if `transaction` is malformed.
+absl::Status validate_transaction(const Transaction& transaction);
+
+}  // namespace tideline

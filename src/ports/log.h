@@ -1,0 +1,68 @@
+// The interface between one protocol worker and its node's write-ahead log.
+#pragma once
+
+#include <memory>
+#include <string>
+#include <vector>
+
+#include "base/codec.h"
+#include "model/ids.h"
+
+namespace tideline {
+
+// One entry of a shard's replicated log.
+struct Epoch {
+  EpochIndex index = 0;
+  Term term = 0;
+  // Opaque to the log.
+  std::shared_ptr<const std::string> payload;
+};
+
+// The election state of one replica.
+struct VoteState {
+  Term term = 0;
+  NodeId voted_for = kNoNode;
+  // The node's start count when this replica last completed a recovery.
+  uint64_t recovered_start = 0;
+
+  TIDELINE_FIELDS(term, voted_for, recovered_start)
+};
+
+// What the log held for one shard when the node started. All of it is synced.
+struct RecoveredLog {
+  VoteState vote_state;
+  // Consecutive epochs. Those that the store's checkpoint covers are omitted.
+  std::vector<Epoch> epochs;
+};
+
+struct LogRead {
+  ShardId shard = 0;
+  EpochIndex first_index = 0;
+  // Consecutive epochs from first_index. Empty if the log no longer has that epoch.
+  std::vector<Epoch> epochs;
+};
+
+// Counts a node's submitted batches. It grows across restarts, and batches are synced in its order.
+using LogSequence = uint64_t;
+
+// No method blocks. The implementation wakes the worker when a sync or a read completes. It truncates
+// itself behind the stores' checkpoints, and keeps the last VoteState of each shard. If a write or a sync
+// fails, the node stops.
+class Log {
+ public:
+  virtual ~Log() = default;
+
+  // Adds `epoch` to the open batch. It replaces the shard's epochs from epoch.index on. After a snapshot,
+  // epoch.index may be past the shard's last epoch + 1; then it replaces all of them.
+  virtual void append_epoch(ShardId shard, const Epoch& epoch) = 0;
+  virtual void append_vote_state(ShardId shard, const VoteState& vote_state) = 0;
+  // Starts to write the open batch, which is not empty. A crash keeps all of a batch or none of it.
+  virtual LogSequence submit_batch() = 0;
+  virtual LogSequence get_synced_sequence() const = 0;
+
+  // Starts to read synced epochs: at least one, and then up to `max_bytes`.
+  virtual void start_read(ShardId shard, EpochIndex first_index, size_t max_bytes) = 0;
+  virtual std::vector<LogRead> take_completed_reads() = 0;
+};
+
+}  // namespace tideline

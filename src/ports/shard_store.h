@@ -1,0 +1,119 @@
+// The interface between one replica and the store of its confirmed rows.
+#pragma once
+
+#include <optional>
+#include <string>
+#include <string_view>
+#include <variant>
+#include <vector>
+
+#include "model/ids.h"
+#include "model/value.h"
+
+namespace tideline {
+
+enum class RowKind : uint8_t {
+  kItem,
+  // An item that a stamped put created. It shares the key space of kItem, but is rarely read by key.
+  kStampedItem,
+  // A stored outcome. `item` is the request id, in a key space of its own. It is written once and never
+  // scanned or deleted. Almost every read finds it absent.
+  kRequest,
+  kLast = kRequest,
+};
+
+struct RowKey {
+  RowKind kind = RowKind::kItem;
+  std::string_view partition;
+  std::string_view item;
+  // hash_bytes(partition).
+  uint64_t partition_hash = 0;
+};
+
+struct ScanRequest {
+  std::string_view partition;
+  // The items in [begin_item, end_item). An empty end_item means no upper bound.
+  std::string_view begin_item;
+  std::string_view end_item;
+  bool is_reverse = false;
+  // The scan stops after max_entries, or after the entry that takes its encoding past max_bytes.
+  size_t max_entries = 0;
+  size_t max_bytes = 0;
+};
+
+// The state of the replica at one epoch index, apart from its rows.
+struct Checkpoint {
+  // 0 if the store has no checkpoint.
+  EpochIndex index = 0;
+  // Opaque to the store.
+  std::string metadata;
+};
+
+using ReadId = uint64_t;
+
+struct ReadCompleted {
+  ReadId id = 0;
+  // start_read: an encoded Value. start_scan: concatenated encoded Entries, in scan order.
+  std::string bytes;
+};
+// The answer to serve_snapshot_request.
+struct SnapshotChunkRead {
+  NodeId follower = 0;
+  std::string chunk;
+};
+// A chunk was stored or ignored, and get_snapshot_request names the next one.
+struct SnapshotChunkStored {};
+// The snapshot has atomically and durably replaced the rows and the checkpoint.
+struct SnapshotInstalled {
+  Checkpoint checkpoint;
+};
+struct DigestComputed {
+  EpochIndex index = 0;
+  uint64_t digest = 0;
+};
+using StoreEvent =
+    std::variant<ReadCompleted, SnapshotChunkRead, SnapshotChunkStored, SnapshotInstalled, DigestComputed>;
+
+// One worker thread calls these methods, and none blocks. The implementation wakes the worker when it has an
+// event. After a crash, the store holds exactly the rows that were written before its last complete
+// checkpoint. If a disk operation fails, the node stops.
+class ShardStore {
+ public:
+  virtual ~ShardStore() = default;
+
+  // Only a serving store (the leader's) is read, so the others need no cache or index.
+  virtual void set_serving(bool is_serving) = 0;
+  // A hint that `key` is about to be read.
+  virtual void prefetch(const RowKey& key) = 0;
+  // Returns the value if memory suffices to know it. Its bytes are valid until the next call.
+  virtual std::optional<Value> read_cached(const RowKey& key) = 0;
+  // The result of a read or a scan reflects every earlier write, and may reflect later ones.
+  virtual void start_read(ReadId id, const RowKey& key) = 0;
+  virtual void start_scan(ReadId id, const ScanRequest& request) = 0;
+
+  // Replaces a row without reading it. An absent value deletes it.
+  virtual void write(const RowKey& key, const Value& value) = 0;
+  // While true, the replica applies no more epochs, and a leader refuses new transactions.
+  virtual bool is_backlogged() const = 0;
+  // True if the store needs a checkpoint, to free memory, to truncate the log or to serve a snapshot.
+  virtual bool is_checkpoint_due() const = 0;
+  // Starts to persist all earlier writes and `checkpoint` atomically. Its index may equal the last one.
+  virtual void start_checkpoint(Checkpoint checkpoint) = 0;
+  // Starts to compute a digest of all rows written so far. Stores with equal rows have equal digests.
+  virtual void start_digest(EpochIndex index) = 0;
+
+  // A follower pulls a snapshot with requests and chunks that are opaque to the protocol, and that may be
+  // lost, repeated, or answered by another leader. A transfer resumes from what the follower has stored.
+  // The follower neither writes nor checkpoints from store_snapshot_chunk until its event.
+  virtual std::string get_snapshot_request() = 0;
+  // Serves a checkpoint whose index is at least `min_index`, which this replica has applied.
+  virtual void serve_snapshot_request(NodeId follower, EpochIndex min_index, std::string_view request) = 0;
+  // Ignores a chunk of a snapshot whose index is less than `min_index`. Produces exactly one event.
+  virtual void store_snapshot_chunk(EpochIndex min_index, std::string_view chunk) = 0;
+
+  // Appends the pending events to `events`. The worker calls it once per iteration, after its reads, so
+  // an implementation can pass them to other threads as one batch.
+  virtual void poll_events(std::vector<StoreEvent>& events) = 0;
+};
+
+}  // namespace tideline

@@ -1,0 +1,41 @@
+// Deliberate bugs, which prove that the simulator's checks can fail. They exist only in the library
+// tideline_protocol_with_bugs, which the server does not link.
+#pragma once
+
+#include <cstdint>
+
+namespace tideline {
+
+#define TIDELINE_PLANTED_BUGS(X)                                                                     \
+  X(confirm_on_one_copy)       /* One publication makes a position durable. */                       \
+  X(publish_before_sync)       /* A replica publishes epochs that are not synced. */                 \
+  X(drop_dependency)           /* A read does not merge the vectors of the writes it observed. */    \
+  X(merge_across_terms)        /* Vector entries of one shard merge by maximum across terms. */      \
+  X(wiped_replica_votes)       /* A recovering replica votes and publishes. */                       \
+  X(ignore_stale_disk)         /* A starting node ignores its witnesses' records. */                 \
+  X(read_without_epoch)        /* A read takes no position of the open epoch. */                     \
+  X(ignore_request_id)         /* A resend executes again. */                                        \
+  X(skip_fence)                /* A decider answers "no commit" and still executes the attempt. */   \
+  X(forget_commit_early)       /* A decider forgets a commit before its acknowledgements. */         \
+  X(skip_read_locks)           /* A participant takes no read or range locks. */                     \
+  X(ignore_undecided_deltas)   /* An add is tested without the undecided deltas. */                  \
+  X(escrow_without_dependency) /* An add relies on unconfirmed deltas without depending on them. */  \
+  X(scan_ignores_deletes)      /* A scan does not observe the unconfirmed deletes that it covers. */ \
+  X(resolve_out_of_order)      /* A write reaches the store before earlier writes of its key. */     \
+  X(vote_for_stale_log)        /* A replica votes for a candidate whose log is behind its own. */
+
+enum class PlantedBug : uint8_t {
+  none,
+#define TIDELINE_DECLARE_BUG(name) name,
+  TIDELINE_PLANTED_BUGS(TIDELINE_DECLARE_BUG)
+#undef TIDELINE_DECLARE_BUG
+};
+
+#ifdef TIDELINE_WITH_PLANTED_BUGS
+inline thread_local PlantedBug planted_bug = PlantedBug::none;
+inline bool is_planted(PlantedBug bug) { return bug == planted_bug; }
+#else
+constexpr bool is_planted(PlantedBug /*bug*/) { return false; }
+#endif
+
+}  // namespace tideline

@@ -1,0 +1,1 @@
+#include "protocol/session/peer_sessions.h"

@@ -1,0 +1,88 @@
+// What a worker reports for status pages, metrics and tests.
+#pragma once
+
+#include <cstdint>
+#include <vector>
+
+#include "base/time.h"
+#include "model/ids.h"
+
+namespace tideline {
+
+// X(name, description) for every counter.
+#define TIDELINE_COUNTERS(X)                                                                       \
+  X(sends, "Sends that this gateway accepted")                                                     \
+  X(commits, "Sends answered as committed")                                                        \
+  X(rejections, "Sends answered as rejected")                                                      \
+  X(aborts, "Sends answered as aborted, for any reason")                                           \
+  X(rollbacks, "Sends answered as aborted because they were rolled back")                          \
+  X(refusals, "Sends answered as aborted because a shard was overloaded")                          \
+  X(unknown_outcomes, "Sends answered as unknown")                                                 \
+  X(undone_writes, "Sets of writes that a leader rolled back")                                     \
+  X(cascaded_writes, "Sets of writes rolled back because of a shard that they did not touch")      \
+  X(lock_waits, "Pieces that waited for a lock")                                                   \
+  X(postponed_pieces, "Pieces that a drain postponed")                                             \
+  X(store_reads, "Reads and scans that missed the cache")                                          \
+  X(inquiries, "Questions to a decider about an undecided attempt")                                \
+  X(epochs_sealed, "Epochs sealed")                                                                \
+  X(pre_votes, "Pre-vote rounds started")                                                          \
+  X(elections, "Elections started after a timeout")                                                \
+  X(handovers, "Planned leadership transfers started")                                             \
+  X(log_reads, "Reads of the disk log for a slow follower")                                        \
+  X(snapshots_installed, "Snapshots installed")                                                    \
+  X(replicas_recovered, "Replicas that completed a recovery from an empty, corrupt or stale disk") \
+  X(malformed_messages, "Peer messages dropped because they could not be decoded")
+
+struct Counters {
+#define TIDELINE_DECLARE_COUNTER(name, description) uint64_t name = 0;
+  TIDELINE_COUNTERS(TIDELINE_DECLARE_COUNTER)
+#undef TIDELINE_DECLARE_COUNTER
+};
+
+enum class Role : uint8_t { kFollower, kCandidate, kLeader };
+
+// One replica on this worker.
+struct ReplicaStatus {
+  ShardId shard = 0;
+  Role role = Role::kFollower;
+  Term term = 0;
+  bool is_recovering = false;
+  bool is_receiving_snapshot = false;
+  EpochIndex last_index = 0;
+  EpochIndex applied_index = 0;
+  // The age of the oldest epoch that this leader sealed and that is not durable.
+  Duration replication_lag{0};
+  bool is_lagging = false;
+  // Speculative work on a leader.
+  uint64_t unconfirmed_write_count = 0;
+  uint64_t undecided_prepare_count = 0;
+  uint64_t retained_commit_count = 0;
+  uint64_t waiting_piece_count = 0;
+  // Log records that no applied record has closed, and the bytes of the epochs in memory.
+  uint64_t open_record_count = 0;
+  uint64_t epoch_bytes = 0;
+  // The result of the last Worker::request_digest. Replicas with equal digest_index must have equal digests.
+  EpochIndex digest_index = 0;
+  uint64_t digest = 0;
+};
+
+// What this worker knows about one shard of the cluster.
+struct ShardView {
+  NodeId leader = kNoNode;
+  Term term = 0;
+  EpochIndex durable_index = 0;
+  // The sends and writes on this worker that wait for a position of this shard.
+  uint64_t waiter_count = 0;
+  // How long something has waited without the shard's watermark advancing.
+  Duration stalled_for{0};
+};
+
+struct WorkerStatus {
+  Counters counters;
+  uint64_t pending_send_count = 0;
+  std::vector<ReplicaStatus> replicas;
+  // Indexed by ShardId.
+  std::vector<ShardView> shards;
+};
+
+}  // namespace tideline

@@ -1,0 +1,79 @@
+// The protocol state of one server thread: a gateway and the replicas of some of the node's shards.
+//
+// A worker does no I/O and reads no clock. Its host repeats one iteration: set_time, any number of inputs
+// (submit, receive, ...), then flush. It starts an iteration when it has an input, when the log or a store
+// wakes it, or at the time that flush returned. Larger iterations cost less per transaction.
+#pragma once
+
+#include <memory>
+#include <span>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "base/time.h"
+#include "model/answer.h"
+#include "model/topology.h"
+#include "ports/log.h"
+#include "ports/network.h"
+#include "ports/shard_store.h"
+#include "protocol/options.h"
+#include "protocol/session/node_start.h"
+#include "protocol/status.h"
+#include "protocol/worker_host.h"
+
+namespace tideline {
+
+struct WorkerConfig {
+  const Topology* topology = nullptr;
+  ProtocolOptions options;
+  NodeId node = 0;
+  uint16_t worker_index = 0;
+  uint16_t worker_count = 1;
+  NodeStart start;
+  uint64_t random_seed = 0;
+};
+
+// The stored state of one replica. Topology::assign_workers says which worker owns it.
+struct ReplicaDisk {
+  ShardId shard = 0;
+  ShardStore* store = nullptr;
+  Checkpoint checkpoint;
+  RecoveredLog log;
+};
+
+class Worker {
+ public:
+  // The topology, `host`, `log` and the stores must outlive the worker.
+  Worker(const WorkerConfig& config, WorkerHost& host, Log& log, std::vector<ReplicaDisk> disks, Time now);
+  ~Worker();
+
+  // `wall_clock` is in microseconds since the Unix epoch. It may jump; only stamps and ages use it.
+  void set_time(Time now, uint64_t wall_clock);
+  // Starts one send. `transaction` is an encoded Transaction that passed validate_transaction, and `origin`
+  // is the shard of its first operation. Any worker accepts it; the one assigned to `origin` is fastest.
+  void submit(ClientTag tag, ShardId origin, std::string_view transaction);
+  // Every worker of a node receives every packet for that node, and picks its own messages.
+  void receive(NodeId sender, std::string_view packet);
+  // `links` is indexed by NodeId.
+  void set_links(std::span<const LinkState> links);
+  // Polls the log and the stores, runs timers, seals epochs and sends packets. Returns the next deadline.
+  Time flush();
+
+  // Asks the leader of `shard` to hand over to its replica on `node`, which then keeps the leadership until
+  // it fails or is asked again. The request may be lost, so the caller polls get_status and repeats it.
+  void request_leader_move(ShardId shard, NodeId node);
+  // Asks every replica of `shard` to compute a digest at one epoch index. The request may be lost.
+  void request_digest(ShardId shard);
+  // Starts a planned stop: the worker hands over its shards and accepts no leadership.
+  void begin_shutdown();
+  // True when the worker leads no shard and has answered every send.
+  bool is_drained() const;
+  WorkerStatus get_status() const;
+
+ private:
+  class State;
+  std::unique_ptr<State> state_;
+};
+
+}  // namespace tideline

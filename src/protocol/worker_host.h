@@ -1,0 +1,32 @@
+// The outputs of a Worker.
+#pragma once
+
+#include <string>
+#include <string_view>
+
+#include "model/answer.h"
+#include "model/ids.h"
+#include "ports/network.h"
+
+namespace tideline {
+
+// Identifies one send to the host. It is opaque to the worker.
+struct ClientTag {
+  uint64_t connection = 0;
+  uint64_t request = 0;
+};
+
+// These methods must not call back into the worker.
+class WorkerHost {
+ public:
+  virtual ~WorkerHost() = default;
+
+  // A packet for the worker's own node goes to the node's other workers, reliably and in order.
+  virtual void send_packet(NodeId receiver, Lane lane, std::string packet) = 0;
+  // The bytes of `answer` are valid only during the call.
+  virtual void send_answer(ClientTag tag, const Answer& answer) = 0;
+  // Reports a rare event of one replica, such as "became leader", for the operator's log.
+  virtual void report_event(ShardId shard, Term term, std::string_view event) = 0;
+};
+
+}  // namespace tideline
