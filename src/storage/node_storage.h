@@ -1,0 +1,97 @@
+// The data directory of one node: its identity, its node record, its log and the stores of its replicas.
+//
+// Methods are thread-safe unless stated. A Log and the stores of one worker belong to that worker's thread.
+#pragma once
+
+#include <absl/status/statusor.h>
+
+#include <filesystem>
+#include <functional>
+#include <memory>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "model/topology.h"
+#include "ports/log.h"
+#include "ports/shard_store.h"
+
+namespace tideline {
+
+class FileSystem;
+
+// Names a data directory and its owner. The directory records the cluster id, the node's name and a
+// fingerprint of the topology's routes and placement.
+struct StorageLocation {
+  std::filesystem::path directory;
+  std::string cluster_id;
+  // Used only during the call that receives it.
+  const Topology* topology = nullptr;
+  NodeId node = 0;
+};
+
+struct StorageOptions {
+  // Write buffers, caches, filters and log buffers together. Memory is allocated as it is needed.
+  size_t memory_budget_bytes = size_t{4} << 30;
+  // The log keeps this much for slow followers, and more only while a checkpoint is outstanding.
+  size_t log_retention_bytes = size_t{2} << 30;
+};
+
+struct StorageConfig {
+  StorageLocation location;
+  StorageOptions options;
+  // Topology::assign_workers maps the shards to this many workers.
+  uint16_t worker_count = 1;
+  // Called from storage threads when a worker's Log or one of its stores has an event. It must not block, and
+  // is not called before the worker's first call to its Log or a store, or after the destructor returns.
+  std::function<void(uint16_t worker_index)> wake_worker;
+  // Called once, from any thread, after a failed disk operation or on corruption. Nothing is reported as
+  // synced afterwards. If it is empty, the process logs the cause and exits with status 1.
+  std::function<void(const absl::Status& cause)> on_failure;
+  // Null selects the operating system. Tests pass one that injects faults.
+  FileSystem* file_system = nullptr;
+};
+
+// The recovered state of one replica.
+struct StoredReplica {
+  ShardId shard = 0;
+  // Owned by the NodeStorage.
+  ShardStore* store = nullptr;
+  Checkpoint checkpoint;
+  RecoveredLog log;
+};
+
+struct StorageStatistic {
+  // A Prometheus metric name without the product's prefix. A counter's name ends in "_total".
+  std::string name;
+  std::string description;
+  double value = 0;
+};
+
+class NodeStorage {
+ public:
+  // Initializes the directory of a node of a new cluster with `record`, from PeerSessions::create_record.
+  // Fails if the directory exists and is not empty.
+  static absl::Status create(const StorageLocation& location, std::string_view record);
+  // Locks and recovers the directory. Fails if another process holds it, if it belongs to another cluster,
+  // node or topology, or if its format version is unknown. A missing, empty or corrupt directory opens
+  // empty and without a record; corrupt data is moved to the subdirectory "damaged".
+  static absl::StatusOr<std::unique_ptr<NodeStorage>> open(StorageConfig config);
+  // Stops the storage threads. The workers must have stopped.
+  virtual ~NodeStorage() = default;
+
+  // The values at the time of `open`, for SessionConfig.
+  virtual const std::optional<std::string>& get_recovered_record() const = 0;
+  virtual LogSequence get_recovered_sequence() const = 0;
+  // Returns the replicas that `worker_index` owns, in shard order. Call it once per worker.
+  virtual std::vector<StoredReplica> take_replicas(uint16_t worker_index) = 0;
+  virtual Log& get_log(uint16_t worker_index) = 0;
+
+  // Starts to replace the node record atomically and durably, then calls `on_saved` from a storage thread.
+  virtual void save_record(std::string record, std::function<void()> on_saved) = 0;
+  virtual LogSequence get_synced_sequence() const = 0;
+  // Always returns the same names in the same order.
+  virtual std::vector<StorageStatistic> get_statistics() const = 0;
+};
+
+}  // namespace tideline
