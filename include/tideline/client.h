@@ -1,0 +1,65 @@
+// The Tideline client. docs/clients.md has examples.
+#pragma once
+
+#include <memory>
+#include <string>
+#include <string_view>
+
+#include "tideline/interactive.h"
+#include "tideline/options.h"
+#include "tideline/result.h"
+#include "tideline/transaction.h"
+
+namespace tideline::client {
+
+// Returns a new UUIDv7 as 16 bytes.
+std::string generate_request_id();
+// Returns the usual 36-character form of a 16-byte UUID.
+std::string format_uuid(std::string_view uuid);
+
+class Dispatcher;
+
+// A client batches requests on one stream, resends them with the same request id until their timeout, and
+// moves between endpoints when one fails. It owns one thread, and all methods are thread-safe. The blocking
+// methods throw std::logic_error if they are called from a callback.
+class Client {
+ public:
+  // Connects in the background. Throws std::invalid_argument if `options` is invalid.
+  explicit Client(ClientOptions options);
+  // Ends unfinished requests as if they had timed out, and runs their callbacks.
+  ~Client();
+  Client(const Client&) = delete;
+  Client& operator=(const Client&) = delete;
+
+  // Executes `transaction` and blocks until its outcome is confirmed or its timeout has passed.
+  Result execute(const Transaction& transaction, const RequestOptions& options = {});
+
+  // Starts a copy of `transaction`. While ClientOptions::max_pending_requests or max_pending_bytes is
+  // reached, it first blocks, unless it is called from a callback.
+  void submit(const Transaction& transaction, Callbacks callbacks, const RequestOptions& options = {});
+  // Like submit, but returns false and calls no callback where submit would block.
+  [[nodiscard]] bool try_submit(const Transaction& transaction, Callbacks callbacks,
+                                const RequestOptions& options = {});
+
+  // Returns the stored result of `request_id` (kCommitted or kRejected), or kUnknown if there is none yet.
+  // `partition` is that of the transaction's first operation. RequestOptions::request_id is ignored.
+  Result look_up(std::string_view partition, std::string_view request_id, const RequestOptions& options = {});
+  void submit_look_up(std::string_view partition, std::string_view request_id, Callbacks callbacks,
+                      const RequestOptions& options = {});
+
+  // Runs `body` on this thread, then commits its writes if all that it read is unchanged, and otherwise runs
+  // it again. What the body computed is valid only if the result is kCommitted. If the body throws, nothing
+  // is written, and the exception propagates once the reads are confirmed. Each attempt has a generated
+  // request id, so RequestOptions::request_id must be empty.
+  Result transact(const TransactionBody& body, const RequestOptions& options = {});
+  // The same for a coroutine, which runs on the client's thread after its first read. The callbacks describe
+  // the commit. If the body throws, `on_exception` is called instead of on_final; if `on_exception` is empty,
+  // the final result is kAborted with the exception's message.
+  void transact_async(AsyncTransactionBody body, Callbacks callbacks, const RequestOptions& options = {},
+                      std::function<void(std::exception_ptr)> on_exception = {});
+
+ private:
+  std::unique_ptr<Dispatcher> dispatcher_;
+};
+
+}  // namespace tideline::client

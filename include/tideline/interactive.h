@@ -1,0 +1,76 @@
+// Interactive transactions: code that reads, computes and writes. See Client::transact.
+#pragma once
+
+#include <coroutine>
+#include <exception>
+#include <functional>
+#include <string>
+#include <string_view>
+#include <utility>
+#include <vector>
+
+#include "tideline/transaction.h"
+
+namespace tideline::client {
+
+class Attempt;
+
+// The operand of co_await that InteractiveTransaction::get_async and scan_async return.
+template <typename T>
+struct [[nodiscard]] PendingRead {
+  Attempt* attempt = nullptr;
+  std::function<T()> get_result;
+
+  bool await_ready() const;
+  void await_suspend(std::coroutine_handle<> coroutine) const;
+  T await_resume() const { return get_result(); }
+};
+
+// One execution of a transaction body. Reads are provisional, repeatable, and see the body's earlier writes
+// except stamped puts. Writes are buffered until the body returns. It is not thread-safe.
+class InteractiveTransaction {
+ public:
+  explicit InteractiveTransaction(Attempt& attempt) : attempt_(attempt) {}
+
+  // Blocking reads, for Client::transact. If the read fails they throw an exception that ends the attempt.
+  Value get(std::string_view partition, std::string_view item);
+  std::vector<Row> scan(std::string_view partition, const ScanRange& range = {});
+  // The same reads for Client::transact_async.
+  PendingRead<Value> get_async(std::string_view partition, std::string_view item);
+  PendingRead<std::vector<Row>> scan_async(std::string_view partition, const ScanRange& range = {});
+  // Adds a key to the next read request, so that several gets share one round trip.
+  void prefetch(std::string_view partition, std::string_view item);
+
+  // These match the methods of Transaction.
+  void put(std::string_view partition, std::string_view item, std::string_view bytes);
+  void put_integer(std::string_view partition, std::string_view item, int64_t integer);
+  void put_stamped(std::string_view partition, std::string_view item_prefix, std::string_view bytes);
+  void remove(std::string_view partition, std::string_view item);
+  void append(std::string_view partition, std::string_view item, std::string_view bytes);
+  void add(std::string_view partition, std::string_view item, int64_t amount, const AddOptions& options = {});
+
+ private:
+  Attempt& attempt_;
+};
+
+// The return type of a coroutine that is the body of Client::transact_async. The coroutine may await only
+// get_async and scan_async.
+struct [[nodiscard]] BodyTask {
+  struct promise_type {
+    // Called when the body has ended, with the exception that ended it, if any.
+    std::function<void(std::exception_ptr)> on_end;
+
+    BodyTask get_return_object() { return {std::coroutine_handle<promise_type>::from_promise(*this)}; }
+    std::suspend_always initial_suspend() noexcept { return {}; }
+    std::suspend_never final_suspend() noexcept { return {}; }
+    void return_void() const { on_end(nullptr); }
+    void unhandled_exception() const { on_end(std::current_exception()); }
+  };
+
+  std::coroutine_handle<promise_type> coroutine;
+};
+
+using TransactionBody = std::function<void(InteractiveTransaction&)>;
+using AsyncTransactionBody = std::function<BodyTask(InteractiveTransaction&)>;
+
+}  // namespace tideline::client

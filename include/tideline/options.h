@@ -1,0 +1,65 @@
+// Settings of a client and of one request, and the callbacks of an asynchronous request.
+#pragma once
+
+#include <chrono>
+#include <functional>
+#include <optional>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "tideline/result.h"
+
+namespace tideline::client {
+
+// Paths of PEM files. The certificate and the key authenticate the client.
+struct TlsOptions {
+  std::string ca_file;
+  std::string certificate_file;
+  std::string key_file;
+  // The name that server certificates must have. Empty means the host of each endpoint.
+  std::string server_name;
+};
+
+struct ClientOptions {
+  // "host:port" of nodes, nearest first. Requests go to the first one that works.
+  std::vector<std::string> endpoints;
+  std::optional<TlsOptions> tls;
+  // The default for RequestOptions::timeout.
+  std::chrono::milliseconds timeout{10'000};
+  // An endpoint is avoided if it gives no sign of life, or confirms nothing, for this long.
+  std::chrono::milliseconds failover_timeout{1'000};
+  // While requests arrive faster than this, they are sent in batches at this interval. A request that finds
+  // the client idle is sent at once.
+  std::chrono::microseconds batch_interval{400};
+  // Bounds on unfinished requests. See Client::submit.
+  size_t max_pending_requests = 250'000;
+  size_t max_pending_bytes = size_t{256} << 20;
+};
+
+struct RequestOptions {
+  // At most 255 bytes, copied by the call. Empty means that the library generates one. Choose an id that
+  // survives a crash of the application if the application repeats the request after a crash.
+  std::string_view request_id;
+  // The time for all sends together.
+  std::optional<std::chrono::milliseconds> timeout;
+  // If false, the request is sent at most once, and ends with that send.
+  bool allow_resend = true;
+};
+
+// Callbacks run on the client's thread, one at a time. They may submit requests, but must not block, throw
+// or destroy the client. Any may be empty. A Result reference is valid only during the call.
+//
+// The sequence is (on_provisional on_rollback)* [on_provisional] on_final. If a provisional answer is not
+// withdrawn by on_rollback, the final result is the same answer, confirmed.
+struct Callbacks {
+  // The transaction executed (kCommitted or kRejected), but may still be rolled back.
+  std::function<void(const Result&)> on_provisional;
+  // The last provisional answer no longer holds: its send was aborted, its outcome is unknown, or the final
+  // result differs.
+  std::function<void()> on_rollback;
+  // Called exactly once.
+  std::function<void(const Result&)> on_final;
+};
+
+}  // namespace tideline::client

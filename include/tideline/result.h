@@ -1,0 +1,106 @@
+// What the client library reports about a request, over all of its sends.
+#pragma once
+
+#include <cstdint>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "tideline/value.h"
+
+namespace tideline::client {
+
+enum class Outcome : uint8_t {
+  // The transaction took effect exactly once.
+  kCommitted,
+  // A check or a bound failed, and nothing was written. A resend of the request id is rejected again.
+  kRejected,
+  // The transaction had no effect and never will. Never reported for a request id that the caller chose,
+  // because another send of that id may have committed.
+  kAborted,
+  // The transaction may have taken effect, or may still do so. Resend it with the same request id.
+  kUnknown,
+  // The request is malformed, exceeds a limit or is not authorized. It had no effect.
+  kInvalid,
+  // The request id is stored with different operations. This request had no effect.
+  kIdConflict,
+};
+
+enum class RejectReason : uint8_t {
+  kNone,
+  kCheckFailed,
+  kBelowMin,
+  kAboveMax,
+  kOverflow,
+  // An add with must_exist found no value.
+  kMissingKey,
+  // An add found bytes, or an append found an integer.
+  kWrongType,
+  kValueTooLarge,
+  kResultTooLarge,
+};
+
+enum class AbortReason : uint8_t { kNone, kRolledBack, kConflict, kOverloaded, kUnavailable };
+
+// The data that one get or scan returned.
+struct ReadResult {
+  uint32_t operation_index = 0;
+  // Set by a get.
+  Value value;
+  // Set by a scan.
+  std::vector<Row> rows;
+
+  bool operator==(const ReadResult&) const = default;
+};
+
+struct RequestCounts {
+  // How often the request was written to a connection.
+  uint32_t send_count = 0;
+  // Sends that certainly had no effect. If it equals send_count, no send of this call had any.
+  uint32_t abort_count = 0;
+  // Aborted sends that an overloaded node or shard refused.
+  uint32_t refusal_count = 0;
+  // Provisional answers that were withdrawn.
+  uint32_t rollback_count = 0;
+  // How often the body of an interactive transaction ran. The other counts then cover its commit requests.
+  uint32_t attempt_count = 1;
+};
+
+struct [[nodiscard]] Result {
+  Outcome outcome = Outcome::kUnknown;
+  // The caller's id or the generated one. It is empty for a read-only transaction.
+  std::string request_id;
+  // kUnknown: the partition to pass to Client::look_up with `request_id`.
+  std::string id_partition;
+
+  // kCommitted: one element for each get and scan, sorted by operation index.
+  std::vector<ReadResult> reads;
+  // kCommitted, final answers of writing transactions: the 14 bytes that put_stamped appended to its prefix,
+  // before the operation index (2 bytes, big-endian).
+  std::string stamp;
+  // The outcome was stored by an earlier send of the request id.
+  bool is_duplicate = false;
+
+  // kRejected: the index of the operation that failed, and why.
+  uint32_t failed_operation = 0;
+  RejectReason reject_reason = RejectReason::kNone;
+  // kAborted and kUnknown: why the last aborted send was aborted.
+  AbortReason abort_reason = AbortReason::kNone;
+  // kAborted, kUnknown, kInvalid and kIdConflict: the cause, in English.
+  std::string message;
+
+  RequestCounts counts;
+
+  bool is_committed() const { return outcome == Outcome::kCommitted; }
+  // Return the data of the get or scan at `operation_index`. They throw std::out_of_range if there is none.
+  const Value& get_value(size_t operation_index) const;
+  const std::vector<Row>& get_rows(size_t operation_index) const;
+  // Returns one line such as "rejected: operation 0: result below min".
+  std::string to_string() const;
+};
+
+std::string_view to_string(Outcome outcome);
+std::string_view to_string(RejectReason reason);
+std::string_view to_string(AbortReason reason);
+
+}  // namespace tideline::client

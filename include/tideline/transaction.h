@@ -1,0 +1,82 @@
+// The builder of a transaction: operations on keys (partition, item) that execute in order and atomically.
+#pragma once
+
+#include <cstdint>
+#include <optional>
+#include <span>
+#include <string>
+#include <string_view>
+
+#include "tideline/value.h"
+
+namespace tideline::client {
+
+// The transaction is rejected unless the result of the add is within [min, max].
+struct AddOptions {
+  std::optional<int64_t> min;
+  std::optional<int64_t> max;
+  // Rejects the transaction if the key is absent. Otherwise an absent key counts as 0.
+  bool must_exist = false;
+};
+
+// Selects at most `limit` rows from the items in [start, end) of one partition. It does not own its bytes.
+struct ScanRange {
+  std::string_view start;
+  // Empty means no upper bound.
+  std::string_view end;
+  uint32_t limit = 1000;
+  // Returns the last rows of the range, in descending order.
+  bool is_reverse = false;
+};
+
+// Returns the ScanRange::end that, with `prefix` as the start, selects the items that begin with `prefix`.
+std::string get_prefix_end(std::string_view prefix);
+
+// Every method copies its arguments. Operations are indexed from 0 in the order of the calls. Reusing one
+// object with clear() avoids allocations.
+class Transaction {
+ public:
+  Transaction& get(std::string_view partition, std::string_view item);
+  Transaction& scan(std::string_view partition, const ScanRange& range = {});
+
+  Transaction& put(std::string_view partition, std::string_view item, std::string_view bytes);
+  Transaction& put_integer(std::string_view partition, std::string_view item, int64_t integer);
+  // Writes under `item_prefix` + the commit's stamp + the operation index, so rows sort in commit order.
+  Transaction& put_stamped(std::string_view partition, std::string_view item_prefix, std::string_view bytes);
+  Transaction& put_stamped_integer(std::string_view partition, std::string_view item_prefix, int64_t integer);
+  Transaction& remove(std::string_view partition, std::string_view item);
+  Transaction& append(std::string_view partition, std::string_view item, std::string_view bytes);
+  Transaction& add(std::string_view partition, std::string_view item, int64_t amount,
+                   const AddOptions& options = {});
+
+  // A check that fails rejects the whole transaction. An absent `expected` makes this check_absent.
+  Transaction& check_equals(std::string_view partition, std::string_view item, const Value& expected);
+  Transaction& check_exists(std::string_view partition, std::string_view item);
+  Transaction& check_absent(std::string_view partition, std::string_view item);
+  // Passes if scan(partition, range) returns exactly `expected_rows`.
+  Transaction& check_range(std::string_view partition, const ScanRange& range,
+                           std::span<const Row> expected_rows);
+
+  // Appends all operations of `other`, which must be another object.
+  Transaction& extend(const Transaction& other);
+  // Removes all operations and keeps the capacity.
+  void clear();
+
+  size_t get_operation_count() const { return operation_count_; }
+  bool has_writes() const { return has_writes_; }
+  // The partition of the first operation. Request ids are unique within it, and Client::look_up names it.
+  std::string_view get_id_partition() const;
+  // The `operations` field of the protobuf message tideline.v1.Transaction.
+  std::string_view get_encoded_operations() const { return encoded_operations_; }
+
+ private:
+  friend class OperationEncoder;
+
+  std::string encoded_operations_;
+  size_t operation_count_ = 0;
+  size_t id_partition_offset_ = 0;
+  size_t id_partition_size_ = 0;
+  bool has_writes_ = false;
+};
+
+}  // namespace tideline::client
