@@ -1,0 +1,6 @@
+find_package(CLI11 REQUIRED GLOBAL)
+file(GLOB sources CONFIGURE_DEPENDS *.cc)
+add_executable(tideline ${sources})
+target_compile_definitions(tideline PRIVATE TIDELINE_VERSION="${PROJECT_VERSION}")
+target_link_libraries(tideline PRIVATE CLI11::CLI11)
+target_link_libraries(tideline PRIVATE tideline_config)

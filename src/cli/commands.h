@@ -1,0 +1,26 @@
+// The subcommands of the tideline program. Each function registers its commands with their callbacks.
+//
+// A command fails by throwing std::runtime_error with the cause (main prints it and exits with status 1), or
+// CLI::RuntimeError for a bare exit status.
+#pragma once
+
+#include <CLI/CLI.hpp>
+
+namespace tideline {
+
+// server, init
+void add_server_commands(CLI::App& app);
+// cluster up, cluster down, cluster fault
+void add_cluster_commands(CLI::App& app);
+// status, move-leader, compare-replicas
+void add_admin_commands(CLI::App& app);
+// put, get, scan, add, transfer and the other single transactions
+void add_data_commands(CLI::App& app);
+// bench, demo
+void add_bench_command(CLI::App& app);
+// chaos
+void add_chaos_command(CLI::App& app);
+// emulator, and the command that creates certificates
+void add_network_commands(CLI::App& app);
+
+}  // namespace tideline

@@ -1,0 +1,38 @@
+// The flags that tell a command which cluster to connect to.
+#pragma once
+
+#include <CLI/CLI.hpp>
+#include <filesystem>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "config/cluster_config.h"
+
+namespace tideline {
+
+struct ConnectionTarget {
+  // Client addresses ("host:port") in order of preference. Never empty.
+  std::vector<std::string> endpoints;
+  // Holds the certificates. Empty without TLS.
+  std::filesystem::path tls_directory;
+  // Set with --dir or --config.
+  std::optional<ClusterConfig> config;
+};
+
+struct ConnectionFlags {
+  std::string cluster_directory;
+  std::string config_file;
+  std::string site;
+  std::vector<std::string> endpoints;
+  std::string tls_directory;
+
+  // Registers --dir, --config, --site, --endpoint and --tls-dir. This object must outlive the parsing.
+  void add_options(CLI::App& command);
+  // True if --dir, --config or --endpoint was given.
+  bool has_target() const;
+  // Throws if the flags name no cluster, or an unknown site or a malformed address.
+  ConnectionTarget resolve_target() const;
+};
+
+}  // namespace tideline

@@ -1,0 +1,111 @@
+// The cluster file: sites, nodes, shards and settings. docs/configuration.md describes the TOML format.
+#pragma once
+
+#include <array>
+#include <filesystem>
+#include <map>
+#include <optional>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "base/time.h"
+#include "config/address.h"
+#include "config/config_error.h"
+#include "model/topology.h"
+#include "protocol/options.h"
+
+namespace tideline {
+
+struct SiteConfig {
+  std::string name;
+  // Partitions with one of these prefixes are hashed over the shards whose home is this site.
+  std::vector<std::string> prefixes;
+  // The sites of the other two replicas of the shards that this site leads.
+  std::array<SiteId, kReplicaCount - 1> followers{};
+  // Indexed by SiteId, and symmetric. Zero within a site and where the file gives none. Only the link
+  // emulator and the benchmark use it; servers measure their round trips.
+  std::vector<Duration> round_trips;
+};
+
+struct Endpoint {
+  // The address that the node binds.
+  Address listen;
+  // The address that others connect to.
+  Address advertised;
+};
+
+struct NodeResources {
+  int worker_threads = 4;
+  int frontend_threads = 2;
+  uint64_t memory_budget_bytes = uint64_t{8} << 30;
+  // The log that a node keeps for followers that are behind. Beyond it they get a snapshot.
+  uint64_t log_retention_bytes = uint64_t{4} << 30;
+};
+
+struct NodeConfig {
+  std::string name;
+  SiteId site = 0;
+  Endpoint peer;
+  // gRPC, for clients and administration.
+  Endpoint client;
+  // Prometheus metrics over HTTP, if any.
+  std::optional<Endpoint> metrics;
+  std::filesystem::path data_directory;
+  // The addresses at which this node reaches certain peers, such as ports of the link emulator.
+  std::map<NodeId, Address> peer_overrides;
+  // The default placement skips this node, so it holds only explicitly placed shards.
+  bool is_dedicated = false;
+  NodeResources resources;
+};
+
+struct ClusterConfig {
+  std::string cluster_id;
+  std::vector<SiteConfig> sites;
+  std::vector<NodeConfig> nodes;
+  int shard_count = 64;
+  // Replicas of explicitly placed shards, the preferred leader first.
+  std::map<ShardId, std::array<NodeId, kReplicaCount>> shard_placements;
+  // Places the leaders of all other shards at this site. The partition-to-shard mapping is unaffected.
+  std::optional<SiteId> leader_site;
+  // Holds the certificates. Empty without TLS.
+  std::filesystem::path tls_directory;
+  ProtocolOptions protocol;
+
+  // These throw ConfigError, which lists the valid names, if `name` is unknown.
+  SiteId get_site_id(std::string_view name) const;
+  NodeId get_node_id(std::string_view name) const;
+
+  std::vector<NodeId> get_site_nodes(SiteId site) const;
+  // Returns the site whose prefixes map to `shard`.
+  SiteId get_home_site(ShardId shard) const;
+  Duration get_round_trip(SiteId from, SiteId to) const;
+  // Returns the address that node `from` connects to in order to reach node `to`.
+  const Address& get_peer_address(NodeId from, NodeId to) const;
+  // Returns the advertised client addresses ("host:port") of the nodes of `site`, then those of the other
+  // sites by increasing round trip. Dedicated nodes are omitted.
+  std::vector<std::string> get_client_endpoints(SiteId site) const;
+  Topology make_topology() const;
+};
+
+// Both throw ConfigError with the file, the line and the cause. Relative paths in the text are resolved
+// against the directory of `file`.
+ClusterConfig read_cluster_config(const std::filesystem::path& file);
+ClusterConfig parse_cluster_config(std::string_view text, const std::filesystem::path& file);
+
+// Returns TOML text that parse_cluster_config reads back to the same configuration.
+std::string format_cluster_config(const ClusterConfig& config);
+
+// Returns virginia, oregon, frankfurt, tokyo and singapore, with prefixes ("virginia/"), followers and round
+// trips. Each round trip is multiplied by `round_trip_scale`.
+std::vector<SiteConfig> make_default_sites(double round_trip_scale = 1.0);
+
+// Returns 128 random bits in hexadecimal.
+std::string generate_cluster_id();
+
+// The names of the dependency modes ("per-key", "per-shard", "global-watermark", "no-speculation").
+const std::map<std::string, DependencyMode>& get_dependency_mode_names();
+// The names of the scheduling rules, which are those of the members.
+const std::map<std::string, bool SchedulingRules::*>& get_scheduling_rule_names();
+
+}  // namespace tideline
