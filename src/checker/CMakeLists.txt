@@ -1,0 +1,1 @@
+add_component(checker tideline_model)
