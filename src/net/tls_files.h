@@ -1,0 +1,14 @@
+#pragma once
+
+#include <filesystem>
+
+namespace tideline {
+
+// The PEM files with which one node or client authenticates itself and verifies others.
+struct TlsFiles {
+  std::filesystem::path ca_certificate;
+  std::filesystem::path certificate;
+  std::filesystem::path private_key;
+};
+
+}  // namespace tideline

@@ -1,0 +1,106 @@
+// Carries frames between the nodes of a cluster, over one UDP socket for each node. See docs/network.md.
+//
+// The frames of one lane arrive in order, at most once and intact. A frame is lost only if its lane's queue
+// is full, if either node restarts, or if the peer has acknowledged nothing for `peer_timeout`.
+#pragma once
+
+#include <absl/status/statusor.h>
+
+#include <functional>
+#include <memory>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "base/time.h"
+#include "model/ids.h"
+#include "net/tls_files.h"
+#include "ports/network.h"
+
+namespace tideline {
+
+struct TransportNode {
+  // With TLS, the node's certificate must have this name.
+  std::string name;
+  // HOST:PORT that other nodes send to: the node's listen address, or its proxy address in the emulator.
+  std::string address;
+};
+
+struct TransportOptions {
+  NodeId node = 0;
+  // Every node of the cluster, this one included, indexed by NodeId.
+  std::vector<TransportNode> nodes;
+  // HOST:PORT of this node's UDP socket.
+  std::string listen_address;
+  // A peer with another cluster_id or topology_fingerprint is refused.
+  std::string cluster_id;
+  uint64_t topology_fingerprint = 0;
+  std::optional<TlsFiles> tls;
+  // Allows a listen_address other than loopback without TLS.
+  bool insecure = false;
+  // The largest UDP payload that this node sends. It must fit the MTU of every path to a peer.
+  size_t max_datagram_bytes = 1372;
+  // A frame is dropped if its lane already holds this many unacknowledged bytes for the receiver.
+  size_t max_queued_bytes = size_t{256} << 20;
+  Duration peer_timeout = std::chrono::seconds(3);
+  // Sends parity on links that lose datagrams. Without it, each loss stalls a lane for a round trip.
+  bool use_error_correction = true;
+};
+
+// The receiver gets the concatenation of `header` and `body`. Either may be empty.
+struct OutgoingFrame {
+  NodeId receiver = 0;
+  Lane lane = Lane::kControl;
+  std::string header;
+  std::string body;
+};
+
+struct IncomingFrame {
+  NodeId sender = 0;
+  Lane lane = Lane::kControl;
+  std::string bytes;
+};
+
+// Counters start at zero when the transport is created.
+struct PeerStatistics {
+  // The peer has completed a handshake, and has acknowledged a datagram within peer_timeout.
+  bool is_connected = false;
+  // Datagram bytes, with headers, parity and retransmissions.
+  uint64_t sent_bytes = 0;
+  uint64_t received_bytes = 0;
+  uint64_t sent_frames = 0;
+  uint64_t received_frames = 0;
+  // Frames that were discarded without an acknowledgement.
+  uint64_t dropped_frames = 0;
+  // Handshakes after the first, and recoveries from a peer_timeout.
+  uint64_t reconnections = 0;
+  uint64_t refused_handshakes = 0;
+  uint64_t retransmitted_bytes = 0;
+  uint64_t parity_bytes = 0;
+  // Lost datagrams from the peer that were reconstructed from parity.
+  uint64_t recovered_datagrams = 0;
+  uint64_t queued_bytes = 0;
+  Duration round_trip{0};
+};
+
+// All methods are thread-safe, and may be called from the FrameHandler. The destructor stops the transport's
+// thread, so the handler is not called after it returns.
+class Transport {
+ public:
+  // Runs on the transport's only thread and must not block. It may move from the frames.
+  using FrameHandler = std::function<void(std::vector<IncomingFrame>& frames)>;
+
+  // Binds the socket and starts the thread. `handle_frames` may be called before this returns.
+  static absl::StatusOr<std::unique_ptr<Transport>> create(TransportOptions options,
+                                                           FrameHandler handle_frames);
+  virtual ~Transport() = default;
+
+  // Queues the frames in order and clears `frames`. It never blocks on the network. No receiver may be this
+  // node. One call with many frames costs one wake-up, and frames for one peer share datagrams.
+  virtual void send_frames(std::vector<OutgoingFrame>& frames) = 0;
+  virtual void send_frame(OutgoingFrame frame) = 0;
+  // Indexed by NodeId.
+  virtual std::vector<PeerStatistics> get_statistics() const = 0;
+};
+
+}  // namespace tideline
