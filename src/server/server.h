@@ -1,0 +1,43 @@
+// One Tideline node: its storage, peer transport, protocol workers, gRPC front end and metrics endpoint.
+#pragma once
+
+#include <absl/status/statusor.h>
+
+#include <memory>
+#include <vector>
+
+#include "config/cluster_config.h"
+#include "model/ids.h"
+#include "server/server_limits.h"
+
+namespace tideline {
+
+struct ServerOptions {
+  // The index in ClusterConfig::nodes, which holds the node's addresses, data directory and resources.
+  NodeId node = 0;
+  // Allows listen addresses other than loopback without TLS.
+  bool insecure = false;
+  // Sites that an operator declared lost, whose witnesses the node does not wait for.
+  std::vector<SiteId> waived_sites;
+  ServerLimits limits;
+};
+
+// Creates the data directory of `node` in a new cluster. Fails if the directory exists and is not empty.
+// A node that starts without this step takes its disk for lost, and rebuilds it from the other nodes.
+absl::Status initialize_data_directory(const ClusterConfig& config, NodeId node);
+
+class Server {
+ public:
+  // Recovers the data directory, binds the addresses and starts the threads. The node serves transactions
+  // once the other sites have answered as witnesses; until then its health check reports NOT_SERVING.
+  static absl::StatusOr<std::unique_ptr<Server>> start(const ClusterConfig& config, ServerOptions options);
+  // A planned stop: refuses new sends, hands over leadership, answers the sends in flight and joins the
+  // threads. It takes about ServerLimits::drain_timeout at most, even if every other node is down.
+  virtual ~Server() = default;
+};
+
+// Runs the node until SIGTERM or SIGINT, with logfmt log lines on stderr. Call it before the process starts
+// any other thread, because threads inherit its signal mask.
+absl::Status run_server(const ClusterConfig& config, ServerOptions options);
+
+}  // namespace tideline
