@@ -1,2 +1,2 @@
 find_package(tomlplusplus REQUIRED GLOBAL)
-add_component(config tideline_model tomlplusplus::tomlplusplus absl::strings absl::time)
+add_component(config tideline_model tomlplusplus::tomlplusplus absl::strings)

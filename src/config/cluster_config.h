@@ -17,6 +17,13 @@
 
 namespace tideline {
 
+constexpr int kConfigFormatVersion = 1;
+constexpr int kMaxShardCount = 4096;
+constexpr int kMaxNodeCount = 1024;
+constexpr int kMaxThreadCount = 256;
+constexpr uint64_t kMinMemoryBudgetBytes = uint64_t{64} << 20;
+constexpr uint64_t kMinLogRetentionBytes = uint64_t{1} << 20;
+
 struct SiteConfig {
   std::string name;
   // Partitions with one of these prefixes are hashed over the shards whose home is this site.
@@ -41,6 +48,8 @@ struct NodeResources {
   uint64_t memory_budget_bytes = uint64_t{8} << 30;
   // The log that a node keeps for followers that are behind. Beyond it they get a snapshot.
   uint64_t log_retention_bytes = uint64_t{4} << 30;
+
+  bool operator==(const NodeResources&) const = default;
 };
 
 struct NodeConfig {
@@ -72,6 +81,8 @@ struct ClusterConfig {
   std::filesystem::path tls_directory;
   ProtocolOptions protocol;
 
+  std::vector<std::string> get_site_names() const;
+  std::vector<std::string> get_node_names() const;
   // These throw ConfigError, which lists the valid names, if `name` is unknown.
   SiteId get_site_id(std::string_view name) const;
   NodeId get_node_id(std::string_view name) const;

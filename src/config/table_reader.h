@@ -55,6 +55,8 @@ class TableReader {
   Names get_strings(std::string_view key, std::optional<Names> fallback = {}) const;
   // Reads a string that must be one of `names`, and returns its index.
   size_t get_name_index(std::string_view key, const Names& names) const;
+  // Reads an array of such strings.
+  std::vector<size_t> get_name_indexes(std::string_view key, const Names& names) const;
   // Reads a string that must be a key of `choices`, and returns its value.
   template <typename T>
   T get_choice(std::string_view key, const std::map<std::string, T>& choices,
@@ -76,6 +78,9 @@ class TableReader {
  private:
   // Returns null if `key` is absent and `has_fallback` is set.
   const toml::node* find_node(std::string_view key, bool has_fallback) const;
+  size_t find_name_index(std::string_view key, std::string_view name, const Names& names) const;
+  template <typename T, typename Formatter>
+  T check_range(std::string_view key, T value, T min, T max, Formatter format_value) const;
   [[noreturn]] void report_wrong_type(std::string_view key, std::string_view expected) const;
   std::string make_key_path(std::string_view key) const;
 

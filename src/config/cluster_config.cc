@@ -1,0 +1,146 @@
+#include "config/cluster_config.h"
+
+#include <fmt/core.h>
+
+#include <algorithm>
+#include <cmath>
+#include <numeric>
+#include <random>
+
+#include "config/table_reader.h"
+
+namespace tideline {
+namespace {
+
+uint16_t find_name(std::string_view kind, std::string_view name, const std::vector<std::string>& names) {
+  const auto match = std::find(names.begin(), names.end(), name);
+  if (match == names.end()) throw ConfigError(describe_unknown_name(kind, name, names));
+  return static_cast<uint16_t>(match - names.begin());
+}
+
+// Assigns each site's replicas to its nodes round-robin, leaders before followers, so that both are even.
+// An explicitly placed shard keeps its turn, so that it moves no other shard.
+std::vector<Topology::Shard> place_shards(const ClusterConfig& config) {
+  std::vector<std::vector<NodeId>> site_nodes(config.sites.size());
+  for (NodeId node = 0; node < config.nodes.size(); ++node) {
+    if (!config.nodes[node].is_dedicated) site_nodes[config.nodes[node].site].push_back(node);
+  }
+  std::vector<size_t> replica_counts(config.sites.size());
+  std::vector<Topology::Shard> shards(config.shard_count);
+  for (int replica = 0; replica < kReplicaCount; ++replica) {
+    for (ShardId shard = 0; shard < shards.size(); ++shard) {
+      const SiteId leader_site = config.leader_site.value_or(config.get_home_site(shard));
+      const SiteId site = replica == 0 ? leader_site : config.sites[leader_site].followers[replica - 1];
+      shards[shard].replicas[replica] = site_nodes[site][replica_counts[site]++ % site_nodes[site].size()];
+    }
+  }
+  for (const auto& [shard, replicas] : config.shard_placements) shards[shard].replicas = replicas;
+  return shards;
+}
+
+std::vector<Topology::Route> make_routes(const ClusterConfig& config) {
+  std::vector<std::vector<ShardId>> home_shards(config.sites.size());
+  for (ShardId shard = 0; shard < config.shard_count; ++shard) {
+    home_shards[config.get_home_site(shard)].push_back(shard);
+  }
+  std::vector<Topology::Route> routes;
+  for (SiteId site = 0; site < config.sites.size(); ++site) {
+    if (home_shards[site].empty()) continue;
+    for (const std::string& prefix : config.sites[site].prefixes)
+      routes.push_back({prefix, home_shards[site]});
+  }
+  return routes;
+}
+
+}  // namespace
+
+std::vector<std::string> ClusterConfig::get_site_names() const {
+  std::vector<std::string> names;
+  for (const SiteConfig& site : sites) names.push_back(site.name);
+  return names;
+}
+
+std::vector<std::string> ClusterConfig::get_node_names() const {
+  std::vector<std::string> names;
+  for (const NodeConfig& node : nodes) names.push_back(node.name);
+  return names;
+}
+
+SiteId ClusterConfig::get_site_id(std::string_view name) const {
+  return find_name("site", name, get_site_names());
+}
+
+NodeId ClusterConfig::get_node_id(std::string_view name) const {
+  return find_name("node", name, get_node_names());
+}
+
+std::vector<NodeId> ClusterConfig::get_site_nodes(SiteId site) const {
+  std::vector<NodeId> site_nodes;
+  for (NodeId node = 0; node < nodes.size(); ++node) {
+    if (nodes[node].site == site) site_nodes.push_back(node);
+  }
+  return site_nodes;
+}
+
+SiteId ClusterConfig::get_home_site(ShardId shard) const { return static_cast<SiteId>(shard % sites.size()); }
+
+Duration ClusterConfig::get_round_trip(SiteId from, SiteId to) const {
+  const std::vector<Duration>& round_trips = sites[from].round_trips;
+  return to < round_trips.size() ? round_trips[to] : Duration::zero();
+}
+
+const Address& ClusterConfig::get_peer_address(NodeId from, NodeId to) const {
+  const auto match = nodes[from].peer_overrides.find(to);
+  return match == nodes[from].peer_overrides.end() ? nodes[to].peer.advertised : match->second;
+}
+
+std::vector<std::string> ClusterConfig::get_client_endpoints(SiteId site) const {
+  std::vector<SiteId> order(sites.size());
+  std::iota(order.begin(), order.end(), 0);
+  std::ranges::stable_sort(
+      order, {}, [&](SiteId other) { return std::pair(other != site, get_round_trip(site, other)); });
+  std::vector<std::string> endpoints;
+  for (const SiteId other : order) {
+    for (const NodeId node : get_site_nodes(other)) {
+      if (!nodes[node].is_dedicated) endpoints.push_back(nodes[node].client.advertised.to_string());
+    }
+  }
+  return endpoints;
+}
+
+Topology ClusterConfig::make_topology() const {
+  Topology topology;
+  for (const SiteConfig& site : sites) topology.sites.push_back({site.name});
+  for (const NodeConfig& node : nodes) topology.nodes.push_back({node.name, node.site});
+  topology.shards = place_shards(*this);
+  topology.routes = make_routes(*this);
+  return topology;
+}
+
+std::vector<SiteConfig> make_default_sites(double round_trip_scale) {
+  struct DefaultSite {
+    std::string name;
+    std::array<SiteId, kReplicaCount - 1> followers;
+    std::vector<int> round_trips_ms;
+  };
+  const DefaultSite defaults[] = {
+      {"virginia", {1, 2}, {0, 70, 90, 150, 220}},   {"oregon", {0, 3}, {70, 0, 145, 100, 165}},
+      {"frankfurt", {0, 4}, {90, 145, 0, 220, 155}}, {"tokyo", {4, 1}, {150, 100, 220, 0, 70}},
+      {"singapore", {3, 2}, {220, 165, 155, 70, 0}},
+  };
+  std::vector<SiteConfig> sites;
+  for (const DefaultSite& entry : defaults) {
+    SiteConfig& site = sites.emplace_back(SiteConfig{entry.name, {entry.name + "/"}, entry.followers});
+    for (const int milliseconds : entry.round_trips_ms) {
+      site.round_trips.emplace_back(std::llround(milliseconds * 1000 * round_trip_scale));
+    }
+  }
+  return sites;
+}
+
+std::string generate_cluster_id() {
+  std::random_device random;
+  return fmt::format("{:08x}{:08x}{:08x}{:08x}", random(), random(), random(), random());
+}
+
+}  // namespace tideline
