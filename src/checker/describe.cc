@@ -1,0 +1,147 @@
+#include "checker/describe.h"
+
+#include <fmt/format.h>
+
+#include <array>
+
+#include "checker/conventions.h"
+#include "model/limits.h"
+
+namespace tideline::checker {
+namespace {
+
+constexpr std::array kOperationNames = {"get",          "scan",         "put",         "delete",
+                                        "append",       "add",          "stamped_put", "check_equals",
+                                        "check_exists", "check_absent", "check_range", "look_up"};
+constexpr std::array kOutcomeNames = {"committed", "rejected",  "aborted",
+                                      "unknown",   "not_found", "id_conflict"};
+constexpr std::array kRejectReasonNames = {"none",       "check_failed",    "below_min",
+                                           "above_max",  "overflow",        "missing_key",
+                                           "wrong_type", "value_too_large", "result_too_large"};
+constexpr std::array kAbortReasonNames = {"none", "rolled_back", "conflict", "overloaded", "unavailable"};
+
+const char* get_name(const auto& names, auto enumerator) { return names.at(static_cast<size_t>(enumerator)); }
+
+double convert_to_milliseconds(Time time) {
+  return std::chrono::duration<double, std::milli>(time.time_since_epoch()).count();
+}
+
+std::string describe_integer(int64_t integer, std::string_view partition) {
+  if (is_bank_account(partition) || integer == 0) return std::to_string(integer);
+  const TagSet tags = get_tags(Value::make_integer(integer));
+  std::string characters;
+  for (int tag = 0; tag < kTagCount; ++tag) {
+    if ((tags >> tag & 1) != 0) characters += make_tagged_bytes(tag);
+  }
+  return fmt::format("{}u{{{}}}", integer >> kTagCount, tags == kAllTags ? "*" : characters);
+}
+
+std::string describe_value(const Value& value, std::string_view partition) {
+  if (value.kind == ValueKind::kInteger) return describe_integer(value.integer, partition);
+  return value.is_present() ? fmt::format("{:?}", value.bytes) : "absent";
+}
+
+std::string describe_item(std::string_view item) {
+  std::string text;
+  const size_t prefix_size = item.size() > kStampSuffixBytes ? item.size() - kStampSuffixBytes : item.size();
+  for (const char byte : item.substr(prefix_size)) text += fmt::format("{:02x}", static_cast<uint8_t>(byte));
+  return fmt::format("{:?}{}", item.substr(0, prefix_size), text);
+}
+
+std::string describe_entries(std::string_view encoded_entries, std::string_view partition) {
+  std::vector<Entry> entries;
+  if (!decode_entries(encoded_entries, entries)) return "malformed";
+  std::vector<std::string> texts;
+  for (const Entry& entry : entries) {
+    texts.push_back((entry.item.empty() ? "" : describe_item(entry.item) + "=") +
+                    describe_value(entry.value, partition));
+  }
+  return fmt::format("[{}]", fmt::join(texts, " "));
+}
+
+std::string describe_operation(const Operation& operation) {
+  const std::string_view partition = operation.partition;
+  std::string text = fmt::format("{}({} {}", get_name(kOperationNames, operation.kind), partition,
+                                 describe_item(operation.item));
+  if (operation.has_value()) text += " " + describe_value(operation.value, partition);
+  if (operation.kind == OperationKind::kAdd) text += " " + describe_integer(operation.amount, partition);
+  if (operation.has_min) text += " min=" + describe_integer(operation.min, partition);
+  if (operation.has_max) text += " max=" + describe_integer(operation.max, partition);
+  if (operation.must_exist) text += " must_exist";
+  if (operation.is_range())
+    text += fmt::format("..{} limit={}", describe_item(operation.end_item), operation.limit);
+  if (operation.is_reverse) text += " reverse";
+  if (operation.kind == OperationKind::kCheckRange)
+    text += " " + describe_entries(operation.expected_entries, partition);
+  return text + ")";
+}
+
+std::string describe_answer(const Answer& answer, const Transaction& transaction) {
+  const Verdict& verdict = answer.verdict;
+  std::string text = get_name(kOutcomeNames, verdict.outcome);
+  if (answer.is_duplicate) text += " duplicate";
+  if (verdict.outcome == Outcome::kAborted)
+    text += fmt::format(" {}", get_name(kAbortReasonNames, verdict.abort_reason));
+  if (verdict.outcome == Outcome::kRejected) {
+    text += fmt::format(" {} at operation {}", get_name(kRejectReasonNames, verdict.reject_reason),
+                        verdict.failed_operation);
+  }
+  if (const Stamp& stamp = verdict.stamp; stamp.clock != 0) {
+    text += fmt::format(" stamp={:x}/shard{}/term{}", stamp.clock, stamp.decider, stamp.term);
+  }
+  std::vector<OperationResult> results;
+  if (!decode_results(verdict.results, results)) return text + " with malformed results";
+  for (const auto& [index, entries] : results) {
+    const bool is_known = index < transaction.operations.size();
+    text += fmt::format(" {}:{}", index,
+                        describe_entries(entries, is_known ? transaction.operations[index].partition : ""));
+  }
+  return text;
+}
+
+std::string describe_send(const History::Send& send, SendIndex index, const Transaction& transaction) {
+  std::string text =
+      fmt::format("    send {} at {:.3f} ms: ", index, convert_to_milliseconds(send.invocation_time));
+  if (!send.provisional_answer.empty()) {
+    text += fmt::format("(provisional {}) ",
+                        describe_answer(decode_answer(send.provisional_answer), transaction));
+  }
+  if (send.response == kNoEvent) return text + "no final answer\n";
+  return text + fmt::format("{} at {:.3f} ms\n",
+                            describe_answer(decode_answer(send.final_answer), transaction),
+                            convert_to_milliseconds(send.response_time));
+}
+
+std::string describe_request(RequestIndex request, const Transaction& transaction) {
+  std::string text = fmt::format("  T{}", request);
+  if (!transaction.request_id.empty()) text += fmt::format(" id={}", transaction.request_id);
+  for (const Operation& operation : transaction.operations) text += " " + describe_operation(operation);
+  return text + "\n";
+}
+
+}  // namespace
+
+std::string describe_sends(const History& history, std::span<const SendIndex> sends) {
+  std::string text;
+  for (size_t index = 0; index < sends.size(); ++index) {
+    const History::Send& send = history.get_sends()[sends[index]];
+    const Transaction transaction = history.get_transaction(send.request);
+    if (index == 0 || history.get_sends()[sends[index - 1]].request != send.request) {
+      text += describe_request(send.request, transaction);
+    }
+    text += describe_send(send, sends[index], transaction);
+  }
+  return text;
+}
+
+std::string describe_requests(const History& history, std::span<const RequestIndex> requests) {
+  std::vector<SendIndex> sends;
+  for (const RequestIndex request : requests) {
+    for (SendIndex send = 0; send < history.get_sends().size(); ++send) {
+      if (history.get_sends()[send].request == request) sends.push_back(send);
+    }
+  }
+  return describe_sends(history, sends);
+}
+
+}  // namespace tideline::checker

@@ -1,0 +1,295 @@
+#include "checker/workload.h"
+
+#include <absl/container/btree_map.h>
+#include <absl/container/btree_set.h>
+
+#include <algorithm>
+
+#include "base/check.h"
+#include "checker/describe.h"
+#include "checker/generator.h"
+
+namespace tideline::checker {
+namespace {
+
+using std::chrono::milliseconds;
+
+// The number of deferred requests and final reads that are pending at one time.
+constexpr size_t kFinalPhaseWindow = 256;
+
+enum class Purpose : uint8_t {
+  // A generated transaction. It may be abandoned once it certainly has no effect.
+  kOriginal,
+  // Another payload under the id of a request with an unknown outcome. Either it takes the id, so that the
+  // request can never execute, or its conflict proves that the request has executed.
+  kFence,
+  // A resend, a look-up, a reused id or a final read. It is sent until it gets a definite answer.
+  kVerification,
+};
+
+struct PendingRequest {
+  Purpose purpose = Purpose::kOriginal;
+  // kFence.
+  RequestIndex fenced_request = 0;
+  Time due_time;
+  std::optional<SendIndex> awaited_send;
+  SiteId site = 0;
+  uint64_t age = 0;
+  int send_count = 0;
+  int aborted_count = 0;
+
+  bool may_have_executed() const { return send_count > aborted_count; }
+};
+
+Transaction make_look_up(const Transaction& original) {
+  return {
+      .operations = {{OperationKind::kLookUp, original.operations.front().partition, original.request_id}}};
+}
+
+Transaction make_fence(const Transaction& original) {
+  return {.request_id = original.request_id,
+          .operations = {{OperationKind::kDelete, original.operations.front().partition, "unused"}}};
+}
+
+// Changes one field of the last operation, which the payload digest must notice.
+Transaction make_changed_payload(Transaction transaction) {
+  Operation& operation = transaction.operations.back();
+  if (operation.kind == OperationKind::kAdd) {
+    operation.amount ^= 1;
+  } else if (operation.has_value()) {
+    operation.value = Value::make_bytes("changed");
+  } else if (operation.is_range()) {
+    operation.is_reverse = !operation.is_reverse;
+  } else {
+    operation.item = "changed";
+  }
+  return transaction;
+}
+
+}  // namespace
+
+class Workload::Implementation {
+ public:
+  Implementation(const Topology& topology, const WorkloadOptions& options)
+      : topology_(topology),
+        send_timeout_(options.send_timeout),
+        random_(~options.seed),
+        generator_(topology, options) {}
+
+  OutgoingSend start_request(Time now) {
+    TIDELINE_CHECK(!is_final_phase_);
+    const RequestIndex request = history_.add_request(generator_.generate_transaction());
+    OutgoingSend send = send_request(request, now);
+    // A second send through another site races with the first.
+    if (!send.transaction.request_id.empty() && random_.draw_chance(4)) {
+      pending_[request].awaited_send.reset();
+      schedule_send(request, now + random_.draw_duration({}, milliseconds(40)));
+    }
+    return send;
+  }
+
+  std::optional<OutgoingSend> take_due_send(Time now) {
+    if (is_final_phase_) start_final_requests(now);
+    while (!timers_.empty() && timers_.begin()->first <= now) {
+      const RequestIndex request = timers_.begin()->second;
+      if (!pending_[request].awaited_send) return send_request(request, now);
+      handle_unknown_outcome(request, now);
+    }
+    return std::nullopt;
+  }
+
+  void record_answer(SendIndex send, const Answer& answer, Time now) {
+    const bool is_extra = history_.get_sends().at(send).response != kNoEvent;
+    history_.record_answer(send, answer, now);
+    const RequestIndex request = history_.get_sends()[send].request;
+    const Outcome outcome = answer.verdict.outcome;
+    const auto pending = pending_.find(request);
+    if (is_extra || pending == pending_.end()) return;
+    if (outcome == Outcome::kCommitted && pending->second.purpose == Purpose::kOriginal) {
+      generator_.observe_commit(history_.get_transaction(request), answer.verdict);
+    }
+    if (!answer.is_final) return;
+    if (outcome == Outcome::kUnknown) return record_lost_send(send, now);
+    if (outcome == Outcome::kAborted) return handle_abort(request, send, answer, now);
+
+    const PendingRequest finished = remove_request(request);
+    if (finished.purpose == Purpose::kFence && outcome == Outcome::kIdConflict) {
+      add_verification(finished.fenced_request, now);
+    } else if (finished.purpose == Purpose::kOriginal) {
+      verify_outcome_later(request, now);
+    }
+  }
+
+  void record_lost_send(SendIndex send, Time now) {
+    const RequestIndex request = history_.get_sends().at(send).request;
+    const auto pending = pending_.find(request);
+    if (pending != pending_.end() && pending->second.awaited_send == send)
+      handle_unknown_outcome(request, now);
+  }
+
+  void begin_final_phase(Time now) {
+    is_final_phase_ = true;
+    for (const auto& [request, pending] : pending_) {
+      if (!pending.awaited_send) schedule_send(request, std::min(now, pending.due_time));
+    }
+  }
+
+  bool is_finished() const { return are_final_reads_generated_ && pending_.empty(); }
+  size_t get_pending_count() const { return pending_.size(); }
+  const History& get_history() const { return history_; }
+
+  std::string describe_pending_requests() const {
+    constexpr size_t kMaxRequestCount = 5;
+    constexpr ptrdiff_t kMaxSendCount = 4;
+    std::vector<SendIndex> sends;
+    size_t request_count = 0;
+    for (const auto& [request, pending] : pending_) {
+      if (request_count++ == kMaxRequestCount) break;
+      const auto first = std::ssize(sends);
+      for (auto send = static_cast<SendIndex>(history_.get_sends().size());
+           send-- > 0 && std::ssize(sends) - first < kMaxSendCount;) {
+        if (history_.get_sends()[send].request == request) sends.insert(sends.begin() + first, send);
+      }
+    }
+    return describe_sends(history_, sends);
+  }
+
+ private:
+  OutgoingSend send_request(RequestIndex request, Time now) {
+    PendingRequest& pending = pending_[request];
+    Transaction transaction = history_.get_transaction(request);
+    transaction.age = pending.age;
+    const size_t site_count = topology_.sites.size();
+    if (pending.send_count++ > 0) {
+      pending.site =
+          static_cast<SiteId>((pending.site + 1 + random_.draw_index(site_count - 1)) % site_count);
+    } else if (random_.draw_chance(50)) {
+      const ShardId origin = topology_.find_shard(transaction.operations.front().partition);
+      pending.site = topology_.nodes[topology_.shards[origin].replicas.front()].site;
+    } else {
+      pending.site = static_cast<SiteId>(random_.draw_index(site_count));
+    }
+    pending.awaited_send = history_.record_send(request, now);
+    schedule_send(request, now + send_timeout_);
+    return {*pending.awaited_send, pending.site, std::move(transaction)};
+  }
+
+  void handle_abort(RequestIndex request, SendIndex send, const Answer& answer, Time now) {
+    PendingRequest& pending = pending_[request];
+    ++pending.aborted_count;
+    if (answer.age != 0) pending.age = answer.age;
+    if (pending.awaited_send != send) return;
+    pending.awaited_send.reset();
+    if (pending.purpose == Purpose::kOriginal && !pending.may_have_executed() && random_.draw_chance(35)) {
+      // Nothing of an abandoned request may ever appear, not even its id.
+      remove_request(request);
+      const Transaction transaction = history_.get_transaction(request);
+      if (!transaction.request_id.empty() && random_.draw_chance(10)) {
+        deferred_requests_.push_back(history_.add_request(make_look_up(transaction)));
+      }
+      return;
+    }
+    schedule_send(request, now + milliseconds(answer.retry_after_ms) + draw_backoff(pending));
+  }
+
+  void handle_unknown_outcome(RequestIndex request, Time now) {
+    PendingRequest& pending = pending_[request];
+    pending.awaited_send.reset();
+    schedule_send(request, now + draw_backoff(pending));
+    if (pending.purpose != Purpose::kOriginal) return;
+    const Transaction transaction = history_.get_transaction(request);
+    const int choice = random_.draw_integer(0, 99);
+    if (transaction.request_id.empty()) {
+      if (choice < 50) remove_request(request);
+    } else if (choice < 10) {
+      remove_request(request);
+      const RequestIndex fence = history_.add_request(make_fence(transaction));
+      pending_[fence] = {.purpose = Purpose::kFence, .fenced_request = request};
+      schedule_send(fence, now + random_.draw_duration({}, milliseconds(1000)));
+    } else if (choice < 15) {
+      add_verification(history_.add_request(make_look_up(transaction)), now);
+    }
+  }
+
+  // Repeats some confirmed writes: as a resend, a look-up or another payload, soon or after all faults.
+  void verify_outcome_later(RequestIndex request, Time now) {
+    if (!random_.draw_chance(10)) return;
+    const Transaction transaction = history_.get_transaction(request);
+    if (transaction.request_id.empty()) return;
+    const int choice = random_.draw_integer(0, 9);
+    if (choice < 3) request = history_.add_request(make_look_up(transaction));
+    if (choice > 7) request = history_.add_request(make_changed_payload(transaction));
+    if (random_.draw_chance(25)) return deferred_requests_.push_back(request);
+    add_verification(request,
+                     now + random_.draw_duration({}, milliseconds(random_.draw_chance(50) ? 0 : 1000)));
+  }
+
+  // The final reads start once no write can execute any more, so that they must show all committed data.
+  void start_final_requests(Time now) {
+    for (; !deferred_requests_.empty() && pending_.size() < kFinalPhaseWindow;
+         deferred_requests_.pop_back()) {
+      add_verification(deferred_requests_.back(), now);
+    }
+    are_outcomes_known_ |= pending_.empty();
+    while (are_outcomes_known_ && !are_final_reads_generated_ && pending_.size() < kFinalPhaseWindow) {
+      const std::optional<Transaction> read = generator_.generate_final_read();
+      are_final_reads_generated_ = !read;
+      if (read) add_verification(history_.add_request(*read), now);
+    }
+  }
+
+  Duration draw_backoff(const PendingRequest& pending) {
+    return random_.draw_duration(milliseconds(1), milliseconds(10) * (1 << std::min(pending.send_count, 5)));
+  }
+
+  void add_verification(RequestIndex request, Time due_time) {
+    pending_[request].purpose = Purpose::kVerification;
+    schedule_send(request, due_time);
+  }
+
+  void schedule_send(RequestIndex request, Time due_time) {
+    timers_.erase({std::exchange(pending_[request].due_time, due_time), request});
+    timers_.emplace(due_time, request);
+  }
+
+  PendingRequest remove_request(RequestIndex request) {
+    const PendingRequest pending = pending_.extract(request).mapped();
+    timers_.erase({pending.due_time, request});
+    return pending;
+  }
+
+  Topology topology_;
+  Duration send_timeout_;
+  Random random_;
+  Generator generator_;
+  History history_;
+
+  absl::btree_map<RequestIndex, PendingRequest> pending_;
+  // One entry for each pending request: its next send, or the timeout of its awaited send.
+  absl::btree_set<std::pair<Time, RequestIndex>> timers_;
+  // Verifications that wait for the final phase.
+  std::vector<RequestIndex> deferred_requests_;
+  bool is_final_phase_ = false;
+  bool are_outcomes_known_ = false;
+  bool are_final_reads_generated_ = false;
+};
+
+Workload::Workload(const Topology& topology, const WorkloadOptions& options)
+    : implementation_(std::make_unique<Implementation>(topology, options)) {}
+Workload::~Workload() = default;
+
+OutgoingSend Workload::start_request(Time now) { return implementation_->start_request(now); }
+std::optional<OutgoingSend> Workload::take_due_send(Time now) { return implementation_->take_due_send(now); }
+void Workload::record_answer(SendIndex send, const Answer& answer, Time now) {
+  implementation_->record_answer(send, answer, now);
+}
+void Workload::record_lost_send(SendIndex send, Time now) { implementation_->record_lost_send(send, now); }
+void Workload::begin_final_phase(Time now) { implementation_->begin_final_phase(now); }
+bool Workload::is_finished() const { return implementation_->is_finished(); }
+size_t Workload::get_pending_count() const { return implementation_->get_pending_count(); }
+std::string Workload::describe_pending_requests() const {
+  return implementation_->describe_pending_requests();
+}
+const History& Workload::get_history() const { return implementation_->get_history(); }
+
+}  // namespace tideline::checker
