@@ -4,9 +4,9 @@
 #include <coroutine>
 #include <exception>
 #include <functional>
+#include <optional>
 #include <string>
 #include <string_view>
-#include <utility>
 #include <vector>
 
 #include "tideline/transaction.h"
@@ -19,14 +19,16 @@ class Attempt;
 template <typename T>
 struct [[nodiscard]] PendingRead {
   Attempt* attempt = nullptr;
-  std::function<T()> get_result;
+  // Returns the result, or nothing if the attempt has yet to fetch data for it.
+  std::function<std::optional<T>()> try_read;
+  std::optional<T> result;
 
-  bool await_ready() const;
-  void await_suspend(std::coroutine_handle<> coroutine) const;
-  T await_resume() const { return get_result(); }
+  bool await_ready();
+  void await_suspend(std::coroutine_handle<> coroutine);
+  T await_resume();
 };
 
-// One execution of a transaction body. Reads are provisional, repeatable, and see the body's earlier writes
+// One execution of a transaction body. Reads are provisional, and see the body's earlier writes
 // except stamped puts. Writes are buffered until the body returns. It is not thread-safe.
 class InteractiveTransaction {
  public:
@@ -56,15 +58,22 @@ class InteractiveTransaction {
 // The return type of a coroutine that is the body of Client::transact_async. The coroutine may await only
 // get_async and scan_async.
 struct [[nodiscard]] BodyTask {
+  struct promise_type;  // NOLINT(readability-identifier-naming): the language requires this name.
+
+  // Destroys the coroutine and then calls promise_type::on_end.
+  struct FinalAwaiter : std::suspend_always {
+    static void await_suspend(std::coroutine_handle<promise_type> coroutine) noexcept;
+  };
+
   struct promise_type {
-    // Called when the body has ended, with the exception that ended it, if any.
     std::function<void(std::exception_ptr)> on_end;
+    std::exception_ptr exception;
 
     BodyTask get_return_object() { return {std::coroutine_handle<promise_type>::from_promise(*this)}; }
-    std::suspend_always initial_suspend() noexcept { return {}; }
-    std::suspend_never final_suspend() noexcept { return {}; }
-    void return_void() const { on_end(nullptr); }
-    void unhandled_exception() const { on_end(std::current_exception()); }
+    static std::suspend_always initial_suspend() noexcept { return {}; }
+    static FinalAwaiter final_suspend() noexcept { return {}; }
+    void return_void() {}
+    void unhandled_exception() { exception = std::current_exception(); }
   };
 
   std::coroutine_handle<promise_type> coroutine;

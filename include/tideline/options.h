@@ -27,7 +27,7 @@ struct ClientOptions {
   std::optional<TlsOptions> tls;
   // The default for RequestOptions::timeout.
   std::chrono::milliseconds timeout{10'000};
-  // An endpoint is avoided if it gives no sign of life, or confirms nothing, for this long.
+  // Requests move to another endpoint if the current one confirms nothing for this long.
   std::chrono::milliseconds failover_timeout{1'000};
   // While requests arrive faster than this, they are sent in batches at this interval. A request that finds
   // the client idle is sent at once.

@@ -1,0 +1,141 @@
+#include "client/attempt.h"
+
+#include <ranges>
+
+#include "model/limits.h"
+
+namespace tideline::client {
+namespace {
+
+// Splits `range` after `last_item`, in scan order. `range` becomes the second part, and the first is
+// returned.
+OwnedRange split_range(OwnedRange& range, const std::string& last_item) {
+  OwnedRange first = range;
+  if (range.is_reverse) {
+    first.start = range.end = last_item;
+  } else {
+    first.end = range.start = last_item + '\0';
+  }
+  return first;
+}
+
+}  // namespace
+
+Value BufferedWrite::apply_to(const Value& stored_value) const {
+  Value value = base.value_or(stored_value);
+  for (const Value& delta : deltas) {
+    int64_t sum = 0;
+    if (value.is_present() && value.kind != delta.kind) continue;
+    if (__builtin_add_overflow(value.integer, delta.integer, &sum)) continue;
+    value.kind = delta.kind;
+    value.integer = sum;
+    value.bytes += delta.bytes;
+  }
+  return value;
+}
+
+void Attempt::queue_get(const Key& key) {
+  const auto [entry, is_new] = values_.try_emplace(key);
+  if (!is_new) return;
+  queued_reads_.get(key.first, key.second);
+  read_handlers_.emplace_back(
+      [&stored = entry->second](const ReadResult& read) { stored.value = read.value; });
+}
+
+std::optional<Value> Attempt::try_get(const Key& key) {
+  const auto write = buffered_writes_.find(key);
+  const bool is_written = write != buffered_writes_.end();
+  if (is_written && write->second.base) return write->second.apply_to({});
+  queue_get(key);
+  StoredValue& stored = values_.at(key);
+  if (!stored.value) return std::nullopt;
+  stored.is_observed = true;
+  return is_written ? write->second.apply_to(*stored.value) : *stored.value;
+}
+
+const std::vector<Row>* Attempt::find_or_queue_scan(const OwnedRange& range) {
+  const auto [entry, is_new] = scans_.try_emplace(range);
+  StoredRows& rows = entry->second;
+  if (is_new) {
+    queued_reads_.scan(range.partition, range.get_view());
+    read_handlers_.emplace_back([&rows](const ReadResult& read) { rows = read.rows; });
+  }
+  return rows ? &*rows : nullptr;
+}
+
+auto Attempt::get_writes_in(const OwnedRange& range) const {
+  const Key end_key = range.end.empty() ? Key(range.partition + '\0', "")
+                                        : Key(range.partition, std::max(range.start, range.end));
+  return std::ranges::subrange(buffered_writes_.lower_bound({range.partition, range.start}),
+                               buffered_writes_.lower_bound(end_key));
+}
+
+void Attempt::append_merged_rows(const OwnedRange& range, const std::vector<Row>& stored_rows,
+                                 std::vector<Row>& rows) const {
+  std::map<std::string_view, Value> values;
+  for (const Row& row : stored_rows) values.emplace(row.item, row.value);
+  for (const auto& [key, write] : get_writes_in(range))
+    values[key.second] = write.apply_to(values[key.second]);
+  const auto first_index = std::ssize(rows);
+  for (auto& [item, value] : values) {
+    if (value.is_present()) rows.push_back({std::string(item), std::move(value)});
+  }
+  if (range.is_reverse) std::reverse(rows.begin() + first_index, rows.end());
+}
+
+std::optional<std::vector<Row>> Attempt::try_scan(const OwnedRange& range) {
+  const size_t limit = range.limit == 0 ? ScanRange().limit : range.limit;
+  OwnedRange remainder = range;
+  // Each buffered write may hide one stored row. A limit that is too large is left for the node to refuse.
+  const size_t write_count = std::ranges::distance(get_writes_in(range));
+  remainder.limit = static_cast<uint32_t>(std::max(limit, std::min(limit + write_count, kMaxScanLimit)));
+  std::vector<Row> rows;
+  for (bool has_more = true; has_more && rows.size() < limit;) {
+    const std::vector<Row>* stored_rows = find_or_queue_scan(remainder);
+    if (stored_rows == nullptr) return std::nullopt;
+    // An empty end means no bound, so a reverse scan that reached the empty item cannot be continued.
+    has_more =
+        stored_rows->size() == remainder.limit && !(range.is_reverse && stored_rows->back().item.empty());
+    append_merged_rows(has_more ? split_range(remainder, stored_rows->back().item) : remainder, *stored_rows,
+                       rows);
+  }
+  if (rows.size() > limit) rows.resize(limit);
+  return rows;
+}
+
+void Attempt::fetch_until(std::function<bool()> is_done, std::function<void()> on_end) {
+  const Submission submission = read_submission_;
+  read_submission_.delay = {};
+  auto handle_result = [this, is_done = std::move(is_done),
+                        on_end = std::move(on_end)](const Result& result) {
+    store_reads(result);
+    if (failure_ || is_done()) return on_end();
+    fetch_until(is_done, on_end);
+  };
+  dispatcher_.submit_request(queued_reads_, submission, {.on_final = std::move(handle_result)});
+}
+
+void Attempt::store_reads(const Result& result) {
+  if (!result.is_committed()) {
+    failure_ = result;
+  } else if (result.reads.size() != read_handlers_.size()) {
+    failure_ = Result{.message = "the node did not return one result for each read"};
+  } else {
+    for (size_t index = 0; index < read_handlers_.size(); ++index) read_handlers_[index](result.reads[index]);
+  }
+  queued_reads_.clear();
+  read_handlers_.clear();
+}
+
+Transaction Attempt::make_checks() const {
+  Transaction checks;
+  for (const auto& [key, stored] : values_) {
+    if (stored.is_observed && stored.value) checks.check_equals(key.first, key.second, *stored.value);
+  }
+  for (const auto& [range, rows] : scans_) {
+    if (rows) checks.check_range(range.partition, range.get_view(), *rows);
+  }
+  return checks;
+}
+
+}  // namespace tideline::client

@@ -1,0 +1,95 @@
+// The reads and buffered writes of one execution of an interactive transaction's body. Not thread-safe.
+#pragma once
+
+#include <compare>
+#include <functional>
+#include <map>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "client/dispatcher.h"
+
+namespace tideline::client {
+
+// A ScanRange that owns its bytes.
+struct OwnedRange {
+  std::string partition;
+  std::string start;
+  std::string end;
+  uint32_t limit = 0;
+  bool is_reverse = false;
+
+  ScanRange get_view() const { return {start, end, limit, is_reverse}; }
+  auto operator<=>(const OwnedRange&) const = default;
+};
+
+// The combined effect of the buffered writes to one key.
+struct BufferedWrite {
+  // Set after a put or a delete, which make the stored value irrelevant.
+  std::optional<Value> base;
+  // Integers to add and bytes to append, in order.
+  std::vector<Value> deltas;
+
+  // A delta that would reject the transaction has no effect.
+  Value apply_to(const Value& stored_value) const;
+};
+
+class Attempt {
+ public:
+  using Key = std::pair<std::string, std::string>;
+
+  // `read_submission` has the deadline of all reads, and the delay of the first.
+  Attempt(Dispatcher& dispatcher, const Submission& read_submission)
+      : dispatcher_(dispatcher), read_submission_(read_submission) {}
+
+  // These return nothing if they lack stored data, and then queue the read of that data.
+  std::optional<Value> try_get(const Key& key);
+  std::optional<std::vector<Row>> try_scan(const OwnedRange& range);
+  void queue_get(const Key& key);
+
+  // Sends the queued reads until `is_done` returns true or a read fails, and then calls `on_end`. Both run on
+  // the dispatcher's thread.
+  void fetch_until(std::function<bool()> is_done, std::function<void()> on_end);
+  // The result of the read that failed.
+  const std::optional<Result>& get_failure() const { return failure_; }
+  Dispatcher& get_dispatcher() const { return dispatcher_; }
+
+  // The caller appends each write to get_writes(), and describes it with one of these.
+  void buffer_value(Key key, Value value) { buffered_writes_[std::move(key)] = {std::move(value)}; }
+  void buffer_delta(Key key, Value delta) {
+    buffered_writes_[std::move(key)].deltas.push_back(std::move(delta));
+  }
+  Transaction& get_writes() { return writes_; }
+
+  // Returns one check for each read whose result the body has seen.
+  Transaction make_checks() const;
+
+ private:
+  struct StoredValue {
+    std::optional<Value> value;
+    // A prefetched value that the body never reads needs no check.
+    bool is_observed = false;
+  };
+  using StoredRows = std::optional<std::vector<Row>>;
+
+  const std::vector<Row>* find_or_queue_scan(const OwnedRange& range);
+  // Returns the buffered writes to the items of `range`, in ascending order.
+  auto get_writes_in(const OwnedRange& range) const;
+  void append_merged_rows(const OwnedRange& range, const std::vector<Row>& stored_rows,
+                          std::vector<Row>& rows) const;
+  void store_reads(const Result& result);
+
+  Dispatcher& dispatcher_;
+  Submission read_submission_;
+  std::map<Key, StoredValue> values_;
+  std::map<OwnedRange, StoredRows> scans_;
+  // The next read request, and where the result of each of its operations goes.
+  Transaction queued_reads_;
+  std::vector<std::function<void(const ReadResult&)>> read_handlers_;
+  std::optional<Result> failure_;
+  std::map<Key, BufferedWrite> buffered_writes_;
+  Transaction writes_;
+};
+
+}  // namespace tideline::client

@@ -1,0 +1,127 @@
+#include "client/dispatcher.h"
+
+#include <pthread.h>
+
+#include <stdexcept>
+
+namespace tideline::client {
+namespace {
+
+// Bounds one round of event handling, so that a flood of answers does not delay sends.
+constexpr auto kMaxEventHandlingTime = std::chrono::milliseconds(1);
+
+thread_local const Dispatcher* running_dispatcher = nullptr;
+
+gpr_timespec convert_deadline(Clock::time_point deadline) {
+  const Clock::time_point now = Clock::now();
+  if (deadline <= now) return gpr_inf_past(GPR_CLOCK_MONOTONIC);
+  return gpr_time_add(gpr_now(GPR_CLOCK_MONOTONIC),
+                      gpr_time_from_nanos(std::chrono::nanoseconds(deadline - now).count(), GPR_TIMESPAN));
+}
+
+}  // namespace
+
+Dispatcher::Dispatcher(const ClientOptions& options)
+    : default_timeout_(options.timeout),
+      batch_interval_(options.batch_interval),
+      pool_(options.max_pending_requests, options.max_pending_bytes,
+            [this] {
+              if (!is_wake_pending_.exchange(true))
+                wake_alarm_.Set(&queue_, convert_deadline({}), &wake_alarm_);
+            }),
+      tracker_(options, queue_) {
+  if (options.max_pending_requests == 0 || options.max_pending_bytes == 0) {
+    throw std::invalid_argument("max_pending_requests and max_pending_bytes must be positive");
+  }
+  thread_ = std::thread([this] {
+    pthread_setname_np(pthread_self(), "tideline-client");
+    running_dispatcher = this;
+    run_loop();
+    shut_down();
+  });
+}
+
+void Dispatcher::stop_thread() {
+  pool_.request_stop();
+  thread_.join();
+}
+
+Submission Dispatcher::make_submission(RequestKind kind, const RequestOptions& options) const {
+  return {kind, options.request_id, get_deadline(options.timeout.value_or(default_timeout_)),
+          options.allow_resend};
+}
+
+bool Dispatcher::submit_request(const Transaction& transaction, const Submission& submission,
+                                Callbacks&& callbacks, FullPolicy policy) {
+  if (policy == FullPolicy::kWait && running_dispatcher == this) policy = FullPolicy::kExceed;
+  return pool_.add_request(transaction, submission, std::move(callbacks), policy);
+}
+
+void Dispatcher::check_may_block(std::string_view name) const {
+  if (running_dispatcher != this) return;
+  throw std::logic_error(std::string(name) + " blocks, so a callback or a coroutine must not call it");
+}
+
+void Dispatcher::run_loop() {
+  Clock::time_point last_send_time;
+  while (admit_new_requests()) {
+    const Clock::time_point now = Clock::now();
+    const Clock::time_point update_time = tracker_.get_endpoints().update_endpoints(now);
+    tracker_.run_timers(now);
+    const size_t request_count = tracker_.send_batch(now);
+    pool_.release_requests(tracker_.get_ended_requests());
+
+    const bool is_loaded =
+        request_count > 1 || (request_count == 1 && now - last_send_time < batch_interval_);
+    if (request_count > 0) last_send_time = now;
+    if (is_loaded && !tracker_.has_queued_requests()) {
+      std::this_thread::sleep_until(now + batch_interval_);
+      handle_events(now);
+    } else {
+      handle_events(pool_.begin_wait() ? std::min(update_time, tracker_.get_next_timer()) : now);
+    }
+  }
+}
+
+bool Dispatcher::admit_new_requests() {
+  new_requests_.clear();
+  const bool is_stop_requested = pool_.take_new_requests(new_requests_);
+  const Clock::time_point now = Clock::now();
+  for (Request* request : new_requests_) tracker_.admit_request(*request, now);
+  return !is_stop_requested;
+}
+
+void Dispatcher::handle_events(Clock::time_point deadline) {
+  void* tag = nullptr;
+  bool is_ok = false;
+  std::optional<Clock::time_point> end_time;
+  while (queue_.AsyncNext(&tag, &is_ok, convert_deadline(deadline)) == grpc::CompletionQueue::GOT_EVENT) {
+    if (!end_time) end_time = Clock::now() + kMaxEventHandlingTime;
+    if (tag == &wake_alarm_) {
+      is_wake_pending_ = false;
+      return;
+    }
+    Stream::handle_event(tag, is_ok);
+    if (Clock::now() >= *end_time) return;
+    deadline = {};
+  }
+}
+
+void Dispatcher::shut_down() {
+  // Callbacks may submit more requests.
+  do {
+    tracker_.end_all_requests();
+    pool_.release_requests(tracker_.get_ended_requests());
+    admit_new_requests();
+  } while (!new_requests_.empty());
+
+  EndpointSet& endpoints = tracker_.get_endpoints();
+  endpoints.cancel_streams();
+  while (!endpoints.destroy_ended_streams() || is_wake_pending_) {
+    handle_events(Clock::now() + std::chrono::seconds(1));
+  }
+  queue_.Shutdown();
+  handle_events({});
+}
+
+}  // namespace tideline::client

@@ -1,0 +1,51 @@
+// The thread of a client and its event loop.
+//
+// An idle dispatcher waits in the completion queue, and a submission wakes it. Under load it instead sleeps
+// for the batch interval and then polls, so that neither submissions nor answers cost a wake-up.
+#pragma once
+
+#include <grpcpp/alarm.h>
+
+#include <thread>
+
+#include "client/request_pool.h"
+#include "client/request_tracker.h"
+
+namespace tideline::client {
+
+// The public methods are thread-safe.
+class Dispatcher {
+ public:
+  explicit Dispatcher(const ClientOptions& options);
+
+  // Ends all requests and joins the thread. It must be called once, before destruction.
+  void stop_thread();
+
+  Submission make_submission(RequestKind kind, const RequestOptions& options) const;
+  // From a callback, FullPolicy::kWait exceeds the bounds, because waiting would deadlock.
+  bool submit_request(const Transaction& transaction, const Submission& submission, Callbacks&& callbacks,
+                      FullPolicy policy = FullPolicy::kWait);
+  // Throws std::logic_error on the dispatcher's thread, where the blocking call `name` would deadlock.
+  void check_may_block(std::string_view name) const;
+
+ private:
+  void run_loop();
+  // Returns false once a stop has been requested.
+  bool admit_new_requests();
+  // Waits for the first event until `deadline`, then handles those that are ready.
+  void handle_events(Clock::time_point deadline);
+  void shut_down();
+
+  const std::chrono::milliseconds default_timeout_;
+  const Clock::duration batch_interval_;
+  grpc::CompletionQueue queue_;
+  grpc::Alarm wake_alarm_;
+  // An alarm may be set again only after its event has been taken from the queue.
+  std::atomic<bool> is_wake_pending_ = false;
+  RequestPool pool_;
+  RequestTracker tracker_;
+  std::vector<Request*> new_requests_;
+  std::thread thread_;
+};
+
+}  // namespace tideline::client

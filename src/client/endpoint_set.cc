@@ -1,0 +1,197 @@
+#include "client/endpoint_set.h"
+
+#include <stdexcept>
+
+#include "client/operation_encoder.h"
+
+namespace tideline::client {
+namespace {
+
+constexpr auto kReconnectInterval = std::chrono::milliseconds(100);
+constexpr size_t kMaxSendBytes = size_t{48} << 20;
+constexpr int kLookUpsPerProbe = 4;
+// A stream that delivers no message for this many failover timeouts is replaced, even with no alternative.
+constexpr int kMaxSilentTimeouts = 10;
+
+bool has_elapsed(const std::optional<Clock::time_point>& start, Clock::duration duration,
+                 Clock::time_point now) {
+  return start && now - *start >= duration;
+}
+
+}  // namespace
+
+void EndpointSet::Endpoint::expect_answer(Clock::time_point now) {
+  if (!unconfirmed_since) unconfirmed_since = now;
+  if (!silent_since) silent_since = now;
+}
+
+EndpointSet::EndpointSet(const ClientOptions& options, grpc::CompletionQueue& queue,
+                         Stream::Listener& listener)
+    : failover_timeout_(std::min<std::chrono::milliseconds>(options.failover_timeout, std::chrono::years(1))),
+      probe_interval_(failover_timeout_ / 3),
+      channel_settings_(make_channel_settings(options.tls)),
+      queue_(queue),
+      listener_(listener) {
+  if (options.endpoints.empty()) throw std::invalid_argument("endpoints is empty");
+  if (options.failover_timeout.count() <= 0) throw std::invalid_argument("failover_timeout must be positive");
+  for (const std::string& address : options.endpoints) {
+    // Without this check, gRPC would connect to port 443.
+    const size_t colon = address.find_last_not_of("0123456789");
+    if (colon == std::string::npos || colon == 0 || colon + 1 == address.size() || address[colon] != ':') {
+      throw std::invalid_argument("endpoint '" + address + "' is not HOST:PORT");
+    }
+    endpoints_.push_back({.address = address});
+  }
+}
+
+Clock::time_point EndpointSet::update_endpoints(Clock::time_point now) {
+  destroy_ended_streams();
+  choose_current(now);
+  const Endpoint& current = endpoints_[current_index_];
+  const bool is_current_suspect =
+      is_failed(current, now) || has_elapsed(current.unconfirmed_since, probe_interval_, now);
+  const bool should_probe_all = is_current_suspect || now < probe_all_until_;
+  bool is_idle = current_index_ == 0 && !should_probe_all;
+  for (int index = 0; index < std::ssize(endpoints_); ++index) {
+    end_stream_if_stalled(index, now);
+    if (index <= current_index_ || should_probe_all) connect_if_due(index, now);
+    if (index < current_index_ || should_probe_all) probe_if_due(index, now);
+    is_idle &= endpoints_[index].send_count == 0;
+  }
+  return now +
+         (is_idle ? probe_interval_ : std::min<Clock::duration>(probe_interval_ / 4, kReconnectInterval));
+}
+
+bool EndpointSet::is_failed(const Endpoint& endpoint, Clock::time_point now) const {
+  return !endpoint.error.empty() || has_elapsed(endpoint.unconfirmed_since, failover_timeout_, now);
+}
+
+bool EndpointSet::is_confirming(const Endpoint& endpoint, Clock::time_point now) const {
+  return endpoint.is_open() && endpoint.confirmation_time &&
+         now - *endpoint.confirmation_time < failover_timeout_;
+}
+
+void EndpointSet::choose_current(Clock::time_point now) {
+  const auto choose_first = [&](auto end, const auto& is_eligible) {
+    const auto chosen = std::find_if(endpoints_.begin(), end, is_eligible);
+    if (chosen != end) current_index_ = static_cast<int>(chosen - endpoints_.begin());
+    return chosen != end;
+  };
+  const Endpoint& current = endpoints_[current_index_];
+  const bool has_failed = is_failed(current, now);
+  const auto end = has_failed ? endpoints_.end() : endpoints_.begin() + current_index_;
+  if (choose_first(end, [&](const Endpoint& endpoint) { return is_confirming(endpoint, now); })) return;
+  if (!has_failed || current.is_open()) return;
+  // Without a connection there is nothing to lose, so an untested endpoint is tried at once.
+  if (choose_first(end, [&](const Endpoint& endpoint) { return !is_failed(endpoint, now); })) return;
+  choose_first(end, [](const Endpoint& endpoint) { return endpoint.is_open(); });
+}
+
+void EndpointSet::end_stream_if_stalled(int index, Clock::time_point now) {
+  const Endpoint& endpoint = endpoints_[index];
+  if (!endpoint.stream) return;
+  const bool blocks_requests = index != current_index_ && endpoint.send_count > 0 &&
+                               has_elapsed(endpoint.unconfirmed_since, failover_timeout_, now);
+  if (blocks_requests || has_elapsed(endpoint.silent_since, kMaxSilentTimeouts * failover_timeout_, now)) {
+    listener_.handle_stream_end(
+        index, {grpc::DEADLINE_EXCEEDED, "the node confirmed nothing within failover_timeout"});
+  }
+}
+
+void EndpointSet::connect_if_due(int index, Clock::time_point now) {
+  Endpoint& endpoint = endpoints_[index];
+  if (endpoint.stream || now < endpoint.next_connect_time) return;
+  endpoint.stream = std::make_unique<Stream>(endpoint.address, channel_settings_, queue_, index, listener_);
+  endpoint.next_probe_time = now;
+  endpoint.expect_answer(now);
+}
+
+void EndpointSet::probe_if_due(int index, Clock::time_point now) {
+  Endpoint& endpoint = endpoints_[index];
+  if (now < endpoint.next_probe_time || !endpoint.stream || !endpoint.stream->is_writable()) return;
+  endpoint.next_probe_time = now + probe_interval_;
+  std::string batch;
+  for (int count = 0; count < kLookUpsPerProbe; ++count) {
+    const Transaction look_up = make_look_up("probe-" + std::to_string(generator_()), "probe");
+    // The tag is 0, which no request has.
+    append_message(batch, v1::ExecuteBatch::kTransactionsFieldNumber, [&](auto& fields) {
+      fields.put_raw(look_up.get_encoded_operations());
+      fields.put_unsigned(v1::Transaction::kFinalOnlyFieldNumber, 1);
+    });
+  }
+  write_batch(index, std::move(batch), now);
+}
+
+std::optional<int> EndpointSet::find_alternative(Clock::time_point now) {
+  probe_all_until_ = now + failover_timeout_;
+  const size_t start = generator_();
+  for (size_t offset = 0; offset < endpoints_.size(); ++offset) {
+    const auto index = static_cast<int>((start + offset) % endpoints_.size());
+    if (index != current_index_ && is_confirming(endpoints_[index], now) && can_send(index)) return index;
+  }
+  return std::nullopt;
+}
+
+bool EndpointSet::can_send(int index) const {
+  const Endpoint& endpoint = endpoints_[index];
+  return endpoint.stream && endpoint.stream->is_writable() && endpoint.send_bytes < kMaxSendBytes;
+}
+
+void EndpointSet::write_batch(int index, std::string batch, Clock::time_point now) {
+  endpoints_[index].expect_answer(now);
+  endpoints_[index].stream->write_batch(std::move(batch));
+}
+
+void EndpointSet::record_send_start(int index, size_t byte_count) {
+  ++endpoints_[index].send_count;
+  endpoints_[index].send_bytes += byte_count;
+}
+
+void EndpointSet::record_send_end(int index, size_t byte_count) {
+  --endpoints_[index].send_count;
+  endpoints_[index].send_bytes -= byte_count;
+}
+
+void EndpointSet::record_message(int index, bool has_confirmation, Clock::time_point now) {
+  Endpoint& endpoint = endpoints_[index];
+  endpoint.silent_since.reset();
+  if (has_confirmation) {
+    endpoint.unconfirmed_since.reset();
+    endpoint.confirmation_time = now;
+    endpoint.error.clear();
+  }
+  if (endpoint.send_count > 0) endpoint.expect_answer(now);
+}
+
+void EndpointSet::record_stream_end(int index, const grpc::Status& status, Clock::time_point now) {
+  Endpoint& endpoint = endpoints_[index];
+  retire_stream(endpoint);
+  endpoint.error = status.error_message().empty() ? "the stream ended" : status.error_message();
+  endpoint.unconfirmed_since.reset();
+  endpoint.silent_since.reset();
+  endpoint.confirmation_time.reset();
+  endpoint.next_connect_time = now + kReconnectInterval;
+}
+
+std::string EndpointSet::describe_current() const {
+  const Endpoint& endpoint = endpoints_[current_index_];
+  if (!endpoint.error.empty()) return endpoint.address + ": " + endpoint.error;
+  return endpoint.address + (endpoint.is_open() ? " is connected" : " has not accepted the connection");
+}
+
+void EndpointSet::cancel_streams() {
+  for (Endpoint& endpoint : endpoints_) retire_stream(endpoint);
+}
+
+bool EndpointSet::destroy_ended_streams() {
+  std::erase_if(ended_streams_, [](const auto& stream) { return stream->is_destructible(); });
+  return ended_streams_.empty();
+}
+
+void EndpointSet::retire_stream(Endpoint& endpoint) {
+  if (!endpoint.stream) return;
+  endpoint.stream->cancel();
+  ended_streams_.push_back(std::move(endpoint.stream));
+}
+
+}  // namespace tideline::client

@@ -1,0 +1,88 @@
+// The connections of a client, and the choice of the endpoint that gets its requests. Not thread-safe.
+//
+// Only a confirmed answer shows that a node works: a node that is cut off from the cluster still answers
+// provisionally, and still aborts. If the current endpoint confirms nothing for a third of the failover
+// timeout, all endpoints get probes, which are look-ups on random shards. So a slow shard causes no failover.
+// After the whole timeout, requests move to the first endpoint that has confirmed a probe. Endpoints that
+// precede the current one are always probed, and get the requests back when they confirm.
+#pragma once
+
+#include <memory>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "client/clock.h"
+#include "client/stream.h"
+
+namespace tideline::client {
+
+class EndpointSet {
+ public:
+  // Throws std::invalid_argument if `options` has no usable endpoints or TLS files.
+  EndpointSet(const ClientOptions& options, grpc::CompletionQueue& queue, Stream::Listener& listener);
+
+  // Connects, probes and chooses the current endpoint. It may end streams through the listener. Returns the
+  // time by which it must be called again.
+  Clock::time_point update_endpoints(Clock::time_point now);
+
+  int get_current_index() const { return current_index_; }
+  // Returns the index of a random other endpoint that is writable, if there is one, and probes them all.
+  std::optional<int> find_alternative(Clock::time_point now);
+  // Whether write_batch may be called. A node refuses sends beyond 64 MiB, so they wait here instead.
+  bool can_send(int index) const;
+  void write_batch(int index, std::string batch, Clock::time_point now);
+
+  void record_send_start(int index, size_t byte_count);
+  void record_send_end(int index, size_t byte_count);
+  // Call it after the sends that the message ends have been recorded.
+  void record_message(int index, bool has_confirmation, Clock::time_point now);
+  void record_stream_end(int index, const grpc::Status& status, Clock::time_point now);
+  // Returns the state of the current endpoint, for an error message.
+  std::string describe_current() const;
+
+  void cancel_streams();
+  // Destroys the ended streams that gRPC is done with, and returns whether none is left.
+  bool destroy_ended_streams();
+
+ private:
+  struct Endpoint {
+    std::string address;
+    std::unique_ptr<Stream> stream;
+    // Requests that await their final answer.
+    size_t send_count = 0;
+    size_t send_bytes = 0;
+    // Since when a confirmation is due, and since when any message is.
+    std::optional<Clock::time_point> unconfirmed_since;
+    std::optional<Clock::time_point> silent_since;
+    std::optional<Clock::time_point> confirmation_time;
+    Clock::time_point next_connect_time;
+    Clock::time_point next_probe_time;
+    // Why a stream has ended since the last confirmation.
+    std::string error;
+
+    bool is_open() const { return stream && stream->is_open(); }
+    void expect_answer(Clock::time_point now);
+  };
+
+  bool is_failed(const Endpoint& endpoint, Clock::time_point now) const;
+  bool is_confirming(const Endpoint& endpoint, Clock::time_point now) const;
+  void choose_current(Clock::time_point now);
+  void end_stream_if_stalled(int index, Clock::time_point now);
+  void connect_if_due(int index, Clock::time_point now);
+  void probe_if_due(int index, Clock::time_point now);
+  void retire_stream(Endpoint& endpoint);
+
+  const Clock::duration failover_timeout_;
+  const Clock::duration probe_interval_;
+  const ChannelSettings channel_settings_;
+  grpc::CompletionQueue& queue_;
+  Stream::Listener& listener_;
+  std::vector<Endpoint> endpoints_;
+  std::vector<std::unique_ptr<Stream>> ended_streams_;
+  int current_index_ = 0;
+  Clock::time_point probe_all_until_;
+  std::minstd_rand generator_{std::random_device{}()};
+};
+
+}  // namespace tideline::client

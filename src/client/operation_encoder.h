@@ -1,0 +1,49 @@
+// Appends operations to a Transaction in the wire format of tideline.v1.Operation.
+#pragma once
+
+#include <string_view>
+
+#include "client/wire.h"
+#include "tideline/transaction.h"
+#include "tideline/v1/tideline.pb.h"
+
+namespace tideline::client {
+
+class OperationEncoder {
+ public:
+  // `put_arguments` takes a FieldEncoder, and puts the fields that follow the item.
+  static Transaction& append_operation(Transaction& transaction, v1::Operation::Kind kind,
+                                       std::string_view partition, std::string_view item,
+                                       const auto& put_arguments) {
+    const auto put_prefix = [&](auto& fields) {
+      fields.put_unsigned(v1::Operation::kKindFieldNumber, kind);
+      fields.put_length(v1::Operation::kPartitionFieldNumber, partition.size());
+    };
+    const size_t offset = append_message(transaction.encoded_operations_,
+                                         v1::Transaction::kOperationsFieldNumber, [&](auto& fields) {
+                                           put_prefix(fields);
+                                           fields.put_raw(partition);
+                                           fields.put_bytes(v1::Operation::kItemFieldNumber, item);
+                                           put_arguments(fields);
+                                         });
+    if (transaction.operation_count_++ == 0) {
+      transaction.id_partition_offset_ = offset + get_message_size(put_prefix);
+      transaction.id_partition_size_ = partition.size();
+    }
+    transaction.has_writes_ |= kind >= v1::Operation::PUT && kind <= v1::Operation::STAMPED_PUT;
+    return transaction;
+  }
+
+  static Transaction& append_operation(Transaction& transaction, v1::Operation::Kind kind,
+                                       std::string_view partition, std::string_view item) {
+    return append_operation(transaction, kind, partition, item, [](auto& /*fields*/) {});
+  }
+};
+
+inline Transaction make_look_up(std::string_view partition, std::string_view request_id) {
+  Transaction transaction;
+  OperationEncoder::append_operation(transaction, v1::Operation::LOOK_UP, partition, request_id);
+  return transaction;
+}
+
+}  // namespace tideline::client

@@ -1,0 +1,232 @@
+#include "client/request_tracker.h"
+
+namespace tideline::client {
+namespace {
+
+// A batch is larger only if it has a single request.
+constexpr size_t kMaxBatchBytes = size_t{1} << 20;
+constexpr auto kMinExpiryInterval = std::chrono::milliseconds(10);
+
+bool is_executed(const v1::Answer& answer) {
+  return answer.outcome() == v1::COMMITTED || answer.outcome() == v1::REJECTED;
+}
+
+bool is_confirmation(const v1::Answer& answer) {
+  return !answer.provisional() && (is_executed(answer) || answer.outcome() == v1::NOT_FOUND);
+}
+
+void withdraw_provisional_answer(Request& request) {
+  if (!request.provisional_outcome) return;
+  request.provisional_outcome.reset();
+  ++request.counts.rollback_count;
+  if (request.callbacks.on_rollback) request.callbacks.on_rollback();
+}
+
+}  // namespace
+
+void RequestTracker::admit_request(Request& request, Clock::time_point now) {
+  if (request.get_index() >= requests_.size()) requests_.resize(request.get_index() + 1);
+  requests_[request.get_index()] = &request;
+  next_expiry_time_ = std::min(next_expiry_time_, request.deadline);
+  if (const std::string error = request.find_size_error(); !error.empty()) {
+    end_request(request, Outcome::kInvalid, error);
+  } else if (request.kind == RequestKind::kInteractiveCommit && request.get_size() == 0) {
+    end_request(request, Outcome::kCommitted, {});
+  } else if (request.delay > Clock::duration::zero()) {
+    delayed_sends_.emplace(now + request.delay, request.tag);
+  } else {
+    queued_tags_.push_back(request.tag);
+  }
+}
+
+Request* RequestTracker::find_request(uint64_t tag) const {
+  const auto index = static_cast<uint32_t>(tag);
+  Request* request = index < requests_.size() ? requests_[index] : nullptr;
+  return request != nullptr && request->tag == tag ? request : nullptr;
+}
+
+void RequestTracker::run_timers(Clock::time_point now) {
+  if (now >= next_expiry_time_) expire_requests(now);
+  for (; !delayed_sends_.empty() && delayed_sends_.top().first <= now; delayed_sends_.pop()) {
+    Request* request = find_request(delayed_sends_.top().second);
+    if (request != nullptr && !resend_to_alternative(*request, now)) queued_tags_.push_back(request->tag);
+  }
+}
+
+Clock::time_point RequestTracker::get_next_timer() const {
+  return delayed_sends_.empty() ? next_expiry_time_ : std::min(next_expiry_time_, delayed_sends_.top().first);
+}
+
+void RequestTracker::expire_requests(Clock::time_point now) {
+  Clock::time_point earliest_deadline = Clock::time_point::max();
+  for (Request* request : requests_) {
+    if (request == nullptr) continue;
+    if (request->deadline <= now) {
+      end_unsettled(*request, "the timeout passed");
+    } else {
+      earliest_deadline = std::min(earliest_deadline, request->deadline);
+    }
+  }
+  next_expiry_time_ = std::max(earliest_deadline, now + kMinExpiryInterval);
+  std::erase_if(queued_tags_, [&](uint64_t tag) { return find_request(tag) == nullptr; });
+}
+
+bool RequestTracker::resend_to_alternative(Request& request, Clock::time_point now) {
+  const bool is_contended =
+      request.abort_reason == AbortReason::kConflict || request.abort_reason == AbortReason::kOverloaded;
+  if (is_contended || request.counts.send_count % 2 == 0 ||
+      now - request.first_send_time < alternative_delay_) {
+    return false;
+  }
+  const std::optional<int> endpoint_index = endpoints_.find_alternative(now);
+  if (!endpoint_index) return false;
+  std::string batch;
+  start_send(request, *endpoint_index, batch, now);
+  endpoints_.write_batch(*endpoint_index, std::move(batch), now);
+  return true;
+}
+
+size_t RequestTracker::send_batch(Clock::time_point now) {
+  const int endpoint_index = endpoints_.get_current_index();
+  if (queued_tags_.empty() || !endpoints_.can_send(endpoint_index)) return 0;
+  std::string batch;
+  batch.reserve(std::min(2 * last_batch_bytes_, kMaxBatchBytes));
+  size_t request_count = 0;
+  for (; !queued_tags_.empty(); queued_tags_.pop_front()) {
+    Request* request = find_request(queued_tags_.front());
+    if (request == nullptr || request->deadline <= now) continue;
+    if (!batch.empty() && batch.size() + request->get_size() > kMaxBatchBytes) break;
+    start_send(*request, endpoint_index, batch, now);
+    ++request_count;
+  }
+  last_batch_bytes_ = batch.size();
+  if (request_count > 0) endpoints_.write_batch(endpoint_index, std::move(batch), now);
+  return request_count;
+}
+
+void RequestTracker::start_send(Request& request, int endpoint_index, std::string& batch,
+                                Clock::time_point now) {
+  if (request.counts.send_count++ == 0) request.first_send_time = now;
+  request.endpoint_index = endpoint_index;
+  endpoints_.record_send_start(endpoint_index, request.get_size());
+  request.append_send(batch);
+}
+
+void RequestTracker::end_send(Request& request) {
+  request.advance_tag();
+  if (request.endpoint_index == Request::kNoEndpoint) return;
+  endpoints_.record_send_end(request.endpoint_index, request.get_size());
+  request.endpoint_index = Request::kNoEndpoint;
+}
+
+void RequestTracker::handle_answers(int endpoint_index, const v1::AnswerBatch& batch) {
+  const Clock::time_point now = Clock::now();
+  bool has_confirmation = false;
+  for (const v1::Answer& answer : batch.answers()) {
+    has_confirmation |= is_confirmation(answer);
+    Request* request = find_request(answer.tag());
+    if (request == nullptr || request->endpoint_index != endpoint_index) continue;
+    if (answer.provisional()) {
+      handle_provisional_answer(*request, answer);
+    } else {
+      handle_final_answer(*request, answer, now);
+    }
+  }
+  endpoints_.record_message(endpoint_index, has_confirmation, now);
+}
+
+void RequestTracker::handle_provisional_answer(Request& request, const v1::Answer& answer) {
+  if (!is_executed(answer)) return;
+  if (request.kind == RequestKind::kProvisionalRead && answer.outcome() == v1::COMMITTED) {
+    return end_request(request, answer);
+  }
+  request.fill_result(result_, answer);
+  request.provisional_outcome = result_.outcome;
+  if (request.callbacks.on_provisional) request.callbacks.on_provisional(result_);
+}
+
+void RequestTracker::handle_final_answer(Request& request, const v1::Answer& answer, Clock::time_point now) {
+  switch (answer.outcome()) {
+    case v1::COMMITTED:
+    case v1::REJECTED:
+      return end_request(request, answer);
+    case v1::NOT_FOUND:
+      return end_request(request, Outcome::kUnknown, "no outcome is stored under the request id");
+    case v1::ID_CONFLICT:
+      return end_request(request, Outcome::kIdConflict, "the request id is stored with different operations");
+    case v1::INVALID:
+      return end_request(request, Outcome::kInvalid, answer.error_message());
+    case v1::ABORTED:
+      ++request.counts.abort_count;
+      if (answer.abort_reason() == v1::OVERLOADED) ++request.counts.refusal_count;
+      request.abort_reason = static_cast<AbortReason>(answer.abort_reason());
+      if (answer.age() != 0) request.age = answer.age();
+      break;
+    default:
+      break;
+  }
+  resend_or_end(request, std::chrono::milliseconds(answer.retry_after_ms()), now);
+}
+
+void RequestTracker::handle_stream_end(int endpoint_index, const grpc::Status& status) {
+  const Clock::time_point now = Clock::now();
+  endpoints_.record_stream_end(endpoint_index, status, now);
+  // A node denies a call before it reads any send.
+  const bool is_denied =
+      status.error_code() == grpc::PERMISSION_DENIED || status.error_code() == grpc::UNAUTHENTICATED;
+  for (Request* request : requests_) {
+    if (request == nullptr || request->endpoint_index != endpoint_index) continue;
+    if (is_denied && request->counts.abort_count + 1 == request->counts.send_count) {
+      end_request(*request, Outcome::kInvalid, status.error_message());
+    } else {
+      resend_or_end(*request, {}, now);
+    }
+  }
+}
+
+void RequestTracker::resend_or_end(Request& request, Clock::duration min_delay, Clock::time_point now) {
+  if (!request.allow_resend) return end_unsettled(request, "resends are disabled");
+  end_send(request);
+  withdraw_provisional_answer(request);
+  const Clock::time_point send_time = now + min_delay + draw_backoff(request.counts.send_count);
+  if (send_time >= request.deadline) return end_unsettled(request, "the timeout allows no further send");
+  delayed_sends_.emplace(send_time, request.tag);
+}
+
+void RequestTracker::end_all_requests() {
+  for (Request* request : requests_) {
+    if (request != nullptr) end_unsettled(*request, "the client was destroyed");
+  }
+}
+
+void RequestTracker::end_unsettled(Request& request, std::string_view cause) {
+  std::string message = std::string(cause) + " (sends: " + std::to_string(request.counts.send_count);
+  if (request.counts.abort_count > 0) {
+    message += "; last abort: ";
+    message += to_string(request.abort_reason);
+  }
+  end_request(request, request.get_unsettled_outcome(), message + "; " + endpoints_.describe_current() + ")");
+}
+
+void RequestTracker::end_request(Request& request, Outcome outcome, std::string_view message) {
+  withdraw_provisional_answer(request);
+  request.fill_result(result_, outcome, message);
+  deliver_result(request);
+}
+
+void RequestTracker::end_request(Request& request, const v1::Answer& answer) {
+  const Outcome outcome = answer.outcome() == v1::COMMITTED ? Outcome::kCommitted : Outcome::kRejected;
+  if (request.provisional_outcome != outcome) withdraw_provisional_answer(request);
+  request.fill_result(result_, answer);
+  deliver_result(request);
+}
+
+void RequestTracker::deliver_result(Request& request) {
+  end_send(request);
+  requests_[request.get_index()] = nullptr;
+  if (request.callbacks.on_final) request.callbacks.on_final(result_);
+  request.callbacks = {};
+  ended_requests_.push_back(&request);
+}
+
+}  // namespace tideline::client

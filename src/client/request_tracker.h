@@ -1,0 +1,68 @@
+// The life of requests on the dispatcher's thread: sends, answers, resends, timeouts and callbacks. It holds
+// the retry rule of docs/api.md. Not thread-safe.
+#pragma once
+
+#include <deque>
+#include <queue>
+#include <vector>
+
+#include "client/endpoint_set.h"
+#include "client/request.h"
+
+namespace tideline::client {
+
+class RequestTracker final : public Stream::Listener {
+ public:
+  RequestTracker(const ClientOptions& options, grpc::CompletionQueue& queue)
+      : alternative_delay_(
+            2 * std::min<std::chrono::milliseconds>(options.failover_timeout, std::chrono::years(1))),
+        endpoints_(options, queue, *this) {}
+
+  EndpointSet& get_endpoints() { return endpoints_; }
+  // The requests whose on_final has run. The caller recycles them and clears the vector.
+  std::vector<Request*>& get_ended_requests() { return ended_requests_; }
+
+  void admit_request(Request& request, Clock::time_point now);
+  // Ends requests whose deadline has passed, and queues those whose backoff has.
+  void run_timers(Clock::time_point now);
+  Clock::time_point get_next_timer() const;
+  // Writes one batch of queued requests to the current endpoint if it is writable, and returns their number.
+  size_t send_batch(Clock::time_point now);
+  bool has_queued_requests() const { return !queued_tags_.empty(); }
+  void end_all_requests();
+
+  void handle_answers(int endpoint_index, const v1::AnswerBatch& batch) override;
+  void handle_stream_end(int endpoint_index, const grpc::Status& status) override;
+
+ private:
+  using DelayedSend = std::pair<Clock::time_point, uint64_t>;
+
+  Request* find_request(uint64_t tag) const;
+  void expire_requests(Clock::time_point now);
+  bool resend_to_alternative(Request& request, Clock::time_point now);
+  void start_send(Request& request, int endpoint_index, std::string& batch, Clock::time_point now);
+  void end_send(Request& request);
+  void handle_provisional_answer(Request& request, const v1::Answer& answer);
+  void handle_final_answer(Request& request, const v1::Answer& answer, Clock::time_point now);
+  void resend_or_end(Request& request, Clock::duration min_delay, Clock::time_point now);
+  void end_unsettled(Request& request, std::string_view cause);
+  void end_request(Request& request, Outcome outcome, std::string_view message);
+  void end_request(Request& request, const v1::Answer& answer);
+  void deliver_result(Request& request);
+
+  // After this long, every second resend goes to another node, in case only this one cannot reach a shard.
+  const Clock::duration alternative_delay_;
+  EndpointSet endpoints_;
+  // Indexed by Request::get_index. An element is null unless its request is active.
+  std::vector<Request*> requests_;
+  std::deque<uint64_t> queued_tags_;
+  std::priority_queue<DelayedSend, std::vector<DelayedSend>, std::greater<>> delayed_sends_;
+  // There is no timer per request: all requests are scanned when the earliest deadline may have passed.
+  Clock::time_point next_expiry_time_ = Clock::time_point::max();
+  std::vector<Request*> ended_requests_;
+  size_t last_batch_bytes_ = 0;
+  // Passed to every callback, so that its buffers are reused.
+  Result result_;
+};
+
+}  // namespace tideline::client

@@ -1,0 +1,93 @@
+#include "tideline/result.h"
+
+#include <algorithm>
+#include <stdexcept>
+
+namespace tideline::client {
+namespace {
+
+const ReadResult& find_read(const Result& result, size_t operation_index) {
+  const auto read = std::ranges::lower_bound(result.reads, operation_index, {}, &ReadResult::operation_index);
+  if (read == result.reads.end() || read->operation_index != operation_index) {
+    throw std::out_of_range("operation " + std::to_string(operation_index) +
+                            " returned no data; the result is " + result.to_string());
+  }
+  return *read;
+}
+
+}  // namespace
+
+const Value& Result::get_value(size_t operation_index) const {
+  return find_read(*this, operation_index).value;
+}
+
+const std::vector<Row>& Result::get_rows(size_t operation_index) const {
+  return find_read(*this, operation_index).rows;
+}
+
+std::string Result::to_string() const {
+  std::string text(client::to_string(outcome));
+  if (outcome == Outcome::kRejected) {
+    text += ": operation " + std::to_string(failed_operation) + ": ";
+    text += client::to_string(reject_reason);
+  }
+  if (!message.empty()) text += ": " + message;
+  return text;
+}
+
+std::string_view to_string(Outcome outcome) {
+  switch (outcome) {
+    case Outcome::kCommitted:
+      return "committed";
+    case Outcome::kRejected:
+      return "rejected";
+    case Outcome::kAborted:
+      return "aborted";
+    case Outcome::kInvalid:
+      return "invalid";
+    case Outcome::kIdConflict:
+      return "id conflict";
+    default:
+      return "unknown";
+  }
+}
+
+std::string_view to_string(RejectReason reason) {
+  switch (reason) {
+    case RejectReason::kCheckFailed:
+      return "check failed";
+    case RejectReason::kBelowMin:
+      return "result below min";
+    case RejectReason::kAboveMax:
+      return "result above max";
+    case RejectReason::kOverflow:
+      return "integer overflow";
+    case RejectReason::kMissingKey:
+      return "key does not exist";
+    case RejectReason::kWrongType:
+      return "value has the wrong type";
+    case RejectReason::kValueTooLarge:
+      return "value too large";
+    case RejectReason::kResultTooLarge:
+      return "results too large";
+    default:
+      return "unspecified";
+  }
+}
+
+std::string_view to_string(AbortReason reason) {
+  switch (reason) {
+    case AbortReason::kRolledBack:
+      return "rolled back";
+    case AbortReason::kConflict:
+      return "conflict";
+    case AbortReason::kOverloaded:
+      return "overloaded";
+    case AbortReason::kUnavailable:
+      return "unavailable";
+    default:
+      return "unspecified";
+  }
+}
+
+}  // namespace tideline::client

@@ -1,0 +1,108 @@
+#include "client/stream.h"
+
+#include <fstream>
+#include <sstream>
+#include <stdexcept>
+
+namespace tideline::client {
+namespace {
+
+// The reused message keeps the largest buffer that each of its fields has held, so it is renewed at times.
+constexpr size_t kReadsPerMessageRenewal = 256;
+
+std::string read_pem_file(const std::string& path) {
+  if (path.empty()) return {};
+  std::ostringstream contents;
+  contents << std::ifstream(path).rdbuf();
+  if (!contents) throw std::invalid_argument("TLS file '" + path + "' is unreadable or empty");
+  return contents.str();
+}
+
+}  // namespace
+
+ChannelSettings make_channel_settings(const std::optional<TlsOptions>& tls) {
+  ChannelSettings settings{grpc::InsecureChannelCredentials()};
+  settings.arguments.SetMaxReceiveMessageSize(32 << 20);
+  // Each stream connects anew, without the reconnection backoff of an earlier one.
+  settings.arguments.SetInt(GRPC_ARG_USE_LOCAL_SUBCHANNEL_POOL, 1);
+  // Only the dispatcher resends, so that its count of sends is exact.
+  settings.arguments.SetInt(GRPC_ARG_ENABLE_RETRIES, 0);
+  settings.arguments.SetInt(GRPC_ARG_ENABLE_HTTP_PROXY, 0);
+  // The keepalive timeout also sets TCP_USER_TIMEOUT, which ends a write to a node that has stopped reading.
+  settings.arguments.SetInt(GRPC_ARG_KEEPALIVE_TIME_MS, 600'000);
+  settings.arguments.SetInt(GRPC_ARG_KEEPALIVE_TIMEOUT_MS, 10'000);
+  if (!tls) return settings;
+  if (tls->certificate_file.empty() != tls->key_file.empty()) {
+    throw std::invalid_argument("TLS certificate_file and key_file must be set together");
+  }
+  settings.credentials = grpc::SslCredentials(
+      {read_pem_file(tls->ca_file), read_pem_file(tls->key_file), read_pem_file(tls->certificate_file)});
+  if (!tls->server_name.empty()) settings.arguments.SetSslTargetNameOverride(tls->server_name);
+  return settings;
+}
+
+Stream::Stream(const std::string& address, const ChannelSettings& settings, grpc::CompletionQueue& queue,
+               int endpoint_index, Listener& listener)
+    : endpoint_index_(endpoint_index), listener_(&listener) {
+  grpc::TemplatedGenericStub<grpc::ByteBuffer, v1::AnswerBatch> stub(
+      grpc::CreateCustomChannel(address, settings.credentials, settings.arguments));
+  call_ = stub.PrepareCall(&context_, "/tideline.v1.Tideline/ExecuteStream", &queue);
+  call_->StartCall(begin_operation(start_completion_));
+}
+
+void Stream::handle_event(void* tag, bool is_ok) {
+  const auto& completion = *static_cast<Completion*>(tag);
+  --completion.stream->pending_operation_count_;
+  (completion.stream->*completion.handler)(is_ok);
+}
+
+void Stream::write_batch(std::string batch) {
+  auto* bytes = new std::string(std::move(batch));
+  const grpc::Slice slice(
+      bytes->data(), bytes->size(), [](void* owner) { delete static_cast<std::string*>(owner); }, bytes);
+  is_writing_ = true;
+  call_->Write(grpc::ByteBuffer(&slice, 1), begin_operation(write_completion_));
+}
+
+void Stream::cancel() {
+  listener_ = nullptr;
+  is_open_ = false;
+  context_.TryCancel();
+}
+
+void* Stream::begin_operation(Completion& completion) {
+  ++pending_operation_count_;
+  return &completion;
+}
+
+void Stream::handle_start(bool is_ok) {
+  is_open_ = is_ok && listener_ != nullptr;
+  read_or_finish(is_ok);
+}
+
+void Stream::handle_read(bool is_ok) {
+  if (is_ok && listener_ != nullptr) listener_->handle_answers(endpoint_index_, answers_);
+  if (++read_count_ % kReadsPerMessageRenewal == 0) answers_ = v1::AnswerBatch();
+  read_or_finish(is_ok);
+}
+
+void Stream::handle_write(bool is_ok) {
+  is_writing_ = false;
+  // The pending read fails too, and fetches the status.
+  if (!is_ok) is_open_ = false;
+}
+
+void Stream::handle_finish(bool /*is_ok*/) {
+  if (listener_ != nullptr) listener_->handle_stream_end(endpoint_index_, status_);
+}
+
+void Stream::read_or_finish(bool is_ok) {
+  if (is_ok) {
+    call_->Read(&answers_, begin_operation(read_completion_));
+    return;
+  }
+  is_open_ = false;
+  call_->Finish(&status_, begin_operation(finish_completion_));
+}
+
+}  // namespace tideline::client

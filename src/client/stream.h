@@ -1,0 +1,77 @@
+// One ExecuteStream call on a connection of its own, driven by a completion queue. Not thread-safe.
+#pragma once
+
+#include <grpcpp/generic/generic_stub.h>
+#include <grpcpp/grpcpp.h>
+
+#include <memory>
+#include <string>
+
+#include "tideline/options.h"
+#include "tideline/v1/tideline.grpc.pb.h"
+
+namespace tideline::client {
+
+struct ChannelSettings {
+  std::shared_ptr<grpc::ChannelCredentials> credentials;
+  grpc::ChannelArguments arguments;
+};
+
+// Throws std::invalid_argument if a TLS file cannot be read.
+ChannelSettings make_channel_settings(const std::optional<TlsOptions>& tls);
+
+class Stream {
+ public:
+  class Listener {
+   public:
+    virtual ~Listener() = default;
+    virtual void handle_answers(int endpoint_index, const v1::AnswerBatch& batch) = 0;
+    virtual void handle_stream_end(int endpoint_index, const grpc::Status& status) = 0;
+  };
+
+  Stream(const std::string& address, const ChannelSettings& settings, grpc::CompletionQueue& queue,
+         int endpoint_index, Listener& listener);
+
+  // Handles an event of the completion queue whose tag a Stream made.
+  static void handle_event(void* tag, bool is_ok);
+
+  bool is_open() const { return is_open_; }
+  bool is_writable() const { return is_open_ && !is_writing_; }
+  // Sends an encoded ExecuteBatch. The stream must be writable.
+  void write_batch(std::string batch);
+  // Ends the call. The listener is not called again.
+  void cancel();
+  // A stream may be destroyed only when gRPC has completed all its operations.
+  bool is_destructible() const { return pending_operation_count_ == 0; }
+
+ private:
+  struct Completion {
+    Stream* stream;
+    void (Stream::*handler)(bool is_ok);
+  };
+
+  void* begin_operation(Completion& completion);
+  void handle_start(bool is_ok);
+  void handle_read(bool is_ok);
+  void handle_write(bool is_ok);
+  void handle_finish(bool is_ok);
+  void read_or_finish(bool is_ok);
+
+  const int endpoint_index_;
+  Listener* listener_;
+  grpc::ClientContext context_;
+  std::unique_ptr<grpc::ClientAsyncReaderWriter<grpc::ByteBuffer, v1::AnswerBatch>> call_;
+  // Parsing into a reused message allocates nothing.
+  v1::AnswerBatch answers_;
+  size_t read_count_ = 0;
+  grpc::Status status_;
+  Completion start_completion_{this, &Stream::handle_start};
+  Completion read_completion_{this, &Stream::handle_read};
+  Completion write_completion_{this, &Stream::handle_write};
+  Completion finish_completion_{this, &Stream::handle_finish};
+  int pending_operation_count_ = 0;
+  bool is_open_ = false;
+  bool is_writing_ = false;
+};
+
+}  // namespace tideline::client

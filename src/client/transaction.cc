@@ -1,0 +1,138 @@
+#include "tideline/transaction.h"
+
+#include "client/operation_encoder.h"
+
+namespace tideline::client {
+namespace {
+
+using v1::Operation;
+
+Transaction& append_with_bytes(Transaction& transaction, Operation::Kind kind, std::string_view partition,
+                               std::string_view item, std::string_view bytes) {
+  return OperationEncoder::append_operation(transaction, kind, partition, item, [&](auto& fields) {
+    fields.put_bytes(Operation::kBytesValueFieldNumber, bytes);
+  });
+}
+
+Transaction& append_with_integer(Transaction& transaction, Operation::Kind kind, std::string_view partition,
+                                 std::string_view item, int64_t integer) {
+  return OperationEncoder::append_operation(transaction, kind, partition, item, [&](auto& fields) {
+    fields.put_signed(Operation::kIntegerValueFieldNumber, integer);
+  });
+}
+
+void put_entry(auto& fields, const Row& row) {
+  fields.put_bytes(v1::Entry::kItemFieldNumber, row.item);
+  if (row.value.kind == Value::Kind::kBytes)
+    fields.put_bytes(v1::Entry::kBytesValueFieldNumber, row.value.bytes);
+  if (row.value.kind == Value::Kind::kInteger) {
+    fields.put_signed(v1::Entry::kIntegerValueFieldNumber, row.value.integer);
+  }
+}
+
+Transaction& append_with_range(Transaction& transaction, Operation::Kind kind, std::string_view partition,
+                               const ScanRange& range, std::span<const Row> expected_rows) {
+  return OperationEncoder::append_operation(transaction, kind, partition, range.start, [&](auto& fields) {
+    fields.put_bytes(Operation::kEndItemFieldNumber, range.end);
+    fields.put_unsigned(Operation::kLimitFieldNumber, range.limit);
+    if (range.is_reverse) fields.put_unsigned(Operation::kReverseFieldNumber, 1);
+    for (const Row& row : expected_rows) {
+      fields.put_length(Operation::kExpectedEntriesFieldNumber,
+                        get_message_size([&](auto& sizer) { put_entry(sizer, row); }));
+      put_entry(fields, row);
+    }
+  });
+}
+
+}  // namespace
+
+std::string get_prefix_end(std::string_view prefix) {
+  std::string end(prefix.substr(0, prefix.find_last_not_of('\xFF') + 1));
+  if (!end.empty()) end.back() = static_cast<char>(static_cast<uint8_t>(end.back()) + 1);
+  return end;
+}
+
+Transaction& Transaction::get(std::string_view partition, std::string_view item) {
+  return OperationEncoder::append_operation(*this, Operation::GET, partition, item);
+}
+
+Transaction& Transaction::scan(std::string_view partition, const ScanRange& range) {
+  return append_with_range(*this, Operation::SCAN, partition, range, {});
+}
+
+Transaction& Transaction::put(std::string_view partition, std::string_view item, std::string_view bytes) {
+  return append_with_bytes(*this, Operation::PUT, partition, item, bytes);
+}
+
+Transaction& Transaction::put_integer(std::string_view partition, std::string_view item, int64_t integer) {
+  return append_with_integer(*this, Operation::PUT, partition, item, integer);
+}
+
+Transaction& Transaction::put_stamped(std::string_view partition, std::string_view item_prefix,
+                                      std::string_view bytes) {
+  return append_with_bytes(*this, Operation::STAMPED_PUT, partition, item_prefix, bytes);
+}
+
+Transaction& Transaction::put_stamped_integer(std::string_view partition, std::string_view item_prefix,
+                                              int64_t integer) {
+  return append_with_integer(*this, Operation::STAMPED_PUT, partition, item_prefix, integer);
+}
+
+Transaction& Transaction::remove(std::string_view partition, std::string_view item) {
+  return OperationEncoder::append_operation(*this, Operation::DELETE, partition, item);
+}
+
+Transaction& Transaction::append(std::string_view partition, std::string_view item, std::string_view bytes) {
+  return append_with_bytes(*this, Operation::APPEND, partition, item, bytes);
+}
+
+Transaction& Transaction::add(std::string_view partition, std::string_view item, int64_t amount,
+                              const AddOptions& options) {
+  return OperationEncoder::append_operation(*this, Operation::ADD, partition, item, [&](auto& fields) {
+    fields.put_signed(Operation::kAmountFieldNumber, amount);
+    if (options.min) fields.put_signed(Operation::kMinFieldNumber, *options.min);
+    if (options.max) fields.put_signed(Operation::kMaxFieldNumber, *options.max);
+    if (options.must_exist) fields.put_unsigned(Operation::kMustExistFieldNumber, 1);
+  });
+}
+
+Transaction& Transaction::check_equals(std::string_view partition, std::string_view item,
+                                       const Value& expected) {
+  if (!expected.is_present()) return check_absent(partition, item);
+  return expected.kind == Value::Kind::kBytes
+             ? append_with_bytes(*this, Operation::CHECK_EQUALS, partition, item, expected.bytes)
+             : append_with_integer(*this, Operation::CHECK_EQUALS, partition, item, expected.integer);
+}
+
+Transaction& Transaction::check_exists(std::string_view partition, std::string_view item) {
+  return OperationEncoder::append_operation(*this, Operation::CHECK_EXISTS, partition, item);
+}
+
+Transaction& Transaction::check_absent(std::string_view partition, std::string_view item) {
+  return OperationEncoder::append_operation(*this, Operation::CHECK_ABSENT, partition, item);
+}
+
+Transaction& Transaction::check_range(std::string_view partition, const ScanRange& range,
+                                      std::span<const Row> expected_rows) {
+  return append_with_range(*this, Operation::CHECK_RANGE, partition, range, expected_rows);
+}
+
+Transaction& Transaction::extend(const Transaction& other) {
+  if (operation_count_ == 0) return *this = other;
+  encoded_operations_ += other.encoded_operations_;
+  operation_count_ += other.operation_count_;
+  has_writes_ |= other.has_writes_;
+  return *this;
+}
+
+void Transaction::clear() {
+  encoded_operations_.clear();
+  operation_count_ = id_partition_offset_ = id_partition_size_ = 0;
+  has_writes_ = false;
+}
+
+std::string_view Transaction::get_id_partition() const {
+  return get_encoded_operations().substr(id_partition_offset_, id_partition_size_);
+}
+
+}  // namespace tideline::client
