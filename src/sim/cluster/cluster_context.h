@@ -1,0 +1,32 @@
+#pragma once
+
+#include <functional>
+#include <string_view>
+
+#include "sim/cluster/cluster_spec.h"
+#include "sim/cluster/send_tracker.h"
+#include "sim/devices/replication_monitor.h"
+#include "sim/devices/simulated_network.h"
+#include "sim/runtime/environment.h"
+
+namespace tideline::sim {
+
+// Optional callbacks. They run inside a worker, so they must schedule any fault that they inject.
+struct ClusterObservers {
+  std::function<void(NodeId node, ShardId shard, std::string_view event)> on_replica_event;
+  // A frame that reaches a running node. `packet` is its suffix that is for the workers.
+  std::function<void(NodeId sender, NodeId receiver, std::string_view frame, std::string_view packet)>
+      on_frame;
+};
+
+// What the nodes of one cluster share.
+struct ClusterContext {
+  Environment& environment;
+  const ClusterSpec& spec;
+  ReplicationMonitor& monitor;
+  SimulatedNetwork& network;
+  SendTracker& sends;
+  ClusterObservers observers;
+};
+
+}  // namespace tideline::sim

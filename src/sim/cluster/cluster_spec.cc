@@ -1,0 +1,61 @@
+#include "sim/cluster/cluster_spec.h"
+
+#include <algorithm>
+#include <array>
+#include <numeric>
+
+namespace tideline::sim {
+namespace {
+
+constexpr size_t kMaxSiteCount = 5;
+constexpr std::array<const char*, kMaxSiteCount> kSiteNames = {"virginia", "oregon", "frankfurt", "tokyo",
+                                                               "singapore"};
+constexpr std::array<std::array<int, kMaxSiteCount>, kMaxSiteCount> kRoundTripsMs = {
+    {{1, 70, 90, 150, 220},
+     {70, 1, 145, 100, 165},
+     {90, 145, 1, 220, 155},
+     {150, 100, 220, 1, 70},
+     {220, 165, 155, 70, 1}}};
+
+// Returns the sites in order of their distance from `home`.
+std::vector<SiteId> sort_sites_by_distance(int home, int site_count) {
+  std::vector<SiteId> sites(site_count);
+  std::iota(sites.begin(), sites.end(), 0);
+  std::stable_sort(sites.begin(), sites.end(), [&](SiteId left, SiteId right) {
+    return kRoundTripsMs[home][left] < kRoundTripsMs[home][right];
+  });
+  return sites;
+}
+
+}  // namespace
+
+ClusterSpec make_cluster_spec(int site_count, int nodes_per_site, int shard_count) {
+  ClusterSpec spec;
+  Topology& topology = spec.topology;
+  for (int site = 0; site < site_count; ++site) topology.sites.push_back({kSiteNames.at(site)});
+  for (int node = 0; node < site_count * nodes_per_site; ++node) {
+    const auto site = static_cast<SiteId>(node % site_count);
+    topology.nodes.push_back({fmt::format("{}-{}", kSiteNames[site], node / site_count + 1), site});
+  }
+  for (const Topology::Node& sender : topology.nodes) {
+    std::vector<Duration>& round_trips = spec.round_trips.emplace_back();
+    for (const Topology::Node& receiver : topology.nodes) {
+      round_trips.emplace_back(std::chrono::milliseconds(kRoundTripsMs[sender.site][receiver.site]));
+    }
+  }
+  for (ShardId shard = 0; shard < shard_count; ++shard) {
+    const std::vector<SiteId> sites = sort_sites_by_distance(shard % site_count, site_count);
+    auto& replicas = topology.shards.emplace_back().replicas;
+    for (int index = 0; index < kReplicaCount; ++index) {
+      replicas[index] =
+          static_cast<NodeId>(sites[index] + site_count * ((shard / site_count + index) % nodes_per_site));
+    }
+    topology.routes.push_back({get_shard_prefix(shard), {shard}});
+  }
+  spec.worker_counts.assign(topology.nodes.size(), 1);
+  return spec;
+}
+
+std::string get_shard_prefix(ShardId shard) { return fmt::format("s{}/", shard); }
+
+}  // namespace tideline::sim

@@ -1,0 +1,67 @@
+#include "sim/cluster/send_tracker.h"
+
+#include <algorithm>
+
+#include "sim/cluster/formatting.h"
+
+namespace tideline::sim {
+
+SendHandle SendTracker::start_send(NodeId gateway, const Transaction& transaction,
+                                   std::function<void(const Send&)> on_update) {
+  const auto& operations = transaction.operations;
+  const bool is_write = std::any_of(operations.begin(), operations.end(), std::mem_fn(&Operation::is_write));
+  auto send =
+      std::make_shared<Send>(Send{.id = next_id_++,
+                                  .gateway = gateway,
+                                  .origin = monitor_.get_topology().find_shard(operations.front().partition),
+                                  .request_id = std::string(is_write ? transaction.request_id : ""),
+                                  .submission_time = environment_.get_time(),
+                                  .on_update = std::move(on_update)});
+  if (environment_.is_tracing) {
+    environment_.trace("node {} send {}: {}", gateway, send->id,
+                       format_transaction(transaction, monitor_.get_topology()));
+  }
+  return pending_sends_[send->id] = send;
+}
+
+void SendTracker::record_answer(NodeId gateway, ClientTag tag, const Answer& answer) {
+  if (environment_.is_tracing)
+    environment_.trace("node {} answer {}: {}", gateway, tag.request, format_answer(answer));
+  environment_.add_to_fingerprint(encode(tag.request, answer));
+  const auto entry = pending_sends_.find(tag.request);
+  require(entry != pending_sends_.end() && entry->second->gateway == gateway,
+          "node {} answered send {}, which is not pending there", gateway, tag.request);
+  const std::shared_ptr<Send> send = entry->second;
+  const bool is_decided =
+      answer.verdict.outcome == Outcome::kCommitted || answer.verdict.outcome == Outcome::kRejected;
+  require(answer.is_final || (is_decided && !send->provisional),
+          "send {} got a second provisional answer, or one that is neither committed nor rejected", send->id);
+
+  ReceivedAnswer received{answer, environment_.get_time() - send->submission_time,
+                          std::make_shared<std::string>(answer.verdict.results)};
+  received.answer.verdict.results = *received.results;
+  (answer.is_final ? send->final : send->provisional) = std::move(received);
+  if (answer.is_final) {
+    pending_sends_.erase(entry);
+    if (is_decided && !send->request_id.empty())
+      monitor_.check_confirmed_request(send->origin, send->request_id);
+  }
+  if (send->on_update) send->on_update(*send);
+}
+
+void SendTracker::disconnect_send(uint64_t id) {
+  const std::shared_ptr<Send> send = pending_sends_.extract(id).mapped();
+  environment_.trace("node {} answer {}: disconnected", send->gateway, id);
+  send->is_disconnected = true;
+  if (send->on_update) send->on_update(*send);
+}
+
+void SendTracker::disconnect_sends(NodeId gateway) {
+  std::vector<uint64_t> ids;
+  for (const auto& [id, send] : pending_sends_) {
+    if (send->gateway == gateway) ids.push_back(id);
+  }
+  for (const uint64_t id : ids) disconnect_send(id);
+}
+
+}  // namespace tideline::sim

@@ -1,0 +1,86 @@
+#include "sim/cluster/settling.h"
+
+#include <algorithm>
+
+namespace tideline::sim {
+namespace {
+
+using namespace std::chrono_literals;
+
+// Returns what keeps `replica` from being settled, or null.
+const char* find_replica_problem(const ReplicaStatus& replica, const ReplicaStatus& home) {
+  if (replica.is_recovering || replica.is_receiving_snapshot) return "has not recovered";
+  if (home.role != Role::kLeader) return "is not led from its home";
+  if (replica.term != home.term || replica.last_index != home.last_index)
+    return "differs from its leader's log";
+  if (replica.applied_index != replica.last_index) return "has unapplied epochs";
+  if (replica.unconfirmed_write_count != 0) return "has unconfirmed writes";
+  if (replica.undecided_prepare_count != 0) return "has undecided prepares";
+  if (replica.retained_commit_count != 0) return "retains commits";
+  if (replica.waiting_piece_count != 0) return "has waiting pieces";
+  if (replica.open_record_count != 0) return "has open records";
+  return nullptr;
+}
+
+// Returns what keeps the cluster from being settled, or an empty string.
+std::string find_problem(const SimulatedCluster& cluster) {
+  for (const SimulatedNode& node : cluster.get_nodes()) {
+    if (!node.is_recovered()) return fmt::format("node {} has not started or not recovered", node.get_id());
+  }
+  if (cluster.get_pending_send_count() != 0) return "a send has no final answer";
+  for (const SimulatedNode& node : cluster.get_nodes()) {
+    for (const WorkerStatus& status : node.get_worker_statuses()) {
+      if (status.pending_send_count != 0) return fmt::format("node {} reports pending sends", node.get_id());
+      for (const ReplicaStatus& replica : status.replicas) {
+        const SimulatedNode& home =
+            cluster.get_node(cluster.get_topology().shards[replica.shard].replicas[0]);
+        const char* problem = find_replica_problem(replica, home.get_replica_status(replica.shard).value());
+        if (problem != nullptr)
+          return fmt::format("shard {} on node {} {}", replica.shard, node.get_id(), problem);
+      }
+    }
+  }
+  return {};
+}
+
+// Returns true if the replicas of `shard` have digests of one index that is at least `min_index`.
+bool compare_digests(const SimulatedCluster& cluster, ShardId shard, EpochIndex min_index) {
+  const auto& nodes = cluster.get_topology().shards[shard].replicas;
+  const ReplicaStatus first = cluster.get_node(nodes[0]).get_replica_status(shard).value();
+  return first.digest_index >= min_index && std::all_of(nodes.begin(), nodes.end(), [&](NodeId node) {
+           const ReplicaStatus replica = cluster.get_node(node).get_replica_status(shard).value();
+           if (replica.digest_index != first.digest_index) return false;
+           require(replica.digest == first.digest, "the digests of shard {} on nodes {} and {} differ", shard,
+                   nodes[0], node);
+           return true;
+         });
+}
+
+}  // namespace
+
+void wait_until_settled(SimulatedCluster& cluster, Duration timeout) {
+  if (cluster.run_until([&] { return find_problem(cluster).empty(); }, timeout, 50ms)) return;
+  throw Violation(fmt::format("the cluster did not settle within {} s: {}\n{}", convert_to_seconds(timeout),
+                              find_problem(cluster), cluster.describe_replicas()));
+}
+
+void check_replica_digests(SimulatedCluster& cluster) {
+  std::map<ShardId, EpochIndex> min_indexes;
+  for (const Topology::Shard& shard : cluster.get_topology().shards) {
+    const auto id = static_cast<ShardId>(min_indexes.size());
+    min_indexes[id] = cluster.get_node(shard.replicas[0]).get_replica_status(id).value().applied_index;
+  }
+  const auto compare_all_digests = [&] {
+    std::erase_if(min_indexes,
+                  [&](const auto& entry) { return compare_digests(cluster, entry.first, entry.second); });
+    return min_indexes.empty();
+  };
+  for (int attempt = 0; attempt < 10; ++attempt) {
+    for (const auto& [shard, min_index] : min_indexes) cluster.request_digest(shard);
+    if (cluster.run_until(compare_all_digests, 2s, 50ms)) return;
+  }
+  throw Violation(fmt::format("shard {} computed no common digest\n{}", min_indexes.begin()->first,
+                              cluster.describe_replicas()));
+}
+
+}  // namespace tideline::sim

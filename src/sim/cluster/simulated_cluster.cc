@@ -1,0 +1,107 @@
+#include "sim/cluster/simulated_cluster.h"
+
+#include "sim/cluster/formatting.h"
+
+namespace tideline::sim {
+
+SimulatedCluster::SimulatedCluster(Environment& environment, ClusterSpec spec)
+    : spec_(std::move(spec)),
+      monitor_(spec_.topology),
+      network_(environment, spec_.round_trips, spec_.max_jitter,
+               [this](NodeId sender, NodeId receiver, std::string frame) {
+                 SimulatedProcess* process = get_node(receiver).get_process();
+                 if (process != nullptr) process->receive_frame(sender, std::move(frame));
+               }),
+      sends_(environment, monitor_),
+      context_{environment, spec_, monitor_, network_, sends_, {}} {
+  for (NodeId node = 0; node < spec_.topology.nodes.size(); ++node)
+    nodes_.emplace_back(context_, node).start();
+}
+
+bool SimulatedCluster::run_until(const std::function<bool()>& condition, Duration timeout,
+                                 Duration interval) {
+  for (Duration elapsed{0}; !condition(); elapsed += interval) {
+    if (elapsed >= timeout) return false;
+    run_for(interval);
+  }
+  return true;
+}
+
+SendHandle SimulatedCluster::submit(NodeId gateway, const Transaction& transaction,
+                                    std::function<void(const Send&)> on_update,
+                                    std::optional<ShardId> worker_shard) {
+  const absl::Status status = validate_transaction(transaction);
+  require(status.ok(), "the client submitted an invalid transaction: {}", status.ToString());
+  SendHandle send = sends_.start_send(gateway, transaction, std::move(on_update));
+  SimulatedNode& node = get_node(gateway);
+  if (!node.is_accepting_sends()) {
+    sends_.disconnect_send(send->id);
+    return send;
+  }
+  node.get_process()->post_input(worker_shard.value_or(send->origin),
+                                 [send, bytes = encode(transaction)](Worker& worker) {
+                                   worker.submit({.request = send->id}, send->origin, bytes);
+                                 });
+  return send;
+}
+
+void SimulatedCluster::request_leader_move(ShardId shard, NodeId node) {
+  context_.environment.trace("shard {} is asked to move to node {}", shard, node);
+  post_to_replicas(shard, [=](Worker& worker) { worker.request_leader_move(shard, node); });
+}
+
+void SimulatedCluster::request_digest(ShardId shard) {
+  post_to_replicas(shard, [=](Worker& worker) { worker.request_digest(shard); });
+}
+
+void SimulatedCluster::heal() {
+  context_.environment.trace("all faults end");
+  network_.remove_all_faults();
+  for (SimulatedNode& node : nodes_) {
+    if (node.has_workers() && !node.is_accepting_sends()) node.crash();
+    node.set_paused(false);
+    node.set_disk_stalled(false);
+    node.set_stores_backlogged(false);
+    node.get_clock().set_rate_percent(100);
+    node.start();
+  }
+}
+
+NodeId SimulatedCluster::find_leader(ShardId shard) const {
+  NodeId leader = kNoNode;
+  Term highest_term = 0;
+  for (const NodeId node : spec_.topology.shards[shard].replicas) {
+    const std::optional<ReplicaStatus> status = get_node(node).get_replica_status(shard);
+    if (!status || status->role != Role::kLeader || status->term < highest_term) continue;
+    leader = node;
+    highest_term = status->term;
+  }
+  return leader;
+}
+
+Counters SimulatedCluster::get_counters() const {
+  Counters total;
+  for (const SimulatedNode& node : nodes_) add_counters(total, node.get_counters());
+  return total;
+}
+
+std::string SimulatedCluster::describe_replicas() const {
+  std::string text;
+  for (const SimulatedNode& node : nodes_) {
+    const char* state = node.has_workers() ? "running" : node.is_running() ? "waiting for witnesses" : "down";
+    text += fmt::format("node {}: {}\n", node.get_id(), state);
+    for (const WorkerStatus& status : node.get_worker_statuses()) {
+      for (const ReplicaStatus& replica : status.replicas)
+        text += fmt::format("  {}\n", format_replica_status(replica));
+    }
+  }
+  return text;
+}
+
+void SimulatedCluster::post_to_replicas(ShardId shard, const SimulatedWorker::Input& input) {
+  for (const NodeId node : spec_.topology.shards[shard].replicas) {
+    if (get_node(node).has_workers()) get_node(node).get_process()->post_input(shard, input);
+  }
+}
+
+}  // namespace tideline::sim

@@ -1,0 +1,63 @@
+// A whole cluster that runs the production protocol core on simulated ports, in simulated time.
+// Time advances only in run_for and run_until, which throw Violation if an invariant breaks.
+#pragma once
+
+#include <deque>
+#include <functional>
+#include <optional>
+#include <string>
+
+#include "sim/cluster/simulated_node.h"
+
+namespace tideline::sim {
+
+class SimulatedCluster {
+ public:
+  // Creates the cluster and starts every node. `environment` must outlive it.
+  SimulatedCluster(Environment& environment, ClusterSpec spec);
+
+  Environment& get_environment() { return context_.environment; }
+  const ClusterSpec& get_spec() const { return spec_; }
+  const Topology& get_topology() const { return spec_.topology; }
+  SimulatedNetwork& get_network() { return network_; }
+  SimulatedNode& get_node(NodeId node) { return nodes_.at(node); }
+  const SimulatedNode& get_node(NodeId node) const { return nodes_.at(node); }
+  std::deque<SimulatedNode>& get_nodes() { return nodes_; }
+  const std::deque<SimulatedNode>& get_nodes() const { return nodes_; }
+  ClusterObservers& get_observers() { return context_.observers; }
+
+  void run_for(Duration duration) { context_.environment.scheduler.run_for(duration); }
+  // Returns false if `condition`, evaluated every `interval`, is still false after `timeout`.
+  [[nodiscard]] bool run_until(const std::function<bool()>& condition, Duration timeout,
+                               Duration interval = std::chrono::milliseconds(1));
+
+  // Sends a valid transaction once. `worker_shard` selects the gateway's worker; the default is the origin's.
+  SendHandle submit(NodeId gateway, const Transaction& transaction,
+                    std::function<void(const Send&)> on_update = {},
+                    std::optional<ShardId> worker_shard = std::nullopt);
+  // These are sent once, through every running replica of `shard`, and may be lost.
+  void request_leader_move(ShardId shard, NodeId node);
+  void request_digest(ShardId shard);
+
+  // Ends every fault and starts every node that is down. Wall clocks keep their offsets.
+  void heal();
+
+  // Returns the node that leads `shard` in the highest term, or kNoNode.
+  NodeId find_leader(ShardId shard) const;
+  Counters get_counters() const;
+  size_t get_pending_send_count() const { return sends_.get_pending_count(); }
+  // Returns one line for each node and each replica.
+  std::string describe_replicas() const;
+
+ private:
+  void post_to_replicas(ShardId shard, const SimulatedWorker::Input& input);
+
+  ClusterSpec spec_;
+  ReplicationMonitor monitor_;
+  SimulatedNetwork network_;
+  SendTracker sends_;
+  ClusterContext context_;
+  std::deque<SimulatedNode> nodes_;
+};
+
+}  // namespace tideline::sim

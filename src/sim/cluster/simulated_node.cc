@@ -1,0 +1,122 @@
+#include "sim/cluster/simulated_node.h"
+
+#include <algorithm>
+
+namespace tideline::sim {
+namespace {
+
+constexpr Duration kDrainPollInterval = std::chrono::milliseconds(10);
+
+}  // namespace
+
+void add_counters(Counters& total, const Counters& counters) {
+#define TIDELINE_ADD_COUNTER(name, description) total.name += counters.name;
+  TIDELINE_COUNTERS(TIDELINE_ADD_COUNTER)
+#undef TIDELINE_ADD_COUNTER
+}
+
+SimulatedNode::SimulatedNode(ClusterContext& cluster, NodeId id)
+    : cluster_(cluster),
+      id_(id),
+      disk_{.node_record = PeerSessions::create_record(cluster.spec.topology)},
+      clock_(cluster.environment),
+      drain_alarm_(cluster.environment.scheduler, TaskGroup::kGlobal, [this] { exit_if_drained(); }) {}
+
+void SimulatedNode::start() {
+  if (is_running()) return;
+  cluster_.environment.trace("node {} starts", id_);
+  clock_.reset_monotonic_time();
+  process_ = std::make_unique<SimulatedProcess>(cluster_, id_, disk_, clock_);
+  update_suspension();
+}
+
+void SimulatedNode::crash(UnsyncedWrites unsynced_writes) {
+  if (!is_running()) return;
+  cluster_.environment.trace("node {} stops", id_);
+  if (unsynced_writes == UnsyncedWrites::kKeepSome) process_->persist_some_unsynced_writes();
+  past_counters_ = get_counters();
+  process_.reset();
+  is_paused_ = false;
+  is_shutting_down_ = false;
+  cluster_.sends.disconnect_sends(id_);
+}
+
+void SimulatedNode::begin_shutdown() {
+  if (!has_workers()) return crash();
+  if (std::exchange(is_shutting_down_, true)) return;
+  cluster_.environment.trace("node {} begins a planned stop", id_);
+  for (SimulatedWorker& worker : process_->get_workers()) worker.post_input(&Worker::begin_shutdown);
+  drain_alarm_.request_after(kDrainPollInterval);
+}
+
+void SimulatedNode::set_paused(bool is_paused) {
+  if (!is_running() || std::exchange(is_paused_, is_paused) == is_paused) return;
+  cluster_.environment.trace("node {} {}", id_, is_paused ? "pauses" : "resumes");
+  update_suspension();
+}
+
+void SimulatedNode::set_disk_stalled(bool is_stalled) {
+  if (std::exchange(is_disk_stalled_, is_stalled) == is_stalled) return;
+  cluster_.environment.trace("node {} disk {}", id_, is_stalled ? "stalls" : "resumes");
+  update_suspension();
+}
+
+void SimulatedNode::set_stores_backlogged(bool is_backlogged) {
+  if (!has_workers()) return;
+  const Topology& topology = cluster_.spec.topology;
+  for (ShardId shard = 0; shard < topology.shards.size(); ++shard) {
+    if (topology.find_replica_index(shard, id_) < 0) continue;
+    process_->get_worker(shard).get_store(shard).set_backlogged(is_backlogged);
+  }
+}
+
+void SimulatedNode::replace_disk(const Disk& disk) {
+  crash();
+  cluster_.environment.trace("node {} gets a disk with log_sequence={} instead of {}, {} a node record", id_,
+                             disk.log_sequence, disk_.log_sequence, disk.node_record ? "with" : "without");
+  disk_ = disk;
+}
+
+bool SimulatedNode::is_recovered() const {
+  return has_workers() && std::all_of(disk_.shards.begin(), disk_.shards.end(), [&](const auto& entry) {
+           return entry.second.vote_state.recovered_start >= process_->get_start()->recovery_start;
+         });
+}
+
+std::vector<WorkerStatus> SimulatedNode::get_worker_statuses() const {
+  std::vector<WorkerStatus> statuses;
+  if (!is_running()) return statuses;
+  for (const SimulatedWorker& worker : process_->get_workers())
+    statuses.push_back(worker.get_worker().get_status());
+  return statuses;
+}
+
+std::optional<ReplicaStatus> SimulatedNode::get_replica_status(ShardId shard) const {
+  if (!has_workers()) return std::nullopt;
+  for (const ReplicaStatus& replica : process_->get_worker(shard).get_worker().get_status().replicas) {
+    if (replica.shard == shard) return replica;
+  }
+  return std::nullopt;
+}
+
+Counters SimulatedNode::get_counters() const {
+  Counters total = past_counters_;
+  for (const WorkerStatus& status : get_worker_statuses()) add_counters(total, status.counters);
+  return total;
+}
+
+void SimulatedNode::update_suspension() {
+  if (is_running()) process_->set_suspended(is_paused_, is_disk_stalled_);
+}
+
+void SimulatedNode::exit_if_drained() {
+  if (!is_shutting_down_) return;
+  const auto& workers = process_->get_workers();
+  const bool is_drained = std::all_of(workers.begin(), workers.end(), [](const SimulatedWorker& worker) {
+    return worker.get_worker().is_drained();
+  });
+  if (is_drained && !is_paused_) return crash();
+  drain_alarm_.request_after(kDrainPollInterval);
+}
+
+}  // namespace tideline::sim

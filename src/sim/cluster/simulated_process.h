@@ -1,0 +1,57 @@
+// One start of a node's server: its PeerSessions and its workers. Destroying it is a crash.
+#pragma once
+
+#include <deque>
+#include <memory>
+#include <optional>
+#include <string>
+
+#include "protocol/session/peer_sessions.h"
+#include "sim/cluster/simulated_worker.h"
+
+namespace tideline::sim {
+
+class SimulatedProcess final : private SessionHost {
+ public:
+  SimulatedProcess(ClusterContext& cluster, NodeId node, Disk& disk, const NodeClock& clock);
+  ~SimulatedProcess() override;
+
+  // Has a value once the workers have started.
+  const std::optional<NodeStart>& get_start() const { return start_; }
+  void set_suspended(bool is_paused, bool is_disk_stalled);
+  // Completes a random part of the unsynced writes, just before a crash.
+  void persist_some_unsynced_writes();
+
+  void receive_frame(NodeId sender, std::string frame);
+  // Posts `input` to the worker that is assigned to `shard`. This and the next require started workers.
+  void post_input(ShardId shard, SimulatedWorker::Input input);
+  SimulatedWorker& get_worker(ShardId shard) { return workers_.at(worker_indexes_[shard]); }
+  std::deque<SimulatedWorker>& get_workers() { return workers_; }
+  const std::deque<SimulatedWorker>& get_workers() const { return workers_; }
+
+ private:
+  void send_frame(NodeId receiver, std::string frame) override;
+  void save_record(std::string record) override;
+  void start_workers(const NodeStart& start) override;
+  void update_links(std::span<const LinkState> links) override;
+
+  void process_frame(NodeId sender, std::string_view frame);
+  void route_packet(size_t worker_index, NodeId receiver, Lane lane, std::string_view packet);
+  // Passes `packet` to every worker but the one at `skipped_index`.
+  void deliver_packet(NodeId sender, std::string_view packet, std::optional<size_t> skipped_index);
+  void run_session_timers();
+
+  ClusterContext& cluster_;
+  const NodeClock& clock_;
+  StorageContext storage_;
+  NodeLog log_;
+  Alarm session_alarm_;
+  bool is_paused_ = false;
+  std::optional<std::string> unsynced_record_;
+  std::optional<NodeStart> start_;
+  std::vector<uint16_t> worker_indexes_;
+  std::deque<SimulatedWorker> workers_;
+  std::unique_ptr<PeerSessions> sessions_;
+};
+
+}  // namespace tideline::sim

@@ -1,0 +1,58 @@
+#include "sim/cluster/simulated_worker.h"
+
+namespace tideline::sim {
+
+SimulatedWorker::SimulatedWorker(ClusterContext& cluster, const StorageContext& storage, NodeLog& node_log,
+                                 const NodeClock& clock, const WorkerConfig& config, PacketSink packet_sink)
+    : cluster_(cluster),
+      clock_(clock),
+      node_(config.node),
+      packet_sink_(std::move(packet_sink)),
+      alarm_(cluster.environment.scheduler, storage.read_tasks, [this] { run_iteration(); }),
+      log_(storage, node_log, [this] { request_iteration(); }) {
+  const std::vector<uint16_t> owners = config.topology->assign_workers(node_, config.worker_count);
+  std::vector<ReplicaDisk> disks;
+  for (ShardId shard = 0; shard < owners.size(); ++shard) {
+    if (owners[shard] != config.worker_index || config.topology->find_replica_index(shard, node_) < 0)
+      continue;
+    SimulatedStore& store =
+        stores_.try_emplace(shard, storage, node_log, shard, [this] { request_iteration(); }).first->second;
+    disks.push_back({shard, &store, storage.disk.shards[shard].checkpoint, node_log.recover_shard(shard)});
+  }
+  WorkerHost& host = *this;
+  worker_ = std::make_unique<Worker>(config, host, log_, std::move(disks), clock.get_time());
+  request_iteration();
+}
+
+void SimulatedWorker::post_input(Input input) {
+  inputs_.push_back(std::move(input));
+  if (inputs_.size() == 1) request_iteration();
+}
+
+void SimulatedWorker::send_packet(NodeId receiver, Lane lane, std::string packet) {
+  outgoing_packets_.push_back({receiver, lane, std::move(packet)});
+}
+
+void SimulatedWorker::send_answer(ClientTag tag, const Answer& answer) {
+  cluster_.sends.record_answer(node_, tag, answer);
+}
+
+void SimulatedWorker::report_event(ShardId shard, Term term, std::string_view event) {
+  cluster_.environment.trace("node {} shard {} term {}: {}", node_, shard, term, event);
+  if (cluster_.observers.on_replica_event) cluster_.observers.on_replica_event(node_, shard, event);
+}
+
+void SimulatedWorker::request_iteration() {
+  alarm_.request_after(cluster_.environment.random.draw_duration(Duration(1), cluster_.spec.max_wake_delay));
+}
+
+void SimulatedWorker::run_iteration() {
+  worker_->set_time(clock_.get_time(), clock_.get_wall_clock());
+  for (const Input& input : std::exchange(inputs_, {})) input(*worker_);
+  alarm_.request_after(clock_.get_delay_until(worker_->flush()));
+  for (Packet& packet : outgoing_packets_)
+    packet_sink_(packet.receiver, packet.lane, std::move(packet.bytes));
+  outgoing_packets_.clear();
+}
+
+}  // namespace tideline::sim

@@ -1,0 +1,58 @@
+// One server thread: a production Worker with its simulated log handle and stores.
+#pragma once
+
+#include <functional>
+#include <map>
+#include <memory>
+#include <string>
+#include <vector>
+
+#include "protocol/worker.h"
+#include "sim/cluster/cluster_context.h"
+#include "sim/devices/node_clock.h"
+#include "sim/devices/simulated_log.h"
+#include "sim/devices/simulated_store.h"
+#include "sim/runtime/alarm.h"
+
+namespace tideline::sim {
+
+class SimulatedWorker final : private WorkerHost {
+ public:
+  using Input = std::function<void(Worker&)>;
+  using PacketSink = std::function<void(NodeId receiver, Lane lane, std::string packet)>;
+
+  SimulatedWorker(ClusterContext& cluster, const StorageContext& storage, NodeLog& node_log,
+                  const NodeClock& clock, const WorkerConfig& config, PacketSink packet_sink);
+
+  // Passes `input` to the worker in its next iteration.
+  void post_input(Input input);
+  const Worker& get_worker() const { return *worker_; }
+  SimulatedStore& get_store(ShardId shard) { return stores_.at(shard); }
+
+ private:
+  struct Packet {
+    NodeId receiver = 0;
+    Lane lane = Lane::kControl;
+    std::string bytes;
+  };
+
+  void send_packet(NodeId receiver, Lane lane, std::string packet) override;
+  void send_answer(ClientTag tag, const Answer& answer) override;
+  void report_event(ShardId shard, Term term, std::string_view event) override;
+
+  void request_iteration();
+  void run_iteration();
+
+  ClusterContext& cluster_;
+  const NodeClock& clock_;
+  NodeId node_;
+  PacketSink packet_sink_;
+  Alarm alarm_;
+  SimulatedLog log_;
+  std::map<ShardId, SimulatedStore> stores_;
+  std::vector<Input> inputs_;
+  std::vector<Packet> outgoing_packets_;
+  std::unique_ptr<Worker> worker_;
+};
+
+}  // namespace tideline::sim

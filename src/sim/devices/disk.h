@@ -1,0 +1,94 @@
+// What survives a node's crash, and how the node's simulated storage behaves.
+#pragma once
+
+#include <deque>
+#include <map>
+#include <optional>
+#include <string>
+
+#include "ports/log.h"
+#include "ports/shard_store.h"
+#include "sim/devices/rows.h"
+#include "sim/runtime/environment.h"
+
+namespace tideline::sim {
+
+struct DiskProfile {
+  // Each duration is drawn from half of its maximum up to the maximum.
+  Duration max_sync_time = std::chrono::milliseconds(1);
+  Duration max_read_time = std::chrono::microseconds(200);
+  Duration max_checkpoint_time = std::chrono::milliseconds(20);
+  Duration checkpoint_interval = std::chrono::milliseconds(500);
+  double cache_miss_rate = 0;
+  // The probability that a completed checkpoint truncates the log.
+  double truncation_rate = 1;
+  size_t snapshot_chunk_bytes = 4096;
+};
+
+// Consecutive epochs of one shard.
+class EpochRun {
+ public:
+  // Follows the contract of Log::append_epoch.
+  void append_epoch(const Epoch& epoch) {
+    if (epoch.index > get_last_index() + 1) epochs_.clear();
+    while (!epochs_.empty() && epochs_.back().index >= epoch.index) epochs_.pop_back();
+    epochs_.push_back(epoch);
+  }
+  void truncate_through(EpochIndex index) {
+    while (!epochs_.empty() && epochs_.front().index <= index) epochs_.pop_front();
+  }
+  const Epoch* find_epoch(EpochIndex index) const {
+    if (epochs_.empty() || index < epochs_.front().index || index > get_last_index()) return nullptr;
+    return &epochs_[index - epochs_.front().index];
+  }
+  EpochIndex get_last_index() const { return epochs_.empty() ? 0 : epochs_.back().index; }
+
+ private:
+  std::deque<Epoch> epochs_;
+};
+
+// The part of a snapshot that a follower has stored.
+struct PartialSnapshot {
+  uint64_t id = 0;
+  std::string bytes;
+};
+
+struct ShardDisk {
+  VoteState vote_state;
+  EpochRun epochs;
+  Checkpoint checkpoint;
+  // The rows as of `checkpoint`.
+  Rows rows;
+  PartialSnapshot partial_snapshot;
+};
+
+// A default-constructed Disk is an empty one. A copy is an atomic backup.
+struct Disk {
+  std::optional<std::string> node_record;
+  LogSequence log_sequence = 0;
+  std::map<ShardId, ShardDisk> shards;
+};
+
+class ReplicationMonitor;
+
+// What the log and the stores of one running process share.
+struct StorageContext {
+  Duration draw_latency(Duration max) const { return environment.random.draw_duration(max / 2, max); }
+  // Runs `task` once a write that takes up to `max_latency` is durable.
+  void schedule_write(Duration max_latency, Task task) const {
+    environment.scheduler.schedule(write_tasks, draw_latency(max_latency), std::move(task));
+  }
+  void schedule_read(Task task) const {
+    environment.scheduler.schedule(read_tasks, draw_latency(profile.max_read_time), std::move(task));
+  }
+
+  Environment& environment;
+  ReplicationMonitor& monitor;
+  const DiskProfile& profile;
+  Disk& disk;
+  NodeId node = 0;
+  TaskGroup read_tasks = TaskGroup::kGlobal;
+  TaskGroup write_tasks = TaskGroup::kGlobal;
+};
+
+}  // namespace tideline::sim

@@ -1,0 +1,50 @@
+// Checks the invariants that no client can observe, from what all nodes write to their disks. It does not
+// decode epochs. Each method throws Violation.
+#pragma once
+
+#include <map>
+#include <memory>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "model/topology.h"
+#include "ports/log.h"
+
+namespace tideline::sim {
+
+class ReplicationMonitor {
+ public:
+  explicit ReplicationMonitor(const Topology& topology)
+      : topology_(topology), shards_(topology.shards.size()) {}
+
+  const Topology& get_topology() const { return topology_; }
+
+  // One (index, term) has one payload, and a replica votes for one candidate per term.
+  void record_synced_epoch(NodeId node, ShardId shard, const Epoch& epoch);
+  void record_synced_vote(NodeId node, ShardId shard, const VoteState& vote_state);
+  // Every replica applies the same epoch at one index, and only after a majority has synced it.
+  void record_applied_epoch(NodeId node, ShardId shard, const Epoch& epoch);
+  // Every replica has the same rows at one index.
+  void record_rows(NodeId node, ShardId shard, EpochIndex index, uint64_t digest);
+  // A majority of the origin's replicas has synced an epoch that contains the confirmed `request_id`.
+  void check_confirmed_request(ShardId origin, std::string_view request_id) const;
+
+ private:
+  struct SyncedEpoch {
+    std::shared_ptr<const std::string> payload;
+    // One bit per replica index.
+    unsigned replica_mask = 0;
+  };
+  struct ShardRecord {
+    std::map<std::pair<EpochIndex, Term>, SyncedEpoch> synced_epochs;
+    std::map<std::pair<Term, NodeId>, NodeId> votes;
+    std::map<EpochIndex, Term> applied_terms;
+    std::map<EpochIndex, uint64_t> row_digests;
+  };
+
+  const Topology& topology_;
+  std::vector<ShardRecord> shards_;
+};
+
+}  // namespace tideline::sim

@@ -1,0 +1,120 @@
+#include "sim/devices/simulated_log.h"
+
+#include <algorithm>
+
+#include "sim/devices/replication_monitor.h"
+
+namespace tideline::sim {
+
+NodeLog::NodeLog(const StorageContext& context) : context_(context) {
+  for (const auto& [shard, disk] : context.disk.shards) tails_[shard] = {disk.epochs, disk.checkpoint.index};
+}
+
+RecoveredLog NodeLog::recover_shard(ShardId shard) const {
+  const ShardDisk& disk = context_.disk.shards[shard];
+  RecoveredLog recovered{disk.vote_state, {}};
+  for (EpochIndex index = disk.checkpoint.index + 1; index <= disk.epochs.get_last_index(); ++index) {
+    const Epoch* epoch = disk.epochs.find_epoch(index);
+    require(epoch != nullptr, "node {} shard {}: neither the checkpoint nor the log has index {}",
+            context_.node, shard, index);
+    recovered.epochs.push_back(*epoch);
+  }
+  return recovered;
+}
+
+void NodeLog::record_append(ShardId shard, const Epoch& epoch) {
+  ShardTail& tail = tails_[shard];
+  const EpochIndex last_index = std::max(tail.epochs.get_last_index(), tail.applied_index);
+  require(epoch.payload != nullptr && epoch.index > tail.applied_index && epoch.index <= last_index + 1,
+          "node {} shard {}: append_epoch with index {}; the applied index is {} and the last index is {}",
+          context_.node, shard, epoch.index, tail.applied_index, last_index);
+  tail.epochs.append_epoch(epoch);
+}
+
+LogSequence NodeLog::submit_batch(LogBatch batch) {
+  unsynced_batches_.push_back(std::move(batch));
+  if (unsynced_batches_.size() == 1) start_sync();
+  return context_.disk.log_sequence + unsynced_batches_.size();
+}
+
+void NodeLog::persist_unsynced_prefix() {
+  persist_batches(context_.environment.random.draw_index(unsynced_batches_.size() + 1));
+}
+
+void NodeLog::record_applied(ShardId shard, EpochIndex index) {
+  ShardTail& tail = tails_[shard];
+  require(index >= tail.applied_index, "node {} shard {}: the applied index went from {} to {}",
+          context_.node, shard, tail.applied_index, index);
+  while (tail.applied_index < index) {
+    const Epoch* epoch = tail.epochs.find_epoch(++tail.applied_index);
+    require(epoch != nullptr, "node {} shard {}: applied index {} is not in the log", context_.node, shard,
+            tail.applied_index);
+    context_.monitor.record_applied_epoch(context_.node, shard, *epoch);
+  }
+  tail.epochs.truncate_through(index);
+}
+
+void NodeLog::record_snapshot(ShardId shard, EpochIndex index) { tails_[shard].applied_index = index; }
+
+bool NodeLog::has_unreported_epochs(ShardId shard) const {
+  const auto tail = tails_.find(shard);
+  return tail != tails_.end() && tail->second.epochs.get_last_index() > tail->second.applied_index;
+}
+
+void NodeLog::start_sync() {
+  context_.schedule_write(context_.profile.max_sync_time, [this, batch_count = unsynced_batches_.size()] {
+    persist_batches(batch_count);
+    if (!unsynced_batches_.empty()) start_sync();
+  });
+}
+
+void NodeLog::persist_batches(size_t batch_count) {
+  for (; batch_count > 0; --batch_count, unsynced_batches_.pop_front()) {
+    const LogBatch& batch = unsynced_batches_.front();
+    for (const auto& [shard, epoch] : batch.epochs) {
+      context_.disk.shards[shard].epochs.append_epoch(epoch);
+      context_.monitor.record_synced_epoch(context_.node, shard, epoch);
+    }
+    for (const auto& [shard, vote_state] : batch.vote_states) {
+      VoteState& stored = context_.disk.shards[shard].vote_state;
+      require(vote_state.term >= stored.term, "node {} shard {}: the stored term went from {} to {}",
+              context_.node, shard, stored.term, vote_state.term);
+      stored = vote_state;
+      context_.monitor.record_synced_vote(context_.node, shard, vote_state);
+    }
+    ++context_.disk.log_sequence;
+    batch.wake_worker();
+  }
+}
+
+void SimulatedLog::append_epoch(ShardId shard, const Epoch& epoch) {
+  node_log_.record_append(shard, epoch);
+  open_batch_.epochs.emplace_back(shard, epoch);
+}
+
+void SimulatedLog::append_vote_state(ShardId shard, const VoteState& vote_state) {
+  open_batch_.vote_states.emplace_back(shard, vote_state);
+}
+
+LogSequence SimulatedLog::submit_batch() {
+  require(!open_batch_.epochs.empty() || !open_batch_.vote_states.empty(),
+          "node {}: submit_batch with an empty batch", context_.node);
+  open_batch_.wake_worker = wake_worker_;
+  return node_log_.submit_batch(std::exchange(open_batch_, {}));
+}
+
+void SimulatedLog::start_read(ShardId shard, EpochIndex first_index, size_t max_bytes) {
+  context_.schedule_read([this, shard, first_index, max_bytes] {
+    LogRead& read = completed_reads_.emplace_back(LogRead{shard, first_index, {}});
+    const EpochRun& epochs = context_.disk.shards[shard].epochs;
+    size_t byte_count = 0;
+    while (const Epoch* epoch = epochs.find_epoch(first_index + read.epochs.size())) {
+      byte_count += epoch->payload->size();
+      if (!read.epochs.empty() && byte_count > max_bytes) break;
+      read.epochs.push_back(*epoch);
+    }
+    wake_worker_();
+  });
+}
+
+}  // namespace tideline::sim

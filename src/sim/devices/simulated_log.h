@@ -1,0 +1,75 @@
+// The write-ahead log of one running process. It throws Violation if a worker breaks the contract of Log.
+#pragma once
+
+#include <deque>
+#include <map>
+#include <utility>
+#include <vector>
+
+#include "ports/log.h"
+#include "sim/devices/disk.h"
+
+namespace tideline::sim {
+
+struct LogBatch {
+  std::vector<std::pair<ShardId, Epoch>> epochs;
+  std::vector<std::pair<ShardId, VoteState>> vote_states;
+  // Called once the batch is synced.
+  Task wake_worker;
+};
+
+// The part that a node's workers share: it syncs their batches in order, several at a time.
+class NodeLog {
+ public:
+  explicit NodeLog(const StorageContext& context);
+
+  RecoveredLog recover_shard(ShardId shard) const;
+  // Records an epoch of an open batch.
+  void record_append(ShardId shard, const Epoch& epoch);
+  LogSequence submit_batch(LogBatch batch);
+  // Moves a random prefix of the unsynced batches to the disk, as a crash may.
+  void persist_unsynced_prefix();
+
+  // Reports to the monitor that the replica has applied its epochs through `index`.
+  void record_applied(ShardId shard, EpochIndex index);
+  void record_snapshot(ShardId shard, EpochIndex index);
+  // True if the shard has epochs, synced or not, past those that were reported as applied.
+  bool has_unreported_epochs(ShardId shard) const;
+
+ private:
+  // A shard's log as its replica sees it, with the unsynced epochs.
+  struct ShardTail {
+    EpochRun epochs;
+    EpochIndex applied_index = 0;
+  };
+
+  void start_sync();
+  void persist_batches(size_t batch_count);
+
+  const StorageContext& context_;
+  std::map<ShardId, ShardTail> tails_;
+  std::deque<LogBatch> unsynced_batches_;
+};
+
+// One worker's handle on the log.
+class SimulatedLog final : public Log {
+ public:
+  SimulatedLog(const StorageContext& context, NodeLog& node_log, Task wake_worker)
+      : context_(context), node_log_(node_log), wake_worker_(std::move(wake_worker)) {}
+
+  void append_epoch(ShardId shard, const Epoch& epoch) override;
+  void append_vote_state(ShardId shard, const VoteState& vote_state) override;
+  LogSequence submit_batch() override;
+  LogSequence get_synced_sequence() const override { return context_.disk.log_sequence; }
+  void start_read(ShardId shard, EpochIndex first_index, size_t max_bytes) override;
+  std::vector<LogRead> take_completed_reads() override { return std::exchange(completed_reads_, {}); }
+
+ private:
+  const StorageContext& context_;
+  NodeLog& node_log_;
+  Task wake_worker_;
+  LogBatch open_batch_;
+  std::vector<LogRead> completed_reads_;
+};
+
+}  // namespace tideline::sim

@@ -1,0 +1,166 @@
+#include "sim/devices/simulated_store.h"
+
+#include <algorithm>
+
+#include "base/check.h"
+#include "sim/devices/replication_monitor.h"
+
+namespace tideline::sim {
+
+SimulatedStore::SimulatedStore(const StorageContext& context, NodeLog& log, ShardId shard, Task wake_worker)
+    : context_(context),
+      log_(log),
+      shard_(shard),
+      wake_worker_(std::move(wake_worker)),
+      disk_(context.disk.shards[shard]),
+      rows_(disk_.rows),
+      next_checkpoint_time_(context.environment.get_time() +
+                            context.draw_latency(context.profile.checkpoint_interval)) {}
+
+void SimulatedStore::set_backlogged(bool is_backlogged) {
+  is_backlogged_ = is_backlogged;
+  wake_worker_();
+}
+
+std::optional<Value> SimulatedStore::read_cached(const RowKey& key) {
+  check_contract(is_serving_, "read_cached on a store that is not serving");
+  check_key(key);
+  invalidate_cached_value();
+  if (context_.environment.random.draw_bool(context_.profile.cache_miss_rate)) return std::nullopt;
+  cached_value_ = rows_.read_row(Rows::encode_row_key(key));
+  Value value;
+  TIDELINE_CHECK(decode(cached_value_, value));
+  return value;
+}
+
+void SimulatedStore::start_read(ReadId id, const RowKey& key) {
+  check_key(key);
+  schedule_read(id, [this, row_key = Rows::encode_row_key(key)] { return rows_.read_row(row_key); });
+}
+
+void SimulatedStore::start_scan(ReadId id, const ScanRequest& request) {
+  schedule_read(id, [this, limits = request, partition = std::string(request.partition),
+                     begin_item = std::string(request.begin_item), end_item = std::string(request.end_item)] {
+    return rows_.scan_rows(
+        {partition, begin_item, end_item, limits.is_reverse, limits.max_entries, limits.max_bytes});
+  });
+}
+
+void SimulatedStore::write(const RowKey& key, const Value& value) {
+  check_contract(pending_chunk_count_ == 0, "write while a snapshot chunk is being stored");
+  check_key(key);
+  const auto& [row_key, row_value] =
+      writes_since_checkpoint_.emplace_back(Rows::encode_row_key(key), encode(value));
+  if (key.kind == RowKind::kRequest && (!value.is_present() || rows_.has_row(row_key))) {
+    check_contract(false, fmt::format("the outcome of request {} is replaced or deleted", key.item));
+  }
+  rows_.write_row(row_key, row_value);
+  invalidate_cached_value();
+}
+
+bool SimulatedStore::is_checkpoint_due() const {
+  if (!disk_writes_.empty()) return false;
+  return !waiting_requests_.empty() ||
+         (context_.environment.get_time() >= next_checkpoint_time_ && log_.has_unreported_epochs(shard_));
+}
+
+void SimulatedStore::start_checkpoint(Checkpoint checkpoint) {
+  check_contract(pending_chunk_count_ == 0, "start_checkpoint while a snapshot chunk is being stored");
+  log_.record_applied(shard_, checkpoint.index);
+  context_.monitor.record_rows(context_.node, shard_, checkpoint.index, rows_.get_digest());
+  next_checkpoint_time_ =
+      context_.environment.get_time() + context_.draw_latency(context_.profile.checkpoint_interval);
+  enqueue_disk_write(
+      context_.profile.max_checkpoint_time,
+      [this, checkpoint = std::move(checkpoint), writes = std::exchange(writes_since_checkpoint_, {})] {
+        persist_checkpoint(checkpoint, writes);
+      });
+}
+
+void SimulatedStore::start_digest(EpochIndex index) {
+  context_.monitor.record_rows(context_.node, shard_, index, rows_.get_digest());
+  context_.schedule_read([this, event = DigestComputed{index, rows_.get_digest()}] { push_event(event); });
+}
+
+void SimulatedStore::serve_snapshot_request(NodeId follower, EpochIndex min_index, std::string_view request) {
+  waiting_requests_[follower] = {min_index, std::string(request)};
+  serve_waiting_requests();
+}
+
+void SimulatedStore::store_snapshot_chunk(EpochIndex min_index, std::string_view chunk) {
+  ++pending_chunk_count_;
+  enqueue_disk_write(context_.profile.max_sync_time, [this, min_index, chunk = std::string(chunk)] {
+    if (!persist_snapshot_chunk(disk_, min_index, chunk)) return push_event(SnapshotChunkStored{});
+    rows_ = disk_.rows;
+    writes_since_checkpoint_.clear();
+    push_event(SnapshotInstalled{disk_.checkpoint});
+  });
+}
+
+void SimulatedStore::poll_events(std::vector<StoreEvent>& events) {
+  invalidate_cached_value();
+  for (StoreEvent& event : events_) {
+    const auto* installed = std::get_if<SnapshotInstalled>(&event);
+    if (installed != nullptr) log_.record_snapshot(shard_, installed->checkpoint.index);
+    if (installed != nullptr || std::holds_alternative<SnapshotChunkStored>(event)) --pending_chunk_count_;
+    events.push_back(std::move(event));
+  }
+  events_.clear();
+}
+
+void SimulatedStore::check_contract(bool condition, std::string_view description) const {
+  require(condition, "node {} shard {}: {}", context_.node, shard_, description);
+}
+
+void SimulatedStore::check_key(const RowKey& key) const {
+  check_contract(key.partition_hash == hash_bytes(key.partition), "partition_hash does not match partition");
+  check_contract(context_.monitor.get_topology().find_shard(key.partition, key.partition_hash) == shard_,
+                 "the partition belongs to another shard");
+}
+
+void SimulatedStore::invalidate_cached_value() {
+  std::fill(cached_value_.begin(), cached_value_.end(), '#');
+  cached_value_.clear();
+}
+
+void SimulatedStore::schedule_read(ReadId id, std::function<std::string()> read) {
+  check_contract(is_serving_, "start_read or start_scan on a store that is not serving");
+  Task evaluate = [this, id, read = std::move(read)] {
+    context_.schedule_read([this, event = ReadCompleted{id, read()}] { push_event(event); });
+  };
+  if (context_.environment.random.draw_bool(0.5)) return evaluate();
+  context_.schedule_read(std::move(evaluate));
+}
+
+void SimulatedStore::enqueue_disk_write(Duration max_latency, Task task) {
+  disk_writes_.push_back(std::move(task));
+  context_.schedule_write(max_latency, [this] {
+    disk_writes_.front()();
+    disk_writes_.pop_front();
+  });
+}
+
+void SimulatedStore::persist_checkpoint(const Checkpoint& checkpoint, const WriteList& writes) {
+  for (const auto& [key, value] : writes) disk_.rows.write_row(key, value);
+  disk_.checkpoint = checkpoint;
+  if (context_.environment.random.draw_bool(context_.profile.truncation_rate)) {
+    disk_.epochs.truncate_through(checkpoint.index);
+  }
+  serve_waiting_requests();
+}
+
+void SimulatedStore::serve_waiting_requests() {
+  for (auto& [follower, waiting] : std::exchange(waiting_requests_, {})) {
+    std::optional<std::string> chunk = snapshot_source_.read_chunk(disk_, waiting.min_index, waiting.request,
+                                                                   context_.profile.snapshot_chunk_bytes);
+    if (chunk) {
+      context_.schedule_read(
+          [this, event = SnapshotChunkRead{follower, std::move(*chunk)}] { push_event(event); });
+    } else {
+      waiting_requests_[follower] = std::move(waiting);
+      wake_worker_();
+    }
+  }
+}
+
+}  // namespace tideline::sim

@@ -1,0 +1,82 @@
+// The store of one replica in one running process. It uses every freedom that the contract of ShardStore
+// leaves, and throws Violation if the replica breaks that contract.
+#pragma once
+
+#include <deque>
+#include <map>
+#include <string>
+#include <utility>
+#include <vector>
+
+#include "ports/shard_store.h"
+#include "sim/devices/disk.h"
+#include "sim/devices/simulated_log.h"
+#include "sim/devices/snapshot_transfer.h"
+
+namespace tideline::sim {
+
+class SimulatedStore final : public ShardStore {
+ public:
+  SimulatedStore(const StorageContext& context, NodeLog& log, ShardId shard, Task wake_worker);
+
+  void set_backlogged(bool is_backlogged);
+  const Rows& get_rows() const { return rows_; }
+
+  void set_serving(bool is_serving) override { is_serving_ = is_serving; }
+  void prefetch(const RowKey& key) override { check_key(key); }
+  std::optional<Value> read_cached(const RowKey& key) override;
+  void start_read(ReadId id, const RowKey& key) override;
+  void start_scan(ReadId id, const ScanRequest& request) override;
+  void write(const RowKey& key, const Value& value) override;
+  bool is_backlogged() const override { return is_backlogged_; }
+  bool is_checkpoint_due() const override;
+  void start_checkpoint(Checkpoint checkpoint) override;
+  void start_digest(EpochIndex index) override;
+  std::string get_snapshot_request() override { return make_snapshot_request(disk_); }
+  void serve_snapshot_request(NodeId follower, EpochIndex min_index, std::string_view request) override;
+  void store_snapshot_chunk(EpochIndex min_index, std::string_view chunk) override;
+  void poll_events(std::vector<StoreEvent>& events) override;
+
+ private:
+  // Encoded keys and values, in the order of their writes.
+  using WriteList = std::vector<std::pair<std::string, std::string>>;
+  struct WaitingRequest {
+    EpochIndex min_index = 0;
+    std::string request;
+  };
+
+  void check_contract(bool condition, std::string_view description) const;
+  void check_key(const RowKey& key) const;
+  void invalidate_cached_value();
+  // Evaluates `read` now or at a later time, and reports its result after that.
+  void schedule_read(ReadId id, std::function<std::string()> read);
+  // Runs `task` after every earlier checkpoint and snapshot chunk.
+  void enqueue_disk_write(Duration max_latency, Task task);
+  void persist_checkpoint(const Checkpoint& checkpoint, const WriteList& writes);
+  void serve_waiting_requests();
+  void push_event(auto event) {
+    events_.emplace_back(std::move(event));
+    wake_worker_();
+  }
+
+  const StorageContext& context_;
+  NodeLog& log_;
+  ShardId shard_;
+  Task wake_worker_;
+  ShardDisk& disk_;
+
+  Rows rows_;
+  WriteList writes_since_checkpoint_;
+  std::string cached_value_;
+  bool is_serving_ = false;
+  bool is_backlogged_ = false;
+  Time next_checkpoint_time_;
+  std::deque<Task> disk_writes_;
+  // Calls of store_snapshot_chunk whose events have not been polled.
+  int pending_chunk_count_ = 0;
+  SnapshotSource snapshot_source_;
+  std::map<NodeId, WaitingRequest> waiting_requests_;
+  std::vector<StoreEvent> events_;
+};
+
+}  // namespace tideline::sim

@@ -1,0 +1,76 @@
+#include "sim/devices/snapshot_transfer.h"
+
+#include <algorithm>
+
+namespace tideline::sim {
+namespace {
+
+constexpr size_t kMaxImageCount = 4;
+
+struct SnapshotRequest {
+  uint64_t id = 0;
+  size_t offset = 0;
+
+  TIDELINE_FIELDS(id, offset)
+};
+
+struct SnapshotChunk {
+  // SnapshotRequest::id. It keeps a delayed first chunk from restarting a transfer.
+  uint64_t requested_id = 0;
+  uint64_t id = 0;
+  EpochIndex index = 0;
+  size_t offset = 0;
+  std::string_view bytes;
+
+  TIDELINE_FIELDS(requested_id, id, index, offset, bytes)
+};
+
+}  // namespace
+
+std::optional<std::string> SnapshotSource::read_chunk(const ShardDisk& disk, EpochIndex min_index,
+                                                      std::string_view request, size_t chunk_bytes) {
+  SnapshotRequest next;
+  if (!decode(request, next)) return std::nullopt;
+  auto image = std::find_if(images_.begin(), images_.end(), [&](const Image& candidate) {
+    return candidate.id == next.id && candidate.index >= min_index;
+  });
+  if (image == images_.end()) {
+    if (disk.checkpoint.index < std::max<EpochIndex>(min_index, 1)) return std::nullopt;
+    if (images_.empty() || images_.front().index != disk.checkpoint.index) {
+      std::string bytes = encode(disk.checkpoint.index, disk.checkpoint.metadata, disk.rows.encode_rows());
+      images_.push_front({hash_bytes(bytes), disk.checkpoint.index, std::move(bytes)});
+      if (images_.size() > kMaxImageCount) images_.pop_back();
+    }
+    image = images_.begin();
+  }
+  const size_t offset = image->id == next.id ? std::min(next.offset, image->bytes.size()) : 0;
+  return encode(SnapshotChunk{next.id, image->id, image->index, offset,
+                              std::string_view(image->bytes).substr(offset, chunk_bytes)});
+}
+
+std::string make_snapshot_request(const ShardDisk& disk) {
+  return encode(SnapshotRequest{disk.partial_snapshot.id, disk.partial_snapshot.bytes.size()});
+}
+
+bool persist_snapshot_chunk(ShardDisk& disk, EpochIndex min_index, std::string_view chunk) {
+  PartialSnapshot& partial = disk.partial_snapshot;
+  SnapshotChunk decoded;
+  if (!decode(chunk, decoded) || decoded.requested_id != partial.id) return false;
+  if (decoded.index < min_index) {
+    // The stored part is obsolete too, and the next request must not resume it.
+    if (decoded.id == partial.id) partial = {};
+    return false;
+  }
+  if (decoded.id != partial.id) partial = {decoded.id, {}};
+  if (decoded.offset != partial.bytes.size()) return false;
+  partial.bytes += decoded.bytes;
+  std::string_view rows;
+  if (hash_bytes(partial.bytes) != partial.id) return false;
+  require(decode(partial.bytes, disk.checkpoint.index, disk.checkpoint.metadata, rows),
+          "snapshot {} is malformed", partial.id);
+  disk.rows = Rows::decode_rows(rows);
+  partial = {};
+  return true;
+}
+
+}  // namespace tideline::sim

@@ -1,0 +1,45 @@
+#include "sim/driver/disk_faults.h"
+
+namespace tideline::sim {
+
+using namespace std::chrono_literals;
+
+void DiskFaults::take_live_backups() {
+  for (const SimulatedNode& node : cluster_.get_nodes()) backups_[node.get_id()] = node.get_disk();
+  cluster_.run_for(300ms);
+  std::erase_if(backups_, [&](const auto& entry) {
+    return cluster_.get_node(entry.first).get_disk().log_sequence == entry.second.log_sequence;
+  });
+  cluster_.run_for(1500ms);
+}
+
+void DiskFaults::take_offline_backup(NodeId node) { backups_[node] = cluster_.get_node(node).get_disk(); }
+
+bool DiskFaults::wipe_disk(NodeId node) { return replace_disk(node, {}); }
+
+bool DiskFaults::delete_node_record(NodeId node) {
+  Disk disk = cluster_.get_node(node).get_disk();
+  disk.node_record.reset();
+  return replace_disk(node, disk);
+}
+
+bool DiskFaults::restore_backup(NodeId node) {
+  const auto backup = backups_.find(node);
+  return backup != backups_.end() && replace_disk(node, backup->second);
+}
+
+bool DiskFaults::replace_disk(NodeId node, const Disk& disk) {
+  const auto& nodes = cluster_.get_topology().nodes;
+  const SiteId site = nodes[node].site;
+  for (const SimulatedNode& other : cluster_.get_nodes()) {
+    const SiteId other_site = nodes[other.get_id()].site;
+    if (other_site != site && other_site == damaged_site_ && !other.is_recovered()) return false;
+  }
+  damaged_site_ = site;
+  // This node is a witness for the other sites, and is about to forget what they have done.
+  std::erase_if(backups_, [&](const auto& entry) { return nodes[entry.first].site != site; });
+  cluster_.get_node(node).replace_disk(disk);
+  return true;
+}
+
+}  // namespace tideline::sim

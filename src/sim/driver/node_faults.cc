@@ -1,0 +1,116 @@
+#include "sim/driver/fault_injector.h"
+
+namespace tideline::sim {
+
+using namespace std::chrono_literals;
+
+void FaultInjector::schedule_start(NodeId target, Duration delay) {
+  schedule(delay, [this, target] { cluster_.get_node(target).start(); });
+}
+
+void FaultInjector::crash_node(NodeId target, Duration duration) {
+  cluster_.get_node(target).crash(random_.draw_element({UnsyncedWrites::kDrop, UnsyncedWrites::kKeepSome}));
+  schedule_start(target, duration);
+}
+
+void FaultInjector::crash_site(NodeId target, Duration duration) {
+  for (const NodeId node : get_site_nodes(target)) crash_node(node, duration + random_.draw_duration(200ms));
+}
+
+void FaultInjector::cut_power(NodeId /*target*/, Duration duration) {
+  for (const SimulatedNode& node : cluster_.get_nodes())
+    crash_node(node.get_id(), random_.draw_duration(duration / 2));
+}
+
+// The node keeps executing for a while, but none of that work reaches a second disk.
+void FaultInjector::lose_speculative_work(NodeId target, Duration duration) {
+  const Duration speculation_time = random_.draw_duration(50ms, 600ms);
+  block_replication(target, speculation_time);
+  schedule(speculation_time, [this, target, duration] { crash_node(target, 700ms + duration); });
+}
+
+void FaultInjector::stop_node(NodeId target, Duration duration) {
+  cluster_.get_node(target).begin_shutdown();
+  schedule(1s + duration / 2, [this, target, duration] { crash_node(target, duration / 2); });
+}
+
+void FaultInjector::pause_node(NodeId target, Duration duration) {
+  cluster_.get_node(target).set_paused(true);
+  schedule(duration, [this, target] { cluster_.get_node(target).set_paused(false); });
+}
+
+void FaultInjector::stall_disk(NodeId target, Duration duration) {
+  cluster_.get_node(target).set_disk_stalled(true);
+  const bool ends_in_crash = random_.draw_bool(0.4);
+  schedule(duration, [this, target, ends_in_crash] {
+    if (ends_in_crash) crash_node(target, random_.draw_duration(1s));
+    cluster_.get_node(target).set_disk_stalled(false);
+  });
+}
+
+void FaultInjector::backlog_stores(NodeId target, Duration duration) {
+  cluster_.get_node(target).set_stores_backlogged(true);
+  schedule(duration, [this, target] { cluster_.get_node(target).set_stores_backlogged(false); });
+}
+
+void FaultInjector::skew_clocks(NodeId target, Duration duration) {
+  NodeClock& clock = cluster_.get_node(target).get_clock();
+  const Duration max_offset = random_.draw_element<Duration>({100ms, 10s, 1h});
+  clock.set_wall_clock_offset(random_.draw_duration(-max_offset, max_offset));
+  clock.set_rate_percent(random_.draw_element({10, 50, 100, 200, 500}));
+  schedule(duration, [&clock] { clock.set_rate_percent(100); });
+}
+
+void FaultInjector::move_leader(NodeId /*target*/, Duration /*duration*/) {
+  const auto& shards = cluster_.get_topology().shards;
+  const auto shard = static_cast<ShardId>(random_.draw_index(shards.size()));
+  moved_shards_.insert(shard);
+  cluster_.request_leader_move(shard, random_.draw_element(shards[shard].replicas));
+}
+
+void FaultInjector::wipe_disk(NodeId target, Duration duration) {
+  const bool keeps_data = random_.draw_bool(0.15);
+  lose_disk(target, duration, [this, target, keeps_data] {
+    return keeps_data ? disk_faults_.delete_node_record(target) : disk_faults_.wipe_disk(target);
+  });
+}
+
+void FaultInjector::restore_backup(NodeId target, Duration duration) {
+  if (disk_faults_.has_backup(target)) {
+    return lose_disk(target, duration, [this, target] { return disk_faults_.restore_backup(target); });
+  }
+  crash_node(target, random_.draw_duration(100ms));
+  disk_faults_.take_offline_backup(target);
+  schedule(1s, [this, target, duration] {
+    lose_disk(target, duration, [this, target] { return disk_faults_.restore_backup(target); });
+  });
+}
+
+void FaultInjector::lose_disk(NodeId target, Duration duration, const std::function<bool()>& replace_disk) {
+  const Topology& topology = cluster_.get_topology();
+  const auto shard = static_cast<ShardId>(random_.draw_index(topology.shards.size()));
+  const int target_index = topology.find_replica_index(shard, target);
+  if (target_index < 0 || random_.draw_bool(0.3)) {
+    if (replace_disk()) schedule_start(target, duration / 2);
+    return;
+  }
+  // Only `target` and `holder` get the next epochs. Then `target` forgets them, and `holder` stops answering
+  // the other two once it has served as a witness.
+  const auto& replicas = topology.shards[shard].replicas;
+  const NodeId holder = replicas[target_index == 0 ? 1 : 0];
+  const NodeId lagging = replicas[target_index == 2 ? 1 : 2];
+  const Duration lag_time = random_.draw_duration(300ms, 800ms);
+  const Duration witness_time = random_.draw_duration(3 * cluster_.get_spec().round_trips[target][holder]);
+  add_link_fault({.receivers = {lagging}, .lane = Lane::kReplication, .loss_rate = 1},
+                 lag_time + witness_time);
+  add_link_fault({.senders = {holder}, .receivers = {lagging}, .lane = Lane::kReplication, .loss_rate = 1},
+                 lag_time + 1s);
+  schedule(lag_time, [=, this] {
+    if (!replace_disk()) return;
+    add_link_fault({.senders = {holder}, .lane = Lane::kReplication, .loss_rate = 1}, witness_time);
+    schedule_start(target, Duration(0));
+    schedule(witness_time, [=, this] { isolate_node(holder, 1s + duration); });
+  });
+}
+
+}  // namespace tideline::sim

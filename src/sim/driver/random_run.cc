@@ -1,0 +1,65 @@
+#include "sim/driver/random_run.h"
+
+#include "sim/cluster/settling.h"
+#include "sim/driver/fault_injector.h"
+#include "sim/driver/random_spec.h"
+#include "sim/driver/workload_driver.h"
+
+namespace tideline::sim {
+namespace {
+
+using namespace std::chrono_literals;
+
+void move_leaders_home(SimulatedCluster& cluster, const std::set<ShardId>& shards) {
+  const auto request_moves = [&] {
+    bool are_all_home = true;
+    for (const ShardId shard : shards) {
+      const NodeId home = cluster.get_topology().shards[shard].replicas[0];
+      if (cluster.find_leader(shard) == home) continue;
+      cluster.request_leader_move(shard, home);
+      are_all_home = false;
+    }
+    return are_all_home;
+  };
+  if (cluster.run_until(request_moves, 60s, 500ms)) return;
+  throw Violation("a leader did not move home on request\n" + cluster.describe_replicas());
+}
+
+}  // namespace
+
+void RunStatistics::add_statistics(const RunStatistics& other) {
+  add_counters(counters, other.counters);
+  fault_count += other.fault_count;
+  duplicate_count += other.duplicate_count;
+  partition_count += other.partition_count;
+  inconclusive_partition_count += other.inconclusive_partition_count;
+  simulated_time += other.simulated_time;
+}
+
+RunStatistics run_random_simulation(Environment& environment) {
+  Random& random = environment.random;
+  ClusterSpec spec = draw_cluster_spec(random);
+  if (environment.is_tracing) environment.trace("{}", describe_cluster_spec(spec));
+  SimulatedCluster cluster(environment, std::move(spec));
+  FaultInjector injector(cluster);
+  const checker::WorkloadOptions workload_options{.seed = random.draw_bits()};
+  WorkloadDriver driver(cluster, workload_options, random.draw_element({20, 60, 60, 150}));
+  driver.on_confirmation = [&](const Send& send) { injector.observe_confirmation(send); };
+
+  injector.run_with_faults(random.draw_duration(3s, 9s));
+  const checker::CheckStatistics history = driver.finish_and_check();
+  move_leaders_home(cluster, injector.get_moved_shards());
+  wait_until_settled(cluster);
+  check_replica_digests(cluster);
+
+  const Counters counters = cluster.get_counters();
+  require(counters.malformed_messages == 0, "{} messages could not be decoded", counters.malformed_messages);
+  return {counters,
+          injector.get_fault_count(),
+          history.duplicate_count,
+          history.partition_count,
+          history.inconclusive_partition_count,
+          environment.get_time().time_since_epoch()};
+}
+
+}  // namespace tideline::sim

@@ -1,0 +1,89 @@
+#include "sim/driver/random_spec.h"
+
+#include <fmt/format.h>
+
+namespace tideline::sim {
+namespace {
+
+using namespace std::chrono_literals;
+
+ProtocolOptions draw_options(Random& random) {
+  ProtocolOptions options;
+  if (random.draw_bool(0.15)) {
+    options.dependency_mode = random.draw_element(
+        {DependencyMode::kPerShard, DependencyMode::kGlobalWatermark, DependencyMode::kNoSpeculation});
+  }
+  SchedulingRules& rules = options.scheduling;
+  for (bool* rule : {&rules.hot_decider, &rules.drain, &rules.early_provisional, &rules.durable_votes,
+                     &rules.lag_isolation}) {
+    *rule = random.draw_bool(0.85);
+  }
+  if (random.draw_bool(0.3)) options.epoch_interval = random.draw_element<Duration>({200us, 5ms, 20ms});
+  if (random.draw_bool(0.2)) options.lock_timeout = random.draw_element<Duration>({600ms, 2s});
+  if (random.draw_bool(0.2)) options.send_timeout = random.draw_element<Duration>({2s, 5s});
+  if (random.draw_bool(0.25)) options.attempt_expiry_epochs = random.draw_element({20, 100});
+  if (random.draw_bool(0.1)) options.max_unconfirmed_bytes = random.draw_element({4096, 32768});
+  if (random.draw_bool(0.6)) options.max_cached_epoch_bytes = random.draw_element({0, 512, 4096});
+  if (random.draw_bool(0.2)) options.max_in_flight_bytes = random.draw_element({2048, 16384});
+  return options;
+}
+
+DiskProfile draw_disk_profile(Random& random) {
+  return {.max_sync_time = random.draw_element<Duration>({200us, 2ms, 10ms, 40ms}),
+          .max_read_time = random.draw_element<Duration>({100us, 2ms, 30ms}),
+          .max_checkpoint_time = random.draw_element<Duration>({2ms, 50ms, 400ms}),
+          .checkpoint_interval = random.draw_element<Duration>({50ms, 300ms, 2s}),
+          .cache_miss_rate = random.draw_element({0.0, 0.0, 0.1, 0.5}),
+          .truncation_rate = random.draw_element({0.0, 0.3, 1.0, 1.0}),
+          .snapshot_chunk_bytes = random.draw_element<size_t>({2048, 8192, 65536})};
+}
+
+}  // namespace
+
+ClusterSpec draw_cluster_spec(Random& random) {
+  const int site_count = random.draw_element({3, 5});
+  const int nodes_per_site = random.draw_element({1, 1, 1, 2});
+  ClusterSpec spec = make_cluster_spec(site_count, nodes_per_site, random.draw_integer(2, 8));
+  const int round_trip_divisor = random.draw_element({1, 1, 5, 50});
+  for (std::vector<Duration>& round_trips : spec.round_trips) {
+    for (Duration& round_trip : round_trips) round_trip /= round_trip_divisor;
+  }
+  for (uint16_t& worker_count : spec.worker_counts) worker_count = random.draw_element({1, 1, 2, 3});
+  spec.options = draw_options(random);
+  spec.disk = draw_disk_profile(random);
+  spec.max_jitter = random.draw_element<Duration>({50us, 2ms, 10ms});
+  spec.max_wake_delay = random.draw_element<Duration>({20us, 500us, 4ms});
+  return spec;
+}
+
+std::string describe_cluster_spec(const ClusterSpec& spec) {
+  const ProtocolOptions& options = spec.options;
+  const SchedulingRules& rules = options.scheduling;
+  const DiskProfile& disk = spec.disk;
+  std::string text =
+      fmt::format("sites={} workers_per_node=[{}] round_trip_0_1={}us jitter={}us wake_delay={}us\n",
+                  spec.topology.sites.size(), fmt::join(spec.worker_counts, " "),
+                  spec.round_trips[0][1].count(), spec.max_jitter.count(), spec.max_wake_delay.count());
+  text += "replicas by shard:";
+  for (const Topology::Shard& shard : spec.topology.shards)
+    text += fmt::format(" [{}]", fmt::join(shard.replicas, " "));
+  text += fmt::format(
+      "\ndependency_mode={} hot_decider={} drain={} early_provisional={} durable_votes={} lag_isolation={}\n",
+      static_cast<int>(options.dependency_mode), rules.hot_decider, rules.drain, rules.early_provisional,
+      rules.durable_votes, rules.lag_isolation);
+  text += fmt::format(
+      "epoch_interval={}us lock_timeout={}us send_timeout={}us attempt_expiry_epochs={} "
+      "max_unconfirmed_bytes={} "
+      "max_cached_epoch_bytes={} max_in_flight_bytes={}\n",
+      options.epoch_interval.count(), options.lock_timeout.count(), options.send_timeout.count(),
+      options.attempt_expiry_epochs, options.max_unconfirmed_bytes, options.max_cached_epoch_bytes,
+      options.max_in_flight_bytes);
+  return text + fmt::format(
+                    "sync={}us read={}us checkpoint={}us checkpoint_interval={}us cache_miss_rate={} "
+                    "truncation_rate={} snapshot_chunk_bytes={}",
+                    disk.max_sync_time.count(), disk.max_read_time.count(), disk.max_checkpoint_time.count(),
+                    disk.checkpoint_interval.count(), disk.cache_miss_rate, disk.truncation_rate,
+                    disk.snapshot_chunk_bytes);
+}
+
+}  // namespace tideline::sim
