@@ -1,0 +1,115 @@
+// A gRPC server on a free loopback port that answers sends as a script says.
+#pragma once
+
+#include <grpcpp/grpcpp.h>
+
+#include <atomic>
+#include <functional>
+#include <mutex>
+#include <string>
+#include <vector>
+
+#include "tideline/v1/tideline.grpc.pb.h"
+
+namespace tideline::client {
+
+// The answers to one send. The node sets their tag.
+using Answers = std::vector<v1::Answer>;
+
+inline v1::Answer make_answer(v1::Outcome outcome, bool is_provisional = false) {
+  v1::Answer answer;
+  answer.set_outcome(outcome);
+  answer.set_provisional(is_provisional);
+  return answer;
+}
+
+inline v1::Answer make_abort(v1::AbortReason reason, uint64_t age = 0, uint32_t retry_after_ms = 0) {
+  v1::Answer answer = make_answer(v1::ABORTED);
+  answer.set_abort_reason(reason);
+  answer.set_age(age);
+  answer.set_retry_after_ms(retry_after_ms);
+  return answer;
+}
+
+inline v1::Answer make_rejection(uint32_t failed_operation, v1::RejectReason reason = v1::CHECK_FAILED) {
+  v1::Answer answer = make_answer(v1::REJECTED);
+  answer.set_failed_operation(failed_operation);
+  answer.set_reject_reason(reason);
+  return answer;
+}
+
+class FakeNode final : public v1::Tideline::Service {
+ public:
+  // Takes a send and the number of earlier ones. The client's probes do not reach it.
+  using Script = std::function<Answers(const v1::Transaction& send, size_t send_index)>;
+  enum class Mode : uint8_t { kServing, kSilent, kCutOff, kDenying, kBreakingStreams };
+
+  explicit FakeNode(Script script, bool records_sends = true)
+      : script_(std::move(script)), records_sends_(records_sends) {
+    start_server();
+  }
+  // Gives the answers in order, and repeats the last.
+  explicit FakeNode(std::vector<Answers> sequence = {{make_answer(v1::COMMITTED)}})
+      : FakeNode([sequence = std::move(sequence)](const v1::Transaction&, size_t index) {
+          return sequence[std::min(index, sequence.size() - 1)];
+        }) {}
+  ~FakeNode() override { stop_server(); }
+
+  // A restart uses the same port.
+  void start_server() {
+    grpc::ServerBuilder builder;
+    builder.AddListeningPort(get_address(), grpc::InsecureServerCredentials(), &port_);
+    server_ = builder.RegisterService(this).SetMaxReceiveMessageSize(16 << 20).BuildAndStart();
+  }
+  void stop_server() {
+    if (server_) server_->Shutdown(std::chrono::system_clock::now());
+    server_.reset();
+  }
+
+  std::string get_address() const { return "127.0.0.1:" + std::to_string(port_); }
+  void set_mode(Mode mode) { mode_ = mode; }
+  size_t get_batch_count() const { return batch_count_; }
+  std::vector<v1::Transaction> get_sends() const {
+    const std::lock_guard lock(mutex_);
+    return sends_;
+  }
+
+ private:
+  grpc::Status ExecuteStream(grpc::ServerContext* /*context*/,
+                             grpc::ServerReaderWriter<v1::AnswerBatch, v1::ExecuteBatch>* stream) override {
+    for (v1::ExecuteBatch batch; stream->Read(&batch); ++batch_count_) {
+      if (mode_ == Mode::kDenying) return {grpc::PERMISSION_DENIED, "the certificate lacks the role client"};
+      v1::AnswerBatch answers;
+      for (const v1::Transaction& send : batch.transactions()) {
+        for (v1::Answer& answer : answer_send(send)) {
+          answer.set_tag(send.tag());
+          if (!answer.provisional() || !send.final_only()) *answers.add_answers() = std::move(answer);
+        }
+      }
+      if (mode_ == Mode::kBreakingStreams) return {grpc::UNAVAILABLE, "the node is stopping"};
+      if (!answers.answers().empty()) stream->Write(answers);
+    }
+    return grpc::Status::OK;
+  }
+
+  Answers answer_send(const v1::Transaction& send) {
+    const bool is_probe = send.tag() == 0;
+    const std::lock_guard lock(mutex_);
+    const size_t send_index = sends_.size();
+    if (!is_probe && records_sends_) sends_.push_back(send);
+    if (mode_ == Mode::kSilent) return {};
+    if (mode_ == Mode::kCutOff) return {make_answer(v1::COMMITTED, true), make_abort(v1::UNAVAILABLE)};
+    return is_probe ? Answers{make_answer(v1::NOT_FOUND)} : script_(send, send_index);
+  }
+
+  const Script script_;
+  const bool records_sends_;
+  int port_ = 0;
+  std::unique_ptr<grpc::Server> server_;
+  std::atomic<Mode> mode_ = Mode::kServing;
+  std::atomic<size_t> batch_count_ = 0;
+  mutable std::mutex mutex_;
+  std::vector<v1::Transaction> sends_;
+};
+
+}  // namespace tideline::client

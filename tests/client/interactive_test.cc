@@ -1,0 +1,238 @@
+#include <map>
+#include <random>
+
+#include "client/test_support.h"
+
+namespace tideline::client {
+namespace {
+
+using testing::ElementsAre;
+
+const v1::Answer kCommitted = make_answer(v1::COMMITTED);
+
+// A provisional answer that is never confirmed, to a get of each of `integers`.
+Answers make_read(std::initializer_list<int64_t> integers) {
+  v1::Answer answer = make_answer(v1::COMMITTED, true);
+  for (const int64_t integer : integers) answer.add_results()->set_integer_value(integer);
+  return {answer};
+}
+
+void double_balance(InteractiveTransaction& transaction) {
+  transaction.put_integer("alice", "balance", 2 * transaction.get("alice", "balance").integer);
+}
+
+void throw_balance(InteractiveTransaction& transaction) {
+  transaction.remove("bob", "balance");
+  throw std::range_error(std::to_string(transaction.get("alice", "balance").integer));
+}
+
+TEST(InteractiveTest, RepeatsAfterConflictWithNewId) {
+  FakeNode node({make_read({1}), {make_rejection(0)}, make_read({5}), {kCommitted}});
+  const Result result = Client(make_options({node.get_address()})).transact(double_balance);
+  EXPECT_TRUE(result.is_committed());
+  EXPECT_EQ(result.counts.attempt_count, 2);
+  const auto sends = node.get_sends();
+  EXPECT_NE(sends.at(1).request_id(), sends.at(3).request_id());
+  EXPECT_EQ(sends.at(3).operations(0).kind(), v1::Operation::CHECK_EQUALS);
+  EXPECT_EQ(sends.at(3).operations(0).integer_value(), 5);
+  EXPECT_EQ(sends.at(3).operations(1).integer_value(), 10);
+}
+
+TEST(InteractiveTest, NeverRepeatsBodyAfterUnknownOutcome) {
+  FakeNode node({make_read({1}), {make_answer(v1::UNKNOWN)}, {make_abort(v1::OVERLOADED, 0, 3'600'000)}});
+  const Result result = Client(make_options({node.get_address()})).transact(double_balance);
+  EXPECT_EQ(result.outcome, Outcome::kUnknown);
+  EXPECT_EQ(result.counts.attempt_count, 1);
+  EXPECT_EQ(result.id_partition, "alice");
+  EXPECT_EQ(node.get_sends().at(2).request_id(), node.get_sends().at(1).request_id());
+}
+
+TEST(InteractiveTest, ProvisionalRejectionDoesNotEndAttempt) {
+  FakeNode node({make_read({1}),
+                 {make_answer(v1::REJECTED, true), make_abort(v1::ROLLED_BACK)},
+                 {make_answer(v1::COMMITTED, true), kCommitted}});
+  CallbackLog log;
+  Client client(make_options({node.get_address()}));
+  client.transact_async(
+      [](InteractiveTransaction& transaction) -> BodyTask {
+        transaction.put_integer("alice", "balance",
+                                (co_await transaction.get_async("alice", "balance")).integer);
+      },
+      log.make_callbacks());
+  EXPECT_EQ(log.wait_for_result().counts.attempt_count, 1);
+  EXPECT_THAT(log.events, ElementsAre("provisional committed"));
+}
+
+TEST(InteractiveTest, ExceptionLeavesOnlyAfterReadsAreConfirmed) {
+  FakeNode node({make_read({1}), {make_rejection(0)}, make_read({2}), {kCommitted}});
+  Client client(make_options({node.get_address()}));
+  EXPECT_THAT([&] { static_cast<void>(client.transact(throw_balance)); },
+              testing::ThrowsMessage<std::range_error>(testing::StrEq("2")));
+  EXPECT_EQ(node.get_sends().at(3).operations_size(), 1);
+}
+
+TEST(InteractiveTest, ExceptionIsDroppedIfReadsCannotBeConfirmed) {
+  FakeNode node({make_read({1}), {make_answer(v1::UNKNOWN)}});
+  EXPECT_EQ(
+      Client(make_options({node.get_address()})).transact(throw_balance, {.allow_resend = false}).outcome,
+      Outcome::kAborted);
+}
+
+TEST(InteractiveTest, RejectedWriteLeavesOnlyAfterReadsAreConfirmed) {
+  const Answers rejected_write = {make_rejection(1, v1::BELOW_MIN)};
+  FakeNode node(
+      {make_read({1}), rejected_write, {make_rejection(0)}, make_read({2}), rejected_write, {kCommitted}});
+  const Result result = Client(make_options({node.get_address()})).transact(double_balance);
+  EXPECT_EQ(result.to_string(), "rejected: operation 0: result below min");
+  EXPECT_EQ(result.counts.attempt_count, 2);
+}
+
+TEST(InteractiveTest, FailedReadPreventsCommitEvenIfBodyCatchesIt) {
+  FakeNode node({Answers{make_abort(v1::UNAVAILABLE)}});
+  const auto body = [](InteractiveTransaction& transaction) {
+    EXPECT_THROW(transaction.get("alice", "balance"), std::runtime_error);
+    transaction.put_integer("alice", "balance", 0);
+  };
+  EXPECT_EQ(Client(make_options({node.get_address()})).transact(body, {.allow_resend = false}).outcome,
+            Outcome::kAborted);
+  EXPECT_EQ(node.get_sends().size(), 1);
+}
+
+TEST(InteractiveTest, ChecksOnlyObservedKeys) {
+  FakeNode node({make_read({1, 2, 3}), {kCommitted}});
+  const Result result =
+      Client(make_options({node.get_address()})).transact([](InteractiveTransaction& transaction) {
+        transaction.prefetch("p", "unused");
+        transaction.prefetch("p", "second");
+        EXPECT_EQ(transaction.get("p", "first").integer, 3);
+        EXPECT_EQ(transaction.get("p", "second").integer, 2);
+      });
+  EXPECT_TRUE(result.is_committed());
+  EXPECT_EQ(node.get_sends().at(1).operations_size(), 2);
+}
+
+TEST(InteractiveTest, EmptyBodyCommitsAndChosenIdIsRefused) {
+  FakeNode node;
+  Client client(make_options({node.get_address()}));
+  EXPECT_TRUE(client.transact([](InteractiveTransaction&) {}).is_committed());
+  EXPECT_THROW(static_cast<void>(client.transact(double_balance, {.request_id = "id"})),
+               std::invalid_argument);
+  EXPECT_THAT(node.get_sends(), testing::IsEmpty());
+}
+
+TEST(InteractiveTest, RunsThousandsOfCoroutines) {
+  FakeNode node([](const v1::Transaction& send, size_t) {
+    return send.request_id().empty() && !send.final_only() ? make_read({1}) : Answers{kCommitted};
+  });
+  std::atomic<int> commit_count = 0;
+  std::atomic<int> exception_count = 0;
+  Client client(make_options({node.get_address()}));
+  for (int index = 0; index < 4000; ++index) {
+    client.transact_async(
+        [index](InteractiveTransaction& transaction) -> BodyTask {
+          const Value value = co_await transaction.get_async("p", "i");
+          if (index % 2 == 0) throw std::range_error("even index");
+          transaction.put_integer("p", "i", value.integer + 1);
+        },
+        {.on_final = [&](const Result& result) { commit_count += result.is_committed(); }}, {},
+        [&](const std::exception_ptr&) { ++exception_count; });
+  }
+  EXPECT_TRUE(wait_until([&] { return commit_count == 2000 && exception_count == 2000; }));
+}
+
+using Model = std::map<std::string, int64_t>;
+
+std::vector<Row> scan_model(const Model& model, const ScanRange& range) {
+  std::vector<Row> rows;
+  for (const auto& [item, integer] : model) {
+    if (item >= range.start && (range.end.empty() || item < range.end))
+      rows.push_back({item, Value::make_integer(integer)});
+  }
+  if (range.is_reverse) std::ranges::reverse(rows);
+  if (rows.size() > range.limit) rows.resize(range.limit);
+  return rows;
+}
+
+// Answers gets and scans from `stored`, and commits everything without changing it.
+FakeNode::Script make_model_script(const Model& stored) {
+  return [stored](const v1::Transaction& send, size_t) {
+    v1::Answer answer = kCommitted;
+    for (const v1::Operation& operation : send.operations()) {
+      if (operation.kind() != v1::Operation::GET && operation.kind() != v1::Operation::SCAN) continue;
+      v1::Result& result = *answer.add_results();
+      if (operation.kind() == v1::Operation::GET && stored.contains(operation.item())) {
+        result.set_integer_value(stored.at(operation.item()));
+      }
+      for (const Row& row : scan_model(
+               stored, {operation.item(), operation.end_item(), operation.limit(), operation.reverse()})) {
+        v1::Entry& entry = *result.add_entries();
+        entry.set_item(row.item);
+        entry.set_integer_value(row.value.integer);
+      }
+    }
+    return Answers{answer};
+  };
+}
+
+void run_random_step(std::mt19937& generator, InteractiveTransaction& transaction, Model& model) {
+  const auto draw_item = [&] {
+    return std::string(generator() % 3, static_cast<char>('a' + generator() % 6));
+  };
+  const std::string item = draw_item();
+  const std::string end = generator() % 2 == 0 ? "" : std::max(item, draw_item());
+  const ScanRange range{item, end, static_cast<uint32_t>(1 + generator() % 4), generator() % 2 == 0};
+  switch (generator() % 5) {
+    case 0:
+      transaction.put_integer("p", item, model[item] = 100);
+      break;
+    case 1:
+      transaction.remove("p", item);
+      model.erase(item);
+      break;
+    case 2:
+      transaction.add("p", item, 7);
+      transaction.add("q", item, 7);
+      model[item] += 7;
+      break;
+    case 3:
+      EXPECT_EQ(transaction.get("p", item),
+                model.contains(item) ? Value::make_integer(model[item]) : Value());
+      break;
+    default:
+      EXPECT_EQ(transaction.scan("p", range), scan_model(model, range));
+  }
+}
+
+TEST(InteractiveTest, ReadsSeeEarlierWrites) {
+  const Model stored = {{"", 1}, {"a", 2}, {"bb", 3}, {"c", 4}, {"d", 5}, {"dd", 6}, {"e", 7}, {"ff", 8}};
+  FakeNode node(make_model_script(stored));
+  Client client(make_options({node.get_address()}));
+  for (unsigned seed = 0; seed < 100; ++seed) {
+    const Result result = client.transact([&](InteractiveTransaction& transaction) {
+      std::mt19937 generator(seed);
+      Model model = stored;
+      for (int step = 0; step < 20; ++step) run_random_step(generator, transaction, model);
+    });
+    ASSERT_TRUE(result.is_committed()) << "seed " << seed;
+  }
+}
+
+TEST(InteractiveTest, ScanContinuesPastDeletedRowsAtMaximumLimit) {
+  Model stored;
+  for (int index = 100'000; index < 110'010; ++index) stored[std::to_string(index)] = index;
+  FakeNode node(make_model_script(stored));
+  const Result result =
+      Client(make_options({node.get_address()})).transact([&](InteractiveTransaction& transaction) {
+        transaction.remove("p", "105000");
+        stored.erase("105000");
+        for (const bool is_reverse : {false, true}) {
+          const ScanRange range{.limit = 10'000, .is_reverse = is_reverse};
+          EXPECT_EQ(transaction.scan("p", range), scan_model(stored, range));
+        }
+      });
+  EXPECT_TRUE(result.is_committed());
+  EXPECT_EQ(node.get_sends().back().operations(3).kind(), v1::Operation::CHECK_RANGE);
+}
+
+}  // namespace
+}  // namespace tideline::client

@@ -1,0 +1,204 @@
+// The outcome of requests on one node.
+#include "client/test_support.h"
+
+namespace tideline::client {
+namespace {
+
+using testing::ElementsAre;
+using testing::HasSubstr;
+
+const v1::Answer kCommitted = make_answer(v1::COMMITTED);
+const v1::Answer kProvisional = make_answer(v1::COMMITTED, true);
+const v1::Answer kUnknown = make_answer(v1::UNKNOWN);
+
+TEST(RetryTest, ReturnsReadsAndStamp) {
+  v1::Answer answer = kCommitted;
+  answer.set_stamp("stamp");
+  answer.add_results()->set_integer_value(-5);
+  v1::Result& scan = *answer.add_results();
+  scan.set_operation_index(2);
+  scan.add_entries()->set_bytes_value("");
+  FakeNode node({Answers{answer}});
+  const Result result = Client(make_options({node.get_address()})).execute(make_write());
+  EXPECT_EQ(result.get_value(0), Value::make_integer(-5));
+  EXPECT_THAT(result.get_rows(2), ElementsAre(Row{"", Value::make_bytes("")}));
+  EXPECT_THROW(result.get_value(1), std::out_of_range);
+  EXPECT_EQ(result.stamp, "stamp");
+  EXPECT_EQ(result.request_id, node.get_sends().at(0).request_id());
+}
+
+TEST(RetryTest, ResendsSameIdWithAgeAfterRetryHint) {
+  FakeNode node({{make_abort(v1::OVERLOADED, 77, 200)}, {kUnknown}, {kCommitted}});
+  Client client(make_options({node.get_address()}));
+  const auto start_time = std::chrono::steady_clock::now();
+  const Result result = client.execute(make_write());
+  EXPECT_GE(std::chrono::steady_clock::now() - start_time, 200ms);
+  EXPECT_TRUE(result.is_committed());
+  EXPECT_EQ(result.counts.send_count, 3);
+  EXPECT_EQ(result.counts.abort_count, 1);
+  EXPECT_EQ(result.counts.refusal_count, 1);
+  const auto sends = node.get_sends();
+  EXPECT_EQ(sends.at(0).age(), 0);
+  EXPECT_EQ(sends.at(2).age(), 77);
+  EXPECT_EQ(sends.at(2).request_id(), sends.at(0).request_id());
+}
+
+TEST(RetryTest, ReportsAbortedOnlyForGeneratedIdWhoseSendsAllAborted) {
+  // The retry hint exceeds the timeout, so the request ends with this answer.
+  const v1::Answer last_abort = make_abort(v1::OVERLOADED, 0, 3'600'000);
+  const auto execute_write = [&](const v1::Answer& first_answer, std::string_view request_id) {
+    FakeNode node({Answers{first_answer}, Answers{last_abort}});
+    return Client(make_options({node.get_address()})).execute(make_write(), {.request_id = request_id});
+  };
+  EXPECT_EQ(execute_write(make_abort(v1::CONFLICT), "").outcome, Outcome::kAborted);
+  EXPECT_EQ(execute_write(make_abort(v1::CONFLICT), "chosen").outcome, Outcome::kUnknown);
+  const Result result = execute_write(kUnknown, "");
+  EXPECT_EQ(result.outcome, Outcome::kUnknown);
+  EXPECT_EQ(result.id_partition, "alice");
+}
+
+TEST(RetryTest, AbortedLookUpIsUnknown) {
+  FakeNode node({Answers{make_abort(v1::UNAVAILABLE)}, Answers{make_answer(v1::NOT_FOUND)}});
+  Client client(make_options({node.get_address()}));
+  EXPECT_EQ(client.look_up("alice", "id", {.allow_resend = false}).outcome, Outcome::kUnknown);
+  EXPECT_THAT(client.look_up("alice", "id").to_string(), HasSubstr("unknown: no outcome is stored"));
+}
+
+TEST(RetryTest, DoesNotResendSettledRequests) {
+  v1::Answer invalid = make_answer(v1::INVALID);
+  invalid.set_error_message("partition is empty");
+  FakeNode node({{make_rejection(3, v1::BELOW_MIN)}, {make_answer(v1::ID_CONFLICT)}, {invalid}});
+  Client client(make_options({node.get_address()}));
+  EXPECT_EQ(client.execute(make_write()).to_string(), "rejected: operation 3: result below min");
+  EXPECT_EQ(client.execute(make_write()).outcome, Outcome::kIdConflict);
+  EXPECT_EQ(client.execute(make_write()).to_string(), "invalid: partition is empty");
+  EXPECT_EQ(node.get_sends().size(), 3);
+}
+
+TEST(RetryTest, ReportsEveryWithdrawnProvisionalAnswer) {
+  FakeNode node({{kProvisional, make_abort(v1::ROLLED_BACK)},
+                 {kProvisional, kUnknown},
+                 {kProvisional, make_rejection(0)}});
+  CallbackLog log;
+  Client client(make_options({node.get_address()}));
+  client.submit(make_write(), log.make_callbacks());
+  const Result result = log.wait_for_result();
+  EXPECT_EQ(result.outcome, Outcome::kRejected);
+  EXPECT_EQ(result.counts.rollback_count, 3);
+  EXPECT_THAT(log.events, ElementsAre("provisional committed", "rollback", "provisional committed",
+                                      "rollback", "provisional committed", "rollback"));
+}
+
+TEST(RetryTest, ConfirmedProvisionalAnswerIsNotWithdrawn) {
+  FakeNode node({Answers{kProvisional, kCommitted}});
+  CallbackLog log;
+  Client client(make_options({node.get_address()}));
+  client.submit(make_write(), log.make_callbacks());
+  EXPECT_TRUE(log.wait_for_result().is_committed());
+  EXPECT_THAT(log.events, ElementsAre("provisional committed"));
+}
+
+TEST(RetryTest, TimeoutAfterProvisionalAnswerIsUnknown) {
+  FakeNode node({Answers{kCommitted}, Answers{kProvisional}});
+  CallbackLog log;
+  Client client(make_options({node.get_address()}));
+  ASSERT_TRUE(client.execute(make_write()).is_committed());
+  client.submit(make_write(), log.make_callbacks(), {.timeout = 2s});
+  EXPECT_EQ(log.wait_for_result().outcome, Outcome::kUnknown);
+  EXPECT_THAT(log.events, ElementsAre("provisional committed", "rollback"));
+}
+
+TEST(RetryTest, DisabledResendsSendOnce) {
+  FakeNode node;
+  node.set_mode(FakeNode::Mode::kBreakingStreams);
+  const Result result =
+      Client(make_options({node.get_address()})).execute(make_write(), {.allow_resend = false});
+  EXPECT_EQ(result.outcome, Outcome::kUnknown);
+  EXPECT_EQ(node.get_sends().size(), 1);
+}
+
+TEST(RetryTest, DeniedCallIsInvalid) {
+  FakeNode node;
+  node.set_mode(FakeNode::Mode::kDenying);
+  EXPECT_EQ(Client(make_options({node.get_address()})).execute(make_write()).to_string(),
+            "invalid: the certificate lacks the role client");
+}
+
+TEST(RetryTest, OversizedRequestIsInvalidWithoutSend) {
+  FakeNode node;
+  Client client(make_options({node.get_address()}));
+  EXPECT_EQ(client.execute(Transaction().put("p", "i", std::string(17 << 20, 'x'))).outcome,
+            Outcome::kInvalid);
+  EXPECT_EQ(client.execute(make_write(), {.request_id = std::string(256, 'x')}).outcome, Outcome::kInvalid);
+  EXPECT_THAT(node.get_sends(), testing::IsEmpty());
+}
+
+TEST(ClientTest, BatchesRequestsOfManyThreadsWithinBounds) {
+  FakeNode node;
+  ClientOptions options = make_options({node.get_address()});
+  options.max_pending_requests = 500;
+  std::atomic<size_t> commit_count = 0;
+  Client client(options);
+  std::vector<std::jthread> threads;
+  for (int index = 0; index < 4; ++index) {
+    threads.emplace_back([&] {
+      for (int count = 0; count < 5000; ++count) {
+        client.submit(make_write(),
+                      {.on_final = [&](const Result& result) { commit_count += result.is_committed(); }});
+      }
+    });
+  }
+  ASSERT_TRUE(wait_until([&] { return commit_count == 20'000; }));
+  EXPECT_LT(node.get_batch_count(), 10'000);
+}
+
+TEST(ClientTest, SplitsBatchesAtMessageLimit) {
+  FakeNode node;
+  std::atomic<int> single_send_count = 0;
+  Client client(make_options({node.get_address()}));
+  const Transaction transaction = Transaction().put("p", "i", std::string(1 << 20, 'x'));
+  for (int count = 0; count < 20; ++count) {
+    client.submit(transaction, {.on_final = [&](const Result& result) {
+                    single_send_count += result.counts.send_count == 1;
+                  }});
+  }
+  EXPECT_TRUE(wait_until([&] { return single_send_count == 20; }));
+}
+
+TEST(ClientTest, RefusesBeyondBoundAndEndsRequestsOnDestruction) {
+  FakeNode node({Answers{}});
+  ClientOptions options = make_options({node.get_address()});
+  options.max_pending_requests = 1;
+  CallbackLog log;
+  {
+    Client client(options);
+    EXPECT_TRUE(client.try_submit(make_write(), log.make_callbacks()));
+    EXPECT_FALSE(client.try_submit(make_write(), {}));
+    ASSERT_TRUE(wait_until([&] { return node.get_sends().size() == 1; }));
+  }
+  EXPECT_EQ(log.wait_for_result().outcome, Outcome::kUnknown);
+}
+
+TEST(ClientTest, CallbackMaySubmitButNotBlock) {
+  FakeNode node;
+  ClientOptions options = make_options({node.get_address()});
+  options.max_pending_requests = 1;
+  CallbackLog log;
+  Client client(options);
+  client.submit(make_write(), {.on_final = [&](const Result&) {
+                  EXPECT_THROW(static_cast<void>(client.execute(make_write())), std::logic_error);
+                  client.submit(make_write(), log.make_callbacks());
+                }});
+  EXPECT_TRUE(log.wait_for_result().is_committed());
+}
+
+TEST(ClientTest, RefusesInvalidOptions) {
+  EXPECT_THROW(Client({}), std::invalid_argument);
+  EXPECT_THROW(Client(make_options({"127.0.0.1"})), std::invalid_argument);
+  EXPECT_THROW(Client({.endpoints = {FakeNode().get_address()},
+                       .tls = TlsOptions{testing::TempDir() + "absent/ca.crt"}}),
+               std::invalid_argument);
+}
+
+}  // namespace
+}  // namespace tideline::client

@@ -1,0 +1,45 @@
+#pragma once
+
+#include <gmock/gmock.h>
+
+#include <future>
+#include <thread>
+
+#include "client/fake_node.h"
+#include "tideline/client.h"
+
+namespace tideline::client {
+
+using namespace std::chrono_literals;
+
+inline ClientOptions make_options(std::vector<std::string> endpoints) {
+  return {.endpoints = std::move(endpoints), .timeout = 60s, .failover_timeout = 300ms};
+}
+
+inline Transaction make_write() { return Transaction().add("alice", "balance", 1); }
+
+[[nodiscard]] inline bool wait_until(const std::function<bool()>& condition) {
+  const auto deadline = std::chrono::steady_clock::now() + 60s;
+  while (!condition()) {
+    if (std::chrono::steady_clock::now() > deadline) return false;
+    std::this_thread::sleep_for(2ms);
+  }
+  return true;
+}
+
+// Records the callbacks of one request. It must outlive the client.
+struct CallbackLog {
+  std::vector<std::string> events;
+  std::promise<Result> final_result;
+
+  Callbacks make_callbacks() {
+    return {[this](const Result& result) {
+              events.push_back("provisional " + std::string(to_string(result.outcome)));
+            },
+            [this] { events.emplace_back("rollback"); },
+            [this](const Result& result) { final_result.set_value(result); }};
+  }
+  Result wait_for_result() { return final_result.get_future().get(); }
+};
+
+}  // namespace tideline::client
