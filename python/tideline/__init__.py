@@ -1,0 +1,50 @@
+"""The Python client of Tideline. docs/clients.md has examples."""
+
+from ._async_client import AsyncClient
+from ._blocking_client import Client
+from ._interactive import AsyncInteractiveTransaction, InteractiveTransaction
+from ._options import ClientOptions, TlsOptions
+from ._request import generate_request_id
+from ._result import (
+    Aborted,
+    AbortReason,
+    Committed,
+    Failure,
+    IdConflict,
+    Invalid,
+    NotCommittedError,
+    Rejected,
+    RejectReason,
+    RequestCounts,
+    Result,
+    Row,
+    Unknown,
+    Value,
+)
+from ._transaction import ScanRange, Transaction
+
+__all__ = [
+    "AbortReason",
+    "Aborted",
+    "AsyncClient",
+    "AsyncInteractiveTransaction",
+    "Client",
+    "ClientOptions",
+    "Committed",
+    "Failure",
+    "IdConflict",
+    "InteractiveTransaction",
+    "Invalid",
+    "NotCommittedError",
+    "RejectReason",
+    "Rejected",
+    "RequestCounts",
+    "Result",
+    "Row",
+    "ScanRange",
+    "TlsOptions",
+    "Transaction",
+    "Unknown",
+    "Value",
+    "generate_request_id",
+]

@@ -1,0 +1,110 @@
+"""The asyncio client."""
+
+import asyncio
+import time
+from collections.abc import Awaitable, Callable, Sequence
+from typing import TypeVar
+
+from ._attempt_loop import AttemptLoop
+from ._dispatcher import Dispatcher
+from ._interactive import AsyncInteractiveTransaction
+from ._options import ClientOptions
+from ._request import ProvisionalCallback, Request, RequestKind, RollbackCallback, Submission
+from ._result import Result
+from ._transaction import Bytes, Transaction, make_look_up
+
+T = TypeVar("T")
+
+
+class AsyncClient:
+    """Batches requests on one stream, resends them with the same request id, and fails over.
+
+    It belongs to the event loop that first uses it. Cancelling a call does not cancel its transaction.
+    """
+
+    def __init__(self, endpoints: str | Sequence[str], options: ClientOptions = ClientOptions()) -> None:
+        """`endpoints` are "host:port" of nodes, nearest first."""
+        self._dispatcher = Dispatcher(endpoints, options)
+
+    async def __aenter__(self) -> "AsyncClient":
+        return self
+
+    async def __aexit__(self, *exception_details: object) -> None:
+        await self.close()
+
+    async def close(self) -> None:
+        """End unfinished requests as if they had timed out, and disconnect."""
+        await self._dispatcher.close_dispatcher()
+
+    async def execute(
+        self,
+        transaction: Transaction,
+        *,
+        request_id: Bytes | None = None,
+        timeout: float | None = None,
+        allow_resend: bool = True,
+        on_provisional: ProvisionalCallback | None = None,
+        on_rollback: RollbackCallback | None = None,
+    ) -> Result[None]:
+        """Execute `transaction`, and wait until its outcome is confirmed or `timeout` seconds have passed.
+
+        Without `request_id`, the library generates one. `on_provisional` gets each provisional answer, and
+        `on_rollback` is called when the last one no longer holds. They run on the event loop.
+        """
+        deadline = self._dispatcher.get_deadline(timeout)
+        return await self._execute_submission(
+            transaction, Submission(deadline, request_id, allow_resend, on_provisional, on_rollback)
+        )
+
+    async def look_up(
+        self, partition: Bytes, request_id: Bytes, *, timeout: float | None = None
+    ) -> Result[None]:
+        """Return the stored result of `request_id`, or Unknown if there is none yet.
+
+        `partition` is that of the transaction's first operation.
+        """
+        submission = Submission(self._dispatcher.get_deadline(timeout), request_id, kind=RequestKind.LOOK_UP)
+        return await self._execute_submission(make_look_up(partition, request_id), submission)
+
+    async def transact(
+        self,
+        body: Callable[[AsyncInteractiveTransaction], Awaitable[T]],
+        *,
+        timeout: float | None = None,
+        allow_resend: bool = True,
+        on_provisional: ProvisionalCallback | None = None,
+        on_rollback: RollbackCallback | None = None,
+    ) -> Result[T]:
+        """Run `body`, then commit its writes if all that it read is unchanged, and otherwise run it again.
+
+        If the body raises an exception, nothing is written, and it propagates once the reads are confirmed.
+        """
+        submission = Submission(
+            self._dispatcher.get_deadline(timeout), None, allow_resend, on_provisional, on_rollback
+        )
+        loop = AttemptLoop(
+            self._execute_submission, lambda attempt: body(AsyncInteractiveTransaction(attempt)), submission
+        )
+        return await loop.run_attempts()
+
+    async def _execute_submission(self, transaction: Transaction, submission: Submission) -> Result[None]:
+        future: asyncio.Future[Result[None]] = asyncio.get_running_loop().create_future()
+
+        def set_result(result: Result[None]) -> None:
+            if not future.cancelled():
+                future.set_result(result)
+
+        request = Request(transaction, submission, set_result)
+        budget, byte_count = self._dispatcher.budget, len(request.encoded_operations)
+        if (waiter := budget.acquire_capacity(byte_count)) is not None:
+            try:
+                await asyncio.wait(
+                    [asyncio.wrap_future(waiter)], timeout=submission.deadline - time.monotonic()
+                )
+            except asyncio.CancelledError:
+                budget.stop_waiting(byte_count, waiter)
+                budget.release_capacity(byte_count)
+                raise
+            budget.stop_waiting(byte_count, waiter)
+        self._dispatcher.admit_request(request)
+        return await future

@@ -1,0 +1,140 @@
+"""Runs the attempts of an interactive transaction.
+
+An attempt is repeated, with a new request id, only when it is certain to have had no effect: after a final
+rejection, or if it sent no writes. Whatever derives from provisional reads (a return value, an exception, a
+rejected or invalid write) leaves the loop only after those reads have been confirmed.
+"""
+
+import time
+from collections.abc import Awaitable, Callable
+from dataclasses import replace
+from typing import Generic, TypeVar, cast
+
+from ._interactive import Attempt
+from ._request import RequestKind, Submission, draw_backoff, run_callback
+from ._result import (
+    Aborted,
+    AbortReason,
+    Committed,
+    Failure,
+    Invalid,
+    Rejected,
+    RequestCounts,
+    Result,
+    Unknown,
+)
+from ._transaction import Transaction
+
+T = TypeVar("T")
+Execute = Callable[[Transaction, Submission], Awaitable[Result[None]]]
+
+
+class AttemptLoop(Generic[T]):
+    """The private methods return None after a conflict."""
+
+    def __init__(
+        self, execute: Execute, body: Callable[[Attempt], Awaitable[T]], submission: Submission
+    ) -> None:
+        self._execute = execute
+        self._body = body
+        self._submission = submission
+        self._counts = RequestCounts(attempt_count=0)
+        self._read_delay = 0.0
+        self._has_provisional_answer = False
+
+    async def run_attempts(self) -> Result[T]:
+        while (result := await self._run_attempt()) is None:
+            if not self._submission.allow_resend or time.monotonic() >= self._submission.deadline:
+                result = Aborted(
+                    reason=AbortReason.CONFLICT, message="the values that the body read have changed"
+                )
+                break
+            self._read_delay = draw_backoff(self._counts.attempt_count)
+        result.counts = self._counts
+        return result
+
+    async def _run_attempt(self) -> Result[T] | None:
+        self._counts.attempt_count += 1
+        attempt = Attempt(self._execute_read)
+        try:
+            return_value = await self._body(attempt)
+        except Exception:
+            if attempt.failure is None:
+                validation = await self._validate_reads(attempt)
+                if isinstance(validation, Committed):
+                    raise
+                return validation
+        if attempt.failure is not None:
+            return await self._handle_failure(attempt, attempt.failure)
+        return await self._commit_attempt(attempt, return_value)
+
+    async def _commit_attempt(self, attempt: Attempt, return_value: T) -> Result[T] | None:
+        commit = attempt.make_checks()
+        check_count = len(commit)
+        if len(commit.extend(attempt.writes)) == 0:
+            return Committed(return_value=return_value)
+        submission = self._submission
+        if submission.on_provisional or submission.on_rollback:
+            submission = replace(
+                submission, on_provisional=self._report_provisional, on_rollback=self._report_rollback
+            )
+        result = await self._execute(commit, submission)
+        self._counts.send_count += result.counts.send_count
+        self._counts.abort_count += result.counts.abort_count
+        self._counts.refusal_count += result.counts.refusal_count
+        if isinstance(result, Committed):
+            return replace(cast(Committed[T], result), return_value=return_value)
+        if isinstance(result, Rejected):
+            if result.failed_operation < check_count:
+                return None
+            result.failed_operation -= check_count
+        elif commit.has_writes and not isinstance(result, Invalid):
+            return result
+        return await self._handle_failure(attempt, result)
+
+    async def _handle_failure(self, attempt: Attempt, failure: Failure) -> Failure | None:
+        """`failure` is the result of a request that wrote nothing."""
+        if not isinstance(failure, (Rejected, Invalid)):
+            return self._make_aborted(failure)
+        # A rejection is ordered where its shard failed, so the checks on other shards may not have run.
+        validation = await self._validate_reads(attempt)
+        return failure if isinstance(validation, Committed) else validation
+
+    async def _validate_reads(self, attempt: Attempt) -> Result[None] | None:
+        checks = attempt.make_checks()
+        if len(checks) == 0:
+            return Committed(return_value=None)
+        result = await self._execute(
+            checks, Submission(self._submission.deadline, allow_resend=self._submission.allow_resend)
+        )
+        if isinstance(result, (Aborted, Unknown)):
+            return self._make_aborted(result)
+        return None if isinstance(result, Rejected) else result
+
+    async def _execute_read(self, reads: Transaction) -> Result[None]:
+        delay, self._read_delay = self._read_delay, 0.0
+        deadline, allow_resend = self._submission.deadline, self._submission.allow_resend
+        return await self._execute(
+            reads,
+            Submission(deadline, allow_resend=allow_resend, kind=RequestKind.PROVISIONAL_READ, delay=delay),
+        )
+
+    def _make_aborted(self, cause: Failure) -> Aborted:
+        reason = cause.reason if isinstance(cause, Aborted) else AbortReason.UNSPECIFIED
+        if reason is AbortReason.UNSPECIFIED and self._counts.attempt_count > 1:
+            reason = AbortReason.CONFLICT
+        return Aborted(
+            reason=reason, message=cause.message if isinstance(cause, (Aborted, Unknown)) else repr(cause)
+        )
+
+    def _report_provisional(self, result: Committed[None] | Rejected) -> None:
+        # A provisional rejection is not reported, because it usually leads to another attempt.
+        self._has_provisional_answer = isinstance(result, Committed)
+        if self._has_provisional_answer:
+            run_callback(self._submission.on_provisional, result)
+
+    def _report_rollback(self) -> None:
+        if self._has_provisional_answer:
+            self._has_provisional_answer = False
+            self._counts.rollback_count += 1
+            run_callback(self._submission.on_rollback)

@@ -1,0 +1,152 @@
+"""The blocking client, which runs the dispatcher on an event loop in a thread of its own."""
+
+import asyncio
+import concurrent.futures
+import os
+import threading
+import time
+from collections.abc import Callable, Sequence
+from concurrent.futures import Future
+from typing import TypeVar
+
+from ._attempt_loop import AttemptLoop
+from ._dispatcher import Dispatcher
+from ._interactive import Attempt, InteractiveTransaction, run_without_loop
+from ._options import ClientOptions
+from ._request import ProvisionalCallback, Request, RequestKind, RollbackCallback, Submission
+from ._result import Result
+from ._transaction import Bytes, Transaction, make_look_up
+
+T = TypeVar("T")
+
+
+class Client:
+    """The methods match those of AsyncClient, and are thread-safe.
+
+    Callbacks run on the client's thread. They may call submit, but no method that blocks.
+    """
+
+    def __init__(self, endpoints: str | Sequence[str], options: ClientOptions = ClientOptions()) -> None:
+        """`endpoints` are "host:port" of nodes, nearest first."""
+        self._dispatcher = Dispatcher(endpoints, options)
+        self._lock = threading.Lock()
+        self._new_requests: list[Request] = []
+        self._is_closed = False
+        self._process_id = os.getpid()
+        self._loop = asyncio.new_event_loop()
+        self._thread = threading.Thread(target=self._loop.run_forever, name="tideline-client", daemon=True)
+        self._thread.start()
+
+    def __enter__(self) -> "Client":
+        return self
+
+    def __exit__(self, *exception_details: object) -> None:
+        self.close()
+
+    def close(self) -> None:
+        """End unfinished requests as if they had timed out, and disconnect."""
+        self._check_may_block()
+        with self._lock:
+            if self._is_closed:
+                return
+            self._is_closed = True
+        asyncio.run_coroutine_threadsafe(self._dispatcher.close_dispatcher(), self._loop).result()
+        self._loop.call_soon_threadsafe(self._loop.stop)
+        self._thread.join()
+        self._loop.close()
+
+    def execute(
+        self,
+        transaction: Transaction,
+        *,
+        request_id: Bytes | None = None,
+        timeout: float | None = None,
+        allow_resend: bool = True,
+    ) -> Result[None]:
+        """Execute `transaction`, and block until its outcome is confirmed or `timeout` seconds pass."""
+        return self._wait_for_result(
+            transaction, Submission(self._dispatcher.get_deadline(timeout), request_id, allow_resend)
+        )
+
+    def submit(
+        self,
+        transaction: Transaction,
+        *,
+        request_id: Bytes | None = None,
+        timeout: float | None = None,
+        allow_resend: bool = True,
+        on_provisional: ProvisionalCallback | None = None,
+        on_rollback: RollbackCallback | None = None,
+    ) -> Future[Result[None]]:
+        """Start `transaction`. While the bounds on pending requests are reached, it first blocks."""
+        deadline = self._dispatcher.get_deadline(timeout)
+        return self._start_request(
+            transaction, Submission(deadline, request_id, allow_resend, on_provisional, on_rollback)
+        )
+
+    def look_up(self, partition: Bytes, request_id: Bytes, *, timeout: float | None = None) -> Result[None]:
+        """Return the stored result of `request_id`, or Unknown if there is none yet."""
+        submission = Submission(self._dispatcher.get_deadline(timeout), request_id, kind=RequestKind.LOOK_UP)
+        return self._wait_for_result(make_look_up(partition, request_id), submission)
+
+    def transact(
+        self,
+        body: Callable[[InteractiveTransaction], T],
+        *,
+        timeout: float | None = None,
+        allow_resend: bool = True,
+        on_provisional: ProvisionalCallback | None = None,
+        on_rollback: RollbackCallback | None = None,
+    ) -> Result[T]:
+        """Run `body` on this thread until it commits. See AsyncClient.transact."""
+
+        async def execute_submission(transaction: Transaction, submission: Submission) -> Result[None]:
+            return self._wait_for_result(transaction, submission)
+
+        async def run_body(attempt: Attempt) -> T:
+            return_value = body(InteractiveTransaction(attempt))
+            if asyncio.iscoroutine(return_value):
+                return_value.close()
+                raise TypeError("body is a coroutine function, which requires AsyncClient")
+            return return_value
+
+        submission = Submission(
+            self._dispatcher.get_deadline(timeout), None, allow_resend, on_provisional, on_rollback
+        )
+        return run_without_loop(AttemptLoop(execute_submission, run_body, submission).run_attempts())
+
+    def _check_may_block(self) -> None:
+        if threading.current_thread() is self._thread:
+            raise RuntimeError("a callback must not call a method that blocks")
+
+    def _wait_for_result(self, transaction: Transaction, submission: Submission) -> Result[None]:
+        self._check_may_block()
+        return self._start_request(transaction, submission).result()
+
+    def _start_request(self, transaction: Transaction, submission: Submission) -> Future[Result[None]]:
+        if os.getpid() != self._process_id:
+            raise RuntimeError("the client was created before a fork; create one in each process")
+        future: Future[Result[None]] = Future()
+        # A transaction cannot be cancelled, so neither can its future.
+        future.set_running_or_notify_cancel()
+        request = Request(transaction, submission, future.set_result)
+        budget, byte_count = self._dispatcher.budget, len(request.encoded_operations)
+        waiter = budget.acquire_capacity(byte_count, may_wait=threading.current_thread() is not self._thread)
+        if waiter is not None:
+            concurrent.futures.wait([waiter], submission.deadline - time.monotonic())
+            budget.stop_waiting(byte_count, waiter)
+        with self._lock:
+            if self._is_closed:
+                budget.release_capacity(byte_count)
+                raise RuntimeError("the client is closed")
+            self._new_requests.append(request)
+            # One wake-up serves all the requests that arrive before the loop runs.
+            if len(self._new_requests) == 1:
+                self._loop.call_soon_threadsafe(self._admit_new_requests)
+        return future
+
+    def _admit_new_requests(self) -> None:
+        with self._lock:
+            requests, self._new_requests = self._new_requests, []
+        for request in requests:
+            self._dispatcher.admit_request(request)

@@ -1,0 +1,189 @@
+"""The life of requests on an event loop: sends, answers, resends, timeouts and callbacks.
+
+It holds the retry rule of docs/api.md, for both the blocking and the asyncio client.
+"""
+
+import asyncio
+import time
+from collections import OrderedDict
+from collections.abc import Sequence
+
+from ._budget import PendingBudget
+from ._endpoints import Endpoint, EndpointSet
+from ._options import ClientOptions
+from ._request import Request, RequestKind, draw_backoff, run_callback
+from ._result import AbortReason, IdConflict, Invalid, Result
+from .v1 import tideline_pb2 as proto
+
+# A batch is larger only if it has a single request.
+_MAX_BATCH_BYTES = 1 << 20
+_EXECUTED_OUTCOMES = (proto.COMMITTED, proto.REJECTED)
+
+
+class Dispatcher:
+    """All methods but the constructor and get_deadline run on the event loop."""
+
+    def __init__(self, addresses: str | Sequence[str], options: ClientOptions) -> None:
+        self.budget = PendingBudget(options)
+        self._options = options
+        self._endpoints = EndpointSet(addresses, options, self)
+        self._active_requests: set[Request] = set()
+        self._queued_requests: OrderedDict[Request, None] = OrderedDict()
+        self._is_send_scheduled = False
+        self._last_tag = 0
+        self._is_closed = False
+
+    def get_deadline(self, timeout: float | None) -> float:
+        return time.monotonic() + (self._options.timeout if timeout is None else timeout)
+
+    def admit_request(self, request: Request) -> None:
+        """Start `request`, whose size the caller has taken from the budget."""
+        self._active_requests.add(request)
+        if self._is_closed:
+            return self._end_unsettled(request, "the client was closed")
+        if (error := request.find_size_error()) is not None:
+            return self._end_invalid(request, error)
+        self._endpoints.start_updates()
+        loop = asyncio.get_running_loop()
+        timeout = request.submission.deadline - time.monotonic()
+        request.deadline_timer = loop.call_later(timeout, self._end_unsettled, request, "the timeout passed")
+        if request.submission.delay > 0:
+            loop.call_later(request.submission.delay, self._end_backoff, request)
+        else:
+            self._queue_request(request)
+
+    async def close_dispatcher(self) -> None:
+        self._is_closed = True
+        for request in list(self._active_requests):
+            self._end_unsettled(request, "the client was closed")
+        await self._endpoints.close_streams()
+
+    def send_queued_requests(self) -> None:
+        self._is_send_scheduled = False
+        endpoint = self._endpoints.current
+        if not self._queued_requests or not endpoint.is_writable():
+            return
+        batch = proto.ExecuteBatch()
+        byte_count = 0
+        now = time.monotonic()
+        while self._queued_requests:
+            request = next(iter(self._queued_requests))
+            byte_count += len(request.encoded_operations)
+            if byte_count > _MAX_BATCH_BYTES and batch.transactions:
+                break
+            del self._queued_requests[request]
+            if request.submission.deadline > now:
+                self._start_send(request, endpoint, batch, now)
+        if batch.transactions:
+            endpoint.write_batch(batch)
+
+    def handle_answers(self, endpoint: Endpoint, batch: proto.AnswerBatch) -> bool:
+        has_confirmation = False
+        for answer in batch.answers:
+            request = endpoint.sends.get(answer.tag)
+            if answer.provisional:
+                if request is not None and answer.outcome in _EXECUTED_OUTCOMES:
+                    self._handle_provisional_answer(request, answer)
+                continue
+            has_confirmation = has_confirmation or answer.outcome in (*_EXECUTED_OUTCOMES, proto.NOT_FOUND)
+            if request is not None:
+                self._handle_final_answer(request, answer)
+        return has_confirmation
+
+    def handle_stream_end(self, endpoint: Endpoint, is_denied: bool) -> None:
+        for request in list(endpoint.sends.values()):
+            if is_denied and request.counts.abort_count + 1 == request.counts.send_count:
+                self._end_invalid(request, endpoint.error)
+            else:
+                self._resend_or_end(request, 0)
+
+    def _queue_request(self, request: Request) -> None:
+        self._queued_requests[request] = None
+        # The requests of one iteration of the event loop share a batch.
+        if not self._is_send_scheduled:
+            self._is_send_scheduled = True
+            asyncio.get_running_loop().call_soon(self.send_queued_requests)
+
+    def _end_backoff(self, request: Request) -> None:
+        if request not in self._active_requests:
+            return
+        now = time.monotonic()
+        # Every second resend of a long-failing request goes to another node, which may reach its shards.
+        is_stuck = (
+            request.abort_reason not in (AbortReason.CONFLICT, AbortReason.OVERLOADED)
+            and request.counts.send_count % 2 == 1
+            and now - request.first_send_time >= 2 * self._options.failover_timeout
+        )
+        alternative = self._endpoints.find_alternative() if is_stuck else None
+        if alternative is None:
+            return self._queue_request(request)
+        batch = proto.ExecuteBatch()
+        self._start_send(request, alternative, batch, now)
+        alternative.write_batch(batch)
+
+    def _start_send(
+        self, request: Request, endpoint: Endpoint, batch: proto.ExecuteBatch, now: float
+    ) -> None:
+        if request.counts.send_count == 0:
+            request.first_send_time = now
+        request.counts.send_count += 1
+        self._last_tag += 1
+        request.tag = self._last_tag
+        request.sends = endpoint.sends
+        endpoint.sends[request.tag] = request
+        request.append_send(batch)
+
+    def _handle_provisional_answer(self, request: Request, answer: proto.Answer) -> None:
+        if request.submission.kind is RequestKind.PROVISIONAL_READ and answer.outcome == proto.COMMITTED:
+            return self._end_request(request, request.decode_answer(answer))
+        request.provisional_outcome = answer.outcome
+        run_callback(request.submission.on_provisional, request.decode_answer(answer))
+
+    def _handle_final_answer(self, request: Request, answer: proto.Answer) -> None:
+        outcome = answer.outcome
+        if outcome in _EXECUTED_OUTCOMES:
+            if outcome == request.provisional_outcome:
+                request.provisional_outcome = None
+            self._end_request(request, request.decode_answer(answer))
+        elif outcome == proto.NOT_FOUND:
+            self._end_request(request, request.make_unknown("no outcome is stored under the request id"))
+        elif outcome == proto.ID_CONFLICT:
+            self._end_request(request, IdConflict(request_id=request.request_id, counts=request.counts))
+        elif outcome == proto.INVALID:
+            self._end_invalid(request, answer.error_message)
+        else:
+            if outcome == proto.ABORTED:
+                request.counts.abort_count += 1
+                request.counts.refusal_count += answer.abort_reason == proto.OVERLOADED
+                request.abort_reason = AbortReason(answer.abort_reason)
+                request.age = answer.age or request.age
+            self._resend_or_end(request, answer.retry_after_ms / 1000)
+
+    def _resend_or_end(self, request: Request, min_delay: float) -> None:
+        if not request.submission.allow_resend:
+            return self._end_unsettled(request, "resends are disabled")
+        request.end_send()
+        delay = min_delay + draw_backoff(request.counts.send_count)
+        if time.monotonic() + delay >= request.submission.deadline:
+            return self._end_unsettled(request, "the timeout allows no further send")
+        asyncio.get_running_loop().call_later(delay, self._end_backoff, request)
+
+    def _end_invalid(self, request: Request, message: str) -> None:
+        self._end_request(
+            request, Invalid(request_id=request.request_id, counts=request.counts, message=message)
+        )
+
+    def _end_unsettled(self, request: Request, cause: str) -> None:
+        details = [f"sends: {request.counts.send_count}", self._endpoints.current.describe_state()]
+        if request.counts.abort_count > 0:
+            details.insert(1, f"last abort: {request.abort_reason.name}")
+        self._end_request(request, request.make_unsettled_result(f"{cause} ({'; '.join(details)})"))
+
+    def _end_request(self, request: Request, result: Result[None]) -> None:
+        request.end_send()
+        self._active_requests.remove(request)
+        self._queued_requests.pop(request, None)
+        if request.deadline_timer is not None:
+            request.deadline_timer.cancel()
+        self.budget.release_capacity(len(request.encoded_operations))
+        request.on_final(result)

@@ -1,0 +1,214 @@
+"""The connections of a client, and the choice of the endpoint that gets its requests.
+
+The rules are those of src/client/endpoint_set.h. Only a confirmed answer shows that a node works. If the
+current endpoint confirms nothing for a third of the failover timeout, all endpoints get probes. After the
+whole timeout, requests move to the first endpoint that has confirmed one. Endpoints that precede the current
+one are always probed, and get the requests back when they confirm.
+"""
+
+import asyncio
+import math
+import random
+import re
+import time
+from collections.abc import Sequence
+from dataclasses import dataclass, field
+from functools import partial
+from typing import Protocol
+
+from ._options import ClientOptions
+from ._request import Request
+from ._stream import ChannelFactory, Stream
+from .v1 import tideline_pb2 as proto
+
+_RECONNECT_INTERVAL = 0.1
+_LOOK_UPS_PER_PROBE = 4
+# A stream that delivers no message for this many failover timeouts is replaced, even with no alternative.
+_MAX_SILENT_TIMEOUTS = 10
+
+
+@dataclass(eq=False)
+class Endpoint:
+    address: str
+    stream: Stream | None = None
+    # The requests that await their final answer, by tag.
+    sends: dict[int, Request] = field(default_factory=dict)
+    # Since when a confirmation is due, and since when any message is. Infinity means that none is.
+    unconfirmed_since: float = math.inf
+    silent_since: float = math.inf
+    confirmation_time: float = -math.inf
+    next_connect_time: float = -math.inf
+    next_probe_time: float = -math.inf
+    # Why a stream has ended since the last confirmation.
+    error: str = ""
+
+    def is_open(self) -> bool:
+        return self.stream is not None and self.stream.is_open
+
+    def is_writable(self) -> bool:
+        return self.stream is not None and self.stream.is_writable()
+
+    def expect_answer(self) -> None:
+        now = time.monotonic()
+        self.unconfirmed_since = min(self.unconfirmed_since, now)
+        self.silent_since = min(self.silent_since, now)
+
+    def write_batch(self, batch: proto.ExecuteBatch) -> None:
+        assert self.stream is not None
+        self.expect_answer()
+        self.stream.write_batch(batch)
+
+    def describe_state(self) -> str:
+        if self.error:
+            return f"{self.address}: {self.error}"
+        return self.address + (" is connected" if self.is_open() else " has not accepted the connection")
+
+
+class Listener(Protocol):
+    def send_queued_requests(self) -> None:
+        """Called whenever the current endpoint may have become writable."""
+
+    def handle_answers(self, endpoint: Endpoint, batch: proto.AnswerBatch) -> bool:
+        """Return whether `batch` has a confirmed answer."""
+
+    def handle_stream_end(self, endpoint: Endpoint, is_denied: bool) -> None:
+        """End the sends of `endpoint`."""
+
+
+class EndpointSet:
+    """All methods but the constructor run on the event loop."""
+
+    def __init__(self, addresses: str | Sequence[str], options: ClientOptions, listener: Listener) -> None:
+        self._endpoints = [
+            Endpoint(address) for address in ([addresses] if isinstance(addresses, str) else addresses)
+        ]
+        if not self._endpoints:
+            raise ValueError("endpoints is empty")
+        for endpoint in self._endpoints:
+            if not re.fullmatch(r".+:[0-9]+", endpoint.address):
+                raise ValueError(f"endpoint {endpoint.address!r} is not HOST:PORT")
+        self.current = self._endpoints[0]
+        self._failover_timeout = options.failover_timeout
+        self._probe_interval = options.failover_timeout / 3
+        self._channel_factory = ChannelFactory(options.tls)
+        self._listener = listener
+        self._probe_all_until = -math.inf
+        self._update_timer: asyncio.TimerHandle | None = None
+        self._stream_tasks: set[asyncio.Task[None]] = set()
+
+    def start_updates(self) -> None:
+        if self._update_timer is None:
+            self._update_endpoints()
+
+    def find_alternative(self) -> Endpoint | None:
+        """Return a random other endpoint that is writable, if there is one, and probe them all."""
+        now = time.monotonic()
+        self._probe_all_until = now + self._failover_timeout
+        others = [
+            e
+            for e in self._endpoints
+            if e is not self.current and self._is_confirming(e, now) and e.is_writable()
+        ]
+        return random.choice(others) if others else None
+
+    async def close_streams(self) -> None:
+        if self._update_timer is not None:
+            self._update_timer.cancel()
+        for endpoint in self._endpoints:
+            if endpoint.stream is not None:
+                endpoint.stream.cancel_call()
+        await asyncio.gather(*self._stream_tasks, return_exceptions=True)
+
+    def _schedule_update(self, delay: float) -> None:
+        if self._update_timer is not None:
+            self._update_timer.cancel()
+        self._update_timer = asyncio.get_running_loop().call_later(delay, self._update_endpoints)
+
+    def _update_endpoints(self) -> None:
+        self._schedule_update(min(self._probe_interval / 4, _RECONNECT_INTERVAL))
+        now = time.monotonic()
+        self._choose_current(now)
+        is_current_suspect = (
+            bool(self.current.error) or now - self.current.unconfirmed_since >= self._probe_interval
+        )
+        should_probe_all = is_current_suspect or now < self._probe_all_until
+        current_index = self._endpoints.index(self.current)
+        for index, endpoint in enumerate(self._endpoints):
+            self._end_stream_if_stalled(endpoint, now)
+            if index <= current_index or should_probe_all:
+                self._connect_if_due(endpoint, now)
+            if index < current_index or should_probe_all:
+                self._probe_if_due(endpoint, now)
+        self._listener.send_queued_requests()
+
+    def _is_stalled(self, endpoint: Endpoint, now: float) -> bool:
+        return now - endpoint.unconfirmed_since >= self._failover_timeout
+
+    def _is_failed(self, endpoint: Endpoint, now: float) -> bool:
+        return bool(endpoint.error) or self._is_stalled(endpoint, now)
+
+    def _is_confirming(self, endpoint: Endpoint, now: float) -> bool:
+        return endpoint.is_open() and now - endpoint.confirmation_time < self._failover_timeout
+
+    def _choose_current(self, now: float) -> None:
+        has_failed = self._is_failed(self.current, now)
+        eligible = self._endpoints if has_failed else self._endpoints[: self._endpoints.index(self.current)]
+        candidates = [endpoint for endpoint in eligible if self._is_confirming(endpoint, now)]
+        if has_failed and not self.current.is_open():
+            # Without a connection there is nothing to lose, so an untested endpoint is tried at once.
+            candidates += [endpoint for endpoint in eligible if not self._is_failed(endpoint, now)]
+            candidates += [endpoint for endpoint in eligible if endpoint.is_open()]
+        if candidates:
+            self.current = candidates[0]
+
+    def _end_stream_if_stalled(self, endpoint: Endpoint, now: float) -> None:
+        blocks_requests = endpoint is not self.current and endpoint.sends and self._is_stalled(endpoint, now)
+        if blocks_requests or now - endpoint.silent_since >= _MAX_SILENT_TIMEOUTS * self._failover_timeout:
+            self._handle_stream_end(endpoint, "the node confirmed nothing within failover_timeout", False)
+
+    def _connect_if_due(self, endpoint: Endpoint, now: float) -> None:
+        if endpoint.stream is not None or now < endpoint.next_connect_time:
+            return
+        endpoint.stream = Stream(
+            self._channel_factory.open_channel(endpoint.address),
+            self._listener.send_queued_requests,
+            partial(self._handle_answers, endpoint),
+            partial(self._handle_stream_end, endpoint),
+        )
+        self._stream_tasks.add(endpoint.stream.task)
+        endpoint.stream.task.add_done_callback(self._stream_tasks.discard)
+        endpoint.next_probe_time = now
+        endpoint.expect_answer()
+
+    def _probe_if_due(self, endpoint: Endpoint, now: float) -> None:
+        if now < endpoint.next_probe_time or not endpoint.is_writable():
+            return
+        endpoint.next_probe_time = now + self._probe_interval
+        batch = proto.ExecuteBatch()
+        for _ in range(_LOOK_UPS_PER_PROBE):
+            # The tag is 0, which no request has.
+            operations = batch.transactions.add(final_only=True).operations
+            operations.add(
+                kind=proto.Operation.LOOK_UP, partition=b"probe-%d" % random.getrandbits(31), item=b"probe"
+            )
+        endpoint.write_batch(batch)
+
+    def _handle_answers(self, endpoint: Endpoint, batch: proto.AnswerBatch) -> None:
+        endpoint.silent_since = math.inf
+        if self._listener.handle_answers(endpoint, batch):
+            endpoint.unconfirmed_since = math.inf
+            endpoint.confirmation_time = time.monotonic()
+            endpoint.error = ""
+        if endpoint.sends:
+            endpoint.expect_answer()
+
+    def _handle_stream_end(self, endpoint: Endpoint, cause: str, is_denied: bool) -> None:
+        assert endpoint.stream is not None
+        endpoint.stream.cancel_call()
+        endpoint.stream = None
+        endpoint.error = cause
+        endpoint.unconfirmed_since = endpoint.silent_since = math.inf
+        endpoint.confirmation_time = -math.inf
+        endpoint.next_connect_time = time.monotonic() + _RECONNECT_INTERVAL
+        self._listener.handle_stream_end(endpoint, is_denied)
+        self._schedule_update(0)

@@ -1,0 +1,204 @@
+"""The argument of the body of an interactive transaction: its reads and its buffered writes."""
+
+from collections.abc import Awaitable, Callable, Coroutine
+from dataclasses import dataclass, field, replace
+from typing import Any, TypeVar, cast
+
+from ._result import Committed, Failure, NotCommittedError, Result, Row, Value
+from ._transaction import Bytes, ScanRange, Transaction, encode_text
+
+T = TypeVar("T")
+_Key = tuple[bytes, bytes]
+_MAX_SCAN_LIMIT = 10_000
+
+
+def run_without_loop(coroutine: Coroutine[Any, Any, T]) -> T:
+    """Run a coroutine that blocks instead of suspending. So blocking and asyncio calls share their code."""
+    try:
+        coroutine.send(None)
+    except StopIteration as end:
+        return cast(T, end.value)
+    raise RuntimeError("a coroutine of the blocking client suspended")
+
+
+@dataclass
+class _BufferedWrite:
+    """The combined effect of the buffered writes to one key."""
+
+    # A put or a delete has replaced the stored value with `base`.
+    has_base: bool = False
+    base: Value = None
+    # Integers to add and bytes to append, in order.
+    deltas: list[bytes | int] = field(default_factory=list)
+
+    def apply_to(self, stored_value: Value) -> Value:
+        """A delta that would reject the transaction has no effect."""
+        value = self.base if self.has_base else stored_value
+        for delta in self.deltas:
+            if value is None:
+                value = delta
+            elif isinstance(value, bytes) and isinstance(delta, bytes):
+                value += delta
+            elif isinstance(value, int) and isinstance(delta, int) and -(2**63) <= value + delta < 2**63:
+                value += delta
+        return value
+
+
+class Attempt:
+    """The state of one execution of a body."""
+
+    def __init__(self, execute_read: Callable[[Transaction], Awaitable[Result[None]]]) -> None:
+        self.writes = Transaction()
+        self.buffered_writes: dict[_Key, _BufferedWrite] = {}
+        self.prefetch_keys: list[_Key] = []
+        # The result of the read that failed.
+        self.failure: Failure | None = None
+        self._execute_read = execute_read
+        self._fetched_values: dict[_Key, Value] = {}
+        # A prefetched value that the body never reads needs no check.
+        self._observed_values: dict[_Key, Value] = {}
+        self._observed_scans: dict[tuple[bytes, ScanRange], list[Row]] = {}
+
+    async def read_value(self, key: _Key) -> Value:
+        write = self.buffered_writes.get(key, _BufferedWrite())
+        if write.has_base:
+            return write.apply_to(None)
+        if key not in self._fetched_values:
+            self.prefetch_keys.append(key)
+            await self._fetch_reads(Transaction())
+        return write.apply_to(self._observed_values.setdefault(key, self._fetched_values[key]))
+
+    async def read_rows(self, partition: bytes, scan_range: ScanRange) -> list[Row]:
+        start, end, reverse = encode_text(scan_range.start), encode_text(scan_range.end), scan_range.reverse
+        limit = scan_range.limit or ScanRange().limit
+        # Each buffered write may hide one stored row. The node refuses a limit that is too large.
+        page_limit = max(limit, min(limit + len(self._get_writes_in(partition, start, end)), _MAX_SCAN_LIMIT))
+        rows: list[Row] = []
+        has_more = True
+        while has_more and len(rows) < limit:
+            stored_rows = await self._read_stored_rows(
+                partition, replace(scan_range, start=start, end=end, limit=page_limit)
+            )
+            # An empty end means no bound, so a reverse scan that reached the empty item cannot be continued.
+            has_more = len(stored_rows) == page_limit and not (reverse and stored_rows[-1].item == b"")
+            page_start, page_end = start, end
+            if has_more and reverse:
+                page_start = end = stored_rows[-1].item
+            elif has_more:
+                page_end = start = stored_rows[-1].item + b"\0"
+            values: dict[bytes, Value] = dict(stored_rows)
+            for item, write in self._get_writes_in(partition, page_start, page_end):
+                values[item] = write.apply_to(values.get(item))
+            rows += sorted(
+                (Row(item, value) for item, value in values.items() if value is not None), reverse=reverse
+            )
+        return rows[:limit]
+
+    def make_checks(self) -> Transaction:
+        """Return one check for each read whose result the body has seen."""
+        checks = Transaction()
+        for (partition, item), value in self._observed_values.items():
+            checks.check_equals(partition, item, value)
+        for (partition, scan_range), rows in self._observed_scans.items():
+            checks.check_range(partition, scan_range, rows)
+        return checks
+
+    def _get_writes_in(
+        self, partition: bytes, start: bytes, end: bytes
+    ) -> list[tuple[bytes, _BufferedWrite]]:
+        return [
+            (item, write)
+            for (write_partition, item), write in self.buffered_writes.items()
+            if write_partition == partition and start <= item and (not end or item < end)
+        ]
+
+    async def _read_stored_rows(self, partition: bytes, scan_range: ScanRange) -> list[Row]:
+        if (partition, scan_range) not in self._observed_scans:
+            result = await self._fetch_reads(Transaction().scan(partition, scan_range))
+            self._observed_scans.setdefault((partition, scan_range), result.rows[0])
+        return self._observed_scans[partition, scan_range]
+
+    async def _fetch_reads(self, reads: Transaction) -> Committed[None]:
+        """Execute `reads`, followed by a get of each key in prefetch_keys."""
+        keys = [key for key in dict.fromkeys(self.prefetch_keys) if key not in self._fetched_values]
+        self.prefetch_keys.clear()
+        first_index = len(reads)
+        for key in keys:
+            reads.get(*key)
+        result = await self._execute_read(reads)
+        if not isinstance(result, Committed):
+            # The loop reports this failure, whether or not the body catches the exception.
+            self.failure = result
+            raise NotCommittedError(result)
+        for index, key in enumerate(keys, first_index):
+            self._fetched_values.setdefault(key, result.values[index])
+        return result
+
+
+def _make_key(partition: Bytes, item: Bytes) -> _Key:
+    return encode_text(partition), encode_text(item)
+
+
+class _BufferingTransaction:
+    """The methods that do not wait. The writes match those of Transaction."""
+
+    def __init__(self, attempt: Attempt) -> None:
+        self._attempt = attempt
+
+    def prefetch(self, partition: Bytes, item: Bytes) -> None:
+        """Add a key to the next read request, so that several gets share one round trip."""
+        self._attempt.prefetch_keys.append(_make_key(partition, item))
+
+    def put(self, partition: Bytes, item: Bytes, value: Bytes | int) -> None:
+        self._attempt.writes.put(partition, item, value)
+        base: Value = value if isinstance(value, int) else encode_text(value)
+        self._attempt.buffered_writes[_make_key(partition, item)] = _BufferedWrite(True, base)
+
+    def put_stamped(self, partition: Bytes, item_prefix: Bytes, value: Bytes | int) -> None:
+        self._attempt.writes.put_stamped(partition, item_prefix, value)
+
+    def delete(self, partition: Bytes, item: Bytes) -> None:
+        self._attempt.writes.delete(partition, item)
+        self._attempt.buffered_writes[_make_key(partition, item)] = _BufferedWrite(True, None)
+
+    def append(self, partition: Bytes, item: Bytes, value: Bytes) -> None:
+        self._attempt.writes.append(partition, item, value)
+        self._buffer_delta(partition, item, encode_text(value))
+
+    def add(
+        self,
+        partition: Bytes,
+        item: Bytes,
+        amount: int,
+        *,
+        min: int | None = None,
+        max: int | None = None,
+        must_exist: bool = False,
+    ) -> None:
+        self._attempt.writes.add(partition, item, amount, min=min, max=max, must_exist=must_exist)
+        self._buffer_delta(partition, item, amount)
+
+    def _buffer_delta(self, partition: Bytes, item: Bytes, delta: bytes | int) -> None:
+        self._attempt.buffered_writes.setdefault(_make_key(partition, item), _BufferedWrite()).deltas.append(
+            delta
+        )
+
+
+class AsyncInteractiveTransaction(_BufferingTransaction):
+    """Reads are provisional, and see the body's earlier writes except stamped puts. Writes are buffered."""
+
+    async def get(self, partition: Bytes, item: Bytes) -> Value:
+        return await self._attempt.read_value(_make_key(partition, item))
+
+    async def scan(self, partition: Bytes, scan_range: ScanRange = ScanRange()) -> list[Row]:
+        return await self._attempt.read_rows(encode_text(partition), scan_range)
+
+
+class InteractiveTransaction(_BufferingTransaction):
+    """The blocking form of AsyncInteractiveTransaction."""
+
+    def get(self, partition: Bytes, item: Bytes) -> Value:
+        return run_without_loop(self._attempt.read_value(_make_key(partition, item)))
+
+    def scan(self, partition: Bytes, scan_range: ScanRange = ScanRange()) -> list[Row]:
+        return run_without_loop(self._attempt.read_rows(encode_text(partition), scan_range))

@@ -1,0 +1,32 @@
+"""The settings of a client. Durations are in seconds."""
+
+from dataclasses import dataclass
+from os import PathLike
+
+
+@dataclass(frozen=True)
+class TlsOptions:
+    """Paths of PEM files. The certificate and the key authenticate the client."""
+
+    ca_file: str | PathLike[str]
+    certificate_file: str | PathLike[str]
+    key_file: str | PathLike[str]
+    # The name that server certificates must have. None means the host of each endpoint.
+    server_name: str | None = None
+
+
+@dataclass(frozen=True, kw_only=True)
+class ClientOptions:
+    tls: TlsOptions | None = None
+    # The default time for all sends of a request together.
+    timeout: float = 10.0
+    # Requests move to another endpoint if the current one confirms nothing for this long.
+    failover_timeout: float = 1.0
+    # A new request waits while the unfinished ones reach either bound.
+    max_pending_requests: int = 50_000
+    max_pending_bytes: int = 48 << 20
+
+    def __post_init__(self) -> None:
+        for name in ("timeout", "failover_timeout", "max_pending_requests", "max_pending_bytes"):
+            if not getattr(self, name) > 0:
+                raise ValueError(f"{name} is {getattr(self, name)}; it must be positive")

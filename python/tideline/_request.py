@@ -1,0 +1,196 @@
+"""The state of one request, from its submission to its final result."""
+
+import logging
+import os
+import random
+import time
+from asyncio import TimerHandle
+from collections.abc import Callable
+from dataclasses import dataclass, replace
+from enum import Enum, auto
+
+from ._result import (
+    Aborted,
+    AbortReason,
+    Committed,
+    Rejected,
+    RejectReason,
+    RequestCounts,
+    Result,
+    Row,
+    Unknown,
+    Value,
+)
+from ._transaction import Bytes, Transaction, encode_text
+from .v1 import tideline_pb2 as proto
+
+_MAX_REQUEST_ID_BYTES = 255
+_MAX_TRANSACTION_BYTES = 8 << 20
+# A node accepts messages of 16 MiB. The remainder is for the request id and the other fields.
+_MAX_ENCODED_BYTES = (16 << 20) - 1024
+
+ProvisionalCallback = Callable[[Committed[None] | Rejected], object]
+RollbackCallback = Callable[[], object]
+
+
+def generate_request_id() -> bytes:
+    """Return a new UUIDv7 (RFC 9562) as 16 bytes."""
+    uuid = bytearray((time.time_ns() // 1_000_000).to_bytes(6) + os.urandom(10))
+    # The version and variant fields.
+    uuid[6] = uuid[6] & 0x0F | 0x70
+    uuid[8] = uuid[8] & 0x3F | 0x80
+    return bytes(uuid)
+
+
+def draw_backoff(failure_count: int) -> float:
+    """Return a random delay whose upper bound doubles with `failure_count`, from 2 ms to 256 ms."""
+    return random.uniform(0.25, 1) * (1 << min(max(failure_count, 1), 8)) / 1000
+
+
+def run_callback(callback: Callable[..., object] | None, *arguments: object) -> None:
+    """Call `callback` if it is set. Its exception is logged, so that it cannot affect other requests."""
+    try:
+        if callback is not None:
+            callback(*arguments)
+    except Exception:
+        logging.getLogger("tideline").exception("a callback raised an exception")
+
+
+class RequestKind(Enum):
+    TRANSACTION = auto()
+    # Submission.request_id is the id that is looked up.
+    LOOK_UP = auto()
+    # A read of an interactive transaction, which ends with its first answer, provisional or final.
+    PROVISIONAL_READ = auto()
+
+
+@dataclass(slots=True)
+class Submission:
+    # On the clock of time.monotonic.
+    deadline: float
+    request_id: Bytes | None = None
+    allow_resend: bool = True
+    on_provisional: ProvisionalCallback | None = None
+    on_rollback: RollbackCallback | None = None
+    kind: RequestKind = RequestKind.TRANSACTION
+    # The minimum time before the first send.
+    delay: float = 0.0
+
+
+def _decode_value(message: proto.Result) -> Value:
+    if message.HasField("integer_value"):
+        return message.integer_value
+    return message.bytes_value if message.HasField("bytes_value") else None
+
+
+def _decode_row(entry: proto.Entry) -> Row:
+    if entry.HasField("integer_value"):
+        return Row(entry.item, entry.integer_value)
+    return Row(entry.item, entry.bytes_value)
+
+
+class Request:
+    """Holds a copy of the operations, so the caller may reuse the Transaction."""
+
+    def __init__(
+        self, transaction: Transaction, submission: Submission, on_final: Callable[[Result[None]], object]
+    ) -> None:
+        self.submission = submission
+        self.on_final = on_final
+        self.encoded_operations = transaction.encode_operations()
+        self.has_writes = transaction.has_writes
+        self.request_id = b""
+        # No other client can send this request id.
+        self.is_sole_sender = True
+        if submission.request_id is not None and (self.has_writes or submission.kind is RequestKind.LOOK_UP):
+            self.request_id = encode_text(submission.request_id)
+            self.is_sole_sender = False
+            if not isinstance(self.request_id, bytes):
+                raise TypeError(f"request_id is {type(self.request_id).__name__}; expected bytes or str")
+        elif self.has_writes:
+            self.request_id = generate_request_id()
+        self.counts = RequestCounts()
+        self.age = 0
+        self.abort_reason = AbortReason.UNSPECIFIED
+        # The outcome of the provisional answer that has been reported and not withdrawn.
+        self.provisional_outcome: int | None = None
+        self.first_send_time = 0.0
+        # The sends in flight, by tag, of the endpoint that has this request's send, and its tag there.
+        self.sends: dict[int, Request] | None = None
+        self.tag = 0
+        self.deadline_timer: TimerHandle | None = None
+
+    def find_size_error(self) -> str | None:
+        """Return why the request cannot be sent without breaking the stream."""
+        if len(self.request_id) > _MAX_REQUEST_ID_BYTES:
+            return f"request_id has {len(self.request_id)} bytes; the limit is {_MAX_REQUEST_ID_BYTES}"
+        if len(self.encoded_operations) > _MAX_ENCODED_BYTES:
+            return (
+                f"transaction has {len(self.encoded_operations)} bytes; the limit is {_MAX_TRANSACTION_BYTES}"
+            )
+        return None
+
+    def append_send(self, batch: proto.ExecuteBatch) -> None:
+        submission = self.submission
+        needs_provisional = (
+            submission.kind is RequestKind.PROVISIONAL_READ
+            or submission.on_provisional
+            or submission.on_rollback
+        )
+        request_id = self.request_id if self.has_writes else b""
+        send = batch.transactions.add(
+            request_id=request_id, age=self.age, tag=self.tag, final_only=not needs_provisional
+        )
+        send.MergeFromString(self.encoded_operations)
+
+    def end_send(self) -> None:
+        """Ignore further answers to the current send, and withdraw its provisional answer."""
+        if self.sends is not None:
+            del self.sends[self.tag]
+            self.sends = None
+        if self.provisional_outcome is not None:
+            self.provisional_outcome = None
+            self.counts.rollback_count += 1
+            run_callback(self.submission.on_rollback)
+
+    def decode_answer(self, answer: proto.Answer) -> Committed[None] | Rejected:
+        """Convert an answer whose outcome is COMMITTED or REJECTED."""
+        counts = replace(self.counts) if answer.provisional else self.counts
+        if answer.outcome == proto.REJECTED:
+            return Rejected(
+                request_id=self.request_id,
+                counts=counts,
+                failed_operation=answer.failed_operation,
+                reason=RejectReason(answer.reject_reason),
+                is_duplicate=answer.duplicate,
+            )
+        result = Committed(
+            return_value=None,
+            request_id=self.request_id,
+            counts=counts,
+            stamp=answer.stamp,
+            is_duplicate=answer.duplicate,
+        )
+        for read in answer.results:
+            rows = [_decode_row(entry) for entry in read.entries]
+            value = None if rows else _decode_value(read)
+            # An absent value and an empty scan look the same, so such a result appears in both tables.
+            if not rows:
+                result.values[read.operation_index] = value
+            if value is None:
+                result.rows[read.operation_index] = rows
+        return result
+
+    def make_unknown(self, message: str) -> Unknown:
+        operations = proto.Transaction.FromString(self.encoded_operations).operations
+        id_partition = operations[0].partition if operations else b""
+        return Unknown(
+            request_id=self.request_id, counts=self.counts, id_partition=id_partition, message=message
+        )
+
+    def make_unsettled_result(self, message: str) -> Aborted | Unknown:
+        if self.is_sole_sender and self.counts.abort_count == self.counts.send_count:
+            return Aborted(
+                request_id=self.request_id, counts=self.counts, reason=self.abort_reason, message=message
+            )
+        return self.make_unknown(message)

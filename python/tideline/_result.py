@@ -1,0 +1,145 @@
+"""What the library reports about a request, over all of its sends. Each outcome is a class."""
+
+from dataclasses import dataclass, field
+from enum import Enum
+from typing import Generic, NamedTuple, NoReturn, TypeVar
+
+from .v1 import tideline_pb2 as proto
+
+T = TypeVar("T")
+
+# None means that the key is absent.
+Value = bytes | int | None
+
+
+class Row(NamedTuple):
+    item: bytes
+    value: bytes | int
+
+
+class RejectReason(Enum):
+    UNSPECIFIED = proto.REJECT_REASON_UNSPECIFIED
+    CHECK_FAILED = proto.CHECK_FAILED
+    BELOW_MIN = proto.BELOW_MIN
+    ABOVE_MAX = proto.ABOVE_MAX
+    INTEGER_OVERFLOW = proto.INTEGER_OVERFLOW
+    MISSING_KEY = proto.MISSING_KEY
+    WRONG_TYPE = proto.WRONG_TYPE
+    VALUE_TOO_LARGE = proto.VALUE_TOO_LARGE
+    RESULT_TOO_LARGE = proto.RESULT_TOO_LARGE
+
+    @classmethod
+    def _missing_(cls, value: object) -> "RejectReason":
+        return cls.UNSPECIFIED
+
+
+class AbortReason(Enum):
+    UNSPECIFIED = proto.ABORT_REASON_UNSPECIFIED
+    ROLLED_BACK = proto.ROLLED_BACK
+    CONFLICT = proto.CONFLICT
+    OVERLOADED = proto.OVERLOADED
+    UNAVAILABLE = proto.UNAVAILABLE
+
+    @classmethod
+    def _missing_(cls, value: object) -> "AbortReason":
+        return cls.UNSPECIFIED
+
+
+@dataclass(slots=True)
+class RequestCounts:
+    # How often the request was written to a connection.
+    send_count: int = 0
+    # Sends that certainly had no effect.
+    abort_count: int = 0
+    # Aborted sends that an overloaded node or shard refused.
+    refusal_count: int = 0
+    # Provisional answers that were withdrawn.
+    rollback_count: int = 0
+    # How often the body of an interactive transaction ran. The other counts then cover its commit requests.
+    attempt_count: int = 1
+
+
+@dataclass(slots=True, kw_only=True)
+class Committed(Generic[T]):
+    """The transaction took effect exactly once."""
+
+    # What the body of an interactive transaction returned, and otherwise None.
+    return_value: T
+    # The caller's id or the generated one. It is empty for a read-only transaction.
+    request_id: bytes = b""
+    counts: RequestCounts = field(default_factory=RequestCounts)
+    # The results of the gets and of the scans, by operation index.
+    values: dict[int, Value] = field(default_factory=dict)
+    rows: dict[int, list[Row]] = field(default_factory=dict)
+    # Final answers of writing transactions: what put_stamped appended to its prefix, before the index.
+    stamp: bytes = b""
+    # An earlier send of the request id stored this outcome.
+    is_duplicate: bool = False
+
+    def require_commit(self) -> "Committed[T]":
+        """Return this result. The other outcomes raise NotCommittedError."""
+        return self
+
+
+@dataclass(slots=True, kw_only=True)
+class _NotCommitted:
+    request_id: bytes = b""
+    counts: RequestCounts = field(default_factory=RequestCounts)
+
+    def require_commit(self) -> NoReturn:
+        assert isinstance(self, (Rejected, Aborted, Unknown, Invalid, IdConflict))
+        raise NotCommittedError(self)
+
+    def __bool__(self) -> bool:
+        return False
+
+
+@dataclass(slots=True, kw_only=True)
+class Rejected(_NotCommitted):
+    """A check or a bound failed, and nothing was written. A resend of the request id is rejected again."""
+
+    failed_operation: int
+    reason: RejectReason
+    is_duplicate: bool = False
+
+
+@dataclass(slots=True, kw_only=True)
+class Aborted(_NotCommitted):
+    """The transaction had no effect and never will. Never reported for a request id that the caller chose."""
+
+    # Why the last send was aborted.
+    reason: AbortReason
+    message: str
+
+
+@dataclass(slots=True, kw_only=True)
+class Unknown(_NotCommitted):
+    """The transaction may have taken effect, or may still do so. Resend it with the same request id."""
+
+    # The partition to pass to look_up with request_id.
+    id_partition: bytes
+    message: str
+
+
+@dataclass(slots=True, kw_only=True)
+class Invalid(_NotCommitted):
+    """The request is malformed, exceeds a limit or is not authorized. It had no effect."""
+
+    message: str
+
+
+@dataclass(slots=True, kw_only=True)
+class IdConflict(_NotCommitted):
+    """The request id is stored with different operations. This request had no effect."""
+
+
+Failure = Rejected | Aborted | Unknown | Invalid | IdConflict
+Result = Committed[T] | Failure
+
+
+class NotCommittedError(Exception):
+    """Raised by require_commit. If `result` is Unknown, the transaction may still have committed."""
+
+    def __init__(self, result: Failure) -> None:
+        super().__init__(result)
+        self.result = result

@@ -1,0 +1,103 @@
+"""One ExecuteStream call on a connection of its own."""
+
+import asyncio
+from collections.abc import Callable
+from pathlib import Path
+
+import grpc
+
+from ._options import TlsOptions
+from .v1 import tideline_pb2 as proto
+
+
+class ChannelFactory:
+    def __init__(self, tls: TlsOptions | None) -> None:
+        self._arguments: list[tuple[str, int | str]] = [
+            ("grpc.max_receive_message_length", 32 << 20),
+            # Each stream connects anew, without the reconnection backoff of an earlier one.
+            ("grpc.use_local_subchannel_pool", 1),
+            # Only the library resends, so that its count of sends is exact.
+            ("grpc.enable_retries", 0),
+            ("grpc.enable_http_proxy", 0),
+            # The keepalive timeout also sets TCP_USER_TIMEOUT, which ends a write to a paused node.
+            ("grpc.keepalive_time_ms", 600_000),
+            ("grpc.keepalive_timeout_ms", 10_000),
+        ]
+        self._credentials = None
+        if tls is not None:
+            paths = (tls.ca_file, tls.key_file, tls.certificate_file)
+            self._credentials = grpc.ssl_channel_credentials(*(Path(path).read_bytes() for path in paths))
+            if tls.server_name is not None:
+                self._arguments.append(("grpc.ssl_target_name_override", tls.server_name))
+
+    def open_channel(self, address: str) -> grpc.aio.Channel:
+        if self._credentials is None:
+            return grpc.aio.insecure_channel(address, self._arguments)
+        return grpc.aio.secure_channel(address, self._credentials, self._arguments)
+
+
+class Stream:
+    """No callback is called after on_end or cancel_call."""
+
+    def __init__(
+        self,
+        channel: grpc.aio.Channel,
+        on_writable: Callable[[], None],
+        on_answers: Callable[[proto.AnswerBatch], None],
+        on_end: Callable[[str, bool], None],
+    ) -> None:
+        """`on_end` takes the cause, and whether the node denied the call before it read any send."""
+        self.is_open = False
+        self._is_cancelled = False
+        self._on_writable = on_writable
+        self._on_answers = on_answers
+        self._on_end = on_end
+        self._write_task: asyncio.Task[None] | None = None
+        self._call = channel.stream_stream(
+            "/tideline.v1.Tideline/ExecuteStream",
+            proto.ExecuteBatch.SerializeToString,
+            proto.AnswerBatch.FromString,
+        )()
+        self.task = asyncio.create_task(self._run_call(channel))
+
+    def is_writable(self) -> bool:
+        return self.is_open and self._write_task is None
+
+    def write_batch(self, batch: proto.ExecuteBatch) -> None:
+        self._write_task = asyncio.create_task(self._write_batch(batch))
+
+    def cancel_call(self) -> None:
+        self.is_open = False
+        self._is_cancelled = True
+        self._call.cancel()
+
+    async def _run_call(self, channel: grpc.aio.Channel) -> None:
+        cause, is_denied = "the stream ended", False
+        try:
+            await self._read_answers()
+        except grpc.aio.AioRpcError as error:
+            cause = error.details() or error.code().name
+            is_denied = error.code() in (grpc.StatusCode.PERMISSION_DENIED, grpc.StatusCode.UNAUTHENTICATED)
+        finally:
+            self.is_open = False
+            if not self._is_cancelled:
+                self._on_end(cause, is_denied)
+            await channel.close()
+
+    async def _read_answers(self) -> None:
+        await self._call.wait_for_connection()
+        self.is_open = not self._is_cancelled
+        if self.is_open:
+            self._on_writable()
+        while (batch := await self._call.read()) is not grpc.aio.EOF and not self._is_cancelled:
+            self._on_answers(batch)
+
+    async def _write_batch(self, batch: proto.ExecuteBatch) -> None:
+        try:
+            await self._call.write(batch)
+        except (grpc.aio.BaseError, grpc.RpcError, asyncio.InvalidStateError):
+            # The pending read fails too, and reports the status.
+            self.is_open = False
+        self._write_task = None
+        if self.is_open:
+            self._on_writable()

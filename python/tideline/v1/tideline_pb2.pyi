@@ -1,0 +1,350 @@
+from google.protobuf.internal import containers as _containers
+from google.protobuf.internal import enum_type_wrapper as _enum_type_wrapper
+from google.protobuf import descriptor as _descriptor
+from google.protobuf import message as _message
+from typing import ClassVar as _ClassVar, Iterable as _Iterable, Mapping as _Mapping, Optional as _Optional, Union as _Union
+
+ABORTED: Outcome
+ABORT_REASON_UNSPECIFIED: AbortReason
+ABOVE_MAX: RejectReason
+BELOW_MIN: RejectReason
+CHECK_FAILED: RejectReason
+COMMITTED: Outcome
+CONFLICT: AbortReason
+DESCRIPTOR: _descriptor.FileDescriptor
+ID_CONFLICT: Outcome
+INTEGER_OVERFLOW: RejectReason
+INVALID: Outcome
+MISSING_KEY: RejectReason
+NOT_FOUND: Outcome
+OUTCOME_UNSPECIFIED: Outcome
+OVERLOADED: AbortReason
+REJECTED: Outcome
+REJECT_REASON_UNSPECIFIED: RejectReason
+RESULT_TOO_LARGE: RejectReason
+ROLLED_BACK: AbortReason
+UNAVAILABLE: AbortReason
+UNKNOWN: Outcome
+VALUE_TOO_LARGE: RejectReason
+WRONG_TYPE: RejectReason
+
+class Answer(_message.Message):
+    __slots__ = ["abort_reason", "age", "duplicate", "error_message", "failed_operation", "outcome", "provisional", "reject_reason", "results", "retry_after_ms", "stamp", "tag"]
+    ABORT_REASON_FIELD_NUMBER: _ClassVar[int]
+    AGE_FIELD_NUMBER: _ClassVar[int]
+    DUPLICATE_FIELD_NUMBER: _ClassVar[int]
+    ERROR_MESSAGE_FIELD_NUMBER: _ClassVar[int]
+    FAILED_OPERATION_FIELD_NUMBER: _ClassVar[int]
+    OUTCOME_FIELD_NUMBER: _ClassVar[int]
+    PROVISIONAL_FIELD_NUMBER: _ClassVar[int]
+    REJECT_REASON_FIELD_NUMBER: _ClassVar[int]
+    RESULTS_FIELD_NUMBER: _ClassVar[int]
+    RETRY_AFTER_MS_FIELD_NUMBER: _ClassVar[int]
+    STAMP_FIELD_NUMBER: _ClassVar[int]
+    TAG_FIELD_NUMBER: _ClassVar[int]
+    abort_reason: AbortReason
+    age: int
+    duplicate: bool
+    error_message: str
+    failed_operation: int
+    outcome: Outcome
+    provisional: bool
+    reject_reason: RejectReason
+    results: _containers.RepeatedCompositeFieldContainer[Result]
+    retry_after_ms: int
+    stamp: bytes
+    tag: int
+    def __init__(self, tag: _Optional[int] = ..., outcome: _Optional[_Union[Outcome, str]] = ..., provisional: bool = ..., results: _Optional[_Iterable[_Union[Result, _Mapping]]] = ..., stamp: _Optional[bytes] = ..., duplicate: bool = ..., reject_reason: _Optional[_Union[RejectReason, str]] = ..., failed_operation: _Optional[int] = ..., abort_reason: _Optional[_Union[AbortReason, str]] = ..., age: _Optional[int] = ..., retry_after_ms: _Optional[int] = ..., error_message: _Optional[str] = ...) -> None: ...
+
+class AnswerBatch(_message.Message):
+    __slots__ = ["answers"]
+    ANSWERS_FIELD_NUMBER: _ClassVar[int]
+    answers: _containers.RepeatedCompositeFieldContainer[Answer]
+    def __init__(self, answers: _Optional[_Iterable[_Union[Answer, _Mapping]]] = ...) -> None: ...
+
+class ClusterDescription(_message.Message):
+    __slots__ = ["cluster_id", "node_name", "nodes", "shards", "sites", "version"]
+    class Node(_message.Message):
+        __slots__ = ["client_address", "name", "site"]
+        CLIENT_ADDRESS_FIELD_NUMBER: _ClassVar[int]
+        NAME_FIELD_NUMBER: _ClassVar[int]
+        SITE_FIELD_NUMBER: _ClassVar[int]
+        client_address: str
+        name: str
+        site: str
+        def __init__(self, name: _Optional[str] = ..., site: _Optional[str] = ..., client_address: _Optional[str] = ...) -> None: ...
+    class Shard(_message.Message):
+        __slots__ = ["replicas"]
+        REPLICAS_FIELD_NUMBER: _ClassVar[int]
+        replicas: _containers.RepeatedScalarFieldContainer[str]
+        def __init__(self, replicas: _Optional[_Iterable[str]] = ...) -> None: ...
+    CLUSTER_ID_FIELD_NUMBER: _ClassVar[int]
+    NODES_FIELD_NUMBER: _ClassVar[int]
+    NODE_NAME_FIELD_NUMBER: _ClassVar[int]
+    SHARDS_FIELD_NUMBER: _ClassVar[int]
+    SITES_FIELD_NUMBER: _ClassVar[int]
+    VERSION_FIELD_NUMBER: _ClassVar[int]
+    cluster_id: str
+    node_name: str
+    nodes: _containers.RepeatedCompositeFieldContainer[ClusterDescription.Node]
+    shards: _containers.RepeatedCompositeFieldContainer[ClusterDescription.Shard]
+    sites: _containers.RepeatedScalarFieldContainer[str]
+    version: str
+    def __init__(self, cluster_id: _Optional[str] = ..., node_name: _Optional[str] = ..., sites: _Optional[_Iterable[str]] = ..., nodes: _Optional[_Iterable[_Union[ClusterDescription.Node, _Mapping]]] = ..., shards: _Optional[_Iterable[_Union[ClusterDescription.Shard, _Mapping]]] = ..., version: _Optional[str] = ...) -> None: ...
+
+class DescribeRequest(_message.Message):
+    __slots__ = []
+    def __init__(self) -> None: ...
+
+class Entry(_message.Message):
+    __slots__ = ["bytes_value", "integer_value", "item"]
+    BYTES_VALUE_FIELD_NUMBER: _ClassVar[int]
+    INTEGER_VALUE_FIELD_NUMBER: _ClassVar[int]
+    ITEM_FIELD_NUMBER: _ClassVar[int]
+    bytes_value: bytes
+    integer_value: int
+    item: bytes
+    def __init__(self, item: _Optional[bytes] = ..., bytes_value: _Optional[bytes] = ..., integer_value: _Optional[int] = ...) -> None: ...
+
+class ExecuteBatch(_message.Message):
+    __slots__ = ["transactions"]
+    TRANSACTIONS_FIELD_NUMBER: _ClassVar[int]
+    transactions: _containers.RepeatedCompositeFieldContainer[Transaction]
+    def __init__(self, transactions: _Optional[_Iterable[_Union[Transaction, _Mapping]]] = ...) -> None: ...
+
+class GetStatusRequest(_message.Message):
+    __slots__ = []
+    def __init__(self) -> None: ...
+
+class LinkStatus(_message.Message):
+    __slots__ = ["is_connected", "node_name", "round_trip_us"]
+    IS_CONNECTED_FIELD_NUMBER: _ClassVar[int]
+    NODE_NAME_FIELD_NUMBER: _ClassVar[int]
+    ROUND_TRIP_US_FIELD_NUMBER: _ClassVar[int]
+    is_connected: bool
+    node_name: str
+    round_trip_us: int
+    def __init__(self, node_name: _Optional[str] = ..., is_connected: bool = ..., round_trip_us: _Optional[int] = ...) -> None: ...
+
+class LookUpRequest(_message.Message):
+    __slots__ = ["partition", "request_id"]
+    PARTITION_FIELD_NUMBER: _ClassVar[int]
+    REQUEST_ID_FIELD_NUMBER: _ClassVar[int]
+    partition: bytes
+    request_id: bytes
+    def __init__(self, partition: _Optional[bytes] = ..., request_id: _Optional[bytes] = ...) -> None: ...
+
+class MoveLeaderRequest(_message.Message):
+    __slots__ = ["node_name", "shard"]
+    NODE_NAME_FIELD_NUMBER: _ClassVar[int]
+    SHARD_FIELD_NUMBER: _ClassVar[int]
+    node_name: str
+    shard: int
+    def __init__(self, shard: _Optional[int] = ..., node_name: _Optional[str] = ...) -> None: ...
+
+class MoveLeaderResponse(_message.Message):
+    __slots__ = []
+    def __init__(self) -> None: ...
+
+class NodeStatus(_message.Message):
+    __slots__ = ["cluster_id", "counters", "cpu_time_us", "disk_available_bytes", "disk_used_bytes", "links", "missing_witness_sites", "node_name", "pending_send_count", "replicas", "resident_memory_bytes", "shards", "site", "start_count", "state", "uptime_us", "version", "worker_count"]
+    class State(int, metaclass=_enum_type_wrapper.EnumTypeWrapper):
+        __slots__ = []
+    class CountersEntry(_message.Message):
+        __slots__ = ["key", "value"]
+        KEY_FIELD_NUMBER: _ClassVar[int]
+        VALUE_FIELD_NUMBER: _ClassVar[int]
+        key: str
+        value: int
+        def __init__(self, key: _Optional[str] = ..., value: _Optional[int] = ...) -> None: ...
+    CLUSTER_ID_FIELD_NUMBER: _ClassVar[int]
+    COUNTERS_FIELD_NUMBER: _ClassVar[int]
+    CPU_TIME_US_FIELD_NUMBER: _ClassVar[int]
+    DISK_AVAILABLE_BYTES_FIELD_NUMBER: _ClassVar[int]
+    DISK_USED_BYTES_FIELD_NUMBER: _ClassVar[int]
+    LINKS_FIELD_NUMBER: _ClassVar[int]
+    MISSING_WITNESS_SITES_FIELD_NUMBER: _ClassVar[int]
+    NODE_NAME_FIELD_NUMBER: _ClassVar[int]
+    PENDING_SEND_COUNT_FIELD_NUMBER: _ClassVar[int]
+    REPLICAS_FIELD_NUMBER: _ClassVar[int]
+    RESIDENT_MEMORY_BYTES_FIELD_NUMBER: _ClassVar[int]
+    SERVING: NodeStatus.State
+    SHARDS_FIELD_NUMBER: _ClassVar[int]
+    SITE_FIELD_NUMBER: _ClassVar[int]
+    STARTING: NodeStatus.State
+    START_COUNT_FIELD_NUMBER: _ClassVar[int]
+    STATE_FIELD_NUMBER: _ClassVar[int]
+    STATE_UNSPECIFIED: NodeStatus.State
+    STOPPING: NodeStatus.State
+    UPTIME_US_FIELD_NUMBER: _ClassVar[int]
+    VERSION_FIELD_NUMBER: _ClassVar[int]
+    WORKER_COUNT_FIELD_NUMBER: _ClassVar[int]
+    cluster_id: str
+    counters: _containers.ScalarMap[str, int]
+    cpu_time_us: int
+    disk_available_bytes: int
+    disk_used_bytes: int
+    links: _containers.RepeatedCompositeFieldContainer[LinkStatus]
+    missing_witness_sites: _containers.RepeatedScalarFieldContainer[str]
+    node_name: str
+    pending_send_count: int
+    replicas: _containers.RepeatedCompositeFieldContainer[ReplicaStatus]
+    resident_memory_bytes: int
+    shards: _containers.RepeatedCompositeFieldContainer[ShardView]
+    site: str
+    start_count: int
+    state: NodeStatus.State
+    uptime_us: int
+    version: str
+    worker_count: int
+    def __init__(self, cluster_id: _Optional[str] = ..., node_name: _Optional[str] = ..., site: _Optional[str] = ..., version: _Optional[str] = ..., state: _Optional[_Union[NodeStatus.State, str]] = ..., missing_witness_sites: _Optional[_Iterable[str]] = ..., start_count: _Optional[int] = ..., uptime_us: _Optional[int] = ..., worker_count: _Optional[int] = ..., counters: _Optional[_Mapping[str, int]] = ..., pending_send_count: _Optional[int] = ..., replicas: _Optional[_Iterable[_Union[ReplicaStatus, _Mapping]]] = ..., shards: _Optional[_Iterable[_Union[ShardView, _Mapping]]] = ..., links: _Optional[_Iterable[_Union[LinkStatus, _Mapping]]] = ..., resident_memory_bytes: _Optional[int] = ..., disk_used_bytes: _Optional[int] = ..., disk_available_bytes: _Optional[int] = ..., cpu_time_us: _Optional[int] = ...) -> None: ...
+
+class Operation(_message.Message):
+    __slots__ = ["amount", "bytes_value", "end_item", "expected_entries", "integer_value", "item", "kind", "limit", "max", "min", "must_exist", "partition", "reverse"]
+    class Kind(int, metaclass=_enum_type_wrapper.EnumTypeWrapper):
+        __slots__ = []
+    ADD: Operation.Kind
+    AMOUNT_FIELD_NUMBER: _ClassVar[int]
+    APPEND: Operation.Kind
+    BYTES_VALUE_FIELD_NUMBER: _ClassVar[int]
+    CHECK_ABSENT: Operation.Kind
+    CHECK_EQUALS: Operation.Kind
+    CHECK_EXISTS: Operation.Kind
+    CHECK_RANGE: Operation.Kind
+    DELETE: Operation.Kind
+    END_ITEM_FIELD_NUMBER: _ClassVar[int]
+    EXPECTED_ENTRIES_FIELD_NUMBER: _ClassVar[int]
+    GET: Operation.Kind
+    INTEGER_VALUE_FIELD_NUMBER: _ClassVar[int]
+    ITEM_FIELD_NUMBER: _ClassVar[int]
+    KIND_FIELD_NUMBER: _ClassVar[int]
+    KIND_UNSPECIFIED: Operation.Kind
+    LIMIT_FIELD_NUMBER: _ClassVar[int]
+    LOOK_UP: Operation.Kind
+    MAX_FIELD_NUMBER: _ClassVar[int]
+    MIN_FIELD_NUMBER: _ClassVar[int]
+    MUST_EXIST_FIELD_NUMBER: _ClassVar[int]
+    PARTITION_FIELD_NUMBER: _ClassVar[int]
+    PUT: Operation.Kind
+    REVERSE_FIELD_NUMBER: _ClassVar[int]
+    SCAN: Operation.Kind
+    STAMPED_PUT: Operation.Kind
+    amount: int
+    bytes_value: bytes
+    end_item: bytes
+    expected_entries: _containers.RepeatedCompositeFieldContainer[Entry]
+    integer_value: int
+    item: bytes
+    kind: Operation.Kind
+    limit: int
+    max: int
+    min: int
+    must_exist: bool
+    partition: bytes
+    reverse: bool
+    def __init__(self, kind: _Optional[_Union[Operation.Kind, str]] = ..., partition: _Optional[bytes] = ..., item: _Optional[bytes] = ..., bytes_value: _Optional[bytes] = ..., integer_value: _Optional[int] = ..., amount: _Optional[int] = ..., min: _Optional[int] = ..., max: _Optional[int] = ..., must_exist: bool = ..., end_item: _Optional[bytes] = ..., limit: _Optional[int] = ..., reverse: bool = ..., expected_entries: _Optional[_Iterable[_Union[Entry, _Mapping]]] = ...) -> None: ...
+
+class ReplicaStatus(_message.Message):
+    __slots__ = ["applied_index", "digest", "digest_index", "epoch_bytes", "is_lagging", "is_receiving_snapshot", "is_recovering", "last_index", "open_record_count", "replication_lag_us", "retained_commit_count", "role", "shard", "term", "unconfirmed_write_count", "undecided_prepare_count", "waiting_piece_count"]
+    class Role(int, metaclass=_enum_type_wrapper.EnumTypeWrapper):
+        __slots__ = []
+    APPLIED_INDEX_FIELD_NUMBER: _ClassVar[int]
+    CANDIDATE: ReplicaStatus.Role
+    DIGEST_FIELD_NUMBER: _ClassVar[int]
+    DIGEST_INDEX_FIELD_NUMBER: _ClassVar[int]
+    EPOCH_BYTES_FIELD_NUMBER: _ClassVar[int]
+    FOLLOWER: ReplicaStatus.Role
+    IS_LAGGING_FIELD_NUMBER: _ClassVar[int]
+    IS_RECEIVING_SNAPSHOT_FIELD_NUMBER: _ClassVar[int]
+    IS_RECOVERING_FIELD_NUMBER: _ClassVar[int]
+    LAST_INDEX_FIELD_NUMBER: _ClassVar[int]
+    LEADER: ReplicaStatus.Role
+    OPEN_RECORD_COUNT_FIELD_NUMBER: _ClassVar[int]
+    REPLICATION_LAG_US_FIELD_NUMBER: _ClassVar[int]
+    RETAINED_COMMIT_COUNT_FIELD_NUMBER: _ClassVar[int]
+    ROLE_FIELD_NUMBER: _ClassVar[int]
+    ROLE_UNSPECIFIED: ReplicaStatus.Role
+    SHARD_FIELD_NUMBER: _ClassVar[int]
+    TERM_FIELD_NUMBER: _ClassVar[int]
+    UNCONFIRMED_WRITE_COUNT_FIELD_NUMBER: _ClassVar[int]
+    UNDECIDED_PREPARE_COUNT_FIELD_NUMBER: _ClassVar[int]
+    WAITING_PIECE_COUNT_FIELD_NUMBER: _ClassVar[int]
+    applied_index: int
+    digest: int
+    digest_index: int
+    epoch_bytes: int
+    is_lagging: bool
+    is_receiving_snapshot: bool
+    is_recovering: bool
+    last_index: int
+    open_record_count: int
+    replication_lag_us: int
+    retained_commit_count: int
+    role: ReplicaStatus.Role
+    shard: int
+    term: int
+    unconfirmed_write_count: int
+    undecided_prepare_count: int
+    waiting_piece_count: int
+    def __init__(self, shard: _Optional[int] = ..., role: _Optional[_Union[ReplicaStatus.Role, str]] = ..., term: _Optional[int] = ..., is_recovering: bool = ..., is_receiving_snapshot: bool = ..., last_index: _Optional[int] = ..., applied_index: _Optional[int] = ..., replication_lag_us: _Optional[int] = ..., is_lagging: bool = ..., unconfirmed_write_count: _Optional[int] = ..., undecided_prepare_count: _Optional[int] = ..., retained_commit_count: _Optional[int] = ..., waiting_piece_count: _Optional[int] = ..., open_record_count: _Optional[int] = ..., epoch_bytes: _Optional[int] = ..., digest_index: _Optional[int] = ..., digest: _Optional[int] = ...) -> None: ...
+
+class RequestDigestRequest(_message.Message):
+    __slots__ = ["shard"]
+    SHARD_FIELD_NUMBER: _ClassVar[int]
+    shard: int
+    def __init__(self, shard: _Optional[int] = ...) -> None: ...
+
+class RequestDigestResponse(_message.Message):
+    __slots__ = []
+    def __init__(self) -> None: ...
+
+class Result(_message.Message):
+    __slots__ = ["bytes_value", "entries", "integer_value", "operation_index"]
+    BYTES_VALUE_FIELD_NUMBER: _ClassVar[int]
+    ENTRIES_FIELD_NUMBER: _ClassVar[int]
+    INTEGER_VALUE_FIELD_NUMBER: _ClassVar[int]
+    OPERATION_INDEX_FIELD_NUMBER: _ClassVar[int]
+    bytes_value: bytes
+    entries: _containers.RepeatedCompositeFieldContainer[Entry]
+    integer_value: int
+    operation_index: int
+    def __init__(self, operation_index: _Optional[int] = ..., bytes_value: _Optional[bytes] = ..., integer_value: _Optional[int] = ..., entries: _Optional[_Iterable[_Union[Entry, _Mapping]]] = ...) -> None: ...
+
+class ShardView(_message.Message):
+    __slots__ = ["durable_index", "leader", "shard", "stalled_for_us", "term", "waiter_count"]
+    DURABLE_INDEX_FIELD_NUMBER: _ClassVar[int]
+    LEADER_FIELD_NUMBER: _ClassVar[int]
+    SHARD_FIELD_NUMBER: _ClassVar[int]
+    STALLED_FOR_US_FIELD_NUMBER: _ClassVar[int]
+    TERM_FIELD_NUMBER: _ClassVar[int]
+    WAITER_COUNT_FIELD_NUMBER: _ClassVar[int]
+    durable_index: int
+    leader: str
+    shard: int
+    stalled_for_us: int
+    term: int
+    waiter_count: int
+    def __init__(self, shard: _Optional[int] = ..., leader: _Optional[str] = ..., term: _Optional[int] = ..., durable_index: _Optional[int] = ..., waiter_count: _Optional[int] = ..., stalled_for_us: _Optional[int] = ...) -> None: ...
+
+class Transaction(_message.Message):
+    __slots__ = ["age", "final_only", "operations", "request_id", "tag"]
+    AGE_FIELD_NUMBER: _ClassVar[int]
+    FINAL_ONLY_FIELD_NUMBER: _ClassVar[int]
+    OPERATIONS_FIELD_NUMBER: _ClassVar[int]
+    REQUEST_ID_FIELD_NUMBER: _ClassVar[int]
+    TAG_FIELD_NUMBER: _ClassVar[int]
+    age: int
+    final_only: bool
+    operations: _containers.RepeatedCompositeFieldContainer[Operation]
+    request_id: bytes
+    tag: int
+    def __init__(self, request_id: _Optional[bytes] = ..., operations: _Optional[_Iterable[_Union[Operation, _Mapping]]] = ..., age: _Optional[int] = ..., tag: _Optional[int] = ..., final_only: bool = ...) -> None: ...
+
+class Outcome(int, metaclass=_enum_type_wrapper.EnumTypeWrapper):
+    __slots__ = []
+
+class RejectReason(int, metaclass=_enum_type_wrapper.EnumTypeWrapper):
+    __slots__ = []
+
+class AbortReason(int, metaclass=_enum_type_wrapper.EnumTypeWrapper):
+    __slots__ = []
