@@ -16,6 +16,8 @@
 
 namespace tideline {
 
+constexpr int kDefaultValidityDays = 825;
+
 enum class CertificateRole { kNode, kClient, kAdmin };
 
 // Returns "node", "client" or "admin".
@@ -45,6 +47,6 @@ TlsFiles get_tls_files(const std::filesystem::path& directory, const Certificate
 // does not exist. It never overwrites a file, and keys get mode 0600. Returns the files that it created.
 absl::StatusOr<std::vector<std::filesystem::path>> create_certificates(
     const std::filesystem::path& directory, std::span<const CertificateRequest> requests,
-    int validity_days = 825);
+    int validity_days = kDefaultValidityDays);
 
 }  // namespace tideline

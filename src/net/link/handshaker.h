@@ -1,0 +1,66 @@
+// Runs the handshakes with one peer: hello, reply, finish. It does no I/O and reads no clock.
+//
+// Either node may initiate, so a restarted node does not wait to be contacted. If both do, the lower NodeId
+// stays the initiator. Only the initiator retransmits. An unfinished handshake does not affect an existing
+// session.
+#pragma once
+
+#include <deque>
+#include <optional>
+
+#include "net/link/key_exchange.h"
+#include "net/link/log_throttle.h"
+#include "net/link/session.h"
+
+namespace tideline::net {
+
+class Handshaker {
+ public:
+  // The references must outlive the handshaker.
+  Handshaker(const TransportOptions& options, NodeId peer, const KeyExchangeFactory& make_key_exchange,
+             PeerStatistics& statistics);
+
+  // Returns the keys of a new session if the kHandshake datagram completes a handshake.
+  std::optional<SessionKeys> receive_datagram(std::string_view datagram, Time now);
+  // Initiates while `needs_session`, and repeats the finish message until `is_session_confirmed`. Returns the
+  // time of the next call.
+  Time write_datagrams(bool needs_session, bool is_session_confirmed, Time now, DatagramSink& sink);
+
+ private:
+  struct Attempt {
+    std::unique_ptr<KeyExchange> key_exchange;
+    // The hello or the reply that this node sent.
+    HandshakeMessage message;
+  };
+
+  absl::Status check_compatibility(const HandshakeMessage& message) const;
+  void start_attempt(Time now);
+  void receive_hello(const HandshakeMessage& hello, Time now);
+  std::optional<SessionKeys> receive_reply(const HandshakeMessage& reply, Time now);
+  std::optional<SessionKeys> receive_finish(const HandshakeMessage& finish, Time now);
+  // Passes the last flight that this node receives, and stores its own last flight in `output`.
+  std::optional<SessionKeys> complete_exchange(KeyExchange& key_exchange, const HandshakeMessage& message,
+                                               std::string& output, Time now);
+  void refuse_message(const HandshakeMessage& message, const absl::Status& cause, Time now);
+  HandshakeMessage make_message(HandshakeStep step, uint64_t initiator_nonce, uint64_t responder_nonce,
+                                std::string bytes) const;
+  void write_message(const HandshakeMessage& message, DatagramSink& sink);
+
+  const TransportOptions& options_;
+  NodeId peer_;
+  const KeyExchangeFactory& make_key_exchange_;
+  PeerStatistics& statistics_;
+  std::unique_ptr<Protection> checksum_ = make_checksum_protection();
+
+  std::optional<Attempt> initiated_;
+  std::deque<Attempt> answered_;
+  std::optional<HandshakeMessage> unconfirmed_finish_;
+  // The reply or refusal that the next write_datagrams sends.
+  std::optional<HandshakeMessage> response_;
+  Time retransmission_time_;
+  Time next_attempt_time_;
+  LogThrottle refusal_log_;
+  LogThrottle peer_refusal_log_;
+};
+
+}  // namespace tideline::net

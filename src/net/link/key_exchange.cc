@@ -1,0 +1,124 @@
+#include "net/link/key_exchange.h"
+
+#include <absl/strings/escaping.h>
+#include <fmt/format.h>
+
+#include "net/certificates.h"
+#include "net/openssl_handles.h"
+
+namespace tideline::net {
+namespace {
+
+constexpr std::string_view kExporterLabel = "EXPERIMENTAL tideline datagram secret";
+constexpr size_t kSecretSize = 32;
+
+absl::Status check_node_certificate(const X509* certificate, const std::string& node_name) {
+  const OpenSslHandle<GENERAL_NAMES> names(
+      static_cast<GENERAL_NAMES*>(X509_get_ext_d2i(certificate, NID_subject_alt_name, nullptr, nullptr)));
+  std::vector<std::string> uris;
+  for (int index = 0; index < sk_GENERAL_NAME_num(names.get()); ++index) {
+    const GENERAL_NAME* name = sk_GENERAL_NAME_value(names.get(), index);
+    if (name->type != GEN_URI) continue;
+    const ASN1_STRING* uri = name->d.uniformResourceIdentifier;
+    uris.emplace_back(reinterpret_cast<const char*>(ASN1_STRING_get0_data(uri)), ASN1_STRING_length(uri));
+  }
+  const std::optional<CertificateIdentity> identity = find_certificate_identity(uris);
+  if (identity == CertificateIdentity{CertificateRole::kNode, node_name}) return absl::OkStatus();
+  const std::string subject =
+      identity ? fmt::format("{} \"{}\"", get_role_name(identity->role), absl::CHexEscape(identity->name))
+               : "no Tideline identity";
+  return absl::PermissionDeniedError(
+      fmt::format("the certificate names {}, not node \"{}\"", subject, node_name));
+}
+
+class PlainKeyExchange final : public KeyExchange {
+ public:
+  absl::StatusOr<std::string> exchange_flight(std::string_view /*input*/) override { return std::string(); }
+  absl::StatusOr<std::unique_ptr<Protection>> make_protection(std::string_view /*context*/) override {
+    return make_checksum_protection();
+  }
+};
+
+class TlsKeyExchange final : public KeyExchange {
+ public:
+  TlsKeyExchange(SSL_CTX* context, std::string peer_name, bool is_initiator)
+      : connection_(SSL_new(context)), peer_name_(std::move(peer_name)) {
+    SSL_set_bio(connection_.get(), BIO_new(BIO_s_mem()), BIO_new(BIO_s_mem()));
+    (is_initiator ? SSL_set_connect_state : SSL_set_accept_state)(connection_.get());
+  }
+
+  absl::StatusOr<std::string> exchange_flight(std::string_view input) override {
+    SSL* connection = connection_.get();
+    ERR_clear_error();
+    if (!input.empty()) BIO_write(SSL_get_rbio(connection), input.data(), static_cast<int>(input.size()));
+    const int result = SSL_do_handshake(connection);
+    if (result == 1 || SSL_get_error(connection, result) == SSL_ERROR_WANT_READ) {
+      return take_bio_content(SSL_get_wbio(connection));
+    }
+    std::string cause = take_openssl_error();
+    if (const long verification = SSL_get_verify_result(connection); verification != X509_V_OK) {
+      cause += fmt::format(" ({})", X509_verify_cert_error_string(verification));
+    }
+    return absl::PermissionDeniedError("TLS handshake failed: " + cause);
+  }
+
+  absl::StatusOr<std::unique_ptr<Protection>> make_protection(std::string_view context) override {
+    SSL* connection = connection_.get();
+    if (!SSL_is_init_finished(connection)) return absl::PermissionDeniedError("TLS handshake is incomplete");
+    const absl::Status status = check_node_certificate(SSL_get0_peer_certificate(connection), peer_name_);
+    if (!status.ok()) return status;
+    std::string secret(kSecretSize, '\0');
+    if (SSL_export_keying_material(connection, reinterpret_cast<unsigned char*>(secret.data()), secret.size(),
+                                   kExporterLabel.data(), kExporterLabel.size(),
+                                   reinterpret_cast<const unsigned char*>(context.data()), context.size(),
+                                   /*use_context=*/1) != 1) {
+      return absl::InternalError("TLS key export failed: " + take_openssl_error());
+    }
+    return make_cipher_protection(std::move(secret));
+  }
+
+ private:
+  OpenSslHandle<SSL> connection_;
+  std::string peer_name_;
+};
+
+absl::Status load_tls_files(SSL_CTX* context, const TlsFiles& files, const std::string& node_name) {
+  const auto make_error = [](const std::filesystem::path& file, const std::string& cause) {
+    return absl::FailedPreconditionError(fmt::format("cannot use TLS file {}: {}", file.string(), cause));
+  };
+  if (SSL_CTX_load_verify_file(context, files.ca_certificate.c_str()) != 1) {
+    return make_error(files.ca_certificate, take_openssl_error());
+  }
+  if (SSL_CTX_use_certificate_chain_file(context, files.certificate.c_str()) != 1) {
+    return make_error(files.certificate, take_openssl_error());
+  }
+  if (SSL_CTX_use_PrivateKey_file(context, files.private_key.c_str(), SSL_FILETYPE_PEM) != 1 ||
+      SSL_CTX_check_private_key(context) != 1) {
+    return make_error(files.private_key, take_openssl_error());
+  }
+  const absl::Status status = check_node_certificate(SSL_CTX_get0_certificate(context), node_name);
+  return status.ok() ? status : make_error(files.certificate, std::string(status.message()));
+}
+
+}  // namespace
+
+absl::StatusOr<KeyExchangeFactory> make_key_exchange_factory(const TransportOptions& options) {
+  if (!options.tls)
+    return KeyExchangeFactory([](NodeId, bool) { return std::make_unique<PlainKeyExchange>(); });
+
+  const std::shared_ptr<SSL_CTX> context(SSL_CTX_new(TLS_method()), OpenSslDeleter());
+  SSL_CTX_set_min_proto_version(context.get(), TLS1_3_VERSION);
+  SSL_CTX_set_verify(context.get(), SSL_VERIFY_PEER | SSL_VERIFY_FAIL_IF_NO_PEER_CERT, nullptr);
+  // With one group, no tickets and no copy of the authority's certificate, the handshake has three flights
+  // that each fit one datagram.
+  SSL_CTX_set1_groups_list(context.get(), "X25519");
+  SSL_CTX_set_num_tickets(context.get(), 0);
+  SSL_CTX_set_mode(context.get(), SSL_MODE_NO_AUTO_CHAIN);
+  const absl::Status status = load_tls_files(context.get(), *options.tls, options.nodes[options.node].name);
+  if (!status.ok()) return status;
+  return KeyExchangeFactory([context, &options](NodeId peer, bool is_initiator) {
+    return std::make_unique<TlsKeyExchange>(context.get(), options.nodes[peer].name, is_initiator);
+  });
+}
+
+}  // namespace tideline::net

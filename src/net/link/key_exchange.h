@@ -1,0 +1,33 @@
+// The three flights of a handshake that authenticate the two nodes and agree on keys.
+#pragma once
+
+#include <absl/status/statusor.h>
+
+#include <functional>
+#include <memory>
+#include <string>
+
+#include "net/link/protection.h"
+#include "net/transport.h"
+
+namespace tideline::net {
+
+class KeyExchange {
+ public:
+  virtual ~KeyExchange() = default;
+
+  // Takes the peer's flight, which is empty at the initiator's start, and returns this node's next flight.
+  virtual absl::StatusOr<std::string> exchange_flight(std::string_view input) = 0;
+  // After the last flight: checks the peer's identity and returns the protection of one direction. Both nodes
+  // must pass the same `context` for a direction, and another for the opposite direction.
+  virtual absl::StatusOr<std::unique_ptr<Protection>> make_protection(std::string_view context) = 0;
+};
+
+using KeyExchangeFactory = std::function<std::unique_ptr<KeyExchange>(NodeId peer, bool is_initiator)>;
+
+// With options.tls, the exchange is mutual TLS 1.3, and the keys come from its exporter. Otherwise the
+// flights are empty, and datagrams have checksums. Fails if the TLS files are unusable for this node.
+// `options` must outlive the result.
+absl::StatusOr<KeyExchangeFactory> make_key_exchange_factory(const TransportOptions& options);
+
+}  // namespace tideline::net

@@ -1,0 +1,94 @@
+#include "net/link/peer_link.h"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+#include <utility>
+
+namespace tideline::net {
+namespace {
+
+size_t get_frame_size(const OutgoingFrame& frame) { return frame.header.size() + frame.body.size(); }
+
+}  // namespace
+
+PeerLink::PeerLink(const TransportOptions& options, NodeId peer, const KeyExchangeFactory& make_key_exchange)
+    : options_(options), peer_(peer), handshaker_(options, peer, make_key_exchange, statistics_) {}
+
+void PeerLink::queue_frame(OutgoingFrame frame, Time now) {
+  next_write_time_ = now;
+  size_t& waiting_bytes = waiting_bytes_[static_cast<size_t>(frame.lane)];
+  if (get_frame_size(frame) > kMaxFrameBytes || waiting_bytes >= options_.max_queued_bytes) {
+    ++statistics_.dropped_frames;
+  } else if (session_) {
+    session_->queue_frame(std::move(frame));
+  } else {
+    waiting_bytes += get_frame_size(frame);
+    waiting_frames_.push_back({now + options_.peer_timeout, std::move(frame)});
+  }
+}
+
+OutgoingFrame PeerLink::take_waiting_frame() {
+  OutgoingFrame frame = std::move(waiting_frames_.front().frame);
+  waiting_frames_.pop_front();
+  waiting_bytes_[static_cast<size_t>(frame.lane)] -= get_frame_size(frame);
+  return frame;
+}
+
+void PeerLink::receive_datagram(std::string_view datagram, Time now, std::vector<IncomingFrame>& frames) {
+  if (datagram.size() < sizeof(DatagramHeader)) return;
+  next_write_time_ = now;
+  const auto header = load_value<DatagramHeader>(datagram);
+  if (header.type == DatagramType::kHandshake) {
+    if (auto keys = handshaker_.receive_datagram(datagram, now)) start_session(*std::move(keys));
+  } else if (session_ && header.session_id == session_->get_id()) {
+    session_->receive_datagram(datagram, now, frames);
+  } else if (session_ && session_->is_unresponsive()) {
+    has_session_mismatch_ = true;
+  }
+}
+
+void PeerLink::start_session(SessionKeys keys) {
+  session_.emplace(options_, peer_, std::move(keys), statistics_);
+  statistics_.is_connected = false;
+  while (!waiting_frames_.empty()) session_->queue_frame(take_waiting_frame());
+}
+
+void PeerLink::end_unusable_session() {
+  if (session_->has_malformed_stream()) {
+    spdlog::warn("peer {} sent a frame length above {} bytes", options_.nodes[peer_].name, kMaxFrameBytes);
+  } else if (session_->is_confirmed() || !session_->is_unresponsive()) {
+    return;
+  }
+  session_.reset();
+  statistics_.queued_bytes = 0;
+}
+
+void PeerLink::update_connection_state() {
+  const bool is_connected = session_ && session_->is_confirmed() && !session_->is_unresponsive();
+  if (is_connected == std::exchange(statistics_.is_connected, is_connected)) return;
+  const std::string& name = options_.nodes[peer_].name;
+  if (is_connected) {
+    if (std::exchange(was_ever_connected_, true)) ++statistics_.reconnections;
+    spdlog::info("connected to peer {}", name);
+  } else {
+    spdlog::warn("peer {} has acknowledged nothing for {} ms", name, options_.peer_timeout.count() / 1000);
+  }
+}
+
+Time PeerLink::write_datagrams(Time now, DatagramSink& sink) {
+  if (now < next_write_time_) return next_write_time_;
+  if (session_) end_unusable_session();
+  has_session_mismatch_ &= session_ && session_->is_unresponsive();
+  for (; !waiting_frames_.empty() && waiting_frames_.front().expiry_time <= now;
+       ++statistics_.dropped_frames) {
+    take_waiting_frame();
+  }
+  next_write_time_ = handshaker_.write_datagrams(/*needs_session=*/!session_ || has_session_mismatch_,
+                                                 session_ && session_->is_confirmed(), now, sink);
+  if (session_) next_write_time_ = std::min(next_write_time_, session_->write_datagrams(now, sink));
+  update_connection_state();
+  return next_write_time_;
+}
+
+}  // namespace tideline::net

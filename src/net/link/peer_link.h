@@ -1,0 +1,49 @@
+// All transport state for one peer: its handshakes, its current session, and the frames that wait for a
+// session. It does no I/O and reads no clock. One thread at a time may call it.
+#pragma once
+
+#include <deque>
+#include <optional>
+
+#include "net/link/handshaker.h"
+
+namespace tideline::net {
+
+class PeerLink {
+ public:
+  // The references must outlive the link.
+  PeerLink(const TransportOptions& options, NodeId peer, const KeyExchangeFactory& make_key_exchange);
+  PeerLink(const PeerLink&) = delete;
+
+  void queue_frame(OutgoingFrame frame, Time now);
+  // Takes arbitrary bytes, and appends the frames that become complete to `frames`.
+  void receive_datagram(std::string_view datagram, Time now, std::vector<IncomingFrame>& frames);
+  // Sends what is due, and returns the time of the next call, unless a frame or datagram comes first.
+  Time write_datagrams(Time now, DatagramSink& sink);
+  const PeerStatistics& get_statistics() const { return statistics_; }
+
+ private:
+  struct WaitingFrame {
+    Time expiry_time;
+    OutgoingFrame frame;
+  };
+
+  void start_session(SessionKeys keys);
+  void end_unusable_session();
+  OutgoingFrame take_waiting_frame();
+  void update_connection_state();
+
+  const TransportOptions& options_;
+  NodeId peer_;
+  PeerStatistics statistics_;
+  Handshaker handshaker_;
+  std::optional<Session> session_;
+  std::deque<WaitingFrame> waiting_frames_;
+  std::array<size_t, kLaneCount> waiting_bytes_{};
+  // The peer sent a datagram of another session while it was unresponsive in this one.
+  bool has_session_mismatch_ = false;
+  bool was_ever_connected_ = false;
+  Time next_write_time_ = Time::min();
+};
+
+}  // namespace tideline::net

@@ -1,0 +1,62 @@
+// Congestion control for one peer. It limits the send rate with a token bucket, and lowers the rate while the
+// peer receives persistently slower than this node sends, whether a queue grows or overflows. Random loss of
+// a few percent, a step in delay and a brief outage do not lower it.
+#pragma once
+
+#include <cstdint>
+#include <optional>
+
+#include "base/time.h"
+#include "ports/network.h"
+
+namespace tideline::net {
+
+// The state of the session when the peer reported one datagram.
+struct DeliverySample {
+  Time send_time;
+  // Totals up to and including the datagram.
+  uint64_t sent_bytes = 0;
+  uint64_t received_bytes = 0;
+  // When the report would have arrived, had the peer not delayed it.
+  Time report_time;
+};
+
+class RateController {
+ public:
+  void add_sample(const DeliverySample& sample);
+  void refill_tokens(Time now);
+  void record_sent_bytes(size_t size);
+  // Earlier lanes may overdraw what later lanes leave, so a backlog in a later lane does not delay them.
+  bool can_send(Lane lane) const;
+  // Returns when a lane that cannot send should try again, or Time::max() if it must wait for a report.
+  Time get_retry_time(Lane lane) const;
+
+  uint64_t get_sent_bytes() const { return sent_bytes_; }
+  // The last reported datagram was sent before the rate was lowered.
+  bool is_reduction_pending() const { return reported_send_time_ < reduction_time_; }
+  Duration get_round_trip() const { return round_trip_; }
+
+ private:
+  static constexpr double kInitialBytesPerSecond = 64e6;
+
+  void finish_interval(const DeliverySample& start, const DeliverySample& end);
+  double get_bucket_capacity() const;
+  double get_token_threshold(Lane lane) const;
+  bool is_window_full(Lane lane) const;
+
+  double bytes_per_second_ = kInitialBytesPerSecond;
+  double tokens_ = 0;
+  Time refill_time_;
+  uint64_t sent_bytes_ = 0;
+  uint64_t reported_bytes_ = 0;
+  Time reported_send_time_;
+
+  Duration round_trip_{0};
+  Duration min_round_trip_{0};
+  std::optional<DeliverySample> interval_start_;
+  double delivered_bytes_per_second_ = 0;
+  int congested_interval_count_ = 0;
+  Time reduction_time_;
+};
+
+}  // namespace tideline::net

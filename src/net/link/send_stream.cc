@@ -1,0 +1,88 @@
+#include "net/link/send_stream.h"
+
+#include <algorithm>
+#include <utility>
+
+#include "net/link/wire.h"
+
+namespace tideline::net {
+
+void SendStream::append_frame(std::string header, std::string body) {
+  const auto length = static_cast<uint32_t>(header.size() + body.size());
+  end_offset_ += sizeof length + length;
+  frames_.push_back({end_offset_, length, std::move(header), std::move(body)});
+}
+
+uint64_t SendStream::get_new_byte_count() const {
+  return std::min(end_offset_, released_offset_ + kStreamWindowBytes) - sent_offset_;
+}
+
+bool SendStream::has_sendable_bytes() const { return has_lost_bytes() || get_new_byte_count() > 0; }
+
+StreamRange SendStream::take_chunk(char* output, size_t max_size) {
+  StreamRange range;
+  if (has_lost_bytes()) {
+    StreamRange& lost = lost_ranges_.front();
+    range = {lost.offset, std::min<uint64_t>(lost.size, max_size)};
+    lost = {lost.offset + range.size, lost.size - range.size};
+    if (lost.size == 0) lost_ranges_.pop_front();
+  } else {
+    range = {sent_offset_, std::min<uint64_t>(get_new_byte_count(), max_size)};
+    sent_offset_ += range.size;
+  }
+  copy_range(range, output);
+  return range;
+}
+
+void SendStream::copy_range(StreamRange range, char* output) const {
+  auto frame = std::ranges::upper_bound(frames_, range.offset, {}, &Frame::end_offset);
+  uint64_t skipped_size = range.offset - frame->get_offset();
+  for (uint64_t remaining_size = range.size; remaining_size > 0; ++frame) {
+    const std::string_view prefix(reinterpret_cast<const char*>(&frame->length), sizeof frame->length);
+    for (const std::string_view part :
+         {prefix, std::string_view(frame->header), std::string_view(frame->body)}) {
+      const size_t start = std::min<uint64_t>(skipped_size, part.size());
+      const size_t size = part.copy(output, remaining_size, start);
+      skipped_size -= start;
+      remaining_size -= size;
+      output += size;
+    }
+  }
+}
+
+void SendStream::mark_lost(StreamRange range) {
+  const uint64_t end = range.offset + range.size;
+  const uint64_t offset = std::max(range.offset, released_offset_);
+  if (offset >= end) return;
+  if (has_lost_bytes() && lost_ranges_.back().offset + lost_ranges_.back().size == offset) {
+    lost_ranges_.back().size += end - offset;
+  } else {
+    lost_ranges_.push_back({offset, end - offset});
+  }
+}
+
+void SendStream::release_bytes(uint64_t offset) {
+  if (offset <= released_offset_ || offset > sent_offset_) return;
+  released_offset_ = offset;
+  while (!frames_.empty() && frames_.front().end_offset <= offset) frames_.pop_front();
+  if (!has_lost_bytes()) return;
+  for (const StreamRange& range : std::exchange(lost_ranges_, {})) mark_lost(range);
+}
+
+size_t SendStream::discard_sent_frames() {
+  const size_t count =
+      std::ranges::upper_bound(frames_, sent_offset_, {}, &Frame::end_offset) - frames_.begin();
+  if (count > 0) {
+    discarded_offset_ = frames_[count - 1].end_offset;
+    release_bytes(discarded_offset_);
+  }
+  return count;
+}
+
+size_t SendStream::discard_started_frames() {
+  const auto frame = std::ranges::lower_bound(frames_, sent_offset_, {}, &Frame::end_offset);
+  if (frame != frames_.end() && frame->get_offset() < sent_offset_) sent_offset_ = frame->end_offset;
+  return discard_sent_frames();
+}
+
+}  // namespace tideline::net

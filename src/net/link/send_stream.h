@@ -1,0 +1,58 @@
+// The sending side of one lane: a byte stream of length-prefixed frames, which it keeps until they are
+// received.
+#pragma once
+
+#include <deque>
+#include <string>
+
+namespace tideline::net {
+
+struct StreamRange {
+  uint64_t offset = 0;
+  uint64_t size = 0;
+};
+
+class SendStream {
+ public:
+  void append_frame(std::string header, std::string body);
+  uint64_t get_queued_bytes() const { return end_offset_ - released_offset_; }
+  uint64_t get_discarded_offset() const { return discarded_offset_; }
+
+  // Whether there are lost bytes, or new bytes within the window.
+  bool has_sendable_bytes() const;
+  bool has_lost_bytes() const { return !lost_ranges_.empty(); }
+  // Copies the next bytes to send, lost ones first, to `output`. Requires has_sendable_bytes.
+  StreamRange take_chunk(char* output, size_t max_size);
+
+  void mark_lost(StreamRange range);
+  // The receiver has all bytes below `offset`.
+  void release_bytes(uint64_t offset);
+  // Discards the frames that were sent completely, and returns their count.
+  size_t discard_sent_frames();
+  // Also discards a frame that was sent in part.
+  size_t discard_started_frames();
+  size_t get_frame_count() const { return frames_.size(); }
+
+ private:
+  struct Frame {
+    uint64_t end_offset;
+    uint32_t length;
+    std::string header;
+    std::string body;
+
+    uint64_t get_offset() const { return end_offset - length - sizeof length; }
+  };
+
+  uint64_t get_new_byte_count() const;
+  void copy_range(StreamRange range, char* output) const;
+
+  std::deque<Frame> frames_;
+  std::deque<StreamRange> lost_ranges_;
+  // In ascending order.
+  uint64_t discarded_offset_ = 0;
+  uint64_t released_offset_ = 0;
+  uint64_t sent_offset_ = 0;
+  uint64_t end_offset_ = 0;
+};
+
+}  // namespace tideline::net

@@ -1,0 +1,195 @@
+#include "net/link/session_sender.h"
+
+#include <algorithm>
+
+namespace tideline::net {
+namespace {
+
+using namespace std::chrono_literals;
+
+// The longest that a lost datagram waits for its parity.
+constexpr Duration kMaxGroupDuration = 4ms;
+// While bytes wait for the rate limit, bandwidth matters more, and larger groups need less parity.
+constexpr Duration kMaxRateLimitedGroupDuration = 30ms;
+
+}  // namespace
+
+SessionSender::SessionSender(const TransportOptions& options, uint32_t session_id,
+                             std::unique_ptr<Protection> protection, PeerStatistics& statistics)
+    : options_(options),
+      session_id_(session_id),
+      protection_(std::move(protection)),
+      statistics_(statistics),
+      max_payload_size_(options.max_datagram_bytes - sizeof(DatagramHeader) -
+                        protection_->get_trailer_size()) {}
+
+SessionSender::~SessionSender() {
+  for (const SendStream& stream : streams_) statistics_.dropped_frames += stream.get_frame_count();
+}
+
+void SessionSender::queue_frame(OutgoingFrame frame) {
+  SendStream& stream = streams_[static_cast<size_t>(frame.lane)];
+  if (stream.get_queued_bytes() >= options_.max_queued_bytes) {
+    ++statistics_.dropped_frames;
+    return;
+  }
+  stream.append_frame(std::move(frame.header), std::move(frame.body));
+  ++statistics_.sent_frames;
+}
+
+uint64_t SessionSender::get_queued_bytes() const {
+  uint64_t byte_count = 0;
+  for (const SendStream& stream : streams_) byte_count += stream.get_queued_bytes();
+  return byte_count;
+}
+
+bool SessionSender::apply_report(const Report& report, Time now) {
+  if (report.highest_number < highest_reported_number_ ||
+      report.highest_number >= history_.get_next_number()) {
+    return false;
+  }
+  const bool is_progress = report.highest_number > highest_reported_number_;
+  highest_reported_number_ = report.highest_number;
+  if (const SentDatagram* highest = history_.find_datagram(report.highest_number); highest && is_progress) {
+    rate_.add_sample(
+        {highest->send_time, highest->sent_bytes, report.received_bytes, now - Duration(report.delay_us)});
+  }
+  if (options_.use_error_correction) {
+    loss_estimator_.add_report(report.highest_number, report.loss_count, now);
+    // The lower rate ends the losses that congestion caused, so they need no parity.
+    if (rate_.is_reduction_pending()) loss_estimator_.forget_losses();
+    loss_probability_ = loss_estimator_.get_loss_probability();
+  }
+  for (size_t lane = 0; lane < kLaneCount; ++lane)
+    streams_[lane].release_bytes(report.received_offsets[lane]);
+  history_.apply_report(report, kMaxGroupDuration + get_round_trip() / 8, [&](const SentChunk& chunk) {
+    streams_[static_cast<size_t>(chunk.lane)].mark_lost(chunk.range);
+  });
+  return is_progress;
+}
+
+void SessionSender::discard_sent_frames() {
+  for (SendStream& stream : streams_) statistics_.dropped_frames += stream.discard_sent_frames();
+}
+
+void SessionSender::discard_started_frames() {
+  for (SendStream& stream : streams_) statistics_.dropped_frames += stream.discard_started_frames();
+  history_.forget_datagrams();
+}
+
+size_t SessionSender::find_sendable_lane() const {
+  size_t lane = 0;
+  while (lane < kLaneCount && !(streams_[lane].has_sendable_bytes() && rate_.can_send(Lane(lane)))) ++lane;
+  return lane;
+}
+
+bool SessionSender::can_send_chunk(Time now) {
+  rate_.refill_tokens(now);
+  return find_sendable_lane() < kLaneCount;
+}
+
+void SessionSender::write_datagrams(Report* report, Time now, DatagramSink& sink) {
+  rate_.refill_tokens(now);
+  for (; report != nullptr || find_sendable_lane() < kLaneCount; report = nullptr) {
+    write_records(report, now, sink);
+    if (parity_.get_data_count() == kMaxGroupDataCount) write_parity(now, sink);
+  }
+  if (now >= get_parity_time()) write_parity(now, sink);
+}
+
+Time SessionSender::get_parity_time() const {
+  if (group_start_time_ == Time::max()) return Time::max();
+  return group_start_time_ +
+         (get_retry_time() == Time::max() ? kMaxGroupDuration : kMaxRateLimitedGroupDuration);
+}
+
+Time SessionSender::get_next_write_time() const { return std::min(get_parity_time(), get_retry_time()); }
+
+Time SessionSender::get_retry_time() const {
+  Time time = Time::max();
+  for (size_t lane = 0; lane < kLaneCount; ++lane) {
+    if (streams_[lane].has_sendable_bytes()) time = std::min(time, rate_.get_retry_time(Lane(lane)));
+  }
+  return time;
+}
+
+void SessionSender::write_records(Report* report, Time now, DatagramSink& sink) {
+  char* datagram = sink.reserve_datagram(options_.max_datagram_bytes);
+  char* payload = datagram + sizeof(DatagramHeader);
+  SentDatagram description{.send_time = now};
+  size_t size = report != nullptr ? write_report(*report, payload) : 0;
+  for (size_t lane = 0; size < max_payload_size_ && (lane = find_sendable_lane()) < kLaneCount;) {
+    size += write_chunk(lane, payload + size, max_payload_size_ - size, description);
+  }
+  const bool has_chunk = !description.chunks.empty();
+  if (has_chunk || (report != nullptr && report->requests_report)) {
+    last_requesting_number_ = history_.get_next_number();
+  }
+
+  DatagramHeader header{.type = DatagramType::kRecords};
+  if (has_chunk && loss_probability_ > 0) group_start_time_ = std::min(group_start_time_, now);
+  if (group_start_time_ != Time::max()) {
+    header = {.type = DatagramType::kGroupedRecords,
+              .group_index = static_cast<uint8_t>(parity_.get_data_count())};
+    parity_.add_payload({payload, size});
+  }
+  commit_datagram(header, datagram, size, std::move(description), sink);
+}
+
+size_t SessionSender::write_report(Report& report, char* output) {
+  report.lowest_unresolved_number = history_.get_lowest_unresolved_number();
+  for (size_t lane = 0; lane < kLaneCount; ++lane) {
+    report.discarded_offsets[lane] = streams_[lane].get_discarded_offset();
+  }
+  const std::string content = encode(report);
+  const RecordHeader record{.type = RecordType::kReport, .size = static_cast<uint16_t>(content.size())};
+  std::memcpy(output, &record, sizeof record);
+  return sizeof record + content.copy(output + sizeof record, content.size());
+}
+
+size_t SessionSender::write_chunk(size_t lane, char* output, size_t capacity, SentDatagram& description) {
+  // Padding keeps the datagram at its full size, so that it does not end a train.
+  if (capacity <= sizeof(RecordHeader)) {
+    std::memset(output, 0, capacity);
+    return capacity;
+  }
+  const bool is_retransmission = streams_[lane].has_lost_bytes();
+  const StreamRange range =
+      streams_[lane].take_chunk(output + sizeof(RecordHeader), capacity - sizeof(RecordHeader));
+  const RecordHeader record{RecordType::kChunk, Lane(lane), static_cast<uint16_t>(range.size), range.offset};
+  std::memcpy(output, &record, sizeof record);
+  description.chunks.push_back({Lane(lane), range});
+  if (is_retransmission) statistics_.retransmitted_bytes += range.size;
+  return sizeof record + range.size;
+}
+
+void SessionSender::write_parity(Time now, DatagramSink& sink) {
+  const auto data_count = static_cast<uint8_t>(parity_.get_data_count());
+  DatagramHeader header{
+      .type = DatagramType::kParity, .group_index = data_count, .group_data_count = data_count};
+  for (const std::string& parity : parity_.finish_group(choose_parity_count(data_count, loss_probability_))) {
+    char* datagram = sink.reserve_datagram(options_.max_datagram_bytes);
+    parity.copy(datagram + sizeof header, parity.size());
+    commit_datagram(header, datagram, parity.size(), {.send_time = now}, sink);
+    statistics_.parity_bytes += parity.size();
+    ++header.group_index;
+  }
+  group_start_time_ = Time::max();
+}
+
+void SessionSender::commit_datagram(DatagramHeader header, char* datagram, size_t payload_size,
+                                    SentDatagram description, DatagramSink& sink) {
+  header.sender = options_.node;
+  header.session_id = session_id_;
+  header.number = history_.get_next_number();
+  std::memcpy(datagram, &header, sizeof header);
+  protection_->seal_datagram(datagram, sizeof header + payload_size);
+  const size_t size = sizeof header + payload_size + protection_->get_trailer_size();
+  sink.commit_datagram(size);
+  statistics_.sent_bytes += size;
+  rate_.record_sent_bytes(size);
+  description.sent_bytes = rate_.get_sent_bytes();
+  history_.add_datagram(std::move(description));
+}
+
+}  // namespace tideline::net

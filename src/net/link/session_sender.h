@@ -1,0 +1,78 @@
+// The sending half of a session: turns frames into datagrams, adds parity, and retransmits what is lost.
+#pragma once
+
+#include <array>
+#include <memory>
+
+#include "net/link/datagram_sink.h"
+#include "net/link/loss_estimator.h"
+#include "net/link/parity.h"
+#include "net/link/protection.h"
+#include "net/link/rate_controller.h"
+#include "net/link/send_history.h"
+#include "net/transport.h"
+
+namespace tideline::net {
+
+class SessionSender {
+ public:
+  SessionSender(const TransportOptions& options, uint32_t session_id, std::unique_ptr<Protection> protection,
+                PeerStatistics& statistics);
+  // Counts the queued frames as dropped.
+  ~SessionSender();
+
+  void queue_frame(OutgoingFrame frame);
+  uint64_t get_queued_bytes() const;
+  // Returns whether the report has a datagram that no earlier report had.
+  bool apply_report(const Report& report, Time now);
+  // Gives up retransmitting the frames that were sent completely.
+  void discard_sent_frames();
+  // Gives up everything that was sent, also a part of a frame.
+  void discard_started_frames();
+
+  // Whether write_datagrams would now send a chunk.
+  bool can_send_chunk(Time now);
+  // Sends `report` unless it is null, the chunks that the rate allows, and the parity that is due.
+  // It completes `report` with the fields that describe this node's sending.
+  void write_datagrams(Report* report, Time now, DatagramSink& sink);
+  // Returns when write_datagrams has more to send, unless a report arrives first.
+  Time get_next_write_time() const;
+
+  // Whether the peer has yet to report a datagram that had a chunk or requested a report.
+  bool is_awaiting_report() const { return highest_reported_number_ < last_requesting_number_; }
+  Time get_oldest_chunk_time() const { return history_.get_oldest_chunk_time(); }
+  Duration get_round_trip() const { return rate_.get_round_trip(); }
+
+ private:
+  // Returns the index of the earliest lane that has bytes and may send them, or kLaneCount.
+  size_t find_sendable_lane() const;
+  // Returns when the rate limit admits waiting bytes, or Time::max() if none wait for it.
+  Time get_retry_time() const;
+  Time get_parity_time() const;
+  void write_records(Report* report, Time now, DatagramSink& sink);
+  size_t write_report(Report& report, char* output);
+  size_t write_chunk(size_t lane, char* output, size_t capacity, SentDatagram& description);
+  void write_parity(Time now, DatagramSink& sink);
+  void commit_datagram(DatagramHeader header, char* datagram, size_t payload_size, SentDatagram description,
+                       DatagramSink& sink);
+
+  const TransportOptions& options_;
+  uint32_t session_id_;
+  std::unique_ptr<Protection> protection_;
+  PeerStatistics& statistics_;
+  size_t max_payload_size_;
+
+  std::array<SendStream, kLaneCount> streams_;
+  SendHistory history_;
+  uint64_t highest_reported_number_ = 0;
+  uint64_t last_requesting_number_ = 0;
+  RateController rate_;
+
+  LossEstimator loss_estimator_;
+  double loss_probability_ = 0;
+  ParityEncoder parity_;
+  // When the open parity group started, or Time::max() if there is none.
+  Time group_start_time_ = Time::max();
+};
+
+}  // namespace tideline::net

@@ -1,0 +1,33 @@
+#pragma once
+
+#include <vector>
+
+#include "net/link/datagram_sink.h"
+#include "net/udp_socket.h"
+
+namespace tideline::net {
+
+// Collects datagrams into trains, and sends the trains of all destinations together.
+class TrainWriter final : public DatagramSink {
+ public:
+  explicit TrainWriter(UdpSocket& socket);
+
+  // Applies to the following datagrams. They are dropped if `address` is default-constructed.
+  void set_destination(const SocketAddress& address);
+  char* reserve_datagram(size_t max_size) override;
+  void commit_datagram(size_t size) override;
+  void flush_trains();
+
+ private:
+  bool can_extend_train(size_t size) const;
+
+  UdpSocket& socket_;
+  std::vector<char> buffer_;
+  size_t used_size_ = 0;
+  std::vector<DatagramTrain> trains_;
+  SocketAddress destination_;
+  // The last train has the current destination, and none of its datagrams is short.
+  bool is_train_open_ = false;
+};
+
+}  // namespace tideline::net

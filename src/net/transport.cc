@@ -1,0 +1,252 @@
+#include "net/transport.h"
+
+#include <pthread.h>
+#include <spdlog/spdlog.h>
+
+#include <condition_variable>
+#include <mutex>
+#include <thread>
+#include <utility>
+
+#include "base/check.h"
+#include "net/link/peer_link.h"
+#include "net/poller.h"
+#include "net/train_writer.h"
+
+namespace tideline::net {
+namespace {
+
+constexpr size_t kMinDatagramBytes = 1200;
+constexpr size_t kMinReceiveBufferBytes = 4 << 20;
+constexpr auto kResolutionInterval = std::chrono::seconds(2);
+
+absl::Status check_options(const TransportOptions& options, const SocketAddress& listen_address) {
+  if (options.node >= options.nodes.size()) {
+    return absl::InvalidArgumentError(
+        fmt::format("node id {} is not below the node count {}", options.node, options.nodes.size()));
+  }
+  if (options.max_datagram_bytes < kMinDatagramBytes || options.max_datagram_bytes > kMaxTrainBytes) {
+    return absl::InvalidArgumentError(fmt::format("max_datagram_bytes is {}, expected {} to {}",
+                                                  options.max_datagram_bytes, kMinDatagramBytes,
+                                                  kMaxTrainBytes));
+  }
+  if (!listen_address.is_loopback() && !options.tls && !options.insecure) {
+    return absl::FailedPreconditionError(fmt::format(
+        "listen address {} is not loopback and TLS is not configured: configure TLS, or pass --insecure",
+        options.listen_address));
+  }
+  return absl::OkStatus();
+}
+
+// The address of a peer whose host name does not resolve yet is default-constructed.
+absl::StatusOr<std::vector<SocketAddress>> resolve_peer_addresses(const TransportOptions& options,
+                                                                  int family) {
+  std::vector<SocketAddress> addresses(options.nodes.size());
+  for (size_t peer = 0; peer < addresses.size(); ++peer) {
+    if (peer == options.node) continue;
+    const absl::StatusOr<SocketAddress> address = SocketAddress::resolve(options.nodes[peer].address, family);
+    if (absl::IsInvalidArgument(address.status())) return address.status();
+    if (!address.ok())
+      spdlog::warn("peer {}: {}", options.nodes[peer].name, std::string(address.status().message()));
+    addresses[peer] = address.value_or(SocketAddress());
+  }
+  return addresses;
+}
+
+class UdpTransport final : public Transport {
+ public:
+  UdpTransport(TransportOptions options, FrameHandler handle_frames, UdpSocket socket,
+               std::vector<SocketAddress> addresses)
+      : options_(std::move(options)),
+        handle_frames_(std::move(handle_frames)),
+        socket_(std::move(socket)),
+        addresses_(std::move(addresses)),
+        statistics_(options_.nodes.size()) {}
+
+  ~UdpTransport() override {
+    {
+      const std::lock_guard lock(mutex_);
+      is_stopping_ = true;
+    }
+    poller_.wake_thread();
+    stop_condition_.notify_all();
+  }
+
+  absl::Status start_threads() {
+    absl::StatusOr<KeyExchangeFactory> factory = make_key_exchange_factory(options_);
+    if (!factory.ok()) return factory.status();
+    make_key_exchange_ = *std::move(factory);
+    links_.resize(options_.nodes.size());
+    for (size_t peer = 0; peer < links_.size(); ++peer) {
+      if (peer != options_.node)
+        links_[peer] = std::make_unique<PeerLink>(options_, peer, make_key_exchange_);
+    }
+    poller_.add_descriptor(socket_.get_descriptor());
+    resolver_thread_ = std::jthread([this] { run_resolver(); });
+    socket_thread_ = std::jthread([this] { run_socket_loop(); });
+    pthread_setname_np(socket_thread_.native_handle(), "transport");
+    return absl::OkStatus();
+  }
+
+  void send_frames(std::vector<OutgoingFrame>& frames) override {
+    submit_frames(frames);
+    frames.clear();
+  }
+  void send_frame(OutgoingFrame frame) override { submit_frames({&frame, 1}); }
+
+  std::vector<PeerStatistics> get_statistics() const override {
+    const std::lock_guard lock(mutex_);
+    return statistics_;
+  }
+
+ private:
+  PeerLink* find_link(NodeId peer) const { return peer < links_.size() ? links_[peer].get() : nullptr; }
+
+  void submit_frames(std::span<OutgoingFrame> frames) {
+    if (frames.empty()) return;
+    std::unique_lock lock(mutex_);
+    for (OutgoingFrame& frame : frames) {
+      TIDELINE_CHECK(find_link(frame.receiver) != nullptr);
+      submitted_frames_.push_back(std::move(frame));
+    }
+    const bool needs_wake_up = std::exchange(is_waiting_, false);
+    lock.unlock();
+    if (needs_wake_up) poller_.wake_thread();
+  }
+
+  void run_socket_loop() {
+    std::vector<OutgoingFrame> frames;
+    std::vector<SocketAddress> addresses;
+    while (take_submissions(frames, addresses)) {
+      wait_for_event(write_datagrams(frames, addresses));
+      if (poller_.is_readable(0)) receive_datagrams();
+    }
+  }
+
+  // Returns false if the transport is stopping.
+  bool take_submissions(std::vector<OutgoingFrame>& frames, std::vector<SocketAddress>& addresses) {
+    frames.clear();
+    const std::lock_guard lock(mutex_);
+    frames.swap(submitted_frames_);
+    addresses = addresses_;
+    return !is_stopping_;
+  }
+
+  // Returns when a link next has something to send.
+  Time write_datagrams(std::vector<OutgoingFrame>& frames, const std::vector<SocketAddress>& addresses) {
+    const Time now = read_clock();
+    for (OutgoingFrame& frame : frames) {
+      PeerLink& link = *links_[frame.receiver];
+      link.queue_frame(std::move(frame), now);
+    }
+    Time next_write_time = Time::max();
+    for (size_t peer = 0; peer < links_.size(); ++peer) {
+      if (!links_[peer]) continue;
+      writer_.set_destination(addresses[peer]);
+      next_write_time = std::min(next_write_time, links_[peer]->write_datagrams(now, writer_));
+    }
+    writer_.flush_trains();
+    return next_write_time;
+  }
+
+  void wait_for_event(Time deadline) {
+    std::unique_lock lock(mutex_);
+    for (size_t peer = 0; peer < links_.size(); ++peer) {
+      if (links_[peer]) statistics_[peer] = links_[peer]->get_statistics();
+    }
+    is_waiting_ = submitted_frames_.empty();
+    if (!is_waiting_) deadline = Time::min();
+    lock.unlock();
+    poller_.wait_until(deadline);
+    lock.lock();
+    is_waiting_ = false;
+  }
+
+  void receive_datagrams() {
+    socket_.receive_trains([&](const DatagramTrain& train, Duration /*queue_time*/) {
+      const Time now = read_clock();
+      train.visit_datagrams([&](std::string_view datagram) { route_datagram(datagram, train.address, now); });
+    });
+    if (!received_frames_.empty()) handle_frames_(received_frames_);
+    received_frames_.clear();
+  }
+
+  void route_datagram(std::string_view datagram, const SocketAddress& source, Time now) {
+    if (datagram.size() < sizeof(DatagramHeader)) return;
+    const NodeId sender = load_value<DatagramHeader>(datagram).sender;
+    if (PeerLink* link = find_link(sender)) {
+      link->receive_datagram(datagram, now, received_frames_);
+    } else if (unknown_sender_log_.admit_message(now)) {
+      spdlog::warn("refused a datagram from {}: node id {} is not a peer", source.format_text(), sender);
+    }
+  }
+
+  // Resolves the host names of disconnected peers again, because a replaced machine may have a new address.
+  // It has its own thread, since resolution blocks.
+  void run_resolver() {
+    const int family = socket_.get_local_address().get_family();
+    std::unique_lock lock(mutex_);
+    while (!stop_condition_.wait_for(lock, kResolutionInterval, [&] { return is_stopping_; })) {
+      for (size_t peer = 0; peer < links_.size() && !is_stopping_; ++peer) {
+        if (!links_[peer] || statistics_[peer].is_connected) continue;
+        lock.unlock();
+        const absl::StatusOr<SocketAddress> address =
+            SocketAddress::resolve(options_.nodes[peer].address, family);
+        lock.lock();
+        if (address.ok()) addresses_[peer] = *address;
+      }
+    }
+  }
+
+  const TransportOptions options_;
+  const FrameHandler handle_frames_;
+  KeyExchangeFactory make_key_exchange_;
+  Poller poller_;
+
+  // State of the socket thread. links_ is indexed by NodeId, and null for this node.
+  UdpSocket socket_;
+  TrainWriter writer_{socket_};
+  std::vector<std::unique_ptr<PeerLink>> links_;
+  std::vector<IncomingFrame> received_frames_;
+  LogThrottle unknown_sender_log_;
+
+  // Guards the members from here to the threads.
+  mutable std::mutex mutex_;
+  std::condition_variable stop_condition_;
+  std::vector<OutgoingFrame> submitted_frames_;
+  std::vector<SocketAddress> addresses_;
+  std::vector<PeerStatistics> statistics_;
+  bool is_waiting_ = false;
+  bool is_stopping_ = false;
+
+  std::jthread resolver_thread_;
+  std::jthread socket_thread_;
+};
+
+}  // namespace
+}  // namespace tideline::net
+
+namespace tideline {
+
+absl::StatusOr<std::unique_ptr<Transport>> Transport::create(TransportOptions options,
+                                                             FrameHandler handle_frames) {
+  const auto listen_address = net::SocketAddress::resolve(options.listen_address);
+  if (!listen_address.ok()) return listen_address.status();
+  if (const absl::Status status = net::check_options(options, *listen_address); !status.ok()) return status;
+  auto addresses = net::resolve_peer_addresses(options, listen_address->get_family());
+  if (!addresses.ok()) return addresses.status();
+  auto socket = net::UdpSocket::bind_address(*listen_address);
+  if (!socket.ok()) return socket.status();
+  if (socket->get_receive_buffer_bytes() < net::kMinReceiveBufferBytes) {
+    spdlog::warn(
+        "the UDP receive buffer has {} bytes, so bursts need retransmission: set net.core.rmem_max and "
+        "net.core.wmem_max to 33554432",
+        socket->get_receive_buffer_bytes());
+  }
+  auto transport = std::make_unique<net::UdpTransport>(std::move(options), std::move(handle_frames),
+                                                       *std::move(socket), *std::move(addresses));
+  if (const absl::Status status = transport->start_threads(); !status.ok()) return status;
+  return transport;
+}
+
+}  // namespace tideline

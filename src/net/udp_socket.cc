@@ -1,0 +1,151 @@
+#include "net/udp_socket.h"
+
+#include <netinet/udp.h>
+#include <sys/socket.h>
+
+#include <algorithm>
+#include <array>
+#include <cerrno>
+#include <cstring>
+
+namespace tideline::net {
+namespace {
+
+constexpr size_t kSendBatchSize = 32;
+constexpr size_t kReceiveBatchSize = 8;
+constexpr size_t kMaxReceiveBatches = 4;
+constexpr size_t kReceiveSlotBytes = 65536;
+constexpr int kSocketBufferBytes = 32 << 20;
+
+struct MessageStorage {
+  iovec buffer;
+  SocketAddress address;
+  alignas(cmsghdr) std::array<char, CMSG_SPACE(sizeof(int)) + CMSG_SPACE(sizeof(timeval))> control;
+
+  msghdr make_header(size_t control_size) {
+    return {.msg_name = address.get_data(),
+            .msg_namelen = SocketAddress::kSize,
+            .msg_iov = &buffer,
+            .msg_iovlen = 1,
+            .msg_control = control.data(),
+            .msg_controllen = control_size};
+  }
+};
+
+bool set_option(int descriptor, int level, int name, int value) {
+  return setsockopt(descriptor, level, name, &value, sizeof value) == 0;
+}
+
+template <typename T>
+T read_control_value(const cmsghdr* control) {
+  T value;
+  std::memcpy(&value, CMSG_DATA(control), sizeof value);
+  return value;
+}
+
+Duration get_time_since(const timeval& timestamp) {
+  const auto now = std::chrono::duration_cast<Duration>(std::chrono::system_clock::now().time_since_epoch());
+  return now - std::chrono::seconds(timestamp.tv_sec) - Duration(timestamp.tv_usec);
+}
+
+}  // namespace
+
+absl::StatusOr<UdpSocket> UdpSocket::bind_address(const SocketAddress& address) {
+  FileDescriptor socket(::socket(address.get_family(), SOCK_DGRAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0));
+  const int descriptor = socket.get_descriptor();
+  if (!socket.is_open() || bind(descriptor, address.get_data(), SocketAddress::kSize) != 0) {
+    const int error = errno;
+    return absl::ErrnoToStatus(error, "cannot bind UDP address " + address.format_text());
+  }
+  // The first option of each pair is capped by a sysctl, and the second needs CAP_NET_ADMIN.
+  for (const int name : {SO_RCVBUF, SO_RCVBUFFORCE, SO_SNDBUF, SO_SNDBUFFORCE}) {
+    set_option(descriptor, SOL_SOCKET, name, kSocketBufferBytes);
+  }
+  set_option(descriptor, SOL_UDP, UDP_GRO, 1);
+  // Routers may fragment, so a path with a small MTU is slow rather than broken.
+  set_option(descriptor, IPPROTO_IP, IP_MTU_DISCOVER, IP_PMTUDISC_DONT);
+  return UdpSocket(std::move(socket));
+}
+
+UdpSocket::UdpSocket(FileDescriptor socket)
+    : socket_(std::move(socket)),
+      receive_buffer_(std::make_unique_for_overwrite<char[]>(kReceiveBatchSize * kReceiveSlotBytes)) {}
+
+void UdpSocket::enable_timestamps() { set_option(get_descriptor(), SOL_SOCKET, SO_TIMESTAMP, 1); }
+
+SocketAddress UdpSocket::get_local_address() const {
+  SocketAddress address;
+  socklen_t size = SocketAddress::kSize;
+  getsockname(get_descriptor(), address.get_data(), &size);
+  return address;
+}
+
+size_t UdpSocket::get_receive_buffer_bytes() const {
+  int byte_count = 0;
+  socklen_t size = sizeof byte_count;
+  getsockopt(get_descriptor(), SOL_SOCKET, SO_RCVBUF, &byte_count, &size);
+  return byte_count;
+}
+
+void UdpSocket::send_trains(std::span<const DatagramTrain> trains) {
+  while (!trains.empty()) {
+    const size_t sent_count = send_batch(trains.first(std::min(trains.size(), kSendBatchSize)));
+    // The kernel does not segment for a device without checksum offload, or above the MTU of the route.
+    if (sent_count == 0 && (errno == EIO || errno == EINVAL || errno == EMSGSIZE)) {
+      const SocketAddress& address = trains[0].address;
+      trains[0].visit_datagrams([&](std::string_view datagram) {
+        sendto(get_descriptor(), datagram.data(), datagram.size(), 0, address.get_data(),
+               SocketAddress::kSize);
+      });
+    }
+    trains = trains.subspan(std::max<size_t>(sent_count, 1));
+  }
+}
+
+size_t UdpSocket::send_batch(std::span<const DatagramTrain> trains) {
+  std::array<MessageStorage, kSendBatchSize> storage;
+  std::array<mmsghdr, kSendBatchSize> messages;
+  for (size_t index = 0; index < trains.size(); ++index) {
+    const DatagramTrain& train = trains[index];
+    const bool is_segmented = train.bytes.size() > train.datagram_size;
+    storage[index] = {{const_cast<char*>(train.bytes.data()), train.bytes.size()}, train.address};
+    messages[index] = {storage[index].make_header(is_segmented ? CMSG_SPACE(sizeof(uint16_t)) : 0)};
+    if (!is_segmented) continue;
+    cmsghdr* control = CMSG_FIRSTHDR(&messages[index].msg_hdr);
+    *control = {.cmsg_len = CMSG_LEN(sizeof(uint16_t)), .cmsg_level = SOL_UDP, .cmsg_type = UDP_SEGMENT};
+    const auto segment_size = static_cast<uint16_t>(train.datagram_size);
+    std::memcpy(CMSG_DATA(control), &segment_size, sizeof segment_size);
+  }
+  return std::max(0, sendmmsg(get_descriptor(), messages.data(), trains.size(), 0));
+}
+
+void UdpSocket::receive_trains(TrainHandler handle_train) {
+  for (size_t batch = 0; batch < kMaxReceiveBatches; ++batch) {
+    if (receive_batch(handle_train) < kReceiveBatchSize) return;
+  }
+}
+
+size_t UdpSocket::receive_batch(TrainHandler handle_train) {
+  std::array<MessageStorage, kReceiveBatchSize> storage;
+  std::array<mmsghdr, kReceiveBatchSize> messages;
+  for (size_t index = 0; index < kReceiveBatchSize; ++index) {
+    storage[index].buffer = {&receive_buffer_[index * kReceiveSlotBytes], kReceiveSlotBytes};
+    messages[index] = {storage[index].make_header(storage[index].control.size())};
+  }
+  const size_t count = std::max(0, recvmmsg(get_descriptor(), messages.data(), messages.size(), 0, nullptr));
+  for (size_t index = 0; index < count; ++index) {
+    msghdr& header = messages[index].msg_hdr;
+    const size_t size = messages[index].msg_len;
+    DatagramTrain train{storage[index].address, {&receive_buffer_[index * kReceiveSlotBytes], size}, size};
+    Duration queue_time{0};
+    for (cmsghdr* control = CMSG_FIRSTHDR(&header); control; control = CMSG_NXTHDR(&header, control)) {
+      if (control->cmsg_level == SOL_UDP) train.datagram_size = read_control_value<int>(control);
+      if (control->cmsg_level == SOL_SOCKET)
+        queue_time = get_time_since(read_control_value<timeval>(control));
+    }
+    if (size > 0) handle_train(train, queue_time);
+  }
+  return count;
+}
+
+}  // namespace tideline::net

@@ -1,0 +1,61 @@
+// A non-blocking UDP socket that moves many datagrams in each system call, with the kernel's segmentation and
+// receive offloads (GSO and GRO). On loopback, a train then costs as much as one datagram.
+#pragma once
+
+#include <absl/functional/function_ref.h>
+#include <absl/status/statusor.h>
+
+#include <memory>
+#include <span>
+#include <string_view>
+
+#include "base/time.h"
+#include "net/file_descriptor.h"
+#include "net/socket_address.h"
+
+namespace tideline::net {
+
+constexpr size_t kMaxTrainBytes = 65000;
+constexpr size_t kMaxTrainDatagrams = 64;
+
+// Consecutive datagrams to or from one address. All have `datagram_size` bytes, but the last may be shorter.
+struct DatagramTrain {
+  SocketAddress address;
+  std::string_view bytes;
+  size_t datagram_size = 0;
+
+  void visit_datagrams(const auto& visit) const {
+    for (size_t offset = 0; offset < bytes.size(); offset += datagram_size) {
+      visit(bytes.substr(offset, datagram_size));
+    }
+  }
+};
+
+// One thread at a time may use it.
+class UdpSocket {
+ public:
+  // `queue_time` is how long the train waited in the socket, or zero without enable_timestamps.
+  using TrainHandler = absl::FunctionRef<void(const DatagramTrain& train, Duration queue_time)>;
+
+  static absl::StatusOr<UdpSocket> bind_address(const SocketAddress& address);
+
+  void enable_timestamps();
+  int get_descriptor() const { return socket_.get_descriptor(); }
+  SocketAddress get_local_address() const;
+  size_t get_receive_buffer_bytes() const;
+
+  // A train that the kernel refuses is lost, as it could be on the network.
+  void send_trains(std::span<const DatagramTrain> trains);
+  // Passes the waiting trains to `handle_train`, up to about 2 MB.
+  void receive_trains(TrainHandler handle_train);
+
+ private:
+  explicit UdpSocket(FileDescriptor socket);
+  size_t send_batch(std::span<const DatagramTrain> trains);
+  size_t receive_batch(TrainHandler handle_train);
+
+  FileDescriptor socket_;
+  std::unique_ptr<char[]> receive_buffer_;
+};
+
+}  // namespace tideline::net
