@@ -1,0 +1,92 @@
+#include "emulator/forwarder.h"
+
+#include <pthread.h>
+#include <sys/prctl.h>
+
+#include <algorithm>
+
+namespace tideline::emulator {
+namespace {
+
+// Under load, the loop runs once in this period instead of waking for each arrival and delivery. The kernel's
+// arrival timestamps keep that out of the delay, so only a delivery can be late, by at most one period.
+constexpr Duration kMinLoopPeriod{200};
+// Bounds the effect of a step of the system clock on arrival timestamps.
+constexpr Duration kMaxQueueTime = std::chrono::milliseconds(20);
+
+}  // namespace
+
+Forwarder::Forwarder(const EmulatorOptions& options, std::vector<net::SocketAddress> listen_addresses,
+                     std::vector<Destination> destinations)
+    : options_(options),
+      listen_addresses_(std::move(listen_addresses)),
+      destinations_(std::move(destinations)) {
+  for (Destination& destination : destinations_) {
+    destination.proxy_socket.enable_timestamps();
+    poller_.add_descriptor(destination.proxy_socket.get_descriptor());
+  }
+  apply_rules(options.base_rules);
+  thread_ = std::jthread([this](const std::stop_token& stop) { run_loop(stop); });
+  pthread_setname_np(thread_.native_handle(), "emulator");
+}
+
+Forwarder::~Forwarder() {
+  thread_.request_stop();
+  poller_.wake_thread();
+}
+
+void Forwarder::apply_rules(std::span<const LinkRule> rules) {
+  const std::lock_guard lock(mutex_);
+  for (Destination& destination : destinations_) {
+    // Datagrams that were sent before the change get the old conditions.
+    receive_trains(destination);
+    for (size_t sender = 0; sender < destination.links.size(); ++sender) {
+      destination.links[sender].set_conditions(
+          combine_rules(rules, options_.nodes[sender], options_.nodes[destination.node_index]));
+    }
+  }
+  poller_.wake_thread();
+}
+
+void Forwarder::run_loop(const std::stop_token& stop) {
+  prctl(PR_SET_TIMERSLACK, 1);
+  while (!stop.stop_requested()) {
+    const Time start_time = net::read_clock();
+    Time next_delivery_time = Time::max();
+    std::unique_lock lock(mutex_);
+    for (size_t index = 0; index < destinations_.size(); ++index) {
+      if (poller_.is_readable(index)) receive_trains(destinations_[index]);
+      next_delivery_time =
+          std::min(next_delivery_time, deliver_trains(destinations_[index], net::read_clock()));
+    }
+    lock.unlock();
+    std::this_thread::sleep_until(start_time + kMinLoopPeriod);
+    poller_.wait_until(next_delivery_time);
+  }
+}
+
+void Forwarder::receive_trains(Destination& destination) {
+  destination.proxy_socket.receive_trains([&](const net::DatagramTrain& train, Duration queue_time) {
+    const auto sender = std::ranges::find(listen_addresses_, train.address);
+    if (sender == listen_addresses_.end()) return;
+    const Time arrival_time = net::read_clock() - std::clamp(queue_time, Duration::zero(), kMaxQueueTime);
+    destination.links[sender - listen_addresses_.begin()].add_train(train, arrival_time);
+  });
+}
+
+Time Forwarder::deliver_trains(Destination& destination, Time now) {
+  Time next_delivery_time = Time::max();
+  for (EmulatedLink& link : destination.links) {
+    while (link.get_next_delivery_time() <= now) due_trains_.push_back(link.take_train());
+    next_delivery_time = std::min(next_delivery_time, link.get_next_delivery_time());
+  }
+  for (const DelayedTrain& train : due_trains_) {
+    outgoing_trains_.push_back({listen_addresses_[destination.node_index], train.bytes, train.datagram_size});
+  }
+  destination.proxy_socket.send_trains(outgoing_trains_);
+  outgoing_trains_.clear();
+  due_trains_.clear();
+  return next_delivery_time;
+}
+
+}  // namespace tideline::emulator

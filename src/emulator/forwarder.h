@@ -1,0 +1,48 @@
+// A thread that forwards the datagrams to some of the nodes over emulated links.
+#pragma once
+
+#include <mutex>
+#include <thread>
+#include <vector>
+
+#include "emulator/emulated_link.h"
+#include "net/poller.h"
+
+namespace tideline::emulator {
+
+// A node to which a Forwarder delivers.
+struct Destination {
+  size_t node_index = 0;
+  net::UdpSocket proxy_socket;
+  // Indexed by sender.
+  std::vector<EmulatedLink> links;
+};
+
+class Forwarder {
+ public:
+  // `options` must outlive the forwarder. `listen_addresses` are those of options.nodes.
+  Forwarder(const EmulatorOptions& options, std::vector<net::SocketAddress> listen_addresses,
+            std::vector<Destination> destinations);
+  ~Forwarder();
+
+  // Thread-safe. `rules` replace all others, including the base rules.
+  void apply_rules(std::span<const LinkRule> rules);
+
+ private:
+  void run_loop(const std::stop_token& stop);
+  void receive_trains(Destination& destination);
+  // Returns the next delivery time.
+  Time deliver_trains(Destination& destination, Time now);
+
+  const EmulatorOptions& options_;
+  const std::vector<net::SocketAddress> listen_addresses_;
+  net::Poller poller_;
+  // Guards destinations_.
+  std::mutex mutex_;
+  std::vector<Destination> destinations_;
+  std::vector<DelayedTrain> due_trains_;
+  std::vector<net::DatagramTrain> outgoing_trains_;
+  std::jthread thread_;
+};
+
+}  // namespace tideline::emulator

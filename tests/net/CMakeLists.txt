@@ -1,0 +1,1 @@
+add_component_test(net tideline_net tideline_emulator)

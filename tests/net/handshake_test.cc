@@ -1,0 +1,172 @@
+#include "net/certificates.h"
+#include "net/link_pair.h"
+
+namespace tideline::net {
+namespace {
+
+using testing::HasSubstr;
+
+class HandshakeTest : public testing::Test, protected LinkPair {
+ protected:
+  TlsFiles make_tls_files(const std::string& authority, const CertificateIdentity& identity) {
+    const std::filesystem::path directory = directory_.get_path() / authority;
+    EXPECT_TRUE(create_certificates(directory, std::vector<CertificateRequest>{{identity}}).ok());
+    return get_tls_files(directory, identity);
+  }
+
+  void enable_tls() {
+    get_options(0).tls = make_tls_files("authority", {CertificateRole::kNode, "east"});
+    get_options(1).tls = make_tls_files("authority", {CertificateRole::kNode, "west"});
+  }
+
+  void expect_refusal(const std::string& cause) {
+    start_node(0);
+    start_node(1);
+    run_for(10s, [&] {
+      for (const NodeId sender : {0, 1}) send_frame(sender, Lane::kControl, 16);
+    });
+    for (const NodeId node : {0, 1}) {
+      EXPECT_TRUE(get_deliveries(node, Lane::kControl).empty());
+      EXPECT_FALSE(get_statistics(node).is_connected);
+    }
+    EXPECT_GT(get_statistics(0).refused_handshakes + get_statistics(1).refused_handshakes, 0);
+    EXPECT_THAT(log_.get_text(), HasSubstr(cause));
+  }
+
+  LogCapture log_;
+  TemporaryDirectory directory_;
+};
+
+class HandshakeModeTest : public HandshakeTest, public testing::WithParamInterface<bool> {
+ protected:
+  void SetUp() override {
+    if (GetParam()) enable_tls();
+  }
+};
+INSTANTIATE_TEST_SUITE_P(UsesTls, HandshakeModeTest, testing::Bool());
+
+TEST_P(HandshakeModeTest, FramesFromBeforeHandshakeArriveDespiteLoss) {
+  set_conditions({.loss_probability = 0.3});
+  for (const NodeId node : {0, 1}) {
+    start_node(node);
+    send_frame(node, Lane::kControl, 5000);
+  }
+  run_for(5s);
+  for (const NodeId node : {0, 1}) expect_all_delivered(node, Lane::kControl);
+}
+
+TEST_P(HandshakeModeTest, RestartedNodeExchangesFramesWithinTwoRoundTrips) {
+  connect_nodes();
+  for (const NodeId node : {0, 1, 1, 0}) {
+    start_node(node);
+    send_frame(node, Lane::kControl, 100);
+    run_for(3 * kDelay + 1ms);
+    expect_all_delivered(node, Lane::kControl);
+    send_frame(1 - node, Lane::kControl, 100);
+    run_for(kDelay + 1ms);
+    expect_all_delivered(1 - node, Lane::kControl);
+  }
+}
+
+TEST_P(HandshakeModeTest, NodesConnectAfterRandomRestartsAndPartitions) {
+  std::mt19937 random(1);
+  connect_nodes();
+  for (int round = 0; round < 30; ++round) {
+    for (int step = 0; step < 4; ++step) {
+      set_conditions(random() % 2, {.loss_probability = 0.3, .is_blocked = random() % 4 == 0});
+      start_node(random() % 2);
+      run_for(1ms * (random() % 500));
+    }
+    set_conditions({});
+    run_for(5s);
+    for (const NodeId node : {0, 1}) {
+      get_deliveries(node, Lane::kControl).clear();
+      send_frame(node, Lane::kControl, 100);
+    }
+    run_for(1s);
+    for (const NodeId node : {0, 1}) ASSERT_EQ(get_deliveries(node, Lane::kControl).size(), 1) << round;
+  }
+}
+
+TEST_P(HandshakeModeTest, DelayedDuplicatesOfEarlierSessionDoNotDisturbSession) {
+  std::vector<std::pair<NodeId, std::string>> recorded;
+  intercept_datagram = [&](NodeId sender, std::string& datagram) { recorded.emplace_back(sender, datagram); };
+  connect_nodes();
+  send_frame(0, Lane::kControl, 100);
+  run_for(1s);
+  start_node(1);
+  run_for(1s);
+  for (const auto& [sender, datagram] : std::vector(recorded)) inject_datagram(1 - sender, datagram);
+  run_for(2s, [&] { send_frame(0, Lane::kControl, 100); });
+  run_for(1s);
+  expect_all_delivered(0, Lane::kControl);
+  EXPECT_EQ(get_statistics(1).reconnections, 0);
+}
+
+TEST_P(HandshakeModeTest, OnlyTlsHidesFrameContent) {
+  connect_nodes();
+  std::string traffic;
+  intercept_datagram = [&](NodeId, std::string& datagram) { traffic += datagram; };
+  send_frame(0, Lane::kControl, 100);
+  run_for(1s);
+  expect_all_delivered(0, Lane::kControl);
+  EXPECT_EQ(traffic.find(make_random_bytes(32, 0)) == std::string::npos, GetParam());
+}
+
+TEST_F(HandshakeTest, RefusesOtherCluster) {
+  get_options(1).cluster_id = "other\n";
+  expect_refusal("refused peer west: cluster id is other\\n, expected cluster");
+}
+
+TEST_F(HandshakeTest, RefusesOtherTopology) {
+  get_options(1).topology_fingerprint = 7;
+  expect_refusal("topology fingerprint is 7, expected 0");
+}
+
+TEST_F(HandshakeTest, RefusesOtherProtocolVersion) {
+  intercept_datagram = [](NodeId, std::string& datagram) {
+    datagram[0] = 9;
+    make_checksum_protection()->seal_datagram(datagram.data(), datagram.size() - sizeof(uint32_t));
+  };
+  expect_refusal("protocol version is 9, expected 1");
+}
+
+TEST_F(HandshakeTest, RefusesPeerWithoutTls) {
+  enable_tls();
+  get_options(1).tls.reset();
+  expect_refusal("use of TLS is false, expected true");
+}
+
+class CertificateCheckTest : public HandshakeTest, public testing::WithParamInterface<NodeId> {};
+// Node 0 is the TLS client, and node 1 the server.
+INSTANTIATE_TEST_SUITE_P(RefusedNode, CertificateCheckTest, testing::Values(0, 1));
+
+TEST_P(CertificateCheckTest, RefusesCertificateOfOtherAuthority) {
+  enable_tls();
+  TransportOptions& options = get_options(GetParam());
+  const std::filesystem::path trusted_authority = options.tls->ca_certificate;
+  options.tls = make_tls_files("other", {CertificateRole::kNode, options.nodes[GetParam()].name});
+  options.tls->ca_certificate = trusted_authority;
+  expect_refusal("certificate verify failed");
+}
+
+TEST_P(CertificateCheckTest, RefusesCertificateOfOtherNode) {
+  enable_tls();
+  TransportOptions& options = get_options(GetParam());
+  options.nodes[GetParam()].name = "north";
+  options.tls = make_tls_files("authority", {CertificateRole::kNode, "north"});
+  expect_refusal("the certificate names node \"north\", not node");
+}
+
+TEST_F(HandshakeTest, RejectsUnusableTlsFilesAtStart) {
+  TransportOptions& options = get_options(0);
+  options.tls = make_tls_files("authority", {CertificateRole::kAdmin, "east"});
+  EXPECT_THAT(make_key_exchange_factory(options).status(), HasErrorText("names admin \"east\""));
+  options.tls->private_key = make_tls_files("authority", {CertificateRole::kNode, "west"}).private_key;
+  EXPECT_THAT(make_key_exchange_factory(options).status(), HasErrorText("node-west.key"));
+  options.tls->ca_certificate = directory_.get_path() / "missing.crt";
+  EXPECT_THAT(make_key_exchange_factory(options).status(), HasErrorText("missing.crt: No such file"));
+}
+
+}  // namespace
+}  // namespace tideline::net

@@ -1,0 +1,66 @@
+// Two PeerLinks that are joined by emulated links, in simulated time.
+#pragma once
+
+#include <array>
+#include <functional>
+
+#include "emulator/emulated_link.h"
+#include "net/link/peer_link.h"
+#include "net/test_support.h"
+
+namespace tideline::net {
+
+struct Delivery {
+  uint64_t sequence = 0;
+  Duration latency{0};
+};
+
+class LinkPair {
+ public:
+  static constexpr Duration kDelay = 100ms;
+
+  LinkPair();
+
+  // These take effect when the node next starts.
+  TransportOptions& get_options(NodeId node) { return nodes_[node].options; }
+  void start_node(NodeId node);
+  // Starts both nodes and runs until they are connected.
+  void connect_nodes();
+  // The delay of the link is kDelay plus conditions.delay.
+  void set_conditions(NodeId sender, emulator::LinkConditions conditions);
+  void set_conditions(const emulator::LinkConditions& conditions);
+
+  // Sends a frame of at least 16 bytes, whose content the receiver verifies.
+  void send_frame(NodeId sender, Lane lane, size_t size);
+  // Calls `on_step` once in each simulated millisecond.
+  void run_for(
+      Duration duration, const std::function<void()>& on_step = [] {});
+  void inject_datagram(NodeId receiver, std::string_view datagram);
+
+  std::vector<Delivery>& get_deliveries(NodeId sender, Lane lane);
+  // Expects that each frame of the lane has arrived once, in order.
+  void expect_all_delivered(NodeId sender, Lane lane);
+  Duration get_added_delay(NodeId sender, Lane lane, double quantile);
+  const PeerStatistics& get_statistics(NodeId node) const { return nodes_[node].link->get_statistics(); }
+
+  // Sees each datagram before the emulated link does, and may change it.
+  std::function<void(NodeId sender, std::string& datagram)> intercept_datagram = [](NodeId, std::string&) {};
+
+ private:
+  struct Node {
+    TransportOptions options;
+    KeyExchangeFactory make_key_exchange;
+    std::unique_ptr<PeerLink> link;
+    emulator::EmulatedLink outgoing_link{1};
+    std::array<uint64_t, kLaneCount> sent_counts{};
+    std::array<std::vector<Delivery>, kLaneCount> deliveries;
+  };
+
+  void write_datagrams(NodeId sender);
+
+  const std::string content_ = make_random_bytes(1 << 16, 0);
+  std::array<Node, 2> nodes_;
+  Time now_{1000s};
+};
+
+}  // namespace tideline::net

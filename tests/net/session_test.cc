@@ -1,0 +1,219 @@
+// Delivery over lossy, slow and partitioned links. Time is simulated, so the delays are exact.
+#include "net/link_pair.h"
+
+namespace tideline::net {
+namespace {
+
+class SessionTest : public testing::Test, protected LinkPair {
+ protected:
+  // Both nodes send in the control and replication lanes.
+  void run_traffic(Duration duration, size_t replication_size = 8000) {
+    run_for(duration, [&] {
+      for (const NodeId sender : {0, 1}) {
+        send_frame(sender, Lane::kControl, 300);
+        send_frame(sender, Lane::kReplication, replication_size);
+      }
+    });
+  }
+
+  void expect_traffic_delivered() {
+    run_for(10s);
+    for (const NodeId sender : {0, 1}) {
+      expect_all_delivered(sender, Lane::kControl);
+      expect_all_delivered(sender, Lane::kReplication);
+      EXPECT_EQ(get_statistics(sender).queued_bytes, 0);
+    }
+  }
+
+  void clear_deliveries() {
+    for (const NodeId sender : {0, 1}) {
+      for (const Lane lane : {Lane::kControl, Lane::kReplication}) get_deliveries(sender, lane).clear();
+    }
+  }
+
+  LogCapture log_;
+};
+
+TEST_F(SessionTest, LossFreeLinkHasNoParityOrRetransmission) {
+  connect_nodes();
+  run_traffic(2s);
+  expect_traffic_delivered();
+  EXPECT_EQ(get_added_delay(0, Lane::kReplication, 1), 0ms);
+  EXPECT_EQ(get_statistics(0).parity_bytes, 0);
+  EXPECT_EQ(get_statistics(0).retransmitted_bytes, 0);
+  EXPECT_EQ(get_statistics(0).round_trip, 2 * kDelay);
+  EXPECT_EQ(get_statistics(1).received_frames, get_statistics(0).sent_frames);
+}
+
+TEST_F(SessionTest, ParityHidesRandomLoss) {
+  connect_nodes();
+  for (const double loss_probability : {0.001, 0.01}) {
+    set_conditions({.loss_probability = loss_probability});
+    run_traffic(2s);
+    clear_deliveries();
+    run_traffic(5s);
+    EXPECT_LE(get_added_delay(0, Lane::kControl, 1), 5ms) << loss_probability;
+    EXPECT_LE(get_added_delay(0, Lane::kReplication, 1), 5ms) << loss_probability;
+  }
+  EXPECT_GT(get_statistics(1).recovered_datagrams, 100);
+  EXPECT_LT(get_statistics(0).parity_bytes, get_statistics(0).sent_bytes / 5);
+}
+
+TEST_F(SessionTest, ParityStopsAfterLossEnds) {
+  connect_nodes();
+  set_conditions({.loss_probability = 0.01});
+  run_traffic(1s);
+  set_conditions({});
+  run_for(90s);
+  const uint64_t parity_bytes = get_statistics(0).parity_bytes;
+  EXPECT_GT(parity_bytes, 0);
+  run_traffic(1s);
+  EXPECT_EQ(get_statistics(0).parity_bytes, parity_bytes);
+}
+
+TEST_F(SessionTest, RetransmissionRepairsLossWithoutParity) {
+  get_options(0).use_error_correction = false;
+  connect_nodes();
+  set_conditions({.loss_probability = 0.01});
+  run_traffic(3s);
+  expect_traffic_delivered();
+  EXPECT_EQ(get_statistics(0).parity_bytes, 0);
+  EXPECT_GT(get_added_delay(0, Lane::kReplication, 0.5), kDelay);
+  EXPECT_LT(get_statistics(0).retransmitted_bytes, get_statistics(0).sent_bytes / 50);
+}
+
+TEST_F(SessionTest, HeavyLossAndJitterLoseNoFrame) {
+  connect_nodes();
+  set_conditions({.jitter = 30ms, .loss_probability = 0.3});
+  run_traffic(2s, 100);
+  expect_traffic_delivered();
+}
+
+TEST_F(SessionTest, LostLastDatagramIsRetransmitted) {
+  connect_nodes();
+  set_conditions(0, {.is_blocked = true});
+  send_frame(0, Lane::kControl, 100);
+  run_for(1ms);
+  set_conditions({});
+  run_for(700ms);
+  expect_all_delivered(0, Lane::kControl);
+}
+
+TEST_F(SessionTest, ReorderedDuplicatedAndCorruptDatagramsLoseNoFrame) {
+  connect_nodes();
+  std::mt19937 random(1);
+  std::array<std::string, 2> held_datagrams;
+  intercept_datagram = [&](NodeId sender, std::string& datagram) {
+    const uint32_t choice = random() % 100;
+    if (choice < 5) datagram.swap(held_datagrams[sender]);
+    if (choice == 5) inject_datagram(1 - sender, held_datagrams[sender]);
+    if (choice == 6) datagram[random() % datagram.size()] ^= 4;
+    if (choice == 7) datagram.resize(random() % datagram.size());
+  };
+  run_traffic(3s);
+  expect_traffic_delivered();
+}
+
+TEST_F(SessionTest, PartitionBelowPeerTimeoutLosesNoFrame) {
+  connect_nodes();
+  run_traffic(1s);
+  set_conditions({.is_blocked = true});
+  run_traffic(2s);
+  set_conditions({});
+  run_traffic(1s);
+  expect_traffic_delivered();
+  EXPECT_EQ(get_statistics(0).reconnections, 0);
+}
+
+TEST_F(SessionTest, TrafficResumesAtOnceAfterLongPartition) {
+  connect_nodes();
+  run_traffic(1s);
+  set_conditions({.is_blocked = true});
+  run_traffic(30s, 1000);
+  EXPECT_FALSE(get_statistics(0).is_connected);
+  EXPECT_LT(get_statistics(0).queued_bytes, 100'000);
+  clear_deliveries();
+  set_conditions({});
+  run_traffic(1s);
+  run_for(kDelay);
+  EXPECT_EQ(get_deliveries(0, Lane::kReplication).size(), 1000);
+  EXPECT_EQ(get_added_delay(0, Lane::kReplication, 1), 0ms);
+  EXPECT_TRUE(get_statistics(0).is_connected);
+  EXPECT_EQ(get_statistics(0).reconnections, 1);
+}
+
+TEST_F(SessionTest, OneWayPartitionPassesOppositeDirection) {
+  connect_nodes();
+  set_conditions(1, {.is_blocked = true});
+  run_traffic(10s, 1000);
+  run_for(kDelay);
+  expect_all_delivered(0, Lane::kControl);
+  expect_all_delivered(0, Lane::kReplication);
+  EXPECT_EQ(get_added_delay(0, Lane::kControl, 1), 0ms);
+  EXPECT_TRUE(get_deliveries(1, Lane::kControl).empty());
+}
+
+TEST_F(SessionTest, PartitionWithinLargeFrameSkipsOnlyThatFrame) {
+  connect_nodes();
+  send_frame(0, Lane::kBulk, 20'000'000);
+  run_for(500ms);
+  set_conditions({.is_blocked = true});
+  run_for(5s);
+  set_conditions({});
+  send_frame(0, Lane::kBulk, 1000);
+  run_for(2s);
+  ASSERT_EQ(get_deliveries(0, Lane::kBulk).size(), 1);
+  EXPECT_EQ(get_deliveries(0, Lane::kBulk)[0].sequence, 1);
+}
+
+TEST_F(SessionTest, StepInDelayOrJitterDoesNotLowerRate) {
+  connect_nodes();
+  run_traffic(1s);
+  set_conditions({.delay = 200ms, .jitter = 20ms});
+  run_traffic(5s);
+  EXPECT_LE(get_added_delay(0, Lane::kReplication, 1), 221ms);
+}
+
+TEST_F(SessionTest, SnapshotOnSlowLinkDoesNotStarveControlLane) {
+  connect_nodes();
+  set_conditions({.bytes_per_second = 2'000'000});
+  for (int count = 0; count < 30; ++count) send_frame(0, Lane::kBulk, 1'000'000);
+  run_for(25s, [&] { send_frame(0, Lane::kControl, 32); });
+  expect_all_delivered(0, Lane::kBulk);
+  EXPECT_LT(get_added_delay(0, Lane::kControl, 0.5), 50ms);
+  EXPECT_LT(get_added_delay(0, Lane::kControl, 1), 500ms);
+}
+
+TEST_F(SessionTest, ReplicationBacklogOnSlowLinkDoesNotStarveControlLane) {
+  connect_nodes();
+  set_conditions({.bytes_per_second = 2'000'000});
+  run_traffic(20s);
+  EXPECT_GT(get_deliveries(0, Lane::kReplication).size() * 8000, 20'000'000);
+  EXPECT_LT(get_added_delay(0, Lane::kControl, 0.5), 50ms);
+  EXPECT_LT(get_added_delay(0, Lane::kControl, 1), 800ms);
+}
+
+TEST_F(SessionTest, RateRecoversAfterBandwidthLimitEnds) {
+  connect_nodes();
+  set_conditions({.bytes_per_second = 1'000'000});
+  run_traffic(3s);
+  set_conditions({});
+  run_traffic(4500ms);
+  clear_deliveries();
+  run_traffic(500ms);
+  EXPECT_LE(get_added_delay(0, Lane::kReplication, 1), 5ms);
+}
+
+TEST_F(SessionTest, FullQueueDropsFramesOfItsLaneOnly) {
+  get_options(0).max_queued_bytes = 100'000;
+  connect_nodes();
+  for (int count = 0; count < 10; ++count) send_frame(0, Lane::kBulk, 60'000);
+  send_frame(0, Lane::kControl, 100);
+  run_for(2s);
+  EXPECT_EQ(get_deliveries(0, Lane::kBulk).size(), 2);
+  EXPECT_EQ(get_statistics(0).dropped_frames, 8);
+  expect_all_delivered(0, Lane::kControl);
+}
+
+}  // namespace
+}  // namespace tideline::net

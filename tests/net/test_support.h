@@ -1,0 +1,84 @@
+// Helpers for the tests of the transport and the emulator.
+#pragma once
+
+#include <gmock/gmock.h>
+#include <spdlog/sinks/ringbuffer_sink.h>
+#include <spdlog/spdlog.h>
+
+#include <filesystem>
+#include <random>
+#include <thread>
+
+#include "base/check.h"
+#include "net/poller.h"
+#include "net/udp_socket.h"
+
+namespace tideline::net {
+
+using namespace std::chrono_literals;
+
+MATCHER_P(HasErrorText, text, "") { return !arg.ok() && arg.message().find(text) != arg.message().npos; }
+
+class TemporaryDirectory {
+ public:
+  TemporaryDirectory() {
+    std::string path = testing::TempDir() + "tideline-net-XXXXXX";
+    TIDELINE_CHECK(mkdtemp(path.data()) != nullptr);
+    path_ = path;
+  }
+  ~TemporaryDirectory() { std::filesystem::remove_all(path_); }
+  const std::filesystem::path& get_path() const { return path_; }
+
+ private:
+  std::filesystem::path path_;
+};
+
+// Replaces the default logger while it exists.
+class LogCapture {
+ public:
+  LogCapture() { spdlog::set_default_logger(std::make_shared<spdlog::logger>("test", sink_)); }
+  ~LogCapture() { spdlog::set_default_logger(previous_logger_); }
+
+  std::string get_text() const {
+    std::string text;
+    for (const std::string& line : sink_->last_formatted()) text += line;
+    return text;
+  }
+
+ private:
+  std::shared_ptr<spdlog::logger> previous_logger_ = spdlog::default_logger();
+  std::shared_ptr<spdlog::sinks::ringbuffer_sink_mt> sink_ =
+      std::make_shared<spdlog::sinks::ringbuffer_sink_mt>(100);
+};
+
+inline UdpSocket bind_loopback_socket() {
+  return UdpSocket::bind_address(SocketAddress::resolve("127.0.0.1:0").value()).value();
+}
+
+// Returns distinct loopback addresses whose UDP ports were free.
+inline std::vector<std::string> find_free_addresses(size_t count) {
+  std::vector<UdpSocket> sockets;
+  std::vector<std::string> addresses;
+  while (addresses.size() < count) {
+    addresses.push_back(sockets.emplace_back(bind_loopback_socket()).get_local_address().format_text());
+  }
+  return addresses;
+}
+
+[[nodiscard]] bool wait_until(const auto& is_done) {
+  const Time deadline = read_clock() + 120s;
+  while (!is_done()) {
+    if (read_clock() > deadline) return false;
+    std::this_thread::sleep_for(1ms);
+  }
+  return true;
+}
+
+inline std::string make_random_bytes(size_t size, uint64_t seed) {
+  std::minstd_rand random(seed + 1);
+  std::string bytes(size, '\0');
+  for (char& byte : bytes) byte = static_cast<char>(random() >> 8);
+  return bytes;
+}
+
+}  // namespace tideline::net
