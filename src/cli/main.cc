@@ -11,6 +11,8 @@ int run_program(int argc, char** argv) {
   CLI::App app("Tideline, a geo-replicated transactional key-value store", "tideline");
   app.set_version_flag("--version", "tideline " TIDELINE_VERSION);
   app.require_subcommand(1);
+  add_cluster_commands(app);
+  add_admin_commands(app);
 
   try {
     app.parse(argc, argv);

@@ -31,8 +31,8 @@ struct LocalClusterOptions {
   // Creates certificates in ClusterConfig::tls_directory and uses them on all connections.
   std::optional<bool> use_tls;
 
-  // These apply to the processes that are started. Unset: the value in the existing directory, or else a
-  // default that suits this machine.
+  // A change of these restarts all processes. Unset: the value in the existing directory, or else a default
+  // that suits this machine.
   std::optional<ProtocolOptions> protocol;
   std::optional<int> worker_threads;
   std::optional<int> frontend_threads;
@@ -57,6 +57,7 @@ struct LinkFault {
 enum class LinkDirection : uint8_t { kBothWays, kOneWay };
 // What happens to the bytes that a killed node has sent and that the emulator has not yet delivered.
 enum class InFlightData : uint8_t { kDeliver, kDrop };
+enum class StopMode : uint8_t { kPlanned, kKill };
 enum class ProcessState : uint8_t { kStopped, kRunning, kPaused };
 
 class LocalCluster {
@@ -64,8 +65,8 @@ class LocalCluster {
   using NodeSet = std::vector<NodeId>;
 
   // Creates the cluster if `directory` is absent or empty, and otherwise keeps its data. Starts or resumes
-  // the processes that do not run, heals all links, and returns when every shard serves at its preferred
-  // leader. The processes outlive the caller. A non-empty directory that holds no cluster is refused.
+  // the processes, heals all links, and returns when every shard serves (at its preferred leader, if no node
+  // ran). The processes outlive the caller. A non-empty directory that holds no cluster is refused.
   static std::unique_ptr<LocalCluster> start(const std::filesystem::path& directory,
                                              const LocalClusterOptions& options = {});
   // Like start, in a new directory under TMPDIR. The processes are killed and the directory is deleted when
@@ -75,6 +76,8 @@ class LocalCluster {
   static std::unique_ptr<LocalCluster> attach(const std::filesystem::path& directory);
   // Returns the cluster file of the cluster in `directory`. Throws if there is none.
   static std::filesystem::path find_config_file(const std::filesystem::path& directory);
+  // Stops all processes of the cluster in `directory`, and keeps the data.
+  static void stop_directory(const std::filesystem::path& directory, StopMode mode);
 
   ~LocalCluster();
 

@@ -23,6 +23,7 @@ constexpr int kMaxNodeCount = 1024;
 constexpr int kMaxThreadCount = 256;
 constexpr uint64_t kMinMemoryBudgetBytes = uint64_t{64} << 20;
 constexpr uint64_t kMinLogRetentionBytes = uint64_t{1} << 20;
+constexpr uint64_t kMaxResourceBytes = uint64_t{1} << 50;
 
 struct SiteConfig {
   std::string name;

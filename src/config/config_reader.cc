@@ -15,7 +15,6 @@ namespace {
 using Names = TableReader::Names;
 
 constexpr size_t kMaxNameBytes = 63;
-constexpr uint64_t kMaxResourceBytes = uint64_t{1} << 50;
 
 const Names kRootKeys = {"format_version", "cluster_id", "shard_count", "leader_site", "tls_directory",
                          "resources",      "protocol",   "sites",       "nodes",       "shards"};

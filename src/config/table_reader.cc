@@ -5,11 +5,10 @@
 #include <fmt/format.h>
 
 #include <algorithm>
-#include <cstring>
-#include <fstream>
 #include <numeric>
 #include <sstream>
 
+#include "config/files.h"
 #include "config/units.h"
 
 namespace tideline {
@@ -56,14 +55,7 @@ std::optional<std::string> find_similar_name(const std::string& name, const std:
 }  // namespace
 
 toml::table read_toml_file(const std::filesystem::path& file) {
-  std::ifstream stream(file, std::ios::binary);
-  if (!stream) throw ConfigError(fmt::format("cannot read {}: {}", file.string(), std::strerror(errno)));
-  if (std::filesystem::is_directory(file)) {
-    throw ConfigError(fmt::format("cannot read {}: it is a directory", file.string()));
-  }
-  std::ostringstream text;
-  text << stream.rdbuf();
-  return parse_toml_text(text.str(), file.string());
+  return parse_toml_text(read_file(file), file.string());
 }
 
 toml::table parse_toml_text(std::string_view text, const std::string& source_name) {

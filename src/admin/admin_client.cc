@@ -1,0 +1,242 @@
+#include "admin/admin_client.h"
+
+#include <fmt/format.h>
+#include <grpcpp/grpcpp.h>
+
+#include <algorithm>
+#include <future>
+#include <numeric>
+#include <thread>
+
+#include "config/files.h"
+#include "config/units.h"
+#include "net/certificates.h"
+
+namespace tideline {
+namespace {
+
+using Clock = std::chrono::steady_clock;
+
+constexpr Duration kPollInterval = std::chrono::milliseconds(50);
+constexpr Duration kRequestTimeout = std::chrono::seconds(2);
+constexpr Duration kResendInterval = std::chrono::seconds(1);
+constexpr size_t kMaxReportedCauseCount = 4;
+
+std::shared_ptr<grpc::ChannelCredentials> make_credentials(const std::filesystem::path& tls_directory) {
+  if (tls_directory.empty()) return grpc::InsecureChannelCredentials();
+  const TlsFiles files = get_tls_files(tls_directory, {CertificateRole::kAdmin, "admin"});
+  return grpc::SslCredentials(
+      {read_file(files.ca_certificate), read_file(files.private_key), read_file(files.certificate)});
+}
+
+// Calls `list_causes` until it returns no cause of further waiting.
+void poll_until_done(Duration timeout, std::string_view goal,
+                     const std::function<std::vector<std::string>()>& list_causes) {
+  const auto deadline = Clock::now() + timeout;
+  for (auto causes = list_causes(); !causes.empty(); causes = list_causes()) {
+    if (Clock::now() >= deadline) {
+      if (causes.size() > kMaxReportedCauseCount) {
+        causes[kMaxReportedCauseCount] = fmt::format("and {} more", causes.size() - kMaxReportedCauseCount);
+        causes.resize(kMaxReportedCauseCount + 1);
+      }
+      throw std::runtime_error(fmt::format("timeout after {} waiting for {}: {}", format_duration(timeout),
+                                           goal, fmt::join(causes, "; ")));
+    }
+    std::this_thread::sleep_for(kPollInterval);
+  }
+}
+
+// Says when to repeat a request that may have been lost. The interval doubles, so that slow work completes.
+class ResendTimer {
+ public:
+  bool take_turn() {
+    if (Clock::now() < next_time_) return false;
+    next_time_ = Clock::now() + interval_;
+    interval_ *= 2;
+    return true;
+  }
+
+ private:
+  Clock::time_point next_time_;
+  Duration interval_ = kResendInterval;
+};
+
+const ShardReport& get_shard(const ClusterStatus& status, ShardId shard) {
+  if (status.shards.empty()) throw std::runtime_error(status.list_problems().at(0));
+  if (shard < status.shards.size()) return status.shards[shard];
+  throw std::runtime_error(
+      fmt::format("shard {} does not exist; expected 0 to {}", shard, status.shards.size() - 1));
+}
+
+// Returns the digests if all replicas have one for the same epoch, later than `previous_index`.
+std::optional<ReplicaComparison> find_digests(const ShardReport& shard, EpochIndex previous_index) {
+  if (shard.replicas.size() != kReplicaCount) return std::nullopt;
+  ReplicaComparison comparison{shard.shard, shard.replicas[0].status.digest_index()};
+  for (const auto& [node_name, replica] : shard.replicas) {
+    if (replica.digest_index() != comparison.epoch_index || replica.digest_index() <= previous_index)
+      return std::nullopt;
+    comparison.digests[node_name] = replica.digest();
+  }
+  return comparison;
+}
+
+}  // namespace
+
+bool ReplicaComparison::are_equal() const {
+  return std::ranges::all_of(digests,
+                             [&](const auto& entry) { return entry.second == digests.begin()->second; });
+}
+
+AdminClient::AdminClient(const ClusterConfig& config)
+    : cluster_id_(config.cluster_id),
+      topology_(config.make_topology()),
+      credentials_(make_credentials(config.tls_directory)) {
+  for (const NodeConfig& node : config.nodes) {
+    nodes_.push_back({node.name, config.sites[node.site].name, node.client.advertised.to_string()});
+  }
+}
+
+AdminClient::AdminClient(const std::vector<std::string>& endpoints,
+                         const std::filesystem::path& tls_directory)
+    : credentials_(make_credentials(tls_directory)) {
+  for (const std::string& endpoint : endpoints) nodes_.push_back({endpoint, "", endpoint});
+}
+
+// A new channel for each call avoids gRPC's reconnection backoff, which would hide a restarted node.
+std::unique_ptr<v1::Admin::Stub> AdminClient::connect_to_node(const std::string& address) const {
+  grpc::ChannelArguments arguments;
+  arguments.SetInt(GRPC_ARG_USE_LOCAL_SUBCHANNEL_POOL, 1);
+  arguments.SetInt(GRPC_ARG_ENABLE_HTTP_PROXY, 0);
+  return v1::Admin::NewStub(grpc::CreateCustomChannel(address, credentials_, arguments));
+}
+
+NodeReport AdminClient::fetch_node_report(NodeReport node, Duration timeout) const {
+  grpc::ClientContext context;
+  context.set_deadline(std::chrono::system_clock::now() + timeout);
+  v1::NodeStatus status;
+  const grpc::Status result = connect_to_node(node.address)->GetStatus(&context, {}, &status);
+  if (!result.ok()) {
+    // The end of gRPC's message is the cause, such as "Connection refused".
+    const std::string& message = result.error_message();
+    const size_t separator =
+        result.error_code() == grpc::UNAVAILABLE ? message.rfind(": ") : std::string::npos;
+    node.error = separator == std::string::npos ? message : message.substr(separator + 2);
+  } else if (topology_ && (status.cluster_id() != cluster_id_ || status.node_name() != node.name)) {
+    node.error = fmt::format("node {} of cluster {} answers there", status.node_name(), status.cluster_id());
+  } else {
+    node.name = status.node_name();
+    node.site = status.site();
+    node.status = std::move(status);
+  }
+  return node;
+}
+
+template <typename Request, typename Response>
+void AdminClient::send_request(const ClusterStatus& status, const Request& request,
+                               grpc::Status (v1::Admin::Stub::*method)(grpc::ClientContext*, const Request&,
+                                                                       Response*)) const {
+  const NodeReport* target = nullptr;
+  for (const NodeReport& node : status.nodes) {
+    if (!node.status || node.status->state() != v1::NodeStatus::SERVING) continue;
+    if (target == nullptr || node.name == status.shards[request.shard()].leader) target = &node;
+  }
+  if (target == nullptr) throw std::runtime_error("no node serves: " + status.list_problems().at(0));
+  grpc::ClientContext context;
+  context.set_deadline(std::chrono::system_clock::now() + kRequestTimeout);
+  Response response;
+  const grpc::Status result = (connect_to_node(target->address).get()->*method)(&context, request, &response);
+  if (result.ok() || result.error_code() == grpc::UNAVAILABLE ||
+      result.error_code() == grpc::DEADLINE_EXCEEDED)
+    return;
+  throw std::runtime_error(
+      fmt::format("node {} refused the request: {}", target->name, result.error_message()));
+}
+
+ClusterStatus AdminClient::collect_status(Duration timeout) const {
+  std::vector<std::future<NodeReport>> futures;
+  for (const NodeReport& node : nodes_) {
+    futures.push_back(std::async(std::launch::async, &AdminClient::fetch_node_report, this, node, timeout));
+  }
+  std::vector<NodeReport> reports;
+  for (std::future<NodeReport>& future : futures) reports.push_back(future.get());
+  return merge_node_reports(std::move(reports), topology_ ? &*topology_ : nullptr);
+}
+
+void AdminClient::wait_until_healthy(Duration timeout, LeaderRequirement requirement,
+                                     const std::function<void()>& on_poll) const {
+  poll_until_done(timeout, "a healthy cluster", [&] {
+    on_poll();
+    const ClusterStatus status = collect_status();
+    std::vector<std::string> causes = status.list_problems();
+    if (!causes.empty()) return causes;
+    for (const ShardReport& shard : status.shards) {
+      if (topology_ && requirement == LeaderRequirement::kPreferredNode &&
+          shard.leader != shard.preferred_leader) {
+        causes.push_back(
+            fmt::format("shard {} is led by {}, not {}", shard.shard, shard.leader, shard.preferred_leader));
+      } else if (shard.uninformed_node_count > 0) {
+        causes.push_back(fmt::format("{} nodes do not know the leader of shard {}",
+                                     shard.uninformed_node_count, shard.shard));
+      }
+    }
+    return causes;
+  });
+}
+
+void AdminClient::move_leader(ShardId shard, const std::string& node_name, Duration timeout) const {
+  v1::MoveLeaderRequest request;
+  request.set_shard(shard);
+  request.set_node_name(node_name);
+  ResendTimer resend_timer;
+  poll_until_done(timeout, fmt::format("node {} to lead shard {}", node_name, shard), [&] {
+    const ClusterStatus status = collect_status();
+    const std::string& leader = get_shard(status, shard).leader;
+    if (resend_timer.take_turn()) send_request(status, request, &v1::Admin::Stub::MoveLeader);
+    if (leader == node_name) return std::vector<std::string>();
+    std::vector<std::string> causes = status.list_problems();
+    if (!leader.empty()) causes.insert(causes.begin(), "the leader is " + leader);
+    return causes;
+  });
+}
+
+std::vector<ReplicaComparison> AdminClient::compare_replicas(std::vector<ShardId> shards,
+                                                             Duration timeout) const {
+  const ClusterStatus initial = collect_status();
+  if (shards.empty()) {
+    shards.resize(std::max<size_t>(initial.shards.size(), 1));
+    std::iota(shards.begin(), shards.end(), 0);
+  }
+  // The last digest index of each shard that is not compared yet.
+  std::map<ShardId, EpochIndex> pending;
+  for (const ShardId shard : shards) {
+    pending[shard] = 0;
+    for (const ReplicaReport& replica : get_shard(initial, shard).replicas) {
+      pending[shard] = std::max(pending[shard], replica.status.digest_index());
+    }
+  }
+  std::vector<ReplicaComparison> comparisons;
+  ResendTimer resend_timer;
+  poll_until_done(timeout, "digests", [&] {
+    const ClusterStatus status = collect_status();
+    std::erase_if(pending, [&](const auto& entry) {
+      const auto comparison = find_digests(get_shard(status, entry.first), entry.second);
+      if (comparison) comparisons.push_back(*comparison);
+      return comparison.has_value();
+    });
+    if (pending.empty()) return std::vector<std::string>();
+    std::vector<std::string> causes = status.list_problems();
+    const bool should_send = resend_timer.take_turn();
+    for (const auto& [shard, previous_index] : pending) {
+      v1::RequestDigestRequest request;
+      request.set_shard(shard);
+      if (should_send) send_request(status, request, &v1::Admin::Stub::RequestDigest);
+      causes.push_back(
+          fmt::format("shard {} lacks a digest from one of its {} replicas", shard, kReplicaCount));
+    }
+    return causes;
+  });
+  std::ranges::sort(comparisons, {}, &ReplicaComparison::shard);
+  return comparisons;
+}
+
+}  // namespace tideline

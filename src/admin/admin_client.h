@@ -1,0 +1,69 @@
+// Administration of a running cluster through the Admin service of its nodes.
+//
+// Methods are thread-safe, and throw std::runtime_error with the cause.
+#pragma once
+
+#include <filesystem>
+#include <functional>
+#include <memory>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "admin/cluster_status.h"
+#include "config/cluster_config.h"
+#include "tideline/v1/tideline.grpc.pb.h"
+
+namespace tideline {
+
+enum class LeaderRequirement : uint8_t { kPreferredNode, kAnyNode };
+
+struct ReplicaComparison {
+  ShardId shard = 0;
+  // The epoch at which the replicas computed their digests.
+  EpochIndex epoch_index = 0;
+  // By node name.
+  std::map<std::string, uint64_t> digests;
+
+  bool are_equal() const;
+};
+
+class AdminClient {
+ public:
+  // With TLS, the client authenticates with the admin certificate in config.tls_directory.
+  explicit AdminClient(const ClusterConfig& config);
+  // Contacts only `endpoints` ("host:port"). `tls_directory` is empty without TLS.
+  AdminClient(const std::vector<std::string>& endpoints, const std::filesystem::path& tls_directory);
+
+  // Asks all nodes in parallel. A node that does not answer within `timeout` is reported as unreachable.
+  ClusterStatus collect_status(Duration timeout = std::chrono::seconds(2)) const;
+
+  // Waits until the status lists no problem and every node knows every leader. `on_poll` is called before
+  // each poll, and may throw to end the wait.
+  void wait_until_healthy(
+      Duration timeout, LeaderRequirement requirement = LeaderRequirement::kPreferredNode,
+      const std::function<void()>& on_poll = [] {}) const;
+
+  // Returns once the replica of `shard` on the node `node_name` leads.
+  void move_leader(ShardId shard, const std::string& node_name, Duration timeout) const;
+
+  // Has the three replicas of each of `shards` (empty: all shards) compute a new digest of their rows at one
+  // epoch. It works under load, and needs all three replicas.
+  std::vector<ReplicaComparison> compare_replicas(std::vector<ShardId> shards, Duration timeout) const;
+
+ private:
+  std::unique_ptr<v1::Admin::Stub> connect_to_node(const std::string& address) const;
+  NodeReport fetch_node_report(NodeReport node, Duration timeout) const;
+  // Sends a request to the leader of `shard`, or else to any serving node. Only a refusal is an error.
+  template <typename Request, typename Response>
+  void send_request(const ClusterStatus& status, const Request& request,
+                    grpc::Status (v1::Admin::Stub::*method)(grpc::ClientContext*, const Request&,
+                                                            Response*)) const;
+
+  std::vector<NodeReport> nodes_;
+  std::string cluster_id_;
+  std::optional<Topology> topology_;
+  std::shared_ptr<grpc::ChannelCredentials> credentials_;
+};
+
+}  // namespace tideline

@@ -1,0 +1,135 @@
+#include "admin/cluster_status.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+
+namespace tideline {
+namespace {
+
+// Several times the longest round trip between two regions.
+constexpr Duration kStallThreshold = std::chrono::seconds(1);
+
+void merge_node_status(const NodeReport& node, std::vector<ShardReport>& shards) {
+  for (const v1::ReplicaStatus& replica : node.status->replicas()) {
+    if (replica.shard() < shards.size()) shards[replica.shard()].replicas.push_back({node.name, replica});
+  }
+  for (const v1::ShardView& view : node.status->shards()) {
+    if (view.shard() >= shards.size()) continue;
+    ShardReport& shard = shards[view.shard()];
+    if (!view.leader().empty() && view.term() >= shard.term) {
+      shard.leader = view.leader();
+      shard.term = view.term();
+    }
+    shard.durable_index = std::max(shard.durable_index, view.durable_index());
+    shard.waiter_count += view.waiter_count();
+    shard.stalled_for = std::max(shard.stalled_for, Duration(view.stalled_for_us()));
+  }
+}
+
+// A node's own claim overrides what others remember about it.
+void determine_leader(const std::vector<NodeReport>& nodes, ShardReport& shard) {
+  if (std::ranges::count(nodes, shard.leader, &NodeReport::name) > 0) shard.leader.clear();
+  for (const auto& [node_name, replica] : shard.replicas) {
+    if (replica.role() != v1::ReplicaStatus::LEADER || replica.term() < shard.term) continue;
+    shard.leader = node_name;
+    shard.term = replica.term();
+  }
+  for (const NodeReport& node : nodes) {
+    if (!node.status || shard.shard >= node.status->shards_size()) continue;
+    const v1::ShardView& view = node.status->shards(shard.shard);
+    if (view.leader() != shard.leader || view.term() != shard.term) ++shard.uninformed_node_count;
+  }
+}
+
+std::string describe_node_problem(const NodeReport& node) {
+  if (!node.status) return fmt::format("is unreachable at {}: {}", node.address, node.error);
+  if (node.status->state() == v1::NodeStatus::STOPPING) return "is stopping";
+  if (node.status->state() != v1::NodeStatus::SERVING) {
+    const auto& sites = node.status->missing_witness_sites();
+    return sites.empty() ? "is starting"
+                         : fmt::format("is starting and waits for {}", fmt::join(sites, ", "));
+  }
+  std::vector<std::string> peers;
+  for (const v1::LinkStatus& link : node.status->links()) {
+    if (!link.is_connected()) peers.push_back(link.node_name());
+  }
+  return peers.empty() ? "" : fmt::format("has no link to {}", fmt::join(peers, ", "));
+}
+
+std::string describe_blocking_shard(const ShardReport& shard) {
+  const Duration delay =
+      std::max(shard.stalled_for, Duration(shard.get_leader_status().replication_lag_us()));
+  const std::string cause =
+      shard.leader.empty() ? "has no leader"
+                           : fmt::format("(leader {}) lags by {} ms", shard.leader, delay.count() / 1000);
+  const std::string waiters = fmt::format("; {} sends and writes wait for it", shard.waiter_count);
+  return fmt::format("shard {} {}{}", shard.shard, cause, shard.waiter_count > 0 ? waiters : "");
+}
+
+std::vector<uint32_t> find_rebuilding_shards(const v1::NodeStatus& status) {
+  std::vector<uint32_t> shards;
+  for (const v1::ReplicaStatus& replica : status.replicas()) {
+    if (replica.is_recovering() || replica.is_receiving_snapshot()) shards.push_back(replica.shard());
+  }
+  return shards;
+}
+
+}  // namespace
+
+uint64_t NodeReport::get_counter(const std::string& counter_name) const {
+  return status && status->counters().contains(counter_name) ? status->counters().at(counter_name) : 0;
+}
+
+const v1::ReplicaStatus& ShardReport::get_leader_status() const {
+  const auto replica = std::ranges::find(replicas, leader, &ReplicaReport::node_name);
+  return replica == replicas.end() ? v1::ReplicaStatus::default_instance() : replica->status;
+}
+
+bool ShardReport::is_blocking() const {
+  return leader.empty() || get_leader_status().is_lagging() || stalled_for > kStallThreshold;
+}
+
+uint64_t ClusterStatus::sum_counter(const std::string& counter_name) const {
+  uint64_t sum = 0;
+  for (const NodeReport& node : nodes) sum += node.get_counter(counter_name);
+  return sum;
+}
+
+std::vector<std::string> ClusterStatus::list_problems() const {
+  std::vector<std::string> problems;
+  for (const NodeReport& node : nodes) {
+    const std::string problem = describe_node_problem(node);
+    if (!problem.empty()) problems.push_back(fmt::format("node {} {}", node.name, problem));
+    if (!node.status) continue;
+    const std::vector<uint32_t> rebuilding = find_rebuilding_shards(*node.status);
+    if (rebuilding.empty()) continue;
+    problems.push_back(
+        fmt::format("node {} is recovering shards {}", node.name, fmt::join(rebuilding, ", ")));
+  }
+  for (const ShardReport& shard : shards) {
+    if (shard.is_blocking()) problems.push_back(describe_blocking_shard(shard));
+  }
+  return problems;
+}
+
+ClusterStatus merge_node_reports(std::vector<NodeReport> nodes, const Topology* topology) {
+  size_t shard_count = topology != nullptr ? topology->shards.size() : 0;
+  for (const NodeReport& node : nodes) {
+    if (node.status && topology == nullptr)
+      shard_count = std::max<size_t>(shard_count, node.status->shards_size());
+  }
+  std::vector<ShardReport> shards(shard_count);
+  for (const NodeReport& node : nodes) {
+    if (node.status) merge_node_status(node, shards);
+  }
+  for (ShardId id = 0; id < shards.size(); ++id) {
+    shards[id].shard = id;
+    if (topology != nullptr)
+      shards[id].preferred_leader = topology->nodes[topology->shards[id].replicas[0]].name;
+    determine_leader(nodes, shards[id]);
+  }
+  return {std::move(nodes), std::move(shards)};
+}
+
+}  // namespace tideline

@@ -1,0 +1,70 @@
+// The state of a whole cluster, merged from the views of its nodes.
+#pragma once
+
+#include <optional>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "base/time.h"
+#include "model/topology.h"
+#include "tideline/v1/tideline.pb.h"
+
+namespace tideline {
+
+struct NodeReport {
+  std::string name;
+  std::string site;
+  std::string address;
+  // None if the node did not answer; `error` then has the cause.
+  std::optional<v1::NodeStatus> status;
+  std::string error;
+
+  // Returns 0 for an unreachable node.
+  uint64_t get_counter(const std::string& counter_name) const;
+};
+
+struct ReplicaReport {
+  std::string node_name;
+  v1::ReplicaStatus status;
+};
+
+struct ShardReport {
+  ShardId shard = 0;
+  // A node name. Empty if there is no leader.
+  std::string leader;
+  // Empty if the topology is unknown.
+  std::string preferred_leader;
+  Term term = 0;
+  EpochIndex durable_index = 0;
+  // The replicas on the nodes that answered.
+  std::vector<ReplicaReport> replicas;
+  // The sends and writes on all nodes that wait for this shard, and their longest wait without progress.
+  uint64_t waiter_count = 0;
+  Duration stalled_for{0};
+  // The serving nodes that do not know the current leader.
+  int uninformed_node_count = 0;
+
+  // Returns an empty status if the leader did not answer.
+  const v1::ReplicaStatus& get_leader_status() const;
+  // True if the shard has no leader, lags, or is stalled, so that it delays what depends on it.
+  bool is_blocking() const;
+};
+
+struct ClusterStatus {
+  // In the order of the cluster file or of the endpoints.
+  std::vector<NodeReport> nodes;
+  // Indexed by ShardId.
+  std::vector<ShardReport> shards;
+
+  // Sums a counter of protocol/status.h, such as "rollbacks", over the nodes that answered.
+  uint64_t sum_counter(const std::string& counter_name) const;
+  // Describes each node that does not serve or has lost a link, each blocking shard, and each replica that
+  // is being rebuilt. Empty if the cluster is healthy.
+  std::vector<std::string> list_problems() const;
+};
+
+// `topology` is null if only some endpoints of the cluster are known.
+ClusterStatus merge_node_reports(std::vector<NodeReport> nodes, const Topology* topology);
+
+}  // namespace tideline

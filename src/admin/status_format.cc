@@ -1,0 +1,178 @@
+#include "admin/status_format.h"
+
+#include <absl/strings/ascii.h>
+#include <absl/strings/escaping.h>
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <nlohmann/json.hpp>
+
+namespace tideline {
+namespace {
+
+using Json = nlohmann::ordered_json;
+using Row = std::vector<std::string>;
+
+constexpr int kStatusFormatVersion = 1;
+constexpr size_t kMaxListedProblemCount = 16;
+constexpr double kBytesPerMebibyte = 1 << 20;
+
+double convert_to_milliseconds(uint64_t microseconds) { return static_cast<double>(microseconds) / 1000; }
+
+std::string get_state_name(const NodeReport& node) {
+  return node.status ? absl::AsciiStrToLower(v1::NodeStatus::State_Name(node.status->state()))
+                     : "unreachable";
+}
+
+// The first `text_column_count` columns are aligned left, and the others right.
+std::string format_table(const std::vector<Row>& rows, size_t text_column_count) {
+  std::vector<size_t> widths(rows[0].size());
+  for (const Row& row : rows) {
+    for (size_t column = 0; column < row.size(); ++column)
+      widths[column] = std::max(widths[column], row[column].size());
+  }
+  std::string text;
+  for (const Row& row : rows) {
+    for (size_t column = 0; column < row.size(); ++column) {
+      const std::string cell = absl::CEscape(row[column]);
+      text += column < text_column_count ? fmt::format("{:<{}}  ", cell, widths[column])
+                                         : fmt::format("{:>{}}  ", cell, widths[column]);
+    }
+    absl::StripTrailingAsciiWhitespace(&text);
+    text += '\n';
+  }
+  return text;
+}
+
+Row make_node_row(const NodeReport& node) {
+  Row row = {node.site, node.name, node.address, get_state_name(node)};
+  if (!node.status) return row;
+  uint64_t leader_count = 0;
+  uint64_t lag_us = 0;
+  uint64_t unconfirmed_count = 0;
+  for (const v1::ReplicaStatus& replica : node.status->replicas()) {
+    leader_count += replica.role() == v1::ReplicaStatus::LEADER ? 1 : 0;
+    lag_us = std::max(lag_us, replica.replication_lag_us());
+    unconfirmed_count += replica.unconfirmed_write_count();
+  }
+  row.push_back(fmt::format("{}/{}", leader_count, node.status->replicas_size()));
+  for (const uint64_t value :
+       {lag_us / 1000, unconfirmed_count, node.get_counter("commits"), node.get_counter("rollbacks")}) {
+    row.push_back(fmt::to_string(value));
+  }
+  for (const uint64_t byte_count : {node.status->resident_memory_bytes(), node.status->disk_used_bytes()}) {
+    row.push_back(fmt::format("{:.0f}", static_cast<double>(byte_count) / kBytesPerMebibyte));
+  }
+  return row;
+}
+
+Row make_shard_row(const ShardReport& shard) {
+  const v1::ReplicaStatus& leader = shard.get_leader_status();
+  Row row = {fmt::to_string(shard.shard), shard.leader.empty() ? "none" : shard.leader,
+             shard.preferred_leader};
+  for (const uint64_t value :
+       {uint64_t{shard.term}, shard.durable_index, leader.replication_lag_us() / 1000,
+        leader.unconfirmed_write_count(), leader.undecided_prepare_count(), shard.waiter_count}) {
+    row.push_back(fmt::to_string(value));
+  }
+  return row;
+}
+
+std::string format_summary(const ClusterStatus& status) {
+  const auto led_count =
+      std::ranges::count_if(status.shards, [](const auto& shard) { return !shard.leader.empty(); });
+  const auto displaced_count = std::ranges::count_if(status.shards, [](const ShardReport& shard) {
+    return !shard.leader.empty() && !shard.preferred_leader.empty() && shard.leader != shard.preferred_leader;
+  });
+  const std::vector<std::string> problems = status.list_problems();
+  std::string text = fmt::format("{}: {} of {} shards have a leader",
+                                 problems.empty() ? "healthy" : "degraded", led_count, status.shards.size());
+  text += displaced_count > 0 ? fmt::format(", {} not on the preferred node\n", displaced_count) : "\n";
+  for (size_t index = 0; index < std::min(problems.size(), kMaxListedProblemCount); ++index) {
+    text += fmt::format("  {}\n", absl::CEscape(problems[index]));
+  }
+  if (problems.size() > kMaxListedProblemCount)
+    text += fmt::format("  and {} more\n", problems.size() - kMaxListedProblemCount);
+  return text;
+}
+
+Json make_node_json(const NodeReport& node) {
+  Json json = {
+      {"name", node.name}, {"site", node.site}, {"address", node.address}, {"state", get_state_name(node)}};
+  if (!node.status) {
+    json["error"] = node.error;
+    return json;
+  }
+  const v1::NodeStatus& status = *node.status;
+  json["version"] = status.version();
+  json["uptime_ms"] = status.uptime_us() / 1000;
+  json["cpu_time_ms"] = status.cpu_time_us() / 1000;
+  json["resident_memory_bytes"] = status.resident_memory_bytes();
+  json["disk_used_bytes"] = status.disk_used_bytes();
+  json["disk_available_bytes"] = status.disk_available_bytes();
+  json["pending_send_count"] = status.pending_send_count();
+  json["counters"] = std::map<std::string, uint64_t>(status.counters().begin(), status.counters().end());
+  json["links"] = Json::array();
+  for (const v1::LinkStatus& link : status.links()) {
+    json["links"].push_back({{"node", link.node_name()},
+                             {"is_connected", link.is_connected()},
+                             {"round_trip_ms", convert_to_milliseconds(link.round_trip_us())}});
+  }
+  return json;
+}
+
+Json make_shard_json(const ShardReport& shard) {
+  Json replicas = Json::array();
+  for (const auto& [node_name, replica] : shard.replicas) {
+    replicas.push_back({{"node", node_name},
+                        {"role", absl::AsciiStrToLower(v1::ReplicaStatus::Role_Name(replica.role()))},
+                        {"last_index", replica.last_index()},
+                        {"applied_index", replica.applied_index()},
+                        {"is_recovering", replica.is_recovering()},
+                        {"is_receiving_snapshot", replica.is_receiving_snapshot()}});
+  }
+  const v1::ReplicaStatus& leader = shard.get_leader_status();
+  return {{"shard", shard.shard},
+          {"leader", shard.leader.empty() ? Json() : Json(shard.leader)},
+          {"preferred_leader", shard.preferred_leader.empty() ? Json() : Json(shard.preferred_leader)},
+          {"term", shard.term},
+          {"durable_index", shard.durable_index},
+          {"is_blocking", shard.is_blocking()},
+          {"replication_lag_ms", convert_to_milliseconds(leader.replication_lag_us())},
+          {"stalled_ms", convert_to_milliseconds(shard.stalled_for.count())},
+          {"unconfirmed_write_count", leader.unconfirmed_write_count()},
+          {"undecided_prepare_count", leader.undecided_prepare_count()},
+          {"waiter_count", shard.waiter_count},
+          {"replicas", replicas}};
+}
+
+}  // namespace
+
+std::string format_status_table(const ClusterStatus& status, bool lists_all_shards) {
+  std::vector<Row> node_rows = {{"SITE", "NODE", "ADDRESS", "STATE", "LEADS", "LAG_MS", "UNCONFIRMED",
+                                 "COMMITS", "ROLLBACKS", "RAM_MIB", "DISK_MIB"}};
+  for (const NodeReport& node : status.nodes) node_rows.push_back(make_node_row(node));
+  std::vector<Row> shard_rows = {
+      {"SHARD", "LEADER", "PREFERRED", "TERM", "DURABLE", "LAG_MS", "UNCONFIRMED", "UNDECIDED", "WAITERS"}};
+  for (const ShardReport& shard : status.shards) {
+    if (lists_all_shards || (shard.is_blocking() && !shard.replicas.empty()))
+      shard_rows.push_back(make_shard_row(shard));
+  }
+  std::string text = format_table(node_rows, /*text_column_count=*/4) + '\n';
+  if (shard_rows.size() > 1) text += format_table(shard_rows, /*text_column_count=*/3) + '\n';
+  return text + format_summary(status);
+}
+
+std::string format_status_json(const ClusterStatus& status) {
+  const std::vector<std::string> problems = status.list_problems();
+  Json json = {{"format_version", kStatusFormatVersion},
+               {"is_healthy", problems.empty()},
+               {"problems", problems},
+               {"nodes", Json::array()},
+               {"shards", Json::array()}};
+  for (const NodeReport& node : status.nodes) json["nodes"].push_back(make_node_json(node));
+  for (const ShardReport& shard : status.shards) json["shards"].push_back(make_shard_json(shard));
+  return json.dump(-1, ' ', false, Json::error_handler_t::replace) + '\n';
+}
+
+}  // namespace tideline

@@ -1,0 +1,244 @@
+#include "cluster/local_cluster.h"
+
+#include <fmt/core.h>
+
+#include <algorithm>
+#include <csignal>
+#include <random>
+
+#include "cluster/cluster_processes.h"
+#include "cluster/emulator_control.h"
+#include "cluster/temporary_directory.h"
+#include "config/files.h"
+#include "config/table_reader.h"
+
+namespace tideline {
+namespace {
+
+namespace fs = std::filesystem;
+
+constexpr size_t kCorruptedByteCount = 16;
+
+// Returns the non-empty files of `directory` in a fixed order, without quarantined data.
+std::vector<fs::path> list_data_files(const fs::path& directory) {
+  std::vector<fs::path> files;
+  for (auto entry = fs::recursive_directory_iterator(directory); entry != end(entry); ++entry) {
+    if (entry->path().filename() == "damaged") entry.disable_recursion_pending();
+    if (entry->is_regular_file() && entry->file_size() > 0) files.push_back(entry->path());
+  }
+  std::ranges::sort(files);
+  return files;
+}
+
+// Preallocated files end in zeros, whose corruption would test nothing.
+void invert_written_bytes(const fs::path& file, std::mt19937_64& random) {
+  std::string contents = read_file(file);
+  const size_t last_written = contents.find_last_not_of('\0');
+  const size_t offset = last_written == std::string::npos ? 0 : random() % (last_written + 1);
+  std::string bytes = contents.substr(offset, kCorruptedByteCount);
+  for (char& byte : bytes) byte = static_cast<char>(~byte);
+  const Descriptor descriptor(file, O_WRONLY);
+  if (pwrite(descriptor.get_number(), bytes.data(), bytes.size(), static_cast<off_t>(offset)) < 0) {
+    throw std::system_error(errno, std::generic_category(), "cannot write " + file.string());
+  }
+}
+
+void replace_directory(const fs::path& source, const fs::path& destination) {
+  fs::remove_all(destination);
+  fs::create_directories(destination);
+  if (fs::exists(source)) fs::copy(source, destination, fs::copy_options::recursive);
+}
+
+}  // namespace
+
+struct LocalCluster::State {
+  explicit State(const fs::path& path) : directory(path) {}
+  ~State() {
+    if (!temporary_directory) return;
+    try {
+      stop_all_processes(directory, SIGKILL);
+    } catch (const std::exception& error) {
+      fmt::print(stderr, "cannot stop the cluster in {}: {}\n", directory.get_path().string(), error.what());
+    }
+  }
+
+  const std::string& get_name(NodeId node) const { return config.nodes.at(node).name; }
+  const fs::path& get_disk(NodeId node) const { return config.nodes.at(node).data_directory; }
+  std::optional<Process> find_process(NodeId node) const {
+    return Process::find(directory.get_pid_file(get_name(node)));
+  }
+
+  const ClusterDirectory directory;
+  std::unique_ptr<TemporaryClusterDirectory> temporary_directory;
+  ClusterConfig config;
+  Topology topology;
+};
+
+LocalCluster::LocalCluster(std::unique_ptr<State> state) : state_(std::move(state)) {
+  state_->config = read_cluster_config(state_->directory.get_config_file());
+  state_->topology = state_->config.make_topology();
+}
+
+LocalCluster::~LocalCluster() = default;
+
+std::unique_ptr<LocalCluster> LocalCluster::start(const fs::path& directory,
+                                                  const LocalClusterOptions& options) {
+  launch_cluster(ClusterDirectory(directory), options);
+  return attach(directory);
+}
+
+std::unique_ptr<LocalCluster> LocalCluster::start_temporary(const LocalClusterOptions& options) {
+  auto directory = std::make_unique<TemporaryClusterDirectory>(options.program);
+  auto state = std::make_unique<State>(directory->get_path());
+  state->temporary_directory = std::move(directory);
+  launch_cluster(state->directory, options);
+  return std::unique_ptr<LocalCluster>(new LocalCluster(std::move(state)));
+}
+
+std::unique_ptr<LocalCluster> LocalCluster::attach(const fs::path& directory) {
+  auto state = std::make_unique<State>(directory);
+  state->directory.check_cluster_exists();
+  return std::unique_ptr<LocalCluster>(new LocalCluster(std::move(state)));
+}
+
+fs::path LocalCluster::find_config_file(const fs::path& directory) {
+  const ClusterDirectory cluster_directory(directory);
+  cluster_directory.check_cluster_exists();
+  return cluster_directory.get_config_file();
+}
+
+void LocalCluster::stop_directory(const fs::path& directory, StopMode mode) {
+  const ClusterDirectory cluster_directory(directory);
+  cluster_directory.check_cluster_exists();
+  const Descriptor lock = cluster_directory.acquire_lock();
+  stop_all_processes(cluster_directory, mode == StopMode::kKill ? SIGKILL : SIGTERM);
+}
+
+const fs::path& LocalCluster::get_directory() const { return state_->directory.get_path(); }
+const ClusterConfig& LocalCluster::get_config() const { return state_->config; }
+const Topology& LocalCluster::get_topology() const { return state_->topology; }
+
+fs::path LocalCluster::get_log_file(NodeId node) const {
+  return state_->directory.get_log_file(state_->get_name(node));
+}
+
+LocalCluster::NodeSet LocalCluster::find_nodes(std::string_view name) const {
+  const ClusterConfig& config = get_config();
+  NodeSet nodes;
+  for (NodeId node = 0; node < config.nodes.size(); ++node) {
+    const NodeConfig& entry = config.nodes[node];
+    if (name == "all" || name == entry.name || name == config.sites[entry.site].name) nodes.push_back(node);
+  }
+  if (!nodes.empty()) return nodes;
+  std::vector<std::string> names = config.get_site_names();
+  for (const NodeConfig& node : config.nodes) names.push_back(node.name);
+  names.emplace_back("all");
+  throw ConfigError(describe_unknown_name("node or site", name, names));
+}
+
+std::optional<pid_t> LocalCluster::find_node_pid(NodeId node) const {
+  const auto process = state_->find_process(node);
+  return process ? std::optional(process->get_pid()) : std::nullopt;
+}
+
+std::optional<pid_t> LocalCluster::find_emulator_pid() const {
+  const auto process = Process::find(state_->directory.get_pid_file(ClusterDirectory::kEmulatorName));
+  return process ? std::optional(process->get_pid()) : std::nullopt;
+}
+
+ProcessState LocalCluster::get_node_state(NodeId node) const {
+  const auto process = state_->find_process(node);
+  if (!process) return ProcessState::kStopped;
+  return process->is_paused() ? ProcessState::kPaused : ProcessState::kRunning;
+}
+
+void LocalCluster::wait_until_healthy(Duration timeout) const {
+  AdminClient(get_config()).wait_until_healthy(timeout, LeaderRequirement::kPreferredNode, [&] {
+    check_processes_run(state_->directory, get_config());
+  });
+}
+
+void LocalCluster::stop() { stop_directory(get_directory(), StopMode::kPlanned); }
+
+void LocalCluster::kill_node(NodeId node, InFlightData in_flight) { kill_nodes({node}, in_flight); }
+
+void LocalCluster::kill_nodes(const NodeSet& nodes, InFlightData in_flight) {
+  std::vector<std::string> names;
+  for (const NodeId node : nodes) names.push_back(state_->get_name(node));
+  const auto kill_processes = [&] { stop_processes(state_->directory, names, SIGKILL); };
+  if (in_flight == InFlightData::kDeliver) return kill_processes();
+  EmulatorControl(state_->directory).drop_output_during(names, kill_processes);
+}
+
+void LocalCluster::stop_node(NodeId node) {
+  stop_processes(state_->directory, {state_->get_name(node)}, SIGTERM);
+}
+
+void LocalCluster::start_node(NodeId node) { start_node_process(state_->directory, state_->get_name(node)); }
+
+void LocalCluster::pause_node(NodeId node) {
+  const auto process = state_->find_process(node);
+  if (!process) return;
+  do {
+    process->send_signal(SIGSTOP);
+  } while (!process->wait_for_exit(std::chrono::milliseconds(1)) && !process->is_paused());
+}
+
+void LocalCluster::resume_node(NodeId node) {
+  if (const auto process = state_->find_process(node)) process->send_signal(SIGCONT);
+}
+
+void LocalCluster::wipe_disk(NodeId node) {
+  kill_node(node);
+  fs::remove_all(state_->get_disk(node));
+}
+
+void LocalCluster::save_disk(NodeId node) {
+  kill_node(node);
+  replace_directory(state_->get_disk(node), state_->directory.get_saved_disk(state_->get_name(node)));
+}
+
+void LocalCluster::restore_disk(NodeId node) {
+  const fs::path saved_disk = state_->directory.get_saved_disk(state_->get_name(node));
+  if (!fs::exists(saved_disk))
+    throw std::runtime_error(fmt::format("node {} has no saved disk", state_->get_name(node)));
+  kill_node(node);
+  replace_directory(saved_disk, state_->get_disk(node));
+}
+
+fs::path LocalCluster::corrupt_file(NodeId node, uint64_t seed) {
+  kill_node(node);
+  const std::vector<fs::path> files = list_data_files(state_->get_disk(node));
+  if (files.empty())
+    throw std::runtime_error(fmt::format("node {} has no data file", state_->get_name(node)));
+  std::mt19937_64 random(seed);
+  const fs::path& file = files[random() % files.size()];
+  invert_written_bytes(file, random);
+  return file;
+}
+
+void LocalCluster::set_link_fault(const NodeSet& from, const NodeSet& to, const LinkFault& fault,
+                                  LinkDirection direction) {
+  std::vector<EmulatorControl::Link> links;
+  for (const NodeId sender : from) {
+    for (const NodeId receiver : to) {
+      if (sender == receiver) continue;
+      links.emplace_back(state_->get_name(sender), state_->get_name(receiver));
+      if (direction == LinkDirection::kBothWays)
+        links.emplace_back(state_->get_name(receiver), state_->get_name(sender));
+    }
+  }
+  EmulatorControl(state_->directory).set_faults(links, fault);
+}
+
+void LocalCluster::isolate_nodes(const NodeSet& nodes) {
+  NodeSet others = find_nodes("all");
+  std::erase_if(others, [&](NodeId node) { return std::ranges::count(nodes, node) > 0; });
+  set_link_fault(nodes, others, {.is_cut = true});
+}
+
+void LocalCluster::isolate_site(SiteId site) { isolate_nodes(get_config().get_site_nodes(site)); }
+
+void LocalCluster::heal_links() { EmulatorControl(state_->directory).remove_faults(); }
+
+}  // namespace tideline
