@@ -3,6 +3,8 @@
 // Methods are thread-safe, and throw std::runtime_error with the cause.
 #pragma once
 
+#include <grpcpp/security/credentials.h>
+
 #include <filesystem>
 #include <functional>
 #include <memory>

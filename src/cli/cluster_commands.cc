@@ -52,7 +52,7 @@ void add_down_command(CLI::App& cluster) {
   auto directory = std::make_shared<std::string>();
   CLI::App& command = *cluster.add_subcommand("down", "Stop the cluster and keep its data");
   add_directory_option(command, *directory);
-  const CLI::Option* force = command.add_flag("--force", "Send SIGKILL instead of SIGTERM");
+  const CLI::Option* force = command.add_flag("--force")->description("Send SIGKILL instead of SIGTERM");
   command.callback([=] {
     LocalCluster::stop_directory(*directory, force->count() > 0 ? StopMode::kKill : StopMode::kPlanned);
   });

@@ -3,9 +3,20 @@
 #include <exception>
 
 #include "cli/commands.h"
+#include "config/table_reader.h"
 
 namespace tideline {
 namespace {
+
+// CLI11 would only say that a subcommand is required.
+void check_command_name(const CLI::App& app, const std::string& name) {
+  std::vector<std::string> names;
+  for (const CLI::App* command : app.get_subcommands({})) {
+    if (command->check_name(name)) return;
+    names.push_back(command->get_name());
+  }
+  if (!name.starts_with('-')) throw std::runtime_error(describe_unknown_name("command", name, names));
+}
 
 int run_program(int argc, char** argv) {
   CLI::App app("Tideline, a geo-replicated transactional key-value store", "tideline");
@@ -14,6 +25,8 @@ int run_program(int argc, char** argv) {
   add_cluster_commands(app);
   add_admin_commands(app);
 
+  if (argc == 1) return app.exit(CLI::CallForHelp());
+  check_command_name(app, argv[1]);
   try {
     app.parse(argc, argv);
   } catch (const CLI::ParseError& error) {

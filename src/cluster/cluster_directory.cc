@@ -92,10 +92,7 @@ void ClusterDirectory::create_cluster(const LocalClusterOptions& options) const 
 void ClusterDirectory::write_config(ClusterConfig config) const {
   for (NodeConfig& node : config.nodes) node.data_directory = node.data_directory.lexically_proximate(path_);
   if (!config.tls_directory.empty()) config.tls_directory = config.tls_directory.lexically_proximate(path_);
-  const std::string text = format_cluster_config(config);
-  // Invalid protocol options must not replace a valid file.
-  parse_cluster_config(text, get_config_file());
-  replace_file(get_config_file(), text);
+  replace_file(get_config_file(), format_cluster_config(config));
 }
 
 Command ClusterDirectory::make_command(const std::string& name, std::vector<std::string> arguments) const {

@@ -6,6 +6,8 @@
 
 #include <algorithm>
 
+#include "config/protocol_table.h"
+
 namespace tideline {
 namespace {
 
@@ -104,6 +106,7 @@ void update_local_config(ClusterConfig& config, const LocalClusterOptions& optio
               kMaxResourceBytes);
   check_range("the round-trip scale", options.round_trip_scale, 0.0, kMaxRoundTripScale);
   if (options.round_trip_scale) config.sites = make_default_sites(*options.round_trip_scale);
+  if (options.protocol) check_protocol_options(*options.protocol);
   config.protocol = options.protocol.value_or(config.protocol);
   for (NodeConfig& node : config.nodes) {
     NodeResources& resources = node.resources;

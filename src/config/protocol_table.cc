@@ -101,6 +101,11 @@ ProtocolOptions read_protocol_table(const TableReader& root) {
   return options;
 }
 
+void check_protocol_options(const ProtocolOptions& options) {
+  const toml::table document = parse_toml_text(format_protocol_table(options), "<options>");
+  read_protocol_table(TableReader(document, {"protocol"}));
+}
+
 std::string format_protocol_table(const ProtocolOptions& options) {
   const ProtocolOptions defaults;
   std::string lines;

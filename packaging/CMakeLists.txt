@@ -1,0 +1,26 @@
+# Installation and the Debian package. The client library installs itself from src/client.
+set(documentation_directory share/doc/tideline)
+install(TARGETS tideline RUNTIME DESTINATION bin)
+install(FILES ../README.md ../CHANGELOG.md DESTINATION ${documentation_directory})
+install(DIRECTORY ../docs DESTINATION ${documentation_directory})
+install(DIRECTORY ../proto/tideline DESTINATION share/tideline/proto)
+install(FILES tideline@.service DESTINATION lib/systemd/system)
+
+set(sample_config ${CMAKE_CURRENT_BINARY_DIR}/cluster.toml)
+install(CODE "execute_process(COMMAND \"$<TARGET_FILE:tideline>\" sample-config --cluster-id example
+                              OUTPUT_FILE \"${sample_config}\" COMMAND_ERROR_IS_FATAL ANY)")
+install(FILES ${sample_config} DESTINATION ${documentation_directory}/examples)
+
+set(CPACK_GENERATOR DEB)
+set(CPACK_STRIP_FILES ON)
+set(CPACK_PACKAGE_CONTACT "The Tideline project")
+set(CPACK_PACKAGE_DESCRIPTION_SUMMARY "Geo-replicated transactional key-value store")
+set(CPACK_DEBIAN_PACKAGE_DESCRIPTION "Contains the server, the command line and the C++ client library.")
+set(CPACK_DEBIAN_FILE_NAME DEB-DEFAULT)
+set(CPACK_DEBIAN_PACKAGE_SECTION database)
+set(CPACK_DEBIAN_PACKAGE_SHLIBDEPS ON)
+set(CPACK_DEBIAN_PACKAGE_DEPENDS adduser)
+set(CPACK_DEBIAN_PACKAGE_SUGGESTS "libgrpc++-dev, libprotobuf-dev, protobuf-compiler-grpc")
+set(CPACK_DEBIAN_PACKAGE_CONTROL_EXTRA ${CMAKE_CURRENT_SOURCE_DIR}/postinst)
+set(CPACK_DEBIAN_PACKAGE_CONTROL_STRICT_PERMISSION ON)
+include(CPack)

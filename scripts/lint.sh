@@ -1,0 +1,25 @@
+#!/usr/bin/env bash
+# Runs every linter on the tracked files, and fails if any of them does.
+set -uo pipefail
+build_directory=${1:?usage: lint.sh BUILD_DIRECTORY JOB_COUNT}
+job_count=${2:?usage: lint.sh BUILD_DIRECTORY JOB_COUNT}
+failed_linters=()
+
+# run_linter 'PATTERN...' [XARGS_OPTION...] COMMAND...
+run_linter() {
+  local patterns
+  read -ra patterns <<<"$1"
+  echo "lint: ${*:2}"
+  git ls-files -z -- "${patterns[@]}" | xargs --null --no-run-if-empty "${@:2}" || failed_linters+=("${*:2}")
+}
+
+run_linter '*.cc *.h' clang-format --dry-run --Werror
+run_linter '*.sh .ci/run packaging/postinst' shellcheck
+run_linter '*.py' flake8
+run_linter '*.py' mypy
+run_linter '*.cc' --max-args=1 --max-procs="$job_count" \
+  clang-tidy --quiet -p "$build_directory" --extra-arg=-w --extra-arg=-fno-caret-diagnostics
+
+((${#failed_linters[@]} == 0)) && exit 0
+printf 'lint failed: %s\n' "${failed_linters[@]}" >&2
+exit 1

@@ -1,0 +1,1 @@
+add_component_test(admin tideline_admin)

@@ -1,0 +1,149 @@
+#include "admin/admin_client.h"
+
+#include <gmock/gmock.h>
+#include <grpcpp/grpcpp.h>
+
+#include <mutex>
+#include <nlohmann/json.hpp>
+
+#include "admin/status_format.h"
+
+namespace tideline {
+namespace {
+
+using namespace std::chrono_literals;
+using testing::ContainsRegex;
+using testing::ElementsAre;
+using testing::HasSubstr;
+using testing::IsEmpty;
+using testing::ThrowsMessage;
+
+// Answers with the status that a test gives it.
+class FakeNode : public v1::Admin::Service {
+ public:
+  FakeNode() {
+    grpc::ServerBuilder builder;
+    builder.AddListeningPort("127.0.0.1:0", grpc::InsecureServerCredentials(), &port_);
+    server_ = builder.RegisterService(this).BuildAndStart();
+  }
+
+  uint16_t get_port() const { return port_; }
+  void stop() { server_->Shutdown(); }
+  void edit_status(const std::function<void(v1::NodeStatus&)>& edit) {
+    const std::lock_guard lock(mutex_);
+    edit(status_);
+  }
+
+  grpc::Status GetStatus(grpc::ServerContext*, const v1::GetStatusRequest*,
+                         v1::NodeStatus* response) override {
+    edit_status([&](const v1::NodeStatus& status) { *response = status; });
+    return grpc::Status::OK;
+  }
+  MOCK_METHOD(grpc::Status, RequestDigest,
+              (grpc::ServerContext*, const v1::RequestDigestRequest*, v1::RequestDigestResponse*),
+              (override));
+
+ private:
+  std::mutex mutex_;
+  v1::NodeStatus status_;
+  int port_ = 0;
+  std::unique_ptr<grpc::Server> server_;
+};
+
+// One shard on the nodes a, b and c. Node a leads it in term 1.
+class AdminClientTest : public testing::Test {
+ protected:
+  AdminClientTest() {
+    for (SiteId site = 0; site < kReplicaCount; ++site) {
+      const std::string name(1, static_cast<char>('a' + site));
+      config_.sites.push_back({.name = name, .followers = {1, 2}});
+      config_.nodes.push_back(
+          {.name = name, .site = site, .client = {.advertised = {.port = nodes_[site].get_port()}}});
+      nodes_[site].edit_status([&](v1::NodeStatus& status) {
+        status.set_cluster_id(config_.cluster_id);
+        status.set_node_name(name);
+        status.set_state(v1::NodeStatus::SERVING);
+        (*status.mutable_counters())["rollbacks"] = 7;
+        status.add_replicas();
+        status.add_shards();
+      });
+      set_leader(site, "a", 1);
+    }
+  }
+
+  void set_leader(NodeId node, const std::string& leader, Term term) {
+    nodes_[node].edit_status([&](v1::NodeStatus& status) {
+      status.mutable_replicas(0)->set_role(status.node_name() == leader ? v1::ReplicaStatus::LEADER
+                                                                        : v1::ReplicaStatus::FOLLOWER);
+      status.mutable_replicas(0)->set_term(term);
+      status.mutable_shards(0)->set_leader(leader);
+      status.mutable_shards(0)->set_term(term);
+    });
+  }
+
+  void set_digests(EpochIndex index, const std::array<uint64_t, kReplicaCount>& digests) {
+    for (int node = 0; node < kReplicaCount; ++node) {
+      nodes_[node].edit_status([&](v1::NodeStatus& status) {
+        status.mutable_replicas(0)->set_digest_index(index);
+        status.mutable_replicas(0)->set_digest(digests[node]);
+      });
+    }
+  }
+
+  ClusterStatus collect_status() const { return AdminClient(config_).collect_status(60s); }
+
+  std::array<FakeNode, kReplicaCount> nodes_;
+  ClusterConfig config_{.cluster_id = "test", .shard_count = 1};
+};
+
+TEST_F(AdminClientTest, ReportsAHealthyCluster) {
+  const ClusterStatus status = collect_status();
+  EXPECT_THAT(status.list_problems(), IsEmpty());
+  EXPECT_EQ(status.sum_counter("rollbacks"), 21);
+  EXPECT_THAT(format_status_table(status, false), HasSubstr("healthy: 1 of 1 shards have a leader"));
+  EXPECT_EQ(nlohmann::json::parse(format_status_json(status))["shards"][0]["leader"], "a");
+}
+
+TEST_F(AdminClientTest, DoesNotTrustWhatFollowersRememberOfAnUnreachableLeader) {
+  nodes_[0].stop();
+  EXPECT_THAT(collect_status().list_problems(),
+              ElementsAre(HasSubstr("node a is unreachable"), "shard 0 has no leader"));
+}
+
+TEST_F(AdminClientTest, PrefersTheLeaderOfTheHighestTerm) {
+  set_leader(1, "b", 2);
+  set_leader(2, "b", 2);
+  EXPECT_EQ(collect_status().shards[0].leader, "b");
+  EXPECT_THAT([&] { AdminClient(config_).wait_until_healthy(0s); },
+              ThrowsMessage<std::runtime_error>(HasSubstr("shard 0 is led by b, not a")));
+}
+
+TEST_F(AdminClientTest, NamesTheShardThatDelaysOthers) {
+  nodes_[2].edit_status([](v1::NodeStatus& status) {
+    status.mutable_shards(0)->set_stalled_for_us(2'000'000);
+    status.mutable_shards(0)->set_waiter_count(12);
+  });
+  EXPECT_THAT(format_status_table(collect_status(), false),
+              HasSubstr("shard 0 (leader a) lags by 2000 ms; 12 sends and writes wait for it"));
+}
+
+TEST_F(AdminClientTest, RefusesANodeOfAnotherCluster) {
+  nodes_[1].edit_status([](v1::NodeStatus& status) { status.set_cluster_id("other"); });
+  EXPECT_THAT(collect_status().list_problems(),
+              ElementsAre(ContainsRegex("node b is unreachable.*cluster other")));
+}
+
+TEST_F(AdminClientTest, IgnoresOldDigestsAndRepeatsALostRequest) {
+  set_digests(5, {1, 1, 1});
+  EXPECT_CALL(nodes_[0], RequestDigest).WillOnce(testing::Return(grpc::Status::OK)).WillOnce([&] {
+    set_digests(9, {2, 2, 3});
+    return grpc::Status::OK;
+  });
+  const std::vector<ReplicaComparison> comparisons = AdminClient(config_).compare_replicas({}, 60s);
+  ASSERT_EQ(comparisons.size(), 1);
+  EXPECT_EQ(comparisons[0].epoch_index, 9);
+  EXPECT_FALSE(comparisons[0].are_equal());
+}
+
+}  // namespace
+}  // namespace tideline

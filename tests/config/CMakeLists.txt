@@ -1,0 +1,1 @@
+add_component_test(config tideline_config)
