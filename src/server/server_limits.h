@@ -1,4 +1,5 @@
 // The bounds and periods of a node. tideline.proto states those that a client can observe.
+// journal/threading.md and journal/admission.md have the measurements behind the defaults.
 #pragma once
 
 #include <cstddef>
@@ -8,11 +9,45 @@
 
 namespace tideline {
 
+constexpr size_t kMaxRequestMessageBytes = size_t{16} << 20;
+constexpr size_t kMaxBatchTransactionCount = 65'536;
+constexpr uint32_t kDefaultScanLimit = 1000;
+
+// A bound on the sends that await their final answer. Bytes are those of the requests and expected results.
+struct InFlightLimit {
+  size_t send_count = 0;
+  size_t bytes = 0;
+};
+
 struct ServerLimits {
-  // A busy worker or front-end thread starts an iteration this often, instead of being woken for each input.
+  // A busy thread starts an iteration this often, instead of being woken for each input.
   Duration iteration_period = std::chrono::microseconds(500);
   // A planned stop waits this long for handovers and answers.
   Duration drain_timeout = std::chrono::milliseconds(1500);
+
+  // A worker takes all peer packets in each iteration, but only this many bytes of sends.
+  size_t send_bytes_per_iteration = size_t{128} << 10;
+  // A worker is overloaded while its queue has more than `overload_queue_bytes` and also a send older than
+  // `overload_queue_delay`. New sends for it are then refused with `retry_after`.
+  size_t overload_queue_bytes = size_t{256} << 10;
+  Duration overload_queue_delay = std::chrono::milliseconds(25);
+  Duration retry_after = std::chrono::milliseconds(50);
+
+  // At this limit the node stops reading the stream.
+  InFlightLimit stream_in_flight{65'536, size_t{64} << 20};
+  // At these limits the node refuses sends as overloaded. The first covers all unary calls together.
+  InFlightLimit unary_in_flight{32'768, size_t{256} << 20};
+  InFlightLimit node_in_flight{524'288, size_t{512} << 20};
+  size_t max_stream_count = 4096;
+
+  // The node stops reading a stream that has this many bytes of unsent answers.
+  size_t stream_pause_bytes = size_t{4} << 20;
+  // Beyond these amounts of buffered messages, an answer with large results is replaced by one that asks for
+  // a resend.
+  size_t stream_buffer_bytes = size_t{128} << 20;
+  size_t node_buffer_bytes = size_t{512} << 20;
+  // A call is cancelled if its client takes this long to accept one message.
+  Duration write_timeout = std::chrono::seconds(30);
 };
 
 }  // namespace tideline

@@ -1,0 +1,33 @@
+// The service Admin. Its calls are rare and may block, so they run on gRPC's synchronous threads.
+#pragma once
+
+#include <span>
+
+#include "server/frontend/frontend_statistics.h"
+#include "server/runtime/node_runtime.h"
+#include "tideline/v1/tideline.grpc.pb.h"
+
+namespace tideline {
+
+class AdminService final : public v1::Admin::Service {
+ public:
+  AdminService(NodeRuntime& runtime, std::span<const FrontendStatistics> statistics)
+      : runtime_(runtime), statistics_(statistics) {}
+
+  grpc::Status GetStatus(grpc::ServerContext* context, const v1::GetStatusRequest* request,
+                         v1::NodeStatus* response) override;
+  grpc::Status MoveLeader(grpc::ServerContext* context, const v1::MoveLeaderRequest* request,
+                          v1::MoveLeaderResponse* response) override;
+  grpc::Status RequestDigest(grpc::ServerContext* context, const v1::RequestDigestRequest* request,
+                             v1::RequestDigestResponse* response) override;
+
+ private:
+  // Fails unless the caller is an admin, `shard` exists and the node is serving.
+  grpc::Status check_shard_request(const grpc::ServerContext& context, uint32_t shard) const;
+  void post_shard_task(ShardId shard, WorkerThread::Task task);
+
+  NodeRuntime& runtime_;
+  const std::span<const FrontendStatistics> statistics_;
+};
+
+}  // namespace tideline

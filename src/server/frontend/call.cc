@@ -1,0 +1,116 @@
+#include "server/frontend/call.h"
+
+#include <fmt/core.h>
+
+#include "server/frontend/authorization.h"
+#include "server/monitoring/logging.h"
+
+namespace tideline {
+namespace {
+
+// Replaces ServerLimits::write_timeout while the node is short of buffers.
+constexpr Duration kShortWriteTimeout = std::chrono::seconds(1);
+
+bool is_write(CallEvent event) { return event == CallEvent::kWritten || event == CallEvent::kFinished; }
+
+}  // namespace
+
+void CallEnvironment::add_call(std::unique_ptr<Call> call) {
+  Call* const key = call.get();
+  calls.emplace(key, std::move(call));
+}
+
+Call::~Call() {
+  set_buffered_bytes(0);
+  if (is_stream_) --environment_.services.stream_count;
+}
+
+void* Call::begin_operation(CallEvent event) {
+  add_reference();
+  if (is_write(event)) write_start_ = environment_.now;
+  CallTag& tag = tags_[static_cast<size_t>(event)];
+  tag = {this, event};
+  return &tag;
+}
+
+void Call::complete_operation(CallEvent event, bool is_ok) {
+  remove_reference();
+  if (is_write(event)) write_start_.reset();
+  handle_event(event, is_ok);
+  activate();
+}
+
+void Call::activate() {
+  if (!std::exchange(is_active_, true)) environment_.active_calls.push_back(this);
+}
+
+bool Call::flush() {
+  is_active_ = false;
+  enforce_write_timeout();
+  start_operations();
+  return reference_count_ > 0 || is_active_;
+}
+
+void Call::enforce_write_timeout() {
+  if (!write_start_) return;
+  Duration timeout = environment_.limits.write_timeout;
+  if (environment_.dispatcher.is_short_of_buffers()) timeout = std::min(timeout, kShortWriteTimeout);
+  if (environment_.now - *write_start_ < timeout) return;
+  write_start_.reset();
+  environment_.statistics.write_timeouts.add(1);
+  log_event("cancelled a call whose client does not read",
+            {{"client", context_.peer()}, {"buffered_bytes", buffered_bytes_}});
+  context_.TryCancel();
+}
+
+void Call::set_buffered_bytes(size_t byte_count) {
+  environment_.statistics.buffered_bytes.add(static_cast<int64_t>(byte_count - buffered_bytes_));
+  buffered_bytes_ = byte_count;
+}
+
+grpc::Status Call::register_stream() {
+  is_stream_ = true;
+  const size_t limit = environment_.limits.max_stream_count;
+  if (++environment_.services.stream_count <= limit) return grpc::Status::OK;
+  return {grpc::StatusCode::RESOURCE_EXHAUSTED,
+          fmt::format("the node has its limit of {} open streams", limit)};
+}
+
+grpc::Status Call::check_transaction_access() const {
+  const NodeRuntime& runtime = environment_.runtime;
+  grpc::Status status = check_caller_role(runtime.get_config(), context_, CertificateRole::kClient);
+  return status.ok() ? check_serving(runtime) : status;
+}
+
+grpc::Status check_serving(const NodeRuntime& runtime) {
+  const NodeState state = runtime.get_state();
+  if (state == NodeState::kServing) return grpc::Status::OK;
+  return {grpc::StatusCode::UNAVAILABLE,
+          fmt::format("node {} is {}", runtime.get_node_config().name,
+                      state == NodeState::kStarting ? "starting" : "stopping")};
+}
+
+grpc::ByteBuffer make_byte_buffer(std::string bytes) {
+  auto* const owner = new std::string(std::move(bytes));
+  const grpc::Slice slice(
+      owner->data(), owner->size(), [](void* pointer) { delete static_cast<std::string*>(pointer); }, owner);
+  return {&slice, 1};
+}
+
+grpc::Slice take_slice(grpc::ByteBuffer& buffer) {
+  grpc::Slice slice;
+  // Both fail for a buffer without a message, which leaves the slice empty.
+  if (!buffer.TrySingleSlice(&slice).ok()) buffer.DumpToSingleSlice(&slice);
+  buffer.Clear();
+  return slice;
+}
+
+std::string_view view_slice(const grpc::Slice& slice) {
+  return {reinterpret_cast<const char*>(slice.begin()), slice.size()};
+}
+
+grpc::Status make_grpc_status(const absl::Status& status) {
+  return {static_cast<grpc::StatusCode>(status.code()), std::string(status.message())};
+}
+
+}  // namespace tideline

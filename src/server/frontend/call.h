@@ -1,0 +1,99 @@
+// One gRPC call on a front-end thread, from the request to accept it until its last operation completes.
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+#include <grpcpp/grpcpp.h>
+
+#include <array>
+#include <memory>
+#include <optional>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "server/frontend/dispatcher.h"
+#include "server/frontend/services.h"
+
+namespace tideline {
+
+class Call;
+
+// What the calls of one front-end thread share. Only that thread uses it.
+struct CallEnvironment {
+  NodeRuntime& runtime;
+  const ServerLimits& limits;
+  FrontendServices& services;
+  grpc::ServerCompletionQueue& queue;
+  FrontendStatistics& statistics;
+  Dispatcher dispatcher;
+  SendWindow unary_window;
+  Time now;
+  absl::flat_hash_map<Call*, std::unique_ptr<Call>> calls;
+  // The calls to flush at the end of the iteration.
+  std::vector<Call*> active_calls;
+
+  // Takes ownership of `call`, whose constructor has asked gRPC for an incoming call.
+  void add_call(std::unique_ptr<Call> call);
+};
+
+enum class CallEvent : uint8_t { kAccepted, kRead, kWritten, kFinished, kClosed, kLast = kClosed };
+
+// Every tag in a front-end thread's completion queue, except that of its wake-up alarm.
+struct CallTag {
+  Call* call = nullptr;
+  CallEvent event = CallEvent::kAccepted;
+};
+
+class Call {
+ public:
+  explicit Call(CallEnvironment& environment) : environment_(environment) {}
+  virtual ~Call();
+
+  void complete_operation(CallEvent event, bool is_ok);
+  // Makes the thread call `flush` at the end of its iteration.
+  void activate();
+  // Starts whatever operations are due. Returns false if the call is over, and may be deleted.
+  bool flush();
+
+ protected:
+  virtual void handle_event(CallEvent event, bool is_ok) = 0;
+  // Runs after each event, and at least every 100 ms.
+  virtual void start_operations() {}
+
+  // Returns the tag of a new gRPC operation. The call stays alive until the operation completes.
+  void* begin_operation(CallEvent event);
+  // Keeps the call alive for another reason, such as a send without a final answer.
+  void add_reference() { ++reference_count_; }
+  void remove_reference() { --reference_count_; }
+  // Sets the memory that this call holds on behalf of its client.
+  void set_buffered_bytes(size_t byte_count);
+  // Counts this call as a stream until it is deleted. Fails beyond ServerLimits::max_stream_count.
+  grpc::Status register_stream();
+  // Fails unless the caller has the role client and the node is serving.
+  grpc::Status check_transaction_access() const;
+
+  CallEnvironment& environment_;
+  grpc::ServerContext context_;
+
+ private:
+  void enforce_write_timeout();
+
+  std::array<CallTag, static_cast<size_t>(CallEvent::kLast) + 1> tags_;
+  size_t reference_count_ = 0;
+  size_t buffered_bytes_ = 0;
+  // The start of the write or finish that is in progress.
+  std::optional<Time> write_start_;
+  bool is_active_ = false;
+  bool is_stream_ = false;
+};
+
+// Returns UNAVAILABLE if the node is starting or stopping.
+grpc::Status check_serving(const NodeRuntime& runtime);
+// Returns a buffer that owns `bytes`, without copying them.
+grpc::ByteBuffer make_byte_buffer(std::string bytes);
+// Moves the contents of `buffer` to one contiguous slice.
+grpc::Slice take_slice(grpc::ByteBuffer& buffer);
+std::string_view view_slice(const grpc::Slice& slice);
+grpc::Status make_grpc_status(const absl::Status& status);
+
+}  // namespace tideline

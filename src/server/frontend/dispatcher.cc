@@ -1,0 +1,162 @@
+#include "server/frontend/dispatcher.h"
+
+#include "base/check.h"
+
+namespace tideline {
+namespace {
+
+// Smaller than ServerLimits::send_bytes_per_iteration, because a worker takes whole batches.
+constexpr size_t kMaxSendBatchBytes = size_t{32} << 10;
+// Results up to this size are never dropped, so large results of one client do not affect the others.
+constexpr size_t kSmallResultBytes = size_t{4} << 10;
+
+constexpr Answer kUnknownAnswer{.is_final = true, .verdict = {.outcome = Outcome::kUnknown}};
+
+}  // namespace
+
+size_t get_frontend_share(const NodeRuntime& runtime, size_t node_limit) {
+  return std::max<size_t>(1, node_limit / runtime.get_node_config().resources.frontend_threads);
+}
+
+InFlightLimit get_frontend_share(const NodeRuntime& runtime, InFlightLimit node_limit) {
+  return {get_frontend_share(runtime, node_limit.send_count), get_frontend_share(runtime, node_limit.bytes)};
+}
+
+Dispatcher::Dispatcher(NodeRuntime& runtime, uint16_t frontend_index, FrontendStatistics& statistics)
+    : runtime_(runtime),
+      limits_(runtime.get_options().limits),
+      frontend_index_(frontend_index),
+      statistics_(statistics),
+      max_buffered_bytes_(get_frontend_share(runtime, limits_.node_buffer_bytes)),
+      window_(get_frontend_share(runtime, limits_.node_in_flight)),
+      open_batches_(runtime.get_worker_count()) {}
+
+void Dispatcher::dispatch_transaction(std::string_view bytes, AnswerSink& sink, Time now) {
+  if (const absl::Status status = parser_.parse(bytes); !status.ok()) {
+    return answer_invalid(parser_.get_tag(), status, sink);
+  }
+  const Transaction& transaction = parser_.get_transaction();
+  const ShardId origin = runtime_.get_topology().find_shard(transaction.operations.front().partition);
+  const uint16_t worker_index = runtime_.get_worker_index(origin);
+  const AbortReason refusal = check_admission(runtime_.get_worker(worker_index), sink, now);
+  if (refusal != AbortReason::kNone) {
+    statistics_.admission_refusals.add(refusal == AbortReason::kOverloaded);
+    return sink.write_answer(
+        builder_.build_answer(parser_.get_tag(), make_refusal(refusal, transaction.age), {}));
+  }
+
+  const uint32_t slot = allocate_slot();
+  PendingSend& send = sends_[slot];
+  send = {.sink = &sink,
+          .tag = parser_.get_tag(),
+          .arrival = now,
+          .request_bytes = static_cast<uint32_t>(bytes.size()),
+          .is_final_only = parser_.is_final_only() || !sink.accepts_provisional_answers(),
+          .shape = TransactionShape::from_transaction(transaction)};
+  sink.get_window().add_send(send.request_bytes, send.shape.has_results);
+  window_.add_send(send.request_bytes, false);
+
+  SendBatch& batch = open_batches_[worker_index];
+  if (batch.sends.empty()) batch.arrival = now;
+  // Even if the client declines it, a provisional answer tells the window the size of the results early.
+  append_encoded(batch.sends, SendHeader{slot, origin, !send.is_final_only || send.shape.has_results});
+  append_delimited(batch.sends, transaction);
+  if (batch.sends.size() >= kMaxSendBatchBytes) submit_batch(worker_index);
+}
+
+void Dispatcher::answer_invalid(uint64_t tag, const absl::Status& cause, AnswerSink& sink) {
+  statistics_.invalid_requests.add(1);
+  sink.write_answer(builder_.build_invalid_answer(tag, cause));
+}
+
+AbortReason Dispatcher::check_admission(const WorkerThread& worker, AnswerSink& sink, Time now) const {
+  if (runtime_.get_state() != NodeState::kServing) return AbortReason::kUnavailable;
+  const bool is_overloaded =
+      worker.get_send_queue().exceeds(limits_.overload_queue_bytes, now - limits_.overload_queue_delay) ||
+      window_.is_full() || sink.get_window().is_full();
+  return is_overloaded ? AbortReason::kOverloaded : AbortReason::kNone;
+}
+
+Answer Dispatcher::make_refusal(AbortReason reason, uint64_t age) const {
+  const Duration delay = reason == AbortReason::kOverloaded ? limits_.retry_after : Duration(0);
+  return {
+      .is_final = true,
+      .verdict = {.outcome = Outcome::kAborted, .abort_reason = reason},
+      .age = age,
+      .retry_after_ms = static_cast<uint32_t>(std::chrono::ceil<std::chrono::milliseconds>(delay).count())};
+}
+
+uint32_t Dispatcher::allocate_slot() {
+  if (free_slots_.empty()) {
+    sends_.emplace_back();
+    return static_cast<uint32_t>(sends_.size() - 1);
+  }
+  const uint32_t slot = free_slots_.back();
+  free_slots_.pop_back();
+  return slot;
+}
+
+void Dispatcher::submit_batches() {
+  for (size_t worker_index = 0; worker_index < open_batches_.size(); ++worker_index) {
+    if (!open_batches_[worker_index].sends.empty()) submit_batch(worker_index);
+  }
+}
+
+void Dispatcher::submit_batch(size_t worker_index) {
+  open_batches_[worker_index].frontend_index = frontend_index_;
+  runtime_.get_worker(worker_index).post_sends(std::exchange(open_batches_[worker_index], {}));
+}
+
+bool Dispatcher::deliver_answers(Time now) {
+  // Read before the queue, so that no answer can follow kUnknownAnswer.
+  const bool have_workers_stopped = runtime_.get_state() == NodeState::kStopped;
+  runtime_.get_answer_queue(frontend_index_).pop_all(answer_batches_);
+  const bool has_answers = !answer_batches_.empty();
+  for (const std::string& batch : answer_batches_) {
+    for (Decoder decoder(batch); !decoder.is_empty();) {
+      uint32_t slot = 0;
+      Answer answer;
+      TIDELINE_CHECK(decoder.read(slot, answer));
+      route_answer(slot, answer, now);
+    }
+  }
+  answer_batches_.clear();
+  for (uint32_t slot = 0; have_workers_stopped && free_slots_.size() < sends_.size(); ++slot) {
+    if (sends_[slot].sink != nullptr) route_answer(slot, kUnknownAnswer, now);
+  }
+  return has_answers;
+}
+
+void Dispatcher::route_answer(uint32_t slot, const Answer& answer, Time now) {
+  TIDELINE_CHECK(slot < sends_.size() && sends_[slot].sink != nullptr);
+  PendingSend& send = sends_[slot];
+  SendWindow& window = send.sink->get_window();
+  if (send.shape.has_results && answer.verdict.outcome != Outcome::kAborted) {
+    window.record_result_size(answer.verdict.results.size());
+  }
+  if (!answer.is_final) {
+    statistics_.provisional_latency.record_latency(now - send.arrival);
+    if (!send.is_final_only) write_answer(send, answer);
+    return;
+  }
+  statistics_.final_latency.record_latency(now - send.arrival);
+  window.remove_send(send.request_bytes, send.shape.has_results);
+  window_.remove_send(send.request_bytes, false);
+  write_answer(send, answer);
+  send.sink = nullptr;
+  free_slots_.push_back(slot);
+}
+
+void Dispatcher::write_answer(const PendingSend& send, const Answer& answer) {
+  const bool fits = answer.verdict.results.size() <= kSmallResultBytes ||
+                    (send.sink->get_unsent_bytes() <= limits_.stream_buffer_bytes && !is_short_of_buffers());
+  if (fits) return send.sink->write_answer(builder_.build_answer(send.tag, answer, send.shape));
+  statistics_.dropped_results.add(1);
+  if (!answer.is_final) return;
+  // Only a send that writes nothing may be reported as aborted. The resend of a write gets the stored
+  // results.
+  const Answer substitute = send.shape.has_write ? kUnknownAnswer : make_refusal(AbortReason::kOverloaded, 0);
+  send.sink->write_answer(builder_.build_answer(send.tag, substitute, send.shape));
+}
+
+}  // namespace tideline

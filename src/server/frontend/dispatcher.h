@@ -1,0 +1,86 @@
+// The path of transactions through one front-end thread: it validates and admits them, hands them to the
+// workers in batches, and routes the answers back to their calls.
+#pragma once
+
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "server/frontend/answer_builder.h"
+#include "server/frontend/frontend_statistics.h"
+#include "server/frontend/request_parser.h"
+#include "server/frontend/send_window.h"
+#include "server/runtime/node_runtime.h"
+
+namespace tideline {
+
+// The call that a transaction came from. It must exist until each of its sends has its final answer.
+class AnswerSink {
+ public:
+  virtual ~AnswerSink() = default;
+
+  virtual SendWindow& get_window() = 0;
+  virtual bool accepts_provisional_answers() const = 0;
+  virtual size_t get_unsent_bytes() const = 0;
+  // `answer` is valid only during the call, which must not call back into the Dispatcher.
+  virtual void write_answer(const v1::Answer& answer) = 0;
+};
+
+class Dispatcher {
+ public:
+  Dispatcher(NodeRuntime& runtime, uint16_t frontend_index, FrontendStatistics& statistics);
+
+  // Gives the serialized v1::Transaction `bytes` exactly one final answer, possibly before it returns.
+  void dispatch_transaction(std::string_view bytes, AnswerSink& sink, Time now);
+  void answer_invalid(uint64_t tag, const absl::Status& cause, AnswerSink& sink);
+  // Hands the admitted sends to the workers.
+  void submit_batches();
+  // Routes the workers' answers. Once the workers have stopped, the remaining sends are answered as unknown.
+  // Returns false if there was nothing to do.
+  bool deliver_answers(Time now);
+  // True if this thread has used up its share of ServerLimits::node_buffer_bytes.
+  bool is_short_of_buffers() const { return statistics_.buffered_bytes.get() > max_buffered_bytes_; }
+
+ private:
+  struct PendingSend {
+    // Null if the slot is free.
+    AnswerSink* sink = nullptr;
+    uint64_t tag = 0;
+    Time arrival;
+    uint32_t request_bytes = 0;
+    bool is_final_only = false;
+    TransactionShape shape;
+  };
+
+  // Returns kNone if a send for `worker` is admitted.
+  AbortReason check_admission(const WorkerThread& worker, AnswerSink& sink, Time now) const;
+  uint32_t allocate_slot();
+  void submit_batch(size_t worker_index);
+  void route_answer(uint32_t slot, const Answer& answer, Time now);
+  void write_answer(const PendingSend& send, const Answer& answer);
+  Answer make_refusal(AbortReason reason, uint64_t age) const;
+
+  NodeRuntime& runtime_;
+  const ServerLimits& limits_;
+  const uint16_t frontend_index_;
+  FrontendStatistics& statistics_;
+  const size_t max_buffered_bytes_;
+  // This thread's share of ServerLimits::node_in_flight. It counts only request bytes, so that one client's
+  // large results do not get the others refused.
+  SendWindow window_;
+
+  TransactionParser parser_;
+  AnswerBuilder builder_;
+  // Indexed by SendHeader::slot.
+  std::vector<PendingSend> sends_;
+  std::vector<uint32_t> free_slots_;
+  // Indexed by worker.
+  std::vector<SendBatch> open_batches_;
+  std::vector<std::string> answer_batches_;
+};
+
+// Returns the part of a node-wide limit that each front-end thread enforces.
+size_t get_frontend_share(const NodeRuntime& runtime, size_t node_limit);
+InFlightLimit get_frontend_share(const NodeRuntime& runtime, InFlightLimit node_limit);
+
+}  // namespace tideline

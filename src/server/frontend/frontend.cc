@@ -1,0 +1,101 @@
+#include "server/frontend/frontend.h"
+
+#include <fmt/core.h>
+#include <grpcpp/ext/proto_server_reflection_plugin.h>
+
+#include <fstream>
+#include <mutex>
+#include <sstream>
+
+namespace tideline {
+namespace {
+
+// A connection is closed if its client does not answer a ping in time.
+constexpr int kKeepaliveIntervalMs = 10'000;
+constexpr int kKeepaliveTimeoutMs = 20'000;
+// gRPC's own buffers. Near this amount it shrinks its flow-control windows.
+constexpr size_t kTransportMemoryBytes = size_t{1} << 30;
+// Threads for Admin and reflection, which exist only during calls.
+constexpr int kMaxSynchronousThreadCount = 64;
+constexpr auto kShutdownTimeout = std::chrono::milliseconds(300);
+
+absl::Status read_pem_file(const std::filesystem::path& path, std::string& contents) {
+  const std::ifstream file(path);
+  if (!file) return absl::ErrnoToStatus(errno, "cannot read " + path.string());
+  contents = (std::ostringstream() << file.rdbuf()).str();
+  return absl::OkStatus();
+}
+
+absl::StatusOr<std::shared_ptr<grpc::ServerCredentials>> make_credentials(const NodeRuntime& runtime) {
+  const std::optional<TlsFiles> files = find_node_tls_files(runtime.get_config(), runtime.get_options().node);
+  if (!files) return grpc::InsecureServerCredentials();
+  grpc::SslServerCredentialsOptions options(GRPC_SSL_REQUEST_AND_REQUIRE_CLIENT_CERTIFICATE_AND_VERIFY);
+  auto& identity = options.pem_key_cert_pairs.emplace_back();
+  absl::Status status = read_pem_file(files->ca_certificate, options.pem_root_certs);
+  status.Update(read_pem_file(files->certificate, identity.cert_chain));
+  status.Update(read_pem_file(files->private_key, identity.private_key));
+  if (!status.ok()) return status;
+  return grpc::SslServerCredentials(options);
+}
+
+void configure_transport(grpc::ServerBuilder& builder) {
+  // By default a second process could bind the same port, and would get half of the connections.
+  builder.AddChannelArgument(GRPC_ARG_ALLOW_REUSEPORT, 0);
+  builder.AddChannelArgument(GRPC_ARG_KEEPALIVE_TIME_MS, kKeepaliveIntervalMs);
+  builder.AddChannelArgument(GRPC_ARG_KEEPALIVE_TIMEOUT_MS, kKeepaliveTimeoutMs);
+  builder.AddChannelArgument(GRPC_ARG_KEEPALIVE_PERMIT_WITHOUT_CALLS, 1);
+  builder.AddChannelArgument(GRPC_ARG_HTTP2_MAX_PINGS_WITHOUT_DATA, 0);
+  // Clients may ping as often as their failover needs.
+  builder.AddChannelArgument(GRPC_ARG_HTTP2_MAX_PING_STRIKES, 0);
+  builder.AddChannelArgument(GRPC_ARG_ENABLE_CHANNELZ, 0);
+  builder.SetMaxReceiveMessageSize(static_cast<int>(kMaxRequestMessageBytes));
+  // gRPC applies the size limit to a compressed message only after it has inflated all of it.
+  builder.SetCompressionAlgorithmSupportStatus(GRPC_COMPRESS_DEFLATE, false);
+  builder.SetCompressionAlgorithmSupportStatus(GRPC_COMPRESS_GZIP, false);
+  builder.SetResourceQuota(
+      grpc::ResourceQuota().Resize(kTransportMemoryBytes).SetMaxThreads(kMaxSynchronousThreadCount));
+}
+
+}  // namespace
+
+Frontend::Frontend(NodeRuntime& runtime)
+    : runtime_(runtime),
+      statistics_(runtime.get_node_config().resources.frontend_threads),
+      admin_service_(runtime, statistics_) {}
+
+Frontend::~Frontend() {
+  if (server_ != nullptr) server_->Shutdown(std::chrono::system_clock::now() + kShutdownTimeout);
+  threads_.clear();
+  for (const auto& queue : queues_) {
+    queue->Shutdown();
+    void* tag = nullptr;
+    bool is_ok = false;
+    while (queue->Next(&tag, &is_ok)) continue;
+  }
+}
+
+absl::Status Frontend::start() {
+  static std::once_flag reflection_flag;
+  std::call_once(reflection_flag, grpc::reflection::InitProtoReflectionServerBuilderPlugin);
+  const auto credentials = make_credentials(runtime_);
+  if (!credentials.ok()) return credentials.status();
+  const std::string address = runtime_.get_node_config().client.listen.to_string();
+
+  grpc::ServerBuilder builder;
+  configure_transport(builder);
+  builder.AddListeningPort(address, *credentials);
+  builder.RegisterService(&services_.api).RegisterService(&services_.health).RegisterService(&admin_service_);
+  while (queues_.size() < statistics_.size()) queues_.push_back(builder.AddCompletionQueue());
+  server_ = builder.BuildAndStart();
+  if (server_ == nullptr) {
+    return absl::UnavailableError(
+        fmt::format("cannot listen on the client address {}: it is in use or not local", address));
+  }
+  for (size_t index = 0; index < queues_.size(); ++index) {
+    threads_.push_back(std::make_unique<FrontendThread>(runtime_, services_, static_cast<uint16_t>(index),
+                                                        *queues_[index], statistics_[index]));
+  }
+  return absl::OkStatus();
+}
+
+}  // namespace tideline

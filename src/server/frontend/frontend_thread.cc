@@ -1,0 +1,117 @@
+#include "server/frontend/frontend_thread.h"
+
+#include <fmt/core.h>
+
+#include "server/frontend/health.h"
+#include "server/frontend/stream_call.h"
+#include "server/frontend/unary_call.h"
+#include "server/runtime/named_thread.h"
+
+namespace tideline {
+namespace {
+
+// Every call is flushed this often, which runs its timeouts.
+constexpr Duration kTickInterval = std::chrono::milliseconds(100);
+// A poll of the completion queue handles at most one socket, whose bytes need not complete an operation.
+constexpr int kMaxEmptyPollCount = 2;
+
+gpr_timespec get_past_deadline() { return gpr_inf_past(GPR_CLOCK_MONOTONIC); }
+
+}  // namespace
+
+FrontendThread::FrontendThread(NodeRuntime& runtime, FrontendServices& services, uint16_t index,
+                               grpc::ServerCompletionQueue& queue, FrontendStatistics& statistics)
+    : environment_{.runtime = runtime,
+                   .limits = runtime.get_options().limits,
+                   .services = services,
+                   .queue = queue,
+                   .statistics = statistics,
+                   .dispatcher = Dispatcher(runtime, index, statistics),
+                   .unary_window =
+                       SendWindow(get_frontend_share(runtime, runtime.get_options().limits.unary_in_flight))},
+      answer_queue_(runtime.get_answer_queue(index)) {
+  accept_stream_calls(environment_);
+  accept_unary_calls(environment_);
+  accept_health_watches(environment_);
+  thread_ = start_named_thread(fmt::format("frontend-{}", index), [this] { run(); });
+}
+
+FrontendThread::~FrontendThread() {
+  should_stop_ = true;
+  answer_queue_.push({});
+  thread_.join();
+}
+
+void FrontendThread::run() {
+  IterationPacer pacer(environment_.limits.iteration_period);
+  while (!should_stop_ || !environment_.calls.empty() || is_alarm_pending_) {
+    const bool has_backlog = !environment_.active_calls.empty();
+    const bool has_slept = !has_backlog && pacer.sleep_until_next_iteration();
+    if (!has_backlog && !has_slept) wait_for_input();
+    const Time start = environment_.now = read_monotonic_clock();
+    const bool has_events = poll_events();
+    // Sends go first, so that the workers can start on them while this thread writes answers.
+    environment_.dispatcher.submit_batches();
+    const bool has_answers = environment_.dispatcher.deliver_answers(environment_.now);
+    flush_calls();
+    environment_.dispatcher.submit_batches();
+    if (has_events || has_answers || !has_slept) pacer.record_iteration(start);
+  }
+}
+
+void FrontendThread::wait_for_input() {
+  const bool is_armed = !is_alarm_pending_ && answer_queue_.arm_wakeup([this] {
+    wakeup_alarm_.Set(&environment_.queue, get_past_deadline(), &wakeup_alarm_);
+  });
+  if (!is_armed && !is_alarm_pending_) return;
+  void* tag = nullptr;
+  bool is_ok = false;
+  const auto result =
+      environment_.queue.AsyncNext(&tag, &is_ok, gpr_time_from_micros(kTickInterval.count(), GPR_TIMESPAN));
+  if (is_armed) is_alarm_pending_ = answer_queue_.disarm_wakeup();
+  if (result == grpc::CompletionQueue::GOT_EVENT) handle_event(tag, is_ok);
+}
+
+bool FrontendThread::poll_events() {
+  const Time deadline = environment_.now + environment_.limits.iteration_period;
+  bool has_events = false;
+  for (int empty_poll_count = 0; empty_poll_count < kMaxEmptyPollCount;) {
+    void* tag = nullptr;
+    bool is_ok = false;
+    if (environment_.queue.AsyncNext(&tag, &is_ok, get_past_deadline()) != grpc::CompletionQueue::GOT_EVENT) {
+      ++empty_poll_count;
+      continue;
+    }
+    handle_event(tag, is_ok);
+    has_events = true;
+    empty_poll_count = 0;
+    if (environment_.now >= deadline) break;
+  }
+  return has_events;
+}
+
+void FrontendThread::handle_event(void* tag, bool is_ok) {
+  environment_.now = read_monotonic_clock();
+  if (tag == &wakeup_alarm_) {
+    is_alarm_pending_ = false;
+    return;
+  }
+  const auto [call, event] = *static_cast<CallTag*>(tag);
+  call->complete_operation(event, is_ok);
+}
+
+void FrontendThread::flush_calls() {
+  const NodeState state = environment_.runtime.get_state();
+  if (environment_.now >= next_tick_ || state != last_state_) {
+    next_tick_ = environment_.now + kTickInterval;
+    last_state_ = state;
+    for (const auto& [call, owner] : environment_.calls) call->activate();
+  }
+  flushed_calls_.swap(environment_.active_calls);
+  for (Call* call : flushed_calls_) {
+    if (!call->flush()) environment_.calls.erase(call);
+  }
+  flushed_calls_.clear();
+}
+
+}  // namespace tideline

@@ -1,0 +1,47 @@
+// Counts the sends of a client or a thread that await their final answer, against an InFlightLimit.
+#pragma once
+
+#include <cstddef>
+
+#include "server/server_limits.h"
+
+namespace tideline {
+
+// A small request can have megabytes of results. So a send with results also counts with the moving average
+// of the recent result sizes.
+class SendWindow {
+ public:
+  explicit SendWindow(InFlightLimit limit, size_t initial_result_bytes = 0)
+      : limit_(limit), mean_result_bytes_(initial_result_bytes) {}
+
+  void add_send(size_t request_bytes, bool has_results) {
+    ++send_count_;
+    request_bytes_ += request_bytes;
+    result_send_count_ += has_results;
+  }
+  void remove_send(size_t request_bytes, bool has_results) {
+    --send_count_;
+    request_bytes_ -= request_bytes;
+    result_send_count_ -= has_results;
+  }
+  void record_result_size(size_t result_bytes) {
+    mean_result_bytes_ = (mean_result_bytes_ * (kAverageLength - 1) + result_bytes) / kAverageLength;
+  }
+
+  // A window that is not full admits one more send of any size.
+  bool is_full() const {
+    return send_count_ >= limit_.send_count ||
+           request_bytes_ + result_send_count_ * mean_result_bytes_ >= limit_.bytes;
+  }
+
+ private:
+  static constexpr size_t kAverageLength = 16;
+
+  InFlightLimit limit_;
+  size_t send_count_ = 0;
+  size_t request_bytes_ = 0;
+  size_t result_send_count_ = 0;
+  size_t mean_result_bytes_;
+};
+
+}  // namespace tideline

@@ -1,0 +1,195 @@
+#include "server/frontend/stream_call.h"
+
+#include <google/protobuf/wire_format_lite.h>
+
+#include <deque>
+
+namespace tideline {
+namespace {
+
+// Bounds the time that one stream takes from the others in an iteration.
+constexpr size_t kMaxDispatchCount = 1024;
+// An AnswerBatch exceeds this only if it has a single answer, so that most fit gRPC's default receive limit.
+constexpr size_t kMaxAnswerBatchBytes = size_t{1} << 20;
+// Until a stream has seen results, it expects large ones.
+constexpr size_t kInitialResultBytes = size_t{256} << 10;
+
+// A queue of serialized AnswerBatch messages, which grow by one answer at a time.
+class AnswerBuffer {
+ public:
+  void append_answer(const v1::Answer& answer) {
+    using google::protobuf::internal::WireFormatLite;
+    const size_t answer_size = answer.ByteSizeLong();
+    const size_t field_size = 1 + WireFormatLite::LengthDelimitedSize(answer_size);
+    if (messages_.empty() || messages_.back().size() + field_size > kMaxAnswerBatchBytes)
+      messages_.emplace_back();
+    std::string& message = messages_.back();
+    message.resize(message.size() + field_size);
+    auto* cursor = reinterpret_cast<uint8_t*>(message.data() + message.size() - field_size);
+    cursor = WireFormatLite::WriteTagToArray(v1::AnswerBatch::kAnswersFieldNumber,
+                                             WireFormatLite::WIRETYPE_LENGTH_DELIMITED, cursor);
+    answer.SerializeWithCachedSizesToArray(WireFormatLite::WriteUInt32NoTagToArray(answer_size, cursor));
+    byte_count_ += field_size;
+  }
+
+  std::string pop_message() {
+    std::string message = std::move(messages_.front());
+    messages_.pop_front();
+    byte_count_ -= message.size();
+    return message;
+  }
+
+  size_t get_byte_count() const { return byte_count_; }
+
+ private:
+  std::deque<std::string> messages_;
+  size_t byte_count_ = 0;
+};
+
+class StreamCall final : public Call, private AnswerSink {
+ public:
+  explicit StreamCall(CallEnvironment& environment)
+      : Call(environment),
+        stream_(&context_),
+        window_(environment.limits.stream_in_flight, kInitialResultBytes) {
+    environment.services.api.RequestExecuteStream(&context_, &stream_, &environment.queue, &environment.queue,
+                                                  begin_operation(CallEvent::kAccepted));
+  }
+
+ private:
+  enum class State : uint8_t {
+    kAccepting,
+    kOpen,
+    // It reads no more batches. It finishes with `final_status_` once every answer is written.
+    kClosing,
+    // It has finished, or the client is gone. Answers are discarded.
+    kClosed,
+  };
+
+  void handle_event(CallEvent event, bool is_ok) override {
+    if (event == CallEvent::kAccepted && is_ok) open_stream();
+    if (event == CallEvent::kRead) receive_batch(is_ok);
+    if (event == CallEvent::kWritten) writing_bytes_ = 0;
+    if (event == CallEvent::kWritten && !is_ok) {
+      state_ = State::kClosed;
+      answers_ = {};
+      release_batch();
+    }
+    // Reading at once lets a client with small batches deliver many of them in one iteration.
+    consume_input();
+  }
+
+  void start_operations() override {
+    if (state_ == State::kOpen && environment_.runtime.get_state() != NodeState::kServing) {
+      begin_closing(check_transaction_access());
+    }
+    consume_input();
+    if (writing_bytes_ == 0 && answers_.get_byte_count() > 0) {
+      std::string message = answers_.pop_message();
+      writing_bytes_ = message.size();
+      stream_.Write(make_byte_buffer(std::move(message)), begin_operation(CallEvent::kWritten));
+    }
+    const bool is_idle = transactions_.empty() && pending_send_count_ == 0 && writing_bytes_ == 0;
+    if (state_ == State::kClosing && is_idle) {
+      state_ = State::kClosed;
+      stream_.Finish(final_status_, begin_operation(CallEvent::kFinished));
+    }
+    update_buffered_bytes();
+  }
+
+  void open_stream() {
+    accept_stream_calls(environment_);
+    state_ = State::kOpen;
+    grpc::Status status = check_transaction_access();
+    if (status.ok()) status = register_stream();
+    if (!status.ok()) return begin_closing(status);
+    // Tells the client that the node has accepted the stream.
+    writing_bytes_ = 1;
+    stream_.SendInitialMetadata(begin_operation(CallEvent::kWritten));
+  }
+
+  void begin_closing(grpc::Status status) {
+    state_ = State::kClosing;
+    final_status_ = std::move(status);
+  }
+
+  void receive_batch(bool is_ok) {
+    is_reading_ = false;
+    if (state_ != State::kOpen) return;
+    if (!is_ok) return begin_closing(grpc::Status::OK);
+    batch_ = take_slice(read_buffer_);
+    if (const absl::Status status = split_batch(view_slice(batch_), transactions_); !status.ok()) {
+      release_batch();
+      begin_closing(make_grpc_status(status));
+    }
+  }
+
+  void release_batch() {
+    transactions_.clear();
+    next_transaction_ = 0;
+    batch_ = {};
+  }
+
+  bool should_pause() const {
+    return window_.is_full() || get_unsent_bytes() >= environment_.limits.stream_pause_bytes;
+  }
+
+  // Dispatches transactions of the current batch, and reads the next batch when none is left.
+  void consume_input() {
+    Dispatcher& dispatcher = environment_.dispatcher;
+    const size_t last_transaction = next_transaction_ + kMaxDispatchCount;
+    for (; next_transaction_ < transactions_.size(); ++next_transaction_) {
+      if (next_transaction_ == last_transaction) return activate();
+      // A node that is short of buffers cannot hold the batch, and refuses what exceeds the window.
+      if (should_pause() && !dispatcher.is_short_of_buffers()) return;
+      ++pending_send_count_;
+      add_reference();
+      dispatcher.dispatch_transaction(transactions_[next_transaction_], *this, environment_.now);
+    }
+    release_batch();
+    if (state_ != State::kOpen || is_reading_ || should_pause()) return;
+    is_reading_ = true;
+    stream_.Read(&read_buffer_, begin_operation(CallEvent::kRead));
+  }
+
+  void update_buffered_bytes() { set_buffered_bytes(get_unsent_bytes() + batch_.size()); }
+
+  SendWindow& get_window() override { return window_; }
+  bool accepts_provisional_answers() const override { return true; }
+  size_t get_unsent_bytes() const override { return answers_.get_byte_count() + writing_bytes_; }
+
+  void write_answer(const v1::Answer& answer) override {
+    if (!answer.provisional()) {
+      --pending_send_count_;
+      remove_reference();
+    }
+    if (state_ != State::kClosed) answers_.append_answer(answer);
+    update_buffered_bytes();
+    activate();
+  }
+
+  grpc::ServerAsyncReaderWriter<grpc::ByteBuffer, grpc::ByteBuffer> stream_;
+  State state_ = State::kAccepting;
+  grpc::Status final_status_;
+
+  bool is_reading_ = false;
+  grpc::ByteBuffer read_buffer_;
+  grpc::Slice batch_;
+  // They point into batch_.
+  std::vector<std::string_view> transactions_;
+  size_t next_transaction_ = 0;
+  SendWindow window_;
+  size_t pending_send_count_ = 0;
+
+  AnswerBuffer answers_;
+  // The size of the write in progress, or 0.
+  size_t writing_bytes_ = 0;
+};
+
+}  // namespace
+
+void accept_stream_calls(CallEnvironment& environment) {
+  environment.add_call(std::make_unique<StreamCall>(environment));
+}
+
+}  // namespace tideline

@@ -1,0 +1,108 @@
+#include "server/frontend/unary_call.h"
+
+#include "server/frontend/authorization.h"
+#include "server/frontend/health.h"
+#include "server/monitoring/node_status.h"
+
+namespace tideline {
+namespace {
+
+enum class UnaryMethod : uint8_t { kExecute, kLookUp, kDescribe, kCheckHealth };
+
+class UnaryCall final : public Call, private AnswerSink {
+ public:
+  UnaryCall(CallEnvironment& environment, UnaryMethod method)
+      : Call(environment), method_(method), responder_(&context_) {
+    FrontendServices& services = environment.services;
+    grpc::ServerCompletionQueue* const queue = &environment.queue;
+    void* const tag = begin_operation(CallEvent::kAccepted);
+    switch (method) {
+      case UnaryMethod::kExecute:
+        services.api.RequestExecute(&context_, &request_, &responder_, queue, queue, tag);
+        break;
+      case UnaryMethod::kLookUp:
+        services.api.RequestLookUp(&context_, &request_, &responder_, queue, queue, tag);
+        break;
+      case UnaryMethod::kDescribe:
+        services.api.RequestDescribe(&context_, &request_, &responder_, queue, queue, tag);
+        break;
+      case UnaryMethod::kCheckHealth:
+        services.health.RequestCheck(&context_, &request_, &responder_, queue, queue, tag);
+        break;
+    }
+  }
+
+ private:
+  void handle_event(CallEvent event, bool is_ok) override {
+    if (event != CallEvent::kAccepted || !is_ok) return;
+    environment_.add_call(std::make_unique<UnaryCall>(environment_, method_));
+    const grpc::Slice request = take_slice(request_);
+    const grpc::Status status = serve_request(view_slice(request));
+    if (!status.ok()) responder_.FinishWithError(status, begin_operation(CallEvent::kFinished));
+  }
+
+  // Returns OK if the call has a response, or will get one.
+  grpc::Status serve_request(std::string_view request) {
+    if (method_ == UnaryMethod::kCheckHealth) return check_health(request);
+    if (method_ == UnaryMethod::kDescribe) return describe();
+    if (grpc::Status status = check_transaction_access(); !status.ok()) return status;
+    add_reference();
+    Dispatcher& dispatcher = environment_.dispatcher;
+    if (method_ == UnaryMethod::kExecute) {
+      dispatcher.dispatch_transaction(request, *this, environment_.now);
+    } else if (const absl::StatusOr<std::string> transaction = convert_look_up_request(request);
+               transaction.ok()) {
+      dispatcher.dispatch_transaction(*transaction, *this, environment_.now);
+    } else {
+      dispatcher.answer_invalid(0, transaction.status(), *this);
+    }
+    return grpc::Status::OK;
+  }
+
+  grpc::Status describe() {
+    const NodeRuntime& runtime = environment_.runtime;
+    grpc::Status status = check_caller_role(runtime.get_config(), context_, CertificateRole::kClient);
+    if (status.ok()) send_response(describe_cluster(runtime));
+    return status;
+  }
+
+  grpc::Status check_health(std::string_view request) {
+    const HealthResponse response = get_health(environment_.runtime, request);
+    if (response.status() == HealthResponse::SERVICE_UNKNOWN) {
+      return {grpc::StatusCode::NOT_FOUND, "the node has no service with the requested name"};
+    }
+    send_response(response);
+    return grpc::Status::OK;
+  }
+
+  void send_response(const google::protobuf::Message& response) {
+    std::string bytes = response.SerializeAsString();
+    set_buffered_bytes(bytes.size());
+    responder_.Finish(make_byte_buffer(std::move(bytes)), grpc::Status::OK,
+                      begin_operation(CallEvent::kFinished));
+  }
+
+  SendWindow& get_window() override { return environment_.unary_window; }
+  bool accepts_provisional_answers() const override { return false; }
+  size_t get_unsent_bytes() const override { return 0; }
+
+  void write_answer(const v1::Answer& answer) override {
+    remove_reference();
+    send_response(answer);
+  }
+
+  const UnaryMethod method_;
+  grpc::ByteBuffer request_;
+  grpc::ServerAsyncResponseWriter<grpc::ByteBuffer> responder_;
+};
+
+}  // namespace
+
+void accept_unary_calls(CallEnvironment& environment) {
+  for (const UnaryMethod method :
+       {UnaryMethod::kExecute, UnaryMethod::kLookUp, UnaryMethod::kDescribe, UnaryMethod::kCheckHealth}) {
+    environment.add_call(std::make_unique<UnaryCall>(environment, method));
+  }
+}
+
+}  // namespace tideline

@@ -1,0 +1,195 @@
+#include "server/monitoring/metrics.h"
+
+#include <fmt/core.h>
+#include <prometheus/metric_family.h>
+
+#include <functional>
+#include <limits>
+
+#include "server/monitoring/node_status.h"
+
+namespace tideline {
+namespace {
+
+using prometheus::ClientMetric;
+using prometheus::MetricFamily;
+using prometheus::MetricType;
+
+constexpr double kMicrosecond = 1e-6;
+
+// Builds metric families. Names get the prefix "tideline_", and one that ends in "_total" is a counter.
+class MetricList {
+ public:
+  void add_value(std::string_view name, std::string_view help, auto value) {
+    add_family(name, help);
+    add_sample({}, static_cast<double>(value));
+  }
+
+  // Adds one sample for each of `items`, with the label that `get_label` returns.
+  void add_series(std::string_view name, std::string_view help, const auto& items, auto get_label,
+                  auto get_value, double unit = 1) {
+    add_family(name, help);
+    for (const auto& item : items) {
+      add_sample({get_label(item)}, static_cast<double>(std::invoke(get_value, item)) * unit);
+    }
+  }
+
+  void add_histogram(std::string_view name, std::string_view help,
+                     std::span<const FrontendStatistics> frontends,
+                     LatencyHistogram FrontendStatistics::*member) {
+    add_family(name, help).type = MetricType::Histogram;
+    ClientMetric::Histogram& histogram = families_.back().metric.emplace_back().histogram;
+    for (size_t bucket = 0; bucket < LatencyHistogram::kBucketCount; ++bucket) {
+      for (const FrontendStatistics& frontend : frontends) {
+        histogram.sample_count += (frontend.*member).buckets[bucket].get();
+      }
+      const std::chrono::duration<double> bound = LatencyHistogram::get_upper_bound(bucket);
+      histogram.bucket.push_back({histogram.sample_count, bound.count()});
+    }
+    histogram.bucket.back().upper_bound = std::numeric_limits<double>::infinity();
+    for (const FrontendStatistics& frontend : frontends) {
+      histogram.sample_sum += static_cast<double>((frontend.*member).total_microseconds.get()) * kMicrosecond;
+    }
+  }
+
+  std::vector<MetricFamily> take_families() { return std::move(families_); }
+
+ private:
+  MetricFamily& add_family(std::string_view name, std::string_view help) {
+    const MetricType type = name.ends_with("_total") ? MetricType::Counter : MetricType::Gauge;
+    return families_.emplace_back(MetricFamily{fmt::format("tideline_{}", name), std::string(help), type});
+  }
+
+  void add_sample(std::vector<ClientMetric::Label> labels, double value) {
+    ClientMetric& sample = families_.back().metric.emplace_back();
+    sample.label = std::move(labels);
+    sample.counter.value = sample.gauge.value = value;
+  }
+
+  std::vector<MetricFamily> families_;
+};
+
+void add_node_metrics(const v1::NodeStatus& status, MetricList& list) {
+#define TIDELINE_ADD_COUNTER(name, description) \
+  list.add_value(#name "_total", description, status.counters().at(#name));
+  TIDELINE_COUNTERS(TIDELINE_ADD_COUNTER)
+  TIDELINE_FRONTEND_COUNTERS(TIDELINE_ADD_COUNTER)
+#undef TIDELINE_ADD_COUNTER
+  list.add_value("pending_sends", "Sends that await their final answer", status.pending_send_count());
+  list.add_value("resident_memory_bytes", "Resident memory of the process", status.resident_memory_bytes());
+  list.add_value("disk_used_bytes", "Size of the data directory", status.disk_used_bytes());
+  list.add_value("disk_available_bytes", "Free space for the data directory", status.disk_available_bytes());
+  list.add_value("cpu_seconds_total", "User and system time of the process",
+                 static_cast<double>(status.cpu_time_us()) * kMicrosecond);
+}
+
+void add_shard_metrics(const v1::NodeStatus& status, MetricList& list) {
+  using Replica = v1::ReplicaStatus;
+  const auto get_label = [](const auto& item) {
+    return ClientMetric::Label{"shard", std::to_string(item.shard())};
+  };
+  const auto add_replicas = [&](std::string_view name, std::string_view help, auto get_value,
+                                double unit = 1) {
+    list.add_series(name, help, status.replicas(), get_label, get_value, unit);
+  };
+  add_replicas("replica_is_leader", "1 if this node leads the shard",
+               [](const Replica& replica) { return replica.role() == Replica::LEADER; });
+  add_replicas("replica_is_recovering", "1 while the replica is being rebuilt", &Replica::is_recovering);
+  add_replicas("replica_term", "Current term", &Replica::term);
+  add_replicas("replica_last_index", "Last epoch in the log", &Replica::last_index);
+  add_replicas("replica_applied_index", "Last epoch applied to the store", &Replica::applied_index);
+  add_replicas("replication_lag_seconds",
+               "Age of the oldest epoch that this leader sealed and that is not durable",
+               &Replica::replication_lag_us, kMicrosecond);
+  add_replicas("unconfirmed_writes", "Speculative writes on this leader", &Replica::unconfirmed_write_count);
+  add_replicas("undecided_prepares", "Prepares that await a decision", &Replica::undecided_prepare_count);
+  add_replicas("waiting_pieces", "Pieces that wait on this leader", &Replica::waiting_piece_count);
+
+  list.add_series("shard_has_leader", "1 if this node knows a leader of the shard", status.shards(),
+                  get_label, [](const v1::ShardView& view) { return !view.leader().empty(); });
+  list.add_series("shard_waiters", "Sends and writes on this node that wait for the shard", status.shards(),
+                  get_label, &v1::ShardView::waiter_count);
+  list.add_series("shard_stalled_seconds",
+                  "Time that something has waited without the shard's watermark advancing", status.shards(),
+                  get_label, &v1::ShardView::stalled_for_us, kMicrosecond);
+}
+
+void add_peer_metrics(const NodeRuntime& runtime, MetricList& list) {
+  using Peer = std::pair<std::string, PeerStatistics>;
+  const std::vector<PeerStatistics> statistics = runtime.get_peer_exchange().get_statistics();
+  std::vector<Peer> peers;
+  for (size_t node = 0; node < statistics.size(); ++node) {
+    if (node != runtime.get_options().node)
+      peers.emplace_back(runtime.get_config().nodes[node].name, statistics[node]);
+  }
+  const auto get_label = [](const Peer& peer) { return ClientMetric::Label{"peer", peer.first}; };
+  const auto add_peers = [&](std::string_view name, std::string_view help, auto member) {
+    list.add_series(name, help, peers, get_label, [&](const Peer& peer) { return peer.second.*member; });
+  };
+  add_peers("peer_is_connected", "1 if the peer acknowledges datagrams", &PeerStatistics::is_connected);
+  add_peers("peer_sent_bytes_total", "Datagram bytes sent", &PeerStatistics::sent_bytes);
+  add_peers("peer_received_bytes_total", "Datagram bytes received", &PeerStatistics::received_bytes);
+  add_peers("peer_retransmitted_bytes_total", "Bytes sent again", &PeerStatistics::retransmitted_bytes);
+  add_peers("peer_dropped_frames_total", "Frames discarded unacknowledged", &PeerStatistics::dropped_frames);
+  add_peers("peer_refused_handshakes_total", "Handshakes refused", &PeerStatistics::refused_handshakes);
+  add_peers("peer_queued_bytes", "Bytes that the peer has not acknowledged", &PeerStatistics::queued_bytes);
+  list.add_series(
+      "peer_round_trip_seconds", "Round trip to the peer", peers, get_label,
+      [](const Peer& peer) { return peer.second.round_trip.count(); }, kMicrosecond);
+}
+
+void add_frontend_metrics(std::span<const FrontendStatistics> frontends, MetricList& list) {
+  uint64_t buffered_bytes = 0;
+  for (const FrontendStatistics& frontend : frontends) buffered_bytes += frontend.buffered_bytes.get();
+  list.add_value("client_buffer_bytes", "Unsent answers, and requests of paused streams", buffered_bytes);
+  list.add_histogram("provisional_latency_seconds",
+                     "Time from the arrival of a send to its provisional answer", frontends,
+                     &FrontendStatistics::provisional_latency);
+  list.add_histogram("final_latency_seconds", "Time from the arrival of a send to its final answer",
+                     frontends, &FrontendStatistics::final_latency);
+}
+
+class NodeCollector final : public prometheus::Collectable {
+ public:
+  NodeCollector(NodeRuntime& runtime, std::span<const FrontendStatistics> frontends)
+      : runtime_(runtime), frontends_(frontends) {}
+
+  std::vector<MetricFamily> Collect() const override {
+    MetricList list;
+    const absl::StatusOr<v1::NodeStatus> status = collect_node_status(runtime_, frontends_);
+    list.add_value("is_serving", "1 if the node accepts transactions and its workers respond",
+                   status.ok() && status->state() == v1::NodeStatus::SERVING);
+    if (status.ok()) {
+      add_node_metrics(*status, list);
+      add_shard_metrics(*status, list);
+    }
+    add_peer_metrics(runtime_, list);
+    add_frontend_metrics(frontends_, list);
+    for (const StorageStatistic& statistic : runtime_.get_storage().get_statistics()) {
+      list.add_value(statistic.name, statistic.description, statistic.value);
+    }
+    return list.take_families();
+  }
+
+ private:
+  NodeRuntime& runtime_;
+  std::span<const FrontendStatistics> frontends_;
+};
+
+}  // namespace
+
+MetricsEndpoint::MetricsEndpoint(NodeRuntime& runtime, std::span<const FrontendStatistics> frontends)
+    : collector_(std::make_shared<NodeCollector>(runtime, frontends)) {}
+
+absl::Status MetricsEndpoint::start(const Address& address) {
+  try {
+    exposer_ = std::make_unique<prometheus::Exposer>(address.to_string());
+  } catch (const std::exception&) {
+    return absl::UnavailableError(fmt::format(
+        "cannot listen on the metrics address {}: it is in use or not local", address.to_string()));
+  }
+  exposer_->RegisterCollectable(collector_);
+  return absl::OkStatus();
+}
+
+}  // namespace tideline

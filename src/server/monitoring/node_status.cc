@@ -1,0 +1,174 @@
+#include "server/monitoring/node_status.h"
+
+#include <sys/resource.h>
+#include <unistd.h>
+
+#include <algorithm>
+#include <fstream>
+
+namespace tideline {
+namespace {
+
+namespace fs = std::filesystem;
+
+v1::NodeStatus::State convert_state(NodeState state) {
+  if (state == NodeState::kStarting) return v1::NodeStatus::STARTING;
+  return state == NodeState::kServing ? v1::NodeStatus::SERVING : v1::NodeStatus::STOPPING;
+}
+
+void convert_replica(const ReplicaStatus& source, v1::ReplicaStatus& target) {
+  static_assert(v1::ReplicaStatus::LEADER == static_cast<int>(Role::kLeader) + 1);
+  target.set_shard(source.shard);
+  target.set_role(static_cast<v1::ReplicaStatus::Role>(static_cast<int>(source.role) + 1));
+  target.set_term(source.term);
+  target.set_is_recovering(source.is_recovering);
+  target.set_is_receiving_snapshot(source.is_receiving_snapshot);
+  target.set_last_index(source.last_index);
+  target.set_applied_index(source.applied_index);
+  target.set_replication_lag_us(source.replication_lag.count());
+  target.set_is_lagging(source.is_lagging);
+  target.set_unconfirmed_write_count(source.unconfirmed_write_count);
+  target.set_undecided_prepare_count(source.undecided_prepare_count);
+  target.set_retained_commit_count(source.retained_commit_count);
+  target.set_waiting_piece_count(source.waiting_piece_count);
+  target.set_open_record_count(source.open_record_count);
+  target.set_epoch_bytes(source.epoch_bytes);
+  target.set_digest_index(source.digest_index);
+  target.set_digest(source.digest);
+}
+
+void add_counters(std::span<const WorkerStatus> workers, std::span<const FrontendStatistics> frontends,
+                  v1::NodeStatus& status) {
+  auto& counters = *status.mutable_counters();
+#define TIDELINE_ADD_COUNTER(name, description) \
+  counters[#name] = 0;                          \
+  for (const WorkerStatus& worker : workers) counters[#name] += worker.counters.name;
+  TIDELINE_COUNTERS(TIDELINE_ADD_COUNTER)
+#undef TIDELINE_ADD_COUNTER
+#define TIDELINE_ADD_COUNTER(name, description) \
+  for (const FrontendStatistics& frontend : frontends) counters[#name] += frontend.name.get();
+  TIDELINE_FRONTEND_COUNTERS(TIDELINE_ADD_COUNTER)
+#undef TIDELINE_ADD_COUNTER
+}
+
+void add_replicas(std::span<const WorkerStatus> workers, v1::NodeStatus& status) {
+  std::vector<ReplicaStatus> replicas;
+  for (const WorkerStatus& worker : workers) {
+    status.set_pending_send_count(status.pending_send_count() + worker.pending_send_count);
+    replicas.insert(replicas.end(), worker.replicas.begin(), worker.replicas.end());
+  }
+  std::ranges::sort(replicas, {}, &ReplicaStatus::shard);
+  for (const ReplicaStatus& replica : replicas) convert_replica(replica, *status.add_replicas());
+}
+
+// The worker that a shard is assigned to names its leader, and every worker can have waiters.
+void add_shard_views(const NodeRuntime& runtime, std::span<const WorkerStatus> workers,
+                     v1::NodeStatus& status) {
+  const Topology& topology = runtime.get_topology();
+  for (size_t shard = 0; shard < topology.shards.size() && !workers.empty(); ++shard) {
+    const ShardView& source = workers[runtime.get_worker_index(static_cast<ShardId>(shard))].shards[shard];
+    v1::ShardView& view = *status.add_shards();
+    view.set_shard(static_cast<uint32_t>(shard));
+    if (source.leader != kNoNode) view.set_leader(topology.nodes[source.leader].name);
+    view.set_term(source.term);
+    view.set_durable_index(source.durable_index);
+    for (const WorkerStatus& worker : workers) {
+      view.set_waiter_count(view.waiter_count() + worker.shards[shard].waiter_count);
+      view.set_stalled_for_us(
+          std::max<uint64_t>(view.stalled_for_us(), worker.shards[shard].stalled_for.count()));
+    }
+  }
+}
+
+void add_links(const NodeRuntime& runtime, v1::NodeStatus& status) {
+  const Topology& topology = runtime.get_topology();
+  const std::vector<LinkState> links = runtime.get_peer_exchange().get_links();
+  for (size_t node = 0; node < links.size(); ++node) {
+    if (node == runtime.get_options().node) continue;
+    v1::LinkStatus& link = *status.add_links();
+    link.set_node_name(topology.nodes[node].name);
+    link.set_is_connected(links[node].is_connected);
+    link.set_round_trip_us(links[node].round_trip.count());
+  }
+  if (status.state() != v1::NodeStatus::STARTING) return;
+  for (const SiteId site : runtime.get_peer_exchange().get_missing_witness_sites()) {
+    status.add_missing_witness_sites(topology.sites[site].name);
+  }
+}
+
+// Skips the files that the storage deletes during the traversal.
+uint64_t measure_directory_size(const fs::path& directory) {
+  uint64_t total_bytes = 0;
+  std::error_code traversal_error;
+  for (fs::recursive_directory_iterator entry(directory, traversal_error); entry != end(entry);
+       entry.increment(traversal_error)) {
+    std::error_code size_error;
+    const uintmax_t size = entry->file_size(size_error);
+    if (!size_error) total_bytes += size;
+  }
+  return total_bytes;
+}
+
+void add_resource_usage(const fs::path& data_directory, v1::NodeStatus& status) {
+  uint64_t virtual_pages = 0;
+  uint64_t resident_pages = 0;
+  std::ifstream("/proc/self/statm") >> virtual_pages >> resident_pages;
+  status.set_resident_memory_bytes(resident_pages * sysconf(_SC_PAGESIZE));
+
+  rusage usage{};
+  getrusage(RUSAGE_SELF, &usage);
+  status.set_cpu_time_us((usage.ru_utime.tv_sec + usage.ru_stime.tv_sec) * 1'000'000 +
+                         usage.ru_utime.tv_usec + usage.ru_stime.tv_usec);
+
+  status.set_disk_used_bytes(measure_directory_size(data_directory));
+  std::error_code error;
+  const fs::space_info space = fs::space(data_directory, error);
+  if (!error) status.set_disk_available_bytes(space.available);
+}
+
+}  // namespace
+
+v1::ClusterDescription describe_cluster(const NodeRuntime& runtime) {
+  const ClusterConfig& config = runtime.get_config();
+  v1::ClusterDescription description;
+  description.set_cluster_id(config.cluster_id);
+  description.set_node_name(runtime.get_node_config().name);
+  description.set_version(TIDELINE_VERSION);
+  for (const SiteConfig& site : config.sites) description.add_sites(site.name);
+  for (const NodeConfig& node : config.nodes) {
+    v1::ClusterDescription::Node& target = *description.add_nodes();
+    target.set_name(node.name);
+    target.set_site(config.sites[node.site].name);
+    target.set_client_address(node.client.advertised.to_string());
+  }
+  for (const Topology::Shard& shard : runtime.get_topology().shards) {
+    v1::ClusterDescription::Shard& target = *description.add_shards();
+    for (const NodeId node : shard.replicas) target.add_replicas(config.nodes[node].name);
+  }
+  return description;
+}
+
+absl::StatusOr<v1::NodeStatus> collect_node_status(NodeRuntime& runtime,
+                                                   std::span<const FrontendStatistics> frontends) {
+  const NodeConfig& node = runtime.get_node_config();
+  v1::NodeStatus status;
+  status.set_cluster_id(runtime.get_config().cluster_id);
+  status.set_node_name(node.name);
+  status.set_site(runtime.get_config().sites[node.site].name);
+  status.set_version(TIDELINE_VERSION);
+  status.set_state(convert_state(runtime.get_state()));
+  status.set_start_count(runtime.get_start_count());
+  status.set_uptime_us(runtime.get_uptime().count());
+  status.set_worker_count(static_cast<uint32_t>(runtime.get_worker_count()));
+
+  const absl::StatusOr<std::vector<WorkerStatus>> workers = runtime.collect_worker_statuses();
+  if (!workers.ok()) return workers.status();
+  add_counters(*workers, frontends, status);
+  add_replicas(*workers, status);
+  add_shard_views(runtime, *workers, status);
+  add_links(runtime, status);
+  add_resource_usage(node.data_directory, status);
+  return status;
+}
+
+}  // namespace tideline

@@ -1,0 +1,48 @@
+// The answers that wait for one front-end thread.
+#pragma once
+
+#include <functional>
+#include <mutex>
+#include <string>
+#include <utility>
+#include <vector>
+
+namespace tideline {
+
+// A batch is a concatenation of encoded (SendHeader::slot, Answer) pairs. All methods are thread-safe.
+class AnswerQueue {
+ public:
+  // An empty batch only wakes the consumer.
+  void push(std::string batch) {
+    const std::lock_guard lock(mutex_);
+    batches_.push_back(std::move(batch));
+    if (wake_consumer_) std::exchange(wake_consumer_, nullptr)();
+  }
+
+  // Moves all batches to `batches`, which is empty.
+  void pop_all(std::vector<std::string>& batches) {
+    const std::lock_guard lock(mutex_);
+    batches.swap(batches_);
+  }
+
+  // Makes the next push call `wake_consumer`. Does nothing and returns false if the queue is not empty.
+  bool arm_wakeup(std::function<void()> wake_consumer) {
+    const std::lock_guard lock(mutex_);
+    if (!batches_.empty()) return false;
+    wake_consumer_ = std::move(wake_consumer);
+    return true;
+  }
+
+  // Follows a successful arm_wakeup. Returns true if `wake_consumer` has been called.
+  bool disarm_wakeup() {
+    const std::lock_guard lock(mutex_);
+    return std::exchange(wake_consumer_, nullptr) == nullptr;
+  }
+
+ private:
+  std::mutex mutex_;
+  std::vector<std::string> batches_;
+  std::function<void()> wake_consumer_;
+};
+
+}  // namespace tideline

@@ -1,0 +1,201 @@
+#include "server/runtime/node_runtime.h"
+
+#include <fmt/core.h>
+
+#include <algorithm>
+#include <future>
+#include <random>
+
+#include "base/hash.h"
+#include "net/certificates.h"
+#include "server/monitoring/logging.h"
+
+namespace tideline {
+namespace {
+
+constexpr Duration kStatusTimeout = std::chrono::seconds(5);
+constexpr Duration kDrainPollInterval = std::chrono::milliseconds(10);
+
+uint64_t generate_random_seed() {
+  std::random_device device;
+  return std::uniform_int_distribution<uint64_t>()(device);
+}
+
+// Covers what peers must agree on: node ids, the placement of replicas and the mapping of partitions.
+uint64_t compute_fingerprint(const Topology& topology) {
+  std::string bytes = encode(topology.nodes.size(), topology.shards.size());
+  for (const Topology::Node& node : topology.nodes) append_encoded(bytes, node.name, node.site);
+  for (const Topology::Shard& shard : topology.shards) {
+    for (const NodeId node : shard.replicas) append_encoded(bytes, node);
+  }
+  for (const Topology::Route& route : topology.routes) append_encoded(bytes, route.prefix, route.shards);
+  return hash_bytes(bytes);
+}
+
+TransportOptions make_transport_options(const ClusterConfig& config, const Topology& topology,
+                                        const ServerOptions& options) {
+  TransportOptions transport{.node = options.node,
+                             .listen_address = config.nodes[options.node].peer.listen.to_string(),
+                             .cluster_id = config.cluster_id,
+                             .topology_fingerprint = compute_fingerprint(topology),
+                             .tls = find_node_tls_files(config, options.node),
+                             .insecure = options.insecure};
+  for (size_t peer = 0; peer < config.nodes.size(); ++peer) {
+    const Address& address = config.get_peer_address(options.node, static_cast<NodeId>(peer));
+    transport.nodes.push_back({config.nodes[peer].name, address.to_string()});
+  }
+  return transport;
+}
+
+// Runs `query` on each worker's thread, and returns the results that are ready by `deadline`.
+template <typename Result>
+std::vector<Result> query_workers(std::span<const std::unique_ptr<WorkerThread>> workers, Time deadline,
+                                  const std::function<Result(const WorkerThread&, const Worker&)>& query) {
+  std::vector<std::future<Result>> futures;
+  for (const auto& thread : workers) {
+    auto promise = std::make_shared<std::promise<Result>>();
+    futures.push_back(promise->get_future());
+    thread->post_task([promise, query, thread = thread.get()](Worker& worker) {
+      promise->set_value(query(*thread, worker));
+    });
+  }
+  std::vector<Result> results;
+  for (std::future<Result>& future : futures) {
+    if (future.wait_until(deadline) == std::future_status::ready) results.push_back(future.get());
+  }
+  return results;
+}
+
+}  // namespace
+
+StorageLocation make_storage_location(const ClusterConfig& config, const Topology& topology, NodeId node) {
+  return {config.nodes[node].data_directory, config.cluster_id, &topology, node};
+}
+
+std::optional<TlsFiles> find_node_tls_files(const ClusterConfig& config, NodeId node) {
+  if (config.tls_directory.empty()) return std::nullopt;
+  return get_tls_files(config.tls_directory, {CertificateRole::kNode, config.nodes[node].name});
+}
+
+NodeRuntime::NodeRuntime(ClusterConfig config, ServerOptions options)
+    : config_(std::move(config)),
+      options_(std::move(options)),
+      topology_(config_.make_topology()),
+      shard_workers_(topology_.assign_workers(options_.node, get_node_config().resources.worker_threads)),
+      answer_queues_(get_node_config().resources.frontend_threads) {
+  WorkerOutputSink& sink = *this;
+  for (int index = 0; index < get_node_config().resources.worker_threads; ++index) {
+    workers_.push_back(std::make_unique<WorkerThread>(options_.limits, answer_queues_.size(), sink));
+  }
+}
+
+NodeRuntime::~NodeRuntime() {
+  if (exchange_ == nullptr) return;
+  drain_and_stop_workers();
+  exchange_->stop();
+}
+
+absl::Status NodeRuntime::start() {
+  const NodeResources& resources = get_node_config().resources;
+  auto storage = NodeStorage::open({
+      .location = make_storage_location(config_, topology_, options_.node),
+      .options = {.memory_budget_bytes = resources.memory_budget_bytes,
+                  .log_retention_bytes = resources.log_retention_bytes},
+      .worker_count = static_cast<uint16_t>(workers_.size()),
+      .wake_worker = [this](uint16_t worker_index) { workers_[worker_index]->wake(); },
+  });
+  if (!storage.ok()) return storage.status();
+  storage_ = *std::move(storage);
+
+  PeerListener& listener = *this;
+  exchange_ = std::make_unique<PeerExchange>(*storage_, listener, options_.limits.iteration_period);
+  const SessionConfig session_config{.topology = &topology_,
+                                     .node = options_.node,
+                                     .record = storage_->get_recovered_record(),
+                                     .log_sequence = storage_->get_recovered_sequence(),
+                                     .waived_sites = options_.waived_sites,
+                                     .random_seed = generate_random_seed()};
+  return exchange_->start(session_config, make_transport_options(config_, topology_, options_));
+}
+
+void NodeRuntime::drain_and_stop_workers() {
+  if (exchange_ == nullptr || state_ == NodeState::kStopped) return;
+  const bool was_serving = state_.exchange(NodeState::kDraining) == NodeState::kServing;
+  wake_frontends();
+  if (was_serving) {
+    for (const auto& thread : workers_) thread->post_task([](Worker& worker) { worker.begin_shutdown(); });
+    const bool is_drained = wait_until_drained(read_monotonic_clock() + options_.limits.drain_timeout);
+    log_event(is_drained ? "drained" : "drain timed out");
+  }
+  exchange_->stop_receiving();
+  for (const auto& thread : workers_) thread->stop();
+  state_ = NodeState::kStopped;
+  wake_frontends();
+}
+
+bool NodeRuntime::wait_until_drained(Time deadline) {
+  while (read_monotonic_clock() < deadline) {
+    std::this_thread::sleep_for(kDrainPollInterval);
+    const std::vector<bool> results =
+        query_workers<bool>(workers_, deadline, [](const WorkerThread& thread, const Worker& worker) {
+          return worker.is_drained() && thread.get_send_queue().is_empty();
+        });
+    if (std::ranges::count(results, true) == std::ssize(workers_)) return true;
+  }
+  return false;
+}
+
+absl::StatusOr<std::vector<WorkerStatus>> NodeRuntime::collect_worker_statuses() {
+  if (start_count_ == 0 || state_ == NodeState::kStopped) return std::vector<WorkerStatus>();
+  std::vector<WorkerStatus> statuses = query_workers<WorkerStatus>(
+      workers_, read_monotonic_clock() + kStatusTimeout,
+      [](const WorkerThread&, const Worker& worker) { return worker.get_status(); });
+  if (statuses.size() == workers_.size()) return statuses;
+  return absl::UnavailableError(
+      fmt::format("only {} of {} workers reported their status", statuses.size(), workers_.size()));
+}
+
+void NodeRuntime::wake_frontends() {
+  for (AnswerQueue& queue : answer_queues_) queue.push({});
+}
+
+void NodeRuntime::send_to_other_workers(uint16_t sender_index, SharedPacketBatch batch) {
+  for (size_t index = 0; index < workers_.size(); ++index) {
+    if (index != sender_index) workers_[index]->post_packets(batch);
+  }
+}
+
+void NodeRuntime::send_to_frontend(uint16_t frontend_index, std::string batch) {
+  answer_queues_[frontend_index].push(std::move(batch));
+}
+
+void NodeRuntime::start_workers(const NodeStart& start) {
+  for (size_t index = 0; index < workers_.size(); ++index) {
+    const WorkerConfig worker_config{.topology = &topology_,
+                                     .options = config_.protocol,
+                                     .node = options_.node,
+                                     .worker_index = static_cast<uint16_t>(index),
+                                     .worker_count = static_cast<uint16_t>(workers_.size()),
+                                     .start = start,
+                                     .random_seed = generate_random_seed()};
+    workers_[index]->start(worker_config, *storage_);
+  }
+  start_count_ = start.start_count;
+  NodeState expected = NodeState::kStarting;
+  if (!state_.compare_exchange_strong(expected, NodeState::kServing)) return;
+  log_event("serving", {{"start_count", start.start_count}, {"recovery_start", start.recovery_start}});
+  wake_frontends();
+}
+
+void NodeRuntime::update_links(std::span<const LinkState> links) {
+  for (const auto& thread : workers_) {
+    thread->post_task(
+        [links = std::vector(links.begin(), links.end())](Worker& worker) { worker.set_links(links); });
+  }
+}
+
+void NodeRuntime::deliver_packets(const SharedPacketBatch& batch) {
+  for (const auto& thread : workers_) thread->post_packets(batch);
+}
+
+}  // namespace tideline

@@ -1,0 +1,87 @@
+// Everything of a node below its gRPC API: the storage, the workers and the exchange with peers.
+#pragma once
+
+#include <absl/status/statusor.h>
+
+#include <atomic>
+#include <memory>
+#include <vector>
+
+#include "config/cluster_config.h"
+#include "server/runtime/answer_queue.h"
+#include "server/runtime/peer_exchange.h"
+#include "server/runtime/worker_thread.h"
+#include "server/server.h"
+
+namespace tideline {
+
+// A node passes through the states in this order, and may skip kServing.
+enum class NodeState : uint8_t {
+  kStarting,
+  kServing,
+  // The workers hand over their shards and answer the sends in flight.
+  kDraining,
+  // The workers have stopped, and every answer that they gave is in an AnswerQueue.
+  kStopped,
+};
+
+// All methods are thread-safe, except that only the owner calls `start` and `drain_and_stop_workers`.
+class NodeRuntime final : private WorkerOutputSink, private PeerListener {
+ public:
+  NodeRuntime(ClusterConfig config, ServerOptions options);
+  ~NodeRuntime() override;
+
+  // Recovers the data directory and starts to register with the witnesses.
+  absl::Status start();
+  void drain_and_stop_workers();
+
+  const ClusterConfig& get_config() const { return config_; }
+  const NodeConfig& get_node_config() const { return config_.nodes[options_.node]; }
+  const ServerOptions& get_options() const { return options_; }
+  const Topology& get_topology() const { return topology_; }
+  NodeState get_state() const { return state_.load(); }
+  // 0 until the node has left kStarting.
+  uint64_t get_start_count() const { return start_count_.load(); }
+  Duration get_uptime() const { return read_monotonic_clock() - start_time_; }
+  const NodeStorage& get_storage() const { return *storage_; }
+  const PeerExchange& get_peer_exchange() const { return *exchange_; }
+
+  size_t get_worker_count() const { return workers_.size(); }
+  uint16_t get_worker_index(ShardId shard) const { return shard_workers_[shard]; }
+  WorkerThread& get_worker(size_t worker_index) { return *workers_[worker_index]; }
+  AnswerQueue& get_answer_queue(size_t frontend_index) { return answer_queues_[frontend_index]; }
+  // Returns the status of each worker, or none if the workers are not running. Fails if one is unresponsive.
+  absl::StatusOr<std::vector<WorkerStatus>> collect_worker_statuses();
+
+ private:
+  // Returns false at the deadline.
+  bool wait_until_drained(Time deadline);
+  void wake_frontends();
+
+  void send_to_peers(std::vector<OutgoingFrame>& packets) override { exchange_->send_packets(packets); }
+  void send_to_other_workers(uint16_t sender_index, SharedPacketBatch batch) override;
+  void send_to_frontend(uint16_t frontend_index, std::string batch) override;
+  void start_workers(const NodeStart& start) override;
+  void update_links(std::span<const LinkState> links) override;
+  void deliver_packets(const SharedPacketBatch& batch) override;
+
+  const ClusterConfig config_;
+  const ServerOptions options_;
+  const Topology topology_;
+  const Time start_time_ = read_monotonic_clock();
+  // Indexed by ShardId.
+  const std::vector<uint16_t> shard_workers_;
+  std::atomic<NodeState> state_ = NodeState::kStarting;
+  std::atomic<uint64_t> start_count_ = 0;
+  std::vector<AnswerQueue> answer_queues_;
+  std::vector<std::unique_ptr<WorkerThread>> workers_;
+  std::unique_ptr<PeerExchange> exchange_;
+  // Destroyed first, because its threads call the workers and the exchange.
+  std::unique_ptr<NodeStorage> storage_;
+};
+
+StorageLocation make_storage_location(const ClusterConfig& config, const Topology& topology, NodeId node);
+// Returns none if the cluster does not use TLS.
+std::optional<TlsFiles> find_node_tls_files(const ClusterConfig& config, NodeId node);
+
+}  // namespace tideline

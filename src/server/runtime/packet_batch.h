@@ -1,0 +1,25 @@
+#pragma once
+
+#include <memory>
+#include <string_view>
+#include <vector>
+
+#include "net/transport.h"
+
+namespace tideline {
+
+// Packets that all workers of a node read without copying them.
+struct PacketBatch {
+  struct Packet {
+    NodeId sender = 0;
+    // Points into `frames`.
+    std::string_view bytes;
+  };
+
+  std::vector<IncomingFrame> frames;
+  std::vector<Packet> packets;
+};
+
+using SharedPacketBatch = std::shared_ptr<const PacketBatch>;
+
+}  // namespace tideline

@@ -1,0 +1,157 @@
+#include "server/runtime/peer_exchange.h"
+
+#include <algorithm>
+#include <iterator>
+#include <tuple>
+
+#include "server/runtime/named_thread.h"
+
+namespace tideline {
+namespace {
+
+using std::chrono::milliseconds;
+
+// Beyond this size, copying a packet costs more than a frame of its own.
+constexpr size_t kMaxConcatenatedBytes = size_t{64} << 10;
+// A received frame can set a session timer without waking the thread.
+constexpr Duration kMaxTimerDelay = milliseconds(50);
+// More than the longest round trip on Earth.
+constexpr Duration kAcknowledgementTimeout = milliseconds(350);
+
+// Concatenates the packets for each peer and lane, and keeps their order.
+void concatenate_packets(std::vector<OutgoingFrame>& packets) {
+  const auto get_key = [](const OutgoingFrame& packet) { return std::tuple(packet.lane, packet.receiver); };
+  std::ranges::stable_sort(packets, {}, get_key);
+  size_t last = 0;
+  for (size_t index = 1; index < packets.size(); ++index) {
+    const bool fits = packets[last].body.size() + packets[index].body.size() <= kMaxConcatenatedBytes;
+    if (fits && get_key(packets[last]) == get_key(packets[index])) {
+      packets[last].body += packets[index].body;
+    } else if (++last != index) {
+      packets[last] = std::move(packets[index]);
+    }
+  }
+  if (!packets.empty()) packets.resize(last + 1);
+}
+
+}  // namespace
+
+PeerExchange::PeerExchange(NodeStorage& storage, PeerListener& listener, Duration iteration_period)
+    : storage_(storage), listener_(listener), iteration_period_(iteration_period) {}
+
+absl::Status PeerExchange::start(const SessionConfig& session_config, TransportOptions transport_options) {
+  links_.resize(session_config.topology->nodes.size());
+  auto sessions = PeerSessions::create(session_config, *this, read_monotonic_clock());
+  if (!sessions.ok()) return sessions.status();
+  sessions_ = *std::move(sessions);
+  auto transport = Transport::create(std::move(transport_options),
+                                     [this](std::vector<IncomingFrame>& frames) { receive_frames(frames); });
+  if (!transport.ok()) return transport.status();
+  transport_ = *std::move(transport);
+  thread_ = start_named_thread("peer-exchange", [this] { run(); });
+  return absl::OkStatus();
+}
+
+void PeerExchange::stop_receiving() {
+  const std::lock_guard lock(sessions_mutex_);
+  is_receiving_ = false;
+}
+
+void PeerExchange::stop() {
+  if (!thread_.joinable()) return;
+  mailbox_.post([](Inputs& inputs) { inputs.should_stop = true; });
+  thread_.join();
+  wait_for_acknowledgements();
+  transport_.reset();
+}
+
+void PeerExchange::wait_for_acknowledgements() const {
+  const Time deadline = read_monotonic_clock() + kAcknowledgementTimeout;
+  const auto is_pending = [](const PeerStatistics& peer) {
+    return peer.is_connected && peer.queued_bytes > 0;
+  };
+  do {
+    std::this_thread::sleep_for(milliseconds(5));
+  } while (std::ranges::any_of(get_statistics(), is_pending) && read_monotonic_clock() < deadline);
+}
+
+void PeerExchange::send_packets(std::vector<OutgoingFrame>& packets) {
+  mailbox_.post([&](Inputs& inputs) { std::ranges::move(packets, std::back_inserter(inputs.packets)); });
+  packets.clear();
+}
+
+std::vector<SiteId> PeerExchange::get_missing_witness_sites() const {
+  const std::lock_guard lock(sessions_mutex_);
+  return sessions_->get_missing_witness_sites();
+}
+
+std::vector<LinkState> PeerExchange::get_links() const {
+  const std::lock_guard lock(sessions_mutex_);
+  return links_;
+}
+
+void PeerExchange::run() {
+  IterationPacer pacer(iteration_period_);
+  Inputs inputs;
+  std::vector<OutgoingFrame> frames;
+  Time deadline;
+  while (!inputs.should_stop) {
+    mailbox_.wait_and_swap(deadline, inputs);
+    const Time now = read_monotonic_clock();
+    concatenate_packets(inputs.packets);
+    deadline = std::min(run_sessions(inputs, frames), now + kMaxTimerDelay);
+    if (!frames.empty()) transport_->send_frames(frames);
+    pacer.record_iteration(now);
+    pacer.sleep_until_next_iteration();
+  }
+}
+
+// Consumes `inputs`, and moves the frames that are ready to `frames`. Returns the time of the next timer.
+Time PeerExchange::run_sessions(Inputs& inputs, std::vector<OutgoingFrame>& frames) {
+  const LogSequence synced_sequence = storage_.get_synced_sequence();
+  const std::lock_guard lock(sessions_mutex_);
+  Time deadline = Time::max();
+  if (is_receiving_) {
+    // Read under the lock, so that PeerSessions never sees time go backwards.
+    const Time now = read_monotonic_clock();
+    if (std::exchange(inputs.is_record_saved, false)) sessions_->on_record_saved(now);
+    deadline = sessions_->run_timers(now);
+  }
+  for (OutgoingFrame& packet : inputs.packets) {
+    packet.header = sessions_->make_frame_header(packet.receiver, packet.lane, synced_sequence);
+    ready_frames_.push_back(std::move(packet));
+  }
+  inputs.packets.clear();
+  frames.swap(ready_frames_);
+  return deadline;
+}
+
+void PeerExchange::receive_frames(std::vector<IncomingFrame>& frames) {
+  auto batch = std::make_shared<PacketBatch>();
+  batch->frames.swap(frames);
+  const std::lock_guard lock(sessions_mutex_);
+  if (!is_receiving_) return;
+  const Time now = read_monotonic_clock();
+  for (const IncomingFrame& frame : batch->frames) {
+    const std::string_view packet = sessions_->receive_frame(frame.sender, frame.bytes, now);
+    if (!packet.empty()) batch->packets.push_back({frame.sender, packet});
+  }
+  if (!batch->packets.empty()) listener_.deliver_packets(std::move(batch));
+  if (!ready_frames_.empty()) mailbox_.wake();
+}
+
+void PeerExchange::send_frame(NodeId receiver, std::string frame) {
+  ready_frames_.push_back({.receiver = receiver, .lane = Lane::kControl, .body = std::move(frame)});
+}
+
+void PeerExchange::save_record(std::string record) {
+  storage_.save_record(std::move(record),
+                       [this] { mailbox_.post([](Inputs& inputs) { inputs.is_record_saved = true; }); });
+}
+
+void PeerExchange::update_links(std::span<const LinkState> links) {
+  links_.assign(links.begin(), links.end());
+  listener_.update_links(links);
+}
+
+}  // namespace tideline

@@ -1,0 +1,86 @@
+// Connects a node's workers to its peers. It hosts PeerSessions on top of the transport, and its thread
+// concatenates the packets of all workers into one frame per peer, lane and iteration.
+#pragma once
+
+#include <absl/status/status.h>
+
+#include <memory>
+#include <mutex>
+#include <span>
+#include <string>
+#include <thread>
+#include <vector>
+
+#include "net/transport.h"
+#include "protocol/session/peer_sessions.h"
+#include "server/runtime/mailbox.h"
+#include "server/runtime/packet_batch.h"
+#include "storage/node_storage.h"
+
+namespace tideline {
+
+// Called one at a time, from the threads of the exchange. The methods must not call back into it.
+class PeerListener {
+ public:
+  virtual ~PeerListener() = default;
+
+  virtual void start_workers(const NodeStart& start) = 0;
+  virtual void update_links(std::span<const LinkState> links) = 0;
+  virtual void deliver_packets(const SharedPacketBatch& batch) = 0;
+};
+
+// Between `start` and `stop`, all methods are thread-safe.
+class PeerExchange final : private SessionHost {
+ public:
+  // `storage` may complete a save after `stop`, so it must be destroyed before the exchange.
+  PeerExchange(NodeStorage& storage, PeerListener& listener, Duration iteration_period);
+  ~PeerExchange() override { stop(); }
+
+  absl::Status start(const SessionConfig& session_config, TransportOptions transport_options);
+  // Drops all later frames from peers. The listener is not called after it returns.
+  void stop_receiving();
+  // Sends the queued packets, waits briefly for their acknowledgement, and joins the threads.
+  void stop();
+
+  // Takes the bodies of `packets`, and clears the vector.
+  void send_packets(std::vector<OutgoingFrame>& packets);
+  std::vector<SiteId> get_missing_witness_sites() const;
+  // Both are indexed by NodeId.
+  std::vector<LinkState> get_links() const;
+  std::vector<PeerStatistics> get_statistics() const { return transport_->get_statistics(); }
+
+ private:
+  struct Inputs {
+    std::vector<OutgoingFrame> packets;
+    bool is_record_saved = false;
+    bool should_stop = false;
+  };
+
+  void run();
+  Time run_sessions(Inputs& inputs, std::vector<OutgoingFrame>& frames);
+  void receive_frames(std::vector<IncomingFrame>& frames);
+  void wait_for_acknowledgements() const;
+
+  void send_frame(NodeId receiver, std::string frame) override;
+  void save_record(std::string record) override;
+  void start_workers(const NodeStart& start) override { listener_.start_workers(start); }
+  void update_links(std::span<const LinkState> links) override;
+
+  NodeStorage& storage_;
+  PeerListener& listener_;
+  const Duration iteration_period_;
+  Mailbox<Inputs> mailbox_;
+
+  // Guards the members up to the next blank line.
+  mutable std::mutex sessions_mutex_;
+  std::unique_ptr<PeerSessions> sessions_;
+  // Frames with headers, in the order in which they must be sent.
+  std::vector<OutgoingFrame> ready_frames_;
+  std::vector<LinkState> links_;
+  bool is_receiving_ = true;
+
+  std::unique_ptr<Transport> transport_;
+  std::thread thread_;
+};
+
+}  // namespace tideline

@@ -1,0 +1,136 @@
+#include "server/runtime/worker_thread.h"
+
+#include <fmt/core.h>
+
+#include "base/check.h"
+#include "server/monitoring/logging.h"
+#include "server/runtime/named_thread.h"
+
+namespace tideline {
+namespace {
+
+// ClientTag::connection is the index of the front-end thread, with this bit set if it needs no provisional
+// answer. ClientTag::request is SendHeader::slot.
+constexpr uint64_t kFinalOnlyBit = uint64_t{1} << 32;
+
+uint64_t read_wall_clock() {
+  return std::chrono::duration_cast<Duration>(std::chrono::system_clock::now().time_since_epoch()).count();
+}
+
+std::vector<ReplicaDisk> take_disks(NodeStorage& storage, uint16_t worker_index) {
+  std::vector<ReplicaDisk> disks;
+  for (StoredReplica& replica : storage.take_replicas(worker_index)) {
+    disks.push_back({replica.shard, replica.store, std::move(replica.checkpoint), std::move(replica.log)});
+  }
+  return disks;
+}
+
+}  // namespace
+
+WorkerThread::WorkerThread(const ServerLimits& limits, size_t frontend_count, WorkerOutputSink& sink)
+    : limits_(limits), sink_(sink), answer_batches_(frontend_count) {}
+
+void WorkerThread::start(const WorkerConfig& config, NodeStorage& storage) {
+  config_ = config;
+  thread_ =
+      start_named_thread(fmt::format("worker-{}", config.worker_index), [this, &storage] { run(storage); });
+}
+
+void WorkerThread::stop() {
+  if (!thread_.joinable()) return;
+  mailbox_.post([](Inputs& inputs) { inputs.should_stop = true; });
+  thread_.join();
+}
+
+void WorkerThread::post_packets(SharedPacketBatch batch) {
+  mailbox_.post([&](Inputs& inputs) { inputs.packet_batches.push_back(std::move(batch)); });
+}
+
+void WorkerThread::post_sends(SendBatch batch) {
+  send_queue_.push(std::move(batch));
+  mailbox_.wake();
+}
+
+void WorkerThread::post_task(Task task) {
+  mailbox_.post([&](Inputs& inputs) { inputs.tasks.push_back(std::move(task)); });
+}
+
+void WorkerThread::run(NodeStorage& storage) {
+  const uint16_t index = config_.worker_index;
+  Worker worker(config_, *this, storage.get_log(index), take_disks(storage, index), read_monotonic_clock());
+  IterationPacer pacer(limits_.iteration_period);
+  Inputs inputs;
+  Time deadline;
+  while (!inputs.should_stop) {
+    mailbox_.wait_and_swap(deadline, inputs);
+    const Time now = read_monotonic_clock();
+    worker.set_time(now, read_wall_clock());
+    apply_inputs(worker, inputs);
+    submit_sends(worker);
+    const bool has_backlog = !send_queue_.is_empty();
+    deadline = worker.flush();
+    publish_outputs();
+    if (has_backlog) {
+      deadline = now;
+    } else {
+      pacer.record_iteration(now);
+      pacer.sleep_until_next_iteration();
+    }
+  }
+}
+
+void WorkerThread::apply_inputs(Worker& worker, Inputs& inputs) {
+  for (const Task& task : inputs.tasks) task(worker);
+  inputs.tasks.clear();
+  for (const SharedPacketBatch& batch : inputs.packet_batches) {
+    for (const PacketBatch::Packet& packet : batch->packets) worker.receive(packet.sender, packet.bytes);
+  }
+  inputs.packet_batches.clear();
+}
+
+void WorkerThread::submit_sends(Worker& worker) {
+  send_queue_.pop(limits_.send_bytes_per_iteration, send_batches_);
+  for (const SendBatch& batch : send_batches_) {
+    for (Decoder decoder(batch.sends); !decoder.is_empty();) {
+      SendHeader header;
+      std::string_view transaction;
+      TIDELINE_CHECK(decoder.read(header, transaction));
+      const ClientTag tag{batch.frontend_index | (header.needs_provisional ? 0 : kFinalOnlyBit), header.slot};
+      worker.submit(tag, header.origin, transaction);
+    }
+  }
+  send_batches_.clear();
+}
+
+void WorkerThread::publish_outputs() {
+  if (!peer_packets_.empty()) sink_.send_to_peers(peer_packets_);
+  if (!local_packets_.empty()) {
+    auto batch = std::make_shared<PacketBatch>();
+    batch->frames.swap(local_packets_);
+    for (const IncomingFrame& frame : batch->frames) batch->packets.push_back({frame.sender, frame.bytes});
+    sink_.send_to_other_workers(config_.worker_index, std::move(batch));
+  }
+  for (size_t index = 0; index < answer_batches_.size(); ++index) {
+    if (answer_batches_[index].empty()) continue;
+    sink_.send_to_frontend(static_cast<uint16_t>(index), std::exchange(answer_batches_[index], {}));
+  }
+}
+
+void WorkerThread::send_packet(NodeId receiver, Lane lane, std::string packet) {
+  if (receiver == config_.node) {
+    local_packets_.push_back({receiver, lane, std::move(packet)});
+  } else {
+    peer_packets_.push_back({.receiver = receiver, .lane = lane, .body = std::move(packet)});
+  }
+}
+
+void WorkerThread::send_answer(ClientTag tag, const Answer& answer) {
+  if (!answer.is_final && (tag.connection & kFinalOnlyBit) != 0) return;
+  append_encoded(answer_batches_[tag.connection & ~kFinalOnlyBit], tag.request, answer);
+}
+
+void WorkerThread::report_event(ShardId shard, Term term, std::string_view event) {
+  log_event(event, {{"shard", shard}, {"term", term}});
+}
+
+}  // namespace tideline

@@ -1,0 +1,82 @@
+// The thread that runs one protocol Worker: it feeds the worker batches of inputs, and passes on its outputs.
+#pragma once
+
+#include <functional>
+#include <optional>
+#include <string>
+#include <thread>
+#include <vector>
+
+#include "protocol/worker.h"
+#include "server/runtime/mailbox.h"
+#include "server/runtime/packet_batch.h"
+#include "server/runtime/send_queue.h"
+#include "server/server_limits.h"
+#include "storage/node_storage.h"
+
+namespace tideline {
+
+// Receives the outputs of each iteration, on the worker's thread.
+class WorkerOutputSink {
+ public:
+  virtual ~WorkerOutputSink() = default;
+
+  // Takes the bodies of `packets`, whose headers are empty, and clears the vector.
+  virtual void send_to_peers(std::vector<OutgoingFrame>& packets) = 0;
+  virtual void send_to_other_workers(uint16_t sender_index, SharedPacketBatch batch) = 0;
+  // `batch` has the format of AnswerQueue.
+  virtual void send_to_frontend(uint16_t frontend_index, std::string batch) = 0;
+};
+
+// The public methods are thread-safe. Inputs that are posted before `start` wait for it.
+class WorkerThread final : private WorkerHost {
+ public:
+  using Task = std::function<void(Worker&)>;
+
+  WorkerThread(const ServerLimits& limits, size_t frontend_count, WorkerOutputSink& sink);
+  ~WorkerThread() override { stop(); }
+
+  // Starts the thread, which constructs the Worker from `storage`.
+  void start(const WorkerConfig& config, NodeStorage& storage);
+  // Joins the thread, if it was started. Later inputs are ignored.
+  void stop();
+
+  void post_packets(SharedPacketBatch batch);
+  void post_sends(SendBatch batch);
+  void post_task(Task task);
+  void wake() { mailbox_.wake(); }
+  const SendQueue& get_send_queue() const { return send_queue_; }
+
+ private:
+  struct Inputs {
+    std::vector<Task> tasks;
+    std::vector<SharedPacketBatch> packet_batches;
+    bool should_stop = false;
+  };
+
+  void run(NodeStorage& storage);
+  void apply_inputs(Worker& worker, Inputs& inputs);
+  void submit_sends(Worker& worker);
+  void publish_outputs();
+
+  void send_packet(NodeId receiver, Lane lane, std::string packet) override;
+  void send_answer(ClientTag tag, const Answer& answer) override;
+  void report_event(ShardId shard, Term term, std::string_view event) override;
+
+  const ServerLimits& limits_;
+  WorkerOutputSink& sink_;
+  Mailbox<Inputs> mailbox_;
+  SendQueue send_queue_;
+
+  // Used only by the thread.
+  WorkerConfig config_;
+  std::vector<SendBatch> send_batches_;
+  std::vector<OutgoingFrame> peer_packets_;
+  std::vector<IncomingFrame> local_packets_;
+  // Indexed by front-end thread.
+  std::vector<std::string> answer_batches_;
+
+  std::thread thread_;
+};
+
+}  // namespace tideline

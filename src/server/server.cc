@@ -1,0 +1,93 @@
+#include "server/server.h"
+
+#include <absl/synchronization/mutex.h>
+
+#include <csignal>
+#include <cstring>
+
+#include "net/address.h"
+#include "server/frontend/frontend.h"
+#include "server/monitoring/logging.h"
+#include "server/monitoring/metrics.h"
+#include "server/runtime/node_runtime.h"
+
+namespace tideline {
+namespace {
+
+// Runs before the node touches its data directory.
+absl::Status check_listen_addresses(const ClusterConfig& config, const ServerOptions& options) {
+  const NodeConfig& node = config.nodes[options.node];
+  const auto check_endpoint = [&](const Endpoint& endpoint) {
+    return check_listen_address(endpoint.listen.to_string(), !config.tls_directory.empty(), options.insecure);
+  };
+  absl::Status status = check_endpoint(node.client);
+  status.Update(check_endpoint(node.peer));
+  if (node.metrics) status.Update(check_endpoint(*node.metrics));
+  return status;
+}
+
+class NodeServer final : public Server {
+ public:
+  NodeServer(const ClusterConfig& config, ServerOptions options)
+      : runtime_(config, std::move(options)),
+        frontend_(runtime_),
+        metrics_(runtime_, frontend_.get_statistics()) {}
+  ~NodeServer() override { runtime_.drain_and_stop_workers(); }
+
+  absl::Status start_components() {
+    const std::optional<Endpoint>& metrics = runtime_.get_node_config().metrics;
+    absl::Status status = runtime_.start();
+    if (status.ok()) status = frontend_.start();
+    if (status.ok() && metrics) status = metrics_.start(metrics->listen);
+    return status;
+  }
+
+ private:
+  NodeRuntime runtime_;
+  Frontend frontend_;
+  MetricsEndpoint metrics_;
+};
+
+}  // namespace
+
+absl::Status initialize_data_directory(const ClusterConfig& config, NodeId node) {
+  const Topology topology = config.make_topology();
+  return NodeStorage::create(make_storage_location(config, topology, node),
+                             PeerSessions::create_record(topology));
+}
+
+absl::StatusOr<std::unique_ptr<Server>> Server::start(const ClusterConfig& config, ServerOptions options) {
+  if (absl::Status status = check_listen_addresses(config, options); !status.ok()) return status;
+  // Debian builds Abseil with a deadlock detector, which records a stack trace for the locks that gRPC takes.
+  absl::SetMutexDeadlockDetectionMode(absl::OnDeadlockCycle::kIgnore);
+  auto server = std::make_unique<NodeServer>(config, std::move(options));
+  if (absl::Status status = server->start_components(); !status.ok()) return status;
+  return server;
+}
+
+absl::Status run_server(const ClusterConfig& config, ServerOptions options) {
+  sigset_t stop_signals;
+  sigemptyset(&stop_signals);
+  sigaddset(&stop_signals, SIGTERM);
+  sigaddset(&stop_signals, SIGINT);
+  pthread_sigmask(SIG_BLOCK, &stop_signals, nullptr);
+  std::signal(SIGPIPE, SIG_IGN);
+
+  const NodeConfig& node = config.nodes[options.node];
+  configure_process_logging(node.name);
+  log_event("starting", {{"version", TIDELINE_VERSION},
+                         {"client_address", node.client.listen.to_string()},
+                         {"data_directory", node.data_directory.string()},
+                         {"worker_threads", node.resources.worker_threads}});
+  absl::StatusOr<std::unique_ptr<Server>> server = Server::start(config, std::move(options));
+  if (!server.ok()) return server.status();
+
+  int signal_number = 0;
+  sigwait(&stop_signals, &signal_number);
+  log_event("stopping", {{"signal", sigabbrev_np(signal_number)}});
+  server->reset();
+  log_event("stopped");
+  return absl::OkStatus();
+}
+
+}  // namespace tideline
