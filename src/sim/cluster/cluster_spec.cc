@@ -1,8 +1,6 @@
 #include "sim/cluster/cluster_spec.h"
 
-#include <algorithm>
 #include <array>
-#include <numeric>
 
 namespace tideline::sim {
 namespace {
@@ -17,15 +15,15 @@ constexpr std::array<std::array<int, kMaxSiteCount>, kMaxSiteCount> kRoundTripsM
      {150, 100, 220, 1, 70},
      {220, 165, 155, 70, 1}}};
 
-// Returns the sites in order of their distance from `home`.
-std::vector<SiteId> sort_sites_by_distance(int home, int site_count) {
-  std::vector<SiteId> sites(site_count);
-  std::iota(sites.begin(), sites.end(), 0);
-  std::stable_sort(sites.begin(), sites.end(), [&](SiteId left, SiteId right) {
-    return kRoundTripsMs[home][left] < kRoundTripsMs[home][right];
-  });
-  return sites;
-}
+using SiteTriple = std::array<SiteId, kReplicaCount>;
+// The sites of a shard's replicas, by its home site.
+constexpr std::array<SiteTriple, kMaxSiteCount> kFiveSitePlacement = {{{kVirginia, kOregon, kFrankfurt},
+                                                                       {kOregon, kVirginia, kTokyo},
+                                                                       {kFrankfurt, kVirginia, kSingapore},
+                                                                       {kTokyo, kSingapore, kOregon},
+                                                                       {kSingapore, kTokyo, kFrankfurt}}};
+constexpr std::array<SiteTriple, 3> kThreeSitePlacement = {
+    {{kVirginia, kOregon, kFrankfurt}, {kOregon, kVirginia, kFrankfurt}, {kFrankfurt, kVirginia, kOregon}}};
 
 }  // namespace
 
@@ -44,7 +42,8 @@ ClusterSpec make_cluster_spec(int site_count, int nodes_per_site, int shard_coun
     }
   }
   for (ShardId shard = 0; shard < shard_count; ++shard) {
-    const std::vector<SiteId> sites = sort_sites_by_distance(shard % site_count, site_count);
+    const SiteTriple& sites =
+        site_count == 3 ? kThreeSitePlacement.at(shard % 3) : kFiveSitePlacement.at(shard % 5);
     auto& replicas = topology.shards.emplace_back().replicas;
     for (int index = 0; index < kReplicaCount; ++index) {
       replicas[index] =

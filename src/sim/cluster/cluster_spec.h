@@ -26,8 +26,8 @@ struct ClusterSpec {
 };
 
 // Returns a cluster with real wide-area round trips and one worker per node. `site_count` is 3 or 5.
-// Node n is at site n % site_count. Shard s has its home at site s % site_count, its other replicas at the
-// two nearest sites, and the partitions that start with get_shard_prefix(s).
+// Node n is at site n % site_count. Shard s has its home at site s % site_count, its other replicas at
+// two nearby sites, and the partitions that start with get_shard_prefix(s).
 ClusterSpec make_cluster_spec(int site_count, int nodes_per_site, int shard_count);
 
 std::string get_shard_prefix(ShardId shard);

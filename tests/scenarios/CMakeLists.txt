@@ -1,0 +1,1 @@
+add_component_test(scenarios tideline_sim tideline_protocol)

@@ -1,0 +1,201 @@
+// Latency, leadership and failover, in simulated time.
+#include "scenarios/scenario.h"
+
+namespace tideline::sim {
+namespace {
+
+class Availability : public Scenario {
+ protected:
+  // Submits 200 transfers per second between all pairs of shards, through the gateways `gateways`.
+  std::vector<SendHandle> run_transfers(Duration duration, const std::vector<NodeId>& gateways) {
+    return run_sends(static_cast<int>(duration / 5ms), 5ms, [&](int index) {
+      const Key payer = make_key(index % kSiteCount, fmt::format("payer{}", index));
+      const Key payee = make_key(index / kSiteCount % kSiteCount, "payee");
+      return submit(gateways[index / 25 % gateways.size()], {make_add(payer, -1), make_add(payee, 1)});
+    });
+  }
+
+  // Returns the time from now until the first confirmation of a write to `shard` through `gateway`.
+  Duration measure_outage(ShardId shard, NodeId gateway) {
+    const Time start = environment_.get_time();
+    const auto sends =
+        run_sends(150, 20ms, [&](int) { return submit(gateway, {make_add(make_key(shard, "probe"), 1)}); });
+    Duration outage = Duration::max();
+    for (const SendHandle& send : sends) {
+      if (await_answer(send) == "committed")
+        outage = std::min(outage, send->submission_time + send->final->latency - start);
+    }
+    return outage;
+  }
+
+  const std::vector<NodeId> all_nodes_ = {kVirginia, kOregon, kFrankfurt, kTokyo, kSingapore};
+};
+
+TEST_F(Availability, HealthyClusterHoldsNoElectionsAndAbortsNothing) {
+  const Counters before = get_counters();
+  EXPECT_THAT(await_answers(run_transfers(10s, all_nodes_)), Each("committed"));
+  run_for(20s);
+  EXPECT_EQ(get_counters().pre_votes, before.pre_votes);
+  EXPECT_EQ(get_counters().elections, before.elections);
+  EXPECT_EQ(get_counters().handovers, before.handovers);
+}
+
+TEST_F(Availability, LocalWriteConfirmsInOneRoundTripToTheNearestFollower) {
+  const SendHandle send = submit(kVirginia, {make_debit(virginia_wallet_, 1)});
+  ASSERT_EQ(await_answer(send), "committed");
+  EXPECT_LT(send->provisional.value().latency, 3ms);
+  EXPECT_GE(send->final->latency, 70ms);
+  EXPECT_LT(send->final->latency, 75ms);
+}
+
+TEST_F(Availability, TwoRegionTransferConfirmsInOneRoundTrip) {
+  // The lower bound for each payee: the round trip to its leader, or the path back through its follower.
+  for (const auto& [payee, lower_bound] : {std::pair{oregon_wallet_, 70ms},
+                                           {frankfurt_wallet_, 90ms},
+                                           {tokyo_wallet_, 160ms},
+                                           {singapore_wallet_, 220ms}}) {
+    const SendHandle send = submit(kVirginia, make_transfer(virginia_wallet_, payee, 1));
+    ASSERT_EQ(await_answer(send), "committed");
+    EXPECT_LT(send->provisional.value().latency, 3ms) << payee.partition;
+    EXPECT_LT(send->final->latency, lower_bound + 6ms) << payee.partition;
+  }
+}
+
+class Failover : public Availability, public ::testing::WithParamInterface<NodeId> {};
+
+TEST_P(Failover, ShardConfirmsAgainWithinOneAndAHalfSecondsOfItsLeadersCrash) {
+  const NodeId leader = GetParam();
+  get_node(leader).crash();
+  EXPECT_LE(measure_outage(leader, cluster_->get_topology().shards[leader].replicas[1]), 1500ms);
+}
+
+TEST_P(Failover, LeaderReturnsHomeWithoutAnyAbort) {
+  const NodeId home = GetParam();
+  get_node(home).crash();
+  run_for(3s);
+  std::vector<NodeId> gateways = all_nodes_;
+  std::erase(gateways, home);
+  schedule(1s, [&] { get_node(home).start(); });
+  const auto sends = run_transfers(10s, gateways);
+  EXPECT_EQ(cluster_->find_leader(home), home);
+  EXPECT_THAT(await_answers(sends), Each("committed"));
+}
+
+TEST_P(Failover, PlannedStopAbortsNothing) {
+  const NodeId stopped_node = GetParam();
+  const uint64_t election_count = get_counters().elections;
+  std::vector<NodeId> gateways = all_nodes_;
+  std::erase(gateways, stopped_node);
+  schedule(1s, [&] { get_node(stopped_node).begin_shutdown(); });
+  const auto sends = run_transfers(4s, gateways);
+  EXPECT_FALSE(get_node(stopped_node).is_running());
+  EXPECT_THAT(await_answers(sends), Each("committed"));
+  EXPECT_EQ(get_counters().elections, election_count);
+}
+
+INSTANTIATE_TEST_SUITE_P(EverySite, Failover, ::testing::Range<NodeId>(0, kSiteCount));
+
+TEST_F(Availability, MovedLeaderStaysUntilItIsMovedAgain) {
+  cluster_->request_leader_move(kVirginia, kFrankfurt);
+  EXPECT_THAT(await_answers(run_transfers(10s, all_nodes_)), Each("committed"));
+  EXPECT_EQ(cluster_->find_leader(kVirginia), kFrankfurt);
+  cluster_->request_leader_move(kVirginia, kVirginia);
+}
+
+struct PartitionCase {
+  const char* name;
+  LinkFault fault;
+  bool is_flapping = false;
+};
+
+void PrintTo(const PartitionCase& partition, std::ostream* output) { *output << partition.name; }
+
+class PartialPartition : public Scenario, public ::testing::WithParamInterface<PartitionCase> {};
+
+TEST_P(PartialPartition, ConnectedMajorityKeepsConfirming) {
+  LinkFault fault = GetParam().fault;
+  fault.loss_rate = 1;
+  for (Duration start{0}; start < 15s; start += 1500ms) {
+    schedule(start, [this, fault] {
+      const LinkFaultId id = add_link_fault(fault);
+      schedule(GetParam().is_flapping ? 900ms : 1501ms, [this, id] { remove_link_fault(id); });
+    });
+  }
+  run_for(3s);
+  const Term term = get_leader_status(kVirginia).term;
+  const auto writes =
+      run_sends(500, 20ms, [&](int) { return submit(kFrankfurt, {make_add(virginia_wallet_, 1)}); });
+  EXPECT_THAT(await_answers(writes), Each("committed"));
+  EXPECT_EQ(get_leader_status(kVirginia).term, term);
+}
+
+INSTANTIATE_TEST_SUITE_P(LeaderAndOneFollower, PartialPartition,
+                         ::testing::Values(PartitionCase{"BothDirections", {{kVirginia}, {kOregon}, true}},
+                                           PartitionCase{"FromLeader", {{kVirginia}, {kOregon}}},
+                                           PartitionCase{"ToLeader", {{kOregon}, {kVirginia}}},
+                                           PartitionCase{"Flapping", {{kVirginia}, {kOregon}, true}, true}));
+
+TEST_F(Availability, LaggingShardDelaysOnlyItsOwnTransactions) {
+  // Frankfurt is idle, Virginia replicates 2 s late, and Singapore changes its leader.
+  add_link_fault({.senders = {kVirginia}, .lane = Lane::kReplication, .delay = 2s});
+  const SendHandle delayed = submit(kVirginia, make_transfer(virginia_wallet_, tokyo_wallet_, 1));
+  cluster_->request_leader_move(kSingapore, kTokyo);
+  const auto others = run_sends(
+      75, 20ms, [&](int) { return submit(kOregon, make_transfer(oregon_wallet_, tokyo_wallet_, 1)); });
+  ASSERT_EQ(get_final_answer(delayed), "none");
+  const WorkerStatus status = get_node(kVirginia).get_worker_statuses().front();
+  EXPECT_GT(status.shards[kVirginia].stalled_for, 1s);
+  EXPECT_LT(status.shards[kFrankfurt].stalled_for, 100ms);
+  EXPECT_THAT(await_answers(others), Each("committed"));
+  EXPECT_LT(get_max_latency(others), 106ms);
+  EXPECT_EQ(await_answer(delayed), "committed");
+  cluster_->request_leader_move(kSingapore, kSingapore);
+}
+
+class HotRow : public Scenario {
+ protected:
+  Request make_credit(int index) const {
+    const Key payer = make_key(index % kSiteCount, fmt::format("payer{}", index));
+    return {fmt::format("credit-{}.", index), {make_add(payer, -1), make_add(merchant_, 1)}};
+  }
+
+  // Sends `count` credits from all sites, and one read and one debit of the merchant per 250 credits.
+  std::vector<SendHandle> run_credits(int count, Duration interval) {
+    return run_sends(count, interval, [&](int index) {
+      if (index % 250 == 0) reads_.push_back(submit(kVirginia, {make_get(merchant_)}));
+      if (index % 250 == 125) {
+        const Request& debit = requests_.emplace_back(
+            Request{fmt::format("debit-{}.", requests_.size()), make_transfer(merchant_, tokyo_wallet_, 1)});
+        submit(kVirginia, debit.operations, debit.id);
+      }
+      const Request& credit = requests_.emplace_back(make_credit(credit_count_++));
+      return submit(index % kSiteCount, credit.operations, credit.id);
+    });
+  }
+
+  const Key merchant_ = virginia_wallet_;
+  int credit_count_ = 0;
+  std::vector<Request> requests_;
+  std::vector<SendHandle> reads_;
+};
+
+TEST_F(HotRow, CreditsHaveNoAbortsAndReadersDoNotStarve) {
+  const auto credits = run_credits(10'000, 200us);
+  EXPECT_THAT(await_answers(credits), Each("committed"));
+  EXPECT_THAT(await_answers(reads_), Each(StartsWith("committed")));
+  EXPECT_LT(get_max_latency(credits), 600ms);
+  EXPECT_LT(get_max_latency(reads_), 600ms);
+}
+
+TEST_F(HotRow, BalanceMatchesTheTransfersAfterTheLeadersCrash) {
+  run_credits(2500, 200us);
+  schedule(400ms, [&] { get_node(kVirginia).crash(); });
+  await_answers(run_credits(5000, 100us));
+  EXPECT_THAT(execute_all(kOregon, requests_), Each("committed"));
+  const int debit_count = static_cast<int>(requests_.size()) - credit_count_;
+  EXPECT_EQ(read_values({merchant_, tokyo_wallet_}),
+            fmt::format("{} {}", 100 + credit_count_ - debit_count, 100 + debit_count));
+}
+
+}  // namespace
+}  // namespace tideline::sim

@@ -1,0 +1,215 @@
+// The cross-shard commit, and the recovery of undecided attempts. Frankfurt is the origin and Tokyo the
+// decider. Neither node has a replica of the other's shard, so a fault between them starts no election.
+#include "scenarios/scenario.h"
+
+namespace tideline::sim {
+namespace {
+
+class Commit : public Scenario {
+ protected:
+  std::string read_wallets() { return read_values({frankfurt_wallet_, tokyo_wallet_}); }
+  void wait_for_prepare(ShardId shard) {
+    wait_until([&] { return get_leader_status(shard).undecided_prepare_count == 1; });
+  }
+  void wait_for_commit() {
+    wait_until([&] { return get_leader_status(kTokyo).retained_commit_count == 1; });
+  }
+
+  const Operations transfer_ = make_transfer(frankfurt_wallet_, tokyo_wallet_, 30);
+};
+
+TEST_F(Commit, ReadLockOfAParticipantSurvivesItsLeader) {
+  // The first transaction's decision cannot reach any replica of its origin.
+  add_link_fault({.senders = {kTokyo}, .receivers = {kFrankfurt, kVirginia}, .loss_rate = 1});
+  get_node(kSingapore).crash();
+  const SendHandle reader =
+      submit(kOregon, {make_check_equals(frankfurt_wallet_, 100), make_put(tokyo_wallet_, 0)});
+  ASSERT_EQ(await_answer(reader), "committed");
+  get_node(kFrankfurt).crash();
+  get_node(kFrankfurt).start();
+  wait_for_new_leader(kFrankfurt, kNoNode);
+  run_for(500ms);
+  const SendHandle writer = submit(kVirginia, {make_put(frankfurt_wallet_, 0)});
+  run_for(500ms);
+  EXPECT_EQ(get_leader_status(kFrankfurt).undecided_prepare_count, 1U);
+  EXPECT_EQ(get_final_answer(writer), "none");
+}
+
+TEST_F(Commit, DeciderThatOnlyReadsStillLogsTheCommitOfAWrite) {
+  block_link(kTokyo, kFrankfurt);
+  ASSERT_EQ(await_answer(submit(kOregon, {make_put(frankfurt_wallet_, 1), make_get(tokyo_wallet_)})),
+            "committed 100");
+  get_node(kTokyo).crash();
+  EXPECT_EQ(read_wallets(), "1 100");
+}
+
+TEST_F(Commit, RejectionNamesItsOperationAndReturnsNoReads) {
+  for (const Key& failing_key : {frankfurt_wallet_, oregon_wallet_, tokyo_wallet_}) {
+    const SendHandle send = submit(kFrankfurt, {make_get(frankfurt_wallet_), make_get(oregon_wallet_),
+                                                make_get(tokyo_wallet_), make_debit(failing_key, 101)});
+    EXPECT_EQ(await_answer(send), "rejected below_min at 3");
+    EXPECT_EQ(send->final.value().answer.verdict.results, "");
+  }
+}
+
+TEST_F(Commit, AttemptDoesNotExecuteInALaterTermOfItsDecider) {
+  const LinkFaultId fault = delay_link(kFrankfurt, kTokyo, 6s);
+  const SendHandle send = submit(kFrankfurt, transfer_);
+  run_for(5ms);
+  remove_link_fault(fault);
+  get_node(kTokyo).crash();
+  wait_for_new_leader(kTokyo, kTokyo);
+  get_node(kTokyo).start();
+  wait_until([&] { return cluster_->find_leader(kTokyo) == kTokyo; }, 5s);
+  EXPECT_THAT(await_answer(send), AnyOf(StartsWith("aborted"), "unknown"));
+  run_for(6s);
+  EXPECT_EQ(read_wallets(), "100 100");
+}
+
+class ShortExpiry : public Commit {
+ protected:
+  void configure_cluster(ClusterSpec& spec) override { spec.options.attempt_expiry_epochs = 50; }
+};
+
+TEST_F(ShortExpiry, AttemptDoesNotExecuteAfterItsExpiryIndex) {
+  const LinkFaultId fault = delay_link(kFrankfurt, kTokyo, 500ms);
+  const SendHandle send = submit(kFrankfurt, transfer_, "transfer-id");
+  run_sends(100, 3ms, [&](int) { return submit(kTokyo, {make_add(make_key(kTokyo, "counter"), 1)}); });
+  remove_link_fault(fault);
+  EXPECT_THAT(await_answer(send), StartsWith("aborted"));
+  EXPECT_EQ(read_wallets(), "100 100");
+  EXPECT_EQ(execute(kFrankfurt, transfer_, "transfer-id"), "committed");
+}
+
+TEST_F(Commit, CommitOfALostPrepareDoesNotDecideAResend) {
+  block_replication(kFrankfurt);
+  const SendHandle first_send = submit(kOregon, transfer_, "transfer-id");
+  wait_for_commit();
+  get_node(kFrankfurt).crash();
+  const NodeId leader = wait_for_new_leader(kFrankfurt, kFrankfurt);
+  EXPECT_EQ(execute(leader, transfer_, "transfer-id"), "committed");
+  EXPECT_EQ(await_answer(first_send), "aborted rolled_back");
+  EXPECT_EQ(read_wallets(), "70 130");
+}
+
+TEST_F(Commit, InquiryFencesAnAttemptWhoseVoteIsStillInFlight) {
+  delay_link(kFrankfurt, kTokyo, 4s);
+  const SendHandle send = submit(kOregon, transfer_);
+  run_for(300ms);
+  get_node(kFrankfurt).crash();
+  EXPECT_EQ(read_values({frankfurt_wallet_}), "100");
+  EXPECT_GT(get_counters().inquiries, 0U);
+  run_for(5s);
+  EXPECT_THAT(await_answer(send), AnyOf(StartsWith("aborted"), "unknown"));
+  EXPECT_EQ(read_wallets(), "100 100");
+}
+
+TEST_F(Commit, DeposedDeciderDoesNotAnswerForALaterTerm) {
+  // Tokyo still believes that it leads, and only the origin's replicas other than Singapore can reach it.
+  get_node(kTokyo).get_clock().set_rate_percent(2);
+  isolate_node(kTokyo);
+  const NodeId decider = wait_for_new_leader(kTokyo, kTokyo);
+  run_for(1s);
+  const SendHandle send = submit(decider, transfer_);
+  wait_for_prepare(kFrankfurt);
+  add_link_fault({.senders = {decider}, .receivers = {kFrankfurt, kVirginia}, .loss_rate = 1});
+  wait_for_commit();
+  cluster_->get_network().remove_all_faults();
+  add_link_fault(
+      {.senders = {kOregon, kSingapore}, .receivers = {kTokyo, kFrankfurt, kVirginia}, .loss_rate = 1});
+  get_node(kFrankfurt).crash();
+  get_node(kFrankfurt).start();
+  run_for(3s);
+  heal_and_settle();
+  EXPECT_THAT(await_answer(send), AnyOf("committed", "unknown"));
+  EXPECT_EQ(read_wallets(), "70 130");
+}
+
+TEST_F(Commit, NewDeciderAnswersOnlyOnceItsCutIsFinal) {
+  // Only Tokyo has the commit. The next leader lacks it, but its own epochs do not replicate either.
+  block_link(kTokyo, kFrankfurt);
+  add_link_fault({.senders = {kTokyo, kSingapore, kOregon}, .lane = Lane::kReplication, .loss_rate = 1});
+  submit(kFrankfurt, transfer_);
+  wait_for_commit();
+  run_for(10ms);
+  get_node(kTokyo).crash();
+  wait_for_new_leader(kTokyo, kTokyo);
+  run_for(400ms);
+  EXPECT_EQ(get_leader_status(kFrankfurt).undecided_prepare_count, 1U);
+  heal_and_settle();
+  EXPECT_THAT(read_wallets(), AnyOf("100 100", "70 130"));
+}
+
+// The vote is lost, the decider fails over, and the origin logs an abort that does not replicate.
+class UnconfirmedAbort : public Commit {
+ protected:
+  void SetUp() override {
+    Commit::SetUp();
+    block_link(kFrankfurt, kTokyo);
+    send_ = submit(kOregon, transfer_);
+    run_for(300ms);
+    get_node(kTokyo).crash();
+    wait_for_new_leader(kTokyo, kTokyo);
+    fault_ = block_replication(kFrankfurt);
+    wait_until([&] { return get_leader_status(kFrankfurt).undecided_prepare_count == 0; });
+    run_for(200ms);
+  }
+
+  SendHandle send_;
+  LinkFaultId fault_ = 0;
+};
+
+TEST_F(UnconfirmedAbort, IsReportedOnlyOnceItIsDurable) {
+  EXPECT_THAT(get_final_answer(send_), Not(StartsWith("aborted")));
+  remove_link_fault(fault_);
+  EXPECT_THAT(await_answer(send_), AnyOf(StartsWith("aborted"), "unknown"));
+  EXPECT_EQ(read_wallets(), "100 100");
+}
+
+TEST_F(UnconfirmedAbort, GivesAnUnknownOutcomeIfItIsLost) {
+  get_node(kFrankfurt).crash();
+  EXPECT_EQ(await_answer(send_), "unknown");
+  EXPECT_EQ(read_wallets(), "100 100");
+}
+
+TEST_F(Commit, DeciderRetainsACommitUntilItsAcknowledgementIsDurable) {
+  const SendHandle send = submit(kFrankfurt, transfer_);
+  run_for(150ms);
+  block_replication(kFrankfurt);
+  ASSERT_EQ(await_answer(send), "committed");
+  run_for(400ms);
+  EXPECT_EQ(get_leader_status(kFrankfurt).undecided_prepare_count, 0U);
+  EXPECT_EQ(get_leader_status(kTokyo).retained_commit_count, 1U);
+  get_node(kFrankfurt).crash();
+  EXPECT_EQ(read_wallets(), "70 130");
+}
+
+// One of the three leaders, or the gateway, crashes at each stage of a three-shard transfer.
+class CrashDuringCommit : public Scenario, public ::testing::WithParamInterface<NodeId> {};
+
+TEST_P(CrashDuringCommit, TransferIsAtomicAndItsAnswerIsTrue) {
+  for (Duration delay{0}; delay < 500ms; delay += 25ms) {
+    SCOPED_TRACE(fmt::format("crash after {} us", delay.count()));
+    const std::string name = fmt::format("account{}", delay.count());
+    const std::vector<Key> keys = {make_key(kFrankfurt, name), make_key(kOregon, name),
+                                   make_key(kTokyo, name)};
+    const Operations operations = {make_add(keys[0], -3), make_add(keys[1], 1), make_add(keys[2], 2)};
+    const SendHandle send = submit(kVirginia, operations, name);
+    run_for(delay);
+    get_node(GetParam()).crash();
+    const std::string answer = await_answer(send);
+    heal_and_settle();
+    const std::string values = read_values(keys);
+    EXPECT_THAT(values, AnyOf("-3 1 2", "absent absent absent"));
+    EXPECT_THAT(answer,
+                AnyOf("unknown", "disconnected", StartsWith(values == "-3 1 2" ? "committed" : "aborted")));
+    EXPECT_EQ(execute(kSingapore, operations, name), "committed");
+    EXPECT_EQ(read_values(keys), "-3 1 2");
+  }
+}
+
+INSTANTIATE_TEST_SUITE_P(EveryRole, CrashDuringCommit,
+                         ::testing::Values(kVirginia, kOregon, kFrankfurt, kTokyo));
+
+}  // namespace
+}  // namespace tideline::sim
