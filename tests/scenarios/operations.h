@@ -5,6 +5,7 @@
 #include <string_view>
 #include <vector>
 
+#include "model/ids.h"
 #include "model/transaction.h"
 
 namespace tideline::sim {

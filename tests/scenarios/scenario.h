@@ -9,6 +9,7 @@
 // with equal replicas. Setting the environment variable TIDELINE_TRACE prints the simulator's trace.
 #pragma once
 
+#include <fmt/format.h>
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
