@@ -46,9 +46,10 @@ void ReplicationMonitor::record_rows(NodeId node, ShardId shard, EpochIndex inde
 
 void ReplicationMonitor::check_confirmed_request(ShardId origin, std::string_view request_id) const {
   const auto& epochs = shards_[origin].synced_epochs;
+  const std::string encoded_id = encode(request_id);
   const bool is_durable = std::any_of(epochs.rbegin(), epochs.rend(), [&](const auto& entry) {
     return is_majority(entry.second.replica_mask) &&
-           entry.second.payload->find(request_id) != std::string::npos;
+           entry.second.payload->find(encoded_id) != std::string::npos;
   });
   require(is_durable, "request {} was confirmed before a majority of shard {} synced it", request_id, origin);
 }
