@@ -1,0 +1,1 @@
+add_component(chaos tideline_admin tideline_checker tideline_client tideline_cluster)

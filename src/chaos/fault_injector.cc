@@ -1,0 +1,206 @@
+#include "chaos/fault_injector.h"
+
+#include <fmt/format.h>
+
+#include <stdexcept>
+#include <thread>
+
+namespace tideline::chaos {
+
+using std::chrono::milliseconds;
+
+FaultInjector::FaultInjector(LocalCluster& cluster, uint64_t seed, Duration recovery_timeout, LogFunction log)
+    : cluster_(cluster),
+      admin_(cluster.get_config()),
+      random_(seed),
+      recovery_timeout_(recovery_timeout),
+      log_(std::move(log)) {}
+
+void FaultInjector::run_episode() {
+  sleep_between(200, 2000);
+  if (random_.draw_chance(25)) move_leaders();
+  const bool has_disk_fault = random_.draw_chance(25);
+  if (has_disk_fault) {
+    wait_until_healthy();
+    inject_disk_fault();
+  }
+  for (int count = random_.draw_integer(has_disk_fault ? 0 : 1, 3); count > 0; --count) {
+    random_.draw_chance(50) ? inject_process_fault() : inject_link_fault();
+    sleep_between(0, 2000);
+    // The next fault then strikes during a recovery.
+    if (random_.draw_chance(25)) {
+      start_stopped_nodes();
+      sleep_between(0, 800);
+    }
+  }
+  heal_faults();
+  if (has_disk_fault || random_.draw_chance(40)) wait_until_healthy();
+}
+
+void FaultInjector::wait_until_healthy() {
+  admin_.wait_until_healthy(recovery_timeout_, LeaderRequirement::kAnyNode, [this] { check_processes(); });
+}
+
+void FaultInjector::check_processes() {
+  for (const NodeId node : cluster_.find_nodes("all")) {
+    if (stopped_nodes_.contains(node) || cluster_.get_node_state(node) != ProcessState::kStopped) continue;
+    if (corrupted_nodes_.erase(node) == 0) {
+      throw std::runtime_error(
+          fmt::format("node {} exited unexpectedly", cluster_.get_config().nodes[node].name));
+    }
+    record_fault("restart after detected corruption", {node});
+    cluster_.start_node(node);
+  }
+}
+
+void FaultInjector::inject_process_fault() {
+  const int choice = random_.draw_integer(0, 99);
+  const NodeSet nodes = choice < 10 ? cluster_.find_nodes("all") : draw_target();
+  if (choice < 50) {
+    record_fault(choice < 10 ? "kill all" : "kill", nodes);
+    return kill_nodes(nodes);
+  }
+  check_processes();
+  record_fault(choice < 65 ? "planned stop" : "pause", nodes);
+  for (const NodeId node : nodes) {
+    if (stopped_nodes_.contains(node) || paused_nodes_.contains(node)) continue;
+    (choice < 65 ? stopped_nodes_ : paused_nodes_).insert(node);
+    choice < 65 ? cluster_.stop_node(node) : cluster_.pause_node(node);
+  }
+}
+
+void FaultInjector::inject_link_fault() {
+  const NodeSet all = cluster_.find_nodes("all");
+  const NodeSet nodes = draw_target();
+  // The link between a preferred leader and one of its followers.
+  const auto& replicas = random_.draw_element(cluster_.get_topology().shards).replicas;
+  const NodeId leader = replicas.front();
+  const NodeId follower = replicas[random_.draw_integer(1, kReplicaCount - 1)];
+  constexpr LinkFault kCut{.is_cut = true};
+  switch (random_.draw_integer(0, 7)) {
+    case 0:
+      record_fault("isolation", nodes);
+      return cluster_.isolate_nodes(nodes);
+    case 1:
+      record_fault("split", {leader, follower});
+      return cluster_.isolate_nodes({leader, follower});
+    case 2:
+      record_fault("outbound cut", nodes);
+      return cluster_.set_link_fault(nodes, all, kCut, LinkDirection::kOneWay);
+    case 3:
+      record_fault("inbound cut", nodes);
+      return cluster_.set_link_fault(all, nodes, kCut, LinkDirection::kOneWay);
+    case 4:
+      record_fault("link cut", {leader, follower});
+      return cluster_.set_link_fault(
+          {leader}, {follower}, kCut,
+          random_.draw_chance(50) ? LinkDirection::kOneWay : LinkDirection::kBothWays);
+    case 5:
+      return flap_link(leader, follower);
+    case 6:
+      record_fault("delay", nodes);
+      return cluster_.set_link_fault(
+          nodes, all,
+          {.extra_delay = milliseconds(random_.draw_integer(20, 1000)), .jitter = milliseconds(20)});
+    default:
+      record_fault("loss", nodes);
+      return cluster_.set_link_fault(nodes, all, {.loss_probability = random_.draw_integer(1, 20) / 100.0});
+  }
+}
+
+void FaultInjector::flap_link(NodeId from, NodeId to) {
+  const bool flaps_all_links = random_.draw_chance(50);
+  const NodeSet peers = flaps_all_links ? cluster_.find_nodes("all") : NodeSet{to};
+  record_fault("flapping", flaps_all_links ? NodeSet{from} : NodeSet{from, to});
+  for (int change = 0; change < 7; ++change) {
+    cluster_.set_link_fault({from}, peers, {.is_cut = change % 2 == 0});
+    sleep_between(50, 900);
+  }
+}
+
+void FaultInjector::inject_disk_fault() {
+  const NodeSet nodes = draw_target();
+  const int choice = random_.draw_integer(0, 2);
+  record_fault(std::array{"wiped disk", "stale disk", "corrupt disk"}.at(choice), nodes);
+  kill_nodes(nodes);
+  if (choice == 1) {
+    for (const NodeId node : nodes) cluster_.save_disk(node);
+    start_stopped_nodes();
+    sleep_between(500, 3000);
+    kill_nodes(nodes);
+  }
+  for (const NodeId node : nodes) {
+    if (choice == 0) cluster_.wipe_disk(node);
+    if (choice == 1) cluster_.restore_disk(node);
+    if (choice != 2) continue;
+    log_("  in " + cluster_.corrupt_file(node, random_.draw_index(SIZE_MAX)).filename().string());
+    corrupted_nodes_.insert(node);
+  }
+  if (random_.draw_chance(60)) start_stopped_nodes();
+}
+
+void FaultInjector::move_leaders() {
+  wait_until_healthy();
+  const Topology& topology = cluster_.get_topology();
+  for (int count = random_.draw_integer(1, 3); count > 0; --count) {
+    const auto shard = static_cast<ShardId>(random_.draw_index(topology.shards.size()));
+    const NodeId node = random_.draw_element(topology.shards[shard].replicas);
+    record_fault("leader move", {node});
+    admin_.move_leader(shard, topology.nodes[node].name, recovery_timeout_);
+  }
+}
+
+void FaultInjector::heal_faults() {
+  const size_t first_step = random_.draw_index(3);
+  for (size_t step = first_step; step < first_step + 3; ++step) {
+    sleep_between(0, 400);
+    if (step % 3 == 0) start_stopped_nodes();
+    if (step % 3 == 1) resume_paused_nodes();
+    if (step % 3 == 2) cluster_.heal_links();
+  }
+  log_("healed");
+}
+
+void FaultInjector::kill_nodes(const NodeSet& nodes) {
+  check_processes();
+  cluster_.kill_nodes(nodes, random_.draw_chance(50) ? InFlightData::kDrop : InFlightData::kDeliver);
+  for (const NodeId node : nodes) {
+    stopped_nodes_.insert(node);
+    paused_nodes_.erase(node);
+  }
+}
+
+void FaultInjector::start_stopped_nodes() {
+  for (const NodeId node : std::exchange(stopped_nodes_, {})) {
+    log_("start " + cluster_.get_config().nodes[node].name);
+    cluster_.start_node(node);
+  }
+}
+
+void FaultInjector::resume_paused_nodes() {
+  for (const NodeId node : std::exchange(paused_nodes_, {})) cluster_.resume_node(node);
+}
+
+void FaultInjector::record_fault(const std::string& name, const NodeSet& nodes) {
+  ++fault_counts_[name];
+  std::vector<std::string_view> names;
+  for (const NodeId node : nodes) names.push_back(cluster_.get_config().nodes[node].name);
+  log_(fmt::format("{}: {}", name, fmt::join(names, ", ")));
+}
+
+void FaultInjector::sleep_between(int min_ms, int max_ms) {
+  std::this_thread::sleep_for(milliseconds(random_.draw_integer(min_ms, max_ms)));
+  check_processes();
+}
+
+NodeId FaultInjector::draw_node() {
+  return static_cast<NodeId>(random_.draw_index(cluster_.get_config().nodes.size()));
+}
+
+FaultInjector::NodeSet FaultInjector::draw_target() {
+  const NodeId node = draw_node();
+  if (random_.draw_chance(70)) return {node};
+  return cluster_.get_config().get_site_nodes(cluster_.get_config().nodes[node].site);
+}
+
+}  // namespace tideline::chaos

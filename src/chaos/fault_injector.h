@@ -1,0 +1,67 @@
+// Injects random faults into a local cluster, in episodes: a few overlapping faults, then healing.
+//
+// It keeps to the fault model: only one site's disks are damaged at a time, and they are rebuilt before the
+// episode ends. The seed fixes the sequence of faults, but not their timing against the load.
+#pragma once
+
+#include <functional>
+#include <map>
+#include <set>
+#include <string>
+#include <string_view>
+
+#include "admin/admin_client.h"
+#include "checker/random.h"
+#include "cluster/local_cluster.h"
+
+namespace tideline::chaos {
+
+using LogFunction = std::function<void(std::string_view line)>;
+
+class FaultInjector {
+ public:
+  FaultInjector(LocalCluster& cluster, uint64_t seed, Duration recovery_timeout, LogFunction log);
+
+  // Returns with all nodes running and all links healed. Throws std::runtime_error if a node exits by itself,
+  // or the cluster is not healthy within the recovery timeout where that is required.
+  void run_episode();
+  // Returns once every shard has a leader and no replica is recovering. Throws like run_episode.
+  void wait_until_healthy();
+  // Throws if a node has exited without a fault that explains it.
+  void check_processes();
+
+  const std::map<std::string, int>& get_fault_counts() const { return fault_counts_; }
+
+ private:
+  using NodeSet = LocalCluster::NodeSet;
+
+  void inject_process_fault();
+  void inject_link_fault();
+  void inject_disk_fault();
+  void flap_link(NodeId from, NodeId to);
+  void move_leaders();
+  void heal_faults();
+
+  void kill_nodes(const NodeSet& nodes);
+  void start_stopped_nodes();
+  void resume_paused_nodes();
+  void record_fault(const std::string& name, const NodeSet& nodes);
+  void sleep_between(int min_ms, int max_ms);
+  NodeId draw_node();
+  // One node, or all nodes of its site.
+  NodeSet draw_target();
+
+  LocalCluster& cluster_;
+  AdminClient admin_;
+  checker::Random random_;
+  Duration recovery_timeout_;
+  LogFunction log_;
+
+  std::set<NodeId> stopped_nodes_;
+  std::set<NodeId> paused_nodes_;
+  // A node exits when it first reads the damaged bytes, which can be long after its start.
+  std::set<NodeId> corrupted_nodes_;
+  std::map<std::string, int> fault_counts_;
+};
+
+}  // namespace tideline::chaos

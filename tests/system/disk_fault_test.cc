@@ -1,0 +1,138 @@
+// Wiped, stale, torn and full disks, and replicas that need a snapshot.
+#include "system/system_fixture.h"
+
+namespace tideline {
+namespace {
+
+using testing::HasSubstr;
+using testing::Not;
+
+class DiskFaultTest : public SystemTest {
+ protected:
+  // Confirms a deposit on virginia and oregon only, and then cuts off virginia.
+  void confirm_deposit_without_frankfurt() {
+    cluster_->isolate_nodes({kFrankfurt});
+    ASSERT_THAT(execute_at(kVirginia, make_deposit("virginia/alice", 100)), is_committed());
+    cluster_->isolate_nodes({kVirginia});
+    cluster_->kill_node(kOregon, InFlightData::kDrop);
+    cluster_->set_link_fault({kFrankfurt}, {kOregon, kTokyo, kSingapore}, {});
+  }
+
+  // Oregon has lost the deposit and frankfurt never had it, so the two must not form a majority.
+  void expect_shard_waits_for_virginia() {
+    cluster_->start_node(kOregon);
+    wait_until("oregon serves", [&] { return get_node_status(kOregon).state() == v1::NodeStatus::SERVING; });
+    const client::Result read = get_client(kOregon).execute(
+        client::Transaction().get("virginia/alice", "balance"), {.timeout = 2 * kObservationTime});
+    EXPECT_THAT(read, Not(is_committed()));
+    heal_cluster();
+    cluster_->kill_node(kVirginia);
+    EXPECT_EQ(read_balance(kOregon, "virginia/alice"), 100);
+    heal_cluster();
+  }
+
+  // Stops frankfurt until virginia has truncated the log that it needs, and restarts it behind slow links.
+  void start_snapshot_to_frankfurt() {
+    cluster_->kill_node(kFrankfurt);
+    write_bulk_data(kVirginia, "virginia/bulk", 24 * kMinLogRetentionBytes);
+    cluster_->set_link_fault({kFrankfurt}, {kVirginia, kOregon},
+                             {.extra_delay = std::chrono::milliseconds(65)});
+    cluster_->start_node(kFrankfurt);
+    wait_until("frankfurt receives a snapshot", [&] { return is_receiving_snapshot(kFrankfurt); });
+  }
+
+  uintmax_t measure_log_bytes(NodeId node) const {
+    uintmax_t byte_count = 0;
+    for (const auto& file : std::filesystem::directory_iterator(
+             cluster_->get_config().nodes[node].data_directory / "data/log")) {
+      std::error_code removed;
+      const uintmax_t size = file.file_size(removed);
+      if (!removed) byte_count += size;
+    }
+    return byte_count;
+  }
+};
+
+TEST_F(DiskFaultTest, WipedReplicaFormsNoMajority) {
+  start_cluster();
+  confirm_deposit_without_frankfurt();
+  cluster_->wipe_disk(kOregon);
+  expect_shard_waits_for_virginia();
+}
+
+TEST_F(DiskFaultTest, StaleReplicaFormsNoMajority) {
+  start_cluster();
+  cluster_->save_disk(kOregon);
+  heal_cluster();
+  confirm_deposit_without_frankfurt();
+  cluster_->restore_disk(kOregon);
+  expect_shard_waits_for_virginia();
+}
+
+TEST_F(DiskFaultTest, WholeSiteIsRebuiltFromEmptyDisks) {
+  start_cluster({.nodes_per_site = 2, .shard_count = 10});
+  const auto find_site = [&](std::string_view name) { return cluster_->find_nodes(name); };
+  const NodeId gateway = find_site("tokyo").front();
+  ASSERT_THAT(execute_at(gateway, make_deposit("virginia/alice", 100)), is_committed());
+  // After the third site, no disk that stored the deposit at first remains.
+  for (const char* site : {"virginia", "oregon", "frankfurt"}) {
+    cluster_->kill_nodes(find_site(site));
+    for (const NodeId node : find_site(site)) cluster_->wipe_disk(node);
+    wait_for_confirmations();
+    heal_cluster();
+    EXPECT_GT(get_node_status(find_site(site).front()).counters().at("replicas_recovered"), 0U);
+  }
+  EXPECT_EQ(read_balance(gateway, "virginia/alice"), 100);
+}
+
+TEST_F(DiskFaultTest, TornLogTailIsDroppedWithoutRebuild) {
+  start_cluster();
+  int64_t balance = 0;
+  for (const DiskFault fault :
+       {DiskFault::kTruncatedWrite, DiskFault::kZeroedWrite, DiskFault::kMissingStart}) {
+    ASSERT_THAT(execute_at(kVirginia, make_deposit("virginia/alice", 1)), is_committed());
+    inject_disk_fault(kVirginia, fault);
+    wait_for_exit(kVirginia);
+    heal_cluster();
+    EXPECT_EQ(get_node_status(kVirginia).counters().at("replicas_recovered"), 0U);
+    EXPECT_EQ(read_balance(kVirginia, "virginia/alice"), ++balance);
+  }
+}
+
+TEST_F(DiskFaultTest, LeaderWithFullDiskIsReplacedAndRejoins) {
+  start_cluster();
+  inject_disk_fault(kVirginia, DiskFault::kFull);
+  wait_for_exit(kVirginia);
+  EXPECT_THAT(read_log(kVirginia), HasSubstr("No space left on device"));
+  ASSERT_THAT(execute_at(kOregon, make_deposit("virginia/alice", 100)), is_committed());
+  heal_cluster();
+  EXPECT_EQ(read_balance(kVirginia, "virginia/alice"), 100);
+}
+
+TEST_F(DiskFaultTest, FollowerWhoseDiskFillsDuringSnapshotRejoins) {
+  start_cluster();
+  start_snapshot_to_frankfurt();
+  inject_disk_fault(kFrankfurt, DiskFault::kFull);
+  wait_for_exit(kFrankfurt);
+  EXPECT_THAT(read_log(kFrankfurt), HasSubstr("No space left on device"));
+  heal_cluster();
+}
+
+TEST_F(DiskFaultTest, InterruptedSnapshotCompletesWhileTheLogStaysBounded) {
+  start_cluster();
+  start_snapshot_to_frankfurt();
+  cluster_->isolate_nodes({kFrankfurt});
+  write_bulk_data(kVirginia, "virginia/bulk", 4 * kMinLogRetentionBytes);
+  wait_until("the leader's log is far smaller than what was written",
+             [&] { return measure_log_bytes(kVirginia) < 12 * kMinLogRetentionBytes; });
+  cluster_->heal_links();
+  cluster_->set_link_fault({kFrankfurt}, {kVirginia, kOregon},
+                           {.extra_delay = std::chrono::milliseconds(65)});
+  wait_for_confirmations();
+  // A digest needs all three replicas at one recent epoch.
+  EXPECT_TRUE(admin_->compare_replicas({find_shard("virginia/bulk")}, kTimeout).front().are_equal());
+  EXPECT_GT(get_node_status(kFrankfurt).counters().at("snapshots_installed"), 0U);
+}
+
+}  // namespace
+}  // namespace tideline

@@ -1,0 +1,76 @@
+#include <dlfcn.h>
+#include <sys/stat.h>
+#include <unistd.h>
+
+#include <cerrno>
+#include <csignal>
+#include <cstdlib>
+#include <cstring>
+#include <filesystem>
+#include <fstream>
+#include <string>
+
+#include "system/disk_fault.h"
+
+namespace tideline {
+namespace {
+
+template <typename Function>
+Function* find_original(const char* name) {
+  return reinterpret_cast<Function*>(dlsym(RTLD_NEXT, name));
+}
+
+DiskFault read_fault(int descriptor) {
+  const char* directory = std::getenv(kDiskFaultDirectoryVariable);
+  struct stat status {};
+  if (directory == nullptr || descriptor <= STDERR_FILENO || fstat(descriptor, &status) != 0 ||
+      !S_ISREG(status.st_mode)) {
+    return DiskFault::kNone;
+  }
+  char fault = 0;
+  std::ifstream(std::filesystem::path(directory) / std::to_string(getpid())).get(fault);
+  return static_cast<DiskFault>(fault);
+}
+
+bool is_log_segment(int descriptor) {
+  const std::filesystem::path path =
+      std::filesystem::read_symlink("/proc/self/fd/" + std::to_string(descriptor));
+  return path.parent_path().filename() == "log" && path.filename() != "next";
+}
+
+// Returns a copy of `bytes`, aligned for O_DIRECT, in which the part that does not reach the disk is zero.
+void* make_torn_copy(const void* bytes, size_t size, DiskFault fault) {
+  constexpr size_t kPageBytes = 4096;
+  // Within the body of even a small frame.
+  const size_t split = size > kPageBytes ? kPageBytes : 40;
+  auto* copy = static_cast<char*>(std::memcpy(std::aligned_alloc(kPageBytes, size), bytes, size));
+  if (fault != DiskFault::kTruncatedWrite) std::memset(copy, 0, split);
+  if (fault != DiskFault::kMissingStart) std::memset(copy + split, 0, size - split);
+  return copy;
+}
+
+ssize_t fail_with_full_disk() {
+  errno = ENOSPC;
+  return -1;
+}
+
+}  // namespace
+
+extern "C" ssize_t write(int descriptor, const void* bytes, size_t size) {
+  static const auto original = find_original<ssize_t(int, const void*, size_t)>("write");
+  return read_fault(descriptor) == DiskFault::kFull ? fail_with_full_disk()
+                                                    : original(descriptor, bytes, size);
+}
+
+extern "C" ssize_t pwrite(int descriptor, const void* bytes, size_t size, off_t offset) {
+  static const auto original = find_original<ssize_t(int, const void*, size_t, off_t)>("pwrite");
+  const DiskFault fault = read_fault(descriptor);
+  if (fault == DiskFault::kFull) return fail_with_full_disk();
+  if (fault != DiskFault::kNone && is_log_segment(descriptor)) {
+    original(descriptor, make_torn_copy(bytes, size, fault), size, offset);
+    kill(getpid(), SIGKILL);
+  }
+  return original(descriptor, bytes, size, offset);
+}
+
+}  // namespace tideline

@@ -1,0 +1,170 @@
+// Kills, pauses and planned restarts of server processes.
+#include <deque>
+#include <future>
+
+#include "system/system_fixture.h"
+
+namespace tideline {
+namespace {
+
+using ProcessFaultTest = SystemTest;
+
+// Repeats one transaction with `window` of them in flight, and counts the outcomes.
+class TransferStream {
+ public:
+  TransferStream(std::unique_ptr<client::Client> client, client::Transaction transaction, int window)
+      : transaction_(std::move(transaction)), active_count_(window), client_(std::move(client)) {
+    for (int index = 0; index < window; ++index) submit_transaction();
+  }
+
+  ~TransferStream() { is_stopping_ = true; }
+
+  // Returns once the transactions in flight have their outcomes.
+  void stop_and_drain() {
+    is_stopping_ = true;
+    while (active_count_ > 0) std::this_thread::sleep_for(std::chrono::milliseconds(10));
+  }
+
+  std::atomic<int64_t> committed_count = 0;
+  std::atomic<int64_t> uncommitted_count = 0;
+  std::atomic<int64_t> rollback_count = 0;
+
+ private:
+  void submit_transaction() {
+    const auto on_final = [this](const client::Result& result) {
+      ++(result.is_committed() ? committed_count : uncommitted_count);
+      rollback_count += result.counts.rollback_count;
+      if (result.is_committed() && !is_stopping_) return submit_transaction();
+      --active_count_;
+    };
+    client_->submit(transaction_, {.on_provisional = [](const client::Result&) {}, .on_final = on_final},
+                    {.timeout = kTimeout});
+  }
+
+  const client::Transaction transaction_;
+  std::atomic<bool> is_stopping_ = false;
+  std::atomic<int> active_count_;
+  std::unique_ptr<client::Client> client_;
+};
+
+using TransferStreams = std::deque<TransferStream>;
+
+void add_stream(TransferStreams& streams, const ClusterConfig& config, SiteId site,
+                const client::Transaction& transaction, int window) {
+  streams.emplace_back(chaos::create_client(config, config.get_client_endpoints(site)), transaction, window);
+}
+
+// Returns a condition that holds once every stream has committed `count` more transactions.
+std::function<bool()> make_progress_condition(const TransferStreams& streams, int64_t count) {
+  std::vector<int64_t> targets;
+  for (const TransferStream& stream : streams) targets.push_back(stream.committed_count + count);
+  return [&streams, targets] {
+    return std::ranges::equal(streams, targets, [](const TransferStream& stream, int64_t target) {
+      return stream.committed_count >= target;
+    });
+  };
+}
+
+TEST_F(ProcessFaultTest, ConfirmedDataSurvivesKillOfEveryProcess) {
+  start_cluster();
+  const LocalCluster::NodeSet all = cluster_->find_nodes("all");
+  ASSERT_THAT(execute_at(kVirginia, make_deposit("virginia/alice", 100)), is_committed());
+  for (int round = 1; round <= 2; ++round) {
+    wait_for_confirmations();
+    ASSERT_THAT(execute_at(kVirginia, make_transfer("virginia/alice", "singapore/bob", 10)), is_committed());
+    cluster_->kill_nodes(all, InFlightData::kDrop);
+    // The second kill strikes while the shards recover.
+    for (const NodeId node : all) cluster_->start_node(node);
+    wait_until("a node serves", [&] { return get_node_status(kTokyo).state() == v1::NodeStatus::SERVING; });
+    cluster_->kill_nodes(all, InFlightData::kDrop);
+    heal_cluster();
+    EXPECT_EQ(read_balance(kTokyo, "virginia/alice"), 100 - 10 * round);
+    EXPECT_EQ(read_balance(kTokyo, "singapore/bob"), 10 * round);
+  }
+}
+
+TEST_F(ProcessFaultTest, ResumedLeaderConfirmsNothingFromItsOldState) {
+  start_cluster();
+  ASSERT_THAT(execute_at(kVirginia, make_deposit("virginia/alice", 10)), is_committed());
+  cluster_->pause_node(kVirginia);
+  ASSERT_THAT(execute_at(kOregon, make_transfer("virginia/alice", "oregon/bob", 10)), is_committed());
+
+  // These wait in the socket of the paused process, and arrive before any message of the new leader.
+  cluster_->isolate_nodes({kVirginia});
+  auto read = std::async([&] { return read_balance(kVirginia, "virginia/alice"); });
+  auto payment = std::async(
+      [&] { return execute_at(kVirginia, make_transfer("virginia/alice", "virginia/carol", 10)); });
+  std::this_thread::sleep_for(std::chrono::milliseconds(200));
+  cluster_->resume_node(kVirginia);
+  EXPECT_EQ(read.wait_for(kObservationTime), std::future_status::timeout);
+  cluster_->heal_links();
+
+  EXPECT_EQ(read.get(), 0);
+  EXPECT_THAT(payment.get(), HasOutcome(client::Outcome::kRejected));
+  EXPECT_EQ(read_balance(kTokyo, "virginia/carol"), 0);
+}
+
+TEST_F(ProcessFaultTest, HotAccountStarvesNobodyAndSurvivesItsLeader) {
+  start_cluster();
+  const ClusterConfig& config = cluster_->get_config();
+  const std::string merchant = "tokyo/merchant";
+  constexpr int64_t kInitialBalance = 1'000'000;
+  ASSERT_THAT(execute_at(kTokyo, make_deposit(merchant, kInitialBalance)), is_committed());
+  TransferStreams credits;
+  TransferStreams others;
+  add_stream(others, config, kOregon, make_transfer(merchant, "oregon/refund", 1), 2);
+  add_stream(others, config, kFrankfurt, client::Transaction().get(merchant, "balance"), 2);
+  const auto wait_for_progress = [&] {
+    wait_until("every site's credits commit", make_progress_condition(credits, 500));
+    wait_until("debits and reads commit", make_progress_condition(others, 5));
+  };
+  // The second round doubles the clients.
+  for (int round = 0; round < 2; ++round) {
+    for (SiteId site = 0; site < config.sites.size(); ++site) {
+      add_stream(credits, config, site,
+                 make_deposit(config.sites[site].name + "/payer", -1).add(merchant, "balance", 1), 150);
+    }
+    wait_for_progress();
+  }
+  cluster_->kill_node(kTokyo, InFlightData::kDrop);
+  wait_for_progress();
+
+  int64_t credit_count = 0;
+  for (TransferStreams* streams : {&credits, &others}) {
+    for (TransferStream& stream : *streams) {
+      stream.stop_and_drain();
+      EXPECT_EQ(stream.uncommitted_count, 0);
+      if (streams == &credits) credit_count += stream.committed_count;
+    }
+  }
+  EXPECT_EQ(read_balance(kOregon, merchant), kInitialBalance + credit_count - others.front().committed_count);
+  heal_cluster();
+}
+
+TEST_F(ProcessFaultTest, RollingRestartAbortsNothing) {
+  start_cluster();
+  const ClusterConfig& config = cluster_->get_config();
+  const auto get_account = [&](size_t site) {
+    return config.sites[site % config.sites.size()].name + "/account";
+  };
+  TransferStreams streams;
+  for (SiteId site = 0; site < config.sites.size(); ++site) {
+    add_stream(streams, config, site,
+               make_deposit(get_account(site), 1).add(get_account(site + 2), "balance", 1), 10);
+  }
+  for (const NodeId node : cluster_->find_nodes("all")) {
+    wait_until("every site commits", make_progress_condition(streams, 20));
+    cluster_->stop_node(node);
+    heal_cluster();
+  }
+  for (TransferStream& stream : streams) stream.stop_and_drain();
+  for (size_t site = 0; site < streams.size(); ++site) {
+    EXPECT_EQ(streams[site].uncommitted_count, 0) << "site " << site;
+    EXPECT_EQ(streams[site].rollback_count, 0) << "site " << site;
+    EXPECT_EQ(read_balance(kVirginia, get_account(site + 2)),
+              streams[site].committed_count + streams[(site + 2) % streams.size()].committed_count);
+  }
+}
+
+}  // namespace
+}  // namespace tideline
