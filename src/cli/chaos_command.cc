@@ -113,7 +113,9 @@ void add_chaos_command(CLI::App& app) {
   for (CLI::Option* option : cluster_options->get_options()) {
     if (option != cluster_options->get_help_ptr()) option->excludes(config);
   }
-  command->footer("The temporary cluster of this command defaults to 10 shards, 2 workers, 256MiB of memory and 1MiB of log retention.");
+  command->footer(
+      "The temporary cluster of this command defaults to 10 shards, 2 workers, 256MiB of memory and 1MiB of "
+      "log retention.");
   command->callback([command, flags] { run_chaos_command(*command, *flags); });
 }
 

@@ -24,6 +24,7 @@ int run_program(int argc, char** argv) {
   app.require_subcommand(1);
   add_cluster_commands(app);
   add_admin_commands(app);
+  add_chaos_command(app);
 
   if (argc == 1) return app.exit(CLI::CallForHelp());
   check_command_name(app, argv[1]);
