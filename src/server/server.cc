@@ -1,11 +1,11 @@
 #include "server/server.h"
 
 #include <absl/synchronization/mutex.h>
+#include <fmt/core.h>
 
 #include <csignal>
 #include <cstring>
 
-#include "net/address.h"
 #include "server/frontend/frontend.h"
 #include "server/monitoring/logging.h"
 #include "server/monitoring/metrics.h"
@@ -14,16 +14,17 @@
 namespace tideline {
 namespace {
 
-// Runs before the node touches its data directory.
+// The transport checks the peer address.
 absl::Status check_listen_addresses(const ClusterConfig& config, const ServerOptions& options) {
+  if (options.insecure || !config.tls_directory.empty()) return absl::OkStatus();
   const NodeConfig& node = config.nodes[options.node];
-  const auto check_endpoint = [&](const Endpoint& endpoint) {
-    return check_listen_address(endpoint.listen.to_string(), !config.tls_directory.empty(), options.insecure);
-  };
-  absl::Status status = check_endpoint(node.client);
-  status.Update(check_endpoint(node.peer));
-  if (node.metrics) status.Update(check_endpoint(*node.metrics));
-  return status;
+  for (const Endpoint& endpoint : {node.client, node.metrics.value_or(node.client)}) {
+    if (endpoint.listen.is_loopback()) continue;
+    return absl::FailedPreconditionError(fmt::format(
+        "listen address {} is not loopback and TLS is not configured: configure TLS, or pass --insecure",
+        endpoint.listen.to_string()));
+  }
+  return absl::OkStatus();
 }
 
 class NodeServer final : public Server {
