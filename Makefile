@@ -40,7 +40,7 @@ test: build/build.ninja
 
 lint: build/build.ninja
 	@scripts/install-packages.sh scripts/debian-lint-packages.txt
-	$(call build,build,tideline_proto)
+	$(call build,build,tideline_proto tideline_health_proto)
 	scripts/lint.sh build $(JOBS)
 
 test-asan: packages
