@@ -25,6 +25,7 @@ int run_program(int argc, char** argv) {
   add_cluster_commands(app);
   add_admin_commands(app);
   add_chaos_command(app);
+  add_network_commands(app);
 
   if (argc == 1) return app.exit(CLI::CallForHelp());
   check_command_name(app, argv[1]);

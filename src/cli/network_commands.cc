@@ -1,0 +1,93 @@
+// The commands "emulator" and "certificates".
+#include <fmt/core.h>
+
+#include <csignal>
+#include <memory>
+
+#include "admin/cluster_certificates.h"
+#include "cli/commands.h"
+#include "config/files.h"
+#include "emulator/emulator.h"
+
+namespace tideline {
+namespace {
+
+template <typename T>
+T get_value_or_throw(absl::StatusOr<T> result) {
+  if (!result.ok()) throw std::runtime_error(std::string(result.status().message()));
+  return *std::move(result);
+}
+
+void run_emulator(const std::string& options_file) {
+  EmulatorOptions options = get_value_or_throw(parse_emulator_options(read_file(options_file)));
+  // The emulator's threads inherit the mask, so only sigwait receives these signals.
+  sigset_t signals;
+  sigemptyset(&signals);
+  sigaddset(&signals, SIGINT);
+  sigaddset(&signals, SIGTERM);
+  pthread_sigmask(SIG_BLOCK, &signals, nullptr);
+  const std::unique_ptr<Emulator> emulator = get_value_or_throw(Emulator::create(std::move(options)));
+  int received_signal = 0;
+  sigwait(&signals, &received_signal);
+}
+
+void add_emulator_command(CLI::App& app) {
+  const auto options_file = std::make_shared<std::string>();
+  CLI::App* command =
+      app.add_subcommand("emulator", "Run the link emulator between the nodes on this machine");
+  command->add_option("--config", *options_file, "JSON file with the nodes, base rules and control socket")
+      ->required();
+  command->callback([options_file] { run_emulator(*options_file); });
+}
+
+struct CertificateFlags {
+  std::string cluster_file;
+  std::string output_directory;
+  std::vector<std::string> client_names;
+  std::vector<std::string> admin_names;
+  int validity_days = kDefaultValidityDays;
+};
+
+void run_certificates(const CertificateFlags& flags) {
+  std::vector<CertificateRequest> requests;
+  std::filesystem::path directory = flags.output_directory;
+  if (!flags.cluster_file.empty()) {
+    const ClusterConfig config = read_cluster_config(flags.cluster_file);
+    requests = make_certificate_requests(config);
+    if (directory.empty()) directory = config.tls_directory;
+  }
+  for (const std::string& name : flags.client_names) requests.push_back({{CertificateRole::kClient, name}});
+  for (const std::string& name : flags.admin_names) requests.push_back({{CertificateRole::kAdmin, name}});
+  if (requests.empty())
+    throw std::runtime_error("no certificate is requested: pass --config, --client or --admin");
+  if (directory.empty()) {
+    throw std::runtime_error(
+        "no certificate directory: pass --tls-dir, or set tls_directory in the cluster file");
+  }
+  const auto files = get_value_or_throw(create_certificates(directory, requests, flags.validity_days));
+  for (const std::filesystem::path& file : files) fmt::print("created {}\n", file.string());
+  if (files.empty()) fmt::print("all requested certificates exist in {}\n", directory.string());
+}
+
+void add_certificates_command(CLI::App& app) {
+  const auto flags = std::make_shared<CertificateFlags>();
+  CLI::App* command =
+      app.add_subcommand("certificates", "Create the missing TLS certificates and their authority");
+  command->add_option("--config", flags->cluster_file,
+                      "Cluster file: requests a certificate for each node, one client and one admin");
+  command->add_option("--tls-dir", flags->output_directory,
+                      "Output directory (default: tls_directory of the cluster file)");
+  command->add_option("--client", flags->client_names, "Names of further client certificates");
+  command->add_option("--admin", flags->admin_names, "Names of further admin certificates");
+  command->add_option("--days", flags->validity_days, "Validity of new certificates")->capture_default_str();
+  command->callback([flags] { run_certificates(*flags); });
+}
+
+}  // namespace
+
+void add_network_commands(CLI::App& app) {
+  add_emulator_command(app);
+  add_certificates_command(app);
+}
+
+}  // namespace tideline
