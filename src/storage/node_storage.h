@@ -5,6 +5,7 @@
 
 #include <absl/status/statusor.h>
 
+#include <chrono>
 #include <filesystem>
 #include <functional>
 #include <memory>
@@ -35,6 +36,8 @@ struct StorageOptions {
   size_t memory_budget_bytes = size_t{4} << 30;
   // The log keeps this much for slow followers, and more only while a checkpoint is outstanding.
   size_t log_retention_bytes = size_t{2} << 30;
+  // A served snapshot keeps its files until it has not been requested for this long.
+  std::chrono::milliseconds snapshot_timeout = std::chrono::seconds(30);
 };
 
 struct StorageConfig {
@@ -42,8 +45,8 @@ struct StorageConfig {
   StorageOptions options;
   // Topology::assign_workers maps the shards to this many workers.
   uint16_t worker_count = 1;
-  // Called from storage threads when a worker's Log or one of its stores has an event. It must not block, and
-  // is not called before the worker's first call to its Log or a store, or after the destructor returns.
+  // Called from storage threads when a worker's Log or one of its stores has an event, or a backlog has
+  // ended. It must not block. It is not called before some worker has used its Log or a store.
   std::function<void(uint16_t worker_index)> wake_worker;
   // Called once, from any thread, after a failed disk operation or on corruption. Nothing is reported as
   // synced afterwards. If it is empty, the process logs the cause and exits with status 1.

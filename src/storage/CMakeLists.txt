@@ -1,0 +1,5 @@
+find_package(RocksDB REQUIRED GLOBAL)
+find_package(spdlog REQUIRED GLOBAL)
+pkg_check_modules(isal REQUIRED IMPORTED_TARGET GLOBAL libisal)
+add_component(storage tideline_model absl::random_random RocksDB::rocksdb-shared spdlog::spdlog PkgConfig::isal
+              Threads::Threads)

@@ -1,0 +1,83 @@
+#include "storage/io/checksum.h"
+
+#include <absl/random/random.h>
+#include <fcntl.h>
+#include <isa-l/crc.h>
+#include <isa-l/crc64.h>
+
+#include <bit>
+#include <climits>
+#include <cstring>
+
+#include "base/check.h"
+#include "storage/io/storage_error.h"
+
+namespace tideline {
+namespace {
+
+static_assert(std::endian::native == std::endian::little, "the disk formats are little-endian");
+
+struct EnvelopeHeader {
+  // Covers everything after itself.
+  uint32_t checksum = 0;
+  uint32_t version = 0;
+};
+
+}  // namespace
+
+uint32_t compute_crc32c(std::string_view bytes) {
+  TIDELINE_CHECK(bytes.size() <= INT_MAX);
+  auto* data = reinterpret_cast<unsigned char*>(const_cast<char*>(bytes.data()));
+  return ~crc32_iscsi(data, static_cast<int>(bytes.size()), UINT32_MAX);
+}
+
+uint64_t extend_crc64(uint64_t checksum, std::string_view bytes) {
+  return crc64_ecma_refl(checksum, reinterpret_cast<const unsigned char*>(bytes.data()), bytes.size());
+}
+
+uint64_t generate_unique_id() {
+  thread_local absl::BitGen generator;
+  return absl::Uniform<uint64_t>(generator) | 1;
+}
+
+std::string wrap_in_envelope(std::string_view payload, uint32_t version) {
+  EnvelopeHeader header{.version = version};
+  std::string envelope(reinterpret_cast<const char*>(&header), sizeof(header));
+  envelope += payload;
+  header.checksum = compute_crc32c(std::string_view(envelope).substr(sizeof(header.checksum)));
+  std::memcpy(envelope.data(), &header, sizeof(header));
+  return envelope;
+}
+
+std::string_view unwrap_envelope(std::string_view envelope, std::string_view description) {
+  EnvelopeHeader header;
+  if (envelope.size() < sizeof(header) || envelope.size() > INT_MAX) {
+    throw_corruption("{} has an invalid size of {} bytes", description, envelope.size());
+  }
+  std::memcpy(&header, envelope.data(), sizeof(header));
+  if (header.checksum != compute_crc32c(envelope.substr(sizeof(header.checksum)))) {
+    throw_corruption("checksum mismatch in {}", description);
+  }
+  if (header.version != kStorageFormatVersion) {
+    throw StorageError(absl::StatusCode::kFailedPrecondition,
+                       fmt::format("{} has format version {}, but this program supports version {}",
+                                   description, header.version, kStorageFormatVersion));
+  }
+  return envelope.substr(sizeof(header));
+}
+
+void write_envelope_file(FileSystem& file_system, const Path& path, std::string_view payload) {
+  const Path temporary_path = path.string() + ".tmp";
+  File file(file_system, temporary_path, O_WRONLY | O_CREAT | O_TRUNC);
+  file.write_bytes(wrap_in_envelope(payload), 0);
+  file.sync_data();
+  rename_durably(file_system, temporary_path, path);
+}
+
+std::optional<std::string> read_envelope_file(FileSystem& file_system, const Path& path) {
+  if (!path_exists(path)) return std::nullopt;
+  const File file(file_system, path, O_RDONLY);
+  return std::string(unwrap_envelope(file.read_string(file.get_size(), 0), path.string()));
+}
+
+}  // namespace tideline

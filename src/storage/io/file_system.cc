@@ -1,0 +1,168 @@
+#include "storage/io/file_system.h"
+
+#include <fcntl.h>
+#include <sys/file.h>
+#include <sys/stat.h>
+#include <unistd.h>
+
+#include <algorithm>
+#include <system_error>
+
+#include "base/check.h"
+#include "storage/io/storage_error.h"
+
+namespace tideline {
+namespace {
+
+void check_error(const std::error_code& error, std::string_view operation, const Path& path) {
+  if (!error) return;
+  throw StorageError(absl::StatusCode::kUnavailable,
+                     fmt::format("cannot {} {}: {}", operation, path.string(), error.message()));
+}
+
+// Returns the `result` of a system call, or throws its errno.
+template <typename Result>
+Result check_result(Result result, std::string_view operation, const Path& path) {
+  if (result < 0) check_error({errno, std::generic_category()}, operation, path);
+  return result;
+}
+
+}  // namespace
+
+ssize_t FileSystem::write_bytes(const Path& /*path*/, int descriptor, std::string_view bytes,
+                                uint64_t offset) {
+  return TEMP_FAILURE_RETRY(pwrite(descriptor, bytes.data(), bytes.size(), static_cast<off_t>(offset)));
+}
+
+int FileSystem::sync_file(const Path& /*path*/, int descriptor) { return fdatasync(descriptor); }
+
+char* AlignedBuffer::reserve_bytes(size_t size) {
+  if (size > capacity_ || !data_) {
+    capacity_ = round_up_to_page(std::max({size, kPageBytes, capacity_ + capacity_ / 2}));
+    data_.reset(static_cast<char*>(std::aligned_alloc(kPageBytes, capacity_)));
+    TIDELINE_CHECK(data_ != nullptr);
+  }
+  return data_.get();
+}
+
+File::File(FileSystem& file_system, Path path, int flags)
+    : file_system_(file_system),
+      path_(std::move(path)),
+      descriptor_(check_result(open(path_.c_str(), flags | O_CLOEXEC, S_IRUSR | S_IWUSR), "open", path_)) {}
+
+File::~File() { close(descriptor_); }
+
+uint64_t File::get_size() const {
+  struct stat status {};
+  check_result(fstat(descriptor_, &status), "stat", path_);
+  return status.st_size;
+}
+
+std::string_view File::read_into(char* buffer, size_t size, uint64_t offset) const {
+  // A regular file returns a short count only at its end, or at the kernel's limit of about 2 GiB.
+  constexpr size_t kMaxReadBytes = size_t{1} << 30;
+  size_t total_size = 0;
+  while (total_size < size) {
+    const size_t requested_size = std::min(size - total_size, kMaxReadBytes);
+    const auto position = static_cast<off_t>(offset + total_size);
+    const size_t read_size = check_result(
+        TEMP_FAILURE_RETRY(pread(descriptor_, buffer + total_size, requested_size, position)), "read", path_);
+    total_size += read_size;
+    if (read_size < requested_size) break;
+  }
+  return {buffer, total_size};
+}
+
+std::string File::read_string(size_t size, uint64_t offset) const {
+  std::string bytes(size, '\0');
+  bytes.resize(read_into(bytes.data(), size, offset).size());
+  return bytes;
+}
+
+void File::write_bytes(std::string_view bytes, uint64_t offset) {
+  while (!bytes.empty()) {
+    const size_t size =
+        check_result(file_system_.write_bytes(path_, descriptor_, bytes, offset), "write", path_);
+    bytes.remove_prefix(size);
+    offset += size;
+  }
+}
+
+void File::truncate_to(uint64_t size) {
+  check_result(ftruncate(descriptor_, static_cast<off_t>(size)), "truncate", path_);
+}
+
+void File::sync_data() { check_result(file_system_.sync_file(path_, descriptor_), "sync", path_); }
+
+void File::write_back(uint64_t offset, size_t size) {
+  check_result(sync_file_range(descriptor_, 0, static_cast<off_t>(offset + size),
+                               SYNC_FILE_RANGE_WAIT_BEFORE | SYNC_FILE_RANGE_WRITE),
+               "write", path_);
+}
+
+void File::advise_access(int advice, uint64_t offset, size_t size) const {
+  posix_fadvise(descriptor_, static_cast<off_t>(offset), static_cast<off_t>(size), advice);
+}
+
+bool File::try_lock() {
+  const int result = flock(descriptor_, LOCK_EX | LOCK_NB);
+  if (result < 0 && errno == EWOULDBLOCK) return false;
+  check_result(result, "lock", path_);
+  return true;
+}
+
+bool path_exists(const Path& path) {
+  std::error_code error;
+  const bool result = std::filesystem::exists(path, error);
+  check_error(error, "stat", path);
+  return result;
+}
+
+uint64_t get_file_size(const Path& path) {
+  std::error_code error;
+  const uint64_t size = std::filesystem::file_size(path, error);
+  check_error(error, "stat", path);
+  return size;
+}
+
+std::vector<std::string> list_directory(const Path& directory) {
+  std::vector<std::string> names;
+  std::error_code error;
+  for (std::filesystem::directory_iterator entry(directory, error); !error && entry != end(entry);
+       entry.increment(error)) {
+    names.push_back(entry->path().filename());
+  }
+  check_error(error, "list", directory);
+  std::sort(names.begin(), names.end());
+  return names;
+}
+
+void sync_directory(FileSystem& file_system, const Path& directory) {
+  File(file_system, directory, O_RDONLY | O_DIRECTORY).sync_data();
+}
+
+void create_directory(FileSystem& file_system, const Path& directory) {
+  const Path parent = std::filesystem::absolute(directory).parent_path();
+  if (!path_exists(parent)) create_directory(file_system, parent);
+  std::error_code error;
+  std::filesystem::create_directory(directory, error);
+  check_error(error, "create", directory);
+  sync_directory(file_system, parent);
+}
+
+void rename_path(const Path& source, const Path& destination) {
+  check_result(rename(source.c_str(), destination.c_str()), "rename", source);
+}
+
+void rename_durably(FileSystem& file_system, const Path& source, const Path& destination) {
+  rename_path(source, destination);
+  sync_directory(file_system, destination.parent_path());
+}
+
+void remove_path(const Path& path) {
+  std::error_code error;
+  std::filesystem::remove_all(path, error);
+  check_error(error, "remove", path);
+}
+
+}  // namespace tideline

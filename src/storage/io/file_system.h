@@ -1,0 +1,91 @@
+// Files and directories. Every failure throws a StorageError that names the operation, the path and the
+// cause.
+#pragma once
+
+#include <sys/types.h>
+
+#include <cstdint>
+#include <cstdlib>
+#include <filesystem>
+#include <memory>
+#include <string>
+#include <string_view>
+#include <vector>
+
+namespace tideline {
+
+using Path = std::filesystem::path;
+
+// The alignment of offsets, sizes and addresses for O_DIRECT.
+constexpr size_t kPageBytes = 4096;
+
+constexpr size_t round_up_to_page(size_t size) { return (size + kPageBytes - 1) / kPageBytes * kPageBytes; }
+
+// The system calls that make data durable. Tests override them to inject faults.
+class FileSystem {
+ public:
+  virtual ~FileSystem() = default;
+
+  // These follow pwrite and fdatasync: a failure returns -1 and sets errno.
+  virtual ssize_t write_bytes(const Path& path, int descriptor, std::string_view bytes, uint64_t offset);
+  virtual int sync_file(const Path& path, int descriptor);
+};
+
+// Page-aligned memory for O_DIRECT.
+class AlignedBuffer {
+ public:
+  // Returns at least `size` bytes. A larger size than before discards the contents.
+  char* reserve_bytes(size_t size);
+  char* get_data() const { return data_.get(); }
+  size_t get_capacity() const { return capacity_; }
+
+ private:
+  struct Deleter {
+    void operator()(char* data) const { std::free(data); }
+  };
+  std::unique_ptr<char, Deleter> data_;
+  size_t capacity_ = 0;
+};
+
+class File {
+ public:
+  // `flags` are those of open(2).
+  File(FileSystem& file_system, Path path, int flags);
+  File(const File&) = delete;
+  File& operator=(const File&) = delete;
+  ~File();
+
+  uint64_t get_size() const;
+  // Returns the bytes read into `buffer`, which are fewer than `size` only at the end of the file.
+  std::string_view read_into(char* buffer, size_t size, uint64_t offset) const;
+  std::string read_string(size_t size, uint64_t offset) const;
+  void write_bytes(std::string_view bytes, uint64_t offset);
+  void truncate_to(uint64_t size);
+  void sync_data();
+  // Starts to write the range's dirty pages and waits for those before it. It makes nothing durable.
+  void write_back(uint64_t offset, size_t size);
+  // `advice` is that of posix_fadvise. A size of 0 extends to the end of the file.
+  void advise_access(int advice, uint64_t offset = 0, size_t size = 0) const;
+  // Takes an exclusive lock until the file is closed. Returns false if another open file holds it.
+  bool try_lock();
+
+ private:
+  FileSystem& file_system_;
+  Path path_;
+  int descriptor_;
+};
+
+bool path_exists(const Path& path);
+uint64_t get_file_size(const Path& path);
+// Returns the sorted names in `directory`.
+std::vector<std::string> list_directory(const Path& directory);
+void sync_directory(FileSystem& file_system, const Path& directory);
+// Creates `directory` and its missing ancestors, durably.
+void create_directory(FileSystem& file_system, const Path& directory);
+void rename_path(const Path& source, const Path& destination);
+// Renames `source` and syncs the directory of `destination`.
+void rename_durably(FileSystem& file_system, const Path& source, const Path& destination);
+// Removes a file or a directory tree, if it exists.
+void remove_path(const Path& path);
+
+}  // namespace tideline

@@ -1,0 +1,70 @@
+#include "storage/io/thread_pool.h"
+
+#include <pthread.h>
+#include <sys/resource.h>
+#include <unistd.h>
+
+namespace tideline {
+
+void ThreadPool::post_task(Task task) {
+  {
+    const std::lock_guard lock(mutex_);
+    if (is_stopping_) return;
+    tasks_.push_back(std::move(task));
+    if (tasks_.size() > idle_thread_count_ && threads_.size() < options_.max_thread_count) {
+      threads_.emplace_back([this] { run_thread(); });
+    }
+  }
+  has_task_.notify_one();
+}
+
+void ThreadPool::stop_threads() {
+  // Destroyed without the lock, because the destructor of a task's state may post a task.
+  std::deque<Task> discarded_tasks;
+  {
+    const std::lock_guard lock(mutex_);
+    is_stopping_ = true;
+    discarded_tasks.swap(tasks_);
+  }
+  has_task_.notify_all();
+  for (std::thread& thread : threads_) thread.join();
+  threads_.clear();
+}
+
+void ThreadPool::run_thread() {
+  pthread_setname_np(pthread_self(), options_.thread_name.c_str());
+  // Relative to the main thread, because a new thread inherits the nice value of its creator.
+  setpriority(PRIO_PROCESS, gettid(), getpriority(PRIO_PROCESS, getpid()) + options_.nice_increment);
+  std::unique_lock lock(mutex_);
+  while (true) {
+    ++idle_thread_count_;
+    has_task_.wait(lock, [this] { return is_stopping_ || !tasks_.empty(); });
+    --idle_thread_count_;
+    if (is_stopping_) return;
+    Task task = std::move(tasks_.front());
+    tasks_.pop_front();
+    lock.unlock();
+    stop_signal_.run_task(task);
+    task = nullptr;
+    lock.lock();
+  }
+}
+
+void SerialQueue::post_task(ThreadPool::Task task) {
+  const std::lock_guard lock(mutex_);
+  tasks_.push_back(std::move(task));
+  if (tasks_.size() == 1) pool_.post_task([this] { run_first_task(); });
+}
+
+void SerialQueue::run_first_task() {
+  std::unique_lock lock(mutex_);
+  ThreadPool::Task task = std::move(tasks_.front());
+  lock.unlock();
+  task();
+  task = nullptr;
+  lock.lock();
+  tasks_.pop_front();
+  if (!tasks_.empty()) pool_.post_task([this] { run_first_task(); });
+}
+
+}  // namespace tideline

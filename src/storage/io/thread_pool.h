@@ -1,0 +1,64 @@
+#pragma once
+
+#include <condition_variable>
+#include <deque>
+#include <functional>
+#include <mutex>
+#include <string>
+#include <thread>
+#include <vector>
+
+#include "storage/io/storage_error.h"
+
+namespace tideline {
+
+// Starts tasks in FIFO order on threads that it creates on demand. Tasks run under a StopSignal. Thread-safe.
+class ThreadPool {
+ public:
+  using Task = std::function<void()>;
+  struct Options {
+    // At most 15 characters.
+    std::string thread_name;
+    size_t max_thread_count = 1;
+    // Added to the nice value of each thread.
+    int nice_increment = 0;
+  };
+
+  ThreadPool(Options options, StopSignal& stop_signal)
+      : options_(std::move(options)), stop_signal_(stop_signal) {}
+  ~ThreadPool() { stop_threads(); }
+
+  void post_task(Task task);
+  // Waits for the running tasks, and discards the queued ones and all later ones.
+  void stop_threads();
+
+ private:
+  void run_thread();
+
+  const Options options_;
+  StopSignal& stop_signal_;
+  std::mutex mutex_;
+  std::condition_variable has_task_;
+  std::deque<Task> tasks_;
+  std::vector<std::thread> threads_;
+  size_t idle_thread_count_ = 0;
+  bool is_stopping_ = false;
+};
+
+// Runs tasks one at a time, in FIFO order, on a ThreadPool that stops before the queue is destroyed.
+class SerialQueue {
+ public:
+  explicit SerialQueue(ThreadPool& pool) : pool_(pool) {}
+
+  void post_task(ThreadPool::Task task);
+
+ private:
+  void run_first_task();
+
+  ThreadPool& pool_;
+  std::mutex mutex_;
+  // The first task stays queued while it runs.
+  std::deque<ThreadPool::Task> tasks_;
+};
+
+}  // namespace tideline

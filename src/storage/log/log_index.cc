@@ -1,0 +1,92 @@
+#include "storage/log/log_index.h"
+
+#include <algorithm>
+
+#include "storage/io/checksum.h"
+#include "storage/io/storage_error.h"
+
+namespace tideline {
+namespace {
+
+void add_epoch(ShardLog& log, EpochIndex index, const EpochLocation& location) {
+  const bool is_contiguous = index >= log.get_first_index() && index <= log.last_index + 1;
+  log.locations.resize(is_contiguous ? index - log.get_first_index() : 0);
+  log.locations.push_back(location);
+  log.last_index = index;
+}
+
+}  // namespace
+
+void LogIndex::add_segment(uint64_t number, uint64_t end_offset) {
+  segments.push_back({number, segments.empty() ? 0 : get_end_position(), end_offset});
+}
+
+void LogIndex::add_frame(const Frame& frame, absl::FunctionRef<void(const LogRecord&)> on_record) {
+  Segment& segment = segments.back();
+  for (Decoder decoder(frame.body); !decoder.is_empty();) {
+    std::string_view bytes = decoder.get_remainder();
+    const size_t offset = frame.header.offset + sizeof(FrameHeader) + frame.body.size() - bytes.size();
+    LogRecord record;
+    const auto shard = decoder.read(record) ? shards.find(record.shard) : shards.end();
+    if (shard == shards.end()) {
+      throw_corruption("invalid record at offset {} of log segment {}", offset, segment.number);
+    }
+    bytes.remove_suffix(decoder.get_remainder().size());
+    if (record.kind == LogRecordKind::kVoteState) {
+      shard->second.vote_state = record.vote_state;
+    } else {
+      add_epoch(shard->second, record.index,
+                {static_cast<uint32_t>(segment.number), static_cast<uint32_t>(offset),
+                 static_cast<uint32_t>(bytes.size()), compute_crc32c(bytes)});
+    }
+    on_record(record);
+  }
+  segment.end_offset = frame.header.offset + get_frame_size(frame.body.size());
+  sequence = frame.header.sequence;
+}
+
+uint64_t LogIndex::remove_oldest_segment() {
+  const uint64_t number = segments.front().number;
+  for (auto& [shard, log] : shards) {
+    const auto end = std::partition_point(
+        log.locations.begin(), log.locations.end(),
+        [&](const auto& location) { return location.segment == static_cast<uint32_t>(number); });
+    log.locations.erase(log.locations.begin(), end);
+  }
+  segments.pop_front();
+  return number;
+}
+
+const Segment& LogIndex::get_segment(const EpochLocation& location) const {
+  return segments[location.segment - static_cast<uint32_t>(segments.front().number)];
+}
+
+uint64_t LogIndex::get_end_position() const {
+  return segments.back().start_position + segments.back().end_offset;
+}
+
+uint64_t LogIndex::get_distance_to_end(const EpochLocation& location) const {
+  return get_end_position() - get_segment(location).start_position - location.offset;
+}
+
+size_t LogIndex::get_memory_bytes() const {
+  size_t location_count = 0;
+  for (const auto& [shard, log] : shards) location_count += log.locations.size();
+  return location_count * sizeof(EpochLocation);
+}
+
+bool LogIndex::is_oldest_segment_pinned() const {
+  return segments.size() == 1 || std::any_of(shards.begin(), shards.end(), [this](const auto& entry) {
+           const EpochLocation* location = entry.second.find_location(entry.second.checkpoint_index + 1);
+           return location != nullptr && &get_segment(*location) == &segments.front();
+         });
+}
+
+SegmentHeader LogIndex::make_next_segment_header() const {
+  const Segment previous = segments.empty() ? Segment{} : segments.back();
+  SegmentHeader header{kStorageFormatVersion, previous.number + 1, previous.end_offset, {}};
+  for (const auto& [shard, log] : shards) header.shards.push_back({shard, log.vote_state, log.last_index});
+  return header;
+}
+
+}  // namespace tideline

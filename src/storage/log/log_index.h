@@ -1,0 +1,74 @@
+// What the log holds for each shard, and where. Recovery and the writer build it from the same frames.
+#pragma once
+
+#include <absl/functional/function_ref.h>
+
+#include <deque>
+#include <map>
+
+#include "storage/log/log_format.h"
+
+namespace tideline {
+
+struct EpochLocation {
+  // The low 32 bits of the segment's number.
+  uint32_t segment = 0;
+  // The extent and the checksum of the encoded LogRecord.
+  uint32_t offset = 0;
+  uint32_t size = 0;
+  uint32_t checksum = 0;
+};
+
+struct ShardLog {
+  VoteState vote_state;
+  EpochIndex last_index = 0;
+  // The locations of the epochs that end with last_index.
+  std::deque<EpochLocation> locations;
+  // The store's durable checkpoint. Later epochs must be kept.
+  EpochIndex checkpoint_index = 0;
+  // The last snapshot that the store installed. Epochs up to it may be from a discarded history.
+  EpochIndex snapshot_index = 0;
+  // Records written since the log was opened.
+  uint64_t synced_record_count = 0;
+
+  EpochIndex get_first_index() const { return last_index + 1 - locations.size(); }
+  // Returns null if the log does not have the epoch.
+  const EpochLocation* find_location(EpochIndex index) const {
+    return index >= get_first_index() && index <= last_index ? &locations[index - get_first_index()]
+                                                             : nullptr;
+  }
+};
+
+struct Segment {
+  uint64_t number = 0;
+  // The total size of the earlier segments, since the log was opened.
+  uint64_t start_position = 0;
+  // The offset after the last frame.
+  uint64_t end_offset = 0;
+};
+
+struct LogIndex {
+  // Has an entry for every replica of the node.
+  std::map<ShardId, ShardLog> shards;
+  // Consecutive, oldest first.
+  std::deque<Segment> segments;
+  LogSequence sequence = 0;
+
+  void add_segment(uint64_t number, uint64_t end_offset);
+  // Adds the records of the next frame of the last segment, and passes each to `on_record`.
+  void add_frame(const Frame& frame, absl::FunctionRef<void(const LogRecord&)> on_record);
+  // Returns the number of the removed segment.
+  uint64_t remove_oldest_segment();
+
+  const Segment& get_segment(const EpochLocation& location) const;
+  uint64_t get_end_position() const;
+  // The bytes written after `location`.
+  uint64_t get_distance_to_end(const EpochLocation& location) const;
+  uint64_t get_retained_bytes() const { return get_end_position() - segments.front().start_position; }
+  size_t get_memory_bytes() const;
+  // True if the oldest segment has an epoch that no checkpoint covers, or is still being written.
+  bool is_oldest_segment_pinned() const;
+  SegmentHeader make_next_segment_header() const;
+};
+
+}  // namespace tideline

@@ -1,0 +1,264 @@
+#include "storage/log/node_log.h"
+
+#include <fcntl.h>
+#include <pthread.h>
+
+#include <algorithm>
+
+#include "storage/io/checksum.h"
+#include "storage/log/log_recovery.h"
+
+namespace tideline {
+namespace {
+
+using Clock = std::chrono::steady_clock;
+
+// A sync costs about 100 us of CPU whatever its size, so a busy log limits their rate (journal/log.md).
+constexpr auto kMinSyncInterval = std::chrono::milliseconds(1);
+// An idle log appends an empty frame, which proves to recovery that the previous one was synced.
+constexpr auto kIdleFrameDelay = std::chrono::milliseconds(200);
+constexpr auto kStopPollInterval = std::chrono::milliseconds(20);
+constexpr size_t kMinSegmentBytes = size_t{64} << 10;
+constexpr size_t kMaxSegmentBytes = size_t{64} << 20;
+constexpr size_t kMaxGroupBytes = size_t{4} << 20;
+constexpr size_t kMaxRelocatedBytes = size_t{1} << 30;
+
+}  // namespace
+
+NodeLog::NodeLog(NodeLogConfig config, std::map<ShardId, ShardLog> shards, FileSystem& file_system,
+                 StopSignal& stop_signal)
+    : config_(std::move(config)),
+      segment_bytes_(std::clamp(std::min(config_.retention_bytes, config_.budget.total) / 16,
+                                kMinSegmentBytes, kMaxSegmentBytes)),
+      max_pinned_bytes_(
+          std::max(std::min(config_.retention_bytes / 8 * 7, config_.budget.total / 2), 4 * segment_bytes_)),
+      file_system_(file_system),
+      stop_signal_(stop_signal),
+      writer_(file_system, config_.directory),
+      index_{.shards = std::move(shards)},
+      maintenance_pool_({.thread_name = "log-read"}, stop_signal) {
+  recovered_logs_ = recover_log(file_system_, config_.directory, index_, writer_);
+  synced_sequence_ = submitted_sequence_ = index_.sequence;
+  writer_thread_ = std::thread([this] {
+    pthread_setname_np(pthread_self(), "log-write");
+    stop_signal_.run_task([this] { run_writer(); });
+  });
+}
+
+void NodeLog::stop_threads() {
+  {
+    const std::lock_guard lock(queue_mutex_);
+    is_closing_ = true;
+  }
+  has_batch_.notify_one();
+  if (writer_thread_.joinable()) writer_thread_.join();
+  maintenance_pool_.stop_threads();
+}
+
+LogSequence NodeLog::submit_batch(LogBatch batch) {
+  queued_bytes_ += batch.encoded_size;
+  std::unique_lock lock(queue_mutex_);
+  const LogSequence sequence = batch.sequence = ++submitted_sequence_;
+  queue_.push_back(std::move(batch));
+  lock.unlock();
+  has_batch_.notify_one();
+  return sequence;
+}
+
+void NodeLog::run_writer() {
+  bool needs_idle_frame = false;
+  while (true) {
+    std::unique_lock lock(queue_mutex_);
+    const auto has_work = [this] { return is_closing_ || !queue_.empty(); };
+    needs_idle_frame ? void(has_batch_.wait_for(lock, kIdleFrameDelay, has_work))
+                     : has_batch_.wait(lock, has_work);
+    const std::vector<LogBatch> batches = take_batches();
+    const bool has_backlog = !queue_.empty();
+    lock.unlock();
+    if (batches.empty() && !needs_idle_frame) return;
+    const Clock::time_point start_time = Clock::now();
+    write_batches(batches);
+    needs_idle_frame = !batches.empty();
+    if (writer_.get_end_offset() >= segment_bytes_) roll_segment();
+    if (!has_backlog) std::this_thread::sleep_until(start_time + kMinSyncInterval);
+  }
+}
+
+std::vector<LogBatch> NodeLog::take_batches() {
+  std::vector<LogBatch> batches;
+  for (size_t size = 0; !queue_.empty() && size < std::min(kMaxGroupBytes, segment_bytes_);) {
+    size += queue_.front().encoded_size;
+    batches.push_back(std::move(queue_.front()));
+    queue_.pop_front();
+  }
+  return batches;
+}
+
+void NodeLog::write_batches(const std::vector<LogBatch>& batches) {
+  size_t body_size = 0;
+  for (const LogBatch& batch : batches) body_size += batch.encoded_size;
+  codec_internal::Encoder<codec_internal::MemorySink> encoder{{writer_.reserve_body(body_size)}};
+  std::vector<bool> has_batch(config_.worker_count);
+  for (const LogBatch& batch : batches) {
+    for (const LogRecord& record : batch.records) encoder(record);
+    has_batch[batch.worker_index] = true;
+  }
+  write_frame(batches.empty() ? get_synced_sequence() : batches.back().sequence);
+  const bool was_backlogged = queued_bytes_.fetch_sub(body_size) > config_.budget.log_queue;
+  for (uint16_t index = 0; index < config_.worker_count; ++index) {
+    if (has_batch[index] || was_backlogged) config_.wake_worker(index);
+  }
+}
+
+void NodeLog::write_frame(LogSequence sequence, bool is_relocation) {
+  const Clock::time_point start_time = Clock::now();
+  const Frame frame = writer_.write_frame(sequence);
+  stop_signal_.throw_if_stopped();
+  {
+    const std::lock_guard lock(index_mutex_);
+    index_.add_frame(frame, [&](const LogRecord& record) {
+      if (!is_relocation) ++index_.shards[record.shard].synced_record_count;
+    });
+    statistics_.written_bytes += get_frame_size(frame.body.size());
+    statistics_.sync_seconds += std::chrono::duration<double>(Clock::now() - start_time).count();
+    ++statistics_.sync_count;
+  }
+  synced_sequence_.store(sequence, std::memory_order_release);
+  has_synced_.notify_all();
+}
+
+void NodeLog::roll_segment() {
+  std::unique_lock lock(index_mutex_);
+  const SegmentHeader header = index_.make_next_segment_header();
+  lock.unlock();
+  const uint64_t end_offset = writer_.start_segment(header, get_synced_sequence());
+  writer_.publish_segment();
+  lock.lock();
+  index_.add_segment(header.number, end_offset);
+  lock.unlock();
+  // The set of shards is constant.
+  for (const auto& [shard, log] : index_.shards) release_old_epochs(shard);
+  maintenance_pool_.post_task([this] { retire_segments(); });
+}
+
+// Asks for a checkpoint of a shard that pins too much of the log. If that has not helped, because the shard
+// cannot apply its epochs, copies them to the end of the log.
+void NodeLog::release_old_epochs(ShardId shard) {
+  std::unique_lock lock(index_mutex_);
+  const ShardLog& log = index_.shards[shard];
+  const EpochIndex first_index = log.checkpoint_index + 1;
+  const EpochLocation* location = log.find_location(first_index);
+  if (location == nullptr) return;
+  const uint64_t pinned_bytes = index_.get_distance_to_end(*location);
+  // Each shard has its own limit, so that their checkpoints do not coincide.
+  constexpr size_t kLimitSteps = 64;
+  if (pinned_bytes > max_pinned_bytes_ - max_pinned_bytes_ / 3 / kLimitSteps * (shard * 25 % kLimitSteps)) {
+    config_.request_checkpoint(shard, first_index);
+  }
+  if (pinned_bytes < 2 * max_pinned_bytes_) return;
+  size_t body_size = 0;
+  for (EpochIndex index = first_index; index <= log.last_index; ++index) {
+    body_size += log.find_location(index)->size;
+  }
+  // Copying must release much more than it writes.
+  if (body_size > std::min<size_t>(pinned_bytes / 4, kMaxRelocatedBytes)) return;
+  lock.unlock();
+  // If a new checkpoint has released the epochs meanwhile, nothing is read, and the frame is empty.
+  const std::vector<std::string> records = read_records(shard, first_index, SIZE_MAX);
+  char* body = writer_.reserve_body(records.empty() ? 0 : body_size);
+  for (const std::string& record : records) body = std::copy(record.begin(), record.end(), body);
+  write_frame(get_synced_sequence(), /*is_relocation=*/true);
+}
+
+void NodeLog::retire_segments() {
+  while (true) {
+    std::unique_lock retirement_lock(retirement_mutex_);
+    std::unique_lock lock(index_mutex_);
+    const bool is_over_limit = index_.get_retained_bytes() > config_.retention_bytes ||
+                               index_.get_memory_bytes() > config_.budget.log_index;
+    if (!is_over_limit || index_.is_oldest_segment_pinned()) return;
+    const Path path = get_segment_path(config_.directory, index_.remove_oldest_segment());
+    lock.unlock();
+    retirement_lock.unlock();
+    File(file_system_, path, O_RDONLY).advise_access(POSIX_FADV_DONTNEED);
+    // The file may be overwritten only when its old name is durably gone.
+    rename_durably(file_system_, path, config_.directory / "retired");
+    rename_path(config_.directory / "retired", SegmentWriter::get_spare_path(config_.directory));
+  }
+}
+
+void NodeLog::start_read(ShardId shard, EpochIndex first_index, size_t max_bytes,
+                         std::function<void(LogRead)> on_read) {
+  maintenance_pool_.post_task([=, this, on_read = std::move(on_read)] {
+    LogRead read{shard, first_index, {}};
+    for (const std::string& bytes : read_records(shard, first_index, max_bytes)) {
+      LogRecord record;
+      if (!decode(bytes, record)) throw_corruption("invalid log record of shard {}", shard);
+      read.epochs.push_back(record.copy_epoch());
+    }
+    on_read(std::move(read));
+  });
+}
+
+std::vector<std::string> NodeLog::read_records(ShardId shard, EpochIndex first_index, size_t max_bytes) {
+  const std::lock_guard retirement_lock(retirement_mutex_);
+  std::vector<std::pair<uint64_t, EpochLocation>> locations;
+  {
+    const std::lock_guard lock(index_mutex_);
+    const ShardLog& log = index_.shards.at(shard);
+    if (first_index <= log.snapshot_index) return {};
+    size_t total_size = 0;
+    while (const EpochLocation* location = log.find_location(first_index + locations.size())) {
+      total_size += location->size;
+      if (!locations.empty() && total_size > max_bytes) break;
+      locations.emplace_back(index_.get_segment(*location).number, *location);
+    }
+  }
+  std::vector<std::string> records;
+  for (auto begin = locations.begin(); begin != locations.end();) {
+    const auto end =
+        std::find_if(begin, locations.end(), [&](const auto& entry) { return entry.first != begin->first; });
+    const Path path = get_segment_path(config_.directory, begin->first);
+    const File file(file_system_, path, O_RDONLY);
+    // Without readahead, the page cache holds no page that the writer has yet to write.
+    file.advise_access(POSIX_FADV_RANDOM);
+    for (auto entry = begin; entry != end; ++entry) {
+      file.advise_access(POSIX_FADV_WILLNEED, entry->second.offset, entry->second.size);
+    }
+    for (; begin != end; ++begin) {
+      const EpochLocation& location = begin->second;
+      records.push_back(file.read_string(location.size, location.offset));
+      if (compute_crc32c(records.back()) != location.checksum) {
+        throw_corruption("checksum mismatch at offset {} of {}", location.offset, path.string());
+      }
+    }
+  }
+  return records;
+}
+
+void NodeLog::wait_until_synced(ShardId shard, uint64_t record_count) {
+  std::unique_lock lock(index_mutex_);
+  while (index_.shards.at(shard).synced_record_count < record_count) {
+    stop_signal_.throw_if_stopped();
+    has_synced_.wait_for(lock, kStopPollInterval);
+  }
+}
+
+void NodeLog::set_checkpoint(ShardId shard, EpochIndex checkpoint_index, EpochIndex snapshot_index) {
+  {
+    const std::lock_guard lock(index_mutex_);
+    index_.shards.at(shard).checkpoint_index = checkpoint_index;
+    index_.shards.at(shard).snapshot_index = snapshot_index;
+  }
+  maintenance_pool_.post_task([this] { retire_segments(); });
+}
+
+NodeLog::Statistics NodeLog::get_statistics() const {
+  const std::lock_guard lock(index_mutex_);
+  Statistics statistics = statistics_;
+  statistics.retained_bytes = index_.get_retained_bytes();
+  statistics.memory_bytes = index_.get_memory_bytes() + queued_bytes_;
+  return statistics;
+}
+
+}  // namespace tideline

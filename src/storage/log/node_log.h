@@ -1,0 +1,110 @@
+// The write-ahead log of one node. The workers submit batches, and one thread writes and syncs them in
+// groups. All methods are thread-safe.
+#pragma once
+
+#include <atomic>
+#include <condition_variable>
+#include <functional>
+#include <mutex>
+#include <thread>
+
+#include "storage/io/thread_pool.h"
+#include "storage/log/log_index.h"
+#include "storage/log/segment_writer.h"
+#include "storage/memory_budget.h"
+
+namespace tideline {
+
+struct LogBatch {
+  uint16_t worker_index = 0;
+  std::vector<LogRecord> records;
+  // The owners of the records' payloads.
+  std::vector<std::shared_ptr<const std::string>> payloads;
+  size_t encoded_size = 0;
+  LogSequence sequence = 0;
+};
+
+struct NodeLogConfig {
+  Path directory;
+  MemoryBudget budget;
+  size_t retention_bytes = 0;
+  uint16_t worker_count = 1;
+  std::function<void(uint16_t worker_index)> wake_worker;
+  // Asks for a checkpoint of `shard` if none that covers `index` has started.
+  std::function<void(ShardId shard, EpochIndex index)> request_checkpoint;
+};
+
+class NodeLog {
+ public:
+  struct Statistics {
+    uint64_t written_bytes = 0;
+    uint64_t sync_count = 0;
+    double sync_seconds = 0;
+    uint64_t retained_bytes = 0;
+    size_t memory_bytes = 0;
+  };
+
+  // Recovers the log. `shards` has every replica, with its checkpoint_index and snapshot_index.
+  NodeLog(NodeLogConfig config, std::map<ShardId, ShardLog> shards, FileSystem& file_system,
+          StopSignal& stop_signal);
+  ~NodeLog() { stop_threads(); }
+  // Writes the submitted batches first, unless the StopSignal is set.
+  void stop_threads();
+
+  RecoveredLog take_recovered_log(ShardId shard) { return std::move(recovered_logs_.at(shard)); }
+  LogSequence submit_batch(LogBatch batch);
+  LogSequence get_synced_sequence() const { return synced_sequence_.load(std::memory_order_acquire); }
+  // True while the unsynced batches exceed their memory budget.
+  bool is_backlogged() const {
+    return queued_bytes_.load(std::memory_order_relaxed) > config_.budget.log_queue;
+  }
+  // Calls `on_read` from another thread.
+  void start_read(ShardId shard, EpochIndex first_index, size_t max_bytes,
+                  std::function<void(LogRead)> on_read);
+
+  // Blocks until `record_count` records of `shard`, appended since the log was opened, are synced.
+  void wait_until_synced(ShardId shard, uint64_t record_count);
+  // Reports a durable checkpoint, behind which the log may be truncated.
+  void set_checkpoint(ShardId shard, EpochIndex checkpoint_index, EpochIndex snapshot_index);
+  Statistics get_statistics() const;
+
+ private:
+  void run_writer();
+  std::vector<LogBatch> take_batches();
+  void write_batches(const std::vector<LogBatch>& batches);
+  void write_frame(LogSequence sequence, bool is_relocation = false);
+  void roll_segment();
+  void release_old_epochs(ShardId shard);
+  void retire_segments();
+  std::vector<std::string> read_records(ShardId shard, EpochIndex first_index, size_t max_bytes);
+
+  const NodeLogConfig config_;
+  const size_t segment_bytes_;
+  // The approximate limit of the bytes that a restart replays.
+  const size_t max_pinned_bytes_;
+  FileSystem& file_system_;
+  StopSignal& stop_signal_;
+  SegmentWriter writer_;
+  std::map<ShardId, RecoveredLog> recovered_logs_;
+  std::atomic<LogSequence> synced_sequence_ = 0;
+  std::atomic<size_t> queued_bytes_ = 0;
+
+  std::mutex queue_mutex_;
+  std::condition_variable has_batch_;
+  std::deque<LogBatch> queue_;
+  LogSequence submitted_sequence_ = 0;
+  bool is_closing_ = false;
+
+  // Held while segments are read, so that none is retired. It is locked before index_mutex_.
+  std::mutex retirement_mutex_;
+  // Never held during disk operations.
+  mutable std::mutex index_mutex_;
+  std::condition_variable has_synced_;
+  LogIndex index_;
+  Statistics statistics_;
+
+  ThreadPool maintenance_pool_;
+  std::thread writer_thread_;
+};
+
+}  // namespace tideline

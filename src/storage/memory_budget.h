@@ -1,0 +1,23 @@
+#pragma once
+
+#include <cstddef>
+
+namespace tideline {
+
+// The division of a node's memory budget, in bytes. The remaining 10% is for the temporary memory of sorts,
+// compactions and snapshots.
+struct MemoryBudget {
+  static constexpr size_t kMinTotalBytes = size_t{32} << 20;
+
+  explicit MemoryBudget(size_t total_bytes) : total(total_bytes) {}
+
+  size_t total;
+  size_t row_caches = total / 100 * 43;
+  size_t write_buffers = total / 100 * 27;
+  size_t filters = total / 100 * 12;
+  size_t block_cache = total / 100 * 3;
+  size_t log_queue = total / 100 * 3;
+  size_t log_index = total / 100 * 2;
+};
+
+}  // namespace tideline

@@ -1,0 +1,226 @@
+#include "storage/node_storage.h"
+
+#include <spdlog/spdlog.h>
+
+#include <cstdlib>
+
+#include "storage/data_directory.h"
+#include "storage/log/worker_log.h"
+#include "storage/store/disk_shard_store.h"
+
+namespace tideline {
+namespace {
+
+FileSystem& get_file_system(FileSystem* override_file_system) {
+  static FileSystem operating_system;
+  return override_file_system != nullptr ? *override_file_system : operating_system;
+}
+
+class DiskNodeStorage final : public NodeStorage {
+ public:
+  // Throws StorageError.
+  DiskNodeStorage(const StorageConfig& config, std::shared_ptr<DataDirectory> directory)
+      : config_(config),
+        directory_(std::move(directory)),
+        record_(directory_->recover_record()),
+        shard_workers_(config.location.topology->assign_workers(config.location.node, config.worker_count)),
+        stop_signal_([this](const StorageError& error) { report_failure(error); }),
+        context_(get_file_system(config.file_system), stop_signal_,
+                 MemoryBudget(config.options.memory_budget_bytes)),
+        scheduler_(context_.budget.write_buffers),
+        record_pool_({.thread_name = "node-record"}, stop_signal_) {
+    open_log(open_stores());
+    recovered_sequence_ = log_->get_synced_sequence();
+    const bool has_data = recovered_sequence_ > 0 || context_.counters.table_bytes > 0;
+    if (!record_ && has_data) throw_corruption("the node record is missing");
+    timer_thread_ = std::jthread([this](const std::stop_token& stop_token) { run_timer(stop_token); });
+  }
+
+  ~DiskNodeStorage() override {
+    is_closing_ = true;
+    timer_thread_ = {};
+    log_->stop_threads();
+    record_pool_.stop_threads();
+    stop_signal_.request_stop();
+    context_.stop_threads();
+  }
+
+  const std::optional<std::string>& get_recovered_record() const override { return record_; }
+  LogSequence get_recovered_sequence() const override { return recovered_sequence_; }
+  Log& get_log(uint16_t worker_index) override { return worker_logs_.at(worker_index); }
+  LogSequence get_synced_sequence() const override { return log_->get_synced_sequence(); }
+
+  std::vector<StoredReplica> take_replicas(uint16_t worker_index) override {
+    std::vector<StoredReplica> replicas;
+    for (auto& [shard, store] : stores_) {
+      if (shard_workers_[shard] != worker_index) continue;
+      replicas.push_back(
+          {shard, &store, *store.get_durable_version()->checkpoint, log_->take_recovered_log(shard)});
+    }
+    return replicas;
+  }
+
+  void save_record(std::string record, std::function<void()> on_saved) override {
+    record_pool_.post_task([this, record = std::move(record), on_saved = std::move(on_saved)] {
+      directory_->write_record(record);
+      on_saved();
+    });
+  }
+
+  std::vector<StorageStatistic> get_statistics() const override {
+    const NodeLog::Statistics log = log_->get_statistics();
+    const StoreCounters& store = context_.counters;
+    std::vector<StorageStatistic> statistics;
+    const auto add = [&](std::string name, std::string description, const auto& value) {
+      statistics.push_back({std::move(name), std::move(description), static_cast<double>(value)});
+    };
+    add("log_written_bytes_total", "Bytes written to the log.", log.written_bytes);
+    add("log_syncs_total", "Syncs of the log.", log.sync_count);
+    add("log_sync_seconds_total", "Time spent writing and syncing the log.", log.sync_seconds);
+    add("log_retained_bytes", "Size of the log on disk.", log.retained_bytes);
+    add("log_memory_bytes", "Memory of the log's index and unsynced batches.", log.memory_bytes);
+    add("store_checkpoints_total", "Completed checkpoints.", store.checkpoint_count);
+    add("store_compactions_total", "Completed compactions.", store.compaction_count);
+    add("store_flushed_bytes_total", "Table bytes written by checkpoints.", store.flushed_bytes);
+    add("store_compacted_bytes_total", "Table bytes written by compactions.", store.compacted_bytes);
+    add("store_background_reads_total", "Reads that memory could not answer.", store.background_read_count);
+    add("store_scans_total", "Completed scans.", store.scan_count);
+    add("store_snapshot_sent_bytes_total", "Snapshot bytes served.", store.snapshot_sent_bytes);
+    add("store_snapshots_installed_total", "Installed snapshots.", store.snapshot_install_count);
+    add("store_table_bytes", "Size of the tables on disk.", store.table_bytes);
+    add("store_write_buffer_bytes", "Memory of the write buffers.", scheduler_.get_memory_bytes());
+    add("store_row_cache_bytes", "Memory of the row caches.", store.row_cache_bytes);
+    add("store_filter_bytes", "Memory of the Bloom filters.", store.filter_bytes);
+    add("store_block_cache_bytes", "Memory of the block cache.", context_.get_block_cache_bytes());
+    add("storage_memory_budget_bytes", "The configured memory budget.", context_.budget.total);
+    return statistics;
+  }
+
+ private:
+  // Returns the initial state of the log's index.
+  std::map<ShardId, ShardLog> open_stores() {
+    const StorageLocation& location = config_.location;
+    std::map<ShardId, ShardLog> shard_logs;
+    for (ShardId shard = 0; shard < location.topology->shards.size(); ++shard) {
+      if (location.topology->find_replica_index(shard, location.node) < 0) continue;
+      const auto entry =
+          stores_.try_emplace(shard, context_, scheduler_, directory_->get_store_directory(shard),
+                              shard + 3 * location.node, make_store_hooks(shard));
+      const std::shared_ptr<const Version> version = entry.first->second.get_durable_version();
+      shard_logs[shard] = {.checkpoint_index = version->checkpoint->index,
+                           .snapshot_index = version->snapshot_index};
+    }
+    return shard_logs;
+  }
+
+  StoreHooks make_store_hooks(ShardId shard) {
+    const uint16_t worker_index = shard_workers_[shard];
+    return {
+        .wake_worker = [this, worker_index] { wake_worker(worker_index); },
+        .is_log_backlogged = [this] { return log_->is_backlogged(); },
+        .make_log_barrier = [this, shard, worker_index]() -> std::function<void()> {
+          const uint64_t record_count = worker_logs_[worker_index].get_record_count(shard);
+          return [this, shard, record_count] { log_->wait_until_synced(shard, record_count); };
+        },
+        .on_durable_version =
+            [this, shard](const Version& version) {
+              log_->set_checkpoint(shard, version.checkpoint->index, version.snapshot_index);
+            },
+    };
+  }
+
+  void open_log(std::map<ShardId, ShardLog> shard_logs) {
+    NodeLogConfig config{
+        .directory = directory_->get_log_directory(),
+        .budget = context_.budget,
+        .retention_bytes = config_.options.log_retention_bytes,
+        .worker_count = config_.worker_count,
+        .wake_worker = [this](uint16_t index) { wake_worker(index); },
+        .request_checkpoint = [this](ShardId shard,
+                                     EpochIndex index) { stores_.at(shard).request_checkpoint(index); },
+    };
+    log_ = std::make_unique<NodeLog>(std::move(config), std::move(shard_logs), context_.file_system,
+                                     stop_signal_);
+    for (uint16_t index = 0; index < config_.worker_count; ++index) {
+      worker_logs_.emplace_back(*log_, index, [this, index] { wake_worker(index); });
+    }
+  }
+
+  void wake_worker(uint16_t worker_index) const {
+    if (!is_closing_) config_.wake_worker(worker_index);
+  }
+
+  void run_timer(const std::stop_token& stop_token) {
+    const std::chrono::milliseconds timeout = config_.options.snapshot_timeout;
+    std::mutex mutex;
+    std::condition_variable_any stop_requested;
+    std::unique_lock lock(mutex);
+    while (!stop_requested.wait_for(lock, stop_token, timeout / 4,
+                                    [&] { return stop_token.stop_requested(); })) {
+      for (auto& [shard, store] : stores_) store.release_idle_snapshots(timeout);
+    }
+  }
+
+  void report_failure(const StorageError& error) {
+    try {
+      if (error.is_corruption()) directory_->mark_corrupt(error.what());
+    } catch (const StorageError& marker_error) {
+      spdlog::error("cannot record the corruption: {}", marker_error.what());
+    }
+    if (config_.on_failure) return config_.on_failure(error.get_status());
+    spdlog::critical("stopping after a storage failure: {}", error.what());
+    spdlog::default_logger()->flush();
+    std::_Exit(EXIT_FAILURE);
+  }
+
+  const StorageConfig config_;
+  const std::shared_ptr<DataDirectory> directory_;
+  const std::optional<std::string> record_;
+  const std::vector<uint16_t> shard_workers_;
+  std::atomic<bool> is_closing_ = false;
+  StopSignal stop_signal_;
+  StoreContext context_;
+  CheckpointScheduler scheduler_;
+  std::map<ShardId, DiskShardStore> stores_;
+  std::unique_ptr<NodeLog> log_;
+  std::deque<WorkerLog> worker_logs_;
+  LogSequence recovered_sequence_ = 0;
+  ThreadPool record_pool_;
+  std::jthread timer_thread_;
+};
+
+}  // namespace
+
+absl::Status NodeStorage::create(const StorageLocation& location, std::string_view record) {
+  try {
+    DataDirectory(location, get_file_system(nullptr)).initialize(record);
+    return absl::OkStatus();
+  } catch (const StorageError& error) {
+    return error.get_status();
+  }
+}
+
+absl::StatusOr<std::unique_ptr<NodeStorage>> NodeStorage::open(StorageConfig config) {
+  if (config.options.memory_budget_bytes < MemoryBudget::kMinTotalBytes) {
+    return absl::InvalidArgumentError(fmt::format("memory_budget_bytes is {}, but must be at least {}",
+                                                  config.options.memory_budget_bytes,
+                                                  MemoryBudget::kMinTotalBytes));
+  }
+  try {
+    const auto directory =
+        std::make_shared<DataDirectory>(config.location, get_file_system(config.file_system));
+    try {
+      return std::make_unique<DiskNodeStorage>(config, directory);
+    } catch (const StorageError& error) {
+      if (!error.is_corruption()) throw;
+      spdlog::error("{}; moving the node's data to {} and starting empty", error.what(),
+                    directory->get_damaged_directory().string());
+    }
+    directory->discard_data();
+    return std::make_unique<DiskNodeStorage>(config, directory);
+  } catch (const StorageError& error) {
+    return error.get_status();
+  }
+}
+
+}  // namespace tideline

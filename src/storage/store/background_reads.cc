@@ -1,0 +1,66 @@
+#include "storage/store/background_reads.h"
+
+#include "storage/store/buffer_cursors.h"
+
+namespace tideline {
+
+std::string PointRead::read_value(const Version& version) const {
+  for (const BufferedRow* chain : chains) {
+    if (const BufferedRow* row = find_in_chain(chain, key)) return std::string(row->get_value());
+  }
+  return version.read_value(tree, key, hash_bytes(key));
+}
+
+RangeScan RangeScan::from_request(const ScanRequest& request) {
+  const std::string prefix(
+      KeyEncoder().encode_key({RowKind::kItem, request.partition, "", hash_bytes(request.partition)}));
+  RangeScan scan{
+      {prefix + std::string(request.begin_item), prefix + std::string(request.end_item), request.is_reverse},
+      prefix.size(),
+      request.max_entries,
+      request.max_bytes};
+  if (request.end_item.empty()) {
+    // The least string after all that start with the prefix. The partition's length has a byte below 0x80.
+    std::string& end = scan.range.end;
+    while (end.back() == '\xFF') end.pop_back();
+    end.back() = static_cast<char>(static_cast<uint8_t>(end.back()) + 1);
+  }
+  return scan;
+}
+
+std::string RangeScan::read_entries(const Version& version, size_t& visited_row_count) const {
+  if (range.end <= range.begin) return {};
+  CursorList cursors;
+  for (const BufferedRow* chain : chains)
+    cursors.push_back(make_chain_cursor(chain, range, visited_row_count));
+  const uint64_t partition_hash = hash_bytes(get_partition_prefix());
+  version.prefetch_filters(kItemTree, range.begin, partition_hash);
+  for (const Run& run : version.runs[kItemTree]) cursors.push_back(run.make_cursor(range, partition_hash));
+  MergeCursor rows(std::move(cursors), range.is_reverse);
+  std::string entries;
+  for (size_t count = 0; count < max_entries && entries.size() <= max_bytes && rows.advance_row();) {
+    if (rows.is_tombstone()) continue;
+    append_encoded(entries, rows.get_key().substr(partition_prefix_size));
+    entries += rows.get_value();
+    ++count;
+  }
+  return entries;
+}
+
+uint64_t compute_digest(const BufferExtents& extents, const Version& version, const StopSignal& stop_signal) {
+  const KeyRange all_keys;
+  uint64_t digest = 0;
+  for (const Tree tree : kTrees) {
+    CursorList cursors;
+    for (const std::vector<RowExtent>& buffer : extents[tree]) cursors.push_back(make_sorted_cursor(buffer));
+    for (const Run& run : version.runs[tree]) cursors.push_back(run.make_cursor(all_keys, std::nullopt));
+    for (MergeCursor rows(std::move(cursors), /*is_reverse=*/false); rows.advance_row();) {
+      stop_signal.throw_if_stopped();
+      if (!rows.is_tombstone())
+        digest = hash_bytes(rows.get_value(), hash_bytes(rows.get_key(), digest + tree));
+    }
+  }
+  return digest;
+}
+
+}  // namespace tideline

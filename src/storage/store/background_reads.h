@@ -1,0 +1,53 @@
+// The reads that a worker passes to other threads. Each sees the rows that were written before it was
+// created.
+#pragma once
+
+#include <absl/container/inlined_vector.h>
+
+#include "storage/store/version.h"
+#include "storage/store/write_buffer.h"
+
+namespace tideline {
+
+// Keeps a store's rows alive.
+struct StoreView {
+  // Newest first. The first is still appended to.
+  std::vector<std::shared_ptr<WriteBuffer>> buffers;
+  std::shared_ptr<const Version> version;
+};
+
+// The newest row of one chain in each buffer of a StoreView, or null.
+using ChainList = absl::InlinedVector<const BufferedRow*, 2>;
+
+struct PointRead {
+  Tree tree = kItemTree;
+  std::string key;
+  ChainList chains;
+
+  // Returns an encoded Value.
+  std::string read_value(const Version& version) const;
+};
+
+struct RangeScan {
+  KeyRange range;
+  size_t partition_prefix_size = 0;
+  size_t max_entries = 0;
+  size_t max_bytes = 0;
+  ChainList chains;
+
+  // Sets everything but `chains`.
+  static RangeScan from_request(const ScanRequest& request);
+  std::string_view get_partition_prefix() const {
+    return std::string_view(range.begin).substr(0, partition_prefix_size);
+  }
+  // Returns concatenated encoded Entries. Adds the number of buffered rows visited to `visited_row_count`.
+  std::string read_entries(const Version& version, size_t& visited_row_count) const;
+};
+
+// For each tree, the rows of each buffer of a StoreView.
+using BufferExtents = std::array<std::vector<std::vector<RowExtent>>, kTreeCount>;
+
+// Hashes the present rows in key order, so the result is independent of how they are stored.
+uint64_t compute_digest(const BufferExtents& extents, const Version& version, const StopSignal& stop_signal);
+
+}  // namespace tideline

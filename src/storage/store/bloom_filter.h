@@ -1,0 +1,60 @@
+#pragma once
+
+#include <array>
+#include <cstdint>
+#include <cstring>
+#include <span>
+#include <string_view>
+#include <vector>
+
+namespace tideline {
+
+// A split-block Bloom filter of 64-bit hashes. A look-up reads one cache line, which can be prefetched.
+class BloomFilter {
+ public:
+  BloomFilter(std::span<const uint64_t> hashes, size_t bits_per_hash)
+      : blocks_(hashes.size() * bits_per_hash / (8 * sizeof(Block)) + 1) {
+    constexpr size_t kPrefetchDistance = 16;
+    for (size_t index = 0; index < hashes.size(); ++index) {
+      if (index + kPrefetchDistance < hashes.size()) prefetch_hash(hashes[index + kPrefetchDistance]);
+      Block& block = blocks_[get_block_index(hashes[index])];
+#pragma GCC unroll 8
+      for (size_t word = 0; word < kWordCount; ++word) block.words[word] |= get_mask(hashes[index], word);
+    }
+  }
+  // `bytes` satisfies is_valid_size.
+  explicit BloomFilter(std::string_view bytes) : blocks_(bytes.size() / sizeof(Block)) {
+    std::memcpy(blocks_.data(), bytes.data(), bytes.size());
+  }
+
+  static bool is_valid_size(size_t size) { return size > 0 && size % sizeof(Block) == 0; }
+  std::string_view get_bytes() const {
+    return {reinterpret_cast<const char*>(blocks_.data()), blocks_.size() * sizeof(Block)};
+  }
+
+  void prefetch_hash(uint64_t hash) const { __builtin_prefetch(&blocks_[get_block_index(hash)]); }
+  bool may_contain_hash(uint64_t hash) const {
+    const Block& block = blocks_[get_block_index(hash)];
+    uint32_t missing_bits = 0;
+#pragma GCC unroll 8
+    for (size_t word = 0; word < kWordCount; ++word)
+      missing_bits |= get_mask(hash, word) & ~block.words[word];
+    return missing_bits == 0;
+  }
+
+ private:
+  static constexpr size_t kWordCount = 8;
+  struct alignas(32) Block {
+    std::array<uint32_t, kWordCount> words;
+  };
+
+  size_t get_block_index(uint64_t hash) const { return ((hash >> 32) * blocks_.size()) >> 32; }
+  // Each word's bit comes from five bits of the remixed hash.
+  static uint32_t get_mask(uint64_t hash, size_t word) {
+    return uint32_t{1} << (((hash * 0x9E3779B97F4A7C15) >> (24 + 5 * word)) & 31);
+  }
+
+  std::vector<Block> blocks_;
+};
+
+}  // namespace tideline

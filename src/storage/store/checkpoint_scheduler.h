@@ -1,0 +1,47 @@
+#pragma once
+
+#include <atomic>
+#include <deque>
+#include <functional>
+#include <mutex>
+
+namespace tideline {
+
+// Keeps a node's write buffers within their budget. Whenever the open ones exceed a limit together, it asks
+// the largest for a checkpoint. That staggers the checkpoints, and makes each about twice the mean buffer
+// size. Thread-safe, except for add_member.
+class CheckpointScheduler {
+ public:
+  // One store.
+  struct Member {
+    std::function<void()> wake_worker;
+    std::atomic<bool> is_checkpoint_requested = false;
+    size_t open_buffer_bytes = 0;
+  };
+
+  explicit CheckpointScheduler(size_t budget_bytes) : budget_bytes_(budget_bytes) {}
+
+  // The result lives as long as the scheduler.
+  Member& add_member(std::function<void()> wake_worker) {
+    return members_.emplace_back(std::move(wake_worker));
+  }
+  // The size is 0 when a checkpoint has started.
+  void set_open_buffer_bytes(Member& member, size_t bytes);
+
+  // These count all buffers, including those that are being flushed or read.
+  void add_memory(size_t bytes) { memory_bytes_ += bytes; }
+  // Wakes all workers when the backlog ends.
+  void release_memory(size_t bytes);
+  size_t get_memory_bytes() const { return memory_bytes_.load(std::memory_order_relaxed); }
+  bool is_backlogged() const { return get_memory_bytes() > budget_bytes_; }
+
+ private:
+  void request_largest_buffer();
+
+  const size_t budget_bytes_;
+  std::atomic<size_t> memory_bytes_ = 0;
+  std::mutex mutex_;
+  std::deque<Member> members_;
+};
+
+}  // namespace tideline

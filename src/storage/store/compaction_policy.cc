@@ -1,0 +1,47 @@
+#include "storage/store/compaction_policy.h"
+
+#include <algorithm>
+
+namespace tideline {
+namespace {
+
+constexpr uint64_t kMinGrowthFactor = 6;
+// Smaller runs count as this size, because the cost of their files exceeds that of their bytes.
+constexpr uint64_t kMinRunBytes = uint64_t{64} << 10;
+// A read touches few of a set of almost disjoint runs, so this many times more of them may accumulate.
+constexpr size_t kDisjointRunFactor = 6;
+
+// Returns the largest number of runs whose ranges contain one key.
+size_t get_overlap_depth(std::span<const RunSummary> runs) {
+  size_t max_depth = 0;
+  for (const RunSummary& run : runs) {
+    const size_t depth = std::count_if(runs.begin(), runs.end(), [&](const RunSummary& other) {
+      return other.first_key <= run.first_key && run.first_key <= other.last_key;
+    });
+    max_depth = std::max(max_depth, depth);
+  }
+  return max_depth;
+}
+
+}  // namespace
+
+RunWindow pick_compaction(std::span<const RunSummary> runs, size_t min_run_count) {
+  RunWindow window;
+  for (size_t first_index = 0; first_index < runs.size(); ++first_index) {
+    uint64_t total_size = 0;
+    uint64_t max_size = kMinRunBytes;
+    for (size_t count = 1; first_index + count <= runs.size(); ++count) {
+      const uint64_t size = std::max(runs[first_index + count - 1].size, kMinRunBytes);
+      total_size += size;
+      max_size = std::max(max_size, size);
+      if (count >= min_run_count && count > window.run_count && max_size * kMinGrowthFactor <= total_size) {
+        window = {first_index, count};
+      }
+    }
+  }
+  const bool is_almost_disjoint =
+      get_overlap_depth(runs.subspan(window.first_index, window.run_count)) <= min_run_count / 2;
+  return is_almost_disjoint && window.run_count < min_run_count * kDisjointRunFactor ? RunWindow{} : window;
+}
+
+}  // namespace tideline

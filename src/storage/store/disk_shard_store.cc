@@ -1,0 +1,300 @@
+#include "storage/store/disk_shard_store.h"
+
+#include <algorithm>
+
+#include "base/check.h"
+
+namespace tideline {
+namespace {
+
+// The longest chain of buffered rows that read_cached follows.
+constexpr size_t kMaxInlineChainLength = 8;
+constexpr size_t kReadBatchSize = 16;
+// A scan visits all buffered rows of its partition. Beyond this many visits per row, sorting them is cheaper.
+constexpr size_t kMaxScanVisitsPerRow = 32;
+constexpr size_t kMinScanVisitsForCheckpoint = 1'000'000;
+// A receiver keeps its files longer than a sender, since a later transfer can reuse them.
+constexpr int kReceiverTimeoutFactor = 10;
+
+Value decode_value(std::string_view bytes) {
+  Value value;
+  TIDELINE_CHECK(decode(bytes, value));
+  return value;
+}
+
+}  // namespace
+
+DiskShardStore::DiskShardStore(StoreContext& context, CheckpointScheduler& scheduler, const Path& directory,
+                               size_t jitter, StoreHooks hooks)
+    : context_(context),
+      scheduler_(scheduler),
+      hooks_(std::move(hooks)),
+      scheduler_member_(scheduler.add_member(hooks_.wake_worker)),
+      versions_(context, directory, jitter,
+                [this](const Version& version) {
+                  hooks_.on_durable_version(version);
+                  post_to_worker([] {});
+                }),
+      view_(std::make_shared<const StoreView>(StoreView{{}, versions_.get_version()})),
+      started_checkpoint_index_(view_->version->checkpoint->index),
+      commit_queue_(context.flush_pool),
+      receiver_(context, versions_),
+      sender_queue_(context.maintenance_pool),
+      sender_(context, versions_),
+      snapshot_request_(receiver_.make_request()) {
+  replace_open_buffer({});
+}
+
+void DiskShardStore::request_checkpoint(EpochIndex index) {
+  requested_checkpoint_index_ = index;
+  hooks_.wake_worker();
+}
+
+void DiskShardStore::release_idle_snapshots(std::chrono::milliseconds snapshot_timeout) {
+  sender_queue_.post_task([this, snapshot_timeout] { sender_.release_idle_snapshots(snapshot_timeout); });
+  commit_queue_.post_task([this, snapshot_timeout] {
+    if (!receiver_.discard_idle_transfer(snapshot_timeout * kReceiverTimeoutFactor)) return;
+    const std::lock_guard lock(inbox_mutex_);
+    snapshot_request_ = receiver_.make_request();
+  });
+}
+
+void DiskShardStore::set_serving(bool is_serving) {
+  if (is_serving == cache_.has_value()) return;
+  if (is_serving) {
+    ++context_.counters.serving_store_count;
+    cache_.emplace(context_);
+    for (const auto& buffer : view_->buffers) buffer->enable_index();
+  } else {
+    --context_.counters.serving_store_count;
+    cache_.reset();
+  }
+  versions_.set_serving(is_serving);
+  context_.maintenance_pool.post_task([this] { versions_.refresh_version(); });
+}
+
+void DiskShardStore::prefetch(const RowKey& key) {
+  if (!cache_) return;
+  const std::string_view stored_key = key_encoder_.encode_key(key);
+  const uint64_t hash = hash_bytes(stored_key);
+  if (key.kind != RowKind::kRequest) return cache_->prefetch_row(hash);
+  for (const auto& buffer : view_->buffers) buffer->prefetch_chain(kRequestTree, hash);
+  view_->version->prefetch_filters(kRequestTree, stored_key, hash);
+}
+
+std::optional<Value> DiskShardStore::read_cached(const RowKey& key) {
+  if (!cache_) return std::nullopt;
+  const Tree tree = get_tree(key.kind);
+  const std::string_view stored_key = key_encoder_.encode_key(key);
+  const uint64_t hash = hash_bytes(stored_key);
+  if (tree == kItemTree) {
+    if (const auto value = cache_->find_value(hash, stored_key)) return decode_value(*value);
+  }
+  const uint64_t chain_hash = tree == kItemTree ? compute_chain_hash(tree, stored_key) : hash;
+  for (const auto& buffer : view_->buffers) {
+    size_t chain_length = 0;
+    for (const BufferedRow* row = buffer->find_chain(tree, chain_hash); row != nullptr; row = row->previous) {
+      if (row->get_key() == stored_key) return decode_value(row->get_value());
+      if (++chain_length == kMaxInlineChainLength) return std::nullopt;
+    }
+  }
+  if (view_->version->may_contain_key(tree, stored_key, hash)) return std::nullopt;
+  return Value{};
+}
+
+void DiskShardStore::start_read(ReadId id, const RowKey& key) {
+  PointRead read{get_tree(key.kind), std::string(key_encoder_.encode_key(key)), {}};
+  read.chains = find_chains(read.tree, compute_chain_hash(read.tree, read.key));
+  const uint64_t fill_id = cache_ && read.tree == kItemTree ? ++last_fill_id_ : 0;
+  if (fill_id != 0) cache_->start_fill(fill_id, key, read.key);
+  queued_reads_.push_back({id, std::move(read), view_, fill_id});
+}
+
+void DiskShardStore::start_scan(ReadId id, const ScanRequest& request) {
+  RangeScan scan = RangeScan::from_request(request);
+  scan.chains = find_chains(kItemTree, hash_bytes(scan.get_partition_prefix()));
+  queued_reads_.push_back({id, std::move(scan), view_});
+}
+
+ChainList DiskShardStore::find_chains(Tree tree, uint64_t chain_hash) {
+  ChainList chains;
+  for (const auto& buffer : view_->buffers) {
+    buffer->enable_index();
+    if (const BufferedRow* row = buffer->find_chain(tree, chain_hash)) chains.push_back(row);
+  }
+  return chains;
+}
+
+void DiskShardStore::write(const RowKey& key, const Value& value) {
+  const BufferedRow& row = open_buffer_->append_row(key, value);
+  if (cache_ && key.kind != RowKind::kRequest) cache_->write_row(key, row);
+  if (open_buffer_->get_memory_bytes() != reported_buffer_bytes_) {
+    reported_buffer_bytes_ = open_buffer_->get_memory_bytes();
+    scheduler_.set_open_buffer_bytes(scheduler_member_, reported_buffer_bytes_);
+  }
+}
+
+bool DiskShardStore::is_backlogged() const {
+  return scheduler_.is_backlogged() || view_->version->is_backlogged || hooks_.is_log_backlogged();
+}
+
+bool DiskShardStore::is_checkpoint_due() const {
+  if (view_->buffers.size() > 1) return false;
+  return scheduler_member_.is_checkpoint_requested ||
+         requested_checkpoint_index_ > started_checkpoint_index_ || !waiting_followers_.empty() ||
+         scanned_row_count_ >
+             kMinScanVisitsForCheckpoint + kMaxScanVisitsPerRow * open_buffer_->get_row_count();
+}
+
+void DiskShardStore::start_checkpoint(Checkpoint checkpoint) {
+  ++started_checkpoint_count_;
+  started_checkpoint_index_ = checkpoint.index;
+  requested_checkpoint_index_ = 0;
+  // Without the barrier, a crash could leave replaced epochs in the log below the checkpoint.
+  commit_queue_.post_task([this, buffer = view_->buffers.front(), barrier = hooks_.make_log_barrier(),
+                           checkpoint = std::make_shared<const Checkpoint>(std::move(checkpoint))] {
+    versions_.flush_buffer(*buffer, checkpoint, barrier);
+  });
+  replace_open_buffer(view_->buffers);
+}
+
+void DiskShardStore::replace_open_buffer(std::vector<std::shared_ptr<WriteBuffer>> older_buffers) {
+  auto buffer = std::make_shared<WriteBuffer>(context_.block_pool, scheduler_);
+  if (cache_) {
+    cache_->apply_pending_writes();
+    buffer->enable_index(open_buffer_);
+  }
+  open_buffer_ = buffer.get();
+  older_buffers.insert(older_buffers.begin(), std::move(buffer));
+  view_ = std::make_shared<const StoreView>(StoreView{std::move(older_buffers), view_->version});
+  reported_buffer_bytes_ = 0;
+  scanned_row_count_ = 0;
+  scheduler_.set_open_buffer_bytes(scheduler_member_, 0);
+}
+
+void DiskShardStore::start_digest(EpochIndex index) {
+  BufferExtents extents;
+  for (const Tree tree : kTrees) {
+    for (const auto& buffer : view_->buffers) extents[tree].push_back(buffer->get_extents(tree));
+  }
+  context_.digest_pool.post_task([this, index, extents = std::move(extents), view = view_] {
+    const uint64_t digest = compute_digest(extents, *view->version, context_.stop_signal);
+    post_to_worker([&] { inbox_.events.emplace_back(DigestComputed{index, digest}); });
+  });
+}
+
+std::string DiskShardStore::get_snapshot_request() {
+  const std::lock_guard lock(inbox_mutex_);
+  return snapshot_request_;
+}
+
+void DiskShardStore::serve_snapshot_request(NodeId follower, EpochIndex min_index, std::string_view request) {
+  waiting_followers_[follower] = {min_index, std::string(request)};
+  serve_waiting_followers();
+  if (!waiting_followers_.empty()) hooks_.wake_worker();
+}
+
+void DiskShardStore::serve_waiting_followers() {
+  std::erase_if(waiting_followers_, [this](const auto& entry) {
+    if (entry.second.min_index > view_->version->checkpoint->index) return false;
+    sender_queue_.post_task([this, follower = entry.first, demand = entry.second] {
+      std::string chunk = sender_.read_chunk(follower, demand.min_index, demand.request);
+      post_to_worker([&] { inbox_.events.emplace_back(SnapshotChunkRead{follower, std::move(chunk)}); });
+    });
+    return true;
+  });
+}
+
+void DiskShardStore::store_snapshot_chunk(EpochIndex min_index, std::string_view chunk) {
+  ++pending_chunk_count_;
+  commit_queue_.post_task([this, min_index, chunk = std::string(chunk)] {
+    std::optional<Checkpoint> checkpoint = receiver_.store_chunk(min_index, chunk);
+    post_to_worker([&] {
+      snapshot_request_ = receiver_.make_request();
+      inbox_.events.push_back(checkpoint ? StoreEvent(SnapshotInstalled{std::move(*checkpoint)})
+                                         : StoreEvent(SnapshotChunkStored{}));
+    });
+  });
+}
+
+void DiskShardStore::poll_events(std::vector<StoreEvent>& events) {
+  if (!queued_reads_.empty()) submit_reads();
+  if (has_updates_.load(std::memory_order_acquire)) drain_inbox(events);
+  if (cache_) cache_->update_capacity();
+}
+
+void DiskShardStore::submit_reads() {
+  for (auto begin = queued_reads_.begin(); begin != queued_reads_.end();) {
+    const auto end = begin + std::min<ptrdiff_t>(kReadBatchSize, queued_reads_.end() - begin);
+    std::vector<QueuedRead> batch(std::make_move_iterator(begin), std::make_move_iterator(end));
+    context_.read_pool.post_task([this, batch = std::move(batch)]() mutable { run_reads(batch); });
+    begin = end;
+  }
+  queued_reads_.clear();
+}
+
+void DiskShardStore::run_reads(std::vector<QueuedRead>& reads) {
+  size_t visited_row_count = 0;
+  for (QueuedRead& read : reads) {
+    const Version& version = *read.view->version;
+    if (const auto* scan = std::get_if<RangeScan>(&read.operation)) {
+      read.result = scan->read_entries(version, visited_row_count);
+      ++context_.counters.scan_count;
+    } else {
+      read.result = std::get<PointRead>(read.operation).read_value(version);
+      ++context_.counters.background_read_count;
+    }
+    read.view.reset();
+  }
+  scanned_row_count_ += visited_row_count;
+  post_to_worker([&] { std::move(reads.begin(), reads.end(), std::back_inserter(inbox_.reads)); });
+}
+
+void DiskShardStore::post_to_worker(absl::FunctionRef<void()> update) {
+  std::unique_lock lock(inbox_mutex_);
+  update();
+  const bool is_woken = has_updates_.exchange(true);
+  lock.unlock();
+  if (!is_woken) hooks_.wake_worker();
+}
+
+void DiskShardStore::drain_inbox(std::vector<StoreEvent>& events) {
+  std::unique_lock lock(inbox_mutex_);
+  Inbox inbox = std::exchange(inbox_, {});
+  has_updates_ = false;
+  lock.unlock();
+  for (QueuedRead& read : inbox.reads) {
+    if (cache_ && read.fill_id != 0) {
+      cache_->finish_fill(read.fill_id, std::get<PointRead>(read.operation).key, read.result);
+    }
+    events.emplace_back(ReadCompleted{read.id, std::move(read.result)});
+  }
+  for (StoreEvent& event : inbox.events) {
+    if (const auto* installed = std::get_if<SnapshotInstalled>(&event)) {
+      started_checkpoint_index_ = installed->checkpoint.index;
+      if (cache_) cache_.emplace(context_);
+      replace_open_buffer({});
+      adopt_durable_version();
+    }
+    if (std::holds_alternative<SnapshotInstalled>(event) ||
+        std::holds_alternative<SnapshotChunkStored>(event)) {
+      --pending_chunk_count_;
+    }
+    events.push_back(std::move(event));
+  }
+  // The tables of a snapshot must not appear before its event.
+  if (pending_chunk_count_ == 0) adopt_durable_version();
+}
+
+void DiskShardStore::adopt_durable_version() {
+  std::shared_ptr<const Version> version = versions_.get_version();
+  if (version == view_->version) return;
+  StoreView view{view_->buffers, std::move(version)};
+  view.buffers.resize(1 + started_checkpoint_count_ - view.version->flushed_buffer_count);
+  // Freeing buffers and filters takes too long for a worker.
+  context_.maintenance_pool.post_task(
+      [old_view = std::exchange(view_, std::make_shared<const StoreView>(std::move(view)))] {});
+  serve_waiting_followers();
+}
+
+}  // namespace tideline

@@ -1,0 +1,120 @@
+// The production ShardStore: a log-structured merge tree whose write-ahead log is the replicated log.
+//
+// Writes are appended to a WriteBuffer. A checkpoint hands the buffer to a background thread, which sorts it
+// into tables and commits them with the checkpoint. journal/storage-layout.md explains the design.
+#pragma once
+
+#include <chrono>
+#include <map>
+
+#include "storage/store/background_reads.h"
+#include "storage/store/checkpoint_scheduler.h"
+#include "storage/store/item_cache.h"
+#include "storage/store/snapshot_receiver.h"
+#include "storage/store/snapshot_sender.h"
+
+namespace tideline {
+
+// What a store needs from the rest of its node. All but make_log_barrier may be called from any thread.
+struct StoreHooks {
+  std::function<void()> wake_worker;
+  std::function<bool()> is_log_backlogged;
+  // Returns a function that blocks until the log records that the shard has appended so far are synced.
+  std::function<std::function<void()>()> make_log_barrier;
+  std::function<void(const Version&)> on_durable_version;
+};
+
+class DiskShardStore final : public ShardStore {
+ public:
+  DiskShardStore(StoreContext& context, CheckpointScheduler& scheduler, const Path& directory, size_t jitter,
+                 StoreHooks hooks);
+
+  // These three are thread-safe.
+  std::shared_ptr<const Version> get_durable_version() const { return versions_.get_version(); }
+  // Makes a checkpoint due, unless one that covers `index` has started.
+  void request_checkpoint(EpochIndex index);
+  void release_idle_snapshots(std::chrono::milliseconds snapshot_timeout);
+
+  void set_serving(bool is_serving) override;
+  void prefetch(const RowKey& key) override;
+  std::optional<Value> read_cached(const RowKey& key) override;
+  void start_read(ReadId id, const RowKey& key) override;
+  void start_scan(ReadId id, const ScanRequest& request) override;
+  void write(const RowKey& key, const Value& value) override;
+  bool is_backlogged() const override;
+  bool is_checkpoint_due() const override;
+  void start_checkpoint(Checkpoint checkpoint) override;
+  void start_digest(EpochIndex index) override;
+  std::string get_snapshot_request() override;
+  void serve_snapshot_request(NodeId follower, EpochIndex min_index, std::string_view request) override;
+  void store_snapshot_chunk(EpochIndex min_index, std::string_view chunk) override;
+  void poll_events(std::vector<StoreEvent>& events) override;
+
+ private:
+  struct QueuedRead {
+    ReadId id = 0;
+    std::variant<PointRead, RangeScan> operation;
+    // The view at the time of the call.
+    std::shared_ptr<const StoreView> view;
+    // Nonzero if the result may fill the cache.
+    uint64_t fill_id = 0;
+    std::string result;
+  };
+  struct SnapshotDemand {
+    EpochIndex min_index = 0;
+    std::string request;
+  };
+  // Results from other threads.
+  struct Inbox {
+    std::vector<StoreEvent> events;
+    std::vector<QueuedRead> reads;
+  };
+
+  ChainList find_chains(Tree tree, uint64_t chain_hash);
+  void submit_reads();
+  void run_reads(std::vector<QueuedRead>& reads);
+  void serve_waiting_followers();
+  // Calls `update` with the inbox and the snapshot request locked, then wakes the worker.
+  void post_to_worker(absl::FunctionRef<void()> update);
+  void drain_inbox(std::vector<StoreEvent>& events);
+  void adopt_durable_version();
+  // Starts a new open buffer in front of `older_buffers`.
+  void replace_open_buffer(std::vector<std::shared_ptr<WriteBuffer>> older_buffers);
+
+  StoreContext& context_;
+  CheckpointScheduler& scheduler_;
+  const StoreHooks hooks_;
+  CheckpointScheduler::Member& scheduler_member_;
+  VersionSet versions_;
+
+  // These belong to the worker.
+  std::shared_ptr<const StoreView> view_;
+  WriteBuffer* open_buffer_ = nullptr;
+  size_t reported_buffer_bytes_ = 0;
+  uint64_t started_checkpoint_count_ = 0;
+  EpochIndex started_checkpoint_index_ = 0;
+  // Present while the store is serving.
+  std::optional<ItemCache> cache_;
+  uint64_t last_fill_id_ = 0;
+  KeyEncoder key_encoder_;
+  std::vector<QueuedRead> queued_reads_;
+  std::map<NodeId, SnapshotDemand> waiting_followers_;
+  // Chunks whose events have not been polled.
+  size_t pending_chunk_count_ = 0;
+
+  // Runs flushes and the receiver.
+  SerialQueue commit_queue_;
+  SnapshotReceiver receiver_;
+  SerialQueue sender_queue_;
+  SnapshotSender sender_;
+
+  std::atomic<EpochIndex> requested_checkpoint_index_ = 0;
+  // The rows of buffers that scans have visited since the last checkpoint.
+  std::atomic<size_t> scanned_row_count_ = 0;
+  std::atomic<bool> has_updates_ = false;
+  std::mutex inbox_mutex_;
+  Inbox inbox_;
+  std::string snapshot_request_;
+};
+
+}  // namespace tideline

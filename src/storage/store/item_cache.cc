@@ -1,0 +1,51 @@
+#include "storage/store/item_cache.h"
+
+namespace tideline {
+namespace {
+
+constexpr size_t kMaxPendingWriteCount = 32;
+
+}  // namespace
+
+void ItemCache::write_row(const RowKey& key, const BufferedRow& row) {
+  const bool is_stamped = key.kind == RowKind::kStampedItem;
+  const size_t size_class = key.item.size() % kItemSizeClassCount;
+  if (is_stamped && !item_sizes_[size_class]) return;
+  item_sizes_[size_class] = true;
+  if (pending_writes_.size() == kMaxPendingWriteCount) apply_pending_writes();
+  const uint64_t hash = hash_bytes(row.get_key());
+  cache_.prefetch_row(hash);
+  pending_writes_.push_back({hash, &row, is_stamped});
+  if (!pending_fills_.empty()) pending_fills_.erase(hash);
+}
+
+void ItemCache::apply_pending_writes() {
+  for (const auto& [hash, row, is_stamped] : pending_writes_) {
+    is_stamped ? cache_.erase_row(hash, row->get_key())
+               : cache_.put_row(hash, row->get_key(), row->get_value());
+  }
+  pending_writes_.clear();
+}
+
+void ItemCache::start_fill(uint64_t fill_id, const RowKey& key, std::string_view stored_key) {
+  item_sizes_[key.item.size() % kItemSizeClassCount] = true;
+  pending_fills_[hash_bytes(stored_key)] = fill_id;
+}
+
+void ItemCache::finish_fill(uint64_t fill_id, std::string_view stored_key, std::string_view value) {
+  const uint64_t hash = hash_bytes(stored_key);
+  const auto fill = pending_fills_.find(hash);
+  if (fill == pending_fills_.end() || fill->second != fill_id) return;
+  pending_fills_.erase(fill);
+  apply_pending_writes();
+  cache_.put_row(hash, stored_key, value);
+}
+
+void ItemCache::update_capacity() {
+  cache_.set_capacity(context_.get_serving_share(context_.budget.row_caches));
+  if (const size_t bytes = cache_.get_memory_bytes(); bytes != reported_bytes_) {
+    context_.counters.row_cache_bytes += bytes - std::exchange(reported_bytes_, bytes);
+  }
+}
+
+}  // namespace tideline

@@ -1,0 +1,60 @@
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include <bitset>
+
+#include "storage/store/row_cache.h"
+#include "storage/store/store_context.h"
+#include "storage/store/write_buffer.h"
+
+namespace tideline {
+
+// Keeps the RowCache of a serving store coherent with its writes and its background reads, and within its
+// share of the node's budget. It belongs to the store's worker. `hash` is hash_bytes(key) in all methods.
+class ItemCache {
+ public:
+  explicit ItemCache(StoreContext& context) : context_(context), cache_(context.block_pool) {
+    update_capacity();
+  }
+  ~ItemCache() { context_.counters.row_cache_bytes -= reported_bytes_; }
+
+  void prefetch_row(uint64_t hash) const { cache_.prefetch_row(hash); }
+  // The result is valid until the next call.
+  std::optional<std::string_view> find_value(uint64_t hash, std::string_view key) {
+    apply_pending_writes();
+    return cache_.find_value(hash, key);
+  }
+
+  // `row` is the buffered write of `key`. It must live until the next call of apply_pending_writes.
+  void write_row(const RowKey& key, const BufferedRow& row);
+  void apply_pending_writes();
+
+  // Announces a background read, whose `fill_id` is never reused. Its result is cached unless the key is
+  // written first.
+  void start_fill(uint64_t fill_id, const RowKey& key, std::string_view stored_key);
+  void finish_fill(uint64_t fill_id, std::string_view stored_key, std::string_view value);
+
+  // Follows changes of the store's share, and reports the memory in use.
+  void update_capacity();
+
+ private:
+  struct PendingWrite {
+    uint64_t hash;
+    const BufferedRow* row;
+    bool is_stamped;
+  };
+  static constexpr size_t kItemSizeClassCount = 256;
+
+  StoreContext& context_;
+  RowCache cache_;
+  // Writes are applied in batches, after their slots have been prefetched.
+  std::vector<PendingWrite> pending_writes_;
+  // The id of the latest background read of each key, by hash.
+  absl::flat_hash_map<uint64_t, uint64_t> pending_fills_;
+  // The sizes of the item names that may be cached or being read. Other stamped items need no invalidation.
+  std::bitset<kItemSizeClassCount> item_sizes_;
+  size_t reported_bytes_ = 0;
+};
+
+}  // namespace tideline

@@ -1,0 +1,166 @@
+#include "storage/store/snapshot_receiver.h"
+
+#include <absl/container/flat_hash_set.h>
+#include <fcntl.h>
+#include <spdlog/spdlog.h>
+
+namespace tideline {
+namespace {
+
+constexpr uint64_t kMaxManifestBytes = uint64_t{1} << 30;
+
+// Reads the disk, not the page cache, which may hold bytes whose sync failed in an earlier process.
+uint64_t compute_file_checksum(FileSystem& file_system, const Path& path) {
+  const File file(file_system, path, O_RDONLY | O_DIRECT);
+  AlignedBuffer buffer;
+  uint64_t checksum = 0;
+  for (uint64_t offset = 0; offset < file.get_size(); offset += kSnapshotChunkBytes) {
+    checksum = extend_crc64(
+        checksum, file.read_into(buffer.reserve_bytes(kSnapshotChunkBytes), kSnapshotChunkBytes, offset));
+  }
+  return checksum;
+}
+
+bool has_ordered_rows(const Table& table) {
+  const KeyRange all_keys;
+  const std::unique_ptr<RowCursor> cursor = table.make_cursor(all_keys, /*is_sequential=*/true);
+  if (!cursor->advance_row() || cursor->get_key() != table.get_info().first_key) return false;
+  std::string previous_key(cursor->get_key());
+  while (cursor->advance_row()) {
+    if (cursor->get_key() <= previous_key) return false;
+    previous_key = cursor->get_key();
+  }
+  return previous_key == table.get_info().last_key;
+}
+
+}  // namespace
+
+std::optional<Checkpoint> SnapshotReceiver::store_chunk(EpochIndex min_index, std::string_view chunk_bytes) {
+  SnapshotChunk chunk;
+  min_index = std::max(min_index, versions_.get_version()->checkpoint->index);
+  if (!decode_snapshot_message(chunk_bytes, chunk) || chunk.index < min_index ||
+      chunk.manifest_size > kMaxManifestBytes) {
+    return std::nullopt;
+  }
+  last_chunk_time_ = std::chrono::steady_clock::now();
+  if (chunk.manifest_checksum != transfer_.manifest_checksum ||
+      chunk.manifest_size != transfer_.manifest_size) {
+    transfer_ = {chunk.manifest_checksum, chunk.manifest_size};
+  }
+  for (const SnapshotChunk::Piece& piece : chunk.pieces) {
+    transfer_.manifest ? store_table_piece(piece) : store_manifest_piece(piece);
+  }
+  if (transfer_.manifest && transfer_.manifest->index != chunk.index) transfer_ = {};
+  if (!transfer_.manifest || !transfer_.missing_tables.empty()) return std::nullopt;
+  return install_snapshot();
+}
+
+std::string SnapshotReceiver::make_request() const {
+  SnapshotRequest request{transfer_.manifest_checksum, {}};
+  if (!transfer_.manifest)
+    request.ranges.push_back({transfer_.manifest_checksum, transfer_.manifest_bytes.size()});
+  for (const auto& [checksum, table] : transfer_.missing_tables) {
+    if (request.ranges.size() == kMaxSnapshotRangeCount) break;
+    request.ranges.push_back({checksum, table.received_size});
+  }
+  return wrap_in_envelope(encode(request));
+}
+
+bool SnapshotReceiver::discard_idle_transfer(std::chrono::milliseconds timeout) {
+  if (!last_chunk_time_ || std::chrono::steady_clock::now() - *last_chunk_time_ <= timeout) return false;
+  discard_transfer();
+  return true;
+}
+
+void SnapshotReceiver::store_manifest_piece(const SnapshotChunk::Piece& piece) {
+  std::string& bytes = transfer_.manifest_bytes;
+  if (piece.file_checksum != transfer_.manifest_checksum || piece.offset != bytes.size()) return;
+  bytes += piece.bytes;
+  if (bytes.size() < transfer_.manifest_size) return;
+  if (extend_crc64(0, bytes) != transfer_.manifest_checksum ||
+      !decode_manifest(bytes, transfer_.manifest.emplace())) {
+    transfer_ = {};
+    return;
+  }
+  find_missing_tables();
+}
+
+void SnapshotReceiver::find_missing_tables() {
+  versions_.ensure_directory();
+  create_directory(context_.file_system, directory_);
+  std::map<uint64_t, std::shared_ptr<Table>> live_tables;
+  versions_.get_version()->visit_tables(
+      [&](const auto& table) { live_tables[table->get_info().checksum] = table; });
+  absl::flat_hash_set<std::string> needed_names;
+  visit_table_infos(*transfer_.manifest, [&](const TableInfo& info) {
+    if (live_tables.contains(info.checksum)) {
+      transfer_.local_tables[info.checksum] = live_tables[info.checksum];
+      return;
+    }
+    const Path path = get_table_path(directory_, info.checksum);
+    needed_names.insert(path.filename());
+    IncomingTable table{info, path_exists(path) ? get_file_size(path) : 0};
+    if (!finish_table(table)) transfer_.missing_tables.emplace(info.checksum, std::move(table));
+  });
+  for (const std::string& name : list_directory(directory_)) {
+    if (!needed_names.contains(name)) remove_path(directory_ / name);
+  }
+}
+
+void SnapshotReceiver::store_table_piece(const SnapshotChunk::Piece& piece) {
+  const auto entry = transfer_.missing_tables.find(piece.file_checksum);
+  if (entry == transfer_.missing_tables.end() || piece.offset != entry->second.received_size) return;
+  File file(context_.file_system, get_table_path(directory_, piece.file_checksum), O_WRONLY | O_CREAT);
+  file.write_bytes(piece.bytes, piece.offset);
+  file.write_back(piece.offset, piece.bytes.size());
+  entry->second.received_size += piece.bytes.size();
+  if (finish_table(entry->second)) transfer_.missing_tables.erase(entry);
+}
+
+bool SnapshotReceiver::finish_table(IncomingTable& table) {
+  if (table.received_size == 0 || table.received_size < table.info.size) return false;
+  const Path path = get_table_path(directory_, table.info.checksum);
+  File(context_.file_system, path, O_WRONLY).sync_data();
+  if (table.received_size == table.info.size && is_valid_table(table.info)) return true;
+  spdlog::warn("discarding the invalid snapshot table {}", path.string());
+  remove_path(path);
+  table.received_size = 0;
+  return false;
+}
+
+bool SnapshotReceiver::is_valid_table(const TableInfo& info) {
+  TableInfo incoming_info = info;
+  incoming_info.file_id = info.checksum;
+  const Table table(context_, directory_, incoming_info);
+  try {
+    return compute_file_checksum(context_.file_system, table.get_path()) == info.checksum &&
+           table.read_filter() != nullptr && has_ordered_rows(table);
+  } catch (const StorageError& error) {
+    if (!error.is_corruption()) throw;
+    return false;
+  }
+}
+
+Checkpoint SnapshotReceiver::install_snapshot() {
+  const Manifest& manifest = *transfer_.manifest;
+  versions_.install_snapshot(manifest, [this](TableInfo info) {
+    std::shared_ptr<Table>& table = transfer_.local_tables[info.checksum];
+    if (!table) {
+      info.file_id = generate_unique_id();
+      table = std::make_shared<Table>(context_, versions_.get_directory(), info);
+      rename_path(get_table_path(directory_, info.checksum), table->get_path());
+    }
+    return table;
+  });
+  Checkpoint checkpoint{manifest.index, manifest.metadata};
+  discard_transfer();
+  return checkpoint;
+}
+
+void SnapshotReceiver::discard_transfer() {
+  transfer_ = {};
+  last_chunk_time_.reset();
+  remove_path(directory_);
+}
+
+}  // namespace tideline

@@ -1,0 +1,65 @@
+#pragma once
+
+#include <atomic>
+#include <memory>
+
+#include "storage/io/file_system.h"
+#include "storage/io/thread_pool.h"
+#include "storage/memory_budget.h"
+#include "storage/store/block_pool.h"
+
+namespace rocksdb {
+struct Options;
+}
+
+namespace tideline {
+
+struct StoreCounters {
+  std::atomic<uint64_t> checkpoint_count = 0;
+  std::atomic<uint64_t> compaction_count = 0;
+  std::atomic<uint64_t> flushed_bytes = 0;
+  std::atomic<uint64_t> compacted_bytes = 0;
+  std::atomic<uint64_t> background_read_count = 0;
+  std::atomic<uint64_t> scan_count = 0;
+  std::atomic<uint64_t> snapshot_sent_bytes = 0;
+  std::atomic<uint64_t> snapshot_install_count = 0;
+  // Current values.
+  std::atomic<size_t> table_bytes = 0;
+  std::atomic<size_t> open_table_count = 0;
+  std::atomic<size_t> row_cache_bytes = 0;
+  std::atomic<size_t> filter_bytes = 0;
+  std::atomic<size_t> serving_store_count = 0;
+};
+
+// What the stores of one node share.
+struct StoreContext {
+  StoreContext(FileSystem& file_system, StopSignal& stop_signal, MemoryBudget budget);
+
+  // Waits for the running tasks. The stores may be destroyed afterwards.
+  void stop_threads();
+  // The share of `total_bytes` for one serving store.
+  size_t get_serving_share(size_t total_bytes) const {
+    return total_bytes / std::max<size_t>(counters.serving_store_count.load(std::memory_order_relaxed), 1);
+  }
+  size_t get_block_cache_bytes() const;
+
+  FileSystem& file_system;
+  StopSignal& stop_signal;
+  const MemoryBudget budget;
+  // Tables beyond this count are opened for each read.
+  const size_t max_open_table_count;
+  const std::shared_ptr<const rocksdb::Options> table_options;
+  StoreCounters counters;
+  BlockPool block_pool;
+
+  // Reads and scans, which transactions wait for.
+  ThreadPool read_pool;
+  // Checkpoints and received snapshots.
+  ThreadPool flush_pool;
+  ThreadPool compaction_pool;
+  ThreadPool digest_pool;
+  // Served snapshots, the loading of filters, and the release of files and memory.
+  ThreadPool maintenance_pool;
+};
+
+}  // namespace tideline

@@ -1,0 +1,103 @@
+// The keys of stored rows. They are ordered as byte strings, within two separate trees.
+//
+// An item's key is four bytes of its partition's hash, the length-prefixed partition, and the item. The hash
+// makes keys differ in their first bytes, which makes sorting and merging cheap. A request's key is the
+// length-prefixed request id and the partition, so that time-ordered ids give almost disjoint tables.
+#pragma once
+
+#include <algorithm>
+#include <cstring>
+#include <string>
+#include <string_view>
+
+#include "base/codec.h"
+#include "base/hash.h"
+#include "ports/shard_store.h"
+
+namespace tideline {
+
+// Indexes arrays of kTreeCount elements.
+enum Tree : uint8_t { kItemTree, kRequestTree };
+constexpr size_t kTreeCount = 2;
+constexpr Tree kTrees[kTreeCount] = {kItemTree, kRequestTree};
+
+constexpr Tree get_tree(RowKind kind) { return kind == RowKind::kRequest ? kRequestTree : kItemTree; }
+
+inline size_t get_stored_key_size(const RowKey& key) {
+  return key.kind == RowKind::kRequest ? get_encoded_size(key.item) + key.partition.size()
+                                       : sizeof(uint32_t) + get_encoded_size(key.partition) + key.item.size();
+}
+
+// Writes get_stored_key_size(key) bytes to `output`.
+inline void write_stored_key(const RowKey& key, char* output) {
+  const bool is_request = key.kind == RowKind::kRequest;
+  if (!is_request) {
+    // All bits contribute, because the partitions of one shard may agree in some of them.
+    const auto mixed_hash = static_cast<uint32_t>((key.partition_hash * 0x9E3779B97F4A7C15) >> 32);
+    std::memcpy(output, &mixed_hash, sizeof(mixed_hash));
+    output += sizeof(mixed_hash);
+  }
+  codec_internal::Encoder<codec_internal::MemorySink> encoder{{output}};
+  encoder(is_request ? key.item : key.partition);
+  encoder.put_bytes(is_request ? key.partition : key.item);
+}
+
+// Returns the bytes of an item's stored key that precede the item.
+inline std::string_view get_partition_prefix(std::string_view stored_key) {
+  Decoder decoder(stored_key.substr(std::min(sizeof(uint32_t), stored_key.size())));
+  std::string_view partition;
+  return decoder.read(partition) ? stored_key.substr(0, stored_key.size() - decoder.get_remainder().size())
+                                 : stored_key;
+}
+
+// Encodes stored keys into reused memory.
+class KeyEncoder {
+ public:
+  // The result is valid until the next call.
+  std::string_view encode_key(const RowKey& key) {
+    const size_t size = get_stored_key_size(key);
+    if (size > buffer_.size()) buffer_.resize(size);
+    write_stored_key(key, buffer_.data());
+    return {buffer_.data(), size};
+  }
+
+ private:
+  std::string buffer_;
+};
+
+// Returns the first eight bytes of `key`, padded with zeros, as an integer that orders like them.
+inline uint64_t load_key_prefix(std::string_view key) {
+  uint64_t prefix = 0;
+  if (key.size() >= sizeof(prefix)) {
+    std::memcpy(&prefix, key.data(), sizeof(prefix));
+  } else {
+    std::copy(key.begin(), key.end(), reinterpret_cast<char*>(&prefix));
+  }
+  return __builtin_bswap64(prefix);
+}
+
+inline size_t get_common_prefix_size(std::string_view left, std::string_view right) {
+  const size_t max_size = std::min(left.size(), right.size());
+  size_t size = 0;
+  for (; size + sizeof(uint64_t) <= max_size; size += sizeof(uint64_t)) {
+    uint64_t left_word = 0;
+    uint64_t right_word = 0;
+    std::memcpy(&left_word, left.data() + size, sizeof(left_word));
+    std::memcpy(&right_word, right.data() + size, sizeof(right_word));
+    if (left_word != right_word) return size + __builtin_ctzll(left_word ^ right_word) / 8;
+  }
+  while (size < max_size && left[size] == right[size]) ++size;
+  return size;
+}
+
+// The stored keys in [begin, end), in one direction. An empty `end` means no upper bound.
+struct KeyRange {
+  std::string begin;
+  std::string end;
+  bool is_reverse = false;
+
+  bool is_before_end(std::string_view key) const { return end.empty() || key < end; }
+  bool contains_key(std::string_view key) const { return key >= begin && is_before_end(key); }
+};
+
+}  // namespace tideline

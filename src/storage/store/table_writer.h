@@ -1,0 +1,20 @@
+#pragma once
+
+#include "storage/store/table.h"
+
+namespace tideline {
+
+struct RunWriteOptions {
+  Tree tree = kItemTree;
+  // Correct only if no older run can hold the deleted keys.
+  bool should_drop_tombstones = false;
+  // Writes through the page cache, for a store that will read the run.
+  bool should_cache_pages = false;
+};
+
+// Writes the rows of `cursor` to new, synced tables of bounded size in `directory`, and returns them in key
+// order. It does not sync the directory.
+std::vector<TableInfo> write_run(StoreContext& context, const Path& directory, RowCursor& cursor,
+                                 const RunWriteOptions& options);
+
+}  // namespace tideline

@@ -1,0 +1,51 @@
+// One durable state of a store: a checkpoint and the tables that hold its rows. A published Version is
+// immutable, and keeps its files from being removed.
+#pragma once
+
+#include <absl/functional/function_ref.h>
+
+#include "storage/store/table.h"
+
+namespace tideline {
+
+struct RunTable {
+  std::shared_ptr<Table> table;
+  // Null unless the store is serving and the filter fits the memory budget.
+  std::shared_ptr<const BloomFilter> filter;
+};
+
+// Tables with ascending, disjoint key ranges. It is never empty.
+struct Run {
+  std::vector<RunTable> tables;
+
+  std::string_view get_first_key() const { return tables.front().table->get_info().first_key; }
+  std::string_view get_last_key() const { return tables.back().table->get_info().last_key; }
+  uint64_t get_size() const;
+  // Returns the table whose range contains `key`, or null.
+  const RunTable* find_table(std::string_view key) const;
+  // The run and `range` must outlive the cursor. With `partition_hash`, the range is within the partition
+  // whose prefix has that hash. Without it, the cursor is tuned to read whole tables.
+  std::unique_ptr<RowCursor> make_cursor(const KeyRange& range, std::optional<uint64_t> partition_hash) const;
+};
+
+struct Version {
+  std::shared_ptr<const Checkpoint> checkpoint = std::make_shared<const Checkpoint>();
+  EpochIndex snapshot_index = 0;
+  // Newest first.
+  std::array<std::vector<Run>, kTreeCount> runs;
+  // How many write buffers have been flushed since the store was opened.
+  uint64_t flushed_buffer_count = 0;
+  // Compaction has fallen so far behind that writes must wait.
+  bool is_backlogged = false;
+
+  Manifest make_manifest() const;
+  void visit_tables(absl::FunctionRef<void(const std::shared_ptr<Table>&)> visit) const;
+
+  // `hash` is hash_bytes(key) in these three. Only read_value uses the disk.
+  void prefetch_filters(Tree tree, std::string_view key, uint64_t hash) const;
+  bool may_contain_key(Tree tree, std::string_view key, uint64_t hash) const;
+  // Returns an encoded Value.
+  std::string read_value(Tree tree, std::string_view key, uint64_t hash) const;
+};
+
+}  // namespace tideline

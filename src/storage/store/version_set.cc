@@ -1,0 +1,212 @@
+#include "storage/store/version_set.h"
+
+#include <absl/container/flat_hash_set.h>
+
+#include <algorithm>
+
+#include "storage/io/checksum.h"
+#include "storage/store/buffer_cursors.h"
+#include "storage/store/table_writer.h"
+
+namespace tideline {
+namespace {
+
+constexpr size_t kMinCompactionRunCount = 8;
+constexpr size_t kCompactionJitterRunCount = 7;
+// Writes wait while a compaction of this many runs is due.
+constexpr size_t kBackloggedRunCount = 128;
+constexpr std::string_view kManifestName = "manifest";
+
+Version make_version(const Manifest& manifest,
+                     absl::FunctionRef<std::shared_ptr<Table>(const TableInfo&)> get_table) {
+  Version version{std::make_shared<const Checkpoint>(Checkpoint{manifest.index, manifest.metadata}),
+                  manifest.snapshot_index};
+  for (const Tree tree : kTrees) {
+    for (const std::vector<TableInfo>& tables : manifest.runs[tree]) {
+      Run& run = version.runs[tree].emplace_back();
+      for (const TableInfo& info : tables) run.tables.push_back({get_table(info), nullptr});
+    }
+  }
+  return version;
+}
+
+bool is_same_run(const Run& left, const Run& right) {
+  return std::ranges::equal(left.tables, right.tables, {}, &RunTable::table, &RunTable::table);
+}
+
+}  // namespace
+
+VersionSet::VersionSet(StoreContext& context, Path directory, size_t jitter,
+                       std::function<void(const Version&)> on_published)
+    : context_(context),
+      directory_(std::move(directory)),
+      min_compaction_run_count_(kMinCompactionRunCount + jitter % kCompactionJitterRunCount),
+      on_published_(std::move(on_published)) {
+  const Path manifest_path = directory_ / kManifestName;
+  Manifest manifest;
+  if (const std::optional<std::string> bytes = read_envelope_file(context_.file_system, manifest_path)) {
+    if (!decode_manifest(*bytes, manifest)) throw_corruption("{} is malformed", manifest_path.string());
+    // The previous process may have stopped before this manifest was durable.
+    write_envelope_file(context_.file_system, manifest_path, *bytes);
+  }
+  absl::flat_hash_set<std::string> live_names;
+  version_ = std::make_shared<const Version>(make_version(manifest, [&](const TableInfo& info) {
+    auto table = std::make_shared<Table>(context_, directory_, info);
+    if (!path_exists(table->get_path()) || get_file_size(table->get_path()) != info.size) {
+      throw_corruption("{} is missing, or its size is not {} bytes", table->get_path().string(), info.size);
+    }
+    live_names.insert(table->get_path().filename());
+    return table;
+  }));
+  if (!path_exists(directory_)) return;
+  for (const std::string& name : list_directory(directory_)) {
+    if (name.ends_with(".sst") && !live_names.contains(name)) remove_path(directory_ / name);
+  }
+}
+
+std::shared_ptr<const Version> VersionSet::get_version() const {
+  const std::lock_guard lock(version_mutex_);
+  return version_;
+}
+
+void VersionSet::ensure_directory() {
+  if (!has_directory_) create_directory(context_.file_system, directory_);
+  has_directory_ = true;
+}
+
+void VersionSet::flush_buffer(const WriteBuffer& buffer, std::shared_ptr<const Checkpoint> checkpoint,
+                              absl::FunctionRef<void()> before_commit) {
+  ensure_directory();
+  std::array<Run, kTreeCount> new_runs;
+  for (const Tree tree : kTrees) {
+    new_runs[tree] = make_run(write_run(context_, directory_, *make_sorted_cursor(buffer.get_extents(tree)),
+                                        {.tree = tree, .should_cache_pages = is_serving_}));
+    context_.counters.flushed_bytes += new_runs[tree].get_size();
+  }
+  before_commit();
+  const std::lock_guard lock(commit_mutex_);
+  Version version = *get_version();
+  version.checkpoint = std::move(checkpoint);
+  ++version.flushed_buffer_count;
+  for (const Tree tree : kTrees) {
+    if (!new_runs[tree].tables.empty()) version.runs[tree].insert(version.runs[tree].begin(), new_runs[tree]);
+  }
+  commit_version(std::move(version));
+  ++context_.counters.checkpoint_count;
+}
+
+void VersionSet::install_snapshot(const Manifest& manifest,
+                                  absl::FunctionRef<std::shared_ptr<Table>(const TableInfo&)> get_table) {
+  const std::lock_guard lock(commit_mutex_);
+  Version version = make_version(manifest, get_table);
+  version.snapshot_index = manifest.index;
+  version.flushed_buffer_count = get_version()->flushed_buffer_count;
+  commit_version(std::move(version));
+  ++context_.counters.snapshot_install_count;
+}
+
+void VersionSet::refresh_version() {
+  const std::lock_guard lock(commit_mutex_);
+  publish_version(*get_version());
+}
+
+Run VersionSet::make_run(const std::vector<TableInfo>& tables) {
+  Run run;
+  for (const TableInfo& info : tables) {
+    run.tables.push_back({std::make_shared<Table>(context_, directory_, info), nullptr});
+  }
+  return run;
+}
+
+void VersionSet::commit_version(Version version) {
+  // The names of new tables must be durable before the manifest that refers to them.
+  sync_directory(context_.file_system, directory_);
+  write_envelope_file(context_.file_system, directory_ / kManifestName, encode(version.make_manifest()));
+  get_version()->visit_tables([](const auto& table) { table->set_obsolete(true); });
+  version.visit_tables([](const auto& table) { table->set_obsolete(false); });
+  publish_version(std::move(version));
+}
+
+void VersionSet::publish_version(Version version) {
+  assign_filters(version);
+  version.is_backlogged = false;
+  for (const Tree tree : kTrees) {
+    const size_t run_count = pick_window(version, tree).run_count;
+    version.is_backlogged |= run_count >= kBackloggedRunCount;
+    if (run_count > 0 && !std::exchange(is_compacting_[tree], true)) {
+      context_.compaction_pool.post_task([this, tree] { compact_tree(tree); });
+    }
+  }
+  auto exchanged_version = std::make_shared<const Version>(std::move(version));
+  {
+    const std::lock_guard lock(version_mutex_);
+    version_.swap(exchanged_version);
+  }
+  on_published_(*get_version());
+}
+
+// Small and new runs come first, since their filters save the most reads per byte.
+void VersionSet::assign_filters(Version& version) const {
+  size_t available_bytes = is_serving_ ? context_.get_serving_share(context_.budget.filters) : 0;
+  std::vector<Run*> runs;
+  for (const Tree tree : kTrees) {
+    for (Run& run : version.runs[tree]) runs.push_back(&run);
+  }
+  std::ranges::stable_sort(runs, {}, &Run::get_size);
+  for (Run* run : runs) {
+    for (RunTable& entry : run->tables) {
+      const size_t size = entry.table->get_info().filter_size;
+      if (size > available_bytes) {
+        entry.filter = nullptr;
+        continue;
+      }
+      available_bytes -= size;
+      if (!entry.filter) entry.filter = entry.table->read_filter();
+    }
+  }
+}
+
+RunWindow VersionSet::pick_window(const Version& version, Tree tree) const {
+  std::vector<RunSummary> summaries;
+  for (const Run& run : version.runs[tree]) {
+    summaries.push_back({run.get_size(), run.get_first_key(), run.get_last_key()});
+  }
+  return pick_compaction(summaries, min_compaction_run_count_);
+}
+
+void VersionSet::compact_tree(Tree tree) {
+  std::unique_lock lock(commit_mutex_);
+  Version version = *get_version();
+  lock.unlock();
+  const RunWindow window = pick_window(version, tree);
+  const auto first_input = version.runs[tree].begin() + static_cast<ptrdiff_t>(window.first_index);
+  const std::vector<Run> inputs(first_input, first_input + static_cast<ptrdiff_t>(window.run_count));
+  const bool includes_oldest_run = window.first_index + window.run_count == version.runs[tree].size();
+  version = {};
+
+  const KeyRange all_keys;
+  CursorList cursors;
+  for (const Run& run : inputs) cursors.push_back(run.make_cursor(all_keys, std::nullopt));
+  MergeCursor rows(std::move(cursors), /*is_reverse=*/false);
+  const Run output =
+      make_run(write_run(context_, directory_, rows, {tree, includes_oldest_run, is_serving_}));
+  context_.counters.compacted_bytes += output.get_size();
+
+  lock.lock();
+  is_compacting_[tree] = false;
+  version = *get_version();
+  std::vector<Run>& runs = version.runs[tree];
+  auto position = std::search(runs.begin(), runs.end(), inputs.begin(), inputs.end(), is_same_run);
+  // A snapshot may have replaced the inputs, or put older runs behind them.
+  if (inputs.empty() || position == runs.end() ||
+      (includes_oldest_run && runs.end() - position != std::ssize(inputs))) {
+    for (const RunTable& entry : output.tables) entry.table->set_obsolete(true);
+    return publish_version(std::move(version));
+  }
+  position = runs.erase(position, position + std::ssize(inputs));
+  if (!output.tables.empty()) runs.insert(position, output);
+  commit_version(std::move(version));
+  ++context_.counters.compaction_count;
+}
+
+}  // namespace tideline

@@ -1,0 +1,61 @@
+// The files of one store. Flushes, compactions and snapshots each replace its Version by writing the
+// manifest. Methods are thread-safe. Those that use the disk throw StorageError, and workers must not call
+// them.
+#pragma once
+
+#include <functional>
+#include <mutex>
+
+#include "storage/store/compaction_policy.h"
+#include "storage/store/version.h"
+#include "storage/store/write_buffer.h"
+
+namespace tideline {
+
+class VersionSet {
+ public:
+  // Recovers `directory`, which may be missing, and removes the tables that its manifest does not name.
+  // `on_published` receives every later Version, in order. `jitter` staggers the compactions of stores.
+  VersionSet(StoreContext& context, Path directory, size_t jitter,
+             std::function<void(const Version&)> on_published);
+
+  // These three do not block.
+  std::shared_ptr<const Version> get_version() const;
+  void set_serving(bool is_serving) { is_serving_ = is_serving; }
+  const Path& get_directory() const { return directory_; }
+
+  void ensure_directory();
+  // Adds the rows of `buffer`, and commits them with `checkpoint` after `before_commit` has returned. One
+  // thread at a time may call this or install_snapshot.
+  void flush_buffer(const WriteBuffer& buffer, std::shared_ptr<const Checkpoint> checkpoint,
+                    absl::FunctionRef<void()> before_commit);
+  // Replaces everything. `get_table` returns a synced table in the directory for each entry of `manifest`.
+  void install_snapshot(const Manifest& manifest,
+                        absl::FunctionRef<std::shared_ptr<Table>(const TableInfo&)> get_table);
+  // Loads or releases filters after set_serving, and starts the compactions that are due.
+  void refresh_version();
+
+ private:
+  Run make_run(const std::vector<TableInfo>& tables);
+  // These need commit_mutex_.
+  void commit_version(Version version);
+  void publish_version(Version version);
+  void assign_filters(Version& version) const;
+  RunWindow pick_window(const Version& version, Tree tree) const;
+  void compact_tree(Tree tree);
+
+  StoreContext& context_;
+  const Path directory_;
+  const size_t min_compaction_run_count_;
+  const std::function<void(const Version&)> on_published_;
+  std::atomic<bool> is_serving_ = false;
+  bool has_directory_ = false;
+
+  // Held from reading the current Version until its successor is published.
+  std::mutex commit_mutex_;
+  std::array<bool, kTreeCount> is_compacting_{};
+  mutable std::mutex version_mutex_;
+  std::shared_ptr<const Version> version_;
+};
+
+}  // namespace tideline

@@ -1,0 +1,86 @@
+#include "storage/store/write_buffer.h"
+
+#include "base/check.h"
+
+namespace tideline {
+namespace {
+
+constexpr size_t kMaxPendingRowCount = 32;
+
+}  // namespace
+
+WriteBuffer::~WriteBuffer() {
+  for (char* block : blocks_) pool_.release_block(block);
+  scheduler_.release_memory(memory_bytes_);
+}
+
+const BufferedRow& WriteBuffer::append_row(const RowKey& key, const Value& value) {
+  const Tree tree = get_tree(key.kind);
+  TreeRows& rows = trees_[tree];
+  const size_t key_size = get_stored_key_size(key);
+  const size_t value_size = get_encoded_size(value);
+  TIDELINE_CHECK(key_size <= UINT16_MAX && value_size <= UINT32_MAX);
+  const size_t row_size = sizeof(BufferedRow) + key_size + value_size;
+  if (rows.extents.empty() || row_size > static_cast<size_t>(rows.limit - rows.extents.back().end)) {
+    add_extent(rows, row_size);
+  }
+  char* position = std::exchange(rows.extents.back().end, rows.extents.back().end + row_size);
+  // Many buffers are appended to in turn, which the hardware prefetcher does not follow.
+  constexpr size_t kPrefetchDistance = 256;
+  __builtin_prefetch(position + kPrefetchDistance, 1);
+  __builtin_prefetch(position + kPrefetchDistance + 64, 1);
+  auto* row =
+      new (position) BufferedRow{nullptr, static_cast<uint32_t>(value_size), static_cast<uint16_t>(key_size)};
+  write_stored_key(key, position + sizeof(BufferedRow));
+  codec_internal::Encoder<codec_internal::MemorySink>{{position + sizeof(BufferedRow) + key_size}}(value);
+  ++row_count_;
+  if (is_indexed_) index_row(tree, *row);
+  return *row;
+}
+
+void WriteBuffer::add_extent(TreeRows& rows, size_t row_size) {
+  const bool is_large = row_size > BlockPool::kBlockBytes / 4;
+  char* memory = is_large ? large_rows_.emplace_back(std::make_unique_for_overwrite<char[]>(row_size)).get()
+                          : blocks_.emplace_back(pool_.allocate_block());
+  large_row_bytes_ += is_large ? row_size : 0;
+  rows.extents.push_back({memory, memory});
+  rows.limit = memory + (is_large ? row_size : BlockPool::kBlockBytes);
+  update_memory_bytes();
+}
+
+void WriteBuffer::update_memory_bytes() {
+  size_t bytes = blocks_.size() * BlockPool::kBlockBytes + large_row_bytes_;
+  for (const TreeRows& rows : trees_) bytes += rows.chains.capacity() * (sizeof(PendingRow) + 1);
+  scheduler_.add_memory(bytes - std::exchange(memory_bytes_, bytes));
+}
+
+void WriteBuffer::enable_index(const WriteBuffer* predecessor) {
+  if (std::exchange(is_indexed_, true)) return;
+  for (const Tree tree : kTrees) {
+    if (predecessor != nullptr) trees_[tree].chains.reserve(predecessor->trees_[tree].chains.size());
+    visit_rows(trees_[tree].extents, [&](BufferedRow& row) { index_row(tree, row); });
+  }
+}
+
+void WriteBuffer::index_row(Tree tree, BufferedRow& row) {
+  TreeRows& rows = trees_[tree];
+  if (rows.pending_rows.size() == kMaxPendingRowCount) link_pending_rows(rows);
+  rows.pending_rows.push_back({compute_chain_hash(tree, row.get_key()), &row});
+  prefetch_chain(tree, rows.pending_rows.back().chain_hash);
+}
+
+void WriteBuffer::link_pending_rows(TreeRows& rows) {
+  for (const PendingRow& pending : rows.pending_rows) {
+    pending.row->previous = std::exchange(rows.chains[pending.chain_hash], pending.row);
+  }
+  rows.pending_rows.clear();
+}
+
+const BufferedRow* WriteBuffer::find_chain(Tree tree, uint64_t chain_hash) {
+  TreeRows& rows = trees_[tree];
+  link_pending_rows(rows);
+  const auto chain = rows.chains.find(chain_hash);
+  return chain == rows.chains.end() ? nullptr : chain->second;
+}
+
+}  // namespace tideline

@@ -1,0 +1,112 @@
+// The rows written since a checkpoint, in the order of their writes.
+//
+// One worker appends. Rows never move, so other threads may read the ones that the worker has passed to them.
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include <array>
+#include <memory>
+#include <vector>
+
+#include "storage/store/block_pool.h"
+#include "storage/store/checkpoint_scheduler.h"
+#include "storage/store/stored_key.h"
+
+namespace tideline {
+
+// Followed by the stored key and the encoded Value.
+struct __attribute__((packed)) BufferedRow {
+  // The previous row of the same chain. It is set when the row is indexed.
+  const BufferedRow* previous;
+  uint32_t value_size;
+  uint16_t key_size;
+
+  std::string_view get_key() const { return {reinterpret_cast<const char*>(this + 1), key_size}; }
+  std::string_view get_value() const { return {get_key().end(), value_size}; }
+};
+
+// Contiguous BufferedRows.
+struct RowExtent {
+  char* begin = nullptr;
+  char* end = nullptr;
+};
+
+template <typename Visitor>
+void visit_rows(const std::vector<RowExtent>& extents, Visitor visit) {
+  for (const RowExtent& extent : extents) {
+    for (char* position = extent.begin; position != extent.end;) {
+      auto& row = *reinterpret_cast<BufferedRow*>(position);
+      position += sizeof(row) + row.key_size + row.value_size;
+      visit(row);
+    }
+  }
+}
+
+// The index links the items of one partition into a chain, and gives each request a chain of its own.
+inline uint64_t compute_chain_hash(Tree tree, std::string_view stored_key) {
+  return hash_bytes(tree == kItemTree ? get_partition_prefix(stored_key) : stored_key);
+}
+
+// Returns the newest row with `stored_key` in the chain that starts at `row`, or null.
+inline const BufferedRow* find_in_chain(const BufferedRow* row, std::string_view stored_key) {
+  while (row != nullptr && row->get_key() != stored_key) row = row->previous;
+  return row;
+}
+
+class WriteBuffer {
+ public:
+  // The buffer reports its memory to `scheduler`.
+  WriteBuffer(BlockPool& pool, CheckpointScheduler& scheduler) : pool_(pool), scheduler_(scheduler) {}
+  WriteBuffer(const WriteBuffer&) = delete;
+  WriteBuffer& operator=(const WriteBuffer&) = delete;
+  ~WriteBuffer();
+
+  // Returns the new row.
+  const BufferedRow& append_row(const RowKey& key, const Value& value);
+  const std::vector<RowExtent>& get_extents(Tree tree) const { return trees_[tree].extents; }
+  size_t get_row_count() const { return row_count_; }
+  // As of the last allocation of a block.
+  size_t get_memory_bytes() const { return memory_bytes_; }
+
+  // Indexes the existing rows and all later ones. `predecessor`, if not null, suggests the index's size.
+  void enable_index(const WriteBuffer* predecessor = nullptr);
+  // These need the index.
+  void prefetch_chain(Tree tree, uint64_t chain_hash) const { trees_[tree].chains.prefetch(chain_hash); }
+  // Returns the newest row of a chain, or null.
+  const BufferedRow* find_chain(Tree tree, uint64_t chain_hash);
+
+ private:
+  struct IdentityHash {
+    size_t operator()(uint64_t hash) const { return hash; }
+  };
+  struct PendingRow {
+    uint64_t chain_hash;
+    BufferedRow* row;
+  };
+  struct TreeRows {
+    std::vector<RowExtent> extents;
+    // The end of the last extent's memory.
+    char* limit = nullptr;
+    absl::flat_hash_map<uint64_t, const BufferedRow*, IdentityHash> chains;
+    // Rows that are linked in a batch, after their slots of `chains` have been prefetched.
+    std::vector<PendingRow> pending_rows;
+  };
+
+  void add_extent(TreeRows& rows, size_t row_size);
+  void index_row(Tree tree, BufferedRow& row);
+  static void link_pending_rows(TreeRows& rows);
+  void update_memory_bytes();
+
+  BlockPool& pool_;
+  CheckpointScheduler& scheduler_;
+  std::array<TreeRows, kTreeCount> trees_;
+  std::vector<char*> blocks_;
+  std::vector<std::unique_ptr<char[]>> large_rows_;
+  size_t large_row_bytes_ = 0;
+  size_t memory_bytes_ = 0;
+  size_t row_count_ = 0;
+  bool is_indexed_ = false;
+};
+
+}  // namespace tideline

@@ -1,0 +1,2 @@
+find_package(rapidcheck REQUIRED GLOBAL)
+add_component_test(storage tideline_storage rapidcheck rapidcheck_gtest)
