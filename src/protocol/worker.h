@@ -13,34 +13,13 @@
 
 #include "base/time.h"
 #include "model/answer.h"
-#include "model/topology.h"
 #include "ports/log.h"
 #include "ports/network.h"
-#include "ports/shard_store.h"
-#include "protocol/options.h"
-#include "protocol/session/node_start.h"
 #include "protocol/status.h"
+#include "protocol/worker_config.h"
 #include "protocol/worker_host.h"
 
 namespace tideline {
-
-struct WorkerConfig {
-  const Topology* topology = nullptr;
-  ProtocolOptions options;
-  NodeId node = 0;
-  uint16_t worker_index = 0;
-  uint16_t worker_count = 1;
-  NodeStart start;
-  uint64_t random_seed = 0;
-};
-
-// The stored state of one replica. Topology::assign_workers says which worker owns it.
-struct ReplicaDisk {
-  ShardId shard = 0;
-  ShardStore* store = nullptr;
-  Checkpoint checkpoint;
-  RecoveredLog log;
-};
 
 class Worker {
  public:

@@ -1,0 +1,231 @@
+#include "protocol/commit/decider.h"
+
+#include "model/limits.h"
+#include "protocol/commit/timeouts.h"
+
+namespace tideline {
+namespace {
+
+// Participants repeat the inquiries that do not fit.
+constexpr size_t kMaxEarlyInquiryCount = 100'000;
+
+}  // namespace
+
+// The attempt may have been aborted while the piece waited.
+struct Decider::DeciderPiece final : Piece {
+  DeciderPiece(Decider& owner, const AttemptId& id) : owner(owner), id(id) {}
+  void on_evaluated(Evaluation& evaluation) override {
+    if (const auto entry = owner.attempts_.find(id); entry != owner.attempts_.end())
+      owner.commit(*entry->second, evaluation);
+  }
+  void on_aborted(AbortReason reason) override {
+    if (const auto entry = owner.attempts_.find(id); entry != owner.attempts_.end())
+      owner.abort(*entry->second, reason);
+  }
+
+  Decider& owner;
+  AttemptId id;
+};
+
+Decider::PendingAttempt* Decider::find_or_create(const Attempt& attempt) {
+  if (const auto entry = attempts_.find(attempt.id); entry != attempts_.end()) return entry->second.get();
+  if (attempt.decider_term != executor_.term || attempt.expiry_index < executor_.builder.get_index() ||
+      fenced_.contains(attempt.id)) {
+    return nullptr;
+  }
+  PendingAttempt& pending =
+      *attempts_.emplace(attempt.id, std::make_unique<PendingAttempt>(*this, attempt)).first->second;
+  pending.deadline = get_attempt_deadline(context_, attempt.id.origin);
+  incomplete_.push_back(pending);
+  return &pending;
+}
+
+bool Decider::handle(const DecideRequest& request, std::string_view fields, Reservation reservation) {
+  const Attempt& attempt = request.attempt;
+  const bool is_origin = attempt.id.origin == executor_.shard;
+  auto piece = std::make_unique<DeciderPiece>(*this, attempt.id);
+  piece->envelope = {get_message_type<DecideRequest>(), executor_.shard};
+  piece->fields = fields;
+  if (!piece->decode_operations(piece->find_copy(request.operations, fields))) return false;
+  PendingAttempt* pending = find_or_create(attempt);
+  if (pending == nullptr) {
+    // The piece is delivered only once, so the attempt can never commit.
+    if (is_origin) {
+      context_.outbox.report_abort(attempt.send, AbortReason::kUnavailable);
+    } else {
+      send_abort(attempt.id, attempt.id.origin, AbortReason::kUnavailable, false);
+    }
+    return true;
+  }
+  piece->request_id = piece->find_copy(request.request_id, fields);
+  piece->digest = request.digest;
+  piece->age = attempt.age;
+  piece->holds_locks_elsewhere = true;
+  piece->reservation = std::move(reservation);
+  pending->piece = std::move(piece);
+  if (!is_origin) add_ballot(*pending, request.ballot);
+  if (executor_.refuses_pieces()) {
+    abort(*pending, AbortReason::kOverloaded);
+  } else {
+    proceed(*pending);
+  }
+  return true;
+}
+
+void Decider::handle(const Vote& vote) {
+  const Ballot& ballot = vote.ballot;
+  PendingAttempt* pending = find_or_create(vote.attempt);
+  if (pending == nullptr) {
+    if (ballot.verdict.outcome == Outcome::kCommitted) handle(Inquiry{vote.attempt, ballot.shard});
+  } else if (ballot.verdict.outcome == Outcome::kAborted) {
+    abort(*pending, ballot.verdict.abort_reason);
+  } else {
+    add_ballot(*pending, ballot);
+    proceed(*pending);
+  }
+}
+
+void Decider::add_ballot(PendingAttempt& pending, const Ballot& ballot) {
+  ++pending.vote_count;
+  pending.dependencies.merge(ballot.dependencies);
+  executor_.builder.advance_clock(ballot.clock);
+  if (ballot.verdict.outcome == Outcome::kRejected) {
+    pending.rejection = ballot.verdict;
+  } else {
+    pending.participants.push_back(ballot.shard);
+    pending.results += ballot.verdict.results;
+  }
+}
+
+void Decider::proceed(PendingAttempt& pending) {
+  if (pending.piece == nullptr || pending.vote_count != pending.attempt.vote_count) return;
+  pending.ListHook<PendingAttempt>::unlink();
+  if (pending.results.size() > kMaxResultBytes) {
+    pending.rejection = {.outcome = Outcome::kRejected, .reject_reason = RejectReason::kResultTooLarge};
+  }
+  if (pending.rejection.outcome != Outcome::kRejected && is_chain(*pending.piece)) {
+    // Every later link of the chain would depend on the votes, and be rolled back if one were lost.
+    context_.tracker.watch(pending);
+  } else {
+    submit_piece(pending);
+  }
+}
+
+bool Decider::is_chain(const Piece& piece) const {
+  const auto& operations = piece.operations;
+  return context_.options.scheduling.durable_votes &&
+         std::any_of(operations.begin(), operations.end(),
+                     [](const auto& operation) { return operation.is_write(); }) &&
+         std::any_of(operations.begin(), operations.end(), [&](const PieceOperation& operation) {
+           return operation.is_exact() && operation.reads_item() &&
+                  context_.directory.get_exact_access_rate(operation.partition_hash) >= kChainAccessRate;
+         });
+}
+
+void Decider::on_votes_settled(PendingAttempt& pending, Durability durability) {
+  if (durability == Durability::kLost) {
+    abort(pending, AbortReason::kRolledBack);
+  } else if (pending.piece != nullptr) {
+    submit_piece(pending);
+  }
+}
+
+void Decider::submit_piece(PendingAttempt& pending) {
+  pending.piece->skips_operations = pending.rejection.outcome == Outcome::kRejected;
+  pending.piece->max_result_bytes = kMaxResultBytes - std::min(kMaxResultBytes, pending.results.size());
+  executor_.scheduler.submit(std::move(pending.piece));
+}
+
+void Decider::commit(PendingAttempt& pending, Evaluation& evaluation) {
+  const Attempt& attempt = pending.attempt;
+  if (attempt.expiry_index < executor_.builder.get_index()) {
+    abort(pending, AbortReason::kUnavailable);
+    return;
+  }
+  if (evaluation.status == Evaluation::Status::kStored) {
+    // Another send of the request id committed first. The gateway ignores the abort, which follows the
+    // answer.
+    const Answer answer = executor_.commit(evaluation, false, false, 0);
+    context_.outbox.report(attempt.send, answer, evaluation.dependencies);
+    abort(pending, AbortReason::kConflict);
+    return;
+  }
+  if (pending.rejection.outcome == Outcome::kRejected) {
+    evaluation.verdict = pending.rejection;
+  } else if (evaluation.verdict.outcome == Outcome::kCommitted) {
+    evaluation.verdict.results = pending.results.append(evaluation.verdict.results);
+  }
+  evaluation.dependencies.merge(pending.dependencies);
+  uint64_t touched_shards = get_shard_bit(executor_.shard);
+  for (const ShardId participant : pending.participants) touched_shards |= get_shard_bit(participant);
+  const bool is_origin = attempt.id.origin == executor_.shard;
+  const Answer answer = executor_.commit(evaluation, !attempt.is_read_only, is_origin, touched_shards);
+
+  const CommitRecord record{attempt.id, evaluation.dependencies, answer.verdict, pending.participants};
+  const bool is_retained = !attempt.is_read_only && !pending.participants.empty();
+  if (is_retained) retained_commits_.retain(executor_.builder.open_record(record), record);
+  const Decision decision = make_decision(record, executor_.shard, is_retained);
+  for (const ShardId participant : pending.participants) context_.router.send(participant, decision);
+  // The origin reports too, which suffices if the gateway is on its node.
+  if (is_origin || context_.directory.get_leader(attempt.id.origin).node != attempt.send.node) {
+    context_.outbox.report(attempt.send, answer, evaluation.dependencies);
+  }
+  attempts_.erase(record.attempt);
+}
+
+void Decider::abort(PendingAttempt& pending, AbortReason reason) {
+  const Attempt attempt = pending.attempt;
+  for (const ShardId participant : pending.participants) send_abort(attempt.id, participant, reason, false);
+  if (attempt.id.origin == executor_.shard) context_.outbox.report_abort(attempt.send, reason);
+  fence(attempt);
+  attempts_.erase(attempt.id);
+}
+
+void Decider::send_abort(const AttemptId& attempt, ShardId participant, AbortReason reason,
+                         bool is_presumed) {
+  context_.router.send(participant,
+                       Decision{.attempt = attempt,
+                                .decider = executor_.shard,
+                                .verdict = {.outcome = Outcome::kAborted, .abort_reason = reason},
+                                .is_presumed = is_presumed});
+}
+
+void Decider::fence(const Attempt& attempt) {
+  if (fenced_.insert(attempt.id).second) fence_expiries_.emplace_back(attempt.expiry_index, attempt.id);
+}
+
+bool Decider::is_cut_final() const {
+  return context_.tracker.classify({executor_.shard, executor_.term, executor_.first_index}) ==
+         Durability::kDurable;
+}
+
+void Decider::handle(const Inquiry& inquiry) {
+  const Attempt& attempt = inquiry.attempt;
+  if (attempt.decider_term > executor_.term) return;
+  if (attempt.decider_term < executor_.term && !is_cut_final()) {
+    if (early_inquiries_.size() < kMaxEarlyInquiryCount) early_inquiries_.push_back(inquiry);
+    return;
+  }
+  if (retained_commits_.resend(attempt.id, inquiry.participant)) return;
+  if (attempt.decider_term == executor_.term && !is_planted(PlantedBug::skip_fence)) {
+    // An attempt in progress ends by itself, and may still commit: a participant's new leader asks at once.
+    if (attempts_.contains(attempt.id)) return;
+    fence(attempt);
+  }
+  send_abort(attempt.id, inquiry.participant, AbortReason::kUnavailable, true);
+}
+
+void Decider::run_timers() {
+  while (!incomplete_.empty() && incomplete_.front().deadline <= context_.now) {
+    abort(incomplete_.front(), AbortReason::kUnavailable);
+  }
+  while (!fence_expiries_.empty() && fence_expiries_.front().first < executor_.builder.get_index()) {
+    fenced_.erase(fence_expiries_.front().second);
+    fence_expiries_.pop_front();
+  }
+  if (!early_inquiries_.empty() && is_cut_final()) {
+    for (const Inquiry& inquiry : std::exchange(early_inquiries_, {})) handle(inquiry);
+  }
+}
+
+}  // namespace tideline

@@ -1,0 +1,77 @@
+// A shard's part in the cross-shard attempts that name it as their decider. With all votes in, it executes
+// its own piece and commits in one step, so it holds no lock across the network.
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+#include <absl/container/flat_hash_set.h>
+
+#include <deque>
+#include <memory>
+#include <string>
+
+#include "protocol/commit/retained_commits.h"
+#include "protocol/execution/executor.h"
+
+namespace tideline {
+
+// At this many exact accesses per second, a read-modify-write chain forms on a partition.
+constexpr uint32_t kChainAccessRate = 100;
+
+class Decider {
+ public:
+  Decider(Executor& executor, RetainedCommits& retained_commits)
+      : executor_(executor), context_(executor.context), retained_commits_(retained_commits) {}
+
+  // Returns false if the message is malformed. `reservation` lasts until the piece has run.
+  bool handle(const DecideRequest& request, std::string_view fields, Reservation reservation = {});
+  void handle(const Vote& vote);
+  void handle(const Inquiry& inquiry);
+  void run_timers();
+  bool is_idle() const { return attempts_.empty(); }
+
+ private:
+  struct DeciderPiece;
+  // `dependencies` merges the votes.
+  struct PendingAttempt final : DurabilityWaiter, ListHook<PendingAttempt> {
+    PendingAttempt(Decider& owner, const Attempt& attempt) : owner(owner), attempt(attempt) {}
+    void on_settled(Durability durability) override { owner.on_votes_settled(*this, durability); }
+
+    Decider& owner;
+    Attempt attempt;
+    Time deadline;
+    // From its arrival until the scheduler takes it.
+    std::unique_ptr<Piece> piece;
+    uint16_t vote_count = 0;
+    // The voters that have prepared, and their results.
+    absl::InlinedVector<ShardId, 4> participants;
+    std::string results;
+    Verdict rejection;
+  };
+
+  // Returns null if the attempt cannot be decided here any more.
+  PendingAttempt* find_or_create(const Attempt& attempt);
+  void add_ballot(PendingAttempt& pending, const Ballot& ballot);
+  void proceed(PendingAttempt& pending);
+  void on_votes_settled(PendingAttempt& pending, Durability durability);
+  void submit_piece(PendingAttempt& pending);
+  bool is_chain(const Piece& piece) const;
+  void commit(PendingAttempt& pending, Evaluation& evaluation);
+  void abort(PendingAttempt& pending, AbortReason reason);
+  void send_abort(const AttemptId& attempt, ShardId participant, AbortReason reason, bool is_presumed);
+  void fence(const Attempt& attempt);
+  bool is_cut_final() const;
+
+  Executor& executor_;
+  Context& context_;
+  RetainedCommits& retained_commits_;
+  absl::flat_hash_map<AttemptId, std::unique_ptr<PendingAttempt>> attempts_;
+  // The attempts that lack their piece or a vote, in about the order of their deadlines.
+  IntrusiveList<PendingAttempt, PendingAttempt> incomplete_;
+  // Attempts that must not execute although they have not expired, and their expiry indexes.
+  absl::flat_hash_set<AttemptId> fenced_;
+  std::deque<std::pair<EpochIndex, AttemptId>> fence_expiries_;
+  // About earlier terms, whose commits are not known until this term's first epoch is durable.
+  std::vector<Inquiry> early_inquiries_;
+};
+
+}  // namespace tideline

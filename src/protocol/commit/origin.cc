@@ -1,0 +1,208 @@
+#include "protocol/commit/origin.h"
+
+#include "base/check.h"
+#include "base/hash.h"
+#include "model/limits.h"
+
+namespace tideline {
+namespace {
+
+struct RemotePiece {
+  ShardId shard = 0;
+  uint32_t exact_access_rate = 0;
+  std::string operations;
+};
+
+// True if the provisional answer can assume that `operation` passes and returns nothing.
+bool is_predictable(const Operation& operation) {
+  return operation.is_write() && !operation.has_min && !operation.has_max;
+}
+
+}  // namespace
+
+struct Origin::OriginPiece final : Piece {
+  OriginPiece(Origin& owner, const SendAddress& send) : owner(owner), send(send) {}
+  void on_evaluated(Evaluation& evaluation) override { owner.execute(*this, evaluation); }
+  void on_aborted(AbortReason reason) override { owner.context_.outbox.report_abort(send, reason); }
+  void on_postponed(Evaluation& evaluation) override { owner.answer_early(*this, evaluation); }
+
+  Origin& owner;
+  SendAddress send;
+  bool is_write = false;
+  absl::InlinedVector<RemotePiece, 2> remote_pieces;
+  bool are_remote_pieces_predictable = true;
+  ShardId decider = 0;
+  bool has_provisional_answer = false;
+};
+
+bool Origin::handle(const Submit& submit, std::string_view fields) {
+  if (executor_.refuses_transactions()) {
+    context_.outbox.report_abort(submit.send, AbortReason::kOverloaded);
+    return true;
+  }
+  auto piece = std::make_unique<OriginPiece>(*this, submit.send);
+  piece->envelope = {get_message_type<Submit>(), executor_.shard};
+  piece->fields = fields;
+  piece->age = submit.age;
+  piece->max_result_bytes = kMaxResultBytes;
+  if (!split_transaction(piece->find_copy(submit.transaction, fields), *piece)) return false;
+  if (!piece->remote_pieces.empty()) choose_decider(*piece);
+  executor_.scheduler.submit(std::move(piece));
+  return true;
+}
+
+bool Origin::split_transaction(std::string_view transaction, OriginPiece& piece) {
+  Decoder decoder(transaction);
+  std::string_view request_id;
+  uint64_t age = 0;
+  uint16_t operation_count = 0;
+  if (!decoder.read(request_id, age)) return false;
+  const std::string_view operation_bytes = decoder.get_remainder();
+  if (!decoder.read(operation_count) || operation_count == 0 || operation_count > kMaxOperationCount)
+    return false;
+  piece.operations.reserve(std::min<size_t>(operation_count, 4));
+
+  std::string_view partition;
+  uint64_t partition_hash = 0;
+  RemotePiece* remote = nullptr;
+  for (uint16_t index = 0; index < operation_count; ++index) {
+    Operation operation;
+    if (!decoder.read(operation) || !is_executable(operation, operation_count == 1)) return false;
+    piece.is_write |= operation.is_write();
+    if (operation.partition != partition) {
+      partition = operation.partition;
+      partition_hash = hash_bytes(partition);
+      const ShardId shard =
+          index == 0 ? executor_.shard : context_.topology.find_shard(partition, partition_hash);
+      remote = nullptr;
+      if (shard != executor_.shard) {
+        remote = std::find_if(piece.remote_pieces.begin(), piece.remote_pieces.end(),
+                              [&](const RemotePiece& candidate) { return candidate.shard == shard; });
+        if (remote == piece.remote_pieces.end())
+          remote = &piece.remote_pieces.emplace_back(RemotePiece{shard});
+        remote->exact_access_rate =
+            std::max(remote->exact_access_rate, context_.directory.get_exact_access_rate(partition_hash));
+      }
+    }
+    if (remote == nullptr) {
+      piece.operations.emplace_back(operation, index, partition_hash);
+    } else {
+      append_encoded(remote->operations, index, operation);
+      piece.are_remote_pieces_predictable &= is_predictable(operation);
+    }
+  }
+  if (piece.operations[0].kind == OperationKind::kLookUp) {
+    piece.request_id = piece.operations[0].item;
+    piece.is_look_up = piece.skips_operations = true;
+  } else if (piece.is_write) {
+    piece.request_id = request_id;
+    piece.digest = hash_bytes(operation_bytes);
+  }
+  return decoder.is_empty();
+}
+
+void Origin::choose_decider(OriginPiece& piece) const {
+  const Directory& directory = context_.directory;
+  // Only the decider takes no locks, so the hottest shard should decide. Among equals, the farthest one does:
+  // its replication then overlaps the return of its decision.
+  const auto rank = [&](ShardId shard, uint32_t exact_access_rate) {
+    const bool is_lagging =
+        directory.get_leader(shard).status.is_lagging && exact_access_rate < kChainAccessRate;
+    return std::tuple(directory.can_decide(shard, context_.now), !is_lagging,
+                      context_.options.scheduling.hot_decider ? exact_access_rate : 0,
+                      shard != executor_.shard, directory.get_round_trip_to_leader(shard));
+  };
+  uint32_t exact_access_rate = 0;
+  for (const PieceOperation& operation : piece.operations) {
+    exact_access_rate =
+        std::max(exact_access_rate, directory.get_exact_access_rate(operation.partition_hash));
+  }
+  piece.decider = executor_.shard;
+  auto best_rank = rank(executor_.shard, exact_access_rate);
+  for (const RemotePiece& remote : piece.remote_pieces) {
+    piece.lock_duration = std::max(piece.lock_duration, directory.get_round_trip_to_leader(remote.shard));
+    if (const auto remote_rank = rank(remote.shard, remote.exact_access_rate); remote_rank > best_rank) {
+      best_rank = remote_rank;
+      piece.decider = remote.shard;
+    }
+  }
+  piece.takes_locks = piece.decider != executor_.shard;
+}
+
+void Origin::execute(OriginPiece& piece, Evaluation& evaluation) {
+  const bool has_passed =
+      evaluation.status == Evaluation::Status::kExecuted && evaluation.verdict.outcome == Outcome::kCommitted;
+  if (has_passed && !piece.remote_pieces.empty()) {
+    if (!hold_if_unavailable(piece)) start_attempt(piece, evaluation);
+    return;
+  }
+  const Answer answer = executor_.commit(evaluation, piece.is_write, true, get_shard_bit(executor_.shard));
+  context_.outbox.report(piece.send, answer, evaluation.dependencies);
+}
+
+bool Origin::hold_if_unavailable(OriginPiece& piece) {
+  const auto hold = [&](ShardId awaited_shard) {
+    context_.router.hold(awaited_shard, piece.envelope, piece.fields);
+    return true;
+  };
+  for (const RemotePiece& remote : piece.remote_pieces) {
+    if (!context_.directory.is_available(remote.shard, context_.now)) return hold(remote.shard);
+  }
+  return !context_.directory.can_decide(piece.decider, context_.now) && hold(piece.decider);
+}
+
+void Origin::answer_early(OriginPiece& piece, const Evaluation& evaluation) {
+  if (!context_.options.scheduling.early_provisional || piece.has_provisional_answer ||
+      !piece.are_remote_pieces_predictable || piece.remote_pieces.empty() ||
+      !evaluation.verdict.results.empty() || !evaluation.fits_reservations) {
+    return;
+  }
+  piece.has_provisional_answer = true;
+  piece.reservation = evaluation.reserve_amounts();
+  context_.outbox.report(piece.send, {.verdict = evaluation.verdict});
+}
+
+void Origin::start_attempt(OriginPiece& piece, Evaluation& evaluation) {
+  const LeaderStatus& decider_status = context_.directory.get_leader(piece.decider).status;
+  const EpochIndex decider_index =
+      std::max(decider_status.last_index, context_.tracker.get_last_publication(piece.decider).index);
+  const Attempt attempt{.id = {executor_.shard, executor_.term, ++attempt_count_},
+                        .decider = piece.decider,
+                        .decider_term = decider_status.term,
+                        .expiry_index = decider_index + context_.options.attempt_expiry_epochs,
+                        .vote_count = static_cast<uint16_t>(piece.remote_pieces.size()),
+                        .is_read_only = !piece.is_write,
+                        .age = piece.age,
+                        .send = piece.send};
+  if (!piece.takes_locks) {
+    // The origin decides, so its piece runs again after the votes.
+    answer_early(piece, evaluation);
+    std::string operations;
+    for (const PieceOperation& operation : piece.operations) {
+      append_encoded(operations, operation.index, static_cast<const Operation&>(operation));
+    }
+    const std::string fields = encode(DecideRequest{attempt, operations, {}, piece.request_id, piece.digest});
+    DecideRequest request;
+    TIDELINE_CHECK(decode(fields, request) && decider_.handle(request, fields, std::move(piece.reservation)));
+    for (const RemotePiece& remote : piece.remote_pieces) {
+      context_.router.send(remote.shard, PrepareRequest{attempt, remote.operations});
+    }
+    return;
+  }
+  DecideRequest request{attempt};
+  Participant::Prepared& prepared =
+      participant_.prepare(attempt, evaluation, piece.lock_duration, request.ballot);
+  for (const RemotePiece& remote : piece.remote_pieces) {
+    if (remote.shard == piece.decider) {
+      request.operations = remote.operations;
+    } else {
+      participant_.send(prepared, remote.shard, PrepareRequest{attempt, remote.operations});
+    }
+  }
+  participant_.send(prepared, piece.decider, request);
+  if (piece.are_remote_pieces_predictable && (evaluation.fits_reservations || piece.has_provisional_answer)) {
+    context_.outbox.report(piece.send, {.verdict = evaluation.verdict}, request.ballot.dependencies);
+  }
+}
+
+}  // namespace tideline

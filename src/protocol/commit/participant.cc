@@ -1,0 +1,164 @@
+#include "protocol/commit/participant.h"
+
+#include "model/limits.h"
+#include "protocol/commit/timeouts.h"
+
+namespace tideline {
+
+struct Participant::ParticipantPiece final : Piece {
+  ParticipantPiece(Participant& owner, const Attempt& attempt) : owner(owner), attempt(attempt) {}
+  void on_evaluated(Evaluation& evaluation) override { owner.vote(attempt, evaluation, lock_duration); }
+  void on_aborted(AbortReason reason) override { owner.vote_to_abort(attempt, reason); }
+
+  Participant& owner;
+  Attempt attempt;
+};
+
+bool Participant::handle(const PrepareRequest& request, std::string_view fields) {
+  const Attempt& attempt = request.attempt;
+  if (executor_.refuses_pieces()) {
+    vote_to_abort(attempt, AbortReason::kOverloaded);
+    return true;
+  }
+  auto piece = std::make_unique<ParticipantPiece>(*this, attempt);
+  piece->envelope = {get_message_type<PrepareRequest>(), executor_.shard};
+  piece->fields = fields;
+  if (!piece->decode_operations(piece->find_copy(request.operations, fields))) return false;
+  piece->max_result_bytes = kMaxResultBytes;
+  piece->age = attempt.age;
+  piece->takes_locks = true;
+  piece->lock_duration = context_.directory.get_round_trip_to_leader(attempt.decider);
+  piece->holds_locks_elsewhere = attempt.vote_count > 1;
+  executor_.scheduler.submit(std::move(piece));
+  return true;
+}
+
+void Participant::vote(const Attempt& attempt, Evaluation& evaluation, Duration lock_duration) {
+  Vote vote{attempt};
+  if (evaluation.verdict.outcome == Outcome::kCommitted) {
+    Prepared& prepared = prepare(attempt, evaluation, lock_duration, vote.ballot);
+    send(prepared, attempt.decider, vote);
+    return;
+  }
+  // A rejection is ordered here and now, like a read.
+  executor_.commit(evaluation, false, false, 0);
+  vote.ballot = {executor_.shard, evaluation.verdict, evaluation.dependencies};
+  context_.router.send(attempt.decider, vote);
+}
+
+void Participant::vote_to_abort(const Attempt& attempt, AbortReason reason) {
+  context_.router.send(
+      attempt.decider,
+      Vote{attempt, {executor_.shard, {.outcome = Outcome::kAborted, .abort_reason = reason}}});
+}
+
+Participant::Prepared& Participant::prepare(const Attempt& attempt, const Evaluation& evaluation,
+                                            Duration lock_duration, Ballot& ballot) {
+  const PrepareRecord record{attempt, evaluation.effects};
+  Prepared& prepared = lock(executor_.builder.open_record(record), record, lock_duration);
+  const Position position = executor_.builder.take_position();
+  ballot = {executor_.shard, evaluation.verdict, evaluation.dependencies, executor_.builder.get_clock()};
+  ballot.dependencies.add(position);
+  if (executor_.is_lagging) {
+    prepared.withholds_messages = true;
+    prepared.dependencies.add(position);
+    context_.tracker.watch(prepared);
+    withholding_.push_back(prepared);
+  } else {
+    release_messages(prepared);
+  }
+  return prepared;
+}
+
+Participant::Prepared& Participant::lock(RecordId id, const PrepareRecord& record, Duration lock_duration) {
+  std::unique_ptr<Prepared>& prepared = prepared_[record.attempt.id];
+  prepared = std::make_unique<Prepared>(*this);
+  prepared->attempt = record.attempt;
+  prepared->record = id;
+  prepared->effect_bytes = record.effects.bytes;
+  prepared->effects = {record.effects.count, prepared->effect_bytes};
+  prepared->locks.emplace(executor_.overlay, prepared->effects, record.attempt.age,
+                          context_.now + lock_duration);
+  return *prepared;
+}
+
+void Participant::release_messages(Prepared& prepared) {
+  prepared.withholds_messages = false;
+  for (const auto& [envelope, fields] : prepared.withheld_messages) context_.router.forward(envelope, fields);
+  prepared.withheld_messages.clear();
+  prepared.inquiry_deadline = get_attempt_deadline(context_, prepared.attempt.decider);
+  prepared.ListHook<Prepared>::unlink();
+  waiting_.push_back(prepared);
+}
+
+void Participant::restore(RecordId id, const PrepareRecord& record) {
+  inquire(lock(id, record, context_.directory.get_round_trip_to_leader(record.attempt.decider)));
+}
+
+void Participant::handle(const Decision& decision) {
+  if (const auto entry = prepared_.find(decision.attempt); entry != prepared_.end()) {
+    apply_decision(*entry->second, decision);
+    prepared_.erase(entry);
+  }
+  if (decision.is_retained) {
+    context_.router.send(decision.decider,
+                         Acknowledgement{decision.attempt, executor_.builder.take_position()});
+  }
+}
+
+void Participant::apply_decision(const Prepared& prepared, const Decision& decision) {
+  const bool is_origin = prepared.attempt.id.origin == executor_.shard;
+  if (decision.verdict.outcome == Outcome::kAborted) {
+    executor_.builder.append(CloseRecord{prepared.record});
+  } else {
+    executor_.builder.advance_clock(decision.verdict.stamp.clock);
+    WritesRecord record{prepared.record, decision.dependencies, decision.verdict, prepared.effects};
+    if (!is_origin) record.verdict.results = {};
+    executor_.write_sets.install(std::move(record), get_shard_bit(executor_.shard) |
+                                                        get_shard_bit(decision.decider) |
+                                                        get_shard_bit(decision.attempt.origin));
+  }
+  if (!is_origin) return;
+  if (decision.is_presumed) {
+    // If this leader is deposed, its successor may have acknowledged a commit that the decider then forgot.
+    DependencyVector abort_record;
+    abort_record.add(executor_.builder.take_position());
+    context_.outbox.report(prepared.attempt.send, {.is_final = true, .verdict = decision.verdict},
+                           abort_record);
+  } else if (decision.verdict.outcome == Outcome::kAborted) {
+    context_.outbox.report_abort(prepared.attempt.send, decision.verdict.abort_reason);
+  } else {
+    context_.outbox.report(prepared.attempt.send, {.is_final = true, .verdict = decision.verdict},
+                           decision.dependencies);
+  }
+}
+
+void Participant::inquire(Prepared& prepared) {
+  const ShardId decider = prepared.attempt.decider;
+  if (context_.directory.is_available(decider, context_.now)) {
+    ++context_.counters.inquiries;
+    context_.router.send(decider, Inquiry{prepared.attempt, executor_.shard});
+  }
+  prepared.inquiry_deadline = get_resend_deadline(context_, decider);
+  prepared.ListHook<Prepared>::unlink();
+  inquiring_.push_back(prepared);
+}
+
+void Participant::on_new_term(ShardId shard, Term term) {
+  std::vector<Prepared*> affected;
+  for (PreparedList* list : {&inquiring_, &waiting_}) {
+    for (Prepared& prepared : *list) {
+      if (prepared.attempt.decider == shard && prepared.attempt.decider_term < term)
+        affected.push_back(&prepared);
+    }
+  }
+  for (Prepared* prepared : affected) inquire(*prepared);
+}
+
+void Participant::run_timers() {
+  for (PreparedList* list : {&inquiring_, &waiting_}) {
+    while (!list->empty() && list->front().inquiry_deadline <= context_.now) inquire(list->front());
+  }
+}
+
+}  // namespace tideline

@@ -1,0 +1,77 @@
+#include "protocol/commit/retained_commits.h"
+
+#include "protocol/commit/timeouts.h"
+
+namespace tideline {
+
+Decision make_decision(const CommitRecord& record, ShardId decider, bool is_retained) {
+  return {record.attempt, decider, record.verdict, record.dependencies, is_retained};
+}
+
+void RetainedCommits::retain(RecordId id, const CommitRecord& record) {
+  std::unique_ptr<Commit>& commit = commits_[record.attempt];
+  commit = std::make_unique<Commit>(*this);
+  commit->id = id;
+  commit->record = record;
+  commit->results = record.verdict.results;
+  commit->record.verdict.results = commit->results;
+  await_acknowledgements(*commit);
+  if (is_planted(PlantedBug::forget_commit_early)) context_.tracker.watch(*commit);
+}
+
+void RetainedCommits::await_acknowledgements(Commit& commit) {
+  commit.dependencies.clear();
+  commit.unacknowledged = commit.record.participants;
+  schedule_resend(commit);
+}
+
+void RetainedCommits::schedule_resend(Commit& commit) {
+  commit.resend_deadline = get_resend_deadline(context_, commit.unacknowledged.front());
+  commit.ListHook<Commit>::unlink();
+  unacknowledged_.push_back(commit);
+}
+
+void RetainedCommits::handle(const Acknowledgement& acknowledgement) {
+  const auto entry = commits_.find(acknowledgement.attempt);
+  if (entry == commits_.end()) return;
+  Commit& commit = *entry->second;
+  auto* participant =
+      std::find(commit.unacknowledged.begin(), commit.unacknowledged.end(), acknowledgement.position.shard);
+  if (participant == commit.unacknowledged.end()) return;
+  commit.unacknowledged.erase(participant);
+  commit.dependencies.add(acknowledgement.position);
+  if (!commit.unacknowledged.empty()) return;
+  commit.ListHook<Commit>::unlink();
+  context_.tracker.watch(commit);
+}
+
+void RetainedCommits::settle(Commit& commit, Durability durability) {
+  if (durability == Durability::kLost) {
+    await_acknowledgements(commit);
+    return;
+  }
+  executor_.builder.append(CloseRecord{commit.id});
+  commits_.erase(AttemptId(commit.record.attempt));
+}
+
+bool RetainedCommits::resend(const AttemptId& attempt, ShardId participant) {
+  const auto entry = commits_.find(attempt);
+  if (entry == commits_.end()) return false;
+  const CommitRecord& record = entry->second->record;
+  if (std::count(record.participants.begin(), record.participants.end(), participant) == 0) return false;
+  context_.router.send(participant, make_decision(record, executor_.shard, true));
+  return true;
+}
+
+void RetainedCommits::run_timers() {
+  while (!unacknowledged_.empty() && unacknowledged_.front().resend_deadline <= context_.now) {
+    Commit& commit = unacknowledged_.front();
+    for (const ShardId participant : commit.unacknowledged) {
+      if (context_.directory.is_available(participant, context_.now))
+        resend(commit.record.attempt, participant);
+    }
+    schedule_resend(commit);
+  }
+}
+
+}  // namespace tideline

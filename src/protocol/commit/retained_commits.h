@@ -1,0 +1,53 @@
+// The commits that a decider keeps, and sends again, until every participant has logged them durably.
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include <memory>
+#include <string>
+
+#include "protocol/execution/executor.h"
+
+namespace tideline {
+
+// Returns the message that tells a participant about `record`.
+Decision make_decision(const CommitRecord& record, ShardId decider, bool is_retained);
+
+class RetainedCommits {
+ public:
+  explicit RetainedCommits(Executor& executor) : executor_(executor), context_(executor.context) {}
+
+  // `record` is open in the log under `id`.
+  void retain(RecordId id, const CommitRecord& record);
+  void handle(const Acknowledgement& acknowledgement);
+  // Sends the commit of `attempt` to `participant`. Returns false if there is none that names it.
+  bool resend(const AttemptId& attempt, ShardId participant);
+  void run_timers();
+  size_t get_count() const { return commits_.size(); }
+
+ private:
+  // `dependencies` has the positions of the acknowledgements.
+  struct Commit final : DurabilityWaiter, ListHook<Commit> {
+    explicit Commit(RetainedCommits& owner) : owner(owner) {}
+    void on_settled(Durability durability) override { owner.settle(*this, durability); }
+
+    RetainedCommits& owner;
+    RecordId id = 0;
+    CommitRecord record;
+    std::string results;
+    absl::InlinedVector<ShardId, 4> unacknowledged;
+    Time resend_deadline;
+  };
+
+  void await_acknowledgements(Commit& commit);
+  void schedule_resend(Commit& commit);
+  void settle(Commit& commit, Durability durability);
+
+  Executor& executor_;
+  Context& context_;
+  absl::flat_hash_map<AttemptId, std::unique_ptr<Commit>> commits_;
+  // The commits that lack an acknowledgement, in about the order of their deadlines.
+  IntrusiveList<Commit, Commit> unacknowledged_;
+};
+
+}  // namespace tideline

@@ -1,0 +1,63 @@
+// The state that all parts of one worker share.
+#pragma once
+
+#include <random>
+
+#include "protocol/durability/tracker.h"
+#include "protocol/messaging/directory.h"
+#include "protocol/messaging/leader_router.h"
+#include "protocol/messaging/outbox.h"
+#include "protocol/worker_config.h"
+#include "protocol/worker_host.h"
+
+namespace tideline {
+
+struct Context {
+  Context(const WorkerConfig& config, WorkerHost& host, Log& log, Time now)
+      : topology(*config.topology),
+        options(config.options),
+        node(config.node),
+        worker_index(config.worker_index),
+        start(config.start),
+        host(host),
+        log(log),
+        now(now),
+        random(config.random_seed),
+        tracker(topology.shards.size()),
+        directory(topology.nodes.size(), topology.shards.size(), options.election_timeout),
+        outbox(topology.nodes.size(), node, worker_index, topology.assign_workers(node, config.worker_count)),
+        router(topology.shards.size(), directory, outbox, this->now) {}
+  Context(const Context&) = delete;
+  Context& operator=(const Context&) = delete;
+
+  // Asks for an iteration at `deadline` or earlier. A request lasts for one iteration.
+  void request_wakeup(Time deadline) { next_wakeup = std::min(next_wakeup, deadline); }
+  // Returns true if `deadline` has passed, and otherwise requests a wakeup for it.
+  bool is_due(Time deadline) {
+    if (deadline > now) request_wakeup(deadline);
+    return deadline <= now;
+  }
+
+  const Topology& topology;
+  const ProtocolOptions options;
+  const NodeId node;
+  const uint16_t worker_index;
+  const NodeStart start;
+  WorkerHost& host;
+  Log& log;
+
+  Time now;
+  uint64_t wall_clock = 0;
+  Time next_wakeup = Time::max();
+  bool is_stopping = false;
+  ReadId next_read_id = 1;
+  std::mt19937_64 random;
+  Counters counters;
+
+  DurabilityTracker tracker;
+  Directory directory;
+  Outbox outbox;
+  LeaderRouter router;
+};
+
+}  // namespace tideline

@@ -1,0 +1,64 @@
+#pragma once
+
+#include <absl/container/inlined_vector.h>
+
+#include <algorithm>
+
+#include "base/codec.h"
+#include "model/ids.h"
+#include "protocol/planted_bug.h"
+
+namespace tideline {
+
+// One epoch of one shard's log. An index can be reused by a later term, but a position never is.
+struct Position {
+  ShardId shard = 0;
+  Term term = 0;
+  EpochIndex index = 0;
+
+  TIDELINE_FIELDS(shard, term, index)
+};
+
+// The last index of one term in a shard's log.
+struct Cut {
+  Term term = 0;
+  EpochIndex last_index = 0;
+
+  TIDELINE_FIELDS(term, last_index)
+};
+
+// The positions that must be durable before a transaction is confirmed: at most one per shard and term.
+class DependencyVector {
+ public:
+  void add(const Position& position) {
+    auto* entry = std::lower_bound(entries_.begin(), entries_.end(), position, has_lower_key);
+    if (entry == entries_.end() || has_lower_key(position, *entry)) {
+      entries_.insert(entry, position);
+    } else if (entry->index < position.index) {
+      *entry = position;
+    }
+  }
+  void merge(const DependencyVector& other) {
+    for (const Position& position : other) add(position);
+  }
+  void erase_if(const auto& predicate) {
+    entries_.erase(std::remove_if(entries_.begin(), entries_.end(), predicate), entries_.end());
+  }
+  void clear() { entries_.erase(entries_.begin(), entries_.end()); }
+  bool is_empty() const { return entries_.empty(); }
+  const Position* begin() const { return entries_.begin(); }
+  const Position* end() const { return entries_.end(); }
+
+  TIDELINE_FIELDS(entries_)
+
+ private:
+  // A durable epoch of a later term says nothing about an earlier term, so terms are separate entries.
+  static bool has_lower_key(const Position& left, const Position& right) {
+    if (left.shard != right.shard) return left.shard < right.shard;
+    return !is_planted(PlantedBug::merge_across_terms) && left.term < right.term;
+  }
+
+  absl::InlinedVector<Position, 3> entries_;
+};
+
+}  // namespace tideline

@@ -1,0 +1,135 @@
+#include "protocol/durability/tracker.h"
+
+#include <algorithm>
+
+namespace tideline {
+namespace {
+
+bool is_earlier(const Position& left, const Position& right) {
+  return std::pair(left.term, left.index) < std::pair(right.term, right.index);
+}
+
+}  // namespace
+
+void DurabilityTracker::record_publication(int replica_index, const Position& position) {
+  auto& publications = shards_[position.shard].publications;
+  if (!is_earlier(publications[replica_index], position)) return;
+  publications[replica_index] = position;
+  if (is_planted(PlantedBug::confirm_on_one_copy)) record_watermark(position);
+  for (int other = 0; other < kReplicaCount; ++other) {
+    if (other == replica_index || publications[other].term != position.term) continue;
+    record_watermark({position.shard, position.term, std::min(position.index, publications[other].index)});
+  }
+}
+
+void DurabilityTracker::record_watermark(const Position& position) {
+  ShardState& state = shards_[position.shard];
+  if (!is_earlier({position.shard, state.term, state.watermark}, position)) return;
+  state.term = position.term;
+  state.watermark = position.index;
+  state.last_progress = now_;
+  apply_announced_table(state);
+  auto bucket = state.buckets.lower_bound({position.term, 0});
+  while (bucket != state.buckets.end() && bucket->first <= std::pair(position.term, position.index)) {
+    ready_.splice(ready_.end(), bucket->second.waiters);
+    bucket = state.buckets.erase(bucket);
+  }
+}
+
+void DurabilityTracker::record_cut_table(ShardId shard, CutTable table, bool is_final) {
+  ShardState& state = shards_[shard];
+  if (table.term < state.term || table.term <= state.final_table.term) return;
+  if (is_final && table.term > state.term) {
+    state.term = table.term;
+    state.watermark = 0;
+  }
+  state.announced_table = std::move(table);
+  apply_announced_table(state);
+}
+
+void DurabilityTracker::apply_announced_table(ShardState& state) {
+  if (state.announced_table.term != state.term || state.final_table.term == state.term) return;
+  state.final_table = std::exchange(state.announced_table, {});
+  ++table_count_;
+  // A waiter is filed under one entry, and any of its other entries may just have been lost.
+  for (ShardState& shard : shards_) {
+    for (auto& [position, bucket] : shard.buckets) ready_.splice(ready_.end(), bucket.waiters);
+    shard.buckets.clear();
+  }
+}
+
+Durability DurabilityTracker::classify_other_term(const ShardState& state, const Position& position) {
+  if (position.term >= state.final_table.term) return Durability::kPending;
+  const std::vector<Cut>& cuts = state.final_table.cuts;
+  const auto cut = std::lower_bound(cuts.begin(), cuts.end(), position.term,
+                                    [](const Cut& entry, Term term) { return entry.term < term; });
+  const bool is_kept = cut != cuts.end() && cut->term == position.term && position.index <= cut->last_index;
+  return is_kept ? Durability::kDurable : Durability::kLost;
+}
+
+Durability DurabilityTracker::prune(DependencyVector& vector) const {
+  bool is_lost = false;
+  vector.erase_if([&](const Position& position) {
+    const Durability durability = classify(position);
+    is_lost |= durability == Durability::kLost;
+    return durability == Durability::kDurable;
+  });
+  if (is_lost) return Durability::kLost;
+  return vector.is_empty() ? Durability::kDurable : Durability::kPending;
+}
+
+void DurabilityTracker::watch(DurabilityWaiter& waiter) {
+  waiter.unlink();
+  if (prune(waiter.dependencies) == Durability::kPending) {
+    enqueue(waiter);
+  } else {
+    ready_.push_back(waiter);
+  }
+}
+
+void DurabilityTracker::enqueue(DurabilityWaiter& waiter) {
+  const Position& position = *waiter.dependencies.begin();
+  ShardState& state = shards_[position.shard];
+  if (state.buckets.empty()) state.last_progress = now_;
+  Bucket& bucket = state.buckets[{position.term, position.index}];
+  bucket.waiters.push_back(waiter);
+  ++bucket.waiter_count;
+}
+
+void DurabilityTracker::notify_waiters(Time now) {
+  now_ = now;
+  while (!ready_.empty()) {
+    DurabilityWaiter& waiter = ready_.front();
+    ready_.pop_front();
+    const Durability durability = prune(waiter.dependencies);
+    if (durability == Durability::kPending) {
+      enqueue(waiter);
+    } else {
+      waiter.on_settled(durability);
+    }
+  }
+}
+
+EpochIndex DurabilityTracker::get_watermark(ShardId shard, Term term) const {
+  return shards_[shard].term == term ? shards_[shard].watermark : 0;
+}
+
+Position DurabilityTracker::get_last_publication(ShardId shard) const {
+  const auto& publications = shards_[shard].publications;
+  return *std::max_element(publications.begin(), publications.end(), is_earlier);
+}
+
+bool DurabilityTracker::is_missing_cut_table(ShardId shard) const {
+  return shards_[shard].final_table.term < shards_[shard].term;
+}
+
+void DurabilityTracker::describe_shard(ShardId shard, Time now, ShardView& view) const {
+  const ShardState& state = shards_[shard];
+  view.durable_index = state.watermark;
+  for (const auto& [position, bucket] : state.buckets) {
+    if (!bucket.waiters.empty()) view.waiter_count += bucket.waiter_count;
+  }
+  if (view.waiter_count > 0) view.stalled_for = now - state.last_progress;
+}
+
+}  // namespace tideline

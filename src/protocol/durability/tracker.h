@@ -1,0 +1,103 @@
+// Derives, from the publications and cut tables of all shards, which positions are durable and which are
+// lost. Every worker has its own tracker, and all reach the same results without coordination.
+#pragma once
+
+#include <absl/container/btree_map.h>
+
+#include <array>
+#include <utility>
+#include <vector>
+
+#include "base/time.h"
+#include "protocol/durability/dependency_vector.h"
+#include "protocol/intrusive_list.h"
+#include "protocol/status.h"
+
+namespace tideline {
+
+enum class Durability : uint8_t { kPending, kDurable, kLost };
+
+// The cuts of all terms before `term`, according to the log of that term's leader.
+struct CutTable {
+  Term term = 0;
+  std::vector<Cut> cuts;
+
+  TIDELINE_FIELDS(term, cuts)
+};
+
+// Waits until all of `dependencies` are durable or one is lost. Destroying it cancels the wait.
+class DurabilityWaiter : public ListHook<DurabilityWaiter> {
+ public:
+  virtual ~DurabilityWaiter() = default;
+  // May destroy the waiter.
+  virtual void on_settled(Durability durability) = 0;
+
+  DependencyVector dependencies;
+};
+
+class DurabilityTracker {
+ public:
+  explicit DurabilityTracker(size_t shard_count) : shards_(shard_count) {}
+
+  // Replica `replica_index` has synced `position`, which is in its current term.
+  void record_publication(int replica_index, const Position& position);
+  // A leader reports that `position` is durable.
+  void record_watermark(const Position& position);
+  // A table takes effect once an epoch of its term is known to be durable, which `is_final` asserts.
+  void record_cut_table(ShardId shard, CutTable table, bool is_final);
+
+  Durability classify(const Position& position) const {
+    if (position.shard >= shards_.size()) return Durability::kLost;
+    const ShardState& state = shards_[position.shard];
+    if (position.term != state.term) return classify_other_term(state, position);
+    return position.index <= state.watermark ? Durability::kDurable : Durability::kPending;
+  }
+  // Removes the durable entries of `vector`, and classifies it as a whole.
+  Durability prune(DependencyVector& vector) const;
+
+  // on_settled is called from notify_waiters, never from watch.
+  void watch(DurabilityWaiter& waiter);
+  void notify_waiters(Time now);
+  bool has_notifications() const { return !ready_.empty(); }
+
+  // Returns the highest index of `term` that is known to be durable through its watermark, or 0.
+  EpochIndex get_watermark(ShardId shard, Term term) const;
+  // Returns the highest position that any replica has published.
+  Position get_last_publication(ShardId shard) const;
+  const CutTable& get_final_table(ShardId shard) const { return shards_[shard].final_table; }
+  bool is_missing_cut_table(ShardId shard) const;
+  // Grows whenever a table takes effect, which is the only way in which positions become lost.
+  uint64_t get_table_count() const { return table_count_; }
+  void describe_shard(ShardId shard, Time now, ShardView& view) const;
+
+ private:
+  using WaiterList = IntrusiveList<DurabilityWaiter, DurabilityWaiter>;
+  struct Bucket {
+    WaiterList waiters;
+    // Includes cancelled waiters.
+    uint64_t waiter_count = 0;
+  };
+  struct ShardState {
+    // The highest term with a durable epoch, and that term's watermark.
+    Term term = 0;
+    EpochIndex watermark = 0;
+    std::array<Position, kReplicaCount> publications;
+    CutTable final_table;
+    CutTable announced_table;
+    absl::btree_map<std::pair<Term, EpochIndex>, Bucket> buckets;
+    Time last_progress;
+  };
+
+  static Durability classify_other_term(const ShardState& state, const Position& position);
+  void apply_announced_table(ShardState& state);
+  // Files `waiter` under its first entry, which is pending.
+  void enqueue(DurabilityWaiter& waiter);
+
+  std::vector<ShardState> shards_;
+  // Waiters that must be classified again.
+  WaiterList ready_;
+  uint64_t table_count_ = 0;
+  Time now_;
+};
+
+}  // namespace tideline

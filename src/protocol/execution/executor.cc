@@ -1,0 +1,29 @@
+#include "protocol/execution/executor.h"
+
+namespace tideline {
+
+Answer Executor::commit(Evaluation& evaluation, bool is_write, bool stores_outcome, uint64_t touched_shards) {
+  // Even a transaction without a record takes a position, which proves that this was still the leader.
+  if (is_write || !is_planted(PlantedBug::read_without_epoch))
+    evaluation.dependencies.add(builder.take_position());
+  if (is_write && evaluation.status == Evaluation::Status::kExecuted) {
+    if (evaluation.verdict.outcome == Outcome::kCommitted)
+      evaluation.verdict.stamp = builder.create_stamp(context.wall_clock);
+    WritesRecord record{.dependencies = evaluation.dependencies,
+                        .verdict = evaluation.verdict,
+                        .effects = evaluation.effects};
+    if (!stores_outcome) record.verdict.results = {};
+    write_sets.install(std::move(record), touched_shards);
+  }
+  return {.is_final = true, .verdict = evaluation.verdict, .is_duplicate = evaluation.is_duplicate};
+}
+
+void Executor::finish_read(ReadCompleted& read) {
+  if (const KeyRef key = overlay.finish_load(read); key.get() != nullptr) {
+    write_sets.on_key_loaded(*key);
+  } else {
+    scan_loader.finish_load(read);
+  }
+}
+
+}  // namespace tideline

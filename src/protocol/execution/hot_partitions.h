@@ -1,0 +1,36 @@
+// Estimates which partitions of a shard get the most exact accesses, in constant memory.
+#pragma once
+
+#include <array>
+#include <bit>
+
+#include "protocol/context.h"
+
+namespace tideline {
+
+class HotPartitions {
+ public:
+  void record_exact_access(uint64_t partition_hash) {
+    // Partitions that share a slot cancel each other's counts, so only a frequent one keeps it.
+    Slot& slot = slots_[std::rotr(partition_hash, 32) % slots_.size()];
+    if (slot.count == 0) slot.partition_hash = partition_hash;
+    slot.count += slot.partition_hash == partition_hash ? 1 : -1;
+    has_counts_ = true;
+  }
+  // Publishes the hot partitions and decays the counts, once per period.
+  void on_heartbeat(Context& context, ShardId shard);
+
+ private:
+  struct Slot {
+    uint64_t partition_hash = 0;
+    int32_t count = 0;
+  };
+
+  std::array<Slot, 2048> slots_;
+  bool has_counts_ = false;
+  // The list of an earlier leader must be replaced too.
+  bool has_published_partitions_ = true;
+  Time next_period_;
+};
+
+}  // namespace tideline

@@ -1,0 +1,40 @@
+#pragma once
+
+#include <absl/container/fixed_array.h>
+
+#include "protocol/execution/overlay.h"
+#include "protocol/records/effects.h"
+
+namespace tideline {
+
+// The locks of one prepared piece, which it holds until this object is destroyed.
+class LockSet {
+ public:
+  // The locks must not conflict with any holder, and the bytes of `effects` must outlive this object.
+  LockSet(Overlay& overlay, const EffectList& effects, uint64_t age, Time expected_release);
+  ~LockSet();
+  LockSet(const LockSet&) = delete;
+  LockSet& operator=(const LockSet&) = delete;
+
+  uint64_t get_age() const { return age_; }
+  Time get_expected_release() const { return expected_release_; }
+
+ private:
+  Overlay& overlay_;
+  uint64_t age_;
+  Time expected_release_;
+  absl::FixedArray<Lock, 3> locks_;
+};
+
+// True if `item` is in [begin_item, end_item), where an empty end_item means no upper bound.
+inline bool is_in_range(std::string_view item, std::string_view begin_item, std::string_view end_item) {
+  return item >= begin_item && (end_item.empty() || item < end_item);
+}
+
+// True if an item that starts with `prefix` can be in [begin_item, end_item).
+inline bool is_prefix_in_range(std::string_view prefix, std::string_view begin_item,
+                               std::string_view end_item) {
+  return begin_item.starts_with(prefix) || is_in_range(prefix, begin_item, end_item);
+}
+
+}  // namespace tideline

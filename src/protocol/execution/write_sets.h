@@ -1,0 +1,91 @@
+// The life of decided writes at a leader. They enter the overlay at once, where later transactions build on
+// them. When their dependencies settle, they are resolved or rolled back, and the log says which. Resolved
+// writes leave the overlay once the store has them.
+#pragma once
+
+#include <absl/container/fixed_array.h>
+
+#include <deque>
+#include <memory>
+#include <span>
+
+#include "protocol/execution/overlay.h"
+#include "protocol/records/epoch_builder.h"
+
+namespace tideline {
+
+class WriteSets;
+
+// The writes of one transaction on one shard.
+struct WriteSet final : DurabilityWaiter, ListHook<WriteSet> {
+  WriteSet(WriteSets& owner, size_t max_write_count) : owner(owner), storage(max_write_count) {}
+  ~WriteSet() override;
+  void on_settled(Durability durability) override;
+  std::span<Write> get_writes() { return {storage.data(), write_count}; }
+
+  WriteSets& owner;
+  RecordId record = 0;
+  Time installed_at;
+  // The shards that the transaction touched, as a one-word Bloom filter. It only feeds a counter.
+  uint64_t touched_shards = ~uint64_t{0};
+  bool is_confirmed = false;
+  // The epoch of its ResolveRecord, or 0.
+  EpochIndex resolved_index = 0;
+  // Holds the bytes of the values.
+  std::string bytes;
+  size_t write_count = 0;
+  absl::FixedArray<Write, 3> storage;
+};
+
+inline uint64_t get_shard_bit(ShardId shard) { return uint64_t{1} << (shard % 64); }
+
+class WriteSets {
+ public:
+  WriteSets(Context& context, Overlay& overlay, EpochBuilder& builder)
+      : context_(context), overlay_(overlay), builder_(builder) {}
+  ~WriteSets();
+
+  // Logs and installs the rows of `record`, which always has its effects. If there are none or they are
+  // already lost, it only closes record.prepare.
+  void install(WritesRecord record, uint64_t touched_shards);
+  // For a new leader: installs an open record, and a row that is resolved in an epoch that is not applied.
+  void restore(RecordId id, const WritesRecord& record);
+  void restore_resolved_row(const RowKey& key, const Value& value, EpochIndex resolved_index);
+
+  // Resolves the confirmed writes that waited for `key` to load.
+  void on_key_loaded(Key& key);
+  // Removes the writes that are resolved up to `applied_index` from the overlay.
+  void evict(EpochIndex applied_index);
+  uint64_t get_unresolved_count() const { return unresolved_count_; }
+
+  // Merges the dependencies of the deltas that follow the key's last other write into `dependencies`.
+  void observe_deltas(Key& key, DependencyVector& dependencies);
+  // For DependencyMode::kPerShard: merges the dependencies of all unresolved writes into `dependencies`.
+  void observe_all(DependencyVector& dependencies);
+
+ private:
+  friend struct WriteSet;
+
+  std::unique_ptr<WriteSet> create_set(const WritesRecord& record);
+  void link_set(std::unique_ptr<WriteSet> set, RecordId id);
+  void settle(WriteSet& set, Durability durability);
+  void roll_back(WriteSet& set);
+  bool can_resolve(WriteSet& set);
+  void resolve(WriteSet& set);
+  // Queues the confirmed sets that may have waited for a write of `key`.
+  void queue_successors(Key& key, bool include_all_deltas);
+  void resolve_queued_sets();
+
+  Context& context_;
+  Overlay& overlay_;
+  EpochBuilder& builder_;
+  RowExpander row_expander_;
+  // These lists own their elements. A set is in exactly one of them.
+  IntrusiveList<WriteSet, WriteSet> unresolved_;
+  IntrusiveList<WriteSet, WriteSet> queued_;
+  IntrusiveList<WriteSet, WriteSet> resolved_;
+  uint64_t unresolved_count_ = 0;
+  DependencyVector shard_dependencies_;
+};
+
+}  // namespace tideline

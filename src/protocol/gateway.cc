@@ -1,0 +1,119 @@
+#include "protocol/gateway.h"
+
+namespace tideline {
+namespace {
+
+constexpr Answer kUnknownAnswer{.verdict = {.outcome = Outcome::kUnknown}};
+constexpr Answer kRolledBackAnswer{
+    .verdict = {.outcome = Outcome::kAborted, .abort_reason = AbortReason::kRolledBack}};
+
+}  // namespace
+
+Gateway::Gateway(Context& context) : context_(context), first_id_(context.random() >> 9) {}
+
+void Gateway::submit(ClientTag tag, ShardId origin, std::string_view transaction) {
+  auto send = std::make_unique<Send>();
+  send->gateway = this;
+  send->id = first_id_ + sends_.size();
+  send->tag = tag;
+  send->origin = origin;
+  send->deadline = context_.now + context_.options.send_timeout;
+  std::string_view request_id;
+  if (!Decoder(transaction).read(request_id, send->age) || send->age == 0) send->age = context_.wall_clock;
+  context_.router.send(origin,
+                       Submit{{context_.node, context_.worker_index, send->id}, send->age, transaction});
+  sends_.push_back(std::move(send));
+  ++pending_count_;
+  ++context_.counters.sends;
+}
+
+void Gateway::handle(const Report& report) {
+  const uint64_t index = report.send_id - first_id_;
+  if (index >= sends_.size() || sends_[index] == nullptr || sends_[index]->is_decided) return;
+  Send& send = *sends_[index];
+  send.dependencies = report.dependencies;
+  send_provisional_answer(send, report.answer);
+  if (!report.answer.is_final) {
+    abort_if_vote_is_lost(send);
+    return;
+  }
+  send.is_decided = true;
+  send.answer = report.answer;
+  send.results = report.answer.verdict.results;
+  send.answer.verdict.results = send.results;
+  context_.tracker.watch(send);
+}
+
+void Gateway::send_provisional_answer(Send& send, Answer answer) {
+  const Outcome outcome = answer.verdict.outcome;
+  if (send.has_provisional_answer || (outcome != Outcome::kCommitted && outcome != Outcome::kRejected))
+    return;
+  send.has_provisional_answer = true;
+  answer.is_final = false;
+  answer.verdict.stamp = {};
+  context_.host.send_answer(send.tag, answer);
+}
+
+void Gateway::settle(Send& send, Durability durability) {
+  if (durability == Durability::kDurable) {
+    finish(send, send.answer);
+  } else {
+    // A presumed abort whose record is lost may have come from a deposed leader, about a forgotten commit.
+    finish(send, send.answer.verdict.outcome == Outcome::kAborted ? kUnknownAnswer : kRolledBackAnswer);
+  }
+}
+
+void Gateway::abort_if_vote_is_lost(Send& send) {
+  if (context_.tracker.prune(send.dependencies) == Durability::kLost) finish(send, kRolledBackAnswer);
+}
+
+void Gateway::finish(Send& send, Answer answer) {
+  answer.is_final = true;
+  if (answer.verdict.outcome == Outcome::kAborted) answer.age = send.age;
+  count_answer(answer.verdict);
+  context_.host.send_answer(send.tag, answer);
+  --pending_count_;
+  sends_[send.id - first_id_].reset();
+}
+
+void Gateway::count_answer(const Verdict& verdict) {
+  Counters& counters = context_.counters;
+  counters.commits += verdict.outcome == Outcome::kCommitted ? 1 : 0;
+  counters.rejections += verdict.outcome == Outcome::kRejected ? 1 : 0;
+  counters.unknown_outcomes += verdict.outcome == Outcome::kUnknown ? 1 : 0;
+  counters.aborts += verdict.outcome == Outcome::kAborted ? 1 : 0;
+  counters.rollbacks += verdict.abort_reason == AbortReason::kRolledBack ? 1 : 0;
+  counters.refusals += verdict.abort_reason == AbortReason::kOverloaded ? 1 : 0;
+}
+
+void Gateway::on_new_term(ShardId shard) {
+  // A send that was held or forwarded during the change needs time to reach the new leader and its decider.
+  const Duration grace_period =
+      2 * context_.directory.get_max_normal_round_trip() + 2 * context_.options.heartbeat_interval;
+  term_changes_.push_back({shard, first_id_ + sends_.size(), context_.now + grace_period});
+}
+
+void Gateway::run_timers() {
+  if (checked_table_count_ != context_.tracker.get_table_count()) {
+    checked_table_count_ = context_.tracker.get_table_count();
+    for (const auto& send : sends_) {
+      if (send != nullptr && !send->is_decided) abort_if_vote_is_lost(*send);
+    }
+  }
+  for (; !term_changes_.empty() && context_.is_due(term_changes_.front().deadline);
+       term_changes_.pop_front()) {
+    const TermChange& change = term_changes_.front();
+    for (uint64_t id = first_id_; id < change.end_id; ++id) {
+      Send* send = sends_[id - first_id_].get();
+      if (send != nullptr && !send->is_decided && send->origin == change.origin)
+        finish(*send, kUnknownAnswer);
+    }
+  }
+  for (; !sends_.empty(); sends_.pop_front(), ++first_id_) {
+    if (sends_.front() == nullptr) continue;
+    if (sends_.front()->deadline > context_.now) break;
+    finish(*sends_.front(), kUnknownAnswer);
+  }
+}
+
+}  // namespace tideline

@@ -1,0 +1,63 @@
+// Forwards each send to its origin once, and answers the client when the verdict's dependencies settle.
+#pragma once
+
+#include <deque>
+#include <memory>
+#include <string>
+
+#include "protocol/context.h"
+
+namespace tideline {
+
+class Gateway {
+ public:
+  explicit Gateway(Context& context);
+
+  void submit(ClientTag tag, ShardId origin, std::string_view transaction);
+  void handle(const Report& report);
+  // The earlier leaders of `shard` may have lost the sends that they had received.
+  void on_new_term(ShardId shard);
+  // Gives up on overdue sends, and aborts those whose origin's vote is lost.
+  void run_timers();
+  uint64_t get_pending_count() const { return pending_count_; }
+
+ private:
+  // Until it is decided, `dependencies` is the origin's vote, and the tracker does not watch it.
+  struct Send final : DurabilityWaiter {
+    void on_settled(Durability durability) override { gateway->settle(*this, durability); }
+
+    Gateway* gateway = nullptr;
+    uint64_t id = 0;
+    ClientTag tag;
+    ShardId origin = 0;
+    bool has_provisional_answer = false;
+    bool is_decided = false;
+    uint64_t age = 0;
+    Time deadline;
+    Answer answer;
+    std::string results;
+  };
+  // Sends to `origin` with ids below end_id are unknown unless they are decided by `deadline`.
+  struct TermChange {
+    ShardId origin = 0;
+    uint64_t end_id = 0;
+    Time deadline;
+  };
+
+  void send_provisional_answer(Send& send, Answer answer);
+  void settle(Send& send, Durability durability);
+  void abort_if_vote_is_lost(Send& send);
+  void finish(Send& send, Answer answer);
+  void count_answer(const Verdict& verdict);
+
+  Context& context_;
+  // sends_[i] has the id first_id_ + i, or is null once it is answered. Ids start at a random value, so a
+  // report for an earlier start of this node matches none.
+  std::deque<std::unique_ptr<Send>> sends_;
+  uint64_t first_id_;
+  uint64_t pending_count_ = 0;
+  std::deque<TermChange> term_changes_;
+  uint64_t checked_table_count_ = 0;
+};
+
+}  // namespace tideline

@@ -1,0 +1,94 @@
+// A replica's state while it leads: it executes transactions, seals epochs and streams them to the followers.
+#pragma once
+
+#include <array>
+#include <deque>
+
+#include "protocol/commit/origin.h"
+#include "protocol/replication/follower_link.h"
+
+namespace tideline {
+
+class Leader : private OpenRecordVisitor {
+ public:
+  // Rebuilds the locks, unconfirmed writes and commits in the log. A pinned leader does not return home.
+  Leader(Replica& replica, bool is_pinned);
+  ~Leader() override;
+
+  // `fields` is the encoding of the message. These return false if it is malformed.
+  bool handle(const Submit& submit, std::string_view fields) { return origin_.handle(submit, fields); }
+  bool handle(const PrepareRequest& request, std::string_view fields) {
+    return participant_.handle(request, fields);
+  }
+  bool handle(const DecideRequest& request, std::string_view fields) {
+    return decider_.handle(request, fields);
+  }
+  void handle(const Vote& vote) { decider_.handle(vote); }
+  void handle(const Inquiry& inquiry) { decider_.handle(inquiry); }
+  void handle(const Decision& decision) { participant_.handle(decision); }
+  void handle(const Acknowledgement& acknowledgement) { retained_commits_.handle(acknowledgement); }
+  void handle(const MoveRequest& request);
+  void handle(const DigestRequest& /*request*/) { executor_.builder.append(DigestRecord()); }
+  void handle(NodeId sender, const FollowerStatus& status);
+  void handle(NodeId sender, const SnapshotRequest& request);
+  void handle(const SnapshotChunkRead& event);
+  void handle(const LogRead& read);
+  void handle(ReadCompleted& read) { executor_.finish_read(read); }
+  void on_new_term(ShardId shard, Term term) { participant_.on_new_term(shard, term); }
+
+  void run_timers();
+  void run_pieces() { executor_.scheduler.run_pieces(); }
+  bool has_work() const { return executor_.scheduler.has_work(); }
+  // Seals the open epoch if it is due, and sends epochs. The replica may step down.
+  void replicate();
+  void on_heartbeat();
+  // Passes the work that has not begun to the next leader, after the replica has stepped down.
+  void forward_pieces() { executor_.scheduler.forward_pieces(); }
+
+  Term get_term() const { return executor_.term; }
+  // Returns the index up to which both followers have the log.
+  EpochIndex get_replicated_index() const;
+  void describe(ReplicaStatus& status) const;
+
+ private:
+  struct SealedEpoch {
+    EpochIndex index = 0;
+    Time sealed_at;
+  };
+  struct Handover {
+    FollowerLink* target = nullptr;
+    bool pins_target = false;
+    Time announced_at;
+  };
+
+  void visit(RecordId id, const PrepareRecord& record) override { participant_.restore(id, record); }
+  void visit(RecordId id, const WritesRecord& record) override { executor_.write_sets.restore(id, record); }
+  void visit(RecordId id, const CommitRecord& record) override { retained_commits_.retain(id, record); }
+
+  FollowerLink* find_link(NodeId node);
+  EpochIndex get_watermark() const { return context_.tracker.get_watermark(replica_.shard, executor_.term); }
+  Duration get_replication_lag() const;
+  void seal_epoch();
+  void update_lag();
+  void broadcast_status();
+  void check_quorum();
+  void consider_handover();
+  void start_handover(FollowerLink& target, bool pins_target);
+  void continue_handover();
+
+  Replica& replica_;
+  Context& context_;
+  Executor executor_;
+  RetainedCommits retained_commits_;
+  Participant participant_;
+  Decider decider_;
+  Origin origin_;
+  std::array<FollowerLink, kReplicaCount - 1> links_;
+
+  Time next_seal_;
+  std::deque<SealedEpoch> undurable_epochs_;
+  bool is_pinned_;
+  Handover handover_;
+};
+
+}  // namespace tideline

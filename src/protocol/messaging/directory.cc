@@ -1,0 +1,57 @@
+#include "protocol/messaging/directory.h"
+
+#include <algorithm>
+
+#include "base/check.h"
+
+namespace tideline {
+namespace {
+
+constexpr Duration kMaxNormalIncreasePerUpdate{200};
+
+}  // namespace
+
+Directory::Directory(size_t node_count, size_t shard_count, Duration silence_timeout)
+    : silence_timeout_(silence_timeout),
+      leaders_(shard_count),
+      hot_partitions_(shard_count),
+      links_(node_count),
+      normal_round_trips_(node_count) {}
+
+bool Directory::record_leader(NodeId sender, const LeaderStatus& status, Time now) {
+  Leader& leader = leaders_[status.shard];
+  const bool is_new_term = status.term > leader.status.term;
+  if (is_new_term || (status.term == leader.status.term && leader.node == sender))
+    leader = {sender, status, now};
+  return is_new_term;
+}
+
+void Directory::forget_leader(ShardId shard, Term term) {
+  Leader& leader = leaders_[shard];
+  if (leader.status.term > term) return;
+  leader.node = kNoNode;
+  leader.status.term = term;
+}
+
+void Directory::record_hot_partitions(const HotPartitionList& list) {
+  for (const HotPartition& partition : hot_partitions_[list.shard]) {
+    exact_access_rates_.erase(partition.partition_hash);
+  }
+  hot_partitions_[list.shard] = list.partitions;
+  for (const HotPartition& partition : list.partitions) {
+    exact_access_rates_[partition.partition_hash] = partition.exact_accesses_per_second;
+  }
+}
+
+void Directory::set_links(std::span<const LinkState> links) {
+  TIDELINE_CHECK(links.size() == links_.size());
+  links_.assign(links.begin(), links.end());
+  for (size_t node = 0; node < links_.size(); ++node) {
+    const Duration measured = links_[node].round_trip;
+    Duration& normal = normal_round_trips_[node];
+    normal = normal == Duration(0) ? measured : std::min(measured, normal + kMaxNormalIncreasePerUpdate);
+  }
+  max_normal_round_trip_ = *std::max_element(normal_round_trips_.begin(), normal_round_trips_.end());
+}
+
+}  // namespace tideline

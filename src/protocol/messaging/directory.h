@@ -1,0 +1,66 @@
+// A worker's view of the cluster: each shard's leader, its hot partitions, and the links to other nodes.
+// The view may be stale, so safety never depends on it.
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include <span>
+#include <vector>
+
+#include "ports/network.h"
+#include "protocol/messaging/messages.h"
+
+namespace tideline {
+
+class Directory {
+ public:
+  struct Leader {
+    // kNoNode if the leader of status.term is known to have stepped down.
+    NodeId node = kNoNode;
+    LeaderStatus status;
+    Time last_heard;
+  };
+
+  // A leader that is silent for `silence_timeout` counts as unavailable.
+  Directory(size_t node_count, size_t shard_count, Duration silence_timeout);
+
+  // Returns true if `status` starts a term.
+  bool record_leader(NodeId sender, const LeaderStatus& status, Time now);
+  void forget_leader(ShardId shard, Term term);
+  const Leader& get_leader(ShardId shard) const { return leaders_[shard]; }
+  bool is_available(ShardId shard, Time now) const {
+    const Leader& leader = leaders_[shard];
+    return leader.node != kNoNode && links_[leader.node].is_connected &&
+           now - leader.last_heard < silence_timeout_;
+  }
+  bool can_decide(ShardId shard, Time now) const {
+    return is_available(shard, now) && !leaders_[shard].status.is_handing_over;
+  }
+
+  void record_hot_partitions(const HotPartitionList& list);
+  // Returns exact accesses per second, or 0 if the partition is not hot.
+  uint32_t get_exact_access_rate(uint64_t partition_hash) const {
+    const auto entry = exact_access_rates_.find(partition_hash);
+    return entry == exact_access_rates_.end() ? 0 : entry->second;
+  }
+
+  void set_links(std::span<const LinkState> links);
+  Duration get_round_trip(NodeId node) const {
+    return node == kNoNode ? Duration(0) : links_[node].round_trip;
+  }
+  Duration get_round_trip_to_leader(ShardId shard) const { return get_round_trip(leaders_[shard].node); }
+  // Follows a decrease at once and an increase slowly, so that a temporarily slow link is recognizable.
+  Duration get_normal_round_trip(NodeId node) const { return normal_round_trips_[node]; }
+  Duration get_max_normal_round_trip() const { return max_normal_round_trip_; }
+
+ private:
+  Duration silence_timeout_;
+  std::vector<Leader> leaders_;
+  std::vector<std::vector<HotPartition>> hot_partitions_;
+  absl::flat_hash_map<uint64_t, uint32_t> exact_access_rates_;
+  std::vector<LinkState> links_;
+  std::vector<Duration> normal_round_trips_;
+  Duration max_normal_round_trip_{0};
+};
+
+}  // namespace tideline

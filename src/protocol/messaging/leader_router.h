@@ -1,0 +1,52 @@
+// Sends messages to shard leaders, and holds them for a limited time while a shard has no available leader.
+// A message is never copied, so it is still delivered at most once.
+#pragma once
+
+#include <deque>
+#include <string>
+#include <vector>
+
+#include "protocol/messaging/directory.h"
+#include "protocol/messaging/outbox.h"
+
+namespace tideline {
+
+class LeaderRouter {
+ public:
+  // `now` is the worker's current time.
+  LeaderRouter(size_t shard_count, const Directory& directory, Outbox& outbox, const Time& now)
+      : directory_(directory), outbox_(outbox), now_(now), queues_(shard_count) {}
+
+  template <typename Message>
+  void send(ShardId shard, const Message& message) {
+    if (directory_.is_available(shard, now_)) {
+      outbox_.send(directory_.get_leader(shard).node, shard, message);
+    } else {
+      hold(shard, {get_message_type<Message>(), shard}, encode(message));
+    }
+  }
+  // Sends an encoded message to the leader of envelope.target.
+  void forward(const Envelope& envelope, std::string_view fields);
+  // Forwards an encoded message once `awaited_shard` can decide attempts.
+  void hold(ShardId awaited_shard, const Envelope& envelope, std::string fields);
+  // Forwards the held messages that can proceed, and discards those that have expired.
+  void release_messages();
+
+ private:
+  struct HeldMessage {
+    Envelope envelope;
+    std::string fields;
+    Time deadline;
+  };
+
+  // A discarded Submit is reported as aborted. The commit protocol recovers from the loss of other messages.
+  void discard(const HeldMessage& message, AbortReason reason);
+
+  const Directory& directory_;
+  Outbox& outbox_;
+  const Time& now_;
+  std::vector<std::deque<HeldMessage>> queues_;
+  size_t held_bytes_ = 0;
+};
+
+}  // namespace tideline

@@ -1,0 +1,276 @@
+// The messages between workers. A packet is a sequence of length-prefixed messages, each of which is an
+// Envelope followed by the message's fields. These structs do not own their bytes.
+#pragma once
+
+#include <string_view>
+#include <tuple>
+#include <vector>
+
+#include "model/answer.h"
+#include "protocol/durability/dependency_vector.h"
+#include "protocol/durability/tracker.h"
+#include "protocol/records/attempt.h"
+
+namespace tideline {
+
+// To every worker of every node.
+
+// The sender has synced these positions, each in its replica's current term.
+struct Publications {
+  std::vector<Position> positions;
+  TIDELINE_FIELDS(positions)
+};
+
+// A leader's heartbeat.
+struct LeaderStatus {
+  ShardId shard = 0;
+  Term term = 0;
+  EpochIndex last_index = 0;
+  // The watermark of `term`, or 0.
+  EpochIndex durable_index = 0;
+  bool is_handing_over = false;
+  bool is_lagging = false;
+  TIDELINE_FIELDS(shard, term, last_index, durable_index, is_handing_over, is_lagging)
+};
+
+struct CutAnnouncement {
+  ShardId shard = 0;
+  CutTable table;
+  bool is_final = false;
+  TIDELINE_FIELDS(shard, table, is_final)
+};
+
+struct HotPartition {
+  uint64_t partition_hash = 0;
+  uint32_t exact_accesses_per_second = 0;
+  TIDELINE_FIELDS(partition_hash, exact_accesses_per_second)
+};
+
+// Replaces the shard's earlier list.
+struct HotPartitionList {
+  ShardId shard = 0;
+  std::vector<HotPartition> partitions;
+  TIDELINE_FIELDS(shard, partitions)
+};
+
+// To one replica of a shard.
+
+struct VoteRequest {
+  // For a pre-vote, the term that the candidate would take.
+  Term term = 0;
+  bool is_pre_vote = false;
+  Term last_term = 0;
+  EpochIndex last_index = 0;
+  TIDELINE_FIELDS(term, is_pre_vote, last_term, last_index)
+};
+
+struct VoteReply {
+  Term requested_term = 0;
+  bool is_pre_vote = false;
+  bool is_granted = false;
+  Term voter_term = 0;
+  TIDELINE_FIELDS(requested_term, is_pre_vote, is_granted, voter_term)
+};
+
+// Carries the epoch after previous_index. With an empty payload, it only tests that the logs match.
+struct Append {
+  Term term = 0;
+  // Changes whenever the leader rewinds, so that it reacts to one gap once.
+  uint32_t stream = 0;
+  EpochIndex previous_index = 0;
+  Term previous_term = 0;
+  Term epoch_term = 0;
+  std::string_view payload;
+  TIDELINE_FIELDS(term, stream, previous_index, previous_term, epoch_term, payload)
+};
+
+// Serves flow control only: durability follows from publications.
+struct FollowerStatus {
+  Term term = 0;
+  EpochIndex match_index = 0;
+  // If not 0, an Append of this stream did not match. The logs can agree up to conflict_index at most, where
+  // the follower has conflict_term.
+  uint32_t rejected_stream = 0;
+  EpochIndex conflict_index = 0;
+  Term conflict_term = 0;
+  // If not 0, the follower is recovering and asks for a RecoveryPoint.
+  uint64_t recovery_nonce = 0;
+  bool is_congested = false;
+  bool accepts_leadership = false;
+  TIDELINE_FIELDS(term, match_index, rejected_stream, conflict_index, conflict_term, recovery_nonce,
+                  is_congested, accepts_leadership)
+};
+
+// The leader sealed epoch `index` after it first saw recovery_nonce.
+struct RecoveryPoint {
+  Term term = 0;
+  uint64_t recovery_nonce = 0;
+  EpochIndex index = 0;
+  TIDELINE_FIELDS(term, recovery_nonce, index)
+};
+
+// The leader has stepped down, and the receiver should campaign if it has the log up to last_index.
+struct TakeOver {
+  Term term = 0;
+  EpochIndex last_index = 0;
+  // An operator chose the receiver, so it does not return the shard to its home.
+  bool is_pinned = false;
+  TIDELINE_FIELDS(term, last_index, is_pinned)
+};
+
+// The leader no longer has epoch missing_index.
+struct SnapshotOffer {
+  Term term = 0;
+  EpochIndex missing_index = 0;
+  TIDELINE_FIELDS(term, missing_index)
+};
+
+struct SnapshotRequest {
+  uint64_t sequence = 0;
+  std::string_view request;
+  TIDELINE_FIELDS(sequence, request)
+};
+
+struct SnapshotChunk {
+  uint64_t sequence = 0;
+  std::string_view chunk;
+  TIDELINE_FIELDS(sequence, chunk)
+};
+
+struct CutRequest {
+  void visit_fields(auto& /*visit*/) {}
+};
+
+// To the leader of a shard. A replica that does not lead forwards these.
+
+struct MoveRequest {
+  NodeId node = 0;
+  TIDELINE_FIELDS(node)
+};
+
+struct DigestRequest {
+  void visit_fields(auto& /*visit*/) {}
+};
+
+// From a gateway to the origin.
+struct Submit {
+  SendAddress send;
+  uint64_t age = 0;
+  std::string_view transaction;
+  TIDELINE_FIELDS(send, age, transaction)
+};
+
+// The result of a participant's piece. With Outcome::kCommitted, it has prepared.
+struct Ballot {
+  ShardId shard = 0;
+  Verdict verdict;
+  DependencyVector dependencies;
+  uint64_t clock = 0;
+  TIDELINE_FIELDS(shard, verdict, dependencies, clock)
+};
+
+// From the origin to a participant.
+struct PrepareRequest {
+  Attempt attempt;
+  // Concatenated pairs of an operation index and an Operation.
+  std::string_view operations;
+  TIDELINE_FIELDS(attempt, operations)
+};
+
+// From the origin to the decider. It has the origin's ballot, or the request id if the origin decides.
+struct DecideRequest {
+  Attempt attempt;
+  std::string_view operations;
+  Ballot ballot;
+  std::string_view request_id;
+  uint64_t digest = 0;
+  TIDELINE_FIELDS(attempt, operations, ballot, request_id, digest)
+};
+
+// From a participant other than the origin to the decider.
+struct Vote {
+  Attempt attempt;
+  Ballot ballot;
+  TIDELINE_FIELDS(attempt, ballot)
+};
+
+// From a participant without a decision to the decider.
+struct Inquiry {
+  Attempt attempt;
+  ShardId participant = 0;
+  TIDELINE_FIELDS(attempt, participant)
+};
+
+// From the decider to a participant.
+struct Decision {
+  AttemptId attempt;
+  ShardId decider = 0;
+  Verdict verdict;
+  DependencyVector dependencies;
+  // The decider keeps the commit until it is acknowledged.
+  bool is_retained = false;
+  // The verdict is kAborted only because the decider has no commit, which it may have forgotten.
+  bool is_presumed = false;
+  TIDELINE_FIELDS(attempt, decider, verdict, dependencies, is_retained, is_presumed)
+};
+
+// The participant position.shard has logged the decision at or before `position`.
+struct Acknowledgement {
+  AttemptId attempt;
+  Position position;
+  TIDELINE_FIELDS(attempt, position)
+};
+
+// To a gateway.
+
+// If answer.is_final, the answer holds once `dependencies` is durable. Otherwise it is provisional, and
+// `dependencies` is the origin's vote.
+struct Report {
+  uint64_t send_id = 0;
+  Answer answer;
+  DependencyVector dependencies;
+  TIDELINE_FIELDS(send_id, answer, dependencies)
+};
+
+// A message's index in this list is its type on the wire.
+using MessageTypes =
+    std::tuple<Publications, LeaderStatus, CutAnnouncement, HotPartitionList, VoteRequest, VoteReply, Append,
+               FollowerStatus, RecoveryPoint, TakeOver, SnapshotOffer, SnapshotRequest, SnapshotChunk,
+               CutRequest, MoveRequest, DigestRequest, Submit, PrepareRequest, DecideRequest, Vote, Inquiry,
+               Decision, Acknowledgement, Report>;
+
+template <typename Message, size_t kIndex = 0>
+constexpr uint8_t get_message_type() {
+  if constexpr (std::is_same_v<Message, std::tuple_element_t<kIndex, MessageTypes>>) {
+    return kIndex;
+  } else {
+    return get_message_type<Message, kIndex + 1>();
+  }
+}
+
+constexpr bool is_broadcast(uint8_t type) { return type < get_message_type<VoteRequest>(); }
+constexpr bool is_for_gateway(uint8_t type) { return type == get_message_type<Report>(); }
+constexpr bool is_for_leader(uint8_t type) {
+  return type >= get_message_type<MoveRequest>() && !is_for_gateway(type);
+}
+
+struct Envelope {
+  uint8_t type = 0;
+  // A worker index for a gateway, 0 for a broadcast, and otherwise a shard.
+  uint16_t target = 0;
+  TIDELINE_FIELDS(type, target)
+};
+
+// Decodes `fields` as a message of `type` and passes it to `handle`. Returns false if either fails.
+template <size_t kIndex = 0>
+bool dispatch_message(uint8_t type, std::string_view fields, const auto& handle) {
+  if constexpr (kIndex == std::tuple_size_v<MessageTypes>) {
+    return false;
+  } else {
+    if (type != kIndex) return dispatch_message<kIndex + 1>(type, fields, handle);
+    std::tuple_element_t<kIndex, MessageTypes> message;
+    return decode(fields, message) && handle(message);
+  }
+}
+
+}  // namespace tideline

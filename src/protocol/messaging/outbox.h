@@ -1,0 +1,73 @@
+// Collects a worker's messages into one packet per node and lane.
+#pragma once
+
+#include <array>
+#include <string>
+#include <vector>
+
+#include "ports/network.h"
+#include "protocol/messaging/messages.h"
+#include "protocol/worker_host.h"
+
+namespace tideline {
+
+class Outbox {
+ public:
+  // `shard_workers` is Topology::assign_workers for `node`.
+  Outbox(size_t node_count, NodeId node, uint16_t worker_index, std::vector<uint16_t> shard_workers)
+      : node_(node),
+        worker_index_(worker_index),
+        shard_workers_(std::move(shard_workers)),
+        packets_(node_count) {}
+
+  // `target` is as in Envelope.
+  template <typename Message>
+  void send(NodeId receiver, uint16_t target, const Message& message, Lane lane = Lane::kControl) {
+    const Envelope envelope{get_message_type<Message>(), target};
+    append_delimited(get_packet(receiver, envelope, lane), envelope, message);
+  }
+  // Sends a message whose fields are already encoded.
+  void send_encoded(NodeId receiver, const Envelope& envelope, std::string_view fields);
+  template <typename Message>
+  void broadcast(const Message& message) {
+    const std::string fields = encode(message);
+    for (size_t receiver = 0; receiver < packets_.size(); ++receiver) {
+      send_to_all_workers(static_cast<NodeId>(receiver), {get_message_type<Message>(), 0}, fields);
+    }
+  }
+  // Sends a message of a broadcast type to one node.
+  template <typename Message>
+  void send_to_all_workers(NodeId receiver, const Message& message) {
+    send_to_all_workers(receiver, {get_message_type<Message>(), 0}, encode(message));
+  }
+  // Sends a Report to the gateway of `address`.
+  void report(const SendAddress& address, const Answer& answer, const DependencyVector& dependencies = {});
+  // Reports that the send at `address` certainly had no effect.
+  void report_abort(const SendAddress& address, AbortReason reason);
+
+  // True if a message with `envelope` that arrives at this node is for this worker.
+  bool is_for_this_worker(const Envelope& envelope) const {
+    if (is_broadcast(envelope.type)) return true;
+    if (is_for_gateway(envelope.type)) return envelope.target == worker_index_;
+    return envelope.target < shard_workers_.size() && shard_workers_[envelope.target] == worker_index_;
+  }
+  bool has_loopback_messages() const { return !loopback_.empty(); }
+  // Replaces `packet` with the messages that the worker has sent to itself.
+  void take_loopback_messages(std::string& packet);
+  void send_packets(WorkerHost& host);
+
+ private:
+  std::string& get_packet(NodeId receiver, const Envelope& envelope, Lane lane) {
+    if (receiver == node_ && is_for_this_worker(envelope)) return loopback_;
+    return packets_[receiver][static_cast<size_t>(lane)];
+  }
+  void send_to_all_workers(NodeId receiver, const Envelope& envelope, std::string_view fields);
+
+  NodeId node_;
+  uint16_t worker_index_;
+  std::vector<uint16_t> shard_workers_;
+  std::vector<std::array<std::string, kLaneCount>> packets_;
+  std::string loopback_;
+};
+
+}  // namespace tideline

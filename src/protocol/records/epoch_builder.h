@@ -1,0 +1,76 @@
+// A leader's open epoch, and the shard's hybrid logical clock.
+#pragma once
+
+#include <algorithm>
+#include <string>
+
+#include "ports/log.h"
+#include "protocol/records/log_state.h"
+#include "protocol/records/records.h"
+
+namespace tideline {
+
+class EpochBuilder {
+ public:
+  // `position` is the first epoch of a new term.
+  EpochBuilder(const Position& position, const EpochHeader& header)
+      : position_(position), payload_(encode(header)) {}
+  // Continues the record ids and the clock of `state`, which reflects all earlier epochs.
+  void resume(const LogState& state) {
+    next_record_id_ = state.get_next_record_id();
+    clock_ = logged_clock_ = state.get_clock();
+  }
+
+  // Returns the position of the open epoch, which will now be sealed even if it stays empty.
+  Position take_position() {
+    is_needed_ = true;
+    return position_;
+  }
+  template <typename Record>
+  void append(const Record& record) {
+    is_needed_ = true;
+    append_delimited(payload_, Record::kKind, record);
+  }
+  // Appends a PrepareRecord, a WritesRecord or a CommitRecord, and returns its id.
+  RecordId open_record(const auto& record) {
+    append(record);
+    return next_record_id_++;
+  }
+
+  uint64_t get_clock() const { return clock_; }
+  void advance_clock(uint64_t clock) { clock_ = std::max(clock_, clock); }
+  // Ticks the clock to at least `wall_clock`, and returns the stamp of a new commit.
+  Stamp create_stamp(uint64_t wall_clock) {
+    clock_ = std::max(clock_ + 1, wall_clock);
+    return {clock_, position_.shard, position_.term};
+  }
+
+  bool is_needed() const { return is_needed_; }
+  EpochIndex get_index() const { return position_.index; }
+  size_t get_size() const { return payload_.size(); }
+
+  // Returns the open epoch, and opens the next one.
+  Epoch seal(EpochIndex durable_index) {
+    if (clock_ != logged_clock_) append(ClockRecord{clock_});
+    logged_clock_ = clock_;
+    // The copy has no spare capacity, and the buffer is reused unless a large transaction grew it.
+    Epoch epoch{position_.index++, position_.term, std::make_shared<const std::string>(payload_)};
+    payload_.clear();
+    if (payload_.capacity() > kMaxReusedBytes) payload_.shrink_to_fit();
+    append_encoded(payload_, EpochHeader{.previous_term = position_.term, .durable_index = durable_index});
+    is_needed_ = false;
+    return epoch;
+  }
+
+ private:
+  static constexpr size_t kMaxReusedBytes = size_t{1} << 20;
+
+  Position position_;
+  std::string payload_;
+  bool is_needed_ = true;
+  RecordId next_record_id_ = 0;
+  uint64_t clock_ = 0;
+  uint64_t logged_clock_ = 0;
+};
+
+}  // namespace tideline

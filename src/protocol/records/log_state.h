@@ -1,0 +1,68 @@
+// The state machine that every replica runs over its log: it tracks the open records, and emits the rows of
+// confirmed writes.
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+#include <absl/functional/function_ref.h>
+
+#include <memory>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "ports/log.h"
+#include "protocol/records/records.h"
+
+namespace tideline {
+
+// Receives open records. The bytes of a record are valid only during its call.
+class OpenRecordVisitor {
+ public:
+  virtual ~OpenRecordVisitor() = default;
+  virtual void visit(RecordId id, const PrepareRecord& record) = 0;
+  // `record` includes the effects that it took from its prepare.
+  virtual void visit(RecordId id, const WritesRecord& record) = 0;
+  virtual void visit(RecordId id, const CommitRecord& record) = 0;
+};
+
+class LogState {
+ public:
+  using RowWriter = absl::FunctionRef<void(const RowKey&, const Value&)>;
+
+  // Returns false if the payload is malformed; the state is then unusable.
+  [[nodiscard]] bool apply_epoch(const Epoch& epoch, RowWriter write_row,
+                                 absl::FunctionRef<void()> start_digest);
+  // Visits the open records in log order. Returns false if one is malformed.
+  [[nodiscard]] bool visit_open_records(OpenRecordVisitor& visitor) const;
+
+  std::string serialize() const;
+  [[nodiscard]] bool deserialize(std::string_view bytes);
+
+  RecordId get_next_record_id() const { return next_record_id_; }
+  uint64_t get_clock() const { return clock_; }
+  size_t get_open_record_count() const { return open_records_.size(); }
+
+ private:
+  // The encoding of a record, from its kind on, and the buffer that holds it.
+  struct Slice {
+    std::shared_ptr<const std::string> buffer;
+    std::string_view bytes;
+  };
+  struct OpenRecord {
+    Slice record;
+    // The PrepareRecord that a WritesRecord closed, if any.
+    Slice prepare;
+  };
+
+  bool open_writes(Slice slice, Decoder& fields);
+  bool resolve_writes(const ResolveRecord& record, RowWriter write_row);
+  static bool decode_writes(const OpenRecord& open_record, WritesRecord& record);
+  std::vector<RecordId> get_sorted_ids() const;
+
+  absl::flat_hash_map<RecordId, OpenRecord> open_records_;
+  RecordId next_record_id_ = 1;
+  uint64_t clock_ = 0;
+  RowExpander row_expander_;
+};
+
+}  // namespace tideline

@@ -1,0 +1,107 @@
+// The records of a shard's log. An epoch's payload is an EpochHeader followed by length-prefixed records,
+// each of which starts with its RecordKind.
+//
+// Prepare, Writes and Commit records take consecutive RecordIds, and stay open until a later record closes
+// them. The open records are all the protocol state that a new leader or a checkpoint needs.
+#pragma once
+
+#include <absl/container/inlined_vector.h>
+
+#include "protocol/durability/dependency_vector.h"
+#include "protocol/records/attempt.h"
+#include "protocol/records/effects.h"
+
+namespace tideline {
+
+// The version of epoch payloads and checkpoint metadata.
+constexpr uint32_t kRecordFormatVersion = 1;
+
+// The first id is 1.
+using RecordId = uint64_t;
+
+enum class RecordKind : uint8_t {
+  kPrepare,
+  kWrites,
+  kCommit,
+  kResolve,
+  kClose,
+  kClock,
+  kDigest,
+  kLast = kDigest
+};
+
+struct EpochHeader {
+  uint32_t format_version = kRecordFormatVersion;
+  Term previous_term = 0;
+  // The log up to this index was durable when the epoch was opened, so a restart can apply it at once.
+  EpochIndex durable_index = 0;
+
+  TIDELINE_FIELDS(format_version, previous_term, durable_index)
+};
+
+// A participant has executed its piece and holds the locks of `effects`.
+struct PrepareRecord {
+  static constexpr RecordKind kKind = RecordKind::kPrepare;
+  Attempt attempt;
+  EffectList effects;
+
+  TIDELINE_FIELDS(attempt, effects)
+};
+
+// Decided writes, which are unconfirmed until `dependencies` is durable. If `prepare` is not 0, this record
+// closes that PrepareRecord and takes its effects.
+struct WritesRecord {
+  static constexpr RecordKind kKind = RecordKind::kWrites;
+  RecordId prepare = 0;
+  DependencyVector dependencies;
+  Verdict verdict;
+  EffectList effects;
+
+  TIDELINE_FIELDS(prepare, dependencies, verdict, effects)
+};
+
+// A decider's verdict on a cross-shard attempt, kept until every participant has it durably.
+struct CommitRecord {
+  static constexpr RecordKind kKind = RecordKind::kCommit;
+  AttemptId attempt;
+  DependencyVector dependencies;
+  Verdict verdict;
+  absl::InlinedVector<ShardId, 4> participants;
+
+  TIDELINE_FIELDS(attempt, dependencies, verdict, participants)
+};
+
+// Closes a confirmed WritesRecord and writes its rows to the store. It carries the value that results from
+// each delta, so followers never read their stores.
+struct ResolveRecord {
+  static constexpr RecordKind kKind = RecordKind::kResolve;
+  RecordId writes = 0;
+  absl::InlinedVector<int64_t, 4> delta_results;
+
+  TIDELINE_FIELDS(writes, delta_results)
+};
+
+// Closes a record with no effect: aborts a prepare, rolls back writes, or forgets a commit.
+struct CloseRecord {
+  static constexpr RecordKind kKind = RecordKind::kClose;
+  RecordId record = 0;
+
+  TIDELINE_FIELDS(record)
+};
+
+// The shard's hybrid logical clock at the end of the epoch.
+struct ClockRecord {
+  static constexpr RecordKind kKind = RecordKind::kClock;
+  uint64_t clock = 0;
+
+  TIDELINE_FIELDS(clock)
+};
+
+// Every replica computes a digest of its store at this point.
+struct DigestRecord {
+  static constexpr RecordKind kKind = RecordKind::kDigest;
+
+  void visit_fields(auto& /*visit*/) {}
+};
+
+}  // namespace tideline

@@ -1,0 +1,75 @@
+#include "protocol/replication/applier.h"
+
+#include "base/check.h"
+
+namespace tideline {
+namespace {
+
+constexpr size_t kMaxBytesPerIteration = size_t{128} << 10;
+
+}  // namespace
+
+std::optional<std::vector<Cut>> decode_checkpoint(const Checkpoint& checkpoint, LogState& state) {
+  CheckpointMetadata metadata;
+  if (checkpoint.index == 0) return metadata.cuts;
+  if (!decode(checkpoint.metadata, metadata) || metadata.format_version != kRecordFormatVersion ||
+      metadata.cuts.empty() || metadata.cuts.back().last_index != checkpoint.index ||
+      !state.deserialize(metadata.log_state)) {
+    return std::nullopt;
+  }
+  return std::move(metadata.cuts);
+}
+
+Applier::Applier(Context& context, ShardId shard, EpochLog& log, ShardStore& store, LogState state,
+                 EpochIndex applied_index)
+    : context_(context),
+      shard_(shard),
+      log_(log),
+      store_(store),
+      state_(std::move(state)),
+      applied_index_(applied_index),
+      durable_index_(applied_index) {
+  EpochHeader header;
+  const Epoch* last_epoch = log.find_epoch(log.get_last_index());
+  if (last_epoch != nullptr && Decoder(*last_epoch->payload).read(header)) {
+    durable_index_ = std::max(durable_index_, header.durable_index);
+  }
+}
+
+void Applier::advance_durable_index() {
+  while (const Epoch* epoch = log_.find_epoch(durable_index_ + 1)) {
+    if (context_.tracker.classify({shard_, epoch->term, epoch->index}) != Durability::kDurable) break;
+    ++durable_index_;
+  }
+}
+
+void Applier::apply_epochs() {
+  advance_durable_index();
+  size_t byte_count = 0;
+  while (applied_index_ < std::min(durable_index_, log_.get_synced_index()) && !store_.is_backlogged()) {
+    if (byte_count > kMaxBytesPerIteration) {
+      context_.request_wakeup(context_.now);
+      break;
+    }
+    const Epoch& epoch = *log_.find_epoch(++applied_index_);
+    byte_count += epoch.payload->size();
+    TIDELINE_CHECK(state_.apply_epoch(
+        epoch, [&](const RowKey& key, const Value& value) { store_.write(key, value); },
+        [&] { store_.start_digest(epoch.index); }));
+  }
+  if (applied_index_ > 0 && store_.is_checkpoint_due()) {
+    const std::string log_state = state_.serialize();
+    store_.start_checkpoint({applied_index_, encode(CheckpointMetadata{.cuts = log_.get_cuts(applied_index_),
+                                                                       .log_state = log_state})});
+  }
+}
+
+void Applier::restart_from_snapshot(const Checkpoint& checkpoint) {
+  std::optional<std::vector<Cut>> cuts = decode_checkpoint(checkpoint, state_);
+  TIDELINE_CHECK(cuts.has_value() && checkpoint.index > applied_index_);
+  log_.restart_from_snapshot(std::move(cuts).value_or(std::vector<Cut>()));
+  applied_index_ = checkpoint.index;
+  durable_index_ = std::max(durable_index_, applied_index_);
+}
+
+}  // namespace tideline

@@ -1,0 +1,55 @@
+// Applies a replica's durable epochs to its store, and checkpoints the result.
+#pragma once
+
+#include <optional>
+
+#include "protocol/context.h"
+#include "protocol/records/log_state.h"
+#include "protocol/replication/epoch_log.h"
+
+namespace tideline {
+
+// The metadata of a Checkpoint.
+struct CheckpointMetadata {
+  uint32_t format_version = kRecordFormatVersion;
+  // The last cut ends at the checkpoint's index.
+  std::vector<Cut> cuts;
+  // LogState::serialize.
+  std::string_view log_state;
+
+  TIDELINE_FIELDS(format_version, cuts, log_state)
+};
+
+// Decodes `checkpoint` into `state` and returns its cuts, or none if it is malformed.
+std::optional<std::vector<Cut>> decode_checkpoint(const Checkpoint& checkpoint, LogState& state);
+
+class Applier {
+ public:
+  // `state` is that of the store's checkpoint, whose index is `applied_index`.
+  Applier(Context& context, ShardId shard, EpochLog& log, ShardStore& store, LogState state,
+          EpochIndex applied_index);
+
+  // Applies a bounded number of bytes, so that a backlog does not stall the worker's other shards.
+  void apply_epochs();
+  // Continues from a snapshot that has replaced the store.
+  void restart_from_snapshot(const Checkpoint& checkpoint);
+
+  EpochIndex get_applied_index() const { return applied_index_; }
+  const LogState& get_state() const { return state_; }
+  size_t get_unapplied_bytes() const { return log_.get_bytes_after(applied_index_); }
+  // Returns the bytes that are durable but not applied.
+  size_t get_backlog_bytes() const { return get_unapplied_bytes() - log_.get_bytes_after(durable_index_); }
+
+ private:
+  void advance_durable_index();
+
+  Context& context_;
+  const ShardId shard_;
+  EpochLog& log_;
+  ShardStore& store_;
+  LogState state_;
+  EpochIndex applied_index_;
+  EpochIndex durable_index_;
+};
+
+}  // namespace tideline

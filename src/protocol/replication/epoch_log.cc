@@ -1,0 +1,116 @@
+#include "protocol/replication/epoch_log.h"
+
+#include <algorithm>
+
+#include "base/check.h"
+#include "protocol/records/records.h"
+
+namespace tideline {
+
+EpochLog::EpochLog(ShardId shard, Log& log, std::vector<Cut> checkpoint_cuts, RecoveredLog recovered)
+    : shard_(shard), log_(log), cuts_(std::move(checkpoint_cuts)), vote_state_(recovered.vote_state) {
+  for (Epoch& epoch : recovered.epochs) {
+    EpochHeader header;
+    TIDELINE_CHECK(epoch.index == get_last_index() + 1 && Decoder(*epoch.payload).read(header));
+    // Epochs from before a snapshot may remain on disk without continuing it.
+    if (header.previous_term != get_last_term()) break;
+    push_epoch(std::move(epoch));
+  }
+  synced_index_ = get_last_index();
+  // A snapshot can reach the disk before the term of the leader that sent it.
+  if (vote_state_.term < get_last_term())
+    set_vote_state({get_last_term(), kNoNode, vote_state_.recovered_start});
+}
+
+Term EpochLog::get_term(EpochIndex index) const {
+  const auto cut = std::partition_point(cuts_.begin(), cuts_.end(),
+                                        [&](const Cut& entry) { return entry.last_index < index; });
+  return index == 0 || cut == cuts_.end() ? 0 : cut->term;
+}
+
+EpochIndex EpochLog::find_last_index(Term term) const {
+  const auto later =
+      std::partition_point(cuts_.begin(), cuts_.end(), [&](const Cut& entry) { return entry.term <= term; });
+  return later == cuts_.begin() ? 0 : std::prev(later)->last_index;
+}
+
+std::vector<Cut> EpochLog::get_cuts(EpochIndex last_index) const {
+  std::vector<Cut> cuts;
+  for (const Cut& cut : cuts_) {
+    if ((cuts.empty() ? 0 : cuts.back().last_index) == last_index) break;
+    cuts.push_back({cut.term, std::min(cut.last_index, last_index)});
+  }
+  return cuts;
+}
+
+const Epoch* EpochLog::find_epoch(EpochIndex index) const {
+  const EpochIndex offset = index - get_first_cached_index();
+  return offset < epochs_.size() ? &epochs_[offset].epoch : nullptr;
+}
+
+size_t EpochLog::get_bytes_after(EpochIndex index) const {
+  const EpochIndex first_index = get_first_cached_index();
+  const EpochIndex offset = index < first_index ? 0 : index + 1 - first_index;
+  return offset < epochs_.size() ? end_byte_offset_ - epochs_[offset].byte_offset : 0;
+}
+
+void EpochLog::append(Epoch epoch) {
+  if (epoch.index <= get_last_index()) truncate(epoch.index - 1);
+  TIDELINE_CHECK(epoch.index == get_last_index() + 1 && epoch.term >= get_last_term());
+  log_.append_epoch(shard_, epoch);
+  has_unsubmitted_writes_ = true;
+  push_epoch(std::move(epoch));
+}
+
+void EpochLog::push_epoch(Epoch epoch) {
+  if (epoch.term != get_last_term()) cuts_.push_back({epoch.term});
+  cuts_.back().last_index = epoch.index;
+  const size_t byte_offset = end_byte_offset_;
+  end_byte_offset_ += epoch.payload->size();
+  epochs_.push_back({std::move(epoch), byte_offset});
+}
+
+void EpochLog::truncate(EpochIndex last_index) {
+  for (; !epochs_.empty() && epochs_.back().epoch.index > last_index; epochs_.pop_back()) {
+    end_byte_offset_ = epochs_.back().byte_offset;
+  }
+  cuts_ = get_cuts(last_index);
+  synced_index_ = std::min(synced_index_, last_index);
+  for (Batch& batch : batches_) batch.last_index = std::min(batch.last_index, last_index);
+}
+
+void EpochLog::evict(EpochIndex index) {
+  while (!epochs_.empty() && epochs_.front().epoch.index <= index) epochs_.pop_front();
+}
+
+void EpochLog::restart_from_snapshot(std::vector<Cut> cuts) {
+  TIDELINE_CHECK(!cuts.empty());
+  const Cut last = cuts.back();
+  if (get_term(last.last_index) != last.term) {
+    truncate(0);
+    cuts_ = std::move(cuts);
+  }
+  evict(last.last_index);
+  synced_index_ = std::max(synced_index_, last.last_index);
+}
+
+void EpochLog::set_vote_state(const VoteState& vote_state) {
+  vote_state_ = vote_state;
+  ++vote_version_;
+  log_.append_vote_state(shard_, vote_state);
+  has_unsubmitted_writes_ = true;
+}
+
+void EpochLog::on_batch_submitted(LogSequence sequence, Time now) {
+  if (has_unsubmitted_writes_) batches_.push_back({sequence, get_last_index(), vote_version_, now});
+  has_unsubmitted_writes_ = false;
+}
+
+void EpochLog::on_log_synced(LogSequence sequence) {
+  for (; !batches_.empty() && batches_.front().sequence <= sequence; batches_.pop_front()) {
+    synced_index_ = std::max(synced_index_, batches_.front().last_index);
+    synced_vote_version_ = batches_.front().vote_version;
+  }
+}
+
+}  // namespace tideline

@@ -1,0 +1,83 @@
+// One replica's log: the terms of all its epochs, the recent epochs themselves, its vote, and how much of
+// that is synced.
+#pragma once
+
+#include <deque>
+#include <vector>
+
+#include "base/time.h"
+#include "ports/log.h"
+#include "protocol/durability/dependency_vector.h"
+
+namespace tideline {
+
+class EpochLog {
+ public:
+  // `checkpoint_cuts` describes the log up to the store's checkpoint.
+  EpochLog(ShardId shard, Log& log, std::vector<Cut> checkpoint_cuts, RecoveredLog recovered);
+
+  EpochIndex get_last_index() const { return cuts_.empty() ? 0 : cuts_.back().last_index; }
+  Term get_last_term() const { return cuts_.empty() ? 0 : cuts_.back().term; }
+  // Returns 0 for index 0 and past the end.
+  Term get_term(EpochIndex index) const;
+  // Returns the last index whose term is at most `term`.
+  EpochIndex find_last_index(Term term) const;
+  // Returns the cuts of the log up to `last_index`.
+  std::vector<Cut> get_cuts(EpochIndex last_index) const;
+  // Returns null unless the epoch is in memory.
+  const Epoch* find_epoch(EpochIndex index) const;
+  EpochIndex get_first_cached_index() const { return get_last_index() + 1 - epochs_.size(); }
+  // Returns the payload bytes in memory after `index`.
+  size_t get_bytes_after(EpochIndex index) const;
+
+  // Replaces the log from epoch.index on, which is at most one past the end.
+  void append(Epoch epoch);
+  // Drops the epochs up to `index` from memory.
+  void evict(EpochIndex index);
+  // Makes a snapshot with `cuts` the start of the log. Later epochs are kept if they continue it.
+  void restart_from_snapshot(std::vector<Cut> cuts);
+
+  const VoteState& get_vote_state() const { return vote_state_; }
+  void set_vote_state(const VoteState& vote_state);
+  bool is_vote_synced() const { return synced_vote_version_ == vote_version_; }
+
+  bool has_unsubmitted_writes() const { return has_unsubmitted_writes_; }
+  void on_batch_submitted(LogSequence sequence, Time now);
+  void on_log_synced(LogSequence sequence);
+  EpochIndex get_synced_index() const { return synced_index_; }
+  // Returns the age of the oldest unsynced batch.
+  Duration get_sync_delay(Time now) const {
+    return batches_.empty() ? Duration(0) : now - batches_.front().submitted_at;
+  }
+
+ private:
+  struct CachedEpoch {
+    Epoch epoch;
+    // The payload bytes of all earlier epochs, from an arbitrary origin.
+    size_t byte_offset = 0;
+  };
+  struct Batch {
+    LogSequence sequence = 0;
+    EpochIndex last_index = 0;
+    uint64_t vote_version = 0;
+    Time submitted_at;
+  };
+
+  void push_epoch(Epoch epoch);
+  void truncate(EpochIndex last_index);
+
+  ShardId shard_;
+  Log& log_;
+  std::vector<Cut> cuts_;
+  std::deque<CachedEpoch> epochs_;
+  size_t end_byte_offset_ = 0;
+  VoteState vote_state_;
+  uint64_t vote_version_ = 0;
+
+  bool has_unsubmitted_writes_ = false;
+  std::deque<Batch> batches_;
+  EpochIndex synced_index_ = 0;
+  uint64_t synced_vote_version_ = 0;
+};
+
+}  // namespace tideline

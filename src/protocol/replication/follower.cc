@@ -1,0 +1,142 @@
+#include "protocol/replication/follower.h"
+
+namespace tideline {
+namespace {
+
+constexpr Duration kOfferLifetime = std::chrono::seconds(2);
+constexpr Duration kChunkTimeout = std::chrono::seconds(1);
+constexpr int kMaxChunkBackoffExponent = 4;
+
+}  // namespace
+
+Follower::Follower(Replica& replica)
+    : replica_(replica), context_(replica.context), recovery_nonce_(context_.random() | 1) {}
+
+void Follower::synchronize_term() {
+  if (term_ == replica_.election.get_term()) return;
+  term_ = replica_.election.get_term();
+  match_index_ = replica_.applier.get_applied_index();
+  rejected_stream_ = 0;
+  recovery_index_ = 0;
+  offer_expiry_ = context_.now;
+  chunk_deadline_ = context_.now;
+  chunk_timeout_count_ = 0;
+}
+
+bool Follower::is_congested() const {
+  return replica_.applier.get_backlog_bytes() > context_.options.max_unconfirmed_bytes;
+}
+
+void Follower::handle(const Append& append) {
+  synchronize_term();
+  EpochLog& log = replica_.log;
+  if (append.previous_index > log.get_last_index() ||
+      log.get_term(append.previous_index) != append.previous_term) {
+    const bool is_new_conflict = append.stream != rejected_stream_;
+    if (!is_new_conflict) return;
+    rejected_stream_ = append.stream;
+    conflict_index_ = std::min(append.previous_index, log.find_last_index(append.previous_term));
+    send_status(replica_.election.get_leader());
+    return;
+  }
+  match_index_ = std::max(match_index_, append.previous_index);
+  const EpochIndex index = append.previous_index + 1;
+  const bool is_valid =
+      append.epoch_term >= std::max<Term>(append.previous_term, 1) && append.epoch_term <= term_;
+  if (append.payload.empty() || !is_valid || is_congested()) return;
+  if (log.get_term(index) != append.epoch_term) {
+    if (index <= std::max(match_index_, replica_.applier.get_applied_index())) return;
+    log.append({index, append.epoch_term, std::make_shared<const std::string>(append.payload)});
+  }
+  match_index_ = std::max(match_index_, index);
+  unreported_bytes_ += append.payload.size();
+  if (unreported_bytes_ > context_.options.max_in_flight_bytes / 4)
+    send_status(replica_.election.get_leader());
+}
+
+void Follower::send_status(NodeId leader) {
+  synchronize_term();
+  unreported_bytes_ = 0;
+  const bool is_recovering = replica_.election.is_recovering();
+  context_.outbox.send(leader, replica_.shard,
+                       FollowerStatus{.term = term_,
+                                      .match_index = match_index_,
+                                      .rejected_stream = rejected_stream_,
+                                      .conflict_index = conflict_index_,
+                                      .conflict_term = replica_.log.get_term(conflict_index_),
+                                      .recovery_nonce = is_recovering ? recovery_nonce_ : 0,
+                                      .is_congested = is_congested(),
+                                      .accepts_leadership = !is_recovering && can_campaign()});
+}
+
+void Follower::handle(const RecoveryPoint& point) {
+  synchronize_term();
+  if (point.recovery_nonce == recovery_nonce_) recovery_index_ = point.index;
+}
+
+void Follower::advance() {
+  if (!replica_.election.is_recovering()) return;
+  synchronize_term();
+  // This replica does not publish, so both others stored the recovery epoch in this term after it restarted.
+  // That epoch follows everything that the replica had acknowledged or voted for on its former disk.
+  if (recovery_index_ == 0 || replica_.log.get_synced_index() < recovery_index_ ||
+      replica_.log.get_term(recovery_index_) != term_ ||
+      context_.tracker.classify({replica_.shard, term_, recovery_index_}) != Durability::kDurable) {
+    return;
+  }
+  replica_.election.finish_recovery();
+  ++context_.counters.replicas_recovered;
+  replica_.report_event("recovered");
+}
+
+void Follower::on_heartbeat() {
+  const NodeId leader = replica_.election.get_leader();
+  if (leader != kNoNode && leader != context_.node) send_status(leader);
+}
+
+void Follower::handle(const SnapshotOffer& offer) {
+  synchronize_term();
+  if (offer.missing_index <= match_index_) return;
+  if (!is_receiving_snapshot()) replica_.report_event("started to receive a snapshot");
+  offer_expiry_ = context_.now + kOfferLifetime;
+  if (is_storing_chunk_ || context_.now < chunk_deadline_) return;
+  request_chunk();
+  ++chunk_timeout_count_;
+}
+
+void Follower::request_chunk() {
+  const NodeId leader = replica_.election.get_leader();
+  if (leader == kNoNode || leader == context_.node) return;
+  chunk_deadline_ = context_.now + (kChunkTimeout + 2 * context_.directory.get_round_trip(leader)) *
+                                       (1 << std::min(chunk_timeout_count_, kMaxChunkBackoffExponent));
+  const std::string request = replica_.store.get_snapshot_request();
+  context_.outbox.send(leader, replica_.shard, SnapshotRequest{chunk_sequence_, request});
+}
+
+void Follower::handle(const SnapshotChunk& chunk) {
+  synchronize_term();
+  if (is_storing_chunk_ || !is_receiving_snapshot() || chunk.sequence != chunk_sequence_) return;
+  is_storing_chunk_ = true;
+  ++chunk_sequence_;
+  chunk_timeout_count_ = std::max(chunk_timeout_count_ - 1, 0);
+  replica_.store.store_snapshot_chunk(replica_.applier.get_applied_index() + 1, chunk.chunk);
+}
+
+void Follower::handle(const SnapshotChunkStored& /*event*/) {
+  is_storing_chunk_ = false;
+  if (is_receiving_snapshot()) request_chunk();
+}
+
+void Follower::handle(const SnapshotInstalled& event) {
+  synchronize_term();
+  is_storing_chunk_ = false;
+  offer_expiry_ = context_.now;
+  chunk_deadline_ = context_.now;
+  replica_.applier.restart_from_snapshot(event.checkpoint);
+  match_index_ = std::max(match_index_, event.checkpoint.index);
+  ++context_.counters.snapshots_installed;
+  replica_.report_event("installed a snapshot");
+  on_heartbeat();
+}
+
+}  // namespace tideline

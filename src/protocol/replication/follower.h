@@ -1,0 +1,54 @@
+// The receiving side of replication: epochs, snapshots, and recovery after the loss of a disk.
+#pragma once
+
+#include "protocol/replication/replica.h"
+
+namespace tideline {
+
+// The handlers take messages whose sender Election::accept_leader has accepted.
+class Follower {
+ public:
+  explicit Follower(Replica& replica);
+
+  void handle(const Append& append);
+  void handle(const RecoveryPoint& point);
+  void handle(const SnapshotOffer& offer);
+  void handle(const SnapshotChunk& chunk);
+  void handle(const SnapshotChunkStored& event);
+  void handle(const SnapshotInstalled& event);
+
+  void advance();
+  void on_heartbeat();
+  void send_status(NodeId leader);
+
+  // While true, the store must not be written.
+  bool is_storing_chunk() const { return is_storing_chunk_; }
+  bool is_receiving_snapshot() const { return is_storing_chunk_ || context_.now < offer_expiry_; }
+  bool can_campaign() const { return !context_.is_stopping && !is_storing_chunk_ && replica_.is_healthy(); }
+
+ private:
+  // Forgets what was learned from the leader of an earlier term.
+  void synchronize_term();
+  bool is_congested() const;
+  void request_chunk();
+
+  Replica& replica_;
+  Context& context_;
+  const uint64_t recovery_nonce_;
+
+  Term term_ = 0;
+  // The log is known to equal the leader's up to this index.
+  EpochIndex match_index_ = 0;
+  uint32_t rejected_stream_ = 0;
+  EpochIndex conflict_index_ = 0;
+  size_t unreported_bytes_ = 0;
+  EpochIndex recovery_index_ = 0;
+
+  Time offer_expiry_;
+  uint64_t chunk_sequence_ = 0;
+  Time chunk_deadline_;
+  int chunk_timeout_count_ = 0;
+  bool is_storing_chunk_ = false;
+};
+
+}  // namespace tideline

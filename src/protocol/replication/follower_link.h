@@ -1,0 +1,63 @@
+// A leader's stream of epochs to one follower, from memory, from the disk log, or as a snapshot.
+#pragma once
+
+#include <deque>
+
+#include "protocol/records/epoch_builder.h"
+#include "protocol/replication/replica.h"
+
+namespace tideline {
+
+class FollowerLink {
+ public:
+  FollowerLink(Replica& replica, NodeId node);
+
+  void handle(const FollowerStatus& status, EpochBuilder& builder);
+  void handle(const SnapshotRequest& request);
+  void handle(const SnapshotChunkRead& event);
+  void handle(const LogRead& read);
+
+  // Sends the epochs that flow control allows.
+  void send_epochs();
+  void on_heartbeat();
+
+  NodeId get_node() const { return node_; }
+  EpochIndex get_match_index() const { return match_index_; }
+  Time get_last_contact() const { return last_contact_; }
+  // True if the follower receives new epochs as they are sealed, and could take over.
+  bool can_lead() const;
+  // Returns how long can_lead has held at every heartbeat.
+  Duration get_healthy_duration() const { return can_lead() ? context_.now - last_unhealthy_ : Duration(0); }
+
+ private:
+  struct SentEpoch {
+    EpochIndex index = 0;
+    size_t byte_count = 0;
+  };
+
+  // Sends the epoch next_index_, or a probe if `epoch` is null.
+  void send_append(const Epoch* epoch);
+  void restart_stream(EpochIndex next_index);
+  bool is_window_open() const;
+
+  Replica& replica_;
+  Context& context_;
+  NodeId node_;
+  Term term_;
+
+  uint32_t stream_ = 1;
+  EpochIndex next_index_;
+  EpochIndex match_index_ = 0;
+  std::deque<SentEpoch> in_flight_;
+  size_t in_flight_bytes_ = 0;
+  bool is_reading_log_ = false;
+  bool needs_snapshot_ = false;
+  uint64_t chunk_sequence_ = 0;
+
+  FollowerStatus status_;
+  Time last_contact_;
+  Time last_unhealthy_;
+  RecoveryPoint recovery_point_;
+};
+
+}  // namespace tideline

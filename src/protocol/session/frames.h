@@ -1,0 +1,45 @@
+// The frames between nodes: a FrameKind, a FrameSender, and then the body of that kind.
+#pragma once
+
+#include "ports/network.h"
+#include "protocol/session/node_record.h"
+
+namespace tideline {
+
+enum class FrameKind : uint8_t { kHello, kHelloReply, kData, kLast = kData };
+
+struct FrameSender {
+  StartIdentity identity;
+  // The sender has passed its registration, so its disk is current.
+  bool is_running = false;
+  LogSequence synced_sequence = 0;
+
+  TIDELINE_FIELDS(identity, is_running, synced_sequence)
+};
+
+// Registers the sender's start, and measures the round trip.
+struct Hello {
+  int64_t sent_at = 0;
+
+  TIDELINE_FIELDS(sent_at)
+};
+
+struct HelloReply {
+  StartIdentity requester;
+  int64_t sent_at = 0;
+  // The replier's record of the requester, whose start it has accepted if the identities are equal.
+  WitnessRecord record;
+
+  TIDELINE_FIELDS(requester, sent_at, record)
+};
+
+// Precedes a packet. A frame is addressed to one process, which accepts each sequence of a lane at most once.
+struct DataHeader {
+  uint64_t receiver_nonce = 0;
+  Lane lane = Lane::kControl;
+  uint64_t sequence = 0;
+
+  TIDELINE_FIELDS(receiver_nonce, lane, sequence)
+};
+
+}  // namespace tideline

@@ -1,0 +1,244 @@
+#include "protocol/worker.h"
+
+#include "protocol/gateway.h"
+#include "protocol/shard.h"
+
+namespace tideline {
+
+class Worker::State {
+ public:
+  State(const WorkerConfig& config, WorkerHost& host, Log& log, std::vector<ReplicaDisk> disks, Time now)
+      : context(config, host, log, now),
+        gateway(context),
+        shards_by_id_(context.topology.shards.size()),
+        next_heartbeat_(now) {
+    for (ReplicaDisk& disk : disks) {
+      const ShardId id = disk.shard;
+      shards_by_id_[id] = shards.emplace_back(std::make_unique<Shard>(context, std::move(disk))).get();
+    }
+  }
+
+  void receive(NodeId sender, std::string_view packet) {
+    for (Decoder messages(packet); !messages.is_empty();) {
+      std::string_view bytes;
+      if (!messages.read(bytes) || !receive_message(sender, bytes)) ++context.counters.malformed_messages;
+    }
+  }
+
+  Time flush() {
+    context.next_wakeup = Time::max();
+    const bool is_heartbeat = context.now >= next_heartbeat_;
+    poll_log();
+    if (is_heartbeat) send_heartbeats();
+    publish_positions(is_heartbeat);
+    for (const auto& shard : shards) {
+      if (Leader* leader = shard->get_leader()) leader->run_timers();
+    }
+    do {
+      execute();
+      for (const auto& shard : shards) shard->advance();
+    } while (has_work());
+    gateway.run_timers();
+    submit_log_batch();
+    context.outbox.send_packets(context.host);
+    return std::min(context.next_wakeup, next_heartbeat_);
+  }
+
+  Context context;
+  Gateway gateway;
+  std::vector<std::unique_ptr<Shard>> shards;
+
+ private:
+  bool receive_message(NodeId sender, std::string_view bytes) {
+    Decoder decoder(bytes);
+    Envelope envelope;
+    if (!decoder.read(envelope)) return false;
+    if (!context.outbox.is_for_this_worker(envelope)) return true;
+    const std::string_view fields = decoder.get_remainder();
+    return dispatch_message(envelope.type, fields, [&]<typename Message>(Message& message) {
+      if constexpr (is_broadcast(get_message_type<Message>()) ||
+                    is_for_gateway(get_message_type<Message>())) {
+        return handle(sender, message);
+      } else {
+        Shard* shard = shards_by_id_[envelope.target];
+        return shard != nullptr && names_valid_shards(message) && shard->receive(sender, message, fields);
+      }
+    });
+  }
+
+  bool is_shard(ShardId shard) const { return shard < shards_by_id_.size(); }
+  bool is_replica(ShardId shard, NodeId node) const {
+    return is_shard(shard) && context.topology.find_replica_index(shard, node) >= 0;
+  }
+  bool names_valid_shards(const auto& message) const {
+    bool is_valid = true;
+    if constexpr (requires { message.attempt.decider; }) {
+      is_valid = is_shard(message.attempt.decider) && is_shard(message.attempt.id.origin);
+    }
+    if constexpr (requires { message.ballot; }) is_valid &= is_shard(message.ballot.shard);
+    if constexpr (requires { message.participant; }) is_valid &= is_shard(message.participant);
+    if constexpr (requires { message.decider; }) is_valid &= is_shard(message.decider);
+    return is_valid;
+  }
+
+  bool handle(NodeId sender, const Publications& publications) {
+    for (const Position& position : publications.positions) {
+      const int replica_index =
+          is_shard(position.shard) ? context.topology.find_replica_index(position.shard, sender) : -1;
+      if (replica_index < 0) return false;
+      context.tracker.record_publication(replica_index, position);
+    }
+    return true;
+  }
+
+  bool handle(NodeId sender, const LeaderStatus& status) {
+    if (!is_replica(status.shard, sender)) return false;
+    if (status.durable_index > 0)
+      context.tracker.record_watermark({status.shard, status.term, status.durable_index});
+    Shard* own_replica = shards_by_id_[status.shard];
+    if (own_replica != nullptr && sender != context.node) own_replica->receive(sender, status, {});
+    if (!context.directory.record_leader(sender, status, context.now)) return true;
+    gateway.on_new_term(status.shard);
+    for (const auto& shard : shards) {
+      if (Leader* leader = shard->get_leader()) leader->on_new_term(status.shard, status.term);
+    }
+    return true;
+  }
+
+  bool handle(NodeId sender, CutAnnouncement& announcement) {
+    if (!is_replica(announcement.shard, sender)) return false;
+    context.tracker.record_cut_table(announcement.shard, std::move(announcement.table),
+                                     announcement.is_final);
+    return true;
+  }
+
+  bool handle(NodeId sender, const HotPartitionList& list) {
+    if (!is_replica(list.shard, sender)) return false;
+    context.directory.record_hot_partitions(list);
+    return true;
+  }
+
+  bool handle(NodeId /*sender*/, const Report& report) {
+    gateway.handle(report);
+    return true;
+  }
+
+  void poll_log() {
+    const LogSequence sequence = context.log.get_synced_sequence();
+    for (const auto& shard : shards) shard->on_log_synced(sequence);
+    for (const LogRead& read : context.log.take_completed_reads()) {
+      if (Leader* leader = shards_by_id_[read.shard]->get_leader()) leader->handle(read);
+    }
+  }
+
+  void send_heartbeats() {
+    // All workers of a node tick at the same times, so their packets share frames and wakeups.
+    const Duration interval = context.options.heartbeat_interval;
+    next_heartbeat_ = context.now + interval - context.now.time_since_epoch() % interval;
+    for (const auto& shard : shards) shard->on_heartbeat();
+    for (ShardId shard = 0; is_shard(shard); ++shard) {
+      if (!context.tracker.is_missing_cut_table(shard)) continue;
+      for (const NodeId node : context.topology.shards[shard].replicas)
+        context.outbox.send(node, shard, CutRequest());
+    }
+  }
+
+  void publish_positions(bool repeats) {
+    publications_.positions.clear();
+    for (const auto& shard : shards) {
+      if (const std::optional<Position> position = shard->take_publication(repeats)) {
+        publications_.positions.push_back(*position);
+      }
+    }
+    if (!publications_.positions.empty()) context.outbox.broadcast(publications_);
+  }
+
+  bool has_work() const {
+    return context.outbox.has_loopback_messages() || context.tracker.has_notifications() ||
+           std::any_of(shards.begin(), shards.end(), [](const auto& shard) {
+             return shard->get_leader() != nullptr && shard->get_leader()->has_work();
+           });
+  }
+
+  // Runs transactions as far as they can go without waiting for a disk or another worker.
+  void execute() {
+    bool has_store_events = true;
+    while (has_store_events || has_work()) {
+      context.outbox.take_loopback_messages(loopback_packet_);
+      receive(context.node, loopback_packet_);
+      context.router.release_messages();
+      context.tracker.notify_waiters(context.now);
+      has_store_events = false;
+      for (const auto& shard : shards) {
+        if (Leader* leader = shard->get_leader()) leader->run_pieces();
+        has_store_events |= shard->poll_store();
+      }
+    }
+  }
+
+  void submit_log_batch() {
+    if (std::none_of(shards.begin(), shards.end(),
+                     [](const auto& shard) { return shard->get_log().has_unsubmitted_writes(); })) {
+      return;
+    }
+    const LogSequence sequence = context.log.submit_batch();
+    for (const auto& shard : shards) shard->get_log().on_batch_submitted(sequence, context.now);
+  }
+
+  std::vector<Shard*> shards_by_id_;
+  Time next_heartbeat_;
+  Publications publications_;
+  std::string loopback_packet_;
+};
+
+Worker::Worker(const WorkerConfig& config, WorkerHost& host, Log& log, std::vector<ReplicaDisk> disks,
+               Time now)
+    : state_(std::make_unique<State>(config, host, log, std::move(disks), now)) {}
+
+Worker::~Worker() = default;
+
+void Worker::set_time(Time now, uint64_t wall_clock) {
+  state_->context.now = now;
+  state_->context.wall_clock = wall_clock;
+}
+
+void Worker::submit(ClientTag tag, ShardId origin, std::string_view transaction) {
+  state_->gateway.submit(tag, origin, transaction);
+}
+
+void Worker::receive(NodeId sender, std::string_view packet) { state_->receive(sender, packet); }
+
+void Worker::set_links(std::span<const LinkState> links) { state_->context.directory.set_links(links); }
+
+Time Worker::flush() { return state_->flush(); }
+
+void Worker::request_leader_move(ShardId shard, NodeId node) {
+  state_->context.router.send(shard, MoveRequest{node});
+}
+
+void Worker::request_digest(ShardId shard) { state_->context.router.send(shard, DigestRequest()); }
+
+void Worker::begin_shutdown() { state_->context.is_stopping = true; }
+
+bool Worker::is_drained() const {
+  return state_->gateway.get_pending_count() == 0 &&
+         std::none_of(state_->shards.begin(), state_->shards.end(),
+                      [&](const auto& shard) { return shard->is_needed(); });
+}
+
+WorkerStatus Worker::get_status() const {
+  const Context& context = state_->context;
+  WorkerStatus status{.counters = context.counters,
+                      .pending_send_count = state_->gateway.get_pending_count()};
+  for (const auto& shard : state_->shards) status.replicas.push_back(shard->get_status());
+  for (ShardId shard = 0; shard < context.topology.shards.size(); ++shard) {
+    const Directory::Leader& leader = context.directory.get_leader(shard);
+    const bool is_available = context.directory.is_available(shard, context.now);
+    ShardView& view =
+        status.shards.emplace_back(ShardView{is_available ? leader.node : kNoNode, leader.status.term});
+    context.tracker.describe_shard(shard, context.now, view);
+  }
+  return status;
+}
+
+}  // namespace tideline

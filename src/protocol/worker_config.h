@@ -1,0 +1,30 @@
+// What a Worker is constructed from.
+#pragma once
+
+#include "model/topology.h"
+#include "ports/log.h"
+#include "ports/shard_store.h"
+#include "protocol/options.h"
+#include "protocol/session/node_start.h"
+
+namespace tideline {
+
+struct WorkerConfig {
+  const Topology* topology = nullptr;
+  ProtocolOptions options;
+  NodeId node = 0;
+  uint16_t worker_index = 0;
+  uint16_t worker_count = 1;
+  NodeStart start;
+  uint64_t random_seed = 0;
+};
+
+// The stored state of one replica. Topology::assign_workers says which worker owns it.
+struct ReplicaDisk {
+  ShardId shard = 0;
+  ShardStore* store = nullptr;
+  Checkpoint checkpoint;
+  RecoveredLog log;
+};
+
+}  // namespace tideline
