@@ -6,8 +6,8 @@ list(FILTER sources EXCLUDE REGEX "/main\\.cc$")
 add_library(tideline_sim STATIC ${sources})
 target_link_libraries(tideline_sim PUBLIC tideline_checker tideline_model)
 
-add_executable(tideline-sim EXCLUDE_FROM_ALL program/main.cc)
+add_executable(tideline-sim program/main.cc)
 target_link_libraries(tideline-sim PRIVATE tideline_sim tideline_protocol CLI11::CLI11)
 
-add_executable(tideline-sim-bugs EXCLUDE_FROM_ALL program/main.cc)
+add_executable(tideline-sim-bugs program/main.cc)
 target_link_libraries(tideline-sim-bugs PRIVATE tideline_sim tideline_protocol_with_bugs CLI11::CLI11)

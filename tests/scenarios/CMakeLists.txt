@@ -1,2 +1,1 @@
 add_component_test(scenarios tideline_sim tideline_protocol)
-set_target_properties(scenarios_test PROPERTIES EXCLUDE_FROM_ALL ON)
