@@ -14,8 +14,8 @@ namespace {
 
 using nlohmann::json;
 
-constexpr size_t kMaxForwarderCount = 5;
-constexpr size_t kCoresPerForwarder = 4;
+constexpr size_t kMaxForwarderCount = 3;
+constexpr size_t kCoresPerForwarder = 8;
 // Keeps the list of rules within one control message.
 constexpr size_t kMaxRuleListBytes = 128 << 10;
 

@@ -9,8 +9,10 @@ namespace tideline::emulator {
 namespace {
 
 // Under load, the loop runs once in this period instead of waking for each arrival and delivery. The kernel's
-// arrival timestamps keep that out of the delay, so only a delivery can be late, by at most one period.
-constexpr Duration kMinLoopPeriod{200};
+// arrival timestamps keep that out of the delay, so only a delivery can be late, by half a period on average.
+constexpr Duration kBatchPeriod{300};
+// The longest that arrivals wait in a socket while the loop sleeps until a delivery.
+constexpr Duration kMaxUnpolledDuration{2000};
 // Bounds the effect of a step of the system clock on arrival timestamps.
 constexpr Duration kMaxQueueTime = std::chrono::milliseconds(20);
 
@@ -20,6 +22,7 @@ Forwarder::Forwarder(const EmulatorOptions& options, std::vector<net::SocketAddr
                      std::vector<Destination> destinations)
     : options_(options),
       listen_addresses_(std::move(listen_addresses)),
+      poller_(kBatchPeriod),
       destinations_(std::move(destinations)) {
   for (Destination& destination : destinations_) {
     destination.proxy_socket.enable_timestamps();
@@ -37,12 +40,16 @@ Forwarder::~Forwarder() {
 
 void Forwarder::apply_rules(std::span<const LinkRule> rules) {
   const std::lock_guard lock(mutex_);
+  unpolled_duration_ = kMaxUnpolledDuration;
   for (Destination& destination : destinations_) {
     // Datagrams that were sent before the change get the old conditions.
     receive_trains(destination);
     for (size_t sender = 0; sender < destination.links.size(); ++sender) {
-      destination.links[sender].set_conditions(
-          combine_rules(rules, options_.nodes[sender], options_.nodes[destination.node_index]));
+      if (sender == destination.node_index) continue;
+      const LinkConditions conditions =
+          combine_rules(rules, options_.nodes[sender], options_.nodes[destination.node_index]);
+      destination.links[sender].set_conditions(conditions);
+      unpolled_duration_ = std::min(unpolled_duration_, conditions.delay);
     }
   }
   poller_.wake_thread();
@@ -51,7 +58,6 @@ void Forwarder::apply_rules(std::span<const LinkRule> rules) {
 void Forwarder::run_loop(const std::stop_token& stop) {
   prctl(PR_SET_TIMERSLACK, 1);
   while (!stop.stop_requested()) {
-    const Time start_time = net::read_clock();
     Time next_delivery_time = Time::max();
     std::unique_lock lock(mutex_);
     for (size_t index = 0; index < destinations_.size(); ++index) {
@@ -59,8 +65,10 @@ void Forwarder::run_loop(const std::stop_token& stop) {
       next_delivery_time =
           std::min(next_delivery_time, deliver_trains(destinations_[index], net::read_clock()));
     }
+    // If no arrival can be due before the next delivery, arrivals need not wake the thread.
+    const bool can_ignore_arrivals = next_delivery_time < net::read_clock() + unpolled_duration_;
     lock.unlock();
-    std::this_thread::sleep_until(start_time + kMinLoopPeriod);
+    if (can_ignore_arrivals) std::this_thread::sleep_until(next_delivery_time);
     poller_.wait_until(next_delivery_time);
   }
 }

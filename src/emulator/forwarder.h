@@ -37,8 +37,10 @@ class Forwarder {
   const EmulatorOptions& options_;
   const std::vector<net::SocketAddress> listen_addresses_;
   net::Poller poller_;
-  // Guards destinations_.
+  // Guards the next two members.
   std::mutex mutex_;
+  // At most the lowest delay of a link.
+  Duration unpolled_duration_{0};
   std::vector<Destination> destinations_;
   std::vector<DelayedTrain> due_trains_;
   std::vector<net::DatagramTrain> outgoing_trains_;

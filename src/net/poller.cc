@@ -3,12 +3,14 @@
 #include <sys/eventfd.h>
 
 #include <algorithm>
+#include <thread>
 
 #include "base/check.h"
 
 namespace tideline::net {
 
-Poller::Poller() : event_(eventfd(0, EFD_NONBLOCK | EFD_CLOEXEC)) {
+Poller::Poller(Duration batch_period)
+    : event_(eventfd(0, EFD_NONBLOCK | EFD_CLOEXEC)), batch_period_(batch_period) {
   TIDELINE_CHECK(event_.is_open());
   add_descriptor(event_.get_descriptor());
 }
@@ -16,10 +18,13 @@ Poller::Poller() : event_(eventfd(0, EFD_NONBLOCK | EFD_CLOEXEC)) {
 void Poller::add_descriptor(int descriptor) { entries_.push_back({.fd = descriptor, .events = POLLIN}); }
 
 void Poller::wait_until(Time deadline) {
+  if (is_batching_) std::this_thread::sleep_until(last_return_time_ + batch_period_);
   const Time now = read_clock();
   const int64_t timeout_us = (std::max(deadline, now) - now).count();
   const timespec timeout{.tv_sec = timeout_us / 1'000'000, .tv_nsec = timeout_us % 1'000'000 * 1000};
   ppoll(entries_.data(), entries_.size(), deadline == Time::max() ? nullptr : &timeout, nullptr);
+  last_return_time_ = read_clock();
+  is_batching_ = last_return_time_ - now < batch_period_;
   eventfd_t wake_count = 0;
   if (entries_[0].revents != 0) eventfd_read(event_.get_descriptor(), &wake_count);
 }

@@ -14,7 +14,9 @@ inline Time read_clock() { return std::chrono::time_point_cast<Duration>(std::ch
 // Lets one thread wait for readable descriptors, a deadline with microsecond resolution, or another thread.
 class Poller {
  public:
-  Poller();
+  // While events follow each other closely, wait_until returns at most once in `batch_period`. A wake-up
+  // costs tens of microseconds of processor time, and this shares it among events.
+  explicit Poller(Duration batch_period = Duration::zero());
 
   void add_descriptor(int descriptor);
   // Returns at `deadline`, when a descriptor is readable, or after a call of wake_thread.
@@ -27,6 +29,9 @@ class Poller {
  private:
   FileDescriptor event_;
   std::vector<pollfd> entries_;
+  Duration batch_period_;
+  Time last_return_time_;
+  bool is_batching_ = false;
 };
 
 }  // namespace tideline::net

@@ -18,6 +18,7 @@ namespace {
 
 constexpr size_t kMinDatagramBytes = 1200;
 constexpr size_t kMinReceiveBufferBytes = 4 << 20;
+constexpr Duration kBatchPeriod{300};
 constexpr auto kResolutionInterval = std::chrono::seconds(2);
 
 absl::Status check_options(const TransportOptions& options, const SocketAddress& listen_address) {
@@ -201,7 +202,7 @@ class UdpTransport final : public Transport {
   const TransportOptions options_;
   const FrameHandler handle_frames_;
   KeyExchangeFactory make_key_exchange_;
-  Poller poller_;
+  Poller poller_{kBatchPeriod};
 
   // State of the socket thread. links_ is indexed by NodeId, and null for this node.
   UdpSocket socket_;

@@ -174,6 +174,20 @@ TEST_F(SessionTest, StepInDelayOrJitterDoesNotLowerRate) {
   EXPECT_LE(get_added_delay(0, Lane::kReplication, 1), 221ms);
 }
 
+TEST_F(SessionTest, TemporaryQueueWithoutLossDoesNotLowerRate) {
+  connect_nodes();
+  run_traffic(1s);
+  for (Duration delay = 0ms; delay < 300ms; delay += 5ms) {
+    set_conditions(0, {.delay = delay});
+    run_traffic(10ms);
+  }
+  set_conditions({});
+  run_traffic(500ms);
+  clear_deliveries();
+  run_traffic(500ms);
+  EXPECT_EQ(get_added_delay(0, Lane::kReplication, 1), 0ms);
+}
+
 TEST_F(SessionTest, SnapshotOnSlowLinkDoesNotStarveControlLane) {
   connect_nodes();
   set_conditions({.bytes_per_second = 2'000'000});

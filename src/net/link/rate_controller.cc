@@ -16,12 +16,14 @@ constexpr uint64_t kMinIntervalBytes = 8 << 10;
 // An interval is congested if the delivery rate is below this fraction of the send rate.
 constexpr double kCongestedDeliveryRatio = 0.85;
 constexpr int kCongestedIntervalLimit = 3;
+constexpr Duration kMaxQueueDelay = 500ms;
+constexpr Duration kBottleneckMemoryDuration = 4s;
 // After congestion, the rate is one of these fractions of the delivery rate, so that the queue drains.
 constexpr double kReductionFactor = 0.8;
 constexpr double kLongQueueReductionFactor = 0.65;
 constexpr Duration kLongQueueDelay = 50ms;
 // The exponent of growth per second equals the seconds since the last reduction, up to this value.
-constexpr double kMaxGrowthExponent = 3;
+constexpr Duration kGrowthRampDuration = 3s;
 // Above the initial rate, the rate grows only up to this multiple of the delivery rate.
 constexpr double kMaxHeadroom = 4;
 
@@ -55,16 +57,22 @@ void RateController::add_sample(const DeliverySample& sample) {
 void RateController::finish_interval(const DeliverySample& start, const DeliverySample& end) {
   const double report_seconds = convert_to_seconds(end.report_time - start.report_time);
   const double send_seconds = convert_to_seconds(end.send_time - start.send_time);
-  delivered_bytes_per_second_ =
-      static_cast<double>(end.received_bytes - start.received_bytes) / report_seconds;
+  const auto received_bytes = static_cast<double>(end.received_bytes - start.received_bytes);
+  delivered_bytes_per_second_ = received_bytes / report_seconds;
   // Datagrams from before the last reduction do not show its effect.
   if (start.send_time < reduction_time_) return;
 
-  const bool is_congested = delivered_bytes_per_second_ * send_seconds <
-                            kCongestedDeliveryRatio * static_cast<double>(end.sent_bytes - start.sent_bytes);
+  const Duration queue_delay = end.report_time - end.send_time - min_round_trip_;
+  const double min_received_bytes =
+      kCongestedDeliveryRatio * static_cast<double>(end.sent_bytes - start.sent_bytes);
+  const bool is_delivery_slow = delivered_bytes_per_second_ * send_seconds < min_received_bytes;
+  // A busy processor also delivers slowly for a while, but it loses nothing and catches up by itself.
+  const bool has_bottleneck = received_bytes < min_received_bytes || queue_delay > kMaxQueueDelay ||
+                              end.report_time < reduction_time_ + kBottleneckMemoryDuration;
+  const bool is_congested = is_delivery_slow && has_bottleneck;
   congested_interval_count_ = is_congested ? congested_interval_count_ + 1 : 0;
   if (congested_interval_count_ == kCongestedIntervalLimit) {
-    const bool is_queue_long = end.report_time - end.send_time > min_round_trip_ + kLongQueueDelay;
+    const bool is_queue_long = queue_delay > kLongQueueDelay;
     const double rate =
         is_queue_long
             ? std::max(delivered_bytes_per_second_ * kLongQueueReductionFactor, kLongQueueMinBytesPerSecond)
@@ -73,7 +81,8 @@ void RateController::finish_interval(const DeliverySample& start, const Delivery
     reduction_time_ = end.report_time;
     congested_interval_count_ = 0;
   } else if (!is_congested) {
-    const double exponent = std::min(convert_to_seconds(end.send_time - reduction_time_), kMaxGrowthExponent);
+    const double exponent =
+        convert_to_seconds(end.send_time - std::max(reduction_time_, end.send_time - kGrowthRampDuration));
     const double max_rate =
         std::max({bytes_per_second_, kInitialBytesPerSecond, kMaxHeadroom * delivered_bytes_per_second_});
     bytes_per_second_ = std::min(bytes_per_second_ * std::exp(exponent * report_seconds), max_rate);

@@ -56,7 +56,7 @@ class RateController {
   std::optional<DeliverySample> interval_start_;
   double delivered_bytes_per_second_ = 0;
   int congested_interval_count_ = 0;
-  Time reduction_time_;
+  Time reduction_time_ = Time::min();
 };
 
 }  // namespace tideline::net
