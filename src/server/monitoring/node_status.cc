@@ -89,6 +89,7 @@ void add_links(const NodeRuntime& runtime, v1::NodeStatus& status) {
     link.set_node_name(topology.nodes[node].name);
     link.set_is_connected(links[node].is_connected);
     link.set_round_trip_us(links[node].round_trip.count());
+    link.set_sent_bytes(links[node].sent_bytes);
   }
   if (status.state() != v1::NodeStatus::STARTING) return;
   for (const SiteId site : runtime.get_peer_exchange().get_missing_witness_sites()) {
