@@ -1,0 +1,122 @@
+#include "bench/accounts/account_set.h"
+
+#include <algorithm>
+#include <future>
+#include <mutex>
+#include <numeric>
+#include <utility>
+
+#include "bench/connection.h"
+
+namespace tideline::bench {
+namespace {
+
+constexpr size_t kMaxAccountsPerBatch = 500;
+constexpr size_t kMaxBatchBytes = size_t{1} << 20;
+// Enough to keep a site's shards busy during a WAN round trip.
+constexpr size_t kPendingBatchesPerSite = 128;
+constexpr auto kBatchTimeout = std::chrono::seconds(60);
+
+// Submits the batches of one BatchJob, and keeps the first failure.
+class BatchSubmitter {
+ public:
+  BatchSubmitter(const AccountSet::BatchJob& job, const AccountSpace& space) : job_(job), space_(space) {}
+
+  void submit_batch(std::vector<AccountId> accounts, client::Client& client, PendingCounter& pending) {
+    if (has_failed_ || accounts.empty()) return;
+    client::Transaction transaction;
+    for (const AccountId account : accounts)
+      job_.add_operations(account, space_.get_partition(account), transaction);
+    pending.increment();
+    auto on_final = [this, &pending, accounts = std::move(accounts)](const client::Result& result) {
+      handle_result(accounts, result);
+      pending.decrement();
+    };
+    client.submit(transaction, {.on_final = std::move(on_final)});
+  }
+
+  void throw_if_failed() const {
+    if (has_failed_) throw std::runtime_error(job_.description + " failed: " + failure_);
+  }
+
+ private:
+  void handle_result(std::span<const AccountId> accounts, const client::Result& result) {
+    const std::lock_guard lock(mutex_);
+    if (result.is_committed()) {
+      if (job_.handle_result) job_.handle_result(accounts, result);
+    } else if (!has_failed_.exchange(true)) {
+      failure_ = result.to_string();
+    }
+  }
+
+  const AccountSet::BatchJob& job_;
+  const AccountSpace& space_;
+  std::mutex mutex_;
+  std::atomic<bool> has_failed_ = false;
+  std::string failure_;
+};
+
+}  // namespace
+
+AccountSet::AccountSet(const ClusterConfig& config, Workload workload, uint32_t account_count,
+                       AccountSlice slice)
+    : config_(config), workload_(std::move(workload)), space_(config, account_count), slice_(slice) {}
+
+size_t AccountSet::get_balance_batch_size() const {
+  return std::clamp<size_t>(kMaxBatchBytes / (workload_.max_value_bytes + 1), 1, kMaxAccountsPerBatch);
+}
+
+void AccountSet::load_accounts() const {
+  const auto put_balances = [&](AccountId account, std::string_view partition,
+                                client::Transaction& transaction) {
+    if (workload_.has_byte_values()) {
+      transaction.put(partition, kBalanceItems[0],
+                      encode_byte_value(workload_, account, workload_.initial_balance));
+      return;
+    }
+    for (const std::string_view item : kBalanceItems) {
+      transaction.put_integer(partition, item, workload_.initial_balance);
+    }
+  };
+  run_batches({.description = "loading the accounts",
+               .accounts_per_batch = get_balance_batch_size(),
+               .add_operations = put_balances});
+}
+
+void AccountSet::run_batches(const BatchJob& job) const {
+  BatchSubmitter submitter(job, space_);
+  run_at_sites(kPendingBatchesPerSite, [&](SiteId site, client::Client& client, PendingCounter& pending) {
+    std::vector<std::vector<AccountId>> batches(space_.get_topology().shards.size());
+    for (AccountId account = site; account < space_.get_id_count(); account += space_.get_site_count()) {
+      if (!slice_.contains(account) || (job.is_selected && !job.is_selected(account))) continue;
+      std::vector<AccountId>& batch = batches[space_.find_shard(account)];
+      batch.push_back(account);
+      if (batch.size() == job.accounts_per_batch)
+        submitter.submit_batch(std::exchange(batch, {}), client, pending);
+    }
+    for (std::vector<AccountId>& batch : batches) submitter.submit_batch(std::move(batch), client, pending);
+  });
+  submitter.throw_if_failed();
+}
+
+void AccountSet::run_at_sites(size_t max_pending_requests, const SiteTask& task) const {
+  // Other sites have no account in the slice.
+  const uint32_t site_step = std::gcd(slice_.count, space_.get_site_count());
+  std::vector<std::future<void>> tasks;
+  for (SiteId site = slice_.index % site_step; site < space_.get_site_count(); site += site_step) {
+    tasks.push_back(std::async(std::launch::async, [&, site] {
+      client::ClientOptions options = make_client_options(config_, site, slice_.index / site_step);
+      options.timeout = kBatchTimeout;
+      // A queue of large batches is no reason to move to a distant node.
+      options.failover_timeout = kBatchTimeout / 4;
+      options.max_pending_requests = max_pending_requests;
+      PendingCounter pending;
+      client::Client client(options);
+      task(site, client, pending);
+      pending.wait_until_zero();
+    }));
+  }
+  for (std::future<void>& site_task : tasks) site_task.get();
+}
+
+}  // namespace tideline::bench

@@ -1,0 +1,60 @@
+// Bulk access to the accounts through the public API, in single-shard batches from each account's own site.
+#pragma once
+
+#include <functional>
+#include <span>
+
+#include "bench/pending_counter.h"
+#include "bench/workload/account_space.h"
+#include "tideline/client.h"
+
+namespace tideline::bench {
+
+// The accounts whose id is `index` modulo `count`. If `count` is a multiple of the number of sites, they are
+// all at one site.
+struct AccountSlice {
+  uint32_t index = 0;
+  uint32_t count = 1;
+
+  bool contains(AccountId account) const { return account % count == index; }
+};
+
+class AccountSet {
+ public:
+  struct BatchJob {
+    // Names the job in error messages.
+    std::string description;
+    size_t accounts_per_batch = 0;
+    // These two are called from several threads at once. An empty `is_selected` selects all accounts.
+    std::function<bool(AccountId)> is_selected;
+    std::function<void(AccountId, std::string_view partition, client::Transaction&)> add_operations;
+    // Called for each committed batch, by one thread at a time. May be empty.
+    std::function<void(std::span<const AccountId>, const client::Result&)> handle_result;
+  };
+  using SiteTask = std::function<void(SiteId, client::Client&, PendingCounter&)>;
+
+  // `config` must outlive this object.
+  AccountSet(const ClusterConfig& config, Workload workload, uint32_t account_count, AccountSlice slice = {});
+
+  const Workload& get_workload() const { return workload_; }
+  const AccountSpace& get_space() const { return space_; }
+  const AccountSlice& get_slice() const { return slice_; }
+  size_t get_balance_count() const { return workload_.has_byte_values() ? 1 : kBalanceItems.size(); }
+  // How many accounts' balances one transaction reads or writes.
+  size_t get_balance_batch_size() const;
+
+  // Sets every balance to the workload's initial balance.
+  void load_accounts() const;
+  // Throws std::runtime_error if a batch does not commit.
+  void run_batches(const BatchJob& job) const;
+  // Runs `task` on one thread for each site, then waits for the requests that it counted.
+  void run_at_sites(size_t max_pending_requests, const SiteTask& task) const;
+
+ private:
+  const ClusterConfig& config_;
+  Workload workload_;
+  AccountSpace space_;
+  AccountSlice slice_;
+};
+
+}  // namespace tideline::bench

@@ -1,0 +1,63 @@
+// Compares the cluster with the generators' ledgers, through the public API.
+#pragma once
+
+#include <vector>
+
+#include "bench/accounts/account_set.h"
+#include "bench/accounts/ledger.h"
+
+namespace tideline::bench {
+
+struct AuditReport {
+  // The accounts whose balances were read, and the sums of those balances modulo 2^64.
+  uint64_t account_count = 0;
+  uint64_t expected_total = 0;
+  uint64_t actual_total = 0;
+  // The history entries and the request ids that were compared.
+  uint64_t entry_count = 0;
+  uint64_t request_count = 0;
+  ErrorList errors;
+
+  bool has_passed() const { return errors.count == 0; }
+  void merge(const AuditReport& other);
+  TIDELINE_FIELDS(account_count, expected_total, actual_total, entry_count, request_count, errors)
+};
+
+// Tracks the expected balances of one AccountSet over any number of consecutive runs. Its methods throw
+// std::runtime_error if they cannot read the cluster.
+class Auditor {
+ public:
+  // Expects the balances that AccountSet::load_accounts sets. `accounts` must outlive this object.
+  explicit Auditor(const AccountSet& accounts);
+
+  // Expects the balances that the cluster holds now. Throws if an account is not loaded.
+  void read_initial_balances();
+  // Adds the ledger of an earlier run, which affects only the expected balances.
+  void add_earlier_ledger(const Ledger& ledger);
+  // Adds the ledger of one generator of the run that is to be audited.
+  void add_ledger(const Ledger& ledger);
+  // Audits the ledgers that were added since the last call.
+  AuditReport audit_run(const RunPlan& plan);
+
+ private:
+  using BalanceVisitor = std::function<void(AccountId, size_t balance_index, std::optional<int64_t>)>;
+
+  size_t get_index(AccountId account) const { return account / accounts_.get_slice().count; }
+  void apply_legs(const Ledger& ledger, bool marks_touched);
+  void read_balances(std::function<bool(AccountId)> is_selected, const BalanceVisitor& visit) const;
+  std::string describe_account(AccountId account) const;
+  void check_balances();
+  std::vector<ExpectedEntry> read_histories(const RunPlan& plan) const;
+  void check_histories(const RunPlan& plan);
+  void check_requests();
+
+  const AccountSet& accounts_;
+  // Both are indexed by get_index.
+  std::vector<std::array<int64_t, kBalanceItems.size()>> balances_;
+  std::vector<bool> is_touched_;
+  std::vector<ExpectedEntry> entries_;
+  std::vector<ExpectedRequest> requests_;
+  AuditReport report_;
+};
+
+}  // namespace tideline::bench

@@ -1,0 +1,97 @@
+#include "bench/generator/node_monitor.h"
+
+#include "admin/admin_client.h"
+
+namespace tideline::bench {
+namespace {
+
+constexpr Duration kSampleInterval = std::chrono::seconds(1);
+constexpr Duration kLeaderPollInterval = std::chrono::milliseconds(200);
+
+// Accumulates the usage of one node from samples of its counters, across restarts.
+class NodeMeter {
+ public:
+  void add_sample(const ClusterConfig& config, const NodeReport& report) {
+    if (!report.status) return;
+    Sample sample{report.status->uptime_us(), report.status->cpu_time_us(), report.get_counter("elections")};
+    for (const v1::LinkStatus& link : report.status->links()) {
+      const SiteId peer_site = config.nodes[config.get_node_id(link.node_name())].site;
+      if (config.sites[peer_site].name != report.status->site()) sample.wan_bytes += link.sent_bytes();
+    }
+    const Sample previous = !last_ ? sample : sample.uptime_us < last_->uptime_us ? Sample{} : *last_;
+    // A node that is stopping reports no counters.
+    const auto get_increase = [](uint64_t value, uint64_t earlier) {
+      return value - std::min(value, earlier);
+    };
+    usage_.node_count = 1;
+    usage_.cpu_us += get_increase(sample.cpu_us, previous.cpu_us);
+    usage_.busiest_node_cpu_us = usage_.cpu_us;
+    usage_.election_count += get_increase(sample.election_count, previous.election_count);
+    usage_.wan_bytes += get_increase(sample.wan_bytes, previous.wan_bytes);
+    usage_.peak_memory_bytes = std::max(usage_.peak_memory_bytes, report.status->resident_memory_bytes());
+    last_ = sample;
+  }
+  const ServerUsage& get_usage() const { return usage_; }
+
+ private:
+  struct Sample {
+    uint64_t uptime_us = 0;
+    uint64_t cpu_us = 0;
+    uint64_t election_count = 0;
+    uint64_t wan_bytes = 0;
+  };
+
+  std::optional<Sample> last_;
+  ServerUsage usage_;
+};
+
+}  // namespace
+
+ServerUsage measure_servers(const ClusterConfig& config, const RunPlan& plan, SiteId site,
+                            uint32_t generator_index) {
+  const std::vector<NodeId> nodes = config.get_site_nodes(site);
+  std::vector<std::string> endpoints;
+  for (size_t index = generator_index; index < nodes.size(); index += plan.generators_per_site) {
+    endpoints.push_back(config.nodes[nodes[index]].client.advertised.to_string());
+  }
+  if (endpoints.empty()) return {};
+  const AdminClient admin(endpoints, config.tls_directory);
+  std::vector<NodeMeter> meters(endpoints.size());
+  plan.run_periodically(plan.get_measured_interval(), kSampleInterval, [&](Duration) {
+    const ClusterStatus status = admin.collect_status(kSampleInterval);
+    for (size_t index = 0; index < meters.size(); ++index)
+      meters[index].add_sample(config, status.nodes[index]);
+  });
+  ServerUsage usage;
+  for (const NodeMeter& meter : meters) usage.merge(meter.get_usage());
+  return usage;
+}
+
+void track_leaders(const ClusterConfig& config, const RunPlan& plan, SiteId site, FloorTable& floors) {
+  const Topology topology = config.make_topology();
+  const std::vector<NodeId> failed_nodes = find_failed_nodes(plan.fault, topology);
+  if (failed_nodes.empty()) return;
+  const AdminClient admin({config.get_client_endpoints(site).at(0)}, config.tls_directory);
+  const Interval fault_interval = plan.get_fault_interval();
+  std::vector<NodeId> leaders;
+  for (const Topology::Shard& shard : topology.shards) leaders.push_back(shard.replicas[0]);
+  const auto update_floors = [&](Duration time) {
+    for (ShardId shard = 0; shard < leaders.size(); ++shard) {
+      floors.set_leader(shard, leaders[shard],
+                        fault_interval.contains(time) ? failed_nodes : std::vector<NodeId>());
+    }
+  };
+  plan.run_periodically({fault_interval.start, plan.get_measured_interval().end}, kLeaderPollInterval,
+                        [&](Duration time) {
+                          update_floors(time);
+                          const NodeReport report = admin.collect_status(kLeaderPollInterval).nodes.at(0);
+                          if (!report.status) return;
+                          for (const v1::ShardView& view : report.status->shards()) {
+                            if (!view.leader().empty())
+                              leaders.at(view.shard()) = config.get_node_id(view.leader());
+                          }
+                          update_floors(time);
+                        });
+}
+
+}  // namespace tideline::bench

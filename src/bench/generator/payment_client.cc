@@ -1,0 +1,208 @@
+#include "bench/generator/payment_client.h"
+
+#include <absl/strings/escaping.h>
+#include <fmt/format.h>
+
+namespace tideline::bench {
+namespace {
+
+using client::Outcome;
+
+constexpr size_t kMaxPendingRequests = 200'000;
+constexpr auto kRequestTimeout = std::chrono::seconds(20);
+constexpr auto kResolutionTimeout = std::chrono::seconds(60);
+
+client::ClientOptions remove_pending_limits(client::ClientOptions options) {
+  // send_request enforces kMaxPendingRequests itself, because an open-loop client must not block.
+  options.max_pending_requests = 10 * kMaxPendingRequests;
+  options.max_pending_bytes = size_t{8} << 30;
+  options.timeout = kRequestTimeout;
+  return options;
+}
+
+bool is_confirmed(const client::Result& result) {
+  return result.outcome == Outcome::kCommitted || result.outcome == Outcome::kRejected;
+}
+
+void add_counts(client::RequestCounts& total, const client::RequestCounts& counts) {
+  total.send_count += counts.send_count;
+  total.abort_count += counts.abort_count;
+  total.refusal_count += counts.refusal_count;
+  total.rollback_count += counts.rollback_count;
+  total.attempt_count = counts.attempt_count;
+}
+
+Ending get_ending(const PaymentClient::Request& request, const client::Result& result) {
+  if (result.is_committed() && request.has_funds) return Ending::kCommitted;
+  if (is_confirmed(result)) return Ending::kRejected;
+  const client::RequestCounts& counts = request.observation.counts;
+  const bool may_have_effect = result.outcome == Outcome::kUnknown && counts.abort_count < counts.send_count;
+  return may_have_effect ? Ending::kUnknown : Ending::kAbandoned;
+}
+
+}  // namespace
+
+PaymentClient::PaymentClient(const RunPlan& plan, const Workload& workload, const AccountSpace& accounts,
+                             const FloorTable& floors, Recorder& recorder, client::ClientOptions options)
+    : workload_(workload),
+      accounts_(accounts),
+      floors_(floors),
+      recorder_(recorder),
+      run_id_(plan.get_run_id()),
+      start_time_(plan.get_start_time()),
+      encoder_(workload, accounts, run_id_),
+      sample_(plan, accounts),
+      client_(remove_pending_limits(std::move(options))) {}
+
+void PaymentClient::check_connection(AccountId account) {
+  const PartitionName partition = accounts_.get_partition(account);
+  const client::Result result = client_.execute(client::Transaction().get(partition, kBalanceItems[0]));
+  if (!result.is_committed()) throw std::runtime_error("the first read failed: " + result.to_string());
+  if (!decode_balance(workload_, result.get_value(0))) {
+    throw std::runtime_error(
+        fmt::format("account {} is not loaded for workload {}", std::string_view(partition), workload_.name));
+  }
+}
+
+void PaymentClient::send_request(RequestPointer request) {
+  if (pending_.get_count() >= kMaxPendingRequests) {
+    request->observation.ending = Ending::kDropped;
+    request->observation.end_time = request->observation.arrival_time;
+    recorder_.record(request->payment, request->observation);
+    return;
+  }
+  request->observation.floor = floors_.get_floor(request->payment.shards);
+  submit_request(std::move(request), arrival_transaction_);
+}
+
+void PaymentClient::submit_request(RequestPointer owned_request, client::Transaction& transaction) {
+  // Callbacks that capture only two pointers need no allocation. on_final takes the ownership back.
+  Request* request = owned_request.release();
+  client::Callbacks callbacks;
+  callbacks.on_provisional = [this, request](const client::Result&) {
+    request->observation.provisional_time =
+        std::min(request->observation.provisional_time, get_elapsed_time());
+  };
+  callbacks.on_final = [this, request](const client::Result& result) {
+    handle_final_result(RequestPointer(request), result);
+    pending_.decrement();
+  };
+  pending_.increment();
+  if (request->payment.kind == PaymentKind::kInteractive) {
+    const auto body = [this, request](client::InteractiveTransaction& attempt) {
+      return encoder_.run_interactive_body(request->payment, attempt, request->has_funds);
+    };
+    client_.transact_async(body, std::move(callbacks));
+    return;
+  }
+  encoder_.build_transaction(request->payment, transaction);
+  client_.submit(
+      transaction, std::move(callbacks),
+      {.request_id = request->payment.get_request_id(), .allow_resend = !request->stops_on_refusal});
+}
+
+void PaymentClient::handle_final_result(RequestPointer request, const client::Result& result) {
+  const Payment& payment = request->payment;
+  Observation& observation = request->observation;
+  add_counts(observation.counts, result.counts);
+  if (result.outcome == Outcome::kInvalid || result.outcome == Outcome::kIdConflict) {
+    report_error(payment, result.to_string());
+  } else if (request->stops_on_refusal && !is_confirmed(result) && result.counts.refusal_count == 0) {
+    request->stops_on_refusal = false;
+    submit_request(std::move(request), callback_transaction_);
+    return;
+  }
+  observation.end_time = get_elapsed_time();
+  observation.ending = get_ending(*request, result);
+  if (result.outcome == Outcome::kRejected && result.failed_operation == 0) {
+    // The payer's shard rejects alone.
+    observation.floor = floors_.get_floor({payment.shards.data(), 1});
+  } else {
+    observation.floor = std::max(observation.floor, floors_.get_floor(payment.shards));
+  }
+  recorder_.record(payment, observation);
+
+  if (is_confirmed(result)) {
+    record_confirmed_result(*request, result);
+    if (payment.is_resent) resend_confirmed_payment(payment, result);
+  } else if (observation.ending == Ending::kUnknown && !payment.legs.empty() && request->has_funds) {
+    request->generated_id = result.request_id;
+    unknown_requests_.push_back(std::move(request));
+  }
+}
+
+void PaymentClient::record_confirmed_result(const Request& request, const client::Result& result) {
+  const Payment& payment = request.payment;
+  if (result.is_committed()) {
+    check_reads(payment, result);
+  } else if (result.reject_reason != client::RejectReason::kBelowMin || result.failed_operation != 0) {
+    report_error(payment, "only the debit may fail, but the result is " + result.to_string());
+  }
+  if (!payment.legs.empty() && request.has_funds) ledger_.record(payment, result, sample_, run_id_);
+}
+
+void PaymentClient::check_reads(const Payment& payment, const client::Result& result) {
+  if (payment.kind == PaymentKind::kStatement) {
+    if (result.reads.size() != 1 || result.reads[0].rows.size() > kStatementEntryCount) {
+      report_error(payment, "the statement is missing or exceeds its limit");
+    }
+  } else if (payment.kind == PaymentKind::kRead || payment.reads_payee_balance) {
+    if (result.reads.size() != 1 || decode_balance(workload_, result.reads[0].value).value_or(-1) < 0) {
+      report_error(payment, "the balance that it read is missing or negative");
+    }
+  }
+}
+
+void PaymentClient::resend_confirmed_payment(const Payment& payment, const client::Result& first_result) {
+  auto check_result = [this, payment, outcome = first_result.outcome,
+                       stamp = first_result.stamp](const client::Result& result) {
+    const bool is_same = result.outcome == outcome && result.stamp == stamp && result.is_duplicate;
+    if (result.outcome != Outcome::kUnknown && !is_same) {
+      report_error(payment, "its resend did not return the stored outcome, but " + result.to_string());
+    }
+    pending_.decrement();
+  };
+  pending_.increment();
+  encoder_.build_transaction(payment, callback_transaction_);
+  client_.submit(callback_transaction_, {.on_final = std::move(check_result)},
+                 {.request_id = payment.get_request_id()});
+}
+
+void PaymentClient::resolve_outcome(const Request& request) {
+  const bool is_interactive = request.payment.kind == PaymentKind::kInteractive;
+  const auto record_outcome = [this, &request, is_interactive](const client::Result& result) {
+    // An interactive commit that is rejected or not stored counts as having had no effect. If it commits
+    // after all, the audit fails.
+    if (result.is_committed() || (!is_interactive && is_confirmed(result))) {
+      record_confirmed_result(request, result);
+    } else if (!is_interactive) {
+      report_error(request.payment, "its outcome could not be resolved: " + result.to_string());
+    }
+    pending_.decrement();
+  };
+  pending_.increment();
+  if (is_interactive) {
+    client_.submit_look_up(accounts_.get_partition(request.payment.account), request.generated_id,
+                           {.on_final = record_outcome}, {.timeout = kResolutionTimeout});
+    return;
+  }
+  encoder_.build_transaction(request.payment, arrival_transaction_);
+  client_.submit(arrival_transaction_, {.on_final = record_outcome},
+                 {.request_id = request.payment.get_request_id(), .timeout = kResolutionTimeout});
+}
+
+Ledger PaymentClient::finish_requests() {
+  pending_.wait_until_zero();
+  for (const RequestPointer& request : unknown_requests_) resolve_outcome(*request);
+  pending_.wait_until_zero();
+  return std::move(ledger_);
+}
+
+void PaymentClient::report_error(const Payment& payment, std::string_view problem) {
+  ledger_.errors.add(fmt::format("{} of {} with request id \"{}\": {}",
+                                 workload_.classes[payment.class_index].name,
+                                 std::string_view(accounts_.get_partition(payment.account)),
+                                 absl::BytesToHexString(std::string(payment.get_request_id())), problem));
+}
+
+}  // namespace tideline::bench

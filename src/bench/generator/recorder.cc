@@ -1,0 +1,144 @@
+#include "bench/generator/recorder.h"
+
+#include <algorithm>
+#include <utility>
+
+namespace tideline::bench {
+namespace {
+
+uint64_t& select_count(Counts& counts, const Payment& payment, Ending ending) {
+  switch (ending) {
+    case Ending::kCommitted:
+      return payment.legs.empty() ? counts.reads : counts.commits;
+    case Ending::kRejected:
+      return counts.rejections;
+    case Ending::kAbandoned:
+      return counts.abandoned;
+    case Ending::kDropped:
+      return counts.dropped;
+    case Ending::kUnknown:
+      break;
+  }
+  return counts.unknown_outcomes;
+}
+
+void add_counts(Counts& counts, const Payment& payment, const Observation& observation, bool is_confirmed) {
+  const client::RequestCounts& request = observation.counts;
+  ++counts.arrivals;
+  ++select_count(counts, payment, observation.ending);
+  counts.resends += is_confirmed && payment.is_resent ? 1 : 0;
+  counts.retries += std::max({request.send_count, request.attempt_count, 1U}) - 1;
+  counts.aborts += request.abort_count - request.refusal_count;
+  counts.refusals += request.refusal_count;
+  counts.revoked_provisionals += request.rollback_count;
+}
+
+}  // namespace
+
+Recorder::Recorder(const RunPlan& plan, size_t class_count, const AccountSpace& accounts, SiteId site)
+    : accounts_(accounts),
+      site_(site),
+      measured_interval_(plan.get_measured_interval()),
+      fault_interval_(plan.get_fault_interval()),
+      is_site_lost_(plan.fault.kind == FaultKind::kSiteLoss && plan.fault.site == site),
+      is_shard_faulty_(accounts.get_topology().shards.size()) {
+  for (const ShardId shard : find_faulty_shards(plan.fault, accounts.get_topology())) {
+    is_shard_faulty_[shard] = true;
+  }
+  const size_t site_count = accounts.get_site_count();
+  const Duration length = measured_interval_.end - measured_interval_.start;
+  measurements_.classes.resize(class_count);
+  measurements_.routes.resize(site_count * (site_count + 1));
+  measurements_.buckets.resize((length + kBucketLength - Duration(1)) / kBucketLength);
+  if (plan.fault.kind != FaultKind::kNone) measurements_.recoveries.resize(is_shard_faulty_.size());
+}
+
+size_t Recorder::find_route(const Payment& payment) const {
+  const bool is_single_shard =
+      std::ranges::count(payment.shards, payment.shards[0]) == std::ssize(payment.shards);
+  if (is_single_shard) return get_route_index(accounts_.get_site_count(), site_, std::nullopt);
+  return get_route_index(accounts_.get_site_count(), site_, accounts_.get_site(payment.legs[1].account));
+}
+
+bool Recorder::is_faulty(const Payment& payment) const {
+  return is_site_lost_ ||
+         std::ranges::any_of(payment.shards, [&](ShardId shard) { return is_shard_faulty_[shard]; });
+}
+
+TimeBucket& Recorder::get_bucket(Duration time) {
+  return measurements_.buckets[(time - measured_interval_.start) / kBucketLength];
+}
+
+void Recorder::record_confirmation(const Payment& payment, const Observation& observation) {
+  ++progress_.confirmed_count;
+  if (measured_interval_.contains(observation.end_time)) ++get_bucket(observation.end_time).confirmed_count;
+  if (fault_interval_.contains(observation.end_time)) ++measurements_.confirmed_during_fault;
+
+  // A rejection may have reached only the first of its shards.
+  if (measurements_.recoveries.empty() || observation.ending != Ending::kCommitted) return;
+  if (observation.arrival_time < fault_interval_.start) return;
+  const size_t step =
+      std::min<size_t>((observation.arrival_time - fault_interval_.start) / ShardRecovery::kStep,
+                       ShardRecovery::kStepCount - 1);
+  for (const ShardId shard : payment.shards) {
+    int64_t& first_commit_us = measurements_.recoveries[shard].first_commit_us[step];
+    first_commit_us = std::min(first_commit_us, (observation.end_time - fault_interval_.start).count());
+  }
+}
+
+void Recorder::record_excess(const Payment& payment, const Observation& observation, Duration excess) {
+  const auto record_in = [&](ExcessStatistics& statistics) {
+    statistics.excess.record(excess);
+    statistics.rollback_count += observation.counts.rollback_count;
+  };
+  TimeBucket& bucket = get_bucket(observation.arrival_time);
+  if (is_faulty(payment)) {
+    record_in(bucket.faulty);
+    return;
+  }
+  record_in(bucket.others);
+  if (observation.end_time < fault_interval_.start) {
+    record_in(measurements_.others_before_fault);
+  } else if (observation.arrival_time < fault_interval_.end) {
+    record_in(measurements_.others_during_fault);
+  }
+}
+
+void Recorder::record(const Payment& payment, const Observation& observation) {
+  const bool is_confirmed =
+      observation.ending == Ending::kCommitted || observation.ending == Ending::kRejected;
+  Duration provisional = Histogram::kInfinite;
+  Duration confirmation = Histogram::kInfinite;
+  Duration excess = Histogram::kInfinite;
+  if (is_confirmed) {
+    provisional = std::min(observation.provisional_time, observation.end_time) - observation.arrival_time;
+    confirmation = observation.end_time - observation.arrival_time;
+    excess = confirmation - observation.floor;
+  }
+
+  const std::lock_guard lock(mutex_);
+  progress_.provisional.record(provisional);
+  progress_.excess.record(excess);
+  if (is_confirmed) record_confirmation(payment, observation);
+  if (!measured_interval_.contains(observation.arrival_time)) return;
+  for (GroupStatistics* group :
+       {&measurements_.classes[payment.class_index], &measurements_.routes[find_route(payment)]}) {
+    add_counts(group->counts, payment, observation, is_confirmed);
+    group->provisional.record(provisional);
+    group->confirmation.record(confirmation);
+    group->excess.record(excess);
+  }
+  record_excess(payment, observation, excess);
+}
+
+Progress Recorder::take_progress() {
+  const std::lock_guard lock(mutex_);
+  return std::exchange(progress_, {});
+}
+
+Measurements Recorder::take_measurements() {
+  const std::lock_guard lock(mutex_);
+  return std::move(measurements_);
+}
+
+}  // namespace tideline::bench

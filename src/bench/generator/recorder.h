@@ -1,0 +1,65 @@
+// Turns the finished transactions of one generator into Measurements.
+#pragma once
+
+#include <mutex>
+
+#include "bench/generator/measurements.h"
+#include "bench/run_plan.h"
+#include "bench/workload/payment.h"
+#include "tideline/result.h"
+
+namespace tideline::bench {
+
+enum class Ending : uint8_t {
+  kCommitted,
+  kRejected,
+  // Every send was aborted or refused, and the client gave up.
+  kAbandoned,
+  kUnknown,
+  // The client library had too many unfinished requests to take it.
+  kDropped,
+};
+
+// The life of one arrival. Times count from the start of the run.
+struct Observation {
+  Duration arrival_time{0};
+  // The first provisional answer, if any.
+  Duration provisional_time = Duration::max();
+  Duration end_time{0};
+  Duration floor{0};
+  Ending ending = Ending::kUnknown;
+  client::RequestCounts counts;
+};
+
+// Thread-safe.
+class Recorder {
+ public:
+  // `accounts` must outlive this object.
+  Recorder(const RunPlan& plan, size_t class_count, const AccountSpace& accounts, SiteId site);
+
+  void record(const Payment& payment, const Observation& observation);
+  // Returns what has ended since the last call.
+  Progress take_progress();
+  Measurements take_measurements();
+
+ private:
+  size_t find_route(const Payment& payment) const;
+  bool is_faulty(const Payment& payment) const;
+  TimeBucket& get_bucket(Duration time);
+  void record_confirmation(const Payment& payment, const Observation& observation);
+  void record_excess(const Payment& payment, const Observation& observation, Duration excess);
+
+  const AccountSpace& accounts_;
+  SiteId site_;
+  Interval measured_interval_;
+  Interval fault_interval_;
+  bool is_site_lost_;
+  // Indexed by ShardId.
+  std::vector<bool> is_shard_faulty_;
+
+  std::mutex mutex_;
+  Measurements measurements_;
+  Progress progress_;
+};
+
+}  // namespace tideline::bench

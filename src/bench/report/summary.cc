@@ -1,0 +1,225 @@
+#include "bench/report/summary.h"
+
+#include <fmt/format.h>
+
+#include <cmath>
+
+namespace tideline::bench {
+namespace {
+
+constexpr int kFormatVersion = 1;
+constexpr double kInfinity = std::numeric_limits<double>::infinity();
+constexpr double kNoData = std::numeric_limits<double>::quiet_NaN();
+
+Json make_ratio(double dividend, uint64_t divisor) {
+  return make_figure(divisor == 0 ? kNoData : dividend / static_cast<double>(divisor));
+}
+
+Json summarize_histogram(const Histogram& histogram) {
+  return {{"p50", make_figure(histogram.get_quantile_ms(0.5))},
+          {"p99", make_figure(histogram.get_quantile_ms(0.99))},
+          {"p999", make_figure(histogram.get_quantile_ms(0.999))}};
+}
+
+Json summarize_group(const GroupStatistics& group) {
+  Json counts;
+#define TIDELINE_STORE_COUNT(name) counts[#name] = group.counts.name;
+  TIDELINE_BENCH_COUNTS(TIDELINE_STORE_COUNT)
+#undef TIDELINE_STORE_COUNT
+  return {{"provisional_ms", summarize_histogram(group.provisional)},
+          {"confirmation_ms", summarize_histogram(group.confirmation)},
+          {"excess_ms", summarize_histogram(group.excess)},
+          {"counts", counts}};
+}
+
+Json summarize_classes(const Workload& workload, const Measurements& measurements) {
+  Json classes = Json::object();
+  for (size_t index = 0; index < workload.classes.size(); ++index) {
+    classes[workload.classes[index].name] = summarize_group(measurements.classes.at(index));
+  }
+  return classes;
+}
+
+Json summarize_routes(const std::vector<SiteConfig>& sites, const Measurements& measurements) {
+  Json routes = Json::object();
+  for (size_t site = 0; site < sites.size(); ++site) {
+    const auto add_route = [&](std::optional<size_t> payee_site, const std::string& suffix) {
+      const GroupStatistics& group = measurements.routes.at(get_route_index(sites.size(), site, payee_site));
+      if (group.counts.arrivals > 0) routes[sites[site].name + suffix] = summarize_group(group);
+    };
+    add_route(std::nullopt, ", one shard");
+    for (size_t payee_site = 0; payee_site < sites.size(); ++payee_site) {
+      add_route(payee_site, " to " + sites[payee_site].name);
+    }
+  }
+  return routes;
+}
+
+Json summarize_time_series(const RunOutcome& outcome) {
+  Json series = Json::array();
+  Duration start{0};
+  for (const TimeBucket& bucket : outcome.measurements.buckets) {
+    const ExcessStatistics all = bucket.get_all();
+    const Duration length =
+        std::min(kBucketLength, std::chrono::milliseconds(outcome.plan.duration_ms) - start);
+    series.push_back({{"time_s", to_seconds(start)},
+                      {"confirmed_per_second",
+                       make_figure(static_cast<double>(bucket.confirmed_count) / to_seconds(length))},
+                      {"excess_p50_ms", make_figure(all.excess.get_quantile_ms(0.5))},
+                      {"excess_p99_ms", make_figure(all.excess.get_quantile_ms(0.99))},
+                      {"others_excess_p50_ms", make_figure(bucket.others.excess.get_quantile_ms(0.5))},
+                      {"others_excess_p99_ms", make_figure(bucket.others.excess.get_quantile_ms(0.99))},
+                      {"rollback_count", all.rollback_count},
+                      {"others_rollback_count", bucket.others.rollback_count}});
+    start += kBucketLength;
+  }
+  return series;
+}
+
+Json summarize_resources(const RunOutcome& outcome, uint64_t confirmed_count) {
+  const Measurements& measurements = outcome.measurements;
+  const ServerUsage& servers = measurements.servers;
+  const std::optional<LocalUsage>& local = outcome.local_usage;
+  const auto divide = [&](uint64_t amount) {
+    return make_ratio(static_cast<double>(amount), confirmed_count);
+  };
+  const auto if_sampled = [&](const Json& figure) { return servers.node_count > 0 ? figure : Json(); };
+  const bool has_written_bytes = local && local->written_bytes;
+  return {
+      {"cpu_us_per_transaction",
+       {{"servers", if_sampled(divide(servers.cpu_us))},
+        {"emulator", local ? divide(local->emulator_cpu_time.count()) : Json()},
+        {"clients", divide(measurements.client_cpu_us)}}},
+      {"peak_memory_bytes",
+       {{"servers", if_sampled(servers.peak_memory_bytes)},
+        {"emulator", local ? Json(local->emulator_peak_memory_bytes) : Json()},
+        {"clients", measurements.client_peak_memory_bytes}}},
+      {"busiest_node_cores", if_sampled(make_ratio(static_cast<double>(servers.busiest_node_cpu_us) / 1000,
+                                                   outcome.plan.duration_ms))},
+      {"bytes_written", has_written_bytes ? Json(*local->written_bytes) : Json()},
+      {"bytes_written_per_transaction", has_written_bytes ? divide(*local->written_bytes) : Json()},
+      {"wan_bytes", if_sampled(servers.wan_bytes)},
+      {"wan_bytes_per_transaction", if_sampled(divide(servers.wan_bytes))},
+      {"election_count", if_sampled(servers.election_count)},
+      {"sampled_node_count", servers.node_count}};
+}
+
+// Returns the time until the last affected shard committed a transaction that arrived during the fault.
+double compute_recovery_ms(const RunOutcome& outcome, const std::vector<ShardId>& faulty_shards) {
+  const size_t first_step =
+      std::min<size_t>(outcome.injection_delay / ShardRecovery::kStep + 1, ShardRecovery::kStepCount - 1);
+  int64_t recovery_us = 0;
+  for (ShardId shard = 0; shard < outcome.measurements.recoveries.size(); ++shard) {
+    if (!faulty_shards.empty() && std::ranges::count(faulty_shards, shard) == 0) continue;
+    const std::span<const int64_t> commits = outcome.measurements.recoveries[shard].first_commit_us;
+    recovery_us = std::max(recovery_us, std::ranges::min(commits.subspan(first_step)));
+  }
+  return recovery_us == ShardRecovery::kNever ? kInfinity : static_cast<double>(recovery_us) / 1000;
+}
+
+// Returns the time from the fault's end to the end of the last bucket with an abnormal p99 excess.
+double compute_normal_latency_ms(const Measurements& measurements, Duration fault_end) {
+  const double max_excess_ms =
+      std::fmax(kMaxExcessMs, 2 * measurements.others_before_fault.excess.get_quantile_ms(0.99));
+  for (size_t count = measurements.buckets.size(); count > 0; --count) {
+    const Duration bucket_end = kBucketLength * count;
+    if (bucket_end <= fault_end) break;
+    if (measurements.buckets[count - 1].get_all().excess.get_quantile_ms(0.99) > max_excess_ms) {
+      return count == measurements.buckets.size() ? kInfinity : to_seconds(bucket_end - fault_end) * 1000;
+    }
+  }
+  return 0;
+}
+
+Json summarize_fault(const ClusterConfig& config, const RunOutcome& outcome) {
+  const Measurements& measurements = outcome.measurements;
+  const Interval interval = outcome.plan.get_fault_interval();
+  const Duration warm_up = outcome.plan.get_measured_interval().start;
+  const std::vector<ShardId> faulty_shards = find_faulty_shards(outcome.plan.fault, config.make_topology());
+  uint64_t others_rollback_count = 0;
+  for (const TimeBucket& bucket : measurements.buckets) others_rollback_count += bucket.others.rollback_count;
+  const double confirmed_per_second =
+      static_cast<double>(measurements.confirmed_during_fault) / to_seconds(interval.end - interval.start);
+  return {{"fault",
+           {{"name", get_fault_name(outcome.plan.fault.kind)},
+            {"start_s", to_seconds(interval.start - warm_up)},
+            {"end_s", to_seconds(interval.end - warm_up)},
+            {"shards", faulty_shards},
+            {"confirmed_per_second", make_figure(confirmed_per_second)}}},
+          {"recovery_ms", make_figure(compute_recovery_ms(outcome, faulty_shards))},
+          {"normal_latency_after_ms",
+           make_figure(compute_normal_latency_ms(measurements, interval.end - warm_up))},
+          {"rollback_count", measurements.get_total().counts.revoked_provisionals},
+          {"others",
+           {{"excess_ms", summarize_histogram(measurements.others_during_fault.excess)},
+            {"excess_before_fault_ms", summarize_histogram(measurements.others_before_fault.excess)},
+            {"rollback_count", others_rollback_count}}}};
+}
+
+Json summarize_parameters(const ClusterConfig& config, const RunPlan& plan) {
+  Json cluster = {{"nodes", config.nodes.size()},
+                  {"shards", config.shard_count},
+                  {"tls", !config.tls_directory.empty()},
+                  {"leader_site", config.leader_site ? Json(config.sites[*config.leader_site].name) : Json()},
+                  {"disabled_rules", Json::array()}};
+  for (const auto& [name, mode] : get_dependency_mode_names()) {
+    if (mode == config.protocol.dependency_mode) cluster["dependency_mode"] = name;
+  }
+  for (const auto& [name, rule] : get_scheduling_rule_names()) {
+    if (!(config.protocol.scheduling.*rule)) cluster["disabled_rules"].push_back(name);
+  }
+  return {{"format_version", kFormatVersion},
+          {"workload", plan.workload_name},
+          {"rate", plan.rate},
+          {"duration_s", plan.duration_ms / 1000.0},
+          {"warm_up_s", plan.warm_up_ms / 1000.0},
+          {"accounts", plan.account_count},
+          {"seed", plan.seed},
+          {"request_ids", plan.has_random_request_ids ? "random" : "uuidv7"},
+          {"generators_per_site", plan.generators_per_site},
+          {"cluster", cluster}};
+}
+
+Json summarize_audit(const RunOutcome& outcome) {
+  const AuditReport& audit = outcome.audit;
+  return {{"accounts", audit.account_count},    {"expected_total", audit.expected_total},
+          {"actual_total", audit.actual_total}, {"history_entries", audit.entry_count},
+          {"request_ids", audit.request_count}, {"seconds", make_figure(outcome.audit_seconds)},
+          {"error_count", audit.errors.count},  {"errors", audit.errors.messages}};
+}
+
+}  // namespace
+
+Json summarize_run(const ClusterConfig& config, const RunOutcome& outcome) {
+  Json summary = summarize_parameters(config, outcome.plan);
+  summary["audit_passed"] = outcome.audit.has_passed();
+  summary["audit"] = summarize_audit(outcome);
+  if (!outcome.audit.has_passed()) return summary;
+
+  const Measurements& measurements = outcome.measurements;
+  uint64_t confirmed_count = 0;
+  for (const TimeBucket& bucket : measurements.buckets) confirmed_count += bucket.confirmed_count;
+  summary["load_s"] = make_figure(outcome.load_seconds.value_or(kNoData));
+  summary["confirmed_per_second"] =
+      make_ratio(static_cast<double>(confirmed_count) * 1000, outcome.plan.duration_ms);
+  summary.update(summarize_group(measurements.get_total()));
+  if (outcome.plan.fault.kind != FaultKind::kNone) summary.update(summarize_fault(config, outcome));
+  summary.update(summarize_resources(outcome, confirmed_count));
+  summary["classes"] = summarize_classes(outcome.plan.make_workload(), measurements);
+  summary["routes"] = summarize_routes(config.sites, measurements);
+  summary["time_series"] = summarize_time_series(outcome);
+  return summary;
+}
+
+Json make_figure(double value) {
+  if (std::isnan(value)) return nullptr;
+  if (std::isinf(value)) return "infinite";
+  return std::round(value * 1000) / 1000;
+}
+
+double get_figure(const Json& figure) {
+  if (figure.is_null()) return kNoData;
+  return figure == "infinite" ? kInfinity : figure.get<double>();
+}
+
+}  // namespace tideline::bench

@@ -1,0 +1,67 @@
+#include "bench/workload/payment.h"
+
+#include <cstring>
+
+namespace tideline::bench {
+
+HistoryEntry make_history_entry(uint64_t run_id, const Payment& payment, const Leg& leg) {
+  const bool is_first_leg = &leg == &payment.legs.front();
+  const AccountId counterparty = payment.legs[is_first_leg && payment.legs.size() > 1 ? 1 : 0].account;
+  HistoryEntry entry{};
+  char* cursor = entry.data();
+  const auto append_fields = [&](const auto&... fields) {
+    ((std::memcpy(cursor, &fields, sizeof(fields)), cursor += sizeof(fields)), ...);
+  };
+  append_fields(run_id, payment.request_id, leg.amount, leg.account, counterparty, payment.class_index,
+                payment.kind, leg.balance_index);
+  return entry;
+}
+
+bool is_entry_of_run(std::string_view entry, uint64_t run_id) {
+  return entry.size() >= sizeof(run_id) && std::memcmp(entry.data(), &run_id, sizeof(run_id)) == 0;
+}
+
+void PaymentEncoder::put_history_entry(const Payment& payment, const Leg& leg, std::string_view partition,
+                                       auto& transaction) const {
+  const HistoryEntry entry = make_history_entry(run_id_, payment, leg);
+  transaction.put_stamped(partition, kHistoryPrefix, {entry.data(), entry.size()});
+}
+
+void PaymentEncoder::build_transaction(const Payment& payment, client::Transaction& transaction) const {
+  transaction.clear();
+  if (payment.kind == PaymentKind::kRead) {
+    transaction.get(accounts_.get_partition(payment.account), kBalanceItems[0]);
+  } else if (payment.kind == PaymentKind::kStatement) {
+    transaction.scan(
+        accounts_.get_partition(payment.account),
+        {.start = kHistoryPrefix, .end = kHistoryEnd, .limit = kStatementEntryCount, .is_reverse = true});
+  }
+  for (const Leg& leg : payment.legs) {
+    const PartitionName partition = accounts_.get_partition(leg.account);
+    transaction.add(partition, kBalanceItems[leg.balance_index], leg.amount,
+                    leg.amount < 0 ? client::AddOptions{.min = 0} : client::AddOptions{.must_exist = true});
+    if (leg.has_history_entry) put_history_entry(payment, leg, partition, transaction);
+  }
+  if (payment.reads_payee_balance) {
+    transaction.get(accounts_.get_partition(payment.legs[1].account), kBalanceItems[0]);
+  }
+}
+
+client::BodyTask PaymentEncoder::run_interactive_body(const Payment& payment,
+                                                      client::InteractiveTransaction& transaction,
+                                                      bool& has_funds) const {
+  for (const Leg& leg : payment.legs) {
+    transaction.prefetch(accounts_.get_partition(leg.account), kBalanceItems[0]);
+  }
+  for (const Leg& leg : payment.legs) {
+    const PartitionName partition = accounts_.get_partition(leg.account);
+    const client::Value value = co_await transaction.get_async(partition, kBalanceItems[0]);
+    const int64_t balance = decode_balance(workload_, value).value() + leg.amount;
+    has_funds = balance >= 0;
+    if (!has_funds) co_return;
+    transaction.put(partition, kBalanceItems[0], encode_byte_value(workload_, leg.account, balance));
+    put_history_entry(payment, leg, partition, transaction);
+  }
+}
+
+}  // namespace tideline::bench

@@ -1,0 +1,73 @@
+// One transaction of a workload, and its translation into operations.
+#pragma once
+
+#include <absl/container/inlined_vector.h>
+
+#include <array>
+
+#include "bench/workload/account_space.h"
+#include "tideline/interactive.h"
+#include "tideline/transaction.h"
+
+namespace tideline::bench {
+
+constexpr size_t kHistoryEntryBytes = 50;
+constexpr uint32_t kStatementEntryCount = 20;
+
+// A change of one balance.
+struct Leg {
+  AccountId account = 0;
+  // An index into kBalanceItems.
+  uint8_t balance_index = 0;
+  // False for the second leg on one account, because an account gets one history entry.
+  bool has_history_entry = true;
+  int64_t amount = 0;
+};
+
+struct Payment {
+  PaymentKind kind = PaymentKind::kRead;
+  bool reads_payee_balance = false;
+  // The client sends the request again after its final answer.
+  bool is_resent = false;
+  uint32_t class_index = 0;
+  // The account of the first operation.
+  AccountId account = 0;
+  // The debit, then the payee's credit, then the fee. Empty for a read.
+  absl::InlinedVector<Leg, 3> legs;
+  // The shard of `account`, then that of each further leg.
+  absl::InlinedVector<ShardId, 3> shards;
+  std::array<char, 16> request_id{};
+
+  std::string_view get_request_id() const {
+    return {request_id.data(), legs.empty() ? 0 : request_id.size()};
+  }
+};
+
+using HistoryEntry = std::array<char, kHistoryEntryBytes>;
+
+HistoryEntry make_history_entry(uint64_t run_id, const Payment& payment, const Leg& leg);
+// Tells the entries of one run from those of other runs on the same cluster.
+bool is_entry_of_run(std::string_view entry, uint64_t run_id);
+
+class PaymentEncoder {
+ public:
+  // `workload` and `accounts` must outlive this object.
+  PaymentEncoder(const Workload& workload, const AccountSpace& accounts, uint64_t run_id)
+      : workload_(workload), accounts_(accounts), run_id_(run_id) {}
+
+  // Replaces the operations of `transaction`. `payment` is not interactive.
+  void build_transaction(const Payment& payment, client::Transaction& transaction) const;
+  // The body of an interactive payment. Without sufficient funds it writes nothing and clears `has_funds`.
+  client::BodyTask run_interactive_body(const Payment& payment, client::InteractiveTransaction& transaction,
+                                        bool& has_funds) const;
+
+ private:
+  void put_history_entry(const Payment& payment, const Leg& leg, std::string_view partition,
+                         auto& transaction) const;
+
+  const Workload& workload_;
+  const AccountSpace& accounts_;
+  uint64_t run_id_;
+};
+
+}  // namespace tideline::bench

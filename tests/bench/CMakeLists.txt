@@ -1,0 +1,3 @@
+add_component_test(bench tideline_bench)
+add_dependencies(bench_test tideline)
+target_compile_definitions(bench_test PRIVATE TIDELINE_PROGRAM="$<TARGET_FILE:tideline>")

@@ -1,0 +1,173 @@
+// Runs the tideline program as a user would.
+#include <absl/strings/str_split.h>
+#include <fmt/format.h>
+
+#include <future>
+
+#include "bench/generator/generator_process.h"
+#include "bench/report/summary.h"
+#include "bench/test_support.h"
+#include "cluster/process.h"
+#include "config/files.h"
+
+namespace tideline::bench {
+namespace {
+
+using testing::HasSubstr;
+
+constexpr char kSmallRun[] = "--accounts 2000 --rate 500 --warm-up 0.5";
+constexpr char kSmallCluster[] = "--shards 20 --round-trip-scale 0.2";
+
+struct Execution {
+  bool has_succeeded = false;
+  std::string output;
+};
+
+Execution run_program(const std::string& arguments) {
+  const MemoryFile log_file;
+  Command command{absl::StrSplit(arguments, ' '), "/", log_file.get_path()};
+  command.arguments.insert(command.arguments.begin(), TIDELINE_PROGRAM);
+  const bool has_succeeded = run_command(command);
+  return {has_succeeded, read_file(log_file.get_path())};
+}
+
+std::string run_successfully(const std::string& arguments) {
+  const Execution execution = run_program(arguments);
+  if (!execution.has_succeeded) throw std::runtime_error(arguments + "\n" + execution.output);
+  return execution.output;
+}
+
+Json run_for_json(const std::string& arguments) {
+  const MemoryFile json_file;
+  run_successfully(arguments + " --json " + json_file.get_path().string());
+  return Json::parse(read_file(json_file.get_path()));
+}
+
+std::unique_ptr<LocalCluster> start_cluster() {
+  return LocalCluster::start_temporary(
+      {.program = TIDELINE_PROGRAM, .shard_count = 10, .round_trip_scale = 0.1});
+}
+
+void expect_audited_result(const Json& summary) {
+  const Json& counts = summary.at("counts");
+  EXPECT_EQ(summary.at("audit_passed"), true);
+  EXPECT_GT(counts["commits"], 0);
+  EXPECT_GT(summary["audit"]["history_entries"], 0);
+  int ended_count = 0;
+  for (const char* name : {"commits", "rejections", "reads", "abandoned", "unknown_outcomes", "dropped"})
+    ended_count += counts[name].get<int>();
+  EXPECT_EQ(counts["arrivals"], ended_count);
+}
+
+TEST(BenchCommand, MistakesAreRefusedBeforeAClusterStarts) {
+  const std::map<std::string, std::string> mistakes = {
+      {"bench", "WORKLOAD"},
+      {"bench paymnts", "payments"},
+      {"bench payments --rate 0", "--rate"},
+      {"bench payments --duration nan", "--duration"},
+      {"bench payments --accounts 3", "at least 10"},
+      {"bench payments --skip-load", "--dir"},
+      {"bench payments --fault-merchant", "--fault"},
+      {"bench payments --fault slow-shard --fault-shard 64", "0 to 63"},
+      {"bench payments --fault site-loss --fault-site mars", "mars"},
+      {"bench transfers --fault slow-shard --fault-merchant", "has none"},
+      {"bench payments --dir absent --shards 8", "excludes"},
+      {"bench payments --json /absent/result.json", "/absent/result.json"},
+      {"bench plot /dev/null --output /dev/null", "is not a result"},
+  };
+  for (const auto& [arguments, cause] : mistakes) {
+    const Execution execution = run_program(arguments);
+    EXPECT_FALSE(execution.has_succeeded) << arguments;
+    EXPECT_THAT(execution.output, testing::AllOf(HasSubstr(cause), testing::Not(HasSubstr("Starting"))))
+        << arguments;
+  }
+}
+
+TEST(BenchCommand, EveryWorkloadPassesItsAuditOnOneCluster) {
+  const auto cluster = start_cluster();
+  const std::string options =
+      fmt::format("{} --duration 1 --seed 5 --dir {}", kSmallRun, cluster->get_directory().string());
+  EXPECT_THAT(run_program("bench payments --skip-load " + options).output, HasSubstr("is not loaded"));
+  for (const char* workload :
+       {"interactive", "payments", "payments --skip-load", "transfers --request-ids random",
+        "merchant --skip-load", "chain", "fees --generators-per-site 2", "zipf"}) {
+    SCOPED_TRACE(workload);
+    expect_audited_result(run_for_json(fmt::format("bench {} {}", workload, options)));
+  }
+}
+
+class BenchFault : public testing::TestWithParam<const char*> {};
+
+TEST_P(BenchFault, PassesItsAuditAndReportsTheFault) {
+  const Json summary = run_for_json(
+      fmt::format("bench payments {} {} --duration 5 --fault {}", kSmallRun, kSmallCluster, GetParam()));
+  expect_audited_result(summary);
+  EXPECT_EQ(summary["fault"]["name"], GetParam());
+  EXPECT_GT(get_figure(summary["recovery_ms"]), GetParam() == std::string("slow-shard") ? 1000 : 0);
+  EXPECT_GE(summary["rollback_count"], summary["others"]["rollback_count"]);
+  EXPECT_FALSE(summary["others"]["excess_ms"]["p99"].is_null());
+}
+
+INSTANTIATE_TEST_SUITE_P(AllFaults, BenchFault,
+                         testing::Values("slow-shard", "leader-crash", "leader-cutoff", "site-loss",
+                                         "packet-loss", "overload"));
+
+TEST(BenchCommand, SplitStepsAuditAndMergeSeveralRuns) {
+  const auto cluster = start_cluster();
+  const std::string directory = cluster->get_directory();
+  const std::string config = "--config " + LocalCluster::find_config_file(directory).string();
+  for (const int slice : {0, 1})
+    run_successfully(fmt::format("bench load payments --accounts 2000 --slice {}/2 {}", slice, config));
+  const auto generate_load = [&](const std::string& run_name) {
+    const double start_time = to_seconds(get_unix_time()) + 1;
+    std::vector<std::string> files;
+    std::vector<std::future<std::string>> generators;
+    for (const SiteConfig& site : cluster->get_config().sites) {
+      files.push_back(fmt::format("{}/{}-{}", directory, run_name, site.name));
+      generators.push_back(std::async(
+          std::launch::async, run_successfully,
+          fmt::format(
+              "bench generate payments {} {} --duration 1 --seed 1 --start-time {} --site {} --output {}",
+              config, kSmallRun, start_time, site.name, files.back())));
+    }
+    for (auto& generator : generators) generator.get();
+    return fmt::format("{}", fmt::join(files, " "));
+  };
+  const std::string first_files = generate_load("first");
+  expect_audited_result(run_for_json(fmt::format("bench merge {} {}", config, first_files)));
+
+  const std::string second_files = generate_load("second");
+  const Execution without_earlier = run_program(fmt::format("bench merge {} {}", config, second_files));
+  EXPECT_FALSE(without_earlier.has_succeeded);
+  EXPECT_THAT(without_earlier.output, HasSubstr("FAILED"));
+  for (const int slice : {0, 1}) {
+    run_successfully(fmt::format("bench audit {} {} --earlier {} --slice {}/2 --output {}/audit{}", config,
+                                 second_files, first_files, slice, directory, slice));
+  }
+  const std::string merge =
+      fmt::format("bench merge {} {} --audits {}/audit0", config, second_files, directory);
+  EXPECT_THAT(run_program(merge).output, HasSubstr("2 different slices"));
+  run_successfully(
+      fmt::format("{0} {1}/audit1 --json {1}/result.json --report {1}/report.html", merge, directory));
+  EXPECT_THAT(read_file(directory + "/report.html"), HasSubstr("<svg"));
+  run_successfully(fmt::format(
+      "bench plot {0}/result.json {0}/result.json --title A&B --title C --output {0}/plot.svg", directory));
+  EXPECT_THAT(read_file(directory + "/plot.svg"), HasSubstr("A&amp;B"));
+}
+
+TEST(BenchCommand, EveryOperationCommitsThroughBothCallsWithTls) {
+  const Json table =
+      run_for_json("bench operations --duration 0.01 --lanes 2 --shards 10 --round-trip-scale 0.05 --tls");
+  EXPECT_GT(table["cases"].size(), 50);
+  for (const Json& row : table["cases"]) {
+    EXPECT_EQ(row["failure_count"], 0) << row;
+    EXPECT_GT(row["confirmed_per_second"], 0) << row;
+  }
+}
+
+TEST(DemoCommand, RunsAndAudits) {
+  EXPECT_THAT(run_successfully("demo --duration 1 --rate 500"), HasSubstr("Audit        passed"));
+}
+
+}  // namespace
+}  // namespace tideline::bench

@@ -1,0 +1,171 @@
+#include "bench/capacity_search.h"
+#include "bench/generator/floor_table.h"
+#include "bench/generator/generator_process.h"
+#include "bench/generator/recorder.h"
+#include "bench/output_file.h"
+#include "bench/report/plot.h"
+#include "bench/result_file.h"
+#include "bench/test_support.h"
+#include "config/files.h"
+
+namespace tideline::bench {
+namespace {
+
+using namespace std::chrono_literals;
+
+TEST(Histogram, QuantilesAreUpperBoundsWithinItsPrecision) {
+  for (int64_t microseconds = 1; microseconds < 100'000'000; microseconds += microseconds / 7 + 1) {
+    Histogram histogram;
+    histogram.record(Duration(microseconds));
+    const double value_ms = static_cast<double>(microseconds) / 1000;
+    EXPECT_GE(histogram.get_quantile_ms(0.5), value_ms);
+    EXPECT_LT(histogram.get_quantile_ms(0.5), value_ms * 65 / 64);
+  }
+}
+
+TEST(Histogram, InfiniteValuesSurviveAMerge) {
+  Histogram finite;
+  Histogram merged;
+  EXPECT_TRUE(std::isnan(merged.get_quantile_ms(0.5)));
+  for (int count = 0; count < 98; ++count) finite.record(100us);
+  for (int count = 0; count < 2; ++count) merged.record(Histogram::kInfinite);
+  merged.merge(finite);
+  EXPECT_EQ(merged.get_quantile_ms(0.98), 0.1);
+  EXPECT_TRUE(std::isinf(merged.get_quantile_ms(0.99)));
+}
+
+TEST(FloorTable, FollowsTheLeaderAndTheLiveFollowers) {
+  const ClusterConfig config = make_test_config();
+  const AccountSpace accounts(config, 1000);
+  const ShardId home = accounts.find_shard(accounts.get_ordinary(kVirginia, 0));
+  const ShardId remote = accounts.find_shard(accounts.get_ordinary(kTokyo, 0));
+  const NodeId virginia = config.get_site_nodes(kVirginia)[0];
+  FloorTable floors(config, kVirginia);
+  EXPECT_EQ(floors.get_floor(std::array{home}), 70ms);
+  // virginia, tokyo, oregon, virginia: (150 + 100 + 70) / 2.
+  EXPECT_EQ(floors.get_floor(std::array{home, remote}), 160ms);
+  floors.set_leader(home, virginia, config.get_site_nodes(kOregon));
+  EXPECT_EQ(floors.get_floor(std::array{home}), 90ms);
+  // virginia, oregon, frankfurt, virginia: (70 + 145 + 90) / 2.
+  floors.set_leader(home, config.get_site_nodes(kOregon)[0], std::array{virginia});
+  EXPECT_EQ(floors.get_floor(std::array{home}), 152500us);
+}
+
+// A run of 25 s in which shard 0 is faulty from 5 s to 15 s.
+class FaultSummary : public testing::Test {
+ protected:
+  static RunPlan make_plan() {
+    RunPlan plan = make_test_plan("transfers");
+    plan.fault.kind = FaultKind::kLeaderCrash;
+    plan.duration_ms = get_default_duration_ms(plan.fault);
+    return plan;
+  }
+
+  void record_read(ShardId shard, Duration arrival_time, Duration latency, uint32_t rollback_count = 0,
+                   Ending ending = Ending::kCommitted) {
+    recorder.record({.shards = {shard}}, {.arrival_time = arrival_time,
+                                          .end_time = arrival_time + latency,
+                                          .floor = 70ms,
+                                          .ending = ending,
+                                          .counts = {.rollback_count = rollback_count}});
+  }
+
+  Json summarize() {
+    return summarize_run(
+        config, {.plan = plan, .measurements = recorder.take_measurements(), .injection_delay = 15ms});
+  }
+
+  ClusterConfig config = make_test_config();
+  RunPlan plan = make_plan();
+  AccountSpace accounts{config, 1000};
+  Recorder recorder{plan, 1, accounts, kVirginia};
+};
+
+TEST_F(FaultSummary, SeparatesTheOthersAndTimesTheRecovery) {
+  record_read(1, 1s, 72ms);
+  record_read(1, 4990ms, 80ms, /*rollback_count=*/1);
+  // This one arrived before the fault was in force.
+  record_read(0, 5010ms, 70ms);
+  record_read(0, 5100ms, 800ms, /*rollback_count=*/2);
+  record_read(0, 16'100ms, 500ms);
+  record_read(0, 20s, 71ms);
+  const Json summary = summarize();
+  EXPECT_EQ(summary["recovery_ms"], 900);
+  EXPECT_EQ(summary["normal_latency_after_ms"], 1250);
+  EXPECT_EQ(summary["rollback_count"], 3);
+  EXPECT_EQ(summary["others"]["rollback_count"], 1);
+  EXPECT_NEAR(summary["others"]["excess_before_fault_ms"]["p99"], 2, 0.1);
+  EXPECT_NEAR(summary["others"]["excess_ms"]["p99"], 10, 0.2);
+  EXPECT_EQ(summary["confirmed_per_second"], 6.0 / 25);
+}
+
+TEST_F(FaultSummary, UnconfirmedArrivalsHaveInfiniteLatency) {
+  record_read(0, 24'900ms, 1ms, 0, Ending::kUnknown);
+  const Json summary = summarize();
+  EXPECT_EQ(summary["excess_ms"]["p50"], "infinite");
+  EXPECT_EQ(summary["recovery_ms"], "infinite");
+  EXPECT_EQ(summary["normal_latency_after_ms"], "infinite");
+  EXPECT_EQ(summary["counts"]["unknown_outcomes"], 1);
+  EXPECT_EQ(summary["confirmed_per_second"], 0);
+}
+
+TEST_F(FaultSummary, TheReportEscapesTheWorkloadName) {
+  plan.workload_name = "<script>&";
+  record_read(1, 1s, 72ms);
+  const std::string page = format_html_report(summarize());
+  EXPECT_THAT(page, testing::HasSubstr("&lt;script&gt;&amp;"));
+  EXPECT_THAT(page, testing::Not(testing::HasSubstr("<script>")));
+  EXPECT_THAT(page, testing::HasSubstr("p99 of the others"));
+}
+
+TEST(Summary, AFailedAuditLeavesNoFigures) {
+  RunOutcome outcome{.plan = make_test_plan("payments")};
+  outcome.audit.errors.add("wrong balance");
+  const Json summary = summarize_run(make_test_config(), outcome);
+  EXPECT_EQ(summary["audit_passed"], false);
+  EXPECT_FALSE(summary.contains("confirmed_per_second"));
+  EXPECT_THAT(format_html_report(summary), testing::HasSubstr("wrong balance"));
+}
+
+Json search_with_limit(uint32_t first_rate, uint32_t max_rate) {
+  return find_capacity(first_rate, [&](uint32_t rate) -> Json {
+    return {{"audit_passed", true},
+            {"confirmed_per_second", rate},
+            {"excess_ms", {{"p99", rate <= max_rate ? Json(25) : Json("infinite")}}}};
+  });
+}
+
+TEST(CapacitySearch, ConvergesFromBothSides) {
+  for (const uint32_t first_rate : {1000, 5'000'000}) {
+    EXPECT_THAT(search_with_limit(first_rate, 300'000)["capacity"].get<int>(),
+                testing::AllOf(testing::Le(300'000), testing::Gt(283'000)));
+  }
+  EXPECT_EQ(search_with_limit(1000, 0)["capacity"], 0);
+  EXPECT_FALSE(find_capacity(1000, [](uint32_t) {
+                 return Json{{"audit_passed", false}};
+               }).contains("capacity"));
+}
+
+TEST(ResultFile, IncompleteAndDamagedSetsAreRefused) {
+  const std::array<MemoryFile, 2> memory_files;
+  const FileList files = {memory_files[0].get_path(), memory_files[1].get_path()};
+  GeneratorResult result{.plan = make_test_plan("payments"), .measurements = {.client_cpu_us = 3}};
+  for (const auto& file : files) write_generator_result(file, result);
+  EXPECT_THAT([&] { merge_generator_results(files, 2, nullptr); }, throws_with("repeats"));
+  result.site = 1;
+  write_generator_result(files[1], result);
+  EXPECT_EQ(merge_generator_results(files, 2, nullptr).client_cpu_us, 6);
+  EXPECT_THAT([&] { merge_generator_results(files, 5, nullptr); }, throws_with("has 5 generators"));
+  ++result.plan.seed;
+  write_generator_result(files[1], result);
+  EXPECT_THAT([&] { merge_generator_results(files, 2, nullptr); }, throws_with("different options"));
+
+  std::string content = read_file(files[0]);
+  content[content.size() / 2] ^= 1;
+  write_file(files[0], content);
+  EXPECT_THAT([&] { read_generator_result(files[0]); }, throws_with("corrupt"));
+  EXPECT_THAT([&] { merge_slice_audits(files, 0); }, throws_with("is not a tideline audit result"));
+}
+
+}  // namespace
+}  // namespace tideline::bench
