@@ -22,6 +22,7 @@ int run_program(int argc, char** argv) {
   CLI::App app("Tideline, a geo-replicated transactional key-value store", "tideline");
   app.set_version_flag("--version", "tideline " TIDELINE_VERSION);
   app.require_subcommand(1);
+  add_server_commands(app);
   add_cluster_commands(app);
   add_admin_commands(app);
   add_bench_command(app);

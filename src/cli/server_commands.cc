@@ -1,0 +1,113 @@
+// `tideline server`, `init` and `sample-config`.
+#include <fmt/core.h>
+
+#include "cli/commands.h"
+#include "config/sample_config.h"
+#include "server/server.h"
+
+namespace tideline {
+namespace {
+
+struct ServerFlags {
+  std::string config_file;
+  std::vector<std::string> node_names;
+  std::string data_directory;
+  std::string tls_directory;
+  std::string peer_listen;
+  std::string client_listen;
+  std::string metrics_listen;
+  bool is_insecure = false;
+  std::vector<std::string> waived_sites;
+  std::string cluster_id;
+};
+
+void check_status(const absl::Status& status) {
+  if (!status.ok()) throw std::runtime_error(std::string(status.message()));
+}
+
+std::string validate_address(const std::string& text) {
+  return Address::parse(text) ? "" : "expected HOST:PORT, found " + text;
+}
+
+void apply_overrides(const ServerFlags& flags, ClusterConfig& config, NodeId id) {
+  NodeConfig& node = config.nodes[id];
+  if (!flags.data_directory.empty()) node.data_directory = std::filesystem::absolute(flags.data_directory);
+  if (!flags.tls_directory.empty()) config.tls_directory = std::filesystem::absolute(flags.tls_directory);
+  if (const auto address = Address::parse(flags.peer_listen)) node.peer.listen = *address;
+  if (const auto address = Address::parse(flags.client_listen)) node.client.listen = *address;
+  if (const auto address = Address::parse(flags.metrics_listen)) node.metrics = {*address, *address};
+}
+
+void run_node(const ServerFlags& flags) {
+  ClusterConfig config = read_cluster_config(flags.config_file);
+  ServerOptions options{.node = config.get_node_id(flags.node_names[0]), .insecure = flags.is_insecure};
+  apply_overrides(flags, config, options.node);
+  for (const std::string& name : flags.waived_sites) {
+    const SiteId site = config.get_site_id(name);
+    if (site == config.nodes[options.node].site) {
+      throw std::runtime_error(fmt::format("--waive-site: {} is the site of this node", name));
+    }
+    options.waived_sites.push_back(site);
+  }
+  check_status(run_server(config, options));
+}
+
+void initialize_nodes(const ServerFlags& flags) {
+  if (flags.node_names.size() > 1 && !flags.data_directory.empty()) {
+    throw std::runtime_error("--data-dir requires exactly one --node");
+  }
+  ClusterConfig config = read_cluster_config(flags.config_file);
+  std::vector<NodeId> nodes;
+  for (const std::string& name : flags.node_names) nodes.push_back(config.get_node_id(name));
+  for (const NodeId node : nodes) {
+    apply_overrides(flags, config, node);
+    check_status(initialize_data_directory(config, node));
+    fmt::print("initialized {} in {}\n", config.nodes[node].name, config.nodes[node].data_directory.string());
+  }
+}
+
+// Returns the option --node.
+CLI::Option* add_node_options(CLI::App& command, ServerFlags& flags) {
+  command.add_option("--config", flags.config_file, "Cluster file")->type_name("FILE")->required();
+  CLI::Option* node = command.add_option("--node", flags.node_names, "Name of a node in the cluster file");
+  command.add_option("--data-dir", flags.data_directory, "Overrides the node's data_directory")
+      ->type_name("DIR");
+  return node->type_name("NAME")->required();
+}
+
+}  // namespace
+
+void add_server_commands(CLI::App& app) {
+  auto flags = std::make_shared<ServerFlags>();
+  CLI::App& server = *app.add_subcommand("server", "Run a node until SIGTERM or SIGINT");
+  add_node_options(server, *flags)->expected(1)->allow_extra_args(false);
+  server.add_option("--tls-dir", flags->tls_directory, "Overrides tls_directory")->type_name("DIR");
+  for (const auto& [service, value] :
+       {std::pair("peer", &flags->peer_listen), std::pair("client", &flags->client_listen),
+        std::pair("metrics", &flags->metrics_listen)}) {
+    server
+        .add_option(fmt::format("--{}-listen", service), *value,
+                    fmt::format("Overrides the node's {}_listen", service))
+        ->type_name("HOST:PORT")
+        ->check(validate_address);
+  }
+  server.add_flag("--insecure", flags->is_insecure, "Allow addresses other than loopback without TLS");
+  server
+      .add_option("--waive-site", flags->waived_sites,
+                  "Start without waiting for this site, which is lost for good")
+      ->type_name("NAME");
+  server.callback([=] { run_node(*flags); });
+
+  CLI::App& init = *app.add_subcommand("init", "Create the data directories of nodes of a new cluster");
+  add_node_options(init, *flags);
+  init.callback([=] { initialize_nodes(*flags); });
+
+  CLI::App& sample = *app.add_subcommand("sample-config", "Print a cluster file to start from");
+  sample.add_option("--cluster-id", flags->cluster_id, "Default: a new random id")->type_name("ID");
+  sample.callback([=] {
+    fmt::print("{}",
+               format_sample_config(flags->cluster_id.empty() ? generate_cluster_id() : flags->cluster_id));
+  });
+}
+
+}  // namespace tideline
