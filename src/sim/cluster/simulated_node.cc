@@ -22,11 +22,11 @@ SimulatedNode::SimulatedNode(ClusterContext& cluster, NodeId id)
       clock_(cluster.environment),
       drain_alarm_(cluster.environment.scheduler, TaskGroup::kGlobal, [this] { exit_if_drained(); }) {}
 
-void SimulatedNode::start() {
+void SimulatedNode::start(const std::vector<SiteId>& waived_sites) {
   if (is_running()) return;
   cluster_.environment.trace("node {} starts", id_);
   clock_.reset_monotonic_time();
-  process_ = std::make_unique<SimulatedProcess>(cluster_, id_, disk_, clock_);
+  process_ = std::make_unique<SimulatedProcess>(cluster_, id_, disk_, clock_, waived_sites);
   update_suspension();
 }
 

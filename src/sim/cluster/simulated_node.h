@@ -18,7 +18,8 @@ class SimulatedNode {
   // The node is down, and its disk is that of a newly created cluster.
   SimulatedNode(ClusterContext& cluster, NodeId id);
 
-  void start();
+  // The node does not wait for witnesses at `waived_sites`.
+  void start(const std::vector<SiteId>& waived_sites = {});
   void crash(UnsyncedWrites unsynced_writes = UnsyncedWrites::kDrop);
   // Starts a planned stop. The process exits once its workers are drained.
   void begin_shutdown();

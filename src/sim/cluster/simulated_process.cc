@@ -2,7 +2,8 @@
 
 namespace tideline::sim {
 
-SimulatedProcess::SimulatedProcess(ClusterContext& cluster, NodeId node, Disk& disk, const NodeClock& clock)
+SimulatedProcess::SimulatedProcess(ClusterContext& cluster, NodeId node, Disk& disk, const NodeClock& clock,
+                                   const std::vector<SiteId>& waived_sites)
     : cluster_(cluster),
       clock_(clock),
       storage_{cluster.environment,
@@ -19,6 +20,7 @@ SimulatedProcess::SimulatedProcess(ClusterContext& cluster, NodeId node, Disk& d
                                         .node = node,
                                         .record = disk.node_record,
                                         .log_sequence = disk.log_sequence,
+                                        .waived_sites = waived_sites,
                                         .random_seed = cluster.environment.random.draw_bits()},
                                        *this, clock.get_time());
   require(sessions.ok(), "node {} cannot start: {}", node, sessions.status().ToString());

@@ -13,11 +13,13 @@ namespace tideline::sim {
 
 class SimulatedProcess final : private SessionHost {
  public:
-  SimulatedProcess(ClusterContext& cluster, NodeId node, Disk& disk, const NodeClock& clock);
+  SimulatedProcess(ClusterContext& cluster, NodeId node, Disk& disk, const NodeClock& clock,
+                   const std::vector<SiteId>& waived_sites);
   ~SimulatedProcess() override;
 
   // Has a value once the workers have started.
   const std::optional<NodeStart>& get_start() const { return start_; }
+  std::vector<SiteId> get_missing_witness_sites() const { return sessions_->get_missing_witness_sites(); }
   void set_suspended(bool is_paused, bool is_disk_stalled);
   // Completes a random part of the unsynced writes, just before a crash.
   void persist_some_unsynced_writes();

@@ -1,5 +1,7 @@
 #include "sim/driver/disk_faults.h"
 
+#include <algorithm>
+
 namespace tideline::sim {
 
 using namespace std::chrono_literals;
@@ -28,6 +30,27 @@ bool DiskFaults::restore_backup(NodeId node) {
   return backup != backups_.end() && replace_disk(node, backup->second);
 }
 
+uint64_t DiskFaults::waive_lost_witnesses() {
+  auto& nodes = cluster_.get_nodes();
+  const auto have_all_started = [&] {
+    return std::all_of(nodes.begin(), nodes.end(), std::mem_fn(&SimulatedNode::has_workers));
+  };
+  if (formerly_damaged_sites_.empty() || cluster_.run_until(have_all_started, 5s, 50ms)) return 0;
+  uint64_t waiver_count = 0;
+  for (SimulatedNode& node : nodes) {
+    if (node.has_workers()) continue;
+    std::vector<SiteId> sites = node.get_process()->get_missing_witness_sites();
+    std::erase_if(sites, [&](SiteId site) { return !formerly_damaged_sites_.contains(site); });
+    if (sites.empty()) continue;
+    cluster_.get_environment().trace("node {} is restarted with {} waived sites", node.get_id(),
+                                     sites.size());
+    node.crash();
+    node.start(sites);
+    ++waiver_count;
+  }
+  return waiver_count;
+}
+
 bool DiskFaults::replace_disk(NodeId node, const Disk& disk) {
   const auto& nodes = cluster_.get_topology().nodes;
   const SiteId site = nodes[node].site;
@@ -36,6 +59,7 @@ bool DiskFaults::replace_disk(NodeId node, const Disk& disk) {
     if (other_site != site && other_site == damaged_site_ && !other.is_recovered()) return false;
   }
   damaged_site_ = site;
+  formerly_damaged_sites_.insert(site);
   // This node is a witness for the other sites, and is about to forget what they have done.
   std::erase_if(backups_, [&](const auto& entry) { return nodes[entry.first].site != site; });
   cluster_.get_node(node).replace_disk(disk);

@@ -4,6 +4,7 @@
 
 #include <map>
 #include <optional>
+#include <set>
 
 #include "sim/cluster/simulated_cluster.h"
 
@@ -26,12 +27,18 @@ class DiskFaults {
   bool delete_node_record(NodeId node);
   bool restore_backup(NodeId node);
 
+  // Acts as the operator of a healed cluster. A node that was down while a site lost its disks may lack
+  // witnesses, because that site no longer knows it. Restarts such nodes with that site waived, and returns
+  // their number.
+  uint64_t waive_lost_witnesses();
+
  private:
   bool replace_disk(NodeId node, const Disk& disk);
 
   SimulatedCluster& cluster_;
   std::map<NodeId, Disk> backups_;
   std::optional<SiteId> damaged_site_;
+  std::set<SiteId> formerly_damaged_sites_;
 };
 
 }  // namespace tideline::sim

@@ -71,6 +71,7 @@ void FaultInjector::run_with_faults(Duration duration) {
   cluster_.get_observers().on_replica_event = nullptr;
   environment_.scheduler.cancel_group(tasks_);
   cluster_.heal();
+  waiver_count_ = disk_faults_.waive_lost_witnesses();
 }
 
 void FaultInjector::observe_confirmation(const Send& send) {

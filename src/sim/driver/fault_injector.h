@@ -21,6 +21,7 @@ class FaultInjector {
   // A moved leader stays where it is, so these shards must be moved home explicitly.
   const std::set<ShardId>& get_moved_shards() const { return moved_shards_; }
   uint64_t get_fault_count() const { return fault_count_; }
+  uint64_t get_waiver_count() const { return waiver_count_; }
 
  private:
   // A fault starts at `target` now, and ends after `duration`.
@@ -82,6 +83,7 @@ class FaultInjector {
   double confirmation_fault_rate_;
   bool is_active_ = false;
   uint64_t fault_count_ = 0;
+  uint64_t waiver_count_ = 0;
   std::set<ShardId> moved_shards_;
 };
 

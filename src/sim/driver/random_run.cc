@@ -30,6 +30,7 @@ void move_leaders_home(SimulatedCluster& cluster, const std::set<ShardId>& shard
 void RunStatistics::add_statistics(const RunStatistics& other) {
   add_counters(counters, other.counters);
   fault_count += other.fault_count;
+  waiver_count += other.waiver_count;
   duplicate_count += other.duplicate_count;
   partition_count += other.partition_count;
   inconclusive_partition_count += other.inconclusive_partition_count;
@@ -56,6 +57,7 @@ RunStatistics run_random_simulation(Environment& environment) {
   require(counters.malformed_messages == 0, "{} messages could not be decoded", counters.malformed_messages);
   return {counters,
           injector.get_fault_count(),
+          injector.get_waiver_count(),
           history.duplicate_count,
           history.partition_count,
           history.inconclusive_partition_count,

@@ -13,6 +13,7 @@ struct RunStatistics {
 
   Counters counters;
   uint64_t fault_count = 0;
+  uint64_t waiver_count = 0;
   uint64_t duplicate_count = 0;
   uint64_t partition_count = 0;
   uint64_t inconclusive_partition_count = 0;
