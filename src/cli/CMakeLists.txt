@@ -5,5 +5,6 @@ target_compile_definitions(tideline PRIVATE TIDELINE_VERSION="${PROJECT_VERSION}
 target_link_libraries(tideline PRIVATE CLI11::CLI11)
 target_link_libraries(tideline PRIVATE tideline_cluster)
 target_link_libraries(tideline PRIVATE tideline_bench)
+target_link_libraries(tideline PRIVATE tideline_client tideline_net absl::strings)
 target_link_libraries(tideline PRIVATE tideline_chaos)
 target_link_libraries(tideline PRIVATE tideline_server)

@@ -24,6 +24,7 @@ int run_program(int argc, char** argv) {
   app.require_subcommand(1);
   add_server_commands(app);
   add_cluster_commands(app);
+  add_data_commands(app);
   add_admin_commands(app);
   add_bench_command(app);
   add_chaos_command(app);
