@@ -20,8 +20,10 @@ struct InFlightLimit {
 };
 
 struct ServerLimits {
-  // A busy thread starts an iteration this often, instead of being woken for each input.
+  // A busy thread starts an iteration this often, instead of being woken for each input. A transaction passes
+  // through the workers many times but through the front end only twice, so the front end's period is longer.
   Duration iteration_period = std::chrono::microseconds(500);
+  Duration frontend_period = std::chrono::milliseconds(1);
   // A planned stop waits this long for handovers and answers.
   Duration drain_timeout = std::chrono::milliseconds(1500);
 

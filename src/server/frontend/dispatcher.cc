@@ -7,6 +7,7 @@ namespace {
 
 // Smaller than ServerLimits::send_bytes_per_iteration, because a worker takes whole batches.
 constexpr size_t kMaxSendBatchBytes = size_t{32} << 10;
+constexpr size_t kInitialSendBatchBytes = size_t{8} << 10;
 // Results up to this size are never dropped, so large results of one client do not affect the others.
 constexpr size_t kSmallResultBytes = size_t{4} << 10;
 
@@ -57,7 +58,10 @@ void Dispatcher::dispatch_transaction(std::string_view bytes, AnswerSink& sink, 
   window_.add_send(send.request_bytes, false);
 
   SendBatch& batch = open_batches_[worker_index];
-  if (batch.sends.empty()) batch.arrival = now;
+  if (batch.sends.empty()) {
+    batch.arrival = now;
+    batch.sends.reserve(kInitialSendBatchBytes);
+  }
   // Even if the client declines it, a provisional answer tells the window the size of the results early.
   append_encoded(batch.sends, SendHeader{slot, origin, !send.is_final_only || send.shape.has_results});
   append_delimited(batch.sends, transaction);
@@ -112,19 +116,23 @@ bool Dispatcher::deliver_answers(Time now) {
   const bool have_workers_stopped = runtime_.get_state() == NodeState::kStopped;
   runtime_.get_answer_queue(frontend_index_).pop_all(answer_batches_);
   const bool has_answers = !answer_batches_.empty();
-  for (const std::string& batch : answer_batches_) {
-    for (Decoder decoder(batch); !decoder.is_empty();) {
-      uint32_t slot = 0;
-      Answer answer;
-      TIDELINE_CHECK(decoder.read(slot, answer));
-      route_answer(slot, answer, now);
-    }
-  }
+  for (const AnswerBatch& batch : answer_batches_) route_batch(batch, now);
   answer_batches_.clear();
   for (uint32_t slot = 0; have_workers_stopped && free_slots_.size() < sends_.size(); ++slot) {
     if (sends_[slot].sink != nullptr) route_answer(slot, kUnknownAnswer, now);
   }
   return has_answers;
+}
+
+void Dispatcher::route_batch(const AnswerBatch& batch, Time now) {
+  // A slot was written a WAN round trip ago, and has left the cache.
+  for (const uint32_t slot : batch.slots) __builtin_prefetch(&sends_[slot]);
+  Decoder decoder(batch.answers);
+  for (const uint32_t slot : batch.slots) {
+    Answer answer;
+    TIDELINE_CHECK(decoder.read(answer));
+    route_answer(slot, answer, now);
+  }
 }
 
 void Dispatcher::route_answer(uint32_t slot, const Answer& answer, Time now) {

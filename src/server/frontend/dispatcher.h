@@ -42,7 +42,7 @@ class Dispatcher {
   bool is_short_of_buffers() const { return statistics_.buffered_bytes.get() > max_buffered_bytes_; }
 
  private:
-  struct PendingSend {
+  struct alignas(64) PendingSend {
     // Null if the slot is free.
     AnswerSink* sink = nullptr;
     uint64_t tag = 0;
@@ -56,6 +56,7 @@ class Dispatcher {
   AbortReason check_admission(const WorkerThread& worker, AnswerSink& sink, Time now) const;
   uint32_t allocate_slot();
   void submit_batch(size_t worker_index);
+  void route_batch(const AnswerBatch& batch, Time now);
   void route_answer(uint32_t slot, const Answer& answer, Time now);
   void write_answer(const PendingSend& send, const Answer& answer);
   Answer make_refusal(AbortReason reason, uint64_t age) const;
@@ -76,7 +77,7 @@ class Dispatcher {
   std::vector<uint32_t> free_slots_;
   // Indexed by worker.
   std::vector<SendBatch> open_batches_;
-  std::vector<std::string> answer_batches_;
+  std::vector<AnswerBatch> answer_batches_;
 };
 
 // Returns the part of a node-wide limit that each front-end thread enforces.

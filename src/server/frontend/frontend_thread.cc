@@ -43,7 +43,7 @@ FrontendThread::~FrontendThread() {
 }
 
 void FrontendThread::run() {
-  IterationPacer pacer(environment_.limits.iteration_period);
+  IterationPacer pacer(environment_.limits.frontend_period);
   while (!should_stop_ || !environment_.calls.empty() || is_alarm_pending_) {
     const bool has_backlog = !environment_.active_calls.empty();
     const bool has_slept = !has_backlog && pacer.sleep_until_next_iteration();
@@ -73,7 +73,7 @@ void FrontendThread::wait_for_input() {
 }
 
 bool FrontendThread::poll_events() {
-  const Time deadline = environment_.now + environment_.limits.iteration_period;
+  const Time deadline = environment_.now + environment_.limits.frontend_period;
   bool has_events = false;
   for (int empty_poll_count = 0; empty_poll_count < kMaxEmptyPollCount;) {
     void* tag = nullptr;

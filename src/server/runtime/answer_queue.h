@@ -1,6 +1,7 @@
 // The answers that wait for one front-end thread.
 #pragma once
 
+#include <cstdint>
 #include <functional>
 #include <mutex>
 #include <string>
@@ -9,18 +10,25 @@
 
 namespace tideline {
 
-// A batch is a concatenation of encoded (SendHeader::slot, Answer) pairs. All methods are thread-safe.
+struct AnswerBatch {
+  // The SendHeader::slot of each answer. They stand apart so that the consumer can prefetch the slots.
+  std::vector<uint32_t> slots;
+  // Concatenated encoded Answers.
+  std::string answers;
+};
+
+// All methods are thread-safe.
 class AnswerQueue {
  public:
   // An empty batch only wakes the consumer.
-  void push(std::string batch) {
+  void push(AnswerBatch batch) {
     const std::lock_guard lock(mutex_);
     batches_.push_back(std::move(batch));
     if (wake_consumer_) std::exchange(wake_consumer_, nullptr)();
   }
 
   // Moves all batches to `batches`, which is empty.
-  void pop_all(std::vector<std::string>& batches) {
+  void pop_all(std::vector<AnswerBatch>& batches) {
     const std::lock_guard lock(mutex_);
     batches.swap(batches_);
   }
@@ -41,7 +49,7 @@ class AnswerQueue {
 
  private:
   std::mutex mutex_;
-  std::vector<std::string> batches_;
+  std::vector<AnswerBatch> batches_;
   std::function<void()> wake_consumer_;
 };
 

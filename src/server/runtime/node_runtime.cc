@@ -165,7 +165,7 @@ void NodeRuntime::send_to_other_workers(uint16_t sender_index, SharedPacketBatch
   }
 }
 
-void NodeRuntime::send_to_frontend(uint16_t frontend_index, std::string batch) {
+void NodeRuntime::send_to_frontend(uint16_t frontend_index, AnswerBatch batch) {
   answer_queues_[frontend_index].push(std::move(batch));
 }
 

@@ -60,7 +60,7 @@ class NodeRuntime final : private WorkerOutputSink, private PeerListener {
 
   void send_to_peers(std::vector<OutgoingFrame>& packets) override { exchange_->send_packets(packets); }
   void send_to_other_workers(uint16_t sender_index, SharedPacketBatch batch) override;
-  void send_to_frontend(uint16_t frontend_index, std::string batch) override;
+  void send_to_frontend(uint16_t frontend_index, AnswerBatch batch) override;
   void start_workers(const NodeStart& start) override;
   void update_links(std::span<const LinkState> links) override;
   void deliver_packets(const SharedPacketBatch& batch) override;

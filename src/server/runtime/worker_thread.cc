@@ -12,6 +12,7 @@ namespace {
 // ClientTag::connection is the index of the front-end thread, with this bit set if it needs no provisional
 // answer. ClientTag::request is SendHeader::slot.
 constexpr uint64_t kFinalOnlyBit = uint64_t{1} << 32;
+constexpr size_t kMaxCopiedAnswerBytes = size_t{64} << 10;
 
 uint64_t read_wall_clock() {
   return std::chrono::duration_cast<Duration>(std::chrono::system_clock::now().time_since_epoch()).count();
@@ -111,8 +112,13 @@ void WorkerThread::publish_outputs() {
     sink_.send_to_other_workers(config_.worker_index, std::move(batch));
   }
   for (size_t index = 0; index < answer_batches_.size(); ++index) {
-    if (answer_batches_[index].empty()) continue;
-    sink_.send_to_frontend(static_cast<uint16_t>(index), std::exchange(answer_batches_[index], {}));
+    AnswerBatch& batch = answer_batches_[index];
+    if (batch.slots.empty()) continue;
+    // A copy allocates once, and `batch` keeps its capacity for the next iteration.
+    const bool is_large = batch.answers.size() > kMaxCopiedAnswerBytes;
+    sink_.send_to_frontend(static_cast<uint16_t>(index), is_large ? std::exchange(batch, {}) : batch);
+    batch.slots.clear();
+    batch.answers.clear();
   }
 }
 
@@ -126,7 +132,9 @@ void WorkerThread::send_packet(NodeId receiver, Lane lane, std::string packet) {
 
 void WorkerThread::send_answer(ClientTag tag, const Answer& answer) {
   if (!answer.is_final && (tag.connection & kFinalOnlyBit) != 0) return;
-  append_encoded(answer_batches_[tag.connection & ~kFinalOnlyBit], tag.request, answer);
+  AnswerBatch& batch = answer_batches_[tag.connection & ~kFinalOnlyBit];
+  batch.slots.push_back(static_cast<uint32_t>(tag.request));
+  append_encoded(batch.answers, answer);
 }
 
 void WorkerThread::report_event(ShardId shard, Term term, std::string_view event) {

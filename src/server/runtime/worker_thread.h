@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "protocol/worker.h"
+#include "server/runtime/answer_queue.h"
 #include "server/runtime/mailbox.h"
 #include "server/runtime/packet_batch.h"
 #include "server/runtime/send_queue.h"
@@ -24,8 +25,7 @@ class WorkerOutputSink {
   // Takes the bodies of `packets`, whose headers are empty, and clears the vector.
   virtual void send_to_peers(std::vector<OutgoingFrame>& packets) = 0;
   virtual void send_to_other_workers(uint16_t sender_index, SharedPacketBatch batch) = 0;
-  // `batch` has the format of AnswerQueue.
-  virtual void send_to_frontend(uint16_t frontend_index, std::string batch) = 0;
+  virtual void send_to_frontend(uint16_t frontend_index, AnswerBatch batch) = 0;
 };
 
 // The public methods are thread-safe. Inputs that are posted before `start` wait for it.
@@ -74,7 +74,7 @@ class WorkerThread final : private WorkerHost {
   std::vector<OutgoingFrame> peer_packets_;
   std::vector<IncomingFrame> local_packets_;
   // Indexed by front-end thread.
-  std::vector<std::string> answer_batches_;
+  std::vector<AnswerBatch> answer_batches_;
 
   std::thread thread_;
 };
