@@ -47,11 +47,11 @@ SendHandle SimulatedCluster::submit(NodeId gateway, const Transaction& transacti
 
 void SimulatedCluster::request_leader_move(ShardId shard, NodeId node) {
   context_.environment.trace("shard {} is asked to move to node {}", shard, node);
-  post_to_replicas(shard, [=](Worker& worker) { worker.request_leader_move(shard, node); });
+  post_to_leader(shard, [=](Worker& worker) { worker.request_leader_move(shard, node); });
 }
 
 void SimulatedCluster::request_digest(ShardId shard) {
-  post_to_replicas(shard, [=](Worker& worker) { worker.request_digest(shard); });
+  post_to_leader(shard, [=](Worker& worker) { worker.request_digest(shard); });
 }
 
 void SimulatedCluster::heal() {
@@ -98,10 +98,9 @@ std::string SimulatedCluster::describe_replicas() const {
   return text;
 }
 
-void SimulatedCluster::post_to_replicas(ShardId shard, const SimulatedWorker::Input& input) {
-  for (const NodeId node : spec_.topology.shards[shard].replicas) {
-    if (get_node(node).has_workers()) get_node(node).get_process()->post_input(shard, input);
-  }
+void SimulatedCluster::post_to_leader(ShardId shard, const SimulatedWorker::Input& input) {
+  const NodeId leader = find_leader(shard);
+  if (leader != kNoNode) get_node(leader).get_process()->post_input(shard, input);
 }
 
 }  // namespace tideline::sim

@@ -35,7 +35,7 @@ class SimulatedCluster {
   SendHandle submit(NodeId gateway, const Transaction& transaction,
                     std::function<void(const Send&)> on_update = {},
                     std::optional<ShardId> worker_shard = std::nullopt);
-  // These are sent once, through every running replica of `shard`, and may be lost.
+  // These are sent once, to the leader of `shard` if there is one, and may be lost.
   void request_leader_move(ShardId shard, NodeId node);
   void request_digest(ShardId shard);
 
@@ -50,7 +50,7 @@ class SimulatedCluster {
   std::string describe_replicas() const;
 
  private:
-  void post_to_replicas(ShardId shard, const SimulatedWorker::Input& input);
+  void post_to_leader(ShardId shard, const SimulatedWorker::Input& input);
 
   ClusterSpec spec_;
   ReplicationMonitor monitor_;

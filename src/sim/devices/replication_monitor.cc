@@ -23,7 +23,9 @@ void ReplicationMonitor::record_synced_epoch(NodeId node, ShardId shard, const E
 void ReplicationMonitor::record_synced_vote(NodeId node, ShardId shard, const VoteState& vote_state) {
   if (vote_state.voted_for == kNoNode) return;
   const NodeId first_vote =
-      shards_[shard].votes.try_emplace({vote_state.term, node}, vote_state.voted_for).first->second;
+      shards_[shard]
+          .votes.try_emplace({vote_state.term, node, vote_state.recovered_start}, vote_state.voted_for)
+          .first->second;
   require(first_vote == vote_state.voted_for, "node {} voted for nodes {} and {} in shard {} term {}", node,
           first_vote, vote_state.voted_for, shard, vote_state.term);
 }

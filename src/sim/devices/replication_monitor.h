@@ -6,6 +6,7 @@
 #include <memory>
 #include <string>
 #include <string_view>
+#include <tuple>
 #include <vector>
 
 #include "model/topology.h"
@@ -38,7 +39,8 @@ class ReplicationMonitor {
   };
   struct ShardRecord {
     std::map<std::pair<EpochIndex, Term>, SyncedEpoch> synced_epochs;
-    std::map<std::pair<Term, NodeId>, NodeId> votes;
+    // By term, voter and VoteState::recovered_start: a recovery ends with a stored vote that is never sent.
+    std::map<std::tuple<Term, NodeId, uint64_t>, NodeId> votes;
     std::map<EpochIndex, Term> applied_terms;
     std::map<EpochIndex, uint64_t> row_digests;
   };
