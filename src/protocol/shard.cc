@@ -75,7 +75,7 @@ bool Shard::poll_store() {
     std::visit(
         [&]<typename Event>(Event& alternative) {
           if constexpr (std::is_same_v<Event, DigestComputed>) {
-            digest_ = alternative;
+            if (alternative.index > digest_.index) digest_ = alternative;
           } else if constexpr (requires { follower_.handle(alternative); }) {
             follower_.handle(alternative);
           } else if (leader_ != nullptr) {
