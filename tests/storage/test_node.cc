@@ -53,7 +53,7 @@ int FaultyFileSystem::sync_file(const Path& path, int descriptor) {
 }
 
 void wait_until(const std::function<bool()>& condition) {
-  const auto deadline = std::chrono::steady_clock::now() + std::chrono::seconds(120);
+  const auto deadline = std::chrono::steady_clock::now() + std::chrono::seconds(60);
   while (!condition()) {
     if (std::chrono::steady_clock::now() > deadline) throw std::runtime_error("wait_until timed out");
     std::this_thread::sleep_for(std::chrono::microseconds(50));

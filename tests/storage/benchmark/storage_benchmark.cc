@@ -1,0 +1,218 @@
+// Measures the CPU, memory and disk that one node's storage needs under the `payments` workload.
+//
+// A third of the replicas lead. Per-transaction figures are scaled to all three copies of a transaction. They
+// exclude the generation of the load.
+#include <sys/resource.h>
+
+#include <CLI/CLI.hpp>
+#include <fstream>
+#include <thread>
+
+#include "shard_load.h"
+
+namespace tideline {
+namespace {
+
+using Clock = std::chrono::steady_clock;
+using Totals = std::map<std::string, double>;
+
+constexpr uint16_t kWorkerCount = 4;
+
+struct Options {
+  std::filesystem::path directory;
+  size_t replica_count = 39;
+  uint64_t account_count = 625'000;
+  size_t shard_rate = 15'625;
+  int interval_seconds = 10;
+  int interval_count = 3;
+  bool has_random_ids = false;
+  StorageOptions storage;
+};
+
+double get_thread_cpu_seconds() {
+  timespec time{};
+  clock_gettime(CLOCK_THREAD_CPUTIME_ID, &time);
+  return static_cast<double>(time.tv_sec) + static_cast<double>(time.tv_nsec) * 1e-9;
+}
+
+double get_seconds_since(Clock::time_point time) {
+  return std::chrono::duration<double>(Clock::now() - time).count();
+}
+
+class Benchmark {
+ public:
+  explicit Benchmark(const Options& options)
+      : options_(options),
+        topology_{.sites = {{"a"}, {"b"}, {"c"}}, .nodes = {{"a", 0}, {"b", 1}, {"c", 2}}},
+        config_{
+            {options.directory, "benchmark", &topology_, 0}, options.storage, kWorkerCount, [](uint16_t) {}} {
+    for (size_t shard = 0; shard < options.replica_count; ++shard) {
+      const bool is_leader = shard < options.replica_count / 3;
+      topology_.shards.push_back(
+          {is_leader ? std::array<NodeId, 3>{0, 1, 2} : std::array<NodeId, 3>{1, 0, 2}});
+    }
+    const absl::Status status = NodeStorage::create(config_.location, "");
+    if (!status.ok()) throw std::runtime_error(status.ToString());
+    open_storage();
+    for (uint16_t worker = 0; worker < kWorkerCount; ++worker) {
+      for (StoredReplica& replica : storage_->take_replicas(worker)) {
+        loads_[worker].emplace_back(replica, topology_.find_replica_index(replica.shard, 0) == 0,
+                                    options.account_count, options.has_random_ids);
+      }
+    }
+  }
+
+  ~Benchmark() {
+    storage_.reset();
+    std::filesystem::remove_all(options_.directory);
+  }
+
+  void run_benchmark() {
+    const Clock::time_point start_time = Clock::now();
+    run_workers([this](uint16_t worker) { load_accounts(worker); });
+    fmt::print("load: {:.0f} rows/s on this node\n", read_totals()["rows"] / get_seconds_since(start_time));
+    for (int interval = 0; interval < options_.interval_count; ++interval) measure_interval();
+    open_storage();
+  }
+
+ private:
+  void open_storage() {
+    storage_.reset();
+    const Clock::time_point start_time = Clock::now();
+    storage_ = NodeStorage::open(config_).value();
+    fmt::print("open: {:.3f} s\n", get_seconds_since(start_time));
+  }
+
+  static void run_workers(const std::function<void(uint16_t)>& run_worker) {
+    std::vector<std::jthread> threads;
+    for (uint16_t worker = 0; worker < kWorkerCount; ++worker) threads.emplace_back(run_worker, worker);
+  }
+
+  void apply_work(uint16_t worker) {
+    const double start_seconds = get_thread_cpu_seconds();
+    bool has_epoch = false;
+    for (ShardLoad& load : loads_[worker]) has_epoch |= load.apply_work(storage_->get_log(worker));
+    if (has_epoch) storage_->get_log(worker).submit_batch();
+    worker_cpu_seconds_[worker] += get_thread_cpu_seconds() - start_seconds;
+    while (std::ranges::count(loads_[worker], false, &ShardLoad::poll_store) > 0) {
+      std::this_thread::sleep_for(std::chrono::milliseconds(1));
+    }
+  }
+
+  void load_accounts(uint16_t worker) {
+    for (bool has_more = true; has_more;) {
+      has_more = false;
+      for (ShardLoad& load : loads_[worker]) has_more |= load.generate_accounts(500);
+      apply_work(worker);
+    }
+  }
+
+  // One iteration per millisecond of offered load.
+  void run_transactions(uint16_t worker) {
+    const Clock::time_point start_time = Clock::now();
+    for (size_t tick = 0; tick < size_t{1000} * options_.interval_seconds; ++tick) {
+      std::this_thread::sleep_until(start_time + std::chrono::milliseconds(tick));
+      const size_t count = options_.shard_rate * (tick + 1) / 1000 - options_.shard_rate * tick / 1000;
+      for (ShardLoad& load : loads_[worker]) load.generate_transactions(count);
+      apply_work(worker);
+    }
+  }
+
+  Totals read_totals() const {
+    Totals totals;
+    for (const StorageStatistic& statistic : storage_->get_statistics())
+      totals[statistic.name] = statistic.value;
+    for (const auto& task : std::filesystem::directory_iterator("/proc/self/task")) {
+      std::string name;
+      double cpu_nanoseconds = 0;
+      std::ifstream(task.path() / "comm") >> name;
+      std::ifstream(task.path() / "schedstat") >> cpu_nanoseconds;
+      totals[name] += cpu_nanoseconds * 1e-9;
+    }
+    for (uint16_t worker = 0; worker < kWorkerCount; ++worker) {
+      totals["worker"] += worker_cpu_seconds_[worker];
+      for (const ShardLoad& load : loads_[worker]) {
+        totals["transactions"] += static_cast<double>(load.totals.transaction_count) / kReplicaCount;
+        totals["rows"] += static_cast<double>(load.totals.row_count);
+        totals["row_bytes"] += static_cast<double>(load.totals.row_bytes);
+        totals["reads"] += static_cast<double>(load.totals.read_count);
+        totals["backlogged"] += static_cast<double>(load.totals.backlogged_count);
+      }
+    }
+    return totals;
+  }
+
+  std::string take_read_latencies() {
+    std::vector<float> latencies = {0};
+    for (auto& loads : loads_) {
+      for (ShardLoad& load : loads) {
+        std::ranges::copy(std::exchange(load.totals.read_latencies_ms, {}), std::back_inserter(latencies));
+      }
+    }
+    std::ranges::sort(latencies);
+    return fmt::format("p50 {:.2f} p99 {:.2f}", latencies[latencies.size() / 2],
+                       latencies[latencies.size() * 99 / 100]);
+  }
+
+  void measure_interval() {
+    Totals before = read_totals();
+    const Clock::time_point start_time = Clock::now();
+    run_workers([this](uint16_t worker) { run_transactions(worker); });
+    Totals after = read_totals();
+    const auto get_change = [&](const char* name) { return after[name] - before[name]; };
+    const auto get_ratio = [&](const char* name) { return get_change(name) / get_change("transactions"); };
+
+    fmt::print("{:.1f} s; us per transaction:", get_seconds_since(start_time));
+    double store_cpu = 0;
+    for (const char* name : {"worker", "store-flush", "store-compact", "store-read", "store-maintain"}) {
+      fmt::print(" {} {:.2f}", name, get_ratio(name) * 1e6);
+      store_cpu += get_ratio(name) * 1e6;
+    }
+    fmt::print(" = {:.2f}, log {:.2f}\n", store_cpu, (get_ratio("log-write") + get_ratio("log-read")) * 1e6);
+    fmt::print(
+        "  bytes per transaction: rows {:.0f} log {:.0f} flush {:.0f} compaction {:.0f}; log sync {:.2f} ms; "
+        "misses {:.2f}%; read ms {}; backlogged {}\n",
+        get_ratio("row_bytes"), get_ratio("log_written_bytes_total"), get_ratio("store_flushed_bytes_total"),
+        get_ratio("store_compacted_bytes_total"),
+        1e3 * get_change("log_sync_seconds_total") / get_change("log_syncs_total"),
+        100 * get_change("store_background_reads_total") / get_change("reads"), take_read_latencies(),
+        get_change("backlogged"));
+    rusage usage{};
+    getrusage(RUSAGE_SELF, &usage);
+    fmt::print("  MiB: peak RSS {}", usage.ru_maxrss >> 10);
+    for (const char* name : {"write_buffer", "row_cache", "filter", "block_cache", "table"}) {
+      fmt::print(" {} {:.0f}", name, after[fmt::format("store_{}_bytes", name)] / (1 << 20));
+    }
+    fmt::print("\n");
+  }
+
+  const Options options_;
+  Topology topology_;
+  const StorageConfig config_;
+  std::unique_ptr<NodeStorage> storage_;
+  std::array<std::deque<ShardLoad>, kWorkerCount> loads_;
+  std::array<double, kWorkerCount> worker_cpu_seconds_{};
+};
+
+}  // namespace
+}  // namespace tideline
+
+int main(int argument_count, char** arguments) {
+  tideline::Options options;
+  CLI::App app("Measures one node's storage under the payments workload.");
+  app.option_defaults()->always_capture_default();
+  app.add_option("directory", options.directory, "A new directory, which is removed afterwards")
+      ->required()
+      ->check(CLI::NonexistentPath);
+  app.add_option("--replicas", options.replica_count)->check(CLI::Range(3, 192));
+  app.add_option("--accounts", options.account_count, "Per shard")->check(CLI::PositiveNumber);
+  app.add_option("--rate", options.shard_rate, "Transactions per second per shard")
+      ->check(CLI::PositiveNumber);
+  app.add_option("--interval", options.interval_seconds, "Seconds per report")->check(CLI::PositiveNumber);
+  app.add_option("--intervals", options.interval_count);
+  app.add_flag("--random-ids", options.has_random_ids, "Instead of UUIDv7");
+  app.add_option("--memory", options.storage.memory_budget_bytes)->transform(CLI::AsSizeValue(false));
+  app.add_option("--log-retention", options.storage.log_retention_bytes)->transform(CLI::AsSizeValue(false));
+  CLI11_PARSE(app, argument_count, arguments);
+  tideline::Benchmark(options).run_benchmark();
+}

@@ -1,0 +1,147 @@
+#include <fstream>
+
+#include "storage/io/checksum.h"
+#include "storage/test_node.h"
+
+namespace tideline {
+namespace {
+
+using ::testing::HasSubstr;
+
+class DataDirectoryTest : public ::testing::Test {
+ protected:
+  std::string get_open_error() { return std::string(node_.try_open().message()); }
+
+  void save_record(const std::string& record) {
+    std::atomic<bool> is_saved = false;
+    node_.storage->save_record(record, [&] { is_saved = true; });
+    wait_until([&] { return is_saved.load(); });
+  }
+
+  void write_one_epoch() {
+    node_.reopen();
+    node_.append_epoch(0, 1, 1, "epoch");
+    node_.sync_log();
+    node_.close();
+  }
+
+  TestNode node_;
+  const Path directory_ = node_.config.location.directory;
+};
+
+TEST_F(DataDirectoryTest, ReturnsTheLastSavedRecord) {
+  node_.reopen();
+  EXPECT_EQ(node_.storage->get_recovered_record(), TestNode::kInitialRecord);
+  save_record("second");
+  node_.reopen();
+  EXPECT_EQ(node_.storage->get_recovered_record(), "second");
+}
+
+TEST_F(DataDirectoryTest, AMissingDirectoryOpensWithoutARecordUntilOneIsSaved) {
+  remove_path(directory_);
+  for (int restart = 0; restart < 2; ++restart) {
+    node_.reopen();
+    EXPECT_EQ(node_.storage->get_recovered_record(), std::nullopt);
+    EXPECT_FALSE(path_exists(directory_ / "damaged"));
+  }
+  save_record("rebuilt");
+  node_.reopen();
+  EXPECT_EQ(node_.storage->get_recovered_record(), "rebuilt");
+}
+
+TEST_F(DataDirectoryTest, CreateRefusesAnInitializedDirectory) {
+  EXPECT_THAT(NodeStorage::create(node_.config.location, "").ToString(), HasSubstr("is not empty"));
+}
+
+TEST_F(DataDirectoryTest, RefusesASecondOpen) {
+  node_.reopen();
+  EXPECT_THAT(NodeStorage::open(node_.config).status().ToString(), HasSubstr("is in use by another process"));
+}
+
+TEST_F(DataDirectoryTest, RefusesAnotherCluster) {
+  node_.config.location.cluster_id = "cluster-2";
+  EXPECT_THAT(get_open_error(), HasSubstr(R"(belongs to cluster "cluster-1", not "cluster-2")"));
+}
+
+TEST_F(DataDirectoryTest, RefusesAnotherNode) {
+  node_.config.location.node = 1;
+  EXPECT_THAT(get_open_error(), HasSubstr(R"(belongs to node "a-1", not "b-1")"));
+}
+
+TEST_F(DataDirectoryTest, RefusesOtherRoutes) {
+  node_.topology.routes.push_back({"a/", {0}});
+  EXPECT_THAT(get_open_error(), HasSubstr("different nodes, shards, placement or routes"));
+}
+
+TEST_F(DataDirectoryTest, RefusesAnUnknownFormatVersionAndKeepsTheData) {
+  std::ofstream(directory_ / "identity") << wrap_in_envelope("", kStorageFormatVersion + 1);
+  EXPECT_THAT(get_open_error(), HasSubstr("has format version 2"));
+  EXPECT_TRUE(path_exists(directory_ / "record"));
+}
+
+TEST_F(DataDirectoryTest, RefusesADirectoryWithUnrelatedFiles) {
+  remove_path(directory_);
+  std::filesystem::create_directories(directory_ / "photos");
+  EXPECT_THAT(get_open_error(), HasSubstr(R"(has no identity file, but contains "photos")"));
+}
+
+TEST_F(DataDirectoryTest, RefusesATinyMemoryBudget) {
+  node_.config.options.memory_budget_bytes = 1000;
+  EXPECT_THAT(get_open_error(), HasSubstr("memory_budget_bytes is 1000"));
+}
+
+TEST_F(DataDirectoryTest, RebuildsAfterDamageToASmallFileAndKeepsOneDamagedCopy) {
+  const std::function<void()> damages[] = {
+      [&] { flip_byte(directory_ / "record", 9); }, [&] { flip_byte(directory_ / "identity", 5); },
+      [&] { resize_file(directory_ / "record", 0); }, [&] { remove_path(directory_ / "record"); },
+      [&] { remove_path(directory_ / "identity"); }};
+  for (const auto& damage : damages) {
+    write_one_epoch();
+    damage();
+    node_.reopen();
+    EXPECT_TRUE(node_.is_rebuilt());
+    EXPECT_THAT(list_directory(directory_), ::testing::ElementsAre("damaged", "data", "identity"));
+    save_record("rebuilt");
+  }
+}
+
+TEST_F(DataDirectoryTest, DeletesTheRecordDurablyBeforeItMovesDamagedData) {
+  write_one_epoch();
+  flip_byte(directory_ / "record", 9);
+  node_.file_system.fail_sync("/node", EIO);
+  EXPECT_THAT(get_open_error(), HasSubstr("Input/output error"));
+  EXPECT_THAT(list_directory(directory_), ::testing::ElementsAre("data", "identity"));
+  node_.reopen();
+  EXPECT_TRUE(node_.is_rebuilt());
+}
+
+TEST_F(DataDirectoryTest, AFailedRecordSyncStopsTheNodeAndKeepsTheOldRecord) {
+  node_.reopen();
+  node_.file_system.fail_sync("record.tmp", EIO);
+  node_.storage->save_record("lost", [] { ADD_FAILURE() << "the record was reported as saved"; });
+  EXPECT_THAT(node_.wait_for_failure().ToString(), HasSubstr("record.tmp: Input/output error"));
+  node_.reopen();
+  EXPECT_EQ(node_.storage->get_recovered_record(), TestNode::kInitialRecord);
+}
+
+TEST_F(DataDirectoryTest, AFullDiskAtOpenIsAnErrorAndLosesNothing) {
+  write_one_epoch();
+  node_.file_system.fail_write("/next", ENOSPC);
+  EXPECT_THAT(get_open_error(), HasSubstr("No space left on device"));
+  node_.reopen();
+  EXPECT_EQ(node_.replicas[0].log.epochs.size(), 1U);
+}
+
+TEST_F(DataDirectoryTest, AFailureEndsTheProcessByDefault) {
+  node_.config.on_failure = nullptr;
+  const auto fail_log_write = [&] {
+    node_.reopen();
+    node_.file_system.fail_write(".log", ENOSPC);
+    node_.append_epoch(0, 1, 1, "epoch");
+    node_.sync_log();
+  };
+  EXPECT_EXIT(fail_log_write(), ::testing::ExitedWithCode(1), "");
+}
+
+}  // namespace
+}  // namespace tideline

@@ -1,0 +1,250 @@
+#include <fmt/format.h>
+
+#include "storage/test_node.h"
+
+namespace tideline {
+namespace {
+
+using ::testing::HasSubstr;
+
+std::string encode_bytes(std::string_view bytes) { return encode(Value::make_bytes(bytes)); }
+
+class StoreTest : public ::testing::Test {
+ protected:
+  StoreTest() { restart_node(); }
+
+  void restart_node() {
+    node_.reopen();
+    node_.get_store().set_serving(true);
+  }
+
+  // Like a worker: waits for the end of a backlog, and starts a checkpoint when one is due.
+  void run_worker_iteration() {
+    wait_until([&] {
+      node_.poll_store();
+      if (node_.get_store().is_checkpoint_due())
+        node_.get_store().start_checkpoint({++checkpoint_index_, ""});
+      return !node_.get_store().is_backlogged();
+    });
+  }
+
+  TestNode node_;
+  EpochIndex checkpoint_index_ = 0;
+};
+
+TEST_F(StoreTest, ARestartKeepsExactlyTheRowsBeforeTheLastCheckpoint) {
+  node_.put_bytes("p", "a", "saved");
+  node_.save_checkpoint(5, "metadata");
+  node_.put_bytes("p", "a", "lost");
+  node_.put_bytes("p", "b", "lost");
+  restart_node();
+  EXPECT_EQ(node_.replicas[0].checkpoint.index, 5U);
+  EXPECT_EQ(node_.replicas[0].checkpoint.metadata, "metadata");
+  EXPECT_EQ(node_.read_row(make_key("p", "a")), encode_bytes("saved"));
+  EXPECT_EQ(node_.read_row(make_key("p", "b")), encode(Value{}));
+}
+
+struct CheckpointFault {
+  const char* name;
+  const char* path_suffix;
+  bool is_sync;
+};
+
+class CheckpointFaultTest : public StoreTest, public ::testing::WithParamInterface<CheckpointFault> {};
+
+TEST_P(CheckpointFaultTest, StopsTheNodeAndKeepsThePreviousCheckpoint) {
+  node_.put_bytes("p", "a", "old");
+  node_.save_checkpoint(1);
+  node_.put_bytes("p", "a", make_random_bytes(1 << 20, 1));
+  GetParam().is_sync ? node_.file_system.fail_sync(GetParam().path_suffix, ENOSPC)
+                     : node_.file_system.fail_write(GetParam().path_suffix, ENOSPC);
+  node_.get_store().start_checkpoint({2, ""});
+  EXPECT_THAT(node_.wait_for_failure().ToString(), HasSubstr("No space left on device"));
+  restart_node();
+  EXPECT_EQ(node_.replicas[0].checkpoint.index, 1U);
+  EXPECT_EQ(node_.read_row(make_key("p", "a")), encode_bytes("old"));
+  EXPECT_EQ(list_files(node_.get_store_directory(), ".sst").size(), 1U);
+}
+
+INSTANTIATE_TEST_SUITE_P(StoreTest, CheckpointFaultTest,
+                         ::testing::Values(CheckpointFault{"TableWrite", ".sst", false},
+                                           CheckpointFault{"TableSync", ".sst", true},
+                                           CheckpointFault{"DirectorySync", "shard-0", true},
+                                           CheckpointFault{"ManifestWrite", "manifest.tmp", false},
+                                           CheckpointFault{"ManifestSync", "manifest.tmp", true}),
+                         [](const auto& info) { return info.param.name; });
+
+TEST_F(StoreTest, ACheckpointSyncsItsTablesThenTheirNamesThenTheManifest) {
+  using ::testing::EndsWith;
+  node_.save_checkpoint(1);
+  node_.file_system.take_synced_paths();
+  node_.put_bytes("p", "a", "value");
+  node_.save_checkpoint(2);
+  EXPECT_THAT(node_.file_system.take_synced_paths(),
+              ::testing::ElementsAre(EndsWith(".sst"), EndsWith("shard-0"), EndsWith("manifest.tmp"),
+                                     EndsWith("shard-0")));
+}
+
+TEST_F(StoreTest, ACheckpointWaitsForTheEarlierLogRecordsOfItsShard) {
+  node_.append_epoch(0, 1, 1, "epoch");
+  node_.get_store(0).start_checkpoint({1, ""});
+  // Shard 1 has no unsynced records, and its later checkpoints finish first.
+  for (EpochIndex index = 1; index <= 5; ++index) node_.save_checkpoint(index, "", 1);
+  EXPECT_FALSE(path_exists(node_.get_store_directory() / "manifest"));
+  node_.sync_log();
+  wait_until([&] { return path_exists(node_.get_store_directory() / "manifest"); });
+}
+
+TEST_F(StoreTest, ADamagedManifestOrAMissingOrTruncatedTableIsCorruptionAtOpen) {
+  const Path directory = node_.get_store_directory();
+  const std::function<void()> damages[] = {[&] { flip_byte(directory / "manifest", 12); },
+                                           [&] { remove_path(list_files(directory, ".sst").at(0)); },
+                                           [&] { resize_file(list_files(directory, ".sst").at(0), 10); }};
+  for (const auto& damage : damages) {
+    node_.close();
+    remove_path(node_.config.location.directory);
+    ASSERT_TRUE(NodeStorage::create(node_.config.location, "record").ok());
+    restart_node();
+    node_.put_bytes("p", "a", "value");
+    node_.save_checkpoint(1);
+    node_.close();
+    damage();
+    node_.reopen();
+    EXPECT_TRUE(node_.is_rebuilt());
+  }
+}
+
+TEST_F(StoreTest, ADamagedPageStopsTheNodeWhichThenRebuilds) {
+  node_.put_bytes("p", "a", make_random_bytes(1000, 1));
+  node_.save_checkpoint(1);
+  flip_byte(list_files(node_.get_store_directory(), ".sst").at(0), 500);
+  restart_node();
+  node_.get_store().start_read(1, make_key("p", "a"));
+  node_.poll_store();
+  EXPECT_EQ(node_.wait_for_failure().code(), absl::StatusCode::kDataLoss);
+  node_.reopen();
+  EXPECT_TRUE(node_.is_rebuilt());
+}
+
+TEST_F(StoreTest, MemoryProvesThatNewRequestIdsAreAbsent) {
+  for (int index = 0; index < 30'000; ++index) {
+    node_.get_store().write(make_key("p", make_random_bytes(16, index), RowKind::kRequest),
+                            Value::make_integer(1));
+    if (index % 10'000 == 5'000) node_.save_checkpoint(index);
+  }
+  int unknown_count = 0;
+  for (int index = 0; index < 40'000; ++index) {
+    const auto value =
+        node_.get_store().read_cached(make_key("p", make_random_bytes(16, index), RowKind::kRequest));
+    if (value) {
+      ASSERT_EQ(value->is_present(), index < 30'000);
+    }
+    if (!value && index >= 30'000) ++unknown_count;
+  }
+  EXPECT_LT(unknown_count, 100);
+}
+
+TEST_F(StoreTest, ABackgroundReadFillsTheCache) {
+  node_.put_bytes("p", "a", "value");
+  node_.save_checkpoint(1);
+  restart_node();
+  EXPECT_EQ(node_.get_store().read_cached(make_key("p", "a")), std::nullopt);
+  node_.read_row(make_key("p", "a"));
+  EXPECT_EQ(node_.get_store().read_cached(make_key("p", "a")), Value::make_bytes("value"));
+}
+
+TEST_F(StoreTest, ABackgroundReadDoesNotCacheAValueThatWasOverwrittenMeanwhile) {
+  for (const RowKind kind : {RowKind::kItem, RowKind::kStampedItem}) {
+    const std::string item = kind == RowKind::kItem ? "item" : "stamped item";
+    node_.get_store().start_read(1, make_key("p", item));
+    node_.get_store().write(make_key("p", item, kind), Value::make_integer(2));
+    node_.wait_for_event();
+    EXPECT_EQ(node_.get_store().read_cached(make_key("p", item)), Value::make_integer(2));
+  }
+}
+
+TEST_F(StoreTest, CompactionRemovesOverwrittenAndDeletedRows) {
+  const std::string value = make_random_bytes(50'000, 1);
+  for (EpochIndex index = 1; index <= 40; ++index) {
+    node_.put_bytes("p", std::to_string(index), value);
+    node_.get_store().write(make_key("p", std::to_string(index - 1)), Value{});
+    node_.put_bytes("p", "-", "first");
+    node_.put_bytes("p", "z", "last");
+    node_.save_checkpoint(index);
+  }
+  wait_until([&] {
+    node_.poll_store();
+    return list_files(node_.get_store_directory(), ".sst").size() <= 8;
+  });
+  EXPECT_EQ(node_.scan_rows({"p", "", "", false, 100, SIZE_MAX}),
+            encode(Entry{"-", Value::make_bytes("first")}, Entry{"40", Value::make_bytes(value)},
+                   Entry{"z", Value::make_bytes("last")}));
+}
+
+TEST_F(StoreTest, TheDigestDependsOnEveryPartOfARow) {
+  std::set<uint64_t> digests = {node_.compute_digest()};
+  const std::pair<RowKey, Value> rows[] = {{make_key("p", "a"), Value::make_integer(1)},
+                                           {make_key("p", "a"), Value::make_integer(2)},
+                                           {make_key("p", "b"), Value::make_integer(1)},
+                                           {make_key("q", "a"), Value::make_integer(1)},
+                                           {make_key("p", "a", RowKind::kRequest), Value::make_integer(1)}};
+  for (const auto& [key, value] : rows) {
+    node_.get_store().write(key, value);
+    EXPECT_TRUE(digests.insert(node_.compute_digest()).second);
+    node_.get_store().write(key, Value{});
+  }
+  EXPECT_TRUE(digests.contains(node_.compute_digest()));
+}
+
+TEST_F(StoreTest, RepeatedScansOfALargeBufferedPartitionMakeACheckpointDue) {
+  for (int index = 0; index < 20'000; ++index) node_.put_bytes("p", std::to_string(index), "");
+  EXPECT_FALSE(node_.get_store().is_checkpoint_due());
+  for (int count = 0; count < 100; ++count) node_.scan_rows({"p", "1", "10", false, 1, SIZE_MAX});
+  EXPECT_TRUE(node_.get_store().is_checkpoint_due());
+}
+
+TEST_F(StoreTest, AStalledFlushBacklogsTheStoreAndWakesItsWorkerAfterwards) {
+  node_.file_system.set_blocked_suffix(".sst");
+  const std::string value(100'000, 'v');
+  for (int index = 0; !node_.get_store().is_backlogged(); ++index) {
+    ASSERT_LT(index * value.size(), node_.config.options.memory_budget_bytes / 2);
+    node_.put_bytes("p", std::to_string(index), value);
+    node_.poll_store();
+    if (node_.get_store().is_checkpoint_due()) node_.get_store().start_checkpoint({++checkpoint_index_, ""});
+  }
+  const size_t wake_count = node_.wake_count;
+  node_.poll_store();
+  node_.file_system.set_blocked_suffix(std::nullopt);
+  wait_until([&] { return node_.wake_count > wake_count; });
+  run_worker_iteration();
+}
+
+TEST_F(StoreTest, KeepsToItsMemoryBudgetWithFarMoreData) {
+  constexpr size_t kBudgetBytes = size_t{32} << 20;
+  constexpr int kRowCount = 600'000;
+  node_.config.options.memory_budget_bytes = kBudgetBytes;
+  restart_node();
+  const auto make_value = [](int index) { return make_random_bytes(index % 4 == 0 ? 1000 : 8, index); };
+  for (int index = 0; index < kRowCount; ++index) {
+    node_.put_bytes(fmt::format("account/{}", index), "item", make_value(index));
+    if (index % 500 != 0) continue;
+    run_worker_iteration();
+    double memory_bytes = 0;
+    for (const char* name : {"write_buffer", "row_cache", "filter", "block_cache"}) {
+      memory_bytes += node_.get_statistic(fmt::format("store_{}_bytes", name));
+    }
+    ASSERT_LE(memory_bytes, kBudgetBytes * 0.9);
+  }
+  EXPECT_GT(node_.get_statistic("store_table_bytes"), 4 * kBudgetBytes);
+  for (int index = 0; index < kRowCount; index += 211) {
+    const std::string partition = fmt::format("account/{}", index);
+    const auto cached_value = node_.get_store().read_cached(make_key(partition, "item"));
+    if (cached_value) {
+      ASSERT_EQ(cached_value->bytes, make_value(index));
+    }
+    ASSERT_EQ(node_.read_row(make_key(partition, "item")), encode_bytes(make_value(index)));
+  }
+}
+
+}  // namespace
+}  // namespace tideline
