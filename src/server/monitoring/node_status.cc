@@ -83,13 +83,14 @@ void add_shard_views(const NodeRuntime& runtime, std::span<const WorkerStatus> w
 void add_links(const NodeRuntime& runtime, v1::NodeStatus& status) {
   const Topology& topology = runtime.get_topology();
   const std::vector<LinkState> links = runtime.get_peer_exchange().get_links();
+  const std::vector<PeerStatistics> statistics = runtime.get_peer_exchange().get_statistics();
   for (size_t node = 0; node < links.size(); ++node) {
     if (node == runtime.get_options().node) continue;
     v1::LinkStatus& link = *status.add_links();
     link.set_node_name(topology.nodes[node].name);
     link.set_is_connected(links[node].is_connected);
     link.set_round_trip_us(links[node].round_trip.count());
-    link.set_sent_bytes(links[node].sent_bytes);
+    link.set_sent_bytes(statistics[node].sent_bytes);
   }
   if (status.state() != v1::NodeStatus::STARTING) return;
   for (const SiteId site : runtime.get_peer_exchange().get_missing_witness_sites()) {
