@@ -14,7 +14,7 @@ grpc::Status AdminService::GetStatus(grpc::ServerContext* context, const v1::Get
   grpc::Status permission = check_caller_role(runtime_.get_config(), *context, CertificateRole::kAdmin);
   if (!permission.ok()) return permission;
   absl::StatusOr<v1::NodeStatus> status = collect_node_status(runtime_, statistics_);
-  if (status.ok()) *response = *std::move(status);
+  if (status.ok()) response->Swap(&*status);
   return make_grpc_status(status.status());
 }
 
