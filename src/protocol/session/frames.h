@@ -10,11 +10,12 @@ enum class FrameKind : uint8_t { kHello, kHelloReply, kData, kLast = kData };
 
 struct FrameSender {
   StartIdentity identity;
-  // The sender has passed its registration, so its disk is current.
+  // The sender has compared its disk with its witnesses' records, and has saved its start count.
+  bool is_verified = false;
   bool is_running = false;
   LogSequence synced_sequence = 0;
 
-  TIDELINE_FIELDS(identity, is_running, synced_sequence)
+  TIDELINE_FIELDS(identity, is_verified, is_running, synced_sequence)
 };
 
 // Registers the sender's start, and measures the round trip.
@@ -29,8 +30,10 @@ struct HelloReply {
   int64_t sent_at = 0;
   // The replier's record of the requester, whose start it has accepted if the identities are equal.
   WitnessRecord record;
+  // record.progress.start_count as it is on the replier's disk.
+  uint64_t saved_start_count = 0;
 
-  TIDELINE_FIELDS(requester, sent_at, record)
+  TIDELINE_FIELDS(requester, sent_at, record, saved_start_count)
 };
 
 // Precedes a packet. A frame is addressed to one process, which accepts each sequence of a lane at most once.

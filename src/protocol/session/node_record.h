@@ -42,7 +42,8 @@ struct WitnessRecord {
 
 struct NodeRecord {
   uint32_t format_version = kNodeRecordVersion;
-  // As in NodeStart, for the last start that passed its registration.
+  // As in NodeStart, for the last start that passed its registration. An empty disk has start_count 0 and
+  // recovery_start 1.
   uint64_t start_count = 0;
   uint64_t recovery_start = 0;
   // Indexed by NodeId.

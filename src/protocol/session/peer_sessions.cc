@@ -28,13 +28,14 @@ class Sessions final : public PeerSessions {
         waived_sites_(config.waived_sites),
         host_(host),
         record_(std::move(record)),
-        is_disk_empty_(!config.record.has_value()),
+        is_disk_empty_(record_.start_count < record_.recovery_start),
         disk_progress_{record_.start_count, config.log_sequence},
         identity_{record_.start_count + 1, std::mt19937_64(config.random_seed)() | 1},
         synced_sequence_(config.log_sequence),
         created_at_(now),
         next_hello_(now),
-        peers_(topology_.nodes.size()) {}
+        peers_(topology_.nodes.size()),
+        saved_record_(record_) {}
 
   std::string make_frame_header(NodeId receiver, Lane lane, LogSequence synced_sequence) override {
     synced_sequence_ = std::max(synced_sequence_, synced_sequence);
@@ -49,8 +50,10 @@ class Sessions final : public PeerSessions {
     FrameSender frame_sender;
     if (sender >= peers_.size() || sender == node_ || !decoder.read(kind, frame_sender)) return {};
     const bool is_current = witness_frame(sender, frame_sender);
+    save_record_if_due(now);
     if (Hello hello; kind == FrameKind::kHello && decoder.read_all(hello)) {
-      const HelloReply reply{frame_sender.identity, hello.sent_at, record_.witnessed[sender]};
+      const HelloReply reply{frame_sender.identity, hello.sent_at, record_.witnessed[sender],
+                             saved_record_.witnessed[sender].progress.start_count};
       host_.send_frame(sender, encode(FrameKind::kHelloReply, get_sender(), reply));
     } else if (HelloReply reply; kind == FrameKind::kHelloReply && decoder.read_all(reply)) {
       handle_reply(sender, frame_sender, reply, now);
@@ -61,23 +64,24 @@ class Sessions final : public PeerSessions {
   }
 
   void on_record_saved(Time now) override {
+    saved_record_ = std::move(saving_record_);
     is_saving_ = false;
-    identity_.start_count = record_.start_count;
-    if (phase_ != Phase::kSavingStart) return;
-    phase_ = Phase::kRunning;
-    host_.start_workers({record_.start_count, record_.recovery_start});
-    publish_links(now);
-    send_hellos(now);
+    if (phase_ != Phase::kComparing && saved_record_.start_count >= identity_.start_count) {
+      identity_.start_count = saved_record_.start_count;
+      if (phase_ == Phase::kSavingStart) {
+        phase_ = Phase::kAnnouncing;
+        send_hellos(now);
+      }
+    }
+    save_record_if_due(now);
   }
 
   Time run_timers(Time now) override {
-    if (phase_ == Phase::kRegistering) try_to_start(now);
+    advance_phase(now);
     if (now < next_hello_) return next_hello_;
     send_hellos(now);
-    if (phase_ == Phase::kRunning) {
-      publish_links(now);
-      if (is_record_changed_ && !is_saving_ && now >= next_save_) save_record(now);
-    }
+    if (phase_ == Phase::kRunning) publish_links(now);
+    save_record_if_due(now);
     // Ticks at multiples of the interval coincide with the workers' heartbeats, which saves wakeups.
     next_hello_ = now + kHelloInterval - now.time_since_epoch() % kHelloInterval;
     return next_hello_;
@@ -98,19 +102,23 @@ class Sessions final : public PeerSessions {
   }
 
  private:
-  enum class Phase : uint8_t { kRegistering, kSavingStart, kRunning };
+  // A start compares the disk with the witnesses' records, saves its count, and then waits for the witnesses
+  // to save that count too. From then on, every earlier state of the disk is recognized as stale.
+  enum class Phase : uint8_t { kComparing, kSavingStart, kAnnouncing, kRunning };
   struct Peer {
     std::array<uint64_t, kLaneCount> sent_counts{};
     std::array<uint64_t, kLaneCount> received_counts{};
-    // It has accepted this start, and its record of this node is complete.
+    // It has answered as a witness in the current phase.
     bool has_answered = false;
-    // This process has seen it running, so the record of it is current even if the disk is stale.
-    bool was_seen_running = false;
+    // This process has seen it verified, so the record of it is current even if the disk is stale.
+    bool was_seen_verified = false;
     Time last_reply = Time::min();
     Duration round_trip{0};
   };
 
-  FrameSender get_sender() const { return {identity_, phase_ == Phase::kRunning, synced_sequence_}; }
+  FrameSender get_sender() const {
+    return {identity_, phase_ >= Phase::kAnnouncing, phase_ == Phase::kRunning, synced_sequence_};
+  }
 
   // Records what a frame shows about its sender. Returns false if a later start of the sender is registered.
   bool witness_frame(NodeId node, const FrameSender& sender) {
@@ -122,12 +130,13 @@ class Sessions final : public PeerSessions {
     }
     if (sender.identity != record.identity) return false;
     const DiskProgress progress{sender.identity.start_count, sender.synced_sequence};
-    if (sender.is_running && (progress > record.progress || !record.is_complete)) {
+    if (sender.is_verified && (progress > record.progress || !record.is_complete)) {
+      if (progress.start_count > record.progress.start_count) next_save_ = Time::min();
       record.progress = std::max(record.progress, progress);
       record.is_complete = true;
       is_record_changed_ = true;
     }
-    peers_[node].was_seen_running |= sender.is_running;
+    peers_[node].was_seen_verified |= sender.is_verified;
     return true;
   }
 
@@ -154,49 +163,74 @@ class Sessions final : public PeerSessions {
       peer.last_reply = now;
       if (phase_ == Phase::kRunning && !was_connected) publish_links(now);
     }
-    if (phase_ != Phase::kRegistering) return;
-    is_disk_stale_ |= reply.record.progress > disk_progress_ && !is_planted(PlantedBug::ignore_stale_disk);
-    peer.has_answered = reply.record.is_complete || is_disk_empty_;
-    try_to_start(now);
+    if (phase_ == Phase::kComparing) {
+      is_disk_stale_ |= reply.record.progress > disk_progress_ && !is_planted(PlantedBug::ignore_stale_disk);
+      peer.has_answered = reply.record.is_complete || is_disk_empty_;
+    } else if (phase_ == Phase::kAnnouncing) {
+      peer.has_answered |= reply.saved_start_count == identity_.start_count;
+    }
+    advance_phase(now);
   }
 
   // A witness has registered another start with the same or a higher count.
   void take_higher_start_count(const WitnessRecord& witness_record, Time now) {
     const uint64_t start_count = std::max(witness_record.identity.start_count, identity_.start_count) + 1;
-    if (phase_ == Phase::kRegistering) {
+    if (phase_ == Phase::kComparing) {
       identity_.start_count = start_count;
-      for (Peer& peer : peers_) peer.has_answered = false;
+      forget_answers();
       send_hellos(now);
-    } else if (phase_ == Phase::kRunning && !is_saving_ &&
+    } else if (record_.start_count == identity_.start_count &&
                witness_record.progress.start_count <= identity_.start_count) {
       // The other start never ran. If it did, it has replaced this process, which stays fenced.
-      record_.start_count = start_count;
-      save_record(now);
+      save_start_count(start_count, now);
     }
   }
 
-  void try_to_start(Time now) {
+  void forget_answers() {
+    for (Peer& peer : peers_) peer.has_answered = false;
+  }
+
+  bool has_enough_answers(Time now) const {
     const auto answer_count = static_cast<size_t>(
         std::count_if(peers_.begin(), peers_.end(), [](const Peer& peer) { return peer.has_answered; }));
-    if (answer_count + 1 < peers_.size()) {
-      const size_t tolerated_count = topology_.sites.size() > kReplicaCount ? 1 : 0;
-      if (now < created_at_ + kWitnessTimeout || get_missing_witness_sites().size() > tolerated_count) return;
+    const size_t tolerated_count = topology_.sites.size() > kReplicaCount ? 1 : 0;
+    return answer_count + 1 == peers_.size() ||
+           (now >= created_at_ + kWitnessTimeout && get_missing_witness_sites().size() <= tolerated_count);
+  }
+
+  void advance_phase(Time now) {
+    if ((phase_ != Phase::kComparing && phase_ != Phase::kAnnouncing) || !has_enough_answers(now)) return;
+    if (phase_ == Phase::kAnnouncing) {
+      phase_ = Phase::kRunning;
+      host_.start_workers({identity_.start_count, record_.recovery_start});
+      publish_links(now);
+      send_hellos(now);
+      return;
     }
-    record_.start_count = identity_.start_count;
     if (is_disk_empty_ || is_disk_stale_) {
       record_.recovery_start = identity_.start_count;
       for (size_t node = 0; node < peers_.size(); ++node) {
-        record_.witnessed[node].is_complete = peers_[node].was_seen_running;
+        record_.witnessed[node].is_complete = peers_[node].was_seen_verified;
       }
     }
     phase_ = Phase::kSavingStart;
-    save_record(now);
+    forget_answers();
+    save_start_count(identity_.start_count, now);
   }
 
-  void save_record(Time now) {
+  void save_start_count(uint64_t start_count, Time now) {
+    record_.start_count = start_count;
+    is_record_changed_ = true;
+    next_save_ = Time::min();
+    save_record_if_due(now);
+  }
+
+  void save_record_if_due(Time now) {
+    if (!is_record_changed_ || is_saving_ || now < next_save_) return;
     is_saving_ = true;
     is_record_changed_ = false;
     next_save_ = now + kSaveInterval;
+    saving_record_ = record_;
     host_.save_record(encode(record_));
   }
 
@@ -222,7 +256,7 @@ class Sessions final : public PeerSessions {
   const std::vector<SiteId> waived_sites_;
   SessionHost& host_;
 
-  Phase phase_ = Phase::kRegistering;
+  Phase phase_ = Phase::kComparing;
   NodeRecord record_;
   const bool is_disk_empty_;
   const DiskProgress disk_progress_;
@@ -234,8 +268,10 @@ class Sessions final : public PeerSessions {
   bool is_record_changed_ = false;
   const Time created_at_;
   Time next_hello_;
-  Time next_save_;
+  Time next_save_ = Time::min();
   std::vector<Peer> peers_;
+  NodeRecord saved_record_;
+  NodeRecord saving_record_;
 };
 
 }  // namespace
@@ -251,6 +287,7 @@ absl::StatusOr<std::unique_ptr<PeerSessions>> PeerSessions::create(const Session
   const size_t node_count = config.topology->nodes.size();
   NodeRecord record;
   if (!config.record.has_value()) {
+    record.recovery_start = 1;
     record.witnessed.resize(node_count);
   } else if (!decode(*config.record, record) || record.format_version != kNodeRecordVersion) {
     return absl::DataLossError("the node record is malformed or has an unknown format version");
