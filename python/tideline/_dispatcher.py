@@ -63,19 +63,19 @@ class Dispatcher:
         endpoint = self._endpoints.current
         if not self._queued_requests or not endpoint.is_writable():
             return
-        batch = proto.ExecuteBatch()
+        sends: list[bytes] = []
         byte_count = 0
         now = time.monotonic()
         while self._queued_requests:
             request = next(iter(self._queued_requests))
             byte_count += len(request.encoded_operations)
-            if byte_count > _MAX_BATCH_BYTES and batch.transactions:
+            if byte_count > _MAX_BATCH_BYTES and sends:
                 break
             del self._queued_requests[request]
             if request.submission.deadline > now:
-                self._start_send(request, endpoint, batch, now)
-        if batch.transactions:
-            endpoint.write_batch(batch)
+                sends.append(self._start_send(request, endpoint, now))
+        if sends:
+            endpoint.write_batch(b"".join(sends))
 
     def handle_answers(self, endpoint: Endpoint, batch: proto.AnswerBatch) -> bool:
         has_confirmation = False
@@ -117,13 +117,9 @@ class Dispatcher:
         alternative = self._endpoints.find_alternative() if is_stuck else None
         if alternative is None:
             return self._queue_request(request)
-        batch = proto.ExecuteBatch()
-        self._start_send(request, alternative, batch, now)
-        alternative.write_batch(batch)
+        alternative.write_batch(self._start_send(request, alternative, now))
 
-    def _start_send(
-        self, request: Request, endpoint: Endpoint, batch: proto.ExecuteBatch, now: float
-    ) -> None:
+    def _start_send(self, request: Request, endpoint: Endpoint, now: float) -> bytes:
         if request.counts.send_count == 0:
             request.first_send_time = now
         request.counts.send_count += 1
@@ -131,7 +127,7 @@ class Dispatcher:
         request.tag = self._last_tag
         request.sends = endpoint.sends
         endpoint.sends[request.tag] = request
-        request.append_send(batch)
+        return request.encode_send()
 
     def _handle_provisional_answer(self, request: Request, answer: proto.Answer) -> None:
         if request.submission.kind is RequestKind.PROVISIONAL_READ and answer.outcome == proto.COMMITTED:

@@ -53,7 +53,7 @@ class Endpoint:
         self.unconfirmed_since = min(self.unconfirmed_since, now)
         self.silent_since = min(self.silent_since, now)
 
-    def write_batch(self, batch: proto.ExecuteBatch) -> None:
+    def write_batch(self, batch: bytes) -> None:
         assert self.stream is not None
         self.expect_answer()
         self.stream.write_batch(batch)
@@ -191,7 +191,7 @@ class EndpointSet:
             operations.add(
                 kind=proto.Operation.LOOK_UP, partition=b"probe-%d" % random.getrandbits(31), item=b"probe"
             )
-        endpoint.write_batch(batch)
+        endpoint.write_batch(batch.SerializeToString())
 
     def _handle_answers(self, endpoint: Endpoint, batch: proto.AnswerBatch) -> None:
         endpoint.silent_since = math.inf

@@ -130,7 +130,8 @@ class Request:
             )
         return None
 
-    def append_send(self, batch: proto.ExecuteBatch) -> None:
+    def encode_send(self) -> bytes:
+        """Return an encoded ExecuteBatch with the current send. Such batches can be concatenated."""
         submission = self.submission
         needs_provisional = (
             submission.kind is RequestKind.PROVISIONAL_READ
@@ -138,10 +139,15 @@ class Request:
             or submission.on_rollback
         )
         request_id = self.request_id if self.has_writes else b""
-        send = batch.transactions.add(
+        header = proto.Transaction(
             request_id=request_id, age=self.age, tag=self.tag, final_only=not needs_provisional
         )
-        send.MergeFromString(self.encoded_operations)
+        # Concatenated messages merge, and Entry.item has the wire format of ExecuteBatch.transactions.
+        # An ExecuteBatch would parse the operations and serialize them again (journal/client-library.md).
+        batch: bytes = proto.Entry(
+            item=header.SerializeToString() + self.encoded_operations
+        ).SerializeToString()
+        return batch
 
     def end_send(self) -> None:
         """Ignore further answers to the current send, and withdraw its provisional answer."""

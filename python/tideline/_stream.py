@@ -55,15 +55,15 @@ class Stream:
         self._write_task: asyncio.Task[None] | None = None
         self._call = channel.stream_stream(
             "/tideline.v1.Tideline/ExecuteStream",
-            proto.ExecuteBatch.SerializeToString,
-            proto.AnswerBatch.FromString,
+            response_deserializer=proto.AnswerBatch.FromString,
         )()
         self.task = asyncio.create_task(self._run_call(channel))
 
     def is_writable(self) -> bool:
         return self.is_open and self._write_task is None
 
-    def write_batch(self, batch: proto.ExecuteBatch) -> None:
+    def write_batch(self, batch: bytes) -> None:
+        """Send an encoded ExecuteBatch. The stream must be writable."""
         self._write_task = asyncio.create_task(self._write_batch(batch))
 
     def cancel_call(self) -> None:
@@ -92,7 +92,7 @@ class Stream:
         while (batch := await self._call.read()) is not grpc.aio.EOF and not self._is_cancelled:
             self._on_answers(batch)
 
-    async def _write_batch(self, batch: proto.ExecuteBatch) -> None:
+    async def _write_batch(self, batch: bytes) -> None:
         try:
             await self._call.write(batch)
         except (grpc.aio.BaseError, grpc.RpcError, asyncio.InvalidStateError):

@@ -1,5 +1,6 @@
 """The builder of a transaction."""
 
+import operator
 from collections.abc import Iterable
 from dataclasses import dataclass
 from typing import Any
@@ -88,7 +89,13 @@ class Transaction:
         An absent key counts as 0, unless `must_exist` is set.
         """
         return self._add_operation(
-            _Operation.ADD, partition, item, amount=amount, min=min, max=max, must_exist=must_exist
+            _Operation.ADD,
+            partition,
+            item,
+            amount=operator.index(amount),
+            min=min,
+            max=max,
+            must_exist=must_exist,
         )
 
     def check_equals(self, partition: Bytes, item: Bytes, expected: Bytes | int | None) -> "Transaction":

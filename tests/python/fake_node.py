@@ -1,0 +1,91 @@
+"""A gRPC server on a free loopback port that answers sends as a script says."""
+
+from collections.abc import Iterator, Sequence
+from concurrent.futures import ThreadPoolExecutor
+from enum import Enum, auto
+from typing import Any
+
+import grpc
+
+from tideline.v1 import tideline_pb2 as proto
+
+Answers = Sequence[proto.Answer]
+
+COMMITTED = proto.Answer(outcome=proto.COMMITTED)
+PROVISIONAL = proto.Answer(outcome=proto.COMMITTED, provisional=True)
+UNKNOWN = proto.Answer(outcome=proto.UNKNOWN)
+UNAVAILABLE = proto.Answer(outcome=proto.ABORTED, abort_reason=proto.UNAVAILABLE)
+# The retry hint exceeds every timeout, so a request ends with this answer.
+LAST_ABORT = proto.Answer(outcome=proto.ABORTED, abort_reason=proto.OVERLOADED, retry_after_ms=3_600_000)
+
+
+def make_rejection(failed_operation: int, reason: proto.RejectReason = proto.CHECK_FAILED) -> proto.Answer:
+    return proto.Answer(outcome=proto.REJECTED, failed_operation=failed_operation, reject_reason=reason)
+
+
+class Mode(Enum):
+    SERVING = auto()
+    SILENT = auto()
+    CUT_OFF = auto()
+    DENYING = auto()
+    BREAKING_STREAMS = auto()
+
+
+class FakeNode:
+    """Gives the elements of `script` to successive sends, and repeats the last. Probes are not scripted."""
+
+    def __init__(self, *script: Answers) -> None:
+        self.mode = Mode.SERVING
+        self.sends: list[proto.Transaction] = []
+        self.batch_count = 0
+        self.address = "127.0.0.1:0"
+        self._script = script or ([COMMITTED],)
+        self.start_server()
+
+    def __enter__(self) -> "FakeNode":
+        return self
+
+    def __exit__(self, *exception_details: object) -> None:
+        self.stop_server()
+
+    def start_server(self) -> None:
+        """A restart uses the same port."""
+        method = grpc.stream_stream_rpc_method_handler(
+            self._serve_stream, proto.ExecuteBatch.FromString, proto.AnswerBatch.SerializeToString
+        )
+        service = grpc.method_handlers_generic_handler("tideline.v1.Tideline", {"ExecuteStream": method})
+        self._server = grpc.server(ThreadPoolExecutor(4), [service])
+        self.address = f"127.0.0.1:{self._server.add_insecure_port(self.address)}"
+        self._server.start()
+
+    def stop_server(self) -> None:
+        self._server.stop(None).wait()
+
+    def _serve_stream(
+        self, batches: Iterator[proto.ExecuteBatch], context: Any
+    ) -> Iterator[proto.AnswerBatch]:
+        for batch in batches:
+            if self.mode is Mode.DENYING:
+                context.abort(grpc.StatusCode.PERMISSION_DENIED, "the certificate lacks the role client")
+            self.batch_count += 1
+            reply = proto.AnswerBatch()
+            for send in batch.transactions:
+                for answer in self._answer_send(send):
+                    if not (answer.provisional and send.final_only):
+                        reply.answers.add(tag=send.tag).MergeFrom(answer)
+            if self.mode is Mode.BREAKING_STREAMS:
+                context.abort(grpc.StatusCode.UNAVAILABLE, "the node is stopping")
+            if reply.answers:
+                yield reply
+
+    def _answer_send(self, send: proto.Transaction) -> Answers:
+        is_probe = send.tag == 0
+        if not is_probe:
+            self.sends.append(send)
+        if self.mode is Mode.SILENT:
+            return []
+        if self.mode is Mode.CUT_OFF:
+            return [PROVISIONAL, UNAVAILABLE]
+        if is_probe:
+            return [proto.Answer(outcome=proto.NOT_FOUND)]
+        return self._script[min(len(self.sends), len(self._script)) - 1]

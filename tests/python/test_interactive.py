@@ -1,0 +1,86 @@
+"""What follows each attempt of an interactive transaction."""
+
+import pytest
+from fake_node import COMMITTED, LAST_ABORT, UNAVAILABLE, UNKNOWN, Answers, FakeNode, make_rejection
+
+from tideline import (
+    Aborted,
+    Client,
+    ClientOptions,
+    InteractiveTransaction,
+    NotCommittedError,
+    Rejected,
+    Unknown,
+)
+from tideline.v1 import tideline_pb2 as proto
+
+OPTIONS = ClientOptions(timeout=60)
+
+
+def make_read(integer: int) -> Answers:
+    """Return a provisional answer that is never confirmed."""
+    return [
+        proto.Answer(outcome=proto.COMMITTED, provisional=True, results=[proto.Result(integer_value=integer)])
+    ]
+
+
+def double_balance(transaction: InteractiveTransaction) -> int:
+    balance = transaction.get("alice", "balance")
+    assert isinstance(balance, int)
+    transaction.put("alice", "balance", 2 * balance)
+    return balance
+
+
+def raise_balance(transaction: InteractiveTransaction) -> None:
+    transaction.delete("bob", "balance")
+    raise ArithmeticError(transaction.get("alice", "balance"))
+
+
+def test_repeats_after_conflict_with_new_id() -> None:
+    with FakeNode(make_read(1), [make_rejection(0)], make_read(5), [COMMITTED]) as node:
+        with Client(node.address, OPTIONS) as client:
+            result = client.transact(double_balance).require_commit()
+    assert (result.return_value, result.counts.attempt_count) == (5, 2)
+    assert node.sends[1].request_id != node.sends[3].request_id
+    operations = [(operation.kind, operation.integer_value) for operation in node.sends[3].operations]
+    assert operations == [(proto.Operation.CHECK_EQUALS, 5), (proto.Operation.PUT, 10)]
+
+
+def test_never_repeats_body_after_unknown_outcome() -> None:
+    with FakeNode(make_read(1), [UNKNOWN], [LAST_ABORT]) as node, Client(node.address, OPTIONS) as client:
+        result = client.transact(double_balance)
+    assert isinstance(result, Unknown)
+    assert (result.id_partition, result.counts.attempt_count) == (b"alice", 1)
+    assert node.sends[1].request_id == node.sends[2].request_id == result.request_id
+
+
+def test_exception_leaves_only_after_reads_are_confirmed() -> None:
+    with FakeNode(make_read(1), [make_rejection(0)], make_read(2), [COMMITTED]) as node:
+        with Client(node.address, OPTIONS) as client, pytest.raises(ArithmeticError, match="2"):
+            client.transact(raise_balance)
+    assert len(node.sends[3].operations) == 1
+
+
+def test_exception_is_dropped_if_reads_cannot_be_confirmed() -> None:
+    with FakeNode(make_read(1), [UNKNOWN], [LAST_ABORT]) as node, Client(node.address, OPTIONS) as client:
+        assert isinstance(client.transact(raise_balance), Aborted)
+
+
+def test_rejected_write_leaves_only_after_reads_are_confirmed() -> None:
+    rejection = [make_rejection(1, proto.BELOW_MIN)]
+    with FakeNode(make_read(1), rejection, [make_rejection(0)], make_read(2), rejection, [COMMITTED]) as node:
+        with Client(node.address, OPTIONS) as client:
+            result = client.transact(double_balance)
+    assert isinstance(result, Rejected)
+    assert (result.failed_operation, result.counts.attempt_count) == (0, 2)
+
+
+def test_failed_read_prevents_commit_even_if_body_catches_it() -> None:
+    def ignore_failure(transaction: InteractiveTransaction) -> None:
+        with pytest.raises(NotCommittedError):
+            transaction.get("alice", "balance")
+        transaction.put("alice", "balance", 0)
+
+    with FakeNode([UNAVAILABLE]) as node, Client(node.address, OPTIONS) as client:
+        assert isinstance(client.transact(ignore_failure, allow_resend=False), Aborted)
+    assert len(node.sends) == 1

@@ -1,0 +1,182 @@
+"""The outcomes of requests, and the choice among endpoints."""
+
+import asyncio
+import time
+import uuid
+from collections.abc import Callable
+from dataclasses import replace
+
+import pytest
+from fake_node import COMMITTED, LAST_ABORT, PROVISIONAL, UNAVAILABLE, UNKNOWN, FakeNode, Mode, make_rejection
+
+from tideline import (
+    Aborted,
+    AsyncClient,
+    Client,
+    ClientOptions,
+    IdConflict,
+    Invalid,
+    NotCommittedError,
+    Rejected,
+    RequestCounts,
+    Transaction,
+    Unknown,
+)
+from tideline.v1 import tideline_pb2 as proto
+
+OPTIONS = ClientOptions(timeout=60, failover_timeout=0.3)
+WRITE = Transaction().add("alice", "balance", 1)
+
+
+def wait_until(condition: Callable[[], object]) -> None:
+    deadline = time.monotonic() + 60
+    while not condition():
+        assert time.monotonic() < deadline
+        time.sleep(0.005)
+
+
+def test_resends_same_id_with_age_after_retry_hint() -> None:
+    refusal = proto.Answer(outcome=proto.ABORTED, abort_reason=proto.OVERLOADED, age=77, retry_after_ms=200)
+    with FakeNode([refusal], [UNKNOWN], [COMMITTED]) as node, Client(node.address, OPTIONS) as client:
+        start_time = time.monotonic()
+        result = client.execute(WRITE).require_commit()
+        assert time.monotonic() - start_time >= 0.2
+    assert result.counts == RequestCounts(send_count=3, abort_count=1, refusal_count=1)
+    assert [(send.request_id, send.age) for send in node.sends] == [
+        (result.request_id, age) for age in (0, 77, 77)
+    ]
+    assert uuid.UUID(bytes=result.request_id).version == 7
+
+
+@pytest.mark.parametrize(
+    "first_answer, request_id, expected_type",
+    [(UNAVAILABLE, None, Aborted), (UNAVAILABLE, "chosen", Unknown), (UNKNOWN, None, Unknown)],
+)
+def test_reports_aborted_only_for_generated_id_whose_sends_all_aborted(
+    first_answer: proto.Answer, request_id: str | None, expected_type: type
+) -> None:
+    with FakeNode([first_answer], [LAST_ABORT]) as node, Client(node.address, OPTIONS) as client:
+        result = client.execute(WRITE, request_id=request_id)
+    assert type(result) is expected_type
+    with pytest.raises(NotCommittedError):
+        result.require_commit()
+
+
+def test_aborted_look_up_is_unknown() -> None:
+    with FakeNode([LAST_ABORT]) as node, Client(node.address, OPTIONS) as client:
+        assert isinstance(client.look_up("alice", "id"), Unknown)
+
+
+def test_does_not_resend_settled_requests() -> None:
+    script = (
+        [make_rejection(3)],
+        [proto.Answer(outcome=proto.ID_CONFLICT)],
+        [proto.Answer(outcome=proto.INVALID)],
+    )
+    with FakeNode(*script) as node, Client(node.address, OPTIONS) as client:
+        assert [type(client.execute(WRITE)) for _ in script] == [Rejected, IdConflict, Invalid]
+    assert len(node.sends) == 3
+
+
+def test_reports_every_withdrawn_provisional_answer() -> None:
+    events: list[str] = []
+    script = [PROVISIONAL, UNAVAILABLE], [PROVISIONAL, UNKNOWN], [PROVISIONAL, COMMITTED]
+    with FakeNode(*script) as node, Client(node.address, OPTIONS) as client:
+        future = client.submit(
+            WRITE,
+            on_provisional=lambda _: events.append("provisional"),
+            on_rollback=lambda: events.append("rollback"),
+        )
+        assert future.result().require_commit().counts.rollback_count == 2
+    assert events == ["provisional", "rollback", "provisional", "rollback", "provisional"]
+
+
+def test_blocking_callback_is_logged_and_does_not_affect_request(caplog: pytest.LogCaptureFixture) -> None:
+    with FakeNode([PROVISIONAL, COMMITTED]) as node, Client(node.address, OPTIONS) as client:
+        client.submit(WRITE, on_provisional=lambda _: client.execute(WRITE)).result().require_commit()
+    assert "must not call a method that blocks" in caplog.text
+
+
+@pytest.mark.parametrize("mode, expected_type", [(Mode.DENYING, Invalid), (Mode.BREAKING_STREAMS, Unknown)])
+def test_stream_error_ends_single_send(mode: Mode, expected_type: type) -> None:
+    with FakeNode() as node, Client(node.address, OPTIONS) as client:
+        node.mode = mode
+        result = client.execute(WRITE, allow_resend=False)
+    assert (type(result), result.counts.send_count) == (expected_type, 1)
+
+
+def test_oversized_request_is_invalid_without_send() -> None:
+    with FakeNode() as node, Client(node.address, OPTIONS) as client:
+        assert isinstance(client.execute(Transaction().put("p", "i", bytes(17 << 20))), Invalid)
+        assert isinstance(client.execute(WRITE, request_id=bytes(256)), Invalid)
+    assert not node.sends
+
+
+def test_full_client_holds_back_requests_and_close_ends_them() -> None:
+    with FakeNode([]) as node, Client(node.address, replace(OPTIONS, max_pending_requests=1)) as client:
+        future = client.submit(WRITE)
+        wait_until(lambda: node.sends)
+        result = client.execute(WRITE, timeout=0.2)
+        assert isinstance(result, Aborted) and result.counts.send_count == 0
+        client.close()
+        assert isinstance(future.result(), Unknown)
+        with pytest.raises(RuntimeError, match="closed"):
+            client.execute(WRITE)
+
+
+def test_asyncio_calls_share_batches_and_survive_cancellation() -> None:
+    async def execute_writes(address: str) -> None:
+        async with AsyncClient(address, replace(OPTIONS, max_pending_requests=100)) as client:
+            tasks = [asyncio.create_task(client.execute(WRITE)) for _ in range(1000)]
+            await asyncio.sleep(0)
+            for task in tasks[::2]:
+                task.cancel()
+            for result in await asyncio.gather(*tasks[1::2]):
+                result.require_commit()
+
+    with FakeNode() as node:
+        asyncio.run(execute_writes(node.address))
+    assert node.batch_count < 250
+
+
+@pytest.mark.parametrize("mode", [None, Mode.SILENT, Mode.CUT_OFF, Mode.BREAKING_STREAMS])
+def test_fails_over_and_returns(mode: Mode | None) -> None:
+    with FakeNode() as first, FakeNode() as second, Client(
+        [first.address, second.address], OPTIONS
+    ) as client:
+
+        def is_served_by(node: FakeNode) -> bool:
+            return client.execute(WRITE).require_commit().request_id in [
+                send.request_id for send in node.sends
+            ]
+
+        wait_until(lambda: is_served_by(first))
+        if mode is None:
+            first.stop_server()
+        else:
+            first.mode = mode
+        assert is_served_by(second)
+        if mode is None:
+            first.start_server()
+        first.mode = Mode.SERVING
+        wait_until(lambda: not is_served_by(second))
+
+
+def test_request_that_one_node_cannot_serve_moves_to_another() -> None:
+    with FakeNode([UNAVAILABLE]) as first, FakeNode() as second:
+        with Client([first.address, second.address], OPTIONS) as client:
+            client.execute(WRITE).require_commit()
+
+
+def test_unreachable_endpoint_is_named_in_result() -> None:
+    node = FakeNode()
+    node.stop_server()
+    with Client(node.address, OPTIONS) as client:
+        result = client.execute(WRITE, timeout=0.3)
+    assert isinstance(result, Aborted) and node.address in result.message
+
+
+@pytest.mark.parametrize("endpoints", [[], ["127.0.0.1"]])
+def test_refuses_invalid_endpoints(endpoints: list[str]) -> None:
+    with pytest.raises(ValueError, match="endpoint"):
+        Client(endpoints)
