@@ -104,6 +104,16 @@ TEST(Traffic, PaymentsHaveTheSpecifiedMix) {
   EXPECT_NEAR(counts["merchant-read"], 100, 40);
 }
 
+TEST(Traffic, FixedRatesShrinkBelowTheReferenceRate) {
+  const AccountSpace accounts(make_test_config(), 1000);
+  const auto is_from_merchant = [&](const Payment& payment) {
+    return !accounts.is_ordinary(payment.account);
+  };
+  EXPECT_NEAR(
+      std::ranges::count_if(draw_traffic(read_workload("payments"), accounts, 25'000), is_from_merchant), 150,
+      45);
+}
+
 TEST(Traffic, TransfersConserveMoneyAndNeverPayThePayer) {
   const AccountSpace accounts(make_test_config(), 10);
   for (const char* name : {"fees", "zipf", "interactive"}) {

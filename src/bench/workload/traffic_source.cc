@@ -13,8 +13,6 @@ namespace {
 // More than any account can hold, so the share of rejections stays constant however long a run lasts.
 constexpr int64_t kUnfundedAmount = 100'000 * kMaxInitialBalance;
 constexpr int64_t kFeeAmount = 1;
-// At a low rate, the classes with rate_per_account are slowed down to this share of it.
-constexpr double kMaxFixedRateShare = 0.1;
 // A site may have a single shard, so a cross-shard pair may not exist.
 constexpr int kMaxCrossShardDrawCount = 16;
 
@@ -59,7 +57,8 @@ std::vector<double> TrafficSource::compute_class_rates(double total_rate) const 
                     (is_fee ? accounts_.get_site_count() : workload_.merchant_count));
   }
   const double fixed_rate = std::accumulate(rates.begin(), rates.end(), 0.0);
-  const double granted_rate = std::min(fixed_rate, kMaxFixedRateShare * total_rate);
+  const double granted_rate =
+      std::min(fixed_rate * std::min(1.0, total_rate / workload_.reference_rate), total_rate);
   for (size_t index = 0; index < rates.size(); ++index) {
     const TrafficClass& traffic = workload_.classes[index];
     const double rate = traffic.share > 0 ? traffic.share * (total_rate - granted_rate)

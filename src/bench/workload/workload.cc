@@ -125,11 +125,13 @@ void read_classes(const TableReader& root, Workload& workload) {
 
 Workload parse_workload(const std::string& source, const std::string& name) {
   const toml::table document = parse_toml_text(source, name);
-  const TableReader root(document, {"description", "request_ids", "resend_share", "accounts", "classes"});
+  const TableReader root(
+      document, {"description", "request_ids", "resend_share", "reference_rate", "accounts", "classes"});
   Workload workload{.name = name, .source = source, .description = root.get_string("description", "")};
   workload.has_random_request_ids =
       root.get_choice<bool>("request_ids", {{"uuidv7", false}, {"random", true}}, false);
   workload.resend_share = root.get_number("resend_share", 0, 1, 0);
+  workload.reference_rate = root.get_number("reference_rate", 1, 1e9, 1);
   read_accounts(root, workload);
   read_classes(root, workload);
   return workload;

@@ -43,6 +43,8 @@ struct Workload {
   std::string description;
   bool has_random_request_ids = false;
   double resend_share = 0;
+  // Below this rate, rate_per_account shrinks in proportion, so that the mix stays the same.
+  double reference_rate = 1;
 
   double zipf_exponent = 0;
   // The popularity ranks move to other accounts at this interval. Zero means never.
