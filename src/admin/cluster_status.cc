@@ -3,12 +3,15 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <map>
 
 namespace tideline {
 namespace {
 
 // Several times the longest round trip between two regions.
 constexpr Duration kStallThreshold = std::chrono::seconds(1);
+// At least two seconds of a shard's work at the default epoch interval.
+constexpr EpochIndex kMaxFollowerLagEpochs = 2000;
 
 void merge_node_status(const NodeReport& node, std::vector<ShardReport>& shards) {
   for (const v1::ReplicaStatus& replica : node.status->replicas()) {
@@ -67,12 +70,20 @@ std::string describe_blocking_shard(const ShardReport& shard) {
   return fmt::format("shard {} {}{}", shard.shard, cause, shard.waiter_count > 0 ? waiters : "");
 }
 
-std::vector<uint32_t> find_rebuilding_shards(const v1::NodeStatus& status) {
-  std::vector<uint32_t> shards;
-  for (const v1::ReplicaStatus& replica : status.replicas()) {
-    if (replica.is_recovering() || replica.is_receiving_snapshot()) shards.push_back(replica.shard());
+void list_replica_problems(const NodeReport& node, const std::vector<ShardReport>& shards,
+                           std::vector<std::string>& problems) {
+  std::map<std::string_view, std::vector<uint32_t>> shards_by_problem;
+  for (const v1::ReplicaStatus& replica : node.status->replicas()) {
+    if (replica.is_recovering() || replica.is_receiving_snapshot()) {
+      shards_by_problem["is recovering"].push_back(replica.shard());
+    } else if (replica.shard() < shards.size() &&
+               replica.last_index() + kMaxFollowerLagEpochs < shards[replica.shard()].durable_index) {
+      shards_by_problem["is behind on"].push_back(replica.shard());
+    }
   }
-  return shards;
+  for (const auto& [problem, ids] : shards_by_problem) {
+    problems.push_back(fmt::format("node {} {} shards {}", node.name, problem, fmt::join(ids, ", ")));
+  }
 }
 
 }  // namespace
@@ -101,11 +112,7 @@ std::vector<std::string> ClusterStatus::list_problems() const {
   for (const NodeReport& node : nodes) {
     const std::string problem = describe_node_problem(node);
     if (!problem.empty()) problems.push_back(fmt::format("node {} {}", node.name, problem));
-    if (!node.status) continue;
-    const std::vector<uint32_t> rebuilding = find_rebuilding_shards(*node.status);
-    if (rebuilding.empty()) continue;
-    problems.push_back(
-        fmt::format("node {} is recovering shards {}", node.name, fmt::join(rebuilding, ", ")));
+    if (node.status) list_replica_problems(node, shards, problems);
   }
   for (const ShardReport& shard : shards) {
     if (shard.is_blocking()) problems.push_back(describe_blocking_shard(shard));

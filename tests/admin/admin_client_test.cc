@@ -127,6 +127,16 @@ TEST_F(AdminClientTest, NamesTheShardThatDelaysOthers) {
               HasSubstr("shard 0 (leader a) lags by 2000 ms; 12 sends and writes wait for it"));
 }
 
+TEST_F(AdminClientTest, ReportsReplicasThatAreRecoveringOrFarBehind) {
+  nodes_[0].edit_status([](v1::NodeStatus& status) {
+    status.mutable_replicas(0)->set_last_index(50'000);
+    status.mutable_shards(0)->set_durable_index(49'900);
+  });
+  nodes_[1].edit_status([](v1::NodeStatus& status) { status.mutable_replicas(0)->set_is_recovering(true); });
+  EXPECT_THAT(collect_status().list_problems(),
+              ElementsAre("node b is recovering shards 0", "node c is behind on shards 0"));
+}
+
 TEST_F(AdminClientTest, RefusesANodeOfAnotherCluster) {
   nodes_[1].edit_status([](v1::NodeStatus& status) { status.set_cluster_id("other"); });
   EXPECT_THAT(collect_status().list_problems(),
