@@ -48,6 +48,14 @@ std::vector<FaultInjector::FaultKind> FaultInjector::list_fault_kinds() {
 #undef TIDELINE_FAULT_KIND
 }
 
+void FaultInjector::restrict_to_rollbacks() {
+  enabled_kinds_ = {{"lose_speculative_work", &FaultInjector::lose_speculative_work}};
+  max_fault_interval_ = 1500ms;
+  max_fault_duration_ = 200ms;
+  event_fault_rate_ = 0;
+  confirmation_fault_rate_ = 0;
+}
+
 void FaultInjector::run_with_faults(Duration duration) {
   const bool needs_backups =
       std::any_of(enabled_kinds_.begin(), enabled_kinds_.end(),
@@ -92,8 +100,8 @@ void FaultInjector::aim_fault(NodeId target, double probability, Duration max_de
 
 void FaultInjector::inject_fault(NodeId target) {
   const FaultKind kind = random_.draw_element(enabled_kinds_);
-  const Duration duration =
-      random_.draw_duration(random_.draw_element<Duration>({200ms, 1500ms, 1500ms, 4s}));
+  const Duration duration = random_.draw_duration(
+      std::min(max_fault_duration_, random_.draw_element<Duration>({200ms, 1500ms, 1500ms, 4s})));
   environment_.trace("fault {} at node {} for {:.3f} s", kind.name, target, convert_to_seconds(duration));
   ++fault_count_;
   (this->*kind.inject)(target, duration);

@@ -14,6 +14,8 @@ class FaultInjector {
  public:
   explicit FaultInjector(SimulatedCluster& cluster);
 
+  // Injects only faults that roll work back, and few enough that the other shards keep confirming.
+  void restrict_to_rollbacks();
   // Runs the cluster under faults for `duration`, and then heals it. The cluster must be under load.
   void run_with_faults(Duration duration);
   // May inject a fault right after a client received the final answer of `send`.
@@ -79,6 +81,7 @@ class FaultInjector {
   DiskFaults disk_faults_;
   std::vector<FaultKind> enabled_kinds_;
   Duration max_fault_interval_;
+  Duration max_fault_duration_ = std::chrono::seconds(4);
   double event_fault_rate_;
   double confirmation_fault_rate_;
   bool is_active_ = false;

@@ -10,6 +10,8 @@ namespace {
 
 using namespace std::chrono_literals;
 
+constexpr uint64_t kRollbackRunInterval = 7;
+
 void move_leaders_home(SimulatedCluster& cluster, const std::set<ShardId>& shards) {
   const auto request_moves = [&] {
     bool are_all_home = true;
@@ -44,7 +46,13 @@ RunStatistics run_random_simulation(Environment& environment) {
   SimulatedCluster cluster(environment, std::move(spec));
   FaultInjector injector(cluster);
   const checker::WorkloadOptions workload_options{.seed = random.draw_bits()};
-  WorkloadDriver driver(cluster, workload_options, random.draw_element({20, 60, 60, 150}));
+  int requests_per_second = random.draw_element({20, 60, 60, 150});
+  // A missing dependency shows only if something is confirmed while a write that it observed is being lost.
+  if (workload_options.seed % kRollbackRunInterval == 0) {
+    injector.restrict_to_rollbacks();
+    requests_per_second = 400;
+  }
+  WorkloadDriver driver(cluster, workload_options, requests_per_second);
   driver.on_confirmation = [&](const Send& send) { injector.observe_confirmation(send); };
 
   injector.run_with_faults(random.draw_duration(3s, 9s));
