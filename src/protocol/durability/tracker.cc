@@ -38,7 +38,8 @@ void DurabilityTracker::record_watermark(const Position& position) {
 
 void DurabilityTracker::record_cut_table(ShardId shard, CutTable table, bool is_final) {
   ShardState& state = shards_[shard];
-  if (table.term < state.term || table.term <= state.final_table.term) return;
+  // The table of a later term must not be replaced: its leader announces it only once.
+  if (table.term < std::max(state.term, state.announced_table.term) || table.term <= state.final_table.term) return;
   if (is_final && table.term > state.term) {
     state.term = table.term;
     state.watermark = 0;
