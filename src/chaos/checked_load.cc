@@ -134,9 +134,7 @@ void CheckedLoad::record_result(checker::SendIndex send, const client::Result& r
   const std::lock_guard lock(mutex_);
   if (result.outcome == client::Outcome::kInvalid) invalid_request_error_ = result.message;
   std::string result_bytes;
-  const checker::History& history = workload_.get_history();
-  Answer answer =
-      convert_result(result, history.get_transaction(history.get_sends()[send].request), result_bytes);
+  Answer answer = convert_result(result, workload_.get_answered_transaction(send), result_bytes);
   answer.is_final = is_final;
   workload_.record_answer(send, answer, get_time());
   const Outcome outcome = answer.verdict.outcome;

@@ -41,11 +41,6 @@ struct PendingRequest {
   bool may_have_executed() const { return send_count > aborted_count; }
 };
 
-Transaction make_look_up(const Transaction& original) {
-  return {
-      .operations = {{OperationKind::kLookUp, original.operations.front().partition, original.request_id}}};
-}
-
 Transaction make_fence(const Transaction& original) {
   return {.request_id = original.request_id,
           .operations = {{OperationKind::kDelete, original.operations.front().partition, "unused"}}};
@@ -138,6 +133,12 @@ class Workload::Implementation {
   size_t get_pending_count() const { return pending_.size(); }
   const History& get_history() const { return history_; }
 
+  Transaction get_answered_transaction(SendIndex send) const {
+    const RequestIndex request = history_.get_sends().at(send).request;
+    const auto original = looked_up_requests_.find(request);
+    return history_.get_transaction(original == looked_up_requests_.end() ? request : original->second);
+  }
+
   std::string describe_pending_requests() const {
     constexpr size_t kMaxRequestCount = 5;
     constexpr ptrdiff_t kMaxSendCount = 4;
@@ -185,7 +186,7 @@ class Workload::Implementation {
       remove_request(request);
       const Transaction transaction = history_.get_transaction(request);
       if (!transaction.request_id.empty() && random_.draw_chance(10)) {
-        deferred_requests_.push_back(history_.add_request(make_look_up(transaction)));
+        deferred_requests_.push_back(add_look_up(request));
       }
       return;
     }
@@ -207,7 +208,7 @@ class Workload::Implementation {
       pending_[fence] = {.purpose = Purpose::kFence, .fenced_request = request};
       schedule_send(fence, now + random_.draw_duration({}, milliseconds(1000)));
     } else if (choice < 15) {
-      add_verification(history_.add_request(make_look_up(transaction)), now);
+      add_verification(add_look_up(request), now);
     }
   }
 
@@ -217,7 +218,7 @@ class Workload::Implementation {
     const Transaction transaction = history_.get_transaction(request);
     if (transaction.request_id.empty()) return;
     const int choice = random_.draw_integer(0, 9);
-    if (choice < 3) request = history_.add_request(make_look_up(transaction));
+    if (choice < 3) request = add_look_up(request);
     if (choice > 7) request = history_.add_request(make_changed_payload(transaction));
     if (random_.draw_chance(25)) return deferred_requests_.push_back(request);
     add_verification(request,
@@ -236,6 +237,15 @@ class Workload::Implementation {
       are_final_reads_generated_ = !read;
       if (read) add_verification(history_.add_request(*read), now);
     }
+  }
+
+  RequestIndex add_look_up(RequestIndex request) {
+    const Transaction original = history_.get_transaction(request);
+    const RequestIndex look_up =
+        history_.add_request({.operations = {{OperationKind::kLookUp, original.operations.front().partition,
+                                              original.request_id}}});
+    looked_up_requests_[look_up] = request;
+    return look_up;
   }
 
   Duration draw_backoff(const PendingRequest& pending) {
@@ -267,6 +277,8 @@ class Workload::Implementation {
   absl::btree_map<RequestIndex, PendingRequest> pending_;
   // One entry for each pending request: its next send, or the timeout of its awaited send.
   absl::btree_set<std::pair<Time, RequestIndex>> timers_;
+  // The request that each look-up asks about.
+  absl::btree_map<RequestIndex, RequestIndex> looked_up_requests_;
   // Verifications that wait for the final phase.
   std::vector<RequestIndex> deferred_requests_;
   bool is_final_phase_ = false;
@@ -289,6 +301,9 @@ bool Workload::is_finished() const { return implementation_->is_finished(); }
 size_t Workload::get_pending_count() const { return implementation_->get_pending_count(); }
 std::string Workload::describe_pending_requests() const {
   return implementation_->describe_pending_requests();
+}
+Transaction Workload::get_answered_transaction(SendIndex send) const {
+  return implementation_->get_answered_transaction(send);
 }
 const History& Workload::get_history() const { return implementation_->get_history(); }
 
