@@ -84,9 +84,13 @@ void encode_reads(const client::Result& result, const Transaction& transaction, 
   for (const client::ReadResult& read : result.reads) {
     const bool is_get = read.operation_index < transaction.operations.size() &&
                         transaction.operations[read.operation_index].kind == OperationKind::kGet;
-    std::string entries = is_get ? encode(Entry{{}, convert_value(read.value)}) : "";
-    for (const client::Row& row : read.rows)
-      append_encoded(entries, Entry{row.item, convert_value(row.value)});
+    std::string entries;
+    if (is_get) {
+      append_encoded(entries, Entry{{}, convert_value(read.value)});
+    } else {
+      for (const client::Row& row : read.rows)
+        append_encoded(entries, Entry{row.item, convert_value(row.value)});
+    }
     append_encoded(output, OperationResult{static_cast<uint16_t>(read.operation_index), entries});
   }
 }
