@@ -5,7 +5,6 @@
 #include <fmt/format.h>
 
 #include <algorithm>
-#include <mutex>
 #include <utility>
 
 namespace tideline::bench {
@@ -170,30 +169,40 @@ void Auditor::check_histories(const RunPlan& plan) {
   report_.entry_count = entries_.size();
 }
 
-void Auditor::check_requests() {
+std::vector<std::vector<client::Outcome>> Auditor::look_up_requests() const {
   const AccountSpace& space = accounts_.get_space();
-  std::mutex mutex;
-  const auto check_outcome = [&](const ExpectedRequest& request, const client::Result& result) {
+  std::vector<std::vector<client::Outcome>> outcomes(requests_.size());
+  accounts_.run_at_sites(kMaxPendingLookUps, [&](SiteId site, client::Client& client,
+                                                 PendingCounter& pending) {
+    for (size_t index = 0; index < requests_.size(); ++index) {
+      const ExpectedRequest& request = requests_[index];
+      if (space.get_site(request.account) != site) continue;
+      const auto store_outcome = [&, index](const client::Result& result) {
+        if (result.outcome != client::Outcome::kUnknown) outcomes[index].push_back(result.outcome);
+        pending.decrement();
+      };
+      for (const AccountId account : request.id_accounts) {
+        pending.increment();
+        client.submit_look_up(space.get_partition(account), request.request_id, {.on_final = store_outcome});
+      }
+    }
+  });
+  return outcomes;
+}
+
+void Auditor::check_requests() {
+  const std::vector<std::vector<client::Outcome>> outcomes = look_up_requests();
+  for (size_t index = 0; index < requests_.size(); ++index) {
+    const ExpectedRequest& request = requests_[index];
     const client::Outcome expected =
         request.is_committed ? client::Outcome::kCommitted : client::Outcome::kRejected;
-    if (result.outcome == expected) return;
-    const std::lock_guard lock(mutex);
-    report_.errors.add(
-        fmt::format("request id {} of {}: expected {}, found {}", absl::BytesToHexString(request.request_id),
-                    describe_account(request.account), to_string(expected), result.to_string()));
-  };
-  accounts_.run_at_sites(kMaxPendingLookUps,
-                         [&](SiteId site, client::Client& client, PendingCounter& pending) {
-                           for (const ExpectedRequest& request : requests_) {
-                             if (space.get_site(request.account) != site) continue;
-                             pending.increment();
-                             client.submit_look_up(space.get_partition(request.account), request.request_id,
-                                                   {.on_final = [&](const client::Result& result) {
-                                                     check_outcome(request, result);
-                                                     pending.decrement();
-                                                   }});
-                           }
-                         });
+    if (outcomes[index] == std::vector{expected}) continue;
+    report_.errors.add(fmt::format("request id {} of {}: expected one outcome, {}; found {}{}{}",
+                                   absl::BytesToHexString(request.request_id),
+                                   describe_account(request.account), to_string(expected),
+                                   outcomes[index].size(), outcomes[index].empty() ? "" : ", ",
+                                   outcomes[index].empty() ? "" : to_string(outcomes[index][0])));
+  }
   report_.request_count = requests_.size();
 }
 

@@ -49,6 +49,8 @@ class Auditor {
   void check_balances();
   std::vector<ExpectedEntry> read_histories(const RunPlan& plan) const;
   void check_histories(const RunPlan& plan);
+  // Returns the stored outcomes of each of requests_.
+  std::vector<std::vector<client::Outcome>> look_up_requests() const;
   void check_requests();
 
   const AccountSet& accounts_;

@@ -45,8 +45,10 @@ void Ledger::record(const Payment& payment, const client::Result& result, const 
       entries.push_back({leg.account, result.stamp, std::string(entry.data(), entry.size())});
     }
   }
-  if (sample.contains(payment.account))
-    requests.push_back({payment.account, result.request_id, is_committed});
+  if (!sample.contains(payment.account)) return;
+  requests.push_back({payment.account, result.request_id, is_committed, {payment.account}});
+  if (payment.kind == PaymentKind::kInteractive)
+    requests.back().id_accounts.push_back(payment.legs[1].account);
 }
 
 void Ledger::visit_legs(absl::FunctionRef<void(const Leg&)> visit) const {

@@ -45,8 +45,10 @@ struct ExpectedRequest {
   AccountId account = 0;
   std::string request_id;
   bool is_committed = false;
+  // The accounts one of which stores the id. In an interactive transaction, the client library chooses it.
+  std::vector<AccountId> id_accounts;
 
-  TIDELINE_FIELDS(account, request_id, is_committed)
+  TIDELINE_FIELDS(account, request_id, is_committed, id_accounts)
 };
 
 // A list of messages that keeps only the first few.

@@ -126,8 +126,7 @@ void PaymentClient::handle_final_result(RequestPointer request, const client::Re
     record_confirmed_result(*request, result);
     if (payment.is_resent) resend_confirmed_payment(payment, result);
   } else if (observation.ending == Ending::kUnknown && !payment.legs.empty() && request->has_funds) {
-    request->generated_id = result.request_id;
-    unknown_requests_.push_back(std::move(request));
+    unknown_requests_.push_back({std::move(request), result.id_partition, result.request_id});
   }
 }
 
@@ -168,7 +167,8 @@ void PaymentClient::resend_confirmed_payment(const Payment& payment, const clien
                  {.request_id = payment.get_request_id()});
 }
 
-void PaymentClient::resolve_outcome(const Request& request) {
+void PaymentClient::resolve_outcome(const UnknownRequest& unknown) {
+  const Request& request = *unknown.request;
   const bool is_interactive = request.payment.kind == PaymentKind::kInteractive;
   const auto record_outcome = [this, &request, is_interactive](const client::Result& result) {
     // An interactive commit that is rejected or not stored counts as having had no effect. If it commits
@@ -182,8 +182,8 @@ void PaymentClient::resolve_outcome(const Request& request) {
   };
   pending_.increment();
   if (is_interactive) {
-    client_.submit_look_up(accounts_.get_partition(request.payment.account), request.generated_id,
-                           {.on_final = record_outcome}, {.timeout = kResolutionTimeout});
+    client_.submit_look_up(unknown.id_partition, unknown.request_id, {.on_final = record_outcome},
+                           {.timeout = kResolutionTimeout});
     return;
   }
   encoder_.build_transaction(request.payment, arrival_transaction_);
@@ -193,7 +193,7 @@ void PaymentClient::resolve_outcome(const Request& request) {
 
 Ledger PaymentClient::finish_requests() {
   pending_.wait_until_zero();
-  for (const RequestPointer& request : unknown_requests_) resolve_outcome(*request);
+  for (const UnknownRequest& unknown : unknown_requests_) resolve_outcome(unknown);
   pending_.wait_until_zero();
   return std::move(ledger_);
 }

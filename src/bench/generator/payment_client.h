@@ -20,9 +20,8 @@ class PaymentClient {
     Observation observation;
     // The client gives up when the request is refused, instead of resending it after the hinted delay.
     bool stops_on_refusal = false;
-    // Interactive payments: the result of the last attempt, and the library's request id if it ended unknown.
+    // Interactive payments: the result of the last attempt.
     bool has_funds = true;
-    std::string generated_id;
   };
 
   // All references must outlive this object.
@@ -38,6 +37,11 @@ class PaymentClient {
 
  private:
   using RequestPointer = std::unique_ptr<Request>;
+  struct UnknownRequest {
+    RequestPointer request;
+    std::string id_partition;
+    std::string request_id;
+  };
 
   Duration get_elapsed_time() const { return get_time() - start_time_; }
   void submit_request(RequestPointer request, client::Transaction& transaction);
@@ -45,7 +49,7 @@ class PaymentClient {
   void record_confirmed_result(const Request& request, const client::Result& result);
   void check_reads(const Payment& payment, const client::Result& result);
   void resend_confirmed_payment(const Payment& payment, const client::Result& first_result);
-  void resolve_outcome(const Request& request);
+  void resolve_outcome(const UnknownRequest& unknown);
   void report_error(const Payment& payment, std::string_view problem);
 
   const Workload& workload_;
@@ -61,7 +65,7 @@ class PaymentClient {
   alignas(64) PendingCounter pending_;
   // While requests are pending, only the client library's thread uses these three.
   alignas(64) Ledger ledger_;
-  std::vector<RequestPointer> unknown_requests_;
+  std::vector<UnknownRequest> unknown_requests_;
   client::Transaction callback_transaction_;
   // Last, because its destructor runs callbacks.
   client::Client client_;
