@@ -20,14 +20,12 @@ class Commit : public Scenario {
 
 TEST_F(Commit, ReadLockOfAParticipantSurvivesItsLeader) {
   // The first transaction's decision cannot reach any replica of its origin.
-  add_link_fault({.senders = {kTokyo}, .receivers = {kFrankfurt, kVirginia}, .loss_rate = 1});
-  get_node(kSingapore).crash();
+  add_link_fault({.senders = {kTokyo}, .receivers = {kFrankfurt, kVirginia, kSingapore}, .loss_rate = 1});
   const SendHandle reader =
       submit(kOregon, {make_check_equals(frankfurt_wallet_, 100), make_put(tokyo_wallet_, 0)});
   ASSERT_EQ(await_answer(reader), "committed");
   get_node(kFrankfurt).crash();
-  get_node(kFrankfurt).start();
-  wait_for_new_leader(kFrankfurt, kNoNode);
+  wait_for_new_leader(kFrankfurt, kFrankfurt);
   run_for(500ms);
   const SendHandle writer = submit(kVirginia, {make_put(frankfurt_wallet_, 0)});
   run_for(500ms);

@@ -62,12 +62,10 @@ TEST_F(Epochs, EpochThatReachesAFollowerInALaterTermIsNotYetDurable) {
 
 TEST_F(Epochs, PositionOfATermThatLeftNoEpochIsLost) {
   add_link_fault({.senders = {kOregon, kFrankfurt}, .lane = Lane::kReplication, .loss_rate = 1});
-  const LinkFaultId isolation = isolate_node(kVirginia);
+  isolate_node(kVirginia);
   const NodeId leader = wait_for_new_leader(kVirginia, kVirginia);
   const SendHandle write = submit(leader, {make_put(virginia_wallet_, 1)});
   ASSERT_EQ(await_provisional_answer(write), "committed");
-  isolate_node(leader);
-  remove_link_fault(isolation);
   cluster_->get_network().remove_all_faults();
   isolate_node(leader);
   EXPECT_EQ(read_values({virginia_wallet_}), "100");

@@ -113,7 +113,7 @@ TEST_F(OutcomeFault, OverflowRejectsTheWholeTransaction) {
   EXPECT_THAT(execute_all(kVirginia, {{"first-id", make_transfer(virginia_wallet_, tokyo_wallet_, 10)},
                                       {"second-id", make_transfer(oregon_wallet_, tokyo_wallet_, 10)}}),
               ::testing::UnorderedElementsAre("committed", "rejected overflow at 1"));
-  EXPECT_EQ(read_values({tokyo_wallet_}), fmt::to_string(kMaxInteger));
+  EXPECT_EQ(read_values({tokyo_wallet_}), std::to_string(kMaxInteger));
   EXPECT_THAT(read_values({virginia_wallet_, oregon_wallet_}), AnyOf("90 100", "100 90"));
 }
 

@@ -186,7 +186,10 @@ void SnapshotScenario::write_and_truncate(ShardId shard, int kibibyte_count) {
     operations.push_back(make_put(archive.with_item(fmt::to_string(index)), std::string(1024, 'x')));
   }
   ASSERT_EQ(execute(shard, operations), "committed");
-  await_answers(run_sends(10, 100ms, [&](int index) { return submit(shard, {make_put(archive, index)}); }));
+  const EpochIndex applied_index = get_leader_status(shard).applied_index;
+  while (get_node(shard).get_disk().shards.at(shard).epochs.find_epoch(applied_index) != nullptr) {
+    await_answers(run_sends(20, 5ms, [&](int index) { return submit(shard, {make_put(archive, index)}); }));
+  }
 }
 
 }  // namespace tideline::sim

@@ -158,7 +158,16 @@ TEST_F(Snapshot, TransferSurvivesTheLeadersCrash) {
   EXPECT_GE(get_counters().snapshots_installed, 1U);
 }
 
-TEST_F(Snapshot, ReplicaCatchesUpOverASlowLinkUnderSteadyWrites) {
+// The log keeps 20 s of the test's writes, and the link carries a snapshot in about 15 s.
+class RetainedLog : public Snapshot {
+ protected:
+  void configure_cluster(ClusterSpec& spec) override {
+    Snapshot::configure_cluster(spec);
+    spec.disk.retained_epoch_count = 2000;
+  }
+};
+
+TEST_F(RetainedLog, ReplicaCatchesUpOverASlowLinkUnderSteadyWrites) {
   const LinkFault link = {
       .senders = {kVirginia}, .receivers = {kFrankfurt}, .is_bidirectional = true, .delay = 65ms};
   add_link_fault(link);
@@ -173,6 +182,7 @@ TEST_F(Snapshot, ReplicaCatchesUpOverASlowLinkUnderSteadyWrites) {
   EXPECT_GT(get_status(kFrankfurt, kVirginia).last_index + 50, get_status(kVirginia, kVirginia).last_index);
   EXPECT_THAT(await_answers(writes), Each("committed"));
   EXPECT_LT(get_max_latency(writes), 100ms);
+  EXPECT_GE(get_counters().snapshots_installed, 1U);
   EXPECT_LT(max_epoch_bytes, 200U * 1024);
 }
 

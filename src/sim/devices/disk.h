@@ -22,6 +22,8 @@ struct DiskProfile {
   double cache_miss_rate = 0;
   // The probability that a completed checkpoint truncates the log.
   double truncation_rate = 1;
+  // A truncation keeps this many epochs before the checkpoint, as the real log keeps a number of bytes.
+  EpochIndex retained_epoch_count = 0;
   size_t snapshot_chunk_bytes = 4096;
 };
 

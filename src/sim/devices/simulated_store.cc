@@ -144,7 +144,8 @@ void SimulatedStore::persist_checkpoint(const Checkpoint& checkpoint, const Writ
   for (const auto& [key, value] : writes) disk_.rows.write_row(key, value);
   disk_.checkpoint = checkpoint;
   if (context_.environment.random.draw_bool(context_.profile.truncation_rate)) {
-    disk_.epochs.truncate_through(checkpoint.index);
+    disk_.epochs.truncate_through(checkpoint.index -
+                                  std::min(checkpoint.index, context_.profile.retained_epoch_count));
   }
   serve_waiting_requests();
 }

@@ -1,0 +1,54 @@
+#include "fuzz/targets/busy_cluster.h"
+
+namespace tideline::fuzz {
+namespace {
+
+using namespace std::chrono_literals;
+
+sim::ClusterSpec make_fast_spec() {
+  sim::ClusterSpec spec = sim::make_cluster_spec(3, 1, 3);
+  for (std::vector<Duration>& round_trips : spec.round_trips) {
+    for (Duration& round_trip : round_trips) round_trip /= 10;
+  }
+  spec.options.max_cached_epoch_bytes = 0;
+  spec.disk.checkpoint_interval = 50ms;
+  spec.disk.max_checkpoint_time = 2ms;
+  return spec;
+}
+
+sim::SimulatedCluster& wait_for_leaders(sim::SimulatedCluster& cluster) {
+  const auto has_leaders = [&] {
+    return cluster.find_leader(0) != kNoNode && cluster.find_leader(1) != kNoNode &&
+           cluster.find_leader(2) != kNoNode;
+  };
+  sim::require(cluster.run_until(has_leaders, 10s, 50ms), "the cluster elected no leaders");
+  return cluster;
+}
+
+}  // namespace
+
+BusyCluster::BusyCluster()
+    : cluster(environment, make_fast_spec()), driver(wait_for_leaders(cluster), {.seed = 1}, 500) {
+  cluster.run_for(40ms);
+}
+
+void BusyCluster::run_after_input() {
+  try {
+    cluster.run_for(30ms);
+  } catch (const sim::Violation& violation) {
+    environment.trace("ignored: {}", violation.what());
+  }
+}
+
+void BusyCluster::run_all_protocols() {
+  cluster.run_for(100ms);
+  cluster.request_digest(1);
+  cluster.request_leader_move(1, 2);
+  cluster.run_for(100ms);
+  cluster.get_node(0).replace_disk({});
+  cluster.run_for(1s);
+  cluster.heal();
+  cluster.run_for(1s);
+}
+
+}  // namespace tideline::fuzz

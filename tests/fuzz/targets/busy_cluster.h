@@ -1,0 +1,25 @@
+#pragma once
+
+#include "sim/cluster/simulated_cluster.h"
+#include "sim/driver/workload_driver.h"
+
+namespace tideline::fuzz {
+
+// A small cluster with transactions in every stage of the commit protocol. Each instance is in the same
+// state, so the traffic that follows in one instance is valid input for the next.
+struct BusyCluster {
+  BusyCluster();
+
+  // Runs long enough that an input takes effect on every node. A mutated message may state something false,
+  // which the protocol does not claim to tolerate, so this ignores the simulator's own checks.
+  void run_after_input();
+  // Runs under load through a leader change, a rebuild, a snapshot and a digest, which use every message
+  // type.
+  void run_all_protocols();
+
+  sim::Environment environment{1};
+  sim::SimulatedCluster cluster;
+  sim::WorkloadDriver driver;
+};
+
+}  // namespace tideline::fuzz

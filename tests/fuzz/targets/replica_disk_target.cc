@@ -1,0 +1,71 @@
+// The parsers of checkpoint metadata and epoch payloads.
+#include "fuzz/targets/busy_cluster.h"
+#include "fuzz/targets/fuzz_target.h"
+#include "protocol/replication/applier.h"
+
+namespace tideline::fuzz {
+namespace {
+
+constexpr size_t kMaxEpochCount = 12;
+
+// A checkpoint and the epochs that follow it.
+struct ReplicaInput {
+  Checkpoint checkpoint;
+  std::vector<std::string> payloads;
+
+  TIDELINE_FIELDS(checkpoint.index, checkpoint.metadata, payloads)
+};
+
+class EffectReader final : public OpenRecordVisitor {
+ public:
+  void visit(RecordId /*id*/, const PrepareRecord& record) override { read_effects(record.effects); }
+  void visit(RecordId /*id*/, const WritesRecord& record) override { read_effects(record.effects); }
+  void visit(RecordId /*id*/, const CommitRecord& /*record*/) override {}
+
+  bool is_valid = true;
+
+ private:
+  void read_effects(const EffectList& effects) {
+    is_valid &= visit_effects(effects, [](const Effect& /*effect*/, uint64_t /*partition_hash*/) {});
+  }
+};
+
+bool run_replica_disk(std::string_view bytes) {
+  ReplicaInput input;
+  LogState state;
+  if (!decode(bytes, input) || !decode_checkpoint(input.checkpoint, state)) return false;
+  sim::Rows rows;
+  const auto write_row = [&](const RowKey& key, const Value& value) {
+    rows.write_row(sim::Rows::encode_row_key(key), encode(value));
+  };
+  for (const std::string& payload : input.payloads) {
+    if (!state.apply_epoch({.payload = std::make_shared<const std::string>(payload)}, write_row, [] {}))
+      return false;
+  }
+  EffectReader reader;
+  return state.visit_open_records(reader) && reader.is_valid;
+}
+
+Corpus record_replica_disks() {
+  Corpus corpus;
+  BusyCluster busy;
+  for (int sample = 0; sample < 40; ++sample) {
+    busy.cluster.run_for(std::chrono::milliseconds(35));
+    for (const auto& [shard, disk] : busy.cluster.get_node(0).get_disk().shards) {
+      ReplicaInput input{disk.checkpoint};
+      while (input.payloads.size() < kMaxEpochCount) {
+        const Epoch* epoch = disk.epochs.find_epoch(disk.checkpoint.index + 1 + input.payloads.size());
+        if (epoch == nullptr) break;
+        input.payloads.push_back(*epoch->payload);
+      }
+      corpus.push_back(encode(input));
+    }
+  }
+  return corpus;
+}
+
+}  // namespace
+
+const FuzzTarget kReplicaDiskTarget = {"replica_disk", run_replica_disk, record_replica_disks};
+
+}  // namespace tideline::fuzz
