@@ -39,7 +39,8 @@ void DurabilityTracker::record_watermark(const Position& position) {
 void DurabilityTracker::record_cut_table(ShardId shard, CutTable table, bool is_final) {
   ShardState& state = shards_[shard];
   // The table of a later term must not be replaced: its leader announces it only once.
-  if (table.term < std::max(state.term, state.announced_table.term) || table.term <= state.final_table.term) return;
+  if (table.term < std::max(state.term, state.announced_table.term) || table.term <= state.final_table.term)
+    return;
   if (is_final && table.term > state.term) {
     state.term = table.term;
     state.watermark = 0;
@@ -54,9 +55,12 @@ void DurabilityTracker::apply_announced_table(ShardState& state) {
   ++table_count_;
   // A waiter is filed under one entry, and any of its other entries may just have been lost.
   for (ShardState& shard : shards_) {
-    for (auto& [position, bucket] : shard.buckets) ready_.splice(ready_.end(), bucket.waiters);
-    shard.buckets.clear();
+    for (auto& [position, bucket] : shard.buckets) {
+      ready_.splice(ready_.end(), bucket.waiters);
+      bucket.waiter_count = 0;
+    }
   }
+  state.buckets.erase(state.buckets.begin(), state.buckets.lower_bound({state.term, 0}));
 }
 
 Durability DurabilityTracker::classify_other_term(const ShardState& state, const Position& position) {
