@@ -23,7 +23,8 @@ class CheckpointScheduler {
 
   // The result lives as long as the scheduler.
   Member& add_member(std::function<void()> wake_worker) {
-    return members_.emplace_back(std::move(wake_worker));
+    members_.emplace_back().wake_worker = std::move(wake_worker);
+    return members_.back();
   }
   // The size is 0 when a checkpoint has started.
   void set_open_buffer_bytes(Member& member, size_t bytes);
