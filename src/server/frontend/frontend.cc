@@ -3,9 +3,9 @@
 #include <fmt/core.h>
 #include <grpcpp/ext/proto_server_reflection_plugin.h>
 
-#include <fstream>
 #include <mutex>
-#include <sstream>
+
+#include "config/files.h"
 
 namespace tideline {
 namespace {
@@ -19,22 +19,16 @@ constexpr size_t kTransportMemoryBytes = size_t{1} << 30;
 constexpr int kMaxSynchronousThreadCount = 64;
 constexpr auto kShutdownTimeout = std::chrono::milliseconds(300);
 
-absl::Status read_pem_file(const std::filesystem::path& path, std::string& contents) {
-  const std::ifstream file(path);
-  if (!file) return absl::ErrnoToStatus(errno, "cannot read " + path.string());
-  contents = (std::ostringstream() << file.rdbuf()).str();
-  return absl::OkStatus();
-}
-
 absl::StatusOr<std::shared_ptr<grpc::ServerCredentials>> make_credentials(const NodeRuntime& runtime) {
   const std::optional<TlsFiles> files = find_node_tls_files(runtime.get_config(), runtime.get_options().node);
   if (!files) return grpc::InsecureServerCredentials();
   grpc::SslServerCredentialsOptions options(GRPC_SSL_REQUEST_AND_REQUIRE_CLIENT_CERTIFICATE_AND_VERIFY);
-  auto& identity = options.pem_key_cert_pairs.emplace_back();
-  absl::Status status = read_pem_file(files->ca_certificate, options.pem_root_certs);
-  status.Update(read_pem_file(files->certificate, identity.cert_chain));
-  status.Update(read_pem_file(files->private_key, identity.private_key));
-  if (!status.ok()) return status;
+  try {
+    options.pem_root_certs = read_file(files->ca_certificate);
+    options.pem_key_cert_pairs.push_back({read_file(files->private_key), read_file(files->certificate)});
+  } catch (const ConfigError& error) {
+    return absl::FailedPreconditionError(error.what());
+  }
   return grpc::SslServerCredentials(options);
 }
 

@@ -3,7 +3,9 @@
 #include <fmt/core.h>
 #include <prometheus/metric_family.h>
 
+#include <asio/ip/tcp.hpp>
 #include <functional>
+#include <future>
 #include <limits>
 
 #include "server/monitoring/node_status.h"
@@ -181,7 +183,17 @@ class NodeCollector final : public prometheus::Collectable {
 MetricsEndpoint::MetricsEndpoint(NodeRuntime& runtime, std::span<const FrontendStatistics> frontends)
     : collector_(std::make_shared<NodeCollector>(runtime, frontends)) {}
 
+MetricsEndpoint::~MetricsEndpoint() {
+  if (exposer_ == nullptr) return;
+  // The exposer's thread notices a stop only after a poll of up to 2 s, unless a connection wakes it.
+  const std::future<void> stop = std::async(std::launch::async, [this] { exposer_.reset(); });
+  while (stop.wait_for(std::chrono::milliseconds(20)) != std::future_status::ready) {
+    const asio::ip::tcp::iostream connection(address_.host, std::to_string(address_.port));
+  }
+}
+
 absl::Status MetricsEndpoint::start(const Address& address) {
+  address_ = address;
   try {
     exposer_ = std::make_unique<prometheus::Exposer>(address.to_string());
   } catch (const std::exception&) {

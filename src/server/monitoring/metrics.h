@@ -18,10 +18,12 @@ class MetricsEndpoint {
  public:
   // `runtime` and `frontends` must outlive the endpoint.
   MetricsEndpoint(NodeRuntime& runtime, std::span<const FrontendStatistics> frontends);
+  ~MetricsEndpoint();
 
   absl::Status start(const Address& address);
 
  private:
+  Address address_;
   std::shared_ptr<prometheus::Collectable> collector_;
   std::unique_ptr<prometheus::Exposer> exposer_;
 };

@@ -1,0 +1,1 @@
+add_component_test(server tideline_server tideline_cluster)

@@ -1,0 +1,94 @@
+#include "server/frontend/request_parser.h"
+
+#include "model/limits.h"
+#include "server/test_client.h"
+
+namespace tideline {
+namespace {
+
+using testing::HasSubstr;
+
+std::string get_parse_error(const std::string& bytes) {
+  TransactionParser parser;
+  const absl::Status status = parser.parse(bytes);
+  EXPECT_EQ(parser.get_tag(), 9) << status;
+  return std::string(status.message());
+}
+
+void add_unknown_field(google::protobuf::Message& message) {
+  message.GetReflection()->MutableUnknownFields(&message)->AddVarint(99, 1);
+}
+
+TEST(RequestParserTest, NamesTheCauseOfAMalformedOperation) {
+  const std::pair<std::string, std::string> cases[] = {
+      {"", "kind is not set"},
+      {"kind: 77", "kind 77 is unknown"},
+      {"kind: PUT", "value is not set"},
+      {"kind: PUT bytes_value: '' integer_value: 0", "both bytes_value and integer_value are set"},
+      {"kind: PUT integer_value: 1 must_exist: true", "PUT does not use the field must_exist"},
+      {"kind: ADD integer_value: 1", "ADD does not use the field integer_value"},
+      {"kind: GET min: 0", "GET does not use the field min"},
+      {"kind: DELETE end_item: 'z'", "DELETE does not use the field end_item"},
+      {"kind: SCAN expected_entries {}", "SCAN does not use the field expected_entries"},
+      {"kind: SCAN limit: 10001", "limit is 10001; it must be from 1 to 10000"},
+      {"kind: CHECK_RANGE expected_entries {}",
+       "each of expected_entries must set exactly one of bytes_value and integer_value"},
+      {"kind: CHECK_RANGE limit: 1 expected_entries {} expected_entries {}",
+       "expected_entries has 2 entries, but limit is 1"},
+  };
+  for (const auto& [fields, error] : cases) {
+    const auto transaction =
+        parse_text<v1::Transaction>("tag: 9 request_id: 'r' operations { partition: 'p' " + fields + " }");
+    EXPECT_EQ(get_parse_error(transaction.SerializeAsString()), "operation 0: " + error);
+  }
+}
+
+TEST(RequestParserTest, RefusesAnUnknownFieldAtEveryDepth) {
+  const auto valid = parse_text<v1::Transaction>(
+      "tag: 9 operations { kind: CHECK_RANGE partition: 'p' expected_entries { integer_value: 1 } }");
+  EXPECT_EQ(get_parse_error(valid.SerializeAsString()), "");
+  std::array transactions = {valid, valid, valid};
+  add_unknown_field(transactions[0]);
+  add_unknown_field(*transactions[1].mutable_operations(0));
+  add_unknown_field(*transactions[2].mutable_operations(0)->mutable_expected_entries(0));
+  for (const v1::Transaction& transaction : transactions) {
+    EXPECT_THAT(get_parse_error(transaction.SerializeAsString()), HasSubstr("has the unknown field 99"));
+  }
+}
+
+TEST(RequestParserTest, FindsTheTagBehindAnUnparsableOperation) {
+  EXPECT_EQ(get_parse_error("\x12\x01\xff\x20\x09"), "the bytes are not a serialized Transaction");
+}
+
+TEST(RequestParserTest, CountsOperationsBeforeParsingThem) {
+  std::string bytes;
+  // Each operation is unparsable, so only a check that precedes parsing can report the count.
+  for (size_t count = 0; count <= kMaxOperationCount; ++count) bytes += "\x12\x01\xff";
+  EXPECT_EQ(get_parse_error(bytes + "\x20\x09"), "transaction has 20001 operations; the limit is 20000");
+}
+
+TEST(RequestParserTest, KeepsNothingOfTheLastTransaction) {
+  auto first = parse_text<v1::Transaction>(
+      "request_id: 'r' age: 5 final_only: true operations { kind: ADD partition: 'p' amount: 1 min: 0 }");
+  add_unknown_field(*first.mutable_operations(0));
+  TransactionParser parser;
+  EXPECT_FALSE(parser.parse(first.SerializeAsString()).ok());
+  ASSERT_TRUE(parser.parse(make_get("q").SerializeAsString()).ok());
+  EXPECT_FALSE(parser.is_final_only());
+  EXPECT_EQ(encode(parser.get_transaction()),
+            encode(Transaction{.operations = {{.partition = "q", .item = "item"}}}));
+}
+
+TEST(RequestParserTest, SplitsOnlyWellFormedBatches) {
+  std::vector<std::string_view> transactions;
+  EXPECT_TRUE(split_batch("", transactions).ok());
+  EXPECT_TRUE(split_batch(std::string_view("\x0a\x02xy\x0a\x00", 6), transactions).ok());
+  EXPECT_THAT(transactions, testing::ElementsAre("xy", ""));
+  for (const char* batch : {"\x0a", "\x0a\x05xy", "\x12\x01x", "\x0a\xff\xff\xff\xff\x0f"}) {
+    EXPECT_THAT(std::string(split_batch(batch, transactions).message()),
+                HasSubstr("unknown or malformed field"));
+  }
+}
+
+}  // namespace
+}  // namespace tideline

@@ -1,0 +1,84 @@
+// The building blocks of the runtime, without a cluster.
+#include <gmock/gmock.h>
+#include <spdlog/spdlog.h>
+
+#include "server/frontend/frontend_statistics.h"
+#include "server/frontend/send_window.h"
+#include "server/monitoring/logging.h"
+#include "server/runtime/answer_queue.h"
+#include "server/runtime/send_queue.h"
+
+namespace tideline {
+namespace {
+
+TEST(SendQueueTest, IsOverloadedOnlyIfBothLargeAndOld) {
+  const auto make_time = [](int microseconds) { return Time(Duration(microseconds)); };
+  SendQueue queue;
+  for (const int arrival : {10, 20, 30}) queue.push({0, make_time(arrival), std::string(100, 's')});
+  EXPECT_TRUE(queue.exceeds(299, make_time(11)));
+  EXPECT_FALSE(queue.exceeds(300, make_time(11)));
+  EXPECT_FALSE(queue.exceeds(299, make_time(10)));
+
+  std::vector<SendBatch> batches;
+  queue.pop(101, batches);
+  EXPECT_EQ(batches.size(), 2);
+  EXPECT_FALSE(queue.exceeds(0, make_time(30)));
+  EXPECT_TRUE(queue.exceeds(0, make_time(31)));
+  queue.pop(1, batches);
+  EXPECT_TRUE(queue.is_empty());
+}
+
+TEST(SendWindowTest, FollowsTheSizeOfRecentResults) {
+  SendWindow window({.send_count = 100, .bytes = 10'000}, 5000);
+  window.add_send(10, true);
+  window.add_send(10, false);
+  EXPECT_FALSE(window.is_full());
+  window.add_send(10, true);
+  EXPECT_TRUE(window.is_full());
+  window.record_result_size(8);
+  EXPECT_FALSE(window.is_full());
+  window.record_result_size(1 << 20);
+  window.remove_send(10, true);
+  EXPECT_TRUE(window.is_full());
+  window.remove_send(10, true);
+  EXPECT_FALSE(window.is_full());
+}
+
+TEST(AnswerQueueTest, WakesAnArmedConsumerOnce) {
+  AnswerQueue queue;
+  int wakeup_count = 0;
+  const auto wake_consumer = [&] { ++wakeup_count; };
+  ASSERT_TRUE(queue.arm_wakeup(wake_consumer));
+  EXPECT_FALSE(queue.disarm_wakeup());
+  ASSERT_TRUE(queue.arm_wakeup(wake_consumer));
+  queue.push({});
+  queue.push({});
+  EXPECT_TRUE(queue.disarm_wakeup());
+  EXPECT_EQ(wakeup_count, 1);
+  EXPECT_FALSE(queue.arm_wakeup(wake_consumer));
+}
+
+TEST(LatencyHistogramTest, BucketsIncludeTheirUpperBound) {
+  LatencyHistogram histogram;
+  for (const int64_t latency : {0L, 250L, 251L, 500L, 501L, 1L << 40})
+    histogram.record_latency(Duration(latency));
+  EXPECT_EQ(histogram.buckets[0].get(), 2);
+  EXPECT_EQ(histogram.buckets[1].get(), 2);
+  EXPECT_EQ(histogram.buckets[2].get(), 1);
+  EXPECT_EQ(histogram.buckets.back().get(), 1);
+}
+
+TEST(LoggingTest, WritesOneEscapedLinePerEvent) {
+  configure_process_logging("a-1");
+  testing::internal::CaptureStderr();
+  log_event("became leader", {{"shard", 3}, {"text", "x\nlevel=\"error\""}});
+  spdlog::warn("shard={}", "4\n");
+  const std::string output = testing::internal::GetCapturedStderr();
+  EXPECT_THAT(output, testing::MatchesRegex("(time=[0-9-]+T[0-9:.]+Z level=[^\n]*\n){2}"));
+  EXPECT_THAT(output, testing::HasSubstr(
+                          R"(level=info node=a-1 event="became leader" shard=3 text="x\nlevel=\"error\"")"));
+  EXPECT_THAT(output, testing::HasSubstr(R"(level=warning node=a-1 event="shard=4\n")"));
+}
+
+}  // namespace
+}  // namespace tideline

@@ -1,0 +1,129 @@
+#include "server/test_cluster.h"
+
+#include <algorithm>
+#include <thread>
+
+#include "cluster/ports.h"
+
+namespace tideline {
+namespace {
+
+void throw_on_error(const absl::Status& status) {
+  if (!status.ok()) throw std::runtime_error(status.ToString());
+}
+
+std::filesystem::path create_temporary_directory() {
+  std::string path = std::filesystem::temp_directory_path() / "tideline-server-test-XXXXXX";
+  if (mkdtemp(path.data()) == nullptr) throw_on_error(absl::ErrnoToStatus(errno, path));
+  return path;
+}
+
+void create_test_certificates(const ClusterConfig& config) {
+  std::vector<CertificateRequest> requests = {{{CertificateRole::kClient, "test"}},
+                                              {{CertificateRole::kAdmin, "test"}},
+                                              {{CertificateRole::kNode, "test"}}};
+  for (const NodeConfig& node : config.nodes)
+    requests.push_back({{CertificateRole::kNode, node.name}, {"127.0.0.1"}});
+  throw_on_error(create_certificates(config.tls_directory, requests).status());
+}
+
+}  // namespace
+
+TestCluster::TestCluster(TestClusterOptions options)
+    : options_(options), directory_(create_temporary_directory()), servers_(kNodeCount) {
+  config_.cluster_id = generate_cluster_id();
+  config_.shard_count = kShardCount;
+  for (SiteId site = 0; site < kNodeCount; ++site) {
+    const std::string name(1, static_cast<char>('a' + site));
+    config_.sites.push_back({.name = name,
+                             .prefixes = {name + "/"},
+                             .followers = {static_cast<SiteId>((site + 1) % kNodeCount),
+                                           static_cast<SiteId>((site + 2) % kNodeCount)},
+                             .round_trips = std::vector<Duration>(kNodeCount)});
+    config_.nodes.push_back(
+        {.name = name + "-1",
+         .site = site,
+         .data_directory = directory_ / name,
+         .resources = {2, options.frontend_threads, uint64_t{256} << 20, uint64_t{64} << 20}});
+  }
+  assign_free_ports(config_);
+  // There is no link emulator between the nodes.
+  for (NodeConfig& node : config_.nodes) node.peer.advertised = node.peer.listen;
+  if (options.use_tls) {
+    config_.tls_directory = directory_ / "tls";
+    create_test_certificates(config_);
+  }
+  for (NodeId node = 0; node < kNodeCount; ++node) throw_on_error(initialize_data_directory(config_, node));
+}
+
+TestCluster::~TestCluster() {
+  stop_all_nodes();
+  std::filesystem::remove_all(directory_);
+}
+
+void TestCluster::start_node(NodeId node) {
+  auto server = Server::start(config_, {.node = node, .limits = options_.limits});
+  throw_on_error(server.status());
+  servers_[node] = *std::move(server);
+}
+
+void TestCluster::start_all_nodes() {
+  for (NodeId node = 0; node < kNodeCount; ++node) {
+    if (servers_[node] == nullptr) start_node(node);
+  }
+  const Topology topology = config_.make_topology();
+  const auto is_at_home = [&](const v1::ShardView& view) {
+    return view.leader() == topology.nodes[topology.shards[view.shard()].replicas[0]].name &&
+           view.durable_index() > 0;
+  };
+  for (NodeId node = 0; node < kNodeCount; ++node) {
+    if (wait_until(
+            [&] { return std::ranges::count_if(get_status(node).shards(), is_at_home) == kShardCount; }))
+      continue;
+    throw std::runtime_error("the cluster did not start: " + get_status(node).DebugString());
+  }
+}
+
+void TestCluster::stop_all_nodes() {
+  std::vector<std::jthread> threads;
+  for (NodeId node = 0; node < kNodeCount; ++node) threads.emplace_back([this, node] { stop_node(node); });
+}
+
+std::shared_ptr<grpc::Channel> TestCluster::connect_to_node(NodeId node, CertificateRole role,
+                                                            grpc::ChannelArguments arguments) const {
+  auto credentials = grpc::InsecureChannelCredentials();
+  if (options_.use_tls) {
+    const TlsFiles files = get_tls_files(config_.tls_directory, {role, "test"});
+    credentials = grpc::SslCredentials(
+        {read_file(files.ca_certificate), read_file(files.private_key), read_file(files.certificate)});
+  }
+  arguments.SetMaxReceiveMessageSize(32 << 20);
+  arguments.SetInt(GRPC_ARG_USE_LOCAL_SUBCHANNEL_POOL, 1);
+  arguments.SetInt(GRPC_ARG_ENABLE_HTTP_PROXY, 0);
+  return grpc::CreateCustomChannel(config_.nodes[node].client.advertised.to_string(), credentials, arguments);
+}
+
+v1::NodeStatus TestCluster::get_status(NodeId node) const {
+  v1::NodeStatus response;
+  const grpc::Status status =
+      v1::Admin::NewStub(connect_to_node(node))->GetStatus(make_context().get(), {}, &response);
+  if (!status.ok()) throw std::runtime_error("GetStatus failed: " + status.error_message());
+  return response;
+}
+
+bool wait_until(const std::function<bool()>& condition) {
+  const auto deadline = std::chrono::steady_clock::now() + kTestTimeout;
+  while (!condition()) {
+    if (std::chrono::steady_clock::now() > deadline) return false;
+    std::this_thread::sleep_for(std::chrono::milliseconds(20));
+  }
+  return true;
+}
+
+std::unique_ptr<grpc::ClientContext> make_context() {
+  auto context = std::make_unique<grpc::ClientContext>();
+  context->set_deadline(std::chrono::system_clock::now() + kTestTimeout);
+  return context;
+}
+
+}  // namespace tideline

@@ -1,0 +1,60 @@
+// Three nodes at three sites, inside the test's process, with real sockets and disks.
+#pragma once
+
+#include <grpcpp/grpcpp.h>
+
+#include <functional>
+#include <memory>
+#include <vector>
+
+#include "config/files.h"
+#include "net/certificates.h"
+#include "server/server.h"
+#include "tideline/v1/tideline.grpc.pb.h"
+
+namespace tideline {
+
+// Generous, because tests must pass on a busy machine.
+constexpr auto kTestTimeout = std::chrono::seconds(60);
+
+struct TestClusterOptions {
+  ServerLimits limits;
+  bool use_tls = false;
+  int frontend_threads = 2;
+};
+
+class TestCluster {
+ public:
+  static constexpr NodeId kNodeCount = 3;
+  static constexpr int kShardCount = 6;
+
+  // Creates the data directories, and starts no node.
+  explicit TestCluster(TestClusterOptions options = {});
+  ~TestCluster();
+
+  ClusterConfig& get_config() { return config_; }
+  void start_node(NodeId node);
+  void stop_node(NodeId node) { servers_[node].reset(); }
+  // Returns when every node knows that each shard is led at its home.
+  void start_all_nodes();
+  // Stops the nodes concurrently.
+  void stop_all_nodes();
+
+  // Opens a new connection. With TLS it presents a certificate with `role`.
+  std::shared_ptr<grpc::Channel> connect_to_node(NodeId node, CertificateRole role = CertificateRole::kAdmin,
+                                                 grpc::ChannelArguments arguments = {}) const;
+  v1::NodeStatus get_status(NodeId node) const;
+
+ private:
+  TestClusterOptions options_;
+  std::filesystem::path directory_;
+  ClusterConfig config_;
+  std::vector<std::unique_ptr<Server>> servers_;
+};
+
+// Returns false if `condition` stays false for kTestTimeout.
+[[nodiscard]] bool wait_until(const std::function<bool()>& condition);
+// Returns a context whose deadline is kTestTimeout from now.
+std::unique_ptr<grpc::ClientContext> make_context();
+
+}  // namespace tideline
