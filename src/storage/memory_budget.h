@@ -15,7 +15,7 @@ struct MemoryBudget {
   size_t row_caches = total / 100 * 43;
   size_t write_buffers = total / 100 * 27;
   size_t filters = total / 100 * 12;
-  size_t block_cache = total / 100 * 3;
+  size_t open_tables = total / 100 * 3;
   size_t log_queue = total / 100 * 3;
   size_t log_index = total / 100 * 2;
 };

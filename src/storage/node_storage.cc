@@ -91,7 +91,7 @@ class DiskNodeStorage final : public NodeStorage {
     add("store_write_buffer_bytes", "Memory of the write buffers.", scheduler_.get_memory_bytes());
     add("store_row_cache_bytes", "Memory of the row caches.", store.row_cache_bytes);
     add("store_filter_bytes", "Memory of the Bloom filters.", store.filter_bytes);
-    add("store_block_cache_bytes", "Memory of the block cache.", context_.get_block_cache_bytes());
+    add("store_open_table_bytes", "Estimated memory of the open tables.", store.open_table_bytes);
     add("storage_memory_budget_bytes", "The configured memory budget.", context_.budget.total);
     return statistics;
   }

@@ -230,7 +230,7 @@ TEST_F(StoreTest, KeepsToItsMemoryBudgetWithFarMoreData) {
     if (index % 500 != 0) continue;
     run_worker_iteration();
     double memory_bytes = 0;
-    for (const char* name : {"write_buffer", "row_cache", "filter", "block_cache"}) {
+    for (const char* name : {"write_buffer", "row_cache", "filter", "open_table"}) {
       memory_bytes += node_.get_statistic(fmt::format("store_{}_bytes", name));
     }
     ASSERT_LE(memory_bytes, kBudgetBytes * 0.9);

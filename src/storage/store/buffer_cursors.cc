@@ -1,6 +1,7 @@
 #include "storage/store/buffer_cursors.h"
 
 #include <algorithm>
+#include <bit>
 #include <numeric>
 #include <span>
 
@@ -12,120 +13,148 @@ struct SortEntry {
   const BufferedRow* row;
 };
 
-// A stable LSD radix sort by the first `byte_count` bytes of the prefixes.
-void sort_by_prefix(std::span<SortEntry> entries, std::span<SortEntry> scratch, size_t byte_count) {
-  std::span<SortEntry> source = entries;
-  std::span<SortEntry> destination = scratch.first(entries.size());
-  for (size_t shift = 64 - 8 * byte_count; shift < 64; shift += 8) {
-    std::array<uint32_t, 256> offsets{};
-    for (const SortEntry& entry : source) ++offsets[(entry.prefix >> shift) & 0xFF];
-    if (offsets[(source.front().prefix >> shift) & 0xFF] == source.size()) continue;
-    std::exclusive_scan(offsets.begin(), offsets.end(), offsets.begin(), 0U);
-    for (const SortEntry& entry : source) destination[offsets[(entry.prefix >> shift) & 0xFF]++] = entry;
-    std::swap(source, destination);
-  }
-  if (source.data() != entries.data()) std::copy(source.begin(), source.end(), entries.begin());
+using EntrySpan = std::span<SortEntry>;
+
+// Covers a typical row without reading its size.
+void prefetch_row(const BufferedRow& row) {
+  for (const size_t offset : {8, 56, 104}) __builtin_prefetch(reinterpret_cast<const char*>(&row) + offset);
 }
 
-// Sorts by the first bytes in which the keys differ. The rows of each group of equal prefixes are sorted only
-// when the cursor reaches them, so that sorting and reading a row share one cache miss.
+// A stable LSD radix sort by the highest bits in which the prefixes differ, as many as separate most entries.
+// Returns the mask of the bits that are then in order, or 0 if all prefixes are equal.
+uint64_t sort_by_high_bits(EntrySpan entries, SortEntry* scratch) {
+  constexpr int kMaxDigitBits = 11;
+  uint64_t varying_bits = 0;
+  for (const SortEntry& entry : entries) varying_bits |= entry.prefix ^ entries.front().prefix;
+  if (varying_bits == 0) return 0;
+  const int digit_bits = std::min<int>(std::bit_width(entries.size()) / 2 + 2, kMaxDigitBits);
+  const int shift = std::max<int>(static_cast<int>(std::bit_width(varying_bits)) - 2 * digit_bits, 0);
+  const auto distribute = [digit_count = size_t{1} << digit_bits](EntrySpan source, SortEntry* destination,
+                                                                  int digit_shift) {
+    std::array<uint32_t, 1 << kMaxDigitBits> offsets;
+    std::fill_n(offsets.begin(), digit_count, 0);
+    for (const SortEntry& entry : source) ++offsets[(entry.prefix >> digit_shift) & (digit_count - 1)];
+    std::exclusive_scan(offsets.begin(), offsets.begin() + digit_count, offsets.begin(), 0U);
+    for (const SortEntry& entry : source) {
+      destination[offsets[(entry.prefix >> digit_shift) & (digit_count - 1)]++] = entry;
+    }
+  };
+  distribute(entries, scratch, shift);
+  distribute({scratch, entries.size()}, entries.data(), shift + digit_bits);
+  return UINT64_MAX << shift;
+}
+
+bool is_before(const SortEntry& left, const SortEntry& right) {
+  return left.prefix != right.prefix ? left.prefix < right.prefix
+                                     : left.row->get_key() < right.row->get_key();
+}
+
+// Returns the leading entries whose prefixes agree in the bits of `mask`.
+EntrySpan get_first_group(EntrySpan entries, uint64_t mask) {
+  size_t size = 1;
+  while (size < entries.size() && ((entries[size].prefix ^ entries[0].prefix) & mask) == 0) ++size;
+  return entries.first(size);
+}
+
+// Calls `visit` with each entry and its key.
+void visit_keys(EntrySpan entries, auto visit) {
+  constexpr size_t kPrefetchDistance = 24;
+  for (size_t index = 0; index < entries.size(); ++index) {
+    if (index + kPrefetchDistance < entries.size()) prefetch_row(*entries[index + kPrefetchDistance].row);
+    visit(entries[index], entries[index].row->get_key());
+  }
+}
+
+// Replaces the prefixes with the bytes after those that all keys share. Returns false if the keys are equal.
+bool load_distinguishing_prefixes(EntrySpan entries) {
+  std::string_view common_prefix = entries.front().row->get_key();
+  size_t max_key_size = 0;
+  visit_keys(entries, [&](const SortEntry&, std::string_view key) {
+    common_prefix = common_prefix.substr(0, get_common_prefix_size(common_prefix, key));
+    max_key_size = std::max(max_key_size, key.size());
+  });
+  if (max_key_size == common_prefix.size()) return false;
+  visit_keys(entries, [&](SortEntry& entry, std::string_view key) {
+    entry.prefix = load_key_prefix(key.substr(common_prefix.size()));
+  });
+  return true;
+}
+
+// A stable sort by whole keys. Equal keys keep equal prefixes.
+void sort_entries(EntrySpan entries, SortEntry* scratch, int depth = 0) {
+  constexpr size_t kMaxInsertionSortCount = 16;
+  constexpr int kMaxDepth = 16;
+  if (entries.size() <= kMaxInsertionSortCount) {
+    for (size_t end = 1; end < entries.size(); ++end) {
+      for (size_t index = end; index > 0 && is_before(entries[index], entries[index - 1]); --index) {
+        std::swap(entries[index], entries[index - 1]);
+      }
+    }
+    return;
+  }
+  uint64_t mask = sort_by_high_bits(entries, scratch);
+  if (mask == 0) {
+    if (!load_distinguishing_prefixes(entries)) return;
+    mask = sort_by_high_bits(entries, scratch);
+  }
+  // The prefixes are still equal if the keys differ only after zero bytes, which look like padding.
+  if (mask == 0 || depth == kMaxDepth) return std::stable_sort(entries.begin(), entries.end(), is_before);
+  while (!entries.empty()) {
+    const EntrySpan group = get_first_group(entries, mask);
+    sort_entries(group, scratch, depth + 1);
+    entries = entries.subspan(group.size());
+  }
+}
+
+// Sorts by the high bits of the keys at once, and each group of equal bits only when the cursor reaches it,
+// so that sorting and reading a row share one cache miss.
 class SortedCursor final : public RowCursor {
  public:
   explicit SortedCursor(const std::vector<RowExtent>& extents) {
     constexpr size_t kTypicalRowsPerExtent = 1024;
     entries_.reserve(extents.size() * kTypicalRowsPerExtent);
-    visit_rows(extents, [this](const BufferedRow& row) {
-      entries_.push_back({load_key_prefix(row.get_key()) & kPrefixMask, &row});
-    });
+    for (const RowExtent& extent : extents) {
+      visit_rows(extent, [this](const BufferedRow& row) {
+        entries_.push_back({load_key_prefix(row.get_key()), &row});
+      });
+    }
     scratch_ = std::make_unique_for_overwrite<SortEntry[]>(entries_.size());
-    if (!entries_.empty()) sort_by_prefix(entries_, {scratch_.get(), entries_.size()}, kPrefixBytes);
+    sorted_bits_ = sort_by_high_bits(entries_, scratch_.get());
   }
 
   bool advance_row() override {
     for (; next_index_ < entries_.size(); ++next_index_) {
+      prefetch_next_rows();
       if (next_index_ == sorted_end_) sort_next_group();
       const BufferedRow& row = *entries_[next_index_].row;
       if (next_index_ + 1 < sorted_end_ && entries_[next_index_ + 1].row->get_key() == row.get_key())
         continue;
       key_ = row.get_key();
       value_ = row.get_value();
-      prefetch_rows(++next_index_);
+      ++next_index_;
       return true;
     }
     return false;
   }
 
  private:
-  static constexpr size_t kPrefixBytes = 3;
-  static constexpr uint64_t kPrefixMask = ~uint64_t{0} << (64 - 8 * kPrefixBytes);
-  static constexpr size_t kMaxInsertionSortCount = 16;
-  static constexpr size_t kPrefetchDistance = 24;
-
-  static bool is_before(const SortEntry& left, const SortEntry& right) {
-    return left.row->get_key() < right.row->get_key();
-  }
-
-  static size_t get_group_size(std::span<const SortEntry> entries) {
-    size_t size = 1;
-    while (size < entries.size() && entries[size].prefix == entries[0].prefix) ++size;
-    return size;
-  }
-
-  void prefetch_rows(size_t index) {
-    prefetched_end_ = std::max(prefetched_end_, index);
-    for (; prefetched_end_ < std::min(index + kPrefetchDistance, entries_.size()); ++prefetched_end_) {
-      const auto* row = reinterpret_cast<const char*>(entries_[prefetched_end_].row);
-      for (const size_t offset : {8, 64, 120}) __builtin_prefetch(row + offset);
-    }
+  void prefetch_next_rows() const {
+    constexpr size_t kPrefetchDistance = 24;
+    if (next_index_ + kPrefetchDistance < entries_.size())
+      prefetch_row(*entries_[next_index_ + kPrefetchDistance].row);
   }
 
   void sort_next_group() {
-    const std::span<SortEntry> remainder = std::span(entries_).subspan(sorted_end_);
-    const size_t size = get_group_size(remainder);
-    if (size > 1) sort_group(remainder.first(size));
-    sorted_end_ += size;
-  }
-
-  // A stable sort by whole keys.
-  void sort_group(std::span<SortEntry> group) {
-    if (group.size() <= kMaxInsertionSortCount) {
-      for (size_t end = 1; end < group.size(); ++end) {
-        for (size_t index = end; index > 0 && is_before(group[index], group[index - 1]); --index) {
-          std::swap(group[index], group[index - 1]);
-        }
-      }
-      return;
-    }
-    load_distinguishing_prefixes(group);
-    sort_by_prefix(group, {scratch_.get(), group.size()}, sizeof(uint64_t));
-    if (group.front().prefix == group.back().prefix) {
-      // The keys are equal, or differ only after zero bytes that look like padding.
-      if (!std::is_sorted(group.begin(), group.end(), is_before)) {
-        std::stable_sort(group.begin(), group.end(), is_before);
-      }
-      return;
-    }
-    for (size_t size = 0; !group.empty(); group = group.subspan(size)) {
-      size = get_group_size(group);
-      sort_group(group.first(size));
-    }
-  }
-
-  static void load_distinguishing_prefixes(std::span<SortEntry> group) {
-    std::string_view common_prefix = group.front().row->get_key();
-    for (const SortEntry& entry : group) {
-      common_prefix = common_prefix.substr(0, get_common_prefix_size(common_prefix, entry.row->get_key()));
-    }
-    for (SortEntry& entry : group) {
-      entry.prefix = load_key_prefix(entry.row->get_key().substr(common_prefix.size()));
-    }
+    const EntrySpan group = get_first_group(EntrySpan(entries_).subspan(sorted_end_), sorted_bits_);
+    if (group.size() > 1) sort_entries(group, scratch_.get());
+    sorted_end_ += group.size();
   }
 
   std::vector<SortEntry> entries_;
   std::unique_ptr<SortEntry[]> scratch_;
+  uint64_t sorted_bits_ = 0;
   size_t next_index_ = 0;
   size_t sorted_end_ = 0;
-  size_t prefetched_end_ = 0;
 };
 
 // A heap, because a scan usually takes few of a long chain's rows.

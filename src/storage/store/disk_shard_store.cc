@@ -10,6 +10,8 @@ namespace {
 // The longest chain of buffered rows that read_cached follows.
 constexpr size_t kMaxInlineChainLength = 8;
 constexpr size_t kReadBatchSize = 16;
+// Reached only while the previous flush is stalled. It keeps the buffer within the range of its index.
+constexpr size_t kMaxOpenBufferBytes = size_t{1} << 30;
 // A scan visits all buffered rows of its partition. Beyond this many visits per row, sorting them is cheaper.
 constexpr size_t kMaxScanVisitsPerRow = 32;
 constexpr size_t kMinScanVisitsForCheckpoint = 1'000'000;
@@ -135,7 +137,8 @@ void DiskShardStore::write(const RowKey& key, const Value& value) {
 }
 
 bool DiskShardStore::is_backlogged() const {
-  return scheduler_.is_backlogged() || view_->version->is_backlogged || hooks_.is_log_backlogged();
+  return scheduler_.is_backlogged() || reported_buffer_bytes_ > kMaxOpenBufferBytes ||
+         view_->version->is_backlogged || hooks_.is_log_backlogged();
 }
 
 bool DiskShardStore::is_checkpoint_due() const {

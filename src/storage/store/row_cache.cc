@@ -56,7 +56,7 @@ void RowCache::prefetch_row(uint64_t hash) const {
   static_assert(sizeof(Slot) == kSlotBytes);
   if (pages_.empty()) return;
   const Slot* slots = pages_[get_page_index(hash)].slots;
-  for (size_t distance = 0; distance < 3; ++distance)
+  for (size_t distance = 0; distance < 2; ++distance)
     __builtin_prefetch(&slots[(hash + distance) % kSlotCount]);
 }
 

@@ -1,6 +1,5 @@
 #include "storage/store/store_context.h"
 
-#include <rocksdb/cache.h>
 #include <rocksdb/options.h>
 #include <rocksdb/table.h>
 #include <unistd.h>
@@ -8,14 +7,15 @@
 namespace tideline {
 namespace {
 
-std::shared_ptr<const rocksdb::Options> make_table_options(const MemoryBudget& budget) {
+std::shared_ptr<const rocksdb::Options> make_table_options() {
   rocksdb::BlockBasedTableOptions table_options;
   // Every page of rows is a block of its own.
   table_options.block_size = 1;
-  table_options.block_cache = rocksdb::NewLRUCache(budget.block_cache);
-  // The block cache then bounds the memory of indexes.
+  // The page cache holds pages and index partitions. RocksDB's cache cost more CPU than it saved.
+  table_options.no_block_cache = true;
   table_options.index_type = rocksdb::BlockBasedTableOptions::kTwoLevelIndexSearch;
-  table_options.cache_index_and_filter_blocks = true;
+  table_options.metadata_block_size = 1024;
+  table_options.enable_index_compression = false;
   table_options.checksum = rocksdb::kXXH3;
   table_options.format_version = 5;
   auto options = std::make_shared<rocksdb::Options>();
@@ -31,7 +31,7 @@ StoreContext::StoreContext(FileSystem& file_system, StopSignal& stop_signal, Mem
       stop_signal(stop_signal),
       budget(budget),
       max_open_table_count(sysconf(_SC_OPEN_MAX) / 4),
-      table_options(make_table_options(budget)),
+      table_options(make_table_options()),
       read_pool({"store-read", 8, 0}, stop_signal),
       flush_pool({"store-flush", 4, 5}, stop_signal),
       compaction_pool({"store-compact", 2, 10}, stop_signal),
@@ -41,10 +41,6 @@ StoreContext::StoreContext(FileSystem& file_system, StopSignal& stop_signal, Mem
 void StoreContext::stop_threads() {
   for (ThreadPool* pool : {&read_pool, &flush_pool, &compaction_pool, &digest_pool, &maintenance_pool})
     pool->stop_threads();
-}
-
-size_t StoreContext::get_block_cache_bytes() const {
-  return table_options->table_factory->GetOptions<rocksdb::BlockBasedTableOptions>()->block_cache->GetUsage();
 }
 
 }  // namespace tideline

@@ -26,6 +26,7 @@ struct StoreCounters {
   // Current values.
   std::atomic<size_t> table_bytes = 0;
   std::atomic<size_t> open_table_count = 0;
+  std::atomic<size_t> open_table_bytes = 0;
   std::atomic<size_t> row_cache_bytes = 0;
   std::atomic<size_t> filter_bytes = 0;
   std::atomic<size_t> serving_store_count = 0;
@@ -41,7 +42,6 @@ struct StoreContext {
   size_t get_serving_share(size_t total_bytes) const {
     return total_bytes / std::max<size_t>(counters.serving_store_count.load(std::memory_order_relaxed), 1);
   }
-  size_t get_block_cache_bytes() const;
 
   FileSystem& file_system;
   StopSignal& stop_signal;

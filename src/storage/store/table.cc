@@ -8,9 +8,11 @@ namespace {
 
 constexpr size_t kReadaheadBytes = size_t{128} << 10;
 
+// A reader holds its options, and the top level of the table's index.
+size_t estimate_reader_bytes(const TableInfo& info) { return (size_t{16} << 10) + info.size / 2048; }
+
 std::unique_ptr<rocksdb::Iterator> make_iterator(rocksdb::SstFileReader& reader, bool is_sequential) {
   rocksdb::ReadOptions options;
-  options.fill_cache = !is_sequential;
   options.readahead_size = is_sequential ? kReadaheadBytes : 0;
   return std::unique_ptr<rocksdb::Iterator>(reader.NewIterator(options));
 }
@@ -171,7 +173,10 @@ Table::Table(StoreContext& context, const Path& directory, TableInfo info)
 }
 
 Table::~Table() {
-  if (reader_) --context_.counters.open_table_count;
+  if (reader_) {
+    --context_.counters.open_table_count;
+    context_.counters.open_table_bytes -= estimate_reader_bytes(info_);
+  }
   context_.counters.table_bytes -= info_.size;
   // The last reference may be a worker's, which must not wait for the disk.
   if (is_obsolete_) {
@@ -207,7 +212,9 @@ std::shared_ptr<rocksdb::SstFileReader> Table::open_reader(bool should_keep_open
   if (reader_) return reader_;
   auto reader = std::make_shared<rocksdb::SstFileReader>(*context_.table_options);
   check_table_status(reader->Open(path_), path_);
-  if (should_keep_open && context_.counters.open_table_count < context_.max_open_table_count) {
+  if (should_keep_open && context_.counters.open_table_count < context_.max_open_table_count &&
+      context_.counters.open_table_bytes + estimate_reader_bytes(info_) <= context_.budget.open_tables) {
+    context_.counters.open_table_bytes += estimate_reader_bytes(info_);
     ++context_.counters.open_table_count;
     reader_ = reader;
   }

@@ -14,7 +14,7 @@ namespace {
 constexpr size_t kTargetPageBytes = 4000;
 constexpr size_t kMaxTableRowBytes = size_t{256} << 20;
 // A log sync may queue behind one such write.
-constexpr size_t kWriteBytes = size_t{512} << 10;
+constexpr size_t kWriteBytes = size_t{256} << 10;
 // A new request id is tested against every run, so that tree needs the lower false-positive rate.
 constexpr std::array<size_t, kTreeCount> kFilterBitsPerHash = {10, 16};
 
@@ -110,7 +110,7 @@ class TableWriter {
         path_(get_table_path(directory, info_.file_id)),
         file_(context.file_system, path_, options.should_cache_pages),
         environment_(file_),
-        writer_({}, make_options(), nullptr, /*invalidate_page_cache=*/false) {
+        writer_(make_file_options(), make_options(), nullptr, /*invalidate_page_cache=*/false) {
     check_table_status(writer_.Open(path_), path_);
   }
 
@@ -158,6 +158,13 @@ class TableWriter {
   }
 
  private:
+  static rocksdb::EnvOptions make_file_options() {
+    rocksdb::EnvOptions options;
+    // TableFile has the large buffer.
+    options.writable_file_max_buffer_size = kPageBytes;
+    return options;
+  }
+
   rocksdb::Options make_options() {
     rocksdb::Options options = *context_.table_options;
     options.env = &environment_;

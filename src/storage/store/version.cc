@@ -43,6 +43,12 @@ auto find_first_table(const std::vector<RunTable>& tables, std::string_view key)
 
 }  // namespace
 
+void Run::append_table(std::shared_ptr<Table> table) {
+  tables.push_back({std::move(table), nullptr});
+  first_prefix = load_key_prefix(get_first_key());
+  last_prefix = load_key_prefix(get_last_key());
+}
+
 uint64_t Run::get_size() const {
   uint64_t size = 0;
   for (const RunTable& entry : tables) size += entry.table->get_info().size;
@@ -50,6 +56,9 @@ uint64_t Run::get_size() const {
 }
 
 const RunTable* Run::find_table(std::string_view key) const {
+  const uint64_t prefix = load_key_prefix(key);
+  if (prefix < first_prefix || prefix > last_prefix) return nullptr;
+  if (tables.size() == 1 && prefix != first_prefix && prefix != last_prefix) return &tables.front();
   const auto entry = find_first_table(tables, key);
   return entry != tables.end() && entry->table->get_info().first_key <= key ? &*entry : nullptr;
 }

@@ -17,7 +17,11 @@ struct RunTable {
 // Tables with ascending, disjoint key ranges. It is never empty.
 struct Run {
   std::vector<RunTable> tables;
+  // The load_key_prefix of the first and the last key, which exclude most keys without a cache miss.
+  uint64_t first_prefix = 0;
+  uint64_t last_prefix = 0;
 
+  void append_table(std::shared_ptr<Table> table);
   std::string_view get_first_key() const { return tables.front().table->get_info().first_key; }
   std::string_view get_last_key() const { return tables.back().table->get_info().last_key; }
   uint64_t get_size() const;

@@ -24,7 +24,7 @@ Version make_version(const Manifest& manifest,
   for (const Tree tree : kTrees) {
     for (const std::vector<TableInfo>& tables : manifest.runs[tree]) {
       Run& run = version.runs[tree].emplace_back();
-      for (const TableInfo& info : tables) run.tables.push_back({get_table(info), nullptr});
+      for (const TableInfo& info : tables) run.append_table(get_table(info));
     }
   }
   return version;
@@ -113,7 +113,7 @@ void VersionSet::refresh_version() {
 Run VersionSet::make_run(const std::vector<TableInfo>& tables) {
   Run run;
   for (const TableInfo& info : tables) {
-    run.tables.push_back({std::make_shared<Table>(context_, directory_, info), nullptr});
+    run.append_table(std::make_shared<Table>(context_, directory_, info));
   }
   return run;
 }

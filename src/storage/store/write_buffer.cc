@@ -34,11 +34,13 @@ const BufferedRow& WriteBuffer::append_row(const RowKey& key, const Value& value
   write_stored_key(key, position + sizeof(BufferedRow));
   codec_internal::Encoder<codec_internal::MemorySink>{{position + sizeof(BufferedRow) + key_size}}(value);
   ++row_count_;
-  if (is_indexed_) index_row(tree, *row);
+  if (is_indexed_) index_row(tree, rows.extents.size() - 1, *row);
   return *row;
 }
 
 void WriteBuffer::add_extent(TreeRows& rows, size_t row_size) {
+  TIDELINE_CHECK((rows.extents.size() + 2) * BlockPool::kBlockBytes <= uint64_t{1}
+                                                                           << ChainIndex::kReferenceBits);
   const bool is_large = row_size > BlockPool::kBlockBytes / 4;
   char* memory = is_large ? large_rows_.emplace_back(std::make_unique_for_overwrite<char[]>(row_size)).get()
                           : blocks_.emplace_back(pool_.allocate_block());
@@ -50,37 +52,49 @@ void WriteBuffer::add_extent(TreeRows& rows, size_t row_size) {
 
 void WriteBuffer::update_memory_bytes() {
   size_t bytes = blocks_.size() * BlockPool::kBlockBytes + large_row_bytes_;
-  for (const TreeRows& rows : trees_) bytes += rows.chains.capacity() * (sizeof(PendingRow) + 1);
+  for (const TreeRows& rows : trees_) bytes += rows.chains.get_memory_bytes();
   scheduler_.add_memory(bytes - std::exchange(memory_bytes_, bytes));
 }
 
 void WriteBuffer::enable_index(const WriteBuffer* predecessor) {
   if (std::exchange(is_indexed_, true)) return;
   for (const Tree tree : kTrees) {
-    if (predecessor != nullptr) trees_[tree].chains.reserve(predecessor->trees_[tree].chains.size());
-    visit_rows(trees_[tree].extents, [&](BufferedRow& row) { index_row(tree, row); });
+    TreeRows& rows = trees_[tree];
+    if (predecessor != nullptr)
+      rows.chains.reserve_entries(predecessor->trees_[tree].chains.get_entry_count());
+    for (size_t index = 0; index < rows.extents.size(); ++index) {
+      visit_rows(rows.extents[index], [&](const BufferedRow& row) { index_row(tree, index, row); });
+    }
   }
+  update_memory_bytes();
 }
 
-void WriteBuffer::index_row(Tree tree, BufferedRow& row) {
+inline BufferedRow* WriteBuffer::TreeRows::get_row(uint64_t reference) const {
+  if (reference == 0) return nullptr;
+  return reinterpret_cast<BufferedRow*>(extents[reference / BlockPool::kBlockBytes - 1].begin +
+                                        reference % BlockPool::kBlockBytes);
+}
+
+void WriteBuffer::index_row(Tree tree, size_t extent_index, const BufferedRow& row) {
   TreeRows& rows = trees_[tree];
   if (rows.pending_rows.size() == kMaxPendingRowCount) link_pending_rows(rows);
-  rows.pending_rows.push_back({compute_chain_hash(tree, row.get_key()), &row});
-  prefetch_chain(tree, rows.pending_rows.back().chain_hash);
+  const size_t offset = reinterpret_cast<const char*>(&row) - rows.extents[extent_index].begin;
+  const uint64_t chain_hash = compute_chain_hash(tree, row.get_key());
+  rows.chains.prefetch_entry(chain_hash);
+  rows.pending_rows.push_back({chain_hash, (extent_index + 1) * BlockPool::kBlockBytes + offset});
 }
 
 void WriteBuffer::link_pending_rows(TreeRows& rows) {
-  for (const PendingRow& pending : rows.pending_rows) {
-    pending.row->previous = std::exchange(rows.chains[pending.chain_hash], pending.row);
+  for (const auto& [chain_hash, reference] : rows.pending_rows) {
+    rows.get_row(reference)->previous = rows.get_row(rows.chains.exchange_reference(chain_hash, reference));
   }
   rows.pending_rows.clear();
 }
 
 const BufferedRow* WriteBuffer::find_chain(Tree tree, uint64_t chain_hash) {
   TreeRows& rows = trees_[tree];
-  link_pending_rows(rows);
-  const auto chain = rows.chains.find(chain_hash);
-  return chain == rows.chains.end() ? nullptr : chain->second;
+  if (!rows.pending_rows.empty()) link_pending_rows(rows);
+  return rows.get_row(rows.chains.find_reference(chain_hash));
 }
 
 }  // namespace tideline

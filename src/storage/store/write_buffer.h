@@ -3,13 +3,12 @@
 // One worker appends. Rows never move, so other threads may read the ones that the worker has passed to them.
 #pragma once
 
-#include <absl/container/flat_hash_map.h>
-
 #include <array>
 #include <memory>
 #include <vector>
 
 #include "storage/store/block_pool.h"
+#include "storage/store/chain_index.h"
 #include "storage/store/checkpoint_scheduler.h"
 #include "storage/store/stored_key.h"
 
@@ -32,18 +31,18 @@ struct RowExtent {
   char* end = nullptr;
 };
 
-template <typename Visitor>
-void visit_rows(const std::vector<RowExtent>& extents, Visitor visit) {
-  for (const RowExtent& extent : extents) {
-    for (char* position = extent.begin; position != extent.end;) {
-      auto& row = *reinterpret_cast<BufferedRow*>(position);
-      position += sizeof(row) + row.key_size + row.value_size;
-      visit(row);
-    }
+void visit_rows(const RowExtent& extent, auto visit) {
+  constexpr size_t kPrefetchDistance = 1024;
+  for (const char* position = extent.begin; position != extent.end;) {
+    __builtin_prefetch(position + kPrefetchDistance);
+    const auto& row = *reinterpret_cast<const BufferedRow*>(position);
+    position = row.get_value().end();
+    visit(row);
   }
 }
 
-// The index links the items of one partition into a chain, and gives each request a chain of its own.
+// The index links the items of one partition into a chain, and gives each request a chain of its own. Chains
+// whose hashes collide are merged, so readers compare keys.
 inline uint64_t compute_chain_hash(Tree tree, std::string_view stored_key) {
   return hash_bytes(tree == kItemTree ? get_partition_prefix(stored_key) : stored_key);
 }
@@ -57,7 +56,8 @@ inline const BufferedRow* find_in_chain(const BufferedRow* row, std::string_view
 class WriteBuffer {
  public:
   // The buffer reports its memory to `scheduler`.
-  WriteBuffer(BlockPool& pool, CheckpointScheduler& scheduler) : pool_(pool), scheduler_(scheduler) {}
+  WriteBuffer(BlockPool& pool, CheckpointScheduler& scheduler)
+      : pool_(pool), scheduler_(scheduler), trees_{TreeRows(pool), TreeRows(pool)} {}
   WriteBuffer(const WriteBuffer&) = delete;
   WriteBuffer& operator=(const WriteBuffer&) = delete;
   ~WriteBuffer();
@@ -72,29 +72,34 @@ class WriteBuffer {
   // Indexes the existing rows and all later ones. `predecessor`, if not null, suggests the index's size.
   void enable_index(const WriteBuffer* predecessor = nullptr);
   // These need the index.
-  void prefetch_chain(Tree tree, uint64_t chain_hash) const { trees_[tree].chains.prefetch(chain_hash); }
+  void prefetch_chain(Tree tree, uint64_t chain_hash) const {
+    trees_[tree].chains.prefetch_entry(chain_hash);
+  }
   // Returns the newest row of a chain, or null.
   const BufferedRow* find_chain(Tree tree, uint64_t chain_hash);
 
  private:
-  struct IdentityHash {
-    size_t operator()(uint64_t hash) const { return hash; }
-  };
   struct PendingRow {
     uint64_t chain_hash;
-    BufferedRow* row;
+    // The row's extent, counted from 1, times the block size, plus its offset in the extent.
+    uint64_t reference;
   };
   struct TreeRows {
+    explicit TreeRows(BlockPool& pool) : chains(pool) {}
+
+    // Returns null for 0.
+    BufferedRow* get_row(uint64_t reference) const;
+
     std::vector<RowExtent> extents;
     // The end of the last extent's memory.
     char* limit = nullptr;
-    absl::flat_hash_map<uint64_t, const BufferedRow*, IdentityHash> chains;
+    ChainIndex chains;
     // Rows that are linked in a batch, after their slots of `chains` have been prefetched.
     std::vector<PendingRow> pending_rows;
   };
 
   void add_extent(TreeRows& rows, size_t row_size);
-  void index_row(Tree tree, BufferedRow& row);
+  void index_row(Tree tree, size_t extent_index, const BufferedRow& row);
   static void link_pending_rows(TreeRows& rows);
   void update_memory_bytes();
 

@@ -147,7 +147,9 @@ class ShardLoad {
     const std::string item = "h/" + stamp + encode_big_endian(choice % 4, 2);
     for (int count = choice >= 67 ? 2 : 1; count > 0; --count) {
       const bool is_merchant = choice >= 80 && shard_ % 3 == 0;
-      const std::string account = count == 1 ? partition : is_merchant ? get_partition(0) : pick_partition();
+      const std::string account = count == 1    ? partition
+                                  : is_merchant ? "virginia/merchant"
+                                                : pick_partition();
       add_row(RowKind::kItem, account, choice % 8 == 0 ? "savings" : "balance", "");
       add_row(RowKind::kStampedItem, account, item, entry);
     }

@@ -5,6 +5,7 @@
 #include <sys/resource.h>
 
 #include <CLI/CLI.hpp>
+#include <deque>
 #include <fstream>
 #include <thread>
 
@@ -180,7 +181,7 @@ class Benchmark {
     rusage usage{};
     getrusage(RUSAGE_SELF, &usage);
     fmt::print("  MiB: peak RSS {}", usage.ru_maxrss >> 10);
-    for (const char* name : {"write_buffer", "row_cache", "filter", "block_cache", "table"}) {
+    for (const char* name : {"write_buffer", "row_cache", "filter", "open_table", "table"}) {
       fmt::print(" {} {:.0f}", name, after[fmt::format("store_{}_bytes", name)] / (1 << 20));
     }
     fmt::print("\n");

@@ -1,0 +1,83 @@
+#pragma once
+
+#include <bit>
+#include <cstdint>
+#include <cstring>
+#include <utility>
+#include <vector>
+
+#include "storage/store/block_pool.h"
+
+namespace tideline {
+
+// An open-addressed map from a hash to a nonzero 36-bit reference. Hashes that agree in their low 28 bits
+// share an entry. Unlike a general hash map, it lives in recycled huge pages, and a look-up reads one cache
+// line.
+class ChainIndex {
+ public:
+  static constexpr int kReferenceBits = 36;
+
+  explicit ChainIndex(BlockPool& pool) : pool_(pool) {}
+  ChainIndex(const ChainIndex&) = delete;
+  ChainIndex& operator=(const ChainIndex&) = delete;
+  ~ChainIndex() { release_blocks(blocks_); }
+
+  size_t get_entry_count() const { return entry_count_; }
+  size_t get_memory_bytes() const { return blocks_.size() * BlockPool::kBlockBytes; }
+
+  void reserve_entries(size_t entry_count) {
+    if (entry_count <= get_max_entry_count()) return;
+    const size_t block_count = std::bit_ceil((entry_count - 1) / kMaxEntriesPerBlock + 1);
+    const std::vector<uint64_t*> old_blocks = std::exchange(blocks_, std::vector<uint64_t*>(block_count));
+    for (uint64_t*& block : blocks_) {
+      block = static_cast<uint64_t*>(std::memset(pool_.allocate_block(), 0, BlockPool::kBlockBytes));
+    }
+    for (const uint64_t* block : old_blocks) {
+      for (const uint64_t* slot = block; slot != block + kSlotsPerBlock; ++slot) {
+        if (*slot != 0) probe_slot(*slot >> kReferenceBits) = *slot;
+      }
+    }
+    release_blocks(old_blocks);
+  }
+
+  void prefetch_entry(uint64_t hash) const {
+    if (!blocks_.empty()) __builtin_prefetch(&get_slot(hash & kHashMask));
+  }
+  // These two return 0 if there is no entry.
+  uint64_t find_reference(uint64_t hash) const {
+    return blocks_.empty() ? 0 : probe_slot(hash) & kReferenceMask;
+  }
+  uint64_t exchange_reference(uint64_t hash, uint64_t reference) {
+    reserve_entries(entry_count_ + 1);
+    const uint64_t previous = std::exchange(probe_slot(hash), (hash << kReferenceBits) | reference);
+    entry_count_ += previous == 0 ? 1 : 0;
+    return previous & kReferenceMask;
+  }
+
+ private:
+  static constexpr uint64_t kReferenceMask = (uint64_t{1} << kReferenceBits) - 1;
+  static constexpr uint64_t kHashMask = UINT64_MAX >> kReferenceBits;
+  static constexpr size_t kSlotsPerBlock = BlockPool::kBlockBytes / sizeof(uint64_t);
+  static constexpr size_t kMaxEntriesPerBlock = kSlotsPerBlock * 5 / 8;
+
+  size_t get_max_entry_count() const { return blocks_.size() * kMaxEntriesPerBlock; }
+  uint64_t& get_slot(size_t index) const {
+    return blocks_[(index / kSlotsPerBlock) & (blocks_.size() - 1)][index % kSlotsPerBlock];
+  }
+  uint64_t& probe_slot(uint64_t hash) const {
+    for (size_t index = hash & kHashMask;; ++index) {
+      uint64_t& slot = get_slot(index);
+      if (slot == 0 || slot >> kReferenceBits == (hash & kHashMask)) return slot;
+    }
+  }
+  void release_blocks(const std::vector<uint64_t*>& blocks) {
+    for (uint64_t* block : blocks) pool_.release_block(reinterpret_cast<char*>(block));
+  }
+
+  BlockPool& pool_;
+  // A power of two of them, or none.
+  std::vector<uint64_t*> blocks_;
+  size_t entry_count_ = 0;
+};
+
+}  // namespace tideline
