@@ -179,11 +179,11 @@ class Request:
         )
         for read in answer.results:
             rows = [_decode_row(entry) for entry in read.entries]
-            value = None if rows else _decode_value(read)
-            # An absent value and an empty scan look the same, so such a result appears in both tables.
-            if not rows:
+            value = _decode_value(read)
+            # A result that fits both a get and a scan, such as an empty one, appears in both tables.
+            if value is not None or not rows:
                 result.values[read.operation_index] = value
-            if value is None:
+            if value is None or rows:
                 result.rows[read.operation_index] = rows
         return result
 
