@@ -5,6 +5,7 @@
 #include <future>
 
 #include "bench/generator/generator_process.h"
+#include "bench/output_file.h"
 #include "bench/report/summary.h"
 #include "bench/test_support.h"
 #include "cluster/process.h"
@@ -94,6 +95,17 @@ TEST(BenchCommand, EveryWorkloadPassesItsAuditOnOneCluster) {
     SCOPED_TRACE(workload);
     expect_audited_result(run_for_json(fmt::format("bench {} {}", workload, options)));
   }
+}
+
+TEST(BenchCommand, TheManualsWorkloadFileRuns) {
+  const std::string manual = read_file(TIDELINE_SOURCE_DIRECTORY "/docs/benchmarks.md");
+  const size_t start = manual.find('\n', manual.find("```toml"));
+  const MemoryFile workload_file;
+  write_file(workload_file.get_path(), manual.substr(start, manual.find("```", start) - start));
+  const Json summary = run_for_json(fmt::format("bench {} {} {} --duration 1",
+                                                workload_file.get_path().string(), kSmallRun, kSmallCluster));
+  expect_audited_result(summary);
+  EXPECT_GT(summary["counts"]["rejections"], 0);
 }
 
 class BenchFault : public testing::TestWithParam<const char*> {};

@@ -1,0 +1,35 @@
+# The load generator and its audit
+
+## Problem
+
+At 1,000,000 transactions/s, the clients share one machine with the servers, so the generator may add about
+1 us to each transaction. It must still be open-loop, and keep enough to audit every account that it touched.
+
+## Decisions
+
+| Question | Options | Choice |
+|---|---|---|
+| Zipf sampling over 40 million accounts | A full alias table (hundreds of MB, a cache miss per draw); rejection-inversion (several `pow` calls); an alias table over geometric buckets | Buckets: about 900 per site, exact for the top ranks. A test compares the distribution function with the exact one, within 0.003. |
+| Audit state | A dense array of deltas in each generator (a cache miss per leg, 320 MB or more per process); an append-only list of legs | The list: 7.5 bytes per transaction of `payments`. The random accesses move to the audit, after the measurement. |
+| Arrivals | A wake-up for each; slices | Slices of 0.25 ms. Latency runs from the scheduled arrival, so the slicing counts against the store. |
+| 5% of debits without funds | Small balances, whose rejection rate drifts as money flows to the merchants; amounts above any balance | Large amounts. They never wait in escrow, so nearly empty wallets are a separate workload (the example in docs/benchmarks.md). |
+| Histogram | HdrHistogram for C is not in Debian | A log-linear one of about 70 lines that reports upper bounds |
+
+Only the chosen options were built. Drawing, building, recording and entering a `payments` transaction in the
+ledger took 0.66 to 0.68 us of CPU (one thread, 40 million accounts, three runs of 2 million transactions on a busy
+machine, without the client library). Without building the transaction it took 0.42 to 0.60 us.
+
+## What went wrong
+
+- **Fixed merchant rates in small runs.** At 5,000/s, the merchants' refunds were 8% of the traffic. Their origin
+  decides, which cost 82 ms of median excess, so they alone set the p99 (101 ms, against 27 ms for deposits). The
+  p99 would then fall as the rate rises, which breaks a capacity search. Below `reference_rate` (100,000/s), the
+  fixed rates now shrink in proportion.
+- **The partition of an interactive request id.** The audit looked ids up at the payer, and did not find 369 of
+  them in a run of about 750 transactions. The library ordered its checks by key, so the id was at either account.
+  The audit now asks both, and requires exactly one outcome.
+- **A slow shard adds 1 s, not 2 s.** Its round trips take 2 s longer, but followers publish their positions to the
+  gateways directly, so a confirmation crosses only one slow link.
+- **The overload would never end** if refused requests were resent until their timeout: 10 s at 2.5 times the
+  capacity leaves 15 s of backlog in the clients. Arrivals during that fault are abandoned when they are refused,
+  and count as infinite latency.
