@@ -55,10 +55,9 @@ TEST_F(Commit, AttemptDoesNotExecuteInALaterTermOfItsDecider) {
   const SendHandle send = submit(kFrankfurt, transfer_);
   run_for(5ms);
   remove_link_fault(fault);
-  get_node(kTokyo).crash();
-  wait_for_new_leader(kTokyo, kTokyo);
-  get_node(kTokyo).start();
-  wait_until([&] { return cluster_->find_leader(kTokyo) == kTokyo; }, 5s);
+  move_leader(kTokyo, kSingapore);
+  run_for(1s);
+  move_leader(kTokyo, kTokyo);
   EXPECT_THAT(await_answer(send), AnyOf(StartsWith("aborted"), "unknown"));
   run_for(6s);
   EXPECT_EQ(read_wallets(), "100 100");
@@ -103,24 +102,26 @@ TEST_F(Commit, InquiryFencesAnAttemptWhoseVoteIsStillInFlight) {
 }
 
 TEST_F(Commit, DeposedDeciderDoesNotAnswerForALaterTerm) {
-  // Tokyo still believes that it leads, and only the origin's replicas other than Singapore can reach it.
-  get_node(kTokyo).get_clock().set_rate_percent(2);
-  isolate_node(kTokyo);
-  const NodeId decider = wait_for_new_leader(kTokyo, kTokyo);
-  run_for(1s);
-  const SendHandle send = submit(decider, transfer_);
-  wait_for_prepare(kFrankfurt);
-  add_link_fault({.senders = {decider}, .receivers = {kFrankfurt, kVirginia}, .loss_rate = 1});
-  wait_for_commit();
-  cluster_->get_network().remove_all_faults();
+  // Tokyo still believes that it leads its shard, and so does Frankfurt.
+  get_node(kTokyo).get_clock().set_rate_percent(40);
   add_link_fault(
-      {.senders = {kOregon, kSingapore}, .receivers = {kTokyo, kFrankfurt, kVirginia}, .loss_rate = 1});
-  get_node(kFrankfurt).crash();
-  get_node(kFrankfurt).start();
-  run_for(3s);
-  heal_and_settle();
-  EXPECT_THAT(await_answer(send), AnyOf("committed", "unknown"));
-  EXPECT_EQ(read_wallets(), "70 130");
+      {.senders = {kTokyo}, .receivers = {kOregon, kSingapore}, .is_bidirectional = true, .loss_rate = 1});
+  block_link(kSingapore, kFrankfurt);
+  ASSERT_EQ(wait_for_new_leader(kTokyo, kTokyo), kSingapore);
+  run_for(300ms);
+  const SendHandle send = submit(kOregon, make_transfer(virginia_wallet_, tokyo_wallet_, 30));
+  wait_for_prepare(kVirginia);
+  block_link(kSingapore, kVirginia);
+  ASSERT_EQ(await_answer(send), "committed");
+  const uint64_t inquiry_count = get_node(kFrankfurt).get_counters().inquiries;
+  move_leader(kVirginia, kFrankfurt);
+  run_for(400ms);
+  ASSERT_EQ(get_status(kTokyo, kTokyo).role, Role::kLeader);
+  EXPECT_GT(get_node(kFrankfurt).get_counters().inquiries, inquiry_count);
+  EXPECT_EQ(get_leader_status(kVirginia).undecided_prepare_count, 1U);
+  cluster_->heal();
+  move_leader(kVirginia, kVirginia);
+  EXPECT_EQ(read_values({virginia_wallet_, tokyo_wallet_}), "70 130");
 }
 
 TEST_F(Commit, NewDeciderAnswersOnlyOnceItsCutIsFinal) {

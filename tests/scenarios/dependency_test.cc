@@ -29,17 +29,21 @@ TEST_F(Epochs, DeposedLeaderWithASlowClockConfirmsNoReadOrResend) {
   EXPECT_THAT(await_answer(sends[0]), AnyOf(StartsWith("aborted"), "unknown"));
 }
 
-TEST_F(Epochs, EpochThatReachesAFollowerInALaterTermIsNotYetDurable) {
+class SmallWindow : public Scenario {
+ protected:
+  void configure_cluster(ClusterSpec& spec) override { spec.options.max_in_flight_bytes = 1024; }
+};
+
+TEST_F(SmallWindow, EpochThatReachesAFollowerInALaterTermIsNotYetDurable) {
   const auto has_synced = [&](NodeId node, EpochIndex index, Term term) {
     const Epoch* epoch = get_node(node).get_disk().shards.at(kVirginia).epochs.find_epoch(index);
     return epoch != nullptr && epoch->term == term;
   };
-  // Only Virginia has the write. Its size makes it travel alone.
+  // Only Virginia has the write. It fills the window, so it is replicated alone.
   const LinkFaultId all_replication = add_link_fault({.lane = Lane::kReplication, .loss_rate = 1});
   const ReplicaStatus before = get_leader_status(kVirginia);
-  const SendHandle write = submit(
-      kTokyo,
-      {make_put(virginia_wallet_, 1), make_put(make_key(kVirginia, "padding"), std::string(1 << 20, 'x'))});
+  const SendHandle write = submit(kTokyo, {make_put(virginia_wallet_, 1),
+                                           make_put(make_key(kVirginia, "padding"), std::string(2048, 'x'))});
   ASSERT_EQ(await_provisional_answer(write), "committed");
   // A rival leads the next term, and only it has an epoch of that term.
   get_node(kVirginia).crash();
@@ -49,15 +53,16 @@ TEST_F(Epochs, EpochThatReachesAFollowerInALaterTermIsNotYetDurable) {
   get_node(rival).crash();
   // Virginia leads again, and copies the write but not its new term's first epoch.
   get_node(kVirginia).start();
+  wait_until([&] { return get_node(kVirginia).has_workers(); });
+  block_link(kVirginia, kTokyo);
   wait_for_new_leader(kVirginia, rival);
   remove_link_fault(all_replication);
-  add_link_fault({.senders = {kVirginia}, .lane = Lane::kReplication, .bytes_per_second = 10'000'000});
   wait_until([&] { return has_synced(follower, before.last_index + 1, before.term); });
+  run_for(1ms);
   get_node(kVirginia).crash();
   get_node(rival).start();
-  const std::string answer = await_answer(write);
-  const std::string value = read_values({virginia_wallet_});
-  EXPECT_THAT(answer, AnyOf("unknown", value == "1" ? "committed" : "aborted rolled_back"));
+  EXPECT_EQ(await_answer(write), "aborted rolled_back");
+  EXPECT_EQ(read_values({virginia_wallet_}), "100");
 }
 
 TEST_F(Epochs, PositionOfATermThatLeftNoEpochIsLost) {

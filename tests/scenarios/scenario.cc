@@ -146,6 +146,13 @@ NodeId Scenario::wait_for_new_leader(ShardId shard, NodeId old_leader) {
   return leader;
 }
 
+void Scenario::move_leader(ShardId shard, NodeId node) {
+  wait_until([&] {
+    cluster_->request_leader_move(shard, node);
+    return cluster_->find_leader(shard) == node;
+  });
+}
+
 void Scenario::heal_and_settle() {
   cluster_->heal();
   wait_until_settled(*cluster_);

@@ -74,6 +74,7 @@ class Scenario : public ::testing::Test {
   void wait_until(const std::function<bool()>& condition, Duration timeout = 30s);
   // Waits until a node other than `old_leader` leads `shard`, and returns it.
   NodeId wait_for_new_leader(ShardId shard, NodeId old_leader);
+  void move_leader(ShardId shard, NodeId node);
   void heal_and_settle();
   void restart_all_nodes();
 
