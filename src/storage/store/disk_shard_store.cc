@@ -292,12 +292,15 @@ void DiskShardStore::drain_inbox(std::vector<StoreEvent>& events) {
 void DiskShardStore::adopt_durable_version() {
   std::shared_ptr<const Version> version = versions_.get_version();
   if (version == view_->version) return;
+  const bool was_backlogged = view_->version->is_backlogged;
   StoreView view{view_->buffers, std::move(version)};
   view.buffers.resize(1 + started_checkpoint_count_ - view.version->flushed_buffer_count);
   // Freeing buffers and filters takes too long for a worker.
   context_.maintenance_pool.post_task(
       [old_view = std::exchange(view_, std::make_shared<const StoreView>(std::move(view)))] {});
   serve_waiting_followers();
+  // The worker may have tested these conditions earlier in its iteration.
+  if (was_backlogged || is_checkpoint_due()) hooks_.wake_worker();
 }
 
 }  // namespace tideline
