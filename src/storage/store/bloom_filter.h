@@ -7,6 +7,8 @@
 #include <string_view>
 #include <vector>
 
+#include "storage/store/prefetch.h"
+
 namespace tideline {
 
 // A split-block Bloom filter of 64-bit hashes. A look-up reads one cache line, which can be prefetched.
@@ -32,7 +34,7 @@ class BloomFilter {
     return {reinterpret_cast<const char*>(blocks_.data()), blocks_.size() * sizeof(Block)};
   }
 
-  void prefetch_hash(uint64_t hash) const { __builtin_prefetch(&blocks_[get_block_index(hash)]); }
+  void prefetch_hash(uint64_t hash) const { prefetch_memory(&blocks_[get_block_index(hash)]); }
   bool may_contain_hash(uint64_t hash) const {
     const Block& block = blocks_[get_block_index(hash)];
     uint32_t missing_bits = 0;

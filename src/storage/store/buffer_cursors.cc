@@ -17,7 +17,7 @@ using EntrySpan = std::span<SortEntry>;
 
 // Covers a typical row without reading its size.
 void prefetch_row(const BufferedRow& row) {
-  for (const size_t offset : {8, 56, 104}) __builtin_prefetch(reinterpret_cast<const char*>(&row) + offset);
+  for (const size_t offset : {8, 56, 104}) prefetch_memory(reinterpret_cast<const char*>(&row) + offset);
 }
 
 // A stable LSD radix sort by the highest bits in which the prefixes differ, as many as separate most entries.

@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "storage/store/block_pool.h"
+#include "storage/store/prefetch.h"
 
 namespace tideline {
 
@@ -41,7 +42,7 @@ class ChainIndex {
   }
 
   void prefetch_entry(uint64_t hash) const {
-    if (!blocks_.empty()) __builtin_prefetch(&get_slot(hash & kHashMask));
+    if (!blocks_.empty()) prefetch_memory(&get_slot(hash & kHashMask));
   }
   // These two return 0 if there is no entry.
   uint64_t find_reference(uint64_t hash) const {

@@ -6,6 +6,8 @@
 #include <memory>
 #include <utility>
 
+#include "storage/store/prefetch.h"
+
 namespace tideline {
 
 struct RowCache::Slot {
@@ -56,8 +58,7 @@ void RowCache::prefetch_row(uint64_t hash) const {
   static_assert(sizeof(Slot) == kSlotBytes);
   if (pages_.empty()) return;
   const Slot* slots = pages_[get_page_index(hash)].slots;
-  for (size_t distance = 0; distance < 2; ++distance)
-    __builtin_prefetch(&slots[(hash + distance) % kSlotCount]);
+  for (size_t distance = 0; distance < 2; ++distance) prefetch_memory(&slots[(hash + distance) % kSlotCount]);
 }
 
 RowCache::Slot& RowCache::probe_slot(const Page& page, uint64_t hash, std::string_view key) {

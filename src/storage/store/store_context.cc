@@ -16,6 +16,8 @@ std::shared_ptr<const rocksdb::Options> make_table_options() {
   table_options.index_type = rocksdb::BlockBasedTableOptions::kTwoLevelIndexSearch;
   table_options.metadata_block_size = 1024;
   table_options.enable_index_compression = false;
+  // A reused iterator reads at random.
+  table_options.max_auto_readahead_size = 0;
   table_options.checksum = rocksdb::kXXH3;
   table_options.format_version = 5;
   auto options = std::make_shared<rocksdb::Options>();

@@ -7,21 +7,22 @@ namespace tideline {
 namespace {
 
 constexpr size_t kReadaheadBytes = size_t{128} << 10;
+constexpr size_t kMaxIdlePageBytes = size_t{16} << 10;
 
-// A reader holds its options, and the top level of the table's index.
-size_t estimate_reader_bytes(const TableInfo& info) { return (size_t{16} << 10) + info.size / 2048; }
-
-std::unique_ptr<rocksdb::Iterator> make_iterator(rocksdb::SstFileReader& reader, bool is_sequential) {
-  rocksdb::ReadOptions options;
-  options.readahead_size = is_sequential ? kReadaheadBytes : 0;
-  return std::unique_ptr<rocksdb::Iterator>(reader.NewIterator(options));
-}
+// A reader holds its options, the top level of the table's index, and an idle iterator with its page.
+size_t estimate_reader_bytes(const TableInfo& info) { return (size_t{32} << 10) + info.size / 2048; }
 
 // Moves between the pages of a table, and decodes the rows of the current one in ascending order.
 class PageReader {
  public:
-  PageReader(const Table& table, std::shared_ptr<rocksdb::SstFileReader> reader, bool is_sequential)
-      : table_(table), reader_(std::move(reader)), iterator_(make_iterator(*reader_, is_sequential)) {}
+  PageReader(const Table& table, bool is_sequential)
+      : table_(table), is_sequential_(is_sequential), source_(table.open_iterator(is_sequential)) {}
+  ~PageReader() {
+    // A large page is not worth its memory.
+    if (!is_sequential_ && iterator_->Valid() && iterator_->value().size() <= kMaxIdlePageBytes) {
+      table_.recycle_iterator(std::move(source_));
+    }
+  }
 
   // Moves to the first page whose last key is at least `key`, or else to the last page.
   void seek_page(std::string_view key) {
@@ -73,8 +74,9 @@ class PageReader {
   }
 
   const Table& table_;
-  const std::shared_ptr<rocksdb::SstFileReader> reader_;
-  const std::unique_ptr<rocksdb::Iterator> iterator_;
+  const bool is_sequential_;
+  TableIterator source_;
+  rocksdb::Iterator* const iterator_ = source_.iterator.get();
   Decoder rows_{""};
   std::string key_buffer_;
   size_t key_size_ = 0;
@@ -185,14 +187,13 @@ Table::~Table() {
 }
 
 std::unique_ptr<RowCursor> Table::make_cursor(const KeyRange& range, bool is_sequential) const {
-  auto pages = std::make_unique<PageReader>(*this, open_reader(!is_sequential), is_sequential);
+  auto pages = std::make_unique<PageReader>(*this, is_sequential);
   if (range.is_reverse) return std::make_unique<ReverseCursor>(std::move(pages), range, info_);
   return std::make_unique<ForwardCursor>(std::move(pages), range);
 }
 
 std::shared_ptr<const BloomFilter> Table::read_filter() const {
-  const std::shared_ptr<rocksdb::SstFileReader> reader = open_reader(false);
-  const std::unique_ptr<rocksdb::Iterator> iterator = make_iterator(*reader, true);
+  const auto [reader, iterator] = open_iterator(/*is_sequential=*/true);
   iterator->Seek(kFilterKey);
   check_table_status(iterator->status(), path_);
   if (!iterator->Valid() || iterator->value().size() != info_.filter_size ||
@@ -207,8 +208,21 @@ std::shared_ptr<const BloomFilter> Table::read_filter() const {
           }};
 }
 
-std::shared_ptr<rocksdb::SstFileReader> Table::open_reader(bool should_keep_open) const {
+TableIterator Table::open_iterator(bool is_sequential) const {
   const std::lock_guard lock(mutex_);
+  if (!is_sequential && idle_iterator_.iterator) return std::move(idle_iterator_);
+  rocksdb::ReadOptions options;
+  options.readahead_size = is_sequential ? kReadaheadBytes : 0;
+  const std::shared_ptr<rocksdb::SstFileReader> reader = open_reader(/*should_keep_open=*/!is_sequential);
+  return {reader, std::shared_ptr<rocksdb::Iterator>(reader->NewIterator(options))};
+}
+
+void Table::recycle_iterator(TableIterator iterator) const {
+  const std::lock_guard lock(mutex_);
+  if (iterator.reader == reader_ && !idle_iterator_.iterator) idle_iterator_ = std::move(iterator);
+}
+
+std::shared_ptr<rocksdb::SstFileReader> Table::open_reader(bool should_keep_open) const {
   if (reader_) return reader_;
   auto reader = std::make_shared<rocksdb::SstFileReader>(*context_.table_options);
   check_table_status(reader->Open(path_), path_);

@@ -12,6 +12,7 @@
 #include "storage/store/store_context.h"
 
 namespace rocksdb {
+class Iterator;
 class SstFileReader;
 class Status;
 }  // namespace rocksdb
@@ -24,6 +25,12 @@ constexpr std::string_view kFilterKey = "z";
 // Throws unless `status` is OK.
 void check_table_status(const rocksdb::Status& status, const Path& path);
 Path get_table_path(const Path& directory, uint64_t file_id);
+
+// An iterator over a table's entries, and the open file that it needs.
+struct TableIterator {
+  std::shared_ptr<rocksdb::SstFileReader> reader;
+  std::shared_ptr<rocksdb::Iterator> iterator;
+};
 
 // Thread-safe.
 class Table {
@@ -42,7 +49,12 @@ class Table {
   std::unique_ptr<RowCursor> make_cursor(const KeyRange& range, bool is_sequential) const;
   std::shared_ptr<const BloomFilter> read_filter() const;
 
+  // Creating an iterator costs as much as a seek, so one that is not sequential can be returned for reuse.
+  TableIterator open_iterator(bool is_sequential) const;
+  void recycle_iterator(TableIterator iterator) const;
+
  private:
+  // Needs mutex_.
   std::shared_ptr<rocksdb::SstFileReader> open_reader(bool should_keep_open) const;
 
   StoreContext& context_;
@@ -51,6 +63,7 @@ class Table {
   std::atomic<bool> is_obsolete_ = false;
   mutable std::mutex mutex_;
   mutable std::shared_ptr<rocksdb::SstFileReader> reader_;
+  mutable TableIterator idle_iterator_;
 };
 
 }  // namespace tideline

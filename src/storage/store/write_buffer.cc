@@ -27,8 +27,8 @@ const BufferedRow& WriteBuffer::append_row(const RowKey& key, const Value& value
   char* position = std::exchange(rows.extents.back().end, rows.extents.back().end + row_size);
   // Many buffers are appended to in turn, which the hardware prefetcher does not follow.
   constexpr size_t kPrefetchDistance = 256;
-  __builtin_prefetch(position + kPrefetchDistance, 1);
-  __builtin_prefetch(position + kPrefetchDistance + 64, 1);
+  prefetch_memory(position + kPrefetchDistance);
+  prefetch_memory(position + kPrefetchDistance + 64);
   auto* row =
       new (position) BufferedRow{nullptr, static_cast<uint32_t>(value_size), static_cast<uint16_t>(key_size)};
   write_stored_key(key, position + sizeof(BufferedRow));

@@ -10,6 +10,7 @@
 #include "storage/store/block_pool.h"
 #include "storage/store/chain_index.h"
 #include "storage/store/checkpoint_scheduler.h"
+#include "storage/store/prefetch.h"
 #include "storage/store/stored_key.h"
 
 namespace tideline {
@@ -34,7 +35,7 @@ struct RowExtent {
 void visit_rows(const RowExtent& extent, auto visit) {
   constexpr size_t kPrefetchDistance = 1024;
   for (const char* position = extent.begin; position != extent.end;) {
-    __builtin_prefetch(position + kPrefetchDistance);
+    prefetch_memory(position + kPrefetchDistance);
     const auto& row = *reinterpret_cast<const BufferedRow*>(position);
     position = row.get_value().end();
     visit(row);
