@@ -6,8 +6,8 @@ PREFIX ?= /usr/local
 comma := ,
 
 # The test programs that run under each sanitizer, by their CTest labels.
-ASAN_SUITES = checker config
-TSAN_SUITES = admin
+ASAN_SUITES = checker config net scenarios server sim storage
+TSAN_SUITES = admin client emulator net server storage
 ASAN_SEED_COUNT = 200
 
 .PHONY: all demo test lint test-asan test-tsan install package clean packages
@@ -50,7 +50,8 @@ test-asan: packages
 	build-asan/tideline-sim --seed 1 --count $(ASAN_SEED_COUNT)
 
 # Debian's gRPC and RocksDB are not instrumented, so ThreadSanitizer cannot see their synchronization.
-test-tsan: export TSAN_OPTIONS = ignore_noninstrumented_modules=1 halt_on_error=1
+test-tsan: export TSAN_OPTIONS = ignore_noninstrumented_modules=1 halt_on_error=1 \
+	suppressions='$(CURDIR)/.ci/tsan-suppressions.txt'
 test-tsan: packages
 	$(call configure,build-tsan,thread)
 	$(call build,build-tsan,$(TSAN_SUITES:=_test))
