@@ -37,6 +37,12 @@ void TrainWriter::commit_datagram(size_t size) {
   used_size_ += size;
 }
 
+void TrainWriter::commit_unfragmented_datagram(size_t size) {
+  const std::string_view datagram(&buffer_[used_size_], size);
+  flush_trains();
+  if (destination_.get_family() != AF_UNSPEC) socket_.send_unfragmented(destination_, datagram);
+}
+
 void TrainWriter::flush_trains() {
   socket_.send_trains(trains_);
   trains_.clear();

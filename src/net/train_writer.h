@@ -16,6 +16,7 @@ class TrainWriter final : public DatagramSink {
   void set_destination(const SocketAddress& address);
   char* reserve_datagram(size_t max_size) override;
   void commit_datagram(size_t size) override;
+  void commit_unfragmented_datagram(size_t size) override;
   void flush_trains();
 
  private:

@@ -16,7 +16,6 @@
 namespace tideline::net {
 namespace {
 
-constexpr size_t kMinDatagramBytes = 1200;
 constexpr size_t kMinReceiveBufferBytes = 4 << 20;
 constexpr Duration kBatchPeriod{300};
 constexpr auto kResolutionInterval = std::chrono::seconds(2);
@@ -26,9 +25,9 @@ absl::Status check_options(const TransportOptions& options, const SocketAddress&
     return absl::InvalidArgumentError(
         fmt::format("node id {} is not below the node count {}", options.node, options.nodes.size()));
   }
-  if (options.max_datagram_bytes < kMinDatagramBytes || options.max_datagram_bytes > kMaxTrainBytes) {
+  if (options.max_datagram_bytes < kBaseDatagramBytes || options.max_datagram_bytes > kMaxTrainBytes) {
     return absl::InvalidArgumentError(fmt::format("max_datagram_bytes is {}, expected {} to {}",
-                                                  options.max_datagram_bytes, kMinDatagramBytes,
+                                                  options.max_datagram_bytes, kBaseDatagramBytes,
                                                   kMaxTrainBytes));
   }
   if (!listen_address.is_loopback() && !options.tls && !options.insecure) {

@@ -38,7 +38,7 @@ struct TransportOptions {
   std::optional<TlsFiles> tls;
   // Allows a listen_address other than loopback without TLS.
   bool insecure = false;
-  // The largest UDP payload that this node sends. It must fit the MTU of every path to a peer.
+  // The largest UDP payload that this node sends. A path that drops it gets 1200 bytes instead.
   size_t max_datagram_bytes = 1372;
   // A frame is dropped if its lane already holds this many unacknowledged bytes for the receiver.
   size_t max_queued_bytes = size_t{256} << 20;

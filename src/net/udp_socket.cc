@@ -36,6 +36,11 @@ bool set_option(int descriptor, int level, int name, int value) {
   return setsockopt(descriptor, level, name, &value, sizeof value) == 0;
 }
 
+void allow_fragmentation(int descriptor, bool is_allowed) {
+  set_option(descriptor, IPPROTO_IP, IP_MTU_DISCOVER, is_allowed ? IP_PMTUDISC_DONT : IP_PMTUDISC_DO);
+  set_option(descriptor, IPPROTO_IPV6, IPV6_DONTFRAG, !is_allowed);
+}
+
 template <typename T>
 T read_control_value(const cmsghdr* control) {
   T value;
@@ -62,8 +67,8 @@ absl::StatusOr<UdpSocket> UdpSocket::bind_address(const SocketAddress& address) 
     set_option(descriptor, SOL_SOCKET, name, kSocketBufferBytes);
   }
   set_option(descriptor, SOL_UDP, UDP_GRO, 1);
-  // Routers may fragment, so a path with a small MTU is slow rather than broken.
-  set_option(descriptor, IPPROTO_IP, IP_MTU_DISCOVER, IP_PMTUDISC_DONT);
+  // A long TLS flight, or a path whose MTU shrinks, needs fragmentation.
+  allow_fragmentation(descriptor, true);
   return UdpSocket(std::move(socket));
 }
 
@@ -100,6 +105,12 @@ void UdpSocket::send_trains(std::span<const DatagramTrain> trains) {
     }
     trains = trains.subspan(std::max<size_t>(sent_count, 1));
   }
+}
+
+void UdpSocket::send_unfragmented(const SocketAddress& address, std::string_view datagram) {
+  allow_fragmentation(get_descriptor(), false);
+  send_trains(std::array{DatagramTrain{address, datagram, datagram.size()}});
+  allow_fragmentation(get_descriptor(), true);
 }
 
 size_t UdpSocket::send_batch(std::span<const DatagramTrain> trains) {

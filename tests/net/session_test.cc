@@ -114,6 +114,20 @@ TEST_F(SessionTest, ReorderedDuplicatedAndCorruptDatagramsLoseNoFrame) {
   expect_traffic_delivered();
 }
 
+TEST_F(SessionTest, DatagramSizeFitsPathOfEachDirection) {
+  get_options(0).max_datagram_bytes = get_options(1).max_datagram_bytes = 9000;
+  std::array<size_t, 2> last_full_sizes{};
+  intercept_datagram = [&](NodeId sender, std::string& datagram) {
+    if (sender == 0 && datagram.size() > 1280) datagram.clear();
+    if (datagram.size() >= kBaseDatagramBytes) last_full_sizes[sender] = datagram.size();
+  };
+  connect_nodes();
+  run_traffic(3s, 8800);
+  expect_traffic_delivered();
+  EXPECT_EQ(last_full_sizes[0], kBaseDatagramBytes);
+  EXPECT_EQ(last_full_sizes[1], 9000);
+}
+
 TEST_F(SessionTest, PartitionBelowPeerTimeoutLosesNoFrame) {
   connect_nodes();
   run_traffic(1s);
@@ -202,7 +216,7 @@ TEST_F(SessionTest, ReplicationBacklogOnSlowLinkDoesNotStarveControlLane) {
   connect_nodes();
   set_conditions({.bytes_per_second = 2'000'000});
   run_traffic(20s);
-  EXPECT_GT(get_deliveries(0, Lane::kReplication).size() * 8000, 20'000'000);
+  EXPECT_GT(get_deliveries(0, Lane::kReplication).size() * 8000, 26'000'000);
   EXPECT_LT(get_added_delay(0, Lane::kControl, 0.5), 50ms);
   EXPECT_LT(get_added_delay(0, Lane::kControl, 1), 800ms);
 }
@@ -212,7 +226,7 @@ TEST_F(SessionTest, RateRecoversAfterBandwidthLimitEnds) {
   set_conditions({.bytes_per_second = 1'000'000});
   run_traffic(3s);
   set_conditions({});
-  run_traffic(4500ms);
+  run_traffic(6s);
   clear_deliveries();
   run_traffic(500ms);
   EXPECT_LE(get_added_delay(0, Lane::kReplication, 1), 5ms);

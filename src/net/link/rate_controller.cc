@@ -17,19 +17,21 @@ constexpr uint64_t kMinIntervalBytes = 8 << 10;
 constexpr double kCongestedDeliveryRatio = 0.85;
 constexpr int kCongestedIntervalLimit = 3;
 constexpr Duration kMaxQueueDelay = 500ms;
-constexpr Duration kBottleneckMemoryDuration = 4s;
-// After congestion, the rate is one of these fractions of the delivery rate, so that the queue drains.
-constexpr double kReductionFactor = 0.8;
-constexpr double kLongQueueReductionFactor = 0.65;
+constexpr Duration kBottleneckMemoryDuration = 5s;
 constexpr Duration kLongQueueDelay = 50ms;
-// The exponent of growth per second equals the seconds since the last reduction, up to this value.
-constexpr Duration kGrowthRampDuration = 3s;
+// After congestion, the rate is this fraction of the path's capacity, so that the queue drains.
+constexpr double kReductionFactor = 0.8;
+// The logarithm of the rate then follows a cubic curve, as the window of TCP CUBIC does: it is flat just
+// below the capacity at kPlateauDelay, and reaches its highest slope at kGrowthRampDuration.
+constexpr double kGrowthCoefficient = 0.18;
+constexpr Duration kPlateauDelay = 1500ms;
+constexpr Duration kGrowthRampDuration = 5500ms;
 // Above the initial rate, the rate grows only up to this multiple of the delivery rate.
 constexpr double kMaxHeadroom = 4;
 
-constexpr double kBucketSeconds = 0.016;
+constexpr double kBucketSeconds = 0.004;
 constexpr double kMinBucketBytes = 16 << 10;
-constexpr double kMaxBucketBytes = 2 << 20;
+constexpr double kMaxBucketBytes = 1 << 20;
 constexpr double kMaxRetryBytes = 64 << 10;
 constexpr double kMinBulkWindowBytes = 128 << 10;
 constexpr Duration kBulkWindowSlack = 30ms;
@@ -45,7 +47,7 @@ void RateController::add_sample(const DeliverySample& sample) {
   reported_bytes_ = sample.sent_bytes;
   reported_send_time_ = sample.send_time;
   if (interval_start_) {
-    if (sample.report_time - interval_start_->report_time < kMinIntervalDuration ||
+    if (Duration(sample.arrival_time_us - interval_start_->arrival_time_us) < kMinIntervalDuration ||
         sample.sent_bytes - interval_start_->sent_bytes < kMinIntervalBytes) {
       return;
     }
@@ -55,38 +57,45 @@ void RateController::add_sample(const DeliverySample& sample) {
 }
 
 void RateController::finish_interval(const DeliverySample& start, const DeliverySample& end) {
-  const double report_seconds = convert_to_seconds(end.report_time - start.report_time);
+  const double arrival_seconds = convert_to_seconds(Duration(end.arrival_time_us - start.arrival_time_us));
   const double send_seconds = convert_to_seconds(end.send_time - start.send_time);
   const auto received_bytes = static_cast<double>(end.received_bytes - start.received_bytes);
-  delivered_bytes_per_second_ = received_bytes / report_seconds;
+  std::shift_right(delivery_rates_.begin(), delivery_rates_.end(), 1);
+  delivery_rates_[0] = received_bytes / arrival_seconds;
   // Datagrams from before the last reduction do not show its effect.
   if (start.send_time < reduction_time_) return;
 
   const Duration queue_delay = end.report_time - end.send_time - min_round_trip_;
   const double min_received_bytes =
       kCongestedDeliveryRatio * static_cast<double>(end.sent_bytes - start.sent_bytes);
-  const bool is_delivery_slow = delivered_bytes_per_second_ * send_seconds < min_received_bytes;
+  const bool is_delivery_slow = delivery_rates_[0] * send_seconds < min_received_bytes;
   // A busy processor also delivers slowly for a while, but it loses nothing and catches up by itself.
   const bool has_bottleneck = received_bytes < min_received_bytes || queue_delay > kMaxQueueDelay ||
                               end.report_time < reduction_time_ + kBottleneckMemoryDuration;
-  const bool is_congested = is_delivery_slow && has_bottleneck;
-  congested_interval_count_ = is_congested ? congested_interval_count_ + 1 : 0;
-  if (congested_interval_count_ == kCongestedIntervalLimit) {
-    const bool is_queue_long = queue_delay > kLongQueueDelay;
-    const double rate =
-        is_queue_long
-            ? std::max(delivered_bytes_per_second_ * kLongQueueReductionFactor, kLongQueueMinBytesPerSecond)
-            : std::max(delivered_bytes_per_second_ * kReductionFactor, kMinBytesPerSecond);
-    bytes_per_second_ = std::min(bytes_per_second_, rate);
-    reduction_time_ = end.report_time;
+  if (!is_delivery_slow || !has_bottleneck) {
     congested_interval_count_ = 0;
-  } else if (!is_congested) {
-    const double exponent =
-        convert_to_seconds(end.send_time - std::max(reduction_time_, end.send_time - kGrowthRampDuration));
-    const double max_rate =
-        std::max({bytes_per_second_, kInitialBytesPerSecond, kMaxHeadroom * delivered_bytes_per_second_});
-    bytes_per_second_ = std::min(bytes_per_second_ * std::exp(exponent * report_seconds), max_rate);
+    increase_rate(end.send_time, arrival_seconds);
+  } else if (++congested_interval_count_ == kCongestedIntervalLimit) {
+    congested_interval_count_ = 0;
+    reduce_rate(queue_delay, end.report_time);
   }
+}
+
+double RateController::get_peak_delivery_rate() const { return std::ranges::max(delivery_rates_); }
+
+void RateController::reduce_rate(Duration queue_delay, Time now) {
+  const double min_rate = queue_delay > kLongQueueDelay ? kLongQueueMinBytesPerSecond : kMinBytesPerSecond;
+  const double capacity = std::min(bytes_per_second_, get_peak_delivery_rate());
+  bytes_per_second_ = std::min(bytes_per_second_, std::max(capacity * kReductionFactor, min_rate));
+  reduction_time_ = now;
+}
+
+void RateController::increase_rate(Time send_time, double elapsed_seconds) {
+  const Time plateau_time = std::max(reduction_time_, send_time - kGrowthRampDuration) + kPlateauDelay;
+  const double exponent = kGrowthCoefficient * std::pow(convert_to_seconds(send_time - plateau_time), 2);
+  const double max_rate =
+      std::max({bytes_per_second_, kInitialBytesPerSecond, kMaxHeadroom * delivery_rates_[0]});
+  bytes_per_second_ = std::min(bytes_per_second_ * std::exp(exponent * elapsed_seconds), max_rate);
 }
 
 double RateController::get_bucket_capacity() const {
@@ -114,8 +123,7 @@ double RateController::get_token_threshold(Lane lane) const {
 // builds at a slow link. The other lanes must absorb a step in load at once, so they have no window.
 bool RateController::is_window_full(Lane lane) const {
   if (lane != Lane::kBulk) return false;
-  const double window =
-      2 * delivered_bytes_per_second_ * convert_to_seconds(min_round_trip_ + kBulkWindowSlack);
+  const double window = 2 * delivery_rates_[0] * convert_to_seconds(min_round_trip_ + kBulkWindowSlack);
   return static_cast<double>(sent_bytes_ - reported_bytes_) > window + kMinBulkWindowBytes;
 }
 

@@ -3,6 +3,7 @@
 // a few percent, a step in delay and a brief outage do not lower it.
 #pragma once
 
+#include <array>
 #include <cstdint>
 #include <optional>
 
@@ -17,6 +18,8 @@ struct DeliverySample {
   // Totals up to and including the datagram.
   uint64_t sent_bytes = 0;
   uint64_t received_bytes = 0;
+  // On the peer's clock, so that queues in the opposite direction do not distort the delivery rate.
+  uint32_t arrival_time_us = 0;
   // When the report would have arrived, had the peer not delayed it.
   Time report_time;
 };
@@ -40,6 +43,10 @@ class RateController {
   static constexpr double kInitialBytesPerSecond = 64e6;
 
   void finish_interval(const DeliverySample& start, const DeliverySample& end);
+  void reduce_rate(Duration queue_delay, Time now);
+  void increase_rate(Time send_time, double elapsed_seconds);
+  // The highest delivery rate of the recent intervals.
+  double get_peak_delivery_rate() const;
   double get_bucket_capacity() const;
   double get_token_threshold(Lane lane) const;
   bool is_window_full(Lane lane) const;
@@ -54,7 +61,8 @@ class RateController {
   Duration round_trip_{0};
   Duration min_round_trip_{0};
   std::optional<DeliverySample> interval_start_;
-  double delivered_bytes_per_second_ = 0;
+  // In bytes per second, the newest first.
+  std::array<double, 6> delivery_rates_{};
   int congested_interval_count_ = 0;
   Time reduction_time_ = Time::min();
 };

@@ -55,7 +55,8 @@ bool SessionReceiver::receive_records(std::string_view payload, ReceivedDatagram
       streams_[lane].skip_to_offset(report.discarded_offsets[lane], frames);
     }
     result.needs_report |= report.requests_report;
-    result.report = std::move(report);
+    last_report_ = std::move(report);
+    result.report = &last_report_;
   }
   return true;
 }

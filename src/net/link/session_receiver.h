@@ -3,7 +3,6 @@
 
 #include <array>
 #include <memory>
-#include <optional>
 
 #include "net/link/parity.h"
 #include "net/link/protection.h"
@@ -15,7 +14,8 @@ namespace tideline::net {
 struct ReceivedDatagram {
   // The peer expects a report about it.
   bool needs_report = false;
-  std::optional<Report> report;
+  // Null if it had none. Valid until the next datagram.
+  const Report* report = nullptr;
 };
 
 class SessionReceiver {
@@ -38,6 +38,7 @@ class SessionReceiver {
   std::array<ReceiveStream, kLaneCount> streams_;
   ReceiveHistory history_;
   ParityDecoder parity_;
+  Report last_report_;
 };
 
 }  // namespace tideline::net

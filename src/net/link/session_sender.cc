@@ -12,6 +12,9 @@ constexpr Duration kMaxGroupDuration = 4ms;
 // While bytes wait for the rate limit, bandwidth matters more, and larger groups need less parity.
 constexpr Duration kMaxRateLimitedGroupDuration = 30ms;
 
+constexpr Duration kSizeProbeInterval = 300ms;
+constexpr int kMaxSizeProbeCount = 8;
+
 }  // namespace
 
 SessionSender::SessionSender(const TransportOptions& options, uint32_t session_id,
@@ -19,9 +22,7 @@ SessionSender::SessionSender(const TransportOptions& options, uint32_t session_i
     : options_(options),
       session_id_(session_id),
       protection_(std::move(protection)),
-      statistics_(statistics),
-      max_payload_size_(options.max_datagram_bytes - sizeof(DatagramHeader) -
-                        protection_->get_trailer_size()) {}
+      statistics_(statistics) {}
 
 SessionSender::~SessionSender() {
   for (const SendStream& stream : streams_) statistics_.dropped_frames += stream.get_frame_count();
@@ -50,9 +51,10 @@ bool SessionSender::apply_report(const Report& report, Time now) {
   }
   const bool is_progress = report.highest_number > highest_reported_number_;
   highest_reported_number_ = report.highest_number;
+  datagram_size_ = std::clamp<size_t>(report.max_datagram_size, datagram_size_, options_.max_datagram_bytes);
   if (const SentDatagram* highest = history_.find_datagram(report.highest_number); highest && is_progress) {
-    rate_.add_sample(
-        {highest->send_time, highest->sent_bytes, report.received_bytes, now - Duration(report.delay_us)});
+    rate_.add_sample({highest->send_time, highest->sent_bytes, report.received_bytes, report.arrival_time_us,
+                      now - Duration(report.delay_us)});
   }
   if (options_.use_error_correction) {
     loss_estimator_.add_report(report.highest_number, report.loss_count, now);
@@ -95,6 +97,24 @@ void SessionSender::write_datagrams(Report* report, Time now, DatagramSink& sink
     if (parity_.get_data_count() == kMaxGroupDataCount) write_parity(now, sink);
   }
   if (now >= get_parity_time()) write_parity(now, sink);
+  // The numbers of a parity group are consecutive, so a probe cannot interrupt one.
+  if (datagram_size_ < options_.max_datagram_bytes && size_probe_count_ < kMaxSizeProbeCount &&
+      now >= next_size_probe_time_ && parity_.get_data_count() == 0) {
+    write_size_probe(now, sink);
+  }
+}
+
+size_t SessionSender::get_payload_size(size_t datagram_size) const {
+  return datagram_size - sizeof(DatagramHeader) - protection_->get_trailer_size();
+}
+
+void SessionSender::write_size_probe(Time now, DatagramSink& sink) {
+  char* datagram = sink.reserve_datagram(options_.max_datagram_bytes);
+  std::memset(datagram, 0, options_.max_datagram_bytes);
+  commit_datagram({.type = DatagramType::kRecords}, datagram, get_payload_size(options_.max_datagram_bytes),
+                  {.send_time = now}, sink);
+  ++size_probe_count_;
+  next_size_probe_time_ = now + kSizeProbeInterval;
 }
 
 Time SessionSender::get_parity_time() const {
@@ -118,8 +138,9 @@ void SessionSender::write_records(Report* report, Time now, DatagramSink& sink) 
   char* payload = datagram + sizeof(DatagramHeader);
   SentDatagram description{.send_time = now};
   size_t size = report != nullptr ? write_report(*report, payload) : 0;
-  for (size_t lane = 0; size < max_payload_size_ && (lane = find_sendable_lane()) < kLaneCount;) {
-    size += write_chunk(lane, payload + size, max_payload_size_ - size, description);
+  const size_t capacity = get_payload_size(datagram_size_);
+  for (size_t lane = 0; size < capacity && (lane = find_sendable_lane()) < kLaneCount;) {
+    size += write_chunk(lane, payload + size, capacity - size, description);
   }
   const bool has_chunk = !description.chunks.empty();
   if (has_chunk || (report != nullptr && report->requests_report)) {
@@ -185,7 +206,12 @@ void SessionSender::commit_datagram(DatagramHeader header, char* datagram, size_
   std::memcpy(datagram, &header, sizeof header);
   protection_->seal_datagram(datagram, sizeof header + payload_size);
   const size_t size = sizeof header + payload_size + protection_->get_trailer_size();
-  sink.commit_datagram(size);
+  // Only a size probe is longer than datagram_size_.
+  if (size > datagram_size_) {
+    sink.commit_unfragmented_datagram(size);
+  } else {
+    sink.commit_datagram(size);
+  }
   statistics_.sent_bytes += size;
   rate_.record_sent_bytes(size);
   description.sent_bytes = rate_.get_sent_bytes();

@@ -49,6 +49,9 @@ class SessionSender {
   // Returns when the rate limit admits waiting bytes, or Time::max() if none wait for it.
   Time get_retry_time() const;
   Time get_parity_time() const;
+  size_t get_payload_size(size_t datagram_size) const;
+  // Sends a datagram of padding, to test whether the path carries max_datagram_bytes.
+  void write_size_probe(Time now, DatagramSink& sink);
   void write_records(Report* report, Time now, DatagramSink& sink);
   size_t write_report(Report& report, char* output);
   size_t write_chunk(size_t lane, char* output, size_t capacity, SentDatagram& description);
@@ -60,7 +63,10 @@ class SessionSender {
   uint32_t session_id_;
   std::unique_ptr<Protection> protection_;
   PeerStatistics& statistics_;
-  size_t max_payload_size_;
+  // The largest size that the peer has reported, and at least kBaseDatagramBytes.
+  size_t datagram_size_ = kBaseDatagramBytes;
+  int size_probe_count_ = 0;
+  Time next_size_probe_time_;
 
   std::array<SendStream, kLaneCount> streams_;
   SendHistory history_;

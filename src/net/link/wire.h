@@ -17,6 +17,8 @@ namespace tideline::net {
 static_assert(std::endian::native == std::endian::little);
 
 constexpr uint8_t kProtocolVersion = 1;
+// Every path carries this UDP payload: it fits the minimum MTU of IPv6.
+constexpr size_t kBaseDatagramBytes = 1200;
 // A packet and its session header.
 constexpr size_t kMaxFrameBytes = kMaxPacketBytes + 4096;
 // A sender stays within this distance of the offset up to which the receiver has a lane's stream.
@@ -65,10 +67,13 @@ struct Report {
   uint64_t highest_number = 0;
   // The time since highest_number arrived.
   uint32_t delay_us = 0;
+  // When highest_number arrived, on a clock that wraps around.
+  uint32_t arrival_time_us = 0;
   // Descending from highest_number.
   std::vector<ReceivedRange> ranges;
   uint64_t received_bytes = 0;
   uint64_t loss_count = 0;
+  uint16_t max_datagram_size = 0;
   // For each lane, the offset up to which the stream has arrived without a gap.
   std::array<uint64_t, kLaneCount> received_offsets{};
   // The lowest of its own datagram numbers about which the sender still needs reports.
@@ -77,8 +82,8 @@ struct Report {
   std::array<uint64_t, kLaneCount> discarded_offsets{};
 
   void visit_fields(auto& visit) {
-    visit(requests_report, highest_number, delay_us, ranges, received_bytes, loss_count);
-    visit(lowest_unresolved_number);
+    visit(requests_report, highest_number, delay_us, arrival_time_us, ranges, received_bytes, loss_count);
+    visit(max_datagram_size, lowest_unresolved_number);
     for (size_t lane = 0; lane < kLaneCount; ++lane) visit(received_offsets[lane], discarded_offsets[lane]);
   }
 };
