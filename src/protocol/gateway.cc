@@ -29,8 +29,10 @@ void Gateway::submit(ClientTag tag, ShardId origin, std::string_view transaction
 
 void Gateway::handle(const Report& report) {
   const uint64_t index = report.send_id - first_id_;
-  if (index >= sends_.size() || sends_[index] == nullptr || sends_[index]->is_decided) return;
+  if (index >= sends_.size() || sends_[index] == nullptr) return;
   Send& send = *sends_[index];
+  prefetch_object(&send);
+  if (send.is_decided) return;
   send.dependencies = report.dependencies;
   send_provisional_answer(send, report.answer);
   if (!report.answer.is_final) {

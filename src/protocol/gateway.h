@@ -5,6 +5,7 @@
 #include <memory>
 #include <string>
 
+#include "base/memory.h"
 #include "protocol/context.h"
 
 namespace tideline {
@@ -23,7 +24,7 @@ class Gateway {
 
  private:
   // Until it is decided, `dependencies` is the origin's vote, and the tracker does not watch it.
-  struct Send final : DurabilityWaiter {
+  struct Send final : DurabilityWaiter, Recycled<Send> {
     void on_settled(Durability durability) override { gateway->settle(*this, durability); }
 
     Gateway* gateway = nullptr;

@@ -37,8 +37,11 @@ class Leader : private OpenRecordVisitor {
   void on_new_term(ShardId shard, Term term) { participant_.on_new_term(shard, term); }
 
   void run_timers();
-  void run_pieces() { executor_.scheduler.run_pieces(); }
-  bool has_work() const { return executor_.scheduler.has_work(); }
+  void run_pieces() {
+    executor_.write_sets.resolve_queued_sets();
+    executor_.scheduler.run_pieces();
+  }
+  bool has_work() const { return executor_.scheduler.has_work() || executor_.write_sets.has_queued_sets(); }
   // Seals the open epoch if it is due, and sends epochs. The replica may step down.
   void replicate();
   void on_heartbeat();

@@ -75,8 +75,8 @@ Participant::Prepared& Participant::lock(RecordId id, const PrepareRecord& recor
   prepared = std::make_unique<Prepared>(*this);
   prepared->attempt = record.attempt;
   prepared->record = id;
-  prepared->effect_bytes = record.effects.bytes;
-  prepared->effects = {record.effects.count, prepared->effect_bytes};
+  prepared->effect_bytes.assign(record.effects.bytes.begin(), record.effects.bytes.end());
+  prepared->effects = {record.effects.count, {prepared->effect_bytes.data(), prepared->effect_bytes.size()}};
   prepared->locks.emplace(executor_.overlay, prepared->effects, record.attempt.age,
                           context_.now + lock_duration);
   return *prepared;
@@ -97,6 +97,8 @@ void Participant::restore(RecordId id, const PrepareRecord& record) {
 
 void Participant::handle(const Decision& decision) {
   if (const auto entry = prepared_.find(decision.attempt); entry != prepared_.end()) {
+    prefetch_object(entry->second.get());
+    entry->second->locks->prefetch_keys();
     apply_decision(*entry->second, decision);
     prepared_.erase(entry);
   }

@@ -16,14 +16,14 @@ namespace tideline {
 
 class Participant {
  public:
-  struct Prepared final : DurabilityWaiter, ListHook<Prepared> {
+  struct Prepared final : DurabilityWaiter, ListHook<Prepared>, Recycled<Prepared> {
     explicit Prepared(Participant& owner) : owner(owner) {}
     void on_settled(Durability /*durability*/) override { owner.release_messages(*this); }
 
     Participant& owner;
     Attempt attempt;
     RecordId record = 0;
-    std::string effect_bytes;
+    absl::InlinedVector<char, 160> effect_bytes;
     EffectList effects;
     std::optional<LockSet> locks;
     Time inquiry_deadline;

@@ -35,6 +35,7 @@ void RetainedCommits::handle(const Acknowledgement& acknowledgement) {
   const auto entry = commits_.find(acknowledgement.attempt);
   if (entry == commits_.end()) return;
   Commit& commit = *entry->second;
+  prefetch_object(&commit);
   auto* participant =
       std::find(commit.unacknowledged.begin(), commit.unacknowledged.end(), acknowledgement.position.shard);
   if (participant == commit.unacknowledged.end()) return;

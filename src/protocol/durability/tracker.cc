@@ -2,8 +2,13 @@
 
 #include <algorithm>
 
+#include "base/memory.h"
+
 namespace tideline {
 namespace {
+
+// A DurabilityWaiter and the first members of its subclass.
+constexpr size_t kWaiterPrefetchBytes = 4 * kCacheLineBytes;
 
 bool is_earlier(const Position& left, const Position& right) {
   return std::pair(left.term, left.index) < std::pair(right.term, right.index);
@@ -31,6 +36,8 @@ void DurabilityTracker::record_watermark(const Position& position) {
   apply_announced_table(state);
   auto bucket = state.buckets.lower_bound({position.term, 0});
   while (bucket != state.buckets.end() && bucket->first <= std::pair(position.term, position.index)) {
+    for (const DurabilityWaiter* waiter : bucket->second.addresses)
+      prefetch_bytes(waiter, kWaiterPrefetchBytes);
     ready_.splice(ready_.end(), bucket->second.waiters);
     bucket = state.buckets.erase(bucket);
   }
@@ -57,7 +64,7 @@ void DurabilityTracker::apply_announced_table(ShardState& state) {
   for (ShardState& shard : shards_) {
     for (auto& [position, bucket] : shard.buckets) {
       ready_.splice(ready_.end(), bucket.waiters);
-      bucket.waiter_count = 0;
+      bucket.addresses.clear();
     }
   }
   state.buckets.erase(state.buckets.begin(), state.buckets.lower_bound({state.term, 0}));
@@ -98,7 +105,7 @@ void DurabilityTracker::enqueue(DurabilityWaiter& waiter) {
   if (state.buckets.empty()) state.last_progress = now_;
   Bucket& bucket = state.buckets[{position.term, position.index}];
   bucket.waiters.push_back(waiter);
-  ++bucket.waiter_count;
+  bucket.addresses.push_back(&waiter);
 }
 
 void DurabilityTracker::notify_waiters(Time now) {
@@ -132,7 +139,7 @@ void DurabilityTracker::describe_shard(ShardId shard, Time now, ShardView& view)
   const ShardState& state = shards_[shard];
   view.durable_index = state.watermark;
   for (const auto& [position, bucket] : state.buckets) {
-    if (!bucket.waiters.empty()) view.waiter_count += bucket.waiter_count;
+    if (!bucket.waiters.empty()) view.waiter_count += bucket.addresses.size();
   }
   if (view.waiter_count > 0) view.stalled_for = now - state.last_progress;
 }

@@ -74,8 +74,8 @@ class DurabilityTracker {
   using WaiterList = IntrusiveList<DurabilityWaiter, DurabilityWaiter>;
   struct Bucket {
     WaiterList waiters;
-    // Includes cancelled waiters.
-    uint64_t waiter_count = 0;
+    // For prefetching and counting. It includes cancelled waiters.
+    absl::InlinedVector<const DurabilityWaiter*, 8> addresses;
   };
   struct ShardState {
     // The highest term with a durable epoch, and that term's watermark.

@@ -54,6 +54,15 @@ LockSet::LockSet(Overlay& overlay, const EffectList& effects, uint64_t age, Time
   }));
 }
 
+void LockSet::prefetch_keys() const {
+  for (const Lock& lock : locks_) prefetch_object(lock.key.get());
+  for (const Lock& lock : locks_) {
+    if (lock.key.get() == nullptr) break;
+    prefetch_object(lock.key->partition);
+    prefetch_object(lock.key->lock_state.get());
+  }
+}
+
 LockSet::~LockSet() {
   for (Lock& lock : locks_) {
     if (lock.key.get() == nullptr) break;

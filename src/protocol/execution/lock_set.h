@@ -16,6 +16,8 @@ class LockSet {
   LockSet(const LockSet&) = delete;
   LockSet& operator=(const LockSet&) = delete;
 
+  // Starts to load what installing the piece's writes and releasing its locks will touch.
+  void prefetch_keys() const;
   uint64_t get_age() const { return age_; }
   Time get_expected_release() const { return expected_release_; }
 

@@ -58,6 +58,11 @@ KeyRef Overlay::get_key(Partition& partition, KeySpace space, std::string_view i
   return KeyRef(*key);
 }
 
+void Overlay::prefetch_for_erase(const Key& key) {
+  partitions_.prefetch(PartitionName{{}, key.partition->hash});
+  prefetch_object(key.lock_state.get());
+}
+
 void Overlay::erase(Key& key) {
   Partition& partition = *key.partition;
   if (partition.range_key == &key) partition.range_key = nullptr;

@@ -13,6 +13,7 @@
 #include <utility>
 #include <vector>
 
+#include "base/memory.h"
 #include "protocol/context.h"
 #include "protocol/intrusive_list.h"
 
@@ -90,7 +91,7 @@ struct Waiter : ListHook<Waiter> {};
 using WaiterList = IntrusiveList<Waiter, Waiter>;
 
 // The part of a key that only cross-shard and blocked pieces need.
-struct LockState {
+struct LockState final : Recycled<LockState> {
   uint32_t get_count(LockMode mode) const { return counts[static_cast<size_t>(mode)]; }
 
   // In order of acquisition.
@@ -114,8 +115,10 @@ struct DeltaSummary {
   uint64_t last_record = 0;
 };
 
-struct Key : boost::intrusive::set_base_hook<boost::intrusive::optimize_size<true>,
-                                             boost::intrusive::link_mode<boost::intrusive::normal_link>> {
+struct Key final
+    : Recycled<Key>,
+      boost::intrusive::set_base_hook<boost::intrusive::optimize_size<true>,
+                                      boost::intrusive::link_mode<boost::intrusive::normal_link>> {
   std::string_view get_item() const { return {item.data(), item.size()}; }
   // True if get_value needs nothing from the store.
   bool has_value() const { return is_loaded || last_exact_write != nullptr; }
@@ -173,7 +176,7 @@ struct Drain {
   WaiterList postponed;
 };
 
-struct Partition {
+struct Partition final : Recycled<Partition> {
   using KeyName = std::pair<KeySpace, std::string_view>;
   struct GetKeyName {
     using type = KeyName;  // NOLINT(readability-identifier-naming)
@@ -214,6 +217,8 @@ class Overlay {
   std::vector<KeyRef> take_notified_keys();
   bool has_notified_keys() const { return !notified_keys_.empty(); }
 
+  // Starts to fetch what erase will touch besides `key` and its partition, which are cached.
+  void prefetch_for_erase(const Key& key);
   static void erase(Key& key);
 
  private:

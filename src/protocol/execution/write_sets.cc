@@ -8,6 +8,13 @@ namespace {
 // With fewer deltas, merging them on every read costs less than caching the result.
 constexpr uint32_t kMinSummarizedDeltaCount = 8;
 
+// The sets whose cache misses overlap in an eviction.
+constexpr size_t kEvictionBatchSize = 16;
+
+void prefetch_keys(WriteSet& set) {
+  for (const Write& write : set.get_writes()) prefetch_object(write.key.get());
+}
+
 // Accounts for `write`, which is the last of its key.
 void account_for_write(const Write& write) {
   Key& key = *write.key;
@@ -53,26 +60,27 @@ WriteSet::~WriteSet() {
 void WriteSet::on_settled(Durability durability) { owner.settle(*this, durability); }
 
 WriteSets::~WriteSets() {
-  for (auto* list : {&resolved_, &queued_, &unresolved_})
-    list->clear_and_dispose(std::default_delete<WriteSet>());
+  resolved_.clear();
+  for (auto* list : {&queued_, &unresolved_}) list->clear_and_dispose(std::default_delete<WriteSet>());
 }
 
 std::unique_ptr<WriteSet> WriteSets::create_set(const WritesRecord& record) {
   auto set = std::make_unique<WriteSet>(*this, record.effects.count);
   set->dependencies = record.dependencies;
   set->installed_at = context_.now;
-  // The values are part of the effects, except for a stored outcome, so the buffer never moves.
-  set->bytes.reserve(record.effects.bytes.size() +
-                     get_encoded_size(StoredOutcome{UINT64_MAX, record.verdict}));
   TIDELINE_CHECK(row_expander_.visit_rows(record.effects, record.verdict, [&](const Row& row) {
     Write& write = set->storage[set->write_count++];
     write.key = overlay_.get_key(row.key);
     write.set = set.get();
     write.value = row.value;
     write.is_delta = row.is_delta;
-    set->bytes += row.value.bytes;
-    write.value.bytes = std::string_view(set->bytes).substr(set->bytes.size() - row.value.bytes.size());
+    set->bytes.insert(set->bytes.end(), row.value.bytes.begin(), row.value.bytes.end());
   }));
+  const char* bytes = set->bytes.data();
+  for (Write& write : set->get_writes()) {
+    write.value.bytes = {bytes, write.value.bytes.size()};
+    bytes += write.value.bytes.size();
+  }
   return set;
 }
 
@@ -107,11 +115,10 @@ void WriteSets::link_set(std::unique_ptr<WriteSet> set, RecordId id) {
 
 void WriteSets::restore_resolved_row(const RowKey& key, const Value& value, EpochIndex resolved_index) {
   auto set = std::make_unique<WriteSet>(*this, 1);
-  set->resolved_index = resolved_index;
   Write& write = set->storage[set->write_count++];
   write.key = overlay_.get_key(key);
   write.key->set_owned_base(value);
-  resolved_.push_back(*set.release());
+  resolved_.push_back({resolved_index, std::move(set)});
 }
 
 void WriteSets::settle(WriteSet& set, Durability durability) {
@@ -120,9 +127,9 @@ void WriteSets::settle(WriteSet& set, Durability durability) {
     roll_back(set);
   } else {
     set.is_confirmed = true;
+    prefetch_object(&set);
     queued_.push_back(set);
   }
-  resolve_queued_sets();
 }
 
 void WriteSets::roll_back(WriteSet& set) {
@@ -181,7 +188,6 @@ void WriteSets::resolve(WriteSet& set) {
     overlay_.notify(key);
   }
   builder_.append(record);
-  set.resolved_index = builder_.get_index();
   --unresolved_count_;
 }
 
@@ -197,6 +203,7 @@ void WriteSets::queue_successors(Key& key, bool include_all_deltas) {
 }
 
 void WriteSets::resolve_queued_sets() {
+  for (WriteSet& set : queued_) prefetch_keys(set);
   while (!queued_.empty()) {
     WriteSet& set = queued_.front();
     queued_.pop_front();
@@ -204,21 +211,30 @@ void WriteSets::resolve_queued_sets() {
       // Its own later writes must not queue it again.
       set.is_confirmed = false;
       resolve(set);
-      resolved_.push_back(set);
+      resolved_.push_back({builder_.get_index(), std::unique_ptr<WriteSet>(&set)});
     } else {
       unresolved_.push_back(set);
     }
   }
 }
 
-void WriteSets::on_key_loaded(Key& key) {
-  queue_successors(key, true);
-  resolve_queued_sets();
-}
-
 void WriteSets::evict(EpochIndex applied_index) {
-  while (!resolved_.empty() && resolved_.front().resolved_index <= applied_index) {
-    resolved_.pop_front_and_dispose(std::default_delete<WriteSet>());
+  while (!resolved_.empty() && resolved_.front().index <= applied_index) {
+    auto end = resolved_.begin();
+    for (size_t count = 0;
+         count < kEvictionBatchSize && end != resolved_.end() && end->index <= applied_index;
+         ++count, ++end) {
+      prefetch_object(end->set.get());
+    }
+    const auto visit_keys = [&](const auto& visit) {
+      std::for_each(resolved_.begin(), end, [&](const ResolvedSet& entry) {
+        for (const Write& write : entry.set->get_writes()) visit(*write.key);
+      });
+    };
+    visit_keys([](const Key& key) { prefetch_object(&key); });
+    visit_keys([](const Key& key) { prefetch_object(key.partition); });
+    visit_keys([&](const Key& key) { overlay_.prefetch_for_erase(key); });
+    for (auto count = end - resolved_.begin(); count > 0; --count) resolved_.pop_front();
   }
 }
 

@@ -17,7 +17,7 @@ namespace tideline {
 class WriteSets;
 
 // The writes of one transaction on one shard.
-struct WriteSet final : DurabilityWaiter, ListHook<WriteSet> {
+struct WriteSet final : DurabilityWaiter, ListHook<WriteSet>, Recycled<WriteSet> {
   WriteSet(WriteSets& owner, size_t max_write_count) : owner(owner), storage(max_write_count) {}
   ~WriteSet() override;
   void on_settled(Durability durability) override;
@@ -29,12 +29,10 @@ struct WriteSet final : DurabilityWaiter, ListHook<WriteSet> {
   // The shards that the transaction touched, as a one-word Bloom filter. It only feeds a counter.
   uint64_t touched_shards = ~uint64_t{0};
   bool is_confirmed = false;
-  // The epoch of its ResolveRecord, or 0.
-  EpochIndex resolved_index = 0;
-  // Holds the bytes of the values.
-  std::string bytes;
   size_t write_count = 0;
-  absl::FixedArray<Write, 3> storage;
+  absl::FixedArray<Write, 4> storage;
+  // Holds the bytes of the values.
+  absl::InlinedVector<char, 88> bytes;
 };
 
 inline uint64_t get_shard_bit(ShardId shard) { return uint64_t{1} << (shard % 64); }
@@ -52,8 +50,11 @@ class WriteSets {
   void restore(RecordId id, const WritesRecord& record);
   void restore_resolved_row(const RowKey& key, const Value& value, EpochIndex resolved_index);
 
-  // Resolves the confirmed writes that waited for `key` to load.
-  void on_key_loaded(Key& key);
+  // Queues the confirmed writes that waited for `key` to load.
+  void on_key_loaded(Key& key) { queue_successors(key, true); }
+  // Resolves the confirmed sets. Doing so in batches overlaps their cache misses.
+  void resolve_queued_sets();
+  bool has_queued_sets() const { return !queued_.empty(); }
   // Removes the writes that are resolved up to `applied_index` from the overlay.
   void evict(EpochIndex applied_index);
   uint64_t get_unresolved_count() const { return unresolved_count_; }
@@ -65,6 +66,11 @@ class WriteSets {
 
  private:
   friend struct WriteSet;
+  struct ResolvedSet {
+    // The epoch of its ResolveRecord.
+    EpochIndex index = 0;
+    std::unique_ptr<WriteSet> set;
+  };
 
   std::unique_ptr<WriteSet> create_set(const WritesRecord& record);
   void link_set(std::unique_ptr<WriteSet> set, RecordId id);
@@ -74,16 +80,15 @@ class WriteSets {
   void resolve(WriteSet& set);
   // Queues the confirmed sets that may have waited for a write of `key`.
   void queue_successors(Key& key, bool include_all_deltas);
-  void resolve_queued_sets();
 
   Context& context_;
   Overlay& overlay_;
   EpochBuilder& builder_;
   RowExpander row_expander_;
-  // These lists own their elements. A set is in exactly one of them.
+  // These three own the sets.
   IntrusiveList<WriteSet, WriteSet> unresolved_;
   IntrusiveList<WriteSet, WriteSet> queued_;
-  IntrusiveList<WriteSet, WriteSet> resolved_;
+  std::deque<ResolvedSet> resolved_;
   uint64_t unresolved_count_ = 0;
   DependencyVector shard_dependencies_;
 };

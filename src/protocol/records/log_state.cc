@@ -1,9 +1,13 @@
 #include "protocol/records/log_state.h"
 
-#include <algorithm>
+#include <boost/smart_ptr/make_local_shared.hpp>
+
+#include "base/memory.h"
 
 namespace tideline {
 namespace {
+
+constexpr size_t kMaxPrefetchBytes = 8192;
 
 template <typename Record>
 bool decode_record(std::string_view bytes, Record& record) {
@@ -15,9 +19,12 @@ bool decode_record(std::string_view bytes, Record& record) {
 }  // namespace
 
 bool LogState::apply_epoch(const Epoch& epoch, RowWriter write_row, absl::FunctionRef<void()> start_digest) {
+  prefetch_bytes(epoch.payload->data(), std::min(epoch.payload->size(), kMaxPrefetchBytes));
   Decoder records(*epoch.payload);
   EpochHeader header;
   if (!records.read(header) || header.format_version != kRecordFormatVersion) return false;
+  prefetch_resolved_records(records);
+  const Buffer buffer = boost::make_local_shared<Buffer::element_type>(epoch.payload);
   while (!records.is_empty()) {
     std::string_view bytes;
     RecordKind kind{};
@@ -27,18 +34,17 @@ bool LogState::apply_epoch(const Epoch& epoch, RowWriter write_row, absl::Functi
     switch (kind) {
       case RecordKind::kPrepare:
       case RecordKind::kCommit:
-        open_records_[next_record_id_++].record = {epoch.payload, bytes};
+        open_records_.insert(next_record_id_++, {.record = {buffer, bytes}});
         break;
       case RecordKind::kWrites:
-        if (!open_writes({epoch.payload, bytes}, fields)) return false;
+        if (!open_writes({buffer, bytes}, fields)) return false;
         break;
       case RecordKind::kResolve:
         if (ResolveRecord record; !fields.read_all(record) || !resolve_writes(record, write_row))
           return false;
         break;
       case RecordKind::kClose:
-        if (CloseRecord record; !fields.read_all(record) || open_records_.erase(record.record) == 0)
-          return false;
+        if (CloseRecord record; !fields.read_all(record) || !open_records_.erase(record.record)) return false;
         break;
       case RecordKind::kClock:
         if (!fields.read_all(clock_)) return false;
@@ -56,12 +62,12 @@ bool LogState::open_writes(Slice slice, Decoder& fields) {
   if (!fields.read(prepare_id)) return false;
   OpenRecord open_record{.record = std::move(slice)};
   if (prepare_id != 0) {
-    const auto prepare = open_records_.find(prepare_id);
-    if (prepare == open_records_.end()) return false;
-    open_record.prepare = std::move(prepare->second.record);
-    open_records_.erase(prepare);
+    OpenRecord* prepare = open_records_.find(prepare_id);
+    if (prepare == nullptr) return false;
+    open_record.prepare = std::move(prepare->record);
+    open_records_.erase(prepare_id);
   }
-  open_records_.emplace(next_record_id_++, std::move(open_record));
+  open_records_.insert(next_record_id_++, std::move(open_record));
   return true;
 }
 
@@ -75,9 +81,9 @@ bool LogState::decode_writes(const OpenRecord& open_record, WritesRecord& record
 }
 
 bool LogState::resolve_writes(const ResolveRecord& record, RowWriter write_row) {
-  const auto entry = open_records_.find(record.writes);
+  const OpenRecord* entry = open_records_.find(record.writes);
   WritesRecord writes;
-  if (entry == open_records_.end() || !decode_writes(entry->second, writes)) return false;
+  if (entry == nullptr || !decode_writes(*entry, writes)) return false;
   size_t delta_count = 0;
   const bool is_valid = row_expander_.visit_rows(writes.effects, writes.verdict, [&](const Row& row) {
     if (!row.is_delta) {
@@ -86,21 +92,34 @@ bool LogState::resolve_writes(const ResolveRecord& record, RowWriter write_row) 
       write_row(row.key, Value::make_integer(record.delta_results[delta_count - 1]));
     }
   });
-  open_records_.erase(entry);
+  open_records_.erase(record.writes);
   return is_valid && delta_count == record.delta_results.size();
 }
 
-std::vector<RecordId> LogState::get_sorted_ids() const {
-  std::vector<RecordId> ids;
-  ids.reserve(open_records_.size());
-  for (const auto& [id, open_record] : open_records_) ids.push_back(id);
-  std::sort(ids.begin(), ids.end());
-  return ids;
+void LogState::prefetch_resolved_records(Decoder records) {
+  resolved_ids_.clear();
+  for (std::string_view bytes; !records.is_empty() && records.read(bytes);) {
+    RecordKind kind{};
+    RecordId id = 0;
+    // Each of these kinds starts with the id of the record that it closes.
+    if (!Decoder(bytes).read(kind, id)) continue;
+    if (kind == RecordKind::kResolve || kind == RecordKind::kWrites || kind == RecordKind::kClose)
+      open_records_.prefetch(id);
+    if (kind == RecordKind::kResolve) resolved_ids_.push_back(id);
+  }
+  for (const RecordId id : resolved_ids_) {
+    const OpenRecord* entry = open_records_.find(id);
+    if (entry == nullptr) continue;
+    for (const std::string_view bytes : {entry->record.bytes, entry->prepare.bytes}) {
+      if (!bytes.empty())
+        prefetch_bytes(bytes.data(), std::min(bytes.size(), 4 * kCacheLineBytes) + kCacheLineBytes - 1);
+    }
+  }
 }
 
 bool LogState::visit_open_records(OpenRecordVisitor& visitor) const {
-  for (const RecordId id : get_sorted_ids()) {
-    const OpenRecord& open_record = open_records_.at(id);
+  bool is_valid = true;
+  open_records_.visit_all([&](RecordId id, const OpenRecord& open_record) {
     if (WritesRecord writes; decode_writes(open_record, writes)) {
       visitor.visit(id, writes);
     } else if (PrepareRecord prepare; decode_record(open_record.record.bytes, prepare)) {
@@ -108,31 +127,33 @@ bool LogState::visit_open_records(OpenRecordVisitor& visitor) const {
     } else if (CommitRecord commit; decode_record(open_record.record.bytes, commit)) {
       visitor.visit(id, commit);
     } else {
-      return false;
+      is_valid = false;
     }
-  }
-  return true;
+  });
+  return is_valid;
 }
 
 std::string LogState::serialize() const {
   std::string bytes = encode(next_record_id_, clock_);
-  for (const RecordId id : get_sorted_ids()) {
-    const OpenRecord& open_record = open_records_.at(id);
+  open_records_.visit_all([&](RecordId id, const OpenRecord& open_record) {
     append_encoded(bytes, id, open_record.record.bytes, open_record.prepare.bytes);
-  }
+  });
   return bytes;
 }
 
 bool LogState::deserialize(std::string_view bytes) {
-  const auto buffer = std::make_shared<const std::string>(bytes);
-  Decoder decoder(*buffer);
-  open_records_.clear();
+  const Buffer buffer =
+      boost::make_local_shared<Buffer::element_type>(std::make_shared<const std::string>(bytes));
+  Decoder decoder(**buffer);
+  open_records_ = {};
   if (!decoder.read(next_record_id_, clock_)) return false;
-  while (!decoder.is_empty()) {
-    RecordId id = 0;
+  for (RecordId previous_id = 0, id = 0; !decoder.is_empty(); previous_id = id) {
     OpenRecord open_record{.record = {buffer}, .prepare = {buffer}};
-    if (!decoder.read(id, open_record.record.bytes, open_record.prepare.bytes)) return false;
-    open_records_.emplace(id, std::move(open_record));
+    if (!decoder.read(id, open_record.record.bytes, open_record.prepare.bytes) || id <= previous_id ||
+        id >= next_record_id_) {
+      return false;
+    }
+    open_records_.insert(id, std::move(open_record));
   }
   return true;
 }

@@ -2,15 +2,16 @@
 // confirmed writes.
 #pragma once
 
-#include <absl/container/flat_hash_map.h>
 #include <absl/functional/function_ref.h>
 
+#include <boost/smart_ptr/local_shared_ptr.hpp>
 #include <memory>
 #include <string>
 #include <string_view>
 #include <vector>
 
 #include "ports/log.h"
+#include "protocol/records/record_window.h"
 #include "protocol/records/records.h"
 
 namespace tideline {
@@ -40,12 +41,14 @@ class LogState {
 
   RecordId get_next_record_id() const { return next_record_id_; }
   uint64_t get_clock() const { return clock_; }
-  size_t get_open_record_count() const { return open_records_.size(); }
+  size_t get_open_record_count() const { return open_records_.get_size(); }
 
  private:
+  // Its reference count is not atomic.
+  using Buffer = boost::local_shared_ptr<const std::shared_ptr<const std::string>>;
   // The encoding of a record, from its kind on, and the buffer that holds it.
   struct Slice {
-    std::shared_ptr<const std::string> buffer;
+    Buffer buffer;
     std::string_view bytes;
   };
   struct OpenRecord {
@@ -57,9 +60,11 @@ class LogState {
   bool open_writes(Slice slice, Decoder& fields);
   bool resolve_writes(const ResolveRecord& record, RowWriter write_row);
   static bool decode_writes(const OpenRecord& open_record, WritesRecord& record);
-  std::vector<RecordId> get_sorted_ids() const;
+  // Starts to load the open records that `records` will resolve.
+  void prefetch_resolved_records(Decoder records);
 
-  absl::flat_hash_map<RecordId, OpenRecord> open_records_;
+  RecordWindow<OpenRecord> open_records_;
+  std::vector<RecordId> resolved_ids_;
   RecordId next_record_id_ = 1;
   uint64_t clock_ = 0;
   RowExpander row_expander_;

@@ -1,0 +1,68 @@
+// A map from consecutive ids to values, most of which are erased soon and in about the order of their ids.
+#pragma once
+
+#include <absl/container/btree_map.h>
+
+#include <cstdint>
+#include <deque>
+#include <optional>
+
+namespace tideline {
+
+template <typename T>
+class RecordWindow {
+ public:
+  // `id` is greater than all earlier ones.
+  void insert(uint64_t id, T value) {
+    while (!window_.empty() && id != first_id_ + window_.size()) retire_first();
+    if (window_.empty()) first_id_ = id;
+    window_.emplace_back(std::move(value));
+    ++size_;
+    // A few long-lived values must not keep the window from moving.
+    while (window_.size() > kMinRetiringSize + 8 * (size_ - stragglers_.size())) retire_first();
+  }
+  T* find(uint64_t id) {
+    if (id >= first_id_)
+      return id - first_id_ < window_.size() && window_[id - first_id_] ? &*window_[id - first_id_] : nullptr;
+    const auto entry = stragglers_.find(id);
+    return entry == stragglers_.end() ? nullptr : &entry->second;
+  }
+  // Returns false if there is no such id.
+  bool erase(uint64_t id) {
+    if (find(id) == nullptr) return false;
+    --size_;
+    if (id < first_id_) return stragglers_.erase(id) > 0;
+    window_[id - first_id_].reset();
+    while (!window_.empty() && !window_.front()) retire_first();
+    return true;
+  }
+  void prefetch(uint64_t id) const {
+    if (id - first_id_ < window_.size()) __builtin_prefetch(&window_[id - first_id_], 1);
+  }
+  // Calls `visit` with each id and value, in order.
+  void visit_all(const auto& visit) const {
+    for (const auto& [id, value] : stragglers_) visit(id, value);
+    uint64_t id = first_id_;
+    for (const std::optional<T>& value : window_) {
+      if (value) visit(id, *value);
+      ++id;
+    }
+  }
+  size_t get_size() const { return size_; }
+
+ private:
+  static constexpr size_t kMinRetiringSize = 64;
+
+  void retire_first() {
+    if (std::optional<T>& value = window_.front()) stragglers_.emplace(first_id_, std::move(*value));
+    window_.pop_front();
+    ++first_id_;
+  }
+
+  absl::btree_map<uint64_t, T> stragglers_;
+  uint64_t first_id_ = 0;
+  std::deque<std::optional<T>> window_;
+  size_t size_ = 0;
+};
+
+}  // namespace tideline
