@@ -1,6 +1,6 @@
 #include "client/attempt.h"
 
-#include <ranges>
+#include <algorithm>
 
 #include "model/limits.h"
 
@@ -66,16 +66,18 @@ const std::vector<Row>* Attempt::find_or_queue_scan(const OwnedRange& range) {
 auto Attempt::get_writes_in(const OwnedRange& range) const {
   const Key end_key = range.end.empty() ? Key(range.partition + '\0', "")
                                         : Key(range.partition, std::max(range.start, range.end));
-  return std::ranges::subrange(buffered_writes_.lower_bound({range.partition, range.start}),
-                               buffered_writes_.lower_bound(end_key));
+  return std::pair(buffered_writes_.lower_bound({range.partition, range.start}),
+                   buffered_writes_.lower_bound(end_key));
 }
 
 void Attempt::append_merged_rows(const OwnedRange& range, const std::vector<Row>& stored_rows,
                                  std::vector<Row>& rows) const {
   std::map<std::string_view, Value> values;
   for (const Row& row : stored_rows) values.emplace(row.item, row.value);
-  for (const auto& [key, write] : get_writes_in(range))
-    values[key.second] = write.apply_to(values[key.second]);
+  for (auto [write, end] = get_writes_in(range); write != end; ++write) {
+    Value& value = values[write->first.second];
+    value = write->second.apply_to(value);
+  }
   const auto first_index = std::ssize(rows);
   for (auto& [item, value] : values) {
     if (value.is_present()) rows.push_back({std::string(item), std::move(value)});
@@ -87,7 +89,8 @@ std::optional<std::vector<Row>> Attempt::try_scan(const OwnedRange& range) {
   const size_t limit = range.limit == 0 ? ScanRange().limit : range.limit;
   OwnedRange remainder = range;
   // Each buffered write may hide one stored row. A limit that is too large is left for the node to refuse.
-  const size_t write_count = std::ranges::distance(get_writes_in(range));
+  const auto [first_write, writes_end] = get_writes_in(range);
+  const size_t write_count = std::distance(first_write, writes_end);
   remainder.limit = static_cast<uint32_t>(std::max(limit, std::min(limit + write_count, kMaxScanLimit)));
   std::vector<Row> rows;
   for (bool has_more = true; has_more && rows.size() < limit;) {

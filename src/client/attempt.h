@@ -1,11 +1,11 @@
 // The reads and buffered writes of one execution of an interactive transaction's body. Not thread-safe.
 #pragma once
 
-#include <compare>
 #include <functional>
 #include <map>
 #include <optional>
 #include <string>
+#include <tuple>
 #include <vector>
 
 #include "client/dispatcher.h"
@@ -21,7 +21,10 @@ struct OwnedRange {
   bool is_reverse = false;
 
   ScanRange get_view() const { return {start, end, limit, is_reverse}; }
-  auto operator<=>(const OwnedRange&) const = default;
+  bool operator<(const OwnedRange& other) const {
+    return std::tie(partition, start, end, limit, is_reverse) <
+           std::tie(other.partition, other.start, other.end, other.limit, other.is_reverse);
+  }
 };
 
 // The combined effect of the buffered writes to one key.
@@ -74,7 +77,7 @@ class Attempt {
   using StoredRows = std::optional<std::vector<Row>>;
 
   const std::vector<Row>* find_or_queue_scan(const OwnedRange& range);
-  // Returns the buffered writes to the items of `range`, in ascending order.
+  // Returns the pair of iterators that bounds the buffered writes to the items of `range`.
   auto get_writes_in(const OwnedRange& range) const;
   void append_merged_rows(const OwnedRange& range, const std::vector<Row>& stored_rows,
                           std::vector<Row>& rows) const;

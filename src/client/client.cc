@@ -118,8 +118,9 @@ Result Client::transact(const TransactionBody& body, const RequestOptions& optio
 void Client::transact_async(AsyncTransactionBody body, Callbacks callbacks, const RequestOptions& options,
                             std::function<void(std::exception_ptr)> on_exception) {
   auto on_final = std::move(callbacks.on_final);
-  continue_run(std::make_shared<AsyncRun>(AttemptLoop(*dispatcher_, options, std::move(callbacks)),
-                                          std::move(body), std::move(on_final), std::move(on_exception)));
+  continue_run(
+      std::make_shared<AsyncRun>(AsyncRun{AttemptLoop(*dispatcher_, options, std::move(callbacks)),
+                                          std::move(body), std::move(on_final), std::move(on_exception)}));
 }
 
 }  // namespace tideline::client

@@ -119,7 +119,7 @@ void EndpointSet::probe_if_due(int index, Clock::time_point now) {
       fields.put_unsigned(v1::Transaction::kFinalOnlyFieldNumber, 1);
     });
   }
-  write_batch(index, std::move(batch), now);
+  write_batch(index, batch, now);
 }
 
 std::optional<int> EndpointSet::find_alternative(Clock::time_point now) {
@@ -137,9 +137,9 @@ bool EndpointSet::can_send(int index) const {
   return endpoint.stream && endpoint.stream->is_writable() && endpoint.send_bytes < kMaxSendBytes;
 }
 
-void EndpointSet::write_batch(int index, std::string batch, Clock::time_point now) {
+void EndpointSet::write_batch(int index, std::string_view batch, Clock::time_point now) {
   endpoints_[index].expect_answer(now);
-  endpoints_[index].stream->write_batch(std::move(batch));
+  endpoints_[index].stream->write_batch(batch);
 }
 
 void EndpointSet::record_send_start(int index, size_t byte_count) {

@@ -31,7 +31,7 @@ class EndpointSet {
   std::optional<int> find_alternative(Clock::time_point now);
   // Whether write_batch may be called. A node refuses sends beyond 64 MiB, so they wait here instead.
   bool can_send(int index) const;
-  void write_batch(int index, std::string batch, Clock::time_point now);
+  void write_batch(int index, std::string_view batch, Clock::time_point now);
 
   void record_send_start(int index, size_t byte_count);
   void record_send_end(int index, size_t byte_count);

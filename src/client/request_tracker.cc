@@ -82,25 +82,23 @@ bool RequestTracker::resend_to_alternative(Request& request, Clock::time_point n
   if (!endpoint_index) return false;
   std::string batch;
   start_send(request, *endpoint_index, batch, now);
-  endpoints_.write_batch(*endpoint_index, std::move(batch), now);
+  endpoints_.write_batch(*endpoint_index, batch, now);
   return true;
 }
 
 size_t RequestTracker::send_batch(Clock::time_point now) {
   const int endpoint_index = endpoints_.get_current_index();
   if (queued_tags_.empty() || !endpoints_.can_send(endpoint_index)) return 0;
-  std::string batch;
-  batch.reserve(std::min(2 * last_batch_bytes_, kMaxBatchBytes));
+  batch_.clear();
   size_t request_count = 0;
   for (; !queued_tags_.empty(); queued_tags_.pop_front()) {
     Request* request = find_request(queued_tags_.front());
     if (request == nullptr || request->deadline <= now) continue;
-    if (!batch.empty() && batch.size() + request->get_size() > kMaxBatchBytes) break;
-    start_send(*request, endpoint_index, batch, now);
+    if (!batch_.empty() && batch_.size() + request->get_size() > kMaxBatchBytes) break;
+    start_send(*request, endpoint_index, batch_, now);
     ++request_count;
   }
-  last_batch_bytes_ = batch.size();
-  if (request_count > 0) endpoints_.write_batch(endpoint_index, std::move(batch), now);
+  if (request_count > 0) endpoints_.write_batch(endpoint_index, batch_, now);
   return request_count;
 }
 

@@ -60,7 +60,7 @@ class RequestTracker final : public Stream::Listener {
   // There is no timer per request: all requests are scanned when the earliest deadline may have passed.
   Clock::time_point next_expiry_time_ = Clock::time_point::max();
   std::vector<Request*> ended_requests_;
-  size_t last_batch_bytes_ = 0;
+  std::string batch_;
   // Passed to every callback, so that its buffers are reused.
   Result result_;
 };

@@ -56,10 +56,8 @@ void Stream::handle_event(void* tag, bool is_ok) {
   (completion.stream->*completion.handler)(is_ok);
 }
 
-void Stream::write_batch(std::string batch) {
-  auto* bytes = new std::string(std::move(batch));
-  const grpc::Slice slice(
-      bytes->data(), bytes->size(), [](void* owner) { delete static_cast<std::string*>(owner); }, bytes);
+void Stream::write_batch(std::string_view batch) {
+  const grpc::Slice slice(batch.data(), batch.size());
   is_writing_ = true;
   call_->Write(grpc::ByteBuffer(&slice, 1), begin_operation(write_completion_));
 }

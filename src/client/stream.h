@@ -38,7 +38,7 @@ class Stream {
   bool is_open() const { return is_open_; }
   bool is_writable() const { return is_open_ && !is_writing_; }
   // Sends an encoded ExecuteBatch. The stream must be writable.
-  void write_batch(std::string batch);
+  void write_batch(std::string_view batch);
   // Ends the call. The listener is not called again.
   void cancel();
   // A stream may be destroyed only when gRPC has completed all its operations.
