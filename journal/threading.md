@@ -1,0 +1,60 @@
+# Threads of a node
+
+## Problem
+
+Waking a thread on another core costs 30 to 80 µs on the test machine, and a transaction may cost about 25 µs in
+all. A transaction crosses threads at least six times: front end, worker, exchange, transport, and back.
+
+## Design
+
+| Thread | Count | Job |
+|---|---|---|
+| `frontend-N` | `frontend_threads` | One gRPC completion queue: parse, validate, admit, answer |
+| `worker-N` | `worker_threads` | One protocol `Worker` |
+| `peer-exchange` | 1 | `PeerSessions` timers; joins all workers' packets into one frame per peer and lane |
+| `transport` | 1 | The UDP socket; hands each received batch to all workers as one shared pointer |
+
+The first three use a token bucket (`IterationPacer`): one iteration per period, with a burst of six. A lightly
+loaded thread always has a token, so it blocks and is woken at once. A busy thread has none and sleeps on a
+timer, so a producer only appends under a mutex and makes no system call. There is no mode switch to tune.
+
+gRPC rounds the deadline of a completion queue up to a millisecond, and wakes the thread for every message
+meanwhile. So a busy front end sleeps outside gRPC, and then polls the queue with a past deadline.
+
+## Measurements
+
+The real front end and runtime ran over a throw-away echo core, which answers provisionally at once and finally
+after 70 ms. The client sent transfers of four operations at 200,000/s, on four connections with one batch per
+millisecond each. CPU is the threads' run time from `/proc`, over 2 s. Compilers shared the 32 cores (load average
+17 to 45), so latency tails meant nothing, and the same code varied by 15%. Ranges span three or four runs.
+
+| Variant, µs per transaction | Front end | Four echo workers | Provisional p50 |
+|---|---|---|---|
+| One front-end thread, woken per input | 3.4-4.3 | 2.6-3.3 | 1.2-1.7 ms in the two quiet runs |
+| Two threads, period 0.5 ms | 4.4-4.7 | 1.6-1.7 | 1.6 ms |
+| The same, with slots prefetched and buffers reserved | 4.2-4.6 | 1.6-1.7 | 1.5-1.7 ms |
+| Two threads, period 1 ms (**default**) | 3.4-3.9 | 1.6-1.8 | 2.5 ms |
+| One thread, period 1 ms | 2.9-3.2 | 0.8-1.3 | 2.1-2.3 ms |
+| The same with glibc's allocator | 2.8-3.1 | 0.8-1.3 | |
+
+- The echo workers do almost nothing, so their column is the price of sleeping and waking.
+- The first guess was that protobuf would dominate. At 0.5 ms, `clock_nanosleep` and `sendmsg` together took about
+  twice as long as parsing, validating and encoding. That is why the front end has the longer period.
+- One cache miss, on the slot of a send 70 ms after it was written, was 8% of the front end. The prefetch gained
+  about 0.15 µs, which is within the noise.
+- One thread is cheaper than two, because gRPC has one shared poller, so one thread reads sockets for the other.
+  But one saturated at 315,000/s, and a front end must still have time to refuse an overload.
+- mimalloc gains nothing in the front end, which allocates only per batch.
+
+A unary call at 20,000/s costs 56 µs with one front-end thread (46 of them on that thread, which is then nearly
+saturated), 86 µs with two, and 133 µs with two and no pacing. With two, gRPC moves contended writes to its executor.
+
+## Smaller decisions
+
+- **Raw gRPC methods.** A batch is split at its top-level fields, and each transaction is parsed into one reused
+  message. One unparsable transaction then gets its own answer, and 16 MiB of empty operations cannot become
+  gigabytes of messages. Answers are serialized straight into the stream's buffer, whose size is then exact.
+- **An own health service.** gRPC's uses the callback API, which brings its own polling threads, and reflection
+  cannot describe it.
+- **The metrics library's stop took 2 s**, the timeout of its poll, which took a whole-cluster stop to 3.6 s or more by
+  arithmetic. A connection to its port wakes it. `cluster down` now takes 2.1 s, of which 1.5 s is the drain timeout.
