@@ -90,10 +90,8 @@ grpc::Status check_serving(const NodeRuntime& runtime) {
                       state == NodeState::kStarting ? "starting" : "stopping")};
 }
 
-grpc::ByteBuffer make_byte_buffer(std::string bytes) {
-  auto* const owner = new std::string(std::move(bytes));
-  const grpc::Slice slice(
-      owner->data(), owner->size(), [](void* pointer) { delete static_cast<std::string*>(pointer); }, owner);
+grpc::ByteBuffer make_byte_buffer(const std::string& bytes) {
+  const grpc::Slice slice(bytes);
   return {&slice, 1};
 }
 

@@ -89,8 +89,7 @@ class Call {
 
 // Returns UNAVAILABLE if the node is starting or stopping.
 grpc::Status check_serving(const NodeRuntime& runtime);
-// Returns a buffer that owns `bytes`, without copying them.
-grpc::ByteBuffer make_byte_buffer(std::string bytes);
+grpc::ByteBuffer make_byte_buffer(const std::string& bytes);
 // Moves the contents of `buffer` to one contiguous slice.
 grpc::Slice take_slice(grpc::ByteBuffer& buffer);
 std::string_view view_slice(const grpc::Slice& slice);

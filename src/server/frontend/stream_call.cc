@@ -85,9 +85,9 @@ class StreamCall final : public Call, private AnswerSink {
     }
     consume_input();
     if (writing_bytes_ == 0 && answers_.get_byte_count() > 0) {
-      std::string message = answers_.pop_message();
+      const std::string message = answers_.pop_message();
       writing_bytes_ = message.size();
-      stream_.Write(make_byte_buffer(std::move(message)), begin_operation(CallEvent::kWritten));
+      stream_.Write(make_byte_buffer(message), begin_operation(CallEvent::kWritten));
     }
     const bool is_idle = transactions_.empty() && pending_send_count_ == 0 && writing_bytes_ == 0;
     if (state_ == State::kClosing && is_idle) {

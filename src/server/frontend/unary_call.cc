@@ -76,10 +76,9 @@ class UnaryCall final : public Call, private AnswerSink {
   }
 
   void send_response(const google::protobuf::Message& response) {
-    std::string bytes = response.SerializeAsString();
+    const std::string bytes = response.SerializeAsString();
     set_buffered_bytes(bytes.size());
-    responder_.Finish(make_byte_buffer(std::move(bytes)), grpc::Status::OK,
-                      begin_operation(CallEvent::kFinished));
+    responder_.Finish(make_byte_buffer(bytes), grpc::Status::OK, begin_operation(CallEvent::kFinished));
   }
 
   SendWindow& get_window() override { return environment_.unary_window; }
