@@ -28,6 +28,10 @@ machine, without the client library). Without building the transaction it took 0
 - **The partition of an interactive request id.** The audit looked ids up at the payer, and did not find 369 of
   them in a run of about 750 transactions. The library ordered its checks by key, so the id was at either account.
   The audit now asks both, and requires exactly one outcome.
+- **A look-up does not resolve an unknown outcome.** An interactive transaction on a hot account timed out with its
+  commit in flight. The look-up found nothing, the commit followed, and the audit reported an unexpected entry.
+  The generator now sends a different transaction under the same id: either that commits, or it gets an id conflict
+  and the look-up is definite.
 - **A slow shard adds 1 s, not 2 s.** Its round trips take 2 s longer, but followers publish their positions to the
   gateways directly, so a confirmation crosses only one slow link.
 - **The overload would never end** if refused requests were resent until their timeout: 10 s at 2.5 times the

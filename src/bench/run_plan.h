@@ -62,6 +62,8 @@ struct RunPlan {
   uint64_t start_unix_ms = 0;
   uint32_t generators_per_site = 1;
   FaultPlan fault;
+  // For each request, over all of its sends.
+  uint32_t timeout_ms = 20'000;
 
   Workload make_workload() const;
   // Tells runs on one cluster apart, also if they have the same seed.
@@ -75,7 +77,7 @@ struct RunPlan {
   void run_periodically(Interval interval, Duration period, absl::FunctionRef<void(Duration)> action) const;
 
   TIDELINE_FIELDS(workload_name, workload_source, has_random_request_ids, account_count, rate, warm_up_ms,
-                  duration_ms, seed, start_unix_ms, generators_per_site, fault)
+                  duration_ms, seed, start_unix_ms, generators_per_site, fault, timeout_ms)
 };
 
 Time get_time();

@@ -122,6 +122,9 @@ void PlanFlags::add_traffic_options(CLI::App& command) {
   command.add_option("--warm-up", warm_up_s, "Unmeasured time before that (default: 3)")
       ->type_name("SECONDS")
       ->check(make_range_check(0, kMaxSeconds));
+  command.add_option("--timeout", timeout_s, "Time for each request, with its retries (default: 20)")
+      ->type_name("SECONDS")
+      ->check(make_range_check(0.001, 3600));
   command.add_option("--seed", seed, "Seed of the traffic (default: random)")
       ->type_name("N")
       ->check(make_range_check(0, 0x1p64));
@@ -158,6 +161,7 @@ bench::RunPlan PlanFlags::make_plan(const ClusterConfig& config) const {
       .warm_up_ms = to_milliseconds(warm_up_s),
       .seed = seed.value_or(std::random_device()()),
       .generators_per_site = generators_per_site,
+      .timeout_ms = to_milliseconds(timeout_s),
   };
   plan.fault = make_fault_plan(*this, config, parsed, bench::AccountSpace(config, plan.account_count));
   plan.duration_ms = duration_s ? to_milliseconds(*duration_s) : bench::get_default_duration_ms(plan.fault);

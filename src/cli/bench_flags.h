@@ -29,6 +29,7 @@ struct PlanFlags {
   std::optional<uint32_t> rate;
   std::optional<double> duration_s;
   double warm_up_s = 3;
+  double timeout_s = 20;
   std::optional<uint64_t> seed;
   std::optional<std::string> request_ids;
   uint32_t generators_per_site = 0;

@@ -108,6 +108,17 @@ TEST(BenchCommand, TheManualsWorkloadFileRuns) {
   EXPECT_GT(summary["counts"]["rejections"], 0);
 }
 
+TEST(BenchCommand, UnknownOutcomesAreResolvedBeforeTheAudit) {
+  for (const char* workload : {"payments", "interactive"}) {
+    // The floor between distant sites exceeds this timeout.
+    const Json summary =
+        run_for_json(fmt::format("bench {} {} --shards 10 --duration 1 --timeout 0.15", workload, kSmallRun));
+    EXPECT_EQ(summary["audit_passed"], true);
+    EXPECT_GT(summary["counts"]["unknown_outcomes"], 0) << workload;
+    EXPECT_EQ(summary["excess_ms"]["p999"], "infinite");
+  }
+}
+
 class BenchFault : public testing::TestWithParam<const char*> {};
 
 TEST_P(BenchFault, PassesItsAuditAndReportsTheFault) {

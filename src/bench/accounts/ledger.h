@@ -37,6 +37,7 @@ struct ExpectedEntry {
   std::string stamp;
   std::string value;
 
+  // NOLINTNEXTLINE(modernize-use-nullptr): clang-tidy 14 mistakes the generated comparison with 0.
   auto operator<=>(const ExpectedEntry&) const = default;
   TIDELINE_FIELDS(account, stamp, value)
 };

@@ -80,8 +80,9 @@ GeneratorResult run_generator(const ClusterConfig& config, const RunPlan& plan, 
                         .run_id = plan.get_run_id()});
   FloorTable floors(config, site);
   Recorder recorder(plan, workload.classes.size(), accounts, site);
-  PaymentClient client(plan, workload, accounts, floors, recorder,
-                       make_client_options(config, site, generator_index));
+  client::ClientOptions client_options = make_client_options(config, site, generator_index);
+  client_options.timeout = std::chrono::milliseconds(plan.timeout_ms);
+  PaymentClient client(plan, workload, accounts, floors, recorder, std::move(client_options));
   client.check_connection(accounts.get_ordinary(site, accounts.get_ordinary_count(site) - 1));
 
   const auto start_task = [](auto task) { return std::async(std::launch::async, task); };

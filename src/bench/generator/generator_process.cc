@@ -54,6 +54,7 @@ std::vector<std::string> GeneratorProcess::make_arguments(const Launch& launch, 
   add_flag("--rate", plan.rate);
   add_flag("--duration", plan.duration_ms / 1000.0);
   add_flag("--warm-up", plan.warm_up_ms / 1000.0);
+  add_flag("--timeout", plan.timeout_ms / 1000.0);
   add_flag("--seed", plan.seed);
   add_flag("--request-ids", plan.has_random_request_ids ? "random" : "uuidv7");
   add_flag("--start-time", static_cast<double>(plan.start_unix_ms) / 1000);

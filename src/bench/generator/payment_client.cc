@@ -9,14 +9,13 @@ namespace {
 using client::Outcome;
 
 constexpr size_t kMaxPendingRequests = 200'000;
-constexpr auto kRequestTimeout = std::chrono::seconds(20);
+constexpr auto kConnectionTimeout = std::chrono::seconds(20);
 constexpr auto kResolutionTimeout = std::chrono::seconds(60);
 
 client::ClientOptions remove_pending_limits(client::ClientOptions options) {
   // send_request enforces kMaxPendingRequests itself, because an open-loop client must not block.
   options.max_pending_requests = 10 * kMaxPendingRequests;
   options.max_pending_bytes = size_t{8} << 30;
-  options.timeout = kRequestTimeout;
   return options;
 }
 
@@ -56,7 +55,8 @@ PaymentClient::PaymentClient(const RunPlan& plan, const Workload& workload, cons
 
 void PaymentClient::check_connection(AccountId account) {
   const PartitionName partition = accounts_.get_partition(account);
-  const client::Result result = client_.execute(client::Transaction().get(partition, kBalanceItems[0]));
+  const client::Result result = client_.execute(client::Transaction().get(partition, kBalanceItems[0]),
+                                                {.timeout = kConnectionTimeout});
   if (!result.is_committed()) throw std::runtime_error("the first read failed: " + result.to_string());
   if (!decode_balance(workload_, result.get_value(0))) {
     throw std::runtime_error(
@@ -167,28 +167,36 @@ void PaymentClient::resend_confirmed_payment(const Payment& payment, const clien
                  {.request_id = payment.get_request_id()});
 }
 
+void PaymentClient::record_resolved_outcome(const Request& request, const client::Result& result) {
+  if (!is_confirmed(result)) {
+    report_error(request.payment, "its outcome could not be resolved: " + result.to_string());
+  } else if (result.is_committed() || request.payment.kind != PaymentKind::kInteractive) {
+    // A rejected interactive attempt had lost a conflict.
+    record_confirmed_result(request, result);
+  }
+  pending_.decrement();
+}
+
 void PaymentClient::resolve_outcome(const UnknownRequest& unknown) {
-  const Request& request = *unknown.request;
-  const bool is_interactive = request.payment.kind == PaymentKind::kInteractive;
-  const auto record_outcome = [this, &request, is_interactive](const client::Result& result) {
-    // An interactive commit that is rejected or not stored counts as having had no effect. If it commits
-    // after all, the audit fails.
-    if (result.is_committed() || (!is_interactive && is_confirmed(result))) {
-      record_confirmed_result(request, result);
-    } else if (!is_interactive) {
-      report_error(request.payment, "its outcome could not be resolved: " + result.to_string());
-    }
-    pending_.decrement();
+  const client::RequestOptions options{.request_id = unknown.request_id, .timeout = kResolutionTimeout};
+  const auto record_outcome = [this, &unknown](const client::Result& result) {
+    record_resolved_outcome(*unknown.request, result);
   };
   pending_.increment();
-  if (is_interactive) {
-    client_.submit_look_up(unknown.id_partition, unknown.request_id, {.on_final = record_outcome},
-                           {.timeout = kResolutionTimeout});
+  if (unknown.request->payment.kind != PaymentKind::kInteractive) {
+    encoder_.build_transaction(unknown.request->payment, arrival_transaction_);
+    client_.submit(arrival_transaction_, {.on_final = record_outcome}, options);
     return;
   }
-  encoder_.build_transaction(request.payment, arrival_transaction_);
-  client_.submit(arrival_transaction_, {.on_final = record_outcome},
-                 {.request_id = request.payment.get_request_id(), .timeout = kResolutionTimeout});
+  // An interactive commit cannot be resent, and may still be in flight. So another transaction claims its
+  // request id: either that commits and the original never will, or the original's outcome is stored.
+  const auto handle_claim = [this, &unknown, options, record_outcome](const client::Result& result) {
+    if (result.is_committed()) return pending_.decrement();
+    if (result.outcome != Outcome::kIdConflict) return record_outcome(result);
+    client_.submit_look_up(unknown.id_partition, unknown.request_id, {.on_final = record_outcome}, options);
+  };
+  client_.submit(client::Transaction().remove(unknown.id_partition, "unused"), {.on_final = handle_claim},
+                 options);
 }
 
 Ledger PaymentClient::finish_requests() {

@@ -50,6 +50,7 @@ class PaymentClient {
   void check_reads(const Payment& payment, const client::Result& result);
   void resend_confirmed_payment(const Payment& payment, const client::Result& first_result);
   void resolve_outcome(const UnknownRequest& unknown);
+  void record_resolved_outcome(const Request& request, const client::Result& result);
   void report_error(const Payment& payment, std::string_view problem);
 
   const Workload& workload_;
