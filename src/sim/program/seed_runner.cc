@@ -1,6 +1,7 @@
 #include "sim/program/seed_runner.h"
 
 #include <sys/mman.h>
+#include <sys/prctl.h>
 #include <sys/time.h>
 #include <sys/wait.h>
 #include <unistd.h>
@@ -62,6 +63,7 @@ void run_seed(const SeedRange& range, const Simulation& simulation, Job& job) {
 
 [[noreturn]] void run_job(const SeedRange& range, const Simulation& simulation, SharedState& shared,
                           Job& job) {
+  prctl(PR_SET_PDEATHSIG, SIGKILL);
   // An abort must not lose the end of the trace.
   if (range.is_tracing) std::setvbuf(stdout, nullptr, _IONBF, 0);
   while (shared.failed_count < range.max_failure_count) {

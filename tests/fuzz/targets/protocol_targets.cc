@@ -1,6 +1,7 @@
 // The parsers of the protocol core.
 #include "fuzz/targets/busy_cluster.h"
 #include "fuzz/targets/fuzz_target.h"
+#include "protocol/messaging/messages.h"
 
 namespace tideline::fuzz {
 namespace {
@@ -29,14 +30,28 @@ bool decode_delivery(std::string_view input, Delivery& delivery) {
   return delivery.is_valid();
 }
 
+// Returns one bit for each message type in `packet`.
+uint64_t get_message_types(std::string_view packet) {
+  uint64_t types = 0;
+  Decoder messages(packet);
+  for (std::string_view message; messages.read(message);) {
+    if (Envelope envelope; Decoder(message).read(envelope)) types |= uint64_t{1} << envelope.type;
+  }
+  return types;
+}
+
+// Keeps a few frames with each combination of message types, so that heartbeats do not outnumber the rest.
 template <bool kIncludesSessionHeader>
 Corpus record_traffic() {
   Corpus corpus;
+  std::map<uint64_t, int> frame_counts;
   BusyCluster busy;
   busy.cluster.get_observers().on_frame = [&](NodeId sender, NodeId receiver, std::string_view frame,
                                               std::string_view packet) {
     const std::string_view bytes = kIncludesSessionHeader ? frame : packet;
-    if (!bytes.empty()) corpus.push_back(encode_delivery({sender, receiver, bytes}));
+    const int max_frame_count = packet.empty() ? 20 : 2;
+    if (bytes.empty() || ++frame_counts[get_message_types(packet)] > max_frame_count) return;
+    corpus.push_back(encode_delivery({sender, receiver, bytes}));
   };
   busy.run_all_protocols();
   return corpus;

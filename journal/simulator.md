@@ -1,0 +1,64 @@
+# The deterministic simulator
+
+## Problem
+
+The protocol's dangerous states need two or three faults within one round trip. Real processes reach them rarely
+and cannot replay them. The simulator had to run the production core, replay any failure from one number, and be
+cheap enough for 100,000 runs in minutes.
+
+## Design
+
+- **It knows only the ports.** It decodes no message or epoch, so it was written from the headers before the core
+  existed, and a change of the protocol does not change it. The price is that it cannot check a whole dependency
+  vector against the disks. It checks the origin instead, by searching the epochs that a majority has synced for
+  the confirmed request id, and it aims faults at the moment after a confirmation.
+- **Processes, not threads, run seeds in parallel.** A failed `TIDELINE_CHECK` aborts, and an endless loop never
+  returns. The parent knows each child's current seed from shared memory, prints the replay command and starts
+  another child.
+- **Each seed enables a random subset of the faults.** With all of them on, the cluster is mostly unavailable and
+  confirms too little to contradict itself.
+- **A checkpoint is a list of writes**, applied to the disk's rows when it completes. A copy of all rows for each
+  checkpoint would make frequent checkpoints the main cost. This alternative was not measured.
+
+A seed costs about 0.09 s of CPU (2,000 seeds in 177 s of user time, on a loaded 32-core machine), for about 15
+simulated seconds, 630 sends and 12 faults.
+
+## What the first 2,000 seeds found
+
+| Seeds | Symptom | Cause |
+|---|---|---|
+| 3 of the first 100 | A node waits for witnesses for ever | With three sites, it was down while another site was wiped. That needs an operator's waiver, which the simulator now gives after healing |
+| 36 | No common digest | The simulator: it sent three digest requests at once, and its store completed them out of order |
+| 4 | Two votes in one term | The simulator: a recovery ends with a stored vote that is never sent |
+| 1 | Two epochs applied at one index | The core: witnesses answered before they had saved a start, so they forgot it in a power loss and accepted an offline backup |
+| 3 | No progress after healing | The core |
+
+## Can the checks fail?
+
+Failing seeds among the first 500, for the planted bugs that were hardest to catch: `scan_ignores_deletes` 0,
+`merge_across_terms` 5, `read_without_epoch` 7, `escrow_without_dependency` 13. The other twelve each failed 20
+seeds within the first 260.
+
+A missing dependency shows only if a transaction is confirmed while a write that it observed is being lost.
+One seed in seven now injects nothing but the loss of speculative work, at 400 requests per second. With that,
+`scan_ignores_deletes` fails 11 of the first 1,000 seeds. `merge_across_terms` fails 12, the same rate as before.
+
+The scenarios were checked by removing eleven further rules from a copy of the core, one at a time. Three
+scenarios passed without their rule, although they read correctly:
+
+| Rule | Why the scenario passed without it | Change |
+|---|---|---|
+| An attempt executes in one term | The decider had restarted, and the delayed vote was addressed to its dead process | Move the leader away and back |
+| A deposed leader answers no inquiry | The participant had restarted, and waited for witnesses behind the partition | Move the participant's leader |
+| Only epochs of the current term are published | The old epoch shared a packet with the new term's first one | A 1 KiB window |
+
+Ten of those removals also ran on 300 random seeds. The seeds caught three: executing in any term, treating an
+omitted term as durable, and an add without a dependency on a put. They missed the other seven, which only the
+scenarios catch. So random runs do not replace the scenarios, and a new rule needs one.
+
+## Wrong guess
+
+The simulated log first truncated everything behind each checkpoint. A follower that needed 5 s for a snapshot
+then always needed another, and the catch-up scenario looped. The real log keeps a number of bytes behind its
+checkpoints, so the simulated one now can too. The loop is real whenever a transfer takes longer than the log's
+retention lasts.
