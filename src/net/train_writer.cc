@@ -38,7 +38,7 @@ void TrainWriter::commit_datagram(size_t size) {
 }
 
 void TrainWriter::commit_unfragmented_datagram(size_t size) {
-  const std::string_view datagram(&buffer_[used_size_], size);
+  const std::string_view datagram(buffer_.data() + used_size_, size);
   flush_trains();
   if (destination_.get_family() != AF_UNSPEC) socket_.send_unfragmented(destination_, datagram);
 }
