@@ -12,10 +12,10 @@ struct MemoryBudget {
   explicit MemoryBudget(size_t total_bytes) : total(total_bytes) {}
 
   size_t total;
-  size_t row_caches = total / 100 * 43;
-  size_t write_buffers = total / 100 * 27;
+  size_t row_caches = total / 100 * 42;
+  size_t write_buffers = total / 100 * 26;
   size_t filters = total / 100 * 12;
-  size_t open_tables = total / 100 * 3;
+  size_t open_tables = total / 100 * 5;
   size_t log_queue = total / 100 * 3;
   size_t log_index = total / 100 * 2;
 };

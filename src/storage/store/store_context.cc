@@ -35,8 +35,8 @@ StoreContext::StoreContext(FileSystem& file_system, StopSignal& stop_signal, Mem
       max_open_table_count(sysconf(_SC_OPEN_MAX) / 4),
       table_options(make_table_options()),
       read_pool({"store-read", 8, 0}, stop_signal),
-      flush_pool({"store-flush", 4, 5}, stop_signal),
-      compaction_pool({"store-compact", 2, 10}, stop_signal),
+      flush_pool({"store-flush", 4, 2}, stop_signal),
+      compaction_pool({"store-compact", 3, 5}, stop_signal),
       digest_pool({"store-digest", 2, 10}, stop_signal),
       maintenance_pool({"store-maintain", 4, 5}, stop_signal) {}
 

@@ -10,7 +10,7 @@ constexpr size_t kReadaheadBytes = size_t{128} << 10;
 constexpr size_t kMaxIdlePageBytes = size_t{16} << 10;
 
 // A reader holds its options, the top level of the table's index, and an idle iterator with its page.
-size_t estimate_reader_bytes(const TableInfo& info) { return (size_t{32} << 10) + info.size / 2048; }
+size_t estimate_reader_bytes(const TableInfo& info) { return (size_t{24} << 10) + info.size / 2048; }
 
 // Moves between the pages of a table, and decodes the rows of the current one in ascending order.
 class PageReader {

@@ -15,6 +15,7 @@ constexpr size_t kMinCompactionRunCount = 8;
 constexpr size_t kCompactionJitterRunCount = 7;
 // Writes wait while a compaction of this many runs is due.
 constexpr size_t kBackloggedRunCount = 128;
+constexpr uint64_t kRequestFilterWeight = 32;
 constexpr std::string_view kManifestName = "manifest";
 
 Version make_version(const Manifest& manifest,
@@ -145,15 +146,18 @@ void VersionSet::publish_version(Version version) {
   on_published_(*get_version());
 }
 
-// Small and new runs come first, since their filters save the most reads per byte.
+// The filters that save the most reads per byte come first: those of small runs, and those of requests, which
+// every write tests.
 void VersionSet::assign_filters(Version& version) const {
   size_t available_bytes = is_serving_ ? context_.get_serving_share(context_.budget.filters) : 0;
-  std::vector<Run*> runs;
+  std::vector<std::pair<uint64_t, Run*>> runs_by_cost;
   for (const Tree tree : kTrees) {
-    for (Run& run : version.runs[tree]) runs.push_back(&run);
+    for (Run& run : version.runs[tree]) {
+      runs_by_cost.emplace_back(run.get_size() / (tree == kRequestTree ? kRequestFilterWeight : 1), &run);
+    }
   }
-  std::ranges::stable_sort(runs, {}, &Run::get_size);
-  for (Run* run : runs) {
+  std::ranges::sort(runs_by_cost);
+  for (const auto& [cost, run] : runs_by_cost) {
     for (RunTable& entry : run->tables) {
       const size_t size = entry.table->get_info().filter_size;
       if (size > available_bytes) {
