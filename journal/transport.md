@@ -48,14 +48,14 @@ the handshake and exports the keys, as in QUIC.
 | Parity can follow the measured loss. | On a simulated 2 MB/s link, congestion loss raised the parity to 12 for each small group, and 5.9 MB of a possible 40 arrived. | The loss estimate is capped at 3% and forgotten at a rate reduction, and groups are longer while the rate limits. |
 | Slow delivery means congestion. | Under a profiler on a busy machine, 1 GB/s fell to a median delay of 573 ms. The likely cause was a reduction during a scheduling stall. | A first reduction also needs loss or a 500 ms queue. A simulated test covers it. |
 | A datagram above the MTU is only slow, since IP fragments it. | With 8,900 B datagrams at 1% loss, no frame arrived. A first size probe did not help in two runs of three, because its fragments got through. | The probe forbids fragmentation. All frames arrive, in 1,200 B datagrams. |
-| The last interval's delivery rate estimates capacity. | Offered 90 MB/s, above the tunnel's limit, links sent 30 to 88 MB/s (median 72, six directions). | The peak of six intervals, the receiver's timestamps and cubic growth, changed together: 84 to 98 MB/s (median 90). |
+| The last interval's delivery rate estimates capacity. | Offered 90 MB/s, above the tunnel's limit, links sent 30 to 88 MB/s (median 71, six directions). | The peak of six intervals, the receiver's timestamps and cubic growth, changed together: 84 to 98 MB/s (median 90). |
 
-At 220 ms and 1% loss, 30 MB/s then had a p99 of 4.3 to 6.1 ms in all six directions; before the last change, four of
-six had about 460 ms. At 50 MB/s, one pair of machines held the load (p99 7 to 34 ms, once 733 ms), and a slower pair did
+At 220 ms and 1% loss, 30 MB/s then had a p99 of 4.3 to 6.1 ms in all six directions; before the last change, three of
+six had 455 to 492 ms. At 50 MB/s, one pair of machines held the load (p99 7 to 34 ms, once 733 ms), and a slower pair did
 not: its tunnel was the limit.
 
 Still weak: on a saturated link, control frames are lost with the rest, and their p99 was 0.6 to 1.2 s. Frames of 2 MB
-leave at 64 MB/s, which overflowed the tunnels, and took 50 to 285 ms (p50).
+leave at 64 MB/s, which overflowed the tunnels, and took 48 to 285 ms (p50).
 
 ## Processor cost on one machine
 

@@ -30,15 +30,18 @@ bool TrainWriter::can_extend_train(size_t size) const {
 
 void TrainWriter::commit_datagram(size_t size) {
   if (destination_.get_family() == AF_UNSPEC) return;
-  if (!can_extend_train(size)) trains_.push_back({destination_, {&buffer_[used_size_], 0}, size});
-  DatagramTrain& train = trains_.back();
-  train.bytes = {train.bytes.data(), train.bytes.size() + size};
-  is_train_open_ = size == train.datagram_size;
+  if (can_extend_train(size)) {
+    std::string_view& bytes = trains_.back().bytes;
+    bytes = {bytes.data(), bytes.size() + size};
+  } else {
+    trains_.push_back({destination_, {&buffer_[used_size_], size}, size});
+  }
+  is_train_open_ = size == trains_.back().datagram_size;
   used_size_ += size;
 }
 
 void TrainWriter::commit_unfragmented_datagram(size_t size) {
-  const std::string_view datagram(buffer_.data() + used_size_, size);
+  const std::string_view datagram{&buffer_[used_size_], size};
   flush_trains();
   if (destination_.get_family() != AF_UNSPEC) socket_.send_unfragmented(destination_, datagram);
 }
