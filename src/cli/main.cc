@@ -1,4 +1,4 @@
-#include <fmt/core.h>
+#include <fmt/format.h>
 
 #include <exception>
 
@@ -8,14 +8,22 @@
 namespace tideline {
 namespace {
 
-// CLI11 would only say that a subcommand is required.
-void check_command_name(const CLI::App& app, const std::string& name) {
+// Throws if the parsed command lacks its subcommand. CLI11 would name neither the mistake nor the choices.
+void check_subcommand(const CLI::App& app) {
+  const CLI::App* command = &app;
+  while (!command->get_subcommands().empty()) command = command->get_subcommands()[0];
+  if (command->get_require_subcommand_min() == 0) return;
   std::vector<std::string> names;
-  for (const CLI::App* command : app.get_subcommands({})) {
-    if (command->check_name(name)) return;
-    names.push_back(command->get_name());
+  for (const CLI::App* subcommand : command->get_subcommands({})) {
+    const bool is_hidden = subcommand->get_group().empty();
+    if (!is_hidden) names.push_back(subcommand->get_name());
   }
-  if (!name.starts_with('-')) throw std::runtime_error(describe_unknown_name("command", name, names));
+  const std::vector<std::string> arguments = app.remaining(/*recurse=*/true);
+  if (!arguments.empty() && !arguments[0].starts_with('-')) {
+    throw std::runtime_error(describe_unknown_name("command", arguments[0], names));
+  }
+  throw std::runtime_error(
+      fmt::format("expected a command ({}); --help describes them", fmt::join(names, ", ")));
 }
 
 int run_program(int argc, char** argv) {
@@ -30,10 +38,11 @@ int run_program(int argc, char** argv) {
   add_chaos_command(app);
   add_network_commands(app);
 
-  if (argc == 1) return app.exit(CLI::CallForHelp());
-  check_command_name(app, argv[1]);
   try {
     app.parse(argc, argv);
+  } catch (const CLI::RequiredError& error) {
+    check_subcommand(app);
+    return app.exit(error);
   } catch (const CLI::ParseError& error) {
     return app.exit(error);
   }
