@@ -1,13 +1,26 @@
 #include "chaos/fault_injector.h"
 
+#include <absl/strings/ascii.h>
+#include <absl/strings/match.h>
 #include <fmt/format.h>
 
+#include <fstream>
 #include <stdexcept>
 #include <thread>
 
 namespace tideline::chaos {
+namespace {
 
 using std::chrono::milliseconds;
+
+bool ends_with_corruption(const std::filesystem::path& log_file) {
+  std::ifstream file(log_file);
+  std::string last_line;
+  for (std::string line; std::getline(file, line);) last_line = line;
+  return absl::StrContains(absl::AsciiStrToLower(last_line), "corrupt");
+}
+
+}  // namespace
 
 FaultInjector::FaultInjector(LocalCluster& cluster, uint64_t seed, Duration recovery_timeout, LogFunction log)
     : cluster_(cluster),
@@ -44,7 +57,7 @@ void FaultInjector::wait_until_healthy() {
 void FaultInjector::check_processes() {
   for (const NodeId node : cluster_.find_nodes("all")) {
     if (stopped_nodes_.contains(node) || cluster_.get_node_state(node) != ProcessState::kStopped) continue;
-    if (corrupted_nodes_.erase(node) == 0) {
+    if (corrupted_nodes_.erase(node) == 0 || !ends_with_corruption(cluster_.get_log_file(node))) {
       throw std::runtime_error(
           fmt::format("node {} exited unexpectedly", cluster_.get_config().nodes[node].name));
     }

@@ -51,8 +51,10 @@ TEST_F(ChaosTest, LossOfConfirmedDataIsDetected) {
   cluster_->kill_nodes(all, InFlightData::kDrop);
   for (const NodeId node : all) cluster_->restore_disk(node);
   heal_cluster();
+  // Either a stored request id or the data is found missing first.
   EXPECT_THAT([&] { load_->finish_and_check(kTimeout); },
-              ThrowsMessage<std::runtime_error>(HasSubstr("the history is invalid")));
+              ThrowsMessage<std::runtime_error>(
+                  testing::ContainsRegex("executed twice|missed an outcome|dependency cycle")));
   load_.reset();
 }
 

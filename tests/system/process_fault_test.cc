@@ -27,12 +27,14 @@ class TransferStream {
 
   std::atomic<int64_t> committed_count = 0;
   std::atomic<int64_t> uncommitted_count = 0;
+  std::atomic<int64_t> aborted_send_count = 0;
   std::atomic<int64_t> rollback_count = 0;
 
  private:
   void submit_transaction() {
     const auto on_final = [this](const client::Result& result) {
       ++(result.is_committed() ? committed_count : uncommitted_count);
+      aborted_send_count += result.counts.abort_count;
       rollback_count += result.counts.rollback_count;
       if (result.is_committed() && !is_stopping_) return submit_transaction();
       --active_count_;
@@ -160,6 +162,7 @@ TEST_F(ProcessFaultTest, RollingRestartAbortsNothing) {
   for (TransferStream& stream : streams) stream.stop_and_drain();
   for (size_t site = 0; site < streams.size(); ++site) {
     EXPECT_EQ(streams[site].uncommitted_count, 0) << "site " << site;
+    EXPECT_EQ(streams[site].aborted_send_count, 0) << "site " << site;
     EXPECT_EQ(streams[site].rollback_count, 0) << "site " << site;
     EXPECT_EQ(read_balance(kVirginia, get_account(site + 2)),
               streams[site].committed_count + streams[(site + 2) % streams.size()].committed_count);
