@@ -23,7 +23,7 @@ constexpr int kMaxTagsPerAccess = 3;
 constexpr uint32_t kFullScanLimit = 100;
 static_assert(kMaxAccessCount + kMaxLateReadCount + 1 <= kMaxPartitionSteps);
 
-enum class Shape : uint8_t { kMixed, kSingleWrite, kWideRead, kWalletTransfer, kBank, kLateRead };
+enum class Shape : uint8_t { kMixed, kSingleWrite, kWideRead, kWalletTransfer, kBank, kLateRead, kRowMove };
 
 // Most seeds omit some choices and emphasize others, which reaches states that a uniform mix does not.
 template <size_t Count>
@@ -53,8 +53,9 @@ Generator::Generator(const Topology& topology, const WorkloadOptions& options)
   for (const Topology::Route& route : topology.routes) route_prefixes_.push_back(route.prefix);
   if (route_prefixes_.empty()) route_prefixes_.emplace_back();
   kind_weights_ = draw_weights<kKindCount>({6, 3, 1, 4, 5, 2}, random_);
-  shape_weights_ = draw_weights<kShapeCount>({20, 4, 6, 8, 4, 1}, random_);
+  shape_weights_ = draw_weights<kShapeCount>({20, 4, 6, 8, 4, 1, 6}, random_);
   shape_weights_[static_cast<size_t>(Shape::kMixed)] += 4;
+  probe_percent_ = random_.draw_element(std::array{10, 30, 60});
   max_width_ = random_.draw_integer(2, 5);
   max_access_count_ = random_.draw_integer(12, kMaxAccessCount);
   const int active_count =
@@ -70,6 +71,7 @@ Generator::Generator(const Topology& topology, const WorkloadOptions& options)
 Transaction Generator::generate_transaction() {
   operations_.clear();
   operation_bytes_.clear();
+  if (random_.draw_chance(probe_percent_) && add_probe()) return {.operations = operations_};
   switch (static_cast<Shape>(random_.draw_weighted_index(shape_weights_))) {
     case Shape::kMixed:
       for (int count = random_.draw_integer(1, max_width_); count > 0; --count) add_access(draw_partition());
@@ -90,6 +92,9 @@ Transaction Generator::generate_transaction() {
       break;
     case Shape::kLateRead:
       add_late_read();
+      break;
+    case Shape::kRowMove:
+      add_row_move();
       break;
   }
   Transaction transaction{.operations = operations_};
@@ -130,6 +135,14 @@ void Generator::observe_commit(const Transaction& transaction, const Verdict& ve
       partition->last_entries = result.entries;
     }
   }
+}
+
+void Generator::observe_provisional_commit(const Transaction& transaction) {
+  if (transaction.operations.size() < 2) return;
+  const auto deletion = std::ranges::find(transaction.operations, OperationKind::kDelete, &Operation::kind);
+  const Operation& write =
+      deletion != transaction.operations.end() ? *deletion : random_.draw_element(transaction.operations);
+  if (write.is_write()) probed_write_ = write;
 }
 
 std::string Generator::make_partition_name(std::string_view suffix) {
@@ -249,16 +262,24 @@ void Generator::add_write(Partition& partition) {
     }
     case Kind::kRegister:
       return add_register_operation(partition);
-    case Kind::kTable: {
-      const std::string_view item = random_.draw_element(kTableItems);
-      random_.draw_chance(55) ? add_bytes_write(OperationKind::kPut, partition, item)
-                              : add_operation(OperationKind::kDelete, partition.name, item);
-      return;
-    }
+    case Kind::kTable:
+      return add_row_write(partition, random_.draw_chance(45));
     case Kind::kLedger:
       add_bytes_write(OperationKind::kStampedPut, partition, random_.draw_element(kLedgerPrefixes));
       return;
   }
+}
+
+// A delete of an absent row changes nothing that a read could see, so most deletes choose a row that was put.
+void Generator::add_row_write(Partition& table, bool is_delete) {
+  std::string_view item = random_.draw_element(kTableItems);
+  if (!is_delete) {
+    table.put_items.push_back(add_bytes_write(OperationKind::kPut, table, item).item);
+    return;
+  }
+  if (!table.put_items.empty() && random_.draw_chance(85)) item = table.put_items.front();
+  std::erase(table.put_items, item);
+  add_operation(OperationKind::kDelete, table.name, item);
 }
 
 void Generator::add_register_operation(Partition& partition) {
@@ -336,6 +357,30 @@ void Generator::add_bank_audit() {
   for (size_t offset = 0; offset < kBankAccountCount; ++offset) {
     add_operation(OperationKind::kGet, bank_accounts_[(first + offset) % kBankAccountCount], kBankItem);
   }
+}
+
+void Generator::add_row_move() {
+  Partition& source = draw_partition(Kind::kTable);
+  add_row_write(source, !source.put_items.empty());
+  add_row_write(draw_partition(Kind::kTable), false);
+  if (random_.draw_chance(50)) std::swap(operations_[0], operations_[1]);
+}
+
+// Reads nothing but one key of an unconfirmed transaction. Any other access could supply, by chance, a
+// dependency that this read fails to take.
+bool Generator::add_probe() {
+  const std::optional<Operation> write = std::exchange(probed_write_, std::nullopt);
+  Partition* partition = write ? find_active_partition(write->partition) : nullptr;
+  if (partition == nullptr || partition->remaining_access_count == 0) return false;
+  --partition->remaining_access_count;
+  if (write->kind != OperationKind::kStampedPut && random_.draw_chance(50)) {
+    add_operation(OperationKind::kGet, partition->name, write->item);
+    return true;
+  }
+  add_full_scan(partition->name);
+  operations_.back().item = write->item;
+  operations_.back().end_item = operation_bytes_.emplace_back(fmt::format("{}!", write->item));
+  return true;
 }
 
 // Reads old data, which has passed through checkpoints, snapshots and restarts.

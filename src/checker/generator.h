@@ -26,6 +26,8 @@ class Generator {
 
   // Takes a provisional or final commit. Later checks expect its results, and its credits are spent.
   void observe_commit(const Transaction& transaction, const Verdict& verdict);
+  // One of its writes may be read next. `transaction` must point into the history.
+  void observe_provisional_commit(const Transaction& transaction);
 
  private:
   enum class Kind : uint8_t {
@@ -43,7 +45,7 @@ class Generator {
     kLedger,
   };
   static constexpr size_t kKindCount = 6;
-  static constexpr size_t kShapeCount = 6;
+  static constexpr size_t kShapeCount = 7;
 
   struct Partition {
     std::string_view name;
@@ -55,6 +57,8 @@ class Generator {
     // The latest get or scan that was answered, which points into the history, and its result.
     std::optional<Operation> last_read;
     std::string last_entries;
+    // kTable: the rows with a put and no later delete, oldest first.
+    std::vector<std::string_view> put_items;
   };
   struct UsedPartition {
     std::string name;
@@ -76,12 +80,15 @@ class Generator {
   void add_read(const Partition& partition);
   void add_validation(const Partition& partition);
   void add_write(Partition& partition);
+  void add_row_write(Partition& table, bool is_delete);
   void add_register_operation(Partition& partition);
   void add_access(Partition& partition);
 
   void add_wallet_transfer();
   void add_bank_transfer();
   void add_bank_audit();
+  void add_row_move();
+  bool add_probe();
   void add_late_read();
 
   Random random_;
@@ -89,6 +96,7 @@ class Generator {
   std::string run_name_;
   std::array<int, kKindCount> kind_weights_{};
   std::array<int, kShapeCount> shape_weights_{};
+  int probe_percent_ = 0;
   int max_width_ = 0;
   int max_access_count_ = 0;
 
@@ -96,6 +104,7 @@ class Generator {
   std::deque<UsedPartition> used_partitions_;
   std::vector<std::string> bank_accounts_;
   std::string_view last_credited_wallet_;
+  std::optional<Operation> probed_write_;
   size_t final_read_count_ = 0;
   bool is_final_audit_generated_ = false;
 

@@ -101,7 +101,9 @@ class Workload::Implementation {
     const auto pending = pending_.find(request);
     if (is_extra || pending == pending_.end()) return;
     if (outcome == Outcome::kCommitted && pending->second.purpose == Purpose::kOriginal) {
-      generator_.observe_commit(history_.get_transaction(request), answer.verdict);
+      const Transaction transaction = history_.get_transaction(request);
+      generator_.observe_commit(transaction, answer.verdict);
+      if (!answer.is_final) generator_.observe_provisional_commit(transaction);
     }
     if (!answer.is_final) return;
     if (outcome == Outcome::kUnknown) return record_lost_send(send, now);
