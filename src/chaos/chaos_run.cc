@@ -2,7 +2,6 @@
 
 #include <fmt/ranges.h>
 
-#include <future>
 #include <stdexcept>
 
 namespace tideline::chaos {
@@ -35,15 +34,6 @@ class CounterSamples {
   std::map<std::pair<std::string, uint64_t>, NodeReport> samples_;
 };
 
-// Runs `task` while this thread watches the processes. An exit is a likelier cause than the task's own error.
-void run_supervised(FaultInjector& injector, const std::function<void()>& task) {
-  std::future<void> future = std::async(std::launch::async, task);
-  while (future.wait_for(std::chrono::milliseconds(100)) == std::future_status::timeout)
-    injector.check_processes();
-  injector.check_processes();
-  future.get();
-}
-
 }  // namespace
 
 LocalClusterOptions apply_chaos_defaults(LocalClusterOptions options) {
@@ -69,7 +59,7 @@ ChaosResult run_with_faults(LocalCluster& cluster, const ChaosOptions& options) 
 
   options.log("reading all data, checking the history and comparing the replicas");
   ChaosResult result;
-  run_supervised(injector, [&] {
+  injector.run_supervised([&] {
     result.statistics = load.finish_and_check(options.recovery_timeout);
     check_replicas_are_equal(admin, options.recovery_timeout);
   });

@@ -5,6 +5,7 @@
 #include <fmt/format.h>
 
 #include <fstream>
+#include <future>
 #include <stdexcept>
 #include <thread>
 
@@ -34,7 +35,7 @@ void FaultInjector::run_episode() {
   if (random_.draw_chance(25)) move_leaders();
   const bool has_disk_fault = random_.draw_chance(25);
   if (has_disk_fault) {
-    wait_until_healthy();
+    replace_corrupted_disks();
     inject_disk_fault();
   }
   for (int count = random_.draw_integer(has_disk_fault ? 0 : 1, 3); count > 0; --count) {
@@ -52,6 +53,14 @@ void FaultInjector::run_episode() {
 
 void FaultInjector::wait_until_healthy() {
   admin_.wait_until_healthy(recovery_timeout_, LeaderRequirement::kAnyNode, [this] { check_processes(); });
+}
+
+void FaultInjector::run_supervised(const std::function<void()>& task) {
+  std::future<void> future = std::async(std::launch::async, task);
+  while (future.wait_for(milliseconds(100)) == std::future_status::timeout) check_processes();
+  // An exit is a likelier cause than the task's own error.
+  check_processes();
+  future.get();
 }
 
 void FaultInjector::check_processes() {
@@ -152,6 +161,18 @@ void FaultInjector::inject_disk_fault() {
   if (random_.draw_chance(60)) start_stopped_nodes();
 }
 
+// Damage that no read has found yet still counts as a disk fault, so it must end before the next one.
+void FaultInjector::replace_corrupted_disks() {
+  wait_until_healthy();
+  const NodeSet nodes(corrupted_nodes_.begin(), corrupted_nodes_.end());
+  if (nodes.empty()) return;
+  record_fault("replaced disk", nodes);
+  for (const NodeId node : nodes) cluster_.wipe_disk(node);
+  for (const NodeId node : nodes) cluster_.start_node(node);
+  corrupted_nodes_.clear();
+  wait_until_healthy();
+}
+
 void FaultInjector::move_leaders() {
   wait_until_healthy();
   const Topology& topology = cluster_.get_topology();
@@ -159,7 +180,7 @@ void FaultInjector::move_leaders() {
     const auto shard = static_cast<ShardId>(random_.draw_index(topology.shards.size()));
     const NodeId node = random_.draw_element(topology.shards[shard].replicas);
     record_fault("leader move", {node});
-    admin_.move_leader(shard, topology.nodes[node].name, recovery_timeout_);
+    run_supervised([&] { admin_.move_leader(shard, topology.nodes[node].name, recovery_timeout_); });
   }
 }
 

@@ -1,7 +1,7 @@
 // Injects random faults into a local cluster, in episodes: a few overlapping faults, then healing.
 //
 // It keeps to the fault model: only one site's disks are damaged at a time, and they are rebuilt before the
-// episode ends. The seed fixes the sequence of faults, but not their timing against the load.
+// next disk fault. The seed fixes the sequence of faults, but not their timing against the load.
 #pragma once
 
 #include <functional>
@@ -29,6 +29,8 @@ class FaultInjector {
   void wait_until_healthy();
   // Throws if a node has exited without a fault that explains it.
   void check_processes();
+  // Runs `task` on another thread, and calls check_processes until it ends.
+  void run_supervised(const std::function<void()>& task);
 
   const std::map<std::string, int>& get_fault_counts() const { return fault_counts_; }
 
@@ -38,6 +40,7 @@ class FaultInjector {
   void inject_process_fault();
   void inject_link_fault();
   void inject_disk_fault();
+  void replace_corrupted_disks();
   void flap_link(NodeId from, NodeId to);
   void move_leaders();
   void heal_faults();
