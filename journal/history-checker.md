@@ -46,7 +46,8 @@ serializability is NP-hard in general, so the workload must make the order visib
 
 ## Measurements
 
-One core of a busy 32-core machine, histories from the serial model (`tests/checker/workload_test.cc`).
+One core of a busy 32-core machine, histories from the serial model (`tests/checker/workload_test.cc`), before
+the probes described below were added.
 
 | Requests | Check | Peak memory, model store included |
 |---:|---:|---:|
@@ -57,5 +58,22 @@ One core of a busy 32-core machine, histories from the serial model (`tests/chec
 3,000 seeds of 1,000 requests gave no false alarm, and none of their 411,305 searches was inconclusive.
 
 With a defect that strikes 5% of its opportunities, this many of 30 seeds failed the check: request id ignored,
-abort after commit, lost commit, partial commit, stale read and spurious rejection 30 each; old stamp 27; lost
-delete 24; ignored bound 23. Seeds differ because each omits some kinds of partition.
+abort after commit, lost commit, partial commit and stale read 30 each; spurious rejection 29; lost delete 27; old
+stamp 26; ignored bound 21. Seeds differ because each omits some kinds of partition.
+
+In the simulator, each of the 16 planted bugs fails one of the first 100 seeds. Ten of those first failures come
+from this check, and the others from the simulator's own invariants, which fire earlier.
+
+## What went wrong
+
+- **A random mix masked a missing dependency.** `scan_ignores_deletes` survived 400 of 400 seeds. The likely
+  causes were that many deletes hit absent rows, and that the reader's other accesses supplied the dependency.
+  Three changes together made 9 of 400 seeds fail: deletes prefer rows that were put; a transaction moves a row
+  between two tables; and a provisional commit is often followed by a probe, a read of one of its keys alone.
+- **Look-ups gave false alarms on real processes.** The API cannot tell a stored get from a stored scan, so the
+  driver decodes a look-up with the operations of the original request.
+- **Corruption is latent.** The fault injector assumed that a healthy status ends a corrupt-disk fault. Damage in a
+  table file stays unnoticed until something reads that block, and in two of twelve runs that happened during the
+  rebuild of another site. Two of three replicas were then recovering, and their shards stopped for good although
+  the third copy was intact. That is outside the fault model, so the injector now replaces a damaged disk before
+  the next disk fault. It also shows the cost of having no background scrub: one disk's fault lasts until it is read.
