@@ -10,10 +10,16 @@ namespace tideline {
 
 constexpr size_t kCacheLineBytes = 64;
 
-// Starts to load `size` bytes in parallel. The address need not be valid.
+// Starts to load the cache line of `address`, which need not be valid.
+inline void prefetch_memory(const void* address) {
+  __builtin_prefetch(address);
+  // GCC otherwise treats a function that only prefetches as having no effect, and deletes the calls to it.
+  asm volatile("");
+}
+
 inline void prefetch_bytes(const void* address, size_t size) {
   for (size_t offset = 0; offset < size; offset += kCacheLineBytes) {
-    __builtin_prefetch(static_cast<const char*>(address) + offset, 1);
+    prefetch_memory(static_cast<const char*>(address) + offset);
   }
 }
 

@@ -48,7 +48,7 @@ struct NodeResources {
   int frontend_threads = 2;
   uint64_t memory_budget_bytes = uint64_t{8} << 30;
   // The log that a node keeps for followers that are behind. Beyond it they get a snapshot.
-  uint64_t log_retention_bytes = uint64_t{4} << 30;
+  uint64_t log_retention_bytes = uint64_t{2} << 30;
 
   bool operator==(const NodeResources&) const = default;
 };

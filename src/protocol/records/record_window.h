@@ -7,6 +7,8 @@
 #include <deque>
 #include <optional>
 
+#include "base/memory.h"
+
 namespace tideline {
 
 template <typename T>
@@ -37,7 +39,7 @@ class RecordWindow {
     return true;
   }
   void prefetch(uint64_t id) const {
-    if (id - first_id_ < window_.size()) __builtin_prefetch(&window_[id - first_id_], 1);
+    if (id - first_id_ < window_.size()) prefetch_object(&window_[id - first_id_]);
   }
   // Calls `visit` with each id and value, in order.
   void visit_all(const auto& visit) const {

@@ -1,6 +1,7 @@
 #include "server/frontend/dispatcher.h"
 
 #include "base/check.h"
+#include "base/memory.h"
 
 namespace tideline {
 namespace {
@@ -126,7 +127,7 @@ bool Dispatcher::deliver_answers(Time now) {
 
 void Dispatcher::route_batch(const AnswerBatch& batch, Time now) {
   // A slot was written a WAN round trip ago, and has left the cache.
-  for (const uint32_t slot : batch.slots) __builtin_prefetch(&sends_[slot]);
+  for (const uint32_t slot : batch.slots) prefetch_object(&sends_[slot]);
   Decoder decoder(batch.answers);
   for (const uint32_t slot : batch.slots) {
     Answer answer;

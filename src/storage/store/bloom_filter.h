@@ -7,7 +7,7 @@
 #include <string_view>
 #include <vector>
 
-#include "storage/store/prefetch.h"
+#include "base/memory.h"
 
 namespace tideline {
 

@@ -6,8 +6,8 @@
 #include <utility>
 #include <vector>
 
+#include "base/memory.h"
 #include "storage/store/block_pool.h"
-#include "storage/store/prefetch.h"
 
 namespace tideline {
 

@@ -6,7 +6,7 @@
 #include <memory>
 #include <utility>
 
-#include "storage/store/prefetch.h"
+#include "base/memory.h"
 
 namespace tideline {
 

@@ -7,10 +7,10 @@
 #include <memory>
 #include <vector>
 
+#include "base/memory.h"
 #include "storage/store/block_pool.h"
 #include "storage/store/chain_index.h"
 #include "storage/store/checkpoint_scheduler.h"
-#include "storage/store/prefetch.h"
 #include "storage/store/stored_key.h"
 
 namespace tideline {
