@@ -14,8 +14,14 @@ constexpr size_t kMaxValueBytes = size_t{1} << 20;
 constexpr size_t kMaxRequestIdBytes = 255;
 constexpr size_t kMaxOperationCount = 20'000;
 constexpr size_t kMaxTransactionBytes = size_t{8} << 20;
+// Scans and range checks.
+constexpr size_t kMaxRangeOperationCount = 1000;
 constexpr size_t kMaxScanLimit = 10'000;
 // All results of one transaction. A transaction that exceeds it is rejected.
 constexpr size_t kMaxResultBytes = size_t{8} << 20;
+// On one shard: the stored values that a transaction reads or checks, and the values that its appends
+// produce. A transaction that exceeds either is rejected.
+constexpr size_t kMaxReadBytes = size_t{64} << 20;
+constexpr size_t kMaxAppendedBytes = size_t{16} << 20;
 
 }  // namespace tideline

@@ -62,12 +62,17 @@ absl::Status validate_transaction(const Transaction& transaction) {
         describe_excess("request_id", transaction.request_id.size(), kMaxRequestIdBytes));
   }
   size_t total_bytes = 0;
+  size_t range_operation_count = 0;
   for (size_t index = 0; index < operations.size(); ++index) {
     const Operation& operation = operations[index];
     std::string error = find_operation_error(operation);
     if (operation.is_write() && transaction.request_id.empty()) error = "a write requires a request_id";
     if (operation.kind == OperationKind::kLookUp && operations.size() > 1) {
       error = "a look-up must be the only operation";
+    }
+    if (operation.is_range() && ++range_operation_count > kMaxRangeOperationCount) {
+      error =
+          fmt::format("a transaction may have at most {} scans and range checks", kMaxRangeOperationCount);
     }
     if (!error.empty()) return absl::InvalidArgumentError(fmt::format("operation {}: {}", index, error));
     total_bytes += operation.partition.size() + operation.item.size() + operation.value.bytes.size() +

@@ -12,6 +12,9 @@
 
 namespace tideline {
 
+// Effects and results up to this size are never refused after their request was admitted.
+constexpr size_t kSmallOutputBytes = 4096;
+
 struct Context {
   Context(const WorkerConfig& config, WorkerHost& host, Log& log, Time now)
       : topology(*config.topology),
@@ -49,6 +52,8 @@ struct Context {
   Time now;
   uint64_t wall_clock = 0;
   Time next_wakeup = Time::max();
+  // The large results that this iteration has produced.
+  size_t iteration_result_bytes = 0;
   bool is_stopping = false;
   ReadId next_read_id = 1;
   std::mt19937_64 random;

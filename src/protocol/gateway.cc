@@ -4,8 +4,8 @@ namespace tideline {
 namespace {
 
 constexpr Answer kUnknownAnswer{.verdict = {.outcome = Outcome::kUnknown}};
-constexpr Answer kRolledBackAnswer{
-    .verdict = {.outcome = Outcome::kAborted, .abort_reason = AbortReason::kRolledBack}};
+constexpr Answer kRolledBackAnswer = make_abort_answer(AbortReason::kRolledBack);
+constexpr size_t kMaxRetainedResultBytes = size_t{128} << 20;
 
 }  // namespace
 
@@ -33,6 +33,13 @@ void Gateway::handle(const Report& report) {
   Send& send = *sends_[index];
   prefetch_object(&send);
   if (send.is_decided) return;
+  const Verdict& verdict = report.answer.verdict;
+  if (report.answer.is_final && verdict.results.size() > kSmallOutputBytes &&
+      result_bytes_ > kMaxRetainedResultBytes) {
+    // Only a transaction without a stamp wrote nothing. The resend of another gets the stored results.
+    finish(send, verdict.stamp.clock == 0 ? make_abort_answer(AbortReason::kOverloaded) : kUnknownAnswer);
+    return;
+  }
   send.dependencies = report.dependencies;
   send_provisional_answer(send, report.answer);
   if (!report.answer.is_final) {
@@ -41,7 +48,8 @@ void Gateway::handle(const Report& report) {
   }
   send.is_decided = true;
   send.answer = report.answer;
-  send.results = report.answer.verdict.results;
+  send.results = verdict.results;
+  result_bytes_ += send.results.size();
   send.answer.verdict.results = send.results;
   context_.tracker.watch(send);
 }
@@ -75,6 +83,7 @@ void Gateway::finish(Send& send, Answer answer) {
   count_answer(answer.verdict);
   context_.host.send_answer(send.tag, answer);
   --pending_count_;
+  result_bytes_ -= send.results.size();
   sends_[send.id - first_id_].reset();
 }
 

@@ -57,6 +57,7 @@ class Gateway {
   std::deque<std::unique_ptr<Send>> sends_;
   uint64_t first_id_;
   uint64_t pending_count_ = 0;
+  size_t result_bytes_ = 0;
   std::deque<TermChange> term_changes_;
   uint64_t checked_table_count_ = 0;
 };

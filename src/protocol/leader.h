@@ -48,6 +48,8 @@ class Leader : private OpenRecordVisitor {
   // Passes the work that has not begun to the next leader, after the replica has stepped down.
   void forward_pieces() { executor_.scheduler.forward_pieces(); }
 
+  // False if neither follower would take over, as when the whole cluster stops.
+  bool has_successor() const { return links_[0].accepts_leadership() || links_[1].accepts_leadership(); }
   Term get_term() const { return executor_.term; }
   // Returns the index up to which both followers have the log.
   EpochIndex get_replicated_index() const;

@@ -25,14 +25,14 @@ namespace tideline {
   X(vote_for_stale_log)        /* A replica votes for a candidate whose log is behind its own. */
 
 enum class PlantedBug : uint8_t {
-  none,
+  kNone,
 #define TIDELINE_DECLARE_BUG(name) name,
   TIDELINE_PLANTED_BUGS(TIDELINE_DECLARE_BUG)
 #undef TIDELINE_DECLARE_BUG
 };
 
 #ifdef TIDELINE_WITH_PLANTED_BUGS
-inline thread_local PlantedBug planted_bug = PlantedBug::none;
+inline thread_local PlantedBug planted_bug = PlantedBug::kNone;
 inline bool is_planted(PlantedBug bug) { return bug == planted_bug; }
 #else
 constexpr bool is_planted(PlantedBug /*bug*/) { return false; }

@@ -43,9 +43,11 @@ class Shard {
   // Returns the position to publish, if it is new or `repeats`.
   std::optional<Position> take_publication(bool repeats);
 
-  // True while a planned stop of this replica would lose work: it leads, or others may still address it as
-  // the leader, and it must forward their messages.
-  bool is_needed() const { return leader_ != nullptr || replica_.context.now < forwarding_deadline_; }
+  // True while a planned stop of this replica would lose work: it can hand over, or others may still address
+  // it as the leader, and it must forward their messages.
+  bool is_needed() const {
+    return leader_ != nullptr ? leader_->has_successor() : replica_.context.now < forwarding_deadline_;
+  }
   EpochLog& get_log() { return replica_.log; }
   // Returns null unless this replica leads.
   Leader* get_leader() const { return leader_.get(); }

@@ -27,6 +27,7 @@ class Worker::State {
 
   Time flush() {
     context.next_wakeup = Time::max();
+    context.iteration_result_bytes = 0;
     const bool is_heartbeat = context.now >= next_heartbeat_;
     poll_log();
     if (is_heartbeat) send_heartbeats();

@@ -46,7 +46,7 @@ class Worker {
   void request_digest(ShardId shard);
   // Starts a planned stop: the worker hands over its shards and accepts no leadership.
   void begin_shutdown();
-  // True when the worker leads no shard and has answered every send.
+  // True when the worker has handed over every shard that it can, and has answered every send.
   bool is_drained() const;
   WorkerStatus get_status() const;
 

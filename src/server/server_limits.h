@@ -25,7 +25,7 @@ struct ServerLimits {
   Duration iteration_period = std::chrono::microseconds(500);
   Duration frontend_period = std::chrono::milliseconds(1);
   // A planned stop waits this long for handovers and answers.
-  Duration drain_timeout = std::chrono::milliseconds(1500);
+  Duration drain_timeout = std::chrono::seconds(8);
 
   // A worker takes all peer packets in each iteration, but only this many bytes of sends.
   size_t send_bytes_per_iteration = size_t{128} << 10;

@@ -99,7 +99,6 @@ void Decider::add_ballot(PendingAttempt& pending, const Ballot& ballot) {
 
 void Decider::proceed(PendingAttempt& pending) {
   if (pending.piece == nullptr || pending.vote_count != pending.attempt.vote_count) return;
-  pending.ListHook<PendingAttempt>::unlink();
   if (pending.results.size() > kMaxResultBytes) {
     pending.rejection = {.outcome = Outcome::kRejected, .reject_reason = RejectReason::kResultTooLarge};
   }
@@ -131,6 +130,7 @@ void Decider::on_votes_settled(PendingAttempt& pending, Durability durability) {
 }
 
 void Decider::submit_piece(PendingAttempt& pending) {
+  pending.ListHook<PendingAttempt>::unlink();
   pending.piece->skips_operations = pending.rejection.outcome == Outcome::kRejected;
   pending.piece->max_result_bytes = kMaxResultBytes - std::min(kMaxResultBytes, pending.results.size());
   executor_.scheduler.submit(std::move(pending.piece));
@@ -164,8 +164,9 @@ void Decider::commit(PendingAttempt& pending, Evaluation& evaluation) {
   const CommitRecord record{attempt.id, evaluation.dependencies, answer.verdict, pending.participants};
   const bool is_retained = !attempt.is_read_only && !pending.participants.empty();
   if (is_retained) retained_commits_.retain(executor_.builder.open_record(record), record);
-  const Decision decision = make_decision(record, executor_.shard, is_retained);
-  for (const ShardId participant : pending.participants) context_.router.send(participant, decision);
+  for (const ShardId participant : pending.participants) {
+    context_.router.send(participant, make_decision(record, executor_.shard, participant, is_retained));
+  }
   // The origin reports too, which suffices if the gateway is on its node.
   if (is_origin || context_.directory.get_leader(attempt.id.origin).node != attempt.send.node) {
     context_.outbox.report(attempt.send, answer, evaluation.dependencies);

@@ -65,7 +65,7 @@ class Decider {
   Context& context_;
   RetainedCommits& retained_commits_;
   absl::flat_hash_map<AttemptId, std::unique_ptr<PendingAttempt>> attempts_;
-  // The attempts that lack their piece or a vote, in about the order of their deadlines.
+  // The attempts that lack their piece or a durable vote, in about the order of their deadlines.
   IntrusiveList<PendingAttempt, PendingAttempt> incomplete_;
   // Attempts that must not execute although they have not expired, and their expiry indexes.
   absl::flat_hash_set<AttemptId> fenced_;

@@ -109,18 +109,16 @@ void Participant::handle(const Decision& decision) {
 }
 
 void Participant::apply_decision(const Prepared& prepared, const Decision& decision) {
-  const bool is_origin = prepared.attempt.id.origin == executor_.shard;
   if (decision.verdict.outcome == Outcome::kAborted) {
     executor_.builder.append(CloseRecord{prepared.record});
   } else {
     executor_.builder.advance_clock(decision.verdict.stamp.clock);
     WritesRecord record{prepared.record, decision.dependencies, decision.verdict, prepared.effects};
-    if (!is_origin) record.verdict.results = {};
     executor_.write_sets.install(std::move(record), get_shard_bit(executor_.shard) |
                                                         get_shard_bit(decision.decider) |
                                                         get_shard_bit(decision.attempt.origin));
   }
-  if (!is_origin) return;
+  if (prepared.attempt.id.origin != executor_.shard) return;
   if (decision.is_presumed) {
     // If this leader is deposed, its successor may have acknowledged a commit that the decider then forgot.
     DependencyVector abort_record;

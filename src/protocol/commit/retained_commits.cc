@@ -4,8 +4,10 @@
 
 namespace tideline {
 
-Decision make_decision(const CommitRecord& record, ShardId decider, bool is_retained) {
-  return {record.attempt, decider, record.verdict, record.dependencies, is_retained};
+Decision make_decision(const CommitRecord& record, ShardId decider, ShardId participant, bool is_retained) {
+  Decision decision{record.attempt, decider, record.verdict, record.dependencies, is_retained};
+  if (participant != record.attempt.origin) decision.verdict.results = {};
+  return decision;
 }
 
 void RetainedCommits::retain(RecordId id, const CommitRecord& record) {
@@ -60,7 +62,7 @@ bool RetainedCommits::resend(const AttemptId& attempt, ShardId participant) {
   if (entry == commits_.end()) return false;
   const CommitRecord& record = entry->second->record;
   if (std::count(record.participants.begin(), record.participants.end(), participant) == 0) return false;
-  context_.router.send(participant, make_decision(record, executor_.shard, true));
+  context_.router.send(participant, make_decision(record, executor_.shard, participant, true));
   return true;
 }
 

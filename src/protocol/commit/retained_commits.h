@@ -10,8 +10,8 @@
 
 namespace tideline {
 
-// Returns the message that tells a participant about `record`.
-Decision make_decision(const CommitRecord& record, ShardId decider, bool is_retained);
+// Returns the message that tells `participant` about `record`.
+Decision make_decision(const CommitRecord& record, ShardId decider, ShardId participant, bool is_retained);
 
 class RetainedCommits {
  public:

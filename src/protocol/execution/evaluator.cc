@@ -10,8 +10,9 @@ namespace {
 
 using Status = Evaluation::Status;
 
-// Bounds the memory of a piece with many large scans.
+// These bound how far a piece can exceed kMaxReadBytes before it is rejected.
 constexpr int kMaxConcurrentScanLoads = 8;
+constexpr int kMaxConcurrentKeyLoads = 128;
 
 }  // namespace
 
@@ -27,6 +28,7 @@ Evaluation& Evaluator::evaluate(Piece& piece) {
   effects_.clear();
   results_.clear();
   appended_values_.clear();
+  appended_byte_count_ = 0;
 
   if (run_piece()) {
     evaluation_.verdict.results = results_;
@@ -105,11 +107,21 @@ Evaluator::Access& Evaluator::get_access(Key& key) {
 
 bool Evaluator::plan_accesses() {
   Key* unloaded_key = nullptr;
+  int load_count = 0;
+  size_t read_byte_count = 0;
   for (const PieceOperation& operation : piece_->operations) {
     if (operation.kind == OperationKind::kStampedPut) continue;
     Key& key = *operation.key;
     Access& access = get_access(key);
-    if (operation.reads_item() && !key.has_value() && !overlay_.load(key)) unloaded_key = &key;
+    if (operation.reads_item() && !key.has_value() && load_count < kMaxConcurrentKeyLoads &&
+        !overlay_.load(key)) {
+      unloaded_key = &key;
+      ++load_count;
+    }
+    if (operation.reads_item() && !access.has_exact_access)
+      read_byte_count += key.get_exact_value().bytes.size();
+    if (operation.scan != nullptr) read_byte_count += operation.scan->entries.size();
+    if (read_byte_count > kMaxReadBytes) return reject(RejectReason::kResultTooLarge, operation.index);
     if (operation.kind == OperationKind::kAdd) {
       access.has_add = true;
       access.has_exact_access |= __builtin_add_overflow(access.amount, operation.amount, &access.amount);
@@ -149,6 +161,10 @@ bool Evaluator::run_exact_operation(const PieceOperation& operation, Access& acc
   if (!access.has_value && operation.reads_item()) {
     if (!observe_exact_write(*access.key) || !observe_deltas(*access.key)) return false;
     value = access.key->get_value();
+  } else if (!access.has_value && !access.key->writes.empty() &&
+             context_.options.dependency_mode != DependencyMode::kNoSpeculation) {
+    // A blind write observes nothing, but it would stay in memory behind an overdue write.
+    if (!check_speculation(*access.key, *access.key->writes.front().set)) return false;
   }
   access.has_value = true;
   const auto check = [&](bool condition) {
@@ -170,6 +186,10 @@ bool Evaluator::run_exact_operation(const PieceOperation& operation, Access& acc
       if (value.bytes.size() + operation.value.bytes.size() > kMaxValueBytes) {
         return reject(RejectReason::kValueTooLarge, operation.index);
       }
+      appended_byte_count_ +=
+          operation.value.bytes.size() + (access.appended_bytes == nullptr ? value.bytes.size() : 0);
+      if (appended_byte_count_ > kMaxAppendedBytes)
+        return reject(RejectReason::kValueTooLarge, operation.index);
       if (access.appended_bytes == nullptr) access.appended_bytes = &appended_values_.emplace_back();
       if (value.bytes.data() != access.appended_bytes->data()) access.appended_bytes->assign(value.bytes);
       value = Value::make_bytes(access.appended_bytes->append(operation.value.bytes));

@@ -89,6 +89,7 @@ class Evaluator {
   std::string entries_;
   // The values that appends have built.
   std::deque<std::string> appended_values_;
+  size_t appended_byte_count_ = 0;
 };
 
 }  // namespace tideline

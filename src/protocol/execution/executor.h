@@ -19,16 +19,19 @@ struct Executor {
         write_sets(context, overlay, builder),
         scan_loader(context, store, overlay),
         evaluator(context, shard, overlay, write_sets, scan_loader),
-        scheduler(context, overlay, evaluator, hot_partitions) {}
+        scheduler(context, overlay, evaluator, hot_partitions,
+                  [this] { return get_executed_bytes() > 2 * this->context.options.max_unconfirmed_bytes; }) {
+  }
 
   // Orders a transaction here and now. If `is_write`, it stamps evaluation.verdict and installs the effects.
   // Afterwards the verdict holds once evaluation.dependencies is durable.
   Answer commit(Evaluation& evaluation, bool is_write, bool stores_outcome, uint64_t touched_shards);
   void finish_read(ReadCompleted& read);
-  // Returns the work that this leader holds in memory.
-  size_t get_backlog_bytes() const {
-    return unapplied_bytes + builder.get_size() + scheduler.get_piece_bytes();
+  // Return the work that this leader holds in memory, without and with the pieces that have not run.
+  size_t get_executed_bytes() const {
+    return unapplied_bytes + builder.get_size() + write_sets.get_unresolved_bytes();
   }
+  size_t get_backlog_bytes() const { return get_executed_bytes() + scheduler.get_piece_bytes(); }
   // A shard takes pieces of transactions that others have begun for longer than it takes new transactions.
   bool refuses_transactions() const {
     return get_backlog_bytes() > context.options.max_unconfirmed_bytes || store.is_backlogged();

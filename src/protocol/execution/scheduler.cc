@@ -10,6 +10,8 @@ using Status = Evaluation::Status;
 // A holder that is later than this is overdue, and draining for it would only delay others.
 constexpr Duration kDecisionSlack = std::chrono::milliseconds(100);
 
+constexpr size_t kMaxResultBytesPerIteration = size_t{32} << 20;
+
 size_t get_memory_size(const Piece& piece) {
   return sizeof piece + piece.fields.size() + piece.operations.size() * sizeof(PieceOperation);
 }
@@ -74,7 +76,11 @@ void Scheduler::run_piece(Piece& piece) {
   Evaluation& evaluation = evaluator_.evaluate(piece);
   if (evaluation.status == Status::kExecuted || evaluation.status == Status::kStored) {
     if (postpone(piece, evaluation)) return;
-    piece.on_evaluated(evaluation);
+    if (admit_output(evaluation)) {
+      piece.on_evaluated(evaluation);
+    } else {
+      piece.on_aborted(AbortReason::kOverloaded);
+    }
     destroy(piece);
     return;
   }
@@ -88,6 +94,14 @@ void Scheduler::run_piece(Piece& piece) {
   }
   if (waits_for_holders && !std::exchange(piece.has_waited, true)) ++context_.counters.lock_waits;
   wait(piece, evaluation);
+}
+
+bool Scheduler::admit_output(const Evaluation& evaluation) {
+  if (evaluation.effects.bytes.size() > kSmallOutputBytes && is_shard_full_()) return false;
+  if (evaluation.verdict.results.size() <= kSmallOutputBytes) return true;
+  if (context_.iteration_result_bytes > kMaxResultBytesPerIteration) return false;
+  context_.iteration_result_bytes += evaluation.verdict.results.size();
+  return true;
 }
 
 void Scheduler::wait(Piece& piece, const Evaluation& evaluation) {

@@ -2,6 +2,7 @@
 // holds locks elsewhere. While it waits it drains the partition, so that a stream of deltas cannot starve it.
 #pragma once
 
+#include <functional>
 #include <memory>
 #include <vector>
 
@@ -12,8 +13,13 @@ namespace tideline {
 
 class Scheduler {
  public:
-  Scheduler(Context& context, Overlay& overlay, Evaluator& evaluator, HotPartitions& hot_partitions)
-      : context_(context), overlay_(overlay), evaluator_(evaluator), hot_partitions_(hot_partitions) {}
+  Scheduler(Context& context, Overlay& overlay, Evaluator& evaluator, HotPartitions& hot_partitions,
+            std::function<bool()> is_shard_full)
+      : context_(context),
+        overlay_(overlay),
+        evaluator_(evaluator),
+        hot_partitions_(hot_partitions),
+        is_shard_full_(std::move(is_shard_full)) {}
   ~Scheduler();
 
   // The piece is first evaluated by run_pieces, which gives its prefetches time to complete.
@@ -30,6 +36,8 @@ class Scheduler {
  private:
   void wake_waiters(Key& key, WaiterList& woken);
   void run_piece(Piece& piece);
+  // A small request can have large effects or results, so admission on arrival does not bound them.
+  bool admit_output(const Evaluation& evaluation);
   void wait(Piece& piece, const Evaluation& evaluation);
   bool postpone(Piece& piece, Evaluation& evaluation);
   void destroy(Piece& piece);
@@ -45,6 +53,7 @@ class Scheduler {
   Overlay& overlay_;
   Evaluator& evaluator_;
   HotPartitions& hot_partitions_;
+  std::function<bool()> is_shard_full_;
 
   // Owns all pieces, in order of arrival.
   IntrusiveList<Piece, Piece> pieces_;

@@ -29,6 +29,11 @@ void account_for_write(const Write& write) {
   key.delta_summary.reset();
 }
 
+bool follows_last_exact_write(const Write& write) {
+  const Write* exact_write = write.key->last_exact_write;
+  return exact_write == nullptr || exact_write->set->record < write.set->record;
+}
+
 void recount_writes(Key& key) {
   key.last_exact_write = nullptr;
   key.delta_count = 0;
@@ -41,6 +46,7 @@ bool is_next_to_resolve(const Write& write) {
   const Key& key = *write.key;
   if (!write.is_delta) return &key.writes.front() == &write || is_planted(PlantedBug::resolve_out_of_order);
   if (key.last_exact_write == nullptr) return true;
+  if (follows_last_exact_write(write)) return false;
   for (auto earlier = key.writes.begin(); &*earlier != &write; ++earlier) {
     if (!earlier->is_delta) return false;
   }
@@ -110,6 +116,7 @@ void WriteSets::link_set(std::unique_ptr<WriteSet> set, RecordId id) {
   }
   context_.tracker.watch(*set);
   ++unresolved_count_;
+  unresolved_bytes_ += set->bytes.size();
   unresolved_.push_back(*set.release());
 }
 
@@ -136,6 +143,7 @@ void WriteSets::roll_back(WriteSet& set) {
   const std::unique_ptr<WriteSet> owned_set(&set);
   builder_.append(CloseRecord{set.record});
   --unresolved_count_;
+  unresolved_bytes_ -= set.bytes.size();
   ++context_.counters.undone_writes;
   const bool is_cascade =
       std::none_of(set.dependencies.begin(), set.dependencies.end(), [&](const Position& position) {
@@ -147,10 +155,10 @@ void WriteSets::roll_back(WriteSet& set) {
     Key& key = *write.key;
     write.unlink();
     key.delta_summary.reset();
-    if (write.is_delta && key.last_exact_write == nullptr) {
+    if (write.is_delta && follows_last_exact_write(write)) {
       --key.delta_count;
       key.deltas.remove(write.value.integer);
-    } else {
+    } else if (key.last_exact_write == &write) {
       recount_writes(key);
     }
     queue_successors(key, !write.is_delta);
@@ -189,6 +197,7 @@ void WriteSets::resolve(WriteSet& set) {
   }
   builder_.append(record);
   --unresolved_count_;
+  unresolved_bytes_ -= set.bytes.size();
 }
 
 void WriteSets::queue_successors(Key& key, bool include_all_deltas) {

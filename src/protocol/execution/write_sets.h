@@ -58,6 +58,7 @@ class WriteSets {
   // Removes the writes that are resolved up to `applied_index` from the overlay.
   void evict(EpochIndex applied_index);
   uint64_t get_unresolved_count() const { return unresolved_count_; }
+  size_t get_unresolved_bytes() const { return unresolved_bytes_ + unresolved_count_ * sizeof(WriteSet); }
 
   // Merges the dependencies of the deltas that follow the key's last other write into `dependencies`.
   void observe_deltas(Key& key, DependencyVector& dependencies);
@@ -90,6 +91,7 @@ class WriteSets {
   IntrusiveList<WriteSet, WriteSet> queued_;
   std::deque<ResolvedSet> resolved_;
   uint64_t unresolved_count_ = 0;
+  size_t unresolved_bytes_ = 0;
   DependencyVector shard_dependencies_;
 };
 

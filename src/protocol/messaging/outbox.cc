@@ -3,7 +3,6 @@
 namespace tideline {
 namespace {
 
-constexpr uint32_t kOverloadRetryMs = 50;
 constexpr size_t kMaxReusedBytes = size_t{1} << 20;
 
 void append_message(std::string& packet, const Envelope& envelope, std::string_view fields) {
@@ -25,12 +24,6 @@ void Outbox::send_to_all_workers(NodeId receiver, const Envelope& envelope, std:
 void Outbox::report(const SendAddress& address, const Answer& answer, const DependencyVector& dependencies) {
   if (address.node < packets_.size())
     send(address.node, address.worker, Report{address.id, answer, dependencies});
-}
-
-void Outbox::report_abort(const SendAddress& address, AbortReason reason) {
-  report(address, {.is_final = true,
-                   .verdict = {.outcome = Outcome::kAborted, .abort_reason = reason},
-                   .retry_after_ms = reason == AbortReason::kOverloaded ? kOverloadRetryMs : 0});
 }
 
 void Outbox::take_loopback_messages(std::string& packet) {

@@ -11,6 +11,13 @@
 
 namespace tideline {
 
+constexpr Answer make_abort_answer(AbortReason reason) {
+  constexpr uint32_t kOverloadRetryMs = 50;
+  return {.is_final = true,
+          .verdict = {.outcome = Outcome::kAborted, .abort_reason = reason},
+          .retry_after_ms = reason == AbortReason::kOverloaded ? kOverloadRetryMs : 0};
+}
+
 class Outbox {
  public:
   // `shard_workers` is Topology::assign_workers for `node`.
@@ -43,7 +50,9 @@ class Outbox {
   // Sends a Report to the gateway of `address`.
   void report(const SendAddress& address, const Answer& answer, const DependencyVector& dependencies = {});
   // Reports that the send at `address` certainly had no effect.
-  void report_abort(const SendAddress& address, AbortReason reason);
+  void report_abort(const SendAddress& address, AbortReason reason) {
+    report(address, make_abort_answer(reason));
+  }
 
   // True if a message with `envelope` that arrives at this node is for this worker.
   bool is_for_this_worker(const Envelope& envelope) const {

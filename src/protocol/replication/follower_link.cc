@@ -14,7 +14,9 @@ FollowerLink::FollowerLink(Replica& replica, NodeId node)
       term_(replica.election.get_term()),
       next_index_(replica.log.get_last_index() + 1),
       last_contact_(context_.now),
-      last_unhealthy_(context_.now) {}
+      last_unhealthy_(context_.now) {
+  status_.accepts_leadership = true;
+}
 
 void FollowerLink::handle(const FollowerStatus& status, EpochBuilder& builder) {
   status_ = status;
