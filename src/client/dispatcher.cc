@@ -10,6 +10,9 @@ namespace {
 // Bounds one round of event handling, so that a flood of answers does not delay sends.
 constexpr auto kMaxEventHandlingTime = std::chrono::milliseconds(1);
 
+// A poll with a past deadline does not look at the socket if an operation has completed since the last poll.
+constexpr int kMaxEmptyPollCount = 3;
+
 thread_local const Dispatcher* running_dispatcher = nullptr;
 
 gpr_timespec convert_deadline(Clock::time_point deadline) {
@@ -95,7 +98,12 @@ void Dispatcher::handle_events(Clock::time_point deadline) {
   void* tag = nullptr;
   bool is_ok = false;
   std::optional<Clock::time_point> end_time;
-  while (queue_.AsyncNext(&tag, &is_ok, convert_deadline(deadline)) == grpc::CompletionQueue::GOT_EVENT) {
+  for (int empty_poll_count = 0; empty_poll_count < kMaxEmptyPollCount;) {
+    if (queue_.AsyncNext(&tag, &is_ok, convert_deadline(deadline)) != grpc::CompletionQueue::GOT_EVENT) {
+      ++empty_poll_count;
+      continue;
+    }
+    empty_poll_count = 0;
     if (!end_time) end_time = Clock::now() + kMaxEventHandlingTime;
     if (tag == &wake_alarm_) {
       is_wake_pending_ = false;

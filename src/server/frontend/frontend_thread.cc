@@ -13,7 +13,7 @@ namespace {
 // Every call is flushed this often, which runs its timeouts.
 constexpr Duration kTickInterval = std::chrono::milliseconds(100);
 // A poll of the completion queue handles at most one socket, whose bytes need not complete an operation.
-constexpr int kMaxEmptyPollCount = 2;
+constexpr int kMaxEmptyPollCount = 3;
 
 gpr_timespec get_past_deadline() { return gpr_inf_past(GPR_CLOCK_MONOTONIC); }
 
