@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "base/codec.h"
 #include "base/hash.h"
 
 namespace tideline {
@@ -36,6 +37,16 @@ std::vector<uint16_t> Topology::assign_workers(NodeId node, int worker_count) co
     }
   }
   return workers;
+}
+
+uint64_t Topology::compute_fingerprint() const {
+  std::string bytes = encode(nodes.size(), shards.size());
+  for (const Node& node : nodes) append_encoded(bytes, node.name, node.site);
+  for (const Shard& shard : shards) {
+    for (const NodeId node : shard.replicas) append_encoded(bytes, node);
+  }
+  for (const Route& route : routes) append_encoded(bytes, route.prefix, route.shards);
+  return hash_bytes(bytes);
 }
 
 }  // namespace tideline

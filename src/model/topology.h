@@ -42,6 +42,9 @@ struct Topology {
   // Returns the worker of `node` for each shard: the owner of its replica, or else the preferred gateway.
   // Home shards are spread first, because leaders do most of the work.
   std::vector<uint16_t> assign_workers(NodeId node, int worker_count) const;
+  // Returns a hash of what peers and stored data must agree on: node ids, the placement of replicas and the
+  // mapping of partitions.
+  uint64_t compute_fingerprint() const;
 };
 
 }  // namespace tideline

@@ -5,7 +5,6 @@
 #include <algorithm>
 #include <array>
 
-#include "base/hash.h"
 #include "storage/io/checksum.h"
 #include "storage/io/storage_error.h"
 #include "storage/log/log_recovery.h"
@@ -20,17 +19,6 @@ constexpr std::string_view kDataName = "data";
 // Present on a newly formatted volume.
 constexpr std::string_view kVolumeEntryName = "lost+found";
 
-// Covers what stored data depends on: node ids, the placement of replicas and the mapping of partitions.
-uint64_t compute_fingerprint(const Topology& topology) {
-  std::string bytes = encode(topology.nodes.size(), topology.shards.size());
-  for (const Topology::Node& node : topology.nodes) append_encoded(bytes, node.name, node.site);
-  for (const Topology::Shard& shard : topology.shards) {
-    for (const NodeId node : shard.replicas) append_encoded(bytes, node);
-  }
-  for (const Topology::Route& route : topology.routes) append_encoded(bytes, route.prefix, route.shards);
-  return hash_bytes(bytes);
-}
-
 bool is_known_entry(const Path& name) {
   constexpr std::array<std::string_view, 6> kStems = {kIdentityName, kRecordName,      kMarkerName,
                                                       kDataName,     kVolumeEntryName, "damaged"};
@@ -42,7 +30,7 @@ bool is_known_entry(const Path& name) {
 DataDirectory::DataDirectory(const StorageLocation& location, FileSystem& file_system)
     : directory_(std::filesystem::absolute(location.directory)),
       identity_{location.cluster_id, location.topology->nodes.at(location.node).name,
-                compute_fingerprint(*location.topology)},
+                location.topology->compute_fingerprint()},
       file_system_(file_system) {
   if (!path_exists(directory_)) create_directory(file_system_, directory_);
   lock_file_ = std::make_unique<File>(file_system_, directory_, O_RDONLY | O_DIRECTORY);

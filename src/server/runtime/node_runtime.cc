@@ -6,7 +6,6 @@
 #include <future>
 #include <random>
 
-#include "base/hash.h"
 #include "net/certificates.h"
 #include "server/monitoring/logging.h"
 
@@ -21,23 +20,12 @@ uint64_t generate_random_seed() {
   return std::uniform_int_distribution<uint64_t>()(device);
 }
 
-// Covers what peers must agree on: node ids, the placement of replicas and the mapping of partitions.
-uint64_t compute_fingerprint(const Topology& topology) {
-  std::string bytes = encode(topology.nodes.size(), topology.shards.size());
-  for (const Topology::Node& node : topology.nodes) append_encoded(bytes, node.name, node.site);
-  for (const Topology::Shard& shard : topology.shards) {
-    for (const NodeId node : shard.replicas) append_encoded(bytes, node);
-  }
-  for (const Topology::Route& route : topology.routes) append_encoded(bytes, route.prefix, route.shards);
-  return hash_bytes(bytes);
-}
-
 TransportOptions make_transport_options(const ClusterConfig& config, const Topology& topology,
                                         const ServerOptions& options) {
   TransportOptions transport{.node = options.node,
                              .listen_address = config.nodes[options.node].peer.listen.to_string(),
                              .cluster_id = config.cluster_id,
-                             .topology_fingerprint = compute_fingerprint(topology),
+                             .topology_fingerprint = topology.compute_fingerprint(),
                              .tls = find_node_tls_files(config, options.node),
                              .insecure = options.insecure};
   for (size_t peer = 0; peer < config.nodes.size(); ++peer) {
