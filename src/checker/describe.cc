@@ -2,25 +2,12 @@
 
 #include <fmt/format.h>
 
-#include <array>
-
 #include "checker/conventions.h"
+#include "checker/names.h"
 #include "model/limits.h"
 
 namespace tideline::checker {
 namespace {
-
-constexpr std::array kOperationNames = {"get",          "scan",         "put",         "delete",
-                                        "append",       "add",          "stamped_put", "check_equals",
-                                        "check_exists", "check_absent", "check_range", "look_up"};
-constexpr std::array kOutcomeNames = {"committed", "rejected",  "aborted",
-                                      "unknown",   "not_found", "id_conflict"};
-constexpr std::array kRejectReasonNames = {"none",       "check_failed",    "below_min",
-                                           "above_max",  "overflow",        "missing_key",
-                                           "wrong_type", "value_too_large", "result_too_large"};
-constexpr std::array kAbortReasonNames = {"none", "rolled_back", "conflict", "overloaded", "unavailable"};
-
-const char* get_name(const auto& names, auto enumerator) { return names.at(static_cast<size_t>(enumerator)); }
 
 double convert_to_milliseconds(Time time) {
   return std::chrono::duration<double, std::milli>(time.time_since_epoch()).count();
@@ -61,8 +48,8 @@ std::string describe_entries(std::string_view encoded_entries, std::string_view 
 
 std::string describe_operation(const Operation& operation) {
   const std::string_view partition = operation.partition;
-  std::string text = fmt::format("{}({} {}", get_name(kOperationNames, operation.kind), partition,
-                                 describe_item(operation.item));
+  std::string text =
+      fmt::format("{}({} {}", get_name(operation.kind), partition, describe_item(operation.item));
   if (operation.has_value()) text += " " + describe_value(operation.value, partition);
   if (operation.kind == OperationKind::kAdd) text += " " + describe_integer(operation.amount, partition);
   if (operation.has_min) text += " min=" + describe_integer(operation.min, partition);
@@ -78,13 +65,11 @@ std::string describe_operation(const Operation& operation) {
 
 std::string describe_answer(const Answer& answer, const Transaction& transaction) {
   const Verdict& verdict = answer.verdict;
-  std::string text = get_name(kOutcomeNames, verdict.outcome);
+  std::string text(get_name(verdict.outcome));
   if (answer.is_duplicate) text += " duplicate";
-  if (verdict.outcome == Outcome::kAborted)
-    text += fmt::format(" {}", get_name(kAbortReasonNames, verdict.abort_reason));
+  if (verdict.outcome == Outcome::kAborted) text += fmt::format(" {}", get_name(verdict.abort_reason));
   if (verdict.outcome == Outcome::kRejected) {
-    text += fmt::format(" {} at operation {}", get_name(kRejectReasonNames, verdict.reject_reason),
-                        verdict.failed_operation);
+    text += fmt::format(" {} at operation {}", get_name(verdict.reject_reason), verdict.failed_operation);
   }
   if (const Stamp& stamp = verdict.stamp; stamp.clock != 0) {
     text += fmt::format(" stamp={:x}/shard{}/term{}", stamp.clock, stamp.decider, stamp.term);

@@ -5,21 +5,14 @@
 #include <array>
 #include <vector>
 
+#include "checker/names.h"
+
 namespace tideline::sim {
 namespace {
 
-constexpr std::array kOperationNames = {"get",          "scan",         "put",         "delete",
-                                        "append",       "add",          "stamped_put", "check_equals",
-                                        "check_exists", "check_absent", "check_range", "look_up"};
-constexpr std::array kOutcomeNames = {"committed", "rejected",  "aborted",
-                                      "unknown",   "not_found", "id_conflict"};
-constexpr std::array kRejectReasonNames = {"none",       "check_failed",    "below_min",
-                                           "above_max",  "overflow",        "missing_key",
-                                           "wrong_type", "value_too_large", "result_too_large"};
-constexpr std::array kAbortReasonNames = {"none", "rolled_back", "conflict", "overloaded", "unavailable"};
-constexpr std::array kRoleNames = {"follower", "candidate", "leader"};
+using checker::get_name;
 
-const char* get_name(const auto& names, auto value) { return names.at(static_cast<size_t>(value)); }
+constexpr std::array kRoleNames = {"follower", "candidate", "leader"};
 
 std::string escape_bytes(std::string_view bytes) {
   const std::string quoted = fmt::format("{:?}", bytes);
@@ -37,9 +30,9 @@ std::string format_entries(std::string_view bytes) {
 }
 
 std::string format_operation(const Operation& operation, const Topology& topology) {
-  std::string text = fmt::format("{}(shard {} {} {}", get_name(kOperationNames, operation.kind),
-                                 topology.find_shard(operation.partition), escape_bytes(operation.partition),
-                                 escape_bytes(operation.item));
+  std::string text =
+      fmt::format("{}(shard {} {} {}", get_name(operation.kind), topology.find_shard(operation.partition),
+                  escape_bytes(operation.partition), escape_bytes(operation.item));
   if (operation.has_value()) text += " " + format_value(operation.value);
   if (operation.kind == OperationKind::kAdd) text += fmt::format(" {:+}", operation.amount);
   if (operation.has_min) text += fmt::format(" min={}", operation.min);
@@ -78,15 +71,13 @@ std::string format_transaction(const Transaction& transaction, const Topology& t
 std::string format_answer(const Answer& answer) {
   const Verdict& verdict = answer.verdict;
   std::string text = answer.is_final ? "" : "provisional ";
-  text += get_name(kOutcomeNames, verdict.outcome);
+  text += get_name(verdict.outcome);
   if (verdict.outcome == Outcome::kCommitted && !verdict.results.empty())
     text += " " + format_results(verdict.results);
   if (verdict.outcome == Outcome::kRejected) {
-    text += fmt::format(" {} at {}", get_name(kRejectReasonNames, verdict.reject_reason),
-                        verdict.failed_operation);
+    text += fmt::format(" {} at {}", get_name(verdict.reject_reason), verdict.failed_operation);
   }
-  if (verdict.outcome == Outcome::kAborted)
-    text += fmt::format(" {}", get_name(kAbortReasonNames, verdict.abort_reason));
+  if (verdict.outcome == Outcome::kAborted) text += fmt::format(" {}", get_name(verdict.abort_reason));
   return answer.is_duplicate ? text + " (duplicate)" : text;
 }
 
@@ -94,10 +85,10 @@ std::string format_replica_status(const ReplicaStatus& status) {
   return fmt::format(
       "shard {} {} term={} last={} applied={} recovering={} receiving_snapshot={} lagging={} unconfirmed={} "
       "prepares={} retained_commits={} waiting={} open_records={}",
-      status.shard, get_name(kRoleNames, status.role), status.term, status.last_index, status.applied_index,
-      status.is_recovering, status.is_receiving_snapshot, status.is_lagging, status.unconfirmed_write_count,
-      status.undecided_prepare_count, status.retained_commit_count, status.waiting_piece_count,
-      status.open_record_count);
+      status.shard, kRoleNames.at(static_cast<size_t>(status.role)), status.term, status.last_index,
+      status.applied_index, status.is_recovering, status.is_receiving_snapshot, status.is_lagging,
+      status.unconfirmed_write_count, status.undecided_prepare_count, status.retained_commit_count,
+      status.waiting_piece_count, status.open_record_count);
 }
 
 }  // namespace tideline::sim
