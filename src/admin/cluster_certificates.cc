@@ -1,10 +1,14 @@
 #include "admin/cluster_certificates.h"
 
 namespace tideline {
+namespace {
+
+CertificateIdentity make_client_identity() { return {CertificateRole::kClient, "client"}; }
+
+}  // namespace
 
 std::vector<CertificateRequest> make_certificate_requests(const ClusterConfig& config) {
-  std::vector<CertificateRequest> requests = {{{CertificateRole::kClient, "client"}},
-                                              {{CertificateRole::kAdmin, "admin"}}};
+  std::vector<CertificateRequest> requests = {{make_client_identity()}, {{CertificateRole::kAdmin, "admin"}}};
   for (const NodeConfig& node : config.nodes) {
     requests.push_back({{CertificateRole::kNode, node.name}, {node.client.advertised.host}});
   }
@@ -14,6 +18,12 @@ std::vector<CertificateRequest> make_certificate_requests(const ClusterConfig& c
 void create_cluster_certificates(const ClusterConfig& config, const std::filesystem::path& directory) {
   const auto files = create_certificates(directory, make_certificate_requests(config));
   if (!files.ok()) throw std::runtime_error(std::string(files.status().message()));
+}
+
+std::optional<client::TlsOptions> find_client_tls_options(const std::filesystem::path& tls_directory) {
+  if (tls_directory.empty()) return std::nullopt;
+  const TlsFiles files = get_tls_files(tls_directory, make_client_identity());
+  return client::TlsOptions{files.ca_certificate, files.certificate, files.private_key};
 }
 
 }  // namespace tideline

@@ -1,9 +1,12 @@
+// The certificates of a cluster, and the ones with which the commands authenticate.
 #pragma once
 
 #include <filesystem>
+#include <optional>
 
 #include "config/cluster_config.h"
 #include "net/certificates.h"
+#include "tideline/options.h"
 
 namespace tideline {
 
@@ -13,5 +16,8 @@ std::vector<CertificateRequest> make_certificate_requests(const ClusterConfig& c
 // Creates in `directory` whatever is missing of the authority, a certificate for each node of `config`, the
 // client certificate "client" and the admin certificate "admin". Throws std::runtime_error.
 void create_cluster_certificates(const ClusterConfig& config, const std::filesystem::path& directory);
+
+// Returns the files of the client certificate "client" in `tls_directory`, or none if that path is empty.
+std::optional<client::TlsOptions> find_client_tls_options(const std::filesystem::path& tls_directory);
 
 }  // namespace tideline

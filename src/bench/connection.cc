@@ -2,19 +2,16 @@
 
 #include <algorithm>
 
-#include "net/certificates.h"
+#include "admin/cluster_certificates.h"
 
 namespace tideline::bench {
 
 client::ClientOptions make_client_options(const ClusterConfig& config, SiteId site, uint32_t client_index) {
-  client::ClientOptions options{.endpoints = config.get_client_endpoints(site)};
+  client::ClientOptions options{.endpoints = config.get_client_endpoints(site),
+                                .tls = find_client_tls_options(config.tls_directory)};
   if (const auto gateway_count = static_cast<ptrdiff_t>(count_gateways(config, site)); gateway_count > 0) {
     const auto first = options.endpoints.begin();
     std::rotate(first, first + client_index % gateway_count, first + gateway_count);
-  }
-  if (!config.tls_directory.empty()) {
-    const TlsFiles files = get_tls_files(config.tls_directory, {CertificateRole::kClient, "client"});
-    options.tls = {files.ca_certificate, files.certificate, files.private_key};
   }
   return options;
 }

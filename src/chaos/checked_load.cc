@@ -4,8 +4,8 @@
 
 #include <stdexcept>
 
+#include "admin/cluster_certificates.h"
 #include "chaos/client_conversion.h"
-#include "net/certificates.h"
 
 namespace tideline::chaos {
 namespace {
@@ -27,11 +27,8 @@ checker::WorkloadOptions make_workload_options(const LoadOptions& options) {
 
 std::unique_ptr<client::Client> create_client(const ClusterConfig& config,
                                               std::vector<std::string> endpoints) {
-  client::ClientOptions options{.endpoints = std::move(endpoints)};
-  if (!config.tls_directory.empty()) {
-    const TlsFiles files = get_tls_files(config.tls_directory, {CertificateRole::kClient, "client"});
-    options.tls = {files.ca_certificate, files.certificate, files.private_key};
-  }
+  client::ClientOptions options{.endpoints = std::move(endpoints),
+                                .tls = find_client_tls_options(config.tls_directory)};
   return std::make_unique<client::Client>(std::move(options));
 }
 

@@ -6,9 +6,9 @@
 
 #include <limits>
 
+#include "admin/cluster_certificates.h"
 #include "cli/commands.h"
 #include "cli/connection_flags.h"
-#include "net/certificates.h"
 #include "tideline/client.h"
 
 namespace tideline {
@@ -61,11 +61,8 @@ int64_t parse_integer(std::string_view name, const std::string& text) {
 
 Client make_client(const Arguments& arguments) {
   const ConnectionTarget target = arguments.connection.resolve_target();
-  client::ClientOptions options{.endpoints = target.endpoints};
-  if (!target.tls_directory.empty()) {
-    const TlsFiles files = get_tls_files(target.tls_directory, {CertificateRole::kClient, "client"});
-    options.tls = {files.ca_certificate, files.certificate, files.private_key};
-  }
+  client::ClientOptions options{.endpoints = target.endpoints,
+                                .tls = find_client_tls_options(target.tls_directory)};
   options.timeout =
       std::chrono::ceil<std::chrono::milliseconds>(std::chrono::duration<double>(arguments.timeout_seconds));
   return Client(std::move(options));
