@@ -45,6 +45,7 @@ enum class AbortReason : uint8_t { kNone, kRolledBack, kConflict, kOverloaded, k
 // The data that one get or scan returned.
 struct ReadResult {
   uint32_t operation_index = 0;
+  bool is_scan = false;
   // Set by a get.
   Value value;
   // Set by a scan.
@@ -92,7 +93,8 @@ struct [[nodiscard]] Result {
   RequestCounts counts;
 
   bool is_committed() const { return outcome == Outcome::kCommitted; }
-  // Return the data of the get or scan at `operation_index`. They throw std::out_of_range if there is none.
+  // Return the data of the get, or of the scan, at `operation_index`. They throw std::out_of_range if the
+  // operation is of another kind or the transaction did not commit.
   const Value& get_value(size_t operation_index) const;
   const std::vector<Row>& get_rows(size_t operation_index) const;
   // Returns one line such as "rejected: operation 0: result below min".

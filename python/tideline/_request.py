@@ -178,13 +178,10 @@ class Request:
             is_duplicate=answer.duplicate,
         )
         for read in answer.results:
-            rows = [_decode_row(entry) for entry in read.entries]
-            value = _decode_value(read)
-            # A result that fits both a get and a scan, such as an empty one, appears in both tables.
-            if value is not None or not rows:
-                result.values[read.operation_index] = value
-            if value is None or rows:
-                result.rows[read.operation_index] = rows
+            if read.is_scan:
+                result.rows[read.operation_index] = [_decode_row(entry) for entry in read.entries]
+            else:
+                result.values[read.operation_index] = _decode_value(read)
         return result
 
     def make_unknown(self, message: str) -> Unknown:

@@ -80,18 +80,17 @@ Stamp convert_stamp(std::string_view stamp) {
           static_cast<Term>(read_big_endian(stamp.substr(10)))};
 }
 
-void encode_reads(const client::Result& result, const Transaction& transaction, std::string& output) {
+void encode_reads(const client::Result& result, std::string& output) {
   for (const client::ReadResult& read : result.reads) {
-    const bool is_get = read.operation_index < transaction.operations.size() &&
-                        transaction.operations[read.operation_index].kind == OperationKind::kGet;
     std::string entries;
-    if (is_get) {
+    if (!read.is_scan) {
       append_encoded(entries, Entry{{}, convert_value(read.value)});
     } else {
       for (const client::Row& row : read.rows)
         append_encoded(entries, Entry{row.item, convert_value(row.value)});
     }
-    append_encoded(output, OperationResult{static_cast<uint16_t>(read.operation_index), entries});
+    append_encoded(output,
+                   OperationResult{static_cast<uint16_t>(read.operation_index), read.is_scan, entries});
   }
 }
 
@@ -123,7 +122,7 @@ Answer convert_result(const client::Result& result, const Transaction& transacti
   // After a send with an unknown outcome, a duplicate may stem from this call or from another one.
   if (result.is_duplicate && result.counts.send_count > result.counts.abort_count + 1) return {};
   Answer answer{.verdict = {convert_outcome(result)}, .is_duplicate = result.is_duplicate};
-  encode_reads(result, transaction, result_bytes);
+  encode_reads(result, result_bytes);
   answer.verdict.results = result_bytes;
   answer.verdict.stamp = convert_stamp(result.stamp);
   answer.verdict.reject_reason = static_cast<RejectReason>(result.reject_reason);

@@ -76,7 +76,7 @@ std::string describe_answer(const Answer& answer, const Transaction& transaction
   }
   std::vector<OperationResult> results;
   if (!decode_results(verdict.results, results)) return text + " with malformed results";
-  for (const auto& [index, entries] : results) {
+  for (const auto& [index, is_scan, entries] : results) {
     const bool is_known = index < transaction.operations.size();
     text += fmt::format(" {}:{}", index,
                         describe_entries(entries, is_known ? transaction.operations[index].partition : ""));

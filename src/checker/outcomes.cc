@@ -48,6 +48,7 @@ bool is_well_formed(const Verdict& verdict, const std::vector<Operation>& operat
     const OperationKind kind = operations[index].kind;
     if (kind != OperationKind::kGet && kind != OperationKind::kScan) continue;
     if (result == results.end() || result->operation_index != index) return false;
+    if (result->is_scan != (kind == OperationKind::kScan)) return false;
     if (!decode_entries(result->entries, entries)) return false;
     if (kind == OperationKind::kGet && entries.size() != 1) return false;
     ++result;

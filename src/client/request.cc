@@ -24,6 +24,7 @@ void copy_value(const auto& message, Value& value) {
 
 void copy_read(const v1::Result& message, ReadResult& read) {
   read.operation_index = message.operation_index();
+  read.is_scan = message.is_scan();
   copy_value(message, read.value);
   read.rows.resize(message.entries_size());
   for (int index = 0; index < message.entries_size(); ++index) {

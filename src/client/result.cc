@@ -6,11 +6,11 @@
 namespace tideline::client {
 namespace {
 
-const ReadResult& find_read(const Result& result, size_t operation_index) {
+const ReadResult& find_read(const Result& result, size_t operation_index, bool is_scan) {
   const auto read = std::ranges::lower_bound(result.reads, operation_index, {}, &ReadResult::operation_index);
-  if (read == result.reads.end() || read->operation_index != operation_index) {
-    throw std::out_of_range("operation " + std::to_string(operation_index) +
-                            " returned no data; the result is " + result.to_string());
+  if (read == result.reads.end() || read->operation_index != operation_index || read->is_scan != is_scan) {
+    throw std::out_of_range("operation " + std::to_string(operation_index) + " returned no " +
+                            (is_scan ? "rows" : "value") + "; the result is " + result.to_string());
   }
   return *read;
 }
@@ -18,11 +18,11 @@ const ReadResult& find_read(const Result& result, size_t operation_index) {
 }  // namespace
 
 const Value& Result::get_value(size_t operation_index) const {
-  return find_read(*this, operation_index).value;
+  return find_read(*this, operation_index, /*is_scan=*/false).value;
 }
 
 const std::vector<Row>& Result::get_rows(size_t operation_index) const {
-  return find_read(*this, operation_index).rows;
+  return find_read(*this, operation_index, /*is_scan=*/true).rows;
 }
 
 std::string Result::to_string() const {

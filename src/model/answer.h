@@ -73,9 +73,10 @@ void append_stamp_suffix(std::string& output, const Stamp& stamp, uint16_t opera
 // The data that one get or scan returned. A get has one entry with an empty item, whose value may be absent.
 struct OperationResult {
   uint16_t operation_index = 0;
+  bool is_scan = false;
   std::string_view entries;
 
-  TIDELINE_FIELDS(operation_index, entries)
+  TIDELINE_FIELDS(operation_index, is_scan, entries)
 };
 
 // The part of an answer that is stored under the request id.

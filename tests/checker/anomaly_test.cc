@@ -63,12 +63,12 @@ class AnomalyTest : public testing::Test {
   }
 
   // `results` belong to the first operations of the request.
-  Verdict make_commit(const std::vector<Rows>& results = {}) {
+  Verdict make_commit(const std::vector<Rows>& results = {}, bool is_scan = false) {
     std::string& bytes = result_bytes_.emplace_back();
     for (size_t index = 0; index < results.size(); ++index) {
       std::string entries;
       for (const Entry& entry : results[index]) append_encoded(entries, entry);
-      append_encoded(bytes, OperationResult{static_cast<uint16_t>(index), entries});
+      append_encoded(bytes, OperationResult{static_cast<uint16_t>(index), is_scan, entries});
     }
     return {.outcome = Outcome::kCommitted, .results = bytes};
   }
@@ -84,7 +84,7 @@ class AnomalyTest : public testing::Test {
     commit_send(start_request(std::move(operations)), values);
   }
   void commit_scan(const Operation& scan, const Rows& rows) {
-    answer_send(start_request({scan}), make_commit({rows}));
+    answer_send(start_request({scan}), make_commit({rows}, /*is_scan=*/true));
   }
   void reject_request(const Operation& operation, RejectReason reason) {
     answer_send(start_request({operation}), {Outcome::kRejected, reason});

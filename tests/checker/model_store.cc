@@ -42,7 +42,8 @@ Verdict ModelStore::execute_operations(const std::vector<Operation>& operations,
       return {Outcome::kRejected, static_cast<RejectReason>(std::countr_zero(reasons)), operation_index};
     }
     if (operation.kind == OperationKind::kGet || operation.kind == OperationKind::kScan) {
-      append_encoded(results, OperationResult{operation_index, state.read_entries(operation)});
+      append_encoded(results, OperationResult{operation_index, operation.kind == OperationKind::kScan,
+                                              state.read_entries(operation)});
     }
     if (operation.kind != OperationKind::kDelete || !is_triggered(Defect::kLoseDelete))
       state.apply_write(operation);

@@ -160,6 +160,7 @@ FakeNode::Script make_model_script(const Model& stored) {
     for (const v1::Operation& operation : send.operations()) {
       if (operation.kind() != v1::Operation::GET && operation.kind() != v1::Operation::SCAN) continue;
       v1::Result& result = *answer.add_results();
+      result.set_is_scan(operation.kind() == v1::Operation::SCAN);
       if (operation.kind() == v1::Operation::GET && stored.contains(operation.item())) {
         result.set_integer_value(stored.at(operation.item()));
       }
@@ -215,6 +216,13 @@ TEST(InteractiveTest, ReadsSeeEarlierWrites) {
     });
     ASSERT_TRUE(result.is_committed()) << "seed " << seed;
   }
+}
+
+TEST(InteractiveTest, EmptyScanHasNoValue) {
+  FakeNode node(make_model_script({}));
+  const Result result = Client(make_options({node.get_address()})).execute(Transaction().scan("p"));
+  EXPECT_THAT(result.get_rows(0), testing::IsEmpty());
+  EXPECT_THROW(static_cast<void>(result.get_value(0)), std::out_of_range);
 }
 
 TEST(InteractiveTest, ScanContinuesPastDeletedRowsAtMaximumLimit) {

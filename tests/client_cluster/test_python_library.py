@@ -30,7 +30,7 @@ def test_executes_every_operation(client: Client) -> None:
     )
     transaction.check_exists("all", "a").check_equals("all", "d", -5).put_stamped("all", "h", 7)
     result = client.execute(transaction.get("all", "a").get("all", "b").get("all", "e")).require_commit()
-    assert result.values == {11: b"", 12: 0, 13: None}
+    assert (result.values, result.rows) == ({11: b"", 12: 0, 13: None}, {})
     assert client.look_up("all", result.request_id).require_commit().values == result.values
 
     rows = [
@@ -41,7 +41,8 @@ def test_executes_every_operation(client: Client) -> None:
         Row(b"h" + result.stamp + b"\0\x0a", 7),
     ]
     read = Transaction().scan("all").scan("empty").check_range("all", ScanRange(reverse=True), rows[::-1])
-    assert client.execute(read).require_commit().rows == {0: rows, 1: []}
+    read_result = client.execute(read).require_commit()
+    assert (read_result.rows, read_result.values) == ({0: rows, 1: []}, {})
     rejection = client.execute(Transaction().get("all", "a").add("all", "f", 1, must_exist=True))
     assert isinstance(rejection, Rejected)
     assert (rejection.failed_operation, rejection.reason) == (1, RejectReason.MISSING_KEY)

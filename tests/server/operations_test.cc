@@ -80,10 +80,11 @@ TEST_F(OperationsTest, ScansAndChecksRanges) {
                    expected_entries { item: "k" integer_value: 1 }
                    expected_entries { item: "m" bytes_value: "two" } })"),
               EqualsText(R"(outcome: COMMITTED
-      results { entries { item: "m" bytes_value: "two" } entries { item: "k" integer_value: 1 } }
-      results { operation_index: 1 entries { item: "" integer_value: 0 } }
+      results { is_scan: true entries { item: "m" bytes_value: "two" }
+                entries { item: "k" integer_value: 1 } }
+      results { operation_index: 1 is_scan: true entries { item: "" integer_value: 0 } }
       results { operation_index: 2 integer_value: 0 }
-      results { operation_index: 3 })"));
+      results { operation_index: 3 is_scan: true })"));
   EXPECT_THAT(execute_text(R"(operations { kind: CHECK_RANGE partition: "b/1" item: "k"
                                            expected_entries { item: "k" integer_value: 1 } })"),
               EqualsText("outcome: REJECTED reject_reason: CHECK_FAILED"));
@@ -114,6 +115,22 @@ TEST_F(OperationsTest, NamesTheReasonAndOperationOfARejection) {
                      fields + "}"),
         EqualsText("outcome: REJECTED failed_operation: 1 reject_reason: " + reason));
   }
+}
+
+TEST_F(OperationsTest, LookUpDistinguishesGetsFromScans) {
+  const auto transaction = parse_text<v1::Transaction>(R"(request_id: "r"
+      operations { kind: PUT partition: "b/1" integer_value: 3 }
+      operations { kind: GET partition: "b/1" }
+      operations { kind: SCAN partition: "b/1" }
+      operations { kind: GET partition: "b/2" }
+      operations { kind: SCAN partition: "b/2" })");
+  ASSERT_EQ(execute_transaction(channel_, transaction).outcome(), v1::COMMITTED);
+  const v1::Answer stored = look_up(R"(partition: "b/1" request_id: "r")");
+  EXPECT_THAT(
+      stored.results(),
+      testing::ElementsAre(EqualsText("operation_index: 1 integer_value: 3"),
+                           EqualsText("operation_index: 2 is_scan: true entries { integer_value: 3 }"),
+                           EqualsText("operation_index: 3"), EqualsText("operation_index: 4 is_scan: true")));
 }
 
 TEST_F(OperationsTest, ResendAndLookUpReturnTheStoredOutcome) {

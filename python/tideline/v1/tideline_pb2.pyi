@@ -117,14 +117,16 @@ class GetStatusRequest(_message.Message):
     def __init__(self) -> None: ...
 
 class LinkStatus(_message.Message):
-    __slots__ = ["is_connected", "node_name", "round_trip_us"]
+    __slots__ = ["is_connected", "node_name", "round_trip_us", "sent_bytes"]
     IS_CONNECTED_FIELD_NUMBER: _ClassVar[int]
     NODE_NAME_FIELD_NUMBER: _ClassVar[int]
     ROUND_TRIP_US_FIELD_NUMBER: _ClassVar[int]
+    SENT_BYTES_FIELD_NUMBER: _ClassVar[int]
     is_connected: bool
     node_name: str
     round_trip_us: int
-    def __init__(self, node_name: _Optional[str] = ..., is_connected: bool = ..., round_trip_us: _Optional[int] = ...) -> None: ...
+    sent_bytes: int
+    def __init__(self, node_name: _Optional[str] = ..., is_connected: bool = ..., round_trip_us: _Optional[int] = ..., sent_bytes: _Optional[int] = ...) -> None: ...
 
 class LookUpRequest(_message.Message):
     __slots__ = ["partition", "request_id"]
@@ -299,16 +301,18 @@ class RequestDigestResponse(_message.Message):
     def __init__(self) -> None: ...
 
 class Result(_message.Message):
-    __slots__ = ["bytes_value", "entries", "integer_value", "operation_index"]
+    __slots__ = ["bytes_value", "entries", "integer_value", "is_scan", "operation_index"]
     BYTES_VALUE_FIELD_NUMBER: _ClassVar[int]
     ENTRIES_FIELD_NUMBER: _ClassVar[int]
     INTEGER_VALUE_FIELD_NUMBER: _ClassVar[int]
+    IS_SCAN_FIELD_NUMBER: _ClassVar[int]
     OPERATION_INDEX_FIELD_NUMBER: _ClassVar[int]
     bytes_value: bytes
     entries: _containers.RepeatedCompositeFieldContainer[Entry]
     integer_value: int
+    is_scan: bool
     operation_index: int
-    def __init__(self, operation_index: _Optional[int] = ..., bytes_value: _Optional[bytes] = ..., integer_value: _Optional[int] = ..., entries: _Optional[_Iterable[_Union[Entry, _Mapping]]] = ...) -> None: ...
+    def __init__(self, operation_index: _Optional[int] = ..., bytes_value: _Optional[bytes] = ..., integer_value: _Optional[int] = ..., entries: _Optional[_Iterable[_Union[Entry, _Mapping]]] = ..., is_scan: bool = ...) -> None: ...
 
 class ShardView(_message.Message):
     __slots__ = ["durable_index", "leader", "shard", "stalled_for_us", "term", "waiter_count"]

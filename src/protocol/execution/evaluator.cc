@@ -174,7 +174,7 @@ bool Evaluator::run_exact_operation(const PieceOperation& operation, Access& acc
     case OperationKind::kGet:
       entries_.clear();
       append_encoded(entries_, Entry{.value = value});
-      return add_result(operation.index, entries_);
+      return add_result(operation, entries_);
     case OperationKind::kCheckEquals:
       return check(value == operation.value);
     case OperationKind::kCheckExists:
@@ -307,7 +307,7 @@ bool Evaluator::run_scan(PieceOperation& scan) {
                      .item = is_full && scan.is_reverse ? last_item : scan.item,
                      .end_item = is_full && !scan.is_reverse ? after_last_item : scan.end_item});
   }
-  if (scan.kind == OperationKind::kScan) return add_result(scan.index, entries_);
+  if (scan.kind == OperationKind::kScan) return add_result(scan, entries_);
   return entries_ == scan.expected_entries || reject(RejectReason::kCheckFailed, scan.index);
 }
 
@@ -326,10 +326,9 @@ bool Evaluator::read_scanned_key(Key& key, Value& value) {
   return observe_exact_write(key) && observe_deltas(key);
 }
 
-bool Evaluator::add_result(uint16_t operation_index, std::string_view entries) {
-  append_encoded(results_, OperationResult{operation_index, entries});
-  return results_.size() <= piece_->max_result_bytes ||
-         reject(RejectReason::kResultTooLarge, operation_index);
+bool Evaluator::add_result(const PieceOperation& read, std::string_view entries) {
+  append_encoded(results_, OperationResult{read.index, read.kind == OperationKind::kScan, entries});
+  return results_.size() <= piece_->max_result_bytes || reject(RejectReason::kResultTooLarge, read.index);
 }
 
 bool Evaluator::check_lock(Key& key, LockMode mode) {

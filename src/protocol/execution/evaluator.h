@@ -60,7 +60,7 @@ class Evaluator {
   bool run_scan(PieceOperation& scan);
   bool load_scans(PieceOperation& scan);
   bool read_scanned_key(Key& key, Value& value);
-  bool add_result(uint16_t operation_index, std::string_view entries);
+  bool add_result(const PieceOperation& read, std::string_view entries);
 
   bool check_lock(Key& key, LockMode mode);
   bool check_range_locks(const Key& key);

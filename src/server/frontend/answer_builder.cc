@@ -1,6 +1,6 @@
 #include "server/frontend/answer_builder.h"
 
-#include <algorithm>
+#include <utility>
 
 #include "base/check.h"
 
@@ -21,21 +21,7 @@ void write_value(const Value& value, auto& message) {
 
 }  // namespace
 
-TransactionShape TransactionShape::from_transaction(const Transaction& transaction) {
-  TransactionShape shape;
-  shape.is_look_up = transaction.operations.front().kind == OperationKind::kLookUp;
-  shape.has_results = shape.is_look_up;
-  for (size_t index = 0; index < transaction.operations.size(); ++index) {
-    const Operation& operation = transaction.operations[index];
-    shape.has_write |= operation.is_write();
-    shape.has_results |= operation.kind == OperationKind::kGet || operation.kind == OperationKind::kScan;
-    if (operation.kind == OperationKind::kScan) shape.scan_indexes.push_back(static_cast<uint16_t>(index));
-  }
-  return shape;
-}
-
-const v1::Answer& AnswerBuilder::build_answer(uint64_t tag, const Answer& answer,
-                                              const TransactionShape& shape) {
+const v1::Answer& AnswerBuilder::build_answer(uint64_t tag, const Answer& answer) {
   reset_message(tag);
   const Verdict& verdict = answer.verdict;
   message_.set_outcome(static_cast<v1::Outcome>(static_cast<int>(verdict.outcome) + 1));
@@ -43,7 +29,7 @@ const v1::Answer& AnswerBuilder::build_answer(uint64_t tag, const Answer& answer
   message_.set_duplicate(answer.is_duplicate);
   if (verdict.outcome == Outcome::kCommitted) {
     if (answer.is_final && verdict.stamp.clock != 0) append_stamp(*message_.mutable_stamp(), verdict.stamp);
-    if (!verdict.results.empty()) add_results(verdict.results, shape);
+    if (!verdict.results.empty()) add_results(verdict.results);
   } else if (verdict.outcome == Outcome::kRejected) {
     message_.set_reject_reason(static_cast<v1::RejectReason>(verdict.reject_reason));
     message_.set_failed_operation(verdict.failed_operation);
@@ -68,18 +54,18 @@ void AnswerBuilder::reset_message(uint64_t tag) {
   message_.set_tag(tag);
 }
 
-void AnswerBuilder::add_results(std::string_view encoded_results, const TransactionShape& shape) {
+void AnswerBuilder::add_results(std::string_view encoded_results) {
   is_message_large_ = encoded_results.size() > kLargeResultBytes;
   TIDELINE_CHECK(decode_results(encoded_results, results_));
   for (const OperationResult& source : results_) {
     TIDELINE_CHECK(decode_entries(source.entries, entries_));
     v1::Result& result = *message_.add_results();
     result.set_operation_index(source.operation_index);
-    const bool fits_get = entries_.size() == 1 && entries_.front().item.empty();
-    if (fits_get && !std::ranges::binary_search(shape.scan_indexes, source.operation_index)) {
+    result.set_is_scan(source.is_scan);
+    if (!source.is_scan) {
+      TIDELINE_CHECK(entries_.size() == 1);
       write_value(entries_.front().value, result);
-      const bool may_be_scan = shape.is_look_up && entries_.front().value.is_present();
-      if (!may_be_scan) continue;
+      continue;
     }
     for (const Entry& entry : entries_) {
       v1::Entry& row = *result.add_entries();

@@ -1,5 +1,7 @@
 #include "server/frontend/dispatcher.h"
 
+#include <algorithm>
+
 #include "base/check.h"
 #include "base/memory.h"
 
@@ -13,6 +15,11 @@ constexpr size_t kInitialSendBatchBytes = size_t{8} << 10;
 constexpr size_t kSmallResultBytes = size_t{4} << 10;
 
 constexpr Answer kUnknownAnswer{.is_final = true, .verdict = {.outcome = Outcome::kUnknown}};
+
+bool has_result(const Operation& operation) {
+  return operation.kind == OperationKind::kGet || operation.kind == OperationKind::kScan ||
+         operation.kind == OperationKind::kLookUp;
+}
 
 }  // namespace
 
@@ -44,7 +51,7 @@ void Dispatcher::dispatch_transaction(std::string_view bytes, AnswerSink& sink, 
   if (refusal != AbortReason::kNone) {
     statistics_.admission_refusals.add(refusal == AbortReason::kOverloaded);
     return sink.write_answer(
-        builder_.build_answer(parser_.get_tag(), make_refusal(refusal, transaction.age), {}));
+        builder_.build_answer(parser_.get_tag(), make_refusal(refusal, transaction.age)));
   }
 
   const uint32_t slot = allocate_slot();
@@ -54,8 +61,9 @@ void Dispatcher::dispatch_transaction(std::string_view bytes, AnswerSink& sink, 
           .arrival = now,
           .request_bytes = static_cast<uint32_t>(bytes.size()),
           .is_final_only = parser_.is_final_only() || !sink.accepts_provisional_answers(),
-          .shape = TransactionShape::from_transaction(transaction)};
-  sink.get_window().add_send(send.request_bytes, send.shape.has_results);
+          .has_write = std::ranges::any_of(transaction.operations, &Operation::is_write),
+          .has_results = std::ranges::any_of(transaction.operations, has_result)};
+  sink.get_window().add_send(send.request_bytes, send.has_results);
   window_.add_send(send.request_bytes, false);
 
   SendBatch& batch = open_batches_[worker_index];
@@ -64,7 +72,7 @@ void Dispatcher::dispatch_transaction(std::string_view bytes, AnswerSink& sink, 
     batch.sends.reserve(kInitialSendBatchBytes);
   }
   // Even if the client declines it, a provisional answer tells the window the size of the results early.
-  append_encoded(batch.sends, SendHeader{slot, origin, !send.is_final_only || send.shape.has_results});
+  append_encoded(batch.sends, SendHeader{slot, origin, !send.is_final_only || send.has_results});
   append_delimited(batch.sends, transaction);
   if (batch.sends.size() >= kMaxSendBatchBytes) submit_batch(worker_index);
 }
@@ -140,7 +148,7 @@ void Dispatcher::route_answer(uint32_t slot, const Answer& answer, Time now) {
   TIDELINE_CHECK(slot < sends_.size() && sends_[slot].sink != nullptr);
   PendingSend& send = sends_[slot];
   SendWindow& window = send.sink->get_window();
-  if (send.shape.has_results && answer.verdict.outcome != Outcome::kAborted) {
+  if (send.has_results && answer.verdict.outcome != Outcome::kAborted) {
     window.record_result_size(answer.verdict.results.size());
   }
   if (!answer.is_final) {
@@ -149,7 +157,7 @@ void Dispatcher::route_answer(uint32_t slot, const Answer& answer, Time now) {
     return;
   }
   statistics_.final_latency.record_latency(now - send.arrival);
-  window.remove_send(send.request_bytes, send.shape.has_results);
+  window.remove_send(send.request_bytes, send.has_results);
   window_.remove_send(send.request_bytes, false);
   write_answer(send, answer);
   send.sink = nullptr;
@@ -159,13 +167,13 @@ void Dispatcher::route_answer(uint32_t slot, const Answer& answer, Time now) {
 void Dispatcher::write_answer(const PendingSend& send, const Answer& answer) {
   const bool fits = answer.verdict.results.size() <= kSmallResultBytes ||
                     (send.sink->get_unsent_bytes() <= limits_.stream_buffer_bytes && !is_short_of_buffers());
-  if (fits) return send.sink->write_answer(builder_.build_answer(send.tag, answer, send.shape));
+  if (fits) return send.sink->write_answer(builder_.build_answer(send.tag, answer));
   statistics_.dropped_results.add(1);
   if (!answer.is_final) return;
   // Only a send that writes nothing may be reported as aborted. The resend of a write gets the stored
   // results.
-  const Answer substitute = send.shape.has_write ? kUnknownAnswer : make_refusal(AbortReason::kOverloaded, 0);
-  send.sink->write_answer(builder_.build_answer(send.tag, substitute, send.shape));
+  const Answer substitute = send.has_write ? kUnknownAnswer : make_refusal(AbortReason::kOverloaded, 0);
+  send.sink->write_answer(builder_.build_answer(send.tag, substitute));
 }
 
 }  // namespace tideline

@@ -49,7 +49,8 @@ class Dispatcher {
     Time arrival;
     uint32_t request_bytes = 0;
     bool is_final_only = false;
-    TransactionShape shape;
+    bool has_write = false;
+    bool has_results = false;
   };
 
   // Returns kNone if a send for `worker` is admitted.

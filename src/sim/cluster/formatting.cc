@@ -19,10 +19,10 @@ std::string escape_bytes(std::string_view bytes) {
   return quoted.substr(1, quoted.size() - 2);
 }
 
-std::string format_entries(std::string_view bytes) {
+std::string format_entries(std::string_view bytes, bool is_scan) {
   std::vector<Entry> entries;
   if (!decode_entries(bytes, entries)) return "malformed";
-  if (entries.size() == 1 && entries[0].item.empty()) return format_value(entries[0].value);
+  if (!is_scan && entries.size() == 1) return format_value(entries[0].value);
   std::vector<std::string> parts;
   for (const Entry& entry : entries)
     parts.push_back(escape_bytes(entry.item) + "=" + format_value(entry.value));
@@ -41,7 +41,8 @@ std::string format_operation(const Operation& operation, const Topology& topolog
   if (operation.is_range())
     text += fmt::format("..{} limit={}", escape_bytes(operation.end_item), operation.limit);
   if (operation.is_reverse) text += " reverse";
-  if (operation.kind == OperationKind::kCheckRange) text += " " + format_entries(operation.expected_entries);
+  if (operation.kind == OperationKind::kCheckRange)
+    text += " " + format_entries(operation.expected_entries, /*is_scan=*/true);
   return text + ")";
 }
 
@@ -57,7 +58,8 @@ std::string format_results(std::string_view results) {
   std::vector<OperationResult> decoded;
   if (!decode_results(results, decoded)) return "malformed";
   std::vector<std::string> parts;
-  for (const OperationResult& result : decoded) parts.push_back(format_entries(result.entries));
+  for (const OperationResult& result : decoded)
+    parts.push_back(format_entries(result.entries, result.is_scan));
   return fmt::to_string(fmt::join(parts, " "));
 }
 
