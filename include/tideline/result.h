@@ -71,7 +71,7 @@ struct [[nodiscard]] Result {
   Outcome outcome = Outcome::kUnknown;
   // The caller's id or the generated one. It is empty for a read-only transaction.
   std::string request_id;
-  // kUnknown: the partition to pass to Client::look_up with `request_id`.
+  // The partition that stores `request_id`, for Client::look_up. It is empty if `request_id` is.
   std::string id_partition;
 
   // kCommitted: one element for each get and scan, sorted by operation index.

@@ -69,7 +69,7 @@ class AttemptLoop(Generic[T]):
         return await self._commit_attempt(attempt, return_value)
 
     async def _commit_attempt(self, attempt: Attempt, return_value: T) -> Result[T] | None:
-        commit = attempt.make_checks()
+        commit = Transaction().extend(attempt.checks)
         check_count = len(commit)
         if len(commit.extend(attempt.writes)) == 0:
             return Committed(return_value=return_value)
@@ -101,7 +101,7 @@ class AttemptLoop(Generic[T]):
         return failure if isinstance(validation, Committed) else validation
 
     async def _validate_reads(self, attempt: Attempt) -> Result[None] | None:
-        checks = attempt.make_checks()
+        checks = attempt.checks
         if len(checks) == 0:
             return Committed(return_value=None)
         result = await self._execute(

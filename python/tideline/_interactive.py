@@ -48,6 +48,9 @@ class Attempt:
     """The state of one execution of a body."""
 
     def __init__(self, execute_read: Callable[[Transaction], Awaitable[Result[None]]]) -> None:
+        # One check for each read whose result the body has seen, in the order of the reads. So the commit
+        # executes first at the shard of the first read, and stores its request id there.
+        self.checks = Transaction()
         self.writes = Transaction()
         self.buffered_writes: dict[_Key, _BufferedWrite] = {}
         self.prefetch_keys: list[_Key] = []
@@ -56,7 +59,7 @@ class Attempt:
         self._execute_read = execute_read
         self._fetched_values: dict[_Key, Value] = {}
         # A prefetched value that the body never reads needs no check.
-        self._observed_values: dict[_Key, Value] = {}
+        self._observed_keys: set[_Key] = set()
         self._observed_scans: dict[tuple[bytes, ScanRange], list[Row]] = {}
 
     async def read_value(self, key: _Key) -> Value:
@@ -66,7 +69,10 @@ class Attempt:
         if key not in self._fetched_values:
             self.prefetch_keys.append(key)
             await self._fetch_reads(Transaction())
-        return write.apply_to(self._observed_values.setdefault(key, self._fetched_values[key]))
+        if key not in self._observed_keys:
+            self._observed_keys.add(key)
+            self.checks.check_equals(*key, self._fetched_values[key])
+        return write.apply_to(self._fetched_values[key])
 
     async def read_rows(self, partition: bytes, scan_range: ScanRange) -> list[Row]:
         start, end, reverse = encode_text(scan_range.start), encode_text(scan_range.end), scan_range.reverse
@@ -94,15 +100,6 @@ class Attempt:
             )
         return rows[:limit]
 
-    def make_checks(self) -> Transaction:
-        """Return one check for each read whose result the body has seen."""
-        checks = Transaction()
-        for (partition, item), value in self._observed_values.items():
-            checks.check_equals(partition, item, value)
-        for (partition, scan_range), rows in self._observed_scans.items():
-            checks.check_range(partition, scan_range, rows)
-        return checks
-
     def _get_writes_in(
         self, partition: bytes, start: bytes, end: bytes
     ) -> list[tuple[bytes, _BufferedWrite]]:
@@ -115,7 +112,10 @@ class Attempt:
     async def _read_stored_rows(self, partition: bytes, scan_range: ScanRange) -> list[Row]:
         if (partition, scan_range) not in self._observed_scans:
             result = await self._fetch_reads(Transaction().scan(partition, scan_range))
-            self._observed_scans.setdefault((partition, scan_range), result.rows[0])
+            # A concurrent scan of the same range may have finished first.
+            if (partition, scan_range) not in self._observed_scans:
+                self._observed_scans[partition, scan_range] = result.rows[0]
+                self.checks.check_range(partition, scan_range, result.rows[0])
         return self._observed_scans[partition, scan_range]
 
     async def _fetch_reads(self, reads: Transaction) -> Committed[None]:

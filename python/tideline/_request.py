@@ -109,6 +109,7 @@ class Request:
                 raise TypeError(f"request_id is {type(self.request_id).__name__}; expected bytes or str")
         elif self.has_writes:
             self.request_id = generate_request_id()
+        self.id_partition = transaction.get_id_partition() if self.request_id else b""
         self.counts = RequestCounts()
         self.age = 0
         self.abort_reason = AbortReason.UNSPECIFIED
@@ -165,6 +166,7 @@ class Request:
         if answer.outcome == proto.REJECTED:
             return Rejected(
                 request_id=self.request_id,
+                id_partition=self.id_partition,
                 counts=counts,
                 failed_operation=answer.failed_operation,
                 reason=RejectReason(answer.reject_reason),
@@ -173,6 +175,7 @@ class Request:
         result = Committed(
             return_value=None,
             request_id=self.request_id,
+            id_partition=self.id_partition,
             counts=counts,
             stamp=answer.stamp,
             is_duplicate=answer.duplicate,
@@ -185,10 +188,8 @@ class Request:
         return result
 
     def make_unknown(self, message: str) -> Unknown:
-        operations = proto.Transaction.FromString(self.encoded_operations).operations
-        id_partition = operations[0].partition if operations else b""
         return Unknown(
-            request_id=self.request_id, counts=self.counts, id_partition=id_partition, message=message
+            request_id=self.request_id, counts=self.counts, id_partition=self.id_partition, message=message
         )
 
     def make_unsettled_result(self, message: str) -> Aborted | Unknown:

@@ -67,6 +67,8 @@ class Committed(Generic[T]):
     return_value: T
     # The caller's id or the generated one. It is empty for a read-only transaction.
     request_id: bytes = b""
+    # The partition to pass to look_up with request_id.
+    id_partition: bytes = b""
     counts: RequestCounts = field(default_factory=RequestCounts)
     # The results of the gets and of the scans, by operation index.
     values: dict[int, Value] = field(default_factory=dict)
@@ -100,6 +102,8 @@ class Rejected(_NotCommitted):
 
     failed_operation: int
     reason: RejectReason
+    # The partition to pass to look_up with request_id.
+    id_partition: bytes = b""
     is_duplicate: bool = False
 
 

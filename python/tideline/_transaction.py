@@ -122,6 +122,10 @@ class Transaction:
         self.has_writes |= other.has_writes
         return self
 
+    def get_id_partition(self) -> bytes:
+        """Return the partition that stores the request id: that of the first operation."""
+        return self._operations[0].partition if self._operations else b""
+
     def encode_operations(self) -> bytes:
         """Return the message tideline.v1.Transaction with only its operations."""
         encoded: bytes = self._message.SerializeToString()

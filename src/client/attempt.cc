@@ -1,6 +1,7 @@
 #include "client/attempt.h"
 
 #include <algorithm>
+#include <utility>
 
 #include "model/limits.h"
 
@@ -49,7 +50,7 @@ std::optional<Value> Attempt::try_get(const Key& key) {
   queue_get(key);
   StoredValue& stored = values_.at(key);
   if (!stored.value) return std::nullopt;
-  stored.is_observed = true;
+  if (!std::exchange(stored.is_observed, true)) checks_.check_equals(key.first, key.second, *stored.value);
   return is_written ? write->second.apply_to(*stored.value) : *stored.value;
 }
 
@@ -58,7 +59,10 @@ const std::vector<Row>* Attempt::find_or_queue_scan(const OwnedRange& range) {
   StoredRows& rows = entry->second;
   if (is_new) {
     queued_reads_.scan(range.partition, range.get_view());
-    read_handlers_.emplace_back([&rows](const ReadResult& read) { rows = read.rows; });
+    read_handlers_.emplace_back([this, &rows, &range = entry->first](const ReadResult& read) {
+      rows = read.rows;
+      checks_.check_range(range.partition, range.get_view(), read.rows);
+    });
   }
   return rows ? &*rows : nullptr;
 }
@@ -128,17 +132,6 @@ void Attempt::store_reads(const Result& result) {
   }
   queued_reads_.clear();
   read_handlers_.clear();
-}
-
-Transaction Attempt::make_checks() const {
-  Transaction checks;
-  for (const auto& [key, stored] : values_) {
-    if (stored.is_observed && stored.value) checks.check_equals(key.first, key.second, *stored.value);
-  }
-  for (const auto& [range, rows] : scans_) {
-    if (rows) checks.check_range(range.partition, range.get_view(), *rows);
-  }
-  return checks;
 }
 
 }  // namespace tideline::client

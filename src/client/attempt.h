@@ -65,8 +65,9 @@ class Attempt {
   }
   Transaction& get_writes() { return writes_; }
 
-  // Returns one check for each read whose result the body has seen.
-  Transaction make_checks() const;
+  // One check for each read whose result the body has seen, in the order of the reads. So the commit executes
+  // first at the shard of the first read, and stores its request id there.
+  const Transaction& get_checks() const { return checks_; }
 
  private:
   struct StoredValue {
@@ -92,6 +93,7 @@ class Attempt {
   std::vector<std::function<void(const ReadResult&)>> read_handlers_;
   std::optional<Result> failure_;
   std::map<Key, BufferedWrite> buffered_writes_;
+  Transaction checks_;
   Transaction writes_;
 };
 

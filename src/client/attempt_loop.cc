@@ -47,7 +47,7 @@ void AttemptLoop::end_attempt(const std::exception_ptr& exception, std::function
 }
 
 void AttemptLoop::commit_attempt() {
-  Transaction commit = attempt_->make_checks();
+  Transaction commit = attempt_->get_checks();
   const size_t check_count = commit.get_operation_count();
   commit.extend(attempt_->get_writes());
   Callbacks callbacks{
@@ -89,7 +89,7 @@ void AttemptLoop::validate_reads(Result result, const std::exception_ptr& except
     exception_ = exception;
     end_loop(result);
   };
-  dispatcher_.submit_request(attempt_->make_checks(), commit_submission_,
+  dispatcher_.submit_request(attempt_->get_checks(), commit_submission_,
                              {.on_final = std::move(handle_validation)});
 }
 

@@ -35,6 +35,8 @@ void copy_read(const v1::Result& message, ReadResult& read) {
 
 void copy_request_state(const Request& request, Result& result) {
   result.request_id = request.request_id;
+  result.id_partition =
+      request.request_id.empty() ? std::string_view() : request.transaction.get_id_partition();
   result.counts = request.counts;
 }
 
@@ -91,13 +93,11 @@ void Request::append_send(std::string& batch) const {
 
 void Request::fill_result(Result& result, Outcome outcome, std::string_view message) const {
   result = {.outcome = outcome, .abort_reason = abort_reason, .message = std::string(message)};
-  if (outcome == Outcome::kUnknown) result.id_partition = transaction.get_id_partition();
   copy_request_state(*this, result);
 }
 
 void Request::fill_result(Result& result, const v1::Answer& answer) const {
   result.outcome = answer.outcome() == v1::COMMITTED ? Outcome::kCommitted : Outcome::kRejected;
-  result.id_partition.clear();
   result.reads.resize(answer.results_size());
   for (int index = 0; index < answer.results_size(); ++index)
     copy_read(answer.results(index), result.reads[index]);

@@ -225,6 +225,25 @@ TEST(InteractiveTest, EmptyScanHasNoValue) {
   EXPECT_THROW(static_cast<void>(result.get_value(0)), std::out_of_range);
 }
 
+TEST(InteractiveTest, CommitChecksInOrderOfReadsAndNamesIdPartition) {
+  FakeNode node(make_model_script({}));
+  const Result result =
+      Client(make_options({node.get_address()})).transact([](InteractiveTransaction& transaction) {
+        transaction.prefetch("alice", "balance");
+        transaction.scan("zoe");
+        transaction.get("bob", "balance");
+        transaction.get("alice", "balance");
+        transaction.get("bob", "balance");
+        transaction.remove("carol", "balance");
+      });
+  const v1::Transaction commit = node.get_sends().back();
+  std::vector<std::string> partitions;
+  for (const v1::Operation& operation : commit.operations()) partitions.push_back(operation.partition());
+  EXPECT_THAT(partitions, ElementsAre("zoe", "bob", "alice", "carol"));
+  EXPECT_TRUE(result.is_committed());
+  EXPECT_EQ(result.id_partition, "zoe");
+}
+
 TEST(InteractiveTest, ScanContinuesPastDeletedRowsAtMaximumLimit) {
   Model stored;
   for (int index = 100'000; index < 110'010; ++index) stored[std::to_string(index)] = index;

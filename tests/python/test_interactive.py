@@ -84,3 +84,18 @@ def test_failed_read_prevents_commit_even_if_body_catches_it() -> None:
     with FakeNode([UNAVAILABLE]) as node, Client(node.address, OPTIONS) as client:
         assert isinstance(client.transact(ignore_failure, allow_resend=False), Aborted)
     assert len(node.sends) == 1
+
+
+def test_commit_checks_in_order_of_reads_and_names_id_partition() -> None:
+    def read_partitions(transaction: InteractiveTransaction) -> None:
+        transaction.scan("zoe")
+        for partition in ("bob", "alice", "bob"):
+            transaction.get(partition, "balance")
+        transaction.delete("carol", "balance")
+
+    empty_scan = proto.Answer(outcome=proto.COMMITTED, provisional=True, results=[proto.Result(is_scan=True)])
+    with FakeNode([empty_scan], make_read(1), make_read(2), [COMMITTED]) as node:
+        with Client(node.address, OPTIONS) as client:
+            result = client.transact(read_partitions).require_commit()
+    assert [operation.partition for operation in node.sends[3].operations] == b"zoe bob alice carol".split()
+    assert result.id_partition == b"zoe"
