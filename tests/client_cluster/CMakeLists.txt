@@ -5,9 +5,17 @@ if(TIDELINE_SANITIZER)
   list(APPEND environment CXXFLAGS=-fsanitize=${TIDELINE_SANITIZER})
 endif()
 
+# The other arguments go to pytest.
+function(add_python_test name)
+  add_test(NAME client_cluster_${name} COMMAND /usr/bin/python3 -B -m pytest -q -p no:cacheprovider ${ARGN}
+           WORKING_DIRECTORY ${CMAKE_CURRENT_SOURCE_DIR})
+  set_tests_properties(client_cluster_${name} PROPERTIES LABELS client_cluster TIMEOUT 900
+                                                         ENVIRONMENT "${environment}")
+endfunction()
+
 foreach(suite IN ITEMS commands documentation failover python_library)
-  add_test(NAME client_cluster_${suite} COMMAND /usr/bin/python3 -B -m pytest -q -p no:cacheprovider
-                                                ${CMAKE_CURRENT_SOURCE_DIR}/test_${suite}.py)
-  set_tests_properties(client_cluster_${suite} PROPERTIES LABELS client_cluster TIMEOUT 900
-                                                          ENVIRONMENT "${environment}")
+  add_python_test(${suite} test_${suite}.py -k "not grpcurl")
 endforeach()
+# Debian does not package grpcurl. As a test of its own, it appears in CTest's list of skipped tests.
+add_python_test(grpcurl test_documentation.py::test_grpcurl)
+set_tests_properties(client_cluster_grpcurl PROPERTIES SKIP_REGULAR_EXPRESSION "1 skipped")
