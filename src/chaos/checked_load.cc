@@ -131,7 +131,7 @@ void CheckedLoad::record_result(checker::SendIndex send, const client::Result& r
   const std::lock_guard lock(mutex_);
   if (result.outcome == client::Outcome::kInvalid) invalid_request_error_ = result.message;
   std::string result_bytes;
-  Answer answer = convert_result(result, workload_.get_answered_transaction(send), result_bytes);
+  Answer answer = convert_result(result, result_bytes);
   answer.is_final = is_final;
   workload_.record_answer(send, answer, get_time());
   const Outcome outcome = answer.verdict.outcome;

@@ -117,8 +117,7 @@ client::Transaction convert_transaction(const Transaction& transaction) {
   return output;
 }
 
-Answer convert_result(const client::Result& result, const Transaction& transaction,
-                      std::string& result_bytes) {
+Answer convert_result(const client::Result& result, std::string& result_bytes) {
   // After a send with an unknown outcome, a duplicate may stem from this call or from another one.
   if (result.is_duplicate && result.counts.send_count > result.counts.abort_count + 1) return {};
   Answer answer{.verdict = {convert_outcome(result)}, .is_duplicate = result.is_duplicate};

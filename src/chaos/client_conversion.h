@@ -13,9 +13,8 @@ namespace tideline::chaos {
 // `transaction` must not be a look-up.
 client::Transaction convert_transaction(const Transaction& transaction);
 
-// Returns what one call of the library proves about `transaction`, as if the call had been a single send.
+// Returns what one call of the library proves about its transaction, as if the call had been a single send.
 // The answer points into `result_bytes`.
-Answer convert_result(const client::Result& result, const Transaction& transaction,
-                      std::string& result_bytes);
+Answer convert_result(const client::Result& result, std::string& result_bytes);
 
 }  // namespace tideline::chaos

@@ -135,12 +135,6 @@ class Workload::Implementation {
   size_t get_pending_count() const { return pending_.size(); }
   const History& get_history() const { return history_; }
 
-  Transaction get_answered_transaction(SendIndex send) const {
-    const RequestIndex request = history_.get_sends().at(send).request;
-    const auto original = looked_up_requests_.find(request);
-    return history_.get_transaction(original == looked_up_requests_.end() ? request : original->second);
-  }
-
   std::string describe_pending_requests() const {
     constexpr size_t kMaxRequestCount = 5;
     constexpr ptrdiff_t kMaxSendCount = 4;
@@ -243,11 +237,9 @@ class Workload::Implementation {
 
   RequestIndex add_look_up(RequestIndex request) {
     const Transaction original = history_.get_transaction(request);
-    const RequestIndex look_up =
-        history_.add_request({.operations = {{OperationKind::kLookUp, original.operations.front().partition,
-                                              original.request_id}}});
-    looked_up_requests_[look_up] = request;
-    return look_up;
+    return history_.add_request(
+        {.operations = {
+             {OperationKind::kLookUp, original.operations.front().partition, original.request_id}}});
   }
 
   Duration draw_backoff(const PendingRequest& pending) {
@@ -279,8 +271,6 @@ class Workload::Implementation {
   absl::btree_map<RequestIndex, PendingRequest> pending_;
   // One entry for each pending request: its next send, or the timeout of its awaited send.
   absl::btree_set<std::pair<Time, RequestIndex>> timers_;
-  // The request that each look-up asks about.
-  absl::btree_map<RequestIndex, RequestIndex> looked_up_requests_;
   // Verifications that wait for the final phase.
   std::vector<RequestIndex> deferred_requests_;
   bool is_final_phase_ = false;
@@ -303,9 +293,6 @@ bool Workload::is_finished() const { return implementation_->is_finished(); }
 size_t Workload::get_pending_count() const { return implementation_->get_pending_count(); }
 std::string Workload::describe_pending_requests() const {
   return implementation_->describe_pending_requests();
-}
-Transaction Workload::get_answered_transaction(SendIndex send) const {
-  return implementation_->get_answered_transaction(send);
 }
 const History& Workload::get_history() const { return implementation_->get_history(); }
 

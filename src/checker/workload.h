@@ -65,8 +65,6 @@ class Workload {
   size_t get_pending_count() const;
   // Lists a few pending requests with their sends, to explain a lack of progress.
   std::string describe_pending_requests() const;
-  // Returns the transaction that the results of `send` refer to: its own, or the one that it looks up.
-  Transaction get_answered_transaction(SendIndex send) const;
   const History& get_history() const;
 
  private:
