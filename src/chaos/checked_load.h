@@ -11,8 +11,8 @@
 #include <thread>
 #include <vector>
 
+#include "base/random.h"
 #include "checker/check.h"
-#include "checker/random.h"
 #include "checker/workload.h"
 #include "config/cluster_config.h"
 #include "tideline/client.h"
@@ -64,7 +64,7 @@ class CheckedLoad {
   std::string invalid_request_error_;
 
   // Used by thread_.
-  checker::Random random_;
+  Random random_;
   std::vector<std::unique_ptr<client::Client>> node_clients_;
   std::vector<std::unique_ptr<client::Client>> site_clients_;
   std::jthread thread_;

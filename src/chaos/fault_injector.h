@@ -11,7 +11,7 @@
 #include <string_view>
 
 #include "admin/admin_client.h"
-#include "checker/random.h"
+#include "base/random.h"
 #include "cluster/local_cluster.h"
 
 namespace tideline::chaos {
@@ -56,7 +56,7 @@ class FaultInjector {
 
   LocalCluster& cluster_;
   AdminClient admin_;
-  checker::Random random_;
+  Random random_;
   Duration recovery_timeout_;
   LogFunction log_;
 

@@ -10,7 +10,7 @@
 #include <string>
 #include <vector>
 
-#include "checker/random.h"
+#include "base/random.h"
 #include "checker/workload.h"
 
 namespace tideline::checker {

@@ -5,7 +5,7 @@
 #include <map>
 #include <string>
 
-#include "checker/random.h"
+#include "base/random.h"
 #include "checker/serial_model.h"
 
 namespace tideline::checker {

@@ -3,8 +3,8 @@
 
 #include <algorithm>
 
+#include "base/random.h"
 #include "fuzz/targets/fuzz_target.h"
-#include "sim/runtime/random.h"
 
 namespace tideline::fuzz {
 
@@ -14,7 +14,7 @@ namespace {
 
 constexpr int kInputCount = 2000;
 
-void mutate_input(std::string& input, const Corpus& corpus, sim::Random& random) {
+void mutate_input(std::string& input, const Corpus& corpus, Random& random) {
   const size_t offset = random.draw_index(input.size() + 1);
   const std::string& other = corpus[random.draw_index(corpus.size())];
   switch (random.draw_index(8)) {
@@ -39,7 +39,7 @@ class Mutation : public ::testing::TestWithParam<FuzzTarget> {};
 
 TEST_P(Mutation, ParserAcceptsOrRefusesEveryInputWithoutCrashing) {
   const Corpus corpus = GetParam().make_corpus();
-  sim::Random random(1);
+  Random random(1);
   int accepted_count = 0;
   for (int count = 0; count < kInputCount; ++count) {
     std::string input = random.draw_element(corpus);

@@ -2,8 +2,8 @@
 
 #include <string>
 
+#include "base/random.h"
 #include "sim/cluster/cluster_spec.h"
-#include "sim/runtime/random.h"
 
 namespace tideline::sim {
 

@@ -8,7 +8,7 @@
 #include <utility>
 
 #include "base/hash.h"
-#include "sim/runtime/random.h"
+#include "base/random.h"
 #include "sim/runtime/scheduler.h"
 
 namespace tideline::sim {

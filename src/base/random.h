@@ -1,3 +1,5 @@
+// A seeded generator for reproducible runs. It avoids the standard distributions, whose values differ between
+// standard libraries.
 #pragma once
 
 #include <cstdint>
@@ -7,9 +9,8 @@
 
 #include "base/time.h"
 
-namespace tideline::sim {
+namespace tideline {
 
-// A seeded generator. It avoids the standard distributions, whose values differ between standard libraries.
 class Random {
  public:
   explicit Random(uint64_t seed) : engine_(seed) {}
@@ -26,14 +27,23 @@ class Random {
   bool draw_bool(double probability) {
     return probability > 0 && static_cast<double>(engine_() >> 11) * 0x1p-53 < probability;
   }
-  auto draw_element(const auto& elements) { return elements[draw_index(std::size(elements))]; }
+  bool draw_chance(int percent) { return draw_integer(0, 99) < percent; }
+  const auto& draw_element(const auto& elements) { return elements[draw_index(std::size(elements))]; }
   template <typename T>
   T draw_element(std::initializer_list<T> elements) {
     return elements.begin()[draw_index(elements.size())];
+  }
+  // Returns an index with a probability proportional to its weight.
+  size_t draw_weighted_index(const auto& weights) {
+    int total = 0;
+    for (const int weight : weights) total += weight;
+    size_t index = 0;
+    for (int rest = draw_integer(0, total - 1); rest >= weights[index]; ++index) rest -= weights[index];
+    return index;
   }
 
  private:
   std::mt19937_64 engine_;
 };
 
-}  // namespace tideline::sim
+}  // namespace tideline
