@@ -38,18 +38,18 @@ void ClusterDirectory::check_cluster_exists() const {
   }
 }
 
-Descriptor ClusterDirectory::acquire_lock() const {
-  Descriptor lock(path_, O_RDONLY | O_DIRECTORY);
+FileDescriptor ClusterDirectory::acquire_lock() const {
+  FileDescriptor lock(path_, O_RDONLY | O_DIRECTORY);
   lock.lock_exclusively();
   return lock;
 }
 
-Descriptor ClusterDirectory::prepare_cluster(const LocalClusterOptions& options) const {
+FileDescriptor ClusterDirectory::prepare_cluster(const LocalClusterOptions& options) const {
   const fs::path program = fs::canonical(options.program);
   // Invalid options must not leave a directory behind.
   if (!fs::exists(path_ / kMarkerFile)) make_local_config(path_, options);
   if (!fs::exists(path_)) fs::create_directories(path_);
-  Descriptor lock = acquire_lock();
+  FileDescriptor lock = acquire_lock();
   if (!fs::exists(path_ / kMarkerFile)) {
     if (!fs::is_empty(path_))
       throw std::runtime_error(fmt::format("{} is not empty and holds no local cluster", path_.string()));
@@ -86,7 +86,7 @@ void ClusterDirectory::create_cluster(const LocalClusterOptions& options) const 
   fs::rename(staging.path_ / "data", path_ / "data");
   fs::rename(staging.get_config_file(), get_config_file());
   fs::remove(staging.path_);
-  fsync(Descriptor(path_, O_RDONLY).get_number());
+  fsync(FileDescriptor(path_, O_RDONLY).get_descriptor());
 }
 
 void ClusterDirectory::write_config(ClusterConfig config) const {

@@ -12,7 +12,7 @@
 #include <filesystem>
 #include <string>
 
-#include "cluster/descriptor.h"
+#include "base/file_descriptor.h"
 #include "cluster/local_cluster.h"
 #include "cluster/process.h"
 
@@ -40,9 +40,9 @@ class ClusterDirectory {
   // Throws unless the directory holds a cluster.
   void check_cluster_exists() const;
   // Excludes other starts and stops of the whole cluster until the result is destroyed.
-  Descriptor acquire_lock() const;
+  FileDescriptor acquire_lock() const;
   // Creates the cluster unless it exists, and records options.program. Returns the lock.
-  Descriptor prepare_cluster(const LocalClusterOptions& options) const;
+  FileDescriptor prepare_cluster(const LocalClusterOptions& options) const;
 
   void write_config(ClusterConfig config) const;
   // Returns a command that runs the recorded program, and writes to the log of `name`.

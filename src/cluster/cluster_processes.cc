@@ -110,7 +110,7 @@ void check_processes_run(const ClusterDirectory& directory, const ClusterConfig&
 
 void launch_cluster(const ClusterDirectory& directory, const LocalClusterOptions& options) {
   for (int attempt = 1;; ++attempt) {
-    const Descriptor lock = directory.prepare_cluster(options);
+    const FileDescriptor lock = directory.prepare_cluster(options);
     const ClusterConfig config = update_config(directory, options);
     const bool is_cold_start = list_running_nodes(directory).empty();
     try {

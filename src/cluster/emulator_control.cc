@@ -13,7 +13,7 @@ void check_status(const absl::Status& status) {
 
 EmulatorControl::EmulatorControl(const ClusterDirectory& directory)
     : directory_descriptor_(directory.get_path(), O_PATH),
-      client_(fmt::format("/proc/self/fd/{}/{}", directory_descriptor_.get_number(),
+      client_(fmt::format("/proc/self/fd/{}/{}", directory_descriptor_.get_descriptor(),
                           ClusterDirectory::kControlSocket)) {}
 
 bool EmulatorControl::is_serving() const { return client_.list_rules().ok(); }

@@ -27,7 +27,7 @@ class EmulatorControl {
 
  private:
   // The socket is addressed through this descriptor, because its own path may exceed 107 bytes.
-  Descriptor directory_descriptor_;
+  FileDescriptor directory_descriptor_;
   EmulatorClient client_;
 };
 

@@ -37,8 +37,8 @@ void invert_written_bytes(const fs::path& file, std::mt19937_64& random) {
   const size_t offset = last_written == std::string::npos ? 0 : random() % (last_written + 1);
   std::string bytes = contents.substr(offset, kCorruptedByteCount);
   for (char& byte : bytes) byte = static_cast<char>(~byte);
-  const Descriptor descriptor(file, O_WRONLY);
-  if (pwrite(descriptor.get_number(), bytes.data(), bytes.size(), static_cast<off_t>(offset)) < 0) {
+  const FileDescriptor descriptor(file, O_WRONLY);
+  if (pwrite(descriptor.get_descriptor(), bytes.data(), bytes.size(), static_cast<off_t>(offset)) < 0) {
     throw std::system_error(errno, std::generic_category(), "cannot write " + file.string());
   }
 }
@@ -110,7 +110,7 @@ fs::path LocalCluster::find_config_file(const fs::path& directory) {
 void LocalCluster::stop_directory(const fs::path& directory, StopMode mode) {
   const ClusterDirectory cluster_directory(directory);
   cluster_directory.check_cluster_exists();
-  const Descriptor lock = cluster_directory.acquire_lock();
+  const FileDescriptor lock = cluster_directory.acquire_lock();
   stop_all_processes(cluster_directory, mode == StopMode::kKill ? SIGKILL : SIGTERM);
 }
 

@@ -7,7 +7,7 @@
 #include <algorithm>
 #include <random>
 
-#include "cluster/descriptor.h"
+#include "base/file_descriptor.h"
 
 namespace tideline {
 namespace {
@@ -18,12 +18,12 @@ constexpr int kEndPort = 32'768;
 constexpr int kMaxAttemptCount = 10'000;
 
 bool can_bind(int socket_type, uint16_t port) {
-  const Descriptor descriptor(socket(AF_INET, socket_type | SOCK_CLOEXEC, 0));
+  const FileDescriptor descriptor(socket(AF_INET, socket_type | SOCK_CLOEXEC, 0));
   // Like the server, ignore connections in TIME_WAIT.
   const int reuses_address = socket_type == SOCK_STREAM ? 1 : 0;
-  setsockopt(descriptor.get_number(), SOL_SOCKET, SO_REUSEADDR, &reuses_address, sizeof(reuses_address));
+  setsockopt(descriptor.get_descriptor(), SOL_SOCKET, SO_REUSEADDR, &reuses_address, sizeof(reuses_address));
   const sockaddr_in address = {AF_INET, htons(port), {htonl(INADDR_LOOPBACK)}};
-  return bind(descriptor.get_number(), reinterpret_cast<const sockaddr*>(&address), sizeof(address)) == 0;
+  return bind(descriptor.get_descriptor(), reinterpret_cast<const sockaddr*>(&address), sizeof(address)) == 0;
 }
 
 void set_port_block(NodeConfig& node, int first_port) {

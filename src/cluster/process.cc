@@ -19,25 +19,25 @@ constexpr Duration kKillTimeout = std::chrono::seconds(60);
 // its own pid, and becomes the program, so the file is complete even if the parent dies meanwhile.
 constexpr char kLaunchScript[] = R"(exec 3<&0 </dev/null; echo $$ >&3; exec "$@")";
 
-bool is_locked(const Descriptor& file) {
+bool is_locked(const FileDescriptor& file) {
   struct flock lock = {.l_type = F_WRLCK};
-  return fcntl(file.get_number(), F_OFD_GETLK, &lock) == 0 && lock.l_type != F_UNLCK;
+  return fcntl(file.get_descriptor(), F_OFD_GETLK, &lock) == 0 && lock.l_type != F_UNLCK;
 }
 
 // Returns 0 while the file is incomplete.
-pid_t read_pid(const Descriptor& file) {
+pid_t read_pid(const FileDescriptor& file) {
   char text[16] = {};
-  const ssize_t size = pread(file.get_number(), text, sizeof(text) - 1, 0);
+  const ssize_t size = pread(file.get_descriptor(), text, sizeof(text) - 1, 0);
   return size > 0 && text[size - 1] == '\n' ? std::atoi(text) : 0;
 }
 
 }  // namespace
 
-pid_t spawn_command(const Command& command, const Descriptor* input) {
+pid_t spawn_command(const Command& command, const FileDescriptor* input) {
   posix_spawn_file_actions_t actions;
   posix_spawn_file_actions_init(&actions);
   if (input != nullptr) {
-    posix_spawn_file_actions_adddup2(&actions, input->get_number(), STDIN_FILENO);
+    posix_spawn_file_actions_adddup2(&actions, input->get_descriptor(), STDIN_FILENO);
   } else {
     posix_spawn_file_actions_addopen(&actions, STDIN_FILENO, "/dev/null", O_RDONLY, 0);
   }
@@ -77,12 +77,12 @@ bool run_command(const Command& command) {
 
 void Process::start(const std::filesystem::path& pid_file, const Command& command) {
   // The stale pid is erased before the file is locked, under a lock that only starters take.
-  const Descriptor file(pid_file, O_RDWR | O_CREAT);
-  const Descriptor start_lock(pid_file, O_RDONLY);
+  const FileDescriptor file(pid_file, O_RDWR | O_CREAT);
+  const FileDescriptor start_lock(pid_file, O_RDONLY);
   start_lock.lock_exclusively();
   if (is_locked(file)) return;
   struct flock lock = {.l_type = F_WRLCK};
-  if (ftruncate(file.get_number(), 0) != 0 || fcntl(file.get_number(), F_OFD_SETLK, &lock) != 0) {
+  if (ftruncate(file.get_descriptor(), 0) != 0 || fcntl(file.get_descriptor(), F_OFD_SETLK, &lock) != 0) {
     throw std::system_error(errno, std::generic_category(), "cannot lock " + pid_file.string());
   }
   Command launcher = command;
@@ -91,12 +91,12 @@ void Process::start(const std::filesystem::path& pid_file, const Command& comman
 }
 
 std::optional<Process> Process::find(const std::filesystem::path& pid_file) {
-  const Descriptor file(open(pid_file.c_str(), O_RDONLY | O_CLOEXEC));
+  const FileDescriptor file(open(pid_file.c_str(), O_RDONLY | O_CLOEXEC));
   const auto deadline = std::chrono::steady_clock::now() + kKillTimeout;
   while (is_locked(file)) {
     const pid_t pid = read_pid(file);
-    Descriptor pid_descriptor(pid > 0 ? static_cast<int>(syscall(SYS_pidfd_open, pid, 0)) : -1);
-    if (pid_descriptor.get_number() >= 0 && is_locked(file) && read_pid(file) == pid) {
+    FileDescriptor pid_descriptor(pid > 0 ? static_cast<int>(syscall(SYS_pidfd_open, pid, 0)) : -1);
+    if (pid_descriptor.is_open() && is_locked(file) && read_pid(file) == pid) {
       return Process(pid, std::move(pid_descriptor));
     }
     if (std::chrono::steady_clock::now() > deadline) {
@@ -117,18 +117,18 @@ bool Process::is_paused() const {
 }
 
 void Process::send_signal(int signal_number) const {
-  if (syscall(SYS_pidfd_send_signal, pid_descriptor_.get_number(), signal_number, nullptr, 0) == 0 ||
+  if (syscall(SYS_pidfd_send_signal, pid_descriptor_.get_descriptor(), signal_number, nullptr, 0) == 0 ||
       errno == ESRCH)
     return;
   throw std::system_error(errno, std::generic_category(), fmt::format("cannot signal process {}", pid_));
 }
 
 bool Process::wait_for_exit(Duration timeout) const {
-  pollfd request = {.fd = pid_descriptor_.get_number(), .events = POLLIN};
+  pollfd request = {.fd = pid_descriptor_.get_descriptor(), .events = POLLIN};
   const auto milliseconds = std::chrono::ceil<std::chrono::milliseconds>(timeout).count();
   if (TEMP_FAILURE_RETRY(poll(&request, 1, static_cast<int>(milliseconds))) <= 0) return false;
   siginfo_t information;
-  waitid(P_PIDFD, pid_descriptor_.get_number(), &information, WEXITED | WNOHANG);
+  waitid(P_PIDFD, pid_descriptor_.get_descriptor(), &information, WEXITED | WNOHANG);
   return true;
 }
 

@@ -8,8 +8,8 @@
 #include <string>
 #include <vector>
 
+#include "base/file_descriptor.h"
 #include "base/time.h"
-#include "cluster/descriptor.h"
 
 namespace tideline {
 
@@ -23,7 +23,7 @@ struct Command {
 
 // Starts a child in a new session, with default signal handling. It inherits only `input`, if given, as its
 // standard input. The caller reaps it.
-pid_t spawn_command(const Command& command, const Descriptor* input = nullptr);
+pid_t spawn_command(const Command& command, const FileDescriptor* input = nullptr);
 
 // Runs `command` to its end, and returns whether its exit status is 0.
 bool run_command(const Command& command);
@@ -46,10 +46,10 @@ class Process {
   bool wait_for_exit(Duration timeout) const;
 
  private:
-  Process(pid_t pid, Descriptor pid_descriptor) : pid_(pid), pid_descriptor_(std::move(pid_descriptor)) {}
+  Process(pid_t pid, FileDescriptor pid_descriptor) : pid_(pid), pid_descriptor_(std::move(pid_descriptor)) {}
 
   pid_t pid_;
-  Descriptor pid_descriptor_;
+  FileDescriptor pid_descriptor_;
 };
 
 // Sends `signal_number` to all of `processes` and waits for them. One that outlasts `timeout` gets SIGKILL.

@@ -19,8 +19,8 @@ TemporaryClusterDirectory::TemporaryClusterDirectory(const std::filesystem::path
   const std::filesystem::path program_path = std::filesystem::canonical(program);
   int pipe_ends[2];
   if (pipe2(pipe_ends, O_CLOEXEC) != 0) throw std::system_error(errno, std::generic_category(), "pipe2");
-  const Descriptor pipe_reader(pipe_ends[0]);
-  pipe_writer_ = Descriptor(pipe_ends[1]);
+  const FileDescriptor pipe_reader(pipe_ends[0]);
+  pipe_writer_ = FileDescriptor(pipe_ends[1]);
 
   std::string name = std::filesystem::absolute(std::filesystem::temp_directory_path()) / "tideline-XXXXXX";
   if (mkdtemp(name.data()) == nullptr)

@@ -2,7 +2,7 @@
 
 #include <filesystem>
 
-#include "cluster/descriptor.h"
+#include "base/file_descriptor.h"
 
 namespace tideline {
 
@@ -21,7 +21,7 @@ class TemporaryClusterDirectory {
 
  private:
   std::filesystem::path path_;
-  Descriptor pipe_writer_;
+  FileDescriptor pipe_writer_;
   pid_t watchdog_pid_ = 0;
 };
 

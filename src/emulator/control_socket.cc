@@ -10,7 +10,6 @@ namespace tideline::emulator {
 namespace {
 
 namespace fs = std::filesystem;
-using net::FileDescriptor;
 
 constexpr size_t kMaxMessageBytes = 200 << 10;
 constexpr timeval kResponseTimeout{.tv_sec = 10};

@@ -7,14 +7,14 @@
 #include <filesystem>
 #include <string>
 
-#include "net/file_descriptor.h"
+#include "base/file_descriptor.h"
 
 namespace tideline::emulator {
 
 // Replaces a socket file that no process serves. Only the owner may connect.
-absl::StatusOr<net::FileDescriptor> bind_control_socket(const std::filesystem::path& path);
+absl::StatusOr<FileDescriptor> bind_control_socket(const std::filesystem::path& path);
 // Answers one waiting request, if there is one.
-void answer_control_request(const net::FileDescriptor& socket,
+void answer_control_request(const FileDescriptor& socket,
                             absl::FunctionRef<std::string(const std::string& request)> make_response);
 absl::StatusOr<std::string> send_control_request(const std::filesystem::path& path,
                                                  const std::string& request);

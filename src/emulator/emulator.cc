@@ -41,7 +41,7 @@ absl::StatusOr<Destination> make_destination(const EmulatorOptions& options, siz
 
 class UdpEmulator final : public Emulator {
  public:
-  UdpEmulator(EmulatorOptions options, net::FileDescriptor control_socket)
+  UdpEmulator(EmulatorOptions options, FileDescriptor control_socket)
       : options_(std::move(options)), control_socket_(std::move(control_socket)) {}
 
   ~UdpEmulator() override {
@@ -127,7 +127,7 @@ class UdpEmulator final : public Emulator {
   }
 
   const EmulatorOptions options_;
-  const net::FileDescriptor control_socket_;
+  const FileDescriptor control_socket_;
   net::Poller poller_;
   std::vector<std::unique_ptr<Forwarder>> forwarders_;
   std::vector<LinkRule> rules_;

@@ -12,7 +12,7 @@
 #include <array>
 
 #include "base/check.h"
-#include "net/file_descriptor.h"
+#include "base/file_descriptor.h"
 #include "net/openssl_handles.h"
 
 namespace tideline {
@@ -136,7 +136,7 @@ absl::StatusOr<Credential> read_credential(const TlsFiles& files) {
 }
 
 absl::Status write_new_file(const fs::path& path, const std::string& content, mode_t mode) {
-  const net::FileDescriptor file(open(path.c_str(), O_WRONLY | O_CREAT | O_EXCL | O_CLOEXEC, mode));
+  const FileDescriptor file(open(path.c_str(), O_WRONLY | O_CREAT | O_EXCL | O_CLOEXEC, mode));
   if (file.is_open() && write(file.get_descriptor(), content.data(), content.size()) == std::ssize(content) &&
       fsync(file.get_descriptor()) == 0) {
     return absl::OkStatus();

@@ -4,8 +4,8 @@
 
 #include <vector>
 
+#include "base/file_descriptor.h"
 #include "base/time.h"
-#include "net/file_descriptor.h"
 
 namespace tideline::net {
 

@@ -9,8 +9,8 @@
 #include <span>
 #include <string_view>
 
+#include "base/file_descriptor.h"
 #include "base/time.h"
-#include "net/file_descriptor.h"
 #include "net/socket_address.h"
 
 namespace tideline::net {

@@ -28,13 +28,13 @@ bool wait_until(const std::function<bool()>& condition) {
   return true;
 }
 
-Descriptor occupy_port(uint16_t port) {
-  Descriptor listener(socket(AF_INET, SOCK_STREAM | SOCK_CLOEXEC, 0));
+FileDescriptor occupy_port(uint16_t port) {
+  FileDescriptor listener(socket(AF_INET, SOCK_STREAM | SOCK_CLOEXEC, 0));
   const int reuses_address = 1;
-  setsockopt(listener.get_number(), SOL_SOCKET, SO_REUSEADDR, &reuses_address, sizeof(reuses_address));
+  setsockopt(listener.get_descriptor(), SOL_SOCKET, SO_REUSEADDR, &reuses_address, sizeof(reuses_address));
   const sockaddr_in address = {AF_INET, htons(port), {htonl(INADDR_LOOPBACK)}};
-  EXPECT_EQ(bind(listener.get_number(), reinterpret_cast<const sockaddr*>(&address), sizeof(address)), 0);
-  EXPECT_EQ(listen(listener.get_number(), 1), 0);
+  EXPECT_EQ(bind(listener.get_descriptor(), reinterpret_cast<const sockaddr*>(&address), sizeof(address)), 0);
+  EXPECT_EQ(listen(listener.get_descriptor(), 1), 0);
   return listener;
 }
 
@@ -61,7 +61,7 @@ class LocalClusterTest : public ProgramFixture {
 TEST_F(LocalClusterTest, KeepsDataAfterAllProcessesAreKilledAndAPortIsTaken) {
   const uint16_t old_port = start_cluster_with_data()->get_config().nodes[0].client.listen.port;
   LocalCluster::stop_directory(cluster_directory_, StopMode::kKill);
-  const Descriptor listener = occupy_port(old_port);
+  const FileDescriptor listener = occupy_port(old_port);
   EXPECT_NE(start_cluster()->get_config().nodes[0].client.listen.port, old_port);
   expect_data();
 }

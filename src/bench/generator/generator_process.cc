@@ -15,11 +15,11 @@
 namespace tideline::bench {
 
 MemoryFile::MemoryFile() : descriptor_(memfd_create("tideline-bench", MFD_CLOEXEC)) {
-  if (descriptor_.get_number() < 0) throw fmt::system_error(errno, "memfd_create");
+  if (!descriptor_.is_open()) throw fmt::system_error(errno, "memfd_create");
 }
 
 std::filesystem::path MemoryFile::get_path() const {
-  return fmt::format("/proc/{}/fd/{}", getpid(), descriptor_.get_number());
+  return fmt::format("/proc/{}/fd/{}", getpid(), descriptor_.get_descriptor());
 }
 
 void append_progress(const std::filesystem::path& file, const Progress& progress) {

@@ -6,9 +6,9 @@
 #include <fstream>
 #include <optional>
 
+#include "base/file_descriptor.h"
 #include "bench/generator/measurements.h"
 #include "bench/run_plan.h"
-#include "cluster/descriptor.h"
 
 namespace tideline::bench {
 
@@ -19,7 +19,7 @@ class MemoryFile {
   std::filesystem::path get_path() const;
 
  private:
-  Descriptor descriptor_;
+  FileDescriptor descriptor_;
 };
 
 // Called in the child: appends `progress` for GeneratorProcess::read_progress.
