@@ -6,6 +6,7 @@
 #include <thread>
 
 #include "client/fake_node.h"
+#include "support/wait_until.h"
 #include "tideline/client.h"
 
 namespace tideline::client {
@@ -17,15 +18,6 @@ inline ClientOptions make_options(std::vector<std::string> endpoints) {
 }
 
 inline Transaction make_write() { return Transaction().add("alice", "balance", 1); }
-
-[[nodiscard]] inline bool wait_until(const std::function<bool()>& condition) {
-  const auto deadline = std::chrono::steady_clock::now() + 60s;
-  while (!condition()) {
-    if (std::chrono::steady_clock::now() > deadline) return false;
-    std::this_thread::sleep_for(2ms);
-  }
-  return true;
-}
 
 // Records the callbacks of one request. It must outlive the client.
 struct CallbackLog {

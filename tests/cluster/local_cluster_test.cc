@@ -7,6 +7,7 @@
 
 #include "admin/admin_client.h"
 #include "cluster/program_fixture.h"
+#include "support/wait_until.h"
 
 namespace tideline {
 namespace {
@@ -18,15 +19,6 @@ using testing::HasSubstr;
 using testing::ThrowsMessage;
 
 constexpr Duration kTimeout = 120s;
-
-bool wait_until(const std::function<bool()>& condition) {
-  const auto deadline = std::chrono::steady_clock::now() + kTimeout;
-  while (!condition()) {
-    if (std::chrono::steady_clock::now() > deadline) return false;
-    std::this_thread::sleep_for(20ms);
-  }
-  return true;
-}
 
 FileDescriptor occupy_port(uint16_t port) {
   FileDescriptor listener(socket(AF_INET, SOCK_STREAM | SOCK_CLOEXEC, 0));

@@ -12,26 +12,14 @@
 #include "base/check.h"
 #include "net/poller.h"
 #include "net/udp_socket.h"
+#include "support/temporary_directory.h"
+#include "support/wait_until.h"
 
 namespace tideline::net {
 
 using namespace std::chrono_literals;
 
 MATCHER_P(HasErrorText, text, "") { return !arg.ok() && arg.message().find(text) != arg.message().npos; }
-
-class TemporaryDirectory {
- public:
-  TemporaryDirectory() {
-    std::string path = testing::TempDir() + "tideline-net-XXXXXX";
-    TIDELINE_CHECK(mkdtemp(path.data()) != nullptr);
-    path_ = path;
-  }
-  ~TemporaryDirectory() { std::filesystem::remove_all(path_); }
-  const std::filesystem::path& get_path() const { return path_; }
-
- private:
-  std::filesystem::path path_;
-};
 
 // Replaces the default logger while it exists.
 class LogCapture {
@@ -63,15 +51,6 @@ inline std::vector<std::string> find_free_addresses(size_t count) {
     addresses.push_back(sockets.emplace_back(bind_loopback_socket()).get_local_address().format_text());
   }
   return addresses;
-}
-
-[[nodiscard]] bool wait_until(const auto& is_done) {
-  const Time deadline = read_clock() + 120s;
-  while (!is_done()) {
-    if (read_clock() > deadline) return false;
-    std::this_thread::sleep_for(1ms);
-  }
-  return true;
 }
 
 inline std::string make_random_bytes(size_t size, uint64_t seed) {

@@ -12,12 +12,6 @@ void throw_on_error(const absl::Status& status) {
   if (!status.ok()) throw std::runtime_error(status.ToString());
 }
 
-std::filesystem::path create_temporary_directory() {
-  std::string path = std::filesystem::temp_directory_path() / "tideline-server-test-XXXXXX";
-  if (mkdtemp(path.data()) == nullptr) throw_on_error(absl::ErrnoToStatus(errno, path));
-  return path;
-}
-
 void create_test_certificates(const ClusterConfig& config) {
   std::vector<CertificateRequest> requests = {{{CertificateRole::kClient, "test"}},
                                               {{CertificateRole::kAdmin, "test"}},
@@ -29,8 +23,7 @@ void create_test_certificates(const ClusterConfig& config) {
 
 }  // namespace
 
-TestCluster::TestCluster(TestClusterOptions options)
-    : options_(options), directory_(create_temporary_directory()), servers_(kNodeCount) {
+TestCluster::TestCluster(TestClusterOptions options) : options_(options), servers_(kNodeCount) {
   config_.cluster_id = generate_cluster_id();
   config_.shard_count = kShardCount;
   for (SiteId site = 0; site < kNodeCount; ++site) {
@@ -43,23 +36,20 @@ TestCluster::TestCluster(TestClusterOptions options)
     config_.nodes.push_back(
         {.name = name + "-1",
          .site = site,
-         .data_directory = directory_ / name,
+         .data_directory = directory_.get_path() / name,
          .resources = {2, options.frontend_threads, uint64_t{256} << 20, uint64_t{64} << 20}});
   }
   assign_free_ports(config_);
   // There is no link emulator between the nodes.
   for (NodeConfig& node : config_.nodes) node.peer.advertised = node.peer.listen;
   if (options.use_tls) {
-    config_.tls_directory = directory_ / "tls";
+    config_.tls_directory = directory_.get_path() / "tls";
     create_test_certificates(config_);
   }
   for (NodeId node = 0; node < kNodeCount; ++node) throw_on_error(initialize_data_directory(config_, node));
 }
 
-TestCluster::~TestCluster() {
-  stop_all_nodes();
-  std::filesystem::remove_all(directory_);
-}
+TestCluster::~TestCluster() { stop_all_nodes(); }
 
 void TestCluster::start_node(NodeId node) {
   auto server = Server::start(config_, {.node = node, .limits = options_.limits});
@@ -109,15 +99,6 @@ v1::NodeStatus TestCluster::get_status(NodeId node) const {
       v1::Admin::NewStub(connect_to_node(node))->GetStatus(make_context().get(), {}, &response);
   if (!status.ok()) throw std::runtime_error("GetStatus failed: " + status.error_message());
   return response;
-}
-
-bool wait_until(const std::function<bool()>& condition) {
-  const auto deadline = std::chrono::steady_clock::now() + kTestTimeout;
-  while (!condition()) {
-    if (std::chrono::steady_clock::now() > deadline) return false;
-    std::this_thread::sleep_for(std::chrono::milliseconds(20));
-  }
-  return true;
 }
 
 std::unique_ptr<grpc::ClientContext> make_context() {

@@ -10,6 +10,8 @@
 #include "config/files.h"
 #include "net/certificates.h"
 #include "server/server.h"
+#include "support/temporary_directory.h"
+#include "support/wait_until.h"
 #include "tideline/v1/tideline.grpc.pb.h"
 
 namespace tideline {
@@ -47,13 +49,11 @@ class TestCluster {
 
  private:
   TestClusterOptions options_;
-  std::filesystem::path directory_;
+  TemporaryDirectory directory_;
   ClusterConfig config_;
   std::vector<std::unique_ptr<Server>> servers_;
 };
 
-// Returns false if `condition` stays false for kTestTimeout.
-[[nodiscard]] bool wait_until(const std::function<bool()>& condition);
 // Returns a context whose deadline is kTestTimeout from now.
 std::unique_ptr<grpc::ClientContext> make_context();
 
