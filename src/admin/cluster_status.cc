@@ -107,6 +107,10 @@ uint64_t ClusterStatus::sum_counter(const std::string& counter_name) const {
   return sum;
 }
 
+bool ClusterStatus::has_answer() const {
+  return std::ranges::any_of(nodes, [](const NodeReport& node) { return node.status.has_value(); });
+}
+
 std::vector<std::string> ClusterStatus::list_problems() const {
   std::vector<std::string> problems;
   for (const NodeReport& node : nodes) {
@@ -114,6 +118,7 @@ std::vector<std::string> ClusterStatus::list_problems() const {
     if (!problem.empty()) problems.push_back(fmt::format("node {} {}", node.name, problem));
     if (node.status) list_replica_problems(node, shards, problems);
   }
+  if (!has_answer()) return problems;
   for (const ShardReport& shard : shards) {
     if (shard.is_blocking()) problems.push_back(describe_blocking_shard(shard));
   }

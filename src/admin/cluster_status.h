@@ -59,6 +59,8 @@ struct ClusterStatus {
 
   // Sums a counter of protocol/status.h, such as "rollbacks", over the nodes that answered.
   uint64_t sum_counter(const std::string& counter_name) const;
+  // False if no node answered, so that nothing is known about the shards.
+  bool has_answer() const;
   // Describes each node that does not serve or has lost a link, each blocking shard, and each replica that
   // is being rebuilt or far behind. Empty if the cluster is healthy.
   std::vector<std::string> list_problems() const;

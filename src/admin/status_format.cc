@@ -78,16 +78,24 @@ Row make_shard_row(const ShardReport& shard) {
   return row;
 }
 
-std::string format_summary(const ClusterStatus& status) {
+std::string format_health(const ClusterStatus& status, bool is_healthy) {
+  if (!status.has_answer()) {
+    return "unknown: no node answered; if the cluster uses TLS, --tls-dir must have its admin certificate\n";
+  }
   const auto led_count =
       std::ranges::count_if(status.shards, [](const auto& shard) { return !shard.leader.empty(); });
   const auto displaced_count = std::ranges::count_if(status.shards, [](const ShardReport& shard) {
     return !shard.leader.empty() && !shard.preferred_leader.empty() && shard.leader != shard.preferred_leader;
   });
+  const std::string text = fmt::format("{}: {} of {} shards have a leader",
+                                       is_healthy ? "healthy" : "degraded", led_count, status.shards.size());
+  return text +
+         (displaced_count > 0 ? fmt::format(", {} not on the preferred node\n", displaced_count) : "\n");
+}
+
+std::string format_summary(const ClusterStatus& status) {
   const std::vector<std::string> problems = status.list_problems();
-  std::string text = fmt::format("{}: {} of {} shards have a leader",
-                                 problems.empty() ? "healthy" : "degraded", led_count, status.shards.size());
-  text += displaced_count > 0 ? fmt::format(", {} not on the preferred node\n", displaced_count) : "\n";
+  std::string text = format_health(status, problems.empty());
   for (size_t index = 0; index < std::min(problems.size(), kMaxListedProblemCount); ++index) {
     text += fmt::format("  {}\n", absl::CEscape(problems[index]));
   }

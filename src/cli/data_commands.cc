@@ -68,12 +68,19 @@ Client make_client(const Arguments& arguments) {
   return Client(std::move(options));
 }
 
-void require_commit(const Result& result) {
-  if (result.is_committed()) return;
+[[noreturn]] void exit_with_failure(Result result) {
   if (result.outcome == Outcome::kRejected) exit_with_message(ExitStatus::kRejected, result.to_string());
+  if (result.counts.send_count == 0 && result.outcome != Outcome::kInvalid) {
+    result.message +=
+        "; check that the cluster runs and, if it uses TLS, that --tls-dir has its certificates";
+  }
   if (result.outcome == Outcome::kAborted) exit_with_message(ExitStatus::kAborted, result.to_string());
   if (result.outcome == Outcome::kUnknown) exit_with_message(ExitStatus::kUnknown, result.to_string());
   throw std::runtime_error(result.to_string());
+}
+
+void require_commit(const Result& result) {
+  if (!result.is_committed()) exit_with_failure(result);
 }
 
 // Returns only if the transaction committed or was rejected.
@@ -214,7 +221,8 @@ class CommandBuilder {
         throw std::system_error(errno, std::generic_category(), "standard output");
     });
     command_->footer(
-        "Exit status: 0 committed, 1 error, 2 rejected, 3 aborted, 4 unknown outcome, 5 absent key (get).");
+        "Exit status: 0 committed, 1 error, 2 rejected, 3 aborted, 4 unknown outcome, 5 absent key (get).\n"
+        "Put -- before arguments that start with a dash.");
     arguments_->connection.add_options(*command_);
     command_
         ->add_option("--timeout", arguments_->timeout_seconds,

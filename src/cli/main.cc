@@ -26,6 +26,11 @@ void check_subcommand(const CLI::App& app) {
       fmt::format("expected a command ({}); --help describes them", fmt::join(names, ", ")));
 }
 
+// A usage error has exit status 1, like every other error. CLI11's own statuses are 100 and above.
+std::runtime_error make_usage_error(const CLI::ParseError& error) {
+  return std::runtime_error(fmt::format("{}; --help describes the arguments", error.what()));
+}
+
 int run_program(int argc, char** argv) {
   CLI::App app("Tideline, a geo-replicated transactional key-value store", "tideline");
   app.set_version_flag("--version", "tideline " TIDELINE_VERSION);
@@ -42,9 +47,13 @@ int run_program(int argc, char** argv) {
     app.parse(argc, argv);
   } catch (const CLI::RequiredError& error) {
     check_subcommand(app);
-    return app.exit(error);
+    throw make_usage_error(error);
+  } catch (const CLI::Success& request) {
+    return app.exit(request);
+  } catch (const CLI::RuntimeError& exit_status) {
+    return exit_status.get_exit_code();
   } catch (const CLI::ParseError& error) {
-    return app.exit(error);
+    throw make_usage_error(error);
   }
   return 0;
 }

@@ -35,6 +35,7 @@ TEST_F(CommandsTest, NamesTheCauseOfBadInput) {
   EXPECT_THAT(run_on_cluster({"cluster", "up", "--leader-site", "tokio"}),
               is_failure(R"(did you mean "tokyo")"));
   EXPECT_THAT(run_on_cluster({"cluster", "up", "--epoch-interval", "1h"}), is_failure("epoch_interval"));
+  EXPECT_THAT(run_program({"get", "a"}), testing::StartsWith("exit 1: tideline: ITEM is required"));
   EXPECT_FALSE(std::filesystem::exists(cluster_directory_));
 }
 
@@ -68,6 +69,10 @@ TEST_F(CommandsTest, StatusFollowsFaults) {
   EXPECT_THAT(run_program({"status", "--endpoint", endpoint, "--wait", "120s"}), is_success("virginia-1"));
   EXPECT_THAT(run_on_cluster({"cluster", "down"}), is_success());
   EXPECT_EQ(get_status()["nodes"][0]["state"], "unreachable");
+  EXPECT_THAT(run_on_cluster({"status"}), is_failure("unknown: no node answered"));
+  EXPECT_THAT(run_on_cluster({"status"}), testing::Not(testing::HasSubstr("has no leader")));
+  EXPECT_THAT(run_on_cluster({"get", "a", "b", "--timeout", "0.2"}),
+              testing::HasSubstr("check that the cluster runs"));
 }
 
 }  // namespace

@@ -17,7 +17,7 @@ grpc::Status check_caller_role(const ClusterConfig& config, const grpc::ServerCo
   if (identity && (identity->role == role || identity->role == CertificateRole::kAdmin))
     return grpc::Status::OK;
   return {grpc::StatusCode::PERMISSION_DENIED,
-          fmt::format("this call requires a certificate with the role {}, but the caller's has the role {}",
+          fmt::format("this call requires a certificate with the role {}, but the caller has the role {}",
                       get_role_name(role), identity ? get_role_name(identity->role) : "none")};
 }
 
