@@ -124,7 +124,8 @@ class Transaction:
 
     def get_id_partition(self) -> bytes:
         """Return the partition that stores the request id: that of the first operation."""
-        return self._operations[0].partition if self._operations else b""
+        partition: bytes = self._operations[0].partition if self._operations else b""
+        return partition
 
     def encode_operations(self) -> bytes:
         """Return the message tideline.v1.Transaction with only its operations."""

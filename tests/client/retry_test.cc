@@ -17,6 +17,7 @@ TEST(RetryTest, ReturnsReadsAndStamp) {
   answer.add_results()->set_integer_value(-5);
   v1::Result& scan = *answer.add_results();
   scan.set_operation_index(2);
+  scan.set_is_scan(true);
   scan.add_entries()->set_bytes_value("");
   FakeNode node({Answers{answer}});
   const Result result = Client(make_options({node.get_address()})).execute(make_write());
