@@ -32,6 +32,22 @@ With the echo core of `threading.md`, spinning for 25 µs per send on four worke
 | 160,000/s | 147,000/s | 10,000/s | 1.4 / 6.2 ms | 5 / 48 ms | 29 MB |
 | 400,000/s | 155,000/s | 237,000/s | 1.8 / 7.0 ms | 48 / 79 ms | 33 MB |
 
+### Few large transactions
+
+`tideline bench operations` reported `OVERLOADED` with only 33 to 55 unary calls in flight. The first guess, the
+estimate of result sizes, was wrong: the refusals came from the rule above. With one worker per node, on a busy machine,
+a burst of 33 payouts to 5,000 accounts took 0.4 to 0.5 s, so the queue was far older than 25 ms:
+
+| Interval between the 33 calls | Refused |
+|---|---|
+| 0 | 11 |
+| 2 ms | 20 |
+| 20 ms | 0 |
+
+Admitting them all would delay every small transaction of that worker by as much, so the rule stays. The stream gets
+the same refusals, and the library resends after the retry hint. The benchmark's unary loop resent at once and counted
+a failure each time; it now waits for the hint too.
+
 ## Small requests with large results
 
 A get of 30 bytes can return 1 MiB, so a bound on request bytes bounds nothing. There are four layers:

@@ -1,5 +1,6 @@
 #include "bench/operations/closed_loop.h"
 
+#include <grpcpp/alarm.h>
 #include <grpcpp/grpcpp.h>
 
 #include "base/check.h"
@@ -72,7 +73,10 @@ class StreamLoop {
 
 struct UnaryCall {
   Lane* lane = nullptr;
-  Time start_time = get_time();
+  // Of the first send, if this call is a resend.
+  Time start_time;
+  // Set while the call waits to be resent.
+  std::optional<grpc::Alarm> resend_alarm;
   grpc::ClientContext context;
   std::unique_ptr<grpc::ClientAsyncResponseReader<v1::Answer>> reader;
   v1::Answer answer;
@@ -81,8 +85,8 @@ struct UnaryCall {
 
 // The completion queue returns the UnaryCall as its tag, together with its ownership.
 void start_call(v1::Tideline::Stub& stub, const OperationCase& operation, Lane& lane,
-                grpc::CompletionQueue& queue) {
-  auto* call = new UnaryCall{.lane = &lane};
+                grpc::CompletionQueue& queue, Time start_time = get_time()) {
+  auto* call = new UnaryCall{.lane = &lane, .start_time = start_time};
   call->context.set_deadline(std::chrono::system_clock::now() + kCallTimeout);
   if (operation.call == OperationCase::Call::kLookUp) {
     v1::LookUpRequest request;
@@ -99,6 +103,19 @@ void start_call(v1::Tideline::Stub& stub, const OperationCase& operation, Lane& 
     call->reader = stub.AsyncExecute(&call->context, request, &queue);
   }
   call->reader->Finish(&call->answer, &call->status, call);
+}
+
+// Like the library, the loop resends a refused transaction after the node's retry hint.
+bool should_resend(const UnaryCall& call) {
+  return call.status.ok() && call.answer.abort_reason() == v1::OVERLOADED &&
+         get_time() - call.start_time < kCallTimeout;
+}
+
+void schedule_resend(std::unique_ptr<UnaryCall> call, grpc::CompletionQueue& queue) {
+  const auto time =
+      std::chrono::system_clock::now() + std::chrono::milliseconds(call->answer.retry_after_ms());
+  grpc::Alarm& alarm = call->resend_alarm.emplace();
+  alarm.Set(&queue, time, call.release());
 }
 
 }  // namespace
@@ -118,7 +135,15 @@ LoopResult run_unary_loop(v1::Tideline::Stub& stub, const OperationCase& operati
     void* tag = nullptr;
     bool is_ok = false;
     TIDELINE_CHECK(queue.Next(&tag, &is_ok));
-    const std::unique_ptr<UnaryCall> call(static_cast<UnaryCall*>(tag));
+    std::unique_ptr<UnaryCall> call(static_cast<UnaryCall*>(tag));
+    if (call->resend_alarm) {
+      start_call(stub, operation, *call->lane, queue, call->start_time);
+      continue;
+    }
+    if (should_resend(*call)) {
+      schedule_resend(std::move(call), queue);
+      continue;
+    }
     if (call->status.ok() && call->answer.outcome() == v1::COMMITTED) {
       result.confirmation.record(get_time() - call->start_time);
     } else {
