@@ -5,7 +5,8 @@
 #include <memory>
 #include <string>
 
-#include "base/memory.h"
+#include "base/object_memory.h"
+#include "base/prefetch.h"
 #include "protocol/context.h"
 
 namespace tideline {
@@ -24,7 +25,7 @@ class Gateway {
 
  private:
   // Until it is decided, `dependencies` is the origin's vote, and the tracker does not watch it.
-  struct Send final : DurabilityWaiter, Recycled<Send> {
+  struct Send final : DurabilityWaiter, RoundTripLived {
     void on_settled(Durability durability) override { gateway->settle(*this, durability); }
 
     Gateway* gateway = nullptr;

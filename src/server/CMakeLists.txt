@@ -8,6 +8,8 @@ target_compile_definitions(tideline_server PRIVATE TIDELINE_VERSION="${PROJECT_V
 # Sanitizers need their own allocator.
 if(NOT TIDELINE_SANITIZER)
   find_package(mimalloc REQUIRED GLOBAL)
+  target_compile_definitions(tideline_server PRIVATE TIDELINE_USES_MIMALLOC)
+  target_link_libraries(tideline_server PUBLIC mimalloc)
   target_link_options(tideline_server INTERFACE
                       "LINKER:--push-state,--no-as-needed,$<TARGET_FILE:mimalloc>,--pop-state")
 endif()

@@ -44,8 +44,7 @@ bool Decider::handle(const DecideRequest& request, std::string_view fields, Rese
   const Attempt& attempt = request.attempt;
   const bool is_origin = attempt.id.origin == executor_.shard;
   auto piece = std::make_unique<DeciderPiece>(*this, attempt.id);
-  piece->envelope = {get_message_type<DecideRequest>(), executor_.shard};
-  piece->fields = fields;
+  piece->keep_message({get_message_type<DecideRequest>(), executor_.shard}, fields);
   if (!piece->decode_operations(piece->find_copy(request.operations, fields))) return false;
   PendingAttempt* pending = find_or_create(attempt);
   if (pending == nullptr) {

@@ -32,7 +32,7 @@ class Decider {
  private:
   struct DeciderPiece;
   // `dependencies` merges the votes.
-  struct PendingAttempt final : DurabilityWaiter, ListHook<PendingAttempt>, Recycled<PendingAttempt> {
+  struct PendingAttempt final : DurabilityWaiter, ListHook<PendingAttempt>, IterationLived {
     PendingAttempt(Decider& owner, const Attempt& attempt) : owner(owner), attempt(attempt) {}
     void on_settled(Durability durability) override { owner.on_votes_settled(*this, durability); }
 

@@ -7,6 +7,8 @@
 namespace tideline {
 namespace {
 
+constexpr size_t kTypicalPieceBytes = 200;
+
 struct RemotePiece {
   ShardId shard = 0;
   uint32_t exact_access_rate = 0;
@@ -41,8 +43,7 @@ bool Origin::handle(const Submit& submit, std::string_view fields) {
     return true;
   }
   auto piece = std::make_unique<OriginPiece>(*this, submit.send);
-  piece->envelope = {get_message_type<Submit>(), executor_.shard};
-  piece->fields = fields;
+  piece->keep_message({get_message_type<Submit>(), executor_.shard}, fields);
   piece->age = submit.age;
   piece->max_result_bytes = kMaxResultBytes;
   if (!split_transaction(piece->find_copy(submit.transaction, fields), *piece)) return false;
@@ -60,7 +61,6 @@ bool Origin::split_transaction(std::string_view transaction, OriginPiece& piece)
   const std::string_view operation_bytes = decoder.get_remainder();
   if (!decoder.read(operation_count) || operation_count == 0 || operation_count > kMaxOperationCount)
     return false;
-  piece.operations.reserve(std::min<size_t>(operation_count, 4));
 
   std::string_view partition;
   uint64_t partition_hash = 0;
@@ -87,6 +87,7 @@ bool Origin::split_transaction(std::string_view transaction, OriginPiece& piece)
     if (remote == nullptr) {
       piece.operations.emplace_back(operation, index, partition_hash);
     } else {
+      if (remote->operations.empty()) remote->operations.reserve(kTypicalPieceBytes);
       append_encoded(remote->operations, index, operation);
       piece.are_remote_pieces_predictable &= is_predictable(operation);
     }
@@ -142,7 +143,7 @@ void Origin::execute(OriginPiece& piece, Evaluation& evaluation) {
 
 bool Origin::hold_if_unavailable(OriginPiece& piece) {
   const auto hold = [&](ShardId awaited_shard) {
-    context_.router.hold(awaited_shard, piece.envelope, piece.fields);
+    context_.router.hold(awaited_shard, piece.envelope, std::string(piece.get_fields()));
     return true;
   };
   for (const RemotePiece& remote : piece.remote_pieces) {

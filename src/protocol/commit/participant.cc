@@ -21,8 +21,7 @@ bool Participant::handle(const PrepareRequest& request, std::string_view fields)
     return true;
   }
   auto piece = std::make_unique<ParticipantPiece>(*this, attempt);
-  piece->envelope = {get_message_type<PrepareRequest>(), executor_.shard};
-  piece->fields = fields;
+  piece->keep_message({get_message_type<PrepareRequest>(), executor_.shard}, fields);
   if (!piece->decode_operations(piece->find_copy(request.operations, fields))) return false;
   piece->max_result_bytes = kMaxResultBytes;
   piece->age = attempt.age;

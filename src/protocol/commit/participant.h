@@ -16,7 +16,7 @@ namespace tideline {
 
 class Participant {
  public:
-  struct Prepared final : DurabilityWaiter, ListHook<Prepared>, Recycled<Prepared> {
+  struct Prepared final : DurabilityWaiter, ListHook<Prepared>, RoundTripLived {
     explicit Prepared(Participant& owner) : owner(owner) {}
     void on_settled(Durability /*durability*/) override { owner.release_messages(*this); }
 

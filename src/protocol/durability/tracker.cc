@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-#include "base/memory.h"
+#include "base/prefetch.h"
 
 namespace tideline {
 namespace {

@@ -13,7 +13,8 @@
 #include <utility>
 #include <vector>
 
-#include "base/memory.h"
+#include "base/object_memory.h"
+#include "base/prefetch.h"
 #include "protocol/context.h"
 #include "protocol/intrusive_list.h"
 
@@ -91,7 +92,7 @@ struct Waiter : ListHook<Waiter> {};
 using WaiterList = IntrusiveList<Waiter, Waiter>;
 
 // The part of a key that only cross-shard and blocked pieces need.
-struct LockState final : Recycled<LockState> {
+struct LockState final : RoundTripLived {
   uint32_t get_count(LockMode mode) const { return counts[static_cast<size_t>(mode)]; }
 
   // In order of acquisition.
@@ -116,7 +117,7 @@ struct DeltaSummary {
 };
 
 struct Key final
-    : Recycled<Key>,
+    : RoundTripLived,
       boost::intrusive::set_base_hook<boost::intrusive::optimize_size<true>,
                                       boost::intrusive::link_mode<boost::intrusive::normal_link>> {
   std::string_view get_item() const { return {item.data(), item.size()}; }
@@ -176,7 +177,7 @@ struct Drain {
   WaiterList postponed;
 };
 
-struct Partition final : Recycled<Partition> {
+struct Partition final : RoundTripLived {
   using KeyName = std::pair<KeySpace, std::string_view>;
   struct GetKeyName {
     using type = KeyName;  // NOLINT(readability-identifier-naming)

@@ -5,7 +5,6 @@
 namespace tideline {
 
 bool Piece::decode_operations(std::string_view bytes) {
-  operations.reserve(2);
   for (Decoder decoder(bytes); !decoder.is_empty();) {
     uint16_t index = 0;
     Operation operation;

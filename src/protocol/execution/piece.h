@@ -95,7 +95,7 @@ inline bool is_executable(const Operation& operation, bool allows_look_up) {
   return !operation.partition.empty() && (!operation.is_range() || operation.limit > 0);
 }
 
-struct Piece : Waiter, ListHook<Piece> {
+struct Piece : Waiter, ListHook<Piece>, IterationLived {
   // The scheduler calls one of these two, and then destroys the piece.
   virtual void on_evaluated(Evaluation& evaluation) = 0;
   virtual void on_aborted(AbortReason reason) = 0;
@@ -103,17 +103,23 @@ struct Piece : Waiter, ListHook<Piece> {
   virtual void on_postponed(Evaluation& /*evaluation*/) {}
   virtual ~Piece() = default;
 
-  // Returns the part of `fields` that `part` is of `original`, from which `fields` was copied.
-  std::string_view find_copy(std::string_view part, std::string_view original) const {
-    return std::string_view(fields).substr(part.data() - original.data(), part.size());
+  // Copies the message that asked for the piece.
+  void keep_message(const Envelope& message_envelope, std::string_view fields) {
+    envelope = message_envelope;
+    field_bytes.assign(fields.begin(), fields.end());
+  }
+  std::string_view get_fields() const { return {field_bytes.data(), field_bytes.size()}; }
+  // Returns the copy of `part`, which is a part of the `fields` that keep_message copied.
+  std::string_view find_copy(std::string_view part, std::string_view fields) const {
+    return get_fields().substr(part.data() - fields.data(), part.size());
   }
   // Decodes concatenated pairs of an index and an Operation, which must outlive the piece.
   [[nodiscard]] bool decode_operations(std::string_view bytes);
 
-  // The message that asked for the piece. Its operations point into `fields`.
+  // The message that asked for the piece. Its operations point into field_bytes.
   Envelope envelope;
-  std::string fields;
-  std::vector<PieceOperation> operations;
+  absl::InlinedVector<char, 384> field_bytes;
+  absl::InlinedVector<PieceOperation, 4> operations;
   // Set at the origin of a writing transaction, and for a look-up. It is in the first operation's partition.
   std::string_view request_id;
   uint64_t digest = 0;

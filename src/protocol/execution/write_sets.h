@@ -17,7 +17,7 @@ namespace tideline {
 class WriteSets;
 
 // The writes of one transaction on one shard.
-struct WriteSet final : DurabilityWaiter, ListHook<WriteSet>, Recycled<WriteSet> {
+struct WriteSet final : DurabilityWaiter, ListHook<WriteSet>, RoundTripLived {
   WriteSet(WriteSets& owner, size_t max_write_count) : owner(owner), storage(max_write_count) {}
   ~WriteSet() override;
   void on_settled(Durability durability) override;

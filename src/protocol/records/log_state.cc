@@ -2,7 +2,7 @@
 
 #include <boost/smart_ptr/make_local_shared.hpp>
 
-#include "base/memory.h"
+#include "base/prefetch.h"
 
 namespace tideline {
 namespace {

@@ -7,7 +7,7 @@
 #include <deque>
 #include <optional>
 
-#include "base/memory.h"
+#include "base/prefetch.h"
 
 namespace tideline {
 

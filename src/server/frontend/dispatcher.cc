@@ -3,7 +3,7 @@
 #include <algorithm>
 
 #include "base/check.h"
-#include "base/memory.h"
+#include "base/prefetch.h"
 
 namespace tideline {
 namespace {

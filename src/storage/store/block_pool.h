@@ -1,14 +1,17 @@
 #pragma once
 
+#include <condition_variable>
 #include <cstddef>
 #include <mutex>
+#include <thread>
 #include <vector>
 
 namespace tideline {
 
 // Recycles fixed-size blocks of memory in huge pages, because first touches and TLB misses would otherwise
 // dominate the cost of buffers and caches. It maps memory on demand and unmaps it when it is destroyed.
-// Thread-safe.
+// A first touch can take 10 ms per huge page in a virtual machine, so once the pool has grown, a thread of
+// its own touches memory ahead of the demand. Thread-safe.
 class BlockPool {
  public:
   static constexpr size_t kBlockBytes = size_t{64} << 10;
@@ -23,11 +26,21 @@ class BlockPool {
   void release_block(char* block);
 
  private:
-  void map_region();
+  // Returns a huge page.
+  char* take_untouched_page();
+  void add_free_blocks(char* page);
+  bool needs_reserve() const;
+  void maintain_reserve();
 
   std::mutex mutex_;
   std::vector<char*> free_blocks_;
   std::vector<void*> regions_;
+  char* untouched_start_ = nullptr;
+  size_t untouched_bytes_ = 0;
+  size_t used_block_count_ = 0;
+  bool is_stopping_ = false;
+  std::condition_variable reserve_needed_;
+  std::thread reserve_thread_;
 };
 
 }  // namespace tideline

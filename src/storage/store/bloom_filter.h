@@ -7,7 +7,7 @@
 #include <string_view>
 #include <vector>
 
-#include "base/memory.h"
+#include "base/prefetch.h"
 
 namespace tideline {
 

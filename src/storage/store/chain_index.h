@@ -6,7 +6,7 @@
 #include <utility>
 #include <vector>
 
-#include "base/memory.h"
+#include "base/prefetch.h"
 #include "storage/store/block_pool.h"
 
 namespace tideline {

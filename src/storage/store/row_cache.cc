@@ -6,7 +6,7 @@
 #include <memory>
 #include <utility>
 
-#include "base/memory.h"
+#include "base/prefetch.h"
 
 namespace tideline {
 

@@ -7,7 +7,7 @@
 #include <memory>
 #include <vector>
 
-#include "base/memory.h"
+#include "base/prefetch.h"
 #include "storage/store/block_pool.h"
 #include "storage/store/chain_index.h"
 #include "storage/store/checkpoint_scheduler.h"

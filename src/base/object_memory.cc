@@ -1,0 +1,43 @@
+#include "base/object_memory.h"
+
+#include <new>
+#include <utility>
+
+namespace tideline {
+namespace {
+
+constexpr std::align_val_t kChunkAlignment{ChunkArena::kChunkBytes};
+constexpr size_t kMaxFreeChunkCount = 1024;
+
+}  // namespace
+
+ChunkArena::~ChunkArena() {
+  if (open_chunk_ != nullptr) release_chunk(open_chunk_);
+  while (free_chunks_ != nullptr) {
+    ::operator delete(std::exchange(free_chunks_, free_chunks_->next_free), kChunkAlignment);
+  }
+}
+
+void ChunkArena::open_chunk() {
+  if (open_chunk_ != nullptr) release_chunk(open_chunk_);
+  void* memory = free_chunks_;
+  if (memory != nullptr) {
+    free_chunks_ = free_chunks_->next_free;
+    --free_chunk_count_;
+  } else {
+    memory = ::operator new(kChunkBytes, kChunkAlignment);
+  }
+  open_chunk_ = new (memory) Chunk{.reference_count = 1};
+  used_bytes_ = sizeof(Chunk);
+}
+
+void ChunkArena::free_chunk(Chunk* chunk) {
+  if (free_chunk_count_ == kMaxFreeChunkCount) {
+    ::operator delete(chunk, kChunkAlignment);
+    return;
+  }
+  chunk->next_free = std::exchange(free_chunks_, chunk);
+  ++free_chunk_count_;
+}
+
+}  // namespace tideline
