@@ -1,5 +1,6 @@
 #include <fmt/format.h>
 
+#include <cstdlib>
 #include <exception>
 
 #include "cli/commands.h"
@@ -62,6 +63,8 @@ int run_program(int argc, char** argv) {
 }  // namespace tideline
 
 int main(int argc, char** argv) {
+  // gRPC's default resolver waits for DNS even if /etc/hosts has the name. This one calls getaddrinfo.
+  setenv("GRPC_DNS_RESOLVER", "native", /*replace=*/0);
   try {
     return tideline::run_program(argc, argv);
   } catch (const std::exception& error) {
