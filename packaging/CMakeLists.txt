@@ -5,6 +5,7 @@ install(FILES ../README.md ../CHANGELOG.md DESTINATION ${documentation_directory
 install(DIRECTORY ../docs DESTINATION ${documentation_directory})
 install(DIRECTORY ../proto/tideline DESTINATION share/tideline/proto)
 install(FILES tideline@.service DESTINATION lib/systemd/system)
+install(FILES 60-tideline.conf DESTINATION lib/sysctl.d)
 
 set(sample_config ${CMAKE_CURRENT_BINARY_DIR}/cluster.toml)
 install(CODE "execute_process(COMMAND \"$<TARGET_FILE:tideline>\" sample-config --cluster-id example
