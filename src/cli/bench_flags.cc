@@ -2,7 +2,6 @@
 
 #include <absl/strings/numbers.h>
 #include <fmt/format.h>
-#include <sched.h>
 #include <unistd.h>
 
 #include <iostream>
@@ -17,12 +16,6 @@ namespace {
 
 constexpr uint32_t kFullAccountCount = 40'000'000;
 constexpr double kMaxSeconds = 86'400;
-
-uint32_t count_cores() {
-  cpu_set_t cores;
-  sched_getaffinity(0, sizeof(cores), &cores);
-  return CPU_COUNT(&cores);
-}
 
 uint32_t to_milliseconds(double seconds) { return std::lround(seconds * 1000); }
 
@@ -53,7 +46,7 @@ bench::FaultPlan make_fault_plan(const PlanFlags& flags, const ClusterConfig& co
 }  // namespace
 
 uint32_t choose_default_rate() {
-  return std::min(100'000U, 1000 * count_cores() * (count_cores() >= 16 ? 4 : 1));
+  return std::min(100'000, 1000 * count_cores() * (count_cores() >= 16 ? 4 : 1));
 }
 
 uint32_t choose_default_account_count(const bench::Workload& workload) {

@@ -1,7 +1,6 @@
 #include "cluster/local_config.h"
 
 #include <fmt/core.h>
-#include <sched.h>
 #include <unistd.h>
 
 #include <algorithm>
@@ -33,9 +32,7 @@ void check_unchanged(std::string_view name, const std::optional<T>& requested, c
 // Leaves three eighths of the cores and most of the memory to the front ends, the emulator, the clients and
 // the page cache.
 NodeResources choose_default_resources(int node_count) {
-  cpu_set_t cores;
-  sched_getaffinity(0, sizeof(cores), &cores);
-  const int worker_threads = std::clamp(CPU_COUNT(&cores) * 5 / 8 / node_count, 1, kMaxThreadCount);
+  const int worker_threads = std::clamp(count_cores() * 5 / 8 / node_count, 1, kMaxThreadCount);
   const auto memory_bytes = static_cast<uint64_t>(sysconf(_SC_PHYS_PAGES)) * sysconf(_SC_PAGESIZE);
   const uint64_t budget_bytes =
       std::min(memory_bytes * 3 / 8, 40 * kGibibyte) / node_count / kMebibyte * kMebibyte;

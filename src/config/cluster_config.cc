@@ -1,6 +1,7 @@
 #include "config/cluster_config.h"
 
 #include <fmt/core.h>
+#include <sched.h>
 
 #include <algorithm>
 #include <cmath>
@@ -136,6 +137,12 @@ std::vector<SiteConfig> make_default_sites(double round_trip_scale) {
     }
   }
   return sites;
+}
+
+int count_cores() {
+  cpu_set_t cores;
+  // The call fails on a machine with more cores than cpu_set_t holds.
+  return sched_getaffinity(0, sizeof(cores), &cores) == 0 ? CPU_COUNT(&cores) : CPU_SETSIZE;
 }
 
 std::string generate_cluster_id() {

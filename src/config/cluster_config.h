@@ -1,6 +1,7 @@
 // The cluster file: sites, nodes, shards and settings. docs/configuration.md describes the TOML format.
 #pragma once
 
+#include <algorithm>
 #include <array>
 #include <filesystem>
 #include <map>
@@ -21,6 +22,8 @@ constexpr int kConfigFormatVersion = 1;
 constexpr int kMaxShardCount = 4096;
 constexpr int kMaxNodeCount = 1024;
 constexpr int kMaxThreadCount = 256;
+constexpr int kMinDatagramBytes = 1200;
+constexpr int kMaxDatagramBytes = 65'000;
 constexpr uint64_t kMinMemoryBudgetBytes = uint64_t{64} << 20;
 constexpr uint64_t kMinLogRetentionBytes = uint64_t{1} << 20;
 constexpr uint64_t kMaxResourceBytes = uint64_t{1} << 50;
@@ -43,9 +46,13 @@ struct Endpoint {
   Address advertised;
 };
 
+// Returns the number of cores that this process may run on.
+int count_cores();
+
+// The default thread counts suit a node that has its machine to itself. See journal/scale-out.md.
 struct NodeResources {
-  int worker_threads = 4;
-  int frontend_threads = 2;
+  int worker_threads = std::clamp(count_cores() / 2, 1, kMaxThreadCount);
+  int frontend_threads = std::clamp(count_cores() / 4, 1, kMaxThreadCount);
   uint64_t memory_budget_bytes = uint64_t{8} << 30;
   // The log that a node keeps for followers that are behind. Beyond it they get a snapshot.
   uint64_t log_retention_bytes = uint64_t{2} << 30;
@@ -80,6 +87,8 @@ struct ClusterConfig {
   std::optional<SiteId> leader_site;
   // Holds the certificates. Empty without TLS.
   std::filesystem::path tls_directory;
+  // The largest UDP payload between nodes, if it differs from the transport's default.
+  std::optional<size_t> max_datagram_bytes;
   ProtocolOptions protocol;
 
   std::vector<std::string> get_site_names() const;

@@ -16,8 +16,9 @@ using Names = TableReader::Names;
 
 constexpr size_t kMaxNameBytes = 63;
 
-const Names kRootKeys = {"format_version", "cluster_id", "shard_count", "leader_site", "tls_directory",
-                         "resources",      "protocol",   "sites",       "nodes",       "shards"};
+const Names kRootKeys = {
+    "format_version", "cluster_id", "shard_count", "leader_site", "tls_directory", "max_datagram_bytes",
+    "resources",      "protocol",   "sites",       "nodes",       "shards"};
 const Names kResourceKeys = {"worker_threads", "frontend_threads", "memory_budget", "log_retention"};
 const Names kSiteKeys = {"name", "prefixes", "followers", "round_trips"};
 const Names kNodeKeys = {"name",           "site",           "peer_address",    "peer_listen",
@@ -89,6 +90,10 @@ class ConfigReader {
     config_.shard_count =
         static_cast<int>(root_.get_integer("shard_count", 1, kMaxShardCount, config_.shard_count));
     if (root_.has_key("tls_directory")) config_.tls_directory = read_path(root_, "tls_directory");
+    if (root_.has_key("max_datagram_bytes")) {
+      config_.max_datagram_bytes =
+          root_.get_integer("max_datagram_bytes", kMinDatagramBytes, kMaxDatagramBytes);
+    }
     config_.protocol = read_protocol_table(root_);
     read_sites();
     if (root_.has_key("leader_site")) config_.leader_site = root_.get_name_index("leader_site", site_names_);

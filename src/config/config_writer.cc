@@ -75,8 +75,11 @@ std::string format_cluster_config(const ClusterConfig& config) {
                                  format_entry("cluster_id", config.cluster_id), config.shard_count);
   if (config.leader_site) text += format_entry("leader_site", config.sites[*config.leader_site].name);
   if (!config.tls_directory.empty()) text += format_entry("tls_directory", config.tls_directory.string());
+  if (config.max_datagram_bytes) text += fmt::format("max_datagram_bytes = {}\n", *config.max_datagram_bytes);
   const NodeResources defaults = config.nodes.empty() ? NodeResources{} : config.nodes[0].resources;
-  text += "\n[resources]\n" + format_resources(defaults) + format_protocol_table(config.protocol);
+  // Omitted, the thread counts follow the machine that reads the file.
+  if (defaults != NodeResources{}) text += "\n[resources]\n" + format_resources(defaults);
+  text += format_protocol_table(config.protocol);
   for (SiteId site = 0; site < config.sites.size(); ++site) text += format_site(config, site);
   for (const NodeConfig& node : config.nodes) text += format_node(config, node, defaults);
   for (const auto& [shard, replicas] : config.shard_placements) {

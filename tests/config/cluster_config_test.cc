@@ -3,7 +3,9 @@
 #include <absl/strings/str_replace.h>
 #include <fmt/core.h>
 #include <gmock/gmock.h>
+#include <sched.h>
 
+#include <future>
 #include <set>
 
 #include "config/sample_config.h"
@@ -75,6 +77,20 @@ TEST(ClusterConfigTest, AppliesDefaults) {
   EXPECT_THAT(config.get_client_endpoints(1), ElementsAre("[::1]:7002", "10.0.0.3:7002", "127.0.0.1:7002"));
 }
 
+TEST(ClusterConfigTest, DerivesThreadCountsFromTheCoresOfTheReader) {
+  const std::string text = format_sample_config("sample");
+  const auto read_resources_on_one_core = [&] {
+    cpu_set_t cores{};
+    CPU_SET(sched_getcpu(), &cores);
+    EXPECT_EQ(sched_setaffinity(0, sizeof(cores), &cores), 0);
+    return parse_cluster_config(text, kFile).nodes[0].resources;
+  };
+  const NodeResources resources = std::async(std::launch::async, read_resources_on_one_core).get();
+  EXPECT_EQ(resources.worker_threads, 1);
+  EXPECT_EQ(resources.frontend_threads, 1);
+  EXPECT_GE(parse_cluster_config(text, kFile).nodes[0].resources.worker_threads, count_cores() / 2);
+}
+
 TEST(ClusterConfigTest, IgnoresByteOrderMarkAndCarriageReturns) {
   const std::string windows_text = "\xEF\xBB\xBF" + absl::StrReplaceAll(kThreeSites, {{"\n", "\r\n"}});
   EXPECT_EQ(format_cluster_config(parse_cluster_config(windows_text, kFile)),
@@ -84,6 +100,7 @@ TEST(ClusterConfigTest, IgnoresByteOrderMarkAndCarriageReturns) {
 TEST(ClusterConfigTest, ReadsBackWhatItWrites) {
   ClusterConfig written = parse_cluster_config(format_sample_config("sample"), kFile);
   written.leader_site = 3;
+  written.max_datagram_bytes = 8900;
   written.tls_directory = "/a \"quoted\" \\ path\n";
   written.sites[0].prefixes = {"us/", "é/"};
   written.shard_placements[9] = {4, 0, 2};
@@ -96,6 +113,7 @@ TEST(ClusterConfigTest, ReadsBackWhatItWrites) {
   const ClusterConfig config = parse_cluster_config(format_cluster_config(written), kFile);
   EXPECT_EQ(format_cluster_config(config), format_cluster_config(written));
   EXPECT_EQ(config.leader_site, 3);
+  EXPECT_EQ(config.max_datagram_bytes, 8900);
   EXPECT_EQ(config.tls_directory, written.tls_directory);
   EXPECT_EQ(config.sites[0].prefixes, written.sites[0].prefixes);
   EXPECT_EQ(config.shard_placements, written.shard_placements);
@@ -121,6 +139,7 @@ TEST(ClusterConfigTest, NamesTheFileLineAndCauseOfEachMistake) {
       {header, "shard_cuont = 6", R"(:2: unknown key "shard_cuont"; did you mean "shard_count"?)"},
       {header, "shard_count = \"6\"", ":2: shard_count: expected an integer, found string \"6\""},
       {header, "shard_count = 0", ":2: shard_count: 0 is out of range; expected 1 to 4096"},
+      {header, "max_datagram_bytes = 576", ":2: max_datagram_bytes: 576 is out of range; expected 1200 to"},
       {header, "shard_count = ", ":2: Error while parsing"},
       {header, "format_version = 2", ":2: format_version: 2 is out of range"},
       {header, "leader_site = \"East\"", R"(:2: leader_site: unknown name "East"; did you mean "east"?)"},
