@@ -13,7 +13,8 @@ namespace {
 
 constexpr size_t kSendBatchSize = 32;
 constexpr size_t kReceiveBatchSize = 8;
-constexpr size_t kMaxReceiveBatches = 4;
+constexpr size_t kMaxReceiveBatches = 64;
+constexpr size_t kMaxReceivedBytes = size_t{2} << 20;
 constexpr size_t kReceiveSlotBytes = 65536;
 constexpr int kSocketBufferBytes = 32 << 20;
 
@@ -131,8 +132,13 @@ size_t UdpSocket::send_batch(std::span<const DatagramTrain> trains) {
 }
 
 void UdpSocket::receive_trains(TrainHandler handle_train) {
-  for (size_t batch = 0; batch < kMaxReceiveBatches; ++batch) {
-    if (receive_batch(handle_train) < kReceiveBatchSize) return;
+  size_t byte_count = 0;
+  const auto count_and_handle = [&](const DatagramTrain& train, Duration queue_time) {
+    byte_count += train.bytes.size();
+    handle_train(train, queue_time);
+  };
+  for (size_t batch = 0; batch < kMaxReceiveBatches && byte_count < kMaxReceivedBytes; ++batch) {
+    if (receive_batch(count_and_handle) < kReceiveBatchSize) return;
   }
 }
 

@@ -22,6 +22,9 @@ class IterationPacer {
     next_start_ = std::max(next_start_, start - kBurst * period_) + period_;
   }
 
+  // Returns when the next token is available.
+  Time get_next_start() const { return next_start_; }
+
   // Returns false if a token was available without sleeping.
   bool sleep_until_next_iteration() const {
     if (read_monotonic_clock() >= next_start_) return false;

@@ -28,6 +28,7 @@ TransportOptions make_transport_options(const ClusterConfig& config, const Topol
                              .topology_fingerprint = topology.compute_fingerprint(),
                              .tls = find_node_tls_files(config, options.node),
                              .insecure = options.insecure};
+  if (config.max_datagram_bytes) transport.max_datagram_bytes = *config.max_datagram_bytes;
   for (size_t peer = 0; peer < config.nodes.size(); ++peer) {
     const Address& address = config.get_peer_address(options.node, static_cast<NodeId>(peer));
     transport.nodes.push_back({config.nodes[peer].name, address.to_string()});
@@ -96,7 +97,7 @@ absl::Status NodeRuntime::start() {
   storage_ = *std::move(storage);
 
   PeerListener& listener = *this;
-  exchange_ = std::make_unique<PeerExchange>(*storage_, listener, options_.limits.iteration_period);
+  exchange_ = std::make_unique<PeerExchange>(*storage_, listener, options_.limits);
   const SessionConfig session_config{.topology = &topology_,
                                      .node = options_.node,
                                      .record = storage_->get_recovered_record(),

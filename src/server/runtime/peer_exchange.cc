@@ -2,7 +2,6 @@
 
 #include <algorithm>
 #include <iterator>
-#include <tuple>
 
 #include "server/runtime/named_thread.h"
 
@@ -11,33 +10,15 @@ namespace {
 
 using std::chrono::milliseconds;
 
-// Beyond this size, copying a packet costs more than a frame of its own.
-constexpr size_t kMaxConcatenatedBytes = size_t{64} << 10;
 // A received frame can set a session timer without waking the thread.
 constexpr Duration kMaxTimerDelay = milliseconds(50);
 // More than the longest round trip on Earth.
 constexpr Duration kAcknowledgementTimeout = milliseconds(350);
 
-// Concatenates the packets for each peer and lane, and keeps their order.
-void concatenate_packets(std::vector<OutgoingFrame>& packets) {
-  const auto get_key = [](const OutgoingFrame& packet) { return std::tuple(packet.lane, packet.receiver); };
-  std::ranges::stable_sort(packets, {}, get_key);
-  size_t last = 0;
-  for (size_t index = 1; index < packets.size(); ++index) {
-    const bool fits = packets[last].body.size() + packets[index].body.size() <= kMaxConcatenatedBytes;
-    if (fits && get_key(packets[last]) == get_key(packets[index])) {
-      packets[last].body += packets[index].body;
-    } else if (++last != index) {
-      packets[last] = std::move(packets[index]);
-    }
-  }
-  if (!packets.empty()) packets.resize(last + 1);
-}
-
 }  // namespace
 
-PeerExchange::PeerExchange(NodeStorage& storage, PeerListener& listener, Duration iteration_period)
-    : storage_(storage), listener_(listener), iteration_period_(iteration_period) {}
+PeerExchange::PeerExchange(NodeStorage& storage, PeerListener& listener, const ServerLimits& limits)
+    : storage_(storage), listener_(listener), limits_(limits) {}
 
 absl::Status PeerExchange::start(const SessionConfig& session_config, TransportOptions transport_options) {
   links_.resize(session_config.topology->nodes.size());
@@ -48,7 +29,8 @@ absl::Status PeerExchange::start(const SessionConfig& session_config, TransportO
                                      [this](std::vector<IncomingFrame>& frames) { receive_frames(frames); });
   if (!transport.ok()) return transport.status();
   transport_ = *std::move(transport);
-  thread_ = start_named_thread("peer-exchange", [this] { run(); });
+  const FrameScheduler scheduler(*session_config.topology, session_config.node, limits_.frame_spacing);
+  thread_ = start_named_thread("peer-exchange", [this, scheduler] { run(scheduler); });
   return absl::OkStatus();
 }
 
@@ -90,16 +72,18 @@ std::vector<LinkState> PeerExchange::get_links() const {
   return links_;
 }
 
-void PeerExchange::run() {
-  IterationPacer pacer(iteration_period_);
+void PeerExchange::run(FrameScheduler scheduler) {
+  IterationPacer pacer(limits_.iteration_period);
   Inputs inputs;
   std::vector<OutgoingFrame> frames;
   Time deadline;
   while (!inputs.should_stop) {
     mailbox_.wait_and_swap(deadline, inputs);
     const Time now = read_monotonic_clock();
-    concatenate_packets(inputs.packets);
-    deadline = std::min(run_sessions(inputs, frames), now + kMaxTimerDelay);
+    scheduler.add_packets(inputs.packets);
+    const Time next_frame_time = scheduler.take_due_frames(now, inputs.packets);
+    if (inputs.should_stop) scheduler.take_all_frames(inputs.packets);
+    deadline = std::min({run_sessions(inputs, frames), next_frame_time, now + kMaxTimerDelay});
     if (!frames.empty()) transport_->send_frames(frames);
     pacer.record_iteration(now);
     pacer.sleep_until_next_iteration();

@@ -1,5 +1,5 @@
 // Connects a node's workers to its peers. It hosts PeerSessions on top of the transport, and its thread
-// concatenates the packets of all workers into one frame per peer, lane and iteration.
+// sends the packets of all workers in the frames of a FrameScheduler.
 #pragma once
 
 #include <absl/status/status.h>
@@ -13,8 +13,10 @@
 
 #include "net/transport.h"
 #include "protocol/session/peer_sessions.h"
+#include "server/runtime/frame_scheduler.h"
 #include "server/runtime/mailbox.h"
 #include "server/runtime/packet_batch.h"
+#include "server/server_limits.h"
 #include "storage/node_storage.h"
 
 namespace tideline {
@@ -33,7 +35,7 @@ class PeerListener {
 class PeerExchange final : private SessionHost {
  public:
   // `storage` may complete a save after `stop`, so it must be destroyed before the exchange.
-  PeerExchange(NodeStorage& storage, PeerListener& listener, Duration iteration_period);
+  PeerExchange(NodeStorage& storage, PeerListener& listener, const ServerLimits& limits);
   ~PeerExchange() override { stop(); }
 
   absl::Status start(const SessionConfig& session_config, TransportOptions transport_options);
@@ -56,7 +58,7 @@ class PeerExchange final : private SessionHost {
     bool should_stop = false;
   };
 
-  void run();
+  void run(FrameScheduler scheduler);
   Time run_sessions(Inputs& inputs, std::vector<OutgoingFrame>& frames);
   void receive_frames(std::vector<IncomingFrame>& frames);
   void wait_for_acknowledgements() const;
@@ -68,7 +70,7 @@ class PeerExchange final : private SessionHost {
 
   NodeStorage& storage_;
   PeerListener& listener_;
-  const Duration iteration_period_;
+  const ServerLimits limits_;
   Mailbox<Inputs> mailbox_;
 
   // Guards the members up to the next blank line.

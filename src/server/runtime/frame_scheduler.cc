@@ -1,0 +1,68 @@
+#include "server/runtime/frame_scheduler.h"
+
+#include <algorithm>
+#include <iterator>
+
+namespace tideline {
+namespace {
+
+// Beyond this size, copying a packet costs more than a frame of its own.
+constexpr size_t kMaxConcatenatedBytes = size_t{64} << 10;
+// Keeps heartbeats and votes timely in a cluster of any size.
+constexpr Duration kMaxFrameInterval = std::chrono::milliseconds(10);
+
+}  // namespace
+
+FrameScheduler::FrameScheduler(const Topology& topology, NodeId node, Duration frame_spacing) {
+  const SiteId site = topology.nodes[node].site;
+  const auto site_node_count = std::ranges::count(topology.nodes, site, &Topology::Node::site);
+  for (const Topology::Node& peer : topology.nodes) {
+    const auto group_size =
+        peer.site == site ? site_node_count - 1 : std::ssize(topology.nodes) - site_node_count;
+    peers_.push_back({IterationPacer(std::min<Duration>(group_size * frame_spacing, kMaxFrameInterval))});
+  }
+}
+
+void FrameScheduler::add_packets(std::vector<OutgoingFrame>& packets) {
+  for (OutgoingFrame& packet : packets) {
+    Peer& peer = peers_[packet.receiver];
+    peer.held_bytes += packet.body.size();
+    std::vector<OutgoingFrame>& lane = peer.lanes[static_cast<size_t>(packet.lane)];
+    if (!lane.empty() && lane.back().body.size() + packet.body.size() <= kMaxConcatenatedBytes) {
+      lane.back().body += packet.body;
+    } else {
+      lane.push_back(std::move(packet));
+    }
+  }
+  packets.clear();
+}
+
+Time FrameScheduler::take_due_frames(Time now, std::vector<OutgoingFrame>& frames) {
+  Time next_due_time = Time::max();
+  for (Peer& peer : peers_) {
+    if (peer.held_bytes == 0) continue;
+    if (now >= peer.pacer.get_next_start()) {
+      peer.pacer.record_iteration(now);
+      peer.take_frames(frames);
+    } else if (peer.held_bytes >= kMaxHeldBytes) {
+      peer.take_frames(frames);
+    } else {
+      next_due_time = std::min(next_due_time, peer.pacer.get_next_start());
+    }
+  }
+  return next_due_time;
+}
+
+void FrameScheduler::take_all_frames(std::vector<OutgoingFrame>& frames) {
+  for (Peer& peer : peers_) peer.take_frames(frames);
+}
+
+void FrameScheduler::Peer::take_frames(std::vector<OutgoingFrame>& frames) {
+  for (std::vector<OutgoingFrame>& lane : lanes) {
+    std::ranges::move(lane, std::back_inserter(frames));
+    lane.clear();
+  }
+  held_bytes = 0;
+}
+
+}  // namespace tideline
