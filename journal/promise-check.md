@@ -1,0 +1,56 @@
+# Checking the documented promises from outside
+
+## Problem
+
+The simulator and `tideline chaos` share a client and a checker with the product, so a misreading of the contract
+can pass all of them. `tests/promises` was written from the README, `docs/` and the `.proto` alone, without reading
+the implementation or its other tests.
+
+## Promises and their checks
+
+| Promise | Check |
+|---|---|
+| Confirmed transactions, reads and rejections are strictly serializable; each operation has its stated effect; a transaction is atomic, runs at most once, and depends on nothing rolled back | `check_strict_serializability` |
+| Confirmed data survives the loss of any one site, and the crash of all | `check_durability`; each round destroys the disk of every site |
+| A confirmation needs two copies | `check_lost_majorities` |
+| A cut-off site confirms nothing | `check_isolated_sites` |
+| Resends and look-ups return the stored outcome, results and stamp | `check_stable_outcomes` |
+| An id with other operations has no effect | `check_id_conflicts` |
+| An aborted send has no effect | `check_definite_aborts`, and the serial order |
+| At most one provisional answer, then one final one, with the same results on commit | `check_answer_sequences`, `check_provisional_results` |
+| Transfers conserve money and respect bounds | `check_balances`, and the serial order |
+| A stamp identifies a commit; stamped rows follow scanned ones | `check_stamps` |
+| A shard confirms while two copies are connected; nodes rejoin with equal rows | `FaultSchedule`: progress during each fault, then `status --wait` and `compare-replicas` |
+| Size limits, malformed requests | `limits.py` |
+| Certificates and roles; metrics without keys | `security.py` |
+
+Not checked here: latency, clock skew, failed syncs, the loss of unsynced pages (SIGKILL keeps the page cache), the
+loss of two disks of one shard, the limits on sends in flight, and the client libraries. "A handover aborts nothing"
+is counted but not asserted, since a busy machine also causes elections.
+
+## Options for the serializability check
+
+| Option | Result |
+|---|---|
+| Cycles in a dependency graph of list appends | Not built. An append takes a write lock, so it would miss the escrow path, and a graph cannot decide whether a bound justified a rejection. |
+| Exhaustive search against a reference model, on disjoint key groups | Chosen. It is exact for every operation, and linearizability composes over groups. Five workers per group bound the search: 0.7 s for 9,741 sends. |
+
+## Findings
+
+No run violated a guarantee about data. The documentation had these errors:
+
+- The `.proto` omitted that a provisional commit can end as `REJECTED`. That happened to 19 of 5,230 in one run.
+- The limit on results includes their encoding, 9 bytes for a large value, so eight values of 1 MiB are rejected.
+- The limit on values read counts each key once. The first probe checked one key 65 times, and committed.
+- `docs/api.md` said that a full stream is refused, and that responses have at most 16 MiB. The `.proto` disagreed.
+
+`tideline status --wait 300s` once exited 1 within 20 s, during a leader change.
+
+## Wrong guesses
+
+- After a restart of all nodes, the client stalled for up to a minute on a healthy cluster. The handshake reply lay
+  unread in its socket: blocking grpcio 1.51 polls only while a call waits. `channel.subscribe` did not help, and
+  `wait_for_ready` did.
+- With a 1.5 s timeout on every send, a run saw 1 rollback, because sends expired before the fault healed. With 10 s
+  on 40% of them, and a leader cut off from its followers only, two runs saw 7 and 26.
+- Opening 4,097 streams at once hung `grpc.aio`. One at a time took 20 s, and chunks of 16 take 2.7 s.

@@ -1,0 +1,155 @@
+"""Records a workload on a local cluster under faults, and checks the record against the documentation.
+
+A failed run keeps the cluster's directory with history.jsonl. The seed determines the transactions and the
+faults, but not their timing.
+"""
+
+import argparse
+import random
+import shlex
+import shutil
+import signal
+import sys
+import tempfile
+import time
+from collections import Counter
+from collections.abc import Iterator
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+
+from checks import CHECKS
+from client import Client
+from faults import FaultSchedule
+from history import History
+from limits import LIMIT_CHECKS, check_stream_limit
+from local_cluster import LocalCluster
+from security import check_certificates, check_metrics
+from stubs import api, make_look_up
+from workload import Workload
+
+# A run in which one of these never occurred did not test the corresponding promise, and fails.
+REQUIRED_EVENTS = ["COMMITTED", "REJECTED", "ABORTED", "UNKNOWN", "ID_CONFLICT", "NOT_FOUND", "duplicate",
+                   "provisional, then COMMITTED", "sent to an isolated site"]
+LOOK_UP_BATCH_SIZE = 500
+DEFAULT_CLUSTER_FLAGS = "--shards 10 --workers 2 --frontends 1 --memory 256MiB --round-trip-scale 0.1"
+
+
+def run_faults(cluster: LocalCluster, workload: Workload, round_count: int) -> None:
+    with ThreadPoolExecutor(len(cluster.nodes)) as pool:
+        runners = [pool.submit(workload.run_groups, node) for node in cluster.nodes]
+        try:
+            schedule = FaultSchedule(cluster, workload)
+            for _ in range(round_count):
+                schedule.run_round()
+                cluster.run_command("compare-replicas")
+        except BaseException:
+            workload.client.is_cancelled = True
+            raise
+        finally:
+            workload.is_stopping = True
+        for runner in runners:
+            runner.result()
+
+
+def read_final_state(workload: Workload) -> None:
+    """Reads every key, and looks up every request id."""
+    client, generator = workload.client, random.Random(workload.seed)
+    look_ups = [make_look_up(request.sends[0].transaction) for request in client.history.collect_requests()
+                if request.sends[0].is_write]
+    transactions = look_ups + [group.make_audit() for group in workload.groups]
+    for offset in range(0, len(transactions), LOOK_UP_BATCH_SIZE):
+        batch = transactions[offset : offset + LOOK_UP_BATCH_SIZE]
+        for send in client.send_batch(generator.choice(client.nodes), batch, timeout=60):
+            if send.final.outcome in (api.ABORTED, api.UNKNOWN):
+                client.execute(send.transaction, generator)
+
+
+def count_events(history: History) -> Counter[str]:
+    counts: Counter[str] = Counter(faults=len(history.faults), sends=len(history.sends))
+    for send in history.sends:
+        answer = send.final
+        outcome = api.Outcome.Name(answer.outcome)
+        counts["look-up " + outcome if send.is_look_up and send.is_confirmed else outcome] += 1
+        counts["duplicate"] += answer.duplicate and not send.is_look_up
+        if answer.outcome == api.ABORTED:
+            counts[f"ABORTED as {api.AbortReason.Name(answer.abort_reason)}"] += 1
+            if any(fault.name == "move-leader" and fault.contains(send) for fault in history.faults):
+                counts[f"ABORTED as {api.AbortReason.Name(answer.abort_reason)} during move-leader"] += 1
+        if answer.outcome == api.REJECTED and not send.is_look_up:
+            counts[f"REJECTED as {api.RejectReason.Name(answer.reject_reason)}"] += 1
+        if send.answers and send.answers[0].provisional:
+            kind = "provisional" if send.answers[0].outcome == api.COMMITTED else "provisional rejection"
+            counts[f"{kind}, then {outcome}"] += 1
+        counts["sent to an isolated site"] += any(
+            fault.name == "isolate" and fault.target == send.node
+            and fault.start_time < send.start_time < fault.end_time for fault in history.faults)
+    return counts
+
+
+def report_violations(name: str, violations: Iterator[str]) -> int:
+    start_time = time.monotonic()
+    messages = list(violations)
+    print(f"{name}: {len(messages)} violations ({time.monotonic() - start_time:.1f} s)",
+          *messages[:10], sep="\n  ", flush=True)
+    return len(messages)
+
+
+def check_cluster(cluster: LocalCluster, client: Client, seed: int, round_count: int) -> int:
+    """Returns the number of violations."""
+    workload = Workload(client, {name: node["site"] for name, node in cluster.nodes.items()}, seed)
+    run_faults(cluster, workload, round_count)
+    read_final_state(workload)
+    counts = count_events(client.history)
+    print(*(f"{count:8} {event}" for event, count in sorted(counts.items())), sep="\n")
+    requests = client.history.collect_requests()
+    checks = {check.__name__: check(client.history, requests) for check in CHECKS}
+    checks["coverage"] = (f"no event `{event}`" for event in REQUIRED_EVENTS if not counts[event])
+    for limit_check in LIMIT_CHECKS:
+        checks[limit_check.__name__] = limit_check(client)
+    checks["check_stream_limit"] = check_stream_limit(cluster)
+    checks["check_certificates"] = check_certificates(cluster)
+    checks["check_metrics"] = check_metrics(cluster, [group.partitions[0] for group in workload.groups])
+    violation_count = sum(report_violations(name, violations) for name, violations in checks.items())
+    cluster.wait_until_healthy()
+    cluster.run_command("compare-replicas")
+    return violation_count
+
+
+def run_seed(arguments: argparse.Namespace, seed: int) -> bool:
+    directory = Path(tempfile.mkdtemp(prefix="tideline-promises-"))
+    print(f"seed {seed} in {directory}", flush=True)
+    cluster = LocalCluster(arguments.program.resolve(), directory)
+    history, has_passed = History(), False
+    try:
+        cluster.start(shlex.split(arguments.cluster_flags))
+        client = cluster.create_client()
+        history = client.history
+        has_passed = check_cluster(cluster, client, seed, arguments.rounds) == 0
+    finally:
+        if not has_passed:
+            history.save(directory / "history.jsonl")
+        print(f"seed {seed} " + ("passed" if has_passed else f"FAILED; see {directory}"), flush=True)
+        cluster.run_command("cluster", "down")
+    if has_passed:
+        shutil.rmtree(directory)
+    return has_passed
+
+
+def main() -> int:
+    parser = argparse.ArgumentParser(description=__doc__,
+                                     formatter_class=argparse.ArgumentDefaultsHelpFormatter)
+    parser.add_argument("program", type=Path, help="the path of the tideline program")
+    parser.add_argument("--seed", type=int, default=1, help="the first seed")
+    parser.add_argument("--count", type=int, default=1, help="the number of seeds, each on a new cluster")
+    parser.add_argument("--rounds", type=int, default=1, help="the repetitions of all faults per seed")
+    parser.add_argument("--cluster-flags", help="the flags of `tideline cluster up`, with one node per site",
+                        default=DEFAULT_CLUSTER_FLAGS)
+    arguments = parser.parse_args()
+    # SystemExit unwinds run_seed, which stops the cluster.
+    signal.signal(signal.SIGTERM, lambda *_: sys.exit(1))
+    results = [run_seed(arguments, seed) for seed in range(arguments.seed, arguments.seed + arguments.count)]
+    return 0 if all(results) else 1
+
+
+if __name__ == "__main__":
+    sys.exit(main())

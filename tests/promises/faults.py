@@ -1,0 +1,153 @@
+"""The fault schedule. It stays inside the fault model: the cluster is healthy again before each fault."""
+
+import random
+import time
+from collections.abc import Iterator
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import contextmanager
+
+from client import PROGRESS_TIMEOUT_SECONDS
+from history import Fault
+from local_cluster import LocalCluster
+from stubs import Operation, api, make_look_up, make_operation
+from workload import BALANCE, LIST, KeyGroup, Worker, Workload
+
+
+class FaultSchedule:
+    def __init__(self, cluster: LocalCluster, workload: Workload) -> None:
+        self._cluster, self._workload, self._client = cluster, workload, workload.client
+        self._generator = random.Random(f"{workload.seed}/faults")
+        self._retry_generator = random.Random(workload.seed)
+
+    def run_round(self) -> None:
+        """Injects every kind of fault, and destroys the disk of every site, in a random order."""
+        actions = [self._kill_node, self._kill_all_nodes, self._pause_node, self._isolate_node,
+                   self._isolate_node, self._stop_node, self._degrade_links, self._cut_followers,
+                   self._cut_followers, self._kill_followers, self._move_leaders]
+        steps = [(action, self._generator.choice(self._client.nodes)) for action in actions]
+        disk_actions = [self._wipe_disk, self._wipe_disk, self._wipe_disk_and_kill_all, self._restore_disk,
+                        self._corrupt_file]
+        steps += zip(disk_actions, self._generator.sample(self._client.nodes, len(disk_actions)))
+        self._generator.shuffle(steps)
+        for action, node in steps:
+            time.sleep(self._generator.uniform(0.4, 0.9))
+            start_time = time.monotonic()
+            group_name = f"fault.{len(self._client.history.faults)}"
+            action(node, self._workload.create_group(group_name, node, is_local=True))
+            self._cluster.wait_until_healthy()
+            print(f"{action.__name__[1:]} {node}: {time.monotonic() - start_time:.1f} s", flush=True)
+
+    @contextmanager
+    def _hold_fault(self, inject: list[str], repair: list[str]) -> Iterator[None]:
+        self._cluster.inject_fault(*inject)
+        start_time = time.monotonic()
+        yield
+        self._client.history.faults.append(Fault(inject[0], inject[1], start_time, time.monotonic()))
+        self._cluster.inject_fault(*repair)
+
+    def _require_progress(self, node: str, group: KeyGroup) -> None:
+        """Requires the other nodes to confirm writes and reads of the partitions that `node` led."""
+        other_node = self._retry_generator.choice([other for other in self._client.nodes if other != node])
+        self._client.execute(api.Transaction(request_id=b"outage", operations=[
+            make_operation(Operation.APPEND, partition, LIST, bytes_value=b"<outage>")
+            for partition in group.partitions]), self._retry_generator, other_node)
+        for audited_group in [group, *self._workload.groups[-3:]]:
+            self._client.execute(audited_group.make_audit(), self._retry_generator, other_node)
+
+    def _probe_node(self, node: str, group: KeyGroup, timeout: float) -> None:
+        """Sends `node` what it could answer from its own state: reads, rejections and stored outcomes."""
+        creation = next(send.transaction for send in reversed(self._client.history.sends)
+                        if send.transaction.request_id == b"create"
+                        and send.transaction.operations[0].partition == group.partitions[0])
+        transactions = [creation, make_look_up(creation)] + [
+            api.Transaction(operations=[make_operation(kind, partition, BALANCE)])
+            for partition in group.partitions for kind in (Operation.GET, Operation.CHECK_ABSENT)]
+        self._client.send_batch(node, transactions, timeout)
+
+    def _kill_node(self, node: str, group: KeyGroup) -> None:
+        with self._hold_fault(["kill", node, "--drop-in-flight"], ["start", node]):
+            self._require_progress(node, group)
+            self._cluster.run_command("status", expected_status=1)
+
+    def _kill_all_nodes(self, node: str, group: KeyGroup) -> None:
+        with self._hold_fault(["kill", "all", "--drop-in-flight"], ["start", "all"]):
+            pass
+
+    def _stop_node(self, node: str, group: KeyGroup) -> None:
+        with self._hold_fault(["stop", node], ["start", node]):
+            self._require_progress(node, group)
+
+    def _pause_node(self, node: str, group: KeyGroup) -> None:
+        with ThreadPoolExecutor(1) as pool:
+            with self._hold_fault(["pause", node], ["resume", node]):
+                self._require_progress(node, group)
+                # The deposed leader finds these reads in its socket when it resumes.
+                probe = pool.submit(self._probe_node, node, group, 3)
+                time.sleep(0.1)
+            probe.result()
+
+    def _isolate_node(self, node: str, group: KeyGroup) -> None:
+        with self._hold_fault(["isolate", node], ["heal"]), ThreadPoolExecutor(2) as pool:
+            # The first probe arrives while the node still acts as the leader.
+            probe = pool.submit(self._probe_node, node, group, 2)
+            self._require_progress(node, group)
+            self._probe_node(node, group, 0.5)
+            probe.result()
+
+    def _list_home_shards(self, node: str) -> dict[int, list[str]]:
+        """Returns the replicas of each shard whose home is `node`. They share their followers."""
+        description = self._client.stubs[node].Describe(
+            api.DescribeRequest(), timeout=PROGRESS_TIMEOUT_SECONDS, wait_for_ready=True)
+        return {index: list(shard.replicas) for index, shard in enumerate(description.shards)
+                if shard.replicas[0] == node}
+
+    def _cut_followers(self, node: str, group: KeyGroup) -> None:
+        """The other sites still reach the leader, and build on writes that it can never replicate."""
+        _, first, second = next(iter(self._list_home_shards(node).values()))
+        with self._hold_fault(["cut", node, first], ["heal"]):
+            self._cluster.inject_fault("cut", node, second)
+            self._require_progress(node, group)
+
+    def _kill_followers(self, node: str, group: KeyGroup) -> None:
+        _, first, second = next(iter(self._list_home_shards(node).values()))
+        with self._hold_fault(["kill", first], ["start", "all"]):
+            self._cluster.inject_fault("kill", second)
+            start_time = time.monotonic()
+            self._probe_node(node, group, 1.5)
+            site = self._cluster.nodes[node]["site"]
+            self._client.history.faults.append(Fault("lose-majority", site, start_time, time.monotonic()))
+
+    def _move_leaders(self, node: str, group: KeyGroup) -> None:
+        start_time = time.monotonic()
+        for shard, (home, follower, _) in self._list_home_shards(node).items():
+            for target in (follower, home):
+                self._cluster.run_command("move-leader", str(shard), target)
+        self._client.history.faults.append(Fault("move-leader", node, start_time, time.monotonic()))
+
+    def _degrade_links(self, node: str, group: KeyGroup) -> None:
+        first, second = self._generator.sample([other for other in self._client.nodes if other != node], 2)
+        with self._hold_fault(["degrade", node, "--delay", "30ms", "--jitter", "30ms", "--loss", "10"],
+                              ["heal"]):
+            self._cluster.inject_fault("cut", first, second, "--one-way")
+            time.sleep(2)
+
+    def _wipe_disk(self, node: str, group: KeyGroup) -> None:
+        with self._hold_fault(["wipe-disk", node], ["start", node]):
+            self._require_progress(node, group)
+
+    def _wipe_disk_and_kill_all(self, node: str, group: KeyGroup) -> None:
+        with self._hold_fault(["kill", "all", "--drop-in-flight"], ["start", "all"]):
+            self._cluster.inject_fault("wipe-disk", node)
+
+    def _restore_disk(self, node: str, group: KeyGroup) -> None:
+        with self._hold_fault(["save-disk", node], ["start", node]):
+            pass
+        self._cluster.wait_until_healthy()
+        Worker(self._client, group, "after-backup", self._workload.seed).run_steps(4)
+        with self._hold_fault(["restore-disk", node], ["start", node]):
+            pass
+
+    def _corrupt_file(self, node: str, group: KeyGroup) -> None:
+        seed = str(self._generator.randrange(1 << 30))
+        with self._hold_fault(["corrupt-file", node, "--seed", seed], ["start", node]):
+            self._require_progress(node, group)

@@ -1,0 +1,50 @@
+"""Drives a local five-site cluster with TLS through the commands of docs/operations.md."""
+
+import subprocess
+import tomllib
+from pathlib import Path
+
+import grpc
+
+from client import PROGRESS_TIMEOUT_SECONDS, Client, iterate_attempts, load_credentials
+
+
+class LocalCluster:
+    def __init__(self, program: Path, directory: Path) -> None:
+        self.program, self.directory = program, directory
+        self.nodes: dict[str, dict[str, str]] = {}
+        self.tls_directory = directory
+
+    def start(self, flags: list[str]) -> None:
+        self.run_command("cluster", "up", "--tls", *flags)
+        config = tomllib.loads((self.directory / "cluster.toml").read_text())
+        self.nodes = {node["name"]: node for node in config["nodes"]}
+        self.tls_directory = self.directory / config["tls_directory"]
+
+    def load_credentials(self, certificate_name: str) -> grpc.ChannelCredentials:
+        return load_credentials(self.tls_directory, self.tls_directory / certificate_name)
+
+    def create_client(self) -> Client:
+        addresses = {name: node["client_address"] for name, node in self.nodes.items()}
+        return Client(addresses, self.load_credentials("client-client"))
+
+    def run_command(self, *arguments: str, expected_status: int = 0) -> str:
+        process = subprocess.run([str(self.program), *arguments, "--dir", str(self.directory)], text=True,
+                                 stdout=subprocess.PIPE, stderr=subprocess.STDOUT,
+                                 timeout=2 * PROGRESS_TIMEOUT_SECONDS)
+        if process.returncode != expected_status:
+            raise RuntimeError(f"tideline {' '.join(arguments)}: exit status {process.returncode}, "
+                               f"expected {expected_status}:\n{process.stdout}")
+        return process.stdout
+
+    def inject_fault(self, *arguments: str) -> None:
+        self.run_command("cluster", "fault", *arguments)
+
+    def wait_until_healthy(self) -> None:
+        """`status --wait` can exit 1 before its timeout while leaders return to their home."""
+        for _ in iterate_attempts("status --wait"):
+            try:
+                self.run_command("status", "--wait", f"{PROGRESS_TIMEOUT_SECONDS}s")
+                return
+            except RuntimeError as error:
+                print(error, flush=True)
