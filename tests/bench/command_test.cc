@@ -188,6 +188,14 @@ TEST(BenchCommand, EveryOperationCommitsThroughBothCallsWithTls) {
   }
 }
 
+// These lanes queue more work than a node with one worker admits.
+TEST(BenchCommand, RefusedOperationsAreResent) {
+  const Json table = run_for_json(
+      "bench operations --filter 5000 --duration 0.2 --shards 5 --workers 1 --round-trip-scale 0.05");
+  ASSERT_EQ(table["cases"].size(), 2);
+  for (const Json& row : table["cases"]) EXPECT_EQ(row["failure_count"], 0) << row;
+}
+
 TEST(DemoCommand, RunsAndAudits) {
   EXPECT_THAT(run_successfully("demo --duration 1 --rate 500"), HasSubstr("Audit        passed"));
 }
