@@ -1,5 +1,7 @@
 #include "admin/cluster_certificates.h"
 
+#include "base/throw_on_error.h"
+
 namespace tideline {
 namespace {
 
@@ -16,8 +18,7 @@ std::vector<CertificateRequest> make_certificate_requests(const ClusterConfig& c
 }
 
 void create_cluster_certificates(const ClusterConfig& config, const std::filesystem::path& directory) {
-  const auto files = create_certificates(directory, make_certificate_requests(config));
-  if (!files.ok()) throw std::runtime_error(std::string(files.status().message()));
+  throw_on_error(create_certificates(directory, make_certificate_requests(config)).status());
 }
 
 std::optional<client::TlsOptions> find_client_tls_options(const std::filesystem::path& tls_directory) {

@@ -5,18 +5,13 @@
 #include <memory>
 
 #include "admin/cluster_certificates.h"
+#include "base/throw_on_error.h"
 #include "cli/commands.h"
 #include "config/files.h"
 #include "emulator/emulator.h"
 
 namespace tideline {
 namespace {
-
-template <typename T>
-T get_value_or_throw(absl::StatusOr<T> result) {
-  if (!result.ok()) throw std::runtime_error(std::string(result.status().message()));
-  return *std::move(result);
-}
 
 void run_emulator(const std::string& options_file) {
   EmulatorOptions options = get_value_or_throw(parse_emulator_options(read_file(options_file)));

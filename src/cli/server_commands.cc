@@ -1,6 +1,7 @@
 // `tideline server`, `init` and `sample-config`.
 #include <fmt/core.h>
 
+#include "base/throw_on_error.h"
 #include "cli/commands.h"
 #include "config/sample_config.h"
 #include "server/server.h"
@@ -20,10 +21,6 @@ struct ServerFlags {
   std::vector<std::string> waived_sites;
   std::string cluster_id;
 };
-
-void check_status(const absl::Status& status) {
-  if (!status.ok()) throw std::runtime_error(std::string(status.message()));
-}
 
 std::string validate_address(const std::string& text) {
   return Address::parse(text) ? "" : "expected HOST:PORT, found " + text;
@@ -49,7 +46,7 @@ void run_node(const ServerFlags& flags) {
     }
     options.waived_sites.push_back(site);
   }
-  check_status(run_server(config, options));
+  throw_on_error(run_server(config, options));
 }
 
 void initialize_nodes(const ServerFlags& flags) {
@@ -61,7 +58,7 @@ void initialize_nodes(const ServerFlags& flags) {
   for (const std::string& name : flags.node_names) nodes.push_back(config.get_node_id(name));
   for (const NodeId node : nodes) {
     apply_overrides(flags, config, node);
-    check_status(initialize_data_directory(config, node));
+    throw_on_error(initialize_data_directory(config, node));
     fmt::print("initialized {} in {}\n", config.nodes[node].name, config.nodes[node].data_directory.string());
   }
 }

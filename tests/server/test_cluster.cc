@@ -3,14 +3,11 @@
 #include <algorithm>
 #include <thread>
 
+#include "base/throw_on_error.h"
 #include "cluster/ports.h"
 
 namespace tideline {
 namespace {
-
-void throw_on_error(const absl::Status& status) {
-  if (!status.ok()) throw std::runtime_error(status.ToString());
-}
 
 void create_test_certificates(const ClusterConfig& config) {
   std::vector<CertificateRequest> requests = {{{CertificateRole::kClient, "test"}},
