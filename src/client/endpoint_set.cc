@@ -190,7 +190,7 @@ bool EndpointSet::destroy_ended_streams() {
 
 void EndpointSet::retire_stream(Endpoint& endpoint) {
   if (!endpoint.stream) return;
-  endpoint.stream->cancel();
+  endpoint.stream->cancel_call();
   ended_streams_.push_back(std::move(endpoint.stream));
 }
 

@@ -42,8 +42,8 @@ void copy_request_state(const Request& request, Result& result) {
 
 }  // namespace
 
-void Request::assign(const Transaction& new_transaction, const Submission& submission,
-                     Callbacks&& new_callbacks) {
+void Request::assign_submission(const Transaction& new_transaction, const Submission& submission,
+                                Callbacks&& new_callbacks) {
   kind = submission.kind;
   const bool needs_id = new_transaction.has_writes() || kind == RequestKind::kLookUp;
   is_sole_sender = kind != RequestKind::kLookUp && (!needs_id || submission.request_id.empty());

@@ -56,7 +56,8 @@ struct Request {
   Clock::duration delay{};
   Clock::time_point first_send_time;
 
-  void assign(const Transaction& new_transaction, const Submission& submission, Callbacks&& new_callbacks);
+  void assign_submission(const Transaction& new_transaction, const Submission& submission,
+                         Callbacks&& new_callbacks);
   uint32_t get_index() const { return static_cast<uint32_t>(tag); }
   void advance_tag() { tag += uint64_t{1} << 32; }
   size_t get_size() const { return transaction.get_encoded_operations().size(); }

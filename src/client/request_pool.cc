@@ -26,7 +26,7 @@ bool RequestPool::add_request(const Transaction& transaction, const Submission& 
     free_requests_.push_back(&created);
   }
   Request& request = *free_requests_.back();
-  request.assign(transaction, submission, std::move(callbacks));
+  request.assign_submission(transaction, submission, std::move(callbacks));
   new_requests_.push_back(&request);
   free_requests_.pop_back();
   ++pending_count_;

@@ -62,7 +62,7 @@ void Stream::write_batch(std::string_view batch) {
   call_->Write(grpc::ByteBuffer(&slice, 1), begin_operation(write_completion_));
 }
 
-void Stream::cancel() {
+void Stream::cancel_call() {
   listener_ = nullptr;
   is_open_ = false;
   context_.TryCancel();

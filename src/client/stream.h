@@ -40,7 +40,7 @@ class Stream {
   // Sends an encoded ExecuteBatch. The stream must be writable.
   void write_batch(std::string_view batch);
   // Ends the call. The listener is not called again.
-  void cancel();
+  void cancel_call();
   // A stream may be destroyed only when gRPC has completed all its operations.
   bool is_destructible() const { return pending_operation_count_ == 0; }
 

@@ -37,14 +37,14 @@ void Call::complete_operation(CallEvent event, bool is_ok) {
   remove_reference();
   if (is_write(event)) write_start_.reset();
   handle_event(event, is_ok);
-  activate();
+  schedule_flush();
 }
 
-void Call::activate() {
+void Call::schedule_flush() {
   if (!std::exchange(is_active_, true)) environment_.active_calls.push_back(this);
 }
 
-bool Call::flush() {
+bool Call::flush_operations() {
   is_active_ = false;
   enforce_write_timeout();
   start_operations();

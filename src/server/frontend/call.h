@@ -50,10 +50,10 @@ class Call {
   virtual ~Call();
 
   void complete_operation(CallEvent event, bool is_ok);
-  // Makes the thread call `flush` at the end of its iteration.
-  void activate();
+  // Makes the thread call `flush_operations` at the end of its iteration.
+  void schedule_flush();
   // Starts whatever operations are due. Returns false if the call is over, and may be deleted.
-  bool flush();
+  bool flush_operations();
 
  protected:
   virtual void handle_event(CallEvent event, bool is_ok) = 0;

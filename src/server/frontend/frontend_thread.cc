@@ -105,11 +105,11 @@ void FrontendThread::flush_calls() {
   if (environment_.now >= next_tick_ || state != last_state_) {
     next_tick_ = environment_.now + kTickInterval;
     last_state_ = state;
-    for (const auto& [call, owner] : environment_.calls) call->activate();
+    for (const auto& [call, owner] : environment_.calls) call->schedule_flush();
   }
   flushed_calls_.swap(environment_.active_calls);
   for (Call* call : flushed_calls_) {
-    if (!call->flush()) environment_.calls.erase(call);
+    if (!call->flush_operations()) environment_.calls.erase(call);
   }
   flushed_calls_.clear();
 }

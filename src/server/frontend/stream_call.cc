@@ -139,7 +139,7 @@ class StreamCall final : public Call, private AnswerSink {
     Dispatcher& dispatcher = environment_.dispatcher;
     const size_t last_transaction = next_transaction_ + kMaxDispatchCount;
     for (; next_transaction_ < transactions_.size(); ++next_transaction_) {
-      if (next_transaction_ == last_transaction) return activate();
+      if (next_transaction_ == last_transaction) return schedule_flush();
       // A node that is short of buffers cannot hold the batch, and refuses what exceeds the window.
       if (should_pause() && !dispatcher.is_short_of_buffers()) return;
       ++pending_send_count_;
@@ -165,7 +165,7 @@ class StreamCall final : public Call, private AnswerSink {
     }
     if (state_ != State::kClosed) answers_.append_answer(answer);
     update_buffered_bytes();
-    activate();
+    schedule_flush();
   }
 
   grpc::ServerAsyncReaderWriter<grpc::ByteBuffer, grpc::ByteBuffer> stream_;

@@ -44,7 +44,7 @@ class UnaryCall final : public Call, private AnswerSink {
   // Returns OK if the call has a response, or will get one.
   grpc::Status serve_request(std::string_view request) {
     if (method_ == UnaryMethod::kCheckHealth) return check_health(request);
-    if (method_ == UnaryMethod::kDescribe) return describe();
+    if (method_ == UnaryMethod::kDescribe) return send_description();
     if (grpc::Status status = check_transaction_access(); !status.ok()) return status;
     add_reference();
     Dispatcher& dispatcher = environment_.dispatcher;
@@ -59,7 +59,7 @@ class UnaryCall final : public Call, private AnswerSink {
     return grpc::Status::OK;
   }
 
-  grpc::Status describe() {
+  grpc::Status send_description() {
     const NodeRuntime& runtime = environment_.runtime;
     grpc::Status status = check_caller_role(runtime.get_config(), context_, CertificateRole::kClient);
     if (status.ok()) send_response(describe_cluster(runtime));
