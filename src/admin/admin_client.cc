@@ -162,11 +162,12 @@ ClusterStatus AdminClient::collect_status(Duration timeout) const {
   return merge_node_reports(std::move(reports), topology_ ? &*topology_ : nullptr);
 }
 
-void AdminClient::wait_until_healthy(Duration timeout, LeaderRequirement requirement,
-                                     const std::function<void()>& on_poll) const {
+ClusterStatus AdminClient::wait_until_healthy(Duration timeout, LeaderRequirement requirement,
+                                              const std::function<void()>& on_poll) const {
+  ClusterStatus status;
   poll_until_done(timeout, "a healthy cluster", [&] {
     on_poll();
-    const ClusterStatus status = collect_status();
+    status = collect_status();
     std::vector<std::string> causes = status.list_problems();
     if (!causes.empty()) return causes;
     for (const ShardReport& shard : status.shards) {
@@ -181,6 +182,7 @@ void AdminClient::wait_until_healthy(Duration timeout, LeaderRequirement require
     }
     return causes;
   });
+  return status;
 }
 
 void AdminClient::move_leader(ShardId shard, const std::string& node_name, Duration timeout) const {

@@ -42,7 +42,8 @@ class AdminClient {
 
   // Waits until the status lists no problem and every node knows every leader. `on_poll` is called before
   // each poll, and may throw to end the wait.
-  void wait_until_healthy(
+  // Returns the status that ended the wait.
+  ClusterStatus wait_until_healthy(
       Duration timeout, LeaderRequirement requirement = LeaderRequirement::kPreferredNode,
       const std::function<void()>& on_poll = [] {}) const;
 

@@ -46,11 +46,11 @@ AdminClient make_admin_client(const ConnectionFlags& flags) {
 
 void run_status(const StatusFlags& flags) {
   const AdminClient client = make_admin_client(flags.connection);
-  if (flags.wait_timeout > Duration::zero())
-    client.wait_until_healthy(flags.wait_timeout, LeaderRequirement::kAnyNode);
+  ClusterStatus status = flags.wait_timeout > Duration::zero()
+                             ? client.wait_until_healthy(flags.wait_timeout, LeaderRequirement::kAnyNode)
+                             : client.collect_status();
   const bool clears_screen = flags.is_watching && !flags.prints_json && isatty(STDOUT_FILENO) != 0;
   while (true) {
-    const ClusterStatus status = client.collect_status();
     fmt::print(
         "{}{}", clears_screen ? kClearScreen : "",
         flags.prints_json ? format_status_json(status) : format_status_table(status, flags.lists_all_shards));
@@ -60,6 +60,7 @@ void run_status(const StatusFlags& flags) {
       return;
     }
     std::this_thread::sleep_for(kWatchInterval);
+    status = client.collect_status();
   }
 }
 
