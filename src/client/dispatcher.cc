@@ -4,6 +4,8 @@
 
 #include <stdexcept>
 
+#include "base/prefetch.h"
+
 namespace tideline::client {
 namespace {
 
@@ -90,6 +92,7 @@ bool Dispatcher::admit_new_requests() {
   new_requests_.clear();
   const bool is_stop_requested = pool_.take_new_requests(new_requests_);
   const Clock::time_point now = Clock::now();
+  for (const Request* request : new_requests_) prefetch_object(request);
   for (Request* request : new_requests_) tracker_.admit_request(*request, now);
   return !is_stop_requested;
 }

@@ -2,6 +2,8 @@
 
 #include <utility>
 
+#include "base/prefetch.h"
+
 namespace tideline::client {
 namespace {
 
@@ -29,6 +31,7 @@ bool RequestPool::add_request(const Transaction& transaction, const Submission& 
   request.assign_submission(transaction, submission, std::move(callbacks));
   new_requests_.push_back(&request);
   free_requests_.pop_back();
+  if (!free_requests_.empty()) prefetch_object(free_requests_.back());
   ++pending_count_;
   pending_bytes_ += request.get_size();
   wake_if_waiting();

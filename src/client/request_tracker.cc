@@ -1,5 +1,7 @@
 #include "client/request_tracker.h"
 
+#include "base/prefetch.h"
+
 namespace tideline::client {
 namespace {
 
@@ -43,6 +45,11 @@ Request* RequestTracker::find_request(uint64_t tag) const {
   const auto index = static_cast<uint32_t>(tag);
   Request* request = index < requests_.size() ? requests_[index] : nullptr;
   return request != nullptr && request->tag == tag ? request : nullptr;
+}
+
+void RequestTracker::prefetch_request(uint64_t tag) const {
+  const auto index = static_cast<uint32_t>(tag);
+  if (index < requests_.size()) prefetch_object(requests_[index]);
 }
 
 void RequestTracker::run_timers(Clock::time_point now) {
@@ -119,6 +126,8 @@ void RequestTracker::end_send(Request& request) {
 
 void RequestTracker::handle_answers(int endpoint_index, const v1::AnswerBatch& batch) {
   const Clock::time_point now = Clock::now();
+  // A request was last touched a round trip ago, and has left the cache.
+  for (const v1::Answer& answer : batch.answers()) prefetch_request(answer.tag());
   bool has_confirmation = false;
   for (const v1::Answer& answer : batch.answers()) {
     has_confirmation |= is_confirmation(answer);

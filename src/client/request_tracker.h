@@ -38,6 +38,7 @@ class RequestTracker final : public Stream::Listener {
   using DelayedSend = std::pair<Clock::time_point, uint64_t>;
 
   Request* find_request(uint64_t tag) const;
+  void prefetch_request(uint64_t tag) const;
   void expire_requests(Clock::time_point now);
   bool resend_to_alternative(Request& request, Clock::time_point now);
   void start_send(Request& request, int endpoint_index, std::string& batch, Clock::time_point now);

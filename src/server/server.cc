@@ -74,7 +74,6 @@ absl::Status run_server(const ClusterConfig& config, ServerOptions options) {
 #ifdef TIDELINE_USES_MIMALLOC
   // By default the allocator returns free memory after 25 ms, and the next burst pays the page faults again.
   mi_option_set(mi_option_decommit_delay, 30'000);
-  mi_option_enable(mi_option_large_os_pages);
 #endif
   sigset_t stop_signals;
   sigemptyset(&stop_signals);

@@ -74,8 +74,8 @@ Participant::Prepared& Participant::lock(RecordId id, const PrepareRecord& recor
   prepared = std::make_unique<Prepared>(*this);
   prepared->attempt = record.attempt;
   prepared->record = id;
-  prepared->effect_bytes.assign(record.effects.bytes.begin(), record.effects.bytes.end());
-  prepared->effects = {record.effects.count, {prepared->effect_bytes.data(), prepared->effect_bytes.size()}};
+  prepared->effect_bytes.assign(record.effects.bytes);
+  prepared->effects = {record.effects.count, prepared->effect_bytes.get_view()};
   prepared->locks.emplace(executor_.overlay, prepared->effects, record.attempt.age,
                           context_.now + lock_duration);
   return *prepared;

@@ -23,7 +23,7 @@ class Participant {
     Participant& owner;
     Attempt attempt;
     RecordId record = 0;
-    absl::InlinedVector<char, 160> effect_bytes;
+    SmallBytes<164> effect_bytes;
     EffectList effects;
     std::optional<LockSet> locks;
     Time inquiry_deadline;

@@ -30,7 +30,7 @@ KeyRef Overlay::get_key(std::string_view partition, uint64_t partition_hash, Key
           auto created = std::make_unique<Partition>();
           created->overlay = this;
           created->hash = partition_hash;
-          created->name.assign(partition.begin(), partition.end());
+          created->name.assign(partition);
           construct(PartitionSlot{partition_hash, std::move(created)});
         });
     last_partition_ = slot->partition.get();
@@ -52,7 +52,7 @@ KeyRef Overlay::get_key(Partition& partition, KeySpace space, std::string_view i
   auto* key = new Key;
   key->partition = &partition;
   key->space = space;
-  key->item.assign(item.begin(), item.end());
+  key->item.assign(item);
   partition.keys.insert_commit(*key, insert_position);
   if (space == KeySpace::kRanges) partition.range_key = key;
   return KeyRef(*key);

@@ -4,7 +4,6 @@
 
 #include <absl/container/flat_hash_map.h>
 #include <absl/container/flat_hash_set.h>
-#include <absl/container/inlined_vector.h>
 
 #include <bit>
 #include <boost/intrusive/set.hpp>
@@ -15,6 +14,7 @@
 
 #include "base/object_memory.h"
 #include "base/prefetch.h"
+#include "base/small_bytes.h"
 #include "protocol/context.h"
 #include "protocol/intrusive_list.h"
 
@@ -120,7 +120,7 @@ struct Key final
     : RoundTripLived,
       boost::intrusive::set_base_hook<boost::intrusive::optimize_size<true>,
                                       boost::intrusive::link_mode<boost::intrusive::normal_link>> {
-  std::string_view get_item() const { return {item.data(), item.size()}; }
+  std::string_view get_item() const { return item.get_view(); }
   // True if get_value needs nothing from the store.
   bool has_value() const { return is_loaded || last_exact_write != nullptr; }
   // Returns the value before the trailing deltas, and after them.
@@ -151,7 +151,7 @@ struct Key final
   bool is_loaded = false;
   bool is_loading = false;
   uint32_t reference_count = 0;
-  absl::InlinedVector<char, 32> item;
+  SmallBytes<28> item;
 
   // If is_loaded, the value after all resolved writes. Its bytes belong to base_write or to base_bytes.
   Value base;
@@ -186,11 +186,11 @@ struct Partition final : RoundTripLived {
   using KeySet = boost::intrusive::set<Key, boost::intrusive::key_of_value<GetKeyName>,
                                        boost::intrusive::constant_time_size<false>>;
 
-  std::string_view get_name() const { return {name.data(), name.size()}; }
+  std::string_view get_name() const { return name.get_view(); }
 
   Overlay* overlay = nullptr;
   uint64_t hash = 0;
-  absl::InlinedVector<char, 32> name;
+  SmallBytes<28> name;
   KeySet keys;
   // The key in KeySpace::kRanges, if it exists.
   Key* range_key = nullptr;

@@ -106,9 +106,9 @@ struct Piece : Waiter, ListHook<Piece>, IterationLived {
   // Copies the message that asked for the piece.
   void keep_message(const Envelope& message_envelope, std::string_view fields) {
     envelope = message_envelope;
-    field_bytes.assign(fields.begin(), fields.end());
+    field_bytes.assign(fields);
   }
-  std::string_view get_fields() const { return {field_bytes.data(), field_bytes.size()}; }
+  std::string_view get_fields() const { return field_bytes.get_view(); }
   // Returns the copy of `part`, which is a part of the `fields` that keep_message copied.
   std::string_view find_copy(std::string_view part, std::string_view fields) const {
     return get_fields().substr(part.data() - fields.data(), part.size());
@@ -118,7 +118,7 @@ struct Piece : Waiter, ListHook<Piece>, IterationLived {
 
   // The message that asked for the piece. Its operations point into field_bytes.
   Envelope envelope;
-  absl::InlinedVector<char, 384> field_bytes;
+  SmallBytes<388> field_bytes;
   absl::InlinedVector<PieceOperation, 4> operations;
   // Set at the origin of a writing transaction, and for a look-up. It is in the first operation's partition.
   std::string_view request_id;

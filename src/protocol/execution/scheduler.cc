@@ -13,7 +13,7 @@ constexpr Duration kDecisionSlack = std::chrono::milliseconds(100);
 constexpr size_t kMaxResultBytesPerIteration = size_t{32} << 20;
 
 size_t get_memory_size(const Piece& piece) {
-  return sizeof piece + piece.field_bytes.size() + piece.operations.size() * sizeof(PieceOperation);
+  return sizeof piece + piece.get_fields().size() + piece.operations.size() * sizeof(PieceOperation);
 }
 
 bool is_older_than_holders(const Piece& piece, const Key& key, LockMode mode) {

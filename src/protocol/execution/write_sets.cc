@@ -80,9 +80,11 @@ std::unique_ptr<WriteSet> WriteSets::create_set(const WritesRecord& record) {
     write.set = set.get();
     write.value = row.value;
     write.is_delta = row.is_delta;
-    set->bytes.insert(set->bytes.end(), row.value.bytes.begin(), row.value.bytes.end());
+    value_bytes_ += row.value.bytes;
   }));
-  const char* bytes = set->bytes.data();
+  set->bytes.assign(value_bytes_);
+  value_bytes_.clear();
+  const char* bytes = set->bytes.get_view().data();
   for (Write& write : set->get_writes()) {
     write.value.bytes = {bytes, write.value.bytes.size()};
     bytes += write.value.bytes.size();
@@ -116,7 +118,7 @@ void WriteSets::link_set(std::unique_ptr<WriteSet> set, RecordId id) {
   }
   context_.tracker.watch(*set);
   ++unresolved_count_;
-  unresolved_bytes_ += set->bytes.size();
+  unresolved_bytes_ += set->bytes.get_view().size();
   unresolved_.push_back(*set.release());
 }
 
@@ -143,7 +145,7 @@ void WriteSets::roll_back(WriteSet& set) {
   const std::unique_ptr<WriteSet> owned_set(&set);
   builder_.append(CloseRecord{set.record});
   --unresolved_count_;
-  unresolved_bytes_ -= set.bytes.size();
+  unresolved_bytes_ -= set.bytes.get_view().size();
   ++context_.counters.undone_writes;
   const bool is_cascade =
       std::none_of(set.dependencies.begin(), set.dependencies.end(), [&](const Position& position) {
@@ -197,7 +199,7 @@ void WriteSets::resolve(WriteSet& set) {
   }
   builder_.append(record);
   --unresolved_count_;
-  unresolved_bytes_ -= set.bytes.size();
+  unresolved_bytes_ -= set.bytes.get_view().size();
 }
 
 void WriteSets::queue_successors(Key& key, bool include_all_deltas) {

@@ -32,7 +32,7 @@ struct WriteSet final : DurabilityWaiter, ListHook<WriteSet>, RoundTripLived {
   size_t write_count = 0;
   absl::FixedArray<Write, 4> storage;
   // Holds the bytes of the values.
-  absl::InlinedVector<char, 88> bytes;
+  SmallBytes<92> bytes;
 };
 
 inline uint64_t get_shard_bit(ShardId shard) { return uint64_t{1} << (shard % 64); }
@@ -86,6 +86,7 @@ class WriteSets {
   Overlay& overlay_;
   EpochBuilder& builder_;
   RowExpander row_expander_;
+  std::string value_bytes_;
   // These three own the sets.
   IntrusiveList<WriteSet, WriteSet> unresolved_;
   IntrusiveList<WriteSet, WriteSet> queued_;
