@@ -6,7 +6,7 @@ from pathlib import Path
 
 import grpc
 
-from client import PROGRESS_TIMEOUT_SECONDS, Client, iterate_attempts, load_credentials
+from client import PROGRESS_TIMEOUT_SECONDS, Client, load_credentials
 
 
 class LocalCluster:
@@ -41,10 +41,4 @@ class LocalCluster:
         self.run_command("cluster", "fault", *arguments)
 
     def wait_until_healthy(self) -> None:
-        """`status --wait` can exit 1 before its timeout while leaders return to their home."""
-        for _ in iterate_attempts("status --wait"):
-            try:
-                self.run_command("status", "--wait", f"{PROGRESS_TIMEOUT_SECONDS}s")
-                return
-            except RuntimeError as error:
-                print(error, flush=True)
+        self.run_command("status", "--wait", f"{PROGRESS_TIMEOUT_SECONDS}s")

@@ -1,0 +1,2 @@
+find_package(rapidcheck REQUIRED GLOBAL)
+add_component_test(protocol tideline_protocol rapidcheck)

@@ -1,0 +1,47 @@
+#include "base/codec.h"
+
+#include <gtest/gtest.h>
+#include <rapidcheck.h>
+
+#include "protocol/records/records.h"
+
+namespace tideline {
+namespace {
+
+TEST(Codec, DecodesWhatItEncodesAndRefusesEveryPrefix) {
+  EXPECT_TRUE(rc::check([](int64_t integer, uint64_t count, const std::vector<std::string>& strings) {
+    const std::string bytes = encode(integer, count, strings);
+    int64_t decoded_integer = 0;
+    uint64_t decoded_count = 0;
+    std::vector<std::string> decoded_strings;
+    RC_ASSERT(decode(bytes, decoded_integer, decoded_count, decoded_strings));
+    RC_ASSERT(decoded_integer == integer && decoded_count == count && decoded_strings == strings);
+    for (size_t size = 0; size < bytes.size(); ++size) {
+      RC_ASSERT(
+          !decode(std::string_view(bytes).substr(0, size), decoded_integer, decoded_count, decoded_strings));
+    }
+  }));
+}
+
+TEST(Codec, RefusesValuesOutsideTheirType) {
+  uint16_t integer = 0;
+  ValueKind kind{};
+  EXPECT_FALSE(decode(encode(uint32_t{65'536}), integer));
+  EXPECT_FALSE(decode(encode(uint8_t{3}), kind));
+}
+
+// Stored logs depend on these bytes. A change needs a new kRecordFormatVersion and a migration.
+TEST(Codec, RecordsKeepTheBytesOfFormatVersion1) {
+  EffectWriter effects;
+  effects.append({.kind = EffectKind::kPut, .partition = "p", .item = "a", .value = Value::make_integer(-2)});
+  effects.append({.kind = EffectKind::kRequest, .partition = "p", .item = "i", .digest = 300});
+  WritesRecord record{.verdict = {.outcome = Outcome::kCommitted, .stamp = {9, 8, 7}},
+                      .effects = effects.get_list()};
+  record.dependencies.add({8, 7, 6});
+  const std::vector<uint8_t> expected = {1, 0, 1,   8, 7,   6, 0, 9, 8, 7, 0,   2,    13,
+                                         3, 1, 'p', 1, 'a', 2, 3, 6, 0, 1, 'i', 0xAC, 0x02};
+  EXPECT_EQ(encode(WritesRecord::kKind, record), std::string(expected.begin(), expected.end()));
+}
+
+}  // namespace
+}  // namespace tideline

@@ -1,0 +1,56 @@
+// Small requests that would cost a shard unbounded memory or time.
+#include "model/limits.h"
+#include "scenarios/scenario.h"
+
+namespace tideline::sim {
+namespace {
+
+class ResourceLimit : public Scenario {
+ protected:
+  Key make_row(int index) const { return table_.with_item(intern_string(fmt::format("row-{}", index))); }
+  void put_large_rows(int row_count) {
+    const std::string value(kMaxValueBytes - 1, 'x');
+    for (int index = 0; index < row_count; ++index) {
+      ASSERT_EQ(execute(kOregon, {make_put(make_row(index), value)}), "committed");
+    }
+  }
+
+  const Key table_ = make_key(kOregon, "table");
+};
+
+TEST_F(ResourceLimit, AppendsAreBoundedByTheValuesThatTheyProduce) {
+  constexpr int kAllowedCount = kMaxAppendedBytes / kMaxValueBytes;
+  put_large_rows(kAllowedCount + 1);
+  Operations appends;
+  for (int index = 0; index <= kAllowedCount; ++index) appends.push_back(make_append(make_row(index), "y"));
+  EXPECT_EQ(execute(kOregon, appends), fmt::format("rejected value_too_large at {}", kAllowedCount));
+  appends.pop_back();
+  EXPECT_EQ(execute(kOregon, appends), "committed");
+}
+
+TEST_F(ResourceLimit, ScansThatReturnNothingAreBoundedByWhatTheyRead) {
+  put_large_rows(4);
+  Operations operations;
+  for (int index = 0; index < 4; ++index) operations.push_back(make_delete(make_row(index)));
+  operations.insert(operations.end(), 100, make_scan(table_.with_item("")));
+  run_for(1s);
+  EXPECT_THAT(execute(kOregon, operations), StartsWith("rejected result_too_large"));
+}
+
+TEST_F(ResourceLimit, BurstOfLargeReadsIsPartlyRefused) {
+  put_large_rows(1);
+  std::vector<SendHandle> sends;
+  sends.reserve(200);
+  for (int index = 0; index < 200; ++index) sends.push_back(submit(kOregon, {make_get(make_row(0))}));
+  int commit_count = 0;
+  for (const SendHandle& send : sends) {
+    const std::string answer = await_answer(send).substr(0, 32);
+    EXPECT_THAT(answer, AnyOf(StartsWith("committed"), StartsWith("aborted overloaded")));
+    commit_count += answer.starts_with("committed") ? 1 : 0;
+  }
+  EXPECT_GE(commit_count, 32);
+  EXPECT_LE(commit_count, 130);
+}
+
+}  // namespace
+}  // namespace tideline::sim
