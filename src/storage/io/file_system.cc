@@ -3,6 +3,7 @@
 #include <fcntl.h>
 #include <sys/file.h>
 #include <sys/stat.h>
+#include <sys/stat.h>
 #include <unistd.h>
 
 #include <algorithm>
@@ -34,7 +35,12 @@ ssize_t FileSystem::write_bytes(const Path& /*path*/, int descriptor, std::strin
   return TEMP_FAILURE_RETRY(pwrite(descriptor, bytes.data(), bytes.size(), static_cast<off_t>(offset)));
 }
 
-int FileSystem::sync_file(const Path& /*path*/, int descriptor) { return fdatasync(descriptor); }
+int FileSystem::sync_file(const Path& /*path*/, int descriptor) {
+  // Only fsync is documented to make the entries of a directory durable.
+  struct stat status {};
+  if (fstat(descriptor, &status) != 0) return -1;
+  return S_ISDIR(status.st_mode) ? fsync(descriptor) : fdatasync(descriptor);
+}
 
 char* AlignedBuffer::reserve_bytes(size_t size) {
   if (size > capacity_ || !data_) {
