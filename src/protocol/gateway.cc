@@ -20,14 +20,14 @@ void Gateway::submit(ClientTag tag, ShardId origin, std::string_view transaction
   send->deadline = context_.now + context_.options.send_timeout;
   std::string_view request_id;
   if (!Decoder(transaction).read(request_id, send->age) || send->age == 0) send->age = context_.wall_clock;
-  context_.router.send(origin,
-                       Submit{{context_.node, context_.worker_index, send->id}, send->age, transaction});
+  context_.router.send_to_leader(
+      origin, Submit{{context_.node, context_.worker_index, send->id}, send->age, transaction});
   sends_.push_back(std::move(send));
   ++pending_count_;
   ++context_.counters.sends;
 }
 
-void Gateway::handle(const Report& report) {
+void Gateway::handle_input(const Report& report) {
   const uint64_t index = report.send_id - first_id_;
   if (index >= sends_.size() || sends_[index] == nullptr) return;
   Send& send = *sends_[index];
@@ -37,7 +37,8 @@ void Gateway::handle(const Report& report) {
   if (report.answer.is_final && verdict.results.size() > kSmallOutputBytes &&
       result_bytes_ > kMaxRetainedResultBytes) {
     // Only a transaction without a stamp wrote nothing. The resend of another gets the stored results.
-    finish(send, verdict.stamp.clock == 0 ? make_abort_answer(AbortReason::kOverloaded) : kUnknownAnswer);
+    finish_send(send,
+                verdict.stamp.clock == 0 ? make_abort_answer(AbortReason::kOverloaded) : kUnknownAnswer);
     return;
   }
   send.dependencies = report.dependencies;
@@ -51,7 +52,7 @@ void Gateway::handle(const Report& report) {
   send.results = verdict.results;
   result_bytes_ += send.results.size();
   send.answer.verdict.results = send.results;
-  context_.tracker.watch(send);
+  context_.tracker.watch_dependencies(send);
 }
 
 void Gateway::send_provisional_answer(Send& send, Answer answer) {
@@ -64,20 +65,21 @@ void Gateway::send_provisional_answer(Send& send, Answer answer) {
   context_.host.send_answer(send.tag, answer);
 }
 
-void Gateway::settle(Send& send, Durability durability) {
+void Gateway::settle_send(Send& send, Durability durability) {
   if (durability == Durability::kDurable) {
-    finish(send, send.answer);
+    finish_send(send, send.answer);
   } else {
     // A presumed abort whose record is lost may have come from a deposed leader, about a forgotten commit.
-    finish(send, send.answer.verdict.outcome == Outcome::kAborted ? kUnknownAnswer : kRolledBackAnswer);
+    finish_send(send, send.answer.verdict.outcome == Outcome::kAborted ? kUnknownAnswer : kRolledBackAnswer);
   }
 }
 
 void Gateway::abort_if_vote_is_lost(Send& send) {
-  if (context_.tracker.prune(send.dependencies) == Durability::kLost) finish(send, kRolledBackAnswer);
+  if (context_.tracker.prune_vector(send.dependencies) == Durability::kLost)
+    finish_send(send, kRolledBackAnswer);
 }
 
-void Gateway::finish(Send& send, Answer answer) {
+void Gateway::finish_send(Send& send, Answer answer) {
   answer.is_final = true;
   if (answer.verdict.outcome == Outcome::kAborted) answer.age = send.age;
   count_answer(answer.verdict);
@@ -117,13 +119,13 @@ void Gateway::run_timers() {
     for (uint64_t id = first_id_; id < change.end_id; ++id) {
       Send* send = sends_[id - first_id_].get();
       if (send != nullptr && !send->is_decided && send->origin == change.origin)
-        finish(*send, kUnknownAnswer);
+        finish_send(*send, kUnknownAnswer);
     }
   }
   for (; !sends_.empty(); sends_.pop_front(), ++first_id_) {
     if (sends_.front() == nullptr) continue;
     if (sends_.front()->deadline > context_.now) break;
-    finish(*sends_.front(), kUnknownAnswer);
+    finish_send(*sends_.front(), kUnknownAnswer);
   }
 }
 

@@ -16,7 +16,7 @@ class Gateway {
   explicit Gateway(Context& context);
 
   void submit(ClientTag tag, ShardId origin, std::string_view transaction);
-  void handle(const Report& report);
+  void handle_input(const Report& report);
   // The earlier leaders of `shard` may have lost the sends that they had received.
   void on_new_term(ShardId shard);
   // Gives up on overdue sends, and aborts those whose origin's vote is lost.
@@ -26,7 +26,7 @@ class Gateway {
  private:
   // Until it is decided, `dependencies` is the origin's vote, and the tracker does not watch it.
   struct Send final : DurabilityWaiter, RoundTripLived {
-    void on_settled(Durability durability) override { gateway->settle(*this, durability); }
+    void on_settled(Durability durability) override { gateway->settle_send(*this, durability); }
 
     Gateway* gateway = nullptr;
     uint64_t id = 0;
@@ -47,9 +47,9 @@ class Gateway {
   };
 
   void send_provisional_answer(Send& send, Answer answer);
-  void settle(Send& send, Durability durability);
+  void settle_send(Send& send, Durability durability);
   void abort_if_vote_is_lost(Send& send);
-  void finish(Send& send, Answer answer);
+  void finish_send(Send& send, Answer answer);
   void count_answer(const Verdict& verdict);
 
   Context& context_;

@@ -43,10 +43,10 @@ Leader::Leader(Replica& replica, bool is_pinned)
     };
     TIDELINE_CHECK(state.apply_epoch(*replica.log.find_epoch(index), restore_row, [] {}));
   }
-  executor_.builder.resume(state);
+  executor_.builder.resume_from_state(state);
   executor_.scan_loader.advance_eviction_index(replica.applier.get_applied_index());
   TIDELINE_CHECK(state.visit_open_records(*this));
-  context_.outbox.broadcast(
+  context_.outbox.broadcast_message(
       CutAnnouncement{replica.shard, {executor_.term, replica.log.get_cuts(executor_.first_index - 1)}});
   broadcast_status();
 }
@@ -60,20 +60,20 @@ FollowerLink* Leader::find_link(NodeId node) {
   return nullptr;
 }
 
-void Leader::handle(NodeId sender, const FollowerStatus& status) {
-  if (FollowerLink* link = find_link(sender)) link->handle(status, executor_.builder);
+void Leader::handle_input(NodeId sender, const FollowerStatus& status) {
+  if (FollowerLink* link = find_link(sender)) link->handle_input(status, executor_.builder);
 }
 
-void Leader::handle(NodeId sender, const SnapshotRequest& request) {
-  if (FollowerLink* link = find_link(sender)) link->handle(request);
+void Leader::handle_input(NodeId sender, const SnapshotRequest& request) {
+  if (FollowerLink* link = find_link(sender)) link->handle_input(request);
 }
 
-void Leader::handle(const SnapshotChunkRead& event) {
-  if (FollowerLink* link = find_link(event.follower)) link->handle(event);
+void Leader::handle_input(const SnapshotChunkRead& event) {
+  if (FollowerLink* link = find_link(event.follower)) link->handle_input(event);
 }
 
-void Leader::handle(const LogRead& read) {
-  for (FollowerLink& link : links_) link.handle(read);
+void Leader::handle_input(const LogRead& read) {
+  for (FollowerLink& link : links_) link.handle_input(read);
 }
 
 void Leader::run_timers() {
@@ -83,19 +83,20 @@ void Leader::run_timers() {
   retained_commits_.run_timers();
 }
 
-void Leader::replicate() {
+void Leader::replicate_epochs() {
   if (executor_.builder.is_needed() && context_.is_due(next_seal_)) seal_epoch();
   for (FollowerLink& link : links_) link.send_epochs();
   const Applier& applier = replica_.applier;
   executor_.unapplied_bytes = applier.get_unapplied_bytes();
-  executor_.write_sets.evict(executor_.scan_loader.advance_eviction_index(applier.get_applied_index()));
+  executor_.write_sets.evict_writes(
+      executor_.scan_loader.advance_eviction_index(applier.get_applied_index()));
   update_lag();
   if (handover_.target != nullptr) continue_handover();
 }
 
 void Leader::seal_epoch() {
   undurable_epochs_.push_back({executor_.builder.get_index(), context_.now});
-  replica_.log.append(executor_.builder.seal(replica_.applier.get_applied_index()));
+  replica_.log.append(executor_.builder.seal_epoch(replica_.applier.get_applied_index()));
   next_seal_ = context_.now + context_.options.epoch_interval;
   ++context_.counters.epochs_sealed;
 }
@@ -122,7 +123,7 @@ void Leader::broadcast_status() {
                             .durable_index = get_watermark(),
                             .is_handing_over = handover_.target != nullptr,
                             .is_lagging = executor_.is_lagging};
-  context_.outbox.broadcast(status);
+  context_.outbox.broadcast_message(status);
 }
 
 void Leader::on_heartbeat() {
@@ -143,7 +144,7 @@ void Leader::check_quorum() {
   replica_.election.step_down();
 }
 
-void Leader::handle(const MoveRequest& request) {
+void Leader::handle_input(const MoveRequest& request) {
   if (request.node == context_.node) is_pinned_ = true;
   FollowerLink* link = find_link(request.node);
   if (link != nullptr && link->can_lead() && handover_.target == nullptr) start_handover(*link, true);
@@ -186,9 +187,9 @@ void Leader::continue_handover() {
   if (!is_overdue && (!decider_.is_idle() || participant_.is_withholding_messages())) return;
   if (executor_.builder.is_needed()) seal_epoch();
   for (FollowerLink& link : links_) link.send_epochs();
-  context_.outbox.send(handover_.target->get_node(), replica_.shard,
-                       TakeOver{executor_.term, replica_.log.get_last_index(), handover_.pins_target},
-                       Lane::kReplication);
+  context_.outbox.send_message(handover_.target->get_node(), replica_.shard,
+                               TakeOver{executor_.term, replica_.log.get_last_index(), handover_.pins_target},
+                               Lane::kReplication);
   replica_.election.step_down();
 }
 
@@ -196,7 +197,7 @@ EpochIndex Leader::get_replicated_index() const {
   return std::min(links_[0].get_match_index(), links_[1].get_match_index());
 }
 
-void Leader::describe(ReplicaStatus& status) const {
+void Leader::describe_state(ReplicaStatus& status) const {
   status.replication_lag = get_replication_lag();
   status.is_lagging = executor_.is_lagging;
   status.unconfirmed_write_count = executor_.write_sets.get_unresolved_count();

@@ -16,24 +16,28 @@ class Leader : private OpenRecordVisitor {
   ~Leader() override;
 
   // `fields` is the encoding of the message. These return false if it is malformed.
-  bool handle(const Submit& submit, std::string_view fields) { return origin_.handle(submit, fields); }
-  bool handle(const PrepareRequest& request, std::string_view fields) {
-    return participant_.handle(request, fields);
+  bool handle_input(const Submit& submit, std::string_view fields) {
+    return origin_.handle_input(submit, fields);
   }
-  bool handle(const DecideRequest& request, std::string_view fields) {
-    return decider_.handle(request, fields);
+  bool handle_input(const PrepareRequest& request, std::string_view fields) {
+    return participant_.handle_input(request, fields);
   }
-  void handle(const Vote& vote) { decider_.handle(vote); }
-  void handle(const Inquiry& inquiry) { decider_.handle(inquiry); }
-  void handle(const Decision& decision) { participant_.handle(decision); }
-  void handle(const Acknowledgement& acknowledgement) { retained_commits_.handle(acknowledgement); }
-  void handle(const MoveRequest& request);
-  void handle(const DigestRequest& /*request*/) { executor_.builder.append(DigestRecord()); }
-  void handle(NodeId sender, const FollowerStatus& status);
-  void handle(NodeId sender, const SnapshotRequest& request);
-  void handle(const SnapshotChunkRead& event);
-  void handle(const LogRead& read);
-  void handle(ReadCompleted& read) { executor_.finish_read(read); }
+  bool handle_input(const DecideRequest& request, std::string_view fields) {
+    return decider_.handle_input(request, fields);
+  }
+  void handle_input(const Vote& vote) { decider_.handle_input(vote); }
+  void handle_input(const Inquiry& inquiry) { decider_.handle_input(inquiry); }
+  void handle_input(const Decision& decision) { participant_.handle_input(decision); }
+  void handle_input(const Acknowledgement& acknowledgement) {
+    retained_commits_.handle_input(acknowledgement);
+  }
+  void handle_input(const MoveRequest& request);
+  void handle_input(const DigestRequest& /*request*/) { executor_.builder.append(DigestRecord()); }
+  void handle_input(NodeId sender, const FollowerStatus& status);
+  void handle_input(NodeId sender, const SnapshotRequest& request);
+  void handle_input(const SnapshotChunkRead& event);
+  void handle_input(const LogRead& read);
+  void handle_input(ReadCompleted& read) { executor_.finish_read(read); }
   void on_new_term(ShardId shard, Term term) { participant_.on_new_term(shard, term); }
 
   void run_timers();
@@ -43,7 +47,7 @@ class Leader : private OpenRecordVisitor {
   }
   bool has_work() const { return executor_.scheduler.has_work() || executor_.write_sets.has_queued_sets(); }
   // Seals the open epoch if it is due, and sends epochs. The replica may step down.
-  void replicate();
+  void replicate_epochs();
   void on_heartbeat();
   // Passes the work that has not begun to the next leader, after the replica has stepped down.
   void forward_pieces() { executor_.scheduler.forward_pieces(); }
@@ -53,7 +57,7 @@ class Leader : private OpenRecordVisitor {
   Term get_term() const { return executor_.term; }
   // Returns the index up to which both followers have the log.
   EpochIndex get_replicated_index() const;
-  void describe(ReplicaStatus& status) const;
+  void describe_state(ReplicaStatus& status) const;
 
  private:
   struct SealedEpoch {
@@ -66,9 +70,13 @@ class Leader : private OpenRecordVisitor {
     Time announced_at;
   };
 
-  void visit(RecordId id, const PrepareRecord& record) override { participant_.restore(id, record); }
-  void visit(RecordId id, const WritesRecord& record) override { executor_.write_sets.restore(id, record); }
-  void visit(RecordId id, const CommitRecord& record) override { retained_commits_.retain(id, record); }
+  void visit(RecordId id, const PrepareRecord& record) override { participant_.restore_record(id, record); }
+  void visit(RecordId id, const WritesRecord& record) override {
+    executor_.write_sets.restore_record(id, record);
+  }
+  void visit(RecordId id, const CommitRecord& record) override {
+    retained_commits_.retain_commit(id, record);
+  }
 
   FollowerLink* find_link(NodeId node);
   EpochIndex get_watermark() const { return context_.tracker.get_watermark(replica_.shard, executor_.term); }

@@ -2,26 +2,26 @@
 
 namespace tideline {
 
-bool Shard::follow(NodeId sender, Term term) {
+bool Shard::follow_leader(NodeId sender, Term term) {
   if (sender == replica_.context.node || !replica_.election.accept_leader(sender, term)) return false;
   synchronize_role();
   return true;
 }
 
-void Shard::handle(NodeId sender, const LeaderStatus& status) {
+void Shard::handle_input(NodeId sender, const LeaderStatus& status) {
   // The status tells a deposed leader the current term.
-  if (!follow(sender, status.term) && status.term < replica_.election.get_term())
+  if (!follow_leader(sender, status.term) && status.term < replica_.election.get_term())
     follower_.send_status(sender);
 }
 
-void Shard::handle(NodeId sender, const FollowerStatus& status) {
+void Shard::handle_input(NodeId sender, const FollowerStatus& status) {
   replica_.election.observe_term(status.term);
   synchronize_role();
-  if (leader_ != nullptr && status.term == leader_->get_term()) leader_->handle(sender, status);
+  if (leader_ != nullptr && status.term == leader_->get_term()) leader_->handle_input(sender, status);
 }
 
-void Shard::handle(NodeId sender, const TakeOver& take_over) {
-  if (!follow(sender, take_over.term) || !replica_.election.can_vote() || !follower_.can_campaign() ||
+void Shard::handle_input(NodeId sender, const TakeOver& take_over) {
+  if (!follow_leader(sender, take_over.term) || !replica_.election.can_vote() || !follower_.can_campaign() ||
       replica_.log.get_term(take_over.last_index) != take_over.term) {
     return;
   }
@@ -29,15 +29,15 @@ void Shard::handle(NodeId sender, const TakeOver& take_over) {
   if (take_over.is_pinned) pinned_term_ = replica_.election.get_term();
 }
 
-void Shard::handle(NodeId sender, const SnapshotRequest& request) {
-  if (leader_ != nullptr) leader_->handle(sender, request);
+void Shard::handle_input(NodeId sender, const SnapshotRequest& request) {
+  if (leader_ != nullptr) leader_->handle_input(sender, request);
 }
 
-void Shard::handle(NodeId sender, const SnapshotChunk& chunk) {
-  if (leader_ == nullptr && sender == replica_.election.get_leader()) follower_.handle(chunk);
+void Shard::handle_input(NodeId sender, const SnapshotChunk& chunk) {
+  if (leader_ == nullptr && sender == replica_.election.get_leader()) follower_.handle_input(chunk);
 }
 
-void Shard::handle(NodeId sender, const CutRequest& /*request*/) {
+void Shard::handle_input(NodeId sender, const CutRequest& /*request*/) {
   Context& context = replica_.context;
   context.outbox.send_to_all_workers(
       sender, CutAnnouncement{replica_.shard, context.tracker.get_final_table(replica_.shard), true});
@@ -76,10 +76,10 @@ bool Shard::poll_store() {
         [&]<typename Event>(Event& alternative) {
           if constexpr (std::is_same_v<Event, DigestComputed>) {
             if (alternative.index > digest_.index) digest_ = alternative;
-          } else if constexpr (requires { follower_.handle(alternative); }) {
-            follower_.handle(alternative);
+          } else if constexpr (requires { follower_.handle_input(alternative); }) {
+            follower_.handle_input(alternative);
           } else if (leader_ != nullptr) {
-            leader_->handle(alternative);
+            leader_->handle_input(alternative);
           }
         },
         event);
@@ -87,15 +87,15 @@ bool Shard::poll_store() {
   return !store_events_.empty();
 }
 
-void Shard::advance() {
+void Shard::advance_replica() {
   // A snapshot may be about to replace the store, which must not change under a leader.
   if (!follower_.is_storing_chunk()) {
-    replica_.election.advance(follower_.can_campaign());
+    replica_.election.advance_election(follower_.can_campaign());
     synchronize_role();
     replica_.applier.apply_epochs();
   }
-  follower_.advance();
-  if (leader_ != nullptr) leader_->replicate();
+  follower_.advance_recovery();
+  if (leader_ != nullptr) leader_->replicate_epochs();
   synchronize_role();
   evict_epochs();
 }
@@ -103,10 +103,11 @@ void Shard::advance() {
 void Shard::evict_epochs() {
   EpochLog& log = replica_.log;
   const EpochIndex applied_index = replica_.applier.get_applied_index();
-  log.evict(leader_ == nullptr ? applied_index : std::min(applied_index, leader_->get_replicated_index()));
+  log.evict_epochs(leader_ == nullptr ? applied_index
+                                      : std::min(applied_index, leader_->get_replicated_index()));
   const size_t max_bytes =
       replica_.applier.get_unapplied_bytes() + replica_.context.options.max_cached_epoch_bytes;
-  while (log.get_bytes_after(0) > max_bytes) log.evict(log.get_first_cached_index());
+  while (log.get_bytes_after(0) > max_bytes) log.evict_epochs(log.get_first_cached_index());
 }
 
 std::optional<Position> Shard::take_publication(bool repeats) {
@@ -133,7 +134,7 @@ ReplicaStatus Shard::get_status() const {
                        .epoch_bytes = replica_.log.get_bytes_after(0),
                        .digest_index = digest_.index,
                        .digest = digest_.digest};
-  if (leader_ != nullptr) leader_->describe(status);
+  if (leader_ != nullptr) leader_->describe_state(status);
   return status;
 }
 

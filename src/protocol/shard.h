@@ -22,14 +22,14 @@ class Shard {
       const bool is_cut_request = std::is_same_v<Message, CutRequest>;
       if (!is_cut_request && replica_.context.topology.find_replica_index(replica_.shard, sender) < 0)
         return false;
-      handle(sender, message);
+      handle_input(sender, message);
       synchronize_role();
     } else if (leader_ == nullptr) {
-      replica_.context.router.forward({kType, replica_.shard}, fields);
-    } else if constexpr (requires { leader_->handle(message, fields); }) {
-      return leader_->handle(message, fields);
+      replica_.context.router.forward_message({kType, replica_.shard}, fields);
+    } else if constexpr (requires { leader_->handle_input(message, fields); }) {
+      return leader_->handle_input(message, fields);
     } else {
-      leader_->handle(message);
+      leader_->handle_input(message);
     }
     return true;
   }
@@ -39,7 +39,7 @@ class Shard {
   // Returns true if the store had events.
   bool poll_store();
   // Runs elections, applies epochs, and seals and sends new ones.
-  void advance();
+  void advance_replica();
   // Returns the position to publish, if it is new or `repeats`.
   std::optional<Position> take_publication(bool repeats);
 
@@ -54,20 +54,22 @@ class Shard {
   ReplicaStatus get_status() const;
 
  private:
-  void handle(NodeId sender, const LeaderStatus& status);
-  void handle(NodeId sender, const VoteRequest& request) { replica_.election.handle(sender, request); }
-  void handle(NodeId sender, const VoteReply& reply) { replica_.election.handle(sender, reply); }
-  void handle(NodeId sender, const FollowerStatus& status);
-  void handle(NodeId sender, const TakeOver& take_over);
-  void handle(NodeId sender, const SnapshotRequest& request);
-  void handle(NodeId sender, const SnapshotChunk& chunk);
-  void handle(NodeId sender, const CutRequest& request);
+  void handle_input(NodeId sender, const LeaderStatus& status);
+  void handle_input(NodeId sender, const VoteRequest& request) {
+    replica_.election.handle_input(sender, request);
+  }
+  void handle_input(NodeId sender, const VoteReply& reply) { replica_.election.handle_input(sender, reply); }
+  void handle_input(NodeId sender, const FollowerStatus& status);
+  void handle_input(NodeId sender, const TakeOver& take_over);
+  void handle_input(NodeId sender, const SnapshotRequest& request);
+  void handle_input(NodeId sender, const SnapshotChunk& chunk);
+  void handle_input(NodeId sender, const CutRequest& request);
   // Append, RecoveryPoint and SnapshotOffer.
-  void handle(NodeId sender, const auto& message) {
-    if (follow(sender, message.term)) follower_.handle(message);
+  void handle_input(NodeId sender, const auto& message) {
+    if (follow_leader(sender, message.term)) follower_.handle_input(message);
   }
   // Returns false if `term` is over.
-  bool follow(NodeId sender, Term term);
+  bool follow_leader(NodeId sender, Term term);
   // Creates or destroys leader_ to match the election's role.
   void synchronize_role();
   void evict_epochs();

@@ -36,8 +36,8 @@ class Worker::State {
       if (Leader* leader = shard->get_leader()) leader->run_timers();
     }
     do {
-      execute();
-      for (const auto& shard : shards) shard->advance();
+      execute_transactions();
+      for (const auto& shard : shards) shard->advance_replica();
     } while (has_work());
     gateway.run_timers();
     submit_log_batch();
@@ -59,7 +59,7 @@ class Worker::State {
     return dispatch_message(envelope.type, fields, [&]<typename Message>(Message& message) {
       if constexpr (is_broadcast(get_message_type<Message>()) ||
                     is_for_gateway(get_message_type<Message>())) {
-        return handle(sender, message);
+        return handle_input(sender, message);
       } else {
         Shard* shard = shards_by_id_[envelope.target];
         return shard != nullptr && names_valid_shards(message) && shard->receive(sender, message, fields);
@@ -82,7 +82,7 @@ class Worker::State {
     return is_valid;
   }
 
-  bool handle(NodeId sender, const Publications& publications) {
+  bool handle_input(NodeId sender, const Publications& publications) {
     for (const Position& position : publications.positions) {
       const int replica_index =
           is_shard(position.shard) ? context.topology.find_replica_index(position.shard, sender) : -1;
@@ -92,7 +92,7 @@ class Worker::State {
     return true;
   }
 
-  bool handle(NodeId sender, const LeaderStatus& status) {
+  bool handle_input(NodeId sender, const LeaderStatus& status) {
     if (!is_replica(status.shard, sender)) return false;
     if (status.durable_index > 0)
       context.tracker.record_watermark({status.shard, status.term, status.durable_index});
@@ -106,21 +106,21 @@ class Worker::State {
     return true;
   }
 
-  bool handle(NodeId sender, CutAnnouncement& announcement) {
+  bool handle_input(NodeId sender, CutAnnouncement& announcement) {
     if (!is_replica(announcement.shard, sender)) return false;
     context.tracker.record_cut_table(announcement.shard, std::move(announcement.table),
                                      announcement.is_final);
     return true;
   }
 
-  bool handle(NodeId sender, const HotPartitionList& list) {
+  bool handle_input(NodeId sender, const HotPartitionList& list) {
     if (!is_replica(list.shard, sender)) return false;
     context.directory.record_hot_partitions(list);
     return true;
   }
 
-  bool handle(NodeId /*sender*/, const Report& report) {
-    gateway.handle(report);
+  bool handle_input(NodeId /*sender*/, const Report& report) {
+    gateway.handle_input(report);
     return true;
   }
 
@@ -128,7 +128,7 @@ class Worker::State {
     const LogSequence sequence = context.log.get_synced_sequence();
     for (const auto& shard : shards) shard->on_log_synced(sequence);
     for (const LogRead& read : context.log.take_completed_reads()) {
-      if (Leader* leader = shards_by_id_[read.shard]->get_leader()) leader->handle(read);
+      if (Leader* leader = shards_by_id_[read.shard]->get_leader()) leader->handle_input(read);
     }
   }
 
@@ -140,7 +140,7 @@ class Worker::State {
     for (ShardId shard = 0; is_shard(shard); ++shard) {
       if (!context.tracker.is_missing_cut_table(shard)) continue;
       for (const NodeId node : context.topology.shards[shard].replicas)
-        context.outbox.send(node, shard, CutRequest());
+        context.outbox.send_message(node, shard, CutRequest());
     }
   }
 
@@ -151,7 +151,7 @@ class Worker::State {
         publications_.positions.push_back(*position);
       }
     }
-    if (!publications_.positions.empty()) context.outbox.broadcast(publications_);
+    if (!publications_.positions.empty()) context.outbox.broadcast_message(publications_);
   }
 
   bool has_work() const {
@@ -162,7 +162,7 @@ class Worker::State {
   }
 
   // Runs transactions as far as they can go without waiting for a disk or another worker.
-  void execute() {
+  void execute_transactions() {
     bool has_store_events = true;
     while (has_store_events || has_work()) {
       context.outbox.take_loopback_messages(loopback_packet_);
@@ -214,10 +214,10 @@ void Worker::set_links(std::span<const LinkState> links) { state_->context.direc
 Time Worker::flush() { return state_->flush(); }
 
 void Worker::request_leader_move(ShardId shard, NodeId node) {
-  state_->context.router.send(shard, MoveRequest{node});
+  state_->context.router.send_to_leader(shard, MoveRequest{node});
 }
 
-void Worker::request_digest(ShardId shard) { state_->context.router.send(shard, DigestRequest()); }
+void Worker::request_digest(ShardId shard) { state_->context.router.send_to_leader(shard, DigestRequest()); }
 
 void Worker::begin_shutdown() { state_->context.is_stopping = true; }
 

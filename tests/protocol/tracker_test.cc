@@ -14,20 +14,20 @@ TEST(DurabilityTracker, WatermarkNeedsTwoPublicationsInOneTerm) {
   DurabilityTracker tracker(1);
   tracker.record_publication(0, {0, 2, 9});
   tracker.record_publication(1, {0, 1, 9});
-  EXPECT_EQ(tracker.classify({0, 2, 1}), Durability::kPending);
+  EXPECT_EQ(tracker.classify_position({0, 2, 1}), Durability::kPending);
   tracker.record_publication(2, {0, 2, 7});
-  EXPECT_EQ(tracker.classify({0, 2, 7}), Durability::kDurable);
-  EXPECT_EQ(tracker.classify({0, 2, 8}), Durability::kPending);
+  EXPECT_EQ(tracker.classify_position({0, 2, 7}), Durability::kDurable);
+  EXPECT_EQ(tracker.classify_position({0, 2, 8}), Durability::kPending);
 }
 
 TEST(DurabilityTracker, CutTableTakesEffectWithItsTermsFirstDurableEpoch) {
   DurabilityTracker tracker(1);
   tracker.record_cut_table(0, {3, {{1, 5}}}, false);
-  EXPECT_EQ(tracker.classify({0, 1, 6}), Durability::kPending);
+  EXPECT_EQ(tracker.classify_position({0, 1, 6}), Durability::kPending);
   tracker.record_watermark({0, 3, 6});
-  EXPECT_EQ(tracker.classify({0, 1, 5}), Durability::kDurable);
-  EXPECT_EQ(tracker.classify({0, 1, 6}), Durability::kLost);
-  EXPECT_EQ(tracker.classify({0, 2, 1}), Durability::kLost);
+  EXPECT_EQ(tracker.classify_position({0, 1, 5}), Durability::kDurable);
+  EXPECT_EQ(tracker.classify_position({0, 1, 6}), Durability::kLost);
+  EXPECT_EQ(tracker.classify_position({0, 2, 1}), Durability::kLost);
 }
 
 TEST(DurabilityTracker, EarlierFinalTableDoesNotReplaceAnAnnouncedOne) {
@@ -35,7 +35,7 @@ TEST(DurabilityTracker, EarlierFinalTableDoesNotReplaceAnAnnouncedOne) {
   tracker.record_cut_table(0, {2, {{1, 5}}}, false);
   tracker.record_cut_table(0, {1, {}}, true);
   tracker.record_watermark({0, 2, 6});
-  EXPECT_EQ(tracker.classify({0, 1, 5}), Durability::kDurable);
+  EXPECT_EQ(tracker.classify_position({0, 1, 5}), Durability::kDurable);
 }
 
 TEST(DurabilityTracker, LossOfAnyEntrySettlesAWaiterAtOnce) {
@@ -43,7 +43,7 @@ TEST(DurabilityTracker, LossOfAnyEntrySettlesAWaiterAtOnce) {
   RecordingWaiter waiter;
   waiter.dependencies.add({0, 1, 4});
   waiter.dependencies.add({1, 1, 4});
-  tracker.watch(waiter);
+  tracker.watch_dependencies(waiter);
   tracker.record_cut_table(1, {2, {{1, 3}}}, true);
   tracker.notify_waiters(Time());
   EXPECT_EQ(waiter.result, Durability::kLost);

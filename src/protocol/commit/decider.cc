@@ -16,11 +16,11 @@ struct Decider::DeciderPiece final : Piece {
   DeciderPiece(Decider& owner, const AttemptId& id) : owner(owner), id(id) {}
   void on_evaluated(Evaluation& evaluation) override {
     if (const auto entry = owner.attempts_.find(id); entry != owner.attempts_.end())
-      owner.commit(*entry->second, evaluation);
+      owner.commit_attempt(*entry->second, evaluation);
   }
   void on_aborted(AbortReason reason) override {
     if (const auto entry = owner.attempts_.find(id); entry != owner.attempts_.end())
-      owner.abort(*entry->second, reason);
+      owner.abort_attempt(*entry->second, reason);
   }
 
   Decider& owner;
@@ -40,7 +40,7 @@ Decider::PendingAttempt* Decider::find_or_create(const Attempt& attempt) {
   return &pending;
 }
 
-bool Decider::handle(const DecideRequest& request, std::string_view fields, Reservation reservation) {
+bool Decider::handle_input(const DecideRequest& request, std::string_view fields, Reservation reservation) {
   const Attempt& attempt = request.attempt;
   const bool is_origin = attempt.id.origin == executor_.shard;
   auto piece = std::make_unique<DeciderPiece>(*this, attempt.id);
@@ -64,23 +64,23 @@ bool Decider::handle(const DecideRequest& request, std::string_view fields, Rese
   pending->piece = std::move(piece);
   if (!is_origin) add_ballot(*pending, request.ballot);
   if (executor_.refuses_pieces()) {
-    abort(*pending, AbortReason::kOverloaded);
+    abort_attempt(*pending, AbortReason::kOverloaded);
   } else {
-    proceed(*pending);
+    advance_attempt(*pending);
   }
   return true;
 }
 
-void Decider::handle(const Vote& vote) {
+void Decider::handle_input(const Vote& vote) {
   const Ballot& ballot = vote.ballot;
   PendingAttempt* pending = find_or_create(vote.attempt);
   if (pending == nullptr) {
-    if (ballot.verdict.outcome == Outcome::kCommitted) handle(Inquiry{vote.attempt, ballot.shard});
+    if (ballot.verdict.outcome == Outcome::kCommitted) handle_input(Inquiry{vote.attempt, ballot.shard});
   } else if (ballot.verdict.outcome == Outcome::kAborted) {
-    abort(*pending, ballot.verdict.abort_reason);
+    abort_attempt(*pending, ballot.verdict.abort_reason);
   } else {
     add_ballot(*pending, ballot);
-    proceed(*pending);
+    advance_attempt(*pending);
   }
 }
 
@@ -96,14 +96,14 @@ void Decider::add_ballot(PendingAttempt& pending, const Ballot& ballot) {
   }
 }
 
-void Decider::proceed(PendingAttempt& pending) {
+void Decider::advance_attempt(PendingAttempt& pending) {
   if (pending.piece == nullptr || pending.vote_count != pending.attempt.vote_count) return;
   if (pending.results.size() > kMaxResultBytes) {
     pending.rejection = {.outcome = Outcome::kRejected, .reject_reason = RejectReason::kResultTooLarge};
   }
   if (pending.rejection.outcome != Outcome::kRejected && is_chain(*pending.piece)) {
     // Every later link of the chain would depend on the votes, and be rolled back if one were lost.
-    context_.tracker.watch(pending);
+    context_.tracker.watch_dependencies(pending);
   } else {
     submit_piece(pending);
   }
@@ -122,7 +122,7 @@ bool Decider::is_chain(const Piece& piece) const {
 
 void Decider::on_votes_settled(PendingAttempt& pending, Durability durability) {
   if (durability == Durability::kLost) {
-    abort(pending, AbortReason::kRolledBack);
+    abort_attempt(pending, AbortReason::kRolledBack);
   } else if (pending.piece != nullptr) {
     submit_piece(pending);
   }
@@ -132,21 +132,21 @@ void Decider::submit_piece(PendingAttempt& pending) {
   pending.ListHook<PendingAttempt>::unlink();
   pending.piece->skips_operations = pending.rejection.outcome == Outcome::kRejected;
   pending.piece->max_result_bytes = kMaxResultBytes - std::min(kMaxResultBytes, pending.results.size());
-  executor_.scheduler.submit(std::move(pending.piece));
+  executor_.scheduler.submit_piece(std::move(pending.piece));
 }
 
-void Decider::commit(PendingAttempt& pending, Evaluation& evaluation) {
+void Decider::commit_attempt(PendingAttempt& pending, Evaluation& evaluation) {
   const Attempt& attempt = pending.attempt;
   if (attempt.expiry_index < executor_.builder.get_index()) {
-    abort(pending, AbortReason::kUnavailable);
+    abort_attempt(pending, AbortReason::kUnavailable);
     return;
   }
   if (evaluation.status == Evaluation::Status::kStored) {
     // Another send of the request id committed first. The gateway ignores the abort, which follows the
     // answer.
-    const Answer answer = executor_.commit(evaluation, false, false, 0);
-    context_.outbox.report(attempt.send, answer, evaluation.dependencies);
-    abort(pending, AbortReason::kConflict);
+    const Answer answer = executor_.commit_evaluation(evaluation, false, false, 0);
+    context_.outbox.send_report(attempt.send, answer, evaluation.dependencies);
+    abort_attempt(pending, AbortReason::kConflict);
     return;
   }
   if (pending.rejection.outcome == Outcome::kRejected) {
@@ -158,73 +158,75 @@ void Decider::commit(PendingAttempt& pending, Evaluation& evaluation) {
   uint64_t touched_shards = get_shard_bit(executor_.shard);
   for (const ShardId participant : pending.participants) touched_shards |= get_shard_bit(participant);
   const bool is_origin = attempt.id.origin == executor_.shard;
-  const Answer answer = executor_.commit(evaluation, !attempt.is_read_only, is_origin, touched_shards);
+  const Answer answer =
+      executor_.commit_evaluation(evaluation, !attempt.is_read_only, is_origin, touched_shards);
 
   const CommitRecord record{attempt.id, evaluation.dependencies, answer.verdict, pending.participants};
   const bool is_retained = !attempt.is_read_only && !pending.participants.empty();
-  if (is_retained) retained_commits_.retain(executor_.builder.open_record(record), record);
+  if (is_retained) retained_commits_.retain_commit(executor_.builder.open_record(record), record);
   for (const ShardId participant : pending.participants) {
-    context_.router.send(participant, make_decision(record, executor_.shard, participant, is_retained));
+    context_.router.send_to_leader(participant,
+                                   make_decision(record, executor_.shard, participant, is_retained));
   }
   // The origin reports too, which suffices if the gateway is on its node.
   if (is_origin || context_.directory.get_leader(attempt.id.origin).node != attempt.send.node) {
-    context_.outbox.report(attempt.send, answer, evaluation.dependencies);
+    context_.outbox.send_report(attempt.send, answer, evaluation.dependencies);
   }
   attempts_.erase(record.attempt);
 }
 
-void Decider::abort(PendingAttempt& pending, AbortReason reason) {
+void Decider::abort_attempt(PendingAttempt& pending, AbortReason reason) {
   const Attempt attempt = pending.attempt;
   for (const ShardId participant : pending.participants) send_abort(attempt.id, participant, reason, false);
   if (attempt.id.origin == executor_.shard) context_.outbox.report_abort(attempt.send, reason);
-  fence(attempt);
+  fence_attempt(attempt);
   attempts_.erase(attempt.id);
 }
 
 void Decider::send_abort(const AttemptId& attempt, ShardId participant, AbortReason reason,
                          bool is_presumed) {
-  context_.router.send(participant,
-                       Decision{.attempt = attempt,
-                                .decider = executor_.shard,
-                                .verdict = {.outcome = Outcome::kAborted, .abort_reason = reason},
-                                .is_presumed = is_presumed});
+  context_.router.send_to_leader(participant,
+                                 Decision{.attempt = attempt,
+                                          .decider = executor_.shard,
+                                          .verdict = {.outcome = Outcome::kAborted, .abort_reason = reason},
+                                          .is_presumed = is_presumed});
 }
 
-void Decider::fence(const Attempt& attempt) {
+void Decider::fence_attempt(const Attempt& attempt) {
   if (fenced_.insert(attempt.id).second) fence_expiries_.emplace_back(attempt.expiry_index, attempt.id);
 }
 
 bool Decider::is_cut_final() const {
-  return context_.tracker.classify({executor_.shard, executor_.term, executor_.first_index}) ==
+  return context_.tracker.classify_position({executor_.shard, executor_.term, executor_.first_index}) ==
          Durability::kDurable;
 }
 
-void Decider::handle(const Inquiry& inquiry) {
+void Decider::handle_input(const Inquiry& inquiry) {
   const Attempt& attempt = inquiry.attempt;
   if (attempt.decider_term > executor_.term) return;
   if (attempt.decider_term < executor_.term && !is_cut_final()) {
     if (early_inquiries_.size() < kMaxEarlyInquiryCount) early_inquiries_.push_back(inquiry);
     return;
   }
-  if (retained_commits_.resend(attempt.id, inquiry.participant)) return;
+  if (retained_commits_.resend_decision(attempt.id, inquiry.participant)) return;
   if (attempt.decider_term == executor_.term && !is_planted(PlantedBug::skip_fence)) {
     // An attempt in progress ends by itself, and may still commit: a participant's new leader asks at once.
     if (attempts_.contains(attempt.id)) return;
-    fence(attempt);
+    fence_attempt(attempt);
   }
   send_abort(attempt.id, inquiry.participant, AbortReason::kUnavailable, true);
 }
 
 void Decider::run_timers() {
   while (!incomplete_.empty() && incomplete_.front().deadline <= context_.now) {
-    abort(incomplete_.front(), AbortReason::kUnavailable);
+    abort_attempt(incomplete_.front(), AbortReason::kUnavailable);
   }
   while (!fence_expiries_.empty() && fence_expiries_.front().first < executor_.builder.get_index()) {
     fenced_.erase(fence_expiries_.front().second);
     fence_expiries_.pop_front();
   }
   if (!early_inquiries_.empty() && is_cut_final()) {
-    for (const Inquiry& inquiry : std::exchange(early_inquiries_, {})) handle(inquiry);
+    for (const Inquiry& inquiry : std::exchange(early_inquiries_, {})) handle_input(inquiry);
   }
 }
 

@@ -23,9 +23,9 @@ class Decider {
       : executor_(executor), context_(executor.context), retained_commits_(retained_commits) {}
 
   // Returns false if the message is malformed. `reservation` lasts until the piece has run.
-  bool handle(const DecideRequest& request, std::string_view fields, Reservation reservation = {});
-  void handle(const Vote& vote);
-  void handle(const Inquiry& inquiry);
+  bool handle_input(const DecideRequest& request, std::string_view fields, Reservation reservation = {});
+  void handle_input(const Vote& vote);
+  void handle_input(const Inquiry& inquiry);
   void run_timers();
   bool is_idle() const { return attempts_.empty(); }
 
@@ -51,14 +51,14 @@ class Decider {
   // Returns null if the attempt cannot be decided here any more.
   PendingAttempt* find_or_create(const Attempt& attempt);
   void add_ballot(PendingAttempt& pending, const Ballot& ballot);
-  void proceed(PendingAttempt& pending);
+  void advance_attempt(PendingAttempt& pending);
   void on_votes_settled(PendingAttempt& pending, Durability durability);
   void submit_piece(PendingAttempt& pending);
   bool is_chain(const Piece& piece) const;
-  void commit(PendingAttempt& pending, Evaluation& evaluation);
-  void abort(PendingAttempt& pending, AbortReason reason);
+  void commit_attempt(PendingAttempt& pending, Evaluation& evaluation);
+  void abort_attempt(PendingAttempt& pending, AbortReason reason);
   void send_abort(const AttemptId& attempt, ShardId participant, AbortReason reason, bool is_presumed);
-  void fence(const Attempt& attempt);
+  void fence_attempt(const Attempt& attempt);
   bool is_cut_final() const;
 
   Executor& executor_;

@@ -24,7 +24,7 @@ bool is_predictable(const Operation& operation) {
 
 struct Origin::OriginPiece final : Piece {
   OriginPiece(Origin& owner, const SendAddress& send) : owner(owner), send(send) {}
-  void on_evaluated(Evaluation& evaluation) override { owner.execute(*this, evaluation); }
+  void on_evaluated(Evaluation& evaluation) override { owner.execute_piece(*this, evaluation); }
   void on_aborted(AbortReason reason) override { owner.context_.outbox.report_abort(send, reason); }
   void on_postponed(Evaluation& evaluation) override { owner.answer_early(*this, evaluation); }
 
@@ -37,7 +37,7 @@ struct Origin::OriginPiece final : Piece {
   bool has_provisional_answer = false;
 };
 
-bool Origin::handle(const Submit& submit, std::string_view fields) {
+bool Origin::handle_input(const Submit& submit, std::string_view fields) {
   if (executor_.refuses_transactions()) {
     context_.outbox.report_abort(submit.send, AbortReason::kOverloaded);
     return true;
@@ -48,7 +48,7 @@ bool Origin::handle(const Submit& submit, std::string_view fields) {
   piece->max_result_bytes = kMaxResultBytes;
   if (!split_transaction(piece->find_copy(submit.transaction, fields), *piece)) return false;
   if (!piece->remote_pieces.empty()) choose_decider(*piece);
-  executor_.scheduler.submit(std::move(piece));
+  executor_.scheduler.submit_piece(std::move(piece));
   return true;
 }
 
@@ -130,20 +130,21 @@ void Origin::choose_decider(OriginPiece& piece) const {
   piece.takes_locks = piece.decider != executor_.shard;
 }
 
-void Origin::execute(OriginPiece& piece, Evaluation& evaluation) {
+void Origin::execute_piece(OriginPiece& piece, Evaluation& evaluation) {
   const bool has_passed =
       evaluation.status == Evaluation::Status::kExecuted && evaluation.verdict.outcome == Outcome::kCommitted;
   if (has_passed && !piece.remote_pieces.empty()) {
     if (!hold_if_unavailable(piece)) start_attempt(piece, evaluation);
     return;
   }
-  const Answer answer = executor_.commit(evaluation, piece.is_write, true, get_shard_bit(executor_.shard));
-  context_.outbox.report(piece.send, answer, evaluation.dependencies);
+  const Answer answer =
+      executor_.commit_evaluation(evaluation, piece.is_write, true, get_shard_bit(executor_.shard));
+  context_.outbox.send_report(piece.send, answer, evaluation.dependencies);
 }
 
 bool Origin::hold_if_unavailable(OriginPiece& piece) {
   const auto hold = [&](ShardId awaited_shard) {
-    context_.router.hold(awaited_shard, piece.envelope, std::string(piece.get_fields()));
+    context_.router.hold_message(awaited_shard, piece.envelope, std::string(piece.get_fields()));
     return true;
   };
   for (const RemotePiece& remote : piece.remote_pieces) {
@@ -160,7 +161,7 @@ void Origin::answer_early(OriginPiece& piece, const Evaluation& evaluation) {
   }
   piece.has_provisional_answer = true;
   piece.reservation = evaluation.reserve_amounts();
-  context_.outbox.report(piece.send, {.verdict = evaluation.verdict});
+  context_.outbox.send_report(piece.send, {.verdict = evaluation.verdict});
 }
 
 void Origin::start_attempt(OriginPiece& piece, Evaluation& evaluation) {
@@ -184,25 +185,26 @@ void Origin::start_attempt(OriginPiece& piece, Evaluation& evaluation) {
     }
     const std::string fields = encode(DecideRequest{attempt, operations, {}, piece.request_id, piece.digest});
     DecideRequest request;
-    TIDELINE_CHECK(decode(fields, request) && decider_.handle(request, fields, std::move(piece.reservation)));
+    TIDELINE_CHECK(decode(fields, request) &&
+                   decider_.handle_input(request, fields, std::move(piece.reservation)));
     for (const RemotePiece& remote : piece.remote_pieces) {
-      context_.router.send(remote.shard, PrepareRequest{attempt, remote.operations});
+      context_.router.send_to_leader(remote.shard, PrepareRequest{attempt, remote.operations});
     }
     return;
   }
   DecideRequest request{attempt};
   Participant::Prepared& prepared =
-      participant_.prepare(attempt, evaluation, piece.lock_duration, request.ballot);
+      participant_.prepare_piece(attempt, evaluation, piece.lock_duration, request.ballot);
   for (const RemotePiece& remote : piece.remote_pieces) {
     if (remote.shard == piece.decider) {
       request.operations = remote.operations;
     } else {
-      participant_.send(prepared, remote.shard, PrepareRequest{attempt, remote.operations});
+      participant_.send_after_prepare(prepared, remote.shard, PrepareRequest{attempt, remote.operations});
     }
   }
-  participant_.send(prepared, piece.decider, request);
+  participant_.send_after_prepare(prepared, piece.decider, request);
   if (piece.are_remote_pieces_predictable && (evaluation.fits_reservations || piece.has_provisional_answer)) {
-    context_.outbox.report(piece.send, {.verdict = evaluation.verdict}, request.ballot.dependencies);
+    context_.outbox.send_report(piece.send, {.verdict = evaluation.verdict}, request.ballot.dependencies);
   }
 }
 

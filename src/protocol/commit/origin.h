@@ -15,7 +15,7 @@ class Origin {
       : executor_(executor), context_(executor.context), participant_(participant), decider_(decider) {}
 
   // Returns false if the message is malformed.
-  bool handle(const Submit& submit, std::string_view fields);
+  bool handle_input(const Submit& submit, std::string_view fields);
 
  private:
   struct OriginPiece;
@@ -23,7 +23,7 @@ class Origin {
   // Distributes the operations of `transaction` over `piece` and its remote pieces.
   bool split_transaction(std::string_view transaction, OriginPiece& piece);
   void choose_decider(OriginPiece& piece) const;
-  void execute(OriginPiece& piece, Evaluation& evaluation);
+  void execute_piece(OriginPiece& piece, Evaluation& evaluation);
   // Holds the transaction and returns true if one of its shards cannot take part now.
   bool hold_if_unavailable(OriginPiece& piece);
   void start_attempt(OriginPiece& piece, Evaluation& evaluation);

@@ -7,14 +7,14 @@ namespace tideline {
 
 struct Participant::ParticipantPiece final : Piece {
   ParticipantPiece(Participant& owner, const Attempt& attempt) : owner(owner), attempt(attempt) {}
-  void on_evaluated(Evaluation& evaluation) override { owner.vote(attempt, evaluation, lock_duration); }
+  void on_evaluated(Evaluation& evaluation) override { owner.send_vote(attempt, evaluation, lock_duration); }
   void on_aborted(AbortReason reason) override { owner.vote_to_abort(attempt, reason); }
 
   Participant& owner;
   Attempt attempt;
 };
 
-bool Participant::handle(const PrepareRequest& request, std::string_view fields) {
+bool Participant::handle_input(const PrepareRequest& request, std::string_view fields) {
   const Attempt& attempt = request.attempt;
   if (executor_.refuses_pieces()) {
     vote_to_abort(attempt, AbortReason::kOverloaded);
@@ -28,40 +28,40 @@ bool Participant::handle(const PrepareRequest& request, std::string_view fields)
   piece->takes_locks = true;
   piece->lock_duration = context_.directory.get_round_trip_to_leader(attempt.decider);
   piece->holds_locks_elsewhere = attempt.vote_count > 1;
-  executor_.scheduler.submit(std::move(piece));
+  executor_.scheduler.submit_piece(std::move(piece));
   return true;
 }
 
-void Participant::vote(const Attempt& attempt, Evaluation& evaluation, Duration lock_duration) {
+void Participant::send_vote(const Attempt& attempt, Evaluation& evaluation, Duration lock_duration) {
   Vote vote{attempt};
   if (evaluation.verdict.outcome == Outcome::kCommitted) {
-    Prepared& prepared = prepare(attempt, evaluation, lock_duration, vote.ballot);
-    send(prepared, attempt.decider, vote);
+    Prepared& prepared = prepare_piece(attempt, evaluation, lock_duration, vote.ballot);
+    send_after_prepare(prepared, attempt.decider, vote);
     return;
   }
   // A rejection is ordered here and now, like a read.
-  executor_.commit(evaluation, false, false, 0);
+  executor_.commit_evaluation(evaluation, false, false, 0);
   vote.ballot = {executor_.shard, evaluation.verdict, evaluation.dependencies};
-  context_.router.send(attempt.decider, vote);
+  context_.router.send_to_leader(attempt.decider, vote);
 }
 
 void Participant::vote_to_abort(const Attempt& attempt, AbortReason reason) {
-  context_.router.send(
+  context_.router.send_to_leader(
       attempt.decider,
       Vote{attempt, {executor_.shard, {.outcome = Outcome::kAborted, .abort_reason = reason}}});
 }
 
-Participant::Prepared& Participant::prepare(const Attempt& attempt, const Evaluation& evaluation,
-                                            Duration lock_duration, Ballot& ballot) {
+Participant::Prepared& Participant::prepare_piece(const Attempt& attempt, const Evaluation& evaluation,
+                                                  Duration lock_duration, Ballot& ballot) {
   const PrepareRecord record{attempt, evaluation.effects};
-  Prepared& prepared = lock(executor_.builder.open_record(record), record, lock_duration);
+  Prepared& prepared = take_locks(executor_.builder.open_record(record), record, lock_duration);
   const Position position = executor_.builder.take_position();
   ballot = {executor_.shard, evaluation.verdict, evaluation.dependencies, executor_.builder.get_clock()};
   ballot.dependencies.add(position);
   if (executor_.is_lagging) {
     prepared.withholds_messages = true;
     prepared.dependencies.add(position);
-    context_.tracker.watch(prepared);
+    context_.tracker.watch_dependencies(prepared);
     withholding_.push_back(prepared);
   } else {
     release_messages(prepared);
@@ -69,7 +69,8 @@ Participant::Prepared& Participant::prepare(const Attempt& attempt, const Evalua
   return prepared;
 }
 
-Participant::Prepared& Participant::lock(RecordId id, const PrepareRecord& record, Duration lock_duration) {
+Participant::Prepared& Participant::take_locks(RecordId id, const PrepareRecord& record,
+                                               Duration lock_duration) {
   std::unique_ptr<Prepared>& prepared = prepared_[record.attempt.id];
   prepared = std::make_unique<Prepared>(*this);
   prepared->attempt = record.attempt;
@@ -83,18 +84,19 @@ Participant::Prepared& Participant::lock(RecordId id, const PrepareRecord& recor
 
 void Participant::release_messages(Prepared& prepared) {
   prepared.withholds_messages = false;
-  for (const auto& [envelope, fields] : prepared.withheld_messages) context_.router.forward(envelope, fields);
+  for (const auto& [envelope, fields] : prepared.withheld_messages)
+    context_.router.forward_message(envelope, fields);
   prepared.withheld_messages.clear();
   prepared.inquiry_deadline = get_attempt_deadline(context_, prepared.attempt.decider);
   prepared.ListHook<Prepared>::unlink();
   waiting_.push_back(prepared);
 }
 
-void Participant::restore(RecordId id, const PrepareRecord& record) {
-  inquire(lock(id, record, context_.directory.get_round_trip_to_leader(record.attempt.decider)));
+void Participant::restore_record(RecordId id, const PrepareRecord& record) {
+  send_inquiry(take_locks(id, record, context_.directory.get_round_trip_to_leader(record.attempt.decider)));
 }
 
-void Participant::handle(const Decision& decision) {
+void Participant::handle_input(const Decision& decision) {
   if (const auto entry = prepared_.find(decision.attempt); entry != prepared_.end()) {
     prefetch_object(entry->second.get());
     entry->second->locks->prefetch_keys();
@@ -102,8 +104,8 @@ void Participant::handle(const Decision& decision) {
     prepared_.erase(entry);
   }
   if (decision.is_retained) {
-    context_.router.send(decision.decider,
-                         Acknowledgement{decision.attempt, executor_.builder.take_position()});
+    context_.router.send_to_leader(decision.decider,
+                                   Acknowledgement{decision.attempt, executor_.builder.take_position()});
   }
 }
 
@@ -113,30 +115,30 @@ void Participant::apply_decision(const Prepared& prepared, const Decision& decis
   } else {
     executor_.builder.advance_clock(decision.verdict.stamp.clock);
     WritesRecord record{prepared.record, decision.dependencies, decision.verdict, prepared.effects};
-    executor_.write_sets.install(std::move(record), get_shard_bit(executor_.shard) |
-                                                        get_shard_bit(decision.decider) |
-                                                        get_shard_bit(decision.attempt.origin));
+    executor_.write_sets.install_writes(std::move(record), get_shard_bit(executor_.shard) |
+                                                               get_shard_bit(decision.decider) |
+                                                               get_shard_bit(decision.attempt.origin));
   }
   if (prepared.attempt.id.origin != executor_.shard) return;
   if (decision.is_presumed) {
     // If this leader is deposed, its successor may have acknowledged a commit that the decider then forgot.
     DependencyVector abort_record;
     abort_record.add(executor_.builder.take_position());
-    context_.outbox.report(prepared.attempt.send, {.is_final = true, .verdict = decision.verdict},
-                           abort_record);
+    context_.outbox.send_report(prepared.attempt.send, {.is_final = true, .verdict = decision.verdict},
+                                abort_record);
   } else if (decision.verdict.outcome == Outcome::kAborted) {
     context_.outbox.report_abort(prepared.attempt.send, decision.verdict.abort_reason);
   } else {
-    context_.outbox.report(prepared.attempt.send, {.is_final = true, .verdict = decision.verdict},
-                           decision.dependencies);
+    context_.outbox.send_report(prepared.attempt.send, {.is_final = true, .verdict = decision.verdict},
+                                decision.dependencies);
   }
 }
 
-void Participant::inquire(Prepared& prepared) {
+void Participant::send_inquiry(Prepared& prepared) {
   const ShardId decider = prepared.attempt.decider;
   if (context_.directory.is_available(decider, context_.now)) {
     ++context_.counters.inquiries;
-    context_.router.send(decider, Inquiry{prepared.attempt, executor_.shard});
+    context_.router.send_to_leader(decider, Inquiry{prepared.attempt, executor_.shard});
   }
   prepared.inquiry_deadline = get_resend_deadline(context_, decider);
   prepared.ListHook<Prepared>::unlink();
@@ -151,12 +153,12 @@ void Participant::on_new_term(ShardId shard, Term term) {
         affected.push_back(&prepared);
     }
   }
-  for (Prepared* prepared : affected) inquire(*prepared);
+  for (Prepared* prepared : affected) send_inquiry(*prepared);
 }
 
 void Participant::run_timers() {
   for (PreparedList* list : {&inquiring_, &waiting_}) {
-    while (!list->empty() && list->front().inquiry_deadline <= context_.now) inquire(list->front());
+    while (!list->empty() && list->front().inquiry_deadline <= context_.now) send_inquiry(list->front());
   }
 }
 

@@ -36,22 +36,22 @@ class Participant {
   explicit Participant(Executor& executor) : executor_(executor), context_(executor.context) {}
 
   // Returns false if the message is malformed.
-  bool handle(const PrepareRequest& request, std::string_view fields);
-  void handle(const Decision& decision);
+  bool handle_input(const PrepareRequest& request, std::string_view fields);
+  void handle_input(const Decision& decision);
   // Logs and locks a piece that has passed, and fills in its `ballot`.
-  Prepared& prepare(const Attempt& attempt, const Evaluation& evaluation, Duration lock_duration,
-                    Ballot& ballot);
+  Prepared& prepare_piece(const Attempt& attempt, const Evaluation& evaluation, Duration lock_duration,
+                          Ballot& ballot);
   // Sends a message that carries the ballot of `prepared` or follows from it.
   template <typename Message>
-  void send(Prepared& prepared, ShardId shard, const Message& message) {
+  void send_after_prepare(Prepared& prepared, ShardId shard, const Message& message) {
     if (prepared.withholds_messages) {
       prepared.withheld_messages.emplace_back(Envelope{get_message_type<Message>(), shard}, encode(message));
     } else {
-      context_.router.send(shard, message);
+      context_.router.send_to_leader(shard, message);
     }
   }
   // For a new leader: takes the locks of an open record again.
-  void restore(RecordId id, const PrepareRecord& record);
+  void restore_record(RecordId id, const PrepareRecord& record);
 
   // Asks about the attempts that earlier terms of `shard` were to decide.
   void on_new_term(ShardId shard, Term term);
@@ -63,11 +63,11 @@ class Participant {
   struct ParticipantPiece;
   using PreparedList = IntrusiveList<Prepared, Prepared>;
 
-  Prepared& lock(RecordId id, const PrepareRecord& record, Duration lock_duration);
-  void vote(const Attempt& attempt, Evaluation& evaluation, Duration lock_duration);
+  Prepared& take_locks(RecordId id, const PrepareRecord& record, Duration lock_duration);
+  void send_vote(const Attempt& attempt, Evaluation& evaluation, Duration lock_duration);
   void vote_to_abort(const Attempt& attempt, AbortReason reason);
   void release_messages(Prepared& prepared);
-  void inquire(Prepared& prepared);
+  void send_inquiry(Prepared& prepared);
   void apply_decision(const Prepared& prepared, const Decision& decision);
 
   Executor& executor_;

@@ -10,7 +10,7 @@ Decision make_decision(const CommitRecord& record, ShardId decider, ShardId part
   return decision;
 }
 
-void RetainedCommits::retain(RecordId id, const CommitRecord& record) {
+void RetainedCommits::retain_commit(RecordId id, const CommitRecord& record) {
   std::unique_ptr<Commit>& commit = commits_[record.attempt];
   commit = std::make_unique<Commit>(*this);
   commit->id = id;
@@ -18,7 +18,7 @@ void RetainedCommits::retain(RecordId id, const CommitRecord& record) {
   commit->results = record.verdict.results;
   commit->record.verdict.results = commit->results;
   await_acknowledgements(*commit);
-  if (is_planted(PlantedBug::forget_commit_early)) context_.tracker.watch(*commit);
+  if (is_planted(PlantedBug::forget_commit_early)) context_.tracker.watch_dependencies(*commit);
 }
 
 void RetainedCommits::await_acknowledgements(Commit& commit) {
@@ -33,7 +33,7 @@ void RetainedCommits::schedule_resend(Commit& commit) {
   unacknowledged_.push_back(commit);
 }
 
-void RetainedCommits::handle(const Acknowledgement& acknowledgement) {
+void RetainedCommits::handle_input(const Acknowledgement& acknowledgement) {
   const auto entry = commits_.find(acknowledgement.attempt);
   if (entry == commits_.end()) return;
   Commit& commit = *entry->second;
@@ -45,10 +45,10 @@ void RetainedCommits::handle(const Acknowledgement& acknowledgement) {
   commit.dependencies.add(acknowledgement.position);
   if (!commit.unacknowledged.empty()) return;
   commit.ListHook<Commit>::unlink();
-  context_.tracker.watch(commit);
+  context_.tracker.watch_dependencies(commit);
 }
 
-void RetainedCommits::settle(Commit& commit, Durability durability) {
+void RetainedCommits::settle_commit(Commit& commit, Durability durability) {
   if (durability == Durability::kLost) {
     await_acknowledgements(commit);
     return;
@@ -57,12 +57,12 @@ void RetainedCommits::settle(Commit& commit, Durability durability) {
   commits_.erase(AttemptId(commit.record.attempt));
 }
 
-bool RetainedCommits::resend(const AttemptId& attempt, ShardId participant) {
+bool RetainedCommits::resend_decision(const AttemptId& attempt, ShardId participant) {
   const auto entry = commits_.find(attempt);
   if (entry == commits_.end()) return false;
   const CommitRecord& record = entry->second->record;
   if (std::count(record.participants.begin(), record.participants.end(), participant) == 0) return false;
-  context_.router.send(participant, make_decision(record, executor_.shard, participant, true));
+  context_.router.send_to_leader(participant, make_decision(record, executor_.shard, participant, true));
   return true;
 }
 
@@ -71,7 +71,7 @@ void RetainedCommits::run_timers() {
     Commit& commit = unacknowledged_.front();
     for (const ShardId participant : commit.unacknowledged) {
       if (context_.directory.is_available(participant, context_.now))
-        resend(commit.record.attempt, participant);
+        resend_decision(commit.record.attempt, participant);
     }
     schedule_resend(commit);
   }

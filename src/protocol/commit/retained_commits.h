@@ -18,10 +18,10 @@ class RetainedCommits {
   explicit RetainedCommits(Executor& executor) : executor_(executor), context_(executor.context) {}
 
   // `record` is open in the log under `id`.
-  void retain(RecordId id, const CommitRecord& record);
-  void handle(const Acknowledgement& acknowledgement);
+  void retain_commit(RecordId id, const CommitRecord& record);
+  void handle_input(const Acknowledgement& acknowledgement);
   // Sends the commit of `attempt` to `participant`. Returns false if there is none that names it.
-  bool resend(const AttemptId& attempt, ShardId participant);
+  bool resend_decision(const AttemptId& attempt, ShardId participant);
   void run_timers();
   size_t get_count() const { return commits_.size(); }
 
@@ -29,7 +29,7 @@ class RetainedCommits {
   // `dependencies` has the positions of the acknowledgements.
   struct Commit final : DurabilityWaiter, ListHook<Commit>, RoundTripLived {
     explicit Commit(RetainedCommits& owner) : owner(owner) {}
-    void on_settled(Durability durability) override { owner.settle(*this, durability); }
+    void on_settled(Durability durability) override { owner.settle_commit(*this, durability); }
 
     RetainedCommits& owner;
     RecordId id = 0;
@@ -41,7 +41,7 @@ class RetainedCommits {
 
   void await_acknowledgements(Commit& commit);
   void schedule_resend(Commit& commit);
-  void settle(Commit& commit, Durability durability);
+  void settle_commit(Commit& commit, Durability durability);
 
   Executor& executor_;
   Context& context_;

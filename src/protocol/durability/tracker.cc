@@ -79,10 +79,10 @@ Durability DurabilityTracker::classify_other_term(const ShardState& state, const
   return is_kept ? Durability::kDurable : Durability::kLost;
 }
 
-Durability DurabilityTracker::prune(DependencyVector& vector) const {
+Durability DurabilityTracker::prune_vector(DependencyVector& vector) const {
   bool is_lost = false;
   vector.erase_if([&](const Position& position) {
-    const Durability durability = classify(position);
+    const Durability durability = classify_position(position);
     is_lost |= durability == Durability::kLost;
     return durability == Durability::kDurable;
   });
@@ -90,16 +90,16 @@ Durability DurabilityTracker::prune(DependencyVector& vector) const {
   return vector.is_empty() ? Durability::kDurable : Durability::kPending;
 }
 
-void DurabilityTracker::watch(DurabilityWaiter& waiter) {
+void DurabilityTracker::watch_dependencies(DurabilityWaiter& waiter) {
   waiter.unlink();
-  if (prune(waiter.dependencies) == Durability::kPending) {
-    enqueue(waiter);
+  if (prune_vector(waiter.dependencies) == Durability::kPending) {
+    enqueue_waiter(waiter);
   } else {
     ready_.push_back(waiter);
   }
 }
 
-void DurabilityTracker::enqueue(DurabilityWaiter& waiter) {
+void DurabilityTracker::enqueue_waiter(DurabilityWaiter& waiter) {
   const Position& position = *waiter.dependencies.begin();
   ShardState& state = shards_[position.shard];
   if (state.buckets.empty()) state.last_progress = now_;
@@ -113,9 +113,9 @@ void DurabilityTracker::notify_waiters(Time now) {
   while (!ready_.empty()) {
     DurabilityWaiter& waiter = ready_.front();
     ready_.pop_front();
-    const Durability durability = prune(waiter.dependencies);
+    const Durability durability = prune_vector(waiter.dependencies);
     if (durability == Durability::kPending) {
-      enqueue(waiter);
+      enqueue_waiter(waiter);
     } else {
       waiter.on_settled(durability);
     }

@@ -46,17 +46,17 @@ class DurabilityTracker {
   // A table takes effect once an epoch of its term is known to be durable, which `is_final` asserts.
   void record_cut_table(ShardId shard, CutTable table, bool is_final);
 
-  Durability classify(const Position& position) const {
+  Durability classify_position(const Position& position) const {
     if (position.shard >= shards_.size()) return Durability::kLost;
     const ShardState& state = shards_[position.shard];
     if (position.term != state.term) return classify_other_term(state, position);
     return position.index <= state.watermark ? Durability::kDurable : Durability::kPending;
   }
   // Removes the durable entries of `vector`, and classifies it as a whole.
-  Durability prune(DependencyVector& vector) const;
+  Durability prune_vector(DependencyVector& vector) const;
 
-  // on_settled is called from notify_waiters, never from watch.
-  void watch(DurabilityWaiter& waiter);
+  // on_settled is called from notify_waiters, never from watch_dependencies.
+  void watch_dependencies(DurabilityWaiter& waiter);
   void notify_waiters(Time now);
   bool has_notifications() const { return !ready_.empty(); }
 
@@ -91,7 +91,7 @@ class DurabilityTracker {
   static Durability classify_other_term(const ShardState& state, const Position& position);
   void apply_announced_table(ShardState& state);
   // Files `waiter` under its first entry, which is pending.
-  void enqueue(DurabilityWaiter& waiter);
+  void enqueue_waiter(DurabilityWaiter& waiter);
 
   std::vector<ShardState> shards_;
   // Waiters that must be classified again.

@@ -16,7 +16,7 @@ constexpr int kMaxConcurrentKeyLoads = 128;
 
 }  // namespace
 
-Evaluation& Evaluator::evaluate(Piece& piece) {
+Evaluation& Evaluator::evaluate_piece(Piece& piece) {
   piece_ = &piece;
   evaluation_.status = Status::kExecuted;
   evaluation_.verdict = {.outcome = Outcome::kCommitted};
@@ -40,7 +40,7 @@ Evaluation& Evaluator::evaluate(Piece& piece) {
   }
   evaluation_.effects = effects_.get_list();
   observe_shards();
-  context_.tracker.prune(evaluation_.dependencies);
+  context_.tracker.prune_vector(evaluation_.dependencies);
   return evaluation_;
 }
 
@@ -81,7 +81,7 @@ bool Evaluator::check_request_id() {
   if (piece_->request_key.get() == nullptr) return true;
   Key& key = *piece_->request_key;
   if (!check_lock(key, LockMode::kWrite)) return false;
-  if (!key.has_value() && !overlay_.load(key)) return block(Status::kLoading, key);
+  if (!key.has_value() && !overlay_.load_key(key)) return block_piece(Status::kLoading, key);
   const Value value = key.get_value();
   if (!piece_->is_look_up && (!value.is_present() || is_planted(PlantedBug::ignore_request_id))) return true;
   if (!observe_exact_write(key)) return false;
@@ -114,14 +114,14 @@ bool Evaluator::plan_accesses() {
     Key& key = *operation.key;
     Access& access = get_access(key);
     if (operation.reads_item() && !key.has_value() && load_count < kMaxConcurrentKeyLoads &&
-        !overlay_.load(key)) {
+        !overlay_.load_key(key)) {
       unloaded_key = &key;
       ++load_count;
     }
     if (operation.reads_item() && !access.has_exact_access)
       read_byte_count += key.get_exact_value().bytes.size();
     if (operation.scan != nullptr) read_byte_count += operation.scan->entries.size();
-    if (read_byte_count > kMaxReadBytes) return reject(RejectReason::kResultTooLarge, operation.index);
+    if (read_byte_count > kMaxReadBytes) return reject_piece(RejectReason::kResultTooLarge, operation.index);
     if (operation.kind == OperationKind::kAdd) {
       access.has_add = true;
       access.has_exact_access |= __builtin_add_overflow(access.amount, operation.amount, &access.amount);
@@ -136,7 +136,7 @@ bool Evaluator::plan_accesses() {
     const Key* range_key = access.key->partition->range_key;
     access.has_exact_access |= range_key != nullptr && find_access(*range_key) != nullptr;
   }
-  return unloaded_key == nullptr || block(Status::kLoading, *unloaded_key);
+  return unloaded_key == nullptr || block_piece(Status::kLoading, *unloaded_key);
 }
 
 bool Evaluator::run_operation(PieceOperation& operation) {
@@ -168,7 +168,7 @@ bool Evaluator::run_exact_operation(const PieceOperation& operation, Access& acc
   }
   access.has_value = true;
   const auto check = [&](bool condition) {
-    return condition || reject(RejectReason::kCheckFailed, operation.index);
+    return condition || reject_piece(RejectReason::kCheckFailed, operation.index);
   };
   switch (operation.kind) {
     case OperationKind::kGet:
@@ -182,26 +182,26 @@ bool Evaluator::run_exact_operation(const PieceOperation& operation, Access& acc
     case OperationKind::kCheckAbsent:
       return check(!value.is_present());
     case OperationKind::kAppend: {
-      if (value.kind == ValueKind::kInteger) return reject(RejectReason::kWrongType, operation.index);
+      if (value.kind == ValueKind::kInteger) return reject_piece(RejectReason::kWrongType, operation.index);
       if (value.bytes.size() + operation.value.bytes.size() > kMaxValueBytes) {
-        return reject(RejectReason::kValueTooLarge, operation.index);
+        return reject_piece(RejectReason::kValueTooLarge, operation.index);
       }
       appended_byte_count_ +=
           operation.value.bytes.size() + (access.appended_bytes == nullptr ? value.bytes.size() : 0);
       if (appended_byte_count_ > kMaxAppendedBytes)
-        return reject(RejectReason::kValueTooLarge, operation.index);
+        return reject_piece(RejectReason::kValueTooLarge, operation.index);
       if (access.appended_bytes == nullptr) access.appended_bytes = &appended_values_.emplace_back();
       if (value.bytes.data() != access.appended_bytes->data()) access.appended_bytes->assign(value.bytes);
       value = Value::make_bytes(access.appended_bytes->append(operation.value.bytes));
       return true;
     }
     case OperationKind::kAdd: {
-      if (value.kind == ValueKind::kBytes) return reject(RejectReason::kWrongType, operation.index);
+      if (value.kind == ValueKind::kBytes) return reject_piece(RejectReason::kWrongType, operation.index);
       if (operation.must_exist && !value.is_present())
-        return reject(RejectReason::kMissingKey, operation.index);
+        return reject_piece(RejectReason::kMissingKey, operation.index);
       const RejectReason reason =
           find_violation(operation, get_allowed_values(operation, 0), {value.integer, value.integer});
-      if (reason != RejectReason::kNone) return reject(reason, operation.index);
+      if (reason != RejectReason::kNone) return reject_piece(reason, operation.index);
       value = Value::make_integer(value.integer + operation.amount);
       return true;
     }
@@ -216,7 +216,8 @@ bool Evaluator::run_delta(const PieceOperation& add, Access& access) {
   Key& key = *access.key;
   if (access.add_count++ == 0) {
     if (!observe_exact_write(key)) return false;
-    if (key.get_exact_value().kind == ValueKind::kBytes) return reject(RejectReason::kWrongType, add.index);
+    if (key.get_exact_value().kind == ValueKind::kBytes)
+      return reject_piece(RejectReason::kWrongType, add.index);
     if (add.must_exist && !apply_escrow_result(key, test_existence(key), add.index)) return false;
   }
   const Interval allowed = get_allowed_values(add, access.amount);
@@ -226,9 +227,9 @@ bool Evaluator::run_delta(const PieceOperation& add, Access& access) {
 }
 
 bool Evaluator::apply_escrow_result(Key& key, const EscrowResult& result, uint16_t operation_index) {
-  if (result.is_undecided) return block(Status::kUndecided, key);
+  if (result.is_undecided) return block_piece(Status::kUndecided, key);
   if (result.depends_on_deltas && !observe_deltas(key)) return false;
-  return result.reject_reason == RejectReason::kNone || reject(result.reject_reason, operation_index);
+  return result.reject_reason == RejectReason::kNone || reject_piece(result.reject_reason, operation_index);
 }
 
 bool Evaluator::finish_accesses() {
@@ -262,7 +263,7 @@ bool Evaluator::run_stamped_put(const PieceOperation& put) {
 }
 
 bool Evaluator::load_scans(PieceOperation& scan) {
-  if (scan.scan != nullptr) return scan.scan->is_loaded || block(Status::kLoading, *scan.key);
+  if (scan.scan != nullptr) return scan.scan->is_loaded || block_piece(Status::kLoading, *scan.key);
   int load_count = 0;
   const PieceOperation* end = piece_->operations.data() + piece_->operations.size();
   for (PieceOperation* next = &scan; next != end && load_count < kMaxConcurrentScanLoads; ++next) {
@@ -270,7 +271,7 @@ bool Evaluator::load_scans(PieceOperation& scan) {
     next->scan = scan_loader_.start_load(*next, *next->key, nullptr);
     ++load_count;
   }
-  return block(Status::kLoading, *scan.key);
+  return block_piece(Status::kLoading, *scan.key);
 }
 
 bool Evaluator::run_scan(PieceOperation& scan) {
@@ -285,11 +286,11 @@ bool Evaluator::run_scan(PieceOperation& scan) {
   RangeCursor cursor(scan, partition, *scan.scan);
   size_t entry_count = 0;
   while (entry_count < scan.limit && entries_.size() <= kMaxResultBytes) {
-    const RangeCursor::Step step = cursor.advance();
+    const RangeCursor::Step step = cursor.read_next_item();
     if (step == RangeCursor::Step::kEnd) break;
     if (step == RangeCursor::Step::kBufferExhausted) {
       scan.scan = scan_loader_.start_load(scan, *scan.key, scan.scan.get());
-      return block(Status::kLoading, *scan.key);
+      return block_piece(Status::kLoading, *scan.key);
     }
     Entry entry = cursor.get_stored_entry();
     if (cursor.get_key() != nullptr && !read_scanned_key(*cursor.get_key(), entry.value)) return false;
@@ -308,7 +309,7 @@ bool Evaluator::run_scan(PieceOperation& scan) {
                      .end_item = is_full && !scan.is_reverse ? after_last_item : scan.end_item});
   }
   if (scan.kind == OperationKind::kScan) return add_result(scan, entries_);
-  return entries_ == scan.expected_entries || reject(RejectReason::kCheckFailed, scan.index);
+  return entries_ == scan.expected_entries || reject_piece(RejectReason::kCheckFailed, scan.index);
 }
 
 bool Evaluator::read_scanned_key(Key& key, Value& value) {
@@ -319,7 +320,7 @@ bool Evaluator::read_scanned_key(Key& key, Value& value) {
   if (!check_lock(key, LockMode::kRead)) return false;
   if (!key.has_value()) {
     if (key.writes.empty()) return true;
-    if (!overlay_.load(key)) return block(Status::kLoading, key);
+    if (!overlay_.load_key(key)) return block_piece(Status::kLoading, key);
   }
   value = key.get_value();
   if (!value.is_present() && is_planted(PlantedBug::scan_ignores_deletes)) return true;
@@ -328,11 +329,12 @@ bool Evaluator::read_scanned_key(Key& key, Value& value) {
 
 bool Evaluator::add_result(const PieceOperation& read, std::string_view entries) {
   append_encoded(results_, OperationResult{read.index, read.kind == OperationKind::kScan, entries});
-  return results_.size() <= piece_->max_result_bytes || reject(RejectReason::kResultTooLarge, read.index);
+  return results_.size() <= piece_->max_result_bytes ||
+         reject_piece(RejectReason::kResultTooLarge, read.index);
 }
 
 bool Evaluator::check_lock(Key& key, LockMode mode) {
-  return !key.is_locked_against(mode) || block(Status::kLocked, key, mode);
+  return !key.is_locked_against(mode) || block_piece(Status::kLocked, key, mode);
 }
 
 bool Evaluator::check_range_locks(const Key& key) {
@@ -340,7 +342,8 @@ bool Evaluator::check_range_locks(const Key& key) {
   if (range_key == nullptr || range_key->lock_state == nullptr) return true;
   const auto is_covered = key.space == KeySpace::kPrefix ? is_prefix_in_range : is_in_range;
   for (const Lock& lock : range_key->lock_state->holders) {
-    if (is_covered(key.get_item(), lock.begin_item, lock.end_item)) return block(Status::kLocked, *range_key);
+    if (is_covered(key.get_item(), lock.begin_item, lock.end_item))
+      return block_piece(Status::kLocked, *range_key);
   }
   return true;
 }
@@ -363,7 +366,7 @@ bool Evaluator::observe_deltas(Key& key) {
 
 bool Evaluator::check_speculation(Key& key, const WriteSet& set) {
   if (context_.options.dependency_mode == DependencyMode::kNoSpeculation)
-    return block(Status::kUnconfirmed, key);
+    return block_piece(Status::kUnconfirmed, key);
   // Building on a write that another shard is late for would spread that shard's stall or rollback.
   const Duration expected_delay =
       context_.directory.get_max_normal_round_trip() + context_.options.heartbeat_interval;
@@ -374,9 +377,9 @@ bool Evaluator::check_speculation(Key& key, const WriteSet& set) {
   return std::none_of(set.dependencies.begin(), set.dependencies.end(),
                       [&](const Position& position) {
                         return position.shard != shard_ &&
-                               context_.tracker.classify(position) != Durability::kDurable;
+                               context_.tracker.classify_position(position) != Durability::kDurable;
                       }) ||
-         block(Status::kUnconfirmed, key);
+         block_piece(Status::kUnconfirmed, key);
 }
 
 void Evaluator::observe_shards() {
@@ -386,20 +389,20 @@ void Evaluator::observe_shards() {
   for (size_t shard = 0; mode == DependencyMode::kGlobalWatermark && shard < context_.topology.shards.size();
        ++shard) {
     const Position position = context_.tracker.get_last_publication(static_cast<ShardId>(shard));
-    if (position.index > 0 && context_.tracker.classify(position) == Durability::kPending) {
+    if (position.index > 0 && context_.tracker.classify_position(position) == Durability::kPending) {
       evaluation_.dependencies.add(position);
     }
   }
 }
 
-bool Evaluator::block(Status status, Key& key, LockMode mode) {
+bool Evaluator::block_piece(Status status, Key& key, LockMode mode) {
   evaluation_.status = status;
   evaluation_.blocker = &key;
   evaluation_.blocked_mode = mode;
   return false;
 }
 
-bool Evaluator::reject(RejectReason reason, uint16_t operation_index) {
+bool Evaluator::reject_piece(RejectReason reason, uint16_t operation_index) {
   evaluation_.verdict = {
       .outcome = Outcome::kRejected, .reject_reason = reason, .failed_operation = operation_index};
   return false;

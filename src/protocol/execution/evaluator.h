@@ -21,7 +21,7 @@ class Evaluator {
         scan_loader_(scan_loader) {}
 
   // The result is valid until the next call, and while `piece` exists.
-  Evaluation& evaluate(Piece& piece);
+  Evaluation& evaluate_piece(Piece& piece);
 
  private:
   // What the piece does with one key.
@@ -69,8 +69,8 @@ class Evaluator {
   bool check_speculation(Key& key, const WriteSet& set);
   void observe_shards();
 
-  bool block(Evaluation::Status status, Key& key, LockMode mode = LockMode::kWrite);
-  bool reject(RejectReason reason, uint16_t operation_index);
+  bool block_piece(Evaluation::Status status, Key& key, LockMode mode = LockMode::kWrite);
+  bool reject_piece(RejectReason reason, uint16_t operation_index);
   void append_effect(const Key& key, Effect effect);
   Access* find_access(const Key& key);
   Access& get_access(Key& key);

@@ -2,7 +2,8 @@
 
 namespace tideline {
 
-Answer Executor::commit(Evaluation& evaluation, bool is_write, bool stores_outcome, uint64_t touched_shards) {
+Answer Executor::commit_evaluation(Evaluation& evaluation, bool is_write, bool stores_outcome,
+                                   uint64_t touched_shards) {
   // Even a transaction without a record takes a position, which proves that this was still the leader.
   if (is_write || !is_planted(PlantedBug::read_without_epoch))
     evaluation.dependencies.add(builder.take_position());
@@ -13,7 +14,7 @@ Answer Executor::commit(Evaluation& evaluation, bool is_write, bool stores_outco
                         .verdict = evaluation.verdict,
                         .effects = evaluation.effects};
     if (!stores_outcome) record.verdict.results = {};
-    write_sets.install(std::move(record), touched_shards);
+    write_sets.install_writes(std::move(record), touched_shards);
   }
   return {.is_final = true, .verdict = evaluation.verdict, .is_duplicate = evaluation.is_duplicate};
 }

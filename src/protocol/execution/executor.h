@@ -25,7 +25,8 @@ struct Executor {
 
   // Orders a transaction here and now. If `is_write`, it stamps evaluation.verdict and installs the effects.
   // Afterwards the verdict holds once evaluation.dependencies is durable.
-  Answer commit(Evaluation& evaluation, bool is_write, bool stores_outcome, uint64_t touched_shards);
+  Answer commit_evaluation(Evaluation& evaluation, bool is_write, bool stores_outcome,
+                           uint64_t touched_shards);
   void finish_read(ReadCompleted& read);
   // Return the work that this leader holds in memory, without and with the pieces that have not run.
   size_t get_executed_bytes() const {

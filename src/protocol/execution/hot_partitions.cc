@@ -29,7 +29,7 @@ void HotPartitions::on_heartbeat(Context& context, ShardId shard) {
     return left.exact_accesses_per_second > right.exact_accesses_per_second;
   });
   list.partitions.resize(std::min(list.partitions.size(), kMaxPublishedCount));
-  if (has_published_partitions_ || !list.partitions.empty()) context.outbox.broadcast(list);
+  if (has_published_partitions_ || !list.partitions.empty()) context.outbox.broadcast_message(list);
   has_published_partitions_ = !list.partitions.empty();
 }
 

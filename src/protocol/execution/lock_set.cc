@@ -70,7 +70,7 @@ LockSet::~LockSet() {
     lock.unlink();
     --state.counts[static_cast<size_t>(lock.mode)];
     state.undecided.remove(lock.amount);
-    overlay_.notify(*lock.key);
+    overlay_.notify_waiters(*lock.key);
   }
 }
 

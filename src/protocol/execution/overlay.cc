@@ -16,7 +16,7 @@ void Key::set_owned_base(const Value& value) {
   base.bytes = *base_bytes;
 }
 
-void Overlay::prefetch(const RowKey& key, bool will_load) {
+void Overlay::prefetch_key(const RowKey& key, bool will_load) {
   partitions_.prefetch(PartitionName{key.partition, key.partition_hash});
   if (will_load) store_.prefetch(key);
 }
@@ -73,7 +73,7 @@ void Overlay::erase(Key& key) {
   overlay.partitions_.erase(overlay.partitions_.find(PartitionName{partition.get_name(), partition.hash}));
 }
 
-bool Overlay::load(Key& key) {
+bool Overlay::load_key(Key& key) {
   if (key.is_loaded || key.is_loading) return key.is_loaded;
   const RowKey row_key{key.space == KeySpace::kRequest ? RowKind::kRequest : RowKind::kItem,
                        key.partition->get_name(), key.get_item(), key.partition->hash};
@@ -97,11 +97,11 @@ KeyRef Overlay::finish_load(const ReadCompleted& read) {
   // A write that resolved during the read is newer than its result.
   if (!key.is_loaded) key.set_owned_base(value);
   key.is_loading = false;
-  notify(key);
+  notify_waiters(key);
   return std::move(entry.mapped());
 }
 
-void Overlay::notify(Key& key) {
+void Overlay::notify_waiters(Key& key) {
   LockState* state = key.lock_state.get();
   if (state == nullptr || state->is_notified || (state->waiters.empty() && state->exact_waiters.empty()))
     return;

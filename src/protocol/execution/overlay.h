@@ -204,17 +204,17 @@ class Overlay {
   Overlay& operator=(const Overlay&) = delete;
 
   // Starts to fetch what get_key and load will read for `key`.
-  void prefetch(const RowKey& key, bool will_load);
+  void prefetch_key(const RowKey& key, bool will_load);
   KeyRef get_key(std::string_view partition, uint64_t partition_hash, KeySpace space, std::string_view item);
   static KeyRef get_key(Partition& partition, KeySpace space, std::string_view item);
   KeyRef get_key(const RowKey& key);
   // Returns true if the key is loaded, and otherwise makes sure that a read is in progress.
-  bool load(Key& key);
+  bool load_key(Key& key);
   // Returns the key that `read` has loaded, or an empty reference if the read is not one of these.
   KeyRef finish_load(const ReadCompleted& read);
 
   // Records that the waiters of `key` should look at it again.
-  void notify(Key& key);
+  void notify_waiters(Key& key);
   std::vector<KeyRef> take_notified_keys();
   bool has_notified_keys() const { return !notified_keys_.empty(); }
 

@@ -32,7 +32,7 @@ void RangeCursor::move_to_next_key() {
   }
 }
 
-RangeCursor::Step RangeCursor::advance() {
+RangeCursor::Step RangeCursor::read_next_item() {
   if (!has_row_ && (row_count_ >= buffer_.max_entries || buffer_.entries.size() >= buffer_.max_bytes)) {
     return Step::kBufferExhausted;
   }

@@ -16,7 +16,7 @@ class RangeCursor {
 
   RangeCursor(const Operation& scan, Partition& partition, const ScanBuffer& buffer);
 
-  Step advance();
+  Step read_next_item();
   // After Step::kItem: the item with its value in the store, and its key in the overlay or null.
   const Entry& get_stored_entry() const { return entry_; }
   Key* get_key() const { return key_; }

@@ -27,7 +27,7 @@ void ScanLoader::finish_load(ReadCompleted& read) {
   ScanBuffer& buffer = *entry->second;
   buffer.entries = std::move(read.bytes);
   buffer.is_loaded = true;
-  overlay_.notify(*buffer.range_key);
+  overlay_.notify_waiters(*buffer.range_key);
 }
 
 EpochIndex ScanLoader::advance_eviction_index(EpochIndex applied_index) {

@@ -27,18 +27,19 @@ bool is_older_than_holders(const Piece& piece, const Key& key, LockMode mode) {
 
 Scheduler::~Scheduler() { pieces_.clear_and_dispose(std::default_delete<Piece>()); }
 
-void Scheduler::submit(std::unique_ptr<Piece> piece) {
+void Scheduler::submit_piece(std::unique_ptr<Piece> piece) {
   uint64_t counted_hash = 0;
   for (const PieceOperation& operation : piece->operations) {
-    overlay_.prefetch({RowKind::kItem, operation.partition, operation.item, operation.partition_hash},
-                      operation.reads_item());
+    overlay_.prefetch_key({RowKind::kItem, operation.partition, operation.item, operation.partition_hash},
+                          operation.reads_item());
     if (!operation.is_exact() || operation.partition_hash == counted_hash) continue;
     counted_hash = operation.partition_hash;
     hot_partitions_.record_exact_access(counted_hash);
   }
   if (!piece->request_id.empty()) {
     const PieceOperation& first = piece->operations.front();
-    overlay_.prefetch({RowKind::kRequest, first.partition, piece->request_id, first.partition_hash}, true);
+    overlay_.prefetch_key({RowKind::kRequest, first.partition, piece->request_id, first.partition_hash},
+                          true);
   }
   piece->deadline = context_.now + context_.options.lock_timeout;
   ++piece_count_;
@@ -73,15 +74,15 @@ void Scheduler::wake_waiters(Key& key, WaiterList& woken) {
 }
 
 void Scheduler::run_piece(Piece& piece) {
-  Evaluation& evaluation = evaluator_.evaluate(piece);
+  Evaluation& evaluation = evaluator_.evaluate_piece(piece);
   if (evaluation.status == Status::kExecuted || evaluation.status == Status::kStored) {
-    if (postpone(piece, evaluation)) return;
+    if (postpone_piece(piece, evaluation)) return;
     if (admit_output(evaluation)) {
       piece.on_evaluated(evaluation);
     } else {
       piece.on_aborted(AbortReason::kOverloaded);
     }
-    destroy(piece);
+    destroy_piece(piece);
     return;
   }
   const bool waits_for_holders =
@@ -89,11 +90,11 @@ void Scheduler::run_piece(Piece& piece) {
   if (waits_for_holders && piece.holds_locks_elsewhere &&
       !is_older_than_holders(piece, *evaluation.blocker, evaluation.blocked_mode)) {
     piece.on_aborted(AbortReason::kConflict);
-    destroy(piece);
+    destroy_piece(piece);
     return;
   }
   if (waits_for_holders && !std::exchange(piece.has_waited, true)) ++context_.counters.lock_waits;
-  wait(piece, evaluation);
+  wait_for_key(piece, evaluation);
 }
 
 bool Scheduler::admit_output(const Evaluation& evaluation) {
@@ -104,7 +105,7 @@ bool Scheduler::admit_output(const Evaluation& evaluation) {
   return true;
 }
 
-void Scheduler::wait(Piece& piece, const Evaluation& evaluation) {
+void Scheduler::wait_for_key(Piece& piece, const Evaluation& evaluation) {
   Key& key = *evaluation.blocker;
   piece.blocker = KeyRef(key);
   LockState& state = key.get_lock_state();
@@ -162,7 +163,7 @@ void Scheduler::leave_drains(Piece& piece) {
 
 void Scheduler::release_postponed_pieces(Drain& drain) { ready_.splice(ready_.end(), drain.postponed); }
 
-bool Scheduler::postpone(Piece& piece, Evaluation& evaluation) {
+bool Scheduler::postpone_piece(Piece& piece, Evaluation& evaluation) {
   // Without speculation, a write excludes readers until it is durable, as a lock would.
   const bool is_speculative = context_.options.dependency_mode != DependencyMode::kNoSpeculation;
   const bool blocks_waiters = is_speculative ? piece.takes_locks : evaluation.effects.count > 0;
@@ -188,7 +189,7 @@ bool Scheduler::postpone(Piece& piece, Evaluation& evaluation) {
 void Scheduler::run_timers() {
   while (!pieces_.empty() && pieces_.front().deadline <= context_.now) {
     pieces_.front().on_aborted(AbortReason::kConflict);
-    destroy(pieces_.front());
+    destroy_piece(pieces_.front());
   }
   std::erase_if(postponing_keys_, [&](const KeyRef& key) {
     Drain& drain = key->partition->drain;
@@ -198,7 +199,7 @@ void Scheduler::run_timers() {
   });
 }
 
-void Scheduler::destroy(Piece& piece) {
+void Scheduler::destroy_piece(Piece& piece) {
   leave_drains(piece);
   --piece_count_;
   piece_bytes_ -= get_memory_size(piece);
@@ -207,7 +208,7 @@ void Scheduler::destroy(Piece& piece) {
 }
 
 void Scheduler::forward_pieces() {
-  for (const Piece& piece : pieces_) context_.router.forward(piece.envelope, piece.get_fields());
+  for (const Piece& piece : pieces_) context_.router.forward_message(piece.envelope, piece.get_fields());
 }
 
 }  // namespace tideline

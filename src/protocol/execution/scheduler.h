@@ -23,7 +23,7 @@ class Scheduler {
   ~Scheduler();
 
   // The piece is first evaluated by run_pieces, which gives its prefetches time to complete.
-  void submit(std::unique_ptr<Piece> piece);
+  void submit_piece(std::unique_ptr<Piece> piece);
   void run_pieces();
   void run_timers();
   // Sends the pieces that have not run to the shard's next leader.
@@ -38,9 +38,9 @@ class Scheduler {
   void run_piece(Piece& piece);
   // A small request can have large effects or results, so admission on arrival does not bound them.
   bool admit_output(const Evaluation& evaluation);
-  void wait(Piece& piece, const Evaluation& evaluation);
-  bool postpone(Piece& piece, Evaluation& evaluation);
-  void destroy(Piece& piece);
+  void wait_for_key(Piece& piece, const Evaluation& evaluation);
+  bool postpone_piece(Piece& piece, Evaluation& evaluation);
+  void destroy_piece(Piece& piece);
 
   void join_drain(Piece& piece, Key& blocker);
   void leave_drains(Piece& piece);

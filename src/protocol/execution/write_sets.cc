@@ -63,7 +63,7 @@ WriteSet::~WriteSet() {
   }
 }
 
-void WriteSet::on_settled(Durability durability) { owner.settle(*this, durability); }
+void WriteSet::on_settled(Durability durability) { owner.settle_set(*this, durability); }
 
 WriteSets::~WriteSets() {
   resolved_.clear();
@@ -92,8 +92,8 @@ std::unique_ptr<WriteSet> WriteSets::create_set(const WritesRecord& record) {
   return set;
 }
 
-void WriteSets::install(WritesRecord record, uint64_t touched_shards) {
-  const bool is_lost = context_.tracker.prune(record.dependencies) == Durability::kLost;
+void WriteSets::install_writes(WritesRecord record, uint64_t touched_shards) {
+  const bool is_lost = context_.tracker.prune_vector(record.dependencies) == Durability::kLost;
   std::unique_ptr<WriteSet> set = is_lost ? nullptr : create_set(record);
   if (set == nullptr || set->write_count == 0) {
     if (record.prepare != 0) builder_.append(CloseRecord{record.prepare});
@@ -104,7 +104,7 @@ void WriteSets::install(WritesRecord record, uint64_t touched_shards) {
   link_set(std::move(set), builder_.open_record(record));
 }
 
-void WriteSets::restore(RecordId id, const WritesRecord& record) { link_set(create_set(record), id); }
+void WriteSets::restore_record(RecordId id, const WritesRecord& record) { link_set(create_set(record), id); }
 
 void WriteSets::link_set(std::unique_ptr<WriteSet> set, RecordId id) {
   set->record = id;
@@ -116,7 +116,7 @@ void WriteSets::link_set(std::unique_ptr<WriteSet> set, RecordId id) {
       context_.options.dependency_mode == DependencyMode::kGlobalWatermark) {
     shard_dependencies_.merge(set->dependencies);
   }
-  context_.tracker.watch(*set);
+  context_.tracker.watch_dependencies(*set);
   ++unresolved_count_;
   unresolved_bytes_ += set->bytes.get_view().size();
   unresolved_.push_back(*set.release());
@@ -130,7 +130,7 @@ void WriteSets::restore_resolved_row(const RowKey& key, const Value& value, Epoc
   resolved_.push_back({resolved_index, std::move(set)});
 }
 
-void WriteSets::settle(WriteSet& set, Durability durability) {
+void WriteSets::settle_set(WriteSet& set, Durability durability) {
   set.ListHook<WriteSet>::unlink();
   if (durability == Durability::kLost) {
     roll_back(set);
@@ -150,7 +150,7 @@ void WriteSets::roll_back(WriteSet& set) {
   const bool is_cascade =
       std::none_of(set.dependencies.begin(), set.dependencies.end(), [&](const Position& position) {
         return (set.touched_shards & get_shard_bit(position.shard)) != 0 &&
-               context_.tracker.classify(position) == Durability::kLost;
+               context_.tracker.classify_position(position) == Durability::kLost;
       });
   if (is_cascade) ++context_.counters.cascaded_writes;
   for (Write& write : set.get_writes()) {
@@ -164,17 +164,17 @@ void WriteSets::roll_back(WriteSet& set) {
       recount_writes(key);
     }
     queue_successors(key, !write.is_delta);
-    overlay_.notify(key);
+    overlay_.notify_waiters(key);
   }
 }
 
 bool WriteSets::can_resolve(WriteSet& set) {
   return std::all_of(set.get_writes().begin(), set.get_writes().end(), [&](const Write& write) {
-    return is_next_to_resolve(write) && (!write.is_delta || overlay_.load(*write.key));
+    return is_next_to_resolve(write) && (!write.is_delta || overlay_.load_key(*write.key));
   });
 }
 
-void WriteSets::resolve(WriteSet& set) {
+void WriteSets::resolve_set(WriteSet& set) {
   ResolveRecord record{.writes = set.record};
   for (Write& write : set.get_writes()) {
     Key& key = *write.key;
@@ -195,7 +195,7 @@ void WriteSets::resolve(WriteSet& set) {
       if (is_planted(PlantedBug::resolve_out_of_order)) recount_writes(key);
     }
     queue_successors(key, !write.is_delta);
-    overlay_.notify(key);
+    overlay_.notify_waiters(key);
   }
   builder_.append(record);
   --unresolved_count_;
@@ -221,7 +221,7 @@ void WriteSets::resolve_queued_sets() {
     if (can_resolve(set)) {
       // Its own later writes must not queue it again.
       set.is_confirmed = false;
-      resolve(set);
+      resolve_set(set);
       resolved_.push_back({builder_.get_index(), std::unique_ptr<WriteSet>(&set)});
     } else {
       unresolved_.push_back(set);
@@ -229,7 +229,7 @@ void WriteSets::resolve_queued_sets() {
   }
 }
 
-void WriteSets::evict(EpochIndex applied_index) {
+void WriteSets::evict_writes(EpochIndex applied_index) {
   while (!resolved_.empty() && resolved_.front().index <= applied_index) {
     auto end = resolved_.begin();
     for (size_t count = 0;
@@ -261,13 +261,14 @@ void WriteSets::observe_deltas(Key& key, DependencyVector& dependencies) {
   }
   if (summary == nullptr || key.writes.empty()) return;
   summary->last_record = key.writes.back().set->record;
-  context_.tracker.prune(summary->dependencies);
+  context_.tracker.prune_vector(summary->dependencies);
   dependencies.merge(summary->dependencies);
 }
 
 void WriteSets::observe_all(DependencyVector& dependencies) {
-  shard_dependencies_.erase_if(
-      [&](const Position& position) { return context_.tracker.classify(position) != Durability::kPending; });
+  shard_dependencies_.erase_if([&](const Position& position) {
+    return context_.tracker.classify_position(position) != Durability::kPending;
+  });
   dependencies.merge(shard_dependencies_);
 }
 

@@ -45,9 +45,9 @@ class WriteSets {
 
   // Logs and installs the rows of `record`, which always has its effects. If there are none or they are
   // already lost, it only closes record.prepare.
-  void install(WritesRecord record, uint64_t touched_shards);
+  void install_writes(WritesRecord record, uint64_t touched_shards);
   // For a new leader: installs an open record, and a row that is resolved in an epoch that is not applied.
-  void restore(RecordId id, const WritesRecord& record);
+  void restore_record(RecordId id, const WritesRecord& record);
   void restore_resolved_row(const RowKey& key, const Value& value, EpochIndex resolved_index);
 
   // Queues the confirmed writes that waited for `key` to load.
@@ -56,7 +56,7 @@ class WriteSets {
   void resolve_queued_sets();
   bool has_queued_sets() const { return !queued_.empty(); }
   // Removes the writes that are resolved up to `applied_index` from the overlay.
-  void evict(EpochIndex applied_index);
+  void evict_writes(EpochIndex applied_index);
   uint64_t get_unresolved_count() const { return unresolved_count_; }
   size_t get_unresolved_bytes() const { return unresolved_bytes_ + unresolved_count_ * sizeof(WriteSet); }
 
@@ -75,10 +75,10 @@ class WriteSets {
 
   std::unique_ptr<WriteSet> create_set(const WritesRecord& record);
   void link_set(std::unique_ptr<WriteSet> set, RecordId id);
-  void settle(WriteSet& set, Durability durability);
+  void settle_set(WriteSet& set, Durability durability);
   void roll_back(WriteSet& set);
   bool can_resolve(WriteSet& set);
-  void resolve(WriteSet& set);
+  void resolve_set(WriteSet& set);
   // Queues the confirmed sets that may have waited for a write of `key`.
   void queue_successors(Key& key, bool include_all_deltas);
 

@@ -9,18 +9,18 @@ constexpr size_t kMaxHeldBytes = size_t{64} << 20;
 
 }  // namespace
 
-void LeaderRouter::forward(const Envelope& envelope, std::string_view fields) {
+void LeaderRouter::forward_message(const Envelope& envelope, std::string_view fields) {
   if (directory_.is_available(envelope.target, now_)) {
     outbox_.send_encoded(directory_.get_leader(envelope.target).node, envelope, fields);
   } else {
-    hold(envelope.target, envelope, std::string(fields));
+    hold_message(envelope.target, envelope, std::string(fields));
   }
 }
 
-void LeaderRouter::hold(ShardId awaited_shard, const Envelope& envelope, std::string fields) {
+void LeaderRouter::hold_message(ShardId awaited_shard, const Envelope& envelope, std::string fields) {
   HeldMessage message{envelope, std::move(fields), now_ + kHoldTimeout};
   if (held_bytes_ > kMaxHeldBytes) {
-    discard(message, AbortReason::kOverloaded);
+    discard_message(message, AbortReason::kOverloaded);
     return;
   }
   held_bytes_ += sizeof message + message.fields.size();
@@ -36,15 +36,15 @@ void LeaderRouter::release_messages() {
       queue.pop_front();
       held_bytes_ -= sizeof message + message.fields.size();
       if (can_proceed) {
-        forward(message.envelope, message.fields);
+        forward_message(message.envelope, message.fields);
       } else {
-        discard(message, AbortReason::kUnavailable);
+        discard_message(message, AbortReason::kUnavailable);
       }
     }
   }
 }
 
-void LeaderRouter::discard(const HeldMessage& message, AbortReason reason) {
+void LeaderRouter::discard_message(const HeldMessage& message, AbortReason reason) {
   Submit submit;
   if (message.envelope.type == get_message_type<Submit>() && decode(message.fields, submit)) {
     outbox_.report_abort(submit.send, reason);

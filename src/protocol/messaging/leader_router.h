@@ -18,17 +18,17 @@ class LeaderRouter {
       : directory_(directory), outbox_(outbox), now_(now), queues_(shard_count) {}
 
   template <typename Message>
-  void send(ShardId shard, const Message& message) {
+  void send_to_leader(ShardId shard, const Message& message) {
     if (directory_.is_available(shard, now_)) {
-      outbox_.send(directory_.get_leader(shard).node, shard, message);
+      outbox_.send_message(directory_.get_leader(shard).node, shard, message);
     } else {
-      hold(shard, {get_message_type<Message>(), shard}, encode(message));
+      hold_message(shard, {get_message_type<Message>(), shard}, encode(message));
     }
   }
   // Sends an encoded message to the leader of envelope.target.
-  void forward(const Envelope& envelope, std::string_view fields);
+  void forward_message(const Envelope& envelope, std::string_view fields);
   // Forwards an encoded message once `awaited_shard` can decide attempts.
-  void hold(ShardId awaited_shard, const Envelope& envelope, std::string fields);
+  void hold_message(ShardId awaited_shard, const Envelope& envelope, std::string fields);
   // Forwards the held messages that can proceed, and discards those that have expired.
   void release_messages();
 
@@ -40,7 +40,7 @@ class LeaderRouter {
   };
 
   // A discarded Submit is reported as aborted. The commit protocol recovers from the loss of other messages.
-  void discard(const HeldMessage& message, AbortReason reason);
+  void discard_message(const HeldMessage& message, AbortReason reason);
 
   const Directory& directory_;
   Outbox& outbox_;

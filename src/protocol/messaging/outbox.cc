@@ -21,9 +21,10 @@ void Outbox::send_to_all_workers(NodeId receiver, const Envelope& envelope, std:
   append_message(packets_[receiver][static_cast<size_t>(Lane::kControl)], envelope, fields);
 }
 
-void Outbox::report(const SendAddress& address, const Answer& answer, const DependencyVector& dependencies) {
+void Outbox::send_report(const SendAddress& address, const Answer& answer,
+                         const DependencyVector& dependencies) {
   if (address.node < packets_.size())
-    send(address.node, address.worker, Report{address.id, answer, dependencies});
+    send_message(address.node, address.worker, Report{address.id, answer, dependencies});
 }
 
 void Outbox::take_loopback_messages(std::string& packet) {

@@ -29,14 +29,14 @@ class Outbox {
 
   // `target` is as in Envelope.
   template <typename Message>
-  void send(NodeId receiver, uint16_t target, const Message& message, Lane lane = Lane::kControl) {
+  void send_message(NodeId receiver, uint16_t target, const Message& message, Lane lane = Lane::kControl) {
     const Envelope envelope{get_message_type<Message>(), target};
     append_delimited(get_packet(receiver, envelope, lane), envelope, message);
   }
   // Sends a message whose fields are already encoded.
   void send_encoded(NodeId receiver, const Envelope& envelope, std::string_view fields);
   template <typename Message>
-  void broadcast(const Message& message) {
+  void broadcast_message(const Message& message) {
     const std::string fields = encode(message);
     for (size_t receiver = 0; receiver < packets_.size(); ++receiver) {
       send_to_all_workers(static_cast<NodeId>(receiver), {get_message_type<Message>(), 0}, fields);
@@ -48,10 +48,11 @@ class Outbox {
     send_to_all_workers(receiver, {get_message_type<Message>(), 0}, encode(message));
   }
   // Sends a Report to the gateway of `address`.
-  void report(const SendAddress& address, const Answer& answer, const DependencyVector& dependencies = {});
+  void send_report(const SendAddress& address, const Answer& answer,
+                   const DependencyVector& dependencies = {});
   // Reports that the send at `address` certainly had no effect.
   void report_abort(const SendAddress& address, AbortReason reason) {
-    report(address, make_abort_answer(reason));
+    send_report(address, make_abort_answer(reason));
   }
 
   // True if a message with `envelope` that arrives at this node is for this worker.

@@ -16,7 +16,7 @@ class EpochBuilder {
   EpochBuilder(const Position& position, const EpochHeader& header)
       : position_(position), payload_(encode(header)) {}
   // Continues the record ids and the clock of `state`, which reflects all earlier epochs.
-  void resume(const LogState& state) {
+  void resume_from_state(const LogState& state) {
     next_record_id_ = state.get_next_record_id();
     clock_ = logged_clock_ = state.get_clock();
   }
@@ -50,7 +50,7 @@ class EpochBuilder {
   size_t get_size() const { return payload_.size(); }
 
   // Returns the open epoch, and opens the next one.
-  Epoch seal(EpochIndex durable_index) {
+  Epoch seal_epoch(EpochIndex durable_index) {
     if (clock_ != logged_clock_) append(ClockRecord{clock_});
     logged_clock_ = clock_;
     // The copy has no spare capacity, and the buffer is reused unless a large transaction grew it.

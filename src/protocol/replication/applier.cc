@@ -38,7 +38,8 @@ Applier::Applier(Context& context, ShardId shard, EpochLog& log, ShardStore& sto
 
 void Applier::advance_durable_index() {
   while (const Epoch* epoch = log_.find_epoch(durable_index_ + 1)) {
-    if (context_.tracker.classify({shard_, epoch->term, epoch->index}) != Durability::kDurable) break;
+    if (context_.tracker.classify_position({shard_, epoch->term, epoch->index}) != Durability::kDurable)
+      break;
     ++durable_index_;
   }
 }

@@ -91,17 +91,17 @@ bool Election::decide_pre_vote(NodeId sender, const VoteRequest& request) {
   return true;
 }
 
-void Election::handle(NodeId sender, const VoteRequest& request) {
+void Election::handle_input(NodeId sender, const VoteRequest& request) {
   if (request.is_pre_vote) {
-    context_.outbox.send(sender, shard_,
-                         VoteReply{request.term, true, decide_pre_vote(sender, request), get_term()});
+    context_.outbox.send_message(sender, shard_,
+                                 VoteReply{request.term, true, decide_pre_vote(sender, request), get_term()});
     return;
   }
   observe_term(request.term);
   const NodeId voted_for = log_.get_vote_state().voted_for;
   if (!can_vote() || request.term < get_term() || (voted_for != kNoNode && voted_for != sender) ||
       compare_logs(request) < 0) {
-    context_.outbox.send(sender, shard_, VoteReply{request.term, false, false, get_term()});
+    context_.outbox.send_message(sender, shard_, VoteReply{request.term, false, false, get_term()});
     return;
   }
   pending_grant_ = sender;
@@ -111,7 +111,7 @@ void Election::handle(NodeId sender, const VoteRequest& request) {
   extend_timer();
 }
 
-void Election::handle(NodeId /*sender*/, const VoteReply& reply) {
+void Election::handle_input(NodeId /*sender*/, const VoteReply& reply) {
   observe_term(reply.voter_term);
   if (!reply.is_granted) return;
   if (!reply.is_pre_vote) {
@@ -138,7 +138,7 @@ void Election::request_votes(bool is_pre_vote) {
   const VoteRequest request{is_pre_vote ? get_term() + 1 : get_term(), is_pre_vote, log_.get_last_term(),
                             log_.get_last_index()};
   for (const NodeId node : context_.topology.shards[shard_].replicas) {
-    if (node != context_.node) context_.outbox.send(node, shard_, request);
+    if (node != context_.node) context_.outbox.send_message(node, shard_, request);
   }
 }
 
@@ -146,10 +146,10 @@ void Election::finish_recovery() {
   log_.set_vote_state({get_term(), leader_, context_.start.recovery_start});
 }
 
-void Election::advance(bool can_campaign) {
+void Election::advance_election(bool can_campaign) {
   if (log_.is_vote_synced() && pending_grant_ != kNoNode) {
-    context_.outbox.send(std::exchange(pending_grant_, kNoNode), shard_,
-                         VoteReply{get_term(), false, true, get_term()});
+    context_.outbox.send_message(std::exchange(pending_grant_, kNoNode), shard_,
+                                 VoteReply{get_term(), false, true, get_term()});
   }
   if (log_.is_vote_synced() && role_ == Role::kCandidate && has_peer_vote_) {
     role_ = Role::kLeader;

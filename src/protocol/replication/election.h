@@ -22,8 +22,8 @@ class Election {
   void observe_term(Term term);
   // Follows `sender` as the leader of `term`. Returns false if that term is over.
   bool accept_leader(NodeId sender, Term term);
-  void handle(NodeId sender, const VoteRequest& request);
-  void handle(NodeId sender, const VoteReply& reply);
+  void handle_input(NodeId sender, const VoteRequest& request);
+  void handle_input(NodeId sender, const VoteReply& reply);
   // Takes the next term without a pre-vote.
   void start_election();
   void step_down();
@@ -31,7 +31,7 @@ class Election {
   void finish_recovery();
 
   // Sends what waited for a sync, and starts a pre-vote after a timeout if `can_campaign`.
-  void advance(bool can_campaign);
+  void advance_election(bool can_campaign);
   // Repeats unanswered requests.
   void on_heartbeat();
 

@@ -55,7 +55,7 @@ size_t EpochLog::get_bytes_after(EpochIndex index) const {
 }
 
 void EpochLog::append(Epoch epoch) {
-  if (epoch.index <= get_last_index()) truncate(epoch.index - 1);
+  if (epoch.index <= get_last_index()) truncate_log(epoch.index - 1);
   TIDELINE_CHECK(epoch.index == get_last_index() + 1 && epoch.term >= get_last_term());
   log_.append_epoch(shard_, epoch);
   has_unsubmitted_writes_ = true;
@@ -70,7 +70,7 @@ void EpochLog::push_epoch(Epoch epoch) {
   epochs_.push_back({std::move(epoch), byte_offset});
 }
 
-void EpochLog::truncate(EpochIndex last_index) {
+void EpochLog::truncate_log(EpochIndex last_index) {
   for (; !epochs_.empty() && epochs_.back().epoch.index > last_index; epochs_.pop_back()) {
     end_byte_offset_ = epochs_.back().byte_offset;
   }
@@ -79,7 +79,7 @@ void EpochLog::truncate(EpochIndex last_index) {
   for (Batch& batch : batches_) batch.last_index = std::min(batch.last_index, last_index);
 }
 
-void EpochLog::evict(EpochIndex index) {
+void EpochLog::evict_epochs(EpochIndex index) {
   while (!epochs_.empty() && epochs_.front().epoch.index <= index) epochs_.pop_front();
 }
 
@@ -87,10 +87,10 @@ void EpochLog::restart_from_snapshot(std::vector<Cut> cuts) {
   TIDELINE_CHECK(!cuts.empty());
   const Cut last = cuts.back();
   if (get_term(last.last_index) != last.term) {
-    truncate(0);
+    truncate_log(0);
     cuts_ = std::move(cuts);
   }
-  evict(last.last_index);
+  evict_epochs(last.last_index);
   synced_index_ = std::max(synced_index_, last.last_index);
 }
 

@@ -33,7 +33,7 @@ class EpochLog {
   // Replaces the log from epoch.index on, which is at most one past the end.
   void append(Epoch epoch);
   // Drops the epochs up to `index` from memory.
-  void evict(EpochIndex index);
+  void evict_epochs(EpochIndex index);
   // Makes a snapshot with `cuts` the start of the log. Later epochs are kept if they continue it.
   void restart_from_snapshot(std::vector<Cut> cuts);
 
@@ -64,7 +64,7 @@ class EpochLog {
   };
 
   void push_epoch(Epoch epoch);
-  void truncate(EpochIndex last_index);
+  void truncate_log(EpochIndex last_index);
 
   ShardId shard_;
   Log& log_;

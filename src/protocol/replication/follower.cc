@@ -27,7 +27,7 @@ bool Follower::is_congested() const {
   return replica_.applier.get_backlog_bytes() > context_.options.max_unconfirmed_bytes;
 }
 
-void Follower::handle(const Append& append) {
+void Follower::handle_input(const Append& append) {
   synchronize_term();
   EpochLog& log = replica_.log;
   if (append.previous_index > log.get_last_index() ||
@@ -58,30 +58,30 @@ void Follower::send_status(NodeId leader) {
   synchronize_term();
   unreported_bytes_ = 0;
   const bool is_recovering = replica_.election.is_recovering();
-  context_.outbox.send(leader, replica_.shard,
-                       FollowerStatus{.term = term_,
-                                      .match_index = match_index_,
-                                      .rejected_stream = rejected_stream_,
-                                      .conflict_index = conflict_index_,
-                                      .conflict_term = replica_.log.get_term(conflict_index_),
-                                      .recovery_nonce = is_recovering ? recovery_nonce_ : 0,
-                                      .is_congested = is_congested(),
-                                      .accepts_leadership = !is_recovering && can_campaign()});
+  context_.outbox.send_message(leader, replica_.shard,
+                               FollowerStatus{.term = term_,
+                                              .match_index = match_index_,
+                                              .rejected_stream = rejected_stream_,
+                                              .conflict_index = conflict_index_,
+                                              .conflict_term = replica_.log.get_term(conflict_index_),
+                                              .recovery_nonce = is_recovering ? recovery_nonce_ : 0,
+                                              .is_congested = is_congested(),
+                                              .accepts_leadership = !is_recovering && can_campaign()});
 }
 
-void Follower::handle(const RecoveryPoint& point) {
+void Follower::handle_input(const RecoveryPoint& point) {
   synchronize_term();
   if (point.recovery_nonce == recovery_nonce_) recovery_index_ = point.index;
 }
 
-void Follower::advance() {
+void Follower::advance_recovery() {
   if (!replica_.election.is_recovering()) return;
   synchronize_term();
   // This replica does not publish, so both others stored the recovery epoch in this term after it restarted.
   // That epoch follows everything that the replica had acknowledged or voted for on its former disk.
   if (recovery_index_ == 0 || replica_.log.get_synced_index() < recovery_index_ ||
       replica_.log.get_term(recovery_index_) != term_ ||
-      context_.tracker.classify({replica_.shard, term_, recovery_index_}) != Durability::kDurable) {
+      context_.tracker.classify_position({replica_.shard, term_, recovery_index_}) != Durability::kDurable) {
     return;
   }
   replica_.election.finish_recovery();
@@ -94,7 +94,7 @@ void Follower::on_heartbeat() {
   if (leader != kNoNode && leader != context_.node) send_status(leader);
 }
 
-void Follower::handle(const SnapshotOffer& offer) {
+void Follower::handle_input(const SnapshotOffer& offer) {
   synchronize_term();
   if (offer.missing_index <= match_index_) return;
   if (!is_receiving_snapshot()) replica_.report_event("started to receive a snapshot");
@@ -110,10 +110,10 @@ void Follower::request_chunk() {
   chunk_deadline_ = context_.now + (kChunkTimeout + 2 * context_.directory.get_round_trip(leader)) *
                                        (1 << std::min(chunk_timeout_count_, kMaxChunkBackoffExponent));
   const std::string request = replica_.store.get_snapshot_request();
-  context_.outbox.send(leader, replica_.shard, SnapshotRequest{chunk_sequence_, request});
+  context_.outbox.send_message(leader, replica_.shard, SnapshotRequest{chunk_sequence_, request});
 }
 
-void Follower::handle(const SnapshotChunk& chunk) {
+void Follower::handle_input(const SnapshotChunk& chunk) {
   synchronize_term();
   if (is_storing_chunk_ || !is_receiving_snapshot() || chunk.sequence != chunk_sequence_) return;
   is_storing_chunk_ = true;
@@ -122,12 +122,12 @@ void Follower::handle(const SnapshotChunk& chunk) {
   replica_.store.store_snapshot_chunk(replica_.applier.get_applied_index() + 1, chunk.chunk);
 }
 
-void Follower::handle(const SnapshotChunkStored& /*event*/) {
+void Follower::handle_input(const SnapshotChunkStored& /*event*/) {
   is_storing_chunk_ = false;
   if (is_receiving_snapshot()) request_chunk();
 }
 
-void Follower::handle(const SnapshotInstalled& event) {
+void Follower::handle_input(const SnapshotInstalled& event) {
   synchronize_term();
   is_storing_chunk_ = false;
   offer_expiry_ = context_.now;

@@ -10,14 +10,14 @@ class Follower {
  public:
   explicit Follower(Replica& replica);
 
-  void handle(const Append& append);
-  void handle(const RecoveryPoint& point);
-  void handle(const SnapshotOffer& offer);
-  void handle(const SnapshotChunk& chunk);
-  void handle(const SnapshotChunkStored& event);
-  void handle(const SnapshotInstalled& event);
+  void handle_input(const Append& append);
+  void handle_input(const RecoveryPoint& point);
+  void handle_input(const SnapshotOffer& offer);
+  void handle_input(const SnapshotChunk& chunk);
+  void handle_input(const SnapshotChunkStored& event);
+  void handle_input(const SnapshotInstalled& event);
 
-  void advance();
+  void advance_recovery();
   void on_heartbeat();
   void send_status(NodeId leader);
 

@@ -18,7 +18,7 @@ FollowerLink::FollowerLink(Replica& replica, NodeId node)
   status_.accepts_leadership = true;
 }
 
-void FollowerLink::handle(const FollowerStatus& status, EpochBuilder& builder) {
+void FollowerLink::handle_input(const FollowerStatus& status, EpochBuilder& builder) {
   status_ = status;
   last_contact_ = context_.now;
   match_index_ = std::min(status.match_index, replica_.log.get_last_index());
@@ -36,7 +36,7 @@ void FollowerLink::handle(const FollowerStatus& status, EpochBuilder& builder) {
   if (status.recovery_nonce != recovery_point_.recovery_nonce) {
     recovery_point_ = {term_, status.recovery_nonce, builder.take_position().index};
   }
-  context_.outbox.send(node_, replica_.shard, recovery_point_);
+  context_.outbox.send_message(node_, replica_.shard, recovery_point_);
 }
 
 void FollowerLink::restart_stream(EpochIndex next_index) {
@@ -60,7 +60,7 @@ void FollowerLink::send_append(const Epoch* epoch) {
     in_flight_.push_back({next_index_++, append.payload.size()});
     in_flight_bytes_ += append.payload.size();
   }
-  context_.outbox.send(node_, replica_.shard, append, Lane::kReplication);
+  context_.outbox.send_message(node_, replica_.shard, append, Lane::kReplication);
 }
 
 void FollowerLink::send_epochs() {
@@ -76,7 +76,7 @@ void FollowerLink::send_epochs() {
   }
 }
 
-void FollowerLink::handle(const LogRead& read) {
+void FollowerLink::handle_input(const LogRead& read) {
   if (!is_reading_log_ || read.first_index != next_index_) return;
   is_reading_log_ = false;
   for (const Epoch& epoch : read.epochs) {
@@ -90,21 +90,22 @@ void FollowerLink::handle(const LogRead& read) {
 void FollowerLink::on_heartbeat() {
   if (!can_lead()) last_unhealthy_ = context_.now;
   if (needs_snapshot_) {
-    context_.outbox.send(node_, replica_.shard, SnapshotOffer{term_, next_index_});
+    context_.outbox.send_message(node_, replica_.shard, SnapshotOffer{term_, next_index_});
   } else if (match_index_ + 1 < next_index_) {
     // If the last epochs were lost, no later one reveals the gap.
     send_append(nullptr);
   }
 }
 
-void FollowerLink::handle(const SnapshotRequest& request) {
+void FollowerLink::handle_input(const SnapshotRequest& request) {
   if (!needs_snapshot_) return;
   chunk_sequence_ = request.sequence;
   replica_.store.serve_snapshot_request(node_, next_index_, request.request);
 }
 
-void FollowerLink::handle(const SnapshotChunkRead& event) {
-  context_.outbox.send(node_, replica_.shard, SnapshotChunk{chunk_sequence_, event.chunk}, Lane::kBulk);
+void FollowerLink::handle_input(const SnapshotChunkRead& event) {
+  context_.outbox.send_message(node_, replica_.shard, SnapshotChunk{chunk_sequence_, event.chunk},
+                               Lane::kBulk);
 }
 
 bool FollowerLink::can_lead() const {

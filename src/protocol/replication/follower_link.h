@@ -12,10 +12,10 @@ class FollowerLink {
  public:
   FollowerLink(Replica& replica, NodeId node);
 
-  void handle(const FollowerStatus& status, EpochBuilder& builder);
-  void handle(const SnapshotRequest& request);
-  void handle(const SnapshotChunkRead& event);
-  void handle(const LogRead& read);
+  void handle_input(const FollowerStatus& status, EpochBuilder& builder);
+  void handle_input(const SnapshotRequest& request);
+  void handle_input(const SnapshotChunkRead& event);
+  void handle_input(const LogRead& read);
 
   // Sends the epochs that flow control allows.
   void send_epochs();
