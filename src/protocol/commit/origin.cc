@@ -176,6 +176,7 @@ void Origin::start_attempt(OriginPiece& piece, Evaluation& evaluation) {
                         .is_read_only = !piece.is_write,
                         .age = piece.age,
                         .send = piece.send};
+  const auto longest_round_trip_us = static_cast<uint32_t>(piece.lock_duration.count());
   if (!piece.takes_locks) {
     // The origin decides, so its piece runs again after the votes.
     answer_early(piece, evaluation);
@@ -188,7 +189,8 @@ void Origin::start_attempt(OriginPiece& piece, Evaluation& evaluation) {
     TIDELINE_CHECK(decode(fields, request) &&
                    decider_.handle_input(request, fields, std::move(piece.reservation)));
     for (const RemotePiece& remote : piece.remote_pieces) {
-      context_.router.send_to_leader(remote.shard, PrepareRequest{attempt, remote.operations});
+      context_.router.send_to_leader(remote.shard,
+                                     PrepareRequest{attempt, remote.operations, longest_round_trip_us});
     }
     return;
   }
@@ -199,7 +201,8 @@ void Origin::start_attempt(OriginPiece& piece, Evaluation& evaluation) {
     if (remote.shard == piece.decider) {
       request.operations = remote.operations;
     } else {
-      participant_.send_after_prepare(prepared, remote.shard, PrepareRequest{attempt, remote.operations});
+      participant_.send_after_prepare(prepared, remote.shard,
+                                      PrepareRequest{attempt, remote.operations, longest_round_trip_us});
     }
   }
   participant_.send_after_prepare(prepared, piece.decider, request);

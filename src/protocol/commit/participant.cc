@@ -26,7 +26,10 @@ bool Participant::handle_input(const PrepareRequest& request, std::string_view f
   piece->max_result_bytes = kMaxResultBytes;
   piece->age = attempt.age;
   piece->takes_locks = true;
-  piece->lock_duration = context_.directory.get_round_trip_to_leader(attempt.decider);
+  const Directory& directory = context_.directory;
+  const Duration elapsed_time = directory.get_round_trip_to_leader(attempt.id.origin) / 2;
+  piece->lock_duration = std::max(directory.get_round_trip_to_leader(attempt.decider),
+                                  Duration(request.longest_round_trip_us) - elapsed_time);
   piece->holds_locks_elsewhere = attempt.vote_count > 1;
   executor_.scheduler.submit_piece(std::move(piece));
   return true;

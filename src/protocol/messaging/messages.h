@@ -174,7 +174,9 @@ struct PrepareRequest {
   Attempt attempt;
   // Concatenated pairs of an operation index and an Operation.
   std::string_view operations;
-  TIDELINE_FIELDS(attempt, operations)
+  // The origin's longest round trip to a shard of the attempt, which the decision cannot precede.
+  uint32_t longest_round_trip_us = 0;
+  TIDELINE_FIELDS(attempt, operations, longest_round_trip_us)
 };
 
 // From the origin to the decider. It has the origin's ballot, or the request id if the origin decides.
