@@ -233,8 +233,7 @@ TEST_F(SnapshotTest, RejectsAFileThatMatchesItsChecksumButIsNoTable) {
   manifest.runs[kItemTree] = {{TableInfo{1, file.size(), extend_crc64(0, file), 32, "a", "b"}}};
   const std::string bytes = encode(manifest);
   const uint64_t checksum = extend_crc64(0, bytes);
-  const SnapshotChunk chunk{
-      1, checksum, bytes.size(), {{checksum, 0, bytes}, {extend_crc64(0, file), 0, file}}};
+  const FileChunk chunk{1, checksum, bytes.size(), {{checksum, 0, bytes}, {extend_crc64(0, file), 0, file}}};
   EXPECT_FALSE(store_chunk(wrap_in_envelope(encode(chunk))));
   finish_transfer(leader_);
 }

@@ -17,7 +17,7 @@ namespace tideline {
 constexpr size_t kSnapshotChunkBytes = size_t{2} << 20;
 constexpr size_t kMaxSnapshotRangeCount = 256;
 
-struct SnapshotRequest {
+struct FileRequest {
   // The rest of a file.
   struct Range {
     uint64_t file_checksum = 0;
@@ -33,7 +33,7 @@ struct SnapshotRequest {
   TIDELINE_FIELDS(manifest_checksum, ranges)
 };
 
-struct SnapshotChunk {
+struct FileChunk {
   struct Piece {
     uint64_t file_checksum = 0;
     uint64_t offset = 0;

@@ -36,7 +36,7 @@ bool has_ordered_rows(const Table& table) {
 }  // namespace
 
 std::optional<Checkpoint> SnapshotReceiver::store_chunk(EpochIndex min_index, std::string_view chunk_bytes) {
-  SnapshotChunk chunk;
+  FileChunk chunk;
   min_index = std::max(min_index, versions_.get_version()->checkpoint->index);
   if (!decode_snapshot_message(chunk_bytes, chunk) || chunk.index < min_index ||
       chunk.manifest_size > kMaxManifestBytes) {
@@ -47,7 +47,7 @@ std::optional<Checkpoint> SnapshotReceiver::store_chunk(EpochIndex min_index, st
       chunk.manifest_size != transfer_.manifest_size) {
     transfer_ = {chunk.manifest_checksum, chunk.manifest_size};
   }
-  for (const SnapshotChunk::Piece& piece : chunk.pieces) {
+  for (const FileChunk::Piece& piece : chunk.pieces) {
     transfer_.manifest ? store_table_piece(piece) : store_manifest_piece(piece);
   }
   if (transfer_.manifest && transfer_.manifest->index != chunk.index) transfer_ = {};
@@ -56,7 +56,7 @@ std::optional<Checkpoint> SnapshotReceiver::store_chunk(EpochIndex min_index, st
 }
 
 std::string SnapshotReceiver::make_request() const {
-  SnapshotRequest request{transfer_.manifest_checksum, {}};
+  FileRequest request{transfer_.manifest_checksum, {}};
   if (!transfer_.manifest)
     request.ranges.push_back({transfer_.manifest_checksum, transfer_.manifest_bytes.size()});
   for (const auto& [checksum, table] : transfer_.missing_tables) {
@@ -72,7 +72,7 @@ bool SnapshotReceiver::discard_idle_transfer(std::chrono::milliseconds timeout) 
   return true;
 }
 
-void SnapshotReceiver::store_manifest_piece(const SnapshotChunk::Piece& piece) {
+void SnapshotReceiver::store_manifest_piece(const FileChunk::Piece& piece) {
   std::string& bytes = transfer_.manifest_bytes;
   if (piece.file_checksum != transfer_.manifest_checksum || piece.offset != bytes.size()) return;
   bytes += piece.bytes;
@@ -107,7 +107,7 @@ void SnapshotReceiver::find_missing_tables() {
   }
 }
 
-void SnapshotReceiver::store_table_piece(const SnapshotChunk::Piece& piece) {
+void SnapshotReceiver::store_table_piece(const FileChunk::Piece& piece) {
   const auto entry = transfer_.missing_tables.find(piece.file_checksum);
   if (entry == transfer_.missing_tables.end() || piece.offset != entry->second.received_size) return;
   File file(context_.file_system, get_table_path(directory_, piece.file_checksum), O_WRONLY | O_CREAT);

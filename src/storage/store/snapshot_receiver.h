@@ -39,9 +39,9 @@ class SnapshotReceiver {
     std::map<uint64_t, std::shared_ptr<Table>> local_tables;
   };
 
-  void store_manifest_piece(const SnapshotChunk::Piece& piece);
+  void store_manifest_piece(const FileChunk::Piece& piece);
   void find_missing_tables();
-  void store_table_piece(const SnapshotChunk::Piece& piece);
+  void store_table_piece(const FileChunk::Piece& piece);
   // Returns true if the table is complete and valid. Removes its file if it is complete and invalid.
   bool finish_table(IncomingTable& table);
   bool is_valid_table(const TableInfo& info);

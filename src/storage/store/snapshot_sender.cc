@@ -6,7 +6,7 @@ namespace tideline {
 
 std::string SnapshotSender::read_chunk(NodeId follower, EpochIndex min_index,
                                        std::string_view request_bytes) {
-  SnapshotRequest request;
+  FileRequest request;
   if (!decode_snapshot_message(request_bytes, request)) request = {};
   request.ranges.resize(std::min(request.ranges.size(), kMaxSnapshotRangeCount));
   PinnedSnapshot& snapshot = snapshots_[follower];
@@ -19,9 +19,9 @@ std::string SnapshotSender::read_chunk(NodeId follower, EpochIndex min_index,
   }
   snapshot.last_request_time = std::chrono::steady_clock::now();
 
-  SnapshotChunk chunk{snapshot.index, snapshot.manifest_checksum, snapshot.manifest.size(), {}};
+  FileChunk chunk{snapshot.index, snapshot.manifest_checksum, snapshot.manifest.size(), {}};
   size_t total_size = 0;
-  for (const SnapshotRequest::Range& range : request.ranges) {
+  for (const FileRequest::Range& range : request.ranges) {
     if (total_size == kSnapshotChunkBytes) break;
     chunk.pieces.push_back(
         {range.file_checksum, range.offset, read_range(snapshot, range, kSnapshotChunkBytes - total_size)});
@@ -46,7 +46,7 @@ SnapshotSender::PinnedSnapshot SnapshotSender::pin_current_version() const {
   return snapshot;
 }
 
-std::string SnapshotSender::read_range(const PinnedSnapshot& snapshot, const SnapshotRequest::Range& range,
+std::string SnapshotSender::read_range(const PinnedSnapshot& snapshot, const FileRequest::Range& range,
                                        size_t max_bytes) {
   if (range.file_checksum == snapshot.manifest_checksum) {
     return snapshot.manifest.substr(std::min<uint64_t>(range.offset, snapshot.manifest.size()), max_bytes);

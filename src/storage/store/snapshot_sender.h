@@ -30,8 +30,7 @@ class SnapshotSender {
   };
 
   PinnedSnapshot pin_current_version() const;
-  std::string read_range(const PinnedSnapshot& snapshot, const SnapshotRequest::Range& range,
-                         size_t max_bytes);
+  std::string read_range(const PinnedSnapshot& snapshot, const FileRequest::Range& range, size_t max_bytes);
   void verify_piece(const Table& table, uint64_t offset, std::string_view bytes);
 
   StoreContext& context_;
