@@ -11,6 +11,7 @@
 #include "bench/process_usage.h"
 #include "bench/report/text_report.h"
 #include "bench/result_file.h"
+#include "cluster/core_partition.h"
 
 namespace tideline::bench {
 namespace {
@@ -109,6 +110,8 @@ Json Benchmark::run_plan(RunPlan plan) {
   std::list<GeneratorProcess> generators;
   for (SiteId site = 0; site < config.sites.size(); ++site) {
     for (uint32_t index = 0; index < plan.generators_per_site; ++index) {
+      const ScopedAffinity affinity(cluster != nullptr ? CorePartition(config.sites.size()).other_cores
+                                                       : std::vector<int>());
       generators.emplace_back(GeneratorProcess::Launch{program_, target_.config_file, config, plan}, site,
                               index);
     }

@@ -5,6 +5,7 @@
 #include <csignal>
 #include <thread>
 
+#include "cluster/core_partition.h"
 #include "cluster/emulator_control.h"
 #include "cluster/local_config.h"
 #include "cluster/ports.h"
@@ -68,9 +69,12 @@ void resume_process(const ClusterDirectory& directory, const std::string& name) 
 void start_emulator(const ClusterDirectory& directory, const ClusterConfig& config, Duration timeout) {
   replace_file(directory.get_emulator_file(),
                format_emulator_options(make_emulator_options(config, ClusterDirectory::kControlSocket)));
-  Process::start(
-      directory.get_pid_file(kEmulatorName),
-      directory.make_command(kEmulatorName, {"emulator", "--config", directory.get_emulator_file()}));
+  {
+    const ScopedAffinity affinity(CorePartition(config.sites.size()).other_cores);
+    Process::start(
+        directory.get_pid_file(kEmulatorName),
+        directory.make_command(kEmulatorName, {"emulator", "--config", directory.get_emulator_file()}));
+  }
   resume_process(directory, kEmulatorName);
   const EmulatorControl emulator(directory);
   const auto deadline = std::chrono::steady_clock::now() + timeout;
@@ -83,7 +87,10 @@ void start_emulator(const ClusterDirectory& directory, const ClusterConfig& conf
 
 }  // namespace
 
-void start_node_process(const ClusterDirectory& directory, const std::string& node_name) {
+void start_node_process(const ClusterDirectory& directory, const ClusterConfig& config,
+                        const NodeConfig& node) {
+  const std::string& node_name = node.name;
+  const ScopedAffinity affinity(CorePartition(config.sites.size()).site_cores[node.site]);
   Process::start(directory.get_pid_file(node_name),
                  directory.make_command(
                      node_name, {"server", "--config", directory.get_config_file(), "--node", node_name}));
@@ -117,7 +124,7 @@ void launch_cluster(const ClusterDirectory& directory, const LocalClusterOptions
       start_emulator(directory, config, options.start_timeout);
       for (const NodeConfig& node : config.nodes) {
         resume_process(directory, node.name);
-        start_node_process(directory, node.name);
+        start_node_process(directory, config, node);
       }
       // A running node may hold a leadership that an operator moved to it.
       const auto requirement =

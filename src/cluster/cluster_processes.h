@@ -17,7 +17,8 @@ class ProcessExitedError : public std::runtime_error {
   using std::runtime_error::runtime_error;
 };
 
-void start_node_process(const ClusterDirectory& directory, const std::string& node_name);
+void start_node_process(const ClusterDirectory& directory, const ClusterConfig& config,
+                        const NodeConfig& node);
 
 // Sends `signal_number` to the named processes that run, and waits until they have exited.
 void stop_processes(const ClusterDirectory& directory, const std::vector<std::string>& names,

@@ -174,7 +174,9 @@ void LocalCluster::stop_node(NodeId node) {
   stop_processes(state_->directory, {state_->get_name(node)}, SIGTERM);
 }
 
-void LocalCluster::start_node(NodeId node) { start_node_process(state_->directory, state_->get_name(node)); }
+void LocalCluster::start_node(NodeId node) {
+  start_node_process(state_->directory, state_->config, state_->config.nodes.at(node));
+}
 
 void LocalCluster::pause_node(NodeId node) {
   const auto process = state_->find_process(node);

@@ -36,7 +36,7 @@ NodeResources choose_default_resources(int node_count) {
   const auto memory_bytes = static_cast<uint64_t>(sysconf(_SC_PHYS_PAGES)) * sysconf(_SC_PAGESIZE);
   const uint64_t budget_bytes =
       std::min(memory_bytes * 3 / 8, 40 * kGibibyte) / node_count / kMebibyte * kMebibyte;
-  return {worker_threads, std::max(worker_threads / 2, 1), std::max(budget_bytes, kMinMemoryBudgetBytes),
+  return {worker_threads, std::max(worker_threads / 4, 1), std::max(budget_bytes, kMinMemoryBudgetBytes),
           2 * kGibibyte};
 }
 
