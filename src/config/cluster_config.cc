@@ -19,20 +19,29 @@ uint16_t find_name(std::string_view kind, std::string_view name, const std::vect
   return static_cast<uint16_t>(match - names.begin());
 }
 
-// Assigns each site's replicas to its nodes round-robin, leaders before followers, so that both are even.
-// An explicitly placed shard keeps its turn, so that it moves no other shard.
+// Assigns each replica to the node of its site that has the fewest, leaders before followers, so that both
+// are even. Among those it prefers the node that follows the fewest shards of the same leader, which spreads
+// a node's replication traffic over many links, and its shards over many nodes when it fails. An explicitly
+// placed shard keeps its turn, so that it moves no other shard.
 std::vector<Topology::Shard> place_shards(const ClusterConfig& config) {
   std::vector<std::vector<NodeId>> site_nodes(config.sites.size());
   for (NodeId node = 0; node < config.nodes.size(); ++node) {
     if (!config.nodes[node].is_dedicated) site_nodes[config.nodes[node].site].push_back(node);
   }
-  std::vector<size_t> replica_counts(config.sites.size());
+  std::vector<int> replica_counts(config.nodes.size());
+  std::map<std::pair<NodeId, NodeId>, int> followed_counts;
   std::vector<Topology::Shard> shards(config.shard_count);
   for (int replica = 0; replica < kReplicaCount; ++replica) {
     for (ShardId shard = 0; shard < shards.size(); ++shard) {
       const SiteId leader_site = config.leader_site.value_or(config.get_home_site(shard));
       const SiteId site = replica == 0 ? leader_site : config.sites[leader_site].followers[replica - 1];
-      shards[shard].replicas[replica] = site_nodes[site][replica_counts[site]++ % site_nodes[site].size()];
+      const NodeId leader = replica == 0 ? kNoNode : shards[shard].replicas[0];
+      const NodeId node = std::ranges::min(site_nodes[site], {}, [&](NodeId candidate) {
+        return std::pair(replica_counts[candidate], followed_counts[{leader, candidate}]);
+      });
+      ++replica_counts[node];
+      ++followed_counts[{leader, node}];
+      shards[shard].replicas[replica] = node;
     }
   }
   for (const auto& [shard, replicas] : config.shard_placements) shards[shard].replicas = replicas;

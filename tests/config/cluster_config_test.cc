@@ -195,6 +195,17 @@ TEST(PlacementTest, SpreadsLeadersAndFollowersEvenly) {
   EXPECT_THAT(follower_counts, Each(AllOf(Ge(8), Le(9))));
 }
 
+TEST(PlacementTest, SpreadsTheShardsOfOneLeaderOverManyFollowers) {
+  ClusterConfig config = make_five_sites(/*nodes_per_site=*/8);
+  config.shard_count = 160;
+  std::map<NodeId, std::set<NodeId>> followers;
+  for (const Topology::Shard& shard : config.make_topology().shards) {
+    followers[shard.replicas[0]].insert({shard.replicas[1], shard.replicas[2]});
+  }
+  // Each node leads 4 shards, so 8 is the maximum.
+  for (const auto& [leader, nodes] : followers) EXPECT_GE(nodes.size(), 6) << "leader " << leader;
+}
+
 TEST(PlacementTest, LeaderSiteKeepsThePartitionMapping) {
   ClusterConfig config = make_five_sites(/*nodes_per_site=*/1);
   const Topology spread = config.make_topology();
