@@ -24,9 +24,9 @@ struct ServerLimits {
   // through the workers many times but through the front end only twice, so the front end's period is longer.
   Duration iteration_period = std::chrono::microseconds(500);
   Duration frontend_period = std::chrono::milliseconds(1);
-  // A busy node sends to one peer at this many times the number of peers that are, like it, inside or outside
-  // the node's site: every 0.5 ms among 5 nodes, and every 0.9 ms or 4 ms among 40 at five sites.
-  Duration frame_spacing = std::chrono::microseconds(125);
+  // See FrameScheduler. At five sites, a busy node sends to a peer at another site every 0.5 ms among 5
+  // nodes, and every 7.5 ms among 40.
+  Duration frame_spacing = std::chrono::microseconds(250);
   // A planned stop waits this long for handovers and answers.
   Duration drain_timeout = std::chrono::seconds(8);
 

@@ -37,7 +37,7 @@ class FrameSchedulerTest : public testing::Test {
     return due_time;
   }
 
-  FrameScheduler scheduler_{make_topology(), 0, 125us};
+  FrameScheduler scheduler_{make_topology(), 0, 250us};
   std::vector<OutgoingFrame> frames_;
 };
 
@@ -55,8 +55,8 @@ TEST_F(FrameSchedulerTest, SharesOneFrameRateAmongLocalPeersAndAnotherAmongRemot
   for (Time now = kStartTime; now < kStartTime + 1s; now += 500us) {
     send_packets(now, {{.receiver = kLocalPeer, .body = "p"}, {.receiver = kRemotePeer, .body = "p"}});
   }
-  EXPECT_NEAR(std::ranges::count(frames_, kLocalPeer, &OutgoingFrame::receiver), 8000.0 / 7, 10);
-  EXPECT_NEAR(std::ranges::count(frames_, kRemotePeer, &OutgoingFrame::receiver), 8000.0 / 32, 10);
+  EXPECT_NEAR(std::ranges::count(frames_, kLocalPeer, &OutgoingFrame::receiver), 1s / 1250us, 10);
+  EXPECT_NEAR(std::ranges::count(frames_, kRemotePeer, &OutgoingFrame::receiver), 1s / 7500us, 10);
   scheduler_.take_all_frames(frames_);
   size_t byte_count = 0;
   for (const OutgoingFrame& frame : frames_) byte_count += frame.body.size();
@@ -65,7 +65,7 @@ TEST_F(FrameSchedulerTest, SharesOneFrameRateAmongLocalPeersAndAnotherAmongRemot
 
 TEST_F(FrameSchedulerTest, SendsAHeldPacketAtItsDueTime) {
   const Time due_time = exhaust_burst();
-  ASSERT_EQ(due_time, kStartTime + 4ms);
+  ASSERT_EQ(due_time, kStartTime + 7500us);
   EXPECT_EQ(send_packets(due_time - 1us, {}), due_time);
   EXPECT_TRUE(frames_.empty());
   EXPECT_EQ(send_packets(due_time, {}), Time::max());

@@ -8,6 +8,8 @@ namespace {
 
 // Beyond this size, copying a packet costs more than a frame of its own.
 constexpr size_t kMaxConcatenatedBytes = size_t{64} << 10;
+// With this discount, the pace of a cluster of five nodes is that of the workers' iterations.
+constexpr int kUnpacedPeerCount = 2;
 // Keeps heartbeats and votes timely in a cluster of any size.
 constexpr Duration kMaxFrameInterval = std::chrono::milliseconds(10);
 
@@ -19,7 +21,8 @@ FrameScheduler::FrameScheduler(const Topology& topology, NodeId node, Duration f
   for (const Topology::Node& peer : topology.nodes) {
     const auto group_size =
         peer.site == site ? site_node_count - 1 : std::ssize(topology.nodes) - site_node_count;
-    peers_.push_back({IterationPacer(std::min<Duration>(group_size * frame_spacing, kMaxFrameInterval))});
+    const Duration interval = (group_size - kUnpacedPeerCount) * frame_spacing;
+    peers_.push_back({IterationPacer(std::clamp(interval, Duration::zero(), kMaxFrameInterval))});
   }
 }
 

@@ -19,7 +19,7 @@ class FrameScheduler {
   // A peer's packets are due at once if they have this many bytes, since waiting would save few datagrams.
   static constexpr size_t kMaxHeldBytes = size_t{32} << 10;
 
-  // The peers at the site of `node` together get one turn per `frame_spacing`, and so do the other peers.
+  // The peers at the site of `node` together get about one turn per `frame_spacing`, and so do the others.
   FrameScheduler(const Topology& topology, NodeId node, Duration frame_spacing);
 
   // Takes the bodies of `packets`, and clears the vector.
