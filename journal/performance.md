@@ -38,7 +38,7 @@ three copies (13%), waking other threads (3-8%) and the row cache (5%). No other
 | Change | Result | Kept |
 |---|---|---|
 | The client polls its socket again after an empty poll | Provisional p50 at 100,000/s: 27 to 3 ms | Yes |
-| Objects of a transaction in consecutive chunks, a thread that touches store memory ahead, freed memory kept for 30 s | Quiet machine, three alternations. Servers at 250,000/s: 47-57 to 43-52 us. p99 excess at 500,000/s: 33, 36, 69 to 17, 26, 49 ms. Not measured one by one | Yes |
+| Objects of a transaction in consecutive chunks, a thread that touches store memory ahead, freed memory kept for 30 s (and, then, huge pages for the heap) | Quiet machine, three alternations. Servers at 250,000/s: 47-57 to 43-52 us. p99 excess at 500,000/s: 33, 36, 69 to 17, 26, 49 ms. Not measured one by one | Yes |
 | Prefetching in the resolve, evict and apply loops; a window instead of a hash table for open records | Not separable: the machine was overloaded at the time | Yes |
 | One free list per object type, last in first out | Worker CPU at 300,000/s was 9.6 cores, and 8.0 after chunks and the touching thread replaced it | No |
 | Huge pages for the heap | Same CPU (38.6 and 38.7 us). Each burst grew the heap and stalled a worker for 10 ms per page, which caused the next burst | No |

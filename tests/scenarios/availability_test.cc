@@ -187,6 +187,22 @@ TEST_F(HotRow, CreditsHaveNoAbortsAndReadersDoNotStarve) {
   EXPECT_LT(get_max_latency(reads_), 600ms);
 }
 
+// The fee account's locks last for the origin's round trip to the payee, not for its own to the origin.
+TEST_F(Scenario, ReadOfAFeeAccountDoesNotStarveWhenTheOriginDecides) {
+  ASSERT_EQ(execute(kVirginia, {make_put(virginia_wallet_, 1'000'000)}), "committed");
+  std::vector<SendHandle> fee_reads;
+  const auto transfers = run_sends(2500, 2ms, [&](int index) {
+    if (index % 10 == 0) submit(kVirginia, {make_get(virginia_wallet_)});
+    if (index == 1000) fee_reads.push_back(submit(kOregon, {make_get(oregon_wallet_)}));
+    Operations operations = make_transfer(virginia_wallet_, singapore_wallet_, 1);
+    operations.push_back(make_add(oregon_wallet_, 1));
+    return submit(kVirginia, operations);
+  });
+  EXPECT_THAT(await_answers(transfers), Each("committed"));
+  EXPECT_THAT(await_answers(fee_reads), Each(StartsWith("committed")));
+  EXPECT_LT(get_max_latency(fee_reads), 600ms);
+}
+
 TEST_F(HotRow, BalanceMatchesTheTransfersAfterTheLeadersCrash) {
   run_credits(2500, 200us);
   schedule(400ms, [&] { get_node(kVirginia).crash(); });
