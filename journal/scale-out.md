@@ -1,0 +1,88 @@
+# Scaling out to 40 machines
+
+## Problem
+
+On one machine, five nodes talk over loopback. The goal on separate machines was 2,500,000 `payments` a second on 40
+servers. [docs/scaling.md](../docs/scaling.md) has the hardware and the final figures. The figures here are single
+10 s trials on machines whose steal time changed by the minute, so only large differences mean anything.
+
+## What did not work at first
+
+| Symptom | Cause | Change |
+|---|---|---|
+| Every node was "unreachable", although its port accepted connections. | gRPC's c-ares resolver waited for a DNS server that did not exist, for names that `/etc/hosts` had. | The program selects the `getaddrinfo` resolver: `status` took 0.7 s instead of timing out. |
+| Provisional p50 was 12 ms at 100,000/s and 77 ms at 400,000/s, with idle workers and 1 to 2 ms inside the server. | Wrong guesses: TCP's window at a large MTU, HTTP/2 flow control, and the server's read loop. It also happened on loopback. A trace of `recvmsg` showed that a busy client read its socket only every 50 ms, because a completed write consumes gRPC's next poll. | The client polls again: 6 and 8 ms. |
+| Two audits failed with millions of missing accounts. | The test script: it wiped the servers during an audit, and another time during a load. | Barriers between the steps. All later audits passed. |
+
+## Frames grow with the square of the node count
+
+Each worker publishes its positions to every node in every iteration, up to 2,000 times a second. The options were
+relaying through one node per site, which adds a hop and a failure mode, and sending less often. `FrameScheduler`
+does the second: the peers inside a site share one frame rate, and those outside another. 40 servers, 1,000,000/s:
+
+| Frame spacing | Datagrams sent per node and second | Transport thread, cores | Provisional p50, ms | Excess p50 / p99, ms |
+|---|---|---|---|---|
+| none | 24,000-39,000 | 0.5 | 36 | 60 / 2,097 |
+| 125 us | 14,000-15,000 | 0.33 | 22, 24 | 44 / 176, 41 / 934 |
+| 250 us | 9,000 | 0.30 | 16 | 30 / 76 |
+| 250 us, and iterations of 1 ms instead of 0.5 | 9,000 | 0.28 | 16 | 31 / 89 |
+
+The last two rows also had 8,900 B datagrams instead of 57,000 B; at this rate a mean datagram has under 2,000 B.
+Waiting longer lowered the latency, because the tunnels' delay grows with the datagram rate. On a network where
+datagrams are cheap, expect the opposite: among 40 nodes a message to another site waits 3.75 ms on average. The
+kept version has 250 us and discounts two peers, so that five nodes keep their pace of 0.5 ms. Longer iterations saved
+10% of the CPU time and no latency, so they were not kept.
+
+The socket thread read at most 32 trains in each 0.3 ms, or 107,000 a second, and 39 unpaced peers can send 78,000. It
+now reads up to 512. No trial reached the old limit, so this gained nothing measurable.
+
+What still grows: each worker decodes every publication. At 1,500,000/s, `Worker::State::receive` and the tracker's
+publication functions were about 7% of the workers' samples. Waking other threads was 25%.
+
+## One link carried all of a node's replication
+
+At 2,500,000/s a few nodes retransmitted tens of megabytes, and elections followed. Plain UDP showed that one tunnel
+loses datagrams at 40 MB/s, while a machine can send 100 MB/s over 32. Round-robin placement gave all four shards of a
+leader the same two followers. Placement now prefers the follower that shares the fewest shards with the leader.
+
+| 40 servers, 2,500,000/s offered | Confirmed | Excess p99, s | Elections | Aborts |
+|---|---|---|---|---|
+| Round-robin | 2,385,000 | 7.1 | 3 | 543,000 |
+| Round-robin, 6 workers, iterations of 1 ms | 2,421,000 | 5.0 | 1 | 256,000 |
+| Spread | 2,459,000 | 2.4 | 0 | 1,500 |
+| Spread, with the server that retransmitted most exchanged | 2,487,000 | 2.1 | 0 | 1,800 |
+
+Six workers did not relieve the merchants' threads (0.87 of a core against 0.86), since the load is the shard's own. The
+default stays at half of the cores. The exchanged server's successor retransmitted too, so the cause is the merchant's
+traffic and not the machine.
+
+## Larger datagrams
+
+The guess was that 57,000 B datagrams would save much of the tunnels' CPU time. With five servers at 100,000/s, the
+machines were busy 3.4 cores with them and 2.8 to 3.2 with 1,372 B, and the p99 excess was 30 ms against 24 to 26 ms.
+Frames are small at that rate. WAN bytes per transaction rose from 525 to 594, probably because parity is as long as the
+longest datagram of its group. Higher rates were not compared. The default stays at 1,372.
+
+## Packet loss
+
+Parity needed no change. The first trials at 0.1% had a p99 excess of 81 to 119 ms, which looked like stalled lanes. But
+nothing had been retransmitted, one server had over 3 cores of steal time, and the preceding trial without loss had
+105 ms. Later trials therefore ran on six clusters at once.
+
+## Open
+
+- **A hot shard is one thread.** A credit costs its decider about 8 us on these machines. Only less work per credit,
+  or deltas of one key on several shards, would lift the limit.
+- **Catching up saturates a link.** The replication lane starts at 64 MB/s and has no window, so a returning site
+  overflows a slower link, heartbeats wait for retransmission, and healthy leaders are replaced. Sending old epochs on
+  the bulk lane, or control frames twice, should help. Neither was tried.
+- **One very slow machine can stall its shards without an election.** A server that lost 3.6 to 4.2 cores to steal time
+  kept its leaders. `transfers` at 1,500,000/s then had 1,540,000 aborts and requests that timed out; without that
+  server the p99 excess was 385 ms. The audits passed. The cause of the aborts was not found.
+
+## Fault runs on one 8-core machine
+
+| `tideline chaos` | Commit | Sends | Kills | Elections | Snapshots | Rollbacks | Result |
+|---|---|---|---|---|---|---|---|
+| `--duration 1800 --seed 226632263` | 942d8cd | 1,276,796 | 117, and 28 of all nodes | 1,055 | 816 | 5,075 | passed |
+| `--duration 1000 --seed 2870221529` | f79bdfd | 703,735 | 55, and 11 of all nodes | 553 | 507 | 2,079 | passed |
