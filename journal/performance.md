@@ -50,6 +50,12 @@ three copies (13%), waking other threads (3-8%) and the row cache (5%). No other
 | Link-time optimization | 39.1-41.5 instead of 39.9-41.6 us, for 17 CPU-minutes of linking | No |
 | Scheduler slices of 0.3 ms for the latency-critical threads | No difference in three alternations | No |
 
+## The memory budget
+
+Storage first took the whole budget, and five nodes with 256 MiB each used 3.11 GB at 250,000/s: about 350 MB per node is
+unconfirmed work, messages, libraries and the allocator's free memory. Half of the budget, up to 768 MiB, is now left for
+that. With 1 GiB each, five nodes peaked at 4,790 MB together in 70 s at 250,000/s (one run, development machine).
+
 ## Wrong guesses
 
 - The 27 ms provisional latency was blamed on the overloaded machine for half an hour. The server's own histogram said

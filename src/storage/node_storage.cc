@@ -92,7 +92,8 @@ class DiskNodeStorage final : public NodeStorage {
     add("store_row_cache_bytes", "Memory of the row caches.", store.row_cache_bytes);
     add("store_filter_bytes", "Memory of the Bloom filters.", store.filter_bytes);
     add("store_open_table_bytes", "Estimated memory of the open tables.", store.open_table_bytes);
-    add("storage_memory_budget_bytes", "The configured memory budget.", context_.budget.total);
+    add("storage_memory_budget_bytes", "The part of the memory budget that is for storage.",
+        context_.budget.total);
     return statistics;
   }
 

@@ -20,6 +20,12 @@ uint64_t generate_random_seed() {
   return std::uniform_int_distribution<uint64_t>()(device);
 }
 
+// The rest of a node's budget is for unconfirmed work, messages, libraries and the allocator's free memory.
+uint64_t get_storage_budget(uint64_t node_budget_bytes) {
+  constexpr uint64_t kMaxReservedBytes = uint64_t{768} << 20;
+  return node_budget_bytes - std::min(node_budget_bytes / 2, kMaxReservedBytes);
+}
+
 TransportOptions make_transport_options(const ClusterConfig& config, const Topology& topology,
                                         const ServerOptions& options) {
   TransportOptions transport{.node = options.node,
@@ -88,7 +94,7 @@ absl::Status NodeRuntime::start() {
   const NodeResources& resources = get_node_config().resources;
   auto storage = NodeStorage::open({
       .location = make_storage_location(config_, topology_, options_.node),
-      .options = {.memory_budget_bytes = resources.memory_budget_bytes,
+      .options = {.memory_budget_bytes = get_storage_budget(resources.memory_budget_bytes),
                   .log_retention_bytes = resources.log_retention_bytes},
       .worker_count = static_cast<uint16_t>(workers_.size()),
       .wake_worker = [this](uint16_t worker_index) { workers_[worker_index]->wake(); },
