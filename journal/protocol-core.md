@@ -51,6 +51,19 @@ else the one nearer to the home, continues.
 A cut table is announced once, before it is final. A reply with the previous final table could overwrite it at every
 worker, after which nothing of the old term was ever settled. About 1 seed in 1,500 hung.
 
+## Three ways in which a planned stop still aborted
+
+The rolling-restart test failed about one run in ten on two starved cores, and never in the simulator.
+
+- A handover waited one round trip for the attempts that named its term. A lagging origin withholds those for longer, and a
+  lagging leader never ran out of withheld votes. Origins now consent explicitly, and a leader that hands over withholds
+  nothing. Two of 12 starved runs still failed.
+- Messages held for a briefly silent shard were released only after its handover, which contended attempts can stretch
+  past the hold timeout. They are now released once it is available. One of 12 still failed.
+- The front end refused sends that it had read just as the stop began. It now runs them. None of 24 failed.
+
+The first two causes were read from logs and code, not isolated by experiment.
+
 ## Considered and dropped: reads by timestamp
 
 A read of a key with undecided deltas could take a timestamp, wait only for the present holders, and let new ones

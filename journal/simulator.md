@@ -23,6 +23,9 @@ cheap enough for 100,000 runs in minutes.
 A seed costs about 0.09 s of CPU (2,000 seeds in 177 s of user time, on a loaded 32-core machine), for about 15
 simulated seconds, 630 sends and 12 faults.
 
+Seeds 1 to 100,000 passed on dce1ccf in 5.5 minutes on 30 cores, with 1,146,075 rollbacks, 260,977 cascades, 339,462
+snapshots and 142,714 replica rebuilds.
+
 ## What the first 2,000 seeds found
 
 | Seeds | Symptom | Cause |

@@ -7,6 +7,8 @@ namespace {
 constexpr Duration kLagSlack = std::chrono::milliseconds(40);
 // A home replica must keep up this long before it gets the leadership back.
 constexpr Duration kHomeProbation = std::chrono::seconds(1);
+// A handover waits this long, besides its round trips, for the attempts that it would otherwise abort.
+constexpr Duration kHandoverTimeout = std::chrono::seconds(3);
 // A leader without followers is harmless, since nothing of it is confirmed. It waits this many election
 // timeouts before it steps down, so that it outlasts a sudden rise of the round trip.
 constexpr int kQuorumTimeoutFactor = 5;
@@ -111,8 +113,9 @@ void Leader::update_lag() {
     undurable_epochs_.pop_front();
   const Duration normal_lag = std::max(context_.directory.get_normal_round_trip(links_[0].get_node()),
                                        context_.directory.get_normal_round_trip(links_[1].get_node()));
-  const bool is_lagging =
-      context_.options.scheduling.lag_isolation && get_replication_lag() > normal_lag + kLagSlack;
+  // The next leader would not send the messages that a lagging leader withholds.
+  const bool is_lagging = context_.options.scheduling.lag_isolation && handover_.target == nullptr &&
+                          get_replication_lag() > normal_lag + kLagSlack;
   if (std::exchange(executor_.is_lagging, is_lagging) != is_lagging) broadcast_status();
 }
 
@@ -165,26 +168,46 @@ void Leader::consider_handover() {
 }
 
 void Leader::start_handover(FollowerLink& target, bool pins_target) {
-  handover_ = {&target, pins_target, context_.now};
+  handover_ = {&target, pins_target, context_.now, std::vector<bool>(context_.topology.shards.size())};
   ++context_.counters.handovers;
   replica_.report_event("started a handover to " + context_.topology.nodes[target.get_node()].name);
   broadcast_status();
 }
 
+void Leader::on_handover_announced(const LeaderStatus& status) {
+  if (participant_.is_withholding_messages_for(status.shard)) return;
+  context_.router.send_to_leader(status.shard, HandoverConsent{status.term, replica_.shard});
+}
+
+void Leader::handle_input(const HandoverConsent& consent) {
+  if (consent.term == executor_.term && consent.origin < handover_.consents.size())
+    handover_.consents[consent.origin] = true;
+}
+
+bool Leader::has_all_consents() const {
+  for (size_t shard = 0; shard < handover_.consents.size(); ++shard) {
+    if (!handover_.consents[shard] &&
+        context_.directory.is_available(static_cast<ShardId>(shard), context_.now))
+      return false;
+  }
+  return true;
+}
+
 void Leader::continue_handover() {
-  // Origins stop naming this shard as decider when they see the announcement. The attempts that already do
-  // arrive within a round trip, and could not be decided in the next term.
+  // An attempt that names this term as its decider could not be decided in the next one. Each origin's
+  // consent follows its last such attempt. An origin that is changing its own leader cannot consent, but its
+  // attempts arrive within a round trip.
   const Duration round_trip = context_.directory.get_max_normal_round_trip();
   if (!context_.is_due(handover_.announced_at + round_trip + kLagSlack)) return;
-  const bool is_overdue =
-      context_.now >= handover_.announced_at + 4 * round_trip + 2 * context_.options.election_timeout;
+  const bool is_overdue = context_.now >= handover_.announced_at + 4 * round_trip + kHandoverTimeout;
   if (!handover_.target->can_lead()) {
     if (!is_overdue) return;
     handover_ = {};
     broadcast_status();
     return;
   }
-  if (!is_overdue && (!decider_.is_idle() || participant_.is_withholding_messages())) return;
+  if (!is_overdue && (!has_all_consents() || !decider_.is_idle() || participant_.is_withholding_messages()))
+    return;
   if (executor_.builder.is_needed()) seal_epoch();
   for (FollowerLink& link : links_) link.send_epochs();
   context_.outbox.send_message(handover_.target->get_node(), replica_.shard,

@@ -38,6 +38,9 @@ class Leader : private OpenRecordVisitor {
   void handle_input(const SnapshotChunkRead& event);
   void handle_input(const LogRead& read);
   void handle_input(ReadCompleted& read) { executor_.finish_read(read); }
+  void handle_input(const HandoverConsent& consent);
+  // The leader of another shard, or this one, has announced a handover.
+  void on_handover_announced(const LeaderStatus& status);
   void on_new_term(ShardId shard, Term term) { participant_.on_new_term(shard, term); }
 
   void run_timers();
@@ -68,6 +71,8 @@ class Leader : private OpenRecordVisitor {
     FollowerLink* target = nullptr;
     bool pins_target = false;
     Time announced_at;
+    // Indexed by ShardId.
+    std::vector<bool> consents;
   };
 
   void visit(RecordId id, const PrepareRecord& record) override { participant_.restore_record(id, record); }
@@ -87,6 +92,7 @@ class Leader : private OpenRecordVisitor {
   void check_quorum();
   void consider_handover();
   void start_handover(FollowerLink& target, bool pins_target);
+  bool has_all_consents() const;
   void continue_handover();
 
   Replica& replica_;

@@ -98,10 +98,13 @@ class Worker::State {
       context.tracker.record_watermark({status.shard, status.term, status.durable_index});
     Shard* own_replica = shards_by_id_[status.shard];
     if (own_replica != nullptr && sender != context.node) own_replica->receive(sender, status, {});
-    if (!context.directory.record_leader(sender, status, context.now)) return true;
-    gateway.on_new_term(status.shard);
+    const bool is_new_term = context.directory.record_leader(sender, status, context.now);
+    if (is_new_term) gateway.on_new_term(status.shard);
+    if (!is_new_term && !status.is_handing_over) return true;
     for (const auto& shard : shards) {
-      if (Leader* leader = shard->get_leader()) leader->on_new_term(status.shard, status.term);
+      Leader* leader = shard->get_leader();
+      if (leader != nullptr && is_new_term) leader->on_new_term(status.shard, status.term);
+      if (leader != nullptr && status.is_handing_over) leader->on_handover_announced(status);
     }
     return true;
   }

@@ -143,14 +143,22 @@ void Origin::execute_piece(OriginPiece& piece, Evaluation& evaluation) {
 }
 
 bool Origin::hold_if_unavailable(OriginPiece& piece) {
-  const auto hold = [&](ShardId awaited_shard) {
-    context_.router.hold_message(awaited_shard, piece.envelope, std::string(piece.get_fields()));
-    return true;
-  };
+  const Directory& directory = context_.directory;
+  bool has_candidate = directory.can_decide(executor_.shard, context_.now);
   for (const RemotePiece& remote : piece.remote_pieces) {
-    if (!context_.directory.is_available(remote.shard, context_.now)) return hold(remote.shard);
+    has_candidate |= directory.can_decide(remote.shard, context_.now);
+    if (directory.is_available(remote.shard, context_.now)) continue;
+    context_.router.hold_message(remote.shard, piece.envelope, std::string(piece.get_fields()));
+    return true;
   }
-  return !context_.directory.can_decide(piece.decider, context_.now) && hold(piece.decider);
+  if (directory.can_decide(piece.decider, context_.now)) return false;
+  // The decider has announced a handover since it was chosen. Starting again chooses another.
+  if (has_candidate) {
+    context_.router.forward_message(piece.envelope, piece.get_fields());
+  } else {
+    context_.router.hold_for_handover(piece.decider, piece.envelope, std::string(piece.get_fields()));
+  }
+  return true;
 }
 
 void Origin::answer_early(OriginPiece& piece, const Evaluation& evaluation) {

@@ -95,6 +95,11 @@ void Participant::release_messages(Prepared& prepared) {
   waiting_.push_back(prepared);
 }
 
+bool Participant::is_withholding_messages_for(ShardId decider) const {
+  return std::any_of(withholding_.begin(), withholding_.end(),
+                     [&](const Prepared& prepared) { return prepared.attempt.decider == decider; });
+}
+
 void Participant::restore_record(RecordId id, const PrepareRecord& record) {
   send_inquiry(take_locks(id, record, context_.directory.get_round_trip_to_leader(record.attempt.decider)));
 }

@@ -57,6 +57,7 @@ class Participant {
   void on_new_term(ShardId shard, Term term);
   void run_timers();
   size_t get_prepared_count() const { return prepared_.size(); }
+  bool is_withholding_messages_for(ShardId decider) const;
   bool is_withholding_messages() const { return !withholding_.empty(); }
 
  private:

@@ -5,6 +5,8 @@ namespace {
 
 // Longer than a failover, so that a transaction waits for one instead of being aborted.
 constexpr Duration kHoldTimeout = std::chrono::seconds(2);
+// Longer than the slowest handover.
+constexpr Duration kHandoverHoldTimeout = std::chrono::seconds(6);
 constexpr size_t kMaxHeldBytes = size_t{64} << 20;
 
 }  // namespace
@@ -18,28 +20,39 @@ void LeaderRouter::forward_message(const Envelope& envelope, std::string_view fi
 }
 
 void LeaderRouter::hold_message(ShardId awaited_shard, const Envelope& envelope, std::string fields) {
-  HeldMessage message{envelope, std::move(fields), now_ + kHoldTimeout};
+  enqueue_message(queues_[awaited_shard], {envelope, std::move(fields), now_ + kHoldTimeout});
+}
+
+void LeaderRouter::hold_for_handover(ShardId awaited_shard, const Envelope& envelope, std::string fields) {
+  enqueue_message(handover_queues_[awaited_shard],
+                  {envelope, std::move(fields), now_ + kHandoverHoldTimeout});
+}
+
+void LeaderRouter::enqueue_message(Queue& queue, HeldMessage message) {
   if (held_bytes_ > kMaxHeldBytes) {
     discard_message(message, AbortReason::kOverloaded);
     return;
   }
   held_bytes_ += sizeof message + message.fields.size();
-  queues_[awaited_shard].push_back(std::move(message));
+  queue.push_back(std::move(message));
 }
 
 void LeaderRouter::release_messages() {
-  for (size_t shard = 0; held_bytes_ > 0 && shard < queues_.size(); ++shard) {
-    std::deque<HeldMessage>& queue = queues_[shard];
-    const bool can_proceed = !queue.empty() && directory_.can_decide(static_cast<ShardId>(shard), now_);
-    while (!queue.empty() && (can_proceed || queue.front().deadline <= now_)) {
-      const HeldMessage message = std::move(queue.front());
-      queue.pop_front();
-      held_bytes_ -= sizeof message + message.fields.size();
-      if (can_proceed) {
-        forward_message(message.envelope, message.fields);
-      } else {
-        discard_message(message, AbortReason::kUnavailable);
-      }
+  for (ShardId shard = 0; held_bytes_ > 0 && shard < queues_.size(); ++shard) {
+    release_queue(queues_[shard], directory_.is_available(shard, now_));
+    release_queue(handover_queues_[shard], directory_.can_decide(shard, now_));
+  }
+}
+
+void LeaderRouter::release_queue(Queue& queue, bool can_proceed) {
+  while (!queue.empty() && (can_proceed || queue.front().deadline <= now_)) {
+    const HeldMessage message = std::move(queue.front());
+    queue.pop_front();
+    held_bytes_ -= sizeof message + message.fields.size();
+    if (can_proceed) {
+      forward_message(message.envelope, message.fields);
+    } else {
+      discard_message(message, AbortReason::kUnavailable);
     }
   }
 }

@@ -15,7 +15,11 @@ class LeaderRouter {
  public:
   // `now` is the worker's current time.
   LeaderRouter(size_t shard_count, const Directory& directory, Outbox& outbox, const Time& now)
-      : directory_(directory), outbox_(outbox), now_(now), queues_(shard_count) {}
+      : directory_(directory),
+        outbox_(outbox),
+        now_(now),
+        queues_(shard_count),
+        handover_queues_(shard_count) {}
 
   template <typename Message>
   void send_to_leader(ShardId shard, const Message& message) {
@@ -27,8 +31,9 @@ class LeaderRouter {
   }
   // Sends an encoded message to the leader of envelope.target.
   void forward_message(const Envelope& envelope, std::string_view fields);
-  // Forwards an encoded message once `awaited_shard` can decide attempts.
+  // Forward an encoded message once `awaited_shard` is available, and once it can also decide attempts.
   void hold_message(ShardId awaited_shard, const Envelope& envelope, std::string fields);
+  void hold_for_handover(ShardId awaited_shard, const Envelope& envelope, std::string fields);
   // Forwards the held messages that can proceed, and discards those that have expired.
   void release_messages();
 
@@ -39,13 +44,19 @@ class LeaderRouter {
     Time deadline;
   };
 
+  using Queue = std::deque<HeldMessage>;
+
+  void enqueue_message(Queue& queue, HeldMessage message);
+  void release_queue(Queue& queue, bool can_proceed);
   // A discarded Submit is reported as aborted. The commit protocol recovers from the loss of other messages.
   void discard_message(const HeldMessage& message, AbortReason reason);
 
   const Directory& directory_;
   Outbox& outbox_;
   const Time& now_;
-  std::vector<std::deque<HeldMessage>> queues_;
+  // Indexed by the awaited shard.
+  std::vector<Queue> queues_;
+  std::vector<Queue> handover_queues_;
   size_t held_bytes_ = 0;
 };
 

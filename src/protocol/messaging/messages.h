@@ -152,6 +152,14 @@ struct DigestRequest {
   void visit_fields(auto& /*visit*/) {}
 };
 
+// The leader of `origin` has seen the announced handover of `term`, and has already sent every attempt that
+// names that term as its decider.
+struct HandoverConsent {
+  Term term = 0;
+  ShardId origin = 0;
+  TIDELINE_FIELDS(term, origin)
+};
+
 // From a gateway to the origin.
 struct Submit {
   SendAddress send;
@@ -238,8 +246,8 @@ struct Report {
 using MessageTypes =
     std::tuple<Publications, LeaderStatus, CutAnnouncement, HotPartitionList, VoteRequest, VoteReply, Append,
                FollowerStatus, RecoveryPoint, TakeOver, SnapshotOffer, SnapshotRequest, SnapshotChunk,
-               CutRequest, MoveRequest, DigestRequest, Submit, PrepareRequest, DecideRequest, Vote, Inquiry,
-               Decision, Acknowledgement, Report>;
+               CutRequest, MoveRequest, DigestRequest, HandoverConsent, Submit, PrepareRequest, DecideRequest,
+               Vote, Inquiry, Decision, Acknowledgement, Report>;
 
 template <typename Message, size_t kIndex = 0>
 constexpr uint8_t get_message_type() {

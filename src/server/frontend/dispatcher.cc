@@ -83,7 +83,9 @@ void Dispatcher::answer_invalid(uint64_t tag, const absl::Status& cause, AnswerS
 }
 
 AbortReason Dispatcher::check_admission(const WorkerThread& worker, AnswerSink& sink, Time now) const {
-  if (runtime_.get_state() != NodeState::kServing) return AbortReason::kUnavailable;
+  // A draining node closes its calls, but still runs the sends that it has already read.
+  const NodeState state = runtime_.get_state();
+  if (state != NodeState::kServing && state != NodeState::kDraining) return AbortReason::kUnavailable;
   const bool is_overloaded =
       worker.get_send_queue().exceeds(limits_.overload_queue_bytes, now - limits_.overload_queue_delay) ||
       window_.is_full() || sink.get_window().is_full();
