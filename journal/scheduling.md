@@ -1,0 +1,50 @@
+# Scheduling rules and the alternative designs
+
+## Problem
+
+Speculation has three expected failures: a crash rolls back unrelated transactions, the slowest shard delays all
+others, and hot keys form chains. Each [scheduling rule](../docs/architecture.md#scheduling) must justify its code.
+
+## Each rule by itself
+
+Each figure is one run at 250,000/s with 10 million accounts. The runs with `--disable-rule` were on `f79bdfd`, for 5 s, or for 12 s with
+a fault of 6 s. Defaults marked * were on `a4fab63` and about twice as long. Latencies are the p99 excess in ms unless stated. A healthy p99
+varies from 11 to 22 ms between runs, so smaller differences mean nothing.
+
+| Rule | Case | Figure | With | Without |
+|---|---|---|---|---|
+| `hot_decider` | `payments` | Refunds | 104 | 178 |
+| | | Ordinary reads | 18 | 31 |
+| | `zipf` | Reads | 274* | 471 |
+| | | Transfers | 246* | 211 |
+| | | All, p99.9 | 406* | 623 |
+| `drain` | `fees` | Merchant reads | 229* | 672 |
+| | | Fee account reads | 7,864* | 5,046 |
+| | | Transfers | 295* | 15 |
+| `early_provisional` | `zipf` | Provisional p99 of transfers | 72* | 287 |
+| | | All | 252* | 217 |
+| `durable_votes` | `chain`, `leader-crash` | Others rolled back | 0* | 15,531 |
+| | | All, before the fault | 93* | 18 |
+| `lag_isolation` | `leader-cutoff` | Others rolled back | 45* | 171 |
+| | `slow-shard` | Others, before and during | 13.7, 17.2 | 17.7, 21.8 |
+| | | All, p99.9 | 2,097 | 1,015 |
+
+- `hot_decider` helps the accesses that conflict with deltas, and the far tail.
+- `drain` was expected to protect the reads of a fee account. In these runs they starved for about as long as the run lasted,
+  with and without it, while the transfers waited. On `13b3d0a`, after the origin began to tell participants when it expects the
+  decision, they have 598 ms and the transfers 246 ms, on an oversubscribed host. The run without the rule was not repeated.
+- `early_provisional` trades about 35 ms of confirmation for a provisional answer that is four times as fast.
+- `durable_votes` costs a hot chain one replication round trip, and removes its rollback fan-out.
+- `lag_isolation` was expected to matter most in `slow-shard`. It gained nothing measurable there, and doubled the wait of the slow
+  shard's own transactions. Its measured gain is fewer rollbacks in `leader-cutoff`.
+
+## Alternatives
+
+[The comparison](../docs/benchmarks.md#alternatives) has the figures and plots.
+
+- Tracking dependencies by key is what isolates faults. One vector per shard is as fast while healthy, but every shard
+  soon depends on the faulty one, and about a second of all traffic is delayed or rolled back.
+- `global-watermark` makes a transaction depend on the last published epoch of every shard. A true global watermark would wait
+  for epochs that are sealed after the transaction, so this version flatters the design while healthy.
+- `no-speculation` rolls back none of the others, but holds locks for a replication round trip, which collapses `chain`.
+- One leader site removes the WAN from the commit, but adds it to the provisional answer of every remote client.
