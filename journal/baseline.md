@@ -9,8 +9,8 @@ The two commits ran alternately on one 32-core virtual machine, with
 
 **The host was oversubscribed: the virtual CPUs waited for 26% to 51% of their CPU time.** The latencies are
 therefore several times those of an idle host, and serve only as a comparison. They neither show nor refute the targets at
-100,000/s, a provisional p50 under 5 ms and a p50 excess under 10 ms. On a calmer host, later commits meet both at
-[250,000/s](../docs/benchmarks.md#payments).
+100,000/s, a provisional p50 under 5 ms and a p50 excess under 10 ms. On a calmer host, `3052c25`
+[meets both](../docs/benchmarks.md#payments).
 
 | Rate, duration | Commit | Confirmed/s | Provisional p50, ms | Excess p50, ms | Excess p99, ms | Refusals | Server CPU, us each |
 |---|---|---|---|---|---|---|---|

@@ -31,8 +31,8 @@ varies from 11 to 22 ms between runs, so smaller differences mean nothing.
 
 - `hot_decider` helps the accesses that conflict with deltas, and the far tail.
 - `drain` was expected to protect the reads of a fee account. In these runs they starved for about as long as the run lasted,
-  with and without it, while the transfers waited. On `13b3d0a`, after the origin began to tell participants when it expects the
-  decision, they have 598 ms and the transfers 246 ms, on an oversubscribed host. The run without the rule was not repeated.
+  with and without it, while the transfers waited. On `3052c25`, after the origin began to tell participants when it expects the
+  decision, they have 713 ms and the transfers 215 ms. The run without the rule was not repeated.
 - `early_provisional` trades about 35 ms of confirmation for a provisional answer that is four times as fast.
 - `durable_votes` costs a hot chain one replication round trip, and removes its rollback fan-out.
 - `lag_isolation` was expected to matter most in `slow-shard`. It gained nothing measurable there, and doubled the wait of the slow
