@@ -2,6 +2,9 @@
 
 `v0.1.0` is commit `92e2fe43bc72b77e85098f870a3818e7f9e1fafa`, the first that runs `payments` on five sites.
 
+On the development machine, `tideline bench payments --rate 100000 --duration 8 --accounts 4000000` passed its audit with a
+provisional p50 of 3.0 ms and a p50 excess of 9.3 ms (one run).
+
 ## Comparison with `13b3d0a`
 
 The two commits ran alternately on one 32-core virtual machine, with

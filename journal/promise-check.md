@@ -54,3 +54,10 @@ No run violated a guarantee about data. The documentation had these errors:
 - With a 1.5 s timeout on every send, a run saw 1 rollback, because sends expired before the fault healed. With 10 s
   on 40% of them, and a leader cut off from its followers only, two runs saw 7 and 26.
 - Opening 4,097 streams at once hung `grpc.aio`. One at a time took 20 s, and chunks of 16 take 2.7 s.
+
+## A run without progress
+
+On 3ef0f79, seeds 21 and 22 passed two rounds each, and seed 23 timed out. Tokyo was cut from Singapore and Oregon while it
+still led two of Singapore's shards, with Frankfurt as their follower. Oregon led Tokyo's own shards. By the logs, an audit
+then needed the link between two leaders, which was cut, and messages are not relayed. No wrong answer was seen, but the run
+ended before its history check. Relaying through a third site would remove this limit.

@@ -26,6 +26,10 @@ simulated seconds, 630 sends and 12 faults.
 Seeds 1 to 100,000 passed on dce1ccf in 5.5 minutes on 30 cores, with 1,146,075 rollbacks, 260,977 cascades, 339,462
 snapshots and 142,714 replica rebuilds.
 
+After handovers became longer, 3 of those seeds ended with a leader away from home. An operator's move was still in progress
+when the run saw the leader at home, and so never asked it to return. The run now always asks, and a later move request
+cancels an earlier one.
+
 ## What the first 2,000 seeds found
 
 | Seeds | Symptom | Cause |

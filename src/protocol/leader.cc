@@ -148,7 +148,11 @@ void Leader::check_quorum() {
 }
 
 void Leader::handle_input(const MoveRequest& request) {
-  if (request.node == context_.node) is_pinned_ = true;
+  if (request.node == context_.node) {
+    is_pinned_ = true;
+    // The latest request replaces an earlier one that is still in progress.
+    if (handover_.pins_target) handover_ = {};
+  }
   FollowerLink* link = find_link(request.node);
   if (link != nullptr && link->can_lead() && handover_.target == nullptr) start_handover(*link, true);
 }

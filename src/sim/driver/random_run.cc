@@ -13,6 +13,10 @@ using namespace std::chrono_literals;
 constexpr uint64_t kRollbackRunInterval = 7;
 
 void move_leaders_home(SimulatedCluster& cluster, const std::set<ShardId>& shards) {
+  // A shard that is led from its home may be in the middle of a move away from it.
+  for (const ShardId shard : shards)
+    cluster.request_leader_move(shard, cluster.get_topology().shards[shard].replicas[0]);
+  cluster.run_for(1s);
   const auto request_moves = [&] {
     bool are_all_home = true;
     for (const ShardId shard : shards) {
