@@ -30,7 +30,6 @@ from workload import Workload
 # A run in which one of these never occurred did not test the corresponding promise, and fails.
 REQUIRED_EVENTS = ["COMMITTED", "REJECTED", "ABORTED", "UNKNOWN", "ID_CONFLICT", "NOT_FOUND", "duplicate",
                    "provisional, then COMMITTED", "sent to an isolated site"]
-LOOK_UP_BATCH_SIZE = 500
 DEFAULT_CLUSTER_FLAGS = "--shards 10 --workers 2 --frontends 1 --memory 256MiB --round-trip-scale 0.1"
 
 
@@ -56,12 +55,7 @@ def read_final_state(workload: Workload) -> None:
     client, generator = workload.client, random.Random(workload.seed)
     look_ups = [make_look_up(request.sends[0].transaction) for request in client.history.collect_requests()
                 if request.sends[0].is_write]
-    transactions = look_ups + [group.make_audit() for group in workload.groups]
-    for offset in range(0, len(transactions), LOOK_UP_BATCH_SIZE):
-        batch = transactions[offset : offset + LOOK_UP_BATCH_SIZE]
-        for send in client.send_batch(generator.choice(client.nodes), batch, timeout=60):
-            if send.final.outcome in (api.ABORTED, api.UNKNOWN):
-                client.execute(send.transaction, generator)
+    client.execute_all(look_ups + [group.make_audit() for group in workload.groups], generator)
 
 
 def count_events(history: History) -> Counter[str]:
@@ -121,7 +115,7 @@ def run_seed(arguments: argparse.Namespace, seed: int) -> bool:
     cluster = LocalCluster(arguments.program.resolve(), directory)
     history, has_passed = History(), False
     try:
-        cluster.start(shlex.split(arguments.cluster_flags))
+        cluster.start(["--tls", *shlex.split(arguments.cluster_flags)])
         client = cluster.create_client()
         history = client.history
         has_passed = check_cluster(cluster, client, seed, arguments.rounds) == 0

@@ -14,6 +14,7 @@ from stubs import Message, api, services
 
 # The bound of every wait. It detects a hang, and is no assertion of speed.
 PROGRESS_TIMEOUT_SECONDS = 300
+MAX_BATCH_SIZE = 500
 CHANNEL_OPTIONS = [
     ("grpc.max_receive_message_length", 32 << 20),
     ("grpc.enable_retries", 0),
@@ -31,6 +32,12 @@ def load_credentials(ca_directory: Path, certificate_stem: Path | None) -> grpc.
     return grpc.ssl_channel_credentials((ca_directory / "ca.crt").read_bytes(), *identity)
 
 
+def open_channel(address: str, credentials: grpc.ChannelCredentials | None) -> grpc.Channel:
+    if credentials is None:
+        return grpc.insecure_channel(address, CHANNEL_OPTIONS)
+    return grpc.secure_channel(address, credentials, CHANNEL_OPTIONS)
+
+
 def iterate_attempts(description: str) -> Iterator[int]:
     """Yields 0, 1, ... and raises TimeoutError after PROGRESS_TIMEOUT_SECONDS."""
     deadline = time.monotonic() + PROGRESS_TIMEOUT_SECONDS
@@ -43,12 +50,12 @@ def iterate_attempts(description: str) -> Iterator[int]:
 class Client:
     """Thread-safe. Calls set wait_for_ready, since grpcio reconnects only while a call waits."""
 
-    def __init__(self, addresses: dict[str, str], credentials: grpc.ChannelCredentials) -> None:
+    def __init__(self, addresses: dict[str, str], credentials: grpc.ChannelCredentials | None) -> None:
         self.history = History()
         # Makes every call of execute raise, so that a failed run ends promptly.
         self.is_cancelled = False
         self.nodes = list(addresses)
-        self.stubs = {node: services.TidelineStub(grpc.secure_channel(address, credentials, CHANNEL_OPTIONS))
+        self.stubs = {node: services.TidelineStub(open_channel(address, credentials))
                       for node, address in addresses.items()}
         self._tags = itertools.count(1)
 
@@ -107,6 +114,16 @@ class Client:
             time.sleep(answer.retry_after_ms / 1000 + generator.uniform(0, min(0.02 * (attempt + 1), 0.4)))
             node = generator.choice([other for other in self.nodes if other != node])
         return answer
+
+    def execute_all(self, transactions: list[Message], generator: random.Random) -> list[Message]:
+        """Like execute for each of `transactions`, but the first sends share batches."""
+        answers = []
+        for offset in range(0, len(transactions), MAX_BATCH_SIZE):
+            batch = transactions[offset : offset + MAX_BATCH_SIZE]
+            for send in self.send_batch(generator.choice(self.nodes), batch, timeout=60):
+                is_settled = send.final.outcome not in (api.ABORTED, api.UNKNOWN)
+                answers.append(send.final if is_settled else self.execute(send.transaction, generator))
+        return answers
 
     def _record_send(self, node: str, transaction: Message, is_unary: bool) -> Send:
         copy = api.Transaction()

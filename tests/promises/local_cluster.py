@@ -1,4 +1,4 @@
-"""Drives a local five-site cluster with TLS through the commands of docs/operations.md."""
+"""Drives a local five-site cluster through the commands of docs/operations.md."""
 
 import subprocess
 import tomllib
@@ -13,20 +13,20 @@ class LocalCluster:
     def __init__(self, program: Path, directory: Path) -> None:
         self.program, self.directory = program, directory
         self.nodes: dict[str, dict[str, str]] = {}
-        self.tls_directory = directory
+        self.tls_directory = directory / "tls"
 
     def start(self, flags: list[str]) -> None:
-        self.run_command("cluster", "up", "--tls", *flags)
+        self.run_command("cluster", "up", *flags)
         config = tomllib.loads((self.directory / "cluster.toml").read_text())
         self.nodes = {node["name"]: node for node in config["nodes"]}
-        self.tls_directory = self.directory / config["tls_directory"]
 
     def load_credentials(self, certificate_name: str) -> grpc.ChannelCredentials:
         return load_credentials(self.tls_directory, self.tls_directory / certificate_name)
 
     def create_client(self) -> Client:
         addresses = {name: node["client_address"] for name, node in self.nodes.items()}
-        return Client(addresses, self.load_credentials("client-client"))
+        credentials = self.load_credentials("client-client") if self.tls_directory.exists() else None
+        return Client(addresses, credentials)
 
     def run_command(self, *arguments: str, expected_status: int = 0) -> str:
         process = subprocess.run([str(self.program), *arguments, "--dir", str(self.directory)], text=True,
