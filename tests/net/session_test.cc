@@ -34,12 +34,12 @@ class SessionTest : public testing::Test, protected LinkPair {
   LogCapture log_;
 };
 
-TEST_F(SessionTest, LossFreeLinkHasNoParityOrRetransmission) {
+TEST_F(SessionTest, LossFreeLinkHasLittleParityAndNoRetransmission) {
   connect_nodes();
   run_traffic(2s);
   expect_traffic_delivered();
   EXPECT_EQ(get_added_delay(0, Lane::kReplication, 1), 0ms);
-  EXPECT_EQ(get_statistics(0).parity_bytes, 0);
+  EXPECT_LT(get_statistics(0).parity_bytes, get_statistics(0).sent_bytes / 20);
   EXPECT_EQ(get_statistics(0).retransmitted_bytes, 0);
   EXPECT_EQ(get_statistics(0).round_trip, 2 * kDelay);
   EXPECT_EQ(get_statistics(1).received_frames, get_statistics(0).sent_frames);
@@ -59,16 +59,29 @@ TEST_F(SessionTest, ParityHidesRandomLoss) {
   EXPECT_LT(get_statistics(0).parity_bytes, get_statistics(0).sent_bytes / 5);
 }
 
-TEST_F(SessionTest, ParityStopsAfterLossEnds) {
+TEST_F(SessionTest, ParityShrinksAfterLossEnds) {
   connect_nodes();
   set_conditions({.loss_probability = 0.01});
   run_traffic(1s);
   set_conditions({});
   run_for(90s);
-  const uint64_t parity_bytes = get_statistics(0).parity_bytes;
-  EXPECT_GT(parity_bytes, 0);
+  const PeerStatistics lossy = get_statistics(0);
+  EXPECT_GT(lossy.parity_bytes, lossy.sent_bytes / 10);
   run_traffic(1s);
-  EXPECT_EQ(get_statistics(0).parity_bytes, parity_bytes);
+  EXPECT_LT(get_statistics(0).parity_bytes - lossy.parity_bytes,
+            (get_statistics(0).sent_bytes - lossy.sent_bytes) / 20);
+}
+
+TEST_F(SessionTest, FirstLossOfLossFreeLinkCostsNoRoundTrip) {
+  connect_nodes();
+  run_traffic(1s, 500);
+  set_conditions(0, {.loss_probability = 1});
+  run_traffic(1ms, 500);
+  set_conditions({});
+  run_traffic(1s, 500);
+  expect_traffic_delivered();
+  EXPECT_GT(get_statistics(1).recovered_datagrams, 0);
+  EXPECT_LE(get_added_delay(0, Lane::kControl, 1), 16ms);
 }
 
 TEST_F(SessionTest, RetransmissionRepairsLossWithoutParity) {
@@ -210,6 +223,72 @@ TEST_F(SessionTest, SnapshotOnSlowLinkDoesNotStarveControlLane) {
   expect_all_delivered(0, Lane::kBulk);
   EXPECT_LT(get_added_delay(0, Lane::kControl, 0.5), 50ms);
   EXPECT_LT(get_added_delay(0, Lane::kControl, 1), 500ms);
+}
+
+// The parameter is the link's capacity in bytes per second, of which live traffic takes 40%.
+class SpareCapacityTest : public SessionTest, public testing::WithParamInterface<uint64_t> {
+ protected:
+  void SetUp() override {
+    connect_nodes();
+    set_conditions({.bytes_per_second = GetParam()});
+    run_live_traffic(1s);
+  }
+
+  void run_live_traffic(Duration duration) {
+    run_for(duration, [&] {
+      send_frame(0, Lane::kControl, GetParam() / 20'000);
+      send_frame(0, Lane::kReplication, GetParam() * 7 / 20'000);
+    });
+  }
+
+  // Queues as many bytes as the whole link carries in `second_count` seconds.
+  void send_backlog(int second_count) {
+    for (int count = 0; count < 100 * second_count; ++count) send_frame(0, Lane::kBulk, GetParam() / 100);
+  }
+};
+
+INSTANTIATE_TEST_SUITE_P(, SpareCapacityTest, testing::Values(2'000'000, 30'000'000));
+
+TEST_P(SpareCapacityTest, BacklogUsesSpareCapacityWithoutDelayingOtherLanes) {
+  send_backlog(3);
+  run_live_traffic(8s);
+  expect_all_delivered(0, Lane::kBulk);
+  EXPECT_EQ(get_statistics(0).retransmitted_bytes, 0);
+  for (const Lane lane : {Lane::kControl, Lane::kReplication}) {
+    EXPECT_LE(get_added_delay(0, lane, 0.5), 3ms);
+    EXPECT_LE(get_added_delay(0, lane, 1), 20ms);
+  }
+}
+
+TEST_P(SpareCapacityTest, BacklogYieldsWhenCapacityFalls) {
+  send_backlog(5);
+  run_live_traffic(3s);
+  set_conditions({.bytes_per_second = GetParam() * 6 / 10});
+  run_live_traffic(2s);
+  clear_deliveries();
+  run_live_traffic(2s);
+  EXPECT_LE(get_added_delay(0, Lane::kControl, 1), 20ms);
+}
+
+TEST_P(SpareCapacityTest, BacklogContinuesAfterStepInDelay) {
+  send_backlog(3);
+  run_live_traffic(1s);
+  set_conditions({.delay = 50ms, .bytes_per_second = GetParam()});
+  run_live_traffic(11s);
+  expect_all_delivered(0, Lane::kBulk);
+}
+
+TEST_P(SpareCapacityTest, RetransmissionAfterOutageDoesNotDelayControlLane) {
+  set_conditions({.bytes_per_second = GetParam(), .is_blocked = true});
+  run_live_traffic(1500ms);
+  set_conditions({.bytes_per_second = GetParam()});
+  run_live_traffic(600ms);
+  clear_deliveries();
+  run_live_traffic(2400ms);
+  EXPECT_LE(get_added_delay(0, Lane::kControl, 1), 20ms);
+  clear_deliveries();
+  run_live_traffic(500ms);
+  EXPECT_LE(get_added_delay(0, Lane::kReplication, 1), 20ms);
 }
 
 TEST_F(SessionTest, ReplicationBacklogOnSlowLinkDoesNotStarveControlLane) {

@@ -112,7 +112,7 @@ TEST_F(TransportTest, DeliversWithTlsThroughLossyEmulator) {
   configure_nodes(3, {{.delay = 5ms, .loss_probability = 0.02}});
   for (const NodeId node : {0, 1, 2}) start_node(node, /*uses_tls=*/true);
   exchange_frames(Lane::kReplication, std::vector<size_t>(100, 20'000));
-  EXPECT_GT(transports_[0]->get_statistics()[1].retransmitted_bytes, 0);
+  EXPECT_TRUE(wait_until([&] { return transports_[1]->get_statistics()[0].recovered_datagrams > 0; }));
 }
 
 TEST_F(TransportTest, ConnectsFortyNodes) {

@@ -213,5 +213,27 @@ TEST_F(HotRow, BalanceMatchesTheTransfersAfterTheLeadersCrash) {
             fmt::format("{} {}", 100 + credit_count_ - debit_count, 100 + debit_count));
 }
 
+using CatchUp = Scenario;
+
+TEST_F(CatchUp, DurableEpochsStayOutOfReplicationLane) {
+  const LinkFaultId outage = add_link_fault(
+      {.senders = {kVirginia}, .receivers = {kOregon}, .lane = Lane::kReplication, .loss_rate = 1});
+  const LinkFaultId bulk_outage = add_link_fault({.lane = Lane::kBulk, .loss_rate = 1});
+  const auto send_deposit = [&](int /*index*/) { return submit(kVirginia, {make_add(virginia_wallet_, 1)}); };
+  await_answers(run_sends(20, 10ms, send_deposit));
+  const EpochIndex missed_index = get_status(kOregon, kVirginia).last_index + 1;
+  remove_link_fault(outage);
+  run_for(1s);
+  EXPECT_LT(get_status(kOregon, kVirginia).last_index, missed_index);
+
+  // The follower returns to the replication lane under load, and again confirms within its own round trip.
+  remove_link_fault(bulk_outage);
+  await_answers(run_sends(200, 5ms, send_deposit));
+  add_link_fault({.lane = Lane::kBulk, .loss_rate = 1});
+  const std::vector<SendHandle> sends = run_sends(20, 5ms, send_deposit);
+  await_answers(sends);
+  EXPECT_LT(get_max_latency(sends), 85ms);
+}
+
 }  // namespace
 }  // namespace tideline::sim

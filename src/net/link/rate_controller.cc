@@ -33,10 +33,6 @@ constexpr double kBucketSeconds = 0.004;
 constexpr double kMinBucketBytes = 16 << 10;
 constexpr double kMaxBucketBytes = 1 << 20;
 constexpr double kMaxRetryBytes = 64 << 10;
-constexpr double kMinBulkWindowBytes = 128 << 10;
-constexpr Duration kBulkWindowSlack = 30ms;
-
-double convert_to_seconds(Duration duration) { return std::chrono::duration<double>(duration).count(); }
 
 }  // namespace
 
@@ -44,7 +40,6 @@ void RateController::add_sample(const DeliverySample& sample) {
   const Duration round_trip = std::max(sample.report_time - sample.send_time, Duration(1));
   round_trip_ = interval_start_ ? (7 * round_trip_ + round_trip) / 8 : round_trip;
   min_round_trip_ = interval_start_ ? std::min(min_round_trip_, round_trip) : round_trip;
-  reported_bytes_ = sample.sent_bytes;
   reported_send_time_ = sample.send_time;
   if (interval_start_) {
     if (Duration(sample.arrival_time_us - interval_start_->arrival_time_us) < kMinIntervalDuration ||
@@ -57,24 +52,21 @@ void RateController::add_sample(const DeliverySample& sample) {
 }
 
 void RateController::finish_interval(const DeliverySample& start, const DeliverySample& end) {
-  const double arrival_seconds = convert_to_seconds(Duration(end.arrival_time_us - start.arrival_time_us));
-  const double send_seconds = convert_to_seconds(end.send_time - start.send_time);
-  const auto received_bytes = static_cast<double>(end.received_bytes - start.received_bytes);
+  const DeliveryInterval interval(start, end);
   std::shift_right(delivery_rates_.begin(), delivery_rates_.end(), 1);
-  delivery_rates_[0] = received_bytes / arrival_seconds;
+  delivery_rates_[0] = interval.get_delivery_rate();
   // Datagrams from before the last reduction do not show its effect.
   if (start.send_time < reduction_time_) return;
 
   const Duration queue_delay = end.report_time - end.send_time - min_round_trip_;
-  const double min_received_bytes =
-      kCongestedDeliveryRatio * static_cast<double>(end.sent_bytes - start.sent_bytes);
-  const bool is_delivery_slow = delivery_rates_[0] * send_seconds < min_received_bytes;
+  const bool is_delivery_slow = delivery_rates_[0] < kCongestedDeliveryRatio * interval.get_send_rate();
   // A busy processor also delivers slowly for a while, but it loses nothing and catches up by itself.
-  const bool has_bottleneck = received_bytes < min_received_bytes || queue_delay > kMaxQueueDelay ||
+  const bool has_bottleneck = interval.received_bytes < kCongestedDeliveryRatio * interval.sent_bytes ||
+                              queue_delay > kMaxQueueDelay ||
                               end.report_time < reduction_time_ + kBottleneckMemoryDuration;
   if (!is_delivery_slow || !has_bottleneck) {
     congested_interval_count_ = 0;
-    increase_rate(end.send_time, arrival_seconds);
+    increase_rate(end.send_time, convert_to_seconds(interval.arrival_duration));
   } else if (++congested_interval_count_ == kCongestedIntervalLimit) {
     congested_interval_count_ = 0;
     reduce_rate(queue_delay, end.report_time);
@@ -119,20 +111,9 @@ double RateController::get_token_threshold(Lane lane) const {
   return kThresholds[static_cast<size_t>(lane)] * get_bucket_capacity();
 }
 
-// A snapshot starts slowly and keeps about two round trips of data in flight, which bounds the queue that it
-// builds at a slow link. The other lanes must absorb a step in load at once, so they have no window.
-bool RateController::is_window_full(Lane lane) const {
-  if (lane != Lane::kBulk) return false;
-  const double window = 2 * delivery_rates_[0] * convert_to_seconds(min_round_trip_ + kBulkWindowSlack);
-  return static_cast<double>(sent_bytes_ - reported_bytes_) > window + kMinBulkWindowBytes;
-}
-
-bool RateController::can_send(Lane lane) const {
-  return tokens_ > get_token_threshold(lane) && !is_window_full(lane);
-}
+bool RateController::can_send(Lane lane) const { return tokens_ > get_token_threshold(lane); }
 
 Time RateController::get_retry_time(Lane lane) const {
-  if (is_window_full(lane)) return Time::max();
   const double target_tokens =
       get_token_threshold(lane) + std::min(get_bucket_capacity() / 4, kMaxRetryBytes);
   return refill_time_ + Duration(std::llround((target_tokens - tokens_) / bytes_per_second_ * 1e6));

@@ -8,21 +8,10 @@
 #include <optional>
 
 #include "base/time.h"
+#include "net/link/delivery_sample.h"
 #include "ports/network.h"
 
 namespace tideline::net {
-
-// The state of the session when the peer reported one datagram.
-struct DeliverySample {
-  Time send_time;
-  // Totals up to and including the datagram.
-  uint64_t sent_bytes = 0;
-  uint64_t received_bytes = 0;
-  // On the peer's clock, so that queues in the opposite direction do not distort the delivery rate.
-  uint32_t arrival_time_us = 0;
-  // When the report would have arrived, had the peer not delayed it.
-  Time report_time;
-};
 
 class RateController {
  public:
@@ -31,13 +20,15 @@ class RateController {
   void record_sent_bytes(size_t size);
   // Earlier lanes may overdraw what later lanes leave, so a backlog in a later lane does not delay them.
   bool can_send(Lane lane) const;
-  // Returns when a lane that cannot send should try again, or Time::max() if it must wait for a report.
+  // Returns when a lane that cannot send should try again.
   Time get_retry_time(Lane lane) const;
 
   uint64_t get_sent_bytes() const { return sent_bytes_; }
   // The last reported datagram was sent before the rate was lowered.
   bool is_reduction_pending() const { return reported_send_time_ < reduction_time_; }
   Duration get_round_trip() const { return round_trip_; }
+  // The highest delivery rate of the recent intervals, in bytes per second.
+  double get_peak_delivery_rate() const;
 
  private:
   static constexpr double kInitialBytesPerSecond = 64e6;
@@ -45,17 +36,13 @@ class RateController {
   void finish_interval(const DeliverySample& start, const DeliverySample& end);
   void reduce_rate(Duration queue_delay, Time now);
   void increase_rate(Time send_time, double elapsed_seconds);
-  // The highest delivery rate of the recent intervals.
-  double get_peak_delivery_rate() const;
   double get_bucket_capacity() const;
   double get_token_threshold(Lane lane) const;
-  bool is_window_full(Lane lane) const;
 
   double bytes_per_second_ = kInitialBytesPerSecond;
   double tokens_ = 0;
   Time refill_time_;
   uint64_t sent_bytes_ = 0;
-  uint64_t reported_bytes_ = 0;
   Time reported_send_time_;
 
   Duration round_trip_{0};

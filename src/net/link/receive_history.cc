@@ -8,14 +8,17 @@ namespace {
 constexpr size_t kMaxRangeCount = 128;
 // Keeps a report within the smallest datagram.
 constexpr size_t kMaxEncodedRangeBytes = 600;
-// A longer gap is an outage or an overflow, which parity does not repair, so it counts as this many losses.
+// A burst counts as at most this many losses, since the estimate is for independent losses.
 constexpr uint64_t kMaxLossesPerGap = 3;
+// A longer gap is an outage or an overflow, which parity does not repair, so it does not count.
+constexpr uint64_t kMaxCountedGap = 64;
 
 }  // namespace
 
 bool ReceiveHistory::record_arrival(uint64_t number, size_t size, Time now) {
   if (number > highest_number_) {
-    loss_count_ += std::min(number - highest_number_ - 1, kMaxLossesPerGap);
+    const uint64_t gap = number - highest_number_ - 1;
+    if (gap <= kMaxCountedGap) loss_count_ += std::min(gap, kMaxLossesPerGap);
     highest_number_ = number;
     highest_arrival_time_ = now;
   } else if (const auto range = std::ranges::lower_bound(ranges_, number, {}, &Range::last);

@@ -6,6 +6,11 @@
 #include "net/link/wire.h"
 
 namespace tideline::net {
+namespace {
+
+constexpr uint64_t kMinOutageBytes = 512 << 10;
+
+}  // namespace
 
 void SendStream::append_frame(std::string header, std::string body) {
   const auto length = static_cast<uint32_t>(header.size() + body.size());
@@ -30,6 +35,7 @@ StreamRange SendStream::take_chunk(char* output, size_t max_size) {
     range = {sent_offset_, std::min<uint64_t>(get_new_byte_count(), max_size)};
     sent_offset_ += range.size;
   }
+  is_recovering_ &= has_sendable_bytes();
   copy_range(range, output);
   return range;
 }
@@ -59,6 +65,7 @@ void SendStream::mark_lost(StreamRange range) {
   } else {
     lost_ranges_.push_back({offset, end - offset});
   }
+  is_recovering_ |= lost_ranges_.back().size >= kMinOutageBytes;
 }
 
 void SendStream::release_bytes(uint64_t offset) {

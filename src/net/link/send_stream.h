@@ -21,6 +21,8 @@ class SendStream {
   // Whether there are lost bytes, or new bytes within the window.
   bool has_sendable_bytes() const;
   bool has_lost_bytes() const { return !lost_ranges_.empty(); }
+  // True from the loss of many consecutive bytes, as in an outage, until all queued bytes have been sent.
+  bool is_recovering() const { return is_recovering_; }
   // Copies the next bytes to send, lost ones first, to `output`. Requires has_sendable_bytes.
   StreamRange take_chunk(char* output, size_t max_size);
 
@@ -53,6 +55,7 @@ class SendStream {
   uint64_t released_offset_ = 0;
   uint64_t sent_offset_ = 0;
   uint64_t end_offset_ = 0;
+  bool is_recovering_ = false;
 };
 
 }  // namespace tideline::net

@@ -67,7 +67,7 @@ Time Session::write_datagrams(Time now, DatagramSink& sink) {
   const bool is_report_due =
       is_probe || now >= report_deadline_ ||
       (has_chunk && (is_unresponsive_ || now >= last_report_time_ + kMinReportInterval));
-  Report report{.requests_report = is_probe};
+  Report report{.requests_report = is_probe || sender_.needs_prompt_reports(now)};
   if (is_report_due) {
     receiver_.fill_report(report, now);
     last_report_time_ = now;

@@ -9,6 +9,9 @@ using namespace std::chrono_literals;
 
 // The longest that a lost datagram waits for its parity.
 constexpr Duration kMaxGroupDuration = 4ms;
+// A link without recent loss has little parity, which only keeps its first loss from costing a round trip.
+constexpr Duration kLossFreeGroupDuration = 16ms;
+constexpr size_t kLossFreeDataPerParity = 24;
 // While bytes wait for the rate limit, bandwidth matters more, and larger groups need less parity.
 constexpr Duration kMaxRateLimitedGroupDuration = 30ms;
 
@@ -53,18 +56,20 @@ bool SessionSender::apply_report(const Report& report, Time now) {
   highest_reported_number_ = report.highest_number;
   datagram_size_ = std::clamp<size_t>(report.max_datagram_size, datagram_size_, options_.max_datagram_bytes);
   if (const SentDatagram* highest = history_.find_datagram(report.highest_number); highest && is_progress) {
-    rate_.add_sample({highest->send_time, highest->sent_bytes, report.received_bytes, report.arrival_time_us,
-                      now - Duration(report.delay_us)});
+    const DeliverySample sample{highest->send_time, highest->sent_bytes, report.received_bytes,
+                                report.arrival_time_us, now - Duration(report.delay_us)};
+    rate_.add_sample(sample);
+    pacer_.add_sample(sample);
   }
   if (options_.use_error_correction) {
     loss_estimator_.add_report(report.highest_number, report.loss_count, now);
     // The lower rate ends the losses that congestion caused, so they need no parity.
-    if (rate_.is_reduction_pending()) loss_estimator_.forget_losses();
+    if (rate_.is_reduction_pending() || pacer_.is_path_overflowing()) loss_estimator_.forget_losses();
     loss_probability_ = loss_estimator_.get_loss_probability();
   }
   for (size_t lane = 0; lane < kLaneCount; ++lane)
     streams_[lane].release_bytes(report.received_offsets[lane]);
-  history_.apply_report(report, kMaxGroupDuration + get_round_trip() / 8, [&](const SentChunk& chunk) {
+  history_.apply_report(report, get_group_duration() + get_round_trip() / 8, [&](const SentChunk& chunk) {
     streams_[static_cast<size_t>(chunk.lane)].mark_lost(chunk.range);
   });
   return is_progress;
@@ -79,29 +84,47 @@ void SessionSender::discard_started_frames() {
   history_.forget_datagrams();
 }
 
-size_t SessionSender::find_sendable_lane() const {
-  size_t lane = 0;
-  while (lane < kLaneCount && !(streams_[lane].has_sendable_bytes() && rate_.can_send(Lane(lane)))) ++lane;
-  return lane;
+bool SessionSender::is_paced(size_t lane) const {
+  return Lane(lane) == Lane::kBulk || (Lane(lane) == Lane::kReplication && streams_[lane].is_recovering());
+}
+
+size_t SessionSender::find_sendable_lane(Time now) const {
+  for (size_t lane = 0; lane < kLaneCount; ++lane) {
+    if (streams_[lane].has_sendable_bytes() && rate_.can_send(Lane(lane)) &&
+        (!is_paced(lane) || now >= pacer_.get_send_time())) {
+      return lane;
+    }
+  }
+  return kLaneCount;
+}
+
+void SessionSender::update_rate_limits(Time now) {
+  rate_.refill_tokens(now);
+  for (size_t lane = 0; lane < kLaneCount; ++lane) {
+    if (is_paced(lane) && streams_[lane].has_sendable_bytes())
+      pacer_.prepare_to_send(now, rate_.get_peak_delivery_rate());
+  }
 }
 
 bool SessionSender::can_send_chunk(Time now) {
-  rate_.refill_tokens(now);
-  return find_sendable_lane() < kLaneCount;
+  update_rate_limits(now);
+  return find_sendable_lane(now) < kLaneCount;
 }
 
 void SessionSender::write_datagrams(Report* report, Time now, DatagramSink& sink) {
-  rate_.refill_tokens(now);
-  for (; report != nullptr || find_sendable_lane() < kLaneCount; report = nullptr) {
+  update_rate_limits(now);
+  const bool is_size_probe_due = datagram_size_ < options_.max_datagram_bytes &&
+                                 size_probe_count_ < kMaxSizeProbeCount && now >= next_size_probe_time_;
+  // The numbers of a parity group are consecutive, so a probe ends it.
+  if (parity_.get_data_count() > 0 && (is_size_probe_due || now >= get_parity_time()))
+    write_parity(now, sink);
+  if (is_size_probe_due) write_size_probe(now, sink);
+  for (; report != nullptr || find_sendable_lane(now) < kLaneCount; report = nullptr) {
     write_records(report, now, sink);
     if (parity_.get_data_count() == kMaxGroupDataCount) write_parity(now, sink);
   }
+  // The end of a backlog shortens the group's duration.
   if (now >= get_parity_time()) write_parity(now, sink);
-  // The numbers of a parity group are consecutive, so a probe cannot interrupt one.
-  if (datagram_size_ < options_.max_datagram_bytes && size_probe_count_ < kMaxSizeProbeCount &&
-      now >= next_size_probe_time_ && parity_.get_data_count() == 0) {
-    write_size_probe(now, sink);
-  }
 }
 
 size_t SessionSender::get_payload_size(size_t datagram_size) const {
@@ -117,18 +140,26 @@ void SessionSender::write_size_probe(Time now, DatagramSink& sink) {
   next_size_probe_time_ = now + kSizeProbeInterval;
 }
 
-Time SessionSender::get_parity_time() const {
-  if (group_start_time_ == Time::max()) return Time::max();
-  return group_start_time_ +
-         (get_retry_time() == Time::max() ? kMaxGroupDuration : kMaxRateLimitedGroupDuration);
+Duration SessionSender::get_group_duration() const {
+  if (loss_probability_ == 0) return kLossFreeGroupDuration;
+  return get_retry_time() == Time::max() ? kMaxGroupDuration : kMaxRateLimitedGroupDuration;
 }
 
-Time SessionSender::get_next_write_time() const { return std::min(get_parity_time(), get_retry_time()); }
+Time SessionSender::get_parity_time() const {
+  return group_start_time_ == Time::max() ? Time::max() : group_start_time_ + get_group_duration();
+}
+
+Time SessionSender::get_next_write_time() const {
+  // The parity of a loss-free link waits for the next datagram, so that an idle node needs no timer for it.
+  return std::min(loss_probability_ > 0 ? get_parity_time() : Time::max(), get_retry_time());
+}
 
 Time SessionSender::get_retry_time() const {
   Time time = Time::max();
   for (size_t lane = 0; lane < kLaneCount; ++lane) {
-    if (streams_[lane].has_sendable_bytes()) time = std::min(time, rate_.get_retry_time(Lane(lane)));
+    if (!streams_[lane].has_sendable_bytes()) continue;
+    const Time rate_time = rate_.can_send(Lane(lane)) ? Time::min() : rate_.get_retry_time(Lane(lane));
+    time = std::min(time, is_paced(lane) ? std::max(rate_time, pacer_.get_send_time()) : rate_time);
   }
   return time;
 }
@@ -139,16 +170,19 @@ void SessionSender::write_records(Report* report, Time now, DatagramSink& sink) 
   SentDatagram description{.send_time = now};
   size_t size = report != nullptr ? write_report(*report, payload) : 0;
   const size_t capacity = get_payload_size(datagram_size_);
-  for (size_t lane = 0; size < capacity && (lane = find_sendable_lane()) < kLaneCount;) {
+  bool has_backlog_chunk = false;
+  for (size_t lane = 0; size < capacity && (lane = find_sendable_lane(now)) < kLaneCount;) {
+    has_backlog_chunk |= is_paced(lane);
     size += write_chunk(lane, payload + size, capacity - size, description);
   }
+  if (has_backlog_chunk) pacer_.record_backlog_chunk(now);
   const bool has_chunk = !description.chunks.empty();
   if (has_chunk || (report != nullptr && report->requests_report)) {
     last_requesting_number_ = history_.get_next_number();
   }
 
   DatagramHeader header{.type = DatagramType::kRecords};
-  if (has_chunk && loss_probability_ > 0) group_start_time_ = std::min(group_start_time_, now);
+  if (has_chunk && options_.use_error_correction) group_start_time_ = std::min(group_start_time_, now);
   if (group_start_time_ != Time::max()) {
     header = {.type = DatagramType::kGroupedRecords,
               .group_index = static_cast<uint8_t>(parity_.get_data_count())};
@@ -188,7 +222,9 @@ void SessionSender::write_parity(Time now, DatagramSink& sink) {
   const auto data_count = static_cast<uint8_t>(parity_.get_data_count());
   DatagramHeader header{
       .type = DatagramType::kParity, .group_index = data_count, .group_data_count = data_count};
-  for (const std::string& parity : parity_.finish_group(choose_parity_count(data_count, loss_probability_))) {
+  const size_t parity_count = loss_probability_ > 0 ? choose_parity_count(data_count, loss_probability_)
+                                                    : 1 + (data_count - 1) / kLossFreeDataPerParity;
+  for (const std::string& parity : parity_.finish_group(std::max<size_t>(parity_count, 1))) {
     char* datagram = sink.reserve_datagram(options_.max_datagram_bytes);
     parity.copy(datagram + sizeof header, parity.size());
     commit_datagram(header, datagram, parity.size(), {.send_time = now}, sink);
@@ -214,6 +250,7 @@ void SessionSender::commit_datagram(DatagramHeader header, char* datagram, size_
   }
   statistics_.sent_bytes += size;
   rate_.record_sent_bytes(size);
+  pacer_.record_sent_bytes(size, description.send_time);
   description.sent_bytes = rate_.get_sent_bytes();
   history_.add_datagram(std::move(description));
 }

@@ -4,6 +4,7 @@
 #include <array>
 #include <memory>
 
+#include "net/link/backlog_pacer.h"
 #include "net/link/datagram_sink.h"
 #include "net/link/loss_estimator.h"
 #include "net/link/parity.h"
@@ -40,14 +41,19 @@ class SessionSender {
 
   // Whether the peer has yet to report a datagram that had a chunk or requested a report.
   bool is_awaiting_report() const { return highest_reported_number_ < last_requesting_number_; }
+  bool needs_prompt_reports(Time now) const { return pacer_.is_probing(now); }
   Time get_oldest_chunk_time() const { return history_.get_oldest_chunk_time(); }
   Duration get_round_trip() const { return rate_.get_round_trip(); }
 
  private:
   // Returns the index of the earliest lane that has bytes and may send them, or kLaneCount.
-  size_t find_sendable_lane() const;
+  size_t find_sendable_lane(Time now) const;
+  // Whether the lane's bytes are a backlog, which may use only spare capacity.
+  bool is_paced(size_t lane) const;
+  void update_rate_limits(Time now);
   // Returns when the rate limit admits waiting bytes, or Time::max() if none wait for it.
   Time get_retry_time() const;
+  Duration get_group_duration() const;
   Time get_parity_time() const;
   size_t get_payload_size(size_t datagram_size) const;
   // Sends a datagram of padding, to test whether the path carries max_datagram_bytes.
@@ -73,6 +79,7 @@ class SessionSender {
   uint64_t highest_reported_number_ = 0;
   uint64_t last_requesting_number_ = 0;
   RateController rate_;
+  BacklogPacer pacer_;
 
   LossEstimator loss_estimator_;
   double loss_probability_ = 0;

@@ -3,7 +3,17 @@
 namespace tideline {
 namespace {
 
+using std::chrono::milliseconds;
+
 constexpr size_t kLogReadBytes = size_t{1} << 20;
+// The window of a catch-up grows while its epochs wait less than kTargetQueueDelay for the link.
+constexpr size_t kInitialCatchUpWindowBytes = size_t{1} << 20;
+constexpr size_t kMinCatchUpWindowBytes = size_t{256} << 10;
+constexpr Duration kTargetQueueDelay = milliseconds(150);
+// The epochs of a drain leave in one burst, so it waits for a short queue, but tolerates more at each status.
+constexpr Duration kToleratedQueueDelayStep = milliseconds(25);
+constexpr Duration kMaxToleratedQueueDelay = milliseconds(1000);
+constexpr Duration kDrainSlack = milliseconds(15);
 
 }  // namespace
 
@@ -22,6 +32,7 @@ void FollowerLink::handle_input(const FollowerStatus& status, EpochBuilder& buil
   status_ = status;
   last_contact_ = context_.now;
   match_index_ = std::min(status.match_index, replica_.log.get_last_index());
+  const size_t previous_in_flight_bytes = in_flight_bytes_;
   for (; !in_flight_.empty() && in_flight_.front().index <= match_index_; in_flight_.pop_front()) {
     in_flight_bytes_ -= in_flight_.front().byte_count;
   }
@@ -31,6 +42,8 @@ void FollowerLink::handle_input(const FollowerStatus& status, EpochBuilder& buil
     restart_stream(std::max(common_index, match_index_) + 1);
   } else if (match_index_ >= next_index_) {
     restart_stream(match_index_ + 1);
+  } else if (mode_ == Mode::kCatchingUp) {
+    advance_catch_up(previous_in_flight_bytes - in_flight_bytes_);
   }
   if (status.recovery_nonce == 0) return;
   if (status.recovery_nonce != recovery_point_.recovery_nonce) {
@@ -46,10 +59,40 @@ void FollowerLink::restart_stream(EpochIndex next_index) {
   in_flight_bytes_ = 0;
   is_reading_log_ = false;
   needs_snapshot_ = false;
+  mode_ = Mode::kLive;
+}
+
+void FollowerLink::start_catch_up() {
+  mode_ = Mode::kCatchingUp;
+  catch_up_window_bytes_ = kInitialCatchUpWindowBytes;
+  tolerated_queue_delay_ = Duration(0);
+}
+
+void FollowerLink::advance_catch_up(size_t acknowledged_bytes) {
+  const Time latest_acknowledged_time = context_.now - context_.directory.get_round_trip(node_);
+  const Duration queue_delay =
+      in_flight_.empty() ? Duration(0)
+                         : std::max(latest_acknowledged_time - in_flight_.front().send_time, Duration(0));
+  const size_t window_bytes = get_window_bytes();
+  catch_up_window_bytes_ =
+      queue_delay < kTargetQueueDelay
+          ? window_bytes + acknowledged_bytes
+          : std::max(window_bytes - std::min(window_bytes, acknowledged_bytes) / 2, kMinCatchUpWindowBytes);
+  if (next_index_ <= replica_.log.get_last_index()) return;
+  tolerated_queue_delay_ =
+      std::min(tolerated_queue_delay_ + kToleratedQueueDelayStep, kMaxToleratedQueueDelay);
+  if (queue_delay > tolerated_queue_delay_) return;
+  mode_ = in_flight_.empty() ? Mode::kLive : Mode::kDraining;
+  drain_end_time_ = context_.now + queue_delay + kDrainSlack;
+}
+
+size_t FollowerLink::get_window_bytes() const {
+  const size_t max_bytes = context_.options.max_in_flight_bytes;
+  return mode_ == Mode::kCatchingUp ? std::min(catch_up_window_bytes_, max_bytes) : max_bytes;
 }
 
 bool FollowerLink::is_window_open() const {
-  return in_flight_bytes_ < context_.options.max_in_flight_bytes && !status_.is_congested && !needs_snapshot_;
+  return in_flight_bytes_ < get_window_bytes() && !status_.is_congested && !needs_snapshot_;
 }
 
 void FollowerLink::send_append(const Epoch* epoch) {
@@ -57,21 +100,27 @@ void FollowerLink::send_append(const Epoch* epoch) {
   if (epoch != nullptr) {
     append.epoch_term = epoch->term;
     append.payload = *epoch->payload;
-    in_flight_.push_back({next_index_++, append.payload.size()});
+    in_flight_.push_back({next_index_++, append.payload.size(), context_.now});
     in_flight_bytes_ += append.payload.size();
   }
-  context_.outbox.send_message(node_, replica_.shard, append, Lane::kReplication);
+  context_.outbox.send_message(node_, replica_.shard, append,
+                               mode_ == Mode::kLive ? Lane::kReplication : Lane::kBulk);
 }
 
 void FollowerLink::send_epochs() {
+  if (mode_ == Mode::kDraining) {
+    if (!context_.is_due(drain_end_time_)) return;
+    mode_ = Mode::kLive;
+  } else if (mode_ == Mode::kLive && next_index_ <= context_.tracker.get_watermark(replica_.shard, term_)) {
+    start_catch_up();
+  }
   while (next_index_ <= replica_.log.get_last_index() && is_window_open() && !is_reading_log_) {
     if (const Epoch* epoch = replica_.log.find_epoch(next_index_)) {
       send_append(epoch);
     } else {
       is_reading_log_ = true;
       ++context_.counters.log_reads;
-      context_.log.start_read(replica_.shard, next_index_,
-                              std::min(kLogReadBytes, context_.options.max_in_flight_bytes));
+      context_.log.start_read(replica_.shard, next_index_, std::min(kLogReadBytes, get_window_bytes()));
     }
   }
 }
@@ -109,8 +158,8 @@ void FollowerLink::handle_input(const SnapshotChunkRead& event) {
 }
 
 bool FollowerLink::can_lead() const {
-  return status_.accepts_leadership && is_window_open() && next_index_ > replica_.log.get_last_index() &&
-         replica_.log.get_term(match_index_) == term_ &&
+  return status_.accepts_leadership && mode_ == Mode::kLive && is_window_open() &&
+         next_index_ > replica_.log.get_last_index() && replica_.log.get_term(match_index_) == term_ &&
          context_.now - last_contact_ < context_.options.election_timeout;
 }
 

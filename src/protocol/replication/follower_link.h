@@ -1,4 +1,7 @@
 // A leader's stream of epochs to one follower, from memory, from the disk log, or as a snapshot.
+//
+// Epochs that are already durable travel in Lane::kBulk, so a follower's catch-up uses only spare capacity
+// and does not delay the epochs of other shards.
 #pragma once
 
 #include <deque>
@@ -31,15 +34,22 @@ class FollowerLink {
   Duration get_healthy_duration() const { return can_lead() ? context_.now - last_unhealthy_ : Duration(0); }
 
  private:
+  // kDraining sends nothing until the epochs of kCatchingUp have left their queue, so that none is overtaken.
+  enum class Mode : uint8_t { kLive, kCatchingUp, kDraining };
   struct SentEpoch {
     EpochIndex index = 0;
     size_t byte_count = 0;
+    Time send_time;
   };
 
   // Sends the epoch next_index_, or a probe if `epoch` is null.
   void send_append(const Epoch* epoch);
   void restart_stream(EpochIndex next_index);
   bool is_window_open() const;
+  size_t get_window_bytes() const;
+  void start_catch_up();
+  // Called when a status has acknowledged `acknowledged_bytes`.
+  void advance_catch_up(size_t acknowledged_bytes);
 
   Replica& replica_;
   Context& context_;
@@ -54,6 +64,12 @@ class FollowerLink {
   bool is_reading_log_ = false;
   bool needs_snapshot_ = false;
   uint64_t chunk_sequence_ = 0;
+
+  Mode mode_ = Mode::kLive;
+  size_t catch_up_window_bytes_ = 0;
+  // The longest queue delay with which kCatchingUp may end.
+  Duration tolerated_queue_delay_{0};
+  Time drain_end_time_;
 
   FollowerStatus status_;
   Time last_contact_;
