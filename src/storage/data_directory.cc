@@ -63,6 +63,8 @@ std::optional<std::string> DataDirectory::recover_record() {
     throw StorageError(absl::StatusCode::kDataLoss, *cause);
   }
   std::optional<std::string> record = read_envelope_file(file_system_, directory_ / kRecordName);
+  // With the current format version in it, an older program refuses the directory instead of discarding it.
+  write_envelope_file(file_system_, directory_ / kIdentityName, encode(identity_));
   // The previous process may have stopped before this version was durable.
   if (record) write_record(*record);
   return record;
@@ -70,6 +72,11 @@ std::optional<std::string> DataDirectory::recover_record() {
 
 void DataDirectory::write_record(std::string_view record) {
   write_envelope_file(file_system_, directory_ / kRecordName, record);
+}
+
+void DataDirectory::verify_files() const {
+  for (const std::string_view name : {kIdentityName, kRecordName})
+    read_envelope_file(file_system_, directory_ / name);
 }
 
 void DataDirectory::mark_corrupt(std::string_view cause) {

@@ -21,6 +21,8 @@ class DataDirectory {
   // Checks the identity and returns the durable node record. Initializes an empty directory without a record.
   std::optional<std::string> recover_record();
   void write_record(std::string_view record);
+  // Throws corruption if the identity or the record is damaged on the disk.
+  void verify_files() const;
 
   // Makes the next recover_record throw corruption with `cause`.
   void mark_corrupt(std::string_view cause);

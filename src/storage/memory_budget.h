@@ -1,5 +1,7 @@
 #pragma once
 
+#include <algorithm>
+#include <bit>
 #include <cstddef>
 
 namespace tideline {
@@ -18,6 +20,10 @@ struct MemoryBudget {
   size_t open_tables = total / 100 * 5;
   size_t log_queue = total / 100 * 3;
   size_t log_index = total / 100 * 2;
+  // What each flush thread may keep between sorts.
+  size_t retained_sort_memory = total / 64;
+  // The buffer of each sequential reader of a table: a power of two.
+  size_t read_window = std::bit_floor(std::clamp(total / 2048, size_t{32} << 10, size_t{512} << 10));
 };
 
 }  // namespace tideline

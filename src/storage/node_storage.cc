@@ -6,6 +6,7 @@
 
 #include "storage/data_directory.h"
 #include "storage/log/worker_log.h"
+#include "storage/scrubber.h"
 #include "storage/store/disk_shard_store.h"
 
 namespace tideline {
@@ -33,6 +34,7 @@ class DiskNodeStorage final : public NodeStorage {
     recovered_sequence_ = log_->get_synced_sequence();
     const bool has_data = recovered_sequence_ > 0 || context_.counters.table_bytes > 0;
     if (!record_ && has_data) throw_corruption("the node record is missing");
+    start_scrubber();
     timer_thread_ = std::jthread([this](const std::stop_token& stop_token) { run_timer(stop_token); });
   }
 
@@ -42,6 +44,7 @@ class DiskNodeStorage final : public NodeStorage {
     log_->stop_threads();
     record_pool_.stop_threads();
     stop_signal_.request_stop();
+    scrubber_.reset();
     context_.stop_threads();
   }
 
@@ -92,6 +95,10 @@ class DiskNodeStorage final : public NodeStorage {
     add("store_row_cache_bytes", "Memory of the row caches.", store.row_cache_bytes);
     add("store_filter_bytes", "Memory of the Bloom filters.", store.filter_bytes);
     add("store_open_table_bytes", "Estimated memory of the open tables.", store.open_table_bytes);
+    add("storage_scrub_passes_total", "Completed passes that verified all files.",
+        scrubber_->get_pass_count());
+    add("storage_scrub_bytes_total", "Bytes that those passes have verified.",
+        scrubber_->get_verified_bytes());
     add("storage_memory_budget_bytes", "The part of the memory budget that is for storage.",
         context_.budget.total);
     return statistics;
@@ -127,6 +134,7 @@ class DiskNodeStorage final : public NodeStorage {
             [this, shard](const Version& version) {
               log_->set_checkpoint(shard, version.checkpoint->index, version.snapshot_index);
             },
+        .retain_epochs = [this, shard](EpochIndex first_index) { log_->retain_epochs(shard, first_index); },
     };
   }
 
@@ -135,6 +143,7 @@ class DiskNodeStorage final : public NodeStorage {
         .directory = directory_->get_log_directory(),
         .budget = context_.budget,
         .retention_bytes = config_.options.log_retention_bytes,
+        .catch_up_timeout = config_.options.snapshot_timeout,
         .worker_count = config_.worker_count,
         .wake_worker = [this](uint16_t index) { wake_worker(index); },
         .request_checkpoint = [this](ShardId shard,
@@ -153,13 +162,20 @@ class DiskNodeStorage final : public NodeStorage {
 
   void run_timer(const std::stop_token& stop_token) {
     const std::chrono::milliseconds timeout = config_.options.snapshot_timeout;
-    std::mutex mutex;
-    std::condition_variable_any stop_requested;
-    std::unique_lock lock(mutex);
-    while (!stop_requested.wait_for(lock, stop_token, timeout / 4,
-                                    [&] { return stop_token.stop_requested(); })) {
+    while (sleep_unless_stopped(stop_token, timeout / 4)) {
       for (auto& [shard, store] : stores_) store.release_idle_snapshots(timeout);
+      log_->start_retirement();
     }
+  }
+
+  void start_scrubber() {
+    std::vector<Scrubber::Task> tasks = {[this](auto /*on_read*/) { directory_->verify_files(); },
+                                         [this](auto on_read) { log_->verify_segments(on_read); }};
+    for (const auto& entry : stores_) {
+      tasks.emplace_back([&store = entry.second](auto on_read) { store.verify_files(on_read); });
+    }
+    scrubber_ = std::make_unique<Scrubber>(std::move(tasks), config_.options.scrub_interval,
+                                           config_.options.scrub_bytes_per_second, stop_signal_);
   }
 
   void report_failure(const StorageError& error) {
@@ -187,6 +203,7 @@ class DiskNodeStorage final : public NodeStorage {
   std::deque<WorkerLog> worker_logs_;
   LogSequence recovered_sequence_ = 0;
   ThreadPool record_pool_;
+  std::unique_ptr<Scrubber> scrubber_;
   std::jthread timer_thread_;
 };
 

@@ -34,10 +34,15 @@ struct StorageLocation {
 struct StorageOptions {
   // Write buffers, caches, filters and log buffers together. Memory is allocated as it is needed.
   size_t memory_budget_bytes = size_t{4} << 30;
-  // The log keeps this much for slow followers, and more only while a checkpoint is outstanding.
+  // The log keeps this much for slow followers, and more only while a checkpoint is outstanding or a follower
+  // catches up.
   size_t log_retention_bytes = size_t{2} << 30;
-  // A served snapshot keeps its files until it has not been requested for this long.
+  // A served snapshot keeps its files, and the log the epochs that a follower needs next, until they have not
+  // been requested for this long.
   std::chrono::milliseconds snapshot_timeout = std::chrono::seconds(30);
+  // The pause before each pass that verifies all files on the disk, and the rate at which the pass reads.
+  std::chrono::milliseconds scrub_interval = std::chrono::minutes(10);
+  size_t scrub_bytes_per_second = size_t{16} << 20;
 };
 
 struct StorageConfig {

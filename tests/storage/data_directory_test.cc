@@ -75,7 +75,7 @@ TEST_F(DataDirectoryTest, RefusesOtherRoutes) {
 
 TEST_F(DataDirectoryTest, RefusesAnUnknownFormatVersionAndKeepsTheData) {
   std::ofstream(directory_ / "identity") << wrap_in_envelope("", kStorageFormatVersion + 1);
-  EXPECT_THAT(get_open_error(), HasSubstr("has format version 2"));
+  EXPECT_THAT(get_open_error(), HasSubstr("has format version 3"));
   EXPECT_TRUE(path_exists(directory_ / "record"));
 }
 

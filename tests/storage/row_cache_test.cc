@@ -17,7 +17,7 @@ class RowCacheTest : public ::testing::Test {
     return cache_.find_value(hash_bytes(key), key);
   }
 
-  BlockPool pool_;
+  BlockPool pool_{0};
   RowCache cache_{pool_};
 };
 

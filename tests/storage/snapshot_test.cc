@@ -194,6 +194,47 @@ TEST_F(PinnedSnapshotTest, IsReleasedAfterTheTimeout) {
   EXPECT_EQ(checkpoint_.index, 8U);
 }
 
+class SlowTransferTest : public SnapshotTest {
+ protected:
+  void start_transfer_with_timeout(std::chrono::milliseconds timeout) {
+    leader_.config.options.snapshot_timeout = timeout;
+    leader_.reopen();
+    start_transfer();
+  }
+
+  // Appends and checkpoints epochs after the snapshot, each a sixteenth of the log's retention.
+  void append_epochs(int count) {
+    for (; count > 0; --count) {
+      leader_.append_epoch(0, ++last_index_, 1, std::string(kRetentionBytes / 16, '.'));
+      leader_.sync_log();
+      leader_.save_checkpoint(last_index_);
+    }
+  }
+
+  void wait_for_log_size(double max_bytes) {
+    wait_until([&] { return leader_.get_statistic("log_retained_bytes") <= max_bytes; });
+  }
+
+  static constexpr size_t kRetentionBytes = size_t{1} << 20;
+  EpochIndex last_index_ = 1;
+};
+
+TEST_F(SlowTransferTest, TheLogKeepsTheEpochsAfterTheSnapshotUpToFourTimesItsRetention) {
+  start_transfer_with_timeout(std::chrono::hours(1));
+  append_epochs(48);
+  finish_transfer(leader_);
+  EXPECT_EQ(checkpoint_.index, 1U);
+  EXPECT_EQ(leader_.read_log(0, 2).size(), 48U);
+  append_epochs(48);
+  wait_for_log_size(4 * kRetentionBytes);
+}
+
+TEST_F(SlowTransferTest, TheLogShrinksAfterAnAbandonedTransfer) {
+  start_transfer_with_timeout(std::chrono::milliseconds(500));
+  append_epochs(48);
+  wait_for_log_size(kRetentionBytes);
+}
+
 TEST_F(SnapshotTest, AFullDiskStopsTheFollowerWhichThenResumes) {
   start_transfer();
   follower_.file_system.fail_write(".sst", ENOSPC);

@@ -144,6 +144,25 @@ TEST_F(StoreTest, MemoryProvesThatNewRequestIdsAreAbsent) {
   EXPECT_LT(unknown_count, 100);
 }
 
+TEST_F(StoreTest, OnlyARequestIdAfterAllStoredOnesIsTakenAsAbsent) {
+  const RowKey stored_key = make_key("p", "id-2", RowKind::kRequest);
+  const auto check_requests = [&] {
+    EXPECT_EQ(node_.get_store().read_cached(make_key("p", "id-3", RowKind::kRequest)), Value{});
+    EXPECT_NE(node_.get_store().read_cached(stored_key), Value{});
+  };
+  node_.get_store().write(stored_key, Value::make_integer(1));
+  check_requests();
+  node_.file_system.set_blocked_suffix(".sst");
+  node_.get_store().start_checkpoint({1, ""});
+  check_requests();
+  node_.file_system.set_blocked_suffix(std::nullopt);
+  wait_until([&] { return node_.get_statistic("store_checkpoints_total") == 1; });
+  node_.poll_store();
+  check_requests();
+  restart_node();
+  check_requests();
+}
+
 TEST_F(StoreTest, ABackgroundReadFillsTheCache) {
   node_.put_bytes("p", "a", "value");
   node_.save_checkpoint(1);

@@ -10,6 +10,7 @@
 #include <cstring>
 
 #include "base/check.h"
+#include "storage/io/direct_reader.h"
 #include "storage/io/storage_error.h"
 
 namespace tideline {
@@ -58,9 +59,9 @@ std::string_view unwrap_envelope(std::string_view envelope, std::string_view des
   if (header.checksum != compute_crc32c(envelope.substr(sizeof(header.checksum)))) {
     throw_corruption("checksum mismatch in {}", description);
   }
-  if (header.version != kStorageFormatVersion) {
+  if (!is_supported_format_version(header.version)) {
     throw StorageError(absl::StatusCode::kFailedPrecondition,
-                       fmt::format("{} has format version {}, but this program supports version {}",
+                       fmt::format("{} has format version {}, but this program supports versions 1 to {}",
                                    description, header.version, kStorageFormatVersion));
   }
   return envelope.substr(sizeof(header));
@@ -76,8 +77,8 @@ void write_envelope_file(FileSystem& file_system, const Path& path, std::string_
 
 std::optional<std::string> read_envelope_file(FileSystem& file_system, const Path& path) {
   if (!path_exists(path)) return std::nullopt;
-  const File file(file_system, path, O_RDONLY);
-  return std::string(unwrap_envelope(file.read_string(file.get_size(), 0), path.string()));
+  DirectReader reader(file_system, path, 0);
+  return std::string(unwrap_envelope(reader.read_bytes(0, reader.get_file_size()), path.string()));
 }
 
 }  // namespace tideline

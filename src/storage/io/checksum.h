@@ -10,8 +10,12 @@
 
 namespace tideline {
 
-// The version of every format in docs/formats.md.
-constexpr uint32_t kStorageFormatVersion = 1;
+// The version of the formats in docs/formats.md. Version 1 differs only in its tables, and is still read.
+constexpr uint32_t kStorageFormatVersion = 2;
+
+constexpr bool is_supported_format_version(uint32_t version) {
+  return version >= 1 && version <= kStorageFormatVersion;
+}
 
 uint32_t compute_crc32c(std::string_view bytes);
 // CRC-64/XZ. `checksum` is that of the preceding bytes, or 0.
@@ -26,7 +30,7 @@ std::string_view unwrap_envelope(std::string_view envelope, std::string_view des
 
 // Replaces `path` with an envelope of `payload`, atomically and durably.
 void write_envelope_file(FileSystem& file_system, const Path& path, std::string_view payload);
-// Returns the payload, or none if `path` does not exist.
+// Returns the payload on the disk, or none if `path` does not exist.
 std::optional<std::string> read_envelope_file(FileSystem& file_system, const Path& path);
 
 }  // namespace tideline

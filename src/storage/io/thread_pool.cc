@@ -10,7 +10,10 @@ void ThreadPool::post_task(Task task) {
   {
     const std::lock_guard lock(mutex_);
     if (is_stopping_) return;
-    tasks_.push_back(std::move(task));
+    const Clock::time_point now = Clock::now();
+    tasks_.push_back({std::move(task), now});
+    const bool has_active_thread = threads_.size() > idle_thread_count_;
+    if (has_active_thread && now - tasks_.front().post_time < 2 * options_.batch_interval) return;
     if (tasks_.size() > idle_thread_count_ && threads_.size() < options_.max_thread_count) {
       threads_.emplace_back([this] { run_thread(); });
     }
@@ -20,7 +23,7 @@ void ThreadPool::post_task(Task task) {
 
 void ThreadPool::stop_threads() {
   // Destroyed without the lock, because the destructor of a task's state may post a task.
-  std::deque<Task> discarded_tasks;
+  std::deque<QueuedTask> discarded_tasks;
   {
     const std::lock_guard lock(mutex_);
     is_stopping_ = true;
@@ -41,12 +44,17 @@ void ThreadPool::run_thread() {
     has_task_.wait(lock, [this] { return is_stopping_ || !tasks_.empty(); });
     --idle_thread_count_;
     if (is_stopping_) return;
-    Task task = std::move(tasks_.front());
+    Task task = std::move(tasks_.front().task);
     tasks_.pop_front();
     lock.unlock();
     stop_signal_.run_task(task);
     task = nullptr;
     lock.lock();
+    if (tasks_.empty() && options_.batch_interval.count() > 0) {
+      lock.unlock();
+      std::this_thread::sleep_for(options_.batch_interval);
+      lock.lock();
+    }
   }
 }
 
@@ -65,6 +73,13 @@ void SerialQueue::run_first_task() {
   lock.lock();
   tasks_.pop_front();
   if (!tasks_.empty()) pool_.post_task([this] { run_first_task(); });
+}
+
+bool sleep_unless_stopped(const std::stop_token& stop_token, std::chrono::microseconds duration) {
+  std::mutex mutex;
+  std::unique_lock lock(mutex);
+  return !std::condition_variable_any().wait_for(lock, stop_token, duration,
+                                                 [&] { return stop_token.stop_requested(); });
 }
 
 }  // namespace tideline

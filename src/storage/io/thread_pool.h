@@ -1,5 +1,6 @@
 #pragma once
 
+#include <chrono>
 #include <condition_variable>
 #include <deque>
 #include <functional>
@@ -22,6 +23,8 @@ class ThreadPool {
     size_t max_thread_count = 1;
     // Added to the nice value of each thread.
     int nice_increment = 0;
+    // If it is not zero, tasks wait for up to about twice this long, so that several share one thread wakeup.
+    std::chrono::microseconds batch_interval{0};
   };
 
   ThreadPool(Options options, StopSignal& stop_signal)
@@ -33,13 +36,19 @@ class ThreadPool {
   void stop_threads();
 
  private:
+  using Clock = std::chrono::steady_clock;
+  struct QueuedTask {
+    Task task;
+    Clock::time_point post_time;
+  };
+
   void run_thread();
 
   const Options options_;
   StopSignal& stop_signal_;
   std::mutex mutex_;
   std::condition_variable has_task_;
-  std::deque<Task> tasks_;
+  std::deque<QueuedTask> tasks_;
   std::vector<std::thread> threads_;
   size_t idle_thread_count_ = 0;
   bool is_stopping_ = false;
@@ -60,5 +69,8 @@ class SerialQueue {
   // The first task stays queued while it runs.
   std::deque<ThreadPool::Task> tasks_;
 };
+
+// Returns false, without further delay, if `stop_token` is set.
+bool sleep_unless_stopped(const std::stop_token& stop_token, std::chrono::microseconds duration);
 
 }  // namespace tideline

@@ -6,12 +6,28 @@
 #include <cstring>
 
 #include "storage/io/checksum.h"
+#include "storage/io/direct_reader.h"
+#include "storage/io/storage_error.h"
 
 namespace tideline {
 namespace {
 
 uint32_t compute_frame_checksum(const char* frame, size_t body_size) {
   return compute_crc32c({frame + sizeof(uint32_t), sizeof(FrameHeader) - sizeof(uint32_t) + body_size});
+}
+
+// `bytes` starts at `offset` of a segment.
+std::optional<Frame> parse_frame_bytes(std::string_view bytes, size_t offset, std::optional<uint64_t> salt) {
+  FrameHeader header;
+  if (bytes.size() < sizeof(header)) return std::nullopt;
+  std::memcpy(&header, bytes.data(), sizeof(header));
+  const std::string_view body = bytes.substr(sizeof(header), header.body_size);
+  if (header.offset != offset || header.salt != salt.value_or(header.salt) ||
+      body.size() != header.body_size ||
+      header.checksum != compute_frame_checksum(bytes.data(), body.size())) {
+    return std::nullopt;
+  }
+  return Frame{header, body};
 }
 
 }  // namespace
@@ -27,16 +43,26 @@ std::string_view seal_frame(char* frame, FrameHeader header) {
 }
 
 std::optional<Frame> parse_frame(std::string_view segment, size_t offset, std::optional<uint64_t> salt) {
-  FrameHeader header;
-  if (offset + sizeof(header) > segment.size()) return std::nullopt;
-  std::memcpy(&header, segment.data() + offset, sizeof(header));
-  const std::string_view body = segment.substr(offset + sizeof(header), header.body_size);
-  if (header.offset != offset || header.salt != salt.value_or(header.salt) ||
-      body.size() != header.body_size ||
-      header.checksum != compute_frame_checksum(segment.data() + offset, body.size())) {
-    return std::nullopt;
+  return parse_frame_bytes(segment.substr(std::min(offset, segment.size())), offset, salt);
+}
+
+void verify_segment(FileSystem& file_system, const Path& path, uint64_t end_offset,
+                    absl::FunctionRef<void(size_t)> on_read) {
+  constexpr size_t kWindowBytes = size_t{256} << 10;
+  if (!path_exists(path)) throw_corruption("{} is missing", path.string());
+  DirectReader reader(file_system, path, kWindowBytes);
+  std::optional<uint64_t> salt;
+  for (uint64_t offset = 0; offset < end_offset;) {
+    FrameHeader header;
+    reader.read_bytes(offset, sizeof(header)).copy(reinterpret_cast<char*>(&header), sizeof(header));
+    const size_t size = std::min(get_frame_size(header.body_size), end_offset - offset);
+    if (!parse_frame_bytes(reader.read_bytes(offset, size), offset, salt)) {
+      throw_corruption("invalid frame at offset {} of {}", offset, path.string());
+    }
+    salt = header.salt;
+    offset += size;
+    on_read(size);
   }
-  return Frame{header, body};
 }
 
 Path get_segment_path(const Path& directory, uint64_t number) {

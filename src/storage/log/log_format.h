@@ -1,6 +1,8 @@
 // The bytes of log segments, as docs/formats.md describes them.
 #pragma once
 
+#include <absl/functional/function_ref.h>
+
 #include <optional>
 #include <string>
 #include <string_view>
@@ -38,6 +40,10 @@ constexpr size_t get_frame_size(size_t body_size) {
 std::string_view seal_frame(char* frame, FrameHeader header);
 // Returns the frame at `offset` of `segment` if it is intact and, if `salt` is given, has that salt.
 std::optional<Frame> parse_frame(std::string_view segment, size_t offset, std::optional<uint64_t> salt);
+// Reads the frames before `end_offset` from the disk, and throws corruption if one is invalid. Passes the
+// size of each to `on_read`.
+void verify_segment(FileSystem& file_system, const Path& path, uint64_t end_offset,
+                    absl::FunctionRef<void(size_t)> on_read);
 
 struct ShardSummary {
   ShardId shard = 0;

@@ -3,6 +3,7 @@
 
 #include <absl/functional/function_ref.h>
 
+#include <chrono>
 #include <deque>
 #include <map>
 
@@ -28,6 +29,8 @@ struct ShardLog {
   EpochIndex checkpoint_index = 0;
   // The last snapshot that the store installed. Epochs up to it may be from a discarded history.
   EpochIndex snapshot_index = 0;
+  // The last_index when a checkpoint was last requested to keep the pace.
+  EpochIndex paced_index = 0;
   // Records written since the log was opened.
   uint64_t synced_record_count = 0;
 
@@ -45,6 +48,8 @@ struct Segment {
   uint64_t start_position = 0;
   // The offset after the last frame.
   uint64_t end_offset = 0;
+  // Until then, a follower that catches up is expected to read this segment and the later ones.
+  std::chrono::steady_clock::time_point needed_until{};
 };
 
 struct LogIndex {
@@ -59,6 +64,9 @@ struct LogIndex {
   void add_frame(const Frame& frame, absl::FunctionRef<void(const LogRecord&)> on_record);
   // Returns the number of the removed segment.
   uint64_t remove_oldest_segment();
+  // Sets needed_until of the segment with the shard's epoch `index`, or of the last if it is yet to be
+  // written.
+  void mark_needed(ShardId shard, EpochIndex index, std::chrono::steady_clock::time_point needed_until);
 
   const Segment& get_segment(const EpochLocation& location) const;
   uint64_t get_end_position() const;

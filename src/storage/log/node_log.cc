@@ -6,6 +6,7 @@
 #include <algorithm>
 
 #include "storage/io/checksum.h"
+#include "storage/log/checkpoint_pacing.h"
 #include "storage/log/log_recovery.h"
 
 namespace tideline {
@@ -22,6 +23,11 @@ constexpr size_t kMinSegmentBytes = size_t{64} << 10;
 constexpr size_t kMaxSegmentBytes = size_t{64} << 20;
 constexpr size_t kMaxGroupBytes = size_t{4} << 20;
 constexpr size_t kMaxRelocatedBytes = size_t{1} << 30;
+// Bounds the memory of the write buffers and the time of a restart, whatever the retention and the budget.
+constexpr size_t kMaxCheckpointPeriodBytes = size_t{1} << 30;
+constexpr size_t kPacingStepsPerPeriod = 512;
+// The log may grow to this multiple of its retention for a follower that catches up.
+constexpr size_t kCatchUpRetentionFactor = 4;
 
 }  // namespace
 
@@ -32,6 +38,7 @@ NodeLog::NodeLog(NodeLogConfig config, std::map<ShardId, ShardLog> shards, FileS
                                 kMinSegmentBytes, kMaxSegmentBytes)),
       max_pinned_bytes_(
           std::max(std::min(config_.retention_bytes / 8 * 7, config_.budget.total / 2), 4 * segment_bytes_)),
+      checkpoint_period_bytes_(std::min(max_pinned_bytes_ / 8 * 7, kMaxCheckpointPeriodBytes)),
       file_system_(file_system),
       stop_signal_(stop_signal),
       writer_(file_system, config_.directory),
@@ -79,6 +86,7 @@ void NodeLog::run_writer() {
     const Clock::time_point start_time = Clock::now();
     write_batches(batches);
     needs_idle_frame = !batches.empty();
+    if (unpaced_bytes_ >= checkpoint_period_bytes_ / kPacingStepsPerPeriod) pace_checkpoints();
     if (writer_.get_end_offset() >= segment_bytes_) roll_segment();
     if (!has_backlog) std::this_thread::sleep_until(start_time + kMinSyncInterval);
   }
@@ -104,6 +112,7 @@ void NodeLog::write_batches(const std::vector<LogBatch>& batches) {
     has_batch[batch.worker_index] = true;
   }
   write_frame(batches.empty() ? get_synced_sequence() : batches.back().sequence);
+  unpaced_bytes_ += get_frame_size(body_size);
   const bool was_backlogged = queued_bytes_.fetch_sub(body_size) > config_.budget.log_queue;
   for (uint16_t index = 0; index < config_.worker_count; ++index) {
     if (has_batch[index] || was_backlogged) config_.wake_worker(index);
@@ -138,11 +147,33 @@ void NodeLog::roll_segment() {
   lock.unlock();
   // The set of shards is constant.
   for (const auto& [shard, log] : index_.shards) release_old_epochs(shard);
-  maintenance_pool_.post_task([this] { retire_segments(); });
+  start_retirement();
 }
 
-// Asks for a checkpoint of a shard that pins too much of the log. If that has not helped, because the shard
-// cannot apply its epochs, copies them to the end of the log.
+void NodeLog::pace_checkpoints() {
+  unpaced_bytes_ = 0;
+  const auto get_first_index = [](const ShardLog& log) {
+    return std::max(log.checkpoint_index, log.paced_index) + 1;
+  };
+  std::unique_lock lock(index_mutex_);
+  std::vector<PinnedLog> pinned_logs;
+  for (const auto& [shard, log] : index_.shards) {
+    if (const EpochLocation* location = log.find_location(get_first_index(log))) {
+      pinned_logs.push_back({index_.get_distance_to_end(*location), shard});
+    }
+  }
+  const std::optional<ShardId> shard =
+      pick_paced_checkpoint(std::move(pinned_logs), checkpoint_period_bytes_);
+  if (!shard) return;
+  ShardLog& log = index_.shards[*shard];
+  const EpochIndex first_index = get_first_index(log);
+  log.paced_index = log.last_index;
+  lock.unlock();
+  config_.request_checkpoint(*shard, first_index);
+}
+
+// Asks again for a checkpoint of a shard that pins too much of the log. If that has not helped, because the
+// shard cannot apply its epochs, copies them to the end of the log.
 void NodeLog::release_old_epochs(ShardId shard) {
   std::unique_lock lock(index_mutex_);
   const ShardLog& log = index_.shards[shard];
@@ -150,11 +181,7 @@ void NodeLog::release_old_epochs(ShardId shard) {
   const EpochLocation* location = log.find_location(first_index);
   if (location == nullptr) return;
   const uint64_t pinned_bytes = index_.get_distance_to_end(*location);
-  // Each shard has its own limit, so that their checkpoints do not coincide.
-  constexpr size_t kLimitSteps = 64;
-  if (pinned_bytes > max_pinned_bytes_ - max_pinned_bytes_ / 3 / kLimitSteps * (shard * 25 % kLimitSteps)) {
-    config_.request_checkpoint(shard, first_index);
-  }
+  if (pinned_bytes > max_pinned_bytes_) config_.request_checkpoint(shard, first_index);
   if (pinned_bytes < 2 * max_pinned_bytes_) return;
   size_t body_size = 0;
   for (EpochIndex index = first_index; index <= log.last_index; ++index) {
@@ -170,11 +197,21 @@ void NodeLog::release_old_epochs(ShardId shard) {
   write_frame(get_synced_sequence(), /*is_relocation=*/true);
 }
 
+void NodeLog::retain_epochs(ShardId shard, EpochIndex first_index) {
+  const std::lock_guard lock(index_mutex_);
+  index_.mark_needed(shard, first_index, Clock::now() + config_.catch_up_timeout);
+}
+
+void NodeLog::start_retirement() {
+  maintenance_pool_.post_task([this] { retire_segments(); });
+}
+
 void NodeLog::retire_segments() {
   while (true) {
     std::unique_lock retirement_lock(retirement_mutex_);
     std::unique_lock lock(index_mutex_);
-    const bool is_over_limit = index_.get_retained_bytes() > config_.retention_bytes ||
+    const size_t factor = Clock::now() < index_.segments.front().needed_until ? kCatchUpRetentionFactor : 1;
+    const bool is_over_limit = index_.get_retained_bytes() > factor * config_.retention_bytes ||
                                index_.get_memory_bytes() > config_.budget.log_index;
     if (!is_over_limit || index_.is_oldest_segment_pinned()) return;
     const Path path = get_segment_path(config_.directory, index_.remove_oldest_segment());
@@ -190,6 +227,7 @@ void NodeLog::retire_segments() {
 void NodeLog::start_read(ShardId shard, EpochIndex first_index, size_t max_bytes,
                          std::function<void(LogRead)> on_read) {
   maintenance_pool_.post_task([=, this, on_read = std::move(on_read)] {
+    retain_epochs(shard, first_index);
     LogRead read{shard, first_index, {}};
     for (const std::string& bytes : read_records(shard, first_index, max_bytes)) {
       LogRecord record;
@@ -250,7 +288,23 @@ void NodeLog::set_checkpoint(ShardId shard, EpochIndex checkpoint_index, EpochIn
     index_.shards.at(shard).checkpoint_index = checkpoint_index;
     index_.shards.at(shard).snapshot_index = snapshot_index;
   }
-  maintenance_pool_.post_task([this] { retire_segments(); });
+  start_retirement();
+}
+
+void NodeLog::verify_segments(absl::FunctionRef<void(size_t)> on_read) const {
+  std::unique_lock lock(index_mutex_);
+  const std::deque<Segment> segments = index_.segments;
+  lock.unlock();
+  for (const Segment& segment : segments) {
+    try {
+      verify_segment(file_system_, get_segment_path(config_.directory, segment.number), segment.end_offset,
+                     on_read);
+    } catch (const StorageError&) {
+      // The file of a segment that was retired meanwhile has been renamed or overwritten.
+      const std::lock_guard index_lock(index_mutex_);
+      if (segment.number >= index_.segments.front().number) throw;
+    }
+  }
 }
 
 NodeLog::Statistics NodeLog::get_statistics() const {

@@ -28,6 +28,8 @@ struct NodeLogConfig {
   Path directory;
   MemoryBudget budget;
   size_t retention_bytes = 0;
+  // How long retain_epochs has an effect.
+  std::chrono::milliseconds catch_up_timeout{0};
   uint16_t worker_count = 1;
   std::function<void(uint16_t worker_index)> wake_worker;
   // Asks for a checkpoint of `shard` if none that covers `index` has started.
@@ -66,6 +68,13 @@ class NodeLog {
   void wait_until_synced(ShardId shard, uint64_t record_count);
   // Reports a durable checkpoint, behind which the log may be truncated.
   void set_checkpoint(ShardId shard, EpochIndex checkpoint_index, EpochIndex snapshot_index);
+  // Keeps the shard's epochs from `first_index` on for catch_up_timeout, unless the log grows to several
+  // times its retention. A read has the same effect.
+  void retain_epochs(ShardId shard, EpochIndex first_index);
+  // Starts to recycle the segments that are no longer needed.
+  void start_retirement();
+  // A Scrubber::Task.
+  void verify_segments(absl::FunctionRef<void(size_t)> on_read) const;
   Statistics get_statistics() const;
 
  private:
@@ -74,6 +83,7 @@ class NodeLog {
   void write_batches(const std::vector<LogBatch>& batches);
   void write_frame(LogSequence sequence, bool is_relocation = false);
   void roll_segment();
+  void pace_checkpoints();
   void release_old_epochs(ShardId shard);
   void retire_segments();
   std::vector<std::string> read_records(ShardId shard, EpochIndex first_index, size_t max_bytes);
@@ -82,10 +92,14 @@ class NodeLog {
   const size_t segment_bytes_;
   // The approximate limit of the bytes that a restart replays.
   const size_t max_pinned_bytes_;
+  // Each shard with writes is checkpointed once in this many bytes of the log.
+  const size_t checkpoint_period_bytes_;
   FileSystem& file_system_;
   StopSignal& stop_signal_;
   SegmentWriter writer_;
   std::map<ShardId, RecoveredLog> recovered_logs_;
+  // The bytes written since the writer last called pace_checkpoints.
+  size_t unpaced_bytes_ = 0;
   std::atomic<LogSequence> synced_sequence_ = 0;
   std::atomic<size_t> queued_bytes_ = 0;
 

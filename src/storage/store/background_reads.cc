@@ -1,5 +1,7 @@
 #include "storage/store/background_reads.h"
 
+#include <deque>
+
 #include "storage/store/buffer_cursors.h"
 
 namespace tideline {
@@ -31,11 +33,16 @@ RangeScan RangeScan::from_request(const ScanRequest& request) {
 std::string RangeScan::read_entries(const Version& version, size_t& visited_row_count) const {
   if (range.end <= range.begin) return {};
   CursorList cursors;
+  cursors.reserve(chains.size() + version.runs[kItemTree].size());
   for (const BufferedRow* chain : chains)
     cursors.push_back(make_chain_cursor(chain, range, visited_row_count));
   const uint64_t partition_hash = hash_bytes(get_partition_prefix());
   version.prefetch_filters(kItemTree, range.begin, partition_hash);
-  for (const Run& run : version.runs[kItemTree]) cursors.push_back(run.make_cursor(range, partition_hash));
+  for (const Run& run : version.runs[kItemTree]) {
+    TableList tables = run.select_tables(range, partition_hash);
+    if (!tables.empty())
+      cursors.push_back(make_table_cursor(std::move(tables), range, /*is_sequential=*/false));
+  }
   MergeCursor rows(std::move(cursors), range.is_reverse);
   std::string entries;
   for (size_t count = 0; count < max_entries && entries.size() <= max_bytes && rows.advance_row();) {
@@ -48,12 +55,14 @@ std::string RangeScan::read_entries(const Version& version, size_t& visited_row_
 }
 
 uint64_t compute_digest(const BufferExtents& extents, const Version& version, const StopSignal& stop_signal) {
-  const KeyRange all_keys;
   uint64_t digest = 0;
   for (const Tree tree : kTrees) {
+    std::deque<SortMemory> sort_memories;
     CursorList cursors;
-    for (const std::vector<RowExtent>& buffer : extents[tree]) cursors.push_back(make_sorted_cursor(buffer));
-    for (const Run& run : version.runs[tree]) cursors.push_back(run.make_cursor(all_keys, std::nullopt));
+    for (const std::vector<RowExtent>& buffer : extents[tree]) {
+      cursors.push_back(make_sorted_cursor(buffer, sort_memories.emplace_back()));
+    }
+    for (const Run& run : version.runs[tree]) cursors.push_back(run.make_sequential_cursor());
     for (MergeCursor rows(std::move(cursors), /*is_reverse=*/false); rows.advance_row();) {
       stop_signal.throw_if_stopped();
       if (!rows.is_tombstone())

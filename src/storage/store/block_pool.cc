@@ -53,7 +53,8 @@ void BlockPool::release_block(char* block) {
 
 bool BlockPool::needs_reserve() const {
   const size_t reserve_count = std::min(used_block_count_ / 4, kMaxReserveBlockCount);
-  return reserve_count >= kMinReserveBlockCount && free_blocks_.size() < reserve_count;
+  return reserve_count >= kMinReserveBlockCount && free_blocks_.size() < reserve_count &&
+         used_block_count_ + free_blocks_.size() < max_reserved_block_count_;
 }
 
 void BlockPool::maintain_reserve() {

@@ -16,7 +16,9 @@ class BlockPool {
  public:
   static constexpr size_t kBlockBytes = size_t{64} << 10;
 
-  BlockPool() = default;
+  // It touches no memory ahead of the demand once it holds `max_reserved_bytes`.
+  explicit BlockPool(size_t max_reserved_bytes)
+      : max_reserved_block_count_(max_reserved_bytes / kBlockBytes) {}
   BlockPool(const BlockPool&) = delete;
   BlockPool& operator=(const BlockPool&) = delete;
   ~BlockPool();
@@ -32,6 +34,7 @@ class BlockPool {
   bool needs_reserve() const;
   void maintain_reserve();
 
+  const size_t max_reserved_block_count_;
   std::mutex mutex_;
   std::vector<char*> free_blocks_;
   std::vector<void*> regions_;

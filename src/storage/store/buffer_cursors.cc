@@ -5,19 +5,36 @@
 #include <numeric>
 #include <span>
 
+#include "storage/io/processor_yield.h"
+
 namespace tideline {
 namespace {
 
-struct SortEntry {
-  uint64_t prefix;
-  const BufferedRow* row;
-};
-
 using EntrySpan = std::span<SortEntry>;
 
+// Prefetches that miss the TLB overlap only if they are adjacent, so they are issued in bursts.
+constexpr size_t kPrefetchBurstCount = 64;
+
 // Covers a typical row without reading its size.
-void prefetch_row(const BufferedRow& row) {
-  for (const size_t offset : {8, 56, 104}) prefetch_memory(reinterpret_cast<const char*>(&row) + offset);
+void prefetch_rows(EntrySpan entries) {
+  for (const SortEntry& entry : entries) {
+    for (const size_t offset : {8, 56, 104})
+      prefetch_memory(reinterpret_cast<const char*>(entry.row) + offset);
+  }
+}
+
+EntrySpan get_first_entries(EntrySpan entries, size_t max_count) {
+  return entries.first(std::min(max_count, entries.size()));
+}
+
+// Copies `source` to `destination` in the stable order of `get_digit`, whose results index `offsets`. Each
+// offset is then the end of its digit's entries.
+void distribute_entries(EntrySpan source, SortEntry* destination, std::span<uint32_t> offsets,
+                        auto get_digit) {
+  std::ranges::fill(offsets, 0);
+  for (const SortEntry& entry : source) ++offsets[get_digit(entry.prefix)];
+  std::exclusive_scan(offsets.begin(), offsets.end(), offsets.begin(), 0U);
+  for (const SortEntry& entry : source) destination[offsets[get_digit(entry.prefix)]++] = entry;
 }
 
 // A stable LSD radix sort by the highest bits in which the prefixes differ, as many as separate most entries.
@@ -32,12 +49,8 @@ uint64_t sort_by_high_bits(EntrySpan entries, SortEntry* scratch) {
   const auto distribute = [digit_count = size_t{1} << digit_bits](EntrySpan source, SortEntry* destination,
                                                                   int digit_shift) {
     std::array<uint32_t, 1 << kMaxDigitBits> offsets;
-    std::fill_n(offsets.begin(), digit_count, 0);
-    for (const SortEntry& entry : source) ++offsets[(entry.prefix >> digit_shift) & (digit_count - 1)];
-    std::exclusive_scan(offsets.begin(), offsets.begin() + digit_count, offsets.begin(), 0U);
-    for (const SortEntry& entry : source) {
-      destination[offsets[(entry.prefix >> digit_shift) & (digit_count - 1)]++] = entry;
-    }
+    distribute_entries(source, destination, std::span(offsets).first(digit_count),
+                       [=](uint64_t prefix) { return (prefix >> digit_shift) & (digit_count - 1); });
   };
   distribute(entries, scratch, shift);
   distribute({scratch, entries.size()}, entries.data(), shift + digit_bits);
@@ -46,7 +59,7 @@ uint64_t sort_by_high_bits(EntrySpan entries, SortEntry* scratch) {
 
 bool is_before(const SortEntry& left, const SortEntry& right) {
   return left.prefix != right.prefix ? left.prefix < right.prefix
-                                     : left.row->get_key() < right.row->get_key();
+                                     : is_key_less(left.row->get_key(), right.row->get_key());
 }
 
 // Returns the leading entries whose prefixes agree in the bits of `mask`.
@@ -58,10 +71,12 @@ EntrySpan get_first_group(EntrySpan entries, uint64_t mask) {
 
 // Calls `visit` with each entry and its key.
 void visit_keys(EntrySpan entries, auto visit) {
-  constexpr size_t kPrefetchDistance = 24;
-  for (size_t index = 0; index < entries.size(); ++index) {
-    if (index + kPrefetchDistance < entries.size()) prefetch_row(*entries[index + kPrefetchDistance].row);
-    visit(entries[index], entries[index].row->get_key());
+  while (!entries.empty()) {
+    const EntrySpan burst = get_first_entries(entries, kPrefetchBurstCount);
+    prefetch_rows(burst);
+    for (SortEntry& entry : burst) visit(entry, entry.row->get_key());
+    entries = entries.subspan(burst.size());
+    if (!entries.empty()) yield_processor_periodically();
   }
 }
 
@@ -106,55 +121,92 @@ void sort_entries(EntrySpan entries, SortEntry* scratch, int depth = 0) {
   }
 }
 
-// Sorts by the high bits of the keys at once, and each group of equal bits only when the cursor reaches it,
-// so that sorting and reading a row share one cache miss.
+// Sorts in three stages. One pass splits all entries into buckets that fit the CPU's cache. A bucket is
+// sorted by its high bits when the cursor reaches it. So is each group of equal bits, by whole keys, so that
+// sorting and reading a row share one cache miss.
 class SortedCursor final : public RowCursor {
  public:
-  explicit SortedCursor(const std::vector<RowExtent>& extents) {
-    constexpr size_t kTypicalRowsPerExtent = 1024;
-    entries_.reserve(extents.size() * kTypicalRowsPerExtent);
+  SortedCursor(const std::vector<RowExtent>& extents, SortMemory& memory) {
+    std::vector<SortEntry>& unsorted_entries = memory.scratch;
+    unsorted_entries.clear();
+    uint64_t min_prefix = UINT64_MAX;
+    uint64_t max_prefix = 0;
     for (const RowExtent& extent : extents) {
-      visit_rows(extent, [this](const BufferedRow& row) {
-        entries_.push_back({load_key_prefix(row.get_key()), &row});
+      visit_rows(extent, [&](const BufferedRow& row) {
+        const uint64_t prefix = load_key_prefix(row.get_key());
+        min_prefix = std::min(min_prefix, prefix);
+        max_prefix = std::max(max_prefix, prefix);
+        SortEntry& entry = unsorted_entries.emplace_back();
+        entry.prefix = prefix;
+        entry.row = &row;
       });
+      yield_processor_periodically();
     }
-    scratch_ = std::make_unique_for_overwrite<SortEntry[]>(entries_.size());
-    sorted_bits_ = sort_by_high_bits(entries_, scratch_.get());
+    if (memory.entries.size() < unsorted_entries.size()) memory.entries.resize(unsorted_entries.size());
+    entries_ = memory.entries.data();
+    scratch_ = unsorted_entries.data();
+    const auto range_bits = static_cast<int>(std::bit_width(max_prefix - min_prefix));
+    distribute_entries(unsorted_entries, entries_, bucket_ends_,
+                       [min_prefix, shift = std::max(range_bits - kBucketBits, 0)](uint64_t prefix) {
+                         return (prefix - min_prefix) >> shift;
+                       });
   }
 
   bool advance_row() override {
-    for (; next_index_ < entries_.size(); ++next_index_) {
+    while (true) {
+      if (next_index_ == group_end_ && !sort_next_group()) return false;
       prefetch_next_rows();
-      if (next_index_ == sorted_end_) sort_next_group();
-      const BufferedRow& row = *entries_[next_index_].row;
-      if (next_index_ + 1 < sorted_end_ && entries_[next_index_ + 1].row->get_key() == row.get_key())
-        continue;
+      const BufferedRow& row = *entries_[next_index_++].row;
+      if (next_index_ < group_end_ && entries_[next_index_].row->get_key() == row.get_key()) continue;
       key_ = row.get_key();
       value_ = row.get_value();
-      ++next_index_;
       return true;
     }
-    return false;
   }
 
  private:
-  void prefetch_next_rows() const {
-    constexpr size_t kPrefetchDistance = 24;
-    if (next_index_ + kPrefetchDistance < entries_.size())
-      prefetch_row(*entries_[next_index_ + kPrefetchDistance].row);
+  static constexpr int kBucketBits = 7;
+
+  EntrySpan get_rest_of_bucket(size_t index) const { return {entries_ + index, entries_ + bucket_end_}; }
+
+  void prefetch_next_rows() {
+    if (next_index_ + kPrefetchBurstCount / 4 < prefetched_end_) return;
+    const EntrySpan burst = get_first_entries(get_rest_of_bucket(prefetched_end_), kPrefetchBurstCount);
+    prefetch_rows(burst);
+    prefetched_end_ += burst.size();
   }
 
-  void sort_next_group() {
-    const EntrySpan group = get_first_group(EntrySpan(entries_).subspan(sorted_end_), sorted_bits_);
-    if (group.size() > 1) sort_entries(group, scratch_.get());
-    sorted_end_ += group.size();
+  // These two return false after the last entry.
+  bool sort_next_bucket() {
+    while (bucket_end_ == next_index_) {
+      if (next_bucket_index_ == bucket_ends_.size()) return false;
+      bucket_end_ = bucket_ends_[next_bucket_index_++];
+    }
+    sorted_bits_ = sort_by_high_bits(get_rest_of_bucket(next_index_), scratch_);
+    prefetched_end_ = next_index_;
+    prefetch_next_rows();
+    return true;
   }
 
-  std::vector<SortEntry> entries_;
-  std::unique_ptr<SortEntry[]> scratch_;
+  bool sort_next_group() {
+    if (next_index_ == bucket_end_ && !sort_next_bucket()) return false;
+    const EntrySpan group = get_first_group(get_rest_of_bucket(next_index_), sorted_bits_);
+    if (group.size() > 1) sort_entries(group, scratch_);
+    group_end_ += group.size();
+    return true;
+  }
+
+  SortEntry* entries_ = nullptr;
+  SortEntry* scratch_ = nullptr;
+  std::array<uint32_t, 1 << kBucketBits> bucket_ends_{};
+  size_t next_bucket_index_ = 0;
+  // The mask of the bits by which the current bucket is sorted.
   uint64_t sorted_bits_ = 0;
+  // Indexes of entries_.
   size_t next_index_ = 0;
-  size_t sorted_end_ = 0;
+  size_t group_end_ = 0;
+  size_t prefetched_end_ = 0;
+  size_t bucket_end_ = 0;
 };
 
 // A heap, because a scan usually takes few of a long chain's rows.
@@ -201,8 +253,8 @@ class ChainCursor final : public RowCursor {
 
 }  // namespace
 
-std::unique_ptr<RowCursor> make_sorted_cursor(const std::vector<RowExtent>& extents) {
-  return std::make_unique<SortedCursor>(extents);
+std::unique_ptr<RowCursor> make_sorted_cursor(const std::vector<RowExtent>& extents, SortMemory& memory) {
+  return std::make_unique<SortedCursor>(extents, memory);
 }
 
 std::unique_ptr<RowCursor> make_chain_cursor(const BufferedRow* newest_row, const KeyRange& range,

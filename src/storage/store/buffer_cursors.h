@@ -6,8 +6,22 @@
 
 namespace tideline {
 
-// Sorts all rows of `extents`.
-std::unique_ptr<RowCursor> make_sorted_cursor(const std::vector<RowExtent>& extents);
+struct SortEntry {
+  // Eight bytes of the row's key that distinguish it from those of nearby entries.
+  uint64_t prefix;
+  const BufferedRow* row;
+};
+
+// The temporary memory of one sort at a time. Reusing it avoids page faults.
+struct SortMemory {
+  std::vector<SortEntry> entries;
+  std::vector<SortEntry> scratch;
+
+  size_t get_memory_bytes() const { return (entries.capacity() + scratch.capacity()) * sizeof(SortEntry); }
+};
+
+// Sorts all rows of `extents` in `memory`, which must outlive the cursor.
+std::unique_ptr<RowCursor> make_sorted_cursor(const std::vector<RowExtent>& extents, SortMemory& memory);
 
 // Yields the rows of `range` in the chain that starts at `newest_row`. Adds its length to
 // `visited_row_count`.

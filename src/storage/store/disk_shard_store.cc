@@ -75,11 +75,17 @@ void DiskShardStore::set_serving(bool is_serving) {
   context_.maintenance_pool.post_task([this] { versions_.refresh_version(); });
 }
 
+bool DiskShardStore::is_after_all_requests(std::string_view stored_key) const {
+  return load_key_prefix(stored_key) >
+         std::max(max_older_request_prefix_, open_buffer_->get_max_request_prefix());
+}
+
 void DiskShardStore::prefetch(const RowKey& key) {
   if (!cache_) return;
   const std::string_view stored_key = key_encoder_.encode_key(key);
+  if (key.kind != RowKind::kRequest) return cache_->queue_prefetch(hash_bytes(stored_key));
+  if (is_after_all_requests(stored_key)) return;
   const uint64_t hash = hash_bytes(stored_key);
-  if (key.kind != RowKind::kRequest) return cache_->prefetch_row(hash);
   for (const auto& buffer : view_->buffers) buffer->prefetch_chain(kRequestTree, hash);
   view_->version->prefetch_filters(kRequestTree, stored_key, hash);
 }
@@ -88,6 +94,7 @@ std::optional<Value> DiskShardStore::read_cached(const RowKey& key) {
   if (!cache_) return std::nullopt;
   const Tree tree = get_tree(key.kind);
   const std::string_view stored_key = key_encoder_.encode_key(key);
+  if (tree == kRequestTree && is_after_all_requests(stored_key)) return Value{};
   const uint64_t hash = hash_bytes(stored_key);
   if (tree == kItemTree) {
     if (const auto value = cache_->find_value(hash, stored_key)) return decode_value(*value);
@@ -115,7 +122,7 @@ void DiskShardStore::start_read(ReadId id, const RowKey& key) {
 void DiskShardStore::start_scan(ReadId id, const ScanRequest& request) {
   RangeScan scan = RangeScan::from_request(request);
   scan.chains = find_chains(kItemTree, hash_bytes(scan.get_partition_prefix()));
-  queued_reads_.push_back({id, std::move(scan), view_});
+  queued_scans_.push_back({id, std::move(scan), view_});
 }
 
 ChainList DiskShardStore::find_chains(Tree tree, uint64_t chain_hash) {
@@ -169,10 +176,21 @@ void DiskShardStore::replace_open_buffer(std::vector<std::shared_ptr<WriteBuffer
   }
   open_buffer_ = buffer.get();
   older_buffers.insert(older_buffers.begin(), std::move(buffer));
-  view_ = std::make_shared<const StoreView>(StoreView{std::move(older_buffers), view_->version});
+  set_view({std::move(older_buffers), view_->version});
   reported_buffer_bytes_ = 0;
   scanned_row_count_ = 0;
   scheduler_.set_open_buffer_bytes(scheduler_member_, 0);
+}
+
+std::shared_ptr<const StoreView> DiskShardStore::set_view(StoreView view) {
+  max_older_request_prefix_ = 0;
+  for (const auto& buffer : view.buffers) {
+    max_older_request_prefix_ = std::max(max_older_request_prefix_, buffer->get_max_request_prefix());
+  }
+  for (const Run& run : view.version->runs[kRequestTree]) {
+    max_older_request_prefix_ = std::max(max_older_request_prefix_, run.last_prefix);
+  }
+  return std::exchange(view_, std::make_shared<const StoreView>(std::move(view)));
 }
 
 void DiskShardStore::start_digest(EpochIndex index) {
@@ -202,6 +220,7 @@ void DiskShardStore::serve_waiting_followers() {
     if (entry.second.min_index > view_->version->checkpoint->index) return false;
     sender_queue_.post_task([this, follower = entry.first, demand = entry.second] {
       std::string chunk = sender_.read_chunk(follower, demand.min_index, demand.request);
+      hooks_.retain_epochs(sender_.get_snapshot_index(follower) + 1);
       post_to_worker([&] { inbox_.events.emplace_back(SnapshotChunkRead{follower, std::move(chunk)}); });
     });
     return true;
@@ -221,19 +240,20 @@ void DiskShardStore::store_snapshot_chunk(EpochIndex min_index, std::string_view
 }
 
 void DiskShardStore::poll_events(std::vector<StoreEvent>& events) {
-  if (!queued_reads_.empty()) submit_reads();
+  if (!queued_reads_.empty()) submit_reads(queued_reads_, context_.read_pool);
+  if (!queued_scans_.empty()) submit_reads(queued_scans_, context_.scan_pool);
   if (has_updates_.load(std::memory_order_acquire)) drain_inbox(events);
   if (cache_) cache_->update_capacity();
 }
 
-void DiskShardStore::submit_reads() {
-  for (auto begin = queued_reads_.begin(); begin != queued_reads_.end();) {
-    const auto end = begin + std::min<ptrdiff_t>(kReadBatchSize, queued_reads_.end() - begin);
+void DiskShardStore::submit_reads(std::vector<QueuedRead>& reads, ThreadPool& pool) {
+  for (auto begin = reads.begin(); begin != reads.end();) {
+    const auto end = begin + std::min<ptrdiff_t>(kReadBatchSize, reads.end() - begin);
     std::vector<QueuedRead> batch(std::make_move_iterator(begin), std::make_move_iterator(end));
-    context_.read_pool.post_task([this, batch = std::move(batch)]() mutable { run_reads(batch); });
+    pool.post_task([this, batch = std::move(batch)]() mutable { run_reads(batch); });
     begin = end;
   }
-  queued_reads_.clear();
+  reads.clear();
 }
 
 void DiskShardStore::run_reads(std::vector<QueuedRead>& reads) {
@@ -296,8 +316,7 @@ void DiskShardStore::adopt_durable_version() {
   StoreView view{view_->buffers, std::move(version)};
   view.buffers.resize(1 + started_checkpoint_count_ - view.version->flushed_buffer_count);
   // Freeing buffers and filters takes too long for a worker.
-  context_.maintenance_pool.post_task(
-      [old_view = std::exchange(view_, std::make_shared<const StoreView>(std::move(view)))] {});
+  context_.maintenance_pool.post_task([old_view = set_view(std::move(view))] {});
   serve_waiting_followers();
   // The worker may have tested these conditions earlier in its iteration.
   if (was_backlogged || is_checkpoint_due()) hooks_.wake_worker();

@@ -22,6 +22,8 @@ struct StoreHooks {
   // Returns a function that blocks until the log records that the shard has appended so far are synced.
   std::function<std::function<void()>()> make_log_barrier;
   std::function<void(const Version&)> on_durable_version;
+  // A follower will need the shard's epochs from `first_index` on.
+  std::function<void(EpochIndex first_index)> retain_epochs;
 };
 
 class DiskShardStore final : public ShardStore {
@@ -29,11 +31,13 @@ class DiskShardStore final : public ShardStore {
   DiskShardStore(StoreContext& context, CheckpointScheduler& scheduler, const Path& directory, size_t jitter,
                  StoreHooks hooks);
 
-  // These three are thread-safe.
+  // These four are thread-safe.
   std::shared_ptr<const Version> get_durable_version() const { return versions_.get_version(); }
   // Makes a checkpoint due, unless one that covers `index` has started.
   void request_checkpoint(EpochIndex index);
   void release_idle_snapshots(std::chrono::milliseconds snapshot_timeout);
+  // A Scrubber::Task.
+  void verify_files(absl::FunctionRef<void(size_t)> on_read) const { versions_.verify_files(on_read); }
 
   void set_serving(bool is_serving) override;
   void prefetch(const RowKey& key) override;
@@ -70,8 +74,10 @@ class DiskShardStore final : public ShardStore {
     std::vector<QueuedRead> reads;
   };
 
+  // A new time-ordered request id is, so it is known to be absent without a cache miss.
+  bool is_after_all_requests(std::string_view stored_key) const;
   ChainList find_chains(Tree tree, uint64_t chain_hash);
-  void submit_reads();
+  void submit_reads(std::vector<QueuedRead>& reads, ThreadPool& pool);
   void run_reads(std::vector<QueuedRead>& reads);
   void serve_waiting_followers();
   // Calls `update` with the inbox and the snapshot request locked, then wakes the worker.
@@ -80,6 +86,8 @@ class DiskShardStore final : public ShardStore {
   void adopt_durable_version();
   // Starts a new open buffer in front of `older_buffers`.
   void replace_open_buffer(std::vector<std::shared_ptr<WriteBuffer>> older_buffers);
+  // Returns the previous view.
+  std::shared_ptr<const StoreView> set_view(StoreView view);
 
   StoreContext& context_;
   CheckpointScheduler& scheduler_;
@@ -90,6 +98,8 @@ class DiskShardStore final : public ShardStore {
   // These belong to the worker.
   std::shared_ptr<const StoreView> view_;
   WriteBuffer* open_buffer_ = nullptr;
+  // The largest load_key_prefix of the requests that view_ held when it was set.
+  uint64_t max_older_request_prefix_ = 0;
   size_t reported_buffer_bytes_ = 0;
   uint64_t started_checkpoint_count_ = 0;
   EpochIndex started_checkpoint_index_ = 0;
@@ -98,6 +108,7 @@ class DiskShardStore final : public ShardStore {
   uint64_t last_fill_id_ = 0;
   KeyEncoder key_encoder_;
   std::vector<QueuedRead> queued_reads_;
+  std::vector<QueuedRead> queued_scans_;
   std::map<NodeId, SnapshotDemand> waiting_followers_;
   // Chunks whose events have not been polled.
   size_t pending_chunk_count_ = 0;

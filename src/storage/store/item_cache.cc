@@ -1,25 +1,21 @@
 #include "storage/store/item_cache.h"
 
 namespace tideline {
-namespace {
-
-constexpr size_t kMaxPendingWriteCount = 32;
-
-}  // namespace
 
 void ItemCache::write_row(const RowKey& key, const BufferedRow& row) {
   const bool is_stamped = key.kind == RowKind::kStampedItem;
   const size_t size_class = key.item.size() % kItemSizeClassCount;
   if (is_stamped && !item_sizes_[size_class]) return;
   item_sizes_[size_class] = true;
-  if (pending_writes_.size() == kMaxPendingWriteCount) apply_pending_writes();
   const uint64_t hash = hash_bytes(row.get_key());
-  cache_.prefetch_row(hash);
+  queue_prefetch(hash);
   pending_writes_.push_back({hash, &row, is_stamped});
   if (!pending_fills_.empty()) pending_fills_.erase(hash);
 }
 
 void ItemCache::apply_pending_writes() {
+  cache_.prefetch_rows(queued_hashes_);
+  queued_hashes_.clear();
   for (const auto& [hash, row, is_stamped] : pending_writes_) {
     is_stamped ? cache_.erase_row(hash, row->get_key())
                : cache_.put_row(hash, row->get_key(), row->get_value());

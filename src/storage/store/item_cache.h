@@ -19,10 +19,15 @@ class ItemCache {
   }
   ~ItemCache() { context_.counters.row_cache_bytes -= reported_bytes_; }
 
-  void prefetch_row(uint64_t hash) const { cache_.prefetch_row(hash); }
+  // Prefetches that miss the TLB overlap only if they are adjacent, so the rows of reads and writes are
+  // queued, and prefetched together before the first of them is needed.
+  void queue_prefetch(uint64_t hash) {
+    if (queued_hashes_.size() >= kMaxQueuedCount) apply_pending_writes();
+    queued_hashes_.push_back(hash);
+  }
   // The result is valid until the next call.
   std::optional<std::string_view> find_value(uint64_t hash, std::string_view key) {
-    apply_pending_writes();
+    if (!queued_hashes_.empty()) apply_pending_writes();
     return cache_.find_value(hash, key);
   }
 
@@ -45,10 +50,12 @@ class ItemCache {
     bool is_stamped;
   };
   static constexpr size_t kItemSizeClassCount = 256;
+  static constexpr size_t kMaxQueuedCount = 64;
 
   StoreContext& context_;
   RowCache cache_;
-  // Writes are applied in batches, after their slots have been prefetched.
+  // The rows to prefetch. They include those of pending_writes_.
+  std::vector<uint64_t> queued_hashes_;
   std::vector<PendingWrite> pending_writes_;
   // The id of the latest background read of each key, by hash.
   absl::flat_hash_map<uint64_t, uint64_t> pending_fills_;

@@ -54,11 +54,17 @@ inline size_t RowCache::get_page_index(uint64_t hash) const {
   return index < pages_.size() ? index : index - modulus / 2;
 }
 
-void RowCache::prefetch_row(uint64_t hash) const {
+void RowCache::prefetch_rows(std::span<const uint64_t> hashes) const {
   static_assert(sizeof(Slot) == kSlotBytes);
+  constexpr size_t kTypicalProbeCount = 3;
   if (pages_.empty()) return;
-  const Slot* slots = pages_[get_page_index(hash)].slots;
-  for (size_t distance = 0; distance < 2; ++distance) prefetch_memory(&slots[(hash + distance) % kSlotCount]);
+  for (const uint64_t hash : hashes) {
+    const Slot* slots = pages_[get_page_index(hash)].slots;
+#pragma GCC unroll 3
+    for (size_t distance = 0; distance < kTypicalProbeCount; ++distance) {
+      prefetch_memory(&slots[(hash + distance) % kSlotCount]);
+    }
+  }
 }
 
 RowCache::Slot& RowCache::probe_slot(const Page& page, uint64_t hash, std::string_view key) {

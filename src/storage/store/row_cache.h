@@ -5,6 +5,7 @@
 #pragma once
 
 #include <optional>
+#include <span>
 #include <string_view>
 #include <vector>
 
@@ -20,7 +21,7 @@ class RowCache {
   ~RowCache();
 
   // `hash` is hash_bytes(key) in all methods.
-  void prefetch_row(uint64_t hash) const;
+  void prefetch_rows(std::span<const uint64_t> hashes) const;
   // The result is valid until the cache is modified.
   std::optional<std::string_view> find_value(uint64_t hash, std::string_view key);
   // Replaces the key's row. May evict other rows, and drops this one if it is too large.

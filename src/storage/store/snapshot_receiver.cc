@@ -9,21 +9,9 @@ namespace {
 
 constexpr uint64_t kMaxManifestBytes = uint64_t{1} << 30;
 
-// Reads the disk, not the page cache, which may hold bytes whose sync failed in an earlier process.
-uint64_t compute_file_checksum(FileSystem& file_system, const Path& path) {
-  const File file(file_system, path, O_RDONLY | O_DIRECT);
-  AlignedBuffer buffer;
-  uint64_t checksum = 0;
-  for (uint64_t offset = 0; offset < file.get_size(); offset += kSnapshotChunkBytes) {
-    checksum = extend_crc64(
-        checksum, file.read_into(buffer.reserve_bytes(kSnapshotChunkBytes), kSnapshotChunkBytes, offset));
-  }
-  return checksum;
-}
-
 bool has_ordered_rows(const Table& table) {
   const KeyRange all_keys;
-  const std::unique_ptr<RowCursor> cursor = table.make_cursor(all_keys, /*is_sequential=*/true);
+  const std::unique_ptr<RowCursor> cursor = make_table_cursor({&table}, all_keys, /*is_sequential=*/true);
   if (!cursor->advance_row() || cursor->get_key() != table.get_info().first_key) return false;
   std::string previous_key(cursor->get_key());
   while (cursor->advance_row()) {
@@ -133,8 +121,9 @@ bool SnapshotReceiver::is_valid_table(const TableInfo& info) {
   incoming_info.file_id = info.checksum;
   const Table table(context_, directory_, incoming_info);
   try {
-    return compute_file_checksum(context_.file_system, table.get_path()) == info.checksum &&
-           table.read_filter() != nullptr && has_ordered_rows(table);
+    // The page cache may hold bytes whose sync failed in an earlier process, so this reads the disk.
+    table.verify_checksum([](size_t) {});
+    return table.read_filter() != nullptr && has_ordered_rows(table);
   } catch (const StorageError& error) {
     if (!error.is_corruption()) throw;
     return false;

@@ -16,6 +16,8 @@ class SnapshotSender {
 
   // Returns the chunk for `request`. The store's checkpoint is at least `min_index`.
   std::string read_chunk(NodeId follower, EpochIndex min_index, std::string_view request);
+  // The index of the snapshot from which read_chunk has just served `follower`.
+  EpochIndex get_snapshot_index(NodeId follower) const { return snapshots_.at(follower).index; }
   // Releases the snapshots that have not been requested for `timeout`.
   void release_idle_snapshots(std::chrono::milliseconds timeout);
 

@@ -8,10 +8,6 @@
 #include "storage/memory_budget.h"
 #include "storage/store/block_pool.h"
 
-namespace rocksdb {
-struct Options;
-}
-
 namespace tideline {
 
 struct StoreCounters {
@@ -48,12 +44,12 @@ struct StoreContext {
   const MemoryBudget budget;
   // Tables beyond this count are opened for each read.
   const size_t max_open_table_count;
-  const std::shared_ptr<const rocksdb::Options> table_options;
   StoreCounters counters;
   BlockPool block_pool;
 
-  // Reads and scans, which transactions wait for.
+  // Transactions wait for these two. A point read never queues behind a scan.
   ThreadPool read_pool;
+  ThreadPool scan_pool;
   // Checkpoints and received snapshots.
   ThreadPool flush_pool;
   ThreadPool compaction_pool;

@@ -90,14 +90,21 @@ inline size_t get_common_prefix_size(std::string_view left, std::string_view rig
   return size;
 }
 
+// Equals left < right, and is faster when the keys differ early, as stored keys do.
+inline bool is_key_less(std::string_view left, std::string_view right) {
+  const size_t size = get_common_prefix_size(left, right);
+  if (size == right.size()) return false;
+  return size == left.size() || static_cast<uint8_t>(left[size]) < static_cast<uint8_t>(right[size]);
+}
+
 // The stored keys in [begin, end), in one direction. An empty `end` means no upper bound.
 struct KeyRange {
   std::string begin;
   std::string end;
   bool is_reverse = false;
 
-  bool is_before_end(std::string_view key) const { return end.empty() || key < end; }
-  bool contains_key(std::string_view key) const { return key >= begin && is_before_end(key); }
+  bool is_before_end(std::string_view key) const { return end.empty() || is_key_less(key, end); }
+  bool contains_key(std::string_view key) const { return !is_key_less(key, begin) && is_before_end(key); }
 };
 
 }  // namespace tideline

@@ -9,32 +9,6 @@ bool may_contain_hash(const RunTable* entry, uint64_t hash) {
   return entry != nullptr && (!entry->filter || entry->filter->may_contain_hash(hash));
 }
 
-// Concatenates the cursors of tables, which it opens one at a time.
-class RunCursor final : public RowCursor {
- public:
-  // `tables` is in the reverse of the cursor's order.
-  RunCursor(std::vector<const Table*> tables, const KeyRange& range, bool is_sequential)
-      : tables_(std::move(tables)), range_(range), is_sequential_(is_sequential) {}
-
-  bool advance_row() override {
-    while (!cursor_ || !cursor_->advance_row()) {
-      cursor_.reset();
-      if (tables_.empty()) return false;
-      cursor_ = tables_.back()->make_cursor(range_, is_sequential_);
-      tables_.pop_back();
-    }
-    key_ = cursor_->get_key();
-    value_ = cursor_->get_value();
-    return true;
-  }
-
- private:
-  std::vector<const Table*> tables_;
-  const KeyRange& range_;
-  const bool is_sequential_;
-  std::unique_ptr<RowCursor> cursor_;
-};
-
 auto find_first_table(const std::vector<RunTable>& tables, std::string_view key) {
   return std::partition_point(tables.begin(), tables.end(), [key](const RunTable& entry) {
     return entry.table->get_info().last_key < key;
@@ -63,17 +37,22 @@ const RunTable* Run::find_table(std::string_view key) const {
   return entry != tables.end() && entry->table->get_info().first_key <= key ? &*entry : nullptr;
 }
 
-std::unique_ptr<RowCursor> Run::make_cursor(const KeyRange& range,
-                                            std::optional<uint64_t> partition_hash) const {
-  std::vector<const Table*> selected_tables;
+std::unique_ptr<RowCursor> Run::make_sequential_cursor() const {
+  static const KeyRange kAllKeys;
+  TableList all_tables;
+  for (const RunTable& entry : tables) all_tables.push_back(entry.table.get());
+  return make_table_cursor(std::move(all_tables), kAllKeys, /*is_sequential=*/true);
+}
+
+TableList Run::select_tables(const KeyRange& range, uint64_t partition_hash) const {
+  // Testing the filter first avoids the cache misses of the table's key range.
+  if (tables.size() == 1 && !may_contain_hash(&tables.front(), partition_hash)) return {};
+  TableList selected_tables;
   for (auto entry = find_first_table(tables, range.begin);
        entry != tables.end() && range.is_before_end(entry->table->get_info().first_key); ++entry) {
-    if (!partition_hash || may_contain_hash(&*entry, *partition_hash)) {
-      selected_tables.push_back(entry->table.get());
-    }
+    if (may_contain_hash(&*entry, partition_hash)) selected_tables.push_back(entry->table.get());
   }
-  if (!range.is_reverse) std::reverse(selected_tables.begin(), selected_tables.end());
-  return std::make_unique<RunCursor>(std::move(selected_tables), range, !partition_hash);
+  return selected_tables;
 }
 
 Manifest Version::make_manifest() const {
@@ -108,12 +87,13 @@ bool Version::may_contain_key(Tree tree, std::string_view key, uint64_t hash) co
 }
 
 std::string Version::read_value(Tree tree, std::string_view key, uint64_t hash) const {
-  const KeyRange range{std::string(key), "", false};
+  const KeyRange range{std::string(key), std::string(key) + '\0', false};
   for (const Run& run : runs[tree]) {
     const RunTable* entry = run.find_table(key);
     if (!may_contain_hash(entry, hash)) continue;
-    const std::unique_ptr<RowCursor> cursor = entry->table->make_cursor(range, /*is_sequential=*/false);
-    if (cursor->advance_row() && cursor->get_key() == key) return std::string(cursor->get_value());
+    const std::unique_ptr<RowCursor> cursor =
+        make_table_cursor({entry->table.get()}, range, /*is_sequential=*/false);
+    if (cursor->advance_row()) return std::string(cursor->get_value());
   }
   return encode(Value{});
 }

@@ -4,7 +4,7 @@
 
 #include <absl/functional/function_ref.h>
 
-#include "storage/store/table.h"
+#include "storage/table/table_cursor.h"
 
 namespace tideline {
 
@@ -27,9 +27,11 @@ struct Run {
   uint64_t get_size() const;
   // Returns the table whose range contains `key`, or null.
   const RunTable* find_table(std::string_view key) const;
-  // The run and `range` must outlive the cursor. With `partition_hash`, the range is within the partition
-  // whose prefix has that hash. Without it, the cursor is tuned to read whole tables.
-  std::unique_ptr<RowCursor> make_cursor(const KeyRange& range, std::optional<uint64_t> partition_hash) const;
+  // Returns the tables that may have rows of `range`, which is within the partition whose prefix has the hash
+  // `partition_hash`.
+  TableList select_tables(const KeyRange& range, uint64_t partition_hash) const;
+  // Yields all rows. The run must outlive the cursor.
+  std::unique_ptr<RowCursor> make_sequential_cursor() const;
 };
 
 struct Version {

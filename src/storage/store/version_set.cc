@@ -6,7 +6,7 @@
 
 #include "storage/io/checksum.h"
 #include "storage/store/buffer_cursors.h"
-#include "storage/store/table_writer.h"
+#include "storage/table/table_writer.h"
 
 namespace tideline {
 namespace {
@@ -78,12 +78,15 @@ void VersionSet::ensure_directory() {
 void VersionSet::flush_buffer(const WriteBuffer& buffer, std::shared_ptr<const Checkpoint> checkpoint,
                               absl::FunctionRef<void()> before_commit) {
   ensure_directory();
+  thread_local SortMemory sort_memory;
   std::array<Run, kTreeCount> new_runs;
   for (const Tree tree : kTrees) {
-    new_runs[tree] = make_run(write_run(context_, directory_, *make_sorted_cursor(buffer.get_extents(tree)),
-                                        {.tree = tree, .should_cache_pages = is_serving_}));
+    new_runs[tree] =
+        make_run(write_run(context_, directory_, *make_sorted_cursor(buffer.get_extents(tree), sort_memory),
+                           {.tree = tree, .is_serving = is_serving_}));
     context_.counters.flushed_bytes += new_runs[tree].get_size();
   }
+  if (sort_memory.get_memory_bytes() > context_.budget.retained_sort_memory) sort_memory = {};
   before_commit();
   const std::lock_guard lock(commit_mutex_);
   Version version = *get_version();
@@ -109,6 +112,19 @@ void VersionSet::install_snapshot(const Manifest& manifest,
 void VersionSet::refresh_version() {
   const std::lock_guard lock(commit_mutex_);
   publish_version(*get_version());
+}
+
+void VersionSet::verify_files(absl::FunctionRef<void(size_t)> on_read) const {
+  // The pass is slow, so it must not keep the files that compactions replace meanwhile.
+  std::vector<std::weak_ptr<Table>> tables;
+  get_version()->visit_tables([&](const auto& table) { tables.emplace_back(table); });
+  const Path manifest_path = directory_ / kManifestName;
+  if (!read_envelope_file(context_.file_system, manifest_path) && !tables.empty()) {
+    throw_corruption("{} is missing", manifest_path.string());
+  }
+  for (const std::weak_ptr<Table>& weak_table : tables) {
+    if (const std::shared_ptr<Table> table = weak_table.lock()) table->verify_checksum(on_read);
+  }
 }
 
 Run VersionSet::make_run(const std::vector<TableInfo>& tables) {
@@ -188,9 +204,8 @@ void VersionSet::compact_tree(Tree tree) {
   const bool includes_oldest_run = window.first_index + window.run_count == version.runs[tree].size();
   version = {};
 
-  const KeyRange all_keys;
   CursorList cursors;
-  for (const Run& run : inputs) cursors.push_back(run.make_cursor(all_keys, std::nullopt));
+  for (const Run& run : inputs) cursors.push_back(run.make_sequential_cursor());
   MergeCursor rows(std::move(cursors), /*is_reverse=*/false);
   const Run output =
       make_run(write_run(context_, directory_, rows, {tree, includes_oldest_run, is_serving_}));

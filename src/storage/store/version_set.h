@@ -34,6 +34,8 @@ class VersionSet {
                         absl::FunctionRef<std::shared_ptr<Table>(const TableInfo&)> get_table);
   // Loads or releases filters after set_serving, and starts the compactions that are due.
   void refresh_version();
+  // Reads the manifest and the tables from the disk. Passes the size of each read of a table to `on_read`.
+  void verify_files(absl::FunctionRef<void(size_t)> on_read) const;
 
  private:
   Run make_run(const std::vector<TableInfo>& tables);

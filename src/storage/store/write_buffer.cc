@@ -5,7 +5,7 @@
 namespace tideline {
 namespace {
 
-constexpr size_t kMaxPendingRowCount = 32;
+constexpr size_t kMaxPendingRowCount = 64;
 
 }  // namespace
 
@@ -34,6 +34,8 @@ const BufferedRow& WriteBuffer::append_row(const RowKey& key, const Value& value
   write_stored_key(key, position + sizeof(BufferedRow));
   codec_internal::Encoder<codec_internal::MemorySink>{{position + sizeof(BufferedRow) + key_size}}(value);
   ++row_count_;
+  if (tree == kRequestTree)
+    max_request_prefix_ = std::max(max_request_prefix_, load_key_prefix(row->get_key()));
   if (is_indexed_) index_row(tree, rows.extents.size() - 1, *row);
   return *row;
 }
@@ -80,11 +82,11 @@ void WriteBuffer::index_row(Tree tree, size_t extent_index, const BufferedRow& r
   if (rows.pending_rows.size() == kMaxPendingRowCount) link_pending_rows(rows);
   const size_t offset = reinterpret_cast<const char*>(&row) - rows.extents[extent_index].begin;
   const uint64_t chain_hash = compute_chain_hash(tree, row.get_key());
-  rows.chains.prefetch_entry(chain_hash);
   rows.pending_rows.push_back({chain_hash, (extent_index + 1) * BlockPool::kBlockBytes + offset});
 }
 
 void WriteBuffer::link_pending_rows(TreeRows& rows) {
+  for (const PendingRow& row : rows.pending_rows) rows.chains.prefetch_entry(row.chain_hash);
   for (const auto& [chain_hash, reference] : rows.pending_rows) {
     rows.get_row(reference)->previous = rows.get_row(rows.chains.exchange_reference(chain_hash, reference));
   }

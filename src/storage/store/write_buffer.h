@@ -67,6 +67,8 @@ class WriteBuffer {
   const BufferedRow& append_row(const RowKey& key, const Value& value);
   const std::vector<RowExtent>& get_extents(Tree tree) const { return trees_[tree].extents; }
   size_t get_row_count() const { return row_count_; }
+  // The largest load_key_prefix of a request, or 0.
+  uint64_t get_max_request_prefix() const { return max_request_prefix_; }
   // As of the last allocation of a block.
   size_t get_memory_bytes() const { return memory_bytes_; }
 
@@ -95,7 +97,7 @@ class WriteBuffer {
     // The end of the last extent's memory.
     char* limit = nullptr;
     ChainIndex chains;
-    // Rows that are linked in a batch, after their slots of `chains` have been prefetched.
+    // Rows that are linked in a batch, so that their cache misses in `chains` overlap.
     std::vector<PendingRow> pending_rows;
   };
 
@@ -112,6 +114,7 @@ class WriteBuffer {
   size_t large_row_bytes_ = 0;
   size_t memory_bytes_ = 0;
   size_t row_count_ = 0;
+  uint64_t max_request_prefix_ = 0;
   bool is_indexed_ = false;
 };
 

@@ -165,7 +165,8 @@ class Benchmark {
 
     fmt::print("{:.1f} s; us per transaction:", get_seconds_since(start_time));
     double store_cpu = 0;
-    for (const char* name : {"worker", "store-flush", "store-compact", "store-read", "store-maintain"}) {
+    for (const char* name : {"worker", "store-flush", "store-compact", "store-read", "store-scan",
+                             "store-memory", "store-maintain"}) {
       fmt::print(" {} {:.2f}", name, get_ratio(name) * 1e6);
       store_cpu += get_ratio(name) * 1e6;
     }

@@ -1,6 +1,7 @@
 #pragma once
 
-#include "storage/store/table.h"
+#include "storage/store/row_cursor.h"
+#include "storage/table/table.h"
 
 namespace tideline {
 
@@ -8,8 +9,8 @@ struct RunWriteOptions {
   Tree tree = kItemTree;
   // Correct only if no older run can hold the deleted keys.
   bool should_drop_tombstones = false;
-  // Writes through the page cache, for a store that will read the run.
-  bool should_cache_pages = false;
+  // A serving store will read the run, so its items are written through the page cache.
+  bool is_serving = false;
 };
 
 // Writes the rows of `cursor` to new, synced tables of bounded size in `directory`, and returns them in key

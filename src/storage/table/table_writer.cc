@@ -1,12 +1,14 @@
-#include "storage/store/table_writer.h"
+#include "storage/table/table_writer.h"
 
 #include <fcntl.h>
-#include <rocksdb/env.h>
-#include <rocksdb/sst_file_writer.h>
 
+#include <deque>
 #include <optional>
 
+#include "base/check.h"
 #include "storage/io/checksum.h"
+#include "storage/io/processor_yield.h"
+#include "storage/table/table_format.h"
 
 namespace tideline {
 namespace {
@@ -14,20 +16,24 @@ namespace {
 constexpr size_t kTargetPageBytes = 4000;
 constexpr size_t kMaxTableRowBytes = size_t{256} << 20;
 // A log sync may queue behind one such write.
-constexpr size_t kWriteBytes = size_t{256} << 10;
+constexpr size_t kWriteBytes = size_t{512} << 10;
 // A new request id is tested against every run, so that tree needs the lower false-positive rate.
 constexpr std::array<size_t, kTreeCount> kFilterBitsPerHash = {10, 16};
 
 // The file under a table. It computes the file's checksum, and writes at a steady pace.
-class TableFile {
+class TableOutput {
  public:
-  TableFile(FileSystem& file_system, const Path& path, bool should_cache_pages)
+  TableOutput(FileSystem& file_system, const Path& path, bool should_cache_pages)
       : file_(file_system, path, O_WRONLY | O_CREAT | O_EXCL | (should_cache_pages ? 0 : O_DIRECT)),
         should_cache_pages_(should_cache_pages) {
     buffer_.reserve_bytes(kWriteBytes);
   }
 
-  void append_bytes(std::string_view bytes) {
+  uint64_t get_size() const { return written_size_ + buffered_size_; }
+
+  BlockExtent append_bytes(std::string_view bytes) {
+    TIDELINE_CHECK(bytes.size() <= UINT32_MAX);
+    const BlockExtent extent{get_size(), static_cast<uint32_t>(bytes.size())};
     checksum_ = extend_crc64(checksum_, bytes);
     while (!bytes.empty()) {
       const size_t size = bytes.copy(buffer_.get_data() + buffered_size_, kWriteBytes - buffered_size_);
@@ -35,6 +41,7 @@ class TableFile {
       buffered_size_ += size;
       if (buffered_size_ == kWriteBytes) write_buffer();
     }
+    return extent;
   }
 
   // Syncs the file, and sets its size and checksum in `info`.
@@ -63,55 +70,57 @@ class TableFile {
   uint64_t checksum_ = 0;
 };
 
-// Directs the output of RocksDB's table builder to a TableFile.
-class TableEnvironment final : public rocksdb::EnvWrapper {
+// Collects the index blocks of a table, and the root's entries for them.
+class IndexBuilder {
  public:
-  explicit TableEnvironment(TableFile& file) : EnvWrapper(Env::Default()), file_(file) {}
+  void add_page(std::string_view separator, const BlockExtent& extent) {
+    if (page_count_++ % kMaxIndexBlockPageCount == 0) {
+      finish_block();
+      root_.index_blocks.push_back({separators_.emplace_back(separator), extent.offset, {}});
+    }
+    append_encoded(open_block_, PageEntry{separator, extent.size});
+  }
 
-  rocksdb::Status NewWritableFile(const std::string& /*name*/, std::unique_ptr<rocksdb::WritableFile>* result,
-                                  const rocksdb::EnvOptions& /*options*/) override {
-    *result = std::make_unique<Output>(file_);
-    return rocksdb::Status::OK();
+  // Appends everything that follows the pages.
+  void write_metadata(const BloomFilter& filter, TableOutput& output) {
+    finish_block();
+    root_.index = output.append_bytes(blocks_);
+    root_.filter = output.append_bytes(encoder_.encode_plain(filter.get_bytes()));
+    const TableFooter footer{.root_size = output.append_bytes(encoder_.encode_plain(encode(root_))).size};
+    output.append_bytes({reinterpret_cast<const char*>(&footer), sizeof(footer)});
   }
 
  private:
-  class Output final : public rocksdb::WritableFile {
-   public:
-    explicit Output(TableFile& file) : file_(file) {}
+  void finish_block() {
+    if (open_block_.empty()) return;
+    const std::string_view block = encoder_.encode_plain(open_block_);
+    root_.index_blocks.back().extent = {blocks_.size(), static_cast<uint32_t>(block.size())};
+    blocks_ += block;
+    open_block_.clear();
+  }
 
-    using WritableFile::Append;
-    rocksdb::Status Append(const rocksdb::Slice& bytes) override {
-      // RocksDB is not exception-safe.
-      try {
-        file_.append_bytes(bytes.ToStringView());
-        return rocksdb::Status::OK();
-      } catch (const StorageError& error) {
-        return rocksdb::Status::IOError(error.what());
-      }
-    }
-    // TableFile::finish_file does the work of these.
-    rocksdb::Status Flush() override { return rocksdb::Status::OK(); }
-    rocksdb::Status Sync() override { return rocksdb::Status::OK(); }
-    rocksdb::Status Close() override { return rocksdb::Status::OK(); }
-
-   private:
-    TableFile& file_;
-  };
-
-  TableFile& file_;
+  size_t page_count_ = 0;
+  std::string open_block_;
+  std::string blocks_;
+  // The bytes of root_'s separators.
+  std::deque<std::string> separators_;
+  TableRoot root_;
+  BlockEncoder encoder_;
 };
 
 class TableWriter {
  public:
-  TableWriter(StoreContext& context, const Path& directory, const RunWriteOptions& options)
+  // `hashes` is temporary memory.
+  TableWriter(StoreContext& context, const Path& directory, const RunWriteOptions& options,
+              std::vector<uint64_t>& hashes)
       : context_(context),
         tree_(options.tree),
         info_{.file_id = generate_unique_id()},
-        path_(get_table_path(directory, info_.file_id)),
-        file_(context.file_system, path_, options.should_cache_pages),
-        environment_(file_),
-        writer_(make_file_options(), make_options(), nullptr, /*invalidate_page_cache=*/false) {
-    check_table_status(writer_.Open(path_), path_);
+        // Requests are not worth caching: their filters answer almost every read.
+        output_(context.file_system, get_table_path(directory, info_.file_id),
+                options.is_serving && tree_ == kItemTree),
+        hashes_(hashes) {
+    hashes_.clear();
   }
 
   // Bounds the memory of the filter's hashes.
@@ -124,7 +133,10 @@ class TableWriter {
     const size_t common_size = get_common_prefix_size(get_last_key(), key);
     const bool is_new_partition = hashes_.empty() || common_size < partition_prefix_size_;
     // A page ends between partitions if possible, so that a scan of a small partition reads one page.
-    if (page_size_ >= (is_new_partition || tree_ == kRequestTree ? 1 : 2) * kTargetPageBytes) write_page();
+    if (page_size_ >= (is_new_partition || tree_ == kRequestTree ? 1 : 2) * kTargetPageBytes) {
+      write_page();
+      separator_ = key.substr(0, common_size + 1);
+    }
     if (hashes_.empty()) info_.first_key = key;
     if (tree_ == kItemTree && is_new_partition) {
       const std::string_view prefix = get_partition_prefix(key);
@@ -141,60 +153,47 @@ class TableWriter {
     encoder.put_bytes(value);
     page_size_ = encoder.cursor - page_.data();
 
-    if (key.size() >= page_key_.size()) page_key_.resize(2 * key.size());
-    std::memcpy(page_key_.data() + 1, key.data(), key.size());
+    if (key.size() > last_key_.size()) last_key_.resize(2 * key.size());
+    std::memcpy(last_key_.data(), key.data(), key.size());
     last_key_size_ = key.size();
   }
 
   TableInfo finish_table() {
     write_page();
     const BloomFilter filter(hashes_, kFilterBitsPerHash[tree_]);
-    check_table_status(writer_.Put(kFilterKey, filter.get_bytes()), path_);
-    check_table_status(writer_.Finish(), path_);
-    file_.finish_file(info_);
+    index_.write_metadata(filter, output_);
+    output_.finish_file(info_);
     info_.filter_size = filter.get_bytes().size();
     info_.last_key = get_last_key();
     return info_;
   }
 
  private:
-  static rocksdb::EnvOptions make_file_options() {
-    rocksdb::EnvOptions options;
-    // TableFile has the large buffer.
-    options.writable_file_max_buffer_size = kPageBytes;
-    return options;
-  }
-
-  rocksdb::Options make_options() {
-    rocksdb::Options options = *context_.table_options;
-    options.env = &environment_;
-    return options;
-  }
-
-  std::string_view get_last_key() const { return {page_key_.data() + 1, last_key_size_}; }
+  std::string_view get_last_key() const { return {last_key_.data(), last_key_size_}; }
 
   void write_page() {
     context_.stop_signal.throw_if_stopped();
-    check_table_status(writer_.Put({page_key_.data(), 1 + last_key_size_}, {page_.data(), page_size_}),
-                       path_);
+    yield_processor_periodically();
+    index_.add_page(separator_, output_.append_bytes(encoder_.encode_compressed({page_.data(), page_size_})));
     row_bytes_ += std::exchange(page_size_, 0);
   }
 
   StoreContext& context_;
   const Tree tree_;
   TableInfo info_;
-  const Path path_;
-  TableFile file_;
-  TableEnvironment environment_;
-  rocksdb::SstFileWriter writer_;
-  // These two only grow. page_key_ is kPageKeyPrefix and the last key.
+  TableOutput output_;
+  BlockEncoder encoder_;
+  IndexBuilder index_;
+  // That of the open page.
+  std::string separator_;
+  // These two only grow.
   std::string page_;
-  std::string page_key_{kPageKeyPrefix};
+  std::string last_key_;
   size_t page_size_ = 0;
   size_t last_key_size_ = 0;
   size_t partition_prefix_size_ = 0;
   size_t row_bytes_ = 0;
-  std::vector<uint64_t> hashes_;
+  std::vector<uint64_t>& hashes_;
 };
 
 }  // namespace
@@ -202,10 +201,12 @@ class TableWriter {
 std::vector<TableInfo> write_run(StoreContext& context, const Path& directory, RowCursor& cursor,
                                  const RunWriteOptions& options) {
   std::vector<TableInfo> tables;
+  // Reused, because the first touch of memory costs more than filling it.
+  thread_local std::vector<uint64_t> hashes;
   std::optional<TableWriter> writer;
   while (cursor.advance_row()) {
     if (options.should_drop_tombstones && cursor.is_tombstone()) continue;
-    if (!writer) writer.emplace(context, directory, options);
+    if (!writer) writer.emplace(context, directory, options, hashes);
     writer->add_row(cursor.get_key(), cursor.get_value());
     if (writer->is_full()) {
       tables.push_back(writer->finish_table());

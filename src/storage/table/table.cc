@@ -1,0 +1,72 @@
+#include "storage/table/table.h"
+
+#include "storage/io/checksum.h"
+#include "storage/io/direct_reader.h"
+
+namespace tideline {
+
+Path get_table_path(const Path& directory, uint64_t file_id) {
+  return directory / fmt::format("{:016x}.sst", file_id);
+}
+
+Table::Table(StoreContext& context, const Path& directory, TableInfo info)
+    : context_(context), path_(get_table_path(directory, info.file_id)), info_(std::move(info)) {
+  context_.counters.table_bytes += info_.size;
+}
+
+Table::~Table() {
+  if (file_) {
+    --context_.counters.open_table_count;
+    context_.counters.open_table_bytes -= file_->get_memory_bytes();
+  }
+  context_.counters.table_bytes -= info_.size;
+  // The last reference may be a worker's, which must not wait for the disk.
+  if (is_obsolete_) {
+    context_.maintenance_pool.post_task([path = path_, file = std::move(file_)] { remove_path(path); });
+  }
+}
+
+std::shared_ptr<const TableFile> Table::open_file(bool should_keep_open) const {
+  const std::lock_guard lock(mutex_);
+  if (file_) return file_;
+  StoreCounters& counters = context_.counters;
+  should_keep_open = should_keep_open && counters.open_table_count < context_.max_open_table_count;
+  // Resident indexes may take half of the budget. Each saves one of the two reads of a look-up.
+  const size_t index_budget = should_keep_open ? context_.budget.open_tables / 2 : 0;
+  std::shared_ptr<const TableFile> file = open_table_file(
+      context_, path_, index_budget - std::min(counters.open_table_bytes.load(), index_budget));
+  if (should_keep_open &&
+      counters.open_table_bytes + file->get_memory_bytes() <= context_.budget.open_tables) {
+    counters.open_table_bytes += file->get_memory_bytes();
+    ++counters.open_table_count;
+    file_ = file;
+  }
+  return file;
+}
+
+std::shared_ptr<const BloomFilter> Table::read_filter() const {
+  const std::string bytes = open_file(/*should_keep_open=*/false)->read_filter_bytes();
+  if (bytes.size() != info_.filter_size || !BloomFilter::is_valid_size(info_.filter_size)) {
+    throw_corruption("invalid filter in {}", path_.string());
+  }
+  context_.counters.filter_bytes += info_.filter_size;
+  return {new BloomFilter(bytes), [&total_bytes = context_.counters.filter_bytes](const BloomFilter* filter) {
+            total_bytes -= filter->get_bytes().size();
+            delete filter;
+          }};
+}
+
+void Table::verify_checksum(absl::FunctionRef<void(size_t)> on_read) const {
+  if (!path_exists(path_)) throw_corruption("{} is missing", path_.string());
+  const size_t window_bytes = context_.budget.read_window;
+  DirectReader reader(context_.file_system, path_, window_bytes);
+  uint64_t checksum = 0;
+  for (uint64_t offset = 0; offset < info_.size; offset += window_bytes) {
+    const std::string_view bytes = reader.read_bytes(offset, window_bytes);
+    checksum = extend_crc64(checksum, bytes);
+    on_read(bytes.size());
+  }
+  if (checksum != info_.checksum) throw_corruption("checksum mismatch in {}", path_.string());
+}
+
+}  // namespace tideline

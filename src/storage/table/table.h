@@ -1,0 +1,45 @@
+// An immutable file of sorted rows. docs/formats.md describes its bytes.
+#pragma once
+
+#include <absl/functional/function_ref.h>
+
+#include <mutex>
+
+#include "storage/store/manifest.h"
+#include "storage/table/bloom_filter.h"
+#include "storage/table/table_file.h"
+
+namespace tideline {
+
+Path get_table_path(const Path& directory, uint64_t file_id);
+
+// Thread-safe. The methods that use the disk throw StorageError.
+class Table {
+ public:
+  Table(StoreContext& context, const Path& directory, TableInfo info);
+  Table(const Table&) = delete;
+  Table& operator=(const Table&) = delete;
+  ~Table();
+
+  const TableInfo& get_info() const { return info_; }
+  const Path& get_path() const { return path_; }
+  // The destructor removes the file of an obsolete table, which no durable manifest names.
+  void set_obsolete(bool is_obsolete) { is_obsolete_ = is_obsolete; }
+
+  // With `should_keep_open`, the file stays open for later calls if the node's limits permit.
+  std::shared_ptr<const TableFile> open_file(bool should_keep_open) const;
+  std::shared_ptr<const BloomFilter> read_filter() const;
+  // Reads the whole file from the disk, and throws corruption unless it matches its checksum. Passes the size
+  // of each read to `on_read`.
+  void verify_checksum(absl::FunctionRef<void(size_t)> on_read) const;
+
+ private:
+  StoreContext& context_;
+  const Path path_;
+  const TableInfo info_;
+  std::atomic<bool> is_obsolete_ = false;
+  mutable std::mutex mutex_;
+  mutable std::shared_ptr<const TableFile> file_;
+};
+
+}  // namespace tideline

@@ -1,0 +1,141 @@
+#include "storage/table/table_cursor.h"
+
+namespace tideline {
+namespace {
+
+// Moves through the pages of tables in the direction of a range, and decodes the rows of the current page in
+// ascending order.
+class PageReader {
+ public:
+  PageReader(TableList tables, const KeyRange& range, bool is_sequential)
+      : tables_(std::move(tables)), range_(range), is_sequential_(is_sequential) {
+    if (!range.is_reverse) std::reverse(tables_.begin(), tables_.end());
+  }
+
+  // Returns false after the last page.
+  bool load_next_page() {
+    while (!tables_.empty()) {
+      if (!pages_) {
+        file_ = tables_.back()->open_file(/*should_keep_open=*/!is_sequential_);
+        pages_ = file_->open_pages(range_, is_sequential_);
+      }
+      if (const std::optional<std::string_view> rows = pages_->read_next_page()) {
+        rows_ = Decoder(*rows);
+        key_size_ = 0;
+        return true;
+      }
+      pages_.reset();
+      tables_.pop_back();
+    }
+    return false;
+  }
+
+  // Returns false at the end of the page. `key` is valid until the next call, and `value` until the next
+  // page.
+  bool read_row(std::string_view& key, std::string_view& value) {
+    if (rows_.is_empty()) return false;
+    uint16_t shared_size = 0;
+    std::string_view suffix;
+    Value parsed_value;
+    // A local copy stays in registers.
+    Decoder decoder = rows_;
+    const bool is_valid_key = decoder.read(shared_size, suffix) && shared_size <= key_size_;
+    value = decoder.get_remainder();
+    if (!is_valid_key || !decoder.read(parsed_value)) throw_invalid_page();
+    value.remove_suffix(decoder.get_remainder().size());
+    rows_ = decoder;
+    key_size_ = shared_size + suffix.size();
+    if (key_size_ > key_buffer_.size()) key_buffer_.resize(2 * key_size_);
+    std::memcpy(key_buffer_.data() + shared_size, suffix.data(), suffix.size());
+    key = {key_buffer_.data(), key_size_};
+    return true;
+  }
+
+ private:
+  static constexpr size_t kInlineKeyBytes = 96;
+
+  [[noreturn]] void throw_invalid_page() const {
+    throw_corruption("invalid page in {}", tables_.back()->get_path().string());
+  }
+
+  // The remaining tables. The last is the current one.
+  TableList tables_;
+  const KeyRange& range_;
+  const bool is_sequential_;
+  std::shared_ptr<const TableFile> file_;
+  std::unique_ptr<PageSource> pages_;
+  Decoder rows_{""};
+  absl::InlinedVector<char, kInlineKeyBytes> key_buffer_ = decltype(key_buffer_)(kInlineKeyBytes);
+  size_t key_size_ = 0;
+};
+
+class ForwardCursor final : public RowCursor {
+ public:
+  ForwardCursor(TableList tables, const KeyRange& range, bool is_sequential)
+      : pages_(std::move(tables), range, is_sequential), range_(range) {}
+
+  bool advance_row() override {
+    do {
+      while (!pages_.read_row(key_, value_)) {
+        if (!pages_.load_next_page()) return false;
+      }
+    } while (!is_in_range_ && is_key_less(key_, range_.begin));
+    is_in_range_ = true;
+    return range_.is_before_end(key_);
+  }
+
+ private:
+  PageReader pages_;
+  const KeyRange& range_;
+  bool is_in_range_ = false;
+};
+
+// Collects the rows of the range from one page at a time, because a page can only be decoded forwards.
+class ReverseCursor final : public RowCursor {
+ public:
+  ReverseCursor(TableList tables, const KeyRange& range, bool is_sequential)
+      : pages_(std::move(tables), range, is_sequential), range_(range) {}
+
+  bool advance_row() override {
+    while (rows_.empty()) {
+      if (!pages_.load_next_page()) return false;
+      collect_rows();
+    }
+    key_ = std::string_view(keys_).substr(rows_.back().key_offset, rows_.back().key_size);
+    value_ = rows_.back().value;
+    rows_.pop_back();
+    return true;
+  }
+
+ private:
+  struct Row {
+    size_t key_offset;
+    size_t key_size;
+    // Points into the current page.
+    std::string_view value;
+  };
+
+  void collect_rows() {
+    keys_.clear();
+    for (std::string_view key, value; pages_.read_row(key, value);) {
+      if (is_key_less(key, range_.begin)) continue;
+      if (!range_.is_before_end(key)) break;
+      rows_.push_back({keys_.size(), key.size(), value});
+      keys_ += key;
+    }
+  }
+
+  PageReader pages_;
+  const KeyRange& range_;
+  std::string keys_;
+  absl::InlinedVector<Row, 4> rows_;
+};
+
+}  // namespace
+
+std::unique_ptr<RowCursor> make_table_cursor(TableList tables, const KeyRange& range, bool is_sequential) {
+  if (range.is_reverse) return std::make_unique<ReverseCursor>(std::move(tables), range, is_sequential);
+  return std::make_unique<ForwardCursor>(std::move(tables), range, is_sequential);
+}
+
+}  // namespace tideline

@@ -1,0 +1,86 @@
+// The bytes of a table file, as docs/formats.md describes them: pages of rows, index blocks, the Bloom
+// filter, the root and the footer. Everything before the footer is a block with a checksum.
+#pragma once
+
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "base/codec.h"
+#include "storage/io/file_system.h"
+
+namespace tideline {
+
+constexpr size_t kMaxIndexBlockPageCount = 64;
+
+struct BlockHeader {
+  // Covers the rest of the block.
+  uint32_t checksum = 0;
+  // The size of the content if the rest of the block is compressed with LZ4, or 0 if it is the content.
+  uint32_t uncompressed_size = 0;
+};
+
+struct BlockExtent {
+  uint64_t offset = 0;
+  uint32_t size = 0;
+
+  TIDELINE_FIELDS(offset, size)
+};
+
+// An index block is a concatenation of these. Its pages are contiguous.
+struct PageEntry {
+  // Greater than all keys of earlier pages, and at most the page's first key. Empty for the first page.
+  std::string_view separator;
+  uint32_t size = 0;
+
+  TIDELINE_FIELDS(separator, size)
+};
+
+struct IndexBlockEntry {
+  // That of the block's first page.
+  std::string_view separator;
+  uint64_t first_page_offset = 0;
+  // Relative to the first index block.
+  BlockExtent extent;
+
+  TIDELINE_FIELDS(separator, first_page_offset, extent)
+};
+
+struct TableRoot {
+  // All index blocks.
+  BlockExtent index;
+  BlockExtent filter;
+  std::vector<IndexBlockEntry> index_blocks;
+
+  TIDELINE_FIELDS(index, filter, index_blocks)
+};
+
+// The last bytes of the file. The root precedes them.
+struct TableFooter {
+  // "TIDETBL2", whose last character is the format version.
+  static constexpr uint64_t kMagic = 0x324C425445444954;
+
+  uint64_t root_size = 0;
+  uint64_t magic = kMagic;
+};
+
+// Encodes blocks into reused memory.
+class BlockEncoder {
+ public:
+  // The results are valid until the next call.
+  std::string_view encode_plain(std::string_view content);
+  // Compresses `content`, unless recent content did not shrink enough to pay for it.
+  std::string_view encode_compressed(std::string_view content);
+
+ private:
+  char* reserve_payload(size_t size);
+  std::string_view seal_block(size_t payload_size, size_t uncompressed_size);
+
+  std::string block_;
+  size_t skipped_block_count_ = 0;
+};
+
+// Replaces `content` with that of `block`. Throws corruption, naming `path`, if the block is invalid.
+void decode_block(std::string_view block, const Path& path, std::string& content);
+
+}  // namespace tideline

@@ -1,0 +1,88 @@
+#include <thread>
+
+#include "storage/test_node.h"
+
+namespace tideline {
+namespace {
+
+class ScrubberTest : public ::testing::Test {
+ protected:
+  ScrubberTest() {
+    node_.config.options.scrub_interval = std::chrono::milliseconds(1);
+    node_.config.options.scrub_bytes_per_second = size_t{1} << 30;
+    node_.reopen();
+  }
+
+  void write_epoch_and_row(EpochIndex index) {
+    node_.append_epoch(0, index, 1, make_random_bytes(50'000, index));
+    node_.sync_log();
+    node_.put_bytes("p", "item", make_random_bytes(50'000, index));
+    node_.save_checkpoint(index);
+  }
+
+  void wait_for_complete_pass() {
+    const double pass_count = node_.get_statistic("storage_scrub_passes_total");
+    wait_until([&] { return node_.get_statistic("storage_scrub_passes_total") >= pass_count + 2; });
+  }
+
+  TestNode node_;
+};
+
+// TestNode fails the test if the storage reports a failure.
+TEST_F(ScrubberTest, AcceptsFilesThatAreCompactedAndRecycledMeanwhile) {
+  for (EpochIndex index = 1; index <= 150; ++index) write_epoch_and_row(index);
+  wait_until([&] { return node_.get_statistic("store_compactions_total") > 0; });
+  wait_for_complete_pass();
+  EXPECT_GT(node_.get_statistic("storage_scrub_bytes_total"), 50'000);
+}
+
+TEST_F(ScrubberTest, KeepsToItsRateAndStopsDuringAPass) {
+  constexpr size_t kFileBytes = size_t{4} << 20;
+  node_.put_bytes("p", "item", make_random_bytes(kFileBytes, 1));
+  node_.save_checkpoint(1);
+  node_.config.options.scrub_bytes_per_second = 1;
+  node_.reopen();
+  wait_until([&] { return node_.get_statistic("storage_scrub_bytes_total") >= 256 << 10; });
+  std::this_thread::sleep_for(std::chrono::milliseconds(100));
+  EXPECT_LT(node_.get_statistic("storage_scrub_bytes_total"), kFileBytes / 8);
+  node_.close();
+}
+
+struct UnreadDamage {
+  const char* name;
+  std::function<Path(const TestNode&)> find_file;
+  uint64_t offset;
+};
+
+class UnreadDamageTest : public ScrubberTest, public ::testing::WithParamInterface<UnreadDamage> {};
+
+TEST_P(UnreadDamageTest, StopsTheNodeWhichThenRebuilds) {
+  write_epoch_and_row(1);
+  wait_for_complete_pass();
+  const Path path = GetParam().find_file(node_);
+  flip_byte(path, GetParam().offset);
+  const absl::Status failure = node_.wait_for_failure();
+  EXPECT_EQ(failure.code(), absl::StatusCode::kDataLoss);
+  EXPECT_THAT(failure.ToString(), ::testing::HasSubstr(path.string()));
+  node_.reopen();
+  EXPECT_TRUE(node_.is_rebuilt());
+}
+
+INSTANTIATE_TEST_SUITE_P(
+    ScrubberTest, UnreadDamageTest,
+    ::testing::Values(
+        UnreadDamage{
+            "Table",
+            [](const TestNode& node) { return list_files(node.get_store_directory(), ".sst").at(0); },
+            40'000},
+        UnreadDamage{"Manifest", [](const TestNode& node) { return node.get_store_directory() / "manifest"; },
+                     12},
+        UnreadDamage{"Log",
+                     [](const TestNode& node) { return list_files(node.get_log_directory(), ".log").at(1); },
+                     40'000},
+        UnreadDamage{"Record", [](const TestNode& node) { return node.config.location.directory / "record"; },
+                     12}),
+    [](const auto& info) { return info.param.name; });
+
+}  // namespace
+}  // namespace tideline
