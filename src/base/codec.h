@@ -14,6 +14,9 @@
 #include <string_view>
 #include <type_traits>
 
+#include "base/byte_buffer.h"
+#include "base/varint.h"
+
 #define TIDELINE_FIELDS(...) \
   void visit_fields(auto& visit) { visit(__VA_ARGS__); }
 
@@ -28,7 +31,7 @@ concept Sequence = !Text<T> && requires(T sequence) {
   sequence.emplace_back();
 };
 
-constexpr size_t kMaxVarintBytes = 10;
+using tideline::kMaxVarintBytes;
 
 // Traverses values and passes their varints and bytes to `Sink`.
 template <typename Sink>
@@ -56,47 +59,76 @@ struct Encoder : Sink {
 
 struct SizeSink {
   size_t size = 0;
-  void put_varint(uint64_t value) { size += (70 - __builtin_clzll(value | 1)) / 7; }
+  void put_varint(uint64_t value) { size += get_varint_size(value); }
   void put_bytes(std::string_view bytes) { size += bytes.size(); }
 };
 
-struct MemorySink {
+// Bounds the size without looking at any integer.
+struct BoundSink {
+  size_t varint_count = 0;
+  size_t byte_count = 0;
+  void put_varint(uint64_t /*value*/) { ++varint_count; }
+  void put_bytes(std::string_view bytes) { byte_count += bytes.size(); }
+  size_t get_min_size() const { return byte_count + varint_count; }
+  size_t get_max_size() const { return byte_count + varint_count * kMaxVarintBytes; }
+};
+
+// Writes to memory of the exact size or, faster, of BoundSink::get_max_size.
+template <bool kHasExactSize>
+struct BasicMemorySink {
   char* cursor = nullptr;
   void put_varint(uint64_t value) {
-    char* next = cursor;
-    for (; value >= 0x80; value >>= 7) *next++ = static_cast<char>(value | 0x80);
-    *next++ = static_cast<char>(value);
-    cursor = next;
+    cursor = kHasExactSize || value < 0x80 ? write_varint(cursor, value) : write_long_varint(cursor, value);
   }
-  void put_bytes(std::string_view bytes) {
-    if (!bytes.empty()) std::memcpy(cursor, bytes.data(), bytes.size());
-    cursor += bytes.size();
-  }
+  void put_bytes(std::string_view bytes) { cursor = copy_bytes(cursor, bytes); }
 };
+
+using MemorySink = BasicMemorySink<true>;
+using PaddedSink = BasicMemorySink<false>;
+
+template <typename Sink>
+Sink run_encoder(Sink sink, const auto&... values) {
+  Encoder<Sink> encoder{sink};
+  encoder(values...);
+  return encoder;
+}
 
 }  // namespace codec_internal
 
 size_t get_encoded_size(const auto&... values) {
-  codec_internal::Encoder<codec_internal::SizeSink> encoder;
-  encoder(values...);
-  return encoder.size;
+  return codec_internal::run_encoder(codec_internal::SizeSink(), values...).size;
+}
+
+// Writes get_encoded_size(values...) bytes at `output`, and returns their end.
+char* write_encoded(char* output, const auto&... values) {
+  return run_encoder(codec_internal::MemorySink{output}, values...).cursor;
 }
 
 // Appends the encoding of `values` to `output`, which they must not point into.
 void append_encoded(std::string& output, const auto&... values) {
   const size_t offset = output.size();
   output.resize(offset + get_encoded_size(values...));
-  codec_internal::Encoder<codec_internal::MemorySink> encoder{{output.data() + offset}};
-  encoder(values...);
+  write_encoded(output.data() + offset, values...);
+}
+
+[[gnu::flatten]] void append_encoded(ByteBuffer& output, const auto&... values) {
+  char* start = output.reserve_tail(run_encoder(codec_internal::BoundSink(), values...).get_max_size());
+  output.set_end(run_encoder(codec_internal::PaddedSink{start}, values...).cursor);
 }
 
 // Appends `values` as one length-prefixed string, which a reader can skip without decoding it.
 void append_delimited(std::string& output, const auto&... values) {
-  const size_t size = get_encoded_size(values...);
-  const size_t offset = output.size();
-  output.resize(offset + get_encoded_size(size) + size);
-  codec_internal::Encoder<codec_internal::MemorySink> encoder{{output.data() + offset}};
-  encoder(size, values...);
+  append_encoded(output, get_encoded_size(values...), values...);
+}
+
+[[gnu::flatten]] void append_delimited(ByteBuffer& output, const auto&... values) {
+  const codec_internal::BoundSink bound = run_encoder(codec_internal::BoundSink(), values...);
+  char* prefix = output.reserve_tail(kMaxVarintBytes + bound.get_max_size());
+  char* start = prefix + get_varint_size(bound.get_min_size());
+  const size_t size = run_encoder(codec_internal::PaddedSink{start}, values...).cursor - start;
+  if (char* actual_start = prefix + get_varint_size(size); actual_start != start)
+    std::memmove(actual_start, start, size);
+  output.set_end(write_varint(prefix, size) + size);
 }
 
 std::string encode(const auto&... values) {
@@ -110,8 +142,11 @@ class Decoder {
  public:
   explicit Decoder(std::string_view input) : cursor_(input.data()), end_(cursor_ + input.size()) {}
 
-  [[nodiscard]] bool read(auto&... values) {
-    (*this)(values...);
+  [[nodiscard]] [[gnu::flatten]] bool read(auto&... values) {
+    // The copy stays in registers, because no store to a value can alias it.
+    Decoder decoder = *this;
+    decoder(values...);
+    *this = decoder;
     return is_valid_;
   }
   // Like read, but the values must be all that remains.
@@ -146,12 +181,15 @@ class Decoder {
 
   uint64_t read_varint(uint64_t max_value) {
     uint64_t value = 0;
-    for (unsigned shift = 0; cursor_ != end_ && shift < 7 * codec_internal::kMaxVarintBytes; shift += 7) {
-      const auto byte = static_cast<uint8_t>(*cursor_++);
-      value |= uint64_t{byte & 0x7FU} << shift;
-      if (byte < 0x80) return value <= max_value ? value : mark_invalid();
+    if (cursor_ != end_ && static_cast<uint8_t>(*cursor_) < 0x80) [[likely]] {
+      value = static_cast<uint8_t>(*cursor_++);
+    } else {
+      const ParsedVarint varint = parse_varint(cursor_, end_);
+      if (varint.end == nullptr) return mark_invalid();
+      value = varint.value;
+      cursor_ = varint.end;
     }
-    return mark_invalid();
+    return value <= max_value ? value : mark_invalid();
   }
 
   // Every element takes at least one byte, so the remaining input bounds a count.

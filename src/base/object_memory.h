@@ -1,9 +1,12 @@
-// Base classes that choose where the objects of a final class T are allocated. Each object is created and
-// deleted by one thread. Under AddressSanitizer they use the ordinary heap, so that misuse is detected.
+// Arenas for the objects of transactions. Each object is created and deleted by one thread. Under
+// AddressSanitizer they use the ordinary heap, so that misuse is detected.
 #pragma once
 
 #include <cstddef>
 #include <cstdint>
+#include <vector>
+
+#include "base/byte_buffer.h"
 
 namespace tideline {
 
@@ -51,25 +54,84 @@ class ChunkArena {
   size_t free_chunk_count_ = 0;
 };
 
-// For objects of one lifetime, named by `Lifetime`. Objects that are created together share pages and cache
-// lines. That matters most for those that are touched again a round trip later, when the processor has
-// forgotten both; and objects that last one iteration keep reusing the same cached chunks.
-template <typename Lifetime>
-class ArenaAllocated {
- public:
-#ifndef __SANITIZE_ADDRESS__
-  static void* operator new(size_t size) { return get_arena().allocate(size); }
-  static void operator delete(void* object) { get_arena().deallocate(object); }
-
- private:
-  static ChunkArena& get_arena() {
-    static thread_local ChunkArena arena;
-    return arena;
-  }
+#ifdef __SANITIZE_ADDRESS__
+constexpr size_t kMaxArenaObjectBytes = 0;
+#else
+constexpr size_t kMaxArenaObjectBytes = ChunkArena::kChunkBytes / 8;
 #endif
+
+template <typename Group>
+ChunkArena& get_arena() {
+  static thread_local ChunkArena arena;
+  return arena;
+}
+
+// Allocates from the calling thread's arena for `Group`. Objects that are created together then share pages
+// and cache lines. That matters most for those that are touched again, in the same order, a round trip later,
+// when the processor has forgotten both; and objects that last one iteration keep reusing the same cached
+// chunks.
+template <typename T, typename Group>
+struct ArenaAllocator {
+  using value_type = T;  // NOLINT(readability-identifier-naming)
+
+  static T* allocate(size_t count) {
+    const size_t size = count * sizeof(T);
+    return static_cast<T*>(size > kMaxArenaObjectBytes ? ::operator new(size)
+                                                       : get_arena<Group>().allocate(size));
+  }
+  static void deallocate(T* objects, size_t count) {
+    if (count * sizeof(T) > kMaxArenaObjectBytes) {
+      ::operator delete(objects);
+    } else {
+      get_arena<Group>().deallocate(objects);
+    }
+  }
+  bool operator==(const ArenaAllocator&) const = default;
 };
 
-using RoundTripLived = ArenaAllocated<struct RoundTripLifetime>;
-using IterationLived = ArenaAllocated<struct IterationLifetime>;
+template <typename T, typename Group>
+using ArenaVector = std::vector<T, ArenaAllocator<T, Group>>;
+
+// A base class whose subclasses are allocated in the arena for `Group`.
+template <typename Group>
+class ArenaAllocated {
+ public:
+  // NOLINTNEXTLINE(misc-new-delete-overloads)
+  static void* operator new(size_t size) { return ArenaAllocator<char, Group>::allocate(size); }
+  static void operator delete(void* object, size_t size) {
+    ArenaAllocator<char, Group>::deallocate(static_cast<char*>(object), size);
+  }
+};
+
+using IterationLived = ArenaAllocated<struct IterationGroup>;
+
+// A copy of some bytes in the arena for `Group`.
+template <typename Group>
+class ArenaBytes {
+ public:
+  ArenaBytes() = default;
+  explicit ArenaBytes(std::string_view bytes) : size_(bytes.size()) {
+    if (size_ == 0) return;
+    data_ = ArenaAllocator<char, Group>::allocate(size_);
+    copy_bytes(data_, bytes);
+  }
+  ArenaBytes(const ArenaBytes& other) : ArenaBytes(other.get_view()) {}
+  ArenaBytes(ArenaBytes&& other) noexcept
+      : data_(std::exchange(other.data_, nullptr)), size_(std::exchange(other.size_, 0)) {}
+  ArenaBytes& operator=(ArenaBytes other) noexcept {
+    std::swap(data_, other.data_);
+    std::swap(size_, other.size_);
+    return *this;
+  }
+  ~ArenaBytes() {
+    if (size_ > 0) ArenaAllocator<char, Group>::deallocate(data_, size_);
+  }
+
+  std::string_view get_view() const { return {data_, size_}; }
+
+ private:
+  char* data_ = nullptr;
+  size_t size_ = 0;
+};
 
 }  // namespace tideline

@@ -2,9 +2,10 @@
 
 #include <array>
 #include <cstdint>
-#include <cstring>
 #include <memory>
 #include <string_view>
+
+#include "base/byte_buffer.h"
 
 namespace tideline {
 
@@ -17,8 +18,7 @@ class SmallBytes {
     size_ = static_cast<uint32_t>(bytes.size());
     // NOLINTNEXTLINE(modernize-avoid-c-arrays)
     heap_bytes_ = size_ > kInlineSize ? std::make_unique_for_overwrite<char[]>(size_) : nullptr;
-    if (size_ > 0)
-      std::memcpy(size_ > kInlineSize ? heap_bytes_.get() : inline_bytes_.data(), bytes.data(), size_);
+    copy_bytes(size_ > kInlineSize ? heap_bytes_.get() : inline_bytes_.data(), bytes);
   }
   std::string_view get_view() const {
     return {size_ > kInlineSize ? heap_bytes_.get() : inline_bytes_.data(), size_};

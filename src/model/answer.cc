@@ -5,12 +5,6 @@
 namespace tideline {
 namespace {
 
-template <typename Integer>
-void append_big_endian(std::string& output, Integer value) {
-  for (int shift = 8 * (sizeof value - 1); shift >= 0; shift -= 8)
-    output += static_cast<char>(value >> shift);
-}
-
 template <typename T>
 bool decode_concatenation(std::string_view bytes, std::vector<T>& elements) {
   elements.clear();
@@ -23,14 +17,11 @@ bool decode_concatenation(std::string_view bytes, std::vector<T>& elements) {
 }  // namespace
 
 void append_stamp(std::string& output, const Stamp& stamp) {
-  append_big_endian(output, stamp.clock);
-  append_big_endian(output, stamp.decider);
-  append_big_endian(output, stamp.term);
+  output.append(make_stamp_suffix(stamp, 0).data(), kStampSuffixBytes - sizeof(uint16_t));
 }
 
 void append_stamp_suffix(std::string& output, const Stamp& stamp, uint16_t operation_index) {
-  append_stamp(output, stamp);
-  append_big_endian(output, operation_index);
+  output.append(make_stamp_suffix(stamp, operation_index).data(), kStampSuffixBytes);
 }
 
 bool decode_results(std::string_view bytes, std::vector<OperationResult>& results) {

@@ -1,6 +1,8 @@
 // What a client is told about one send of a transaction. These structs do not own their bytes.
 #pragma once
 
+#include <array>
+#include <bit>
 #include <cstdint>
 #include <string>
 #include <string_view>
@@ -8,6 +10,7 @@
 
 #include "base/codec.h"
 #include "model/ids.h"
+#include "model/limits.h"
 #include "model/value.h"
 
 namespace tideline {
@@ -65,10 +68,15 @@ struct Stamp {
   TIDELINE_FIELDS(clock, decider, term)
 };
 
-// Appends the 14 big-endian bytes of `stamp`.
-void append_stamp(std::string& output, const Stamp& stamp);
-// Appends what a stamped put adds to its item: `stamp`, then `operation_index` as 2 big-endian bytes.
+// Returns what a stamped put adds to its item: the fields of `stamp` and `operation_index`, all big-endian.
+inline std::array<char, kStampSuffixBytes> make_stamp_suffix(const Stamp& stamp, uint16_t operation_index) {
+  const uint64_t low_word = uint64_t{stamp.decider} << 48 | uint64_t{stamp.term} << 16 | operation_index;
+  return std::bit_cast<std::array<char, kStampSuffixBytes>>(
+      std::array{__builtin_bswap64(stamp.clock), __builtin_bswap64(low_word)});
+}
 void append_stamp_suffix(std::string& output, const Stamp& stamp, uint16_t operation_index);
+// Appends the 14 bytes of the suffix that are `stamp`.
+void append_stamp(std::string& output, const Stamp& stamp);
 
 // The data that one get or scan returned. A get has one entry with an empty item, whose value may be absent.
 struct OperationResult {

@@ -109,7 +109,8 @@ void Gateway::on_new_term(ShardId shard) {
 void Gateway::run_timers() {
   if (checked_table_count_ != context_.tracker.get_table_count()) {
     checked_table_count_ = context_.tracker.get_table_count();
-    for (const auto& send : sends_) {
+    for (size_t index = 0; index < sends_.size(); ++index) {
+      Send* send = sends_[index].get();
       if (send != nullptr && !send->is_decided) abort_if_vote_is_lost(*send);
     }
   }

@@ -7,6 +7,7 @@
 
 #include "base/object_memory.h"
 #include "base/prefetch.h"
+#include "base/ring_queue.h"
 #include "protocol/context.h"
 
 namespace tideline {
@@ -25,7 +26,7 @@ class Gateway {
 
  private:
   // Until it is decided, `dependencies` is the origin's vote, and the tracker does not watch it.
-  struct Send final : DurabilityWaiter, RoundTripLived {
+  struct Send final : DurabilityWaiter, ArenaAllocated<Gateway> {
     void on_settled(Durability durability) override { gateway->settle_send(*this, durability); }
 
     Gateway* gateway = nullptr;
@@ -55,7 +56,7 @@ class Gateway {
   Context& context_;
   // sends_[i] has the id first_id_ + i, or is null once it is answered. Ids start at a random value, so a
   // report for an earlier start of this node matches none.
-  std::deque<std::unique_ptr<Send>> sends_;
+  RingQueue<std::unique_ptr<Send>> sends_;
   uint64_t first_id_;
   uint64_t pending_count_ = 0;
   size_t result_bytes_ = 0;

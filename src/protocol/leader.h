@@ -2,8 +2,8 @@
 #pragma once
 
 #include <array>
-#include <deque>
 
+#include "base/ring_queue.h"
 #include "protocol/commit/origin.h"
 #include "protocol/replication/follower_link.h"
 
@@ -105,7 +105,7 @@ class Leader : private OpenRecordVisitor {
   std::array<FollowerLink, kReplicaCount - 1> links_;
 
   Time next_seal_;
-  std::deque<SealedEpoch> undurable_epochs_;
+  RingQueue<SealedEpoch> undurable_epochs_;
   bool is_pinned_;
   Handover handover_;
 };

@@ -22,6 +22,8 @@ namespace tideline {
   X(escrow_without_dependency) /* An add relies on unconfirmed deltas without depending on them. */  \
   X(scan_ignores_deletes)      /* A scan does not observe the unconfirmed deletes that it covers. */ \
   X(resolve_out_of_order)      /* A write reaches the store before earlier writes of its key. */     \
+  X(drop_deferred_keys)        /* A transaction does not see the sole user of its partition. */      \
+  X(resolve_foreign_writes)    /* Writes that depend on another shard are resolved at once. */       \
   X(vote_for_stale_log)        /* A replica votes for a candidate whose log is behind its own. */
 
 enum class PlantedBug : uint8_t {

@@ -169,7 +169,7 @@ class Worker::State {
     bool has_store_events = true;
     while (has_store_events || has_work()) {
       context.outbox.take_loopback_messages(loopback_packet_);
-      receive(context.node, loopback_packet_);
+      receive(context.node, loopback_packet_.get_view());
       context.router.release_messages();
       context.tracker.notify_waiters(context.now);
       has_store_events = false;
@@ -192,7 +192,7 @@ class Worker::State {
   std::vector<Shard*> shards_by_id_;
   Time next_heartbeat_;
   Publications publications_;
-  std::string loopback_packet_;
+  ByteBuffer loopback_packet_;
 };
 
 Worker::Worker(const WorkerConfig& config, WorkerHost& host, Log& log, std::vector<ReplicaDisk> disks,

@@ -23,6 +23,32 @@ TEST(Codec, DecodesWhatItEncodesAndRefusesEveryPrefix) {
   }));
 }
 
+TEST(Codec, EncodesVarintsOfEverySizeAlikeInBothOutputs) {
+  for (int bit = 0; bit < 64; ++bit) {
+    const uint64_t power = uint64_t{1} << bit;
+    for (const uint64_t value :
+         {power - 1, power, power | (power - 1), power | (0x5A5A'5A5A'5A5A'5A5A % power)}) {
+      ByteBuffer buffer;
+      append_encoded(buffer, value, value);
+      EXPECT_EQ(buffer.get_view(), encode(value, value));
+      uint64_t first = 0;
+      uint64_t second = 0;
+      EXPECT_TRUE(decode(buffer.get_view(), first, second));
+      EXPECT_EQ(first, value);
+      EXPECT_EQ(second, value);
+    }
+  }
+}
+
+TEST(Codec, DelimitsEverySizeAlikeInBothOutputs) {
+  std::string text;
+  for (; text.size() < 17'000; text += static_cast<char>(text.size())) {
+    ByteBuffer buffer;
+    append_delimited(buffer, UINT64_MAX, text);
+    ASSERT_EQ(buffer.get_view(), encode(encode(UINT64_MAX) + encode(text.size()) + text));
+  }
+}
+
 TEST(Codec, RefusesValuesOutsideTheirType) {
   uint16_t integer = 0;
   ValueKind kind{};

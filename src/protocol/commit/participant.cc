@@ -57,7 +57,8 @@ void Participant::vote_to_abort(const Attempt& attempt, AbortReason reason) {
 Participant::Prepared& Participant::prepare_piece(const Attempt& attempt, const Evaluation& evaluation,
                                                   Duration lock_duration, Ballot& ballot) {
   const PrepareRecord record{attempt, evaluation.effects};
-  Prepared& prepared = take_locks(executor_.builder.open_record(record), record, lock_duration);
+  Prepared& prepared =
+      take_locks(executor_.builder.open_record(record), record, evaluation.sole_use, lock_duration);
   const Position position = executor_.builder.take_position();
   ballot = {executor_.shard, evaluation.verdict, evaluation.dependencies, executor_.builder.get_clock()};
   ballot.dependencies.add(position);
@@ -73,14 +74,14 @@ Participant::Prepared& Participant::prepare_piece(const Attempt& attempt, const 
 }
 
 Participant::Prepared& Participant::take_locks(RecordId id, const PrepareRecord& record,
-                                               Duration lock_duration) {
+                                               std::optional<SoleUse> sole_use, Duration lock_duration) {
   std::unique_ptr<Prepared>& prepared = prepared_[record.attempt.id];
   prepared = std::make_unique<Prepared>(*this);
   prepared->attempt = record.attempt;
   prepared->record = id;
-  prepared->effect_bytes.assign(record.effects.bytes);
+  prepared->effect_bytes = ArenaBytes<LockSet>(record.effects.bytes);
   prepared->effects = {record.effects.count, prepared->effect_bytes.get_view()};
-  prepared->locks.emplace(executor_.overlay, prepared->effects, record.attempt.age,
+  prepared->locks.emplace(executor_.overlay, prepared->effects, std::move(sole_use), record.attempt.age,
                           context_.now + lock_duration);
   return *prepared;
 }
@@ -101,13 +102,13 @@ bool Participant::is_withholding_messages_for(ShardId decider) const {
 }
 
 void Participant::restore_record(RecordId id, const PrepareRecord& record) {
-  send_inquiry(take_locks(id, record, context_.directory.get_round_trip_to_leader(record.attempt.decider)));
+  send_inquiry(take_locks(id, record, std::nullopt,
+                          context_.directory.get_round_trip_to_leader(record.attempt.decider)));
 }
 
 void Participant::handle_input(const Decision& decision) {
   if (const auto entry = prepared_.find(decision.attempt); entry != prepared_.end()) {
-    prefetch_object(entry->second.get());
-    entry->second->locks->prefetch_keys();
+    prefetch_bytes(entry->second.get(), sizeof(Prepared) + 2 * kCacheLineBytes);
     apply_decision(*entry->second, decision);
     prepared_.erase(entry);
   }
@@ -123,9 +124,9 @@ void Participant::apply_decision(const Prepared& prepared, const Decision& decis
   } else {
     executor_.builder.advance_clock(decision.verdict.stamp.clock);
     WritesRecord record{prepared.record, decision.dependencies, decision.verdict, prepared.effects};
-    executor_.write_sets.install_writes(std::move(record), get_shard_bit(executor_.shard) |
-                                                               get_shard_bit(decision.decider) |
-                                                               get_shard_bit(decision.attempt.origin));
+    executor_.write_sets.install_writes(record, prepared.locks->get_sole_use(),
+                                        get_shard_bit(executor_.shard) | get_shard_bit(decision.decider) |
+                                            get_shard_bit(decision.attempt.origin));
   }
   if (prepared.attempt.id.origin != executor_.shard) return;
   if (decision.is_presumed) {

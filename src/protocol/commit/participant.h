@@ -16,14 +16,14 @@ namespace tideline {
 
 class Participant {
  public:
-  struct Prepared final : DurabilityWaiter, ListHook<Prepared>, RoundTripLived {
+  struct Prepared final : DurabilityWaiter, ListHook<Prepared>, ArenaAllocated<LockSet> {
     explicit Prepared(Participant& owner) : owner(owner) {}
     void on_settled(Durability /*durability*/) override { owner.release_messages(*this); }
 
     Participant& owner;
     Attempt attempt;
     RecordId record = 0;
-    SmallBytes<164> effect_bytes;
+    ArenaBytes<LockSet> effect_bytes;
     EffectList effects;
     std::optional<LockSet> locks;
     Time inquiry_deadline;
@@ -64,7 +64,8 @@ class Participant {
   struct ParticipantPiece;
   using PreparedList = IntrusiveList<Prepared, Prepared>;
 
-  Prepared& take_locks(RecordId id, const PrepareRecord& record, Duration lock_duration);
+  Prepared& take_locks(RecordId id, const PrepareRecord& record, std::optional<SoleUse> sole_use,
+                       Duration lock_duration);
   void send_vote(const Attempt& attempt, Evaluation& evaluation, Duration lock_duration);
   void vote_to_abort(const Attempt& attempt, AbortReason reason);
   void release_messages(Prepared& prepared);

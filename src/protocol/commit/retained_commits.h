@@ -27,7 +27,7 @@ class RetainedCommits {
 
  private:
   // `dependencies` has the positions of the acknowledgements.
-  struct Commit final : DurabilityWaiter, ListHook<Commit>, RoundTripLived {
+  struct Commit final : DurabilityWaiter, ListHook<Commit>, ArenaAllocated<RetainedCommits> {
     explicit Commit(RetainedCommits& owner) : owner(owner) {}
     void on_settled(Durability durability) override { owner.settle_commit(*this, durability); }
 

@@ -30,16 +30,27 @@ void DurabilityTracker::record_publication(int replica_index, const Position& po
 void DurabilityTracker::record_watermark(const Position& position) {
   ShardState& state = shards_[position.shard];
   if (!is_earlier({position.shard, state.term, state.watermark}, position)) return;
+  if (position.term == state.term) {
+    release_buckets(state, state.watermark, position.index);
+  } else {
+    release_buckets(state);
+  }
   state.term = position.term;
   state.watermark = position.index;
   state.last_progress = now_;
   apply_announced_table(state);
-  auto bucket = state.buckets.lower_bound({position.term, 0});
-  while (bucket != state.buckets.end() && bucket->first <= std::pair(position.term, position.index)) {
-    for (const DurabilityWaiter* waiter : bucket->second.addresses)
-      prefetch_bytes(waiter, kWaiterPrefetchBytes);
-    ready_.splice(ready_.end(), bucket->second.waiters);
-    bucket = state.buckets.erase(bucket);
+}
+
+void DurabilityTracker::release_buckets(ShardState& state, EpochIndex begin, EpochIndex end) {
+  for (EpochIndex offset = 1; offset <= std::min<EpochIndex>(end - begin, kBucketCount); ++offset) {
+    const size_t index = (begin + offset) % kBucketCount;
+    if (!state.used_buckets[index]) continue;
+    state.used_buckets[index] = false;
+    Bucket& bucket = state.buckets[index];
+    for (const DurabilityWaiter* waiter : bucket.addresses) prefetch_bytes(waiter, kWaiterPrefetchBytes);
+    // Unlike clear, this keeps the capacity.
+    bucket.addresses.erase(bucket.addresses.begin(), bucket.addresses.end());
+    ready_.splice(ready_.end(), bucket.waiters);
   }
 }
 
@@ -61,13 +72,7 @@ void DurabilityTracker::apply_announced_table(ShardState& state) {
   state.final_table = std::exchange(state.announced_table, {});
   ++table_count_;
   // A waiter is filed under one entry, and any of its other entries may just have been lost.
-  for (ShardState& shard : shards_) {
-    for (auto& [position, bucket] : shard.buckets) {
-      ready_.splice(ready_.end(), bucket.waiters);
-      bucket.addresses.clear();
-    }
-  }
-  state.buckets.erase(state.buckets.begin(), state.buckets.lower_bound({state.term, 0}));
+  for (ShardState& shard : shards_) release_buckets(shard);
 }
 
 Durability DurabilityTracker::classify_other_term(const ShardState& state, const Position& position) {
@@ -100,10 +105,17 @@ void DurabilityTracker::watch_dependencies(DurabilityWaiter& waiter) {
 }
 
 void DurabilityTracker::enqueue_waiter(DurabilityWaiter& waiter) {
-  const Position& position = *waiter.dependencies.begin();
+  const auto get_distance = [&](const Position& entry) {
+    return entry.index - shards_[entry.shard].watermark;
+  };
+  const Position& position = *std::ranges::max_element(waiter.dependencies, {}, get_distance);
   ShardState& state = shards_[position.shard];
-  if (state.buckets.empty()) state.last_progress = now_;
-  Bucket& bucket = state.buckets[{position.term, position.index}];
+  if (!is_earlier({position.shard, state.term, state.watermark}, state.last_awaited))
+    state.last_progress = now_;
+  state.last_awaited = std::max(state.last_awaited, position, is_earlier);
+  if (state.buckets.empty()) state.buckets = std::vector<Bucket>(kBucketCount);
+  state.used_buckets[position.index % kBucketCount] = true;
+  Bucket& bucket = state.buckets[position.index % kBucketCount];
   bucket.waiters.push_back(waiter);
   bucket.addresses.push_back(&waiter);
 }
@@ -138,7 +150,7 @@ bool DurabilityTracker::is_missing_cut_table(ShardId shard) const {
 void DurabilityTracker::describe_shard(ShardId shard, Time now, ShardView& view) const {
   const ShardState& state = shards_[shard];
   view.durable_index = state.watermark;
-  for (const auto& [position, bucket] : state.buckets) {
+  for (const Bucket& bucket : state.buckets) {
     if (!bucket.waiters.empty()) view.waiter_count += bucket.addresses.size();
   }
   if (view.waiter_count > 0) view.stalled_for = now - state.last_progress;

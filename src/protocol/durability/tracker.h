@@ -2,9 +2,8 @@
 // lost. Every worker has its own tracker, and all reach the same results without coordination.
 #pragma once
 
-#include <absl/container/btree_map.h>
-
 #include <array>
+#include <bitset>
 #include <utility>
 #include <vector>
 
@@ -72,11 +71,15 @@ class DurabilityTracker {
 
  private:
   using WaiterList = IntrusiveList<DurabilityWaiter, DurabilityWaiter>;
-  struct Bucket {
+  // More than the epochs of a round trip. A waiter for a later epoch is classified once per turn.
+  static constexpr size_t kBucketCount = 256;
+
+  struct alignas(64) Bucket {
     WaiterList waiters;
     // For prefetching and counting. It includes cancelled waiters.
-    absl::InlinedVector<const DurabilityWaiter*, 8> addresses;
+    absl::InlinedVector<const DurabilityWaiter*, 5> addresses;
   };
+
   struct ShardState {
     // The highest term with a durable epoch, and that term's watermark.
     Term term = 0;
@@ -84,13 +87,19 @@ class DurabilityTracker {
     std::array<Position, kReplicaCount> publications;
     CutTable final_table;
     CutTable announced_table;
-    absl::btree_map<std::pair<Term, EpochIndex>, Bucket> buckets;
+    // A timing wheel: a position's bucket is its index modulo kBucketCount. It is allocated at its first use.
+    std::bitset<kBucketCount> used_buckets;
+    std::vector<Bucket> buckets;
+    Position last_awaited;
+    // When the watermark last advanced, or something began to wait for it.
     Time last_progress;
   };
 
   static Durability classify_other_term(const ShardState& state, const Position& position);
   void apply_announced_table(ShardState& state);
-  // Files `waiter` under its first entry, which is pending.
+  // Makes the waiters of the indexes in (`begin`, `end`] ready.
+  void release_buckets(ShardState& state, EpochIndex begin = 0, EpochIndex end = kBucketCount);
+  // Files `waiter`, whose entries are pending, under the one that is likely to be durable last.
   void enqueue_waiter(DurabilityWaiter& waiter);
 
   std::vector<ShardState> shards_;

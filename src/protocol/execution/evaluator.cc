@@ -24,6 +24,7 @@ Evaluation& Evaluator::evaluate_piece(Piece& piece) {
   evaluation_.dependencies.clear();
   evaluation_.amounts.clear();
   evaluation_.fits_reservations = true;
+  evaluation_.sole_use.reset();
   accesses_.clear();
   effects_.clear();
   results_.clear();
@@ -45,7 +46,7 @@ Evaluation& Evaluator::evaluate_piece(Piece& piece) {
 }
 
 bool Evaluator::run_piece() {
-  bind_keys();
+  const bool is_alone = piece_->operations[0].key.get() == nullptr && bind_keys();
   // The reads of the request id and of the items overlap.
   const bool is_loaded = piece_->skips_operations || plan_accesses();
   if (!check_request_id() || !is_loaded) return false;
@@ -53,28 +54,38 @@ bool Evaluator::run_piece() {
   for (PieceOperation& operation : piece_->operations) {
     if (!run_operation(operation)) return false;
   }
-  return finish_accesses();
+  if (!finish_accesses()) return false;
+  if (is_alone && std::ranges::any_of(piece_->operations, &Operation::is_write)) {
+    SoleUse& sole_use = evaluation_.sole_use.emplace(piece_->operations[0].partition_hash);
+    for (const auto& [key, amount] : evaluation_.amounts)
+      sole_use.delta_results.push_back(key->base.integer + amount);
+  }
+  return true;
 }
 
-void Evaluator::bind_keys() {
+bool Evaluator::bind_keys() {
+  const PieceOperation& first = piece_->operations[0];
+  Partition& first_partition = overlay_.get_partition(first.partition, first.partition_hash);
+  bool is_alone = first_partition.keys.empty();
   for (PieceOperation& operation : piece_->operations) {
-    if (operation.key.get() != nullptr) return;
+    Partition& partition = &operation == &first
+                               ? first_partition
+                               : overlay_.get_partition(operation.partition, operation.partition_hash);
+    is_alone &= &partition == &first_partition;
     const bool is_item = !operation.is_range() && operation.kind != OperationKind::kStampedPut;
     const KeySpace space = is_item                ? KeySpace::kItem
                            : operation.is_range() ? KeySpace::kRanges
                                                   : KeySpace::kPrefix;
-    operation.key = overlay_.get_key(operation.partition, operation.partition_hash, space,
-                                     operation.is_range() ? "" : operation.item);
+    operation.key = Overlay::get_key(partition, space, operation.is_range() ? "" : operation.item);
     if (is_item && operation.item.size() >= kStampSuffixBytes) {
-      operation.prefix_key =
-          Overlay::get_key(*operation.key->partition, KeySpace::kPrefix,
-                           operation.item.substr(0, operation.item.size() - kStampSuffixBytes));
+      operation.prefix_key = Overlay::get_key(
+          partition, KeySpace::kPrefix, operation.item.substr(0, operation.item.size() - kStampSuffixBytes));
     }
   }
   if (!piece_->request_id.empty()) {
-    piece_->request_key =
-        Overlay::get_key(*piece_->operations[0].key->partition, KeySpace::kRequest, piece_->request_id);
+    piece_->request_key = Overlay::get_key(first_partition, KeySpace::kRequest, piece_->request_id);
   }
+  return is_alone;
 }
 
 bool Evaluator::check_request_id() {

@@ -46,9 +46,11 @@ class Evaluator {
     Interval allowed;
   };
 
+  // Returns true if the piece has one partition, which nothing else uses.
+  bool bind_keys();
+
   // Each of the following that returns bool returns false if it has ended the evaluation.
   bool run_piece();
-  void bind_keys();
   bool check_request_id();
   bool plan_accesses();
   bool run_operation(PieceOperation& operation);

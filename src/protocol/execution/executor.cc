@@ -14,7 +14,8 @@ Answer Executor::commit_evaluation(Evaluation& evaluation, bool is_write, bool s
                         .verdict = evaluation.verdict,
                         .effects = evaluation.effects};
     if (!stores_outcome) record.verdict.results = {};
-    write_sets.install_writes(std::move(record), touched_shards);
+    write_sets.install_writes(record, evaluation.sole_use.has_value() ? &*evaluation.sole_use : nullptr,
+                              touched_shards);
   }
   return {.is_final = true, .verdict = evaluation.verdict, .is_duplicate = evaluation.is_duplicate};
 }

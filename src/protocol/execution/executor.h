@@ -30,7 +30,7 @@ struct Executor {
   void finish_read(ReadCompleted& read);
   // Return the work that this leader holds in memory, without and with the pieces that have not run.
   size_t get_executed_bytes() const {
-    return unapplied_bytes + builder.get_size() + write_sets.get_unresolved_bytes();
+    return unapplied_bytes + builder.get_size() + write_sets.get_memory_bytes();
   }
   size_t get_backlog_bytes() const { return get_executed_bytes() + scheduler.get_piece_bytes(); }
   // A shard takes pieces of transactions that others have begun for longer than it takes new transactions.

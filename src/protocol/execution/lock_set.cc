@@ -16,6 +16,7 @@ std::pair<KeySpace, LockMode> get_lock_type(EffectKind kind) {
     case EffectKind::kPut:
       return {KeySpace::kItem, LockMode::kWrite};
     case EffectKind::kAdd:
+    case EffectKind::kVersion1Add:
       return {KeySpace::kItem, LockMode::kDelta};
     case EffectKind::kStampedPut:
       return {KeySpace::kPrefix, LockMode::kDelta};
@@ -27,15 +28,28 @@ std::pair<KeySpace, LockMode> get_lock_type(EffectKind kind) {
 
 }  // namespace
 
-LockSet::LockSet(Overlay& overlay, const EffectList& effects, uint64_t age, Time expected_release)
-    : overlay_(overlay), age_(age), expected_release_(expected_release), locks_(effects.count) {
-  Lock* next_lock = locks_.data();
-  TIDELINE_CHECK(visit_effects(effects, [&](const Effect& effect, uint64_t partition_hash) {
+LockSet::LockSet(Overlay& overlay, const EffectList& effects, std::optional<SoleUse> sole_use, uint64_t age,
+                 Time expected_release)
+    : overlay_(overlay),
+      effects_(effects),
+      sole_use_(std::move(sole_use)),
+      age_(age),
+      expected_release_(expected_release) {
+  if (sole_use_.has_value()) {
+    overlay.defer_keys(*this, sole_use_->partition_hash);
+  } else {
+    create_keys();
+  }
+}
+
+void LockSet::create_keys() {
+  locks_.reserve(effects_.count);
+  TIDELINE_CHECK(visit_effects(effects_, [&](const Effect& effect, uint64_t partition_hash) {
     const auto [space, mode] = get_lock_type(effect.kind);
     if (mode == LockMode::kRead && is_planted(PlantedBug::skip_read_locks)) return;
-    Lock& lock = *next_lock++;
-    lock.key = overlay.get_key(effect.partition, partition_hash, space,
-                               space == KeySpace::kRanges ? "" : effect.item);
+    Lock& lock = locks_.emplace_back();
+    lock.key = Overlay::get_key(overlay_.get_partition(effect.partition, partition_hash), space,
+                                space == KeySpace::kRanges ? "" : effect.item);
     lock.set = this;
     lock.mode = mode;
     lock.amount = effect.amount;
@@ -54,18 +68,8 @@ LockSet::LockSet(Overlay& overlay, const EffectList& effects, uint64_t age, Time
   }));
 }
 
-void LockSet::prefetch_keys() const {
-  for (const Lock& lock : locks_) prefetch_object(lock.key.get());
-  for (const Lock& lock : locks_) {
-    if (lock.key.get() == nullptr) break;
-    prefetch_object(lock.key->partition);
-    prefetch_object(lock.key->lock_state.get());
-  }
-}
-
 LockSet::~LockSet() {
   for (Lock& lock : locks_) {
-    if (lock.key.get() == nullptr) break;
     LockState& state = *lock.key->lock_state;
     lock.unlink();
     --state.counts[static_cast<size_t>(lock.mode)];

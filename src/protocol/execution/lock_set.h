@@ -1,31 +1,34 @@
 #pragma once
 
-#include <absl/container/fixed_array.h>
-
+#include "base/object_memory.h"
 #include "protocol/execution/overlay.h"
 #include "protocol/records/effects.h"
 
 namespace tideline {
 
 // The locks of one prepared piece, which it holds until this object is destroyed.
-class LockSet {
+class LockSet final : public DeferredKeys {
  public:
   // The locks must not conflict with any holder, and the bytes of `effects` must outlive this object.
-  LockSet(Overlay& overlay, const EffectList& effects, uint64_t age, Time expected_release);
-  ~LockSet();
-  LockSet(const LockSet&) = delete;
-  LockSet& operator=(const LockSet&) = delete;
+  LockSet(Overlay& overlay, const EffectList& effects, std::optional<SoleUse> sole_use, uint64_t age,
+          Time expected_release);
+  ~LockSet() override;
 
-  // Starts to load what installing the piece's writes and releasing its locks will touch.
-  void prefetch_keys() const;
+  // Returns null unless the piece is still alone in its partition.
+  const SoleUse* get_sole_use() const { return is_deferred() ? &*sole_use_ : nullptr; }
   uint64_t get_age() const { return age_; }
   Time get_expected_release() const { return expected_release_; }
 
  private:
+  void create_keys() override;
+
   Overlay& overlay_;
+  EffectList effects_;
+  std::optional<SoleUse> sole_use_;
   uint64_t age_;
   Time expected_release_;
-  absl::FixedArray<Lock, 3> locks_;
+  // Its capacity is reserved, so the locks do not move.
+  ArenaVector<Lock, LockSet> locks_;
 };
 
 // True if `item` is in [begin_item, end_item), where an empty end_item means no upper bound.

@@ -17,29 +17,43 @@ void Key::set_owned_base(const Value& value) {
 }
 
 void Overlay::prefetch_key(const RowKey& key, bool will_load) {
-  partitions_.prefetch(PartitionName{key.partition, key.partition_hash});
+  deferred_keys_.prefetch(key.partition_hash);
   if (will_load) store_.prefetch(key);
 }
 
-KeyRef Overlay::get_key(std::string_view partition, uint64_t partition_hash, KeySpace space,
-                        std::string_view item) {
-  if (last_partition_ == nullptr || last_partition_->hash != partition_hash ||
-      last_partition_->get_name() != partition) {
-    const auto slot =
-        partitions_.lazy_emplace(PartitionName{partition, partition_hash}, [&](const auto& construct) {
-          auto created = std::make_unique<Partition>();
-          created->overlay = this;
-          created->hash = partition_hash;
-          created->name.assign(partition);
-          construct(PartitionSlot{partition_hash, std::move(created)});
-        });
-    last_partition_ = slot->partition.get();
+Partition& Overlay::get_partition(std::string_view name, uint64_t hash) {
+  if (last_partition_ != nullptr && last_partition_->hash == hash && last_partition_->get_name() == name)
+    return *last_partition_;
+  const auto slot = partitions_.lazy_emplace(PartitionName{name, hash}, [&](const auto& construct) {
+    auto created = std::make_unique_for_overwrite<Partition>();
+    created->overlay = this;
+    created->hash = hash;
+    created->name.assign(name);
+    construct(PartitionSlot{hash, std::move(created)});
+  });
+  Partition& partition = *slot->partition;
+  last_partition_ = &partition;
+  if (!partition.keys.empty()) return partition;
+  // If the entry belongs to another partition with this hash, creating its keys does no harm.
+  if (const auto entry = deferred_keys_.find(hash); entry != deferred_keys_.end()) {
+    DeferredKeys& keys = *entry->second;
+    deferred_keys_.erase(entry);
+    keys.overlay_ = nullptr;
+    if (!is_planted(PlantedBug::drop_deferred_keys)) keys.create_keys();
   }
-  return get_key(*last_partition_, space, item);
+  return partition;
+}
+
+void Overlay::defer_keys(DeferredKeys& keys, uint64_t partition_hash) {
+  DeferredKeys*& entry = deferred_keys_[partition_hash];
+  if (entry != nullptr) entry->overlay_ = nullptr;
+  entry = &keys;
+  keys.overlay_ = this;
+  keys.partition_hash_ = partition_hash;
 }
 
 KeyRef Overlay::get_key(const RowKey& key) {
-  return get_key(key.partition, key.partition_hash,
+  return get_key(get_partition(key.partition, key.partition_hash),
                  key.kind == RowKind::kRequest ? KeySpace::kRequest : KeySpace::kItem, key.item);
 }
 
@@ -56,11 +70,6 @@ KeyRef Overlay::get_key(Partition& partition, KeySpace space, std::string_view i
   partition.keys.insert_commit(*key, insert_position);
   if (space == KeySpace::kRanges) partition.range_key = key;
   return KeyRef(*key);
-}
-
-void Overlay::prefetch_for_erase(const Key& key) {
-  partitions_.prefetch(PartitionName{{}, key.partition->hash});
-  prefetch_object(key.lock_state.get());
 }
 
 void Overlay::erase(Key& key) {

@@ -1,5 +1,8 @@
 // The keys of one shard that are in use at its leader: their unresolved writes, locks and waiters, above the
 // value in the store. A key exists while a KeyRef refers to it, and a partition while it has a key.
+//
+// Most partitions are used by one transaction at a time. That transaction's locks and writes stay in its own
+// encoded effects, and get their keys only if another transaction arrives (DeferredKeys).
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
@@ -12,11 +15,11 @@
 #include <utility>
 #include <vector>
 
-#include "base/object_memory.h"
 #include "base/prefetch.h"
 #include "base/small_bytes.h"
 #include "protocol/context.h"
 #include "protocol/intrusive_list.h"
+#include "protocol/records/records.h"
 
 namespace tideline {
 
@@ -92,7 +95,7 @@ struct Waiter : ListHook<Waiter> {};
 using WaiterList = IntrusiveList<Waiter, Waiter>;
 
 // The part of a key that only cross-shard and blocked pieces need.
-struct LockState final : RoundTripLived {
+struct LockState {
   uint32_t get_count(LockMode mode) const { return counts[static_cast<size_t>(mode)]; }
 
   // In order of acquisition.
@@ -116,10 +119,8 @@ struct DeltaSummary {
   uint64_t last_record = 0;
 };
 
-struct Key final
-    : RoundTripLived,
-      boost::intrusive::set_base_hook<boost::intrusive::optimize_size<true>,
-                                      boost::intrusive::link_mode<boost::intrusive::normal_link>> {
+struct Key : boost::intrusive::set_base_hook<boost::intrusive::optimize_size<true>,
+                                             boost::intrusive::link_mode<boost::intrusive::normal_link>> {
   std::string_view get_item() const { return item.get_view(); }
   // True if get_value needs nothing from the store.
   bool has_value() const { return is_loaded || last_exact_write != nullptr; }
@@ -177,7 +178,7 @@ struct Drain {
   WaiterList postponed;
 };
 
-struct Partition final : RoundTripLived {
+struct Partition {
   using KeyName = std::pair<KeySpace, std::string_view>;
   struct GetKeyName {
     using type = KeyName;  // NOLINT(readability-identifier-naming)
@@ -197,6 +198,35 @@ struct Partition final : RoundTripLived {
   Drain drain;
 };
 
+// Locks or writes in a partition that nothing else uses. They have no keys until something does.
+class DeferredKeys {
+ public:
+  DeferredKeys() = default;
+  DeferredKeys(const DeferredKeys&) = delete;
+  DeferredKeys& operator=(const DeferredKeys&) = delete;
+  virtual ~DeferredKeys();
+
+  bool is_deferred() const { return overlay_ != nullptr; }
+  // Starts to fetch what the destructor will touch.
+  void prefetch_entry() const;
+
+ private:
+  friend class Overlay;
+
+  // Called at most once, when the partition is used again.
+  virtual void create_keys() = 0;
+
+  Overlay* overlay_ = nullptr;
+  uint64_t partition_hash_ = 0;
+};
+
+// A piece that writes is alone in its only partition, so its locks and writes can be deferred.
+struct SoleUse {
+  uint64_t partition_hash = 0;
+  // They hold as long as the keys stay deferred.
+  DeltaResults delta_results;
+};
+
 class Overlay {
  public:
   Overlay(Context& context, ShardStore& store) : context_(context), store_(store) {}
@@ -205,9 +235,14 @@ class Overlay {
 
   // Starts to fetch what get_key and load will read for `key`.
   void prefetch_key(const RowKey& key, bool will_load);
-  KeyRef get_key(std::string_view partition, uint64_t partition_hash, KeySpace space, std::string_view item);
+  // The caller must get a key of the partition before anything else.
+  Partition& get_partition(std::string_view name, uint64_t hash);
   static KeyRef get_key(Partition& partition, KeySpace space, std::string_view item);
   KeyRef get_key(const RowKey& key);
+  // Makes `keys` stand for the partition, in place of any other DeferredKeys. The partition's present keys,
+  // if any, must be released before it is used again.
+  void defer_keys(DeferredKeys& keys, uint64_t partition_hash);
+
   // Returns true if the key is loaded, and otherwise makes sure that a read is in progress.
   bool load_key(Key& key);
   // Returns the key that `read` has loaded, or an empty reference if the read is not one of these.
@@ -218,11 +253,16 @@ class Overlay {
   std::vector<KeyRef> take_notified_keys();
   bool has_notified_keys() const { return !notified_keys_.empty(); }
 
-  // Starts to fetch what erase will touch besides `key` and its partition, which are cached.
-  void prefetch_for_erase(const Key& key);
   static void erase(Key& key);
 
  private:
+  friend class DeferredKeys;
+
+  // The low bits of a partition's hash chose the shard, so they may be equal for all partitions here.
+  struct RotatedHash {
+    size_t operator()(uint64_t partition_hash) const { return std::rotr(partition_hash, 24); }
+  };
+
   struct PartitionName {
     std::string_view name;
     uint64_t hash = 0;
@@ -234,8 +274,7 @@ class Overlay {
   };
   struct PartitionTraits {
     using is_transparent = void;  // NOLINT(readability-identifier-naming)
-    // The low bits chose the shard, so they may be equal for all partitions here.
-    size_t operator()(const auto& entry) const { return std::rotr(entry.hash, 24); }
+    size_t operator()(const auto& entry) const { return RotatedHash()(entry.hash); }
     bool operator()(const PartitionSlot& slot, const PartitionName& name) const {
       return slot.hash == name.hash && slot.partition->get_name() == name.name;
     }
@@ -247,11 +286,21 @@ class Overlay {
   Context& context_;
   ShardStore& store_;
   absl::flat_hash_set<PartitionSlot, PartitionTraits, PartitionTraits> partitions_;
+  // By the hash of a partition that is not in partitions_.
+  absl::flat_hash_map<uint64_t, DeferredKeys*, RotatedHash> deferred_keys_;
   // Consecutive look-ups mostly name one partition.
   Partition* last_partition_ = nullptr;
   absl::flat_hash_map<ReadId, KeyRef> loads_;
   std::vector<KeyRef> notified_keys_;
 };
+
+inline DeferredKeys::~DeferredKeys() {
+  if (is_deferred()) overlay_->deferred_keys_.erase(partition_hash_);
+}
+
+inline void DeferredKeys::prefetch_entry() const {
+  if (is_deferred()) overlay_->deferred_keys_.prefetch(partition_hash_);
+}
 
 inline KeyRef::KeyRef(Key& key) : key_(&key) { ++key.reference_count; }
 

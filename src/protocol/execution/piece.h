@@ -5,6 +5,7 @@
 #include <string>
 #include <vector>
 
+#include "base/object_memory.h"
 #include "model/transaction.h"
 #include "protocol/execution/overlay.h"
 #include "protocol/execution/scan_loader.h"
@@ -68,6 +69,8 @@ struct Evaluation {
   // The net delta of each key, and whether their bounds also hold after all reserved amounts.
   std::vector<std::pair<Key*, int64_t>> amounts;
   bool fits_reservations = true;
+  // Only for a piece that has passed.
+  std::optional<SoleUse> sole_use;
 };
 
 struct PieceOperation : Operation {

@@ -12,7 +12,7 @@ constexpr uint32_t kMinSummarizedDeltaCount = 8;
 constexpr size_t kEvictionBatchSize = 16;
 
 void prefetch_keys(WriteSet& set) {
-  for (const Write& write : set.get_writes()) prefetch_object(write.key.get());
+  for (const Write& write : set.writes) prefetch_object(write.key.get());
 }
 
 // Accounts for `write`, which is the last of its key.
@@ -55,8 +55,17 @@ bool is_next_to_resolve(const Write& write) {
 
 }  // namespace
 
+WriteSet::WriteSet(WriteSets& owner, RecordId record, size_t effect_bytes)
+    : owner(owner),
+      memory_bytes(static_cast<uint32_t>(sizeof(WriteSet) + effect_bytes)),
+      record(record),
+      installed_at(owner.context_.now) {
+  owner.memory_bytes_ += memory_bytes;
+}
+
 WriteSet::~WriteSet() {
-  for (Write& write : get_writes()) {
+  owner.memory_bytes_ -= memory_bytes;
+  for (Write& write : writes) {
     Key& key = *write.key;
     if (key.base_write == &write && key.reference_count > 1) key.set_owned_base(write.value);
     write.unlink();
@@ -65,68 +74,96 @@ WriteSet::~WriteSet() {
 
 void WriteSet::on_settled(Durability durability) { owner.settle_set(*this, durability); }
 
+void WriteSet::create_keys() {
+  const ArenaBytes<WriteSet> encoding = std::move(bytes);
+  Verdict verdict;
+  EffectList effects;
+  TIDELINE_CHECK(decode(encoding.get_view(), verdict, effects));
+  owner.create_writes(*this, effects, verdict);
+}
+
 WriteSets::~WriteSets() {
-  resolved_.clear();
+  resolved_ = {};
   for (auto* list : {&queued_, &unresolved_}) list->clear_and_dispose(std::default_delete<WriteSet>());
 }
 
-std::unique_ptr<WriteSet> WriteSets::create_set(const WritesRecord& record) {
-  auto set = std::make_unique<WriteSet>(*this, record.effects.count);
-  set->dependencies = record.dependencies;
-  set->installed_at = context_.now;
-  TIDELINE_CHECK(row_expander_.visit_rows(record.effects, record.verdict, [&](const Row& row) {
-    Write& write = set->storage[set->write_count++];
-    write.key = overlay_.get_key(row.key);
-    write.set = set.get();
-    write.value = row.value;
-    write.is_delta = row.is_delta;
-    value_bytes_ += row.value.bytes;
+void WriteSets::install_writes(WritesRecord& record, const SoleUse* sole_use, uint64_t touched_shards) {
+  auto set = std::make_unique<WriteSet>(*this, builder_.get_next_record_id(), record.effects.bytes.size());
+  set->touched_shards = touched_shards;
+  const bool is_lost = context_.tracker.prune_vector(record.dependencies) == Durability::kLost;
+  if (!is_lost && sole_use != nullptr && record.verdict.outcome == Outcome::kCommitted) {
+    buffer_.clear();
+    append_encoded(buffer_, record.verdict, record.effects);
+    set->bytes = ArenaBytes<WriteSet>(buffer_.get_view());
+    set->delta_results = sole_use->delta_results;
+    overlay_.defer_keys(*set, sole_use->partition_hash);
+  } else if (!is_lost) {
+    create_writes(*set, record.effects, record.verdict);
+  }
+  if (!set->is_deferred() && set->writes.empty()) {
+    if (record.prepare != 0) builder_.append(CloseRecord{record.prepare});
+  } else if (is_confirmed_with_epoch(record) && can_resolve(*set)) {
+    resolve_set(*set);
+    builder_.append(ResolvedWritesRecord{record.verdict, record.effects, set->delta_results});
+    resolved_.push_back({builder_.get_index(), std::move(set)});
+  } else {
+    if (record.prepare != 0) record.effects = {};
+    builder_.open_record(record);
+    await_durability(std::move(set), record.dependencies);
+  }
+}
+
+bool WriteSets::is_confirmed_with_epoch(const WritesRecord& record) const {
+  return record.prepare == 0 && context_.options.dependency_mode != DependencyMode::kNoSpeculation &&
+         std::ranges::all_of(record.dependencies, [&](const Position& position) {
+           return builder_.is_covered(position) || is_planted(PlantedBug::resolve_foreign_writes);
+         });
+}
+
+void WriteSets::create_writes(WriteSet& set, const EffectList& effects, const Verdict& verdict) {
+  set.writes.reserve(effects.count);
+  buffer_.clear();
+  TIDELINE_CHECK(row_expander_.visit_rows(effects, verdict, [&](const Row& row) {
+    set.writes.push_back(
+        {.key = overlay_.get_key(row.key), .set = &set, .value = row.value, .is_delta = row.is_delta});
+    buffer_.append_bytes(row.value.bytes);
   }));
-  set->bytes.assign(value_bytes_);
-  value_bytes_.clear();
-  const char* bytes = set->bytes.get_view().data();
-  for (Write& write : set->get_writes()) {
+  set.bytes = ArenaBytes<WriteSet>(buffer_.get_view());
+  const char* bytes = set.bytes.get_view().data();
+  const int64_t* delta_result = set.delta_results.data();
+  for (Write& write : set.writes) {
     write.value.bytes = {bytes, write.value.bytes.size()};
     bytes += write.value.bytes.size();
+    if (set.is_resolved) {
+      write.key->set_owned_base(write.is_delta ? Value::make_integer(*delta_result++) : write.value);
+    } else {
+      write.key->writes.push_back(write);
+      account_for_write(write);
+    }
   }
-  return set;
 }
 
-void WriteSets::install_writes(WritesRecord record, uint64_t touched_shards) {
-  const bool is_lost = context_.tracker.prune_vector(record.dependencies) == Durability::kLost;
-  std::unique_ptr<WriteSet> set = is_lost ? nullptr : create_set(record);
-  if (set == nullptr || set->write_count == 0) {
-    if (record.prepare != 0) builder_.append(CloseRecord{record.prepare});
-    return;
-  }
-  set->touched_shards = touched_shards;
-  if (record.prepare != 0) record.effects = {};
-  link_set(std::move(set), builder_.open_record(record));
-}
-
-void WriteSets::restore_record(RecordId id, const WritesRecord& record) { link_set(create_set(record), id); }
-
-void WriteSets::link_set(std::unique_ptr<WriteSet> set, RecordId id) {
-  set->record = id;
-  for (Write& write : set->get_writes()) {
-    write.key->writes.push_back(write);
-    account_for_write(write);
-  }
+void WriteSets::await_durability(std::unique_ptr<WriteSet> set, const DependencyVector& dependencies) {
+  set->dependencies = dependencies;
   if (context_.options.dependency_mode == DependencyMode::kPerShard ||
       context_.options.dependency_mode == DependencyMode::kGlobalWatermark) {
-    shard_dependencies_.merge(set->dependencies);
+    shard_dependencies_.merge(dependencies);
   }
   context_.tracker.watch_dependencies(*set);
   ++unresolved_count_;
-  unresolved_bytes_ += set->bytes.get_view().size();
   unresolved_.push_back(*set.release());
 }
 
+void WriteSets::restore_record(RecordId id, const WritesRecord& record) {
+  auto set = std::make_unique<WriteSet>(*this, id, record.effects.bytes.size());
+  create_writes(*set, record.effects, record.verdict);
+  await_durability(std::move(set), record.dependencies);
+}
+
 void WriteSets::restore_resolved_row(const RowKey& key, const Value& value, EpochIndex resolved_index) {
-  auto set = std::make_unique<WriteSet>(*this, 1);
-  Write& write = set->storage[set->write_count++];
-  write.key = overlay_.get_key(key);
-  write.key->set_owned_base(value);
+  auto set = std::make_unique<WriteSet>(*this, 0, value.bytes.size());
+  set->writes.push_back({.key = overlay_.get_key(key)});
+  set->writes.back().key->set_owned_base(value);
   resolved_.push_back({resolved_index, std::move(set)});
 }
 
@@ -145,7 +182,6 @@ void WriteSets::roll_back(WriteSet& set) {
   const std::unique_ptr<WriteSet> owned_set(&set);
   builder_.append(CloseRecord{set.record});
   --unresolved_count_;
-  unresolved_bytes_ -= set.bytes.get_view().size();
   ++context_.counters.undone_writes;
   const bool is_cascade =
       std::none_of(set.dependencies.begin(), set.dependencies.end(), [&](const Position& position) {
@@ -153,7 +189,7 @@ void WriteSets::roll_back(WriteSet& set) {
                context_.tracker.classify_position(position) == Durability::kLost;
       });
   if (is_cascade) ++context_.counters.cascaded_writes;
-  for (Write& write : set.get_writes()) {
+  for (Write& write : set.writes) {
     Key& key = *write.key;
     write.unlink();
     key.delta_summary.reset();
@@ -169,20 +205,23 @@ void WriteSets::roll_back(WriteSet& set) {
 }
 
 bool WriteSets::can_resolve(WriteSet& set) {
-  return std::all_of(set.get_writes().begin(), set.get_writes().end(), [&](const Write& write) {
+  return std::all_of(set.writes.begin(), set.writes.end(), [&](const Write& write) {
     return is_next_to_resolve(write) && (!write.is_delta || overlay_.load_key(*write.key));
   });
 }
 
 void WriteSets::resolve_set(WriteSet& set) {
-  ResolveRecord record{.writes = set.record};
-  for (Write& write : set.get_writes()) {
+  // Its own later writes must not queue it again.
+  set.is_confirmed = false;
+  set.is_resolved = true;
+  if (!set.is_deferred()) set.delta_results.clear();
+  for (Write& write : set.writes) {
     Key& key = *write.key;
     write.unlink();
     if (write.is_delta) {
       key.set_owned_base(
           Value::make_integer(static_cast<int64_t>(Int128{key.base.integer} + write.value.integer)));
-      record.delta_results.push_back(key.base.integer);
+      set.delta_results.push_back(key.base.integer);
       if (key.last_exact_write == nullptr) {
         --key.delta_count;
         key.deltas.remove(write.value.integer);
@@ -197,12 +236,10 @@ void WriteSets::resolve_set(WriteSet& set) {
     queue_successors(key, !write.is_delta);
     overlay_.notify_waiters(key);
   }
-  builder_.append(record);
-  --unresolved_count_;
-  unresolved_bytes_ -= set.bytes.get_view().size();
 }
 
 void WriteSets::queue_successors(Key& key, bool include_all_deltas) {
+  if (!include_all_deltas && key.last_exact_write == nullptr) return;
   for (Write& write : key.writes) {
     if (write.is_delta && !include_all_deltas) return;
     if (write.set->is_confirmed) {
@@ -219,9 +256,9 @@ void WriteSets::resolve_queued_sets() {
     WriteSet& set = queued_.front();
     queued_.pop_front();
     if (can_resolve(set)) {
-      // Its own later writes must not queue it again.
-      set.is_confirmed = false;
       resolve_set(set);
+      builder_.append(ResolveRecord{set.record, set.delta_results});
+      --unresolved_count_;
       resolved_.push_back({builder_.get_index(), std::unique_ptr<WriteSet>(&set)});
     } else {
       unresolved_.push_back(set);
@@ -231,21 +268,16 @@ void WriteSets::resolve_queued_sets() {
 
 void WriteSets::evict_writes(EpochIndex applied_index) {
   while (!resolved_.empty() && resolved_.front().index <= applied_index) {
-    auto end = resolved_.begin();
-    for (size_t count = 0;
-         count < kEvictionBatchSize && end != resolved_.end() && end->index <= applied_index;
-         ++count, ++end) {
-      prefetch_object(end->set.get());
+    size_t count = 0;
+    for (; count < std::min(kEvictionBatchSize, resolved_.size()) && resolved_[count].index <= applied_index;
+         ++count) {
+      prefetch_object(resolved_[count].set.get());
     }
-    const auto visit_keys = [&](const auto& visit) {
-      std::for_each(resolved_.begin(), end, [&](const ResolvedSet& entry) {
-        for (const Write& write : entry.set->get_writes()) visit(*write.key);
-      });
-    };
-    visit_keys([](const Key& key) { prefetch_object(&key); });
-    visit_keys([](const Key& key) { prefetch_object(key.partition); });
-    visit_keys([&](const Key& key) { overlay_.prefetch_for_erase(key); });
-    for (auto count = end - resolved_.begin(); count > 0; --count) resolved_.pop_front();
+    for (size_t index = 0; index < count; ++index) {
+      resolved_[index].set->prefetch_entry();
+      prefetch_keys(*resolved_[index].set);
+    }
+    for (; count > 0; --count) resolved_.pop_front();
   }
 }
 

@@ -1,14 +1,15 @@
 // The life of decided writes at a leader. They enter the overlay at once, where later transactions build on
 // them. When their dependencies settle, they are resolved or rolled back, and the log says which. Resolved
 // writes leave the overlay once the store has them.
+//
+// Writes that depend on no other shard are resolved at once. Every later transaction of this leader takes a
+// later position, so it depends on them anyway, and if they are lost, so is this leader.
 #pragma once
 
-#include <absl/container/fixed_array.h>
-
-#include <deque>
 #include <memory>
-#include <span>
 
+#include "base/object_memory.h"
+#include "base/ring_queue.h"
 #include "protocol/execution/overlay.h"
 #include "protocol/records/epoch_builder.h"
 
@@ -17,22 +18,27 @@ namespace tideline {
 class WriteSets;
 
 // The writes of one transaction on one shard.
-struct WriteSet final : DurabilityWaiter, ListHook<WriteSet>, RoundTripLived {
-  WriteSet(WriteSets& owner, size_t max_write_count) : owner(owner), storage(max_write_count) {}
+struct WriteSet final : DurabilityWaiter, ListHook<WriteSet>, DeferredKeys, ArenaAllocated<WriteSet> {
+  WriteSet(WriteSets& owner, RecordId record, size_t effect_bytes);
   ~WriteSet() override;
   void on_settled(Durability durability) override;
-  std::span<Write> get_writes() { return {storage.data(), write_count}; }
+  void create_keys() override;
 
   WriteSets& owner;
-  RecordId record = 0;
+  // Empty while the keys are deferred. Its capacity is reserved, so the writes do not move.
+  ArenaVector<Write, WriteSet> writes;
+  // The bytes of the values or, while the keys are deferred, the encoded verdict and effects.
+  ArenaBytes<WriteSet> bytes;
+  // Set once it is resolved, and while the keys are deferred.
+  DeltaResults delta_results;
+  uint32_t memory_bytes;
+  // It waits to be resolved.
+  bool is_confirmed = false;
+  bool is_resolved = false;
+  RecordId record;
   Time installed_at;
   // The shards that the transaction touched, as a one-word Bloom filter. It only feeds a counter.
   uint64_t touched_shards = ~uint64_t{0};
-  bool is_confirmed = false;
-  size_t write_count = 0;
-  absl::FixedArray<Write, 4> storage;
-  // Holds the bytes of the values.
-  SmallBytes<92> bytes;
 };
 
 inline uint64_t get_shard_bit(ShardId shard) { return uint64_t{1} << (shard % 64); }
@@ -44,8 +50,8 @@ class WriteSets {
   ~WriteSets();
 
   // Logs and installs the rows of `record`, which always has its effects. If there are none or they are
-  // already lost, it only closes record.prepare.
-  void install_writes(WritesRecord record, uint64_t touched_shards);
+  // already lost, it only closes record.prepare. `sole_use` may be null.
+  void install_writes(WritesRecord& record, const SoleUse* sole_use, uint64_t touched_shards);
   // For a new leader: installs an open record, and a row that is resolved in an epoch that is not applied.
   void restore_record(RecordId id, const WritesRecord& record);
   void restore_resolved_row(const RowKey& key, const Value& value, EpochIndex resolved_index);
@@ -58,7 +64,7 @@ class WriteSets {
   // Removes the writes that are resolved up to `applied_index` from the overlay.
   void evict_writes(EpochIndex applied_index);
   uint64_t get_unresolved_count() const { return unresolved_count_; }
-  size_t get_unresolved_bytes() const { return unresolved_bytes_ + unresolved_count_ * sizeof(WriteSet); }
+  size_t get_memory_bytes() const { return memory_bytes_; }
 
   // Merges the dependencies of the deltas that follow the key's last other write into `dependencies`.
   void observe_deltas(Key& key, DependencyVector& dependencies);
@@ -73,11 +79,14 @@ class WriteSets {
     std::unique_ptr<WriteSet> set;
   };
 
-  std::unique_ptr<WriteSet> create_set(const WritesRecord& record);
-  void link_set(std::unique_ptr<WriteSet> set, RecordId id);
+  // Adds the rows to the overlay.
+  void create_writes(WriteSet& set, const EffectList& effects, const Verdict& verdict);
+  void await_durability(std::unique_ptr<WriteSet> set, const DependencyVector& dependencies);
+  bool is_confirmed_with_epoch(const WritesRecord& record) const;
   void settle_set(WriteSet& set, Durability durability);
   void roll_back(WriteSet& set);
   bool can_resolve(WriteSet& set);
+  // Moves the writes into the bases of their keys. The caller logs set.delta_results in the open epoch.
   void resolve_set(WriteSet& set);
   // Queues the confirmed sets that may have waited for a write of `key`.
   void queue_successors(Key& key, bool include_all_deltas);
@@ -86,13 +95,13 @@ class WriteSets {
   Overlay& overlay_;
   EpochBuilder& builder_;
   RowExpander row_expander_;
-  std::string value_bytes_;
+  ByteBuffer buffer_;
+  size_t memory_bytes_ = 0;
   // These three own the sets.
   IntrusiveList<WriteSet, WriteSet> unresolved_;
   IntrusiveList<WriteSet, WriteSet> queued_;
-  std::deque<ResolvedSet> resolved_;
+  RingQueue<ResolvedSet> resolved_;
   uint64_t unresolved_count_ = 0;
-  size_t unresolved_bytes_ = 0;
   DependencyVector shard_dependencies_;
 };
 

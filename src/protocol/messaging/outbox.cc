@@ -3,11 +3,9 @@
 namespace tideline {
 namespace {
 
-constexpr size_t kMaxReusedBytes = size_t{1} << 20;
-
-void append_message(std::string& packet, const Envelope& envelope, std::string_view fields) {
+void append_message(ByteBuffer& packet, const Envelope& envelope, std::string_view fields) {
   append_encoded(packet, get_encoded_size(envelope) + fields.size(), envelope);
-  packet += fields;
+  packet.append_bytes(fields);
 }
 
 }  // namespace
@@ -27,7 +25,7 @@ void Outbox::send_report(const SendAddress& address, const Answer& answer,
     send_message(address.node, address.worker, Report{address.id, answer, dependencies});
 }
 
-void Outbox::take_loopback_messages(std::string& packet) {
+void Outbox::take_loopback_messages(ByteBuffer& packet) {
   packet.clear();
   packet.swap(loopback_);
 }
@@ -35,12 +33,10 @@ void Outbox::take_loopback_messages(std::string& packet) {
 void Outbox::send_packets(WorkerHost& host) {
   for (size_t receiver = 0; receiver < packets_.size(); ++receiver) {
     for (size_t lane = 0; lane < kLaneCount; ++lane) {
-      std::string& packet = packets_[receiver][lane];
-      if (packet.empty()) continue;
-      // The host gets a copy without spare capacity, and the buffer is reused unless it is large.
-      const bool is_large = packet.capacity() > kMaxReusedBytes;
+      ByteBuffer& packet = packets_[receiver][lane];
+      if (packet.is_empty()) continue;
       host.send_packet(static_cast<NodeId>(receiver), static_cast<Lane>(lane),
-                       is_large ? std::exchange(packet, {}) : packet);
+                       std::string(packet.get_view()));
       packet.clear();
     }
   }

@@ -61,13 +61,13 @@ class Outbox {
     if (is_for_gateway(envelope.type)) return envelope.target == worker_index_;
     return envelope.target < shard_workers_.size() && shard_workers_[envelope.target] == worker_index_;
   }
-  bool has_loopback_messages() const { return !loopback_.empty(); }
+  bool has_loopback_messages() const { return !loopback_.is_empty(); }
   // Replaces `packet` with the messages that the worker has sent to itself.
-  void take_loopback_messages(std::string& packet);
+  void take_loopback_messages(ByteBuffer& packet);
   void send_packets(WorkerHost& host);
 
  private:
-  std::string& get_packet(NodeId receiver, const Envelope& envelope, Lane lane) {
+  ByteBuffer& get_packet(NodeId receiver, const Envelope& envelope, Lane lane) {
     if (receiver == node_ && is_for_this_worker(envelope)) return loopback_;
     return packets_[receiver][static_cast<size_t>(lane)];
   }
@@ -76,8 +76,8 @@ class Outbox {
   NodeId node_;
   uint16_t worker_index_;
   std::vector<uint16_t> shard_workers_;
-  std::vector<std::array<std::string, kLaneCount>> packets_;
-  std::string loopback_;
+  std::vector<std::array<ByteBuffer, kLaneCount>> packets_;
+  ByteBuffer loopback_;
 };
 
 }  // namespace tideline

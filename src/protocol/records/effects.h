@@ -2,12 +2,10 @@
 // writes afterwards. Leaders and followers derive both from the same logged bytes.
 #pragma once
 
-#include <absl/functional/function_ref.h>
-
-#include <string>
 #include <string_view>
 
 #include "base/codec.h"
+#include "base/hash.h"
 #include "model/answer.h"
 #include "ports/shard_store.h"
 
@@ -20,11 +18,13 @@ enum class EffectKind : uint8_t {
   kReadRange,
   // Writes `value`, or deletes if it is absent.
   kPut,
-  kAdd,
+  // A kAdd of format version 1, which has both bounds. Decoding replaces it.
+  kVersion1Add,
   kStampedPut,
   // Stores the verdict under the request id `item`.
   kRequest,
-  kLast = kRequest,
+  kAdd,
+  kLast = kAdd,
 };
 
 struct Effect {
@@ -45,7 +45,14 @@ struct Effect {
     visit(kind, partition, item);
     if (kind == EffectKind::kReadRange) visit(end_item);
     if (kind == EffectKind::kPut) visit(value);
-    if (kind == EffectKind::kAdd) visit(amount, min_before, max_before);
+    if (kind == EffectKind::kVersion1Add) visit(amount, min_before, max_before);
+    if (kind == EffectKind::kAdd) {
+      bool has_min = min_before != INT64_MIN;
+      bool has_max = max_before != INT64_MAX;
+      visit(amount, has_min, has_max);
+      if (has_min) visit(min_before);
+      if (has_max) visit(max_before);
+    }
     if (kind == EffectKind::kStampedPut) visit(value, operation_index);
     if (kind == EffectKind::kRequest) visit(digest);
   }
@@ -61,20 +68,50 @@ struct EffectList {
 
 class EffectWriter {
  public:
-  void clear();
-  // The bytes of effect.partition must stay valid until the next call.
-  void append(Effect effect);
-  EffectList get_list() const { return {count_, bytes_}; }
+  void clear() {
+    bytes_.clear();
+    count_ = 0;
+    partition_ = {};
+  }
+
+  // The bytes of effect.partition must stay valid until the next call. Only the same address repeats it.
+  void append(Effect effect) {
+    if (effect.partition.data() == partition_.data() && effect.partition.size() == partition_.size()) {
+      effect.partition = {};
+    } else {
+      partition_ = effect.partition;
+    }
+    append_encoded(bytes_, effect);
+    ++count_;
+  }
+
+  EffectList get_list() const { return {count_, bytes_.get_view()}; }
 
  private:
-  std::string bytes_;
+  ByteBuffer bytes_;
   uint32_t count_ = 0;
   std::string_view partition_;
 };
 
 // Calls `visit` with each effect and the hash of its partition. Returns false if `effects` is malformed.
-[[nodiscard]] bool visit_effects(const EffectList& effects,
-                                 absl::FunctionRef<void(const Effect&, uint64_t partition_hash)> visit);
+[[nodiscard]] bool visit_effects(const EffectList& effects, const auto& visit) {
+  Decoder decoder(effects.bytes);
+  std::string_view partition;
+  uint64_t partition_hash = 0;
+  for (uint32_t index = 0; index < effects.count; ++index) {
+    Effect effect;
+    if (!decoder.read(effect)) return false;
+    if (effect.kind == EffectKind::kVersion1Add) effect.kind = EffectKind::kAdd;
+    if (effect.partition.empty()) {
+      effect.partition = partition;
+    } else {
+      partition = effect.partition;
+      partition_hash = hash_bytes(partition);
+    }
+    visit(effect, partition_hash);
+  }
+  return decoder.is_empty();
+}
 
 struct Row {
   RowKey key;
@@ -95,12 +132,34 @@ struct StoredOutcome {
 class RowExpander {
  public:
   // Calls `visit` with each row that `effects` write under `verdict`. A rejection writes only its request id.
-  // A value points into `effects`, except that of a request row, which is valid only during its call.
-  [[nodiscard]] bool visit_rows(const EffectList& effects, const Verdict& verdict,
-                                absl::FunctionRef<void(const Row&)> visit);
+  // The bytes of a row are valid only during its call.
+  [[nodiscard]] bool visit_rows(const EffectList& effects, const Verdict& verdict, const auto& visit) {
+    return visit_effects(effects, [&](const Effect& effect, uint64_t partition_hash) {
+      if (verdict.outcome != Outcome::kCommitted && effect.kind != EffectKind::kRequest) return;
+      Row row{.key = {RowKind::kItem, effect.partition, effect.item, partition_hash}, .value = effect.value};
+      buffer_.clear();
+      if (effect.kind == EffectKind::kAdd) {
+        row.value = Value::make_integer(effect.amount);
+        row.is_delta = true;
+      } else if (effect.kind == EffectKind::kStampedPut) {
+        buffer_.append_bytes(effect.item);
+        buffer_.append_bytes(
+            {make_stamp_suffix(verdict.stamp, effect.operation_index).data(), kStampSuffixBytes});
+        row.key.kind = RowKind::kStampedItem;
+        row.key.item = buffer_.get_view();
+      } else if (effect.kind == EffectKind::kRequest) {
+        append_encoded(buffer_, StoredOutcome{effect.digest, verdict});
+        row.key.kind = RowKind::kRequest;
+        row.value = Value::make_bytes(buffer_.get_view());
+      } else if (effect.kind != EffectKind::kPut) {
+        return;
+      }
+      visit(row);
+    });
+  }
 
  private:
-  std::string buffer_;
+  ByteBuffer buffer_;
 };
 
 }  // namespace tideline

@@ -13,8 +13,9 @@ namespace tideline {
 class EpochBuilder {
  public:
   // `position` is the first epoch of a new term.
-  EpochBuilder(const Position& position, const EpochHeader& header)
-      : position_(position), payload_(encode(header)) {}
+  EpochBuilder(const Position& position, const EpochHeader& header) : position_(position) {
+    append_encoded(payload_, header);
+  }
   // Continues the record ids and the clock of `state`, which reflects all earlier epochs.
   void resume_from_state(const LogState& state) {
     next_record_id_ = state.get_next_record_id();
@@ -37,6 +38,12 @@ class EpochBuilder {
     return next_record_id_++;
   }
 
+  RecordId get_next_record_id() const { return next_record_id_; }
+  // True if `position` is durable whenever the open epoch is.
+  bool is_covered(const Position& position) const {
+    return position.shard == position_.shard && position.term == position_.term;
+  }
+
   uint64_t get_clock() const { return clock_; }
   void advance_clock(uint64_t clock) { clock_ = std::max(clock_, clock); }
   // Ticks the clock to at least `wall_clock`, and returns the stamp of a new commit.
@@ -47,26 +54,22 @@ class EpochBuilder {
 
   bool is_needed() const { return is_needed_; }
   EpochIndex get_index() const { return position_.index; }
-  size_t get_size() const { return payload_.size(); }
+  size_t get_size() const { return payload_.get_size(); }
 
   // Returns the open epoch, and opens the next one.
   Epoch seal_epoch(EpochIndex durable_index) {
     if (clock_ != logged_clock_) append(ClockRecord{clock_});
     logged_clock_ = clock_;
-    // The copy has no spare capacity, and the buffer is reused unless a large transaction grew it.
-    Epoch epoch{position_.index++, position_.term, std::make_shared<const std::string>(payload_)};
+    Epoch epoch{position_.index++, position_.term, std::make_shared<const std::string>(payload_.get_view())};
     payload_.clear();
-    if (payload_.capacity() > kMaxReusedBytes) payload_.shrink_to_fit();
     append_encoded(payload_, EpochHeader{.previous_term = position_.term, .durable_index = durable_index});
     is_needed_ = false;
     return epoch;
   }
 
  private:
-  static constexpr size_t kMaxReusedBytes = size_t{1} << 20;
-
   Position position_;
-  std::string payload_;
+  ByteBuffer payload_;
   bool is_needed_ = true;
   RecordId next_record_id_ = 0;
   uint64_t clock_ = 0;

@@ -1,7 +1,5 @@
 #include "protocol/records/log_state.h"
 
-#include <boost/smart_ptr/make_local_shared.hpp>
-
 #include "base/prefetch.h"
 
 namespace tideline {
@@ -22,9 +20,8 @@ bool LogState::apply_epoch(const Epoch& epoch, RowWriter write_row, absl::Functi
   prefetch_bytes(epoch.payload->data(), std::min(epoch.payload->size(), kMaxPrefetchBytes));
   Decoder records(*epoch.payload);
   EpochHeader header;
-  if (!records.read(header) || header.format_version != kRecordFormatVersion) return false;
+  if (!records.read(header) || !is_known_record_format(header.format_version)) return false;
   prefetch_resolved_records(records);
-  const Buffer buffer = boost::make_local_shared<Buffer::element_type>(epoch.payload);
   while (!records.is_empty()) {
     std::string_view bytes;
     RecordKind kind{};
@@ -34,13 +31,19 @@ bool LogState::apply_epoch(const Epoch& epoch, RowWriter write_row, absl::Functi
     switch (kind) {
       case RecordKind::kPrepare:
       case RecordKind::kCommit:
-        open_records_.insert(next_record_id_++, {.record = {buffer, bytes}});
+        open_records_.insert(next_record_id_++, {.record = RecordBytes(bytes)});
         break;
       case RecordKind::kWrites:
-        if (!open_writes({buffer, bytes}, fields)) return false;
+        if (!open_writes(bytes, fields)) return false;
         break;
       case RecordKind::kResolve:
         if (ResolveRecord record; !fields.read_all(record) || !resolve_writes(record, write_row))
+          return false;
+        break;
+      case RecordKind::kResolvedWrites:
+        if (ResolvedWritesRecord record;
+            !fields.read_all(record) ||
+            !write_rows(record.effects, record.verdict, record.delta_results, write_row))
           return false;
         break;
       case RecordKind::kClose:
@@ -57,10 +60,10 @@ bool LogState::apply_epoch(const Epoch& epoch, RowWriter write_row, absl::Functi
   return true;
 }
 
-bool LogState::open_writes(Slice slice, Decoder& fields) {
+bool LogState::open_writes(std::string_view bytes, Decoder& fields) {
   RecordId prepare_id = 0;
   if (!fields.read(prepare_id)) return false;
-  OpenRecord open_record{.record = std::move(slice)};
+  OpenRecord open_record{.record = RecordBytes(bytes)};
   if (prepare_id != 0) {
     OpenRecord* prepare = open_records_.find(prepare_id);
     if (prepare == nullptr) return false;
@@ -72,10 +75,10 @@ bool LogState::open_writes(Slice slice, Decoder& fields) {
 }
 
 bool LogState::decode_writes(const OpenRecord& open_record, WritesRecord& record) {
-  if (!decode_record(open_record.record.bytes, record)) return false;
+  if (!decode_record(open_record.record.get_view(), record)) return false;
   if (record.prepare == 0) return true;
   PrepareRecord prepare;
-  if (!decode_record(open_record.prepare.bytes, prepare)) return false;
+  if (!decode_record(open_record.prepare.get_view(), prepare)) return false;
   record.effects = prepare.effects;
   return true;
 }
@@ -83,17 +86,22 @@ bool LogState::decode_writes(const OpenRecord& open_record, WritesRecord& record
 bool LogState::resolve_writes(const ResolveRecord& record, RowWriter write_row) {
   const OpenRecord* entry = open_records_.find(record.writes);
   WritesRecord writes;
-  if (entry == nullptr || !decode_writes(*entry, writes)) return false;
+  return entry != nullptr && decode_writes(*entry, writes) &&
+         write_rows(writes.effects, writes.verdict, record.delta_results, write_row) &&
+         open_records_.erase(record.writes);
+}
+
+bool LogState::write_rows(const EffectList& effects, const Verdict& verdict,
+                          const DeltaResults& delta_results, RowWriter write_row) {
   size_t delta_count = 0;
-  const bool is_valid = row_expander_.visit_rows(writes.effects, writes.verdict, [&](const Row& row) {
+  const bool is_valid = row_expander_.visit_rows(effects, verdict, [&](const Row& row) {
     if (!row.is_delta) {
       write_row(row.key, row.value);
-    } else if (delta_count++ < record.delta_results.size()) {
-      write_row(row.key, Value::make_integer(record.delta_results[delta_count - 1]));
+    } else if (delta_count++ < delta_results.size()) {
+      write_row(row.key, Value::make_integer(delta_results[delta_count - 1]));
     }
   });
-  open_records_.erase(record.writes);
-  return is_valid && delta_count == record.delta_results.size();
+  return is_valid && delta_count == delta_results.size();
 }
 
 void LogState::prefetch_resolved_records(Decoder records) {
@@ -110,7 +118,7 @@ void LogState::prefetch_resolved_records(Decoder records) {
   for (const RecordId id : resolved_ids_) {
     const OpenRecord* entry = open_records_.find(id);
     if (entry == nullptr) continue;
-    for (const std::string_view bytes : {entry->record.bytes, entry->prepare.bytes}) {
+    for (const std::string_view bytes : {entry->record.get_view(), entry->prepare.get_view()}) {
       if (!bytes.empty())
         prefetch_bytes(bytes.data(), std::min(bytes.size(), 4 * kCacheLineBytes) + kCacheLineBytes - 1);
     }
@@ -122,9 +130,9 @@ bool LogState::visit_open_records(OpenRecordVisitor& visitor) const {
   open_records_.visit_all([&](RecordId id, const OpenRecord& open_record) {
     if (WritesRecord writes; decode_writes(open_record, writes)) {
       visitor.visit(id, writes);
-    } else if (PrepareRecord prepare; decode_record(open_record.record.bytes, prepare)) {
+    } else if (PrepareRecord prepare; decode_record(open_record.record.get_view(), prepare)) {
       visitor.visit(id, prepare);
-    } else if (CommitRecord commit; decode_record(open_record.record.bytes, commit)) {
+    } else if (CommitRecord commit; decode_record(open_record.record.get_view(), commit)) {
       visitor.visit(id, commit);
     } else {
       is_valid = false;
@@ -136,24 +144,20 @@ bool LogState::visit_open_records(OpenRecordVisitor& visitor) const {
 std::string LogState::serialize() const {
   std::string bytes = encode(next_record_id_, clock_);
   open_records_.visit_all([&](RecordId id, const OpenRecord& open_record) {
-    append_encoded(bytes, id, open_record.record.bytes, open_record.prepare.bytes);
+    append_encoded(bytes, id, open_record.record.get_view(), open_record.prepare.get_view());
   });
   return bytes;
 }
 
 bool LogState::deserialize(std::string_view bytes) {
-  const Buffer buffer =
-      boost::make_local_shared<Buffer::element_type>(std::make_shared<const std::string>(bytes));
-  Decoder decoder(**buffer);
+  Decoder decoder(bytes);
   open_records_ = {};
   if (!decoder.read(next_record_id_, clock_)) return false;
   for (RecordId previous_id = 0, id = 0; !decoder.is_empty(); previous_id = id) {
-    OpenRecord open_record{.record = {buffer}, .prepare = {buffer}};
-    if (!decoder.read(id, open_record.record.bytes, open_record.prepare.bytes) || id <= previous_id ||
-        id >= next_record_id_) {
-      return false;
-    }
-    open_records_.insert(id, std::move(open_record));
+    std::string_view record;
+    std::string_view prepare;
+    if (!decoder.read(id, record, prepare) || id <= previous_id || id >= next_record_id_) return false;
+    open_records_.insert(id, {RecordBytes(record), RecordBytes(prepare)});
   }
   return true;
 }

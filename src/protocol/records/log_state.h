@@ -4,12 +4,12 @@
 
 #include <absl/functional/function_ref.h>
 
-#include <boost/smart_ptr/local_shared_ptr.hpp>
 #include <memory>
 #include <string>
 #include <string_view>
 #include <vector>
 
+#include "base/object_memory.h"
 #include "ports/log.h"
 #include "protocol/records/record_window.h"
 #include "protocol/records/records.h"
@@ -44,20 +44,19 @@ class LogState {
   size_t get_open_record_count() const { return open_records_.get_size(); }
 
  private:
-  // Its reference count is not atomic.
-  using Buffer = boost::local_shared_ptr<const std::shared_ptr<const std::string>>;
-  // The encoding of a record, from its kind on, and the buffer that holds it.
-  struct Slice {
-    Buffer buffer;
-    std::string_view bytes;
-  };
+  // Records are copied out of their epochs, so that those that are read again together stand together.
+  using RecordBytes = ArenaBytes<LogState>;
+
+  // Encodings, from the kind on.
   struct OpenRecord {
-    Slice record;
+    RecordBytes record;
     // The PrepareRecord that a WritesRecord closed, if any.
-    Slice prepare;
+    RecordBytes prepare;
   };
 
-  bool open_writes(Slice slice, Decoder& fields);
+  bool open_writes(std::string_view bytes, Decoder& fields);
+  bool write_rows(const EffectList& effects, const Verdict& verdict, const DeltaResults& delta_results,
+                  RowWriter write_row);
   bool resolve_writes(const ResolveRecord& record, RowWriter write_row);
   static bool decode_writes(const OpenRecord& open_record, WritesRecord& record);
   // Starts to load the open records that `records` will resolve.

@@ -4,10 +4,10 @@
 #include <absl/container/btree_map.h>
 
 #include <cstdint>
-#include <deque>
 #include <optional>
 
 #include "base/prefetch.h"
+#include "base/ring_queue.h"
 
 namespace tideline {
 
@@ -18,7 +18,7 @@ class RecordWindow {
   void insert(uint64_t id, T value) {
     while (!window_.empty() && id != first_id_ + window_.size()) retire_first();
     if (window_.empty()) first_id_ = id;
-    window_.emplace_back(std::move(value));
+    window_.push_back(std::move(value));
     ++size_;
     // A few long-lived values must not keep the window from moving.
     while (window_.size() > kMinRetiringSize + 8 * (size_ - stragglers_.size())) retire_first();
@@ -44,10 +44,8 @@ class RecordWindow {
   // Calls `visit` with each id and value, in order.
   void visit_all(const auto& visit) const {
     for (const auto& [id, value] : stragglers_) visit(id, value);
-    uint64_t id = first_id_;
-    for (const std::optional<T>& value : window_) {
-      if (value) visit(id, *value);
-      ++id;
+    for (size_t offset = 0; offset < window_.size(); ++offset) {
+      if (const std::optional<T>& value = window_[offset]) visit(first_id_ + offset, *value);
     }
   }
   size_t get_size() const { return size_; }
@@ -63,7 +61,7 @@ class RecordWindow {
 
   absl::btree_map<uint64_t, T> stragglers_;
   uint64_t first_id_ = 0;
-  std::deque<std::optional<T>> window_;
+  RingQueue<std::optional<T>> window_;
   size_t size_ = 0;
 };
 

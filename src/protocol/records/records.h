@@ -14,7 +14,12 @@
 namespace tideline {
 
 // The version of epoch payloads and checkpoint metadata.
-constexpr uint32_t kRecordFormatVersion = 1;
+constexpr uint32_t kRecordFormatVersion = 2;
+
+// Each version only adds kinds of records and effects, so the earlier ones are read unchanged.
+constexpr bool is_known_record_format(uint32_t version) {
+  return version >= 1 && version <= kRecordFormatVersion;
+}
 
 // The first id is 1.
 using RecordId = uint64_t;
@@ -27,7 +32,8 @@ enum class RecordKind : uint8_t {
   kClose,
   kClock,
   kDigest,
-  kLast = kDigest
+  kResolvedWrites,
+  kLast = kResolvedWrites
 };
 
 struct EpochHeader {
@@ -71,14 +77,26 @@ struct CommitRecord {
   TIDELINE_FIELDS(attempt, dependencies, verdict, participants)
 };
 
+using DeltaResults = absl::InlinedVector<int64_t, 4>;
+
 // Closes a confirmed WritesRecord and writes its rows to the store. It carries the value that results from
 // each delta, so followers never read their stores.
 struct ResolveRecord {
   static constexpr RecordKind kKind = RecordKind::kResolve;
   RecordId writes = 0;
-  absl::InlinedVector<int64_t, 4> delta_results;
+  DeltaResults delta_results;
 
   TIDELINE_FIELDS(writes, delta_results)
+};
+
+// Writes that depend on no other shard. They are confirmed if their epoch is durable, which it is when it is
+// applied, so this record stands for a WritesRecord and its ResolveRecord.
+struct ResolvedWritesRecord {
+  static constexpr RecordKind kKind = RecordKind::kResolvedWrites;
+  Verdict verdict;
+  EffectList effects;
+  DeltaResults delta_results;
+  TIDELINE_FIELDS(verdict, effects, delta_results)
 };
 
 // Closes a record with no effect: aborts a prepare, rolls back writes, or forgets a commit.

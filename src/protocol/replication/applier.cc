@@ -12,7 +12,7 @@ constexpr size_t kMaxBytesPerIteration = size_t{128} << 10;
 std::optional<std::vector<Cut>> decode_checkpoint(const Checkpoint& checkpoint, LogState& state) {
   CheckpointMetadata metadata;
   if (checkpoint.index == 0) return metadata.cuts;
-  if (!decode(checkpoint.metadata, metadata) || metadata.format_version != kRecordFormatVersion ||
+  if (!decode(checkpoint.metadata, metadata) || !is_known_record_format(metadata.format_version) ||
       metadata.cuts.empty() || metadata.cuts.back().last_index != checkpoint.index ||
       !state.deserialize(metadata.log_state)) {
     return std::nullopt;

@@ -76,7 +76,8 @@ void EpochLog::truncate_log(EpochIndex last_index) {
   }
   cuts_ = get_cuts(last_index);
   synced_index_ = std::min(synced_index_, last_index);
-  for (Batch& batch : batches_) batch.last_index = std::min(batch.last_index, last_index);
+  for (size_t index = 0; index < batches_.size(); ++index)
+    batches_[index].last_index = std::min(batches_[index].last_index, last_index);
 }
 
 void EpochLog::evict_epochs(EpochIndex index) {

@@ -2,9 +2,9 @@
 // that is synced.
 #pragma once
 
-#include <deque>
 #include <vector>
 
+#include "base/ring_queue.h"
 #include "base/time.h"
 #include "ports/log.h"
 #include "protocol/durability/dependency_vector.h"
@@ -69,13 +69,13 @@ class EpochLog {
   ShardId shard_;
   Log& log_;
   std::vector<Cut> cuts_;
-  std::deque<CachedEpoch> epochs_;
+  RingQueue<CachedEpoch> epochs_;
   size_t end_byte_offset_ = 0;
   VoteState vote_state_;
   uint64_t vote_version_ = 0;
 
   bool has_unsubmitted_writes_ = false;
-  std::deque<Batch> batches_;
+  RingQueue<Batch> batches_;
   EpochIndex synced_index_ = 0;
   uint64_t synced_vote_version_ = 0;
 };

@@ -1,0 +1,69 @@
+// LEB128 varints. Clocks, ids and digests take eight bytes or more, so those are converted as one word.
+#pragma once
+
+#include <bit>
+#include <cstddef>
+#include <cstdint>
+#include <cstring>
+
+namespace tideline {
+
+static_assert(std::endian::native == std::endian::little);
+
+constexpr size_t kMaxVarintBytes = 10;
+constexpr uint64_t kVarintContinuationBits = 0x8080'8080'8080'8080;
+
+constexpr size_t get_varint_size(uint64_t value) { return (70 - std::countl_zero(value | 1)) / 7; }
+
+// Writes exactly the bytes of `value`, and returns their end.
+inline char* write_varint(char* cursor, uint64_t value) {
+  for (; value >= 0x80; value >>= 7) *cursor++ = static_cast<char>(value | 0x80);
+  *cursor = static_cast<char>(value);
+  return cursor + 1;
+}
+
+// Like write_varint, but it may overwrite up to kMaxVarintBytes bytes.
+[[gnu::noinline]] inline char* write_long_varint(char* cursor, uint64_t value) {
+  uint64_t word = (value & 0x0FFF'FFFF) | (value << 4 & 0x0FFF'FFFF'0000'0000);
+  word = (word & 0x0000'3FFF'0000'3FFF) | (word << 2 & 0x3FFF'0000'3FFF'0000);
+  word = (word & 0x007F'007F'007F'007F) | (word << 1 & 0x7F00'7F00'7F00'7F00);
+  if (value >> 56 != 0) {
+    word |= kVarintContinuationBits;
+    std::memcpy(cursor, &word, sizeof word);
+    return write_varint(cursor + sizeof word, value >> 56);
+  }
+  const int last_byte = (63 - std::countl_zero(word | 1)) / 8;
+  word |= kVarintContinuationBits & ((uint64_t{1} << 8 * last_byte) - 1);
+  std::memcpy(cursor, &word, sizeof word);
+  return cursor + last_byte + 1;
+}
+
+struct ParsedVarint {
+  uint64_t value = 0;
+  // Null if the input ends within the varint, or the varint is too long.
+  const char* end = nullptr;
+};
+
+[[gnu::noinline]] inline ParsedVarint parse_varint(const char* cursor, const char* end) {
+  uint64_t value = 0;
+  unsigned shift = 0;
+  if (end - cursor >= 8) {
+    std::memcpy(&value, cursor, sizeof value);
+    const uint64_t last_bits = ~value & kVarintContinuationBits;
+    value &= (last_bits ^ (last_bits - 1)) & ~kVarintContinuationBits;
+    value = (value & 0x007F'007F'007F'007F) | (value >> 1 & 0x3F80'3F80'3F80'3F80);
+    value = (value & 0x0000'3FFF'0000'3FFF) | (value >> 2 & 0x0FFF'C000'0FFF'C000);
+    value = (value & 0x0FFF'FFFF) | (value >> 4 & 0x00FF'FFFF'F000'0000);
+    if (last_bits != 0) return {value, cursor + std::countr_zero(last_bits) / 8 + 1};
+    cursor += 8;
+    shift = 56;
+  }
+  for (; cursor != end && shift < 7 * kMaxVarintBytes; shift += 7) {
+    const auto byte = static_cast<uint8_t>(*cursor++);
+    value |= uint64_t{byte & 0x7FU} << shift;
+    if (byte < 0x80) return {value, cursor};
+  }
+  return {};
+}
+
+}  // namespace tideline
