@@ -58,6 +58,11 @@ class Client {
   void transact_async(AsyncTransactionBody body, Callbacks callbacks, const RequestOptions& options = {},
                       std::function<void(std::exception_ptr)> on_exception = {});
 
+  // Runs `task` on the client's thread at `time`, or under load up to ClientOptions::batch_interval later.
+  // The rules of callbacks apply to it. What it submits is sent at once, without a switch of threads. A task
+  // that has not started when the client is destroyed never runs.
+  void schedule_task(std::chrono::steady_clock::time_point time, std::function<void()> task);
+
  private:
   std::unique_ptr<Dispatcher> dispatcher_;
 };

@@ -35,6 +35,10 @@ struct ClientOptions {
   // Bounds on unfinished requests. See Client::submit.
   size_t max_pending_requests = 250'000;
   size_t max_pending_bytes = size_t{256} << 20;
+  // How many sends that an overloaded cluster refused may be resent in a row. Every 200 confirmations restore
+  // one. Beyond this budget a refused request ends at once, with Result::retry_after set, unless the client
+  // has at most 256 unfinished requests. A bulk loader, which prefers to wait, sets SIZE_MAX.
+  size_t resend_budget = 5'000;
 };
 
 struct RequestOptions {

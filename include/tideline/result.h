@@ -1,6 +1,7 @@
 // What the client library reports about a request, over all of its sends.
 #pragma once
 
+#include <chrono>
 #include <cstdint>
 #include <string>
 #include <string_view>
@@ -91,6 +92,8 @@ struct [[nodiscard]] Result {
   std::string message;
 
   RequestCounts counts;
+  // With AbortReason::kOverloaded: the minimum delay that the node asked for before another send.
+  std::chrono::milliseconds retry_after{0};
 
   bool is_committed() const { return outcome == Outcome::kCommitted; }
   // Return the data of the get, or of the scan, at `operation_index`. They throw std::out_of_range if the

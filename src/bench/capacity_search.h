@@ -6,9 +6,12 @@
 
 namespace tideline::bench {
 
-// Searches, from `first_rate`, for the highest rate whose p99 excess is within kMaxExcessMs. `run_at_rate`
-// returns a run's summary. Returns the summary of the best run with the fields "capacity" and "trials", or
-// that of the first run that failed its audit. If no rate passes, the capacity is 0.
+constexpr size_t kMaxTrialCount = 16;
+
+// Searches for the highest rate whose p99 excess is within kMaxExcessMs, in at most kMaxTrialCount calls of
+// `run_at_rate`. If no rate meets that bound because the host is noisy, it searches for the highest one
+// within kMaxSustainedExcessMs instead. Returns the summary of the best trial with "capacity", "sustained"
+// and "trials", or that of a trial whose audit failed.
 Json find_capacity(uint32_t first_rate, const std::function<Json(uint32_t rate)>& run_at_rate);
 
 }  // namespace tideline::bench

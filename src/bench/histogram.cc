@@ -15,6 +15,12 @@ uint64_t Histogram::get_count() const {
   return std::accumulate(counts_.begin(), counts_.end(), infinite_count_);
 }
 
+Histogram Histogram::copy_finite_values() const {
+  Histogram copy;
+  copy.counts_ = counts_;
+  return copy;
+}
+
 double Histogram::get_quantile_ms(double quantile) const {
   const uint64_t total_count = get_count();
   if (total_count == 0) return std::numeric_limits<double>::quiet_NaN();

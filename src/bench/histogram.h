@@ -29,6 +29,8 @@ class Histogram {
 
   void merge(const Histogram& other);
   uint64_t get_count() const;
+  uint64_t get_infinite_count() const { return infinite_count_; }
+  Histogram copy_finite_values() const;
   // Returns the upper bound of the bucket that holds the quantile, which may be infinity. NaN if empty.
   double get_quantile_ms(double quantile) const;
 

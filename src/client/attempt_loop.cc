@@ -103,7 +103,8 @@ void AttemptLoop::end_without_effect(const Result& cause) {
   const bool had_conflict = cause.abort_reason == AbortReason::kNone && counts_.attempt_count > 1;
   end_loop({.outcome = Outcome::kAborted,
             .abort_reason = had_conflict ? AbortReason::kConflict : cause.abort_reason,
-            .message = cause.message});
+            .message = cause.message,
+            .retry_after = cause.retry_after});
 }
 
 void AttemptLoop::end_loop(Result result) {

@@ -96,6 +96,10 @@ void Client::submit_look_up(std::string_view partition, std::string_view request
   dispatcher_->submit_request(make_look_up(partition, request_id), submission, std::move(callbacks));
 }
 
+void Client::schedule_task(std::chrono::steady_clock::time_point time, std::function<void()> task) {
+  if (task) dispatcher_->schedule_task(time, std::move(task));
+}
+
 Result Client::transact(const TransactionBody& body, const RequestOptions& options) {
   dispatcher_->check_may_block("Client::transact");
   AttemptLoop loop(*dispatcher_, options, {});

@@ -10,7 +10,9 @@ namespace tideline::client {
 namespace {
 
 // Bounds one round of event handling, so that a flood of answers does not delay sends.
-constexpr auto kMaxEventHandlingTime = std::chrono::milliseconds(1);
+constexpr auto kMaxEventHandlingTime = std::chrono::milliseconds(4);
+// A wait in the completion queue can end this late, because gRPC rounds its deadline up twice.
+constexpr auto kMaxWaitError = std::chrono::milliseconds(2);
 
 // A poll with a past deadline does not look at the socket if an operation has completed since the last poll.
 constexpr int kMaxEmptyPollCount = 3;
@@ -62,6 +64,11 @@ bool Dispatcher::submit_request(const Transaction& transaction, const Submission
   return pool_.add_request(transaction, submission, std::move(callbacks), policy);
 }
 
+void Dispatcher::schedule_task(Clock::time_point time, std::function<void()> task) {
+  tasks_.add_task(time, std::move(task));
+  pool_.interrupt_wait();
+}
+
 void Dispatcher::check_may_block(std::string_view name) const {
   if (running_dispatcher != this) return;
   throw std::logic_error(std::string(name) + " blocks, so a callback or a coroutine must not call it");
@@ -69,7 +76,9 @@ void Dispatcher::check_may_block(std::string_view name) const {
 
 void Dispatcher::run_loop() {
   Clock::time_point last_send_time;
-  while (admit_new_requests()) {
+  while (true) {
+    tasks_.run_due_tasks(Clock::now());
+    if (!admit_new_requests()) return;
     const Clock::time_point now = Clock::now();
     const Clock::time_point update_time = tracker_.get_endpoints().update_endpoints(now);
     tracker_.run_timers(now);
@@ -80,12 +89,23 @@ void Dispatcher::run_loop() {
         request_count > 1 || (request_count == 1 && now - last_send_time < batch_interval_);
     if (request_count > 0) last_send_time = now;
     if (is_loaded && !tracker_.has_queued_requests()) {
-      std::this_thread::sleep_until(now + batch_interval_);
+      std::this_thread::sleep_for(batch_interval_);
       handle_events(now);
     } else {
-      handle_events(pool_.begin_wait() ? std::min(update_time, tracker_.get_next_timer()) : now);
+      wait_for_work(std::min(update_time, tracker_.get_next_timer()));
     }
+    // The slots are still cached.
+    pool_.release_requests(tracker_.get_ended_requests());
   }
+}
+
+void Dispatcher::wait_for_work(Clock::time_point deadline) {
+  if (!pool_.begin_wait()) return handle_events({});
+  const Clock::time_point task_time = tasks_.get_next_time();
+  const Clock::time_point now = Clock::now();
+  if (task_time > now + kMaxWaitError) return handle_events(std::min(deadline, task_time - kMaxWaitError));
+  std::this_thread::sleep_until(std::min(task_time, now + batch_interval_));
+  handle_events({});
 }
 
 bool Dispatcher::admit_new_requests() {

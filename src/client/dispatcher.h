@@ -10,6 +10,7 @@
 
 #include "client/request_pool.h"
 #include "client/request_tracker.h"
+#include "client/task_queue.h"
 
 namespace tideline::client {
 
@@ -25,6 +26,7 @@ class Dispatcher {
   // From a callback, FullPolicy::kWait exceeds the bounds, because waiting would deadlock.
   bool submit_request(const Transaction& transaction, const Submission& submission, Callbacks&& callbacks,
                       FullPolicy policy = FullPolicy::kWait);
+  void schedule_task(Clock::time_point time, std::function<void()> task);
   // Throws std::logic_error on the dispatcher's thread, where the blocking call `name` would deadlock.
   void check_may_block(std::string_view name) const;
 
@@ -32,6 +34,8 @@ class Dispatcher {
   void run_loop();
   // Returns false once a stop has been requested.
   bool admit_new_requests();
+  // Returns by `deadline`, or earlier for a submission, an event or a task.
+  void wait_for_work(Clock::time_point deadline);
   // Waits for the first event until `deadline`, then handles those that are ready.
   void handle_events(Clock::time_point deadline);
   void shut_down();
@@ -42,6 +46,7 @@ class Dispatcher {
   grpc::Alarm wake_alarm_;
   // An alarm may be set again only after its event has been taken from the queue.
   std::atomic<bool> is_wake_pending_ = false;
+  TaskQueue tasks_;
   RequestPool pool_;
   RequestTracker tracker_;
   std::vector<Request*> new_requests_;

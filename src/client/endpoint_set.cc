@@ -110,11 +110,11 @@ void EndpointSet::probe_if_due(int index, Clock::time_point now) {
   Endpoint& endpoint = endpoints_[index];
   if (now < endpoint.next_probe_time || !endpoint.stream || !endpoint.stream->is_writable()) return;
   endpoint.next_probe_time = now + probe_interval_;
-  std::string batch;
+  rpc::MessageBuffer batch;
   for (int count = 0; count < kLookUpsPerProbe; ++count) {
     const Transaction look_up = make_look_up("probe-" + std::to_string(generator_()), "probe");
     // The tag is 0, which no request has.
-    append_message(batch, v1::ExecuteBatch::kTransactionsFieldNumber, [&](auto& fields) {
+    rpc::append_message(batch, v1::ExecuteBatch::kTransactionsFieldNumber, [&](auto& fields) {
       fields.put_raw(look_up.get_encoded_operations());
       fields.put_unsigned(v1::Transaction::kFinalOnlyFieldNumber, 1);
     });
@@ -137,9 +137,9 @@ bool EndpointSet::can_send(int index) const {
   return endpoint.stream && endpoint.stream->is_writable() && endpoint.send_bytes < kMaxSendBytes;
 }
 
-void EndpointSet::write_batch(int index, std::string_view batch, Clock::time_point now) {
+void EndpointSet::write_batch(int index, rpc::MessageBuffer& batch, Clock::time_point now) {
   endpoints_[index].expect_answer(now);
-  endpoints_[index].stream->write_batch(batch);
+  endpoints_[index].stream->write_batch(batch.take_message());
 }
 
 void EndpointSet::record_send_start(int index, size_t byte_count) {

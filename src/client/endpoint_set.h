@@ -14,6 +14,7 @@
 
 #include "client/clock.h"
 #include "client/stream.h"
+#include "rpc/message_buffer.h"
 
 namespace tideline::client {
 
@@ -31,7 +32,8 @@ class EndpointSet {
   std::optional<int> find_alternative(Clock::time_point now);
   // Whether write_batch may be called. A node refuses sends beyond 64 MiB, so they wait here instead.
   bool can_send(int index) const;
-  void write_batch(int index, std::string_view batch, Clock::time_point now);
+  // Sends the ExecuteBatch in `batch`, and leaves that empty.
+  void write_batch(int index, rpc::MessageBuffer& batch, Clock::time_point now);
 
   void record_send_start(int index, size_t byte_count);
   void record_send_end(int index, size_t byte_count);

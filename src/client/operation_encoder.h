@@ -3,7 +3,7 @@
 
 #include <string_view>
 
-#include "client/wire.h"
+#include "rpc/field_encoder.h"
 #include "tideline/transaction.h"
 #include "tideline/v1/tideline.pb.h"
 
@@ -19,15 +19,16 @@ class OperationEncoder {
       fields.put_unsigned(v1::Operation::kKindFieldNumber, kind);
       fields.put_length(v1::Operation::kPartitionFieldNumber, partition.size());
     };
-    const size_t offset = append_message(transaction.encoded_operations_,
-                                         v1::Transaction::kOperationsFieldNumber, [&](auto& fields) {
-                                           put_prefix(fields);
-                                           fields.put_raw(partition);
-                                           fields.put_bytes(v1::Operation::kItemFieldNumber, item);
-                                           put_arguments(fields);
-                                         });
+    const size_t size = rpc::append_message(transaction.encoded_operations_,
+                                            v1::Transaction::kOperationsFieldNumber, [&](auto& fields) {
+                                              put_prefix(fields);
+                                              fields.put_raw(partition);
+                                              fields.put_bytes(v1::Operation::kItemFieldNumber, item);
+                                              put_arguments(fields);
+                                            });
     if (transaction.operation_count_++ == 0) {
-      transaction.id_partition_offset_ = offset + get_message_size(put_prefix);
+      transaction.id_partition_offset_ =
+          transaction.encoded_operations_.size() - size + rpc::get_message_size(put_prefix);
       transaction.id_partition_size_ = partition.size();
     }
     transaction.has_writes_ |= kind >= v1::Operation::PUT && kind <= v1::Operation::STAMPED_PUT;

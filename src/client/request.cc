@@ -1,8 +1,8 @@
 #include "client/request.h"
 
 #include "client/request_id.h"
-#include "client/wire.h"
 #include "model/limits.h"
+#include "rpc/field_encoder.h"
 
 namespace tideline::client {
 namespace {
@@ -10,104 +10,104 @@ namespace {
 // A node accepts messages of 16 MiB. The remainder is for the request id and the other fields.
 constexpr size_t kMaxEncodedBytes = (size_t{16} << 20) - 1024;
 
-static_assert(static_cast<int>(RejectReason::kResultTooLarge) == v1::RejectReason_MAX);
-static_assert(static_cast<int>(AbortReason::kUnavailable) == v1::AbortReason_MAX);
-
-// `message` is a v1::Result or a v1::Entry.
-void copy_value(const auto& message, Value& value) {
-  value.kind = Value::Kind::kAbsent;
-  if (message.has_bytes_value()) value.kind = Value::Kind::kBytes;
-  if (message.has_integer_value()) value.kind = Value::Kind::kInteger;
-  value.integer = message.integer_value();
-  value.bytes = message.bytes_value();
-}
-
-void copy_read(const v1::Result& message, ReadResult& read) {
-  read.operation_index = message.operation_index();
-  read.is_scan = message.is_scan();
-  copy_value(message, read.value);
-  read.rows.resize(message.entries_size());
-  for (int index = 0; index < message.entries_size(); ++index) {
-    read.rows[index].item = message.entries(index).item();
-    copy_value(message.entries(index), read.rows[index].value);
-  }
-}
-
-void copy_request_state(const Request& request, Result& result) {
-  result.request_id = request.request_id;
-  result.id_partition =
-      request.request_id.empty() ? std::string_view() : request.transaction.get_id_partition();
-  result.counts = request.counts;
-}
-
 }  // namespace
 
-void Request::assign_submission(const Transaction& new_transaction, const Submission& submission,
+void Request::assign_submission(const Transaction& transaction, const Submission& submission,
                                 Callbacks&& new_callbacks) {
   kind = submission.kind;
-  const bool needs_id = new_transaction.has_writes() || kind == RequestKind::kLookUp;
+  has_writes = transaction.has_writes();
+  const bool needs_id = has_writes || kind == RequestKind::kLookUp;
   is_sole_sender = kind != RequestKind::kLookUp && (!needs_id || submission.request_id.empty());
+  std::string_view request_id = needs_id ? submission.request_id : std::string_view();
+  Uuid uuid;
   if (needs_id && is_sole_sender) {
-    assign_new_request_id(request_id);
-  } else {
-    request_id = needs_id ? submission.request_id : std::string_view();
+    uuid = generate_uuid();
+    request_id = {uuid.data(), uuid.size()};
   }
-  transaction = new_transaction;
+
+  const std::string_view operations = transaction.get_encoded_operations();
+  const std::string_view id_partition = transaction.get_id_partition();
+  request_id_size_ = request_id.size();
+  operations_size_ = operations.size();
+  id_partition_offset_ = static_cast<uint32_t>(request_id.size() + (id_partition.data() - operations.data()));
+  id_partition_size_ = request_id.empty() ? 0 : static_cast<uint32_t>(id_partition.size());
+  if (const size_t size = request_id.size() + operations.size(); size > inline_bytes_.size()) {
+    heap_bytes_ = std::make_unique_for_overwrite<char[]>(size);  // NOLINT(modernize-avoid-c-arrays)
+  }
+  char* const bytes = heap_bytes_ ? heap_bytes_.get() : inline_bytes_.data();
+  std::copy(operations.begin(), operations.end(), std::copy(request_id.begin(), request_id.end(), bytes));
+
   callbacks = std::move(new_callbacks);
   allow_resend = submission.allow_resend;
   deadline = submission.deadline;
-  delay = submission.delay;
+  first_send_time =
+      submission.delay > Clock::duration::zero() ? Clock::now() + submission.delay : Clock::time_point();
   provisional_outcome.reset();
   abort_reason = AbortReason::kNone;
+  retry_after_ms = 0;
   counts = {};
   age = 0;
 }
 
-std::string Request::find_size_error() const {
-  if (request_id.size() > kMaxRequestIdBytes) {
-    return "request_id has " + std::to_string(request_id.size()) + " bytes; the limit is " +
+bool Request::exceeds_size_limit() const {
+  return request_id_size_ > kMaxRequestIdBytes || operations_size_ > kMaxEncodedBytes;
+}
+
+std::string Request::describe_size_error() const {
+  if (request_id_size_ > kMaxRequestIdBytes) {
+    return "request_id has " + std::to_string(request_id_size_) + " bytes; the limit is " +
            std::to_string(kMaxRequestIdBytes);
   }
-  if (get_size() > kMaxEncodedBytes) {
-    return "transaction has " + std::to_string(get_size()) + " bytes; the limit is " +
-           std::to_string(kMaxTransactionBytes);
-  }
-  return {};
+  return "transaction has " + std::to_string(operations_size_) + " bytes; the limit is " +
+         std::to_string(kMaxTransactionBytes);
 }
 
 Outcome Request::get_unsettled_outcome() const {
   return is_sole_sender && counts.abort_count == counts.send_count ? Outcome::kAborted : Outcome::kUnknown;
 }
 
-void Request::append_send(std::string& batch) const {
+void Request::append_send(rpc::MessageBuffer& batch) const {
   const bool needs_provisional =
       kind == RequestKind::kProvisionalRead || callbacks.on_provisional || callbacks.on_rollback;
-  append_message(batch, v1::ExecuteBatch::kTransactionsFieldNumber, [&](auto& fields) {
-    if (transaction.has_writes()) fields.put_bytes(v1::Transaction::kRequestIdFieldNumber, request_id);
-    fields.put_raw(transaction.get_encoded_operations());
-    if (age != 0) fields.put_unsigned(v1::Transaction::kAgeFieldNumber, age);
+  rpc::append_message(batch, v1::ExecuteBatch::kTransactionsFieldNumber, [&](auto& fields) {
+    if (has_writes) fields.put_bytes(v1::Transaction::kRequestIdFieldNumber, {get_bytes(), request_id_size_});
+    fields.put_raw({get_bytes() + request_id_size_, operations_size_});
+    fields.put_nonzero(v1::Transaction::kAgeFieldNumber, age);
     fields.put_unsigned(v1::Transaction::kTagFieldNumber, tag);
     if (!needs_provisional) fields.put_unsigned(v1::Transaction::kFinalOnlyFieldNumber, 1);
   });
 }
 
-void Request::fill_result(Result& result, Outcome outcome, std::string_view message) const {
-  result = {.outcome = outcome, .abort_reason = abort_reason, .message = std::string(message)};
-  copy_request_state(*this, result);
+void Request::copy_request_state(Result& result) const {
+  assign_bytes(result.request_id, {get_bytes(), request_id_size_});
+  assign_bytes(result.id_partition, {get_bytes() + id_partition_offset_, id_partition_size_});
+  result.counts = counts;
 }
 
-void Request::fill_result(Result& result, const v1::Answer& answer) const {
-  result.outcome = answer.outcome() == v1::COMMITTED ? Outcome::kCommitted : Outcome::kRejected;
-  result.reads.resize(answer.results_size());
-  for (int index = 0; index < answer.results_size(); ++index)
-    copy_read(answer.results(index), result.reads[index]);
-  result.stamp = answer.stamp();
-  result.is_duplicate = answer.duplicate();
-  result.failed_operation = answer.failed_operation();
-  result.reject_reason = static_cast<RejectReason>(answer.reject_reason());
+void Request::fill_result(Result& result, Outcome outcome, std::string_view message) const {
+  result.outcome = outcome;
+  result.reads.clear();
+  result.stamp.clear();
+  result.is_duplicate = false;
+  result.failed_operation = 0;
+  result.reject_reason = RejectReason::kNone;
+  result.abort_reason = abort_reason;
+  result.retry_after = std::chrono::milliseconds(retry_after_ms);
+  assign_bytes(result.message, message);
+  copy_request_state(result);
+}
+
+void Request::fill_result(Result& result, const AnswerBatch& batch, const AnswerView& answer) const {
+  result.outcome = answer.outcome == v1::COMMITTED ? Outcome::kCommitted : Outcome::kRejected;
+  batch.copy_reads(answer, result.reads);
+  assign_bytes(result.stamp, answer.stamp);
+  result.is_duplicate = answer.is_duplicate;
+  result.failed_operation = answer.failed_operation;
+  result.reject_reason = answer.reject_reason;
   result.abort_reason = AbortReason::kNone;
+  result.retry_after = {};
   result.message.clear();
-  copy_request_state(*this, result);
+  copy_request_state(result);
 }
 
 }  // namespace tideline::client

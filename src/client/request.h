@@ -1,14 +1,17 @@
 // The state of one request, from its submission to its final result.
 #pragma once
 
+#include <array>
+#include <memory>
 #include <optional>
 #include <string>
 #include <string_view>
 
+#include "client/answer_batch.h"
 #include "client/clock.h"
+#include "rpc/message_buffer.h"
 #include "tideline/options.h"
 #include "tideline/transaction.h"
-#include "tideline/v1/tideline.pb.h"
 
 namespace tideline::client {
 
@@ -31,9 +34,12 @@ struct Submission {
   Clock::duration delay{};
 };
 
-// Objects are reused, so that a request allocates nothing. See RequestPool.
-struct Request {
+// Objects are reused, and a typical request allocates nothing. An answer touches only the first
+// kAnsweredBytes, which end with the request id and the partition of the first operation.
+class alignas(64) Request {
+ public:
   static constexpr int kNoEndpoint = -1;
+  static constexpr size_t kAnsweredBytes = 256;
 
   // The low half is the object's index in the pool. The high half changes whenever a send or the request
   // ends, so late answers and obsolete queue entries match no request.
@@ -41,37 +47,52 @@ struct Request {
   // The endpoint of the send that awaits its final answer.
   int endpoint_index = kNoEndpoint;
   RequestKind kind = RequestKind::kTransaction;
+  bool has_writes = false;
   bool allow_resend = true;
   // No other client can send this request id.
   bool is_sole_sender = false;
   // The provisional answer that has been reported and not withdrawn.
   std::optional<Outcome> provisional_outcome;
   AbortReason abort_reason = AbortReason::kNone;
+  uint32_t retry_after_ms = 0;
   RequestCounts counts;
-  std::string request_id;
-  Callbacks callbacks;
-  Transaction transaction;
   uint64_t age = 0;
   Clock::time_point deadline;
-  Clock::duration delay{};
+  // Until the first send, the earliest time for it.
   Clock::time_point first_send_time;
+  Callbacks callbacks;
 
-  void assign_submission(const Transaction& new_transaction, const Submission& submission,
+  void assign_submission(const Transaction& transaction, const Submission& submission,
                          Callbacks&& new_callbacks);
+  void release_memory() { heap_bytes_.reset(); }
   uint32_t get_index() const { return static_cast<uint32_t>(tag); }
   void advance_tag() { tag += uint64_t{1} << 32; }
-  size_t get_size() const { return transaction.get_encoded_operations().size(); }
-  // Returns why the request cannot be sent without breaking the stream, or an empty string.
-  std::string find_size_error() const;
+  // The size of the encoded operations.
+  size_t get_size() const { return operations_size_; }
+  bool exceeds_size_limit() const;
+  // Returns why the request cannot be sent without breaking the stream. It must exceed a size limit.
+  std::string describe_size_error() const;
   // Returns the outcome to report if the request ends without a settling answer.
   Outcome get_unsettled_outcome() const;
 
   // Appends the next send to an ExecuteBatch.
-  void append_send(std::string& batch) const;
+  void append_send(rpc::MessageBuffer& batch) const;
   // These overwrite every field of `result`.
   void fill_result(Result& result, Outcome outcome, std::string_view message) const;
   // `answer` is COMMITTED or REJECTED.
-  void fill_result(Result& result, const v1::Answer& answer) const;
+  void fill_result(Result& result, const AnswerBatch& batch, const AnswerView& answer) const;
+
+ private:
+  // The request id, and then the encoded operations.
+  const char* get_bytes() const { return heap_bytes_ ? heap_bytes_.get() : inline_bytes_.data(); }
+  void copy_request_state(Result& result) const;
+
+  size_t request_id_size_ = 0;
+  size_t operations_size_ = 0;
+  uint32_t id_partition_offset_ = 0;
+  uint32_t id_partition_size_ = 0;
+  std::unique_ptr<char[]> heap_bytes_;  // NOLINT(modernize-avoid-c-arrays)
+  std::array<char, 256> inline_bytes_;
 };
 
 }  // namespace tideline::client

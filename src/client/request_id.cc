@@ -14,9 +14,8 @@
 namespace tideline::client {
 namespace {
 
-constexpr size_t kUuidBytes = 16;
 constexpr size_t kTimestampBytes = 6;
-constexpr size_t kRandomBytes = kUuidBytes - kTimestampBytes;
+constexpr size_t kRandomBytes = sizeof(Uuid) - kTimestampBytes;
 
 // One call of getentropy, which returns at most 256 bytes, serves 25 ids.
 thread_local std::array<char, 25 * kRandomBytes> entropy;
@@ -38,10 +37,10 @@ void copy_random_bytes(char* output) {
 
 }  // namespace
 
-void assign_new_request_id(std::string& request_id) {
+Uuid generate_uuid() {
   const auto now = std::chrono::system_clock::now().time_since_epoch();
   const auto timestamp_ms = std::chrono::duration_cast<std::chrono::milliseconds>(now).count();
-  std::array<char, kUuidBytes> uuid{};
+  Uuid uuid{};
   for (size_t index = 0; index < kTimestampBytes; ++index) {
     uuid[index] = static_cast<char>(timestamp_ms >> (8 * (kTimestampBytes - 1 - index)));
   }
@@ -49,13 +48,12 @@ void assign_new_request_id(std::string& request_id) {
   // The version and variant fields.
   uuid[6] = static_cast<char>((uuid[6] & 0x0F) | 0x70);
   uuid[8] = static_cast<char>((uuid[8] & 0x3F) | 0x80);
-  request_id.assign(uuid.data(), uuid.size());
+  return uuid;
 }
 
 std::string generate_request_id() {
-  std::string request_id;
-  assign_new_request_id(request_id);
-  return request_id;
+  const Uuid uuid = generate_uuid();
+  return {uuid.data(), uuid.size()};
 }
 
 std::string format_uuid(std::string_view uuid) {

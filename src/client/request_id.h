@@ -1,10 +1,12 @@
 #pragma once
 
-#include <string>
+#include <array>
 
 namespace tideline::client {
 
-// Replaces `request_id` with a new UUIDv7 (RFC 9562), reusing its capacity.
-void assign_new_request_id(std::string& request_id);
+using Uuid = std::array<char, 16>;
+
+// Like generate_request_id, without an allocation.
+Uuid generate_uuid();
 
 }  // namespace tideline::client

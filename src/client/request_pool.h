@@ -3,12 +3,12 @@
 #pragma once
 
 #include <condition_variable>
-#include <deque>
 #include <functional>
 #include <mutex>
 #include <vector>
 
 #include "client/request.h"
+#include "rpc/slot_ring.h"
 
 namespace tideline::client {
 
@@ -27,6 +27,8 @@ class RequestPool {
   bool add_request(const Transaction& transaction, const Submission& submission, Callbacks&& callbacks,
                    FullPolicy policy);
   void request_stop();
+  // Ends the current wait of the dispatcher, if there is one.
+  void interrupt_wait();
 
   // The remaining methods are for the dispatcher's thread.
   // Swaps the new requests into the empty `requests`, ends a wait, and returns whether a stop was requested.
@@ -45,11 +47,8 @@ class RequestPool {
 
   std::mutex mutex_;
   std::condition_variable has_capacity_;
-  // A deque keeps addresses stable.
-  std::deque<Request> requests_;
-  std::vector<Request*> free_requests_;
+  rpc::SlotRing<Request> requests_;
   std::vector<Request*> new_requests_;
-  size_t pending_count_ = 0;
   size_t pending_bytes_ = 0;
   bool is_dispatcher_waiting_ = false;
   bool is_stop_requested_ = false;

@@ -1,5 +1,7 @@
 #include "client/request_tracker.h"
 
+#include <span>
+
 #include "base/prefetch.h"
 
 namespace tideline::client {
@@ -7,14 +9,16 @@ namespace {
 
 // A batch is larger only if it has a single request.
 constexpr size_t kMaxBatchBytes = size_t{1} << 20;
+// TLB misses overlap only if their prefetches are issued back to back.
+constexpr size_t kPrefetchCount = 32;
 constexpr auto kMinExpiryInterval = std::chrono::milliseconds(10);
 
-bool is_executed(const v1::Answer& answer) {
-  return answer.outcome() == v1::COMMITTED || answer.outcome() == v1::REJECTED;
+bool is_executed(const AnswerView& answer) {
+  return answer.outcome == v1::COMMITTED || answer.outcome == v1::REJECTED;
 }
 
-bool is_confirmation(const v1::Answer& answer) {
-  return !answer.provisional() && (is_executed(answer) || answer.outcome() == v1::NOT_FOUND);
+bool is_confirmation(const AnswerView& answer) {
+  return !answer.is_provisional && (is_executed(answer) || answer.outcome == v1::NOT_FOUND);
 }
 
 void withdraw_provisional_answer(Request& request) {
@@ -30,12 +34,13 @@ void RequestTracker::admit_request(Request& request, Clock::time_point now) {
   if (request.get_index() >= requests_.size()) requests_.resize(request.get_index() + 1);
   requests_[request.get_index()] = &request;
   next_expiry_time_ = std::min(next_expiry_time_, request.deadline);
-  if (const std::string error = request.find_size_error(); !error.empty()) {
-    end_request(request, Outcome::kInvalid, error);
+  ++active_count_;
+  if (request.exceeds_size_limit()) {
+    end_request(request, Outcome::kInvalid, request.describe_size_error());
   } else if (request.kind == RequestKind::kInteractiveCommit && request.get_size() == 0) {
     end_request(request, Outcome::kCommitted, {});
-  } else if (request.delay > Clock::duration::zero()) {
-    delayed_sends_.emplace(now + request.delay, request.tag);
+  } else if (request.first_send_time > now) {
+    delayed_sends_.emplace(request.first_send_time, request.tag);
   } else {
     queued_tags_.push_back(request.tag);
   }
@@ -49,7 +54,8 @@ Request* RequestTracker::find_request(uint64_t tag) const {
 
 void RequestTracker::prefetch_request(uint64_t tag) const {
   const auto index = static_cast<uint32_t>(tag);
-  if (index < requests_.size()) prefetch_object(requests_[index]);
+  if (index < requests_.size() && requests_[index] != nullptr)
+    prefetch_bytes(requests_[index], Request::kAnsweredBytes);
 }
 
 void RequestTracker::run_timers(Clock::time_point now) {
@@ -87,34 +93,31 @@ bool RequestTracker::resend_to_alternative(Request& request, Clock::time_point n
   }
   const std::optional<int> endpoint_index = endpoints_.find_alternative(now);
   if (!endpoint_index) return false;
-  std::string batch;
-  start_send(request, *endpoint_index, batch, now);
-  endpoints_.write_batch(*endpoint_index, batch, now);
+  start_send(request, *endpoint_index, now);
+  endpoints_.write_batch(*endpoint_index, batch_, now);
   return true;
 }
 
 size_t RequestTracker::send_batch(Clock::time_point now) {
   const int endpoint_index = endpoints_.get_current_index();
   if (queued_tags_.empty() || !endpoints_.can_send(endpoint_index)) return 0;
-  batch_.clear();
   size_t request_count = 0;
   for (; !queued_tags_.empty(); queued_tags_.pop_front()) {
     Request* request = find_request(queued_tags_.front());
     if (request == nullptr || request->deadline <= now) continue;
-    if (!batch_.empty() && batch_.size() + request->get_size() > kMaxBatchBytes) break;
-    start_send(*request, endpoint_index, batch_, now);
+    if (request_count > 0 && batch_.get_size() + request->get_size() > kMaxBatchBytes) break;
+    start_send(*request, endpoint_index, now);
     ++request_count;
   }
   if (request_count > 0) endpoints_.write_batch(endpoint_index, batch_, now);
   return request_count;
 }
 
-void RequestTracker::start_send(Request& request, int endpoint_index, std::string& batch,
-                                Clock::time_point now) {
+void RequestTracker::start_send(Request& request, int endpoint_index, Clock::time_point now) {
   if (request.counts.send_count++ == 0) request.first_send_time = now;
   request.endpoint_index = endpoint_index;
   endpoints_.record_send_start(endpoint_index, request.get_size());
-  request.append_send(batch);
+  request.append_send(batch_);
 }
 
 void RequestTracker::end_send(Request& request) {
@@ -124,55 +127,76 @@ void RequestTracker::end_send(Request& request) {
   request.endpoint_index = Request::kNoEndpoint;
 }
 
-void RequestTracker::handle_answers(int endpoint_index, const v1::AnswerBatch& batch) {
+void RequestTracker::handle_answers(int endpoint_index, const AnswerBatch& batch) {
   const Clock::time_point now = Clock::now();
-  // A request was last touched a round trip ago, and has left the cache.
-  for (const v1::Answer& answer : batch.answers()) prefetch_request(answer.tag());
+  const std::span<const AnswerView> answers = batch.get_answers();
   bool has_confirmation = false;
-  for (const v1::Answer& answer : batch.answers()) {
+  for (size_t index = 0; index < answers.size(); ++index) {
+    // A request was last touched a round trip ago, and has left the cache.
+    if (index % kPrefetchCount == 0) {
+      for (const AnswerView& next : answers.subspan(index, std::min(kPrefetchCount, answers.size() - index)))
+        prefetch_request(next.tag);
+    }
+    const AnswerView& answer = answers[index];
     has_confirmation |= is_confirmation(answer);
-    Request* request = find_request(answer.tag());
+    Request* request = find_request(answer.tag);
     if (request == nullptr || request->endpoint_index != endpoint_index) continue;
-    if (answer.provisional()) {
-      handle_provisional_answer(*request, answer);
+    if (answer.is_provisional) {
+      handle_provisional_answer(*request, batch, answer);
     } else {
-      handle_final_answer(*request, answer, now);
+      handle_final_answer(*request, batch, answer, now);
     }
   }
   endpoints_.record_message(endpoint_index, has_confirmation, now);
 }
 
-void RequestTracker::handle_provisional_answer(Request& request, const v1::Answer& answer) {
+void RequestTracker::handle_provisional_answer(Request& request, const AnswerBatch& batch,
+                                               const AnswerView& answer) {
   if (!is_executed(answer)) return;
-  if (request.kind == RequestKind::kProvisionalRead && answer.outcome() == v1::COMMITTED) {
-    return end_request(request, answer);
+  if (request.kind == RequestKind::kProvisionalRead && answer.outcome == v1::COMMITTED) {
+    return end_request(request, batch, answer);
   }
-  request.fill_result(result_, answer);
+  request.fill_result(result_, batch, answer);
   request.provisional_outcome = result_.outcome;
   if (request.callbacks.on_provisional) request.callbacks.on_provisional(result_);
 }
 
-void RequestTracker::handle_final_answer(Request& request, const v1::Answer& answer, Clock::time_point now) {
-  switch (answer.outcome()) {
+void RequestTracker::handle_final_answer(Request& request, const AnswerBatch& batch, const AnswerView& answer,
+                                         Clock::time_point now) {
+  switch (answer.outcome) {
     case v1::COMMITTED:
     case v1::REJECTED:
-      return end_request(request, answer);
+      resend_budget_.record_confirmation();
+      return end_request(request, batch, answer);
     case v1::NOT_FOUND:
       return end_request(request, Outcome::kUnknown, "no outcome is stored under the request id");
     case v1::ID_CONFLICT:
       return end_request(request, Outcome::kIdConflict, "the request id is stored with different operations");
     case v1::INVALID:
-      return end_request(request, Outcome::kInvalid, answer.error_message());
+      return end_request(request, Outcome::kInvalid, answer.error_message);
     case v1::ABORTED:
-      ++request.counts.abort_count;
-      if (answer.abort_reason() == v1::OVERLOADED) ++request.counts.refusal_count;
-      request.abort_reason = static_cast<AbortReason>(answer.abort_reason());
-      if (answer.age() != 0) request.age = answer.age();
-      break;
+      return handle_abort(request, answer, now);
     default:
-      break;
+      return resend_or_end(request, {}, now);
   }
-  resend_or_end(request, std::chrono::milliseconds(answer.retry_after_ms()), now);
+}
+
+void RequestTracker::handle_abort(Request& request, const AnswerView& answer, Clock::time_point now) {
+  ++request.counts.abort_count;
+  request.abort_reason = answer.abort_reason;
+  request.retry_after_ms = answer.retry_after_ms;
+  if (answer.age != 0) request.age = answer.age;
+  if (answer.abort_reason == AbortReason::kOverloaded) {
+    ++request.counts.refusal_count;
+    // A request that may have taken effect is always resent, because only that settles it.
+    const bool has_no_effect = request.counts.abort_count == request.counts.send_count;
+    if (has_no_effect && (!request.allow_resend || !resend_budget_.permit_resend(active_count_))) {
+      return end_request(request, request.get_unsettled_outcome(),
+                         request.allow_resend ? "the cluster is overloaded, and resend_budget is used up"
+                                              : "the cluster is overloaded, and resends are disabled");
+    }
+  }
+  resend_or_end(request, std::chrono::milliseconds(answer.retry_after_ms), now);
 }
 
 void RequestTracker::handle_stream_end(int endpoint_index, const grpc::Status& status) {
@@ -221,10 +245,10 @@ void RequestTracker::end_request(Request& request, Outcome outcome, std::string_
   deliver_result(request);
 }
 
-void RequestTracker::end_request(Request& request, const v1::Answer& answer) {
-  const Outcome outcome = answer.outcome() == v1::COMMITTED ? Outcome::kCommitted : Outcome::kRejected;
+void RequestTracker::end_request(Request& request, const AnswerBatch& batch, const AnswerView& answer) {
+  const Outcome outcome = answer.outcome == v1::COMMITTED ? Outcome::kCommitted : Outcome::kRejected;
   if (request.provisional_outcome != outcome) withdraw_provisional_answer(request);
-  request.fill_result(result_, answer);
+  request.fill_result(result_, batch, answer);
   deliver_result(request);
 }
 
@@ -232,7 +256,11 @@ void RequestTracker::deliver_result(Request& request) {
   end_send(request);
   requests_[request.get_index()] = nullptr;
   if (request.callbacks.on_final) request.callbacks.on_final(result_);
-  request.callbacks = {};
+  request.callbacks.on_provisional = nullptr;
+  request.callbacks.on_rollback = nullptr;
+  request.callbacks.on_final = nullptr;
+  request.release_memory();
+  --active_count_;
   ended_requests_.push_back(&request);
 }
 

@@ -8,6 +8,7 @@
 
 #include "client/endpoint_set.h"
 #include "client/request.h"
+#include "client/resend_budget.h"
 
 namespace tideline::client {
 
@@ -16,6 +17,7 @@ class RequestTracker final : public Stream::Listener {
   RequestTracker(const ClientOptions& options, grpc::CompletionQueue& queue)
       : alternative_delay_(
             2 * std::min<std::chrono::milliseconds>(options.failover_timeout, std::chrono::years(1))),
+        resend_budget_(options.resend_budget),
         endpoints_(options, queue, *this) {}
 
   EndpointSet& get_endpoints() { return endpoints_; }
@@ -31,7 +33,7 @@ class RequestTracker final : public Stream::Listener {
   bool has_queued_requests() const { return !queued_tags_.empty(); }
   void end_all_requests();
 
-  void handle_answers(int endpoint_index, const v1::AnswerBatch& batch) override;
+  void handle_answers(int endpoint_index, const AnswerBatch& batch) override;
   void handle_stream_end(int endpoint_index, const grpc::Status& status) override;
 
  private:
@@ -41,27 +43,31 @@ class RequestTracker final : public Stream::Listener {
   void prefetch_request(uint64_t tag) const;
   void expire_requests(Clock::time_point now);
   bool resend_to_alternative(Request& request, Clock::time_point now);
-  void start_send(Request& request, int endpoint_index, std::string& batch, Clock::time_point now);
+  void start_send(Request& request, int endpoint_index, Clock::time_point now);
   void end_send(Request& request);
-  void handle_provisional_answer(Request& request, const v1::Answer& answer);
-  void handle_final_answer(Request& request, const v1::Answer& answer, Clock::time_point now);
+  void handle_provisional_answer(Request& request, const AnswerBatch& batch, const AnswerView& answer);
+  void handle_final_answer(Request& request, const AnswerBatch& batch, const AnswerView& answer,
+                           Clock::time_point now);
+  void handle_abort(Request& request, const AnswerView& answer, Clock::time_point now);
   void resend_or_end(Request& request, Clock::duration min_delay, Clock::time_point now);
   void end_unsettled(Request& request, std::string_view cause);
   void end_request(Request& request, Outcome outcome, std::string_view message);
-  void end_request(Request& request, const v1::Answer& answer);
+  void end_request(Request& request, const AnswerBatch& batch, const AnswerView& answer);
   void deliver_result(Request& request);
 
   // After this long, every second resend goes to another node, in case only this one cannot reach a shard.
   const Clock::duration alternative_delay_;
+  ResendBudget resend_budget_;
   EndpointSet endpoints_;
   // Indexed by Request::get_index. An element is null unless its request is active.
   std::vector<Request*> requests_;
+  size_t active_count_ = 0;
   std::deque<uint64_t> queued_tags_;
   std::priority_queue<DelayedSend, std::vector<DelayedSend>, std::greater<>> delayed_sends_;
   // There is no timer per request: all requests are scanned when the earliest deadline may have passed.
   Clock::time_point next_expiry_time_ = Clock::time_point::max();
   std::vector<Request*> ended_requests_;
-  std::string batch_;
+  rpc::MessageBuffer batch_;
   // Passed to every callback, so that its buffers are reused.
   Result result_;
 };

@@ -4,11 +4,10 @@
 #include <sstream>
 #include <stdexcept>
 
+#include "rpc/message_buffer.h"
+
 namespace tideline::client {
 namespace {
-
-// The reused message keeps the largest buffer that each of its fields has held, so it is renewed at times.
-constexpr size_t kReadsPerMessageRenewal = 256;
 
 std::string read_pem_file(const std::string& path) {
   if (path.empty()) return {};
@@ -44,8 +43,7 @@ ChannelSettings make_channel_settings(const std::optional<TlsOptions>& tls) {
 Stream::Stream(const std::string& address, const ChannelSettings& settings, grpc::CompletionQueue& queue,
                int endpoint_index, Listener& listener)
     : endpoint_index_(endpoint_index), listener_(&listener) {
-  grpc::TemplatedGenericStub<grpc::ByteBuffer, v1::AnswerBatch> stub(
-      grpc::CreateCustomChannel(address, settings.credentials, settings.arguments));
+  grpc::GenericStub stub(grpc::CreateCustomChannel(address, settings.credentials, settings.arguments));
   call_ = stub.PrepareCall(&context_, "/tideline.v1.Tideline/ExecuteStream", &queue);
   call_->StartCall(begin_operation(start_completion_));
 }
@@ -56,10 +54,9 @@ void Stream::handle_event(void* tag, bool is_ok) {
   (completion.stream->*completion.handler)(is_ok);
 }
 
-void Stream::write_batch(std::string_view batch) {
-  const grpc::Slice slice(batch.data(), batch.size());
+void Stream::write_batch(const grpc::ByteBuffer& batch) {
   is_writing_ = true;
-  call_->Write(grpc::ByteBuffer(&slice, 1), begin_operation(write_completion_));
+  call_->Write(batch, begin_operation(write_completion_));
 }
 
 void Stream::cancel_call() {
@@ -79,8 +76,15 @@ void Stream::handle_start(bool is_ok) {
 }
 
 void Stream::handle_read(bool is_ok) {
-  if (is_ok && listener_ != nullptr) listener_->handle_answers(endpoint_index_, answers_);
-  if (++read_count_ % kReadsPerMessageRenewal == 0) answers_ = v1::AnswerBatch();
+  if (is_ok && listener_ != nullptr) {
+    const grpc::Slice message = rpc::take_slice(read_buffer_);
+    if (answers_.parse_batch(rpc::view_slice(message))) {
+      listener_->handle_answers(endpoint_index_, answers_);
+    } else {
+      listener_->handle_stream_end(endpoint_index_,
+                                   {grpc::INTERNAL, "the node sent a malformed AnswerBatch"});
+    }
+  }
   read_or_finish(is_ok);
 }
 
@@ -96,7 +100,7 @@ void Stream::handle_finish(bool /*is_ok*/) {
 
 void Stream::read_or_finish(bool is_ok) {
   if (is_ok) {
-    call_->Read(&answers_, begin_operation(read_completion_));
+    call_->Read(&read_buffer_, begin_operation(read_completion_));
     return;
   }
   is_open_ = false;

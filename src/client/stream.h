@@ -7,8 +7,8 @@
 #include <memory>
 #include <string>
 
+#include "client/answer_batch.h"
 #include "tideline/options.h"
-#include "tideline/v1/tideline.grpc.pb.h"
 
 namespace tideline::client {
 
@@ -25,7 +25,7 @@ class Stream {
   class Listener {
    public:
     virtual ~Listener() = default;
-    virtual void handle_answers(int endpoint_index, const v1::AnswerBatch& batch) = 0;
+    virtual void handle_answers(int endpoint_index, const AnswerBatch& batch) = 0;
     virtual void handle_stream_end(int endpoint_index, const grpc::Status& status) = 0;
   };
 
@@ -38,7 +38,7 @@ class Stream {
   bool is_open() const { return is_open_; }
   bool is_writable() const { return is_open_ && !is_writing_; }
   // Sends an encoded ExecuteBatch. The stream must be writable.
-  void write_batch(std::string_view batch);
+  void write_batch(const grpc::ByteBuffer& batch);
   // Ends the call. The listener is not called again.
   void cancel_call();
   // A stream may be destroyed only when gRPC has completed all its operations.
@@ -60,10 +60,9 @@ class Stream {
   const int endpoint_index_;
   Listener* listener_;
   grpc::ClientContext context_;
-  std::unique_ptr<grpc::ClientAsyncReaderWriter<grpc::ByteBuffer, v1::AnswerBatch>> call_;
-  // Parsing into a reused message allocates nothing.
-  v1::AnswerBatch answers_;
-  size_t read_count_ = 0;
+  std::unique_ptr<grpc::GenericClientAsyncReaderWriter> call_;
+  grpc::ByteBuffer read_buffer_;
+  AnswerBatch answers_;
   grpc::Status status_;
   Completion start_completion_{this, &Stream::handle_start};
   Completion read_completion_{this, &Stream::handle_read};

@@ -37,9 +37,8 @@ Transaction& append_with_range(Transaction& transaction, Operation::Kind kind, s
     fields.put_unsigned(Operation::kLimitFieldNumber, range.limit);
     if (range.is_reverse) fields.put_unsigned(Operation::kReverseFieldNumber, 1);
     for (const Row& row : expected_rows) {
-      fields.put_length(Operation::kExpectedEntriesFieldNumber,
-                        get_message_size([&](auto& sizer) { put_entry(sizer, row); }));
-      put_entry(fields, row);
+      fields.put_message(Operation::kExpectedEntriesFieldNumber,
+                         [&](auto& entry_fields) { put_entry(entry_fields, row); });
     }
   });
 }

@@ -81,6 +81,17 @@ class FaultSummary : public testing::Test {
   Recorder recorder{plan, 1, accounts, kVirginia};
 };
 
+TEST_F(FaultSummary, TimesRefusalsApartFromAdmittedTransactions) {
+  record_read(1, 6s, 80ms);
+  recorder.record({.shards = {1}},
+                  {.arrival_time = 6s, .end_time = 6003ms, .ending = Ending::kAbandoned, .is_refused = true});
+  const Json summary = summarize();
+  EXPECT_EQ(summary["excess_ms"]["p99"], "infinite");
+  EXPECT_NEAR(summary["fault"]["admitted_excess_ms"]["p99"], 10, 0.2);
+  EXPECT_EQ(summary["refused"]["count"], 1);
+  EXPECT_NEAR(summary["refused"]["latency_ms"]["p99"], 3, 0.1);
+}
+
 TEST_F(FaultSummary, SeparatesTheOthersAndTimesTheRecovery) {
   record_read(1, 1s, 72ms);
   record_read(1, 4990ms, 80ms, /*rollback_count=*/1);
@@ -144,6 +155,28 @@ TEST(CapacitySearch, ConvergesFromBothSides) {
   EXPECT_FALSE(find_capacity(1000, [](uint32_t) {
                  return Json{{"audit_passed", false}};
                }).contains("capacity"));
+}
+
+TEST(CapacitySearch, ReportsTheSustainedRateOfANoisyHost) {
+  const Json summary = find_capacity(100'000, [](uint32_t rate) -> Json {
+    return {{"audit_passed", true},
+            {"confirmed_per_second", rate},
+            {"excess_ms", {{"p99", rate <= 300'000 ? Json(40) : Json("infinite")}}}};
+  });
+  EXPECT_EQ(summary["capacity"], 0);
+  EXPECT_THAT(summary["sustained"].get<int>(), testing::AllOf(testing::Le(300'000), testing::Gt(283'000)));
+  EXPECT_LE(summary["trials"].size(), 12);
+}
+
+TEST(CapacitySearch, RepeatsASingleFailure) {
+  bool is_first_trial = true;
+  const Json summary = find_capacity(100'000, [&](uint32_t rate) -> Json {
+    const bool has_failed = std::exchange(is_first_trial, false) || rate > 200'000;
+    return {{"audit_passed", true},
+            {"confirmed_per_second", rate},
+            {"excess_ms", {{"p99", has_failed ? 90 : 9}}}};
+  });
+  EXPECT_GT(summary["capacity"], 188'000);
 }
 
 TEST(ResultFile, IncompleteAndDamagedSetsAreRefused) {

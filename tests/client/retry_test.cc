@@ -1,4 +1,5 @@
 // The outcome of requests on one node.
+#include "client/resend_budget.h"
 #include "client/test_support.h"
 
 namespace tideline::client {
@@ -56,6 +57,42 @@ TEST(RetryTest, ReportsAbortedOnlyForGeneratedIdWhoseSendsAllAborted) {
   const Result result = execute_write(kUnknown, "");
   EXPECT_EQ(result.outcome, Outcome::kUnknown);
   EXPECT_EQ(result.id_partition, "alice");
+}
+
+TEST(RetryTest, HandsRefusalsToCallerBeyondResendBudget) {
+  constexpr int kRequestCount = 1000;
+  constexpr int kResendBudget = 100;
+  // The long hint keeps the resent requests unfinished.
+  const FakeNode node({{make_abort(v1::OVERLOADED, 0, 30'000)}});
+  std::atomic<int> refused_count = 0;
+  ClientOptions options = make_options({node.get_address()});
+  options.resend_budget = kResendBudget;
+  Client client(options);
+  const auto count_refusal = [&](const Result& result) {
+    EXPECT_EQ(result.outcome, Outcome::kAborted);
+    EXPECT_EQ(result.abort_reason, AbortReason::kOverloaded);
+    EXPECT_EQ(result.retry_after, 30s);
+    refused_count += result.message.find("resend_budget") != std::string::npos;
+  };
+  // A task submits them all before the first answer.
+  client.schedule_task({}, [&] {
+    for (int count = 0; count < kRequestCount; ++count)
+      client.submit(make_write(), {.on_final = count_refusal});
+  });
+  // The last 256 unfinished requests are exempt.
+  ASSERT_TRUE(wait_until([&] { return refused_count >= kRequestCount - 256; }));
+  EXPECT_EQ(client.look_up("alice", "id", {.allow_resend = false}).counts.refusal_count, 1);
+  EXPECT_EQ(refused_count, kRequestCount - 256);
+}
+
+TEST(RetryTest, ResendBudgetCoversBurstAndRefills) {
+  ResendBudget budget(2);
+  EXPECT_TRUE(budget.permit_resend(1000));
+  EXPECT_TRUE(budget.permit_resend(1000));
+  EXPECT_FALSE(budget.permit_resend(1000));
+  for (int count = 0; count < 200; ++count) budget.record_confirmation();
+  EXPECT_TRUE(budget.permit_resend(1000));
+  EXPECT_FALSE(budget.permit_resend(1000));
 }
 
 TEST(RetryTest, AbortedLookUpIsUnknown) {
@@ -191,6 +228,26 @@ TEST(ClientTest, CallbackMaySubmitButNotBlock) {
                   client.submit(make_write(), log.make_callbacks());
                 }});
   EXPECT_TRUE(log.wait_for_result().is_committed());
+}
+
+TEST(ClientTest, RunsTasksInOrderOfTimeAndNotEarly) {
+  const FakeNode node;
+  std::vector<int> order;
+  std::promise<std::chrono::steady_clock::time_point> last_time;
+  {
+    Client client(make_options({node.get_address()}));
+    const auto start = std::chrono::steady_clock::now();
+    client.schedule_task(start + 1h, [&] { order.push_back(3); });
+    client.schedule_task(start, [&] {
+      client.schedule_task(start + 40ms, [&] {
+        order.push_back(2);
+        last_time.set_value(std::chrono::steady_clock::now());
+      });
+      client.schedule_task(start + 20ms, [&] { order.push_back(1); });
+    });
+    EXPECT_GE(last_time.get_future().get(), start + 40ms);
+  }
+  EXPECT_THAT(order, testing::ElementsAre(1, 2));
 }
 
 TEST(ClientTest, RefusesInvalidOptions) {

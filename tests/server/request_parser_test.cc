@@ -10,7 +10,7 @@ using testing::HasSubstr;
 
 std::string get_parse_error(const std::string& bytes) {
   TransactionParser parser;
-  const absl::Status status = parser.parse(bytes);
+  const absl::Status status = parser.parse_transaction(bytes);
   EXPECT_EQ(parser.get_tag(), 9) << status;
   return std::string(status.message());
 }
@@ -72,11 +72,39 @@ TEST(RequestParserTest, KeepsNothingOfTheLastTransaction) {
       "request_id: 'r' age: 5 final_only: true operations { kind: ADD partition: 'p' amount: 1 min: 0 }");
   add_unknown_field(*first.mutable_operations(0));
   TransactionParser parser;
-  EXPECT_FALSE(parser.parse(first.SerializeAsString()).ok());
-  ASSERT_TRUE(parser.parse(make_get("q").SerializeAsString()).ok());
+  EXPECT_FALSE(parser.parse_transaction(first.SerializeAsString()).ok());
+  const std::string second = make_get("q").SerializeAsString();
+  ASSERT_TRUE(parser.parse_transaction(second).ok());
   EXPECT_FALSE(parser.is_final_only());
   EXPECT_EQ(encode(parser.get_transaction()),
             encode(Transaction{.operations = {{.partition = "q", .item = "item"}}}));
+}
+
+TEST(RequestParserTest, AgreesWithTheGeneratedParserOnMutatedBytes) {
+  const std::string valid = parse_text<v1::Transaction>(R"(request_id: 'r' age: 300 tag: 9 final_only: true
+      operations { kind: ADD partition: 'p' item: 'i' amount: -200 min: 0 max: 9 must_exist: true }
+      operations { kind: PUT partition: 'p' bytes_value: 'v' }
+      operations { kind: CHECK_RANGE partition: 'p' end_item: 'z' limit: 5 reverse: true
+                   expected_entries { item: 'e' integer_value: 1 } })")
+                                .SerializeAsString();
+  size_t accepted_count = 0;
+  TransactionParser parser;
+  TransactionParser canonical_parser;
+  for (size_t mutation = 0; mutation < valid.size() * 256; ++mutation) {
+    std::string bytes = valid;
+    bytes[mutation / 256] = static_cast<char>(mutation % 256);
+    const bool is_accepted = parser.parse_transaction(bytes).ok();
+    v1::Transaction message;
+    const bool is_well_formed = message.ParseFromString(bytes);
+    const std::string canonical = message.SerializeAsString();
+    ASSERT_EQ(is_accepted, is_well_formed && canonical_parser.parse_transaction(canonical).ok()) << mutation;
+    if (!is_accepted) continue;
+    ++accepted_count;
+    ASSERT_EQ(parser.get_tag(), message.tag());
+    ASSERT_EQ(parser.get_transaction().operations.size(), message.operations_size());
+    ASSERT_EQ(encode(parser.get_transaction()), encode(canonical_parser.get_transaction())) << mutation;
+  }
+  EXPECT_GT(accepted_count, 1000);
 }
 
 TEST(RequestParserTest, SplitsOnlyWellFormedBatches) {

@@ -71,6 +71,7 @@ void Measurements::merge(const Measurements& other) {
   others_before_fault.merge(other.others_before_fault);
   others_during_fault.merge(other.others_during_fault);
   confirmed_during_fault += other.confirmed_during_fault;
+  refusal_latency.merge(other.refusal_latency);
   merge_elements(recoveries, other.recoveries);
   servers.merge(other.servers);
   client_cpu_us += other.client_cpu_us;

@@ -115,6 +115,8 @@ struct Measurements {
   ExcessStatistics others_before_fault;
   ExcessStatistics others_during_fault;
   uint64_t confirmed_during_fault = 0;
+  // From the arrival to the moment when the client library reported a refusal as the result.
+  Histogram refusal_latency;
   // Indexed by ShardId. Empty without a fault.
   std::vector<ShardRecovery> recoveries;
   ServerUsage servers;
@@ -124,7 +126,7 @@ struct Measurements {
   GroupStatistics get_total() const;
   void merge(const Measurements& other);
   TIDELINE_FIELDS(classes, routes, buckets, others_before_fault, others_during_fault, confirmed_during_fault,
-                  recoveries, servers, client_cpu_us, client_peak_memory_bytes)
+                  refusal_latency, recoveries, servers, client_cpu_us, client_peak_memory_bytes)
 };
 
 // The transactions that ended in one second of a run.

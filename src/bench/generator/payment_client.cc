@@ -3,6 +3,8 @@
 #include <absl/strings/escaping.h>
 #include <fmt/format.h>
 
+#include <future>
+
 namespace tideline::bench {
 namespace {
 
@@ -21,14 +23,6 @@ client::ClientOptions remove_pending_limits(client::ClientOptions options) {
 
 bool is_confirmed(const client::Result& result) {
   return result.outcome == Outcome::kCommitted || result.outcome == Outcome::kRejected;
-}
-
-void add_counts(client::RequestCounts& total, const client::RequestCounts& counts) {
-  total.send_count += counts.send_count;
-  total.abort_count += counts.abort_count;
-  total.refusal_count += counts.refusal_count;
-  total.rollback_count += counts.rollback_count;
-  total.attempt_count = counts.attempt_count;
 }
 
 Ending get_ending(const PaymentClient::Request& request, const client::Result& result) {
@@ -64,56 +58,68 @@ void PaymentClient::check_connection(AccountId account) {
   }
 }
 
-void PaymentClient::send_request(RequestPointer request) {
-  if (pending_.get_count() >= kMaxPendingRequests) {
-    request->observation.ending = Ending::kDropped;
-    request->observation.end_time = request->observation.arrival_time;
-    recorder_.record(request->payment, request->observation);
-    return;
-  }
-  request->observation.floor = floors_.get_floor(request->payment.shards);
-  submit_request(std::move(request), arrival_transaction_);
+PaymentClient::Request& PaymentClient::create_request(Duration arrival_time) {
+  const uint32_t slot = requests_.allocate_slot();
+  Request& request = requests_[slot];
+  std::destroy_at(&request);
+  return *new (&request) Request{.observation = {.arrival_time = arrival_time}, .slot = slot};
 }
 
-void PaymentClient::submit_request(RequestPointer owned_request, client::Transaction& transaction) {
-  // Callbacks that capture only two pointers need no allocation. on_final takes the ownership back.
-  Request* request = owned_request.release();
-  client::Callbacks callbacks;
-  callbacks.on_provisional = [this, request](const client::Result&) {
-    request->observation.provisional_time =
-        std::min(request->observation.provisional_time, get_elapsed_time());
-  };
-  callbacks.on_final = [this, request](const client::Result& result) {
-    handle_final_result(RequestPointer(request), result);
-    pending_.decrement();
-  };
+void PaymentClient::send_request(Request& request) {
+  if (pending_.get_count() >= kMaxPendingRequests) {
+    request.observation.ending = Ending::kDropped;
+    request.observation.end_time = request.observation.arrival_time;
+    recorder_.record(request.payment, request.observation);
+    return requests_.release_slot(request.slot);
+  }
+  request.observation.floor = floors_.get_floor(request.payment.shards);
+  submit_request(request);
+}
+
+Progress PaymentClient::take_progress() {
+  const auto progress = std::make_shared<std::promise<Progress>>();
+  std::future<Progress> future = progress->get_future();
+  client_.schedule_task({}, [this, progress] { progress->set_value(recorder_.take_progress()); });
+  return future.get();
+}
+
+void PaymentClient::submit_request(Request& request) {
+  // Callbacks that capture only two pointers need no allocation.
+  client::Callbacks callbacks{.on_provisional =
+                                  [this, &request](const client::Result&) {
+                                    request.observation.provisional_time =
+                                        std::min(request.observation.provisional_time, get_elapsed_time());
+                                  },
+                              .on_final =
+                                  [this, &request](const client::Result& result) {
+                                    prefetch_object(&request);
+                                    handle_final_result(request, result);
+                                    requests_.release_slot(request.slot);
+                                    pending_.decrement();
+                                  }};
   pending_.increment();
-  if (request->payment.kind == PaymentKind::kInteractive) {
-    const auto body = [this, request](client::InteractiveTransaction& attempt) {
-      return encoder_.run_interactive_body(request->payment, attempt, request->has_funds);
+  if (request.payment.kind == PaymentKind::kInteractive) {
+    const auto body = [this, &request](client::InteractiveTransaction& attempt) {
+      return encoder_.run_interactive_body(request.payment, attempt, request.has_funds);
     };
     client_.transact_async(body, std::move(callbacks));
     return;
   }
-  encoder_.build_transaction(request->payment, transaction);
-  client_.submit(
-      transaction, std::move(callbacks),
-      {.request_id = request->payment.get_request_id(), .allow_resend = !request->stops_on_refusal});
+  encoder_.build_transaction(request.payment, transaction_);
+  client_.submit(transaction_, std::move(callbacks), {.request_id = request.payment.get_request_id()});
 }
 
-void PaymentClient::handle_final_result(RequestPointer request, const client::Result& result) {
-  const Payment& payment = request->payment;
-  Observation& observation = request->observation;
-  add_counts(observation.counts, result.counts);
+void PaymentClient::handle_final_result(Request& request, const client::Result& result) {
+  const Payment& payment = request.payment;
+  Observation& observation = request.observation;
+  observation.end_time = get_elapsed_time();
+  observation.counts = result.counts;
+  observation.ending = get_ending(request, result);
+  observation.is_refused =
+      observation.ending == Ending::kAbandoned && result.abort_reason == client::AbortReason::kOverloaded;
   if (result.outcome == Outcome::kInvalid || result.outcome == Outcome::kIdConflict) {
     report_error(payment, result.to_string());
-  } else if (request->stops_on_refusal && !is_confirmed(result) && result.counts.refusal_count == 0) {
-    request->stops_on_refusal = false;
-    submit_request(std::move(request), callback_transaction_);
-    return;
   }
-  observation.end_time = get_elapsed_time();
-  observation.ending = get_ending(*request, result);
   if (result.outcome == Outcome::kRejected && result.failed_operation == 0) {
     // The payer's shard rejects alone.
     observation.floor = floors_.get_floor({payment.shards.data(), 1});
@@ -123,10 +129,10 @@ void PaymentClient::handle_final_result(RequestPointer request, const client::Re
   recorder_.record(payment, observation);
 
   if (is_confirmed(result)) {
-    record_confirmed_result(*request, result);
+    record_confirmed_result(request, result);
     if (payment.is_resent) resend_confirmed_payment(payment, result);
-  } else if (observation.ending == Ending::kUnknown && !payment.legs.empty() && request->has_funds) {
-    unknown_requests_.push_back({std::move(request), result.id_partition, result.request_id});
+  } else if (observation.ending == Ending::kUnknown && !payment.legs.empty() && request.has_funds) {
+    unknown_requests_.push_back({request, result.id_partition, result.request_id});
   }
 }
 
@@ -162,8 +168,8 @@ void PaymentClient::resend_confirmed_payment(const Payment& payment, const clien
     pending_.decrement();
   };
   pending_.increment();
-  encoder_.build_transaction(payment, callback_transaction_);
-  client_.submit(callback_transaction_, {.on_final = std::move(check_result)},
+  encoder_.build_transaction(payment, transaction_);
+  client_.submit(transaction_, {.on_final = std::move(check_result)},
                  {.request_id = payment.get_request_id()});
 }
 
@@ -180,12 +186,13 @@ void PaymentClient::record_resolved_outcome(const Request& request, const client
 void PaymentClient::resolve_outcome(const UnknownRequest& unknown) {
   const client::RequestOptions options{.request_id = unknown.request_id, .timeout = kResolutionTimeout};
   const auto record_outcome = [this, &unknown](const client::Result& result) {
-    record_resolved_outcome(*unknown.request, result);
+    record_resolved_outcome(unknown.request, result);
   };
   pending_.increment();
-  if (unknown.request->payment.kind != PaymentKind::kInteractive) {
-    encoder_.build_transaction(unknown.request->payment, arrival_transaction_);
-    client_.submit(arrival_transaction_, {.on_final = record_outcome}, options);
+  if (unknown.request.payment.kind != PaymentKind::kInteractive) {
+    client::Transaction transaction;
+    encoder_.build_transaction(unknown.request.payment, transaction);
+    client_.submit(transaction, {.on_final = record_outcome}, options);
     return;
   }
   // An interactive commit cannot be resent, and may still be in flight. So another transaction claims its

@@ -1,25 +1,24 @@
 // Sends one generator's payments, follows each to its end, and enters the outcomes in a Ledger.
 #pragma once
 
-#include <memory>
 #include <vector>
 
 #include "bench/accounts/ledger.h"
 #include "bench/generator/floor_table.h"
 #include "bench/generator/recorder.h"
 #include "bench/pending_counter.h"
+#include "rpc/slot_ring.h"
 #include "tideline/client.h"
 
 namespace tideline::bench {
 
-// One thread calls the public methods. The private ones also run on the client library's thread.
+// Only the client library's thread may call create_request and send_request. One other thread calls the rest.
 class PaymentClient {
  public:
-  struct Request {
+  struct alignas(64) Request {
     Payment payment;
     Observation observation;
-    // The client gives up when the request is refused, instead of resending it after the hinted delay.
-    bool stops_on_refusal = false;
+    uint32_t slot = 0;
     // Interactive payments: the result of the last attempt.
     bool has_funds = true;
   };
@@ -30,22 +29,26 @@ class PaymentClient {
 
   // Returns once the cluster has answered a read of `account`. Throws if it does not, or is not loaded.
   void check_connection(AccountId account);
+  client::Client& get_client() { return client_; }
+  // The caller fills the payment of the new request, and passes the request to send_request.
+  Request& create_request(Duration arrival_time);
   // Never blocks.
-  void send_request(std::unique_ptr<Request> request);
+  void send_request(Request& request);
+  // Returns what has ended since the last call.
+  Progress take_progress();
   // Waits for all requests, and resolves the unknown outcomes.
   Ledger finish_requests();
 
  private:
-  using RequestPointer = std::unique_ptr<Request>;
   struct UnknownRequest {
-    RequestPointer request;
+    Request request;
     std::string id_partition;
     std::string request_id;
   };
 
   Duration get_elapsed_time() const { return get_time() - start_time_; }
-  void submit_request(RequestPointer request, client::Transaction& transaction);
-  void handle_final_result(RequestPointer request, const client::Result& result);
+  void submit_request(Request& request);
+  void handle_final_result(Request& request, const client::Result& result);
   void record_confirmed_result(const Request& request, const client::Result& result);
   void check_reads(const Payment& payment, const client::Result& result);
   void resend_confirmed_payment(const Payment& payment, const client::Result& first_result);
@@ -61,13 +64,13 @@ class PaymentClient {
   Time start_time_;
   PaymentEncoder encoder_;
   AuditSample sample_;
-  client::Transaction arrival_transaction_;
+  PendingCounter pending_;
 
-  alignas(64) PendingCounter pending_;
-  // While requests are pending, only the client library's thread uses these three.
-  alignas(64) Ledger ledger_;
+  // While requests are pending, only the client library's thread uses these and the recorder.
+  rpc::SlotRing<Request> requests_;
+  Ledger ledger_;
   std::vector<UnknownRequest> unknown_requests_;
-  client::Transaction callback_transaction_;
+  client::Transaction transaction_;
   // Last, because its destructor runs callbacks.
   client::Client client_;
 };

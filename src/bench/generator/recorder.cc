@@ -116,7 +116,6 @@ void Recorder::record(const Payment& payment, const Observation& observation) {
     excess = confirmation - observation.floor;
   }
 
-  const std::lock_guard lock(mutex_);
   progress_.provisional.record(provisional);
   progress_.excess.record(excess);
   if (is_confirmed) record_confirmation(payment, observation);
@@ -128,17 +127,13 @@ void Recorder::record(const Payment& payment, const Observation& observation) {
     group->confirmation.record(confirmation);
     group->excess.record(excess);
   }
+  if (observation.is_refused)
+    measurements_.refusal_latency.record(observation.end_time - observation.arrival_time);
   record_excess(payment, observation, excess);
 }
 
-Progress Recorder::take_progress() {
-  const std::lock_guard lock(mutex_);
-  return std::exchange(progress_, {});
-}
+Progress Recorder::take_progress() { return std::exchange(progress_, {}); }
 
-Measurements Recorder::take_measurements() {
-  const std::lock_guard lock(mutex_);
-  return std::move(measurements_);
-}
+Measurements Recorder::take_measurements() { return std::move(measurements_); }
 
 }  // namespace tideline::bench

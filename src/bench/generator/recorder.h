@@ -1,8 +1,6 @@
 // Turns the finished transactions of one generator into Measurements.
 #pragma once
 
-#include <mutex>
-
 #include "bench/generator/measurements.h"
 #include "bench/run_plan.h"
 #include "bench/workload/payment.h"
@@ -28,10 +26,12 @@ struct Observation {
   Duration end_time{0};
   Duration floor{0};
   Ending ending = Ending::kUnknown;
+  // kAbandoned: the last send was refused.
+  bool is_refused = false;
   client::RequestCounts counts;
 };
 
-// Thread-safe.
+// Not thread-safe.
 class Recorder {
  public:
   // `accounts` must outlive this object.
@@ -57,7 +57,6 @@ class Recorder {
   // Indexed by ShardId.
   std::vector<bool> is_shard_faulty_;
 
-  std::mutex mutex_;
   Measurements measurements_;
   Progress progress_;
 };

@@ -29,6 +29,7 @@ Json summarize_group(const GroupStatistics& group) {
   return {{"provisional_ms", summarize_histogram(group.provisional)},
           {"confirmation_ms", summarize_histogram(group.confirmation)},
           {"excess_ms", summarize_histogram(group.excess)},
+          {"admitted_excess_ms", summarize_histogram(group.excess.copy_finite_values())},
           {"counts", counts}};
 }
 
@@ -62,15 +63,17 @@ Json summarize_time_series(const RunOutcome& outcome) {
     const ExcessStatistics all = bucket.get_all();
     const Duration length =
         std::min(kBucketLength, std::chrono::milliseconds(outcome.plan.duration_ms) - start);
-    series.push_back({{"time_s", to_seconds(start)},
-                      {"confirmed_per_second",
-                       make_figure(static_cast<double>(bucket.confirmed_count) / to_seconds(length))},
-                      {"excess_p50_ms", make_figure(all.excess.get_quantile_ms(0.5))},
-                      {"excess_p99_ms", make_figure(all.excess.get_quantile_ms(0.99))},
-                      {"others_excess_p50_ms", make_figure(bucket.others.excess.get_quantile_ms(0.5))},
-                      {"others_excess_p99_ms", make_figure(bucket.others.excess.get_quantile_ms(0.99))},
-                      {"rollback_count", all.rollback_count},
-                      {"others_rollback_count", bucket.others.rollback_count}});
+    series.push_back(
+        {{"time_s", to_seconds(start)},
+         {"confirmed_per_second",
+          make_figure(static_cast<double>(bucket.confirmed_count) / to_seconds(length))},
+         {"excess_p50_ms", make_figure(all.excess.get_quantile_ms(0.5))},
+         {"excess_p99_ms", make_figure(all.excess.get_quantile_ms(0.99))},
+         {"admitted_excess_p99_ms", make_figure(all.excess.copy_finite_values().get_quantile_ms(0.99))},
+         {"others_excess_p50_ms", make_figure(bucket.others.excess.get_quantile_ms(0.5))},
+         {"others_excess_p99_ms", make_figure(bucket.others.excess.get_quantile_ms(0.99))},
+         {"rollback_count", all.rollback_count},
+         {"others_rollback_count", bucket.others.rollback_count}});
     start += kBucketLength;
   }
   return series;
@@ -145,7 +148,9 @@ Json summarize_fault(const ClusterConfig& config, const RunOutcome& outcome) {
             {"start_s", to_seconds(interval.start - warm_up)},
             {"end_s", to_seconds(interval.end - warm_up)},
             {"shards", faulty_shards},
-            {"confirmed_per_second", make_figure(confirmed_per_second)}}},
+            {"confirmed_per_second", make_figure(confirmed_per_second)},
+            {"admitted_excess_ms",
+             summarize_histogram(measurements.others_during_fault.excess.copy_finite_values())}}},
           {"recovery_ms", make_figure(compute_recovery_ms(outcome, faulty_shards))},
           {"normal_latency_after_ms",
            make_figure(compute_normal_latency_ms(measurements, interval.end - warm_up))},
@@ -203,6 +208,8 @@ Json summarize_run(const ClusterConfig& config, const RunOutcome& outcome) {
   summary["confirmed_per_second"] =
       make_ratio(static_cast<double>(confirmed_count) * 1000, outcome.plan.duration_ms);
   summary.update(summarize_group(measurements.get_total()));
+  summary["refused"] = {{"count", measurements.refusal_latency.get_count()},
+                        {"latency_ms", summarize_histogram(measurements.refusal_latency)}};
   if (outcome.plan.fault.kind != FaultKind::kNone) summary.update(summarize_fault(config, outcome));
   summary.update(summarize_resources(outcome, confirmed_count));
   summary["classes"] = summarize_classes(outcome.plan.make_workload(), measurements);

@@ -12,6 +12,9 @@ using Json = nlohmann::ordered_json;
 
 // A rate is within the capacity if the p99 excess is at most this.
 constexpr double kMaxExcessMs = 25;
+// Within this p99 excess a cluster keeps up with its load, although its host may be too noisy for
+// kMaxExcessMs.
+constexpr double kMaxSustainedExcessMs = 500;
 
 // What only the machine of a local cluster can measure.
 struct LocalUsage {

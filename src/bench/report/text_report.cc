@@ -63,6 +63,18 @@ std::string format_resources(const Json& summary) {
       format_figure(summary["wan_bytes_per_transaction"]), format_figure(summary["election_count"]));
 }
 
+// During a fault, the admitted transactions are those that were in flight then and touch no faulty shard.
+std::string format_refusals(const Json& summary) {
+  const Json& refused = summary["refused"];
+  const Json& admitted_ms = (summary.contains("fault") ? summary["fault"] : summary)["admitted_excess_ms"];
+  return fmt::format(
+      "Refused      {} arrivals, answered in {} ms (p50) and {} ms (p99)\n"
+      "Admitted     excess {} ms (p50) and {} ms (p99)\n",
+      format_figure(refused["count"]), format_figure(refused["latency_ms"]["p50"], 1),
+      format_figure(refused["latency_ms"]["p99"], 1), format_figure(admitted_ms["p50"], 1),
+      format_figure(admitted_ms["p99"], 1));
+}
+
 std::string format_fault(const Json& summary) {
   const Json& fault = summary["fault"];
   const Json& others = summary["others"];
@@ -126,6 +138,12 @@ std::string format_progress(const RunPlan& plan, const Progress& progress) {
   const auto format_quantile = [](const Histogram& histogram, double quantile) {
     return format_number(histogram.get_quantile_ms(quantile), 1);
   };
+  if (const uint64_t failed_count = progress.excess.get_infinite_count(); failed_count > 0) {
+    const Histogram admitted = progress.excess.copy_finite_values();
+    phase += fmt::format("  ({} unconfirmed; excess of the rest {}, {})",
+                         format_number(static_cast<double>(failed_count)), format_quantile(admitted, 0.5),
+                         format_quantile(admitted, 0.99));
+  }
   return fmt::format("{:>7}{:>13}{:>19}{:>9}{:>14}{:>9}{}\n", progress.second,
                      format_number(static_cast<double>(progress.confirmed_count)),
                      format_quantile(progress.provisional, 0.5), format_quantile(progress.provisional, 0.99),
@@ -143,9 +161,13 @@ std::string format_summary(const Json& summary, Detail detail) {
   text += format_counts(summary["counts"]);
   if (detail == Detail::kFull) text += format_resources(summary);
   if (summary.contains("fault")) text += format_fault(summary);
+  if (summary["refused"]["count"] > 0) text += format_refusals(summary);
   if (summary.contains("capacity")) {
     text += fmt::format("Capacity     {} transactions/s with a p99 excess within {} ms\n",
                         format_figure(summary["capacity"]), kMaxExcessMs);
+    text +=
+        fmt::format("Sustained    {} transactions/s, the most in a trial with a p99 excess within {} ms\n",
+                    format_figure(summary["sustained"]), kMaxSustainedExcessMs);
   }
   return text + format_audit(summary["audit"]);
 }

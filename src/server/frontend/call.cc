@@ -95,18 +95,6 @@ grpc::ByteBuffer make_byte_buffer(const std::string& bytes) {
   return {&slice, 1};
 }
 
-grpc::Slice take_slice(grpc::ByteBuffer& buffer) {
-  grpc::Slice slice;
-  // Both fail for a buffer without a message, which leaves the slice empty.
-  if (!buffer.TrySingleSlice(&slice).ok()) buffer.DumpToSingleSlice(&slice);
-  buffer.Clear();
-  return slice;
-}
-
-std::string_view view_slice(const grpc::Slice& slice) {
-  return {reinterpret_cast<const char*>(slice.begin()), slice.size()};
-}
-
 grpc::Status make_grpc_status(const absl::Status& status) {
   return {static_cast<grpc::StatusCode>(status.code()), std::string(status.message())};
 }

@@ -11,6 +11,7 @@
 #include <string_view>
 #include <vector>
 
+#include "rpc/message_buffer.h"
 #include "server/frontend/dispatcher.h"
 #include "server/frontend/services.h"
 
@@ -90,9 +91,6 @@ class Call {
 // Returns UNAVAILABLE if the node is starting or stopping.
 grpc::Status check_serving(const NodeRuntime& runtime);
 grpc::ByteBuffer make_byte_buffer(const std::string& bytes);
-// Moves the contents of `buffer` to one contiguous slice.
-grpc::Slice take_slice(grpc::ByteBuffer& buffer);
-std::string_view view_slice(const grpc::Slice& slice);
 grpc::Status make_grpc_status(const absl::Status& status);
 
 }  // namespace tideline

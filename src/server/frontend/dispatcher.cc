@@ -9,8 +9,11 @@ namespace tideline {
 namespace {
 
 // Smaller than ServerLimits::send_bytes_per_iteration, because a worker takes whole batches.
-constexpr size_t kMaxSendBatchBytes = size_t{32} << 10;
-constexpr size_t kInitialSendBatchBytes = size_t{8} << 10;
+constexpr size_t kMaxSendBatchBytes = size_t{15} << 10;
+constexpr size_t kSendBatchCapacity = kMaxSendBatchBytes + 1024;
+// The memory of a batch was last read on another core, so it is fetched this far ahead of the writes.
+constexpr size_t kPrefetchBytes = 512;
+constexpr size_t kMaxPrefetchedAnswerBytes = size_t{8} << 10;
 // Results up to this size are never dropped, so large results of one client do not affect the others.
 constexpr size_t kSmallResultBytes = size_t{4} << 10;
 
@@ -41,7 +44,7 @@ Dispatcher::Dispatcher(NodeRuntime& runtime, uint16_t frontend_index, FrontendSt
       open_batches_(runtime.get_worker_count()) {}
 
 void Dispatcher::dispatch_transaction(std::string_view bytes, AnswerSink& sink, Time now) {
-  if (const absl::Status status = parser_.parse(bytes); !status.ok()) {
+  if (const absl::Status status = parser_.parse_transaction(bytes); !status.ok()) {
     return answer_invalid(parser_.get_tag(), status, sink);
   }
   const Transaction& transaction = parser_.get_transaction();
@@ -50,11 +53,10 @@ void Dispatcher::dispatch_transaction(std::string_view bytes, AnswerSink& sink, 
   const AbortReason refusal = check_admission(runtime_.get_worker(worker_index), sink, now);
   if (refusal != AbortReason::kNone) {
     statistics_.admission_refusals.add(refusal == AbortReason::kOverloaded);
-    return sink.write_answer(
-        builder_.build_answer(parser_.get_tag(), make_refusal(refusal, transaction.age)));
+    return write_answer(parser_.get_tag(), make_refusal(refusal, transaction.age), sink);
   }
 
-  const uint32_t slot = allocate_slot();
+  const uint32_t slot = sends_.allocate_slot();
   PendingSend& send = sends_[slot];
   send = {.sink = &sink,
           .tag = parser_.get_tag(),
@@ -69,17 +71,19 @@ void Dispatcher::dispatch_transaction(std::string_view bytes, AnswerSink& sink, 
   SendBatch& batch = open_batches_[worker_index];
   if (batch.sends.empty()) {
     batch.arrival = now;
-    batch.sends.reserve(kInitialSendBatchBytes);
+    batch.sends.reserve(kSendBatchCapacity);
   }
   // Even if the client declines it, a provisional answer tells the window the size of the results early.
   append_encoded(batch.sends, SendHeader{slot, origin, !send.is_final_only || send.has_results});
   append_delimited(batch.sends, transaction);
+  prefetch_bytes(batch.sends.data() + batch.sends.size(), kPrefetchBytes);
   if (batch.sends.size() >= kMaxSendBatchBytes) submit_batch(worker_index);
 }
 
 void Dispatcher::answer_invalid(uint64_t tag, const absl::Status& cause, AnswerSink& sink) {
   statistics_.invalid_requests.add(1);
-  sink.write_answer(builder_.build_invalid_answer(tag, cause));
+  encoder_.set_invalid_answer(tag, cause);
+  sink.write_answer(encoder_);
 }
 
 AbortReason Dispatcher::check_admission(const WorkerThread& worker, AnswerSink& sink, Time now) const {
@@ -101,16 +105,6 @@ Answer Dispatcher::make_refusal(AbortReason reason, uint64_t age) const {
       .retry_after_ms = static_cast<uint32_t>(std::chrono::ceil<std::chrono::milliseconds>(delay).count())};
 }
 
-uint32_t Dispatcher::allocate_slot() {
-  if (free_slots_.empty()) {
-    sends_.emplace_back();
-    return static_cast<uint32_t>(sends_.size() - 1);
-  }
-  const uint32_t slot = free_slots_.back();
-  free_slots_.pop_back();
-  return slot;
-}
-
 void Dispatcher::submit_batches() {
   for (size_t worker_index = 0; worker_index < open_batches_.size(); ++worker_index) {
     if (!open_batches_[worker_index].sends.empty()) submit_batch(worker_index);
@@ -129,7 +123,7 @@ bool Dispatcher::deliver_answers(Time now) {
   const bool has_answers = !answer_batches_.empty();
   for (const AnswerBatch& batch : answer_batches_) route_batch(batch, now);
   answer_batches_.clear();
-  for (uint32_t slot = 0; have_workers_stopped && free_slots_.size() < sends_.size(); ++slot) {
+  for (uint32_t slot = 0; have_workers_stopped && sends_.get_used_count() > 0; ++slot) {
     if (sends_[slot].sink != nullptr) route_answer(slot, kUnknownAnswer, now);
   }
   return has_answers;
@@ -138,6 +132,7 @@ bool Dispatcher::deliver_answers(Time now) {
 void Dispatcher::route_batch(const AnswerBatch& batch, Time now) {
   // A slot was written a WAN round trip ago, and has left the cache.
   for (const uint32_t slot : batch.slots) prefetch_object(&sends_[slot]);
+  prefetch_bytes(batch.answers.data(), std::min(batch.answers.size(), kMaxPrefetchedAnswerBytes));
   Decoder decoder(batch.answers);
   for (const uint32_t slot : batch.slots) {
     Answer answer;
@@ -147,7 +142,7 @@ void Dispatcher::route_batch(const AnswerBatch& batch, Time now) {
 }
 
 void Dispatcher::route_answer(uint32_t slot, const Answer& answer, Time now) {
-  TIDELINE_CHECK(slot < sends_.size() && sends_[slot].sink != nullptr);
+  TIDELINE_CHECK(slot < sends_.get_slot_count() && sends_[slot].sink != nullptr);
   PendingSend& send = sends_[slot];
   SendWindow& window = send.sink->get_window();
   if (send.has_results && answer.verdict.outcome != Outcome::kAborted) {
@@ -155,27 +150,32 @@ void Dispatcher::route_answer(uint32_t slot, const Answer& answer, Time now) {
   }
   if (!answer.is_final) {
     statistics_.provisional_latency.record_latency(now - send.arrival);
-    if (!send.is_final_only) write_answer(send, answer);
+    if (!send.is_final_only) write_bounded_answer(send, answer);
     return;
   }
   statistics_.final_latency.record_latency(now - send.arrival);
   window.remove_send(send.request_bytes, send.has_results);
   window_.remove_send(send.request_bytes, false);
-  write_answer(send, answer);
+  write_bounded_answer(send, answer);
   send.sink = nullptr;
-  free_slots_.push_back(slot);
+  sends_.release_slot(slot);
 }
 
-void Dispatcher::write_answer(const PendingSend& send, const Answer& answer) {
+void Dispatcher::write_bounded_answer(const PendingSend& send, const Answer& answer) {
   const bool fits = answer.verdict.results.size() <= kSmallResultBytes ||
                     (send.sink->get_unsent_bytes() <= limits_.stream_buffer_bytes && !is_short_of_buffers());
-  if (fits) return send.sink->write_answer(builder_.build_answer(send.tag, answer));
+  if (fits) return write_answer(send.tag, answer, *send.sink);
   statistics_.dropped_results.add(1);
   if (!answer.is_final) return;
   // Only a send that writes nothing may be reported as aborted. The resend of a write gets the stored
   // results.
   const Answer substitute = send.has_write ? kUnknownAnswer : make_refusal(AbortReason::kOverloaded, 0);
-  send.sink->write_answer(builder_.build_answer(send.tag, substitute));
+  write_answer(send.tag, substitute, *send.sink);
+}
+
+void Dispatcher::write_answer(uint64_t tag, const Answer& answer, AnswerSink& sink) {
+  encoder_.set_answer(tag, answer);
+  sink.write_answer(encoder_);
 }
 
 }  // namespace tideline

@@ -6,7 +6,8 @@
 #include <string_view>
 #include <vector>
 
-#include "server/frontend/answer_builder.h"
+#include "rpc/slot_ring.h"
+#include "server/frontend/answer_encoder.h"
 #include "server/frontend/frontend_statistics.h"
 #include "server/frontend/request_parser.h"
 #include "server/frontend/send_window.h"
@@ -23,7 +24,7 @@ class AnswerSink {
   virtual bool accepts_provisional_answers() const = 0;
   virtual size_t get_unsent_bytes() const = 0;
   // `answer` is valid only during the call, which must not call back into the Dispatcher.
-  virtual void write_answer(const v1::Answer& answer) = 0;
+  virtual void write_answer(const AnswerEncoder& answer) = 0;
 };
 
 class Dispatcher {
@@ -42,7 +43,7 @@ class Dispatcher {
   bool is_short_of_buffers() const { return statistics_.buffered_bytes.get() > max_buffered_bytes_; }
 
  private:
-  struct alignas(64) PendingSend {
+  struct alignas(32) PendingSend {
     // Null if the slot is free.
     AnswerSink* sink = nullptr;
     uint64_t tag = 0;
@@ -55,11 +56,11 @@ class Dispatcher {
 
   // Returns kNone if a send for `worker` is admitted.
   AbortReason check_admission(const WorkerThread& worker, AnswerSink& sink, Time now) const;
-  uint32_t allocate_slot();
   void submit_batch(size_t worker_index);
   void route_batch(const AnswerBatch& batch, Time now);
   void route_answer(uint32_t slot, const Answer& answer, Time now);
-  void write_answer(const PendingSend& send, const Answer& answer);
+  void write_bounded_answer(const PendingSend& send, const Answer& answer);
+  void write_answer(uint64_t tag, const Answer& answer, AnswerSink& sink);
   Answer make_refusal(AbortReason reason, uint64_t age) const;
 
   NodeRuntime& runtime_;
@@ -72,10 +73,9 @@ class Dispatcher {
   SendWindow window_;
 
   TransactionParser parser_;
-  AnswerBuilder builder_;
+  AnswerEncoder encoder_;
   // Indexed by SendHeader::slot.
-  std::vector<PendingSend> sends_;
-  std::vector<uint32_t> free_slots_;
+  rpc::SlotRing<PendingSend> sends_;
   // Indexed by worker.
   std::vector<SendBatch> open_batches_;
   std::vector<AnswerBatch> answer_batches_;

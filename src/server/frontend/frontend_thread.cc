@@ -33,7 +33,7 @@ FrontendThread::FrontendThread(NodeRuntime& runtime, FrontendServices& services,
   accept_stream_calls(environment_);
   accept_unary_calls(environment_);
   accept_health_watches(environment_);
-  thread_ = start_named_thread(fmt::format("frontend-{}", index), [this] { run(); });
+  thread_ = start_named_thread(fmt::format("frontend-{}", index), [this] { run_loop(); });
 }
 
 FrontendThread::~FrontendThread() {
@@ -42,7 +42,7 @@ FrontendThread::~FrontendThread() {
   thread_.join();
 }
 
-void FrontendThread::run() {
+void FrontendThread::run_loop() {
   IterationPacer pacer(environment_.limits.frontend_period);
   while (!should_stop_ || !environment_.calls.empty() || is_alarm_pending_) {
     const bool has_backlog = !environment_.active_calls.empty();

@@ -20,7 +20,7 @@ class FrontendThread {
   ~FrontendThread();
 
  private:
-  void run();
+  void run_loop();
   // Blocks until an event, an answer or the next timer tick.
   void wait_for_input();
   // Handles the events that are ready, for one period at most. Returns false if there was none.

@@ -1,59 +1,30 @@
 #include "server/frontend/request_parser.h"
 
 #include <fmt/core.h>
-#include <google/protobuf/io/coded_stream.h>
-#include <google/protobuf/wire_format_lite.h>
 
 #include <bit>
 
 #include "model/limits.h"
+#include "rpc/field_reader.h"
 #include "server/server_limits.h"
 
 namespace tideline {
 namespace {
 
-using google::protobuf::internal::WireFormatLite;
-using google::protobuf::io::CodedInputStream;
+using rpc::FieldReader;
+using rpc::make_bytes_key;
+using rpc::make_varint_key;
 using Message = v1::Operation;
-
-constexpr size_t kLargeTransactionBytes = size_t{16} << 10;
 
 static_assert(Message::GET == static_cast<int>(OperationKind::kGet) + 1 &&
               Message::LOOK_UP == static_cast<int>(OperationKind::kLast) + 1);
 
-CodedInputStream open_input(std::string_view bytes) {
-  return CodedInputStream(reinterpret_cast<const uint8_t*>(bytes.data()), static_cast<int>(bytes.size()));
+absl::Status make_malformed_error() {
+  return absl::InvalidArgumentError("the bytes are not a serialized Transaction");
 }
 
-// The top-level fields of a serialized transaction, found without allocating its operations.
-struct TransactionOutline {
-  uint64_t tag = 0;
-  size_t operation_count = 0;
-};
-
-TransactionOutline read_outline(std::string_view bytes) {
-  constexpr uint32_t kTagField =
-      WireFormatLite::MakeTag(v1::Transaction::kTagFieldNumber, WireFormatLite::WIRETYPE_VARINT);
-  TransactionOutline outline;
-  CodedInputStream input = open_input(bytes);
-  while (const uint32_t field = input.ReadTag()) {
-    if (WireFormatLite::GetTagFieldNumber(field) == v1::Transaction::kOperationsFieldNumber) {
-      ++outline.operation_count;
-    }
-    if (!(field == kTagField ? input.ReadVarint64(&outline.tag) : WireFormatLite::SkipField(&input, field)))
-      break;
-  }
-  return outline;
-}
-
-// Returns an error that names the first unknown field of `message`, or an empty string.
-template <typename AnyMessage>
-std::string find_unknown_field(const AnyMessage& message) {
-  static const google::protobuf::Reflection* const reflection = AnyMessage::GetReflection();
-  const google::protobuf::UnknownFieldSet& fields = reflection->GetUnknownFields(message);
-  if (fields.empty()) return {};
-  return fmt::format("{} has the unknown field {}", AnyMessage::descriptor()->name(),
-                     fields.field(0).number());
+absl::Status make_unknown_field_error(std::string_view message_name, int field_number) {
+  return absl::InvalidArgumentError(fmt::format("{} has the unknown field {}", message_name, field_number));
 }
 
 // A field mask has one bit for each field number of v1::Operation.
@@ -61,24 +32,11 @@ constexpr uint32_t make_field_mask(int field_number, bool is_set = true) {
   return uint32_t{is_set} << field_number;
 }
 
-uint32_t get_optional_field_mask(const Message& message) {
-  return make_field_mask(Message::kBytesValueFieldNumber, message.has_bytes_value()) |
-         make_field_mask(Message::kIntegerValueFieldNumber, message.has_integer_value()) |
-         make_field_mask(Message::kAmountFieldNumber, message.amount() != 0) |
-         make_field_mask(Message::kMinFieldNumber, message.has_min()) |
-         make_field_mask(Message::kMaxFieldNumber, message.has_max()) |
-         make_field_mask(Message::kMustExistFieldNumber, message.must_exist()) |
-         make_field_mask(Message::kEndItemFieldNumber, !message.end_item().empty()) |
-         make_field_mask(Message::kLimitFieldNumber, message.limit() != 0) |
-         make_field_mask(Message::kReverseFieldNumber, message.reverse()) |
-         make_field_mask(Message::kExpectedEntriesFieldNumber, !message.expected_entries().empty());
-}
+constexpr uint32_t kValueFieldMask =
+    make_field_mask(Message::kBytesValueFieldNumber) | make_field_mask(Message::kIntegerValueFieldNumber);
 
 uint32_t get_allowed_field_mask(const Operation& operation) {
-  if (operation.has_value()) {
-    return make_field_mask(Message::kBytesValueFieldNumber) |
-           make_field_mask(Message::kIntegerValueFieldNumber);
-  }
+  if (operation.has_value()) return kValueFieldMask;
   if (operation.kind == OperationKind::kAdd) {
     return make_field_mask(Message::kAmountFieldNumber) | make_field_mask(Message::kMinFieldNumber) |
            make_field_mask(Message::kMaxFieldNumber) | make_field_mask(Message::kMustExistFieldNumber);
@@ -89,112 +47,219 @@ uint32_t get_allowed_field_mask(const Operation& operation) {
          make_field_mask(Message::kExpectedEntriesFieldNumber, operation.kind == OperationKind::kCheckRange);
 }
 
-Value read_value(const auto& message) {
-  if (message.has_bytes_value()) return Value::make_bytes(message.bytes_value());
-  return message.has_integer_value() ? Value::make_integer(message.integer_value()) : Value{};
+// What a serialized v1::Operation has beside the fields of Operation.
+struct OperationOutline {
+  int kind = Message::KIND_UNSPECIFIED;
+  // The value and expected_entries fields that occur.
+  uint32_t field_mask = 0;
+};
+
+uint32_t get_optional_field_mask(const Operation& operation, const OperationOutline& outline) {
+  return outline.field_mask | make_field_mask(Message::kAmountFieldNumber, operation.amount != 0) |
+         make_field_mask(Message::kMinFieldNumber, operation.has_min) |
+         make_field_mask(Message::kMaxFieldNumber, operation.has_max) |
+         make_field_mask(Message::kMustExistFieldNumber, operation.must_exist) |
+         make_field_mask(Message::kEndItemFieldNumber, !operation.end_item.empty()) |
+         make_field_mask(Message::kLimitFieldNumber, operation.limit != 0) |
+         make_field_mask(Message::kReverseFieldNumber, operation.is_reverse);
+}
+
+// Stores the current field of `fields`. Returns false if it is unknown.
+bool store_operation_field(const FieldReader& fields, Operation& operation, OperationOutline& outline) {
+  switch (fields.get_key()) {
+    case make_varint_key(Message::kKindFieldNumber):
+      outline.kind = static_cast<int>(fields.get_unsigned());
+      return true;
+    case make_bytes_key(Message::kPartitionFieldNumber):
+      operation.partition = fields.get_bytes();
+      return true;
+    case make_bytes_key(Message::kItemFieldNumber):
+      operation.item = fields.get_bytes();
+      return true;
+    case make_bytes_key(Message::kBytesValueFieldNumber):
+      operation.value = Value::make_bytes(fields.get_bytes());
+      outline.field_mask |= make_field_mask(Message::kBytesValueFieldNumber);
+      return true;
+    case make_varint_key(Message::kIntegerValueFieldNumber):
+      operation.value = Value::make_integer(fields.get_signed());
+      outline.field_mask |= make_field_mask(Message::kIntegerValueFieldNumber);
+      return true;
+    case make_varint_key(Message::kAmountFieldNumber):
+      operation.amount = fields.get_signed();
+      return true;
+    case make_varint_key(Message::kMinFieldNumber):
+      operation.min = fields.get_signed();
+      operation.has_min = true;
+      return true;
+    case make_varint_key(Message::kMaxFieldNumber):
+      operation.max = fields.get_signed();
+      operation.has_max = true;
+      return true;
+    case make_varint_key(Message::kMustExistFieldNumber):
+      operation.must_exist = fields.get_unsigned() != 0;
+      return true;
+    case make_bytes_key(Message::kEndItemFieldNumber):
+      operation.end_item = fields.get_bytes();
+      return true;
+    case make_varint_key(Message::kLimitFieldNumber):
+      operation.limit = static_cast<uint32_t>(fields.get_unsigned());
+      return true;
+    case make_varint_key(Message::kReverseFieldNumber):
+      operation.is_reverse = fields.get_unsigned() != 0;
+      return true;
+    case make_bytes_key(Message::kExpectedEntriesFieldNumber):
+      outline.field_mask |= make_field_mask(Message::kExpectedEntriesFieldNumber);
+      return true;
+    default:
+      return false;
+  }
+}
+
+// Appends the model's encoding of the serialized v1::Entry `bytes` to `output`.
+absl::Status convert_entry(std::string_view bytes, std::string& output) {
+  Entry entry;
+  bool has_bytes = false;
+  bool has_integer = false;
+  FieldReader fields(bytes);
+  while (fields.read_field()) {
+    if (fields.get_key() == make_bytes_key(v1::Entry::kItemFieldNumber)) {
+      entry.item = fields.get_bytes();
+    } else if (fields.get_key() == make_bytes_key(v1::Entry::kBytesValueFieldNumber)) {
+      entry.value = Value::make_bytes(fields.get_bytes());
+      has_bytes = true;
+    } else if (fields.get_key() == make_varint_key(v1::Entry::kIntegerValueFieldNumber)) {
+      entry.value = Value::make_integer(fields.get_signed());
+      has_integer = true;
+    } else {
+      return make_unknown_field_error("Entry", fields.get_field_number());
+    }
+  }
+  if (fields.is_malformed()) return make_malformed_error();
+  if (has_bytes == has_integer) {
+    return absl::InvalidArgumentError(
+        "each of expected_entries must set exactly one of bytes_value and integer_value");
+  }
+  append_encoded(output, entry);
+  return absl::OkStatus();
 }
 
 }  // namespace
 
 absl::Status split_batch(std::string_view batch, std::vector<std::string_view>& transactions) {
-  constexpr uint32_t kTransactionField = WireFormatLite::MakeTag(v1::ExecuteBatch::kTransactionsFieldNumber,
-                                                                 WireFormatLite::WIRETYPE_LENGTH_DELIMITED);
   transactions.clear();
-  CodedInputStream input = open_input(batch);
-  while (input.CurrentPosition() < std::ssize(batch)) {
-    int size = 0;
-    if (!input.ExpectTag(kTransactionField) || !input.ReadVarintSizeAsInt(&size) || !input.Skip(size)) {
-      return absl::InvalidArgumentError(fmt::format(
-          "ExecuteBatch has an unknown or malformed field after {} transactions", transactions.size()));
-    }
+  FieldReader fields(batch);
+  bool has_unknown_field = false;
+  while (fields.read_field()) {
+    has_unknown_field = fields.get_key() != make_bytes_key(v1::ExecuteBatch::kTransactionsFieldNumber);
+    if (has_unknown_field) break;
     if (transactions.size() == kMaxBatchTransactionCount) {
       return absl::InvalidArgumentError(
           fmt::format("ExecuteBatch has more than {} transactions", kMaxBatchTransactionCount));
     }
-    transactions.push_back(batch.substr(input.CurrentPosition() - size, size));
+    transactions.push_back(fields.get_bytes());
   }
-  return absl::OkStatus();
+  if (!has_unknown_field && !fields.is_malformed()) return absl::OkStatus();
+  return absl::InvalidArgumentError(fmt::format(
+      "ExecuteBatch has an unknown or malformed field after {} transactions", transactions.size()));
 }
 
-absl::Status TransactionParser::parse(std::string_view bytes) {
-  if (absl::Status status = parse_message(bytes); !status.ok()) return status;
-  transaction_.request_id = message_->request_id();
-  transaction_.age = message_->age();
+absl::Status TransactionParser::parse_transaction(std::string_view bytes) {
+  if (absl::Status status = read_top_level_fields(bytes); !status.ok()) return status;
   transaction_.operations.clear();
-  encoded_entries_.clear();
-  for (const v1::Operation& source : message_->operations()) {
-    const std::string error = convert_operation(source, transaction_.operations.emplace_back());
-    if (error.empty()) continue;
+  if (!encoded_entries_.empty()) encoded_entries_.clear();
+  for (const std::string_view operation_bytes : serialized_operations_) {
+    absl::Status status = parse_operation(operation_bytes, transaction_.operations.emplace_back());
+    if (status.ok()) continue;
+    if (status == make_malformed_error()) return status;
     return absl::InvalidArgumentError(
-        fmt::format("operation {}: {}", transaction_.operations.size() - 1, error));
+        fmt::format("operation {}: {}", transaction_.operations.size() - 1, std::string(status.message())));
   }
   return validate_transaction(transaction_);
 }
 
-absl::Status TransactionParser::parse_message(std::string_view bytes) {
-  if (is_message_large_) message_ = std::make_unique<v1::Transaction>();
-  is_message_large_ = bytes.size() > kLargeTransactionBytes;
-  // Two bytes of input can cost a whole v1::Operation, so the count is checked before parsing.
-  const TransactionOutline outline = is_message_large_ ? read_outline(bytes) : TransactionOutline{};
-  if (outline.operation_count > kMaxOperationCount) {
-    message_->set_tag(outline.tag);
-    return absl::InvalidArgumentError(fmt::format("transaction has {} operations; the limit is {}",
-                                                  outline.operation_count, kMaxOperationCount));
+absl::Status TransactionParser::read_top_level_fields(std::string_view bytes) {
+  tag_ = transaction_.age = 0;
+  is_final_only_ = false;
+  transaction_.request_id = {};
+  serialized_operations_.clear();
+  size_t operation_count = 0;
+  int unknown_field_number = 0;
+  FieldReader fields(bytes);
+  while (fields.read_field()) {
+    switch (fields.get_key()) {
+      case make_bytes_key(v1::Transaction::kRequestIdFieldNumber):
+        transaction_.request_id = fields.get_bytes();
+        break;
+      case make_bytes_key(v1::Transaction::kOperationsFieldNumber):
+        if (++operation_count <= kMaxOperationCount) serialized_operations_.push_back(fields.get_bytes());
+        break;
+      case make_varint_key(v1::Transaction::kAgeFieldNumber):
+        transaction_.age = fields.get_unsigned();
+        break;
+      case make_varint_key(v1::Transaction::kTagFieldNumber):
+        tag_ = fields.get_unsigned();
+        break;
+      case make_varint_key(v1::Transaction::kFinalOnlyFieldNumber):
+        is_final_only_ = fields.get_unsigned() != 0;
+        break;
+      default:
+        // The tag may still follow.
+        unknown_field_number = fields.get_field_number();
+    }
   }
-  if (!message_->ParseFromArray(bytes.data(), static_cast<int>(bytes.size()))) {
-    message_->set_tag(read_outline(bytes).tag);
-    return absl::InvalidArgumentError("the bytes are not a serialized Transaction");
-  }
-  const std::string error = find_unknown_field(*message_);
-  return error.empty() ? absl::OkStatus() : absl::InvalidArgumentError(error);
+  if (fields.is_malformed()) return make_malformed_error();
+  if (unknown_field_number != 0) return make_unknown_field_error("Transaction", unknown_field_number);
+  if (operation_count <= kMaxOperationCount) return absl::OkStatus();
+  return absl::InvalidArgumentError(
+      fmt::format("transaction has {} operations; the limit is {}", operation_count, kMaxOperationCount));
 }
 
-std::string TransactionParser::convert_operation(const v1::Operation& source, Operation& target) {
-  if (std::string error = find_unknown_field(source); !error.empty()) return error;
-  if (source.kind() == Message::KIND_UNSPECIFIED) return "kind is not set";
-  if (!Message::Kind_IsValid(source.kind())) {
-    return fmt::format("kind {} is unknown", static_cast<int>(source.kind()));
+absl::Status TransactionParser::parse_operation(std::string_view bytes, Operation& operation) {
+  OperationOutline outline;
+  FieldReader fields(bytes);
+  while (fields.read_field()) {
+    if (!store_operation_field(fields, operation, outline)) {
+      return make_unknown_field_error("Operation", fields.get_field_number());
+    }
   }
-  target.kind = static_cast<OperationKind>(source.kind() - 1);
-  if (const uint32_t unused = get_optional_field_mask(source) & ~get_allowed_field_mask(target);
+  if (fields.is_malformed()) return make_malformed_error();
+  if (outline.kind == Message::KIND_UNSPECIFIED) return absl::InvalidArgumentError("kind is not set");
+  if (outline.kind < Message::Kind_MIN || outline.kind > Message::Kind_MAX) {
+    return absl::InvalidArgumentError(fmt::format("kind {} is unknown", outline.kind));
+  }
+  operation.kind = static_cast<OperationKind>(outline.kind - 1);
+  if (const uint32_t unused =
+          get_optional_field_mask(operation, outline) & ~get_allowed_field_mask(operation);
       unused != 0) {
-    return fmt::format("{} does not use the field {}", Message::Kind_Name(source.kind()),
-                       Message::descriptor()->FindFieldByNumber(std::countr_zero(unused))->name());
+    return absl::InvalidArgumentError(
+        fmt::format("{} does not use the field {}", Message::Kind_Name(outline.kind),
+                    Message::descriptor()->FindFieldByNumber(std::countr_zero(unused))->name()));
   }
-  if (source.has_bytes_value() && source.has_integer_value())
-    return "both bytes_value and integer_value are set";
-  target.partition = source.partition();
-  target.item = source.item();
-  target.value = read_value(source);
-  target.amount = source.amount();
-  target.has_min = source.has_min();
-  target.has_max = source.has_max();
-  target.must_exist = source.must_exist();
-  target.min = source.min();
-  target.max = source.max();
-  if (!target.is_range()) return {};
-  target.end_item = source.end_item();
-  target.limit = source.limit() == 0 ? kDefaultScanLimit : source.limit();
-  target.is_reverse = source.reverse();
-  return convert_expected_entries(source, target);
+  if ((outline.field_mask & kValueFieldMask) == kValueFieldMask) {
+    return absl::InvalidArgumentError("both bytes_value and integer_value are set");
+  }
+  if (operation.is_range() && operation.limit == 0) operation.limit = kDefaultScanLimit;
+  return operation.kind == OperationKind::kCheckRange ? convert_expected_entries(bytes, operation)
+                                                      : absl::OkStatus();
 }
 
-std::string TransactionParser::convert_expected_entries(const v1::Operation& source, Operation& target) {
-  if (source.expected_entries().empty()) return {};
-  if (static_cast<uint32_t>(source.expected_entries_size()) > target.limit) {
-    return fmt::format("expected_entries has {} entries, but limit is {}", source.expected_entries_size(),
-                       target.limit);
+absl::Status TransactionParser::convert_expected_entries(std::string_view operation_bytes,
+                                                         Operation& operation) {
+  constexpr uint32_t kEntryKey = make_bytes_key(Message::kExpectedEntriesFieldNumber);
+  size_t entry_count = 0;
+  for (FieldReader fields(operation_bytes); fields.read_field();)
+    entry_count += fields.get_key() == kEntryKey;
+  if (entry_count > operation.limit) {
+    return absl::InvalidArgumentError(
+        fmt::format("expected_entries has {} entries, but limit is {}", entry_count, operation.limit));
   }
   std::string& encoded = encoded_entries_.emplace_back();
-  for (const v1::Entry& entry : source.expected_entries()) {
-    if (std::string error = find_unknown_field(entry); !error.empty()) return error;
-    if (entry.has_bytes_value() == entry.has_integer_value()) {
-      return "each of expected_entries must set exactly one of bytes_value and integer_value";
-    }
-    append_encoded(encoded, Entry{entry.item(), read_value(entry)});
+  for (FieldReader fields(operation_bytes); fields.read_field();) {
+    if (fields.get_key() != kEntryKey) continue;
+    if (absl::Status status = convert_entry(fields.get_bytes(), encoded); !status.ok()) return status;
   }
-  target.expected_entries = encoded;
-  return {};
+  operation.expected_entries = encoded;
+  return absl::OkStatus();
 }
 
 absl::StatusOr<std::string> convert_look_up_request(std::string_view bytes) {
@@ -202,8 +267,9 @@ absl::StatusOr<std::string> convert_look_up_request(std::string_view bytes) {
   if (!request.ParseFromArray(bytes.data(), static_cast<int>(bytes.size()))) {
     return absl::InvalidArgumentError("the bytes are not a serialized LookUpRequest");
   }
-  if (const std::string error = find_unknown_field(request); !error.empty()) {
-    return absl::InvalidArgumentError(error);
+  if (const auto& unknown_fields = v1::LookUpRequest::GetReflection()->GetUnknownFields(request);
+      !unknown_fields.empty()) {
+    return make_unknown_field_error("LookUpRequest", unknown_fields.field(0).number());
   }
   v1::Transaction transaction;
   v1::Operation& operation = *transaction.add_operations();

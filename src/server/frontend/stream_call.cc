@@ -1,8 +1,8 @@
 #include "server/frontend/stream_call.h"
 
-#include <google/protobuf/wire_format_lite.h>
-
 #include <deque>
+
+#include "rpc/field_encoder.h"
 
 namespace tideline {
 namespace {
@@ -10,40 +10,36 @@ namespace {
 // Bounds the time that one stream takes from the others in an iteration.
 constexpr size_t kMaxDispatchCount = 1024;
 // An AnswerBatch exceeds this only if it has a single answer, so that most fit gRPC's default receive limit.
-constexpr size_t kMaxAnswerBatchBytes = size_t{1} << 20;
+constexpr size_t kMaxAnswerBatchBytes = size_t{1000} << 10;
 // Until a stream has seen results, it expects large ones.
 constexpr size_t kInitialResultBytes = size_t{256} << 10;
 
 // A queue of serialized AnswerBatch messages, which grow by one answer at a time.
 class AnswerBuffer {
  public:
-  void append_answer(const v1::Answer& answer) {
-    using google::protobuf::internal::WireFormatLite;
-    const size_t answer_size = answer.ByteSizeLong();
-    const size_t field_size = 1 + WireFormatLite::LengthDelimitedSize(answer_size);
-    if (messages_.empty() || messages_.back().size() + field_size > kMaxAnswerBatchBytes)
-      messages_.emplace_back();
-    std::string& message = messages_.back();
-    message.resize(message.size() + field_size);
-    auto* cursor = reinterpret_cast<uint8_t*>(message.data() + message.size() - field_size);
-    cursor = WireFormatLite::WriteTagToArray(v1::AnswerBatch::kAnswersFieldNumber,
-                                             WireFormatLite::WIRETYPE_LENGTH_DELIMITED, cursor);
-    answer.SerializeWithCachedSizesToArray(WireFormatLite::WriteUInt32NoTagToArray(answer_size, cursor));
-    byte_count_ += field_size;
+  void append_answer(const AnswerEncoder& answer) {
+    if (open_message_.get_size() > 0 && open_message_.get_size() + answer.get_size() > kMaxAnswerBatchBytes) {
+      full_message_bytes_ += open_message_.get_size();
+      full_messages_.push_back(open_message_.take_message());
+    }
+    answer.write_message(
+        rpc::append_field(open_message_, v1::AnswerBatch::kAnswersFieldNumber, answer.get_size()));
   }
 
-  std::string pop_message() {
-    std::string message = std::move(messages_.front());
-    messages_.pop_front();
-    byte_count_ -= message.size();
+  grpc::ByteBuffer pop_message() {
+    if (full_messages_.empty()) return open_message_.take_message();
+    grpc::ByteBuffer message = full_messages_.front();
+    full_messages_.pop_front();
+    full_message_bytes_ -= message.Length();
     return message;
   }
 
-  size_t get_byte_count() const { return byte_count_; }
+  size_t get_byte_count() const { return full_message_bytes_ + open_message_.get_size(); }
 
  private:
-  std::deque<std::string> messages_;
-  size_t byte_count_ = 0;
+  std::deque<grpc::ByteBuffer> full_messages_;
+  size_t full_message_bytes_ = 0;
+  rpc::MessageBuffer open_message_;
 };
 
 class StreamCall final : public Call, private AnswerSink {
@@ -85,9 +81,9 @@ class StreamCall final : public Call, private AnswerSink {
     }
     consume_input();
     if (writing_bytes_ == 0 && answers_.get_byte_count() > 0) {
-      const std::string message = answers_.pop_message();
-      writing_bytes_ = message.size();
-      stream_.Write(make_byte_buffer(message), begin_operation(CallEvent::kWritten));
+      const grpc::ByteBuffer message = answers_.pop_message();
+      writing_bytes_ = message.Length();
+      stream_.Write(message, begin_operation(CallEvent::kWritten));
     }
     const bool is_idle = transactions_.empty() && pending_send_count_ == 0 && writing_bytes_ == 0;
     if (state_ == State::kClosing && is_idle) {
@@ -117,8 +113,8 @@ class StreamCall final : public Call, private AnswerSink {
     is_reading_ = false;
     if (state_ != State::kOpen) return;
     if (!is_ok) return begin_closing(grpc::Status::OK);
-    batch_ = take_slice(read_buffer_);
-    if (const absl::Status status = split_batch(view_slice(batch_), transactions_); !status.ok()) {
+    batch_ = rpc::take_slice(read_buffer_);
+    if (const absl::Status status = split_batch(rpc::view_slice(batch_), transactions_); !status.ok()) {
       release_batch();
       begin_closing(make_grpc_status(status));
     }
@@ -158,8 +154,8 @@ class StreamCall final : public Call, private AnswerSink {
   bool accepts_provisional_answers() const override { return true; }
   size_t get_unsent_bytes() const override { return answers_.get_byte_count() + writing_bytes_; }
 
-  void write_answer(const v1::Answer& answer) override {
-    if (!answer.provisional()) {
+  void write_answer(const AnswerEncoder& answer) override {
+    if (answer.is_final()) {
       --pending_send_count_;
       remove_reference();
     }

@@ -36,8 +36,8 @@ class UnaryCall final : public Call, private AnswerSink {
   void handle_event(CallEvent event, bool is_ok) override {
     if (event != CallEvent::kAccepted || !is_ok) return;
     environment_.add_call(std::make_unique<UnaryCall>(environment_, method_));
-    const grpc::Slice request = take_slice(request_);
-    const grpc::Status status = serve_request(view_slice(request));
+    const grpc::Slice request = rpc::take_slice(request_);
+    const grpc::Status status = serve_request(rpc::view_slice(request));
     if (!status.ok()) responder_.FinishWithError(status, begin_operation(CallEvent::kFinished));
   }
 
@@ -76,18 +76,24 @@ class UnaryCall final : public Call, private AnswerSink {
   }
 
   void send_response(const google::protobuf::Message& response) {
-    const std::string bytes = response.SerializeAsString();
-    set_buffered_bytes(bytes.size());
-    responder_.Finish(make_byte_buffer(bytes), grpc::Status::OK, begin_operation(CallEvent::kFinished));
+    finish_call(grpc::Slice(response.SerializeAsString()));
+  }
+
+  void finish_call(const grpc::Slice& response) {
+    set_buffered_bytes(response.size());
+    responder_.Finish(grpc::ByteBuffer(&response, 1), grpc::Status::OK,
+                      begin_operation(CallEvent::kFinished));
   }
 
   SendWindow& get_window() override { return environment_.unary_window; }
   bool accepts_provisional_answers() const override { return false; }
   size_t get_unsent_bytes() const override { return 0; }
 
-  void write_answer(const v1::Answer& answer) override {
+  void write_answer(const AnswerEncoder& answer) override {
     remove_reference();
-    send_response(answer);
+    const grpc::Slice response(answer.get_size());
+    answer.write_message(const_cast<uint8_t*>(response.begin()));
+    finish_call(response);
   }
 
   const UnaryMethod method_;

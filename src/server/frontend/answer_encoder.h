@@ -1,0 +1,40 @@
+// Serializes answers of the data model as v1::Answer, straight into the outgoing message.
+#pragma once
+
+#include <absl/status/status.h>
+
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "model/answer.h"
+
+namespace tideline {
+
+// Holds one answer at a time. The argument of a setter must stay valid until the last write_message.
+class AnswerEncoder {
+ public:
+  void set_answer(uint64_t tag, const Answer& answer);
+  void set_invalid_answer(uint64_t tag, const absl::Status& cause);
+
+  bool is_final() const { return answer_ == nullptr || answer_->is_final; }
+  size_t get_size() const { return size_; }
+  // Writes get_size() bytes.
+  void write_message(uint8_t* output) const;
+
+ private:
+  void put_fields(auto& fields) const;
+  void put_commit(auto& fields) const;
+
+  uint64_t tag_ = 0;
+  // Null if the transaction is invalid.
+  const Answer* answer_ = nullptr;
+  std::string_view error_message_;
+  std::vector<OperationResult> results_;
+  // The size of the v1::Result of each element of `results_`.
+  std::vector<size_t> result_sizes_;
+  std::string stamp_;
+  size_t size_ = 0;
+};
+
+}  // namespace tideline
