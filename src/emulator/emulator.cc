@@ -14,7 +14,7 @@ namespace {
 
 using nlohmann::json;
 
-constexpr size_t kMaxForwarderCount = 3;
+constexpr size_t kMaxForwarderCount = 2;
 constexpr size_t kCoresPerForwarder = 8;
 // Keeps the list of rules within one control message.
 constexpr size_t kMaxRuleListBytes = 128 << 10;

@@ -5,14 +5,16 @@
 
 #include <algorithm>
 
+#include "base/prefetch.h"
+
 namespace tideline::emulator {
 namespace {
 
 // Under load, the loop runs once in this period instead of waking for each arrival and delivery. The kernel's
 // arrival timestamps keep that out of the delay, so only a delivery can be late, by half a period on average.
-constexpr Duration kBatchPeriod{300};
+constexpr Duration kBatchPeriod{500};
 // The longest that arrivals wait in a socket while the loop sleeps until a delivery.
-constexpr Duration kMaxUnpolledDuration{2000};
+constexpr Duration kMaxUnpolledDuration{1500};
 // Bounds the effect of a step of the system clock on arrival timestamps.
 constexpr Duration kMaxQueueTime = std::chrono::milliseconds(20);
 
@@ -57,24 +59,40 @@ void Forwarder::apply_rules(std::span<const LinkRule> rules) {
 
 void Forwarder::run_loop(const std::stop_token& stop) {
   prctl(PR_SET_TIMERSLACK, 1);
-  while (!stop.stop_requested()) {
-    Time next_delivery_time = Time::max();
+  for (Time receive_time; !stop.stop_requested();) {
+    const Time period_end_time = net::read_clock() + kBatchPeriod;
     std::unique_lock lock(mutex_);
-    for (size_t index = 0; index < destinations_.size(); ++index) {
-      if (poller_.is_readable(index)) receive_trains(destinations_[index]);
-      next_delivery_time =
-          std::min(next_delivery_time, deliver_trains(destinations_[index], net::read_clock()));
+    Time next_delivery_time = deliver_trains();
+    // Arrivals wait in their sockets while none of them can be due before the thread next runs.
+    const auto can_ignore_arrivals = [&] {
+      return std::max(next_delivery_time, period_end_time) < receive_time + unpolled_duration_;
+    };
+    bool has_arrivals = false;
+    if (!can_ignore_arrivals()) {
+      receive_time = net::read_clock();
+      for (Destination& destination : destinations_) has_arrivals |= receive_trains(destination);
+      next_delivery_time = deliver_trains();
     }
-    // If no arrival can be due before the next delivery, arrivals need not wake the thread.
-    const bool can_ignore_arrivals = next_delivery_time < net::read_clock() + unpolled_duration_;
+    const bool needs_polling = !can_ignore_arrivals();
     lock.unlock();
-    if (can_ignore_arrivals) std::this_thread::sleep_until(next_delivery_time);
-    poller_.wait_until(next_delivery_time);
+    if (!needs_polling) {
+      std::this_thread::sleep_until(std::max(next_delivery_time, period_end_time));
+    } else if (!poller_.sleep_if_busy(has_arrivals)) {
+      poller_.wait_until(next_delivery_time);
+    }
   }
 }
 
-void Forwarder::receive_trains(Destination& destination) {
-  destination.proxy_socket.receive_trains([&](const net::DatagramTrain& train, Duration queue_time) {
+Time Forwarder::deliver_trains() {
+  Time next_delivery_time = Time::max();
+  for (Destination& destination : destinations_)
+    next_delivery_time = std::min(next_delivery_time, deliver_trains(destination, net::read_clock()));
+  return next_delivery_time;
+}
+
+bool Forwarder::receive_trains(Destination& destination) {
+  return 0 < destination.proxy_socket.receive_trains([&](const net::DatagramTrain& train,
+                                                         Duration queue_time) {
     const auto sender = std::ranges::find(listen_addresses_, train.address);
     if (sender == listen_addresses_.end()) return;
     const Time arrival_time = net::read_clock() - std::clamp(queue_time, Duration::zero(), kMaxQueueTime);
@@ -89,6 +107,7 @@ Time Forwarder::deliver_trains(Destination& destination, Time now) {
     next_delivery_time = std::min(next_delivery_time, link.get_next_delivery_time());
   }
   for (const DelayedTrain& train : due_trains_) {
+    prefetch_bytes(train.bytes.data(), train.bytes.size());
     outgoing_trains_.push_back({listen_addresses_[destination.node_index], train.bytes, train.datagram_size});
   }
   destination.proxy_socket.send_trains(outgoing_trains_);

@@ -30,8 +30,10 @@ class Forwarder {
 
  private:
   void run_loop(const std::stop_token& stop);
-  void receive_trains(Destination& destination);
-  // Returns the next delivery time.
+  // Returns whether there were any.
+  bool receive_trains(Destination& destination);
+  // Both return the next delivery time.
+  Time deliver_trains();
   Time deliver_trains(Destination& destination, Time now);
 
   const EmulatorOptions& options_;

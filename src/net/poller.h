@@ -14,15 +14,17 @@ inline Time read_clock() { return std::chrono::time_point_cast<Duration>(std::ch
 // Lets one thread wait for readable descriptors, a deadline with microsecond resolution, or another thread.
 class Poller {
  public:
-  // While events follow each other closely, wait_until returns at most once in `batch_period`. A wake-up
-  // costs tens of microseconds of processor time, and this shares it among events.
+  // While events follow each other closely, the thread should run once in `batch_period` instead of waiting
+  // for each. A wake-up costs tens of microseconds of processor time, and this shares it among events.
   explicit Poller(Duration batch_period = Duration::zero());
 
   void add_descriptor(int descriptor);
+  // Called after each iteration, in which the thread may have handled events. If the thread is busy, this
+  // sleeps for the rest of the period and returns true; the thread then reads its descriptors without
+  // wait_until.
+  bool sleep_if_busy(bool had_events);
   // Returns at `deadline`, when a descriptor is readable, or after a call of wake_thread.
   void wait_until(Time deadline);
-  // Whether the last wait_until found readable the descriptor that was added at `index`.
-  bool is_readable(size_t index) const { return entries_[index + 1].revents != 0; }
   // Thread-safe.
   void wake_thread() const;
 
@@ -31,7 +33,7 @@ class Poller {
   std::vector<pollfd> entries_;
   Duration batch_period_;
   Time last_return_time_;
-  bool is_batching_ = false;
+  bool is_busy_ = false;
 };
 
 }  // namespace tideline::net

@@ -3,6 +3,7 @@
 #include <pthread.h>
 #include <spdlog/spdlog.h>
 
+#include <atomic>
 #include <condition_variable>
 #include <mutex>
 #include <thread>
@@ -17,7 +18,8 @@ namespace tideline::net {
 namespace {
 
 constexpr size_t kMinReceiveBufferBytes = 4 << 20;
-constexpr Duration kBatchPeriod{300};
+constexpr Duration kBatchPeriod{500};
+constexpr Duration kSynchronizationInterval = std::chrono::milliseconds(2);
 constexpr auto kResolutionInterval = std::chrono::seconds(2);
 
 absl::Status check_options(const TransportOptions& options, const SocketAddress& listen_address) {
@@ -55,11 +57,13 @@ absl::StatusOr<std::vector<SocketAddress>> resolve_peer_addresses(const Transpor
 
 class UdpTransport final : public Transport {
  public:
-  UdpTransport(TransportOptions options, FrameHandler handle_frames, UdpSocket socket,
-               std::vector<SocketAddress> addresses)
+  UdpTransport(TransportOptions options, FrameHandler handle_frames, FrameSource collect_frames,
+               UdpSocket socket, std::vector<SocketAddress> addresses)
       : options_(std::move(options)),
         handle_frames_(std::move(handle_frames)),
+        collect_frames_(std::move(collect_frames)),
         socket_(std::move(socket)),
+        destinations_(addresses),
         addresses_(std::move(addresses)),
         statistics_(options_.nodes.size()) {}
 
@@ -88,11 +92,9 @@ class UdpTransport final : public Transport {
     return absl::OkStatus();
   }
 
-  void send_frames(std::vector<OutgoingFrame>& frames) override {
-    submit_frames(frames);
-    frames.clear();
+  void wake_thread() override {
+    if (thread_state_.exchange(ThreadState::kSignaled) == ThreadState::kWaiting) poller_.wake_thread();
   }
-  void send_frame(OutgoingFrame frame) override { submit_frames({&frame, 1}); }
 
   std::vector<PeerStatistics> get_statistics() const override {
     const std::lock_guard lock(mutex_);
@@ -100,75 +102,67 @@ class UdpTransport final : public Transport {
   }
 
  private:
+  enum class ThreadState : uint8_t { kRunning, kSignaled, kWaiting };
+
   PeerLink* find_link(NodeId peer) const { return peer < links_.size() ? links_[peer].get() : nullptr; }
 
-  void submit_frames(std::span<OutgoingFrame> frames) {
-    if (frames.empty()) return;
-    std::unique_lock lock(mutex_);
-    for (OutgoingFrame& frame : frames) {
-      TIDELINE_CHECK(find_link(frame.receiver) != nullptr);
-      submitted_frames_.push_back(std::move(frame));
-    }
-    const bool needs_wake_up = std::exchange(is_waiting_, false);
-    lock.unlock();
-    if (needs_wake_up) poller_.wake_thread();
-  }
-
   void run_socket_loop() {
-    std::vector<OutgoingFrame> frames;
-    std::vector<SocketAddress> addresses;
-    while (take_submissions(frames, addresses)) {
-      wait_for_event(write_datagrams(frames, addresses));
-      if (poller_.is_readable(0)) receive_datagrams();
+    for (Time synchronization_time;;) {
+      bool had_events = receive_datagrams();
+      had_events |= thread_state_.exchange(ThreadState::kRunning) == ThreadState::kSignaled;
+      const Time collection_time = collect_frames_(collected_frames_);
+      const Time now = read_clock();
+      const Time deadline = std::min(collection_time, write_datagrams(now));
+      const bool has_slept = poller_.sleep_if_busy(had_events || deadline < now + kBatchPeriod);
+      if (!has_slept || now >= synchronization_time) {
+        if (!synchronize_state()) return;
+        synchronization_time = now + kSynchronizationInterval;
+      }
+      if (has_slept) continue;
+      ThreadState expected = ThreadState::kRunning;
+      if (thread_state_.compare_exchange_strong(expected, ThreadState::kWaiting))
+        poller_.wait_until(deadline);
     }
   }
 
-  // Returns false if the transport is stopping.
-  bool take_submissions(std::vector<OutgoingFrame>& frames, std::vector<SocketAddress>& addresses) {
-    frames.clear();
+  // Publishes the statistics and adopts the resolver's addresses. Returns false if the transport is stopping.
+  bool synchronize_state() {
     const std::lock_guard lock(mutex_);
-    frames.swap(submitted_frames_);
-    addresses = addresses_;
+    for (size_t peer = 0; peer < links_.size(); ++peer) {
+      if (links_[peer]) statistics_[peer] = links_[peer]->get_statistics();
+    }
+    destinations_ = addresses_;
     return !is_stopping_;
   }
 
   // Returns when a link next has something to send.
-  Time write_datagrams(std::vector<OutgoingFrame>& frames, const std::vector<SocketAddress>& addresses) {
-    const Time now = read_clock();
-    for (OutgoingFrame& frame : frames) {
-      PeerLink& link = *links_[frame.receiver];
-      link.queue_frame(std::move(frame), now);
+  Time write_datagrams(Time now) {
+    for (OutgoingFrame& frame : collected_frames_) {
+      PeerLink* link = find_link(frame.receiver);
+      TIDELINE_CHECK(link != nullptr);
+      link->queue_frame(std::move(frame), now);
     }
+    collected_frames_.clear();
     Time next_write_time = Time::max();
     for (size_t peer = 0; peer < links_.size(); ++peer) {
       if (!links_[peer]) continue;
-      writer_.set_destination(addresses[peer]);
+      writer_.set_destination(destinations_[peer]);
       next_write_time = std::min(next_write_time, links_[peer]->write_datagrams(now, writer_));
     }
     writer_.flush_trains();
     return next_write_time;
   }
 
-  void wait_for_event(Time deadline) {
-    std::unique_lock lock(mutex_);
-    for (size_t peer = 0; peer < links_.size(); ++peer) {
-      if (links_[peer]) statistics_[peer] = links_[peer]->get_statistics();
-    }
-    is_waiting_ = submitted_frames_.empty();
-    if (!is_waiting_) deadline = Time::min();
-    lock.unlock();
-    poller_.wait_until(deadline);
-    lock.lock();
-    is_waiting_ = false;
-  }
-
-  void receive_datagrams() {
-    socket_.receive_trains([&](const DatagramTrain& train, Duration /*queue_time*/) {
+  // Returns whether there were any.
+  bool receive_datagrams() {
+    const size_t byte_count = socket_.receive_trains([&](const DatagramTrain& train,
+                                                         Duration /*queue_time*/) {
       const Time now = read_clock();
       train.visit_datagrams([&](std::string_view datagram) { route_datagram(datagram, train.address, now); });
     });
     if (!received_frames_.empty()) handle_frames_(received_frames_);
     received_frames_.clear();
+    return byte_count > 0;
   }
 
   void route_datagram(std::string_view datagram, const SocketAddress& source, Time now) {
@@ -200,23 +194,25 @@ class UdpTransport final : public Transport {
 
   const TransportOptions options_;
   const FrameHandler handle_frames_;
+  const FrameSource collect_frames_;
   KeyExchangeFactory make_key_exchange_;
   Poller poller_{kBatchPeriod};
+  std::atomic<ThreadState> thread_state_ = ThreadState::kRunning;
 
   // State of the socket thread. links_ is indexed by NodeId, and null for this node.
   UdpSocket socket_;
   TrainWriter writer_{socket_};
   std::vector<std::unique_ptr<PeerLink>> links_;
+  std::vector<SocketAddress> destinations_;
+  std::vector<OutgoingFrame> collected_frames_;
   std::vector<IncomingFrame> received_frames_;
   LogThrottle unknown_sender_log_;
 
   // Guards the members from here to the threads.
   mutable std::mutex mutex_;
   std::condition_variable stop_condition_;
-  std::vector<OutgoingFrame> submitted_frames_;
   std::vector<SocketAddress> addresses_;
   std::vector<PeerStatistics> statistics_;
-  bool is_waiting_ = false;
   bool is_stopping_ = false;
 
   std::jthread resolver_thread_;
@@ -229,7 +225,8 @@ class UdpTransport final : public Transport {
 namespace tideline {
 
 absl::StatusOr<std::unique_ptr<Transport>> Transport::create(TransportOptions options,
-                                                             FrameHandler handle_frames) {
+                                                             FrameHandler handle_frames,
+                                                             FrameSource collect_frames) {
   const auto listen_address = net::SocketAddress::resolve(options.listen_address);
   if (!listen_address.ok()) return listen_address.status();
   if (const absl::Status status = net::check_options(options, *listen_address); !status.ok()) return status;
@@ -244,7 +241,8 @@ absl::StatusOr<std::unique_ptr<Transport>> Transport::create(TransportOptions op
         socket->get_receive_buffer_bytes());
   }
   auto transport = std::make_unique<net::UdpTransport>(std::move(options), std::move(handle_frames),
-                                                       *std::move(socket), *std::move(addresses));
+                                                       std::move(collect_frames), *std::move(socket),
+                                                       *std::move(addresses));
   if (const absl::Status status = transport->start_threads(); !status.ok()) return status;
   return transport;
 }

@@ -83,22 +83,25 @@ struct PeerStatistics {
   Duration round_trip{0};
 };
 
-// All methods are thread-safe, and may be called from the FrameHandler. The destructor stops the transport's
-// thread, so the handler is not called after it returns.
+// All methods are thread-safe, and may be called from the transport's thread. The destructor stops the
+// transport's thread, so neither function of `create` is called after it returns.
 class Transport {
  public:
   // Runs on the transport's only thread and must not block. It may move from the frames.
   using FrameHandler = std::function<void(std::vector<IncomingFrame>& frames)>;
 
-  // Binds the socket and starts the thread. `handle_frames` may be called before this returns.
+  // Runs on the transport's thread before it sends, and must not block. It puts frames for other nodes into
+  // the empty `frames`, and returns the time of its next call, unless wake_thread is called first.
+  using FrameSource = std::function<Time(std::vector<OutgoingFrame>& frames)>;
+
+  // Binds the socket and starts the thread. Both functions may be called before this returns.
   static absl::StatusOr<std::unique_ptr<Transport>> create(TransportOptions options,
-                                                           FrameHandler handle_frames);
+                                                           FrameHandler handle_frames,
+                                                           FrameSource collect_frames);
   virtual ~Transport() = default;
 
-  // Queues the frames in order and clears `frames`. It never blocks on the network. No receiver may be this
-  // node. One call with many frames costs one wake-up, and frames for one peer share datagrams.
-  virtual void send_frames(std::vector<OutgoingFrame>& frames) = 0;
-  virtual void send_frame(OutgoingFrame frame) = 0;
+  // Causes a call of the FrameSource. It makes a system call only if the thread is idle.
+  virtual void wake_thread() = 0;
   // Indexed by NodeId.
   virtual std::vector<PeerStatistics> get_statistics() const = 0;
 };

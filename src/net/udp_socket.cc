@@ -131,15 +131,16 @@ size_t UdpSocket::send_batch(std::span<const DatagramTrain> trains) {
   return std::max(0, sendmmsg(get_descriptor(), messages.data(), trains.size(), 0));
 }
 
-void UdpSocket::receive_trains(TrainHandler handle_train) {
+size_t UdpSocket::receive_trains(TrainHandler handle_train) {
   size_t byte_count = 0;
   const auto count_and_handle = [&](const DatagramTrain& train, Duration queue_time) {
     byte_count += train.bytes.size();
     handle_train(train, queue_time);
   };
   for (size_t batch = 0; batch < kMaxReceiveBatches && byte_count < kMaxReceivedBytes; ++batch) {
-    if (receive_batch(count_and_handle) < kReceiveBatchSize) return;
+    if (receive_batch(count_and_handle) < kReceiveBatchSize) break;
   }
+  return byte_count;
 }
 
 size_t UdpSocket::receive_batch(TrainHandler handle_train) {

@@ -47,8 +47,8 @@ class UdpSocket {
   // A train that the kernel refuses is lost, as it could be on the network.
   void send_trains(std::span<const DatagramTrain> trains);
   void send_unfragmented(const SocketAddress& address, std::string_view datagram);
-  // Passes the waiting trains to `handle_train`, up to 512 of them or about 2 MB.
-  void receive_trains(TrainHandler handle_train);
+  // Passes the waiting trains to `handle_train`, up to 512 of them or about 2 MB. Returns their bytes.
+  size_t receive_trains(TrainHandler handle_train);
 
  private:
   explicit UdpSocket(FileDescriptor socket);

@@ -128,7 +128,7 @@ TEST_F(HandshakeTest, RefusesOtherProtocolVersion) {
     datagram[0] = 9;
     make_checksum_protection()->seal_datagram(datagram.data(), datagram.size() - sizeof(uint32_t));
   };
-  expect_refusal("protocol version is 9, expected 1");
+  expect_refusal("protocol version is 9, expected 2");
 }
 
 TEST_F(HandshakeTest, RefusesPeerWithoutTls) {

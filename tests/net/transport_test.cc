@@ -5,6 +5,7 @@
 
 #include "emulator/emulator.h"
 #include "net/certificates.h"
+#include "net/queued_transport.h"
 #include "net/test_support.h"
 
 namespace tideline::net {
@@ -37,12 +38,13 @@ class TransportTest : public testing::Test {
       options.tls = get_tls_files(directory_.get_path(), requests[0].identity);
     }
     transports_[node].reset();
-    transports_[node] = Transport::create(options, [this, node](std::vector<IncomingFrame>& frames) {
-                          const std::lock_guard lock(mutex_);
-                          for (IncomingFrame& frame : frames) {
-                            received_[{frame.sender, node, frame.lane}].push_back(std::move(frame.bytes));
-                          }
-                        }).value();
+    transports_[node] =
+        std::make_unique<QueuedTransport>(options, [this, node](std::vector<IncomingFrame>& frames) {
+          const std::lock_guard lock(mutex_);
+          for (IncomingFrame& frame : frames) {
+            received_[{frame.sender, node, frame.lane}].push_back(std::move(frame.bytes));
+          }
+        });
   }
 
   void expect_frames(NodeId sender, NodeId receiver, Lane lane, const std::vector<std::string>& expected) {
@@ -88,7 +90,7 @@ class TransportTest : public testing::Test {
   std::unique_ptr<Emulator> emulator_;
   std::mutex mutex_;
   std::map<std::tuple<NodeId, NodeId, Lane>, std::vector<std::string>> received_;
-  std::vector<std::unique_ptr<Transport>> transports_;
+  std::vector<std::unique_ptr<QueuedTransport>> transports_;
 };
 
 TEST_F(TransportTest, DeliversFramesOfAllSizesInEachLane) {
@@ -147,7 +149,9 @@ TEST_F(TransportTest, IgnoresMalformedDatagrams) {
 TEST(TransportOptionsTest, RejectsInvalidOptions) {
   const auto create_transport = [](TransportOptions options) {
     options.nodes.insert(options.nodes.begin(), {"self"});
-    return Transport::create(options, [](auto&) {}).status();
+    return Transport::create(
+               options, [](auto&) {}, [](auto&) { return Time::max(); })
+        .status();
   };
   EXPECT_THAT(create_transport({.listen_address = "0.0.0.0:0"}), HasErrorText("not loopback and TLS is not"));
   EXPECT_TRUE(create_transport({.listen_address = "0.0.0.0:0", .insecure = true}).ok());

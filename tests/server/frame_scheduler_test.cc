@@ -57,7 +57,7 @@ TEST_F(FrameSchedulerTest, SharesOneFrameRateAmongLocalPeersAndAnotherAmongRemot
   }
   EXPECT_NEAR(std::ranges::count(frames_, kLocalPeer, &OutgoingFrame::receiver), 1s / 1250us, 10);
   EXPECT_NEAR(std::ranges::count(frames_, kRemotePeer, &OutgoingFrame::receiver), 1s / 7500us, 10);
-  scheduler_.take_all_frames(frames_);
+  send_packets(kStartTime + 1s + FrameScheduler::kMaxFrameInterval, {});
   size_t byte_count = 0;
   for (const OutgoingFrame& frame : frames_) byte_count += frame.body.size();
   EXPECT_EQ(byte_count, 4000);

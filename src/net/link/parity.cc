@@ -4,7 +4,6 @@
 
 #include <algorithm>
 #include <cmath>
-#include <utility>
 
 #include "base/check.h"
 
@@ -92,8 +91,6 @@ ParityDecoder::Group* ParityDecoder::find_group(uint64_t first_number) {
   oldest.data_count = 0;
   oldest.is_complete = false;
   oldest.shards.clear();
-  oldest.has_shard.reset();
-  oldest.bytes = std::exchange(spare_bytes_, {});
   oldest.bytes.clear();
   return &oldest;
 }
@@ -107,27 +104,24 @@ std::vector<RecoveredPayload> ParityDecoder::add_datagram(const DatagramHeader& 
                                   : index < kMaxGroupDataCount;
   if (!is_valid || index >= kMaxGroupDataCount + kMaxGroupParityCount) return {};
   Group* group = find_group(header.number - index);
-  if (group == nullptr || group->is_complete || group->has_shard[index]) return {};
+  if (group == nullptr || group->is_complete || std::ranges::count(group->shards, index, &Shard::index) > 0) {
+    return {};
+  }
   if (is_parity) group->data_count = data_count;
   // The usual case: the first parity datagram finds that nothing is missing.
   group->is_complete = is_parity && group->shards.size() >= data_count;
-  std::vector<RecoveredPayload> recovered;
-  if (!group->is_complete) {
-    group->has_shard[index] = true;
-    group->shards.push_back({index, group->bytes.size(), payload.size()});
-    group->bytes.append(payload);
-    group->is_complete = group->shards.size() == group->data_count;
-    if (group->is_complete) recovered = recover_payloads(*group);
-  }
-  if (group->is_complete) spare_bytes_ = std::exchange(group->bytes, {});
-  return recovered;
+  if (group->is_complete) return {};
+  group->shards.push_back({index, group->bytes.size(), payload.size()});
+  group->bytes.append(payload);
+  group->is_complete = group->shards.size() == group->data_count;
+  return group->is_complete ? recover_payloads(*group) : std::vector<RecoveredPayload>();
 }
 
 std::vector<RecoveredPayload> ParityDecoder::recover_payloads(const Group& group) {
   const size_t count = group.data_count;
   std::vector<size_t> missing_indexes;
   for (size_t index = 0; index < count; ++index) {
-    if (!group.has_shard[index]) missing_indexes.push_back(index);
+    if (std::ranges::count(group.shards, index, &Shard::index) == 0) missing_indexes.push_back(index);
   }
   const size_t missing_count = missing_indexes.size();
   if (missing_count == 0 || missing_count > kMaxGroupParityCount) return {};

@@ -3,7 +3,6 @@
 #pragma once
 
 #include <array>
-#include <bitset>
 #include <span>
 #include <string>
 #include <string_view>
@@ -55,7 +54,6 @@ class ParityDecoder {
     // Zero until a parity datagram arrives.
     size_t data_count = 0;
     bool is_complete = false;
-    std::bitset<kMaxGroupDataCount + kMaxGroupParityCount> has_shard;
     std::vector<Shard> shards;
     std::string bytes;
   };
@@ -65,8 +63,6 @@ class ParityDecoder {
 
   // The newest groups. A datagram that is reordered behind more of them does not take part in recovery.
   std::array<Group, 8> groups_;
-  // The buffer of the last complete group, which is still in the processor's cache for the next one.
-  std::string spare_bytes_;
 };
 
 }  // namespace tideline::net

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <utility>
 
+#include "base/prefetch.h"
 #include "net/link/wire.h"
 
 namespace tideline::net {
@@ -13,6 +14,7 @@ constexpr size_t kChunkOverheadBytes = 64;
 constexpr size_t kMaxMergedChunkBytes = 64 << 10;
 // A longer frame grows as its bytes arrive, so a length prefix alone cannot allocate more.
 constexpr size_t kMaxReservedBytes = 64 << 20;
+constexpr size_t kMaxPrefetchedBytes = 16 << 10;
 
 // Moves bytes from `input` to `output` until that has `size` bytes, and returns whether it has.
 bool fill_string(std::string& output, size_t size, std::string_view& input) {
@@ -73,7 +75,11 @@ void ReceiveStream::consume_chunk(uint64_t offset, std::string_view bytes,
     const size_t length = load_value<uint32_t>(length_prefix_);
     is_malformed_ = length > kMaxFrameBytes;
     if (is_malformed_) return;
-    if (frame_.empty()) frame_.reserve(std::min(length, kMaxReservedBytes));
+    if (frame_.empty()) {
+      frame_.reserve(std::min(length, kMaxReservedBytes));
+      // The cache misses then overlap, instead of following each other with each datagram.
+      prefetch_bytes(frame_.data(), std::min(length, kMaxPrefetchedBytes));
+    }
     if (!fill_string(frame_, length, bytes)) return;
     frames.push_back({sender_, lane_, std::exchange(frame_, {})});
     length_prefix_.clear();

@@ -31,14 +31,15 @@ void SendHistory::apply_report(const Report& report, Duration reorder_time, Loss
 }
 
 Time SendHistory::get_oldest_chunk_time() const {
-  const auto oldest =
-      std::ranges::find_if(datagrams_, [](const SentDatagram& datagram) { return !datagram.chunks.empty(); });
-  return oldest == datagrams_.end() ? Time::max() : oldest->send_time;
+  for (size_t index = 0; index < datagrams_.size(); ++index) {
+    if (!datagrams_[index].chunks.empty()) return datagrams_[index].send_time;
+  }
+  return Time::max();
 }
 
 void SendHistory::forget_datagrams() {
   first_number_ = get_next_number();
-  datagrams_.clear();
+  datagrams_ = {};
 }
 
 }  // namespace tideline::net

@@ -3,8 +3,7 @@
 #include <absl/container/inlined_vector.h>
 #include <absl/functional/function_ref.h>
 
-#include <deque>
-
+#include "base/ring_queue.h"
 #include "base/time.h"
 #include "net/link/send_stream.h"
 #include "net/link/wire.h"
@@ -21,7 +20,7 @@ struct SentDatagram {
   // The session's total, including this datagram.
   uint64_t sent_bytes = 0;
   // Empty once the datagram is reported as received.
-  absl::InlinedVector<SentChunk, 1> chunks;
+  absl::InlinedVector<SentChunk, 2> chunks;
 };
 
 // Numbers the datagrams to the peer, and keeps their descriptions until each is known as received or lost.
@@ -42,7 +41,7 @@ class SendHistory {
   void forget_datagrams();
 
  private:
-  std::deque<SentDatagram> datagrams_;
+  RingQueue<SentDatagram> datagrams_;
   uint64_t first_number_ = 1;
 };
 

@@ -41,7 +41,10 @@ StreamRange SendStream::take_chunk(char* output, size_t max_size) {
 }
 
 void SendStream::copy_range(StreamRange range, char* output) const {
-  auto frame = std::ranges::upper_bound(frames_, range.offset, {}, &Frame::end_offset);
+  // New bytes are usually in the last frame, and a search would read frames that have left the cache.
+  auto frame = range.offset >= frames_.back().get_offset()
+                   ? frames_.end() - 1
+                   : std::ranges::upper_bound(frames_, range.offset, {}, &Frame::end_offset);
   uint64_t skipped_size = range.offset - frame->get_offset();
   for (uint64_t remaining_size = range.size; remaining_size > 0; ++frame) {
     const std::string_view prefix(reinterpret_cast<const char*>(&frame->length), sizeof frame->length);

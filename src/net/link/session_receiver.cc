@@ -19,14 +19,16 @@ ReceivedDatagram SessionReceiver::receive_datagram(std::string_view datagram, Ti
   if (!history_.record_arrival(header.number, datagram.size(), now)) return result;
 
   const size_t previous_frame_count = frames.size();
-  if (header.type == DatagramType::kParity || receive_records(*payload, result, frames)) {
-    history_.record_acceptance(header.number);
-  }
-  if (header.type != DatagramType::kRecords) {
-    for (const RecoveredPayload& recovered : parity_.add_datagram(header, *payload)) {
-      ++statistics_.recovered_datagrams;
-      if (receive_records(recovered.payload, result, frames)) history_.record_acceptance(recovered.number);
-    }
+  const bool is_parity = header.type == DatagramType::kParity || header.type == DatagramType::kXorParity;
+  if (is_parity || receive_records(*payload, result, frames)) history_.record_acceptance(header.number);
+  const auto accept_recovered = [&](const RecoveredPayload& recovered) {
+    ++statistics_.recovered_datagrams;
+    if (receive_records(recovered.payload, result, frames)) history_.record_acceptance(recovered.number);
+  };
+  if (header.type == DatagramType::kXorRecords || header.type == DatagramType::kXorParity) {
+    if (const auto recovered = xor_parity_.add_datagram(header, *payload)) accept_recovered(*recovered);
+  } else if (header.type != DatagramType::kRecords) {
+    std::ranges::for_each(parity_.add_datagram(header, *payload), accept_recovered);
   }
   statistics_.received_bytes += datagram.size();
   statistics_.received_frames += frames.size() - previous_frame_count;

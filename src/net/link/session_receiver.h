@@ -8,6 +8,7 @@
 #include "net/link/protection.h"
 #include "net/link/receive_history.h"
 #include "net/link/receive_stream.h"
+#include "net/link/xor_parity.h"
 
 namespace tideline::net {
 
@@ -38,6 +39,7 @@ class SessionReceiver {
   std::array<ReceiveStream, kLaneCount> streams_;
   ReceiveHistory history_;
   ParityDecoder parity_;
+  XorDecoder xor_parity_;
   Report last_report_;
 };
 

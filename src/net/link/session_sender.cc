@@ -9,9 +9,7 @@ using namespace std::chrono_literals;
 
 // The longest that a lost datagram waits for its parity.
 constexpr Duration kMaxGroupDuration = 4ms;
-// A link without recent loss has little parity, which only keeps its first loss from costing a round trip.
 constexpr Duration kLossFreeGroupDuration = 16ms;
-constexpr size_t kLossFreeDataPerParity = 24;
 // While bytes wait for the rate limit, bandwidth matters more, and larger groups need less parity.
 constexpr Duration kMaxRateLimitedGroupDuration = 30ms;
 
@@ -116,12 +114,11 @@ void SessionSender::write_datagrams(Report* report, Time now, DatagramSink& sink
   const bool is_size_probe_due = datagram_size_ < options_.max_datagram_bytes &&
                                  size_probe_count_ < kMaxSizeProbeCount && now >= next_size_probe_time_;
   // The numbers of a parity group are consecutive, so a probe ends it.
-  if (parity_.get_data_count() > 0 && (is_size_probe_due || now >= get_parity_time()))
-    write_parity(now, sink);
+  if (group_.is_open() && (is_size_probe_due || now >= get_parity_time())) write_parity(now, sink);
   if (is_size_probe_due) write_size_probe(now, sink);
   for (; report != nullptr || find_sendable_lane(now) < kLaneCount; report = nullptr) {
     write_records(report, now, sink);
-    if (parity_.get_data_count() == kMaxGroupDataCount) write_parity(now, sink);
+    if (group_.is_full()) write_parity(now, sink);
   }
   // The end of a backlog shortens the group's duration.
   if (now >= get_parity_time()) write_parity(now, sink);
@@ -146,7 +143,7 @@ Duration SessionSender::get_group_duration() const {
 }
 
 Time SessionSender::get_parity_time() const {
-  return group_start_time_ == Time::max() ? Time::max() : group_start_time_ + get_group_duration();
+  return group_.is_open() ? group_.get_start_time() + get_group_duration() : Time::max();
 }
 
 Time SessionSender::get_next_write_time() const {
@@ -181,13 +178,9 @@ void SessionSender::write_records(Report* report, Time now, DatagramSink& sink) 
     last_requesting_number_ = history_.get_next_number();
   }
 
-  DatagramHeader header{.type = DatagramType::kRecords};
-  if (has_chunk && options_.use_error_correction) group_start_time_ = std::min(group_start_time_, now);
-  if (group_start_time_ != Time::max()) {
-    header = {.type = DatagramType::kGroupedRecords,
-              .group_index = static_cast<uint8_t>(parity_.get_data_count())};
-    parity_.add_payload({payload, size});
-  }
+  const bool is_grouped = group_.is_open() || (has_chunk && options_.use_error_correction);
+  const DatagramHeader header = is_grouped ? group_.add_payload({payload, size}, loss_probability_, now)
+                                           : DatagramHeader{.type = DatagramType::kRecords};
   commit_datagram(header, datagram, size, std::move(description), sink);
 }
 
@@ -219,19 +212,12 @@ size_t SessionSender::write_chunk(size_t lane, char* output, size_t capacity, Se
 }
 
 void SessionSender::write_parity(Time now, DatagramSink& sink) {
-  const auto data_count = static_cast<uint8_t>(parity_.get_data_count());
-  DatagramHeader header{
-      .type = DatagramType::kParity, .group_index = data_count, .group_data_count = data_count};
-  const size_t parity_count = loss_probability_ > 0 ? choose_parity_count(data_count, loss_probability_)
-                                                    : 1 + (data_count - 1) / kLossFreeDataPerParity;
-  for (const std::string& parity : parity_.finish_group(std::max<size_t>(parity_count, 1))) {
+  group_.finish_group(loss_probability_, [&](const DatagramHeader& header, const std::string& parity) {
     char* datagram = sink.reserve_datagram(options_.max_datagram_bytes);
     parity.copy(datagram + sizeof header, parity.size());
     commit_datagram(header, datagram, parity.size(), {.send_time = now}, sink);
     statistics_.parity_bytes += parity.size();
-    ++header.group_index;
-  }
-  group_start_time_ = Time::max();
+  });
 }
 
 void SessionSender::commit_datagram(DatagramHeader header, char* datagram, size_t payload_size,

@@ -7,7 +7,7 @@
 #include "net/link/backlog_pacer.h"
 #include "net/link/datagram_sink.h"
 #include "net/link/loss_estimator.h"
-#include "net/link/parity.h"
+#include "net/link/parity_group.h"
 #include "net/link/protection.h"
 #include "net/link/rate_controller.h"
 #include "net/link/send_history.h"
@@ -83,9 +83,7 @@ class SessionSender {
 
   LossEstimator loss_estimator_;
   double loss_probability_ = 0;
-  ParityEncoder parity_;
-  // When the open parity group started, or Time::max() if there is none.
-  Time group_start_time_ = Time::max();
+  ParityGroup group_;
 };
 
 }  // namespace tideline::net

@@ -24,7 +24,7 @@ constexpr size_t kMaxFrameBytes = kMaxPacketBytes + 4096;
 // A sender stays within this distance of the offset up to which the receiver has a lane's stream.
 constexpr uint64_t kStreamWindowBytes = uint64_t{128} << 20;
 
-enum class DatagramType : uint8_t { kHandshake, kRecords, kGroupedRecords, kParity };
+enum class DatagramType : uint8_t { kHandshake, kRecords, kGroupedRecords, kParity, kXorRecords, kXorParity };
 
 // A datagram is this header, a payload, and a checksum or authentication tag. The header and the checksum of
 // a handshake datagram must be the same in all protocol versions, so that a mismatch can be reported.
@@ -41,7 +41,8 @@ struct [[gnu::packed]] DatagramHeader {
   uint8_t group_data_count = 0;
 };
 
-// The payload of a kRecords or kGroupedRecords datagram is a sequence of records, and then zero bytes.
+// The payload of a kRecords, kGroupedRecords or kXorRecords datagram is a sequence of records, and then zero
+// bytes.
 enum class RecordType : uint8_t { kPadding, kChunk, kReport };
 
 struct [[gnu::packed]] RecordHeader {

@@ -1,7 +1,7 @@
 #include "server/runtime/frame_scheduler.h"
 
 #include <algorithm>
-#include <iterator>
+#include <span>
 
 namespace tideline {
 namespace {
@@ -10,8 +10,20 @@ namespace {
 constexpr size_t kMaxConcatenatedBytes = size_t{64} << 10;
 // With this discount, the pace of a cluster of five nodes is that of the workers' iterations.
 constexpr int kUnpacedPeerCount = 2;
-// Keeps heartbeats and votes timely in a cluster of any size.
-constexpr Duration kMaxFrameInterval = std::chrono::milliseconds(10);
+
+// Moves the leading packets that fit one frame from `packets` to the result.
+OutgoingFrame concatenate_packets(std::span<OutgoingFrame>& packets) {
+  size_t byte_count = packets[0].body.size();
+  size_t packet_count = 1;
+  while (packet_count < packets.size() &&
+         byte_count + packets[packet_count].body.size() <= kMaxConcatenatedBytes)
+    byte_count += packets[packet_count++].body.size();
+  OutgoingFrame frame = std::move(packets[0]);
+  frame.body.reserve(byte_count);
+  for (const OutgoingFrame& packet : packets.subspan(1, packet_count - 1)) frame.body += packet.body;
+  packets = packets.subspan(packet_count);
+  return frame;
+}
 
 }  // namespace
 
@@ -30,12 +42,7 @@ void FrameScheduler::add_packets(std::vector<OutgoingFrame>& packets) {
   for (OutgoingFrame& packet : packets) {
     Peer& peer = peers_[packet.receiver];
     peer.held_bytes += packet.body.size();
-    std::vector<OutgoingFrame>& lane = peer.lanes[static_cast<size_t>(packet.lane)];
-    if (!lane.empty() && lane.back().body.size() + packet.body.size() <= kMaxConcatenatedBytes) {
-      lane.back().body += packet.body;
-    } else {
-      lane.push_back(std::move(packet));
-    }
+    peer.lanes[static_cast<size_t>(packet.lane)].push_back(std::move(packet));
   }
   packets.clear();
 }
@@ -56,13 +63,9 @@ Time FrameScheduler::take_due_frames(Time now, std::vector<OutgoingFrame>& frame
   return next_due_time;
 }
 
-void FrameScheduler::take_all_frames(std::vector<OutgoingFrame>& frames) {
-  for (Peer& peer : peers_) peer.take_frames(frames);
-}
-
 void FrameScheduler::Peer::take_frames(std::vector<OutgoingFrame>& frames) {
   for (std::vector<OutgoingFrame>& lane : lanes) {
-    std::ranges::move(lane, std::back_inserter(frames));
+    for (std::span packets = lane; !packets.empty();) frames.push_back(concatenate_packets(packets));
     lane.clear();
   }
   held_bytes = 0;

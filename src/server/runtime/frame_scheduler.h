@@ -18,6 +18,8 @@ class FrameScheduler {
  public:
   // A peer's packets are due at once if they have this many bytes, since waiting would save few datagrams.
   static constexpr size_t kMaxHeldBytes = size_t{32} << 10;
+  // Keeps heartbeats and votes timely in a cluster of any size.
+  static constexpr Duration kMaxFrameInterval = std::chrono::milliseconds(10);
 
   // The peers at the site of `node` together get about one turn per `frame_spacing`, and so do the others.
   FrameScheduler(const Topology& topology, NodeId node, Duration frame_spacing);
@@ -26,7 +28,6 @@ class FrameScheduler {
   void add_packets(std::vector<OutgoingFrame>& packets);
   // Appends the frames that are due at `now` to `frames`. Returns when the next are due.
   Time take_due_frames(Time now, std::vector<OutgoingFrame>& frames);
-  void take_all_frames(std::vector<OutgoingFrame>& frames);
 
  private:
   struct Peer {

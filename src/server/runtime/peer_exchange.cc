@@ -2,16 +2,13 @@
 
 #include <algorithm>
 #include <iterator>
-
-#include "server/runtime/named_thread.h"
+#include <thread>
 
 namespace tideline {
 namespace {
 
 using std::chrono::milliseconds;
 
-// A received frame can set a session timer without waking the thread.
-constexpr Duration kMaxTimerDelay = milliseconds(50);
 // More than the longest round trip on Earth.
 constexpr Duration kAcknowledgementTimeout = milliseconds(350);
 
@@ -25,13 +22,20 @@ absl::Status PeerExchange::start(const SessionConfig& session_config, TransportO
   auto sessions = PeerSessions::create(session_config, *this, read_monotonic_clock());
   if (!sessions.ok()) return sessions.status();
   sessions_ = *std::move(sessions);
-  auto transport = Transport::create(std::move(transport_options),
-                                     [this](std::vector<IncomingFrame>& frames) { receive_frames(frames); });
+  scheduler_.emplace(*session_config.topology, session_config.node, limits_.frame_spacing);
+  const std::lock_guard lock(inputs_mutex_);
+  auto transport = Transport::create(
+      std::move(transport_options), [this](std::vector<IncomingFrame>& frames) { receive_frames(frames); },
+      [this](std::vector<OutgoingFrame>& frames) { return collect_frames(frames); });
   if (!transport.ok()) return transport.status();
   transport_ = *std::move(transport);
-  const FrameScheduler scheduler(*session_config.topology, session_config.node, limits_.frame_spacing);
-  thread_ = start_named_thread("peer-exchange", [this, scheduler] { run(scheduler); });
   return absl::OkStatus();
+}
+
+void PeerExchange::post_input(const auto& add_input) {
+  const std::lock_guard lock(inputs_mutex_);
+  add_input(pending_inputs_);
+  if (transport_ != nullptr) transport_->wake_thread();
 }
 
 void PeerExchange::stop_receiving() {
@@ -40,11 +44,12 @@ void PeerExchange::stop_receiving() {
 }
 
 void PeerExchange::stop() {
-  if (!thread_.joinable()) return;
-  mailbox_.post([](Inputs& inputs) { inputs.should_stop = true; });
-  thread_.join();
+  if (transport_ == nullptr) return;
   wait_for_acknowledgements();
-  transport_.reset();
+  std::unique_lock lock(inputs_mutex_);
+  const std::unique_ptr<Transport> transport = std::move(transport_);
+  // The transport's destructor joins its thread, which takes the lock.
+  lock.unlock();
 }
 
 void PeerExchange::wait_for_acknowledgements() const {
@@ -52,13 +57,14 @@ void PeerExchange::wait_for_acknowledgements() const {
   const auto is_pending = [](const PeerStatistics& peer) {
     return peer.is_connected && peer.queued_bytes > 0;
   };
+  std::this_thread::sleep_for(FrameScheduler::kMaxFrameInterval);
   do {
     std::this_thread::sleep_for(milliseconds(5));
   } while (std::ranges::any_of(get_statistics(), is_pending) && read_monotonic_clock() < deadline);
 }
 
 void PeerExchange::send_packets(std::vector<OutgoingFrame>& packets) {
-  mailbox_.post([&](Inputs& inputs) { std::ranges::move(packets, std::back_inserter(inputs.packets)); });
+  post_input([&](Inputs& inputs) { std::ranges::move(packets, std::back_inserter(inputs.packets)); });
   packets.clear();
 }
 
@@ -72,40 +78,32 @@ std::vector<LinkState> PeerExchange::get_links() const {
   return links_;
 }
 
-void PeerExchange::run(FrameScheduler scheduler) {
-  IterationPacer pacer(limits_.iteration_period);
-  Inputs inputs;
-  std::vector<OutgoingFrame> frames;
-  Time deadline;
-  while (!inputs.should_stop) {
-    mailbox_.wait_and_swap(deadline, inputs);
-    const Time now = read_monotonic_clock();
-    scheduler.add_packets(inputs.packets);
-    const Time next_frame_time = scheduler.take_due_frames(now, inputs.packets);
-    if (inputs.should_stop) scheduler.take_all_frames(inputs.packets);
-    deadline = std::min({run_sessions(inputs, frames), next_frame_time, now + kMaxTimerDelay});
-    if (!frames.empty()) transport_->send_frames(frames);
-    pacer.record_iteration(now);
-    pacer.sleep_until_next_iteration();
+Time PeerExchange::collect_frames(std::vector<OutgoingFrame>& frames) {
+  {
+    const std::lock_guard lock(inputs_mutex_);
+    std::swap(inputs_, pending_inputs_);
   }
+  scheduler_->add_packets(inputs_.packets);
+  const Time next_frame_time = scheduler_->take_due_frames(read_monotonic_clock(), inputs_.packets);
+  return std::min(run_sessions(frames), next_frame_time);
 }
 
-// Consumes `inputs`, and moves the frames that are ready to `frames`. Returns the time of the next timer.
-Time PeerExchange::run_sessions(Inputs& inputs, std::vector<OutgoingFrame>& frames) {
+// Consumes inputs_, and moves the frames that are ready to `frames`. Returns the time of the next timer.
+Time PeerExchange::run_sessions(std::vector<OutgoingFrame>& frames) {
   const LogSequence synced_sequence = storage_.get_synced_sequence();
   const std::lock_guard lock(sessions_mutex_);
   Time deadline = Time::max();
   if (is_receiving_) {
     // Read under the lock, so that PeerSessions never sees time go backwards.
     const Time now = read_monotonic_clock();
-    if (std::exchange(inputs.is_record_saved, false)) sessions_->on_record_saved(now);
+    if (std::exchange(inputs_.is_record_saved, false)) sessions_->on_record_saved(now);
     deadline = sessions_->run_timers(now);
   }
-  for (OutgoingFrame& packet : inputs.packets) {
+  for (OutgoingFrame& packet : inputs_.packets) {
     packet.header = sessions_->make_frame_header(packet.receiver, packet.lane, synced_sequence);
     ready_frames_.push_back(std::move(packet));
   }
-  inputs.packets.clear();
+  inputs_.packets.clear();
   frames.swap(ready_frames_);
   return deadline;
 }
@@ -121,7 +119,6 @@ void PeerExchange::receive_frames(std::vector<IncomingFrame>& frames) {
     if (!packet.empty()) batch->packets.push_back({frame.sender, packet});
   }
   if (!batch->packets.empty()) listener_.deliver_packets(std::move(batch));
-  if (!ready_frames_.empty()) mailbox_.wake();
 }
 
 void PeerExchange::send_frame(NodeId receiver, std::string frame) {
@@ -130,7 +127,7 @@ void PeerExchange::send_frame(NodeId receiver, std::string frame) {
 
 void PeerExchange::save_record(std::string record) {
   storage_.save_record(std::move(record),
-                       [this] { mailbox_.post([](Inputs& inputs) { inputs.is_record_saved = true; }); });
+                       [this] { post_input([](Inputs& inputs) { inputs.is_record_saved = true; }); });
 }
 
 void PeerExchange::update_links(std::span<const LinkState> links) {

@@ -1,27 +1,26 @@
-// Connects a node's workers to its peers. It hosts PeerSessions on top of the transport, and its thread
-// sends the packets of all workers in the frames of a FrameScheduler.
+// Connects a node's workers to its peers. It hosts PeerSessions on top of the transport, whose thread
+// collects the packets of all workers in the frames of a FrameScheduler.
 #pragma once
 
 #include <absl/status/status.h>
 
 #include <memory>
 #include <mutex>
+#include <optional>
 #include <span>
 #include <string>
-#include <thread>
 #include <vector>
 
 #include "net/transport.h"
 #include "protocol/session/peer_sessions.h"
 #include "server/runtime/frame_scheduler.h"
-#include "server/runtime/mailbox.h"
 #include "server/runtime/packet_batch.h"
 #include "server/server_limits.h"
 #include "storage/node_storage.h"
 
 namespace tideline {
 
-// Called one at a time, from the threads of the exchange. The methods must not call back into it.
+// Called one at a time, from the transport's thread. The methods must not call back into it.
 class PeerListener {
  public:
   virtual ~PeerListener() = default;
@@ -41,7 +40,7 @@ class PeerExchange final : private SessionHost {
   absl::Status start(const SessionConfig& session_config, TransportOptions transport_options);
   // Drops all later frames from peers. The listener is not called after it returns.
   void stop_receiving();
-  // Sends the queued packets, waits briefly for their acknowledgement, and joins the threads.
+  // Sends the queued packets, waits briefly for their acknowledgement, and joins the thread.
   void stop();
 
   // Takes the bodies of `packets`, and clears the vector.
@@ -55,11 +54,12 @@ class PeerExchange final : private SessionHost {
   struct Inputs {
     std::vector<OutgoingFrame> packets;
     bool is_record_saved = false;
-    bool should_stop = false;
   };
 
-  void run(FrameScheduler scheduler);
-  Time run_sessions(Inputs& inputs, std::vector<OutgoingFrame>& frames);
+  // Calls `add_input` with the pending Inputs, and wakes the transport's thread.
+  void post_input(const auto& add_input);
+  Time collect_frames(std::vector<OutgoingFrame>& frames);
+  Time run_sessions(std::vector<OutgoingFrame>& frames);
   void receive_frames(std::vector<IncomingFrame>& frames);
   void wait_for_acknowledgements() const;
 
@@ -71,7 +71,14 @@ class PeerExchange final : private SessionHost {
   NodeStorage& storage_;
   PeerListener& listener_;
   const ServerLimits limits_;
-  Mailbox<Inputs> mailbox_;
+
+  // Used only by the transport's thread.
+  std::optional<FrameScheduler> scheduler_;
+  Inputs inputs_;
+
+  // Guards pending_inputs_, and changes of transport_.
+  std::mutex inputs_mutex_;
+  Inputs pending_inputs_;
 
   // Guards the members up to the next blank line.
   mutable std::mutex sessions_mutex_;
@@ -82,7 +89,6 @@ class PeerExchange final : private SessionHost {
   bool is_receiving_ = true;
 
   std::unique_ptr<Transport> transport_;
-  std::thread thread_;
 };
 
 }  // namespace tideline

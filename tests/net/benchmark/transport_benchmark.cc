@@ -9,8 +9,8 @@
 #include "emulator/emulator.h"
 #include "net/certificates.h"
 #include "net/link/wire.h"
+#include "net/queued_transport.h"
 #include "net/test_support.h"
-#include "net/transport.h"
 
 namespace tideline::net {
 namespace {
@@ -110,7 +110,7 @@ class Benchmark {
         if (stamp.is_measured) latencies[{frame.sender, frame.lane}].push_back(now - stamp.send_time);
       }
     };
-    transports_[node] = Transport::create(options, record_latencies).value();
+    transports_[node] = std::make_unique<QueuedTransport>(options, record_latencies);
   }
 
   // In each round, each node sends a control frame and a replication frame to each peer. Returns the round
@@ -127,7 +127,7 @@ class Benchmark {
     return round_count;
   }
 
-  void send_round(NodeId node, Transport& transport, bool is_measured) const {
+  void send_round(NodeId node, QueuedTransport& transport, bool is_measured) const {
     std::vector<OutgoingFrame> frames;
     for (size_t index = 0; index < flags_.transport.nodes.size(); ++index) {
       const auto peer = static_cast<NodeId>(index);
@@ -178,7 +178,7 @@ class Benchmark {
   TemporaryDirectory directory_;
   std::unique_ptr<Emulator> emulator_;
   std::map<NodeId, Latencies> latencies_;
-  std::map<NodeId, std::unique_ptr<Transport>> transports_;
+  std::map<NodeId, std::unique_ptr<QueuedTransport>> transports_;
 };
 
 int run_program(int argc, char** argv) {
