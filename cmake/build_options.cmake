@@ -10,6 +10,11 @@ endif()
 set(CMAKE_CXX_FLAGS_RELEASE "-O2 -g1 -DNDEBUG")
 add_compile_options(-Wall -Wextra -Wno-missing-field-initializers -fno-omit-frame-pointer)
 
+if(CMAKE_SYSTEM_PROCESSOR STREQUAL "x86_64")
+  # It needs no newer processor. With the default tuning, GCC clears each message and operation with `rep stos`.
+  add_compile_options(-mtune=skylake)
+endif()
+
 set(TIDELINE_SANITIZER "" CACHE STRING "Value of -fsanitize, such as address,undefined or thread")
 if(TIDELINE_SANITIZER)
   add_compile_options(-fsanitize=${TIDELINE_SANITIZER} -fno-sanitize-recover=all)

@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "base/byte_buffer.h"
+#include "base/prefetch.h"
 
 namespace tideline {
 
@@ -26,6 +27,8 @@ class ChunkArena {
     ++open_chunk_->reference_count;
     void* object = reinterpret_cast<char*>(open_chunk_) + used_bytes_;
     used_bytes_ += size;
+    // The chunk was last used a round trip ago. This loads the memory of the next object.
+    prefetch_bytes(static_cast<char*>(object) + size, size);
     return object;
   }
   void deallocate(void* object) {
@@ -68,8 +71,7 @@ ChunkArena& get_arena() {
 
 // Allocates from the calling thread's arena for `Group`. Objects that are created together then share pages
 // and cache lines. That matters most for those that are touched again, in the same order, a round trip later,
-// when the processor has forgotten both; and objects that last one iteration keep reusing the same cached
-// chunks.
+// when the processor has forgotten both.
 template <typename T, typename Group>
 struct ArenaAllocator {
   using value_type = T;  // NOLINT(readability-identifier-naming)
@@ -103,7 +105,42 @@ class ArenaAllocated {
   }
 };
 
-using IterationLived = ArenaAllocated<struct IterationGroup>;
+// A base class for T, which has no subclasses and whose objects mostly last less than an iteration. The
+// memory that was freed last is used first, because it is still cached.
+template <typename T>
+class Recycled {
+ public:
+  static void* operator new(size_t size) {
+    std::vector<void*>& blocks = get_free_list().blocks;
+    if (blocks.empty()) return ::operator new(size);
+    void* block = blocks.back();
+    blocks.pop_back();
+    return block;
+  }
+  static void operator delete(void* block) {
+    std::vector<void*>& blocks = get_free_list().blocks;
+    if (kMaxArenaObjectBytes > 0 && blocks.size() < kMaxFreeCount) {
+      blocks.push_back(block);
+    } else {
+      ::operator delete(block);
+    }
+  }
+
+ private:
+  static constexpr size_t kMaxFreeCount = 1024;
+
+  struct FreeList {
+    ~FreeList() {
+      for (void* block : blocks) ::operator delete(block);
+    }
+    std::vector<void*> blocks;
+  };
+
+  static FreeList& get_free_list() {
+    static thread_local FreeList free_list;
+    return free_list;
+  }
+};
 
 // A copy of some bytes in the arena for `Group`.
 template <typename Group>

@@ -22,8 +22,13 @@ inline char* write_varint(char* cursor, uint64_t value) {
   return cursor + 1;
 }
 
-// Like write_varint, but it may overwrite up to kMaxVarintBytes bytes.
+// Like write_varint for a value of at least 0x80, but it may overwrite up to kMaxVarintBytes bytes.
 [[gnu::noinline]] inline char* write_long_varint(char* cursor, uint64_t value) {
+  if (value < 1 << 14) {
+    cursor[0] = static_cast<char>(value | 0x80);
+    cursor[1] = static_cast<char>(value >> 7);
+    return cursor + 2;
+  }
   uint64_t word = (value & 0x0FFF'FFFF) | (value << 4 & 0x0FFF'FFFF'0000'0000);
   word = (word & 0x0000'3FFF'0000'3FFF) | (word << 2 & 0x3FFF'0000'3FFF'0000);
   word = (word & 0x007F'007F'007F'007F) | (word << 1 & 0x7F00'7F00'7F00'7F00);
@@ -49,6 +54,7 @@ struct ParsedVarint {
   unsigned shift = 0;
   if (end - cursor >= 8) {
     std::memcpy(&value, cursor, sizeof value);
+    if ((value & 0x8080) == 0x80) return {(value & 0x7F) | (value >> 1 & 0x3F80), cursor + 2};
     const uint64_t last_bits = ~value & kVarintContinuationBits;
     value &= (last_bits ^ (last_bits - 1)) & ~kVarintContinuationBits;
     value = (value & 0x007F'007F'007F'007F) | (value >> 1 & 0x3F80'3F80'3F80'3F80);

@@ -12,15 +12,13 @@ constexpr size_t kMaxEarlyInquiryCount = 100'000;
 }  // namespace
 
 // The attempt may have been aborted while the piece waited.
-struct Decider::DeciderPiece final : Piece {
+struct Decider::DeciderPiece final : Piece, Recycled<DeciderPiece> {
   DeciderPiece(Decider& owner, const AttemptId& id) : owner(owner), id(id) {}
   void on_evaluated(Evaluation& evaluation) override {
-    if (const auto entry = owner.attempts_.find(id); entry != owner.attempts_.end())
-      owner.commit_attempt(*entry->second, evaluation);
+    if (PendingAttempt* pending = owner.attempts_.find_object(id)) owner.commit_attempt(*pending, evaluation);
   }
   void on_aborted(AbortReason reason) override {
-    if (const auto entry = owner.attempts_.find(id); entry != owner.attempts_.end())
-      owner.abort_attempt(*entry->second, reason);
+    if (PendingAttempt* pending = owner.attempts_.find_object(id)) owner.abort_attempt(*pending, reason);
   }
 
   Decider& owner;
@@ -28,13 +26,12 @@ struct Decider::DeciderPiece final : Piece {
 };
 
 Decider::PendingAttempt* Decider::find_or_create(const Attempt& attempt) {
-  if (const auto entry = attempts_.find(attempt.id); entry != attempts_.end()) return entry->second.get();
+  if (PendingAttempt* pending = attempts_.find_object(attempt.id)) return pending;
   if (attempt.decider_term != executor_.term || attempt.expiry_index < executor_.builder.get_index() ||
       fenced_.contains(attempt.id)) {
     return nullptr;
   }
-  PendingAttempt& pending =
-      *attempts_.emplace(attempt.id, std::make_unique<PendingAttempt>(*this, attempt)).first->second;
+  PendingAttempt& pending = attempts_.insert_object(std::make_unique<PendingAttempt>(*this, attempt));
   pending.deadline = get_attempt_deadline(context_, attempt.id.origin);
   incomplete_.push_back(pending);
   return &pending;
@@ -172,15 +169,15 @@ void Decider::commit_attempt(PendingAttempt& pending, Evaluation& evaluation) {
   if (is_origin || context_.directory.get_leader(attempt.id.origin).node != attempt.send.node) {
     context_.outbox.send_report(attempt.send, answer, evaluation.dependencies);
   }
-  attempts_.erase(record.attempt);
+  attempts_.erase_object(pending);
 }
 
 void Decider::abort_attempt(PendingAttempt& pending, AbortReason reason) {
-  const Attempt attempt = pending.attempt;
+  const Attempt& attempt = pending.attempt;
   for (const ShardId participant : pending.participants) send_abort(attempt.id, participant, reason, false);
   if (attempt.id.origin == executor_.shard) context_.outbox.report_abort(attempt.send, reason);
   fence_attempt(attempt);
-  attempts_.erase(attempt.id);
+  attempts_.erase_object(pending);
 }
 
 void Decider::send_abort(const AttemptId& attempt, ShardId participant, AbortReason reason,
@@ -211,7 +208,7 @@ void Decider::handle_input(const Inquiry& inquiry) {
   if (retained_commits_.resend_decision(attempt.id, inquiry.participant)) return;
   if (attempt.decider_term == executor_.term && !is_planted(PlantedBug::skip_fence)) {
     // An attempt in progress ends by itself, and may still commit: a participant's new leader asks at once.
-    if (attempts_.contains(attempt.id)) return;
+    if (attempts_.find_object(attempt.id) != nullptr) return;
     fence_attempt(attempt);
   }
   send_abort(attempt.id, inquiry.participant, AbortReason::kUnavailable, true);

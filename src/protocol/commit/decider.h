@@ -2,13 +2,13 @@
 // its own piece and commits in one step, so it holds no lock across the network.
 #pragma once
 
-#include <absl/container/flat_hash_map.h>
 #include <absl/container/flat_hash_set.h>
 
 #include <deque>
 #include <memory>
 #include <string>
 
+#include "protocol/commit/attempt_table.h"
 #include "protocol/commit/retained_commits.h"
 #include "protocol/execution/executor.h"
 
@@ -27,14 +27,15 @@ class Decider {
   void handle_input(const Vote& vote);
   void handle_input(const Inquiry& inquiry);
   void run_timers();
-  bool is_idle() const { return attempts_.empty(); }
+  bool is_idle() const { return attempts_.get_size() == 0; }
 
  private:
   struct DeciderPiece;
   // `dependencies` merges the votes.
-  struct PendingAttempt final : DurabilityWaiter, ListHook<PendingAttempt>, IterationLived {
+  struct PendingAttempt final : DurabilityWaiter, ListHook<PendingAttempt>, Recycled<PendingAttempt> {
     PendingAttempt(Decider& owner, const Attempt& attempt) : owner(owner), attempt(attempt) {}
     void on_settled(Durability durability) override { owner.on_votes_settled(*this, durability); }
+    const AttemptId& get_attempt_id() const { return attempt.id; }
 
     Decider& owner;
     Attempt attempt;
@@ -64,7 +65,7 @@ class Decider {
   Executor& executor_;
   Context& context_;
   RetainedCommits& retained_commits_;
-  absl::flat_hash_map<AttemptId, std::unique_ptr<PendingAttempt>> attempts_;
+  AttemptTable<PendingAttempt> attempts_;
   // The attempts that lack their piece or a durable vote, in about the order of their deadlines.
   IntrusiveList<PendingAttempt, PendingAttempt> incomplete_;
   // Attempts that must not execute although they have not expired, and their expiry indexes.

@@ -22,7 +22,7 @@ bool is_predictable(const Operation& operation) {
 
 }  // namespace
 
-struct Origin::OriginPiece final : Piece {
+struct Origin::OriginPiece final : Piece, Recycled<OriginPiece> {
   OriginPiece(Origin& owner, const SendAddress& send) : owner(owner), send(send) {}
   void on_evaluated(Evaluation& evaluation) override { owner.execute_piece(*this, evaluation); }
   void on_aborted(AbortReason reason) override { owner.context_.outbox.report_abort(send, reason); }
@@ -66,7 +66,8 @@ bool Origin::split_transaction(std::string_view transaction, OriginPiece& piece)
   uint64_t partition_hash = 0;
   RemotePiece* remote = nullptr;
   for (uint16_t index = 0; index < operation_count; ++index) {
-    Operation operation;
+    // Decoding in place spares a local operation its copy.
+    PieceOperation& operation = piece.operations.emplace_back(index);
     if (!decoder.read(operation) || !is_executable(operation, operation_count == 1)) return false;
     piece.is_write |= operation.is_write();
     if (operation.partition != partition) {
@@ -85,11 +86,12 @@ bool Origin::split_transaction(std::string_view transaction, OriginPiece& piece)
       }
     }
     if (remote == nullptr) {
-      piece.operations.emplace_back(operation, index, partition_hash);
+      operation.partition_hash = partition_hash;
     } else {
       if (remote->operations.empty()) remote->operations.reserve(kTypicalPieceBytes);
       append_encoded(remote->operations, index, operation);
       piece.are_remote_pieces_predictable &= is_predictable(operation);
+      piece.operations.pop_back();
     }
   }
   if (piece.operations[0].kind == OperationKind::kLookUp) {
@@ -190,7 +192,7 @@ void Origin::start_attempt(OriginPiece& piece, Evaluation& evaluation) {
     answer_early(piece, evaluation);
     std::string operations;
     for (const PieceOperation& operation : piece.operations) {
-      append_encoded(operations, operation.index, static_cast<const Operation&>(operation));
+      append_encoded(operations, operation.index, operation);
     }
     const std::string fields = encode(DecideRequest{attempt, operations, {}, piece.request_id, piece.digest});
     DecideRequest request;

@@ -5,7 +5,7 @@
 
 namespace tideline {
 
-struct Participant::ParticipantPiece final : Piece {
+struct Participant::ParticipantPiece final : Piece, Recycled<ParticipantPiece> {
   ParticipantPiece(Participant& owner, const Attempt& attempt) : owner(owner), attempt(attempt) {}
   void on_evaluated(Evaluation& evaluation) override { owner.send_vote(attempt, evaluation, lock_duration); }
   void on_aborted(AbortReason reason) override { owner.vote_to_abort(attempt, reason); }
@@ -75,15 +75,14 @@ Participant::Prepared& Participant::prepare_piece(const Attempt& attempt, const 
 
 Participant::Prepared& Participant::take_locks(RecordId id, const PrepareRecord& record,
                                                std::optional<SoleUse> sole_use, Duration lock_duration) {
-  std::unique_ptr<Prepared>& prepared = prepared_[record.attempt.id];
-  prepared = std::make_unique<Prepared>(*this);
+  auto prepared = std::make_unique<Prepared>(*this);
   prepared->attempt = record.attempt;
   prepared->record = id;
   prepared->effect_bytes = ArenaBytes<LockSet>(record.effects.bytes);
   prepared->effects = {record.effects.count, prepared->effect_bytes.get_view()};
   prepared->locks.emplace(executor_.overlay, prepared->effects, std::move(sole_use), record.attempt.age,
                           context_.now + lock_duration);
-  return *prepared;
+  return prepared_.insert_object(std::move(prepared));
 }
 
 void Participant::release_messages(Prepared& prepared) {
@@ -107,10 +106,10 @@ void Participant::restore_record(RecordId id, const PrepareRecord& record) {
 }
 
 void Participant::handle_input(const Decision& decision) {
-  if (const auto entry = prepared_.find(decision.attempt); entry != prepared_.end()) {
-    prefetch_bytes(entry->second.get(), sizeof(Prepared) + 2 * kCacheLineBytes);
-    apply_decision(*entry->second, decision);
-    prepared_.erase(entry);
+  if (const Prepared* prepared = prepared_.find_object(decision.attempt)) {
+    prefetch_bytes(prepared, sizeof(Prepared) + 2 * kCacheLineBytes);
+    apply_decision(*prepared, decision);
+    prepared_.erase_object(*prepared);
   }
   if (decision.is_retained) {
     context_.router.send_to_leader(decision.decider,

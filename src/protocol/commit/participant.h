@@ -2,13 +2,12 @@
 // piece's locks until it learns the decision.
 #pragma once
 
-#include <absl/container/flat_hash_map.h>
-
 #include <memory>
 #include <optional>
 #include <string>
 #include <vector>
 
+#include "protocol/commit/attempt_table.h"
 #include "protocol/execution/executor.h"
 #include "protocol/execution/lock_set.h"
 
@@ -19,6 +18,7 @@ class Participant {
   struct Prepared final : DurabilityWaiter, ListHook<Prepared>, ArenaAllocated<LockSet> {
     explicit Prepared(Participant& owner) : owner(owner) {}
     void on_settled(Durability /*durability*/) override { owner.release_messages(*this); }
+    const AttemptId& get_attempt_id() const { return attempt.id; }
 
     Participant& owner;
     Attempt attempt;
@@ -56,7 +56,7 @@ class Participant {
   // Asks about the attempts that earlier terms of `shard` were to decide.
   void on_new_term(ShardId shard, Term term);
   void run_timers();
-  size_t get_prepared_count() const { return prepared_.size(); }
+  size_t get_prepared_count() const { return prepared_.get_size(); }
   bool is_withholding_messages_for(ShardId decider) const;
   bool is_withholding_messages() const { return !withholding_.empty(); }
 
@@ -74,7 +74,7 @@ class Participant {
 
   Executor& executor_;
   Context& context_;
-  absl::flat_hash_map<AttemptId, std::unique_ptr<Prepared>> prepared_;
+  AttemptTable<Prepared> prepared_;
   // Each Prepared is in one of these. The last two are in about the order of their deadlines.
   PreparedList withholding_;
   PreparedList waiting_;

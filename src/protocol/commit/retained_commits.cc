@@ -11,14 +11,14 @@ Decision make_decision(const CommitRecord& record, ShardId decider, ShardId part
 }
 
 void RetainedCommits::retain_commit(RecordId id, const CommitRecord& record) {
-  std::unique_ptr<Commit>& commit = commits_[record.attempt];
-  commit = std::make_unique<Commit>(*this);
+  auto commit = std::make_unique<Commit>(*this);
   commit->id = id;
   commit->record = record;
   commit->results = record.verdict.results;
   commit->record.verdict.results = commit->results;
   await_acknowledgements(*commit);
   if (is_planted(PlantedBug::forget_commit_early)) context_.tracker.watch_dependencies(*commit);
+  commits_.insert_object(std::move(commit));
 }
 
 void RetainedCommits::await_acknowledgements(Commit& commit) {
@@ -34,9 +34,9 @@ void RetainedCommits::schedule_resend(Commit& commit) {
 }
 
 void RetainedCommits::handle_input(const Acknowledgement& acknowledgement) {
-  const auto entry = commits_.find(acknowledgement.attempt);
-  if (entry == commits_.end()) return;
-  Commit& commit = *entry->second;
+  Commit* found_commit = commits_.find_object(acknowledgement.attempt);
+  if (found_commit == nullptr) return;
+  Commit& commit = *found_commit;
   prefetch_object(&commit);
   auto* participant =
       std::find(commit.unacknowledged.begin(), commit.unacknowledged.end(), acknowledgement.position.shard);
@@ -54,13 +54,13 @@ void RetainedCommits::settle_commit(Commit& commit, Durability durability) {
     return;
   }
   executor_.builder.append(CloseRecord{commit.id});
-  commits_.erase(AttemptId(commit.record.attempt));
+  commits_.erase_object(commit);
 }
 
 bool RetainedCommits::resend_decision(const AttemptId& attempt, ShardId participant) {
-  const auto entry = commits_.find(attempt);
-  if (entry == commits_.end()) return false;
-  const CommitRecord& record = entry->second->record;
+  const Commit* commit = commits_.find_object(attempt);
+  if (commit == nullptr) return false;
+  const CommitRecord& record = commit->record;
   if (std::count(record.participants.begin(), record.participants.end(), participant) == 0) return false;
   context_.router.send_to_leader(participant, make_decision(record, executor_.shard, participant, true));
   return true;

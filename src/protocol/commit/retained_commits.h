@@ -1,11 +1,10 @@
 // The commits that a decider keeps, and sends again, until every participant has logged them durably.
 #pragma once
 
-#include <absl/container/flat_hash_map.h>
-
 #include <memory>
 #include <string>
 
+#include "protocol/commit/attempt_table.h"
 #include "protocol/execution/executor.h"
 
 namespace tideline {
@@ -23,13 +22,14 @@ class RetainedCommits {
   // Sends the commit of `attempt` to `participant`. Returns false if there is none that names it.
   bool resend_decision(const AttemptId& attempt, ShardId participant);
   void run_timers();
-  size_t get_count() const { return commits_.size(); }
+  size_t get_count() const { return commits_.get_size(); }
 
  private:
   // `dependencies` has the positions of the acknowledgements.
   struct Commit final : DurabilityWaiter, ListHook<Commit>, ArenaAllocated<RetainedCommits> {
     explicit Commit(RetainedCommits& owner) : owner(owner) {}
     void on_settled(Durability durability) override { owner.settle_commit(*this, durability); }
+    const AttemptId& get_attempt_id() const { return record.attempt; }
 
     RetainedCommits& owner;
     RecordId id = 0;
@@ -45,7 +45,7 @@ class RetainedCommits {
 
   Executor& executor_;
   Context& context_;
-  absl::flat_hash_map<AttemptId, std::unique_ptr<Commit>> commits_;
+  AttemptTable<Commit> commits_;
   // The commits that lack an acknowledgement, in about the order of their deadlines.
   IntrusiveList<Commit, Commit> unacknowledged_;
 };

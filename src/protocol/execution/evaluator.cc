@@ -287,9 +287,12 @@ bool Evaluator::load_scans(PieceOperation& scan) {
 
 bool Evaluator::run_scan(PieceOperation& scan) {
   Partition& partition = *scan.key->partition;
-  for (auto key = partition.keys.begin(); key->space == KeySpace::kPrefix; ++key) {
-    if (is_prefix_in_range(key->get_item(), scan.item, scan.end_item) && !check_lock(*key, LockMode::kRead))
-      return false;
+  for (auto key = partition.keys.begin(); key->space == KeySpace::kPrefix;) {
+    // Indexing its rows may erase the prefix's key.
+    Key& prefix_key = *key++;
+    if (!is_prefix_in_range(prefix_key.get_item(), scan.item, scan.end_item)) continue;
+    if (!check_lock(prefix_key, LockMode::kRead)) return false;
+    Overlay::index_stamped_rows(prefix_key);
   }
   if (!load_scans(scan)) return false;
 

@@ -3,6 +3,31 @@
 #include "base/check.h"
 
 namespace tideline {
+namespace {
+
+void link_write(KeyRef key, Write& write) {
+  write.key = std::move(key);
+  if (write.is_resolved) {
+    write.key->set_owned_base(write.value);
+  } else {
+    write.key->writes.push_back(write);
+    write.key->count_write(write);
+  }
+}
+
+}  // namespace
+
+void Key::count_write(const Write& write) {
+  if (write.is_delta) {
+    ++delta_count;
+    deltas.add(write.value.integer);
+    return;
+  }
+  last_exact_write = &write;
+  delta_count = 0;
+  deltas = {};
+  delta_summary.reset();
+}
 
 void Key::set_owned_base(const Value& value) {
   base = value;
@@ -17,47 +42,78 @@ void Key::set_owned_base(const Value& value) {
 }
 
 void Overlay::prefetch_key(const RowKey& key, bool will_load) {
-  deferred_keys_.prefetch(key.partition_hash);
+  deferred_keys_.prefetch_entry(key.partition_hash);
   if (will_load) store_.prefetch(key);
 }
 
 Partition& Overlay::get_partition(std::string_view name, uint64_t hash) {
   if (last_partition_ != nullptr && last_partition_->hash == hash && last_partition_->get_name() == name)
     return *last_partition_;
-  const auto slot = partitions_.lazy_emplace(PartitionName{name, hash}, [&](const auto& construct) {
-    auto created = std::make_unique_for_overwrite<Partition>();
-    created->overlay = this;
-    created->hash = hash;
-    created->name.assign(name);
-    construct(PartitionSlot{hash, std::move(created)});
-  });
-  Partition& partition = *slot->partition;
+  last_partition_ =
+      partitions_.find_object(hash, [&](const Partition& other) { return other.get_name() == name; });
+  if (last_partition_ != nullptr) return *last_partition_;
+  auto created = std::make_unique_for_overwrite<Partition>();
+  Partition& partition = *created;
+  partition.overlay = this;
+  partition.hash = hash;
+  partition.name.assign(name);
+  partitions_.insert_object(hash, std::move(created));
   last_partition_ = &partition;
-  if (!partition.keys.empty()) return partition;
   // If the entry belongs to another partition with this hash, creating its keys does no harm.
-  if (const auto entry = deferred_keys_.find(hash); entry != deferred_keys_.end()) {
-    DeferredKeys& keys = *entry->second;
-    deferred_keys_.erase(entry);
-    keys.overlay_ = nullptr;
-    if (!is_planted(PlantedBug::drop_deferred_keys)) keys.create_keys();
-  }
+  DeferredKeys* keys = take_deferred_keys(hash);
+  if (keys != nullptr && !is_planted(PlantedBug::drop_deferred_keys)) keys->create_keys();
   return partition;
 }
 
+DeferredKeys* Overlay::take_deferred_keys(uint64_t partition_hash) {
+  DeferredKeys* keys = deferred_keys_.find_object(partition_hash, [](const DeferredKeys&) { return true; });
+  if (keys != nullptr) deferred_keys_.extract_object(partition_hash, *keys)->overlay_ = nullptr;
+  return keys;
+}
+
 void Overlay::defer_keys(DeferredKeys& keys, uint64_t partition_hash) {
-  DeferredKeys*& entry = deferred_keys_[partition_hash];
-  if (entry != nullptr) entry->overlay_ = nullptr;
-  entry = &keys;
+  take_deferred_keys(partition_hash);
+  deferred_keys_.insert_object(partition_hash, &keys);
   keys.overlay_ = this;
   keys.partition_hash_ = partition_hash;
 }
 
-KeyRef Overlay::get_key(const RowKey& key) {
-  return get_key(get_partition(key.partition, key.partition_hash),
-                 key.kind == RowKind::kRequest ? KeySpace::kRequest : KeySpace::kItem, key.item);
+void Overlay::add_write(const RowKey& key, Write& write) {
+  Partition& partition = get_partition(key.partition, key.partition_hash);
+  if (key.kind == RowKind::kStampedItem &&
+      partition.keys.find({KeySpace::kItem, key.item}) == partition.keys.end()) {
+    const std::string_view prefix = key.item.substr(0, key.item.size() - kStampSuffixBytes);
+    copy_bytes(write.stamp_suffix.data(), key.item.substr(prefix.size()));
+    write.is_unindexed = true;
+    write.key = get_key(partition, KeySpace::kPrefix, prefix);
+    write.key->writes.push_back(write);
+  } else {
+    link_write(
+        get_key(partition, key.kind == RowKind::kRequest ? KeySpace::kRequest : KeySpace::kItem, key.item),
+        write);
+  }
+}
+
+void Overlay::index_stamped_rows(Key& prefix_key) {
+  const KeyRef reference(prefix_key);
+  IntrusiveList<Write, Write> writes;
+  writes.swap(prefix_key.writes);
+  while (!writes.empty()) {
+    Write& write = writes.front();
+    writes.pop_front();
+    write.is_unindexed = false;
+    const std::string item =
+        std::string(prefix_key.get_item()).append(write.stamp_suffix.data(), kStampSuffixBytes);
+    link_write(get_key(*prefix_key.partition, KeySpace::kItem, item), write);
+  }
 }
 
 KeyRef Overlay::get_key(Partition& partition, KeySpace space, std::string_view item) {
+  if (space == KeySpace::kItem && item.size() >= kStampSuffixBytes) {
+    const auto prefix_key =
+        partition.keys.find({KeySpace::kPrefix, item.substr(0, item.size() - kStampSuffixBytes)});
+    if (prefix_key != partition.keys.end()) index_stamped_rows(*prefix_key);
+  }
   Partition::KeySet::insert_commit_data insert_position;
   const auto [existing, is_new] =
       partition.keys.insert_check(Partition::KeyName{space, item}, insert_position);
@@ -79,7 +135,7 @@ void Overlay::erase(Key& key) {
   if (!partition.keys.empty()) return;
   Overlay& overlay = *partition.overlay;
   if (overlay.last_partition_ == &partition) overlay.last_partition_ = nullptr;
-  overlay.partitions_.erase(overlay.partitions_.find(PartitionName{partition.get_name(), partition.hash}));
+  overlay.partitions_.extract_object(partition.hash, partition);
 }
 
 bool Overlay::load_key(Key& key) {

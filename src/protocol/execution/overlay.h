@@ -6,7 +6,6 @@
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
-#include <absl/container/flat_hash_set.h>
 
 #include <bit>
 #include <boost/intrusive/set.hpp>
@@ -15,6 +14,8 @@
 #include <utility>
 #include <vector>
 
+#include "base/object_memory.h"
+#include "base/pointer_table.h"
 #include "base/prefetch.h"
 #include "base/small_bytes.h"
 #include "protocol/context.h"
@@ -32,7 +33,7 @@ class LockSet;
 class Overlay;
 
 enum class KeySpace : uint8_t {
-  // Holds no value: it is what stamped puts with the prefix `item` lock.
+  // Holds no value: it is what stamped puts with the prefix `item` lock, and it lists their unindexed rows.
   kPrefix,
   // Holds no value: a partition's one key for range locks.
   kRanges,
@@ -65,6 +66,10 @@ struct Write : ListHook<Write> {
   WriteSet* set = nullptr;
   Value value;
   bool is_delta = false;
+  bool is_resolved = false;
+  // A stamped row is rarely read soon, so it stays in the writes of its prefix until its item is needed.
+  bool is_unindexed = false;
+  std::array<char, kStampSuffixBytes> stamp_suffix{};
 };
 
 enum class LockMode : uint8_t { kRead, kWrite, kDelta };
@@ -95,7 +100,7 @@ struct Waiter : ListHook<Waiter> {};
 using WaiterList = IntrusiveList<Waiter, Waiter>;
 
 // The part of a key that only cross-shard and blocked pieces need.
-struct LockState {
+struct LockState final : Recycled<LockState> {
   uint32_t get_count(LockMode mode) const { return counts[static_cast<size_t>(mode)]; }
 
   // In order of acquisition.
@@ -119,8 +124,10 @@ struct DeltaSummary {
   uint64_t last_record = 0;
 };
 
-struct Key : boost::intrusive::set_base_hook<boost::intrusive::optimize_size<true>,
-                                             boost::intrusive::link_mode<boost::intrusive::normal_link>> {
+struct Key final
+    : Recycled<Key>,
+      boost::intrusive::set_base_hook<boost::intrusive::optimize_size<true>,
+                                      boost::intrusive::link_mode<boost::intrusive::normal_link>> {
   std::string_view get_item() const { return item.get_view(); }
   // True if get_value needs nothing from the store.
   bool has_value() const { return is_loaded || last_exact_write != nullptr; }
@@ -146,6 +153,8 @@ struct Key : boost::intrusive::set_base_hook<boost::intrusive::optimize_size<tru
            (mode != LockMode::kDelta && lock_state->get_count(LockMode::kDelta) > 0);
   }
   void set_owned_base(const Value& value);
+  // Accounts for `write`, which is the last in `writes`.
+  void count_write(const Write& write);
 
   Partition* partition = nullptr;
   KeySpace space = KeySpace::kItem;
@@ -178,7 +187,7 @@ struct Drain {
   WaiterList postponed;
 };
 
-struct Partition {
+struct Partition final : Recycled<Partition> {
   using KeyName = std::pair<KeySpace, std::string_view>;
   struct GetKeyName {
     using type = KeyName;  // NOLINT(readability-identifier-naming)
@@ -238,7 +247,11 @@ class Overlay {
   // The caller must get a key of the partition before anything else.
   Partition& get_partition(std::string_view name, uint64_t hash);
   static KeyRef get_key(Partition& partition, KeySpace space, std::string_view item);
-  KeyRef get_key(const RowKey& key);
+  // Makes `write` the last write of the row `key`, or its base if write.is_resolved.
+  void add_write(const RowKey& key, Write& write);
+  // Moves the stamped rows of a key in KeySpace::kPrefix to the keys of their items.
+  static void index_stamped_rows(Key& prefix_key);
+
   // Makes `keys` stand for the partition, in place of any other DeferredKeys. The partition's present keys,
   // if any, must be released before it is used again.
   void defer_keys(DeferredKeys& keys, uint64_t partition_hash);
@@ -258,36 +271,14 @@ class Overlay {
  private:
   friend class DeferredKeys;
 
-  // The low bits of a partition's hash chose the shard, so they may be equal for all partitions here.
-  struct RotatedHash {
-    size_t operator()(uint64_t partition_hash) const { return std::rotr(partition_hash, 24); }
-  };
-
-  struct PartitionName {
-    std::string_view name;
-    uint64_t hash = 0;
-  };
-  // The hash is kept beside the pointer, so that growing the table reads no partition.
-  struct PartitionSlot {
-    uint64_t hash = 0;
-    std::unique_ptr<Partition> partition;
-  };
-  struct PartitionTraits {
-    using is_transparent = void;  // NOLINT(readability-identifier-naming)
-    size_t operator()(const auto& entry) const { return RotatedHash()(entry.hash); }
-    bool operator()(const PartitionSlot& slot, const PartitionName& name) const {
-      return slot.hash == name.hash && slot.partition->get_name() == name.name;
-    }
-    bool operator()(const PartitionSlot& left, const PartitionSlot& right) const {
-      return left.partition == right.partition;
-    }
-  };
+  // Returns the entry of deferred_keys_ with `partition_hash`, after removing it, or null.
+  DeferredKeys* take_deferred_keys(uint64_t partition_hash);
 
   Context& context_;
   ShardStore& store_;
-  absl::flat_hash_set<PartitionSlot, PartitionTraits, PartitionTraits> partitions_;
+  PointerTable<std::unique_ptr<Partition>> partitions_;
   // By the hash of a partition that is not in partitions_.
-  absl::flat_hash_map<uint64_t, DeferredKeys*, RotatedHash> deferred_keys_;
+  PointerTable<DeferredKeys*> deferred_keys_;
   // Consecutive look-ups mostly name one partition.
   Partition* last_partition_ = nullptr;
   absl::flat_hash_map<ReadId, KeyRef> loads_;
@@ -295,11 +286,11 @@ class Overlay {
 };
 
 inline DeferredKeys::~DeferredKeys() {
-  if (is_deferred()) overlay_->deferred_keys_.erase(partition_hash_);
+  if (is_deferred()) overlay_->deferred_keys_.extract_object(partition_hash_, *this);
 }
 
 inline void DeferredKeys::prefetch_entry() const {
-  if (is_deferred()) overlay_->deferred_keys_.prefetch(partition_hash_);
+  if (is_deferred()) overlay_->deferred_keys_.prefetch_entry(partition_hash_);
 }
 
 inline KeyRef::KeyRef(Key& key) : key_(&key) { ++key.reference_count; }

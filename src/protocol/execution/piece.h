@@ -5,7 +5,6 @@
 #include <string>
 #include <vector>
 
-#include "base/object_memory.h"
 #include "model/transaction.h"
 #include "protocol/execution/overlay.h"
 #include "protocol/execution/scan_loader.h"
@@ -74,8 +73,7 @@ struct Evaluation {
 };
 
 struct PieceOperation : Operation {
-  PieceOperation(const Operation& operation, uint16_t index, uint64_t partition_hash)
-      : Operation(operation), index(index), partition_hash(partition_hash) {}
+  explicit PieceOperation(uint16_t index = 0) : index(index) {}
 
   // True for an operation that conflicts with deltas.
   bool is_exact() const { return kind != OperationKind::kAdd && kind != OperationKind::kStampedPut; }
@@ -85,7 +83,7 @@ struct PieceOperation : Operation {
 
   // In the transaction.
   uint16_t index;
-  uint64_t partition_hash;
+  uint64_t partition_hash = 0;
   KeyRef key;
   // The prefix of the stamped puts that could create this item, if it is long enough.
   KeyRef prefix_key;
@@ -98,7 +96,7 @@ inline bool is_executable(const Operation& operation, bool allows_look_up) {
   return !operation.partition.empty() && (!operation.is_range() || operation.limit > 0);
 }
 
-struct Piece : Waiter, ListHook<Piece>, IterationLived {
+struct Piece : Waiter, ListHook<Piece> {
   // The scheduler calls one of these two, and then destroys the piece.
   virtual void on_evaluated(Evaluation& evaluation) = 0;
   virtual void on_aborted(AbortReason reason) = 0;

@@ -11,22 +11,8 @@ constexpr uint32_t kMinSummarizedDeltaCount = 8;
 // The sets whose cache misses overlap in an eviction.
 constexpr size_t kEvictionBatchSize = 16;
 
-void prefetch_keys(WriteSet& set) {
-  for (const Write& write : set.writes) prefetch_object(write.key.get());
-}
-
-// Accounts for `write`, which is the last of its key.
-void account_for_write(const Write& write) {
-  Key& key = *write.key;
-  if (write.is_delta) {
-    ++key.delta_count;
-    key.deltas.add(write.value.integer);
-    return;
-  }
-  key.last_exact_write = &write;
-  key.delta_count = 0;
-  key.deltas = {};
-  key.delta_summary.reset();
+void prefetch_writes(const WriteSet& set) {
+  prefetch_bytes(set.writes.data(), std::min<size_t>(set.writes.size(), 4) * sizeof(Write));
 }
 
 bool follows_last_exact_write(const Write& write) {
@@ -38,12 +24,13 @@ void recount_writes(Key& key) {
   key.last_exact_write = nullptr;
   key.delta_count = 0;
   key.deltas = {};
-  for (const Write& write : key.writes) account_for_write(write);
+  for (const Write& write : key.writes) key.count_write(write);
 }
 
 // A key's writes reach the store in log order. Only a delta may pass, and only other deltas.
 bool is_next_to_resolve(const Write& write) {
   const Key& key = *write.key;
+  if (write.is_unindexed) return true;
   if (!write.is_delta) return &key.writes.front() == &write || is_planted(PlantedBug::resolve_out_of_order);
   if (key.last_exact_write == nullptr) return true;
   if (follows_last_exact_write(write)) return false;
@@ -123,23 +110,21 @@ bool WriteSets::is_confirmed_with_epoch(const WritesRecord& record) const {
 void WriteSets::create_writes(WriteSet& set, const EffectList& effects, const Verdict& verdict) {
   set.writes.reserve(effects.count);
   buffer_.clear();
+  const int64_t* delta_result = set.delta_results.data();
   TIDELINE_CHECK(row_expander_.visit_rows(effects, verdict, [&](const Row& row) {
-    set.writes.push_back(
-        {.key = overlay_.get_key(row.key), .set = &set, .value = row.value, .is_delta = row.is_delta});
+    Write& write = set.writes.emplace_back();
+    write.set = &set;
+    write.value = set.is_resolved && row.is_delta ? Value::make_integer(*delta_result++) : row.value;
+    write.is_delta = row.is_delta;
+    write.is_resolved = set.is_resolved;
+    overlay_.add_write(row.key, write);
     buffer_.append_bytes(row.value.bytes);
   }));
   set.bytes = ArenaBytes<WriteSet>(buffer_.get_view());
   const char* bytes = set.bytes.get_view().data();
-  const int64_t* delta_result = set.delta_results.data();
   for (Write& write : set.writes) {
     write.value.bytes = {bytes, write.value.bytes.size()};
     bytes += write.value.bytes.size();
-    if (set.is_resolved) {
-      write.key->set_owned_base(write.is_delta ? Value::make_integer(*delta_result++) : write.value);
-    } else {
-      write.key->writes.push_back(write);
-      account_for_write(write);
-    }
   }
 }
 
@@ -162,8 +147,9 @@ void WriteSets::restore_record(RecordId id, const WritesRecord& record) {
 
 void WriteSets::restore_resolved_row(const RowKey& key, const Value& value, EpochIndex resolved_index) {
   auto set = std::make_unique<WriteSet>(*this, 0, value.bytes.size());
-  set->writes.push_back({.key = overlay_.get_key(key)});
-  set->writes.back().key->set_owned_base(value);
+  set->bytes = ArenaBytes<WriteSet>(value.bytes);
+  set->writes.push_back({.value = {value.kind, value.integer, set->bytes.get_view()}, .is_resolved = true});
+  overlay_.add_write(key, set->writes.back());
   resolved_.push_back({resolved_index, std::move(set)});
 }
 
@@ -190,6 +176,7 @@ void WriteSets::roll_back(WriteSet& set) {
       });
   if (is_cascade) ++context_.counters.cascaded_writes;
   for (Write& write : set.writes) {
+    if (write.is_unindexed) continue;
     Key& key = *write.key;
     write.unlink();
     key.delta_summary.reset();
@@ -216,6 +203,8 @@ void WriteSets::resolve_set(WriteSet& set) {
   set.is_resolved = true;
   if (!set.is_deferred()) set.delta_results.clear();
   for (Write& write : set.writes) {
+    write.is_resolved = true;
+    if (write.is_unindexed) continue;
     Key& key = *write.key;
     write.unlink();
     if (write.is_delta) {
@@ -251,7 +240,7 @@ void WriteSets::queue_successors(Key& key, bool include_all_deltas) {
 }
 
 void WriteSets::resolve_queued_sets() {
-  for (WriteSet& set : queued_) prefetch_keys(set);
+  for (WriteSet& set : queued_) prefetch_writes(set);
   while (!queued_.empty()) {
     WriteSet& set = queued_.front();
     queued_.pop_front();
@@ -275,7 +264,7 @@ void WriteSets::evict_writes(EpochIndex applied_index) {
     }
     for (size_t index = 0; index < count; ++index) {
       resolved_[index].set->prefetch_entry();
-      prefetch_keys(*resolved_[index].set);
+      prefetch_writes(*resolved_[index].set);
     }
     for (; count > 0; --count) resolved_.pop_front();
   }
