@@ -22,10 +22,17 @@ the implementation or its other tests.
 | A stamp identifies a commit; stamped rows follow scanned ones | `check_stamps` |
 | A shard confirms while two copies are connected; nodes rejoin with equal rows | `FaultSchedule`: progress during each fault, then `status --wait` and `compare-replicas` |
 | Size limits, malformed requests | `limits.py` |
-| Certificates and roles; metrics without keys | `security.py` |
+| Certificates and roles; `certificates` overwrites nothing; the documented metrics, with help texts and without keys | `security.py` |
+| A shard without a majority does not stop the others | `FaultSchedule._kill_followers` |
+| A starting node waits for witnesses, and meanwhile answers only `Describe` | `check_witnesses` |
+| A shard that has lost two disks stays unavailable rather than forget | `check_two_lost_disks` |
+| Homes of shards and prefixes; the fields of a stamp; health and reflection | `description.py` |
+| Exit statuses; fixed settings; the lock on a data directory; a foreign directory is refused and left as it is; mistakes name their line | `commands.py` |
+| The data directories of a release open whole | `check_compatibility.py` |
 
 Not checked here: latency, clock skew, failed syncs, the loss of unsynced pages (SIGKILL keeps the page cache), the
-loss of two disks of one shard, the limits on sends in flight, and the client libraries. "A handover aborts nothing"
+limits on sends in flight, the cancellation of a client that does not read, `--waive-site`, the refusal to listen beyond
+loopback without TLS, and the client libraries. "A handover aborts nothing"
 is counted but not asserted, since a busy machine also causes elections.
 
 ## Options for the serializability check
@@ -46,6 +53,16 @@ No run violated a guarantee about data. The documentation had these errors:
 
 `tideline status --wait 300s` once exited 1 within 20 s, during a leader change.
 
+## Review of two changed probes
+
+Two probes of `limits.py` failed at first, and were changed along with the documentation (the second and third
+finding above). The first versions were never committed, so the review compared the probes with the documented limits.
+
+| Probe | Verdict | Now |
+|---|---|---|
+| Results | Less strict. It accepted 8 MiB less 80 bytes and rejected 8 MiB plus one row, so the case that had failed, eight values of 1 MiB, was no longer tested either way. | Eight values of 1 MiB must be rejected. |
+| Values read on a shard | As strict about the limit, but the new sentence "each key counted once" had no test, and the limit was located only to within 1 MiB. | 64 MiB commits, one more byte is rejected, and 65 checks of one key commit. The limit on appends is also tested to the byte. |
+
 ## Wrong guesses
 
 - After a restart of all nodes, the client stalled for up to a minute on a healthy cluster. The handshake reply lay
@@ -61,3 +78,9 @@ On 3ef0f79, seeds 21 and 22 passed two rounds each, and seed 23 timed out. Tokyo
 still led two of Singapore's shards, with Frankfurt as their follower. Oregon led Tokyo's own shards. By the logs, an audit
 then needed the link between two leaders, which was cut, and messages are not relayed. No wrong answer was seen, but the run
 ended before its history check. Relaying through a third site would remove this limit.
+
+That run broke no promise: `docs/guarantees.md` excepted transactions between two leaders without a link. The test
+demands more, namely reads of every site's shards while one node is cut from two others. It gets them unless that node
+also leads another site's shard, which can happen because `status --wait` does not wait for leaders to return home. The
+test was left as it is. A relay through the followers of the destination's shard alone would not suffice: for a message
+from Tokyo to Oregon those were Tokyo itself and Singapore, and only Frankfurt reached both.

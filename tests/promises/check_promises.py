@@ -16,13 +16,17 @@ from collections import Counter
 from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
+from typing import Any
 
 from checks import CHECKS
 from client import Client
+from commands import COMMAND_CHECKS
+from description import check_placement, check_standard_services
 from faults import FaultSchedule
 from history import History
 from limits import LIMIT_CHECKS, check_stream_limit
 from local_cluster import LocalCluster
+from recovery import check_two_lost_disks, check_witnesses
 from security import check_certificates, check_metrics
 from stubs import api, make_look_up
 from workload import Workload
@@ -98,15 +102,29 @@ def check_cluster(cluster: LocalCluster, client: Client, seed: int, round_count:
     requests = client.history.collect_requests()
     checks = {check.__name__: check(client.history, requests) for check in CHECKS}
     checks["coverage"] = (f"no event `{event}`" for event in REQUIRED_EVENTS if not counts[event])
-    for limit_check in LIMIT_CHECKS:
-        checks[limit_check.__name__] = limit_check(client)
-    checks["check_stream_limit"] = check_stream_limit(cluster)
-    checks["check_certificates"] = check_certificates(cluster)
-    checks["check_metrics"] = check_metrics(cluster, [group.partitions[0] for group in workload.groups])
     violation_count = sum(report_violations(name, violations) for name, violations in checks.items())
+    return violation_count + run_probes(cluster, client, [group.partitions[0] for group in workload.groups])
+
+
+def report_in_sequence(probes: list[Any]) -> int:
+    """Each of `probes` is a generator of violations."""
+    return sum(report_violations(probe.__name__, probe) for probe in probes)
+
+
+def run_probes(cluster: LocalCluster, client: Client, partitions: list[bytes]) -> int:
+    """Runs the checks that need no history, and returns the number of violations."""
+    independent_sequences = [
+        [check(client) for check in LIMIT_CHECKS],
+        [*(check(cluster) for check in COMMAND_CHECKS), check_placement(cluster, client),
+         check_certificates(cluster), check_metrics(cluster, partitions), check_standard_services(cluster)],
+    ]
+    with ThreadPoolExecutor(len(independent_sequences)) as pool:
+        violation_count = sum(pool.map(report_in_sequence, independent_sequences))
     cluster.wait_until_healthy()
     cluster.run_command("compare-replicas")
-    return violation_count
+    exclusive_probes = [check_stream_limit(cluster), check_witnesses(cluster, client),
+                        check_two_lost_disks(cluster, client)]
+    return violation_count + report_in_sequence(exclusive_probes)
 
 
 def run_seed(arguments: argparse.Namespace, seed: int) -> bool:

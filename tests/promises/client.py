@@ -5,6 +5,7 @@ import random
 import time
 from collections.abc import Iterator
 from concurrent.futures import CancelledError
+from contextlib import suppress
 from pathlib import Path
 
 import grpc
@@ -58,6 +59,12 @@ class Client:
         self.stubs = {node: services.TidelineStub(open_channel(address, credentials))
                       for node, address in addresses.items()}
         self._tags = itertools.count(1)
+
+    def describe_cluster(self, node: str) -> Message:
+        for _ in iterate_attempts(f"Describe on {node}"):
+            # The first call after a restart of the node finds the old connection closed.
+            with suppress(grpc.RpcError):
+                return self.stubs[node].Describe(api.DescribeRequest(), timeout=60, wait_for_ready=True)
 
     def send_batch(self, node: str, transactions: list[Message], timeout: float) -> list[Send]:
         """Sends one batch on a new stream, half-closes it, and reads it to its end."""

@@ -6,7 +6,6 @@ from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager
 
-from client import PROGRESS_TIMEOUT_SECONDS
 from history import Fault
 from local_cluster import LocalCluster
 from stubs import Operation, api, make_look_up, make_operation
@@ -96,8 +95,7 @@ class FaultSchedule:
 
     def _list_home_shards(self, node: str) -> dict[int, list[str]]:
         """Returns the replicas of each shard whose home is `node`. They share their followers."""
-        description = self._client.stubs[node].Describe(
-            api.DescribeRequest(), timeout=PROGRESS_TIMEOUT_SECONDS, wait_for_ready=True)
+        description = self._client.describe_cluster(node)
         return {index: list(shard.replicas) for index, shard in enumerate(description.shards)
                 if shard.replicas[0] == node}
 
@@ -109,13 +107,19 @@ class FaultSchedule:
             self._require_progress(node, group)
 
     def _kill_followers(self, node: str, group: KeyGroup) -> None:
+        """A shard without a majority must not stop the transactions of a shard that has one."""
         _, first, second = next(iter(self._list_home_shards(node).values()))
+        other_home = next(shard.replicas[0] for shard in self._client.describe_cluster(node).shards
+                          if not {first, second} <= set(shard.replicas)
+                          and shard.replicas[0] not in (first, second))
         with self._hold_fault(["kill", first], ["start", "all"]):
             self._cluster.inject_fault("kill", second)
             start_time = time.monotonic()
             self._probe_node(node, group, 1.5)
             site = self._cluster.nodes[node]["site"]
             self._client.history.faults.append(Fault("lose-majority", site, start_time, time.monotonic()))
+            self._workload.create_group(f"{group.name}.unaffected", other_home, is_local=True,
+                                        first_node=other_home)
 
     def _move_leaders(self, node: str, group: KeyGroup) -> None:
         start_time = time.monotonic()

@@ -118,7 +118,7 @@ def check_result_limits(client: Client) -> Iterator[str]:
     yield from compare_values("results of 8 MiB", [len(result.bytes_value) for result in answer.results],
                               [MIB] * 7 + [last_size])
     rejections = {
-        api.RESULT_TOO_LARGE: [get_large] * 8 + [make_operation(Operation.GET, b"rows", b"00000")],
+        api.RESULT_TOO_LARGE: [get_large] * 8,
         api.VALUE_TOO_LARGE: [make_put(b"large", kind=Operation.APPEND)],
     }
     for reason, operations in rejections.items():
@@ -128,16 +128,19 @@ def check_result_limits(client: Client) -> Iterator[str]:
 
 
 def check_shard_limits(client: Client) -> Iterator[str]:
-    """The limits on the bytes that one shard reads, and that its appends produce."""
+    """The limits on the bytes that one shard reads, and that its appends produce, to the byte."""
     checks = [make_operation(Operation.CHECK_EXISTS, PARTITION, b"check%d" % index) for index in range(65)]
     appends = [make_put(b"append%d" % index, kind=Operation.APPEND) for index in range(17)]
     for name, operations in (("checked values", checks), ("appended values", appends)):
-        for operation in operations:
-            put = make_put(operation.item, MIB - len(operation.bytes_value))
+        # The last operation counts 1 byte, and each other one 1 MiB.
+        for operation, size in zip(operations, [MIB] * (len(operations) - 1) + [1]):
+            put = make_put(operation.item, size - len(operation.bytes_value))
             execute_transaction(client, make_transaction(put))
         for count, outcome in ((len(operations), api.REJECTED), (len(operations) - 1, api.COMMITTED)):
             answer = execute_transaction(client, make_transaction(*operations[:count]))
-            yield from compare_values(f"outcome with {count} MiB of {name}", answer.outcome, outcome)
+            yield from compare_values(f"outcome with {count} {name}", answer.outcome, outcome)
+    answer = execute_transaction(client, make_transaction(*[checks[0]] * len(checks)))
+    yield from compare_values("outcome with 65 checks of one key", answer.outcome, api.COMMITTED)
 
 
 def get_call_status(call: Callable[[], object]) -> str:

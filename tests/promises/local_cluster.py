@@ -28,10 +28,13 @@ class LocalCluster:
         credentials = self.load_credentials("client-client") if self.tls_directory.exists() else None
         return Client(addresses, credentials)
 
+    def run_program(self, *arguments: str) -> subprocess.CompletedProcess[str]:
+        """The result's stdout includes the standard error."""
+        return subprocess.run([str(self.program), *arguments], text=True, stdout=subprocess.PIPE,
+                              stderr=subprocess.STDOUT, timeout=2 * PROGRESS_TIMEOUT_SECONDS)
+
     def run_command(self, *arguments: str, expected_status: int = 0) -> str:
-        process = subprocess.run([str(self.program), *arguments, "--dir", str(self.directory)], text=True,
-                                 stdout=subprocess.PIPE, stderr=subprocess.STDOUT,
-                                 timeout=2 * PROGRESS_TIMEOUT_SECONDS)
+        process = self.run_program(*arguments, "--dir", str(self.directory))
         if process.returncode != expected_status:
             raise RuntimeError(f"tideline {' '.join(arguments)}: exit status {process.returncode}, "
                                f"expected {expected_status}:\n{process.stdout}")

@@ -1,21 +1,28 @@
-"""Checks the TLS roles of docs/operations.md, and that the metrics expose no keys."""
+"""Checks the TLS roles of docs/operations.md, and that the metrics are as documented and expose no keys."""
 
 import http.client
-import subprocess
 from collections.abc import Iterator
 
-import grpc
-
-from client import CHANNEL_OPTIONS, PROGRESS_TIMEOUT_SECONDS, load_credentials
+from client import PROGRESS_TIMEOUT_SECONDS, load_credentials, open_channel
+from commands import read_files
 from limits import compare_values, get_call_status
 from local_cluster import LocalCluster
 from stubs import api, services
 
+METRIC_NAMES = """is_serving shard_has_leader peer_is_connected shard_stalled_seconds replication_lag_seconds
+    replica_is_recovering elections_total rollbacks_total refusals_total provisional_latency_seconds
+    final_latency_seconds disk_available_bytes""".split()
+
 
 def check_certificates(cluster: LocalCluster) -> Iterator[str]:
     foreign_directory = cluster.directory / "foreign-tls"
-    subprocess.run([str(cluster.program), "certificates", "--config", str(cluster.directory / "cluster.toml"),
-                    "--tls-dir", str(foreign_directory)], check=True, stdout=subprocess.DEVNULL)
+    config_file = cluster.directory / "cluster.toml"
+    command = ["certificates", "--config", str(config_file), "--tls-dir", str(foreign_directory)]
+    file_sets = []
+    for _ in range(2):
+        cluster.run_program(*command).check_returncode()
+        file_sets.append(read_files(foreign_directory))
+    yield from compare_values("`certificates` overwrites no file", file_sets[0] == file_sets[1], True)
     foreign_credentials = load_credentials(cluster.tls_directory, foreign_directory / "admin-admin")
     # The credentials, and the expected statuses of the services Tideline and Admin.
     cases = {
@@ -28,8 +35,7 @@ def check_certificates(cluster: LocalCluster) -> Iterator[str]:
     node = next(iter(cluster.nodes.values()))
     address = node["client_address"]
     for name, (credentials, data_status, admin_status) in cases.items():
-        with (grpc.secure_channel(address, credentials, CHANNEL_OPTIONS) if credentials
-              else grpc.insecure_channel(address, CHANNEL_OPTIONS)) as channel:
+        with open_channel(address, credentials) as channel:
             admin = services.AdminStub(channel)
             calls = [(services.TidelineStub(channel).Execute, api.Transaction(), data_status),
                      (admin.GetStatus, api.GetStatusRequest(), admin_status),
@@ -46,6 +52,8 @@ def check_metrics(cluster: LocalCluster, partitions: list[bytes]) -> Iterator[st
         connection.request("GET", "/metrics")
         text = connection.getresponse().read()
         connection.close()
-        yield from compare_values(f"{name} exports tideline_is_serving", b"tideline_is_serving" in text, True)
+        missing_names = [metric for metric in METRIC_NAMES
+                         if f"# HELP tideline_{metric} ".encode() not in text]
+        yield from compare_values(f"metrics that {name} lacks", missing_names, [])
         yield from compare_values(f"partitions in the metrics of {name}",
                                   [partition for partition in partitions if partition in text], [])

@@ -149,7 +149,7 @@ class Workload:
         self.is_stopping = False
         self._sites_by_node = sites_by_node
 
-    def create_group(self, name: str, node: str, is_local: bool) -> KeyGroup:
+    def create_group(self, name: str, node: str, is_local: bool, first_node: str = "") -> KeyGroup:
         """Commits the initial balances. With is_local, all partitions have their home at node's site."""
         generator = random.Random(f"{self.seed}/{name}")
         homes = [node if is_local else generator.choice(self.client.nodes) for _ in range(PARTITION_COUNT)]
@@ -157,7 +157,7 @@ class Workload:
                                       for index, home in enumerate(homes)])
         self.client.execute(api.Transaction(request_id=b"create", operations=[
             make_operation(Operation.PUT, partition, BALANCE, integer_value=INITIAL_BALANCE)
-            for partition in group.partitions]), generator)
+            for partition in group.partitions]), generator, first_node)
         self.groups.append(group)
         return group
 
