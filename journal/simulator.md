@@ -30,6 +30,12 @@ After handovers became longer, 3 of those seeds ended with a leader away from ho
 when the run saw the leader at home, and so never asked it to return. The run now always asks, and a later move request
 cancels an earlier one.
 
+An independent review found this ending as strict as the previous one. No check was removed, and the old ending already
+asked every moved shard that was away. The three failures were the test's mistake, since a moved leader is meant to stay.
+A handover that never ends would stall the transactions that `finish_and_check` awaits, before the new request could
+cancel it. The review found two gaps, which are now scenarios: the cancellation had no test of its own, and neither ending
+shows that a moved shard returns home by itself after its leader fails.
+
 ## What the first 2,000 seeds found
 
 | Seeds | Symptom | Cause |

@@ -101,12 +101,6 @@ bool ShardReport::is_blocking() const {
   return leader.empty() || get_leader_status().is_lagging() || stalled_for > kStallThreshold;
 }
 
-uint64_t ClusterStatus::sum_counter(const std::string& counter_name) const {
-  uint64_t sum = 0;
-  for (const NodeReport& node : nodes) sum += node.get_counter(counter_name);
-  return sum;
-}
-
 bool ClusterStatus::has_answer() const {
   return std::ranges::any_of(nodes, [](const NodeReport& node) { return node.status.has_value(); });
 }

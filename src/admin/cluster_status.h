@@ -58,7 +58,6 @@ struct ClusterStatus {
   std::vector<ShardReport> shards;
 
   // Sums a counter of protocol/status.h, such as "rollbacks", over the nodes that answered.
-  uint64_t sum_counter(const std::string& counter_name) const;
   // False if no node answered, so that nothing is known about the shards.
   bool has_answer() const;
   // Describes each node that does not serve or has lost a link, each blocking shard, and each replica that

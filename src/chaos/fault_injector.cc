@@ -142,23 +142,38 @@ void FaultInjector::flap_link(NodeId from, NodeId to) {
 
 void FaultInjector::inject_disk_fault() {
   const NodeSet nodes = draw_target();
-  const int choice = random_.draw_integer(0, 2);
-  record_fault(std::array{"wiped disk", "stale disk", "corrupt disk"}.at(choice), nodes);
-  kill_nodes(nodes);
-  if (choice == 1) {
-    for (const NodeId node : nodes) cluster_.save_disk(node);
-    start_stopped_nodes();
-    sleep_between(500, 3000);
-    kill_nodes(nodes);
+  switch (random_.draw_integer(0, 2)) {
+    case 0:
+      record_fault("wiped disk", nodes);
+      kill_nodes(nodes);
+      for (const NodeId node : nodes) cluster_.wipe_disk(node);
+      break;
+    case 1:
+      restore_stale_disks(nodes);
+      break;
+    default:
+      corrupt_disks(nodes);
   }
+  if (random_.draw_chance(60)) start_stopped_nodes();
+}
+
+void FaultInjector::restore_stale_disks(const NodeSet& nodes) {
+  record_fault("stale disk", nodes);
+  kill_nodes(nodes);
+  for (const NodeId node : nodes) cluster_.save_disk(node);
+  start_stopped_nodes();
+  sleep_between(500, 3000);
+  kill_nodes(nodes);
+  for (const NodeId node : nodes) cluster_.restore_disk(node);
+}
+
+void FaultInjector::corrupt_disks(const NodeSet& nodes) {
+  record_fault("corrupt disk", nodes);
+  kill_nodes(nodes);
   for (const NodeId node : nodes) {
-    if (choice == 0) cluster_.wipe_disk(node);
-    if (choice == 1) cluster_.restore_disk(node);
-    if (choice != 2) continue;
     log_("  in " + cluster_.corrupt_file(node, random_.draw_index(SIZE_MAX)).filename().string());
     corrupted_nodes_.insert(node);
   }
-  if (random_.draw_chance(60)) start_stopped_nodes();
 }
 
 // Damage that no read has found yet still counts as a disk fault, so it must end before the next one.

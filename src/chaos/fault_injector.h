@@ -40,6 +40,8 @@ class FaultInjector {
   void inject_process_fault();
   void inject_link_fault();
   void inject_disk_fault();
+  void restore_stale_disks(const NodeSet& nodes);
+  void corrupt_disks(const NodeSet& nodes);
   void replace_corrupted_disks();
   void flap_link(NodeId from, NodeId to);
   void move_leaders();

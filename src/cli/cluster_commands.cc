@@ -45,7 +45,7 @@ void add_up_command(CLI::App& cluster) {
   add_directory_option(command, *directory);
   add_local_cluster_options(command, *options);
   add_duration_option(command, "--timeout", options->start_timeout, "How long to wait");
-  command.callback([=] { print_cluster(*LocalCluster::start(*directory, *options)); });
+  command.callback([=] { print_cluster(*LocalCluster::start_in_directory(*directory, *options)); });
 }
 
 void add_down_command(CLI::App& cluster) {

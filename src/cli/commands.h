@@ -8,7 +8,7 @@
 
 namespace tideline {
 
-// server, init
+// server, init, sample-config
 void add_server_commands(CLI::App& app);
 // cluster up, cluster down, cluster fault
 void add_cluster_commands(CLI::App& app);
@@ -20,7 +20,9 @@ void add_data_commands(CLI::App& app);
 void add_bench_command(CLI::App& app);
 // chaos
 void add_chaos_command(CLI::App& app);
-// emulator, and the command that creates certificates
-void add_network_commands(CLI::App& app);
+// emulator
+void add_emulator_command(CLI::App& app);
+// certificates
+void add_certificates_command(CLI::App& app);
 
 }  // namespace tideline

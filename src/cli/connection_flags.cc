@@ -36,7 +36,7 @@ ConnectionTarget ConnectionFlags::resolve_target() const {
   if (!has_target()) throw std::runtime_error("no cluster is given; pass --dir, --config or --endpoint");
   ConnectionTarget target;
   for (const std::string& endpoint : endpoints) {
-    const std::optional<Address> address = Address::parse(endpoint);
+    const std::optional<Address> address = parse_address(endpoint);
     if (!address)
       throw std::runtime_error(fmt::format("--endpoint: expected HOST:PORT, found \"{}\"", endpoint));
     target.endpoints.push_back(address->to_string());

@@ -4,7 +4,7 @@
 #include <exception>
 
 #include "cli/commands.h"
-#include "config/table_reader.h"
+#include "config/unknown_name.h"
 
 namespace tideline {
 namespace {
@@ -42,7 +42,8 @@ int run_program(int argc, char** argv) {
   add_admin_commands(app);
   add_bench_command(app);
   add_chaos_command(app);
-  add_network_commands(app);
+  add_emulator_command(app);
+  add_certificates_command(app);
 
   try {
     app.parse(argc, argv);

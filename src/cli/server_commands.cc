@@ -23,16 +23,16 @@ struct ServerFlags {
 };
 
 std::string validate_address(const std::string& text) {
-  return Address::parse(text) ? "" : "expected HOST:PORT, found " + text;
+  return parse_address(text) ? "" : "expected HOST:PORT, found " + text;
 }
 
 void apply_overrides(const ServerFlags& flags, ClusterConfig& config, NodeId id) {
   NodeConfig& node = config.nodes[id];
   if (!flags.data_directory.empty()) node.data_directory = std::filesystem::absolute(flags.data_directory);
   if (!flags.tls_directory.empty()) config.tls_directory = std::filesystem::absolute(flags.tls_directory);
-  if (const auto address = Address::parse(flags.peer_listen)) node.peer.listen = *address;
-  if (const auto address = Address::parse(flags.client_listen)) node.client.listen = *address;
-  if (const auto address = Address::parse(flags.metrics_listen)) node.metrics = {*address, *address};
+  if (const auto address = parse_address(flags.peer_listen)) node.peer.listen = *address;
+  if (const auto address = parse_address(flags.client_listen)) node.client.listen = *address;
+  if (const auto address = parse_address(flags.metrics_listen)) node.metrics = {*address, *address};
 }
 
 void run_node(const ServerFlags& flags) {

@@ -20,7 +20,7 @@ constexpr int kMaxLaunchAttemptCount = 3;
 const std::string kEmulatorName = ClusterDirectory::kEmulatorName;
 
 bool is_running(const ClusterDirectory& directory, const std::string& name) {
-  return Process::find(directory.get_pid_file(name)).has_value();
+  return Process::find_lock_holder(directory.get_pid_file(name)).has_value();
 }
 
 void check_process_runs(const ClusterDirectory& directory, const std::string& name) {
@@ -63,7 +63,8 @@ ClusterConfig update_config(const ClusterDirectory& directory, const LocalCluste
 }
 
 void resume_process(const ClusterDirectory& directory, const std::string& name) {
-  if (const auto process = Process::find(directory.get_pid_file(name))) process->send_signal(SIGCONT);
+  if (const auto process = Process::find_lock_holder(directory.get_pid_file(name)))
+    process->send_signal(SIGCONT);
 }
 
 void start_emulator(const ClusterDirectory& directory, const ClusterConfig& config, Duration timeout) {
@@ -71,7 +72,7 @@ void start_emulator(const ClusterDirectory& directory, const ClusterConfig& conf
                format_emulator_options(make_emulator_options(config, ClusterDirectory::kControlSocket)));
   {
     const ScopedAffinity affinity(CorePartition(config.sites.size()).other_cores);
-    Process::start(
+    Process::start_exclusively(
         directory.get_pid_file(kEmulatorName),
         directory.make_command(kEmulatorName, {"emulator", "--config", directory.get_emulator_file()}));
   }
@@ -91,16 +92,18 @@ void start_node_process(const ClusterDirectory& directory, const ClusterConfig& 
                         const NodeConfig& node) {
   const std::string& node_name = node.name;
   const ScopedAffinity affinity(CorePartition(config.sites.size()).site_cores[node.site]);
-  Process::start(directory.get_pid_file(node_name),
-                 directory.make_command(
-                     node_name, {"server", "--config", directory.get_config_file(), "--node", node_name}));
+  Process::start_exclusively(
+      directory.get_pid_file(node_name),
+      directory.make_command(node_name,
+                             {"server", "--config", directory.get_config_file(), "--node", node_name}));
 }
 
 void stop_processes(const ClusterDirectory& directory, const std::vector<std::string>& names,
                     int signal_number) {
   std::vector<Process> processes;
   for (const std::string& name : names) {
-    if (auto process = Process::find(directory.get_pid_file(name))) processes.push_back(std::move(*process));
+    if (auto process = Process::find_lock_holder(directory.get_pid_file(name)))
+      processes.push_back(std::move(*process));
   }
   terminate_processes(processes, signal_number, kStopTimeout);
 }

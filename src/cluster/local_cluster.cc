@@ -10,7 +10,7 @@
 #include "cluster/emulator_control.h"
 #include "cluster/temporary_directory.h"
 #include "config/files.h"
-#include "config/table_reader.h"
+#include "config/unknown_name.h"
 
 namespace tideline {
 namespace {
@@ -65,7 +65,7 @@ struct LocalCluster::State {
   const std::string& get_name(NodeId node) const { return config.nodes.at(node).name; }
   const fs::path& get_disk(NodeId node) const { return config.nodes.at(node).data_directory; }
   std::optional<Process> find_process(NodeId node) const {
-    return Process::find(directory.get_pid_file(get_name(node)));
+    return Process::find_lock_holder(directory.get_pid_file(get_name(node)));
   }
 
   const ClusterDirectory directory;
@@ -81,8 +81,8 @@ LocalCluster::LocalCluster(std::unique_ptr<State> state) : state_(std::move(stat
 
 LocalCluster::~LocalCluster() = default;
 
-std::unique_ptr<LocalCluster> LocalCluster::start(const fs::path& directory,
-                                                  const LocalClusterOptions& options) {
+std::unique_ptr<LocalCluster> LocalCluster::start_in_directory(const fs::path& directory,
+                                                               const LocalClusterOptions& options) {
   launch_cluster(ClusterDirectory(directory), options);
   return attach(directory);
 }
@@ -142,7 +142,8 @@ std::optional<pid_t> LocalCluster::find_node_pid(NodeId node) const {
 }
 
 std::optional<pid_t> LocalCluster::find_emulator_pid() const {
-  const auto process = Process::find(state_->directory.get_pid_file(ClusterDirectory::kEmulatorName));
+  const auto process =
+      Process::find_lock_holder(state_->directory.get_pid_file(ClusterDirectory::kEmulatorName));
   return process ? std::optional(process->get_pid()) : std::nullopt;
 }
 
@@ -157,8 +158,6 @@ void LocalCluster::wait_until_healthy(Duration timeout) const {
     check_processes_run(state_->directory, get_config());
   });
 }
-
-void LocalCluster::stop() { stop_directory(get_directory(), StopMode::kPlanned); }
 
 void LocalCluster::kill_node(NodeId node, InFlightData in_flight) { kill_nodes({node}, in_flight); }
 

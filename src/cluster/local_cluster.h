@@ -67,10 +67,10 @@ class LocalCluster {
   // Creates the cluster if `directory` is absent or empty, and otherwise keeps its data. Starts or resumes
   // the processes, heals all links, and returns when every shard serves (at its preferred leader, if no node
   // ran). The processes outlive the caller. A non-empty directory that holds no cluster is refused.
-  static std::unique_ptr<LocalCluster> start(const std::filesystem::path& directory,
-                                             const LocalClusterOptions& options = {});
-  // Like start, in a new directory under TMPDIR. The processes are killed and the directory is deleted when
-  // the result is destroyed or the calling process ends for any reason.
+  static std::unique_ptr<LocalCluster> start_in_directory(const std::filesystem::path& directory,
+                                                          const LocalClusterOptions& options = {});
+  // Like start_in_directory, in a new directory under TMPDIR. The processes are killed and the directory is
+  // deleted when the result is destroyed or the calling process ends for any reason.
   static std::unique_ptr<LocalCluster> start_temporary(const LocalClusterOptions& options = {});
   // Controls the existing cluster in `directory`, whether or not it runs.
   static std::unique_ptr<LocalCluster> attach(const std::filesystem::path& directory);
@@ -97,8 +97,6 @@ class LocalCluster {
   // Waits until every shard serves at its preferred leader and no replica is recovering. Throws, with the
   // cause, after `timeout` or if a node does not run.
   void wait_until_healthy(Duration timeout) const;
-  // Stops all processes and keeps the data.
-  void stop();
 
   // Process faults. Each returns once the process is in the new state, and does nothing if it already is.
   void kill_node(NodeId node, InFlightData in_flight = InFlightData::kDeliver);

@@ -75,7 +75,7 @@ bool run_command(const Command& command) {
   return TEMP_FAILURE_RETRY(waitpid(pid, &status, 0)) == pid && status == 0;
 }
 
-void Process::start(const std::filesystem::path& pid_file, const Command& command) {
+void Process::start_exclusively(const std::filesystem::path& pid_file, const Command& command) {
   // The stale pid is erased before the file is locked, under a lock that only starters take.
   const FileDescriptor file(pid_file, O_RDWR | O_CREAT);
   const FileDescriptor start_lock(pid_file, O_RDONLY);
@@ -90,7 +90,7 @@ void Process::start(const std::filesystem::path& pid_file, const Command& comman
   spawn_command(launcher, &file);
 }
 
-std::optional<Process> Process::find(const std::filesystem::path& pid_file) {
+std::optional<Process> Process::find_lock_holder(const std::filesystem::path& pid_file) {
   const FileDescriptor file(open(pid_file.c_str(), O_RDONLY | O_CLOEXEC));
   const auto deadline = std::chrono::steady_clock::now() + kKillTimeout;
   while (is_locked(file)) {

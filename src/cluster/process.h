@@ -35,8 +35,8 @@ bool run_command(const Command& command);
 class Process {
  public:
   // Does nothing if a process holds `pid_file`.
-  static void start(const std::filesystem::path& pid_file, const Command& command);
-  static std::optional<Process> find(const std::filesystem::path& pid_file);
+  static void start_exclusively(const std::filesystem::path& pid_file, const Command& command);
+  static std::optional<Process> find_lock_holder(const std::filesystem::path& pid_file);
 
   pid_t get_pid() const { return pid_; }
   bool is_paused() const;

@@ -24,7 +24,7 @@ std::optional<in6_addr> parse_ipv6(const std::string& host) {
 
 }  // namespace
 
-std::optional<Address> Address::parse(std::string_view text) {
+std::optional<Address> parse_address(std::string_view text) {
   Address address;
   const size_t colon = text.rfind(':');
   if (colon != std::string_view::npos) {

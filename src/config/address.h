@@ -7,14 +7,11 @@
 
 namespace tideline {
 
-// A TCP address.
+// A TCP or UDP address.
 struct Address {
   // A DNS name, an IPv4 address, or an IPv6 address without brackets.
   std::string host = "127.0.0.1";
   uint16_t port = 0;
-
-  // Accepts "host:port", "[ipv6]:port", and a bare "port" for 127.0.0.1. The port is 1 to 65535.
-  static std::optional<Address> parse(std::string_view text);
 
   // Returns "host:port" or "[ipv6]:port".
   std::string to_string() const;
@@ -25,5 +22,8 @@ struct Address {
 
   auto operator<=>(const Address&) const = default;
 };
+
+// Accepts "host:port", "[ipv6]:port", and a bare "port" for 127.0.0.1. The port is 1 to 65535.
+std::optional<Address> parse_address(std::string_view text);
 
 }  // namespace tideline

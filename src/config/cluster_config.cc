@@ -8,7 +8,7 @@
 #include <numeric>
 #include <random>
 
-#include "config/table_reader.h"
+#include "config/unknown_name.h"
 
 namespace tideline {
 namespace {

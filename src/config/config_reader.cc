@@ -54,7 +54,7 @@ Names read_unique_names(const std::vector<TableReader>& tables) {
 
 Address read_address(const TableReader& table, const std::string& key) {
   const std::string text = table.get_string(key);
-  const std::optional<Address> address = Address::parse(text);
+  const std::optional<Address> address = parse_address(text);
   if (!address) {
     table.report_error(
         key, quote_text(text) + " is not an address; expected HOST:PORT with a port from 1 to 65535");

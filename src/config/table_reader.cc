@@ -1,11 +1,8 @@
 #include "config/table_reader.h"
 
-#include <absl/strings/ascii.h>
-#include <absl/strings/escaping.h>
 #include <fmt/format.h>
 
 #include <algorithm>
-#include <numeric>
 #include <sstream>
 
 #include "config/files.h"
@@ -14,8 +11,6 @@
 namespace tideline {
 namespace {
 
-constexpr size_t kMaxListedNameCount = 24;
-
 std::string format_location(const toml::source_region& source) {
   return fmt::format("{}:{}", source.path ? *source.path : "<text>", std::max(source.begin.line, 1U));
 }
@@ -23,33 +18,6 @@ std::string format_location(const toml::source_region& source) {
 template <typename T>
 std::string format_number(T number) {
   return fmt::to_string(number);
-}
-
-// Returns the Levenshtein distance.
-size_t compute_edit_distance(std::string_view left, std::string_view right) {
-  std::vector<size_t> row(right.size() + 1);
-  std::iota(row.begin(), row.end(), 0);
-  for (const char character : left) {
-    size_t diagonal = row[0]++;
-    for (size_t column = 1; column < row.size(); ++column) {
-      const size_t substitution = diagonal + (character == right[column - 1] ? 0 : 1);
-      diagonal = row[column];
-      row[column] = std::min({substitution, row[column] + 1, row[column - 1] + 1});
-    }
-  }
-  return row.back();
-}
-
-std::optional<std::string> find_similar_name(const std::string& name, const std::vector<std::string>& names) {
-  std::optional<std::string> best;
-  size_t best_distance = name.size() / 3 + 2;
-  for (const std::string& candidate : names) {
-    const size_t distance = compute_edit_distance(name, candidate);
-    if (distance >= best_distance || distance >= name.size()) continue;
-    best = candidate;
-    best_distance = distance;
-  }
-  return best;
 }
 
 }  // namespace
@@ -64,16 +32,6 @@ toml::table parse_toml_text(std::string_view text, const std::string& source_nam
   } catch (const toml::parse_error& error) {
     throw ConfigError(fmt::format("{}: {}", format_location(error.source()), error.description()));
   }
-}
-
-std::string describe_unknown_name(std::string_view kind, std::string_view name,
-                                  const std::vector<std::string>& known_names) {
-  std::string message = fmt::format("unknown {} \"{}\"", kind, absl::Utf8SafeCEscape(std::string(name)));
-  if (const auto similar = find_similar_name(absl::AsciiStrToLower(std::string(name)), known_names)) {
-    return fmt::format("{}; did you mean \"{}\"?", message, *similar);
-  }
-  if (known_names.empty() || known_names.size() > kMaxListedNameCount) return message;
-  return fmt::format("{}; expected one of: {}", message, fmt::join(known_names, ", "));
 }
 
 TableReader::TableReader(const toml::table& table, const Names& known_keys, std::string path)

@@ -17,16 +17,13 @@
 
 #include "base/time.h"
 #include "config/config_error.h"
+#include "config/unknown_name.h"
 
 namespace tideline {
 
 toml::table read_toml_file(const std::filesystem::path& file);
 // `source_name` is the file name in error messages.
 toml::table parse_toml_text(std::string_view text, const std::string& source_name);
-
-// Returns 'unknown KIND "NAME"', followed by the most similar of `known_names` or else by a list of them.
-std::string describe_unknown_name(std::string_view kind, std::string_view name,
-                                  const std::vector<std::string>& known_names);
 
 // A view of one table, which must outlive it. A getter without `fallback` requires its key.
 class TableReader {

@@ -99,7 +99,7 @@ class AdminClientTest : public testing::Test {
 TEST_F(AdminClientTest, ReportsAHealthyCluster) {
   const ClusterStatus status = collect_status();
   EXPECT_THAT(status.list_problems(), IsEmpty());
-  EXPECT_EQ(status.sum_counter("rollbacks"), 21);
+  EXPECT_EQ(status.nodes.at(0).get_counter("rollbacks"), 7);
   EXPECT_THAT(format_status_table(status, false), HasSubstr("healthy: 1 of 1 shards have a leader"));
   EXPECT_EQ(nlohmann::json::parse(format_status_json(status))["shards"][0]["leader"], "a");
 }

@@ -3,7 +3,6 @@
 #include <netinet/in.h>
 
 #include <csignal>
-#include <thread>
 
 #include "admin/admin_client.h"
 #include "cluster/program_fixture.h"
@@ -33,7 +32,7 @@ FileDescriptor occupy_port(uint16_t port) {
 class LocalClusterTest : public ProgramFixture {
  protected:
   std::unique_ptr<LocalCluster> start_cluster() const {
-    return LocalCluster::start(cluster_directory_, options_);
+    return LocalCluster::start_in_directory(cluster_directory_, options_);
   }
 
   std::unique_ptr<LocalCluster> start_cluster_with_data() const {
@@ -118,7 +117,7 @@ TEST_F(LocalClusterTest, SupportsTlsALeaderSiteAndAnIsolatedShard) {
 }
 
 TEST_F(LocalClusterTest, RefusesToChangeTheLayoutOrToRecreateLostConfiguration) {
-  start_cluster()->stop();
+  LocalCluster::stop_directory(start_cluster()->get_directory(), StopMode::kPlanned);
   options_.shard_count = 6;
   EXPECT_THAT([&] { start_cluster(); }, ThrowsMessage<ConfigError>(HasSubstr("is 5 and cannot change to 6")));
   fs::remove(cluster_directory_ / "cluster.toml");
@@ -136,37 +135,41 @@ TEST_F(LocalClusterTest, RefusesAForeignDirectory) {
 
 TEST_F(LocalClusterTest, IgnoresACopiedPidFile) {
   const fs::path pid_file = scratch_.get_path() / "sleep.pid";
-  Process::start(pid_file, {{"/bin/sleep", "600"}, "/"});
+  Process::start_exclusively(pid_file, {{"/bin/sleep", "600"}, "/"});
   std::vector<Process> processes;
-  processes.push_back(Process::find(pid_file).value());
+  processes.push_back(Process::find_lock_holder(pid_file).value());
   fs::copy_file(pid_file, scratch_.get_path() / "copy.pid");
-  EXPECT_FALSE(Process::find(scratch_.get_path() / "copy.pid"));
+  EXPECT_FALSE(Process::find_lock_holder(scratch_.get_path() / "copy.pid"));
   terminate_processes(processes, SIGTERM, kTimeout);
-  EXPECT_FALSE(Process::find(pid_file));
+  EXPECT_FALSE(Process::find_lock_holder(pid_file));
 }
 
 TEST_F(LocalClusterTest, TemporaryClusterEndsWithItsObject) {
   auto cluster = LocalCluster::start_temporary(options_);
   const fs::path directory = cluster->get_directory();
-  const Process node = Process::find(directory / "run/virginia-1.pid").value();
+  const Process node = Process::find_lock_holder(directory / "run/virginia-1.pid").value();
   cluster.reset();
   EXPECT_TRUE(node.wait_for_exit(0s));
   EXPECT_FALSE(fs::exists(directory));
 }
 
 TEST_F(LocalClusterTest, TemporaryClusterEndsWithItsKilledOwner) {
-  const fs::path path_file = scratch_.get_path() / "path";
-  const pid_t owner = fork();
-  if (owner == 0) {
-    const auto cluster = LocalCluster::start_temporary(options_);
-    replace_file(path_file, cluster->get_directory().string());
-    std::this_thread::sleep_for(kTimeout);
-    _exit(1);
-  }
-  ASSERT_TRUE(wait_until([&] { return fs::exists(path_file); }));
-  const fs::path directory = read_file(path_file);
-  const Process node = Process::find(directory / "run/virginia-1.pid").value();
-  const Process emulator = Process::find(directory / "run/emulator.pid").value();
+  // The owner is another program, because gRPC hangs in the child of a fork.
+  const fs::path parent = scratch_.get_path() / "temporary";
+  fs::create_directory(parent);
+  const pid_t owner = spawn_command(
+      {{"/usr/bin/env", "TMPDIR=" + parent.string(), options_.program, "demo", "--rate", "100"}, parent});
+  fs::path directory;
+  const bool has_started = wait_until([&] {
+    for (const fs::path& entry : fs::directory_iterator(parent)) {
+      if (Process::find_lock_holder(entry / "run/singapore-1.pid")) directory = entry;
+    }
+    return !directory.empty();
+  });
+  if (!has_started) kill(owner, SIGKILL);
+  ASSERT_TRUE(has_started);
+  const Process node = Process::find_lock_holder(directory / "run/virginia-1.pid").value();
+  const Process emulator = Process::find_lock_holder(directory / "run/emulator.pid").value();
   kill(owner, SIGKILL);
   waitpid(owner, nullptr, 0);
   EXPECT_TRUE(node.wait_for_exit(kTimeout));

@@ -252,11 +252,11 @@ TEST(UnitsTest, ParsesQuantitiesAndRefusesOtherText) {
 
 TEST(AddressTest, ClassifiesHosts) {
   for (const char* text : {"7", "localhost:7", "127.9.9.9:7", "[::1]:7"})
-    EXPECT_TRUE(Address::parse(text)->is_loopback()) << text;
+    EXPECT_TRUE(parse_address(text)->is_loopback()) << text;
   for (const char* text : {"127.example:7", "0.0.0.0:7", "[::]:7"})
-    EXPECT_FALSE(Address::parse(text)->is_loopback()) << text;
+    EXPECT_FALSE(parse_address(text)->is_loopback()) << text;
   for (const char* text : {"", ":7", "host", "host:0", "host:65536", "::1:7", "http://host:7"}) {
-    EXPECT_EQ(Address::parse(text), std::nullopt) << text;
+    EXPECT_EQ(parse_address(text), std::nullopt) << text;
   }
 }
 

@@ -5,6 +5,7 @@
 
 #include "base/random.h"
 #include "fuzz/targets/fuzz_target.h"
+#include "fuzz/targets/shared_cluster.h"
 
 namespace tideline::fuzz {
 
@@ -47,6 +48,7 @@ TEST_P(Mutation, ParserAcceptsOrRefusesEveryInputWithoutCrashing) {
       mutate_input(input, corpus, random);
     accepted_count += GetParam().run_input(input) ? 1 : 0;
   }
+  discard_shared_cluster();
   EXPECT_GT(accepted_count, 0);
   EXPECT_LT(accepted_count, kInputCount);
 }

@@ -11,15 +11,16 @@ class Availability : public Scenario {
     return run_sends(static_cast<int>(duration / 5ms), 5ms, [&](int index) {
       const Key payer = make_key(index % kSiteCount, fmt::format("payer{}", index));
       const Key payee = make_key(index / kSiteCount % kSiteCount, "payee");
-      return submit(gateways[index / 25 % gateways.size()], {make_add(payer, -1), make_add(payee, 1)});
+      return submit_transaction(gateways[index / 25 % gateways.size()],
+                                {make_add(payer, -1), make_add(payee, 1)});
     });
   }
 
   // Returns the time from now until the first confirmation of a write to `shard` through `gateway`.
   Duration measure_outage(ShardId shard, NodeId gateway) {
     const Time start = environment_.get_time();
-    const auto sends =
-        run_sends(150, 20ms, [&](int) { return submit(gateway, {make_add(make_key(shard, "probe"), 1)}); });
+    const auto sends = run_sends(
+        150, 20ms, [&](int) { return submit_transaction(gateway, {make_add(make_key(shard, "probe"), 1)}); });
     Duration outage = Duration::max();
     for (const SendHandle& send : sends) {
       if (await_answer(send) == "committed")
@@ -41,7 +42,7 @@ TEST_F(Availability, HealthyClusterHoldsNoElectionsAndAbortsNothing) {
 }
 
 TEST_F(Availability, LocalWriteConfirmsInOneRoundTripToTheNearestFollower) {
-  const SendHandle send = submit(kVirginia, {make_debit(virginia_wallet_, 1)});
+  const SendHandle send = submit_transaction(kVirginia, {make_debit(virginia_wallet_, 1)});
   ASSERT_EQ(await_answer(send), "committed");
   EXPECT_LT(send->provisional.value().latency, 3ms);
   EXPECT_GE(send->final->latency, 70ms);
@@ -54,7 +55,7 @@ TEST_F(Availability, TwoRegionTransferConfirmsInOneRoundTrip) {
                                            {frankfurt_wallet_, 90ms},
                                            {tokyo_wallet_, 160ms},
                                            {singapore_wallet_, 220ms}}) {
-    const SendHandle send = submit(kVirginia, make_transfer(virginia_wallet_, payee, 1));
+    const SendHandle send = submit_transaction(kVirginia, make_transfer(virginia_wallet_, payee, 1));
     ASSERT_EQ(await_answer(send), "committed");
     EXPECT_LT(send->provisional.value().latency, 3ms) << payee.partition;
     EXPECT_LT(send->final->latency, lower_bound + 6ms) << payee.partition;
@@ -65,17 +66,17 @@ class Failover : public Availability, public ::testing::WithParamInterface<NodeI
 
 TEST_P(Failover, ShardConfirmsAgainWithinOneAndAHalfSecondsOfItsLeadersCrash) {
   const NodeId leader = GetParam();
-  get_node(leader).crash();
+  get_node(leader).crash_process();
   EXPECT_LE(measure_outage(leader, cluster_->get_topology().shards[leader].replicas[1]), 1500ms);
 }
 
 TEST_P(Failover, LeaderReturnsHomeWithoutAnyAbort) {
   const NodeId home = GetParam();
-  get_node(home).crash();
+  get_node(home).crash_process();
   run_for(3s);
   std::vector<NodeId> gateways = all_nodes_;
   std::erase(gateways, home);
-  schedule(1s, [&] { get_node(home).start(); });
+  schedule_task(1s, [&] { get_node(home).start_process(); });
   const auto sends = run_transfers(10s, gateways);
   EXPECT_EQ(cluster_->find_leader(home), home);
   EXPECT_THAT(await_answers(sends), Each("committed"));
@@ -86,7 +87,7 @@ TEST_P(Failover, PlannedStopAbortsNothing) {
   const uint64_t election_count = get_counters().elections;
   std::vector<NodeId> gateways = all_nodes_;
   std::erase(gateways, stopped_node);
-  schedule(1s, [&] { get_node(stopped_node).begin_shutdown(); });
+  schedule_task(1s, [&] { get_node(stopped_node).begin_shutdown(); });
   const auto sends = run_transfers(4s, gateways);
   EXPECT_FALSE(get_node(stopped_node).is_running());
   EXPECT_THAT(await_answers(sends), Each("committed"));
@@ -100,6 +101,26 @@ TEST_F(Availability, MovedLeaderStaysUntilItIsMovedAgain) {
   EXPECT_THAT(await_answers(run_transfers(10s, all_nodes_)), Each("committed"));
   EXPECT_EQ(cluster_->find_leader(kVirginia), kFrankfurt);
   cluster_->request_leader_move(kVirginia, kVirginia);
+}
+
+TEST_F(Availability, MoveRequestCancelsAnEarlierOneThatIsInProgress) {
+  const Term term = get_leader_status(kVirginia).term;
+  const uint64_t handover_count = get_counters().handovers;
+  cluster_->request_leader_move(kVirginia, kFrankfurt);
+  wait_until([&] { return get_counters().handovers > handover_count; });
+  cluster_->request_leader_move(kVirginia, kVirginia);
+  EXPECT_THAT(await_answers(run_transfers(5s, all_nodes_)), Each("committed"));
+  EXPECT_EQ(cluster_->find_leader(kVirginia), kVirginia);
+  EXPECT_EQ(get_leader_status(kVirginia).term, term);
+}
+
+// Random runs ask every moved shard home, so they cannot show this.
+TEST_F(Availability, MovedShardReturnsHomeByItselfAfterItsLeaderFails) {
+  move_leader(kVirginia, kFrankfurt);
+  get_node(kFrankfurt).crash_process();
+  wait_for_new_leader(kVirginia, kFrankfurt);
+  heal_and_settle();
+  EXPECT_EQ(cluster_->find_leader(kVirginia), kVirginia);
 }
 
 struct PartitionCase {
@@ -116,15 +137,15 @@ TEST_P(PartialPartition, ConnectedMajorityKeepsConfirming) {
   LinkFault fault = GetParam().fault;
   fault.loss_rate = 1;
   for (Duration start{0}; start < 15s; start += 1500ms) {
-    schedule(start, [this, fault] {
+    schedule_task(start, [this, fault] {
       const LinkFaultId id = add_link_fault(fault);
-      schedule(GetParam().is_flapping ? 900ms : 1501ms, [this, id] { remove_link_fault(id); });
+      schedule_task(GetParam().is_flapping ? 900ms : 1501ms, [this, id] { remove_link_fault(id); });
     });
   }
   run_for(3s);
   const Term term = get_leader_status(kVirginia).term;
-  const auto writes =
-      run_sends(500, 20ms, [&](int) { return submit(kFrankfurt, {make_add(virginia_wallet_, 1)}); });
+  const auto writes = run_sends(
+      500, 20ms, [&](int) { return submit_transaction(kFrankfurt, {make_add(virginia_wallet_, 1)}); });
   EXPECT_THAT(await_answers(writes), Each("committed"));
   EXPECT_EQ(get_leader_status(kVirginia).term, term);
 }
@@ -138,10 +159,11 @@ INSTANTIATE_TEST_SUITE_P(LeaderAndOneFollower, PartialPartition,
 TEST_F(Availability, LaggingShardDelaysOnlyItsOwnTransactions) {
   // Frankfurt is idle, Virginia replicates 2 s late, and Singapore changes its leader.
   add_link_fault({.senders = {kVirginia}, .lane = Lane::kReplication, .delay = 2s});
-  const SendHandle delayed = submit(kVirginia, make_transfer(virginia_wallet_, tokyo_wallet_, 1));
+  const SendHandle delayed = submit_transaction(kVirginia, make_transfer(virginia_wallet_, tokyo_wallet_, 1));
   cluster_->request_leader_move(kSingapore, kTokyo);
-  const auto others = run_sends(
-      75, 20ms, [&](int) { return submit(kOregon, make_transfer(oregon_wallet_, tokyo_wallet_, 1)); });
+  const auto others = run_sends(75, 20ms, [&](int) {
+    return submit_transaction(kOregon, make_transfer(oregon_wallet_, tokyo_wallet_, 1));
+  });
   ASSERT_EQ(get_final_answer(delayed), "none");
   const WorkerStatus status = get_node(kVirginia).get_worker_statuses().front();
   EXPECT_GT(status.shards[kVirginia].stalled_for, 1s);
@@ -162,14 +184,14 @@ class HotRow : public Scenario {
   // Sends `count` credits from all sites, and one read and one debit of the merchant per 250 credits.
   std::vector<SendHandle> run_credits(int count, Duration interval) {
     return run_sends(count, interval, [&](int index) {
-      if (index % 250 == 0) reads_.push_back(submit(kVirginia, {make_get(merchant_)}));
+      if (index % 250 == 0) reads_.push_back(submit_transaction(kVirginia, {make_get(merchant_)}));
       if (index % 250 == 125) {
         const Request& debit = requests_.emplace_back(
             Request{fmt::format("debit-{}.", requests_.size()), make_transfer(merchant_, tokyo_wallet_, 1)});
-        submit(kVirginia, debit.operations, debit.id);
+        submit_transaction(kVirginia, debit.operations, debit.id);
       }
       const Request& credit = requests_.emplace_back(make_credit(credit_count_++));
-      return submit(index % kSiteCount, credit.operations, credit.id);
+      return submit_transaction(index % kSiteCount, credit.operations, credit.id);
     });
   }
 
@@ -189,14 +211,14 @@ TEST_F(HotRow, CreditsHaveNoAbortsAndReadersDoNotStarve) {
 
 // The fee account's locks last for the origin's round trip to the payee, not for its own to the origin.
 TEST_F(Scenario, ReadOfAFeeAccountDoesNotStarveWhenTheOriginDecides) {
-  ASSERT_EQ(execute(kVirginia, {make_put(virginia_wallet_, 1'000'000)}), "committed");
+  ASSERT_EQ(execute_request(kVirginia, {make_put(virginia_wallet_, 1'000'000)}), "committed");
   std::vector<SendHandle> fee_reads;
   const auto transfers = run_sends(2500, 2ms, [&](int index) {
-    if (index % 10 == 0) submit(kVirginia, {make_get(virginia_wallet_)});
-    if (index == 1000) fee_reads.push_back(submit(kOregon, {make_get(oregon_wallet_)}));
+    if (index % 10 == 0) submit_transaction(kVirginia, {make_get(virginia_wallet_)});
+    if (index == 1000) fee_reads.push_back(submit_transaction(kOregon, {make_get(oregon_wallet_)}));
     Operations operations = make_transfer(virginia_wallet_, singapore_wallet_, 1);
     operations.push_back(make_add(oregon_wallet_, 1));
-    return submit(kVirginia, operations);
+    return submit_transaction(kVirginia, operations);
   });
   EXPECT_THAT(await_answers(transfers), Each("committed"));
   EXPECT_THAT(await_answers(fee_reads), Each(StartsWith("committed")));
@@ -205,7 +227,7 @@ TEST_F(Scenario, ReadOfAFeeAccountDoesNotStarveWhenTheOriginDecides) {
 
 TEST_F(HotRow, BalanceMatchesTheTransfersAfterTheLeadersCrash) {
   run_credits(2500, 200us);
-  schedule(400ms, [&] { get_node(kVirginia).crash(); });
+  schedule_task(400ms, [&] { get_node(kVirginia).crash_process(); });
   await_answers(run_credits(5000, 100us));
   EXPECT_THAT(execute_all(kOregon, requests_), Each("committed"));
   const int debit_count = static_cast<int>(requests_.size()) - credit_count_;
@@ -219,7 +241,9 @@ TEST_F(CatchUp, DurableEpochsStayOutOfReplicationLane) {
   const LinkFaultId outage = add_link_fault(
       {.senders = {kVirginia}, .receivers = {kOregon}, .lane = Lane::kReplication, .loss_rate = 1});
   const LinkFaultId bulk_outage = add_link_fault({.lane = Lane::kBulk, .loss_rate = 1});
-  const auto send_deposit = [&](int /*index*/) { return submit(kVirginia, {make_add(virginia_wallet_, 1)}); };
+  const auto send_deposit = [&](int /*index*/) {
+    return submit_transaction(kVirginia, {make_add(virginia_wallet_, 1)});
+  };
   await_answers(run_sends(20, 10ms, send_deposit));
   const EpochIndex missed_index = get_status(kOregon, kVirginia).last_index + 1;
   remove_link_fault(outage);

@@ -10,22 +10,22 @@ TEST_F(Epochs, IdleShardSealsAnEpochOnlyForAPositionThatItHandedOut) {
   const EpochIndex last_index = get_leader_status(kVirginia).last_index;
   run_for(5s);
   EXPECT_EQ(get_leader_status(kVirginia).last_index, last_index);
-  EXPECT_EQ(await_answer(submit(kVirginia, {make_get(virginia_wallet_)})), "committed 100");
+  EXPECT_EQ(await_answer(submit_transaction(kVirginia, {make_get(virginia_wallet_)})), "committed 100");
   EXPECT_EQ(get_leader_status(kVirginia).last_index, last_index + 1);
 }
 
 TEST_F(Epochs, DeposedLeaderWithASlowClockConfirmsNoReadOrResend) {
   const Operations write = {make_add(virginia_wallet_, 1)};
-  ASSERT_EQ(execute(kVirginia, write, "write-id"), "committed");
+  ASSERT_EQ(execute_request(kVirginia, write, "write-id"), "committed");
   get_node(kVirginia).get_clock().set_rate_percent(5);
   isolate_node(kVirginia);
-  ASSERT_EQ(execute(kOregon, {make_put(virginia_wallet_, 5)}), "committed");
+  ASSERT_EQ(execute_request(kOregon, {make_put(virginia_wallet_, 5)}), "committed");
   ASSERT_EQ(get_status(kVirginia, kVirginia).role, Role::kLeader);
-  const std::vector<SendHandle> sends = {submit(kVirginia, {make_get(virginia_wallet_)}),
-                                         submit(kVirginia, write, "write-id")};
+  const std::vector<SendHandle> sends = {submit_transaction(kVirginia, {make_get(virginia_wallet_)}),
+                                         submit_transaction(kVirginia, write, "write-id")};
   run_for(1s);
   for (const SendHandle& send : sends) EXPECT_EQ(get_final_answer(send), "none");
-  cluster_->heal();
+  cluster_->heal_faults();
   EXPECT_THAT(await_answer(sends[0]), AnyOf(StartsWith("aborted"), "unknown"));
 }
 
@@ -42,25 +42,26 @@ TEST_F(SmallWindow, EpochThatReachesAFollowerInALaterTermIsNotYetDurable) {
   // Only Virginia has the write. It fills the window, so it is replicated alone.
   const LinkFaultId all_replication = add_link_fault({.lane = Lane::kReplication, .loss_rate = 1});
   const ReplicaStatus before = get_leader_status(kVirginia);
-  const SendHandle write = submit(kTokyo, {make_put(virginia_wallet_, 1),
-                                           make_put(make_key(kVirginia, "padding"), std::string(2048, 'x'))});
+  const SendHandle write = submit_transaction(
+      kTokyo,
+      {make_put(virginia_wallet_, 1), make_put(make_key(kVirginia, "padding"), std::string(2048, 'x'))});
   ASSERT_EQ(await_provisional_answer(write), "committed");
   // A rival leads the next term, and only it has an epoch of that term.
-  get_node(kVirginia).crash();
+  get_node(kVirginia).crash_process();
   const NodeId rival = wait_for_new_leader(kVirginia, kVirginia);
   const NodeId follower = rival == kOregon ? kFrankfurt : kOregon;
   run_for(10ms);
-  get_node(rival).crash();
+  get_node(rival).crash_process();
   // Virginia leads again, and copies the write but not its new term's first epoch.
-  get_node(kVirginia).start();
+  get_node(kVirginia).start_process();
   wait_until([&] { return get_node(kVirginia).has_workers(); });
   block_link(kVirginia, kTokyo);
   wait_for_new_leader(kVirginia, rival);
   remove_link_fault(all_replication);
   wait_until([&] { return has_synced(follower, before.last_index + 1, before.term); });
   run_for(1ms);
-  get_node(kVirginia).crash();
-  get_node(rival).start();
+  get_node(kVirginia).crash_process();
+  get_node(rival).start_process();
   EXPECT_EQ(await_answer(write), "aborted rolled_back");
   EXPECT_EQ(read_values({virginia_wallet_}), "100");
 }
@@ -69,19 +70,19 @@ TEST_F(Epochs, PositionOfATermThatLeftNoEpochIsLost) {
   add_link_fault({.senders = {kOregon, kFrankfurt}, .lane = Lane::kReplication, .loss_rate = 1});
   isolate_node(kVirginia);
   const NodeId leader = wait_for_new_leader(kVirginia, kVirginia);
-  const SendHandle write = submit(leader, {make_put(virginia_wallet_, 1)});
+  const SendHandle write = submit_transaction(leader, {make_put(virginia_wallet_, 1)});
   ASSERT_EQ(await_provisional_answer(write), "committed");
   cluster_->get_network().remove_all_faults();
   isolate_node(leader);
   EXPECT_EQ(read_values({virginia_wallet_}), "100");
-  cluster_->heal();
+  cluster_->heal_faults();
   EXPECT_EQ(await_answer(write), "aborted rolled_back");
 }
 
 TEST_F(Epochs, ReplicaAppliesOnlyDurableEpochs) {
   const EpochIndex applied_index = get_leader_status(kVirginia).applied_index;
   const LinkFaultId fault = block_replication(kVirginia);
-  const SendHandle write = submit(kVirginia, {make_put(virginia_wallet_, 1)});
+  const SendHandle write = submit_transaction(kVirginia, {make_put(virginia_wallet_, 1)});
   run_for(400ms);
   EXPECT_GT(get_leader_status(kVirginia).last_index, applied_index);
   EXPECT_EQ(get_leader_status(kVirginia).applied_index, applied_index);
@@ -97,11 +98,11 @@ class Dependency : public Scenario {
 
   void start_unconfirmed_write(const Operation& tokyo_operation) {
     fault_ = block_replication(kVirginia);
-    submit(kVirginia, {make_add(virginia_wallet_, -1), tokyo_operation});
+    submit_transaction(kVirginia, {make_add(virginia_wallet_, -1), tokyo_operation});
     wait_until([&] { return get_leader_status(kTokyo).unconfirmed_write_count > 0; });
   }
   SendHandle submit_dependent(const Operations& operations, std::string_view provisional_answer) {
-    SendHandle send = submit(kTokyo, operations);
+    SendHandle send = submit_transaction(kTokyo, operations);
     run_for(200ms);
     EXPECT_EQ(get_provisional_answer(send), provisional_answer);
     EXPECT_EQ(get_final_answer(send), "none");
@@ -109,11 +110,11 @@ class Dependency : public Scenario {
   }
   void expect_rollback(const Operations& operations, std::string_view provisional_answer) {
     const SendHandle send = submit_dependent(operations, provisional_answer);
-    get_node(kVirginia).crash();
+    get_node(kVirginia).crash_process();
     EXPECT_EQ(await_answer(send), "aborted rolled_back");
   }
   void expect_independence(const Operations& operations, std::string_view answer) {
-    const SendHandle send = submit(kTokyo, operations);
+    const SendHandle send = submit_transaction(kTokyo, operations);
     run_for(80ms);
     EXPECT_EQ(get_final_answer(send), answer);
   }
@@ -125,12 +126,13 @@ TEST_F(Dependency, RollbackCascadesKeyByKey) {
   start_unconfirmed_write(make_put(tokyo_wallet_, 7));
   expect_independence({make_get(make_key(kTokyo, "other")), make_put(tokyo_wallet_.with_item("other"), 1)},
                       "committed absent");
-  const SendHandle first = submit(kTokyo, {make_get(tokyo_wallet_), make_put(singapore_wallet_, 7)});
+  const SendHandle first =
+      submit_transaction(kTokyo, {make_get(tokyo_wallet_), make_put(singapore_wallet_, 7)});
   run_for(100ms);
-  const SendHandle second =
-      submit(kSingapore, {make_get(singapore_wallet_), make_put(make_key(kSingapore, "copy"), 7)});
+  const SendHandle second = submit_transaction(
+      kSingapore, {make_get(singapore_wallet_), make_put(make_key(kSingapore, "copy"), 7)});
   ASSERT_EQ(await_provisional_answer(second), "committed 7");
-  get_node(kVirginia).crash();
+  get_node(kVirginia).crash_process();
   EXPECT_THAT(await_answers({first, second}), Each("aborted rolled_back"));
   EXPECT_EQ(read_values({tokyo_wallet_, singapore_wallet_, make_key(kSingapore, "copy")}), "100 100 absent");
   EXPECT_GT(get_counters().cascaded_writes, 0U);
@@ -167,13 +169,13 @@ TEST_F(Dependency, RangeCheckObservesAnUnconfirmedDelete) {
 
 TEST_F(Dependency, PositionOfALaterTermDoesNotReplaceALostOne) {
   start_unconfirmed_write(make_put(tokyo_wallet_, 7));
-  get_node(kVirginia).crash();
+  get_node(kVirginia).crash_process();
   const NodeId leader = wait_for_new_leader(kVirginia, kVirginia);
   // The new term stays without a cut for long enough that its votes reach Tokyo first.
   const LinkFaultId fault = block_replication(leader);
-  schedule(300ms, [&] { remove_link_fault(fault); });
+  schedule_task(300ms, [&] { remove_link_fault(fault); });
   const auto sends = run_sends(40, 10ms, [&](int) {
-    return submit(leader, {make_add(virginia_wallet_, 1), make_get(tokyo_wallet_)});
+    return submit_transaction(leader, {make_add(virginia_wallet_, 1), make_get(tokyo_wallet_)});
   });
   EXPECT_THAT(await_answers(sends), Each(AnyOf("committed 100", StartsWith("aborted"))));
   EXPECT_EQ(get_provisional_answer(sends.front()), "committed 7");
@@ -189,7 +191,7 @@ TEST_F(Dependency, DeltasCommuteAndALostOneIsSubtractedAlone) {
   expect_independence({make_add(tokyo_wallet_, 1)}, "committed");
   expect_independence({make_debit(tokyo_wallet_, 91)}, "committed");
   expect_independence({make_debit(tokyo_wallet_, 61)}, "rejected below_min at 0");
-  get_node(kVirginia).crash();
+  get_node(kVirginia).crash_process();
   EXPECT_EQ(read_values({tokyo_wallet_}), "10");
 }
 
@@ -207,10 +209,11 @@ TEST_F(Dependency, RejectionThatNeedsAnUnconfirmedDebitDependsOnIt) {
 using Escrow = Scenario;
 
 TEST_F(Escrow, UnboundedAddWaitsForAnUndecidedHoldersBound) {
-  const SendHandle holder = submit(kVirginia, make_transfer(virginia_wallet_, singapore_wallet_, 100));
+  const SendHandle holder =
+      submit_transaction(kVirginia, make_transfer(virginia_wallet_, singapore_wallet_, 100));
   run_for(5ms);
-  const SendHandle credit = submit(kVirginia, {make_add(virginia_wallet_, 1)});
-  const SendHandle debit = submit(kVirginia, {make_add(virginia_wallet_, -2)});
+  const SendHandle credit = submit_transaction(kVirginia, {make_add(virginia_wallet_, 1)});
+  const SendHandle debit = submit_transaction(kVirginia, {make_add(virginia_wallet_, -2)});
   run_for(200ms);
   EXPECT_EQ(get_final_answer(credit), "committed");
   EXPECT_EQ(get_final_answer(debit), "none");
@@ -220,9 +223,9 @@ TEST_F(Escrow, UnboundedAddWaitsForAnUndecidedHoldersBound) {
 
 TEST_F(Escrow, DebitWaitsForAnUndecidedDebitAndPassesIfThatIsRejected) {
   const SendHandle holder =
-      submit(kVirginia, {make_debit(virginia_wallet_, 60), make_debit(singapore_wallet_, 101)});
+      submit_transaction(kVirginia, {make_debit(virginia_wallet_, 60), make_debit(singapore_wallet_, 101)});
   run_for(5ms);
-  EXPECT_EQ(await_answer(submit(kVirginia, {make_debit(virginia_wallet_, 60)})), "committed");
+  EXPECT_EQ(await_answer(submit_transaction(kVirginia, {make_debit(virginia_wallet_, 60)})), "committed");
   EXPECT_EQ(await_answer(holder), "rejected below_min at 1");
 }
 

@@ -11,7 +11,7 @@ class ResourceLimit : public Scenario {
   void put_large_rows(int row_count) {
     const std::string value(kMaxValueBytes - 1, 'x');
     for (int index = 0; index < row_count; ++index) {
-      ASSERT_EQ(execute(kOregon, {make_put(make_row(index), value)}), "committed");
+      ASSERT_EQ(execute_request(kOregon, {make_put(make_row(index), value)}), "committed");
     }
   }
 
@@ -23,9 +23,9 @@ TEST_F(ResourceLimit, AppendsAreBoundedByTheValuesThatTheyProduce) {
   put_large_rows(kAllowedCount + 1);
   Operations appends;
   for (int index = 0; index <= kAllowedCount; ++index) appends.push_back(make_append(make_row(index), "y"));
-  EXPECT_EQ(execute(kOregon, appends), fmt::format("rejected value_too_large at {}", kAllowedCount));
+  EXPECT_EQ(execute_request(kOregon, appends), fmt::format("rejected value_too_large at {}", kAllowedCount));
   appends.pop_back();
-  EXPECT_EQ(execute(kOregon, appends), "committed");
+  EXPECT_EQ(execute_request(kOregon, appends), "committed");
 }
 
 TEST_F(ResourceLimit, ScansThatReturnNothingAreBoundedByWhatTheyRead) {
@@ -34,14 +34,15 @@ TEST_F(ResourceLimit, ScansThatReturnNothingAreBoundedByWhatTheyRead) {
   for (int index = 0; index < 4; ++index) operations.push_back(make_delete(make_row(index)));
   operations.insert(operations.end(), 100, make_scan(table_.with_item("")));
   run_for(1s);
-  EXPECT_THAT(execute(kOregon, operations), StartsWith("rejected result_too_large"));
+  EXPECT_THAT(execute_request(kOregon, operations), StartsWith("rejected result_too_large"));
 }
 
 TEST_F(ResourceLimit, BurstOfLargeReadsIsPartlyRefused) {
   put_large_rows(1);
   std::vector<SendHandle> sends;
   sends.reserve(200);
-  for (int index = 0; index < 200; ++index) sends.push_back(submit(kOregon, {make_get(make_row(0))}));
+  for (int index = 0; index < 200; ++index)
+    sends.push_back(submit_transaction(kOregon, {make_get(make_row(0))}));
   int commit_count = 0;
   for (const SendHandle& send : sends) {
     const std::string answer = await_answer(send).substr(0, 32);

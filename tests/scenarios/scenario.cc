@@ -42,14 +42,14 @@ void Scenario::SetUp() {
   wait_until_settled(*cluster_);
   run_for(2s);
   for (ShardId shard = 0; shard < kSiteCount; ++shard) {
-    ASSERT_EQ(execute(shard, {make_put(make_key(shard, "wallet"), 100)}), "committed");
+    ASSERT_EQ(execute_request(shard, {make_put(make_key(shard, "wallet"), 100)}), "committed");
   }
   heal_and_settle();
 }
 
 void Scenario::TearDown() {
   if (HasFailure()) return;
-  cluster_->heal();
+  cluster_->heal_faults();
   if (checked_load_) {
     EXPECT_GT(checked_load_->finish_and_check().committed_count, 0U);
   }
@@ -57,9 +57,9 @@ void Scenario::TearDown() {
   check_replica_digests(*cluster_);
 }
 
-SendHandle Scenario::submit(NodeId gateway, const Operations& operations, std::string id) {
+SendHandle Scenario::submit_transaction(NodeId gateway, const Operations& operations, std::string id) {
   if (id.empty()) id = make_request_id();
-  return cluster_->submit(gateway, {id, 0, operations});
+  return cluster_->submit_transaction(gateway, {id, 0, operations});
 }
 
 std::string Scenario::await_answer(const SendHandle& send) {
@@ -78,7 +78,7 @@ std::string Scenario::await_provisional_answer(const SendHandle& send) {
   return get_provisional_answer(send);
 }
 
-std::string Scenario::execute(NodeId gateway, const Operations& operations, std::string id) {
+std::string Scenario::execute_request(NodeId gateway, const Operations& operations, std::string id) {
   return execute_all(gateway, {{id.empty() ? make_request_id() : std::move(id), operations}}).front();
 }
 
@@ -93,7 +93,7 @@ std::vector<std::string> Scenario::execute_all(NodeId gateway, const std::vector
       SendHandle& send = sends[index];
       if (send != nullptr && is_conclusive(*send)) continue;
       const uint64_t age = send != nullptr && send->final ? send->final->answer.age : 0;
-      send = cluster_->submit(gateway, {requests[index].id, age, requests[index].operations});
+      send = cluster_->submit_transaction(gateway, {requests[index].id, age, requests[index].operations});
     }
     await_answers(sends);
     if (are_all_conclusive()) break;
@@ -112,7 +112,7 @@ std::string Scenario::read_values(const std::vector<Key>& keys) {
   for (const Key& key : keys) operations.push_back(make_get(key));
   NodeId gateway = kSingapore;
   while (gateway > 0 && !get_node(gateway).is_accepting_sends()) --gateway;
-  const std::string answer = execute(gateway, operations);
+  const std::string answer = execute_request(gateway, operations);
   constexpr std::string_view kPrefix = "committed ";
   return answer.starts_with(kPrefix) ? answer.substr(kPrefix.size()) : answer;
 }
@@ -154,15 +154,15 @@ void Scenario::move_leader(ShardId shard, NodeId node) {
 }
 
 void Scenario::heal_and_settle() {
-  cluster_->heal();
+  cluster_->heal_faults();
   wait_until_settled(*cluster_);
   // Distant nodes need this long to learn of the last leader change.
   run_for(500ms);
 }
 
 void Scenario::restart_all_nodes() {
-  for (SimulatedNode& node : cluster_->get_nodes()) node.crash();
-  cluster_->heal();
+  for (SimulatedNode& node : cluster_->get_nodes()) node.crash_process();
+  cluster_->heal_faults();
 }
 
 LinkFaultId Scenario::block_link(NodeId sender, NodeId receiver) {
@@ -192,10 +192,11 @@ void SnapshotScenario::write_and_truncate(ShardId shard, int kibibyte_count) {
   for (int index = 0; index < kibibyte_count; ++index) {
     operations.push_back(make_put(archive.with_item(fmt::to_string(index)), std::string(1024, 'x')));
   }
-  ASSERT_EQ(execute(shard, operations), "committed");
+  ASSERT_EQ(execute_request(shard, operations), "committed");
   const EpochIndex applied_index = get_leader_status(shard).applied_index;
   while (get_node(shard).get_disk().shards.at(shard).epochs.find_epoch(applied_index) != nullptr) {
-    await_answers(run_sends(20, 5ms, [&](int index) { return submit(shard, {make_put(archive, index)}); }));
+    await_answers(
+        run_sends(20, 5ms, [&](int index) { return submit_transaction(shard, {make_put(archive, index)}); }));
   }
 }
 

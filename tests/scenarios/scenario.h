@@ -53,12 +53,12 @@ class Scenario : public ::testing::Test {
   virtual void configure_cluster(ClusterSpec& /*spec*/) {}
 
   // Sends once. An empty `id` is replaced by a new one.
-  SendHandle submit(NodeId gateway, const Operations& operations, std::string id = "");
+  SendHandle submit_transaction(NodeId gateway, const Operations& operations, std::string id = "");
   std::string await_answer(const SendHandle& send);
   std::vector<std::string> await_answers(const std::vector<SendHandle>& sends);
   std::string await_provisional_answer(const SendHandle& send);
   // Resends, like a client library, until the answer is neither aborted nor unknown. Omits "(duplicate)".
-  std::string execute(NodeId gateway, const Operations& operations, std::string id = "");
+  std::string execute_request(NodeId gateway, const Operations& operations, std::string id = "");
   std::vector<std::string> execute_all(NodeId gateway, const std::vector<Request>& requests);
   // Reads `keys` in one transaction through a running node, and returns their values joined by spaces.
   std::string read_values(const std::vector<Key>& keys);
@@ -69,7 +69,9 @@ class Scenario : public ::testing::Test {
   void start_checked_load(int requests_per_second = 100);
 
   void run_for(Duration duration) { cluster_->run_for(duration); }
-  void schedule(Duration delay, Task task) { environment_.scheduler.schedule(delay, std::move(task)); }
+  void schedule_task(Duration delay, Task task) {
+    environment_.scheduler.schedule_task(delay, std::move(task));
+  }
   // Throws, with the state of every replica, if `condition` does not hold within `timeout`.
   void wait_until(const std::function<bool()>& condition, Duration timeout = 30s);
   // Waits until a node other than `old_leader` leads `shard`, and returns it.

@@ -18,7 +18,7 @@ TEST(SeedRunner, ReportsAViolationAndAnAbortAndRunsTheOtherSeeds) {
   ::testing::internal::CaptureStdout();
   const SeedTotals totals = run_seeds({.seed_count = 10, .job_count = 2, .replay_prefix = "simulator"},
                                       [](Environment& environment) {
-                                        require(!has_seed(environment, 3), "planned violation");
+                                        require_condition(!has_seed(environment, 3), "planned violation");
                                         TIDELINE_CHECK(!has_seed(environment, 5));
                                         return RunStatistics{.fault_count = 2};
                                       });

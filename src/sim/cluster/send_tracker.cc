@@ -18,24 +18,25 @@ SendHandle SendTracker::start_send(NodeId gateway, const Transaction& transactio
                                   .submission_time = environment_.get_time(),
                                   .on_update = std::move(on_update)});
   if (environment_.is_tracing) {
-    environment_.trace("node {} send {}: {}", gateway, send->id,
-                       format_transaction(transaction, monitor_.get_topology()));
+    environment_.print_trace("node {} send {}: {}", gateway, send->id,
+                             format_transaction(transaction, monitor_.get_topology()));
   }
   return pending_sends_[send->id] = send;
 }
 
 void SendTracker::record_answer(NodeId gateway, ClientTag tag, const Answer& answer) {
   if (environment_.is_tracing)
-    environment_.trace("node {} answer {}: {}", gateway, tag.request, format_answer(answer));
+    environment_.print_trace("node {} answer {}: {}", gateway, tag.request, format_answer(answer));
   environment_.add_to_fingerprint(encode(tag.request, answer));
   const auto entry = pending_sends_.find(tag.request);
-  require(entry != pending_sends_.end() && entry->second->gateway == gateway,
-          "node {} answered send {}, which is not pending there", gateway, tag.request);
+  require_condition(entry != pending_sends_.end() && entry->second->gateway == gateway,
+                    "node {} answered send {}, which is not pending there", gateway, tag.request);
   const std::shared_ptr<Send> send = entry->second;
   const bool is_decided =
       answer.verdict.outcome == Outcome::kCommitted || answer.verdict.outcome == Outcome::kRejected;
-  require(answer.is_final || (is_decided && !send->provisional),
-          "send {} got a second provisional answer, or one that is neither committed nor rejected", send->id);
+  require_condition(answer.is_final || (is_decided && !send->provisional),
+                    "send {} got a second provisional answer, or one that is neither committed nor rejected",
+                    send->id);
 
   ReceivedAnswer received{answer, environment_.get_time() - send->submission_time,
                           std::make_shared<std::string>(answer.verdict.results)};
@@ -51,7 +52,7 @@ void SendTracker::record_answer(NodeId gateway, ClientTag tag, const Answer& ans
 
 void SendTracker::disconnect_send(uint64_t id) {
   const std::shared_ptr<Send> send = pending_sends_.extract(id).mapped();
-  environment_.trace("node {} answer {}: disconnected", send->gateway, id);
+  environment_.print_trace("node {} answer {}: disconnected", send->gateway, id);
   send->is_disconnected = true;
   if (send->on_update) send->on_update(*send);
 }

@@ -50,8 +50,8 @@ bool compare_digests(const SimulatedCluster& cluster, ShardId shard, EpochIndex 
   return first.digest_index >= min_index && std::all_of(nodes.begin(), nodes.end(), [&](NodeId node) {
            const ReplicaStatus replica = cluster.get_node(node).get_replica_status(shard).value();
            if (replica.digest_index != first.digest_index) return false;
-           require(replica.digest == first.digest, "the digests of shard {} on nodes {} and {} differ", shard,
-                   nodes[0], node);
+           require_condition(replica.digest == first.digest,
+                             "the digests of shard {} on nodes {} and {} differ", shard, nodes[0], node);
            return true;
          });
 }

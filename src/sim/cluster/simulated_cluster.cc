@@ -15,7 +15,7 @@ SimulatedCluster::SimulatedCluster(Environment& environment, ClusterSpec spec)
       sends_(environment, monitor_),
       context_{environment, spec_, monitor_, network_, sends_, {}} {
   for (NodeId node = 0; node < spec_.topology.nodes.size(); ++node)
-    nodes_.emplace_back(context_, node).start();
+    nodes_.emplace_back(context_, node).start_process();
 }
 
 bool SimulatedCluster::run_until(const std::function<bool()>& condition, Duration timeout,
@@ -27,11 +27,11 @@ bool SimulatedCluster::run_until(const std::function<bool()>& condition, Duratio
   return true;
 }
 
-SendHandle SimulatedCluster::submit(NodeId gateway, const Transaction& transaction,
-                                    std::function<void(const Send&)> on_update,
-                                    std::optional<ShardId> worker_shard) {
+SendHandle SimulatedCluster::submit_transaction(NodeId gateway, const Transaction& transaction,
+                                                std::function<void(const Send&)> on_update,
+                                                std::optional<ShardId> worker_shard) {
   const absl::Status status = validate_transaction(transaction);
-  require(status.ok(), "the client submitted an invalid transaction: {}", status.ToString());
+  require_condition(status.ok(), "the client submitted an invalid transaction: {}", status.ToString());
   SendHandle send = sends_.start_send(gateway, transaction, std::move(on_update));
   SimulatedNode& node = get_node(gateway);
   if (!node.is_accepting_sends()) {
@@ -46,7 +46,7 @@ SendHandle SimulatedCluster::submit(NodeId gateway, const Transaction& transacti
 }
 
 void SimulatedCluster::request_leader_move(ShardId shard, NodeId node) {
-  context_.environment.trace("shard {} is asked to move to node {}", shard, node);
+  context_.environment.print_trace("shard {} is asked to move to node {}", shard, node);
   post_to_leader(shard, [=](Worker& worker) { worker.request_leader_move(shard, node); });
 }
 
@@ -54,16 +54,16 @@ void SimulatedCluster::request_digest(ShardId shard) {
   post_to_leader(shard, [=](Worker& worker) { worker.request_digest(shard); });
 }
 
-void SimulatedCluster::heal() {
-  context_.environment.trace("all faults end");
+void SimulatedCluster::heal_faults() {
+  context_.environment.print_trace("all faults end");
   network_.remove_all_faults();
   for (SimulatedNode& node : nodes_) {
-    if (node.has_workers() && !node.is_accepting_sends()) node.crash();
+    if (node.has_workers() && !node.is_accepting_sends()) node.crash_process();
     node.set_paused(false);
     node.set_disk_stalled(false);
     node.set_stores_backlogged(false);
     node.get_clock().set_rate_percent(100);
-    node.start();
+    node.start_process();
   }
 }
 

@@ -32,15 +32,15 @@ class SimulatedCluster {
                                Duration interval = std::chrono::milliseconds(1));
 
   // Sends a valid transaction once. `worker_shard` selects the gateway's worker; the default is the origin's.
-  SendHandle submit(NodeId gateway, const Transaction& transaction,
-                    std::function<void(const Send&)> on_update = {},
-                    std::optional<ShardId> worker_shard = std::nullopt);
+  SendHandle submit_transaction(NodeId gateway, const Transaction& transaction,
+                                std::function<void(const Send&)> on_update = {},
+                                std::optional<ShardId> worker_shard = std::nullopt);
   // These are sent once, to the leader of `shard` if there is one, and may be lost.
   void request_leader_move(ShardId shard, NodeId node);
   void request_digest(ShardId shard);
 
   // Ends every fault and starts every node that is down. Wall clocks keep their offsets.
-  void heal();
+  void heal_faults();
 
   // Returns the node that leads `shard` in the highest term, or kNoNode.
   NodeId find_leader(ShardId shard) const;

@@ -22,17 +22,17 @@ SimulatedNode::SimulatedNode(ClusterContext& cluster, NodeId id)
       clock_(cluster.environment),
       drain_alarm_(cluster.environment.scheduler, TaskGroup::kGlobal, [this] { exit_if_drained(); }) {}
 
-void SimulatedNode::start(const std::vector<SiteId>& waived_sites) {
+void SimulatedNode::start_process(const std::vector<SiteId>& waived_sites) {
   if (is_running()) return;
-  cluster_.environment.trace("node {} starts", id_);
+  cluster_.environment.print_trace("node {} starts", id_);
   clock_.reset_monotonic_time();
   process_ = std::make_unique<SimulatedProcess>(cluster_, id_, disk_, clock_, waived_sites);
   update_suspension();
 }
 
-void SimulatedNode::crash(UnsyncedWrites unsynced_writes) {
+void SimulatedNode::crash_process(UnsyncedWrites unsynced_writes) {
   if (!is_running()) return;
-  cluster_.environment.trace("node {} stops", id_);
+  cluster_.environment.print_trace("node {} stops", id_);
   if (unsynced_writes == UnsyncedWrites::kKeepSome) process_->persist_some_unsynced_writes();
   past_counters_ = get_counters();
   process_.reset();
@@ -42,22 +42,22 @@ void SimulatedNode::crash(UnsyncedWrites unsynced_writes) {
 }
 
 void SimulatedNode::begin_shutdown() {
-  if (!has_workers()) return crash();
+  if (!has_workers()) return crash_process();
   if (std::exchange(is_shutting_down_, true)) return;
-  cluster_.environment.trace("node {} begins a planned stop", id_);
+  cluster_.environment.print_trace("node {} begins a planned stop", id_);
   for (SimulatedWorker& worker : process_->get_workers()) worker.post_input(&Worker::begin_shutdown);
   drain_alarm_.request_after(kDrainPollInterval);
 }
 
 void SimulatedNode::set_paused(bool is_paused) {
   if (!is_running() || std::exchange(is_paused_, is_paused) == is_paused) return;
-  cluster_.environment.trace("node {} {}", id_, is_paused ? "pauses" : "resumes");
+  cluster_.environment.print_trace("node {} {}", id_, is_paused ? "pauses" : "resumes");
   update_suspension();
 }
 
 void SimulatedNode::set_disk_stalled(bool is_stalled) {
   if (std::exchange(is_disk_stalled_, is_stalled) == is_stalled) return;
-  cluster_.environment.trace("node {} disk {}", id_, is_stalled ? "stalls" : "resumes");
+  cluster_.environment.print_trace("node {} disk {}", id_, is_stalled ? "stalls" : "resumes");
   update_suspension();
 }
 
@@ -71,9 +71,10 @@ void SimulatedNode::set_stores_backlogged(bool is_backlogged) {
 }
 
 void SimulatedNode::replace_disk(const Disk& disk) {
-  crash();
-  cluster_.environment.trace("node {} gets a disk with log_sequence={} instead of {}, {} a node record", id_,
-                             disk.log_sequence, disk_.log_sequence, disk.node_record ? "with" : "without");
+  crash_process();
+  cluster_.environment.print_trace("node {} gets a disk with log_sequence={} instead of {}, {} a node record",
+                                   id_, disk.log_sequence, disk_.log_sequence,
+                                   disk.node_record ? "with" : "without");
   disk_ = disk;
 }
 
@@ -115,7 +116,7 @@ void SimulatedNode::exit_if_drained() {
   const bool is_drained = std::all_of(workers.begin(), workers.end(), [](const SimulatedWorker& worker) {
     return worker.get_worker().is_drained();
   });
-  if (is_drained && !is_paused_) return crash();
+  if (is_drained && !is_paused_) return crash_process();
   drain_alarm_.request_after(kDrainPollInterval);
 }
 

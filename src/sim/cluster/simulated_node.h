@@ -19,8 +19,8 @@ class SimulatedNode {
   SimulatedNode(ClusterContext& cluster, NodeId id);
 
   // The node does not wait for witnesses at `waived_sites`.
-  void start(const std::vector<SiteId>& waived_sites = {});
-  void crash(UnsyncedWrites unsynced_writes = UnsyncedWrites::kDrop);
+  void start_process(const std::vector<SiteId>& waived_sites = {});
+  void crash_process(UnsyncedWrites unsynced_writes = UnsyncedWrites::kDrop);
   // Starts a planned stop. The process exits once its workers are drained.
   void begin_shutdown();
   // Freezes the process. Frames and sends queue up until it resumes. A crash ends the pause.

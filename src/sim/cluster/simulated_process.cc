@@ -23,7 +23,7 @@ SimulatedProcess::SimulatedProcess(ClusterContext& cluster, NodeId node, Disk& d
                                         .waived_sites = waived_sites,
                                         .random_seed = cluster.environment.random.draw_bits()},
                                        *this, clock.get_time());
-  require(sessions.ok(), "node {} cannot start: {}", node, sessions.status().ToString());
+  require_condition(sessions.ok(), "node {} cannot start: {}", node, sessions.status().ToString());
   sessions_ = *std::move(sessions);
   session_alarm_.request_after(Duration(0));
 }
@@ -47,7 +47,7 @@ void SimulatedProcess::persist_some_unsynced_writes() {
 
 void SimulatedProcess::receive_frame(NodeId sender, std::string frame) {
   if (!is_paused_) return process_frame(sender, frame);
-  cluster_.environment.scheduler.schedule(
+  cluster_.environment.scheduler.schedule_task(
       storage_.read_tasks, Duration(0),
       [this, sender, frame = std::move(frame)] { process_frame(sender, frame); });
 }
@@ -61,7 +61,7 @@ void SimulatedProcess::send_frame(NodeId receiver, std::string frame) {
 }
 
 void SimulatedProcess::save_record(std::string record) {
-  require(!unsynced_record_, "node {}: save_record while a save is in progress", storage_.node);
+  require_condition(!unsynced_record_, "node {}: save_record while a save is in progress", storage_.node);
   unsynced_record_ = std::move(record);
   storage_.schedule_write(storage_.profile.max_sync_time, [this] {
     storage_.disk.node_record = std::exchange(unsynced_record_, std::nullopt);
@@ -70,9 +70,9 @@ void SimulatedProcess::save_record(std::string record) {
 }
 
 void SimulatedProcess::start_workers(const NodeStart& start) {
-  require(!start_, "node {}: start_workers was called twice", storage_.node);
-  cluster_.environment.trace("node {} starts its workers: start_count={} recovery_start={}", storage_.node,
-                             start.start_count, start.recovery_start);
+  require_condition(!start_, "node {}: start_workers was called twice", storage_.node);
+  cluster_.environment.print_trace("node {} starts its workers: start_count={} recovery_start={}",
+                                   storage_.node, start.start_count, start.recovery_start);
   start_ = start;
   const ClusterSpec& spec = cluster_.spec;
   const uint16_t worker_count = spec.worker_counts[storage_.node];

@@ -38,7 +38,7 @@ void SimulatedWorker::send_answer(ClientTag tag, const Answer& answer) {
 }
 
 void SimulatedWorker::report_event(ShardId shard, Term term, std::string_view event) {
-  cluster_.environment.trace("node {} shard {} term {}: {}", node_, shard, term, event);
+  cluster_.environment.print_trace("node {} shard {} term {}: {}", node_, shard, term, event);
   if (cluster_.observers.on_replica_event) cluster_.observers.on_replica_event(node_, shard, event);
 }
 

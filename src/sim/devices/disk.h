@@ -78,10 +78,10 @@ struct StorageContext {
   Duration draw_latency(Duration max) const { return environment.random.draw_duration(max / 2, max); }
   // Runs `task` once a write that takes up to `max_latency` is durable.
   void schedule_write(Duration max_latency, Task task) const {
-    environment.scheduler.schedule(write_tasks, draw_latency(max_latency), std::move(task));
+    environment.scheduler.schedule_task(write_tasks, draw_latency(max_latency), std::move(task));
   }
   void schedule_read(Task task) const {
-    environment.scheduler.schedule(read_tasks, draw_latency(profile.max_read_time), std::move(task));
+    environment.scheduler.schedule_task(read_tasks, draw_latency(profile.max_read_time), std::move(task));
   }
 
   Environment& environment;

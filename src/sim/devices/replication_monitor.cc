@@ -15,8 +15,9 @@ bool is_majority(unsigned replica_mask) { return std::popcount(replica_mask) > k
 void ReplicationMonitor::record_synced_epoch(NodeId node, ShardId shard, const Epoch& epoch) {
   SyncedEpoch& synced = shards_[shard].synced_epochs[{epoch.index, epoch.term}];
   if (synced.payload == nullptr) synced.payload = epoch.payload;
-  require(*synced.payload == *epoch.payload, "node {} synced a second payload for shard {} term {} index {}",
-          node, shard, epoch.term, epoch.index);
+  require_condition(*synced.payload == *epoch.payload,
+                    "node {} synced a second payload for shard {} term {} index {}", node, shard, epoch.term,
+                    epoch.index);
   synced.replica_mask |= 1U << topology_.find_replica_index(shard, node);
 }
 
@@ -26,24 +27,26 @@ void ReplicationMonitor::record_synced_vote(NodeId node, ShardId shard, const Vo
       shards_[shard]
           .votes.try_emplace({vote_state.term, node, vote_state.recovered_start}, vote_state.voted_for)
           .first->second;
-  require(first_vote == vote_state.voted_for, "node {} voted for nodes {} and {} in shard {} term {}", node,
-          first_vote, vote_state.voted_for, shard, vote_state.term);
+  require_condition(first_vote == vote_state.voted_for,
+                    "node {} voted for nodes {} and {} in shard {} term {}", node, first_vote,
+                    vote_state.voted_for, shard, vote_state.term);
 }
 
 void ReplicationMonitor::record_applied_epoch(NodeId node, ShardId shard, const Epoch& epoch) {
   ShardRecord& record = shards_[shard];
   const Term applied_term = record.applied_terms.try_emplace(epoch.index, epoch.term).first->second;
-  require(applied_term == epoch.term,
-          "node {} applied term {} at shard {} index {}, where term {} was applied", node, epoch.term, shard,
-          epoch.index, applied_term);
-  require(is_majority(record.synced_epochs[{epoch.index, epoch.term}].replica_mask),
-          "node {} applied shard {} term {} index {}, which no majority has synced", node, shard, epoch.term,
-          epoch.index);
+  require_condition(applied_term == epoch.term,
+                    "node {} applied term {} at shard {} index {}, where term {} was applied", node,
+                    epoch.term, shard, epoch.index, applied_term);
+  require_condition(is_majority(record.synced_epochs[{epoch.index, epoch.term}].replica_mask),
+                    "node {} applied shard {} term {} index {}, which no majority has synced", node, shard,
+                    epoch.term, epoch.index);
 }
 
 void ReplicationMonitor::record_rows(NodeId node, ShardId shard, EpochIndex index, uint64_t digest) {
-  require(shards_[shard].row_digests.try_emplace(index, digest).first->second == digest,
-          "the rows of node {} differ from another replica's at shard {} index {}", node, shard, index);
+  require_condition(shards_[shard].row_digests.try_emplace(index, digest).first->second == digest,
+                    "the rows of node {} differ from another replica's at shard {} index {}", node, shard,
+                    index);
 }
 
 void ReplicationMonitor::check_confirmed_request(ShardId origin, std::string_view request_id) const {
@@ -53,7 +56,8 @@ void ReplicationMonitor::check_confirmed_request(ShardId origin, std::string_vie
     return is_majority(entry.second.replica_mask) &&
            entry.second.payload->find(encoded_id) != std::string::npos;
   });
-  require(is_durable, "request {} was confirmed before a majority of shard {} synced it", request_id, origin);
+  require_condition(is_durable, "request {} was confirmed before a majority of shard {} synced it",
+                    request_id, origin);
 }
 
 }  // namespace tideline::sim

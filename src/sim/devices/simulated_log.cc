@@ -15,8 +15,8 @@ RecoveredLog NodeLog::recover_shard(ShardId shard) const {
   RecoveredLog recovered{disk.vote_state, {}};
   for (EpochIndex index = disk.checkpoint.index + 1; index <= disk.epochs.get_last_index(); ++index) {
     const Epoch* epoch = disk.epochs.find_epoch(index);
-    require(epoch != nullptr, "node {} shard {}: neither the checkpoint nor the log has index {}",
-            context_.node, shard, index);
+    require_condition(epoch != nullptr, "node {} shard {}: neither the checkpoint nor the log has index {}",
+                      context_.node, shard, index);
     recovered.epochs.push_back(*epoch);
   }
   return recovered;
@@ -25,9 +25,10 @@ RecoveredLog NodeLog::recover_shard(ShardId shard) const {
 void NodeLog::record_append(ShardId shard, const Epoch& epoch) {
   ShardTail& tail = tails_[shard];
   const EpochIndex last_index = std::max(tail.epochs.get_last_index(), tail.applied_index);
-  require(epoch.payload != nullptr && epoch.index > tail.applied_index && epoch.index <= last_index + 1,
-          "node {} shard {}: append_epoch with index {}; the applied index is {} and the last index is {}",
-          context_.node, shard, epoch.index, tail.applied_index, last_index);
+  require_condition(
+      epoch.payload != nullptr && epoch.index > tail.applied_index && epoch.index <= last_index + 1,
+      "node {} shard {}: append_epoch with index {}; the applied index is {} and the last index is {}",
+      context_.node, shard, epoch.index, tail.applied_index, last_index);
   tail.epochs.append_epoch(epoch);
 }
 
@@ -43,12 +44,12 @@ void NodeLog::persist_unsynced_prefix() {
 
 void NodeLog::record_applied(ShardId shard, EpochIndex index) {
   ShardTail& tail = tails_[shard];
-  require(index >= tail.applied_index, "node {} shard {}: the applied index went from {} to {}",
-          context_.node, shard, tail.applied_index, index);
+  require_condition(index >= tail.applied_index, "node {} shard {}: the applied index went from {} to {}",
+                    context_.node, shard, tail.applied_index, index);
   while (tail.applied_index < index) {
     const Epoch* epoch = tail.epochs.find_epoch(++tail.applied_index);
-    require(epoch != nullptr, "node {} shard {}: applied index {} is not in the log", context_.node, shard,
-            tail.applied_index);
+    require_condition(epoch != nullptr, "node {} shard {}: applied index {} is not in the log", context_.node,
+                      shard, tail.applied_index);
     context_.monitor.record_applied_epoch(context_.node, shard, *epoch);
   }
   tail.epochs.truncate_through(index);
@@ -77,8 +78,9 @@ void NodeLog::persist_batches(size_t batch_count) {
     }
     for (const auto& [shard, vote_state] : batch.vote_states) {
       VoteState& stored = context_.disk.shards[shard].vote_state;
-      require(vote_state.term >= stored.term, "node {} shard {}: the stored term went from {} to {}",
-              context_.node, shard, stored.term, vote_state.term);
+      require_condition(vote_state.term >= stored.term,
+                        "node {} shard {}: the stored term went from {} to {}", context_.node, shard,
+                        stored.term, vote_state.term);
       stored = vote_state;
       context_.monitor.record_synced_vote(context_.node, shard, vote_state);
     }
@@ -97,8 +99,8 @@ void SimulatedLog::append_vote_state(ShardId shard, const VoteState& vote_state)
 }
 
 LogSequence SimulatedLog::submit_batch() {
-  require(!open_batch_.epochs.empty() || !open_batch_.vote_states.empty(),
-          "node {}: submit_batch with an empty batch", context_.node);
+  require_condition(!open_batch_.epochs.empty() || !open_batch_.vote_states.empty(),
+                    "node {}: submit_batch with an empty batch", context_.node);
   open_batch_.wake_worker = wake_worker_;
   return node_log_.submit_batch(std::exchange(open_batch_, {}));
 }

@@ -57,10 +57,10 @@ LinkFaultId SimulatedNetwork::add_fault(LinkFault fault) {
 }
 
 void SimulatedNetwork::schedule_arrival(NodeId sender, NodeId receiver, Time arrival, std::string frame) {
-  environment_.scheduler.schedule(arrival - environment_.get_time(),
-                                  [this, sender, receiver, frame = std::move(frame)]() mutable {
-                                    receiver_(sender, receiver, std::move(frame));
-                                  });
+  environment_.scheduler.schedule_task(arrival - environment_.get_time(),
+                                       [this, sender, receiver, frame = std::move(frame)]() mutable {
+                                         receiver_(sender, receiver, std::move(frame));
+                                       });
 }
 
 }  // namespace tideline::sim

@@ -109,7 +109,7 @@ void SimulatedStore::poll_events(std::vector<StoreEvent>& events) {
 }
 
 void SimulatedStore::check_contract(bool condition, std::string_view description) const {
-  require(condition, "node {} shard {}: {}", context_.node, shard_, description);
+  require_condition(condition, "node {} shard {}: {}", context_.node, shard_, description);
 }
 
 void SimulatedStore::check_key(const RowKey& key) const {

@@ -66,8 +66,8 @@ bool persist_snapshot_chunk(ShardDisk& disk, EpochIndex min_index, std::string_v
   partial.bytes += decoded.bytes;
   std::string_view rows;
   if (hash_bytes(partial.bytes) != partial.id) return false;
-  require(decode(partial.bytes, disk.checkpoint.index, disk.checkpoint.metadata, rows),
-          "snapshot {} is malformed", partial.id);
+  require_condition(decode(partial.bytes, disk.checkpoint.index, disk.checkpoint.metadata, rows),
+                    "snapshot {} is malformed", partial.id);
   disk.rows = Rows::decode_rows(rows);
   partial = {};
   return true;

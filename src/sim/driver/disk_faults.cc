@@ -42,10 +42,10 @@ uint64_t DiskFaults::waive_lost_witnesses() {
     std::vector<SiteId> sites = node.get_process()->get_missing_witness_sites();
     std::erase_if(sites, [&](SiteId site) { return !formerly_damaged_sites_.contains(site); });
     if (sites.empty()) continue;
-    cluster_.get_environment().trace("node {} is restarted with {} waived sites", node.get_id(),
-                                     sites.size());
-    node.crash();
-    node.start(sites);
+    cluster_.get_environment().print_trace("node {} is restarted with {} waived sites", node.get_id(),
+                                           sites.size());
+    node.crash_process();
+    node.start_process(sites);
     ++waiver_count;
   }
   return waiver_count;

@@ -72,13 +72,14 @@ void FaultInjector::run_with_faults(Duration duration) {
     aim_fault(random_.draw_element({node, peer}), event_fault_rate_,
               2 * cluster_.get_spec().round_trips[0][1]);
   };
-  if (is_active_) schedule(random_.draw_duration(max_fault_interval_), [this] { inject_periodic_fault(); });
+  if (is_active_)
+    schedule_task(random_.draw_duration(max_fault_interval_), [this] { inject_periodic_fault(); });
   cluster_.run_for(duration);
 
   is_active_ = false;
   cluster_.get_observers().on_replica_event = nullptr;
   environment_.scheduler.cancel_group(tasks_);
-  cluster_.heal();
+  cluster_.heal_faults();
   waiver_count_ = disk_faults_.waive_lost_witnesses();
 }
 
@@ -90,19 +91,20 @@ void FaultInjector::inject_periodic_fault() {
   const auto shard = static_cast<ShardId>(random_.draw_index(cluster_.get_topology().shards.size()));
   const NodeId leader = cluster_.find_leader(shard);
   inject_fault(leader != kNoNode && random_.draw_bool(0.6) ? leader : draw_node());
-  schedule(random_.draw_duration(max_fault_interval_), [this] { inject_periodic_fault(); });
+  schedule_task(random_.draw_duration(max_fault_interval_), [this] { inject_periodic_fault(); });
 }
 
 void FaultInjector::aim_fault(NodeId target, double probability, Duration max_delay) {
   if (!is_active_ || !random_.draw_bool(probability)) return;
-  schedule(random_.draw_duration(max_delay), [this, target] { inject_fault(target); });
+  schedule_task(random_.draw_duration(max_delay), [this, target] { inject_fault(target); });
 }
 
 void FaultInjector::inject_fault(NodeId target) {
   const FaultKind kind = random_.draw_element(enabled_kinds_);
   const Duration duration = random_.draw_duration(
       std::min(max_fault_duration_, random_.draw_element<Duration>({200ms, 1500ms, 1500ms, 4s})));
-  environment_.trace("fault {} at node {} for {:.3f} s", kind.name, target, convert_to_seconds(duration));
+  environment_.print_trace("fault {} at node {} for {:.3f} s", kind.name, target,
+                           convert_to_seconds(duration));
   ++fault_count_;
   (this->*kind.inject)(target, duration);
 }

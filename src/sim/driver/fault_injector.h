@@ -39,8 +39,8 @@ class FaultInjector {
   void inject_fault(NodeId target);
   NodeId draw_node();
   std::vector<NodeId> get_site_nodes(NodeId node) const;
-  void schedule(Duration delay, Task task) {
-    environment_.scheduler.schedule(tasks_, delay, std::move(task));
+  void schedule_task(Duration delay, Task task) {
+    environment_.scheduler.schedule_task(tasks_, delay, std::move(task));
   }
 
   // Defined in network_faults.cc.

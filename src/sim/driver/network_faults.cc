@@ -8,13 +8,13 @@ using namespace std::chrono_literals;
 
 void FaultInjector::add_link_fault(const LinkFault& fault, Duration duration) {
   const LinkFaultId id = cluster_.get_network().add_fault(fault);
-  environment_.trace(
+  environment_.print_trace(
       "link fault {}: [{}] {} [{}] lane={} loss={} duplication={} reordering={} delay={}us rate={}B/s", id,
       fmt::join(fault.senders, " "), fault.is_bidirectional ? "<->" : "->", fmt::join(fault.receivers, " "),
       fault.lane ? fmt::to_string(static_cast<int>(*fault.lane)) : "all", fault.loss_rate,
       fault.duplication_rate, fault.reordering_rate, fault.delay.count(), fault.bytes_per_second);
-  schedule(duration, [this, id] {
-    environment_.trace("link fault {} ends", id);
+  schedule_task(duration, [this, id] {
+    environment_.print_trace("link fault {} ends", id);
     cluster_.get_network().remove_fault(id);
   });
 }
@@ -53,7 +53,7 @@ void FaultInjector::flap_links(NodeId target, Duration duration) {
   fault.loss_rate = 1;
   const Duration period = random_.draw_duration(40ms, 1200ms);
   for (Duration start{0}; start < 2 * duration; start += period) {
-    schedule(start, [this, fault, period] { add_link_fault(fault, period / 2); });
+    schedule_task(start, [this, fault, period] { add_link_fault(fault, period / 2); });
   }
 }
 

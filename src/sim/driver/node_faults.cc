@@ -5,11 +5,12 @@ namespace tideline::sim {
 using namespace std::chrono_literals;
 
 void FaultInjector::schedule_start(NodeId target, Duration delay) {
-  schedule(delay, [this, target] { cluster_.get_node(target).start(); });
+  schedule_task(delay, [this, target] { cluster_.get_node(target).start_process(); });
 }
 
 void FaultInjector::crash_node(NodeId target, Duration duration) {
-  cluster_.get_node(target).crash(random_.draw_element({UnsyncedWrites::kDrop, UnsyncedWrites::kKeepSome}));
+  cluster_.get_node(target).crash_process(
+      random_.draw_element({UnsyncedWrites::kDrop, UnsyncedWrites::kKeepSome}));
   schedule_start(target, duration);
 }
 
@@ -26,23 +27,23 @@ void FaultInjector::cut_power(NodeId /*target*/, Duration duration) {
 void FaultInjector::lose_speculative_work(NodeId target, Duration duration) {
   const Duration speculation_time = random_.draw_duration(50ms, 600ms);
   block_replication(target, speculation_time);
-  schedule(speculation_time, [this, target, duration] { crash_node(target, 700ms + duration); });
+  schedule_task(speculation_time, [this, target, duration] { crash_node(target, 700ms + duration); });
 }
 
 void FaultInjector::stop_node(NodeId target, Duration duration) {
   cluster_.get_node(target).begin_shutdown();
-  schedule(1s + duration / 2, [this, target, duration] { crash_node(target, duration / 2); });
+  schedule_task(1s + duration / 2, [this, target, duration] { crash_node(target, duration / 2); });
 }
 
 void FaultInjector::pause_node(NodeId target, Duration duration) {
   cluster_.get_node(target).set_paused(true);
-  schedule(duration, [this, target] { cluster_.get_node(target).set_paused(false); });
+  schedule_task(duration, [this, target] { cluster_.get_node(target).set_paused(false); });
 }
 
 void FaultInjector::stall_disk(NodeId target, Duration duration) {
   cluster_.get_node(target).set_disk_stalled(true);
   const bool ends_in_crash = random_.draw_bool(0.4);
-  schedule(duration, [this, target, ends_in_crash] {
+  schedule_task(duration, [this, target, ends_in_crash] {
     if (ends_in_crash) crash_node(target, random_.draw_duration(1s));
     cluster_.get_node(target).set_disk_stalled(false);
   });
@@ -50,7 +51,7 @@ void FaultInjector::stall_disk(NodeId target, Duration duration) {
 
 void FaultInjector::backlog_stores(NodeId target, Duration duration) {
   cluster_.get_node(target).set_stores_backlogged(true);
-  schedule(duration, [this, target] { cluster_.get_node(target).set_stores_backlogged(false); });
+  schedule_task(duration, [this, target] { cluster_.get_node(target).set_stores_backlogged(false); });
 }
 
 void FaultInjector::skew_clocks(NodeId target, Duration duration) {
@@ -58,7 +59,7 @@ void FaultInjector::skew_clocks(NodeId target, Duration duration) {
   const Duration max_offset = random_.draw_element<Duration>({100ms, 10s, 1h});
   clock.set_wall_clock_offset(random_.draw_duration(-max_offset, max_offset));
   clock.set_rate_percent(random_.draw_element({10, 50, 100, 200, 500}));
-  schedule(duration, [&clock] { clock.set_rate_percent(100); });
+  schedule_task(duration, [&clock] { clock.set_rate_percent(100); });
 }
 
 void FaultInjector::move_leader(NodeId /*target*/, Duration /*duration*/) {
@@ -81,7 +82,7 @@ void FaultInjector::restore_backup(NodeId target, Duration duration) {
   }
   crash_node(target, random_.draw_duration(100ms));
   disk_faults_.take_offline_backup(target);
-  schedule(1s, [this, target, duration] {
+  schedule_task(1s, [this, target, duration] {
     lose_disk(target, duration, [this, target] { return disk_faults_.restore_backup(target); });
   });
 }
@@ -105,11 +106,11 @@ void FaultInjector::lose_disk(NodeId target, Duration duration, const std::funct
                  lag_time + witness_time);
   add_link_fault({.senders = {holder}, .receivers = {lagging}, .lane = Lane::kReplication, .loss_rate = 1},
                  lag_time + 1s);
-  schedule(lag_time, [=, this] {
+  schedule_task(lag_time, [=, this] {
     if (!replace_disk()) return;
     add_link_fault({.senders = {holder}, .lane = Lane::kReplication, .loss_rate = 1}, witness_time);
     schedule_start(target, Duration(0));
-    schedule(witness_time, [=, this] { isolate_node(holder, 1s + duration); });
+    schedule_task(witness_time, [=, this] { isolate_node(holder, 1s + duration); });
   });
 }
 

@@ -46,7 +46,7 @@ void RunStatistics::add_statistics(const RunStatistics& other) {
 RunStatistics run_random_simulation(Environment& environment) {
   Random& random = environment.random;
   ClusterSpec spec = draw_cluster_spec(random);
-  if (environment.is_tracing) environment.trace("{}", describe_cluster_spec(spec));
+  if (environment.is_tracing) environment.print_trace("{}", describe_cluster_spec(spec));
   SimulatedCluster cluster(environment, std::move(spec));
   FaultInjector injector(cluster);
   const checker::WorkloadOptions workload_options{.seed = random.draw_bits()};
@@ -66,7 +66,8 @@ RunStatistics run_random_simulation(Environment& environment) {
   check_replica_digests(cluster);
 
   const Counters counters = cluster.get_counters();
-  require(counters.malformed_messages == 0, "{} messages could not be decoded", counters.malformed_messages);
+  require_condition(counters.malformed_messages == 0, "{} messages could not be decoded",
+                    counters.malformed_messages);
   return {counters,
           injector.get_fault_count(),
           injector.get_waiver_count(),

@@ -43,7 +43,7 @@ checker::CheckStatistics WorkloadDriver::finish_and_check() {
 
 void WorkloadDriver::poll_workload() {
   while (const auto outgoing = workload_.take_due_send(environment_.get_time())) submit_send(*outgoing);
-  environment_.scheduler.schedule(tasks_, kPollInterval, [this] { poll_workload(); });
+  environment_.scheduler.schedule_task(tasks_, kPollInterval, [this] { poll_workload(); });
 }
 
 void WorkloadDriver::start_burst() {
@@ -54,7 +54,7 @@ void WorkloadDriver::start_burst() {
     submit_send(workload_.start_request(environment_.get_time()));
   }
   const Duration delay = environment_.random.draw_duration(Duration(2s) * burst_size / requests_per_second_);
-  environment_.scheduler.schedule(tasks_, delay, [this] { start_burst(); });
+  environment_.scheduler.schedule_task(tasks_, delay, [this] { start_burst(); });
 }
 
 void WorkloadDriver::submit_send(const checker::OutgoingSend& outgoing) {
@@ -66,7 +66,7 @@ void WorkloadDriver::submit_send(const checker::OutgoingSend& outgoing) {
   }
   std::optional<ShardId> worker_shard;
   if (random.draw_bool(0.2)) worker_shard = random.draw_index(topology.shards.size());
-  cluster_.submit(
+  cluster_.submit_transaction(
       random.draw_element(gateways), outgoing.transaction,
       [this, index = outgoing.index](const Send& send) { record_update(index, send); }, worker_shard);
 }

@@ -54,7 +54,7 @@ void run_seed(const SeedRange& range, const Simulation& simulation, Job& job) {
   if (job.current_seed % kRepeatInterval == 0) {
     Environment repetition(job.current_seed);
     simulation(repetition);
-    require(repetition.fingerprint == environment.fingerprint, "two runs of this seed differ");
+    require_condition(repetition.fingerprint == environment.fingerprint, "two runs of this seed differ");
     ++job.totals.repeated_count;
   }
   job.totals.statistics.add_statistics(statistics);

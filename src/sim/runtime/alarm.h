@@ -18,7 +18,7 @@ class Alarm {
     const Time time = scheduler_.get_time() + delay;
     if (time >= due_time_) return;
     due_time_ = time;
-    scheduler_.schedule(group_, delay, [this, time] {
+    scheduler_.schedule_task(group_, delay, [this, time] {
       if (time != due_time_) return;
       due_time_ = Time::max();
       task_();

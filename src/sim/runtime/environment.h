@@ -20,7 +20,7 @@ class Violation : public std::runtime_error {
 };
 
 template <typename... Arguments>
-void require(bool condition, fmt::format_string<Arguments...> format, Arguments&&... arguments) {
+void require_condition(bool condition, fmt::format_string<Arguments...> format, Arguments&&... arguments) {
   if (!condition) throw Violation(fmt::format(format, std::forward<Arguments>(arguments)...));
 }
 
@@ -35,7 +35,7 @@ struct Environment {
 
   // Prints one line with the simulated time, if is_tracing is set.
   template <typename... Arguments>
-  void trace(fmt::format_string<Arguments...> format, Arguments&&... arguments) const {
+  void print_trace(fmt::format_string<Arguments...> format, Arguments&&... arguments) const {
     if (!is_tracing) return;
     fmt::print("{:10.6f} {}\n", convert_to_seconds(get_time().time_since_epoch()),
                fmt::format(format, std::forward<Arguments>(arguments)...));

@@ -5,7 +5,7 @@
 
 namespace tideline::sim {
 
-void Scheduler::schedule(TaskGroup group, Duration delay, Task task) {
+void Scheduler::schedule_task(TaskGroup group, Duration delay, Task task) {
   push_event({now_ + delay, next_sequence_++, group, std::move(task)});
 }
 

@@ -17,8 +17,8 @@ enum class TaskGroup : uint32_t { kGlobal };
 class Scheduler {
  public:
   Time get_time() const { return now_; }
-  void schedule(Duration delay, Task task) { schedule(TaskGroup::kGlobal, delay, std::move(task)); }
-  void schedule(TaskGroup group, Duration delay, Task task);
+  void schedule_task(Duration delay, Task task) { schedule_task(TaskGroup::kGlobal, delay, std::move(task)); }
+  void schedule_task(TaskGroup group, Duration delay, Task task);
   // Runs every task that is due within `duration`, and advances the time by it.
   void run_for(Duration duration);
 

@@ -1,5 +1,7 @@
 #include "fuzz/targets/busy_cluster.h"
 
+#include <algorithm>
+
 namespace tideline::fuzz {
 namespace {
 
@@ -21,7 +23,7 @@ sim::SimulatedCluster& wait_for_leaders(sim::SimulatedCluster& cluster) {
     return cluster.find_leader(0) != kNoNode && cluster.find_leader(1) != kNoNode &&
            cluster.find_leader(2) != kNoNode;
   };
-  sim::require(cluster.run_until(has_leaders, 10s, 50ms), "the cluster elected no leaders");
+  sim::require_condition(cluster.run_until(has_leaders, 10s, 50ms), "the cluster elected no leaders");
   return cluster;
 }
 
@@ -32,12 +34,10 @@ BusyCluster::BusyCluster()
   cluster.run_for(40ms);
 }
 
-void BusyCluster::run_after_input() {
-  try {
-    cluster.run_for(30ms);
-  } catch (const sim::Violation& violation) {
-    environment.trace("ignored: {}", violation.what());
-  }
+void BusyCluster::finish_inputs() {
+  cluster.run_for(30ms);
+  const auto has_answers = [&] { return std::ranges::all_of(sends, &sim::Send::is_finished); };
+  sim::require_condition(cluster.run_until(has_answers, 20s, 10ms), "a transaction got no answer");
 }
 
 void BusyCluster::run_all_protocols() {
@@ -47,7 +47,7 @@ void BusyCluster::run_all_protocols() {
   cluster.run_for(100ms);
   cluster.get_node(0).replace_disk({});
   cluster.run_for(1s);
-  cluster.heal();
+  cluster.heal_faults();
   cluster.run_for(1s);
 }
 

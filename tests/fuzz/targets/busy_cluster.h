@@ -10,9 +10,8 @@ namespace tideline::fuzz {
 struct BusyCluster {
   BusyCluster();
 
-  // Runs long enough that an input takes effect on every node. A mutated message may state something false,
-  // which the protocol does not claim to tolerate, so this ignores the simulator's own checks.
-  void run_after_input();
+  // Runs until the inputs have taken effect on every node, and requires an answer to each of `sends`.
+  void finish_inputs();
   // Runs under load through a leader change, a rebuild, a snapshot and a digest, which use every message
   // type.
   void run_all_protocols();
@@ -20,6 +19,7 @@ struct BusyCluster {
   sim::Environment environment{1};
   sim::SimulatedCluster cluster;
   sim::WorkloadDriver driver;
+  std::vector<sim::SendHandle> sends;
 };
 
 }  // namespace tideline::fuzz

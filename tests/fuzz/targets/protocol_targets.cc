@@ -1,6 +1,6 @@
 // The parsers of the protocol core.
-#include "fuzz/targets/busy_cluster.h"
 #include "fuzz/targets/fuzz_target.h"
+#include "fuzz/targets/shared_cluster.h"
 #include "protocol/messaging/messages.h"
 
 namespace tideline::fuzz {
@@ -9,6 +9,8 @@ namespace {
 using namespace std::chrono_literals;
 
 constexpr NodeId kNodeCount = 3;
+// The simulated time between two inputs. A worker wakes within it.
+constexpr Duration kInputInterval = 500us;
 
 // Bytes on their way between two different nodes.
 struct Delivery {
@@ -57,50 +59,66 @@ Corpus record_traffic() {
   return corpus;
 }
 
+// A mutated input may state something false, which the protocol does not claim to tolerate, so this ignores
+// the simulator's own checks.
+bool run_untrusted_input(std::string_view input,
+                         absl::FunctionRef<bool(sim::SimulatedCluster&)> apply_input) {
+  try {
+    return run_on_shared_cluster(input, [&](BusyCluster& busy) { return apply_input(busy.cluster); });
+  } catch (const sim::Violation&) {
+    return false;
+  }
+}
+
 bool run_worker_packet(std::string_view input) {
   Delivery delivery;
   if (!decode_delivery(input, delivery)) return false;
-  BusyCluster busy;
-  busy.cluster.get_node(delivery.receiver).get_process()->post_input(0, [&](Worker& worker) {
-    worker.receive(delivery.sender, delivery.bytes);
+  return run_untrusted_input(input, [&](sim::SimulatedCluster& cluster) {
+    std::optional<bool> is_accepted;
+    cluster.get_node(delivery.receiver).get_process()->post_input(0, [&](Worker& worker) {
+      const uint64_t malformed_count = worker.get_status().counters.malformed_messages;
+      worker.receive(delivery.sender, delivery.bytes);
+      is_accepted = worker.get_status().counters.malformed_messages == malformed_count;
+    });
+    cluster.run_for(kInputInterval);
+    return is_accepted.value();
   });
-  busy.run_after_input();
-  return busy.cluster.get_counters().malformed_messages == 0;
 }
 
 bool run_session_frame(std::string_view input) {
   Delivery delivery;
   if (!decode_delivery(input, delivery)) return false;
-  BusyCluster busy;
-  bool has_packet = false;
-  auto& on_frame = busy.cluster.get_observers().on_frame;
-  on_frame = [&](NodeId, NodeId, std::string_view, std::string_view packet) { has_packet = !packet.empty(); };
-  busy.cluster.get_node(delivery.receiver)
-      .get_process()
-      ->receive_frame(delivery.sender, std::string(delivery.bytes));
-  on_frame = nullptr;
-  busy.run_after_input();
-  return has_packet;
+  return run_untrusted_input(input, [&](sim::SimulatedCluster& cluster) {
+    bool has_packet = false;
+    auto& on_frame = cluster.get_observers().on_frame;
+    on_frame = [&](NodeId, NodeId, std::string_view, std::string_view packet) {
+      has_packet = !packet.empty();
+    };
+    cluster.get_node(delivery.receiver)
+        .get_process()
+        ->receive_frame(delivery.sender, std::string(delivery.bytes));
+    on_frame = nullptr;
+    cluster.run_for(kInputInterval);
+    return has_packet;
+  });
 }
 
-// Restarts node 0 with the disk that `edit_disk` produces. Returns false if the node refuses that disk.
-bool restart_with_disk(const std::function<void(sim::Disk&)>& edit_disk) {
-  BusyCluster busy;
-  sim::SimulatedNode& node = busy.cluster.get_node(0);
-  sim::Disk disk = node.get_disk();
-  edit_disk(disk);
-  node.replace_disk(disk);
-  try {
-    node.start();
-  } catch (const sim::Violation&) {
-    return false;
-  }
-  busy.run_after_input();
-  return true;
-}
-
+// Restarts node 0 with the record `input`, and runs for a round trip to its witnesses.
 bool run_node_record(std::string_view input) {
-  return restart_with_disk([&](sim::Disk& disk) { disk.node_record = input; });
+  return run_untrusted_input(input, [&](sim::SimulatedCluster& cluster) {
+    cluster.run_for(kInputInterval);
+    sim::SimulatedNode& node = cluster.get_node(0);
+    sim::Disk disk = node.get_disk();
+    disk.node_record = input;
+    node.replace_disk(disk);
+    try {
+      node.start_process();
+    } catch (const sim::Violation&) {
+      return false;
+    }
+    cluster.run_for(20ms);
+    return true;
+  });
 }
 
 Corpus record_node_records() {
@@ -116,11 +134,11 @@ bool run_transaction(std::string_view input) {
   Transaction transaction;
   if (!decode(input, transaction) || !validate_transaction(transaction).ok()) return false;
   // A valid transaction is no fault, so every check of the simulator applies.
-  BusyCluster busy;
-  const sim::SendHandle send = busy.cluster.submit(0, transaction);
-  sim::require(busy.cluster.run_until([&] { return send->is_finished(); }, 20s),
-               "the transaction got no answer");
-  return true;
+  return run_on_shared_cluster(input, [&](BusyCluster& busy) {
+    busy.sends.push_back(busy.cluster.submit_transaction(0, transaction));
+    busy.cluster.run_for(kInputInterval);
+    return true;
+  });
 }
 
 Corpus record_transactions() {

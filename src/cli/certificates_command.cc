@@ -1,39 +1,14 @@
-// The commands "emulator" and "certificates".
+// `tideline certificates`.
 #include <fmt/core.h>
 
-#include <csignal>
 #include <memory>
 
 #include "admin/cluster_certificates.h"
 #include "base/throw_on_error.h"
 #include "cli/commands.h"
-#include "config/files.h"
-#include "emulator/emulator.h"
 
 namespace tideline {
 namespace {
-
-void run_emulator(const std::string& options_file) {
-  EmulatorOptions options = get_value_or_throw(parse_emulator_options(read_file(options_file)));
-  // The emulator's threads inherit the mask, so only sigwait receives these signals.
-  sigset_t signals;
-  sigemptyset(&signals);
-  sigaddset(&signals, SIGINT);
-  sigaddset(&signals, SIGTERM);
-  pthread_sigmask(SIG_BLOCK, &signals, nullptr);
-  const std::unique_ptr<Emulator> emulator = get_value_or_throw(Emulator::create(std::move(options)));
-  int received_signal = 0;
-  sigwait(&signals, &received_signal);
-}
-
-void add_emulator_command(CLI::App& app) {
-  const auto options_file = std::make_shared<std::string>();
-  CLI::App* command =
-      app.add_subcommand("emulator", "Run the link emulator between the nodes on this machine");
-  command->add_option("--config", *options_file, "JSON file with the nodes, base rules and control socket")
-      ->required();
-  command->callback([options_file] { run_emulator(*options_file); });
-}
 
 struct CertificateFlags {
   std::string cluster_file;
@@ -64,6 +39,8 @@ void run_certificates(const CertificateFlags& flags) {
   if (files.empty()) fmt::print("all requested certificates exist in {}\n", directory.string());
 }
 
+}  // namespace
+
 void add_certificates_command(CLI::App& app) {
   const auto flags = std::make_shared<CertificateFlags>();
   CLI::App* command =
@@ -76,13 +53,6 @@ void add_certificates_command(CLI::App& app) {
   command->add_option("--admin", flags->admin_names, "Names of further admin certificates");
   command->add_option("--days", flags->validity_days, "Validity of new certificates")->capture_default_str();
   command->callback([flags] { run_certificates(*flags); });
-}
-
-}  // namespace
-
-void add_network_commands(CLI::App& app) {
-  add_emulator_command(app);
-  add_certificates_command(app);
 }
 
 }  // namespace tideline

@@ -1,0 +1,22 @@
+# Fuzzing the parsers that need a cluster
+
+## Problem
+
+Peer packets, session frames, node records and transactions are only meaningful to a running cluster. Their four targets
+started a simulated one for each input, and got 700 to 6,000 runs in 90 s under libFuzzer with ASan and UBSan.
+
+## Options
+
+Runs per second on one core, over the first 20 to 25 s:
+
+| Option | `worker_packet` | `session_frame` | `node_record` | `transaction` |
+|---|---|---|---|---|
+| One cluster for 300 ms of simulated time, with an input every 0.5 ms | 210 | 235 | 207 | 571 |
+| The same without libFuzzer's entropic schedule (chosen) | 1,444 | 2,001 | 972 | 7,602 |
+
+The wrong guess was that the cluster's start was the whole cost. Once it was shared, a profile put 68% of the time in
+libFuzzer's `UpdateFeatureFrequency`, which is slow with 40,000 features, and 11% in the target.
+
+A fork for each input was not built: it would keep inputs independent, but the child's coverage counters do not reach
+libFuzzer. With a shared cluster a crash can depend on earlier inputs, so the program logs them for replay. Coverage is
+also credited to inputs that only happened to precede a timer, which inflates the corpus.
