@@ -123,9 +123,9 @@ class AttemptLoop(Generic[T]):
         reason = cause.reason if isinstance(cause, Aborted) else AbortReason.UNSPECIFIED
         if reason is AbortReason.UNSPECIFIED and self._counts.attempt_count > 1:
             reason = AbortReason.CONFLICT
-        return Aborted(
-            reason=reason, message=cause.message if isinstance(cause, (Aborted, Unknown)) else repr(cause)
-        )
+        if isinstance(cause, (Aborted, Unknown)):
+            return Aborted(reason=reason, message=cause.message, retry_after=cause.retry_after)
+        return Aborted(reason=reason, message=repr(cause))
 
     def _report_provisional(self, result: Committed[None] | Rejected) -> None:
         # A provisional rejection is not reported, because it usually leads to another attempt.

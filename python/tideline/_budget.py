@@ -1,10 +1,33 @@
-"""Bounds the number and the size of a client's unfinished requests."""
+"""Bounds a client's unfinished requests, and its resends during an overload."""
 
 import threading
 from collections import deque
 from concurrent.futures import Future
 
 from ._options import ClientOptions
+
+_CONFIRMATIONS_PER_TOKEN = 200
+# So few requests are no backlog.
+_MAX_EXEMPT_REQUEST_COUNT = 256
+
+
+class ResendBudget:
+    """A token bucket. The resend of a refused request takes a token, and confirmations return tokens."""
+
+    def __init__(self, max_token_count: int) -> None:
+        self._max_credit = self._credit = max_token_count * _CONFIRMATIONS_PER_TOKEN
+
+    def record_confirmation(self) -> None:
+        if self._credit < self._max_credit:
+            self._credit += 1
+
+    def permit_resend(self, unfinished_count: int) -> bool:
+        if unfinished_count <= _MAX_EXEMPT_REQUEST_COUNT:
+            return True
+        if self._credit < _CONFIRMATIONS_PER_TOKEN:
+            return False
+        self._credit -= _CONFIRMATIONS_PER_TOKEN
+        return True
 
 
 class PendingBudget:

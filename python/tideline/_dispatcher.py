@@ -4,11 +4,12 @@ It holds the retry rule of docs/api.md, for both the blocking and the asyncio cl
 """
 
 import asyncio
+import math
 import time
 from collections import OrderedDict
 from collections.abc import Sequence
 
-from ._budget import PendingBudget
+from ._budget import PendingBudget, ResendBudget
 from ._endpoints import Endpoint, EndpointSet
 from ._options import ClientOptions
 from ._request import Request, RequestKind, draw_backoff, run_callback
@@ -17,6 +18,9 @@ from .v1 import tideline_pb2 as proto
 
 # A batch is larger only if it has a single request.
 _MAX_BATCH_BYTES = 1 << 20
+# The limit of a node.
+_MAX_BATCH_REQUEST_COUNT = 65_536
+_MIN_EXPIRY_INTERVAL = 0.02
 _EXECUTED_OUTCOMES = (proto.COMMITTED, proto.REJECTED)
 
 
@@ -26,12 +30,16 @@ class Dispatcher:
     def __init__(self, addresses: str | Sequence[str], options: ClientOptions) -> None:
         self.budget = PendingBudget(options)
         self._options = options
+        self._resend_budget = ResendBudget(options.resend_budget)
         self._endpoints = EndpointSet(addresses, options, self)
         self._active_requests: set[Request] = set()
         self._queued_requests: OrderedDict[Request, None] = OrderedDict()
         self._is_send_scheduled = False
         self._last_tag = 0
         self._is_closed = False
+        # There is no timer per request: all requests are scanned when the earliest deadline may have passed.
+        self._expiry_time = math.inf
+        self._expiry_timer: asyncio.TimerHandle | None = None
 
     def get_deadline(self, timeout: float | None) -> float:
         return time.monotonic() + (self._options.timeout if timeout is None else timeout)
@@ -44,16 +52,16 @@ class Dispatcher:
         if (error := request.find_size_error()) is not None:
             return self._end_invalid(request, error)
         self._endpoints.start_updates()
-        loop = asyncio.get_running_loop()
-        timeout = request.submission.deadline - time.monotonic()
-        request.deadline_timer = loop.call_later(timeout, self._end_unsettled, request, "the timeout passed")
+        if request.submission.deadline < self._expiry_time:
+            self._schedule_expiry(request.submission.deadline)
         if request.submission.delay > 0:
-            loop.call_later(request.submission.delay, self._end_backoff, request)
+            asyncio.get_running_loop().call_later(request.submission.delay, self._end_backoff, request)
         else:
             self._queue_request(request)
 
     async def close_dispatcher(self) -> None:
         self._is_closed = True
+        self._schedule_expiry(math.inf)
         for request in list(self._active_requests):
             self._end_unsettled(request, "the client was closed")
         await self._endpoints.close_streams()
@@ -66,7 +74,7 @@ class Dispatcher:
         sends: list[bytes] = []
         byte_count = 0
         now = time.monotonic()
-        while self._queued_requests:
+        while self._queued_requests and len(sends) < _MAX_BATCH_REQUEST_COUNT:
             request = next(iter(self._queued_requests))
             byte_count += len(request.encoded_operations)
             if byte_count > _MAX_BATCH_BYTES and sends:
@@ -81,11 +89,12 @@ class Dispatcher:
         has_confirmation = False
         for answer in batch.answers:
             request = endpoint.sends.get(answer.tag)
+            outcome = answer.outcome
             if answer.provisional:
-                if request is not None and answer.outcome in _EXECUTED_OUTCOMES:
+                if request is not None and outcome in _EXECUTED_OUTCOMES:
                     self._handle_provisional_answer(request, answer)
                 continue
-            has_confirmation = has_confirmation or answer.outcome in (*_EXECUTED_OUTCOMES, proto.NOT_FOUND)
+            has_confirmation = has_confirmation or outcome in (*_EXECUTED_OUTCOMES, proto.NOT_FOUND)
             if request is not None:
                 self._handle_final_answer(request, answer)
         return has_confirmation
@@ -96,6 +105,21 @@ class Dispatcher:
                 self._end_invalid(request, endpoint.error)
             else:
                 self._resend_or_end(request, 0)
+
+    def _schedule_expiry(self, expiry_time: float) -> None:
+        if self._expiry_timer is not None:
+            self._expiry_timer.cancel()
+        self._expiry_time = expiry_time
+        if expiry_time < math.inf:
+            delay = expiry_time - time.monotonic()
+            self._expiry_timer = asyncio.get_running_loop().call_later(delay, self._expire_requests)
+
+    def _expire_requests(self) -> None:
+        now = time.monotonic()
+        for request in [request for request in self._active_requests if request.submission.deadline <= now]:
+            self._end_unsettled(request, "the timeout passed")
+        deadline = min((request.submission.deadline for request in self._active_requests), default=math.inf)
+        self._schedule_expiry(max(deadline, now + _MIN_EXPIRY_INTERVAL))
 
     def _queue_request(self, request: Request) -> None:
         self._queued_requests[request] = None
@@ -138,6 +162,7 @@ class Dispatcher:
     def _handle_final_answer(self, request: Request, answer: proto.Answer) -> None:
         outcome = answer.outcome
         if outcome in _EXECUTED_OUTCOMES:
+            self._resend_budget.record_confirmation()
             if outcome == request.provisional_outcome:
                 request.provisional_outcome = None
             self._end_request(request, request.decode_answer(answer))
@@ -147,13 +172,24 @@ class Dispatcher:
             self._end_request(request, IdConflict(request_id=request.request_id, counts=request.counts))
         elif outcome == proto.INVALID:
             self._end_invalid(request, answer.error_message)
+        elif outcome == proto.ABORTED:
+            self._handle_abort(request, answer)
         else:
-            if outcome == proto.ABORTED:
-                request.counts.abort_count += 1
-                request.counts.refusal_count += answer.abort_reason == proto.OVERLOADED
-                request.abort_reason = AbortReason(answer.abort_reason)
-                request.age = answer.age or request.age
-            self._resend_or_end(request, answer.retry_after_ms / 1000)
+            self._resend_or_end(request, 0)
+
+    def _handle_abort(self, request: Request, answer: proto.Answer) -> None:
+        counts = request.counts
+        counts.abort_count += 1
+        request.abort_reason = AbortReason(answer.abort_reason)
+        request.age = answer.age or request.age
+        request.retry_after = answer.retry_after_ms / 1000
+        if request.abort_reason is AbortReason.OVERLOADED:
+            counts.refusal_count += 1
+            # A request that may have taken effect is always resent, because only that settles it.
+            needs_token = request.submission.allow_resend and counts.abort_count == counts.send_count
+            if needs_token and not self._resend_budget.permit_resend(len(self._active_requests)):
+                return self._end_unsettled(request, "the cluster is overloaded, and resend_budget is used up")
+        self._resend_or_end(request, request.retry_after)
 
     def _resend_or_end(self, request: Request, min_delay: float) -> None:
         if not request.submission.allow_resend:
@@ -179,7 +215,5 @@ class Dispatcher:
         request.end_send()
         self._active_requests.remove(request)
         self._queued_requests.pop(request, None)
-        if request.deadline_timer is not None:
-            request.deadline_timer.cancel()
         self.budget.release_capacity(len(request.encoded_operations))
         request.on_final(result)

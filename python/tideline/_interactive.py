@@ -5,7 +5,8 @@ from dataclasses import dataclass, field, replace
 from typing import Any, TypeVar, cast
 
 from ._result import Committed, Failure, NotCommittedError, Result, Row, Value
-from ._transaction import Bytes, ScanRange, Transaction, encode_text
+from ._transaction import Bytes, ScanRange, Transaction
+from ._wire import encode_text
 
 T = TypeVar("T")
 _Key = tuple[bytes, bytes]

@@ -25,8 +25,14 @@ class ClientOptions:
     # A new request waits while the unfinished ones reach either bound.
     max_pending_requests: int = 50_000
     max_pending_bytes: int = 48 << 20
+    # How many sends that an overloaded cluster refused may be resent in a row. Every 200 confirmations
+    # restore one. Beyond this budget a refused request ends at once, with retry_after set, unless the client
+    # has at most 256 unfinished requests. A bulk loader, which prefers to wait, sets sys.maxsize.
+    resend_budget: int = 5000
 
     def __post_init__(self) -> None:
         for name in ("timeout", "failover_timeout", "max_pending_requests", "max_pending_bytes"):
             if not getattr(self, name) > 0:
                 raise ValueError(f"{name} is {getattr(self, name)}; it must be positive")
+        if self.resend_budget < 0:
+            raise ValueError(f"resend_budget is {self.resend_budget}; it must not be negative")

@@ -4,9 +4,8 @@ import logging
 import os
 import random
 import time
-from asyncio import TimerHandle
 from collections.abc import Callable
-from dataclasses import dataclass, replace
+from dataclasses import dataclass
 from enum import Enum, auto
 
 from ._result import (
@@ -21,13 +20,20 @@ from ._result import (
     Unknown,
     Value,
 )
-from ._transaction import Bytes, Transaction, encode_text
+from ._transaction import Transaction
+from ._wire import Bytes, encode_field, encode_text, encode_varint, make_bytes_key, make_varint_key
 from .v1 import tideline_pb2 as proto
 
 _MAX_REQUEST_ID_BYTES = 255
 _MAX_TRANSACTION_BYTES = 8 << 20
 # A node accepts messages of 16 MiB. The remainder is for the request id and the other fields.
 _MAX_ENCODED_BYTES = (16 << 20) - 1024
+
+_TRANSACTION_KEY = make_bytes_key(proto.ExecuteBatch.TRANSACTIONS_FIELD_NUMBER)
+_REQUEST_ID_KEY = make_bytes_key(proto.Transaction.REQUEST_ID_FIELD_NUMBER)
+_AGE_KEY = make_varint_key(proto.Transaction.AGE_FIELD_NUMBER)
+_TAG_KEY = make_varint_key(proto.Transaction.TAG_FIELD_NUMBER)
+_FINAL_ONLY_FIELD = proto.Transaction(final_only=True).SerializeToString()
 
 ProvisionalCallback = Callable[[Committed[None] | Rejected], object]
 RollbackCallback = Callable[[], object]
@@ -103,15 +109,17 @@ class Request:
         # No other client can send this request id.
         self.is_sole_sender = True
         if submission.request_id is not None and (self.has_writes or submission.kind is RequestKind.LOOK_UP):
+            if not isinstance(submission.request_id, (bytes, str)):
+                type_name = type(submission.request_id).__name__
+                raise TypeError(f"request_id is {type_name}; expected bytes or str")
             self.request_id = encode_text(submission.request_id)
             self.is_sole_sender = False
-            if not isinstance(self.request_id, bytes):
-                raise TypeError(f"request_id is {type(self.request_id).__name__}; expected bytes or str")
         elif self.has_writes:
             self.request_id = generate_request_id()
         self.id_partition = transaction.get_id_partition() if self.request_id else b""
         self.counts = RequestCounts()
         self.age = 0
+        self.retry_after = 0.0
         self.abort_reason = AbortReason.UNSPECIFIED
         # The outcome of the provisional answer that has been reported and not withdrawn.
         self.provisional_outcome: int | None = None
@@ -119,7 +127,6 @@ class Request:
         # The sends in flight, by tag, of the endpoint that has this request's send, and its tag there.
         self.sends: dict[int, Request] | None = None
         self.tag = 0
-        self.deadline_timer: TimerHandle | None = None
 
     def find_size_error(self) -> str | None:
         """Return why the request cannot be sent without breaking the stream."""
@@ -139,16 +146,15 @@ class Request:
             or submission.on_provisional
             or submission.on_rollback
         )
-        request_id = self.request_id if self.has_writes else b""
-        header = proto.Transaction(
-            request_id=request_id, age=self.age, tag=self.tag, final_only=not needs_provisional
-        )
-        # Concatenated messages merge, and Entry.item has the wire format of ExecuteBatch.transactions.
-        # An ExecuteBatch would parse the operations and serialize them again (journal/client-library.md).
-        batch: bytes = proto.Entry(
-            item=header.SerializeToString() + self.encoded_operations
-        ).SerializeToString()
-        return batch
+        header = _TAG_KEY + encode_varint(self.tag)
+        if self.has_writes:
+            header += encode_field(_REQUEST_ID_KEY, self.request_id)
+        if self.age:
+            header += _AGE_KEY + encode_varint(self.age)
+        if not needs_provisional:
+            header += _FINAL_ONLY_FIELD
+        size = encode_varint(len(header) + len(self.encoded_operations))
+        return b"".join((_TRANSACTION_KEY, size, header, self.encoded_operations))
 
     def end_send(self) -> None:
         """Ignore further answers to the current send, and withdraw its provisional answer."""
@@ -162,7 +168,11 @@ class Request:
 
     def decode_answer(self, answer: proto.Answer) -> Committed[None] | Rejected:
         """Convert an answer whose outcome is COMMITTED or REJECTED."""
-        counts = replace(self.counts) if answer.provisional else self.counts
+        counts = self.counts
+        if answer.provisional:
+            counts = RequestCounts(
+                counts.send_count, counts.abort_count, counts.refusal_count, counts.rollback_count
+            )
         if answer.outcome == proto.REJECTED:
             return Rejected(
                 request_id=self.request_id,
@@ -189,12 +199,20 @@ class Request:
 
     def make_unknown(self, message: str) -> Unknown:
         return Unknown(
-            request_id=self.request_id, counts=self.counts, id_partition=self.id_partition, message=message
+            request_id=self.request_id,
+            counts=self.counts,
+            id_partition=self.id_partition,
+            message=message,
+            retry_after=self.retry_after,
         )
 
     def make_unsettled_result(self, message: str) -> Aborted | Unknown:
         if self.is_sole_sender and self.counts.abort_count == self.counts.send_count:
             return Aborted(
-                request_id=self.request_id, counts=self.counts, reason=self.abort_reason, message=message
+                request_id=self.request_id,
+                counts=self.counts,
+                reason=self.abort_reason,
+                message=message,
+                retry_after=self.retry_after,
             )
         return self.make_unknown(message)

@@ -114,6 +114,8 @@ class Aborted(_NotCommitted):
     # Why the last send was aborted.
     reason: AbortReason
     message: str
+    # After a refusal, the minimum delay in seconds that the node asked for before another send.
+    retry_after: float = 0.0
 
 
 @dataclass(slots=True, kw_only=True)
@@ -123,6 +125,8 @@ class Unknown(_NotCommitted):
     # The partition to pass to look_up with request_id.
     id_partition: bytes
     message: str
+    # After a refusal, the minimum delay in seconds that the node asked for before another send.
+    retry_after: float = 0.0
 
 
 @dataclass(slots=True, kw_only=True)

@@ -26,7 +26,11 @@ class ChannelFactory:
         self._credentials = None
         if tls is not None:
             paths = (tls.ca_file, tls.key_file, tls.certificate_file)
-            self._credentials = grpc.ssl_channel_credentials(*(Path(path).read_bytes() for path in paths))
+            contents = [Path(path).read_bytes() for path in paths]
+            # Without root certificates, gRPC would trust those of the system.
+            if not all(contents):
+                raise ValueError(f"TLS file '{paths[contents.index(b'')]}' is empty")
+            self._credentials = grpc.ssl_channel_credentials(*contents)
             if tls.server_name is not None:
                 self._arguments.append(("grpc.ssl_target_name_override", tls.server_name))
 

@@ -1,27 +1,45 @@
 """The builder of a transaction."""
 
-import operator
 from collections.abc import Iterable
 from dataclasses import dataclass
-from typing import Any
 
 from ._result import Row
+from ._wire import Bytes as Bytes
+from ._wire import encode_field, encode_sint64, encode_text, encode_varint, make_bytes_key, make_varint_key
 from .v1 import tideline_pb2 as proto
-
-# A str is encoded as UTF-8.
-Bytes = bytes | str
 
 _Operation = proto.Operation
 
+_OPERATION_KEY = make_bytes_key(proto.Transaction.OPERATIONS_FIELD_NUMBER)
+# By kind: the field `kind`, and the key of `partition`.
+_OPERATION_PREFIXES = {
+    kind: make_varint_key(_Operation.KIND_FIELD_NUMBER)
+    + encode_varint(kind)
+    + make_bytes_key(_Operation.PARTITION_FIELD_NUMBER)
+    for kind in _Operation.Kind.values()
+}
+_WRITE_KINDS = range(_Operation.PUT, _Operation.STAMPED_PUT + 1)
+_ITEM_KEY = make_bytes_key(_Operation.ITEM_FIELD_NUMBER)
+_BYTES_VALUE_KEY = make_bytes_key(_Operation.BYTES_VALUE_FIELD_NUMBER)
+_INTEGER_VALUE_KEY = make_varint_key(_Operation.INTEGER_VALUE_FIELD_NUMBER)
+_AMOUNT_KEY = make_varint_key(_Operation.AMOUNT_FIELD_NUMBER)
+_MIN_KEY = make_varint_key(_Operation.MIN_FIELD_NUMBER)
+_MAX_KEY = make_varint_key(_Operation.MAX_FIELD_NUMBER)
+_MUST_EXIST_FIELD = _Operation(must_exist=True).SerializeToString()
 
-def encode_text(text: Bytes) -> bytes:
-    return text.encode() if isinstance(text, str) else text
 
-
-def _get_value_field(value: Bytes | int) -> dict[str, Any]:
+def _encode_value(value: Bytes | int) -> bytes:
+    if isinstance(value, int):
+        return _INTEGER_VALUE_KEY + encode_sint64(value)
     if value is None:
         raise TypeError("value is None; expected bytes, str or int")
-    return {"integer_value": value} if isinstance(value, int) else {"bytes_value": encode_text(value)}
+    return encode_field(_BYTES_VALUE_KEY, encode_text(value))
+
+
+def _make_entry(item: Bytes, value: Bytes | int) -> proto.Entry:
+    if isinstance(value, int):
+        return proto.Entry(item=encode_text(item), integer_value=value)
+    return proto.Entry(item=encode_text(item), bytes_value=encode_text(value))
 
 
 @dataclass(frozen=True)
@@ -48,12 +66,14 @@ class Transaction:
     """
 
     def __init__(self) -> None:
-        self._message = proto.Transaction()
-        self._operations = self._message.operations
+        # Their concatenation is a v1.Transaction.
+        self._encoded_parts: list[bytes] = []
+        self._operation_count = 0
+        self._id_partition = b""
         self.has_writes = False
 
     def __len__(self) -> int:
-        return len(self._operations)
+        return self._operation_count
 
     def get(self, partition: Bytes, item: Bytes) -> "Transaction":
         return self._add_operation(_Operation.GET, partition, item)
@@ -62,17 +82,17 @@ class Transaction:
         return self._add_range_operation(_Operation.SCAN, partition, scan_range, ())
 
     def put(self, partition: Bytes, item: Bytes, value: Bytes | int) -> "Transaction":
-        return self._add_operation(_Operation.PUT, partition, item, **_get_value_field(value))
+        return self._add_operation(_Operation.PUT, partition, item, _encode_value(value))
 
     def put_stamped(self, partition: Bytes, item_prefix: Bytes, value: Bytes | int) -> "Transaction":
         """Write under `item_prefix` + the commit's stamp + the operation index, so rows sort by commit."""
-        return self._add_operation(_Operation.STAMPED_PUT, partition, item_prefix, **_get_value_field(value))
+        return self._add_operation(_Operation.STAMPED_PUT, partition, item_prefix, _encode_value(value))
 
     def delete(self, partition: Bytes, item: Bytes) -> "Transaction":
         return self._add_operation(_Operation.DELETE, partition, item)
 
     def append(self, partition: Bytes, item: Bytes, value: Bytes) -> "Transaction":
-        return self._add_operation(_Operation.APPEND, partition, item, bytes_value=encode_text(value))
+        return self._add_operation(_Operation.APPEND, partition, item, _encode_value(encode_text(value)))
 
     def add(
         self,
@@ -88,21 +108,20 @@ class Transaction:
 
         An absent key counts as 0, unless `must_exist` is set.
         """
-        return self._add_operation(
-            _Operation.ADD,
-            partition,
-            item,
-            amount=operator.index(amount),
-            min=min,
-            max=max,
-            must_exist=must_exist,
-        )
+        arguments = _AMOUNT_KEY + encode_sint64(amount)
+        if min is not None:
+            arguments += _MIN_KEY + encode_sint64(min)
+        if max is not None:
+            arguments += _MAX_KEY + encode_sint64(max)
+        if must_exist:
+            arguments += _MUST_EXIST_FIELD
+        return self._add_operation(_Operation.ADD, partition, item, arguments)
 
     def check_equals(self, partition: Bytes, item: Bytes, expected: Bytes | int | None) -> "Transaction":
         """Reject the transaction unless the key has the value `expected`. None means absent."""
         if expected is None:
             return self.check_absent(partition, item)
-        return self._add_operation(_Operation.CHECK_EQUALS, partition, item, **_get_value_field(expected))
+        return self._add_operation(_Operation.CHECK_EQUALS, partition, item, _encode_value(expected))
 
     def check_exists(self, partition: Bytes, item: Bytes) -> "Transaction":
         return self._add_operation(_Operation.CHECK_EXISTS, partition, item)
@@ -118,25 +137,33 @@ class Transaction:
 
     def extend(self, other: "Transaction") -> "Transaction":
         """Append all operations of `other`."""
-        self._message.MergeFromString(other.encode_operations())
+        if self._operation_count == 0:
+            self._id_partition = other._id_partition
+        self._encoded_parts += other._encoded_parts
+        self._operation_count += other._operation_count
         self.has_writes |= other.has_writes
         return self
 
     def get_id_partition(self) -> bytes:
         """Return the partition that stores the request id: that of the first operation."""
-        partition: bytes = self._operations[0].partition if self._operations else b""
-        return partition
+        return self._id_partition
 
     def encode_operations(self) -> bytes:
         """Return the message tideline.v1.Transaction with only its operations."""
-        encoded: bytes = self._message.SerializeToString()
-        return encoded
+        return b"".join(self._encoded_parts)
 
     def _add_operation(
-        self, kind: proto.Operation.Kind, partition: Bytes, item: Bytes, **fields: Any
+        self, kind: proto.Operation.Kind, partition: Bytes, item: Bytes, arguments: bytes = b""
     ) -> "Transaction":
-        self._operations.add(kind=kind, partition=encode_text(partition), item=encode_text(item), **fields)
-        if _Operation.PUT <= kind <= _Operation.STAMPED_PUT:
+        """`arguments` are the encoded fields that follow the item."""
+        partition, item = encode_text(partition), encode_text(item)
+        prefix, partition_size = _OPERATION_PREFIXES[kind], encode_varint(len(partition))
+        head = b"".join((prefix, partition_size, partition, _ITEM_KEY, encode_varint(len(item)), item))
+        self._encoded_parts += (_OPERATION_KEY, encode_varint(len(head) + len(arguments)), head, arguments)
+        if self._operation_count == 0:
+            self._id_partition = partition
+        self._operation_count += 1
+        if kind in _WRITE_KINDS:
             self.has_writes = True
         return self
 
@@ -147,17 +174,13 @@ class Transaction:
         scan_range: ScanRange,
         expected_rows: Iterable[Row],
     ) -> "Transaction":
-        return self._add_operation(
-            kind,
-            partition,
-            scan_range.start,
+        arguments = _Operation(
             end_item=encode_text(scan_range.end),
             limit=scan_range.limit,
             reverse=scan_range.reverse,
-            expected_entries=[
-                proto.Entry(item=item, **_get_value_field(value)) for item, value in expected_rows
-            ],
+            expected_entries=[_make_entry(item, value) for item, value in expected_rows],
         )
+        return self._add_operation(kind, partition, scan_range.start, arguments.SerializeToString())
 
 
 def make_look_up(partition: Bytes, request_id: Bytes) -> Transaction:

@@ -11,6 +11,8 @@ namespace {
 constexpr size_t kMaxBatchBytes = size_t{1} << 20;
 // TLB misses overlap only if their prefetches are issued back to back.
 constexpr size_t kPrefetchCount = 32;
+// The limit of a node.
+constexpr size_t kMaxBatchRequestCount = 65'536;
 constexpr auto kMinExpiryInterval = std::chrono::milliseconds(10);
 
 bool is_executed(const AnswerView& answer) {
@@ -102,7 +104,7 @@ size_t RequestTracker::send_batch(Clock::time_point now) {
   const int endpoint_index = endpoints_.get_current_index();
   if (queued_tags_.empty() || !endpoints_.can_send(endpoint_index)) return 0;
   size_t request_count = 0;
-  for (; !queued_tags_.empty(); queued_tags_.pop_front()) {
+  for (; !queued_tags_.empty() && request_count < kMaxBatchRequestCount; queued_tags_.pop_front()) {
     Request* request = find_request(queued_tags_.front());
     if (request == nullptr || request->deadline <= now) continue;
     if (request_count > 0 && batch_.get_size() + request->get_size() > kMaxBatchBytes) break;

@@ -31,6 +31,8 @@ ChannelSettings make_channel_settings(const std::optional<TlsOptions>& tls) {
   settings.arguments.SetInt(GRPC_ARG_KEEPALIVE_TIME_MS, 600'000);
   settings.arguments.SetInt(GRPC_ARG_KEEPALIVE_TIMEOUT_MS, 10'000);
   if (!tls) return settings;
+  // Without root certificates, gRPC would trust those of the system.
+  if (tls->ca_file.empty()) throw std::invalid_argument("TLS ca_file must be set");
   if (tls->certificate_file.empty() != tls->key_file.empty()) {
     throw std::invalid_argument("TLS certificate_file and key_file must be set together");
   }

@@ -19,6 +19,12 @@ struct InFlightLimit {
   size_t bytes = 0;
 };
 
+// A worker's queue exceeds this if it has more than `bytes` of sends, and also a send older than `delay`.
+struct BacklogLimit {
+  size_t bytes = 0;
+  Duration delay{0};
+};
+
 struct ServerLimits {
   // A busy thread starts an iteration this often, instead of being woken for each input. A transaction passes
   // through the workers many times but through the front end only twice, so the front end's period is longer.
@@ -30,12 +36,15 @@ struct ServerLimits {
   // A planned stop waits this long for handovers and answers.
   Duration drain_timeout = std::chrono::seconds(8);
 
-  // A worker takes all peer packets in each iteration, but only this many bytes of sends.
-  size_t send_bytes_per_iteration = size_t{128} << 10;
-  // A worker is overloaded while its queue has more than `overload_queue_bytes` and also a send older than
-  // `overload_queue_delay`. New sends for it are then refused with `retry_after`.
-  size_t overload_queue_bytes = size_t{256} << 10;
-  Duration overload_queue_delay = std::chrono::milliseconds(25);
+  // A worker takes all peer packets in each iteration, but only this many bytes of sends. That keeps
+  // the iterations of an overloaded worker short, and a transaction passes through several.
+  size_t send_bytes_per_iteration = size_t{32} << 10;
+  // New sends for a worker are refused with `retry_after` while its queue exceeds `burst_backlog`, which lets
+  // a stall or a burst pass. For `overload_hold_time` after each refusal `overload_backlog` applies instead,
+  // so the sends that are admitted during an overload wait only briefly.
+  BacklogLimit burst_backlog{size_t{256} << 10, std::chrono::milliseconds(100)};
+  BacklogLimit overload_backlog{size_t{32} << 10, std::chrono::milliseconds(5)};
+  Duration overload_hold_time = std::chrono::milliseconds(50);
   Duration retry_after = std::chrono::milliseconds(50);
 
   // At this limit the node stops reading the stream.

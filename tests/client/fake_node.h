@@ -75,6 +75,12 @@ class FakeNode final : public v1::Tideline::Service {
   }
 
  private:
+  grpc::Status Execute(grpc::ServerContext* /*context*/, const v1::Transaction* send,
+                       v1::Answer* answer) override {
+    *answer = script_(*send, 0).back();
+    return grpc::Status::OK;
+  }
+
   grpc::Status ExecuteStream(grpc::ServerContext* /*context*/,
                              grpc::ServerReaderWriter<v1::AnswerBatch, v1::ExecuteBatch>* stream) override {
     for (v1::ExecuteBatch batch; stream->Read(&batch); ++batch_count_) {

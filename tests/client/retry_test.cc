@@ -253,6 +253,7 @@ TEST(ClientTest, RunsTasksInOrderOfTimeAndNotEarly) {
 TEST(ClientTest, RefusesInvalidOptions) {
   EXPECT_THROW(Client({}), std::invalid_argument);
   EXPECT_THROW(Client(make_options({"127.0.0.1"})), std::invalid_argument);
+  EXPECT_THROW(Client({.endpoints = {FakeNode().get_address()}, .tls = TlsOptions{}}), std::invalid_argument);
   EXPECT_THROW(Client({.endpoints = {FakeNode().get_address()},
                        .tls = TlsOptions{testing::TempDir() + "absent/ca.crt"}}),
                std::invalid_argument);

@@ -19,6 +19,7 @@ from tideline import (
     NotCommittedError,
     Rejected,
     RequestCounts,
+    TlsOptions,
     Transaction,
     Unknown,
 )
@@ -46,6 +47,26 @@ def test_resends_same_id_with_age_after_retry_hint() -> None:
         (result.request_id, age) for age in (0, 77, 77)
     ]
     assert uuid.UUID(bytes=result.request_id).version == 7
+
+
+def test_hands_refusals_to_caller_beyond_resend_budget() -> None:
+    async def collect_refusals(address: str) -> list[object]:
+        async with AsyncClient(address, replace(OPTIONS, resend_budget=100)) as client:
+            results = asyncio.as_completed([client.execute(WRITE) for _ in range(1000)])
+            # The long hint keeps the resent requests unfinished, and the last 256 are exempt.
+            refusals: list[object] = [await next(results) for _ in range(1000 - 256)]
+        assert not any("resend_budget" in repr(result) for result in await asyncio.gather(*results))
+        return refusals
+
+    refusal = proto.Answer(outcome=proto.ABORTED, abort_reason=proto.OVERLOADED, retry_after_ms=30_000)
+    with FakeNode([refusal]) as node:
+        for result in asyncio.run(collect_refusals(node.address)):
+            assert isinstance(result, Aborted) and result.retry_after == 30
+
+
+def test_refuses_empty_tls_file() -> None:
+    with pytest.raises(ValueError, match="TLS file '/dev/null' is empty"):
+        AsyncClient("127.0.0.1:1", ClientOptions(tls=TlsOptions("/dev/null", __file__, __file__)))
 
 
 @pytest.mark.parametrize(

@@ -41,7 +41,8 @@ Dispatcher::Dispatcher(NodeRuntime& runtime, uint16_t frontend_index, FrontendSt
       statistics_(statistics),
       max_buffered_bytes_(get_frontend_share(runtime, limits_.node_buffer_bytes)),
       window_(get_frontend_share(runtime, limits_.node_in_flight)),
-      open_batches_(runtime.get_worker_count()) {}
+      open_batches_(runtime.get_worker_count()),
+      backlog_gates_(runtime.get_worker_count()) {}
 
 void Dispatcher::dispatch_transaction(std::string_view bytes, AnswerSink& sink, Time now) {
   if (const absl::Status status = parser_.parse_transaction(bytes); !status.ok()) {
@@ -50,7 +51,7 @@ void Dispatcher::dispatch_transaction(std::string_view bytes, AnswerSink& sink, 
   const Transaction& transaction = parser_.get_transaction();
   const ShardId origin = runtime_.get_topology().find_shard(transaction.operations.front().partition);
   const uint16_t worker_index = runtime_.get_worker_index(origin);
-  const AbortReason refusal = check_admission(runtime_.get_worker(worker_index), sink, now);
+  const AbortReason refusal = check_admission(worker_index, sink, now);
   if (refusal != AbortReason::kNone) {
     statistics_.admission_refusals.add(refusal == AbortReason::kOverloaded);
     return write_answer(parser_.get_tag(), make_refusal(refusal, transaction.age), sink);
@@ -86,13 +87,13 @@ void Dispatcher::answer_invalid(uint64_t tag, const absl::Status& cause, AnswerS
   sink.write_answer(encoder_);
 }
 
-AbortReason Dispatcher::check_admission(const WorkerThread& worker, AnswerSink& sink, Time now) const {
+AbortReason Dispatcher::check_admission(size_t worker_index, AnswerSink& sink, Time now) {
   // A draining node closes its calls, but still runs the sends that it has already read.
   const NodeState state = runtime_.get_state();
   if (state != NodeState::kServing && state != NodeState::kDraining) return AbortReason::kUnavailable;
-  const bool is_overloaded =
-      worker.get_send_queue().exceeds(limits_.overload_queue_bytes, now - limits_.overload_queue_delay) ||
-      window_.is_full() || sink.get_window().is_full();
+  const SendQueue& queue = runtime_.get_worker(worker_index).get_send_queue();
+  const bool is_overloaded = !backlog_gates_[worker_index].admit_send(queue, limits_, now) ||
+                             window_.is_full() || sink.get_window().is_full();
   return is_overloaded ? AbortReason::kOverloaded : AbortReason::kNone;
 }
 

@@ -8,6 +8,7 @@
 
 #include "rpc/slot_ring.h"
 #include "server/frontend/answer_encoder.h"
+#include "server/frontend/backlog_gate.h"
 #include "server/frontend/frontend_statistics.h"
 #include "server/frontend/request_parser.h"
 #include "server/frontend/send_window.h"
@@ -54,8 +55,8 @@ class Dispatcher {
     bool has_results = false;
   };
 
-  // Returns kNone if a send for `worker` is admitted.
-  AbortReason check_admission(const WorkerThread& worker, AnswerSink& sink, Time now) const;
+  // Returns kNone if a send for the worker is admitted.
+  AbortReason check_admission(size_t worker_index, AnswerSink& sink, Time now);
   void submit_batch(size_t worker_index);
   void route_batch(const AnswerBatch& batch, Time now);
   void route_answer(uint32_t slot, const Answer& answer, Time now);
@@ -78,6 +79,7 @@ class Dispatcher {
   rpc::SlotRing<PendingSend> sends_;
   // Indexed by worker.
   std::vector<SendBatch> open_batches_;
+  std::vector<BacklogGate> backlog_gates_;
   std::vector<AnswerBatch> answer_batches_;
 };
 

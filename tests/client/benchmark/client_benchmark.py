@@ -5,7 +5,10 @@ import sys
 import time
 from collections.abc import Callable
 
-from tideline import AsyncClient, Client, Transaction
+import grpc
+
+from tideline import AsyncClient, Client, Transaction, generate_request_id
+from tideline.v1 import tideline_pb2 as proto
 
 LARGE_VALUE = bytes(1 << 20)
 
@@ -57,9 +60,20 @@ def run_asyncio(concurrency: int, build_transaction: Build) -> None:
     asyncio.run(run_tasks())
 
 
+def run_unary(concurrency: int, build_transaction: Build) -> None:
+    """Call Execute without the library, as a program with generated stubs does."""
+    with grpc.insecure_channel(sys.argv[1]) as channel:
+        execute = channel.unary_unary(
+            "/tideline.v1.Tideline/Execute", response_deserializer=proto.Answer.FromString
+        )
+        for _ in range(ROUND_COUNT * concurrency):
+            header = proto.Transaction(request_id=generate_request_id()).SerializeToString()
+            assert execute(header + build_transaction().encode_operations()).outcome == proto.COMMITTED
+
+
 def main() -> None:
     for name, concurrency, build_transaction in CASES:
-        for run_case in (run_blocking, run_asyncio):
+        for run_case in (run_blocking, run_asyncio, run_unary):
             start_time = time.process_time()
             run_case(concurrency, build_transaction)
             cpu_us = 1e6 * (time.process_time() - start_time) / (concurrency * ROUND_COUNT)

@@ -1,0 +1,50 @@
+"""Encodes protobuf fields as bytes, which costs a fraction of building and serializing generated messages."""
+
+import operator
+
+# A str is encoded as UTF-8.
+Bytes = bytes | str
+
+_SINGLE_BYTES = [bytes([value]) for value in range(0x80)]
+
+
+def make_varint_key(field_number: int) -> bytes:
+    return encode_varint(field_number << 3)
+
+
+def make_bytes_key(field_number: int) -> bytes:
+    return encode_varint(field_number << 3 | 2)
+
+
+def encode_varint(value: int) -> bytes:
+    """`value` must not be negative."""
+    if value < 0x80:
+        return _SINGLE_BYTES[value]
+    if value < 0x4000:
+        return (value << 1 & 0x7F00 | value & 0x7F | 0x80).to_bytes(2, "little")
+    digits = bytearray()
+    while value >= 0x80:
+        digits.append(value & 0x7F | 0x80)
+        value >>= 7
+    digits.append(value)
+    return bytes(digits)
+
+
+def encode_sint64(value: int) -> bytes:
+    value = operator.index(value)
+    if not -(1 << 63) <= value < 1 << 63:
+        raise ValueError(f"{value} does not fit in a signed 64-bit integer")
+    return encode_varint(value << 1 ^ value >> 63)
+
+
+def encode_text(text: Bytes) -> bytes:
+    if isinstance(text, str):
+        return text.encode()
+    if not isinstance(text, bytes):
+        raise TypeError(f"the argument is {type(text).__name__}; expected bytes or str")
+    return text
+
+
+def encode_field(key: bytes, contents: bytes) -> bytes:
+    """Return a length-delimited field."""
+    return b"".join((key, encode_varint(len(contents)), contents))
