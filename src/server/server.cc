@@ -73,7 +73,10 @@ absl::StatusOr<std::unique_ptr<Server>> Server::start(const ClusterConfig& confi
 absl::Status run_server(const ClusterConfig& config, ServerOptions options) {
 #ifdef TIDELINE_USES_MIMALLOC
   // By default the allocator returns free memory after 25 ms, and the next burst pays the page faults again.
-  mi_option_set(mi_option_decommit_delay, 30'000);
+  // Keeping it for long takes about 100 MB, which a small budget lacks.
+  constexpr uint64_t kSmallBudgetBytes = uint64_t{1} << 30;
+  const bool has_small_budget = config.nodes[options.node].resources.memory_budget_bytes <= kSmallBudgetBytes;
+  mi_option_set(mi_option_decommit_delay, has_small_budget ? 500 : 30'000);
 #endif
   sigset_t stop_signals;
   sigemptyset(&stop_signals);

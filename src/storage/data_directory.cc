@@ -37,7 +37,7 @@ DataDirectory::DataDirectory(const StorageLocation& location, FileSystem& file_s
   if (!lock_file_->try_lock()) throw_refusal("is in use by another process");
 }
 
-void DataDirectory::initialize(std::string_view record) {
+void DataDirectory::initialize_contents(std::string_view record) {
   for (const std::string& name : list_directory(directory_)) {
     if (name != kVolumeEntryName) throw_refusal(fmt::format("is not empty: it contains {:?}", name));
   }

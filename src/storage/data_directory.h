@@ -17,7 +17,7 @@ class DataDirectory {
   DataDirectory(const StorageLocation& location, FileSystem& file_system);
 
   // Initializes an empty directory.
-  void initialize(std::string_view record);
+  void initialize_contents(std::string_view record);
   // Checks the identity and returns the durable node record. Initializes an empty directory without a record.
   std::optional<std::string> recover_record();
   void write_record(std::string_view record);

@@ -211,7 +211,7 @@ class DiskNodeStorage final : public NodeStorage {
 
 absl::Status NodeStorage::create(const StorageLocation& location, std::string_view record) {
   try {
-    DataDirectory(location, get_file_system(nullptr)).initialize(record);
+    DataDirectory(location, get_file_system(nullptr)).initialize_contents(record);
     return absl::OkStatus();
   } catch (const StorageError& error) {
     return error.get_status();

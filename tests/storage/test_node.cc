@@ -40,13 +40,13 @@ ssize_t FaultyFileSystem::write_bytes(const Path& path, int descriptor, std::str
   return take_fault(write_fault_, path) ? -1 : FileSystem::write_bytes(path, descriptor, bytes, offset);
 }
 
-int FaultyFileSystem::sync_file(const Path& path, int descriptor) {
+int FaultyFileSystem::sync_file(const Path& path, int descriptor, bool is_directory) {
   wait_until([&] {
     const std::lock_guard lock(mutex_);
     return !blocked_suffix_ || !path.string().ends_with(*blocked_suffix_);
   });
   if (take_fault(sync_fault_, path)) return -1;
-  const int result = FileSystem::sync_file(path, descriptor);
+  const int result = FileSystem::sync_file(path, descriptor, is_directory);
   const std::lock_guard lock(mutex_);
   synced_paths_.push_back(path);
   return result;

@@ -24,7 +24,7 @@ class FaultyFileSystem final : public FileSystem {
   std::vector<std::string> take_synced_paths();
 
   ssize_t write_bytes(const Path& path, int descriptor, std::string_view bytes, uint64_t offset) override;
-  int sync_file(const Path& path, int descriptor) override;
+  int sync_file(const Path& path, int descriptor, bool is_directory) override;
 
  private:
   using Fault = std::optional<std::pair<std::string, int>>;

@@ -34,11 +34,9 @@ ssize_t FileSystem::write_bytes(const Path& /*path*/, int descriptor, std::strin
   return TEMP_FAILURE_RETRY(pwrite(descriptor, bytes.data(), bytes.size(), static_cast<off_t>(offset)));
 }
 
-int FileSystem::sync_file(const Path& /*path*/, int descriptor) {
+int FileSystem::sync_file(const Path& /*path*/, int descriptor, bool is_directory) {
   // Only fsync is documented to make the entries of a directory durable.
-  struct stat status {};
-  if (fstat(descriptor, &status) != 0) return -1;
-  return S_ISDIR(status.st_mode) ? fsync(descriptor) : fdatasync(descriptor);
+  return is_directory ? fsync(descriptor) : fdatasync(descriptor);
 }
 
 char* AlignedBuffer::reserve_bytes(size_t size) {
@@ -53,7 +51,8 @@ char* AlignedBuffer::reserve_bytes(size_t size) {
 File::File(FileSystem& file_system, Path path, int flags)
     : file_system_(file_system),
       path_(std::move(path)),
-      descriptor_(check_result(open(path_.c_str(), flags | O_CLOEXEC, S_IRUSR | S_IWUSR), "open", path_)) {}
+      descriptor_(check_result(open(path_.c_str(), flags | O_CLOEXEC, S_IRUSR | S_IWUSR), "open", path_)),
+      is_directory_((flags & O_DIRECTORY) != 0) {}
 
 File::~File() { close(descriptor_); }
 
@@ -97,7 +96,9 @@ void File::truncate_to(uint64_t size) {
   check_result(ftruncate(descriptor_, static_cast<off_t>(size)), "truncate", path_);
 }
 
-void File::sync_data() { check_result(file_system_.sync_file(path_, descriptor_), "sync", path_); }
+void File::sync_data() {
+  check_result(file_system_.sync_file(path_, descriptor_, is_directory_), "sync", path_);
+}
 
 void File::write_back(uint64_t offset, size_t size) {
   check_result(sync_file_range(descriptor_, 0, static_cast<off_t>(offset + size),

@@ -28,7 +28,7 @@ class FileSystem {
 
   // These follow pwrite and fdatasync: a failure returns -1 and sets errno.
   virtual ssize_t write_bytes(const Path& path, int descriptor, std::string_view bytes, uint64_t offset);
-  virtual int sync_file(const Path& path, int descriptor);
+  virtual int sync_file(const Path& path, int descriptor, bool is_directory);
 };
 
 // Page-aligned memory for O_DIRECT.
@@ -73,6 +73,9 @@ class File {
   FileSystem& file_system_;
   Path path_;
   int descriptor_;
+  // From the flags. After an fstat, Linux 6.13 gives the next write a new timestamp, and the sync an inode
+  // write.
+  bool is_directory_;
 };
 
 bool path_exists(const Path& path);

@@ -7,18 +7,24 @@
 namespace tideline {
 
 void ThreadPool::post_task(Task task) {
-  {
-    const std::lock_guard lock(mutex_);
-    if (is_stopping_) return;
-    const Clock::time_point now = Clock::now();
-    tasks_.push_back({std::move(task), now});
-    const bool has_active_thread = threads_.size() > idle_thread_count_;
-    if (has_active_thread && now - tasks_.front().post_time < 2 * options_.batch_interval) return;
-    if (tasks_.size() > idle_thread_count_ && threads_.size() < options_.max_thread_count) {
-      threads_.emplace_back([this] { run_thread(); });
-    }
-  }
+  const Clock::time_point now = Clock::now();
+  std::unique_lock lock(mutex_);
+  if (is_stopping_) return;
+  // If a task is queued, a thread is running or has been woken.
+  const bool has_active_thread = !tasks_.empty() || threads_.size() > idle_thread_count_;
+  tasks_.push_back({std::move(task), now});
+  if (!request_thread(now, has_active_thread)) return;
+  lock.unlock();
   has_task_.notify_one();
+}
+
+bool ThreadPool::request_thread(Clock::time_point now, bool has_active_thread) {
+  const bool may_wait = has_active_thread && options_.max_queue_delay.count() > 0;
+  if (may_wait && now - tasks_.front().post_time < options_.max_queue_delay) return false;
+  if (tasks_.size() > idle_thread_count_ && threads_.size() < options_.max_thread_count) {
+    threads_.emplace_back([this] { run_thread(); });
+  }
+  return idle_thread_count_ > 0;
 }
 
 void ThreadPool::stop_threads() {
@@ -46,7 +52,10 @@ void ThreadPool::run_thread() {
     if (is_stopping_) return;
     Task task = std::move(tasks_.front().task);
     tasks_.pop_front();
+    const bool should_notify = !tasks_.empty() && options_.max_queue_delay.count() > 0 &&
+                               request_thread(Clock::now(), /*has_active_thread=*/true);
     lock.unlock();
+    if (should_notify) has_task_.notify_one();
     stop_signal_.run_task(task);
     task = nullptr;
     lock.lock();

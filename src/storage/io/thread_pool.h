@@ -23,7 +23,10 @@ class ThreadPool {
     size_t max_thread_count = 1;
     // Added to the nice value of each thread.
     int nice_increment = 0;
-    // If it is not zero, tasks wait for up to about twice this long, so that several share one thread wakeup.
+    // A wakeup costs more than a short task. So a further thread is woken only for a task that has waited
+    // this long, when another task is posted or started.
+    std::chrono::microseconds max_queue_delay{0};
+    // A thread that has emptied the queue sleeps this long, and is not woken, before it looks again.
     std::chrono::microseconds batch_interval{0};
   };
 
@@ -42,6 +45,8 @@ class ThreadPool {
     Clock::time_point post_time;
   };
 
+  // Needs mutex_ and a queued task. Returns true if has_task_ must be notified.
+  bool request_thread(Clock::time_point now, bool has_active_thread);
   void run_thread();
 
   const Options options_;

@@ -21,7 +21,7 @@ class LogRecovery {
   LogRecovery(FileSystem& file_system, const Path& directory, LogIndex& index)
       : file_system_(file_system), directory_(directory), index_(index) {}
 
-  std::map<ShardId, RecoveredLog> recover(SegmentWriter& writer) {
+  std::map<ShardId, RecoveredLog> recover_shard_logs(SegmentWriter& writer) {
     const std::vector<uint64_t> numbers =
         path_exists(directory_) ? list_segments(directory_) : std::vector<uint64_t>{};
     if (numbers.empty()) throw_corruption("{} has no log segment", directory_.string());
@@ -136,7 +136,7 @@ void create_log(FileSystem& file_system, const Path& directory) {
 
 std::map<ShardId, RecoveredLog> recover_log(FileSystem& file_system, const Path& directory, LogIndex& index,
                                             SegmentWriter& writer) {
-  return LogRecovery(file_system, directory, index).recover(writer);
+  return LogRecovery(file_system, directory, index).recover_shard_logs(writer);
 }
 
 }  // namespace tideline

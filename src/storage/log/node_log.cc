@@ -16,6 +16,8 @@ using Clock = std::chrono::steady_clock;
 
 // A sync costs about 100 us of CPU whatever its size, so a busy log limits their rate (journal/log.md).
 constexpr auto kMinSyncInterval = std::chrono::milliseconds(1);
+// After a frame of this size the interval is doubled, because CPU is then scarcer than latency.
+constexpr size_t kLargeFrameBytes = size_t{96} << 10;
 // An idle log appends an empty frame, which proves to recovery that the previous one was synced.
 constexpr auto kIdleFrameDelay = std::chrono::milliseconds(200);
 constexpr auto kStopPollInterval = std::chrono::milliseconds(20);
@@ -84,11 +86,12 @@ void NodeLog::run_writer() {
     lock.unlock();
     if (batches.empty() && !needs_idle_frame) return;
     const Clock::time_point start_time = Clock::now();
-    write_batches(batches);
+    const size_t body_size = write_batches(batches);
     needs_idle_frame = !batches.empty();
     if (unpaced_bytes_ >= checkpoint_period_bytes_ / kPacingStepsPerPeriod) pace_checkpoints();
     if (writer_.get_end_offset() >= segment_bytes_) roll_segment();
-    if (!has_backlog) std::this_thread::sleep_until(start_time + kMinSyncInterval);
+    if (has_backlog) continue;
+    std::this_thread::sleep_until(start_time + kMinSyncInterval * (body_size < kLargeFrameBytes ? 1 : 2));
   }
 }
 
@@ -102,13 +105,13 @@ std::vector<LogBatch> NodeLog::take_batches() {
   return batches;
 }
 
-void NodeLog::write_batches(const std::vector<LogBatch>& batches) {
+size_t NodeLog::write_batches(const std::vector<LogBatch>& batches) {
   size_t body_size = 0;
   for (const LogBatch& batch : batches) body_size += batch.encoded_size;
-  codec_internal::Encoder<codec_internal::MemorySink> encoder{{writer_.reserve_body(body_size)}};
+  char* body = writer_.reserve_body(body_size);
   std::vector<bool> has_batch(config_.worker_count);
   for (const LogBatch& batch : batches) {
-    for (const LogRecord& record : batch.records) encoder(record);
+    for (const LogRecord& record : batch.records) body = write_encoded(body, record);
     has_batch[batch.worker_index] = true;
   }
   write_frame(batches.empty() ? get_synced_sequence() : batches.back().sequence);
@@ -117,6 +120,7 @@ void NodeLog::write_batches(const std::vector<LogBatch>& batches) {
   for (uint16_t index = 0; index < config_.worker_count; ++index) {
     if (has_batch[index] || was_backlogged) config_.wake_worker(index);
   }
+  return body_size;
 }
 
 void NodeLog::write_frame(LogSequence sequence, bool is_relocation) {

@@ -80,7 +80,8 @@ class NodeLog {
  private:
   void run_writer();
   std::vector<LogBatch> take_batches();
-  void write_batches(const std::vector<LogBatch>& batches);
+  // Returns the size of the frame's body.
+  size_t write_batches(const std::vector<LogBatch>& batches);
   void write_frame(LogSequence sequence, bool is_relocation = false);
   void roll_segment();
   void pace_checkpoints();

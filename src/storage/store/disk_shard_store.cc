@@ -121,7 +121,7 @@ void DiskShardStore::start_read(ReadId id, const RowKey& key) {
 
 void DiskShardStore::start_scan(ReadId id, const ScanRequest& request) {
   RangeScan scan = RangeScan::from_request(request);
-  scan.chains = find_chains(kItemTree, hash_bytes(scan.get_partition_prefix()));
+  scan.chains = find_chains(kItemTree, compute_chain_hash(kItemTree, scan.range.begin));
   queued_scans_.push_back({id, std::move(scan), view_});
 }
 
@@ -145,15 +145,16 @@ void DiskShardStore::write(const RowKey& key, const Value& value) {
 
 bool DiskShardStore::is_backlogged() const {
   return scheduler_.is_backlogged() || reported_buffer_bytes_ > kMaxOpenBufferBytes ||
-         view_->version->is_backlogged || hooks_.is_log_backlogged();
+         is_compaction_backlogged_ || hooks_.is_log_backlogged();
 }
 
 bool DiskShardStore::is_checkpoint_due() const {
-  if (view_->buffers.size() > 1) return false;
+  if (is_flushing_) return false;
   return scheduler_member_.is_checkpoint_requested ||
          requested_checkpoint_index_ > started_checkpoint_index_ || !waiting_followers_.empty() ||
-         scanned_row_count_ >
-             kMinScanVisitsForCheckpoint + kMaxScanVisitsPerRow * open_buffer_->get_row_count();
+         (scanned_row_count_ > kMinScanVisitsForCheckpoint &&
+          scanned_row_count_ >
+              kMinScanVisitsForCheckpoint + kMaxScanVisitsPerRow * open_buffer_->get_row_count());
 }
 
 void DiskShardStore::start_checkpoint(Checkpoint checkpoint) {
@@ -183,6 +184,8 @@ void DiskShardStore::replace_open_buffer(std::vector<std::shared_ptr<WriteBuffer
 }
 
 std::shared_ptr<const StoreView> DiskShardStore::set_view(StoreView view) {
+  is_flushing_ = view.buffers.size() > 1;
+  is_compaction_backlogged_ = view.version->is_backlogged;
   max_older_request_prefix_ = 0;
   for (const auto& buffer : view.buffers) {
     max_older_request_prefix_ = std::max(max_older_request_prefix_, buffer->get_max_request_prefix());
@@ -312,7 +315,7 @@ void DiskShardStore::drain_inbox(std::vector<StoreEvent>& events) {
 void DiskShardStore::adopt_durable_version() {
   std::shared_ptr<const Version> version = versions_.get_version();
   if (version == view_->version) return;
-  const bool was_backlogged = view_->version->is_backlogged;
+  const bool was_backlogged = is_compaction_backlogged_;
   StoreView view{view_->buffers, std::move(version)};
   view.buffers.resize(1 + started_checkpoint_count_ - view.version->flushed_buffer_count);
   // Freeing buffers and filters takes too long for a worker.

@@ -98,7 +98,10 @@ class DiskShardStore final : public ShardStore {
   // These belong to the worker.
   std::shared_ptr<const StoreView> view_;
   WriteBuffer* open_buffer_ = nullptr;
-  // The largest load_key_prefix of the requests that view_ held when it was set.
+  // These three summarize view_ as it was set, which saves the cache misses of following its pointers.
+  bool is_flushing_ = false;
+  bool is_compaction_backlogged_ = false;
+  // The largest load_key_prefix of a request.
   uint64_t max_older_request_prefix_ = 0;
   size_t reported_buffer_bytes_ = 0;
   uint64_t started_checkpoint_count_ = 0;

@@ -37,9 +37,8 @@ inline void write_stored_key(const RowKey& key, char* output) {
     std::memcpy(output, &mixed_hash, sizeof(mixed_hash));
     output += sizeof(mixed_hash);
   }
-  codec_internal::Encoder<codec_internal::MemorySink> encoder{{output}};
-  encoder(is_request ? key.item : key.partition);
-  encoder.put_bytes(is_request ? key.partition : key.item);
+  const std::string_view suffix = is_request ? key.partition : key.item;
+  std::copy(suffix.begin(), suffix.end(), write_encoded(output, is_request ? key.item : key.partition));
 }
 
 // Returns the bytes of an item's stored key that precede the item.

@@ -32,7 +32,7 @@ const BufferedRow& WriteBuffer::append_row(const RowKey& key, const Value& value
   auto* row =
       new (position) BufferedRow{nullptr, static_cast<uint32_t>(value_size), static_cast<uint16_t>(key_size)};
   write_stored_key(key, position + sizeof(BufferedRow));
-  codec_internal::Encoder<codec_internal::MemorySink>{{position + sizeof(BufferedRow) + key_size}}(value);
+  write_encoded(position + sizeof(BufferedRow) + key_size, value);
   ++row_count_;
   if (tree == kRequestTree)
     max_request_prefix_ = std::max(max_request_prefix_, load_key_prefix(row->get_key()));

@@ -45,7 +45,11 @@ void visit_rows(const RowExtent& extent, auto visit) {
 // The index links the items of one partition into a chain, and gives each request a chain of its own. Chains
 // whose hashes collide are merged, so readers compare keys.
 inline uint64_t compute_chain_hash(Tree tree, std::string_view stored_key) {
-  return hash_bytes(tree == kItemTree ? get_partition_prefix(stored_key) : stored_key);
+  if (tree == kRequestTree) return hash_bytes(stored_key);
+  // An item's key starts with a hash of its partition.
+  uint32_t partition_hash = 0;
+  std::memcpy(&partition_hash, stored_key.data(), sizeof(partition_hash));
+  return partition_hash;
 }
 
 // Returns the newest row with `stored_key` in the chain that starts at `row`, or null.

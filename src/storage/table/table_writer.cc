@@ -146,12 +146,12 @@ class TableWriter {
     hashes_.push_back(hash_bytes(key));
 
     const size_t shared_size = page_size_ == 0 ? 0 : common_size;
-    const size_t max_page_size = page_size_ + 2 * codec_internal::kMaxVarintBytes + key.size() + value.size();
+    const size_t max_page_size = page_size_ + 2 * kMaxVarintBytes + key.size() + value.size();
     if (max_page_size > page_.size()) page_.resize(2 * max_page_size);
-    codec_internal::Encoder<codec_internal::MemorySink> encoder{{page_.data() + page_size_}};
-    encoder(shared_size, key.substr(shared_size));
-    encoder.put_bytes(value);
-    page_size_ = encoder.cursor - page_.data();
+    char* row = page_.data() + page_size_;
+    const char* end =
+        std::copy(value.begin(), value.end(), write_encoded(row, shared_size, key.substr(shared_size)));
+    page_size_ += end - row;
 
     if (key.size() > last_key_.size()) last_key_.resize(2 * key.size());
     std::memcpy(last_key_.data(), key.data(), key.size());

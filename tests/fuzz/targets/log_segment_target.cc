@@ -25,7 +25,7 @@ struct SegmentInput {
 };
 
 class FileSystemWithoutSync final : public FileSystem {
-  int sync_file(const Path& /*path*/, int /*descriptor*/) override { return 0; }
+  int sync_file(const Path& /*path*/, int /*descriptor*/, bool /*is_directory*/) override { return 0; }
 };
 
 std::string build_segment(const SegmentInput& input) {
