@@ -4,3 +4,6 @@ pkg_check_modules(isal REQUIRED IMPORTED_TARGET GLOBAL libisal)
 pkg_check_modules(liblz4 REQUIRED IMPORTED_TARGET GLOBAL liblz4)
 add_component(storage tideline_model absl::random_random RocksDB::rocksdb-shared spdlog::spdlog PkgConfig::isal
               PkgConfig::liblz4 Threads::Threads)
+if(CMAKE_SYSTEM_PROCESSOR STREQUAL "x86_64")
+  set_source_files_properties(table/row_delta.cc PROPERTIES COMPILE_OPTIONS -mssse3)
+endif()

@@ -7,52 +7,89 @@
 #include "base/check.h"
 #include "storage/io/checksum.h"
 #include "storage/io/storage_error.h"
+#include "storage/table/row_delta.h"
 
 namespace tideline {
 namespace {
 
-// Request ids and their hashes shrink by 24%, which is not worth the CPU (journal/storage-layout.md).
-constexpr size_t kMinSavedPercent = 30;
-// This many blocks are stored plain after one that saved less.
-constexpr size_t kSkippedBlockCount = 15;
+constexpr size_t kPagesPerCodecTrial = 32;
+// How much a codec must save over the next cheaper one. journal/storage-layout.md has their costs.
+constexpr size_t kMinRowDeltaSavedPercent = 10;
+constexpr size_t kMinLz4SavedPercent = 20;
 // A property of the LZ4 format. It bounds the allocation for a malformed block.
-constexpr size_t kMaxCompressionRatio = 255;
+constexpr size_t kMaxLz4Ratio = 255;
+
+bool decode_lz4(std::string_view payload, size_t content_size, std::string& content) {
+  if (content_size > std::min<size_t>(payload.size() * kMaxLz4Ratio, LZ4_MAX_INPUT_SIZE)) return false;
+  content.resize(content_size);
+  return LZ4_decompress_safe(payload.data(), content.data(), static_cast<int>(payload.size()),
+                             static_cast<int>(content_size)) == static_cast<int>(content_size);
+}
+
+bool decode_payload(const BlockHeader& header, std::string_view payload, std::string& content) {
+  switch (header.codec) {
+    case BlockCodec::kPlain:
+      content = payload;
+      return content.size() == header.content_size;
+    case BlockCodec::kRowDelta:
+      return decode_row_deltas(payload, header.content_size, content);
+    case BlockCodec::kLz4:
+      return decode_lz4(payload, header.content_size, content);
+  }
+  return false;
+}
 
 }  // namespace
 
 std::string_view BlockEncoder::encode_plain(std::string_view content) {
-  content.copy(reserve_payload(content.size()), content.size());
-  return seal_block(content.size(), 0);
+  return encode_block({content, {}}, BlockCodec::kPlain);
 }
 
-std::string_view BlockEncoder::encode_compressed(std::string_view content) {
-  if (skipped_block_count_ > 0) {
-    --skipped_block_count_;
-    return encode_plain(content);
-  }
+std::string_view BlockEncoder::encode_page(const PageRows& page) {
+  if (page_count_++ % kPagesPerCodecTrial == 0) codec_ = choose_codec(page);
+  return encode_block(page,
+                      codec_ == BlockCodec::kRowDelta && page.row_sizes.empty() ? BlockCodec::kLz4 : codec_);
+}
+
+BlockCodec BlockEncoder::choose_codec(const PageRows& page) {
+  BlockCodec best_codec = BlockCodec::kPlain;
+  size_t best_size = page.bytes.size();
+  const auto try_codec = [&](BlockCodec codec, size_t min_saved_percent) {
+    const size_t size = encode_block(page, codec).size();
+    if (size * 100 > best_size * (100 - min_saved_percent)) return;
+    best_codec = codec;
+    best_size = size;
+  };
+  if (!page.row_sizes.empty()) try_codec(BlockCodec::kRowDelta, kMinRowDeltaSavedPercent);
+  try_codec(BlockCodec::kLz4, kMinLz4SavedPercent);
+  return best_codec;
+}
+
+std::string_view BlockEncoder::encode_block(const PageRows& page, BlockCodec codec) {
+  const std::string_view content = page.bytes;
   TIDELINE_CHECK(content.size() <= LZ4_MAX_INPUT_SIZE);
-  const int capacity = LZ4_compressBound(static_cast<int>(content.size()));
-  const size_t size = LZ4_compress_default(content.data(), reserve_payload(capacity),
-                                           static_cast<int>(content.size()), capacity);
-  if (size > 0 && size * 100 <= content.size() * (100 - kMinSavedPercent)) {
-    return seal_block(size, content.size());
+  size_t payload_size = 0;
+  if (codec == BlockCodec::kPlain) {
+    payload_size = content.copy(reserve_payload(content.size()), content.size());
+  } else if (codec == BlockCodec::kRowDelta) {
+    char* payload = reserve_payload(get_max_row_delta_size(content.size(), page.row_sizes.size()));
+    payload_size = encode_row_deltas(content.data(), page.row_sizes, payload);
+  } else {
+    const auto size = static_cast<int>(content.size());
+    const int capacity = LZ4_compressBound(size);
+    payload_size = LZ4_compress_default(content.data(), reserve_payload(capacity), size, capacity);
   }
-  skipped_block_count_ = kSkippedBlockCount;
-  return encode_plain(content);
+  const std::string_view block(block_.data(), sizeof(BlockHeader) + payload_size);
+  BlockHeader header{0, static_cast<uint32_t>(content.size()), codec};
+  std::memcpy(block_.data(), &header, sizeof(header));
+  header.checksum = compute_crc32c(block.substr(sizeof(header.checksum)));
+  std::memcpy(block_.data(), &header, sizeof(header));
+  return block;
 }
 
 char* BlockEncoder::reserve_payload(size_t size) {
   if (sizeof(BlockHeader) + size > block_.size()) block_.resize(sizeof(BlockHeader) + size);
   return block_.data() + sizeof(BlockHeader);
-}
-
-std::string_view BlockEncoder::seal_block(size_t payload_size, size_t uncompressed_size) {
-  const std::string_view block(block_.data(), sizeof(BlockHeader) + payload_size);
-  BlockHeader header{0, static_cast<uint32_t>(uncompressed_size)};
-  std::memcpy(block_.data(), &header, sizeof(header));
-  header.checksum = compute_crc32c(block.substr(sizeof(header.checksum)));
-  std::memcpy(block_.data(), &header, sizeof(header));
-  return block;
 }
 
 void decode_block(std::string_view block, const Path& path, std::string& content) {
@@ -64,17 +101,8 @@ void decode_block(std::string_view block, const Path& path, std::string& content
   if (header.checksum != compute_crc32c(block.substr(sizeof(header.checksum)))) {
     throw_corruption("checksum mismatch in a block of {}", path.string());
   }
-  const std::string_view payload = block.substr(sizeof(header));
-  if (header.uncompressed_size == 0) {
-    content = payload;
-    return;
-  }
-  content.resize(std::min<size_t>(
-      {header.uncompressed_size, payload.size() * kMaxCompressionRatio, LZ4_MAX_INPUT_SIZE}));
-  const int size = LZ4_decompress_safe(payload.data(), content.data(), static_cast<int>(payload.size()),
-                                       static_cast<int>(content.size()));
-  if (int64_t{size} != header.uncompressed_size) {
-    throw_corruption("invalid compressed block in {}", path.string());
+  if (!decode_payload(header, block.substr(sizeof(header)), content)) {
+    throw_corruption("a block of {} cannot be decoded", path.string());
   }
 }
 

@@ -2,6 +2,7 @@
 // filter, the root and the footer. Everything before the footer is a block with a checksum.
 #pragma once
 
+#include <span>
 #include <string>
 #include <string_view>
 #include <vector>
@@ -13,11 +14,13 @@ namespace tideline {
 
 constexpr size_t kMaxIndexBlockPageCount = 64;
 
-struct BlockHeader {
+enum class BlockCodec : uint8_t { kPlain, kRowDelta, kLz4 };
+
+struct __attribute__((packed)) BlockHeader {
   // Covers the rest of the block.
   uint32_t checksum = 0;
-  // The size of the content if the rest of the block is compressed with LZ4, or 0 if it is the content.
-  uint32_t uncompressed_size = 0;
+  uint32_t content_size = 0;
+  BlockCodec codec = BlockCodec::kPlain;
 };
 
 struct BlockExtent {
@@ -64,20 +67,29 @@ struct TableFooter {
   uint64_t magic = kMagic;
 };
 
-// Encodes blocks into reused memory.
+// The rows of a page that is being written.
+struct PageRows {
+  // Followed by kRowDeltaPaddingBytes.
+  std::string_view bytes;
+  // Empty if a size exceeds the type.
+  std::span<const uint8_t> row_sizes;
+};
+
+// Encodes blocks into reused memory. The results are valid until the next call.
 class BlockEncoder {
  public:
-  // The results are valid until the next call.
   std::string_view encode_plain(std::string_view content);
-  // Compresses `content`, unless recent content did not shrink enough to pay for it.
-  std::string_view encode_compressed(std::string_view content);
+  // Tries all codecs on some pages. The following ones get the cheapest codec that is not much worse.
+  std::string_view encode_page(const PageRows& page);
 
  private:
+  BlockCodec choose_codec(const PageRows& page);
+  std::string_view encode_block(const PageRows& page, BlockCodec codec);
   char* reserve_payload(size_t size);
-  std::string_view seal_block(size_t payload_size, size_t uncompressed_size);
 
   std::string block_;
-  size_t skipped_block_count_ = 0;
+  size_t page_count_ = 0;
+  BlockCodec codec_ = BlockCodec::kPlain;
 };
 
 // Replaces `content` with that of `block`. Throws corruption, naming `path`, if the block is invalid.

@@ -8,6 +8,7 @@
 #include "base/check.h"
 #include "storage/io/checksum.h"
 #include "storage/io/processor_yield.h"
+#include "storage/table/row_delta.h"
 #include "storage/table/table_format.h"
 
 namespace tideline {
@@ -146,12 +147,15 @@ class TableWriter {
     hashes_.push_back(hash_bytes(key));
 
     const size_t shared_size = page_size_ == 0 ? 0 : common_size;
-    const size_t max_page_size = page_size_ + 2 * kMaxVarintBytes + key.size() + value.size();
+    const size_t max_page_size =
+        page_size_ + 2 * kMaxVarintBytes + key.size() + value.size() + kRowDeltaPaddingBytes;
     if (max_page_size > page_.size()) page_.resize(2 * max_page_size);
     char* row = page_.data() + page_size_;
     const char* end =
         std::copy(value.begin(), value.end(), write_encoded(row, shared_size, key.substr(shared_size)));
     page_size_ += end - row;
+    row_sizes_.push_back(static_cast<uint8_t>(end - row));
+    has_large_row_ |= end - row > UINT8_MAX;
 
     if (key.size() > last_key_.size()) last_key_.resize(2 * key.size());
     std::memcpy(last_key_.data(), key.data(), key.size());
@@ -174,7 +178,10 @@ class TableWriter {
   void write_page() {
     context_.stop_signal.throw_if_stopped();
     yield_processor_periodically();
-    index_.add_page(separator_, output_.append_bytes(encoder_.encode_compressed({page_.data(), page_size_})));
+    if (std::exchange(has_large_row_, false)) row_sizes_.clear();
+    index_.add_page(separator_,
+                    output_.append_bytes(encoder_.encode_page({{page_.data(), page_size_}, row_sizes_})));
+    row_sizes_.clear();
     row_bytes_ += std::exchange(page_size_, 0);
   }
 
@@ -184,8 +191,10 @@ class TableWriter {
   TableOutput output_;
   BlockEncoder encoder_;
   IndexBuilder index_;
-  // That of the open page.
+  // These three describe the open page.
   std::string separator_;
+  std::vector<uint8_t> row_sizes_;
+  bool has_large_row_ = false;
   // These two only grow.
   std::string page_;
   std::string last_key_;
