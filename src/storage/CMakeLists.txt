@@ -1,7 +1,6 @@
 find_package(RocksDB REQUIRED GLOBAL)
 find_package(spdlog REQUIRED GLOBAL)
 pkg_check_modules(isal REQUIRED IMPORTED_TARGET GLOBAL libisal)
-pkg_check_modules(liblz4 REQUIRED IMPORTED_TARGET GLOBAL liblz4)
 add_component(storage tideline_model absl::random_random RocksDB::rocksdb-shared spdlog::spdlog PkgConfig::isal
               PkgConfig::liblz4 Threads::Threads)
 if(CMAKE_SYSTEM_PROCESSOR STREQUAL "x86_64")

@@ -56,7 +56,7 @@ bool Evaluator::run_piece() {
   }
   if (!finish_accesses()) return false;
   if (is_alone && std::ranges::any_of(piece_->operations, &Operation::is_write)) {
-    SoleUse& sole_use = evaluation_.sole_use.emplace(piece_->operations[0].partition_hash);
+    SoleUse& sole_use = evaluation_.sole_use.emplace(SoleUse{piece_->operations[0].partition_hash});
     for (const auto& [key, amount] : evaluation_.amounts)
       sole_use.delta_results.push_back(key->base.integer + amount);
   }

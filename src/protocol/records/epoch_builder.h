@@ -13,9 +13,7 @@ namespace tideline {
 class EpochBuilder {
  public:
   // `position` is the first epoch of a new term.
-  EpochBuilder(const Position& position, const EpochHeader& header) : position_(position) {
-    append_encoded(payload_, header);
-  }
+  EpochBuilder(const Position& position, const EpochHeader& header) : position_(position), header_(header) {}
   // Continues the record ids and the clock of `state`, which reflects all earlier epochs.
   void resume_from_state(const LogState& state) {
     next_record_id_ = state.get_next_record_id();
@@ -30,7 +28,7 @@ class EpochBuilder {
   template <typename Record>
   void append(const Record& record) {
     is_needed_ = true;
-    append_delimited(payload_, Record::kKind, record);
+    append_delimited(records_, Record::kKind, record);
   }
   // Appends a PrepareRecord, a WritesRecord or a CommitRecord, and returns its id.
   RecordId open_record(const auto& record) {
@@ -54,22 +52,24 @@ class EpochBuilder {
 
   bool is_needed() const { return is_needed_; }
   EpochIndex get_index() const { return position_.index; }
-  size_t get_size() const { return payload_.get_size(); }
+  size_t get_size() const { return records_.get_size(); }
 
   // Returns the open epoch, and opens the next one.
   Epoch seal_epoch(EpochIndex durable_index) {
     if (clock_ != logged_clock_) append(ClockRecord{clock_});
     logged_clock_ = clock_;
-    Epoch epoch{position_.index++, position_.term, std::make_shared<const std::string>(payload_.get_view())};
-    payload_.clear();
-    append_encoded(payload_, EpochHeader{.previous_term = position_.term, .durable_index = durable_index});
+    Epoch epoch{position_.index++, position_.term,
+                std::make_shared<const std::string>(encode_epoch(header_, records_.get_view()))};
+    records_.clear();
+    header_ = {.previous_term = position_.term, .durable_index = durable_index};
     is_needed_ = false;
     return epoch;
   }
 
  private:
   Position position_;
-  ByteBuffer payload_;
+  EpochHeader header_;
+  ByteBuffer records_;
   bool is_needed_ = true;
   RecordId next_record_id_ = 0;
   uint64_t clock_ = 0;

@@ -18,9 +18,10 @@ bool decode_record(std::string_view bytes, Record& record) {
 
 bool LogState::apply_epoch(const Epoch& epoch, RowWriter write_row, absl::FunctionRef<void()> start_digest) {
   prefetch_bytes(epoch.payload->data(), std::min(epoch.payload->size(), kMaxPrefetchBytes));
-  Decoder records(*epoch.payload);
-  EpochHeader header;
-  if (!records.read(header) || !is_known_record_format(header.format_version)) return false;
+  const std::optional<std::string_view> record_bytes = decode_epoch(*epoch.payload);
+  if (!record_bytes.has_value()) return false;
+  applied_bytes_ += record_bytes->size();
+  Decoder records(*record_bytes);
   prefetch_resolved_records(records);
   while (!records.is_empty()) {
     std::string_view bytes;

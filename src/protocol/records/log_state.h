@@ -41,6 +41,8 @@ class LogState {
 
   RecordId get_next_record_id() const { return next_record_id_; }
   uint64_t get_clock() const { return clock_; }
+  // Returns the size of the records that this object has applied.
+  uint64_t get_applied_bytes() const { return applied_bytes_; }
   size_t get_open_record_count() const { return open_records_.get_size(); }
 
  private:
@@ -66,6 +68,7 @@ class LogState {
   std::vector<RecordId> resolved_ids_;
   RecordId next_record_id_ = 1;
   uint64_t clock_ = 0;
+  uint64_t applied_bytes_ = 0;
   RowExpander row_expander_;
 };
 

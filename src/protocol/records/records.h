@@ -1,5 +1,4 @@
-// The records of a shard's log. An epoch's payload is an EpochHeader followed by length-prefixed records,
-// each of which starts with its RecordKind.
+// The records of a shard's log. Each starts with its RecordKind.
 //
 // Prepare, Writes and Commit records take consecutive RecordIds, and stay open until a later record closes
 // them. The open records are all the protocol state that a new leader or a checkpoint needs.
@@ -10,16 +9,9 @@
 #include "protocol/durability/dependency_vector.h"
 #include "protocol/records/attempt.h"
 #include "protocol/records/effects.h"
+#include "protocol/records/epoch_format.h"
 
 namespace tideline {
-
-// The version of epoch payloads and checkpoint metadata.
-constexpr uint32_t kRecordFormatVersion = 2;
-
-// Each version only adds kinds of records and effects, so the earlier ones are read unchanged.
-constexpr bool is_known_record_format(uint32_t version) {
-  return version >= 1 && version <= kRecordFormatVersion;
-}
 
 // The first id is 1.
 using RecordId = uint64_t;
@@ -34,15 +26,6 @@ enum class RecordKind : uint8_t {
   kDigest,
   kResolvedWrites,
   kLast = kResolvedWrites
-};
-
-struct EpochHeader {
-  uint32_t format_version = kRecordFormatVersion;
-  Term previous_term = 0;
-  // The log up to this index was durable when the epoch was opened, so a restart can apply it at once.
-  EpochIndex durable_index = 0;
-
-  TIDELINE_FIELDS(format_version, previous_term, durable_index)
 };
 
 // A participant has executed its piece and holds the locks of `effects`.

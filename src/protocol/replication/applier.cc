@@ -46,14 +46,13 @@ void Applier::advance_durable_index() {
 
 void Applier::apply_epochs() {
   advance_durable_index();
-  size_t byte_count = 0;
+  const uint64_t max_applied_bytes = state_.get_applied_bytes() + kMaxBytesPerIteration;
   while (applied_index_ < std::min(durable_index_, log_.get_synced_index()) && !store_.is_backlogged()) {
-    if (byte_count > kMaxBytesPerIteration) {
+    if (state_.get_applied_bytes() > max_applied_bytes) {
       context_.request_wakeup(context_.now);
       break;
     }
     const Epoch& epoch = *log_.find_epoch(++applied_index_);
-    byte_count += epoch.payload->size();
     TIDELINE_CHECK(state_.apply_epoch(
         epoch, [&](const RowKey& key, const Value& value) { store_.write(key, value); },
         [&] { store_.start_digest(epoch.index); }));

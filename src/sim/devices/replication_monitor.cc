@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <bit>
 
+#include "protocol/records/epoch_format.h"
 #include "sim/runtime/environment.h"
 
 namespace tideline::sim {
@@ -14,7 +15,10 @@ bool is_majority(unsigned replica_mask) { return std::popcount(replica_mask) > k
 
 void ReplicationMonitor::record_synced_epoch(NodeId node, ShardId shard, const Epoch& epoch) {
   SyncedEpoch& synced = shards_[shard].synced_epochs[{epoch.index, epoch.term}];
-  if (synced.payload == nullptr) synced.payload = epoch.payload;
+  if (synced.payload == nullptr) {
+    synced.payload = epoch.payload;
+    synced.records = decode_epoch(*epoch.payload).value_or("");
+  }
   require_condition(*synced.payload == *epoch.payload,
                     "node {} synced a second payload for shard {} term {} index {}", node, shard, epoch.term,
                     epoch.index);
@@ -54,7 +58,7 @@ void ReplicationMonitor::check_confirmed_request(ShardId origin, std::string_vie
   const std::string encoded_id = encode(request_id);
   const bool is_durable = std::any_of(epochs.rbegin(), epochs.rend(), [&](const auto& entry) {
     return is_majority(entry.second.replica_mask) &&
-           entry.second.payload->find(encoded_id) != std::string::npos;
+           entry.second.records.find(encoded_id) != std::string::npos;
   });
   require_condition(is_durable, "request {} was confirmed before a majority of shard {} synced it",
                     request_id, origin);

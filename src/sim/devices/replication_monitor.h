@@ -34,6 +34,8 @@ class ReplicationMonitor {
  private:
   struct SyncedEpoch {
     std::shared_ptr<const std::string> payload;
+    // The payload after decompression.
+    std::string records;
     // One bit per replica index.
     unsigned replica_mask = 0;
   };
