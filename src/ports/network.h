@@ -5,6 +5,7 @@
 #include <cstdint>
 
 #include "base/time.h"
+#include "model/ids.h"
 
 namespace tideline {
 
@@ -28,6 +29,8 @@ constexpr size_t kMaxPacketBytes = size_t{1} << 30;
 struct LinkState {
   bool is_connected = false;
   Duration round_trip{0};
+  // While the link is disconnected: a node that is connected to both ends, or kNoNode.
+  NodeId relay = kNoNode;
 };
 
 }  // namespace tideline

@@ -28,7 +28,8 @@ struct Context {
         random(config.random_seed),
         tracker(topology.shards.size()),
         directory(topology.nodes.size(), topology.shards.size(), options.election_timeout),
-        outbox(topology.nodes.size(), node, worker_index, topology.assign_workers(node, config.worker_count)),
+        outbox(directory, topology.nodes.size(), node, worker_index,
+               topology.assign_workers(node, config.worker_count)),
         router(topology.shards.size(), directory, outbox, this->now) {}
   Context(const Context&) = delete;
   Context& operator=(const Context&) = delete;

@@ -54,6 +54,7 @@ class Worker::State {
     Decoder decoder(bytes);
     Envelope envelope;
     if (!decoder.read(envelope)) return false;
+    if (is_relayed_ && !is_relayable(envelope.type)) return false;
     if (!context.outbox.is_for_this_worker(envelope)) return true;
     const std::string_view fields = decoder.get_remainder();
     return dispatch_message(envelope.type, fields, [&]<typename Message>(Message& message) {
@@ -97,7 +98,8 @@ class Worker::State {
     if (status.durable_index > 0)
       context.tracker.record_watermark({status.shard, status.term, status.durable_index});
     Shard* own_replica = shards_by_id_[status.shard];
-    if (own_replica != nullptr && sender != context.node) own_replica->receive(sender, status, {});
+    if (own_replica != nullptr && sender != context.node && !is_relayed_)
+      own_replica->receive(sender, status, {});
     const bool is_new_term = context.directory.record_leader(sender, status, context.now);
     if (is_new_term) gateway.on_new_term(status.shard);
     if (!is_new_term && !status.is_handing_over) return true;
@@ -119,6 +121,18 @@ class Worker::State {
   bool handle_input(NodeId sender, const HotPartitionList& list) {
     if (!is_replica(list.shard, sender)) return false;
     context.directory.record_hot_partitions(list);
+    return true;
+  }
+
+  bool handle_input(NodeId /*sender*/, const RelayedPacket& relayed) {
+    if (std::max(relayed.source, relayed.destination) >= context.topology.nodes.size()) return false;
+    if (relayed.destination == context.node) {
+      is_relayed_ = true;
+      receive(relayed.source, relayed.packet);
+      is_relayed_ = false;
+    } else if (context.worker_index == 0) {
+      context.outbox.send_message(relayed.destination, 0, relayed);
+    }
     return true;
   }
 
@@ -190,6 +204,8 @@ class Worker::State {
   }
 
   std::vector<Shard*> shards_by_id_;
+  // The packet that is being received came through a relay.
+  bool is_relayed_ = false;
   Time next_heartbeat_;
   Publications publications_;
   ByteBuffer loopback_packet_;

@@ -6,6 +6,8 @@ namespace {
 
 class Availability : public Scenario {
  protected:
+  void configure_cluster(ClusterSpec& spec) override { spec.has_relays = true; }
+
   // Submits 200 transfers per second between all pairs of shards, through the gateways `gateways`.
   std::vector<SendHandle> run_transfers(Duration duration, const std::vector<NodeId>& gateways) {
     return run_sends(static_cast<int>(duration / 5ms), 5ms, [&](int index) {
@@ -131,7 +133,7 @@ struct PartitionCase {
 
 void PrintTo(const PartitionCase& partition, std::ostream* output) { *output << partition.name; }
 
-class PartialPartition : public Scenario, public ::testing::WithParamInterface<PartitionCase> {};
+class PartialPartition : public Availability, public ::testing::WithParamInterface<PartitionCase> {};
 
 TEST_P(PartialPartition, ConnectedMajorityKeepsConfirming) {
   LinkFault fault = GetParam().fault;
@@ -155,6 +157,17 @@ INSTANTIATE_TEST_SUITE_P(LeaderAndOneFollower, PartialPartition,
                                            PartitionCase{"FromLeader", {{kVirginia}, {kOregon}}},
                                            PartitionCase{"ToLeader", {{kOregon}, {kVirginia}}},
                                            PartitionCase{"Flapping", {{kVirginia}, {kOregon}, true}, true}));
+
+TEST_F(Availability, TransfersBetweenLeadersWithoutALinkAreRelayed) {
+  add_link_fault({.senders = {kVirginia}, .receivers = {kTokyo}, .is_bidirectional = true, .loss_rate = 1});
+  run_for(1500ms);
+  const Counters before = get_counters();
+  const auto transfers = run_transfers(2s, all_nodes_);
+  EXPECT_THAT(await_answers(transfers), Each("committed"));
+  // Virginia and Tokyo are 170 ms apart through Oregon.
+  EXPECT_LT(get_max_latency(transfers), 500ms);
+  EXPECT_EQ(get_counters().pre_votes, before.pre_votes);
+}
 
 TEST_F(Availability, LaggingShardDelaysOnlyItsOwnTransactions) {
   // Frankfurt is idle, Virginia replicates 2 s late, and Singapore changes its leader.

@@ -1,4 +1,7 @@
 // Epochs, cuts, dependency vectors and escrow.
+#include <algorithm>
+#include <random>
+
 #include "scenarios/scenario.h"
 
 namespace tideline::sim {
@@ -39,12 +42,13 @@ TEST_F(SmallWindow, EpochThatReachesAFollowerInALaterTermIsNotYetDurable) {
     const Epoch* epoch = get_node(node).get_disk().shards.at(kVirginia).epochs.find_epoch(index);
     return epoch != nullptr && epoch->term == term;
   };
-  // Only Virginia has the write. It fills the window, so it is replicated alone.
+  std::string padding(2048, 0);
+  std::ranges::generate(padding, [random = std::mt19937()]() mutable { return static_cast<char>(random()); });
+  // Only Virginia has the write. It does not compress and fills the window, so it is replicated alone.
   const LinkFaultId all_replication = add_link_fault({.lane = Lane::kReplication, .loss_rate = 1});
   const ReplicaStatus before = get_leader_status(kVirginia);
   const SendHandle write = submit_transaction(
-      kTokyo,
-      {make_put(virginia_wallet_, 1), make_put(make_key(kVirginia, "padding"), std::string(2048, 'x'))});
+      kTokyo, {make_put(virginia_wallet_, 1), make_put(make_key(kVirginia, "padding"), padding)});
   ASSERT_EQ(await_provisional_answer(write), "committed");
   // A rival leads the next term, and only it has an epoch of that term.
   get_node(kVirginia).crash_process();

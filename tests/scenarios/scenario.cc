@@ -37,6 +37,7 @@ Duration get_max_latency(const std::vector<SendHandle>& sends) {
 void Scenario::SetUp() {
   environment_.is_tracing = std::getenv("TIDELINE_TRACE") != nullptr;
   ClusterSpec spec = make_cluster_spec(kSiteCount, 1, kSiteCount);
+  spec.has_relays = false;
   configure_cluster(spec);
   cluster_.emplace(environment_, std::move(spec));
   wait_until_settled(*cluster_);

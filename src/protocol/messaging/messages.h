@@ -53,6 +53,15 @@ struct HotPartitionList {
   TIDELINE_FIELDS(shard, partitions)
 };
 
+// Messages between two nodes without a link, on their way to the relay and from it. Each link delivers a
+// packet at most once, and a relay never uses another, so the messages are still delivered at most once.
+struct RelayedPacket {
+  NodeId source = 0;
+  NodeId destination = 0;
+  std::string_view packet;
+  TIDELINE_FIELDS(source, destination, packet)
+};
+
 // To one replica of a shard.
 
 struct VoteRequest {
@@ -244,10 +253,10 @@ struct Report {
 
 // A message's index in this list is its type on the wire.
 using MessageTypes =
-    std::tuple<Publications, LeaderStatus, CutAnnouncement, HotPartitionList, VoteRequest, VoteReply, Append,
-               FollowerStatus, RecoveryPoint, TakeOver, SnapshotOffer, SnapshotRequest, SnapshotChunk,
-               CutRequest, MoveRequest, DigestRequest, HandoverConsent, Submit, PrepareRequest, DecideRequest,
-               Vote, Inquiry, Decision, Acknowledgement, Report>;
+    std::tuple<Publications, LeaderStatus, CutAnnouncement, HotPartitionList, RelayedPacket, VoteRequest,
+               VoteReply, Append, FollowerStatus, RecoveryPoint, TakeOver, SnapshotOffer, SnapshotRequest,
+               SnapshotChunk, CutRequest, MoveRequest, DigestRequest, HandoverConsent, Submit, PrepareRequest,
+               DecideRequest, Vote, Inquiry, Decision, Acknowledgement, Report>;
 
 template <typename Message, size_t kIndex = 0>
 constexpr uint8_t get_message_type() {
@@ -262,6 +271,12 @@ constexpr bool is_broadcast(uint8_t type) { return type < get_message_type<VoteR
 constexpr bool is_for_gateway(uint8_t type) { return type == get_message_type<Report>(); }
 constexpr bool is_for_leader(uint8_t type) {
   return type >= get_message_type<MoveRequest>() && !is_for_gateway(type);
+}
+
+// What transactions need may be relayed. Replicas need direct links: a relayed heartbeat would keep a leader
+// that cannot replicate, and a relayed vote or publication would bypass the witnesses of a stale disk.
+constexpr bool is_relayable(uint8_t type) {
+  return is_for_leader(type) || is_for_gateway(type) || type == get_message_type<LeaderStatus>();
 }
 
 struct Envelope {

@@ -16,6 +16,8 @@ void Outbox::send_encoded(NodeId receiver, const Envelope& envelope, std::string
 
 void Outbox::send_to_all_workers(NodeId receiver, const Envelope& envelope, std::string_view fields) {
   if (receiver == node_) append_message(loopback_, envelope, fields);
+  // A link may work in this direction only, so it still gets the message.
+  if (needs_relay(receiver, envelope)) append_message(relayed_packets_[receiver], envelope, fields);
   append_message(packets_[receiver][static_cast<size_t>(Lane::kControl)], envelope, fields);
 }
 
@@ -31,6 +33,14 @@ void Outbox::take_loopback_messages(ByteBuffer& packet) {
 }
 
 void Outbox::send_packets(WorkerHost& host) {
+  for (size_t index = 0; index < relayed_packets_.size(); ++index) {
+    ByteBuffer& packet = relayed_packets_[index];
+    if (packet.is_empty()) continue;
+    const auto receiver = static_cast<NodeId>(index);
+    const NodeId relay = directory_.get_relay(receiver);
+    send_message(relay == kNoNode ? receiver : relay, 0, RelayedPacket{node_, receiver, packet.get_view()});
+    packet.clear();
+  }
   for (size_t receiver = 0; receiver < packets_.size(); ++receiver) {
     for (size_t lane = 0; lane < kLaneCount; ++lane) {
       ByteBuffer& packet = packets_[receiver][lane];

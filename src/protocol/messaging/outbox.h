@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "ports/network.h"
+#include "protocol/messaging/directory.h"
 #include "protocol/messaging/messages.h"
 #include "protocol/worker_host.h"
 
@@ -21,11 +22,14 @@ constexpr Answer make_abort_answer(AbortReason reason) {
 class Outbox {
  public:
   // `shard_workers` is Topology::assign_workers for `node`.
-  Outbox(size_t node_count, NodeId node, uint16_t worker_index, std::vector<uint16_t> shard_workers)
-      : node_(node),
+  Outbox(const Directory& directory, size_t node_count, NodeId node, uint16_t worker_index,
+         std::vector<uint16_t> shard_workers)
+      : directory_(directory),
+        node_(node),
         worker_index_(worker_index),
         shard_workers_(std::move(shard_workers)),
-        packets_(node_count) {}
+        packets_(node_count),
+        relayed_packets_(node_count) {}
 
   // `target` is as in Envelope.
   template <typename Message>
@@ -67,16 +71,22 @@ class Outbox {
   void send_packets(WorkerHost& host);
 
  private:
+  bool needs_relay(NodeId receiver, const Envelope& envelope) const {
+    return is_relayable(envelope.type) && directory_.get_relay(receiver) != kNoNode;
+  }
   ByteBuffer& get_packet(NodeId receiver, const Envelope& envelope, Lane lane) {
     if (receiver == node_ && is_for_this_worker(envelope)) return loopback_;
+    if (needs_relay(receiver, envelope)) return relayed_packets_[receiver];
     return packets_[receiver][static_cast<size_t>(lane)];
   }
   void send_to_all_workers(NodeId receiver, const Envelope& envelope, std::string_view fields);
 
+  const Directory& directory_;
   NodeId node_;
   uint16_t worker_index_;
   std::vector<uint16_t> shard_workers_;
   std::vector<std::array<ByteBuffer, kLaneCount>> packets_;
+  std::vector<ByteBuffer> relayed_packets_;
   ByteBuffer loopback_;
 };
 

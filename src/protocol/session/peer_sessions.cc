@@ -53,7 +53,7 @@ class Sessions final : public PeerSessions {
     save_record_if_due(now);
     if (Hello hello; kind == FrameKind::kHello && decoder.read_all(hello)) {
       const HelloReply reply{frame_sender.identity, hello.sent_at, record_.witnessed[sender],
-                             saved_record_.witnessed[sender].progress.start_count};
+                             saved_record_.witnessed[sender].progress.start_count, round_trips_ms_};
       host_.send_frame(sender, encode(FrameKind::kHelloReply, get_sender(), reply));
     } else if (HelloReply reply; kind == FrameKind::kHelloReply && decoder.read_all(reply)) {
       handle_reply(sender, frame_sender, reply, now);
@@ -114,6 +114,8 @@ class Sessions final : public PeerSessions {
     bool was_seen_verified = false;
     Time last_reply = Time::min();
     Duration round_trip{0};
+    // As in its last HelloReply.
+    std::vector<uint32_t> round_trips_ms;
   };
 
   FrameSender get_sender() const {
@@ -161,6 +163,7 @@ class Sessions final : public PeerSessions {
     if (sender.is_running) {
       const bool was_connected = is_connected(peer, now);
       peer.last_reply = now;
+      peer.round_trips_ms = reply.round_trips_ms;
       if (phase_ == Phase::kRunning && !was_connected) publish_links(now);
     }
     if (phase_ == Phase::kComparing) {
@@ -246,9 +249,28 @@ class Sessions final : public PeerSessions {
   void publish_links(Time now) {
     std::vector<LinkState> links;
     links.reserve(peers_.size());
-    for (const Peer& peer : peers_) links.push_back({is_connected(peer, now), peer.round_trip});
-    links[node_].is_connected = true;
+    round_trips_ms_.clear();
+    for (size_t node = 0; node < peers_.size(); ++node) {
+      const Peer& peer = peers_[node];
+      const bool is_linked = node == node_ || is_connected(peer, now);
+      links.push_back({is_linked, peer.round_trip, is_linked ? kNoNode : find_relay(node, now)});
+      round_trips_ms_.push_back(is_linked ? static_cast<uint32_t>(peer.round_trip / milliseconds(1) + 1) : 0);
+    }
     host_.update_links(links);
+  }
+
+  // Returns the node on the shortest path of two links to `destination`, or kNoNode.
+  NodeId find_relay(size_t destination, Time now) const {
+    std::pair<Duration, NodeId> shortest(Duration::max(), kNoNode);
+    for (size_t node = 0; node < peers_.size(); ++node) {
+      const Peer& peer = peers_[node];
+      if (!is_connected(peer, now) || destination >= peer.round_trips_ms.size() ||
+          peer.round_trips_ms[destination] == 0)
+        continue;
+      shortest = std::min(shortest, {peer.round_trip + milliseconds(peer.round_trips_ms[destination]),
+                                     static_cast<NodeId>(node)});
+    }
+    return shortest.second;
   }
 
   const Topology& topology_;
@@ -270,6 +292,7 @@ class Sessions final : public PeerSessions {
   Time next_hello_;
   Time next_save_ = Time::min();
   std::vector<Peer> peers_;
+  std::vector<uint32_t> round_trips_ms_;
   NodeRecord saved_record_;
   NodeRecord saving_record_;
 };

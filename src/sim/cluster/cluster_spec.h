@@ -23,6 +23,8 @@ struct ClusterSpec {
   Duration max_jitter{100};
   // The maximum time between a worker's first input and its iteration.
   Duration max_wake_delay{50};
+  // If false, workers learn of no relay, so a scenario can withhold a message by blocking one link.
+  bool has_relays = true;
 };
 
 // Returns a cluster with real wide-area round trips and one worker per node. `site_count` is 3 or 5.

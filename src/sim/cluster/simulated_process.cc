@@ -92,10 +92,10 @@ void SimulatedProcess::start_workers(const NodeStart& start) {
 }
 
 void SimulatedProcess::update_links(std::span<const LinkState> links) {
-  for (SimulatedWorker& worker : workers_) {
-    worker.post_input(
-        [copy = std::vector(links.begin(), links.end())](Worker& target) { target.set_links(copy); });
-  }
+  std::vector copy(links.begin(), links.end());
+  for (LinkState& link : copy) link.relay = cluster_.spec.has_relays ? link.relay : kNoNode;
+  for (SimulatedWorker& worker : workers_)
+    worker.post_input([copy](Worker& target) { target.set_links(copy); });
 }
 
 void SimulatedProcess::process_frame(NodeId sender, std::string_view frame) {
