@@ -8,8 +8,10 @@ using std::chrono::milliseconds;
 constexpr size_t kLogReadBytes = size_t{1} << 20;
 // The window of a catch-up grows while its epochs wait less than kTargetQueueDelay for the link.
 constexpr size_t kInitialCatchUpWindowBytes = size_t{1} << 20;
-constexpr size_t kMinCatchUpWindowBytes = size_t{256} << 10;
+constexpr size_t kMinCatchUpWindowBytes = size_t{128} << 10;
 constexpr Duration kTargetQueueDelay = milliseconds(150);
+// With a higher target, the follower's own shards finish first. Their return home also unloads the link.
+constexpr Duration kHomeTargetQueueDelay = milliseconds(400);
 // The epochs of a drain leave in one burst, so it waits for a short queue, but tolerates more at each status.
 constexpr Duration kToleratedQueueDelayStep = milliseconds(25);
 constexpr Duration kMaxToleratedQueueDelay = milliseconds(1000);
@@ -73,9 +75,10 @@ void FollowerLink::advance_catch_up(size_t acknowledged_bytes) {
   const Duration queue_delay =
       in_flight_.empty() ? Duration(0)
                          : std::max(latest_acknowledged_time - in_flight_.front().send_time, Duration(0));
+  const bool is_home = context_.topology.shards[replica_.shard].replicas[0] == node_;
   const size_t window_bytes = get_window_bytes();
   catch_up_window_bytes_ =
-      queue_delay < kTargetQueueDelay
+      queue_delay < (is_home ? kHomeTargetQueueDelay : kTargetQueueDelay)
           ? window_bytes + acknowledged_bytes
           : std::max(window_bytes - std::min(window_bytes, acknowledged_bytes) / 2, kMinCatchUpWindowBytes);
   if (next_index_ <= replica_.log.get_last_index()) return;
