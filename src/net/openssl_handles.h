@@ -12,11 +12,14 @@ namespace tideline::net {
 struct OpenSslDeleter {
   void operator()(BIO* handle) const { BIO_free(handle); }
   void operator()(EVP_CIPHER_CTX* handle) const { EVP_CIPHER_CTX_free(handle); }
+  void operator()(EVP_MD_CTX* handle) const { EVP_MD_CTX_free(handle); }
   void operator()(EVP_PKEY* handle) const { EVP_PKEY_free(handle); }
   void operator()(GENERAL_NAMES* handle) const { GENERAL_NAMES_free(handle); }
   void operator()(SSL* handle) const { SSL_free(handle); }
   void operator()(SSL_CTX* handle) const { SSL_CTX_free(handle); }
   void operator()(X509* handle) const { X509_free(handle); }
+  void operator()(X509_STORE_CTX* handle) const { X509_STORE_CTX_free(handle); }
+  void operator()(STACK_OF(X509) * handle) const { sk_X509_pop_free(handle, X509_free); }
 };
 
 template <typename T>

@@ -137,6 +137,33 @@ TEST_F(HandshakeTest, RefusesPeerWithoutTls) {
   expect_refusal("use of TLS is false, expected true");
 }
 
+// Each forgery is an earlier hello of the peer with a new nonce, so its certificate is genuine.
+TEST_F(HandshakeTest, ForgedHellosDoNotPreventHandshake) {
+  enable_tls();
+  std::array<std::string, 2> hellos;
+  intercept_datagram = [&](NodeId sender, std::string& datagram) {
+    if (hellos[sender].empty()) hellos[sender] = datagram;
+  };
+  connect_nodes();
+  const std::unique_ptr<Protection> checksum = make_checksum_protection();
+  uint64_t nonce = 0;
+  const auto forge_hello = [&](NodeId sender) {
+    HandshakeMessage hello;
+    ASSERT_TRUE(decode(checksum->open_datagram(hellos[sender]).value_or(""), hello));
+    hello.initiator_nonce = ++nonce;
+    std::string datagram = hellos[sender].substr(0, sizeof(DatagramHeader)) + encode(hello) + "crc.";
+    checksum->seal_datagram(datagram.data(), datagram.size() - checksum->get_trailer_size());
+    inject_datagram(1 - sender, datagram);
+  };
+  start_node(1);
+  send_frame(1, Lane::kControl, 100);
+  run_for(3 * kDelay + 1ms, [&] {
+    for (const NodeId sender : {0, 1}) forge_hello(sender);
+  });
+  expect_all_delivered(1, Lane::kControl);
+  EXPECT_EQ(get_statistics(0).refused_handshakes + get_statistics(1).refused_handshakes, nonce);
+}
+
 class CertificateCheckTest : public HandshakeTest, public testing::WithParamInterface<NodeId> {};
 // Node 0 is the TLS client, and node 1 the server.
 INSTANTIATE_TEST_SUITE_P(RefusedNode, CertificateCheckTest, testing::Values(0, 1));

@@ -278,6 +278,17 @@ TEST_P(SpareCapacityTest, BacklogContinuesAfterStepInDelay) {
   expect_all_delivered(0, Lane::kBulk);
 }
 
+// A machine that is short of processor time delays datagrams in bursts, whatever the send rate is.
+TEST_P(SpareCapacityTest, BacklogContinuesThroughRandomStalls) {
+  std::mt19937 random(1);
+  send_backlog(3);
+  for (int step = 0; step < 600; ++step) {
+    set_conditions({.delay = 1ms * (random() % 80), .bytes_per_second = GetParam()});
+    run_live_traffic(25ms);
+  }
+  expect_all_delivered(0, Lane::kBulk);
+}
+
 TEST_P(SpareCapacityTest, RetransmissionAfterOutageDoesNotDelayControlLane) {
   set_conditions({.bytes_per_second = GetParam(), .is_blocked = true});
   run_live_traffic(1500ms);

@@ -1,6 +1,7 @@
 #include "net/link/backlog_pacer.h"
 
 #include <algorithm>
+#include <utility>
 
 namespace tideline::net {
 namespace {
@@ -23,13 +24,16 @@ constexpr Duration kMinProbeSpan = 5ms;
 constexpr double kStableRateFactor = 1.2;
 constexpr Duration kProbePause = 500ms;
 // A scheduling stall can spoil one probe, so it lowers the rate by this factor at most.
-constexpr double kMaxProbeReduction = 0.7;
+constexpr double kMaxProbeReduction = 0.85;
 
 constexpr Duration kIntervalDuration = 50ms;
 // More than the queue that one probe leaves.
 constexpr Duration kMaxStandingQueueDelay = 15ms;
-// A delay that outlasts this many reductions is no queue of this link, but a longer route or clock drift.
-constexpr int kMaxIneffectiveReductionCount = 4;
+// A delay that outlasts a reduction to this fraction is no queue of this link, but jitter, a longer route or
+// clock drift.
+constexpr double kIneffectiveReduction = 0.5;
+constexpr Duration kMaxJitter = 150ms;
+constexpr Duration kJitterLifetime = 20s;
 
 constexpr Duration kBurstDuration = 2ms;
 // However much else is sent, the backlog gets one datagram in this time, and repays at most kMaxDebt.
@@ -38,19 +42,21 @@ constexpr Duration kMaxDebt = 50ms;
 
 }  // namespace
 
+bool BacklogPacer::is_idle(Time now) const { return last_attempt_time_ < now - kRateLifetime; }
+
 void BacklogPacer::prepare_to_send(Time now, double delivery_rate) {
-  if (last_attempt_time_ < now - kRateLifetime) {
-    rate_ = std::max(kInitialBytesPerSecond, delivery_rate);
+  if (is_idle(now)) {
+    rate_ = reference_rate_ = std::max(kInitialBytesPerSecond, delivery_rate);
     probe_.reset();
   }
   last_attempt_time_ = now;
   if (probe_ || now < next_probe_time_) return;
-  probe_ = Probe{now, now + kProbeDuration};
+  probe_ = Probe{now, now + kProbeDuration + jitter_};
   drain_time_ = now;
 }
 
 void BacklogPacer::record_sent_bytes(size_t size, Time now) {
-  if (last_attempt_time_ < now - kRateLifetime) return;
+  if (is_idle(now)) return;
   const double rate = is_probing(now) ? kProbeGain * rate_ : rate_;
   const std::chrono::nanoseconds duration(static_cast<int64_t>(static_cast<double>(size) / rate * 1e9));
   drain_time_ = std::min<decltype(drain_time_)>(
@@ -80,7 +86,9 @@ void BacklogPacer::finish_probe(const DeliveryInterval& interval, Time now) {
   if (interval.send_duration < kMinProbeSpan) return;
   const double send_rate = interval.get_send_rate();
   const double measured_rate = kUtilization * std::min(send_rate, interval.get_delivery_rate());
-  if (interval.get_delivery_rate() >= kSaturatedDeliveryRatio * send_rate) {
+  // With jitter, slow delivery is no evidence of saturation.
+  if (interval.get_delivery_rate() >= kSaturatedDeliveryRatio * send_rate ||
+      jitter_ > kMaxStandingQueueDelay) {
     rate_ = std::max(rate_, measured_rate);
     return;
   }
@@ -100,28 +108,30 @@ void BacklogPacer::add_delay_sample(const DeliverySample& sample) {
     if (interval_start_->send_time >= reduction_time_) check_congestion(*interval_start_, sample);
   }
   interval_start_ = sample;
-  queue_delay_ = Duration::max();
+  previous_queue_delay_ = std::exchange(queue_delay_, Duration::max());
 }
 
 // Probes overestimate a bottleneck that several links share, or that passes short bursts.
 void BacklogPacer::check_congestion(const DeliverySample& start, const DeliverySample& end) {
   const DeliveryInterval interval(start, end);
   const bool has_loss = interval.received_bytes < kSaturatedDeliveryRatio * interval.sent_bytes;
-  const bool has_queue = queue_delay_ > kMaxStandingQueueDelay;
+  const bool has_queue = queue_delay_ > kMaxStandingQueueDelay + jitter_;
+  jitter_ -= jitter_ * std::min(interval.send_duration, kJitterLifetime).count() / kJitterLifetime.count();
   is_path_overflowing_ = has_queue && (has_loss || is_path_overflowing_);
-  if (!has_queue && !has_loss) {
-    ineffective_reduction_count_ = 0;
+  const bool is_draining = queue_delay_ < previous_queue_delay_ - kIntervalDuration / 10;
+  if (is_idle(end.report_time)) return;
+  if (has_queue) next_probe_time_ = std::max(next_probe_time_, end.report_time + 2 * kIntervalDuration);
+  if (!has_loss && (!has_queue || is_draining)) return;
+
+  reference_rate_ = std::max(reference_rate_, rate_);
+  if (!has_loss && (rate_ < kIneffectiveReduction * reference_rate_ || rate_ == kMinBytesPerSecond)) {
+    base_delay_us_ += static_cast<uint32_t>(queue_delay_.count());
+    jitter_ = std::min(queue_delay_ * 3 / 2, kMaxJitter);
+    rate_ = reference_rate_ = std::max(rate_, interval.get_send_rate());
     return;
   }
-  const bool is_draining = queue_delay_ < reduction_queue_delay_ - kMaxStandingQueueDelay / 2;
-  ineffective_reduction_count_ = is_draining || has_loss ? 0 : ineffective_reduction_count_ + 1;
-  if (ineffective_reduction_count_ > kMaxIneffectiveReductionCount) {
-    base_delay_us_ += static_cast<uint32_t>(queue_delay_.count());
-    ineffective_reduction_count_ = 0;
-  }
-  const double capacity = std::clamp(interval.get_delivery_rate(), rate_ / 2, rate_);
+  const double capacity = std::clamp(interval.get_delivery_rate(), rate_ * (has_loss ? 0.5 : 0.8), rate_);
   rate_ = std::max(kUtilization * capacity, kMinBytesPerSecond);
-  reduction_queue_delay_ = queue_delay_;
   reduction_time_ = end.report_time;
   probe_.reset();
   // The next probe waits until an interval has shown the effect.

@@ -38,6 +38,7 @@ class BacklogPacer {
   void add_probe_sample(const DeliverySample& sample);
   void finish_probe(const DeliveryInterval& interval, Time now);
   void add_delay_sample(const DeliverySample& sample);
+  bool is_idle(Time now) const;
   void check_congestion(const DeliverySample& start, const DeliverySample& end);
 
   // The limit of all traffic together, in bytes per second.
@@ -53,11 +54,14 @@ class BacklogPacer {
   std::optional<DeliverySample> interval_start_;
   // The lowest one-way delay. It includes the offset between the two clocks, and wraps around.
   uint32_t base_delay_us_ = 0;
-  // The lowest delay above base_delay_us_ in the current interval, and in that of the last reduction.
+  // The lowest delay above base_delay_us_ in the current interval, and in the previous one.
   Duration queue_delay_ = Duration::max();
-  Duration reduction_queue_delay_{0};
+  Duration previous_queue_delay_{0};
+  // The delay variation that did not depend on the rate. It decays.
+  Duration jitter_{0};
+  // The highest rate since the last change of base_delay_us_ and jitter_, which reductions are compared with.
+  double reference_rate_ = 0;
   Time reduction_time_ = Time::min();
-  int ineffective_reduction_count_ = 0;
   bool is_path_overflowing_ = false;
 };
 

@@ -84,12 +84,19 @@ void Handshaker::start_attempt(Time now) {
   std::unique_ptr<KeyExchange> key_exchange = make_key_exchange_(peer_, /*is_initiator=*/true);
   absl::StatusOr<std::string> flight = key_exchange->exchange_flight({});
   TIDELINE_CHECK(flight.ok());
-  initiated_ = {std::move(key_exchange), make_message(HandshakeStep::kHello, generate_nonce(), 0, *flight)};
+  HandshakeMessage hello = make_message(HandshakeStep::kHello, generate_nonce(), 0, *flight);
+  hello.proof = key_exchange->make_hello_proof(encode(hello));
+  initiated_ = {std::move(key_exchange), std::move(hello)};
   unconfirmed_finish_.reset();
   retransmission_time_ = now;
 }
 
 void Handshaker::receive_hello(const HandshakeMessage& hello, Time now) {
+  std::unique_ptr<KeyExchange> key_exchange = make_key_exchange_(peer_, /*is_initiator=*/false);
+  HandshakeMessage content = hello;
+  content.proof.clear();
+  if (const absl::Status status = key_exchange->check_hello_proof(encode(content), hello.proof); !status.ok())
+    return refuse_message(hello, status, now);
   if (initiated_ && options_.node < peer_) {
     retransmission_time_ = now;
     return;
@@ -99,7 +106,6 @@ void Handshaker::receive_hello(const HandshakeMessage& hello, Time now) {
     response_ = attempt.message;
     return;
   }
-  std::unique_ptr<KeyExchange> key_exchange = make_key_exchange_(peer_, /*is_initiator=*/false);
   absl::StatusOr<std::string> flight = key_exchange->exchange_flight(hello.bytes);
   if (!flight.ok()) return refuse_message(hello, flight.status(), now);
   response_ = make_message(HandshakeStep::kReply, hello.initiator_nonce, generate_nonce(), *flight);
@@ -163,7 +169,8 @@ void Handshaker::refuse_message(const HandshakeMessage& message, const absl::Sta
   const std::string text(cause.message());
   ++statistics_.refused_handshakes;
   if (refusal_log_.admit_message(now)) spdlog::warn("refused peer {}: {}", options_.nodes[peer_].name, text);
-  if (message.step == HandshakeStep::kRefusal) return;
+  // A forged message must not displace the reply to a genuine hello.
+  if (message.step == HandshakeStep::kRefusal || response_) return;
   response_ = make_message(HandshakeStep::kRefusal, message.initiator_nonce, message.responder_nonce, text);
 }
 

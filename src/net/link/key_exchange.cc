@@ -3,7 +3,9 @@
 #include <absl/strings/escaping.h>
 #include <fmt/format.h>
 
+#include "base/check.h"
 #include "net/certificates.h"
+#include "net/link/hello_signature.h"
 #include "net/openssl_handles.h"
 
 namespace tideline::net {
@@ -34,6 +36,10 @@ absl::Status check_node_certificate(const X509* certificate, const std::string& 
 class PlainKeyExchange final : public KeyExchange {
  public:
   absl::StatusOr<std::string> exchange_flight(std::string_view /*input*/) override { return std::string(); }
+  std::string make_hello_proof(std::string_view /*content*/) override { return {}; }
+  absl::Status check_hello_proof(std::string_view /*content*/, std::string_view /*proof*/) override {
+    return absl::OkStatus();
+  }
   absl::StatusOr<std::unique_ptr<Protection>> make_protection(std::string_view /*context*/) override {
     return make_checksum_protection();
   }
@@ -60,6 +66,15 @@ class TlsKeyExchange final : public KeyExchange {
       cause += fmt::format(" ({})", X509_verify_cert_error_string(verification));
     }
     return absl::PermissionDeniedError("TLS handshake failed: " + cause);
+  }
+
+  std::string make_hello_proof(std::string_view content) override {
+    return sign_hello(SSL_get_SSL_CTX(connection_.get()), content);
+  }
+
+  absl::Status check_hello_proof(std::string_view content, std::string_view proof) override {
+    const auto certificate = verify_hello(SSL_get_SSL_CTX(connection_.get()), content, proof);
+    return certificate.ok() ? check_node_certificate(certificate->get(), peer_name_) : certificate.status();
   }
 
   absl::StatusOr<std::unique_ptr<Protection>> make_protection(std::string_view context) override {
@@ -107,7 +122,7 @@ absl::StatusOr<KeyExchangeFactory> make_key_exchange_factory(const TransportOpti
     return KeyExchangeFactory([](NodeId, bool) { return std::make_unique<PlainKeyExchange>(); });
 
   const std::shared_ptr<SSL_CTX> context(SSL_CTX_new(TLS_method()), OpenSslDeleter());
-  SSL_CTX_set_min_proto_version(context.get(), TLS1_3_VERSION);
+  TIDELINE_CHECK(SSL_CTX_set_min_proto_version(context.get(), TLS1_3_VERSION) == 1);
   SSL_CTX_set_verify(context.get(), SSL_VERIFY_PEER | SSL_VERIFY_FAIL_IF_NO_PEER_CERT, nullptr);
   // With one group, no tickets and no copy of the authority's certificate, the handshake has three flights
   // that each fit one datagram.

@@ -18,6 +18,10 @@ class KeyExchange {
 
   // Takes the peer's flight, which is empty at the initiator's start, and returns this node's next flight.
   virtual absl::StatusOr<std::string> exchange_flight(std::string_view input) = 0;
+  // Returns a proof that this node wrote the hello with `content`, which the peer passes to
+  // check_hello_proof.
+  virtual std::string make_hello_proof(std::string_view content) = 0;
+  virtual absl::Status check_hello_proof(std::string_view content, std::string_view proof) = 0;
   // After the last flight: checks the peer's identity and returns the protection of one direction. Both nodes
   // must pass the same `context` for a direction, and another for the opposite direction.
   virtual absl::StatusOr<std::unique_ptr<Protection>> make_protection(std::string_view context) = 0;

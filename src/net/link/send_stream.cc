@@ -35,7 +35,7 @@ StreamRange SendStream::take_chunk(char* output, size_t max_size) {
     range = {sent_offset_, std::min<uint64_t>(get_new_byte_count(), max_size)};
     sent_offset_ += range.size;
   }
-  is_recovering_ &= has_sendable_bytes();
+  if (!has_sendable_bytes() || !is_recovering()) recovery_limit_bytes_ = 0;
   copy_range(range, output);
   return range;
 }
@@ -60,6 +60,12 @@ void SendStream::copy_range(StreamRange range, char* output) const {
 }
 
 void SendStream::mark_lost(StreamRange range) {
+  add_lost_range(range);
+  if (recovery_limit_bytes_ == 0 && has_lost_bytes() && lost_ranges_.back().size >= kMinOutageBytes)
+    recovery_limit_bytes_ = 2 * get_queued_bytes();
+}
+
+void SendStream::add_lost_range(StreamRange range) {
   const uint64_t end = range.offset + range.size;
   const uint64_t offset = std::max(range.offset, released_offset_);
   if (offset >= end) return;
@@ -68,7 +74,6 @@ void SendStream::mark_lost(StreamRange range) {
   } else {
     lost_ranges_.push_back({offset, end - offset});
   }
-  is_recovering_ |= lost_ranges_.back().size >= kMinOutageBytes;
 }
 
 void SendStream::release_bytes(uint64_t offset) {
@@ -76,7 +81,7 @@ void SendStream::release_bytes(uint64_t offset) {
   released_offset_ = offset;
   while (!frames_.empty() && frames_.front().end_offset <= offset) frames_.pop_front();
   if (!has_lost_bytes()) return;
-  for (const StreamRange& range : std::exchange(lost_ranges_, {})) mark_lost(range);
+  for (const StreamRange& range : std::exchange(lost_ranges_, {})) add_lost_range(range);
 }
 
 size_t SendStream::discard_sent_frames() {

@@ -21,8 +21,9 @@ class SendStream {
   // Whether there are lost bytes, or new bytes within the window.
   bool has_sendable_bytes() const;
   bool has_lost_bytes() const { return !lost_ranges_.empty(); }
-  // True from the loss of many consecutive bytes, as in an outage, until all queued bytes have been sent.
-  bool is_recovering() const { return is_recovering_; }
+  // True from the loss of many consecutive bytes, as in an outage, until all queued bytes have been sent or
+  // their amount has doubled.
+  bool is_recovering() const { return get_queued_bytes() < recovery_limit_bytes_; }
   // Copies the next bytes to send, lost ones first, to `output`. Requires has_sendable_bytes.
   StreamRange take_chunk(char* output, size_t max_size);
 
@@ -46,6 +47,7 @@ class SendStream {
   };
 
   uint64_t get_new_byte_count() const;
+  void add_lost_range(StreamRange range);
   void copy_range(StreamRange range, char* output) const;
 
   std::deque<Frame> frames_;
@@ -55,7 +57,8 @@ class SendStream {
   uint64_t released_offset_ = 0;
   uint64_t sent_offset_ = 0;
   uint64_t end_offset_ = 0;
-  bool is_recovering_ = false;
+  // Zero outside a recovery.
+  uint64_t recovery_limit_bytes_ = 0;
 };
 
 }  // namespace tideline::net

@@ -102,8 +102,10 @@ struct HandshakeMessage {
   uint64_t responder_nonce = 0;
   // One flight of the TLS handshake, or the cause of a refusal.
   std::string bytes;
+  // In a hello with TLS: the sender's certificates, and its signature of the other fields.
+  std::string proof;
   TIDELINE_FIELDS(step, cluster_id, topology_fingerprint, receiver, uses_tls, initiator_nonce,
-                  responder_nonce, bytes)
+                  responder_nonce, bytes, proof)
 };
 
 // `bytes` must hold at least sizeof(T) bytes.
