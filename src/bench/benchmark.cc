@@ -18,8 +18,8 @@ namespace {
 
 // The time for the generators to start and connect.
 constexpr Duration kStartDelay = std::chrono::milliseconds(1500);
-// One generator's client thread carries this rate with room to spare.
-constexpr uint32_t kMaxGeneratorRate = 250'000;
+// One generator's client thread needs about half a core for this rate.
+constexpr uint32_t kMaxGeneratorRate = 200'000;
 
 uint32_t choose_generators_per_site(const ClusterConfig& config, const RunPlan& plan) {
   const double peak_rate = plan.rate * (plan.fault.kind == FaultKind::kOverload ? kOverloadFactor : 1);
