@@ -124,7 +124,7 @@ Json Benchmark::run_plan(RunPlan plan) {
   }
   for (uint32_t second = 1; second <= (plan.warm_up_ms + plan.duration_ms) / 1000; ++second) {
     Progress progress{.second = second};
-    for (GeneratorProcess& generator : generators) progress.merge(generator.read_progress());
+    for (GeneratorProcess& generator : generators) progress.merge_from(generator.read_progress());
     print_progress(format_progress(plan, progress));
   }
 

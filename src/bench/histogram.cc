@@ -5,7 +5,7 @@
 
 namespace tideline::bench {
 
-void Histogram::merge(const Histogram& other) {
+void Histogram::merge_from(const Histogram& other) {
   counts_.resize(std::max(counts_.size(), other.counts_.size()));
   for (size_t index = 0; index < other.counts_.size(); ++index) counts_[index] += other.counts_[index];
   infinite_count_ += other.infinite_count_;

@@ -15,7 +15,7 @@ class Histogram {
   static constexpr Duration kInfinite = Duration::max();
 
   // A negative `value` counts as zero.
-  void record(Duration value) {
+  void record_value(Duration value) {
     if (value == kInfinite) {
       ++infinite_count_;
       return;
@@ -27,7 +27,7 @@ class Histogram {
     ++counts_[index];
   }
 
-  void merge(const Histogram& other);
+  void merge_from(const Histogram& other);
   uint64_t get_count() const;
   uint64_t get_infinite_count() const { return infinite_count_; }
   Histogram copy_finite_values() const;

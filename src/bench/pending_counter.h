@@ -9,12 +9,12 @@ namespace tideline::bench {
 
 class PendingCounter {
  public:
-  void increment() { count_.fetch_add(1, std::memory_order_relaxed); }
+  void add_request() { count_.fetch_add(1, std::memory_order_relaxed); }
   // Publishes the caller's writes to the thread that waits.
-  void decrement() { count_.fetch_sub(1, std::memory_order_release); }
+  void remove_request() { count_.fetch_sub(1, std::memory_order_release); }
   size_t get_count() const { return count_.load(std::memory_order_acquire); }
 
-  // Polls, so that decrement needs no lock and no system call.
+  // Polls, so that remove_request needs no lock and no system call.
   void wait_until_zero() const {
     while (get_count() > 0) std::this_thread::sleep_for(std::chrono::milliseconds(2));
   }

@@ -68,7 +68,7 @@ Measurements merge_generator_results(const FileList& files, size_t site_count, A
       throw std::runtime_error(fmt::format("the run has {} generators, but {} result files are given",
                                            site_count * result.plan.generators_per_site, files.size()));
     }
-    measurements.merge(result.measurements);
+    measurements.merge_from(result.measurements);
     if (auditor != nullptr) auditor->add_ledger(result.ledger);
   }
   return measurements;
@@ -85,7 +85,7 @@ AuditReport merge_slice_audits(const FileList& files, uint64_t run_id) {
                                            file.string(), audit.slice.index, audit.slice.count,
                                            audit.slice.count));
     }
-    report.merge(audit.report);
+    report.merge_from(audit.report);
   }
   return report;
 }

@@ -45,7 +45,7 @@ struct Interval {
   Duration start{0};
   Duration end{0};
 
-  bool contains(Duration time) const { return time >= start && time < end; }
+  bool contains_time(Duration time) const { return time >= start && time < end; }
 };
 
 struct RunPlan {

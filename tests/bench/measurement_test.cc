@@ -16,7 +16,7 @@ using namespace std::chrono_literals;
 TEST(Histogram, QuantilesAreUpperBoundsWithinItsPrecision) {
   for (int64_t microseconds = 1; microseconds < 100'000'000; microseconds += microseconds / 7 + 1) {
     Histogram histogram;
-    histogram.record(Duration(microseconds));
+    histogram.record_value(Duration(microseconds));
     const double value_ms = static_cast<double>(microseconds) / 1000;
     EXPECT_GE(histogram.get_quantile_ms(0.5), value_ms);
     EXPECT_LT(histogram.get_quantile_ms(0.5), value_ms * 65 / 64);
@@ -27,9 +27,9 @@ TEST(Histogram, InfiniteValuesSurviveAMerge) {
   Histogram finite;
   Histogram merged;
   EXPECT_TRUE(std::isnan(merged.get_quantile_ms(0.5)));
-  for (int count = 0; count < 98; ++count) finite.record(100us);
-  for (int count = 0; count < 2; ++count) merged.record(Histogram::kInfinite);
-  merged.merge(finite);
+  for (int count = 0; count < 98; ++count) finite.record_value(100us);
+  for (int count = 0; count < 2; ++count) merged.record_value(Histogram::kInfinite);
+  merged.merge_from(finite);
   EXPECT_EQ(merged.get_quantile_ms(0.98), 0.1);
   EXPECT_TRUE(std::isinf(merged.get_quantile_ms(0.99)));
 }
@@ -63,14 +63,14 @@ class FaultSummary : public testing::Test {
 
   void record_read(ShardId shard, Duration arrival_time, Duration latency, uint32_t rollback_count = 0,
                    Ending ending = Ending::kCommitted) {
-    recorder.record({.shards = {shard}}, {.arrival_time = arrival_time,
-                                          .end_time = arrival_time + latency,
-                                          .floor = 70ms,
-                                          .ending = ending,
-                                          .counts = {.rollback_count = rollback_count}});
+    recorder.record_observation({.shards = {shard}}, {.arrival_time = arrival_time,
+                                                      .end_time = arrival_time + latency,
+                                                      .floor = 70ms,
+                                                      .ending = ending,
+                                                      .counts = {.rollback_count = rollback_count}});
   }
 
-  Json summarize() {
+  Json summarize_records() {
     return summarize_run(
         config, {.plan = plan, .measurements = recorder.take_measurements(), .injection_delay = 15ms});
   }
@@ -83,9 +83,10 @@ class FaultSummary : public testing::Test {
 
 TEST_F(FaultSummary, TimesRefusalsApartFromAdmittedTransactions) {
   record_read(1, 6s, 80ms);
-  recorder.record({.shards = {1}},
-                  {.arrival_time = 6s, .end_time = 6003ms, .ending = Ending::kAbandoned, .is_refused = true});
-  const Json summary = summarize();
+  recorder.record_observation(
+      {.shards = {1}},
+      {.arrival_time = 6s, .end_time = 6003ms, .ending = Ending::kAbandoned, .is_refused = true});
+  const Json summary = summarize_records();
   EXPECT_EQ(summary["excess_ms"]["p99"], "infinite");
   EXPECT_NEAR(summary["fault"]["admitted_excess_ms"]["p99"], 10, 0.2);
   EXPECT_EQ(summary["refused"]["count"], 1);
@@ -100,7 +101,7 @@ TEST_F(FaultSummary, SeparatesTheOthersAndTimesTheRecovery) {
   record_read(0, 5100ms, 800ms, /*rollback_count=*/2);
   record_read(0, 16'100ms, 500ms);
   record_read(0, 20s, 71ms);
-  const Json summary = summarize();
+  const Json summary = summarize_records();
   EXPECT_EQ(summary["recovery_ms"], 900);
   EXPECT_EQ(summary["normal_latency_after_ms"], 1250);
   EXPECT_EQ(summary["rollback_count"], 3);
@@ -112,7 +113,7 @@ TEST_F(FaultSummary, SeparatesTheOthersAndTimesTheRecovery) {
 
 TEST_F(FaultSummary, UnconfirmedArrivalsHaveInfiniteLatency) {
   record_read(0, 24'900ms, 1ms, 0, Ending::kUnknown);
-  const Json summary = summarize();
+  const Json summary = summarize_records();
   EXPECT_EQ(summary["excess_ms"]["p50"], "infinite");
   EXPECT_EQ(summary["recovery_ms"], "infinite");
   EXPECT_EQ(summary["normal_latency_after_ms"], "infinite");
@@ -123,7 +124,7 @@ TEST_F(FaultSummary, UnconfirmedArrivalsHaveInfiniteLatency) {
 TEST_F(FaultSummary, TheReportEscapesTheWorkloadName) {
   plan.workload_name = "<script>&";
   record_read(1, 1s, 72ms);
-  const std::string page = format_html_report(summarize());
+  const std::string page = format_html_report(summarize_records());
   EXPECT_THAT(page, testing::HasSubstr("&lt;script&gt;&amp;"));
   EXPECT_THAT(page, testing::Not(testing::HasSubstr("<script>")));
   EXPECT_THAT(page, testing::HasSubstr("p99 of the others"));
@@ -131,7 +132,7 @@ TEST_F(FaultSummary, TheReportEscapesTheWorkloadName) {
 
 TEST(Summary, AFailedAuditLeavesNoFigures) {
   RunOutcome outcome{.plan = make_test_plan("payments")};
-  outcome.audit.errors.add("wrong balance");
+  outcome.audit.errors.add_message("wrong balance");
   const Json summary = summarize_run(make_test_config(), outcome);
   EXPECT_EQ(summary["audit_passed"], false);
   EXPECT_FALSE(summary.contains("confirmed_per_second"));

@@ -15,15 +15,15 @@ TEST(SendQueueTest, IsOverloadedOnlyIfBothLargeAndOld) {
   const auto make_time = [](int microseconds) { return Time(Duration(microseconds)); };
   SendQueue queue;
   for (const int arrival : {10, 20, 30}) queue.push({0, make_time(arrival), std::string(100, 's')});
-  EXPECT_TRUE(queue.exceeds(299, make_time(11)));
-  EXPECT_FALSE(queue.exceeds(300, make_time(11)));
-  EXPECT_FALSE(queue.exceeds(299, make_time(10)));
+  EXPECT_TRUE(queue.exceeds_backlog(299, make_time(11)));
+  EXPECT_FALSE(queue.exceeds_backlog(300, make_time(11)));
+  EXPECT_FALSE(queue.exceeds_backlog(299, make_time(10)));
 
   std::vector<SendBatch> batches;
   queue.pop(101, batches);
   EXPECT_EQ(batches.size(), 2);
-  EXPECT_FALSE(queue.exceeds(0, make_time(30)));
-  EXPECT_TRUE(queue.exceeds(0, make_time(31)));
+  EXPECT_FALSE(queue.exceeds_backlog(0, make_time(30)));
+  EXPECT_TRUE(queue.exceeds_backlog(0, make_time(31)));
   queue.pop(1, batches);
   EXPECT_TRUE(queue.is_empty());
 }

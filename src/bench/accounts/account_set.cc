@@ -27,10 +27,10 @@ class BatchSubmitter {
     client::Transaction transaction;
     for (const AccountId account : accounts)
       job_.add_operations(account, space_.get_partition(account), transaction);
-    pending.increment();
+    pending.add_request();
     auto on_final = [this, &pending, accounts = std::move(accounts)](const client::Result& result) {
       handle_result(accounts, result);
-      pending.decrement();
+      pending.remove_request();
     };
     client.submit(transaction, {.on_final = std::move(on_final)});
   }
@@ -88,7 +88,7 @@ void AccountSet::run_batches(const BatchJob& job) const {
   run_at_sites(kPendingBatchesPerSite, [&](SiteId site, client::Client& client, PendingCounter& pending) {
     std::vector<std::vector<AccountId>> batches(space_.get_topology().shards.size());
     for (AccountId account = site; account < space_.get_id_count(); account += space_.get_site_count()) {
-      if (!slice_.contains(account) || (job.is_selected && !job.is_selected(account))) continue;
+      if (!slice_.contains_account(account) || (job.is_selected && !job.is_selected(account))) continue;
       std::vector<AccountId>& batch = batches[space_.find_shard(account)];
       batch.push_back(account);
       if (batch.size() == job.accounts_per_batch)

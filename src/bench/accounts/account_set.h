@@ -16,7 +16,7 @@ struct AccountSlice {
   uint32_t index = 0;
   uint32_t count = 1;
 
-  bool contains(AccountId account) const { return account % count == index; }
+  bool contains_account(AccountId account) const { return account % count == index; }
 };
 
 class AccountSet {

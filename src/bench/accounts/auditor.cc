@@ -33,13 +33,13 @@ std::string get_stamp(const std::string& item) {
 
 }  // namespace
 
-void AuditReport::merge(const AuditReport& other) {
+void AuditReport::merge_from(const AuditReport& other) {
   account_count += other.account_count;
   expected_total += other.expected_total;
   actual_total += other.actual_total;
   entry_count += other.entry_count;
   request_count += other.request_count;
-  errors.merge(other.errors);
+  errors.merge_from(other.errors);
 }
 
 Auditor::Auditor(const AccountSet& accounts) : accounts_(accounts) {
@@ -81,7 +81,7 @@ void Auditor::read_initial_balances() {
 
 void Auditor::apply_legs(const Ledger& ledger, bool marks_touched) {
   ledger.visit_legs([&](const Leg& leg) {
-    if (!accounts_.get_slice().contains(leg.account)) return;
+    if (!accounts_.get_slice().contains_account(leg.account)) return;
     if (leg.account >= accounts_.get_space().get_id_count()) {
       throw std::runtime_error(
           fmt::format("a ledger names {}, which is beyond --accounts", describe_account(leg.account)));
@@ -95,10 +95,12 @@ void Auditor::add_earlier_ledger(const Ledger& ledger) { apply_legs(ledger, /*ma
 
 void Auditor::add_ledger(const Ledger& ledger) {
   apply_legs(ledger, /*marks_touched=*/true);
-  const auto is_in_slice = [&](const auto& record) { return accounts_.get_slice().contains(record.account); };
+  const auto is_in_slice = [&](const auto& record) {
+    return accounts_.get_slice().contains_account(record.account);
+  };
   std::ranges::copy_if(ledger.entries, std::back_inserter(entries_), is_in_slice);
   std::ranges::copy_if(ledger.requests, std::back_inserter(requests_), is_in_slice);
-  if (accounts_.get_slice().index == 0) report_.errors.merge(ledger.errors);
+  if (accounts_.get_slice().index == 0) report_.errors.merge_from(ledger.errors);
 }
 
 void Auditor::check_balances() {
@@ -109,9 +111,9 @@ void Auditor::check_balances() {
     report_.expected_total += expected;
     report_.actual_total += actual.value_or(0);
     if (actual == expected && expected >= 0) return;
-    report_.errors.add(fmt::format("{} of {}: expected {}{}, found {}", kBalanceItems[balance_index],
-                                   describe_account(account), expected, expected < 0 ? " (an overdraft)" : "",
-                                   actual ? std::to_string(*actual) : "no balance"));
+    report_.errors.add_message(fmt::format(
+        "{} of {}: expected {}{}, found {}", kBalanceItems[balance_index], describe_account(account),
+        expected, expected < 0 ? " (an overdraft)" : "", actual ? std::to_string(*actual) : "no balance"));
   });
 }
 
@@ -121,7 +123,7 @@ std::vector<ExpectedEntry> Auditor::read_histories(const RunPlan& plan) const {
   absl::flat_hash_map<AccountId, HistoryCursor> cursors;
   for (uint64_t account = slice.index; account < accounts_.get_space().get_id_count();
        account += slice.count) {
-    if (is_touched_[get_index(account)] && sample.contains(account)) cursors.try_emplace(account);
+    if (is_touched_[get_index(account)] && sample.contains_account(account)) cursors.try_emplace(account);
   }
   const uint64_t run_id = plan.get_run_id();
   std::vector<ExpectedEntry> entries;
@@ -159,9 +161,9 @@ void Auditor::check_histories(const RunPlan& plan) {
     std::vector<ExpectedEntry> difference;
     std::ranges::set_difference(entries, other_entries, std::back_inserter(difference));
     for (const ExpectedEntry& entry : difference) {
-      report_.errors.add(fmt::format("history of {}: the entry with stamp {} is {}",
-                                     describe_account(entry.account), absl::BytesToHexString(entry.stamp),
-                                     problem));
+      report_.errors.add_message(fmt::format("history of {}: the entry with stamp {} is {}",
+                                             describe_account(entry.account),
+                                             absl::BytesToHexString(entry.stamp), problem));
     }
   };
   report_difference(entries_, stored_entries, "missing");
@@ -179,10 +181,10 @@ std::vector<std::vector<client::Outcome>> Auditor::look_up_requests() const {
       if (space.get_site(request.account) != site) continue;
       const auto store_outcome = [&, index](const client::Result& result) {
         if (result.outcome != client::Outcome::kUnknown) outcomes[index].push_back(result.outcome);
-        pending.decrement();
+        pending.remove_request();
       };
       for (const AccountId account : request.id_accounts) {
-        pending.increment();
+        pending.add_request();
         client.submit_look_up(space.get_partition(account), request.request_id, {.on_final = store_outcome});
       }
     }
@@ -197,11 +199,11 @@ void Auditor::check_requests() {
     const client::Outcome expected =
         request.is_committed ? client::Outcome::kCommitted : client::Outcome::kRejected;
     if (outcomes[index] == std::vector{expected}) continue;
-    report_.errors.add(fmt::format("request id {} of {}: expected one outcome, {}; found {}{}{}",
-                                   absl::BytesToHexString(request.request_id),
-                                   describe_account(request.account), to_string(expected),
-                                   outcomes[index].size(), outcomes[index].empty() ? "" : ", ",
-                                   outcomes[index].empty() ? "" : to_string(outcomes[index][0])));
+    report_.errors.add_message(fmt::format("request id {} of {}: expected one outcome, {}; found {}{}{}",
+                                           absl::BytesToHexString(request.request_id),
+                                           describe_account(request.account), to_string(expected),
+                                           outcomes[index].size(), outcomes[index].empty() ? "" : ", ",
+                                           outcomes[index].empty() ? "" : to_string(outcomes[index][0])));
   }
   report_.request_count = requests_.size();
 }

@@ -19,7 +19,7 @@ struct AuditReport {
   ErrorList errors;
 
   bool has_passed() const { return errors.count == 0; }
-  void merge(const AuditReport& other);
+  void merge_from(const AuditReport& other);
   TIDELINE_FIELDS(account_count, expected_total, actual_total, entry_count, request_count, errors)
 };
 

@@ -21,18 +21,18 @@ AuditSample::AuditSample(const RunPlan& plan, const AccountSpace& accounts)
   has_hot_accounts_ = transaction_count <= kMaxTransactionCountWithHotAccounts;
 }
 
-void ErrorList::add(std::string message) {
+void ErrorList::add_message(std::string message) {
   ++count;
   if (messages.size() < kMaxMessageCount) messages.push_back(std::move(message));
 }
 
-void ErrorList::merge(const ErrorList& other) {
-  for (const std::string& message : other.messages) add(message);
+void ErrorList::merge_from(const ErrorList& other) {
+  for (const std::string& message : other.messages) add_message(message);
   count += other.count - other.messages.size();
 }
 
-void Ledger::record(const Payment& payment, const client::Result& result, const AuditSample& sample,
-                    uint64_t run_id) {
+void Ledger::record_payment(const Payment& payment, const client::Result& result, const AuditSample& sample,
+                            uint64_t run_id) {
   if (leg_chunks.empty() || leg_chunks.back().size() + kMaxPaymentBytes > kChunkBytes) {
     leg_chunks.emplace_back().reserve(kChunkBytes);
   }
@@ -40,12 +40,12 @@ void Ledger::record(const Payment& payment, const client::Result& result, const 
   for (const Leg& leg : payment.legs) {
     append_encoded(leg_chunks.back(), uint64_t{leg.account} * 2 + leg.balance_index,
                    is_committed ? leg.amount : 0);
-    if (is_committed && leg.has_history_entry && sample.contains(leg.account)) {
+    if (is_committed && leg.has_history_entry && sample.contains_account(leg.account)) {
       const HistoryEntry entry = make_history_entry(run_id, payment, leg);
       entries.push_back({leg.account, result.stamp, std::string(entry.data(), entry.size())});
     }
   }
-  if (!sample.contains(payment.account)) return;
+  if (!sample.contains_account(payment.account)) return;
   requests.push_back({payment.account, result.request_id, is_committed, {payment.account}});
   if (payment.kind == PaymentKind::kInteractive)
     requests.back().id_accounts.push_back(payment.legs[1].account);

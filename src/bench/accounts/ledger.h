@@ -19,7 +19,7 @@ class AuditSample {
   // `accounts` must outlive this object.
   AuditSample(const RunPlan& plan, const AccountSpace& accounts);
 
-  bool contains(AccountId account) const {
+  bool contains_account(AccountId account) const {
     if (!accounts_.is_ordinary(account)) return has_hot_accounts_;
     // Multiplicative hashing spreads consecutive ids evenly.
     return (account + salt_) * 0x9E3779B97F4A7C15 <= max_hash_;
@@ -57,8 +57,8 @@ struct ErrorList {
   uint64_t count = 0;
   std::vector<std::string> messages;
 
-  void add(std::string message);
-  void merge(const ErrorList& other);
+  void add_message(std::string message);
+  void merge_from(const ErrorList& other);
   TIDELINE_FIELDS(count, messages)
 };
 
@@ -72,8 +72,8 @@ struct Ledger {
   ErrorList errors;
 
   // `result` is the final result of `payment`, which is a write.
-  void record(const Payment& payment, const client::Result& result, const AuditSample& sample,
-              uint64_t run_id);
+  void record_payment(const Payment& payment, const client::Result& result, const AuditSample& sample,
+                      uint64_t run_id);
   // Throws std::runtime_error if leg_chunks is malformed.
   void visit_legs(absl::FunctionRef<void(const Leg&)> visit) const;
 

@@ -32,7 +32,7 @@ void ArrivalProcess::release_due_arrivals() {
   const Duration now = std::min(get_time() - start_time_, end_ - Duration(1));
   for (int count = 0; count < kMaxReleaseCount && get_next_arrival() <= now; ++count) {
     const Duration arrival_time = get_next_arrival();
-    const bool is_in_fault = fault_interval_.contains(arrival_time);
+    const bool is_in_fault = fault_interval_.contains_time(arrival_time);
     const bool is_overloaded = is_in_fault && plan_.fault.kind == FaultKind::kOverload;
     next_arrival_s_ += source_.draw_interval(is_overloaded ? kOverloadFactor * rate_ : rate_);
     if (is_in_fault && is_site_lost_) continue;

@@ -8,48 +8,48 @@ namespace {
 template <typename T>
 void merge_elements(std::vector<T>& target, const std::vector<T>& source) {
   target.resize(std::max(target.size(), source.size()));
-  for (size_t index = 0; index < source.size(); ++index) target[index].merge(source[index]);
+  for (size_t index = 0; index < source.size(); ++index) target[index].merge_from(source[index]);
 }
 
 }  // namespace
 
-void Counts::merge(const Counts& other) {
+void Counts::merge_from(const Counts& other) {
 #define TIDELINE_ADD_COUNT(name) name += other.name;
   TIDELINE_BENCH_COUNTS(TIDELINE_ADD_COUNT)
 #undef TIDELINE_ADD_COUNT
 }
 
-void GroupStatistics::merge(const GroupStatistics& other) {
-  counts.merge(other.counts);
-  provisional.merge(other.provisional);
-  confirmation.merge(other.confirmation);
-  excess.merge(other.excess);
+void GroupStatistics::merge_from(const GroupStatistics& other) {
+  counts.merge_from(other.counts);
+  provisional.merge_from(other.provisional);
+  confirmation.merge_from(other.confirmation);
+  excess.merge_from(other.excess);
 }
 
-void ExcessStatistics::merge(const ExcessStatistics& other) {
-  excess.merge(other.excess);
+void ExcessStatistics::merge_from(const ExcessStatistics& other) {
+  excess.merge_from(other.excess);
   rollback_count += other.rollback_count;
 }
 
 ExcessStatistics TimeBucket::get_all() const {
   ExcessStatistics all = faulty;
-  all.merge(others);
+  all.merge_from(others);
   return all;
 }
 
-void TimeBucket::merge(const TimeBucket& other) {
+void TimeBucket::merge_from(const TimeBucket& other) {
   confirmed_count += other.confirmed_count;
-  faulty.merge(other.faulty);
-  others.merge(other.others);
+  faulty.merge_from(other.faulty);
+  others.merge_from(other.others);
 }
 
-void ShardRecovery::merge(const ShardRecovery& other) {
+void ShardRecovery::merge_from(const ShardRecovery& other) {
   for (size_t step = 0; step < kStepCount; ++step) {
     first_commit_us[step] = std::min(first_commit_us[step], other.first_commit_us.at(step));
   }
 }
 
-void ServerUsage::merge(const ServerUsage& other) {
+void ServerUsage::merge_from(const ServerUsage& other) {
   node_count += other.node_count;
   cpu_us += other.cpu_us;
   busiest_node_cpu_us = std::max(busiest_node_cpu_us, other.busiest_node_cpu_us);
@@ -60,28 +60,28 @@ void ServerUsage::merge(const ServerUsage& other) {
 
 GroupStatistics Measurements::get_total() const {
   GroupStatistics total;
-  for (const GroupStatistics& statistics : classes) total.merge(statistics);
+  for (const GroupStatistics& statistics : classes) total.merge_from(statistics);
   return total;
 }
 
-void Measurements::merge(const Measurements& other) {
+void Measurements::merge_from(const Measurements& other) {
   merge_elements(classes, other.classes);
   merge_elements(routes, other.routes);
   merge_elements(buckets, other.buckets);
-  others_before_fault.merge(other.others_before_fault);
-  others_during_fault.merge(other.others_during_fault);
+  others_before_fault.merge_from(other.others_before_fault);
+  others_during_fault.merge_from(other.others_during_fault);
   confirmed_during_fault += other.confirmed_during_fault;
-  refusal_latency.merge(other.refusal_latency);
+  refusal_latency.merge_from(other.refusal_latency);
   merge_elements(recoveries, other.recoveries);
-  servers.merge(other.servers);
+  servers.merge_from(other.servers);
   client_cpu_us += other.client_cpu_us;
   client_peak_memory_bytes += other.client_peak_memory_bytes;
 }
 
-void Progress::merge(const Progress& other) {
+void Progress::merge_from(const Progress& other) {
   confirmed_count += other.confirmed_count;
-  provisional.merge(other.provisional);
-  excess.merge(other.excess);
+  provisional.merge_from(other.provisional);
+  excess.merge_from(other.excess);
 }
 
 }  // namespace tideline::bench

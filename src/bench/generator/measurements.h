@@ -29,7 +29,7 @@ struct Counts {
   TIDELINE_BENCH_COUNTS(TIDELINE_DECLARE_COUNT)
 #undef TIDELINE_DECLARE_COUNT
 
-  void merge(const Counts& other);
+  void merge_from(const Counts& other);
   void visit_fields(auto& visit) {
 #define TIDELINE_VISIT_COUNT(name) visit(name);
     TIDELINE_BENCH_COUNTS(TIDELINE_VISIT_COUNT)
@@ -44,7 +44,7 @@ struct GroupStatistics {
   Histogram confirmation;
   Histogram excess;
 
-  void merge(const GroupStatistics& other);
+  void merge_from(const GroupStatistics& other);
   TIDELINE_FIELDS(counts, provisional, confirmation, excess)
 };
 
@@ -53,7 +53,7 @@ struct ExcessStatistics {
   Histogram excess;
   uint64_t rollback_count = 0;
 
-  void merge(const ExcessStatistics& other);
+  void merge_from(const ExcessStatistics& other);
   TIDELINE_FIELDS(excess, rollback_count)
 };
 
@@ -67,7 +67,7 @@ struct TimeBucket {
   ExcessStatistics others;
 
   ExcessStatistics get_all() const;
-  void merge(const TimeBucket& other);
+  void merge_from(const TimeBucket& other);
   TIDELINE_FIELDS(confirmed_count, faulty, others)
 };
 
@@ -81,7 +81,7 @@ struct ShardRecovery {
   // Microseconds since the fault's start. The last step also covers all later arrivals.
   std::vector<int64_t> first_commit_us = std::vector<int64_t>(kStepCount, kNever);
 
-  void merge(const ShardRecovery& other);
+  void merge_from(const ShardRecovery& other);
   TIDELINE_FIELDS(first_commit_us)
 };
 
@@ -95,7 +95,7 @@ struct ServerUsage {
   uint64_t wan_bytes = 0;
   uint64_t election_count = 0;
 
-  void merge(const ServerUsage& other);
+  void merge_from(const ServerUsage& other);
   TIDELINE_FIELDS(node_count, cpu_us, busiest_node_cpu_us, peak_memory_bytes, wan_bytes, election_count)
 };
 
@@ -124,7 +124,7 @@ struct Measurements {
   uint64_t client_peak_memory_bytes = 0;
 
   GroupStatistics get_total() const;
-  void merge(const Measurements& other);
+  void merge_from(const Measurements& other);
   TIDELINE_FIELDS(classes, routes, buckets, others_before_fault, others_during_fault, confirmed_during_fault,
                   refusal_latency, recoveries, servers, client_cpu_us, client_peak_memory_bytes)
 };
@@ -136,7 +136,7 @@ struct Progress {
   Histogram provisional;
   Histogram excess;
 
-  void merge(const Progress& other);
+  void merge_from(const Progress& other);
   TIDELINE_FIELDS(second, confirmed_count, provisional, excess)
 };
 

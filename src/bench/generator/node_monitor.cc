@@ -63,7 +63,7 @@ ServerUsage measure_servers(const ClusterConfig& config, const RunPlan& plan, Si
       meters[index].add_sample(config, status.nodes[index]);
   });
   ServerUsage usage;
-  for (const NodeMeter& meter : meters) usage.merge(meter.get_usage());
+  for (const NodeMeter& meter : meters) usage.merge_from(meter.get_usage());
   return usage;
 }
 
@@ -78,7 +78,7 @@ void track_leaders(const ClusterConfig& config, const RunPlan& plan, SiteId site
   const auto update_floors = [&](Duration time) {
     for (ShardId shard = 0; shard < leaders.size(); ++shard) {
       floors.set_leader(shard, leaders[shard],
-                        fault_interval.contains(time) ? failed_nodes : std::vector<NodeId>());
+                        fault_interval.contains_time(time) ? failed_nodes : std::vector<NodeId>());
     }
   };
   plan.run_periodically({fault_interval.start, plan.get_measured_interval().end}, kLeaderPollInterval,

@@ -69,7 +69,7 @@ void PaymentClient::send_request(Request& request) {
   if (pending_.get_count() >= kMaxPendingRequests) {
     request.observation.ending = Ending::kDropped;
     request.observation.end_time = request.observation.arrival_time;
-    recorder_.record(request.payment, request.observation);
+    recorder_.record_observation(request.payment, request.observation);
     return requests_.release_slot(request.slot);
   }
   request.observation.floor = floors_.get_floor(request.payment.shards);
@@ -95,9 +95,9 @@ void PaymentClient::submit_request(Request& request) {
                                     prefetch_object(&request);
                                     handle_final_result(request, result);
                                     requests_.release_slot(request.slot);
-                                    pending_.decrement();
+                                    pending_.remove_request();
                                   }};
-  pending_.increment();
+  pending_.add_request();
   if (request.payment.kind == PaymentKind::kInteractive) {
     const auto body = [this, &request](client::InteractiveTransaction& attempt) {
       return encoder_.run_interactive_body(request.payment, attempt, request.has_funds);
@@ -126,7 +126,7 @@ void PaymentClient::handle_final_result(Request& request, const client::Result& 
   } else {
     observation.floor = std::max(observation.floor, floors_.get_floor(payment.shards));
   }
-  recorder_.record(payment, observation);
+  recorder_.record_observation(payment, observation);
 
   if (is_confirmed(result)) {
     record_confirmed_result(request, result);
@@ -143,7 +143,7 @@ void PaymentClient::record_confirmed_result(const Request& request, const client
   } else if (result.reject_reason != client::RejectReason::kBelowMin || result.failed_operation != 0) {
     report_error(payment, "only the debit may fail, but the result is " + result.to_string());
   }
-  if (!payment.legs.empty() && request.has_funds) ledger_.record(payment, result, sample_, run_id_);
+  if (!payment.legs.empty() && request.has_funds) ledger_.record_payment(payment, result, sample_, run_id_);
 }
 
 void PaymentClient::check_reads(const Payment& payment, const client::Result& result) {
@@ -165,9 +165,9 @@ void PaymentClient::resend_confirmed_payment(const Payment& payment, const clien
     if (result.outcome != Outcome::kUnknown && !is_same) {
       report_error(payment, "its resend did not return the stored outcome, but " + result.to_string());
     }
-    pending_.decrement();
+    pending_.remove_request();
   };
-  pending_.increment();
+  pending_.add_request();
   encoder_.build_transaction(payment, transaction_);
   client_.submit(transaction_, {.on_final = std::move(check_result)},
                  {.request_id = payment.get_request_id()});
@@ -180,7 +180,7 @@ void PaymentClient::record_resolved_outcome(const Request& request, const client
     // A rejected interactive attempt had lost a conflict.
     record_confirmed_result(request, result);
   }
-  pending_.decrement();
+  pending_.remove_request();
 }
 
 void PaymentClient::resolve_outcome(const UnknownRequest& unknown) {
@@ -188,7 +188,7 @@ void PaymentClient::resolve_outcome(const UnknownRequest& unknown) {
   const auto record_outcome = [this, &unknown](const client::Result& result) {
     record_resolved_outcome(unknown.request, result);
   };
-  pending_.increment();
+  pending_.add_request();
   if (unknown.request.payment.kind != PaymentKind::kInteractive) {
     client::Transaction transaction;
     encoder_.build_transaction(unknown.request.payment, transaction);
@@ -198,7 +198,7 @@ void PaymentClient::resolve_outcome(const UnknownRequest& unknown) {
   // An interactive commit cannot be resent, and may still be in flight. So another transaction claims its
   // request id: either that commits and the original never will, or the original's outcome is stored.
   const auto handle_claim = [this, &unknown, options, record_outcome](const client::Result& result) {
-    if (result.is_committed()) return pending_.decrement();
+    if (result.is_committed()) return pending_.remove_request();
     if (result.outcome != Outcome::kIdConflict) return record_outcome(result);
     client_.submit_look_up(unknown.id_partition, unknown.request_id, {.on_final = record_outcome}, options);
   };
@@ -214,10 +214,10 @@ Ledger PaymentClient::finish_requests() {
 }
 
 void PaymentClient::report_error(const Payment& payment, std::string_view problem) {
-  ledger_.errors.add(fmt::format("{} of {} with request id \"{}\": {}",
-                                 workload_.classes[payment.class_index].name,
-                                 std::string_view(accounts_.get_partition(payment.account)),
-                                 absl::BytesToHexString(std::string(payment.get_request_id())), problem));
+  ledger_.errors.add_message(
+      fmt::format("{} of {} with request id \"{}\": {}", workload_.classes[payment.class_index].name,
+                  std::string_view(accounts_.get_partition(payment.account)),
+                  absl::BytesToHexString(std::string(payment.get_request_id())), problem));
 }
 
 }  // namespace tideline::bench

@@ -71,8 +71,9 @@ TimeBucket& Recorder::get_bucket(Duration time) {
 
 void Recorder::record_confirmation(const Payment& payment, const Observation& observation) {
   ++progress_.confirmed_count;
-  if (measured_interval_.contains(observation.end_time)) ++get_bucket(observation.end_time).confirmed_count;
-  if (fault_interval_.contains(observation.end_time)) ++measurements_.confirmed_during_fault;
+  if (measured_interval_.contains_time(observation.end_time))
+    ++get_bucket(observation.end_time).confirmed_count;
+  if (fault_interval_.contains_time(observation.end_time)) ++measurements_.confirmed_during_fault;
 
   // A rejection may have reached only the first of its shards.
   if (measurements_.recoveries.empty() || observation.ending != Ending::kCommitted) return;
@@ -88,7 +89,7 @@ void Recorder::record_confirmation(const Payment& payment, const Observation& ob
 
 void Recorder::record_excess(const Payment& payment, const Observation& observation, Duration excess) {
   const auto record_in = [&](ExcessStatistics& statistics) {
-    statistics.excess.record(excess);
+    statistics.excess.record_value(excess);
     statistics.rollback_count += observation.counts.rollback_count;
   };
   TimeBucket& bucket = get_bucket(observation.arrival_time);
@@ -104,7 +105,7 @@ void Recorder::record_excess(const Payment& payment, const Observation& observat
   }
 }
 
-void Recorder::record(const Payment& payment, const Observation& observation) {
+void Recorder::record_observation(const Payment& payment, const Observation& observation) {
   const bool is_confirmed =
       observation.ending == Ending::kCommitted || observation.ending == Ending::kRejected;
   Duration provisional = Histogram::kInfinite;
@@ -116,19 +117,19 @@ void Recorder::record(const Payment& payment, const Observation& observation) {
     excess = confirmation - observation.floor;
   }
 
-  progress_.provisional.record(provisional);
-  progress_.excess.record(excess);
+  progress_.provisional.record_value(provisional);
+  progress_.excess.record_value(excess);
   if (is_confirmed) record_confirmation(payment, observation);
-  if (!measured_interval_.contains(observation.arrival_time)) return;
+  if (!measured_interval_.contains_time(observation.arrival_time)) return;
   for (GroupStatistics* group :
        {&measurements_.classes[payment.class_index], &measurements_.routes[find_route(payment)]}) {
     add_counts(group->counts, payment, observation, is_confirmed);
-    group->provisional.record(provisional);
-    group->confirmation.record(confirmation);
-    group->excess.record(excess);
+    group->provisional.record_value(provisional);
+    group->confirmation.record_value(confirmation);
+    group->excess.record_value(excess);
   }
   if (observation.is_refused)
-    measurements_.refusal_latency.record(observation.end_time - observation.arrival_time);
+    measurements_.refusal_latency.record_value(observation.end_time - observation.arrival_time);
   record_excess(payment, observation, excess);
 }
 

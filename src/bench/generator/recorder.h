@@ -37,7 +37,7 @@ class Recorder {
   // `accounts` must outlive this object.
   Recorder(const RunPlan& plan, size_t class_count, const AccountSpace& accounts, SiteId site);
 
-  void record(const Payment& payment, const Observation& observation);
+  void record_observation(const Payment& payment, const Observation& observation);
   // Returns what has ended since the last call.
   Progress take_progress();
   Measurements take_measurements();

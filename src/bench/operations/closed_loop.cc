@@ -34,12 +34,12 @@ class StreamLoop {
     const Time start_time = get_time();
     client::Callbacks callbacks;
     callbacks.on_provisional = [this, start_time](const client::Result&) {
-      result_.provisional.record(get_time() - start_time);
+      result_.provisional.record_value(get_time() - start_time);
     };
     callbacks.on_final = [this, start_time, &lane](const client::Result& result) {
       handle_result(lane, start_time, result);
     };
-    pending_.increment();
+    pending_.add_request();
     if (operation_.call == OperationCase::Call::kLookUp) {
       client_.submit_look_up(lane.partition, lane.preparation_id, std::move(callbacks));
     } else if (operation_.call == OperationCase::Call::kInteractive) {
@@ -54,14 +54,14 @@ class StreamLoop {
 
   void handle_result(Lane& lane, Time start_time, const client::Result& result) {
     if (result.is_committed()) {
-      result_.confirmation.record(get_time() - start_time);
+      result_.confirmation.record_value(get_time() - start_time);
     } else {
       ++result_.failure_count;
       result_.failure = result.to_string();
     }
     ++lane.request_count;
     if (get_time() < end_time_) submit_request(lane);
-    pending_.decrement();
+    pending_.remove_request();
   }
 
   client::Client& client_;
@@ -145,7 +145,7 @@ LoopResult run_unary_loop(v1::Tideline::Stub& stub, const OperationCase& operati
       continue;
     }
     if (call->status.ok() && call->answer.outcome() == v1::COMMITTED) {
-      result.confirmation.record(get_time() - call->start_time);
+      result.confirmation.record_value(get_time() - call->start_time);
     } else {
       ++result.failure_count;
       result.failure = call->status.ok() ? call->answer.ShortDebugString() : call->status.error_message();

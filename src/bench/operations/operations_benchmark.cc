@@ -41,11 +41,11 @@ std::vector<Lane> prepare_lanes(const ClusterConfig& config, const OperationCase
     Lane& lane = lanes[index];
     lane.partition = fmt::format("{}{}-{}", config.sites.at(0).prefixes.at(0), name, index);
     lane.remote_partition = fmt::format("{}{}-{}", config.sites.at(1).prefixes.at(0), name, index);
-    pending.increment();
+    pending.add_request();
     client.submit(operation.prepare_lane(lane), {.on_final = [&](const client::Result& result) {
                     lane.preparation_id = result.request_id;
                     if (!result.is_committed()) failure = result.to_string();
-                    pending.decrement();
+                    pending.remove_request();
                   }});
   }
   pending.wait_until_zero();

@@ -10,7 +10,7 @@ class BacklogGate {
  public:
   bool admit_send(const SendQueue& queue, const ServerLimits& limits, Time now) {
     const BacklogLimit& limit = now < overload_end_ ? limits.overload_backlog : limits.burst_backlog;
-    if (!queue.exceeds(limit.bytes, now - limit.delay)) return true;
+    if (!queue.exceeds_backlog(limit.bytes, now - limit.delay)) return true;
     overload_end_ = now + limits.overload_hold_time;
     return false;
   }

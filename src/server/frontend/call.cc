@@ -57,14 +57,14 @@ void Call::enforce_write_timeout() {
   if (environment_.dispatcher.is_short_of_buffers()) timeout = std::min(timeout, kShortWriteTimeout);
   if (environment_.now - *write_start_ < timeout) return;
   write_start_.reset();
-  environment_.statistics.write_timeouts.add(1);
+  environment_.statistics.write_timeouts.add_amount(1);
   log_event("cancelled a call whose client does not read",
             {{"client", context_.peer()}, {"buffered_bytes", buffered_bytes_}});
   context_.TryCancel();
 }
 
 void Call::set_buffered_bytes(size_t byte_count) {
-  environment_.statistics.buffered_bytes.add(static_cast<int64_t>(byte_count - buffered_bytes_));
+  environment_.statistics.buffered_bytes.add_amount(static_cast<int64_t>(byte_count - buffered_bytes_));
   buffered_bytes_ = byte_count;
 }
 

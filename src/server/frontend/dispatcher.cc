@@ -53,7 +53,7 @@ void Dispatcher::dispatch_transaction(std::string_view bytes, AnswerSink& sink, 
   const uint16_t worker_index = runtime_.get_worker_index(origin);
   const AbortReason refusal = check_admission(worker_index, sink, now);
   if (refusal != AbortReason::kNone) {
-    statistics_.admission_refusals.add(refusal == AbortReason::kOverloaded);
+    statistics_.admission_refusals.add_amount(refusal == AbortReason::kOverloaded);
     return write_answer(parser_.get_tag(), make_refusal(refusal, transaction.age), sink);
   }
 
@@ -82,7 +82,7 @@ void Dispatcher::dispatch_transaction(std::string_view bytes, AnswerSink& sink, 
 }
 
 void Dispatcher::answer_invalid(uint64_t tag, const absl::Status& cause, AnswerSink& sink) {
-  statistics_.invalid_requests.add(1);
+  statistics_.invalid_requests.add_amount(1);
   encoder_.set_invalid_answer(tag, cause);
   sink.write_answer(encoder_);
 }
@@ -166,7 +166,7 @@ void Dispatcher::write_bounded_answer(const PendingSend& send, const Answer& ans
   const bool fits = answer.verdict.results.size() <= kSmallResultBytes ||
                     (send.sink->get_unsent_bytes() <= limits_.stream_buffer_bytes && !is_short_of_buffers());
   if (fits) return write_answer(send.tag, answer, *send.sink);
-  statistics_.dropped_results.add(1);
+  statistics_.dropped_results.add_amount(1);
   if (!answer.is_final) return;
   // Only a send that writes nothing may be reported as aborted. The resend of a write gets the stored
   // results.

@@ -21,7 +21,7 @@ namespace tideline {
 // With a single writer, an update needs no atomic read-modify-write instruction.
 class SingleWriterNumber {
  public:
-  void add(int64_t amount) { value_.store(get() + amount, std::memory_order_relaxed); }
+  void add_amount(int64_t amount) { value_.store(get() + amount, std::memory_order_relaxed); }
   uint64_t get() const { return value_.load(std::memory_order_relaxed); }
 
  private:
@@ -37,8 +37,8 @@ struct LatencyHistogram {
 
   void record_latency(Duration latency) {
     const auto multiple = static_cast<uint64_t>((latency - Duration(1)) / kFirstBound);
-    buckets[std::min<size_t>(std::bit_width(multiple), kBucketCount - 1)].add(1);
-    total_microseconds.add(latency.count());
+    buckets[std::min<size_t>(std::bit_width(multiple), kBucketCount - 1)].add_amount(1);
+    total_microseconds.add_amount(latency.count());
   }
 
   std::array<SingleWriterNumber, kBucketCount> buckets;

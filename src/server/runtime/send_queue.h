@@ -38,7 +38,7 @@ class SendQueue {
 
   bool is_empty() const { return byte_count_.load() == 0; }
   // True if the queue has more than `max_bytes`, and also a send that arrived before `min_arrival`.
-  bool exceeds(size_t max_bytes, Time min_arrival) const {
+  bool exceeds_backlog(size_t max_bytes, Time min_arrival) const {
     return byte_count_.load() > max_bytes && oldest_arrival_.load() < min_arrival;
   }
 
