@@ -24,6 +24,7 @@ the implementation or its other tests.
 | Size limits, malformed requests | `limits.py` |
 | Certificates and roles; `certificates` overwrites nothing; the documented metrics, with help texts and without keys | `security.py` |
 | A shard without a majority does not stop the others | `FaultSchedule._kill_followers` |
+| Two leaders without a link commit together | `check_relays` |
 | A starting node waits for witnesses, and meanwhile answers only `Describe` | `check_witnesses` |
 | A shard that has lost two disks stays unavailable rather than forget | `check_two_lost_disks` |
 | Homes of shards and prefixes; the fields of a stamp; health and reflection | `description.py` |
@@ -84,3 +85,6 @@ demands more, namely reads of every site's shards while one node is cut from two
 also leads another site's shard, which can happen because `status --wait` does not wait for leaders to return home. The
 test was left as it is. A relay through the followers of the destination's shard alone would not suffice: for a message
 from Tokyo to Oregon those were Tokyo itself and Singapore, and only Frankfurt reached both.
+
+Nodes now relay through any third node. `check_relays` cuts the link between two leaders and demands commits through both
+as gateways. It times out on d941184.

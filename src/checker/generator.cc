@@ -49,7 +49,7 @@ void set_max(Operation& add, int64_t unit_count) {
 }  // namespace
 
 Generator::Generator(const Topology& topology, const WorkloadOptions& options)
-    : random_(options.seed), run_name_(options.run_name) {
+    : random_(options.seed), run_name_(options.run_name), accesses_stamped_rows_(options.seed % 3 == 0) {
   for (const Topology::Route& route : topology.routes) route_prefixes_.push_back(route.prefix);
   if (route_prefixes_.empty()) route_prefixes_.emplace_back();
   kind_weights_ = draw_weights<kKindCount>({6, 3, 1, 4, 5, 2}, random_);
@@ -72,6 +72,16 @@ Transaction Generator::generate_transaction() {
   operations_.clear();
   operation_bytes_.clear();
   if (random_.draw_chance(probe_percent_) && add_probe()) return {.operations = operations_};
+  if (!add_stamped_row_access()) add_shape();
+  Transaction transaction{.operations = operations_};
+  if (std::ranges::any_of(operations_, &Operation::is_write)) {
+    transaction.request_id =
+        operation_bytes_.emplace_back(fmt::format("{}{}", run_name_, next_request_number_++));
+  }
+  return transaction;
+}
+
+void Generator::add_shape() {
   switch (static_cast<Shape>(random_.draw_weighted_index(shape_weights_))) {
     case Shape::kMixed:
       for (int count = random_.draw_integer(1, max_width_); count > 0; --count) add_access(draw_partition());
@@ -97,12 +107,6 @@ Transaction Generator::generate_transaction() {
       add_row_move();
       break;
   }
-  Transaction transaction{.operations = operations_};
-  if (std::ranges::any_of(operations_, &Operation::is_write)) {
-    transaction.request_id =
-        operation_bytes_.emplace_back(fmt::format("{}{}", run_name_, next_request_number_++));
-  }
-  return transaction;
 }
 
 std::optional<Transaction> Generator::generate_final_read() {
@@ -117,6 +121,7 @@ std::optional<Transaction> Generator::generate_final_read() {
 }
 
 void Generator::observe_commit(const Transaction& transaction, const Verdict& verdict) {
+  observe_stamped_rows(transaction, verdict.stamp);
   for (const Operation& operation : transaction.operations) {
     if (operation.amount <= 0) continue;
     const Partition* partition = find_active_partition(operation.partition);
@@ -134,6 +139,17 @@ void Generator::observe_commit(const Transaction& transaction, const Verdict& ve
       partition->last_read = read;
       partition->last_entries = result.entries;
     }
+  }
+}
+
+void Generator::observe_stamped_rows(const Transaction& transaction, const Stamp& stamp) {
+  // A provisional answer has no stamp.
+  if (!accesses_stamped_rows_ || stamp == Stamp{}) return;
+  for (size_t index = 0; index < transaction.operations.size(); ++index) {
+    const Operation& put = transaction.operations[index];
+    if (put.kind != OperationKind::kStampedPut) continue;
+    last_stamped_row_ = StampedRow{put.partition, std::string(put.item)};
+    append_stamp_suffix(last_stamped_row_->item, stamp, static_cast<uint16_t>(index));
   }
 }
 
@@ -380,6 +396,22 @@ bool Generator::add_probe() {
   add_full_scan(partition->name);
   operations_.back().item = write->item;
   operations_.back().end_item = operation_bytes_.emplace_back(fmt::format("{}!", write->item));
+  return true;
+}
+
+// Names the row that was confirmed last by its exact item, while its leader still has it in memory.
+bool Generator::add_stamped_row_access() {
+  const std::optional<StampedRow> row = std::exchange(last_stamped_row_, std::nullopt);
+  Partition* partition = row ? find_active_partition(row->partition) : nullptr;
+  if (partition == nullptr || partition->remaining_access_count == 0) return false;
+  --partition->remaining_access_count;
+  const std::string_view item = operation_bytes_.emplace_back(row->item);
+  if (random_.draw_chance(50)) {
+    add_operation(OperationKind::kGet, partition->name, item);
+  } else {
+    add_bytes_write(random_.draw_chance(50) ? OperationKind::kPut : OperationKind::kAppend, *partition, item);
+  }
+  if (random_.draw_chance(30)) add_write(draw_partition(Kind::kList));
   return true;
 }
 

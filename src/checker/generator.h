@@ -60,11 +60,17 @@ class Generator {
     // kTable: the rows with a put and no later delete, oldest first.
     std::vector<std::string_view> put_items;
   };
+  struct StampedRow {
+    // It points into the history.
+    std::string_view partition;
+    std::string item;
+  };
   struct UsedPartition {
     std::string name;
     int late_read_count = 0;
   };
 
+  void observe_stamped_rows(const Transaction& transaction, const Stamp& stamp);
   std::string make_partition_name(std::string_view suffix);
   void replace_partition(Partition& partition, Kind kind);
   Partition& acquire_partition(Kind kind, size_t index);
@@ -84,16 +90,19 @@ class Generator {
   void add_register_operation(Partition& partition);
   void add_access(Partition& partition);
 
+  void add_shape();
   void add_wallet_transfer();
   void add_bank_transfer();
   void add_bank_audit();
   void add_row_move();
   bool add_probe();
+  bool add_stamped_row_access();
   void add_late_read();
 
   Random random_;
   std::vector<std::string> route_prefixes_;
   std::string run_name_;
+  bool accesses_stamped_rows_;
   std::array<int, kKindCount> kind_weights_{};
   std::array<int, kShapeCount> shape_weights_{};
   int probe_percent_ = 0;
@@ -105,6 +114,7 @@ class Generator {
   std::vector<std::string> bank_accounts_;
   std::string_view last_credited_wallet_;
   std::optional<Operation> probed_write_;
+  std::optional<StampedRow> last_stamped_row_;
   size_t final_read_count_ = 0;
   bool is_final_audit_generated_ = false;
 

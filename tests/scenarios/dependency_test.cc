@@ -171,6 +171,52 @@ TEST_F(Dependency, RangeCheckObservesAnUnconfirmedDelete) {
   expect_rollback({make_check_range(tokyo_wallet_.with_item(""), {})}, "committed");
 }
 
+// An unconfirmed stamped row that no scan has covered, and that transactions name by its exact item.
+class UnconfirmedStampedRow : public Dependency {
+ protected:
+  // A scan of another row of the same transaction reveals the stamp.
+  void SetUp() override {
+    Dependency::SetUp();
+    const Key sibling = make_key(kTokyo, "sibling").with_item("log/");
+    const Key prefix = tokyo_wallet_.with_item("log/");
+    fault_ = block_replication(kVirginia);
+    submit_transaction(kVirginia, {make_add(virginia_wallet_, -1), make_stamped_put(sibling, 6),
+                                   make_stamped_put(prefix, 7)});
+    wait_until([&] { return get_leader_status(kTokyo).unconfirmed_write_count > 0; });
+    const SendHandle scan = submit_transaction(kTokyo, {make_scan(sibling)});
+    await_provisional_answer(scan);
+    std::vector<OperationResult> results;
+    std::vector<Entry> entries;
+    ASSERT_TRUE(decode_results(scan->provisional.value().answer.verdict.results, results));
+    ASSERT_TRUE(decode_entries(results.at(0).entries, entries));
+    std::string item(entries.at(0).item);
+    // The item ends with the operation's index.
+    ++item.back();
+    row_ = prefix.with_item(item);
+  }
+
+  Key row_;
+};
+
+TEST_F(UnconfirmedStampedRow, GetObservesIt) { expect_rollback({make_get(row_)}, "committed 7"); }
+
+TEST_F(UnconfirmedStampedRow, AddDependsOnIt) {
+  expect_rollback({make_debit(row_, 7)}, "committed");
+  EXPECT_EQ(read_values({row_}), "absent");
+}
+
+TEST_F(UnconfirmedStampedRow, DeleteReachesTheStoreAfterIt) {
+  expect_independence({make_delete(row_)}, "committed");
+  heal_and_settle();
+  EXPECT_EQ(read_values({virginia_wallet_, row_}), "99 absent");
+}
+
+TEST_F(UnconfirmedStampedRow, PutSurvivesItsRollback) {
+  expect_independence({make_put(row_, 8)}, "committed");
+  get_node(kVirginia).crash_process();
+  EXPECT_EQ(read_values({virginia_wallet_, row_}), "100 8");
+}
+
 TEST_F(Dependency, PositionOfALaterTermDoesNotReplaceALostOne) {
   start_unconfirmed_write(make_put(tokyo_wallet_, 7));
   get_node(kVirginia).crash_process();

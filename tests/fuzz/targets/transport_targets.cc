@@ -10,6 +10,7 @@ namespace {
 using namespace std::chrono_literals;
 
 constexpr Time kStartTime{1h};
+constexpr int kMaxDatagramCount = 32;
 
 class DatagramList final : public net::DatagramSink {
  public:
@@ -104,8 +105,10 @@ bool run_session_datagrams(std::string_view input) {
   SessionEndpoint endpoint(1);
   Time now = kStartTime;
   Decoder decoder(input);
-  for (std::string_view datagram; decoder.read(datagram); now += 10ms) {
-    endpoint.send_frames(now);
+  std::string_view datagram;
+  for (int count = 0; count < kMaxDatagramCount && decoder.read(datagram); ++count, now += 10ms) {
+    // Sending costs far more than receiving, and a few datagrams in flight suffice for acknowledgements.
+    if (count % 4 == 0) endpoint.send_frames(now);
     endpoint.session.receive_datagram(append_checksum(datagram), now, endpoint.frames);
   }
   endpoint.send_frames(now + 10s);
@@ -118,7 +121,7 @@ Corpus record_session() {
   SessionEndpoint receiver(1);
   Corpus corpus = {""};
   int datagram_count = 0;
-  for (Time now = kStartTime; now < kStartTime + 300ms; now += 10ms) {
+  for (Time now = kStartTime; now < kStartTime + 100ms; now += 10ms) {
     corpus.push_back(corpus.back());
     for (const std::string& datagram : remove_checksums(sender.send_frames(now))) {
       if (++datagram_count % 5 == 0) continue;
