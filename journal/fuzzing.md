@@ -17,6 +17,8 @@ Runs per second on one core, over the first 20 to 25 s:
 The wrong guess was that the cluster's start was the whole cost. Once it was shared, a profile put 68% of the time in
 libFuzzer's `UpdateFeatureFrequency`, which is slow with 40,000 features, and 11% in the target.
 
+In 180 s each, the four then ran 197,684, 377,310, 252,207 and 741,891 inputs without a crash.
+
 A fork for each input was not built: it would keep inputs independent, but the child's coverage counters do not reach
 libFuzzer. With a shared cluster a crash can depend on earlier inputs, so the program logs them for replay. Coverage is
 also credited to inputs that only happened to precede a timer, which inflates the corpus.

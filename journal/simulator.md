@@ -75,3 +75,17 @@ The simulated log first truncated everything behind each checkpoint. A follower 
 then always needed another, and the catch-up scenario looped. The real log keeps a number of bytes behind its
 checkpoints, so the simulated one now can too. The loop is real whenever a transfer takes longer than the log's
 retention lasts.
+
+## Review of the test changes for compressed epochs and relays
+
+| Change | Verdict |
+|---|---|
+| `ReplicationMonitor` searches the decompressed records for a request id | As strict. An epoch that does not decode counts as empty, which fails the check. |
+| `SmallWindow` pads with random bytes | As strict. The padding exists to fill the window, and the assertions are unchanged. |
+| Scenarios other than `Availability` run without relays | As strict as before, when no relays existed. They do not test relays under their faults; the random runs, which always relay, do. |
+
+The random workload reached stamped rows only through scans, so nothing tested that a get or a write by exact item finds
+a row that the leader has not indexed yet. One workload seed in three now does so directly after the confirmation. An
+unconfirmed row needs a stamp from another scan, so the scenarios `UnconfirmedStampedRow.*` cover that. With the indexing
+removed from `Overlay::get_key`, 10 of the first 42 seeds and three of the four scenarios failed. With it, seeds 1 to 1,000
+passed, and each of the 18 planted bugs failed one of the first 94.
