@@ -17,6 +17,8 @@ Only the last was built; the others were rejected by reasoning.
 | Queue size alone | Refuses one large batch on an idle node. |
 | **Size and age together** | |
 
+The first version of the rule follows; "A backlog that outlasted the overload" has its present values.
+
 Each worker has a queue of sends, apart from its peer packets. An iteration takes all packets but only 128 KiB of
 sends, so peer traffic has priority and iterations stay short. The front end refuses a send if its worker's queue
 has over 256 KiB and also a send older than 25 ms. An overloaded worker therefore always has two iterations of
@@ -44,9 +46,71 @@ a burst of 33 payouts to 5,000 accounts took 0.4 to 0.5 s, so the queue was far 
 | 2 ms | 20 |
 | 20 ms | 0 |
 
-Admitting them all would delay every small transaction of that worker by as much, so the rule stays. The stream gets
+Admitting them all would delay every small transaction of that worker by as much, so the rule stayed. The stream gets
 the same refusals, and the library resends after the retry hint. The benchmark's unary loop resent at once and counted
 a failure each time; it now waits for the hint too.
+
+## A backlog that outlasted the overload
+
+With the real core, the median excess reached 3 s during an overload and was 1.2 s six seconds after it. The runs below use
+a quarter-size cluster (`--workers 1 --shards 15 --accounts 1000000`) on six cores of a shared machine. Its capacity was
+60,000/s, and it saturated at 150,000 to 170,000/s. There were three causes.
+
+1. **The library resent every refusal until its timeout.** The excess load then stays in the client and is offered again
+   every 50 to 300 ms. The resends take the CPU from the workers, and they compete with new arrivals at random, so the
+   admitted transactions are the old ones. The `overload` fault had hidden this by turning resends off for its arrivals.
+2. **The generators saturated**, at 9 us per transaction (`client-library.md`), and their lag counts as latency.
+3. **Long iterations.** 128 KiB are about 600 sends, or 20 ms of work with what they cause at the peers, and a cross-shard
+   transaction waits for about five iterations. That cost more than the queue did.
+
+The stream's pause was not involved: fewer than 65,536 sends were in flight. A refusal is parsed in full, and with the
+in-place parser no cheaper path was needed.
+
+### The resend budget
+
+A resend of a refused request takes one of 5,000 tokens, and 200 confirmations return one. The tokens cover a stall of a
+worker; in a lasting overload, resends are 0.5% of the confirmations, and so stay out of the p99. A steady 200,000/s for 8 s,
+one run each:
+
+| | Confirmed | Resends | Excess p50 | Memory of the clients |
+|---|---|---|---|---|
+| Unlimited resends (`d941184`) | 82,000/s | 12,213,000 | 6,488 ms | 1,020 MB |
+| Budget, and the changes below | 152,000/s | 5,900 | 91 ms | 291 MB |
+
+| Rejected by reasoning | Objection |
+|---|---|
+| `submit` blocks while many refused requests wait | One overloaded shard would stop the requests for all others. |
+| A fixed number of refused requests may wait | 1,024 of them are resent up to 17,000 times per second, whatever the client's own rate. |
+| A budget for `try_submit` only | The default call would still build the backlog. |
+
+The cost: a bulk loader with more than 256 requests in flight must raise the budget, or handle refusals.
+
+### The queue and the iteration
+
+One threshold cannot both ride out a stall and keep a standing queue short. So a queue may reach 100 ms, and for 50 ms
+after each refusal only 5 ms. 225,000/s offered for 5 s, with the budget, one run each:
+
+| Queue in overload | Sends per iteration | Confirmed | Excess of the admitted, p50 / p99 |
+|---|---|---|---|
+| 25 ms | 128 KiB | 161,000/s | 176 / 705 ms |
+| 5 ms | 128 KiB | 160,000/s | 112 / 487 ms |
+| **5 ms** | **32 KiB** | 162,000/s | 65 / 279 ms |
+| 5 ms | 15 KiB | 153,000/s | 58 / 315 ms |
+| 10 ms | 32 KiB | 147,000/s | 89 / 340 ms |
+
+### Result
+
+`--fault overload` offers 2.5 times the rate for 10 s. The capacity of 60,000/s barely saturates this cluster, so three more
+runs start from 100,000/s.
+
+| Rate | Confirmed in the overload | Refusals, p50 / p99 | Excess of the admitted, p50 / p99 | Normal latency after | Servers' peak memory |
+|---|---|---|---|---|---|
+| 60,000/s | 136,000/s | 1.6 / 113 ms | 54 / 234 ms | 0.25 s | 3.1 GB |
+| 100,000/s | 166,000 to 184,000/s | 1.6-1.8 / 60-67 ms | 72-76 / 283-344 ms | 0.25 to 0.5 s | 3.3 to 3.4 GB |
+
+The p99 of the refusals is that of the requests that the budget let wait for one resend. The p99 of the admitted includes
+those and the first 100 ms queue. In two runs from 100,000/s with an overload of 8 s, `d941184` confirmed 123,000/s, and
+its p99 excess three seconds after the end was 0.9 and 3.0 s.
 
 ## Small requests with large results
 

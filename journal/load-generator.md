@@ -11,7 +11,7 @@ At 1,000,000 transactions/s, the clients share one machine with the servers, so 
 |---|---|---|
 | Zipf sampling over 40 million accounts | A full alias table (hundreds of MB, a cache miss per draw); rejection-inversion (several `pow` calls); an alias table over geometric buckets | Buckets: about 900 per site, exact for the top ranks. A test compares the distribution function with the exact one, within 0.003. |
 | Audit state | A dense array of deltas in each generator (a cache miss per leg, 320 MB or more per process); an append-only list of legs | The list: 7.5 bytes per transaction of `payments`. The random accesses move to the audit, after the measurement. |
-| Arrivals | A wake-up for each; slices | Slices of 0.25 ms. Latency runs from the scheduled arrival, so the slicing counts against the store. |
+| Arrivals | A wake-up for each; slices on a thread of their own; slices on the client library's thread | The last, once per batch of the library. It replaced slices of 0.25 ms on a second thread (`client-library.md`). Latency runs from the scheduled arrival, so the slicing counts against the store. |
 | 5% of debits without funds | Small balances, whose rejection rate drifts as money flows to the merchants; amounts above any balance | Large amounts. They never wait in escrow, so nearly empty wallets are a separate workload (the example in docs/benchmarks.md). |
 | Histogram | HdrHistogram for C is not in Debian | A log-linear one of about 70 lines that reports upper bounds |
 
@@ -35,5 +35,8 @@ machine, without the client library). Without building the transaction it took 0
 - **A slow shard adds 1 s, not 2 s.** Its round trips take 2 s longer, but followers publish their positions to the
   gateways directly, so a confirmation crosses only one slow link.
 - **The overload would never end** if refused requests were resent until their timeout: 10 s at 2.5 times the
-  capacity leaves 15 s of backlog in the clients. Arrivals during that fault are abandoned when they are refused,
-  and count as infinite latency.
+  capacity leaves 15 s of backlog in the clients. The generator first turned resends off during that fault, which hid
+  the same problem from every other user of the library. It now uses the library's default budget (`admission.md`).
+- **The capacity search did not end** on a noisy host. No rate met the 25 ms, so it halved the rate down to 100/s. It now
+  stops after 16 trials, and after three trials that keep up but miss the bound, it searches for the highest sustained
+  rate instead. On a quarter-size cluster it took five trials and 55 s.
