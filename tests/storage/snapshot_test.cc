@@ -75,6 +75,15 @@ TEST_F(SnapshotTest, ReplacesTheRowsAndTheCheckpointDurably) {
   EXPECT_EQ(follower_.compute_digest(), leader_.compute_digest());
 }
 
+TEST_F(SnapshotTest, SyncsBothDirectoriesOfItsRenamedTablesBeforeTheManifest) {
+  using ::testing::EndsWith;
+  finish_transfer(leader_);
+  const std::vector<std::string> paths = follower_.file_system.take_synced_paths();
+  EXPECT_THAT(std::vector(paths.end() - 4, paths.end()),
+              ::testing::ElementsAre(EndsWith("incoming"), EndsWith("shard-0"), EndsWith("manifest.tmp"),
+                                     EndsWith("shard-0")));
+}
+
 TEST_F(SnapshotTest, TransfersMetadataThatExceedsAChunk) {
   const std::string metadata = make_random_bytes(5 << 20, 1);
   leader_.save_checkpoint(2, metadata);

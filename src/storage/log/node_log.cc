@@ -6,6 +6,7 @@
 #include <algorithm>
 
 #include "storage/io/checksum.h"
+#include "storage/io/direct_reader.h"
 #include "storage/log/checkpoint_pacing.h"
 #include "storage/log/log_recovery.h"
 
@@ -270,6 +271,9 @@ std::vector<std::string> NodeLog::read_records(ShardId shard, EpochIndex first_i
     for (; begin != end; ++begin) {
       const EpochLocation& location = begin->second;
       records.push_back(file.read_string(location.size, location.offset));
+      if (compute_crc32c(records.back()) == location.checksum) continue;
+      // The page cache need not be coherent with O_DIRECT writes, so only the disk proves corruption.
+      records.back() = DirectReader(file_system_, path, 0).read_bytes(location.offset, location.size);
       if (compute_crc32c(records.back()) != location.checksum) {
         throw_corruption("checksum mismatch at offset {} of {}", location.offset, path.string());
       }

@@ -132,15 +132,17 @@ bool SnapshotReceiver::is_valid_table(const TableInfo& info) {
 
 Checkpoint SnapshotReceiver::install_snapshot() {
   const Manifest& manifest = *transfer_.manifest;
-  versions_.install_snapshot(manifest, [this](TableInfo info) {
-    std::shared_ptr<Table>& table = transfer_.local_tables[info.checksum];
-    if (!table) {
-      info.file_id = generate_unique_id();
-      table = std::make_shared<Table>(context_, versions_.get_directory(), info);
-      rename_path(get_table_path(directory_, info.checksum), table->get_path());
-    }
-    return table;
+  std::map<uint64_t, std::shared_ptr<Table>>& tables = transfer_.local_tables;
+  visit_table_infos(manifest, [&](TableInfo info) {
+    std::shared_ptr<Table>& table = tables[info.checksum];
+    if (table) return;
+    info.file_id = generate_unique_id();
+    table = std::make_shared<Table>(context_, versions_.get_directory(), info);
+    rename_path(get_table_path(directory_, info.checksum), table->get_path());
   });
+  // The renames changed this directory too. Committing the manifest syncs only the other one.
+  sync_directory(context_.file_system, directory_);
+  versions_.install_snapshot(manifest, [&](const TableInfo& info) { return tables.at(info.checksum); });
   Checkpoint checkpoint{manifest.index, manifest.metadata};
   discard_transfer();
   return checkpoint;
