@@ -8,6 +8,7 @@
 
 #include "net/certificates.h"
 #include "server/monitoring/logging.h"
+#include "storage/memory_budget.h"
 
 namespace tideline {
 namespace {
@@ -22,8 +23,11 @@ uint64_t generate_random_seed() {
 
 // The rest of a node's budget is for unconfirmed work, messages, libraries and the allocator's free memory.
 uint64_t get_storage_budget(uint64_t node_budget_bytes) {
+  constexpr uint64_t kFixedReservedBytes = uint64_t{48} << 20;
   constexpr uint64_t kMaxReservedBytes = uint64_t{768} << 20;
-  return node_budget_bytes - std::min(node_budget_bytes / 2, kMaxReservedBytes);
+  const uint64_t reserved_bytes = std::min({kFixedReservedBytes + node_budget_bytes / 2, kMaxReservedBytes,
+                                            node_budget_bytes - MemoryBudget::kMinTotalBytes});
+  return node_budget_bytes - reserved_bytes;
 }
 
 TransportOptions make_transport_options(const ClusterConfig& config, const Topology& topology,
