@@ -37,8 +37,9 @@ load moved all of them by up to 40%, so each row is a pair of consecutive runs.
 | Prefetches in bursts of 32, and Abseil's deadlock detector off in the generator (three runs, not paired) | 2.03 to 2.27 | 1.19 to 1.27 |
 | Not kept: an option that names the caller's state for the library to prefetch (three pairs) | 2.03, 2.27, 2.19 to 2.29, 2.10, 2.07 | |
 
-The parts of a row were not measured apart. What remains is flat: the kernel and gRPC 25%, and no function above 9%. A busy
-client thread costs about 0.15 core whatever its rate, so one at 30,000/s costs 8 µs per transaction.
+The parts of a row were not measured apart. What remains is flat: the kernel and gRPC 25%, and no function above 9%. Wake-ups
+and system calls cost a busy thread 0.1 to 0.2 core whatever its rate. So at 100,000/s per node the same changes gave 7.6 to 3.5 µs
+and 3.0 to 2.0 µs (one pair), and a generator at 30,000/s costs 8 µs.
 
 A ring that skips the slots in use was chosen over chunks that are freed as a whole. One slow shard would pin every chunk,
 and memory would grow with the rate times the timeout.
