@@ -81,6 +81,8 @@ struct PeerStatistics {
   uint64_t recovered_datagrams = 0;
   uint64_t queued_bytes = 0;
   Duration round_trip{0};
+  // Congestion control's limit, in bytes per second.
+  double send_rate_limit = 0;
 };
 
 // All methods are thread-safe, and may be called from the transport's thread. The destructor stops the

@@ -59,6 +59,16 @@ TEST_F(SessionTest, ParityHidesRandomLoss) {
   EXPECT_LT(get_statistics(0).parity_bytes, get_statistics(0).sent_bytes / 5);
 }
 
+TEST_F(SessionTest, ParityHidesRandomLossAfterStepInDelay) {
+  connect_nodes();
+  run_traffic(1s, 2000);
+  set_conditions({.delay = 100ms, .loss_probability = 0.02});
+  run_traffic(5s, 2000);
+  clear_deliveries();
+  run_traffic(2s, 2000);
+  EXPECT_LE(get_added_delay(0, Lane::kControl, 1), 105ms);
+}
+
 TEST_F(SessionTest, ParityShrinksAfterLossEnds) {
   connect_nodes();
   set_conditions({.loss_probability = 0.01});
@@ -81,7 +91,7 @@ TEST_F(SessionTest, FirstLossOfLossFreeLinkCostsNoRoundTrip) {
   run_traffic(1s, 500);
   expect_traffic_delivered();
   EXPECT_GT(get_statistics(1).recovered_datagrams, 0);
-  EXPECT_LE(get_added_delay(0, Lane::kControl, 1), 16ms);
+  EXPECT_LE(get_added_delay(0, Lane::kControl, 1), 40ms);
 }
 
 TEST_F(SessionTest, RetransmissionRepairsLossWithoutParity) {

@@ -29,9 +29,14 @@ constexpr double kMaxProbeReduction = 0.85;
 constexpr Duration kIntervalDuration = 50ms;
 // More than the queue that one probe leaves.
 constexpr Duration kMaxStandingQueueDelay = 15ms;
+// Behind a queue this long, even slight loss is congestion.
+constexpr Duration kFullQueueDelay = 50ms;
+constexpr double kFullQueueDeliveryRatio = 0.98;
 // A delay that outlasts a reduction to this fraction is no queue of this link, but jitter, a longer route or
 // clock drift.
 constexpr double kIneffectiveReduction = 0.5;
+// Without a backlog, the base delay follows a longer delay by this much in each interval.
+constexpr Duration kMaxIdleBaseDelayStep = 2ms;
 constexpr Duration kMaxJitter = 150ms;
 constexpr Duration kJitterLifetime = 20s;
 
@@ -43,6 +48,8 @@ constexpr Duration kMaxDebt = 50ms;
 }  // namespace
 
 bool BacklogPacer::is_idle(Time now) const { return last_attempt_time_ < now - kRateLifetime; }
+
+bool BacklogPacer::has_jitter() const { return jitter_ > kMaxStandingQueueDelay; }
 
 void BacklogPacer::prepare_to_send(Time now, double delivery_rate) {
   if (is_idle(now)) {
@@ -87,8 +94,7 @@ void BacklogPacer::finish_probe(const DeliveryInterval& interval, Time now) {
   const double send_rate = interval.get_send_rate();
   const double measured_rate = kUtilization * std::min(send_rate, interval.get_delivery_rate());
   // With jitter, slow delivery is no evidence of saturation.
-  if (interval.get_delivery_rate() >= kSaturatedDeliveryRatio * send_rate ||
-      jitter_ > kMaxStandingQueueDelay) {
+  if (interval.get_delivery_rate() >= kSaturatedDeliveryRatio * send_rate || has_jitter()) {
     rate_ = std::max(rate_, measured_rate);
     return;
   }
@@ -117,14 +123,20 @@ void BacklogPacer::check_congestion(const DeliverySample& start, const DeliveryS
   const bool has_loss = interval.received_bytes < kSaturatedDeliveryRatio * interval.sent_bytes;
   const bool has_queue = queue_delay_ > kMaxStandingQueueDelay + jitter_;
   jitter_ -= jitter_ * std::min(interval.send_duration, kJitterLifetime).count() / kJitterLifetime.count();
-  is_path_overflowing_ = has_queue && (has_loss || is_path_overflowing_);
+  const bool has_full_queue = queue_delay_ > kFullQueueDelay + jitter_ &&
+                              interval.received_bytes < kFullQueueDeliveryRatio * interval.sent_bytes;
+  is_path_overflowing_ = has_queue && (has_loss || has_full_queue || is_path_overflowing_);
   const bool is_draining = queue_delay_ < previous_queue_delay_ - kIntervalDuration / 10;
-  if (is_idle(end.report_time)) return;
+  if (is_idle(end.report_time)) {
+    base_delay_us_ += static_cast<uint32_t>(std::min(queue_delay_, kMaxIdleBaseDelayStep).count());
+    return;
+  }
   if (has_queue) next_probe_time_ = std::max(next_probe_time_, end.report_time + 2 * kIntervalDuration);
   if (!has_loss && (!has_queue || is_draining)) return;
 
   reference_rate_ = std::max(reference_rate_, rate_);
-  if (!has_loss && (rate_ < kIneffectiveReduction * reference_rate_ || rate_ == kMinBytesPerSecond)) {
+  if (!has_loss && !has_full_queue &&
+      (rate_ < kIneffectiveReduction * reference_rate_ || rate_ == kMinBytesPerSecond)) {
     base_delay_us_ += static_cast<uint32_t>(queue_delay_.count());
     jitter_ = std::min(queue_delay_ * 3 / 2, kMaxJitter);
     rate_ = reference_rate_ = std::max(rate_, interval.get_send_rate());

@@ -24,7 +24,9 @@ class BacklogPacer {
   Time get_send_time() const;
   // A probe needs frequent reports.
   bool is_probing(Time now) const { return probe_ && now < probe_->end_time; }
-  // The path has lately lost many datagrams behind a standing queue.
+  // The path's delay varies regardless of the rate, so the pacer may underestimate its capacity.
+  bool has_jitter() const;
+  // The path has lately lost datagrams behind a standing queue.
   bool is_path_overflowing() const { return is_path_overflowing_; }
 
  private:

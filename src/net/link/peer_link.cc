@@ -42,7 +42,12 @@ void PeerLink::receive_datagram(std::string_view datagram, Time now, std::vector
   if (header.type == DatagramType::kHandshake) {
     if (auto keys = handshaker_.receive_datagram(datagram, now)) start_session(*std::move(keys));
   } else if (session_ && header.session_id == session_->get_id()) {
+    const double previous_limit = statistics_.send_rate_limit;
     session_->receive_datagram(datagram, now, frames);
+    if (statistics_.send_rate_limit < previous_limit && congestion_log_.admit_message(now)) {
+      spdlog::warn("the link to peer {} is congested: its limit is now {:.1f} MB/s",
+                   options_.nodes[peer_].name, statistics_.send_rate_limit / 1e6);
+    }
   } else if (session_ && session_->is_unresponsive()) {
     has_session_mismatch_ = true;
   }
@@ -51,6 +56,7 @@ void PeerLink::receive_datagram(std::string_view datagram, Time now, std::vector
 void PeerLink::start_session(SessionKeys keys) {
   session_.emplace(options_, peer_, std::move(keys), statistics_);
   statistics_.is_connected = false;
+  statistics_.send_rate_limit = 0;
   while (!waiting_frames_.empty()) session_->queue_frame(take_waiting_frame());
 }
 

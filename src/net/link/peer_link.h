@@ -43,6 +43,7 @@ class PeerLink {
   // The peer sent a datagram of another session while it was unresponsive in this one.
   bool has_session_mismatch_ = false;
   bool was_ever_connected_ = false;
+  LogThrottle congestion_log_;
   Time next_write_time_ = Time::min();
 };
 

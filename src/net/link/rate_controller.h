@@ -26,6 +26,7 @@ class RateController {
   uint64_t get_sent_bytes() const { return sent_bytes_; }
   // The last reported datagram was sent before the rate was lowered.
   bool is_reduction_pending() const { return reported_send_time_ < reduction_time_; }
+  double get_rate_limit() const { return bytes_per_second_; }
   Duration get_round_trip() const { return round_trip_; }
   // The highest delivery rate of the recent intervals, in bytes per second.
   double get_peak_delivery_rate() const;

@@ -7,7 +7,9 @@ namespace {
 
 using namespace std::chrono_literals;
 
-// A report accompanies chunks at most this often, and waits at most kMaxReportDelay for them.
+// A report accompanies chunks at this interval, or at kMinReportInterval if either node needs it promptly. It
+// waits at most kMaxReportDelay for chunks.
+constexpr Duration kReportInterval = 25ms;
 constexpr Duration kMinReportInterval = 5ms;
 constexpr Duration kMaxReportDelay = 60ms;
 // After this many bytes, a report waits at most kMinReportInterval.
@@ -63,11 +65,13 @@ Time Session::write_datagrams(Time now, DatagramSink& sink) {
   check_peer_timeout(now);
   const bool has_chunk = sender_.can_send_chunk(now);
   const bool is_probe = !has_chunk && now >= get_probe_time();
+  const bool needs_prompt_reports = sender_.needs_prompt_reports(now);
+  const Duration report_interval =
+      needs_prompt_reports || unreported_bytes_ >= kPromptReportBytes ? kMinReportInterval : kReportInterval;
   // An unresponsive peer needs the discarded offsets to accept the chunks after them.
-  const bool is_report_due =
-      is_probe || now >= report_deadline_ ||
-      (has_chunk && (is_unresponsive_ || now >= last_report_time_ + kMinReportInterval));
-  Report report{.requests_report = is_probe || sender_.needs_prompt_reports(now)};
+  const bool is_report_due = is_probe || now >= report_deadline_ ||
+                             (has_chunk && (is_unresponsive_ || now >= last_report_time_ + report_interval));
+  Report report{.requests_report = is_probe || needs_prompt_reports};
   if (is_report_due) {
     receiver_.fill_report(report, now);
     last_report_time_ = now;

@@ -9,7 +9,8 @@ using namespace std::chrono_literals;
 
 // The longest that a lost datagram waits for its parity.
 constexpr Duration kMaxGroupDuration = 4ms;
-constexpr Duration kLossFreeGroupDuration = 16ms;
+// Below any retransmission across a wide-area link, yet long enough that a thin link sends little parity.
+constexpr Duration kLossFreeGroupDuration = 40ms;
 // While bytes wait for the rate limit, bandwidth matters more, and larger groups need less parity.
 constexpr Duration kMaxRateLimitedGroupDuration = 30ms;
 
@@ -58,6 +59,7 @@ bool SessionSender::apply_report(const Report& report, Time now) {
                                 report.arrival_time_us, now - Duration(report.delay_us)};
     rate_.add_sample(sample);
     pacer_.add_sample(sample);
+    statistics_.send_rate_limit = rate_.get_rate_limit();
   }
   if (options_.use_error_correction) {
     loss_estimator_.add_report(report.highest_number, report.loss_count, now);
@@ -67,7 +69,7 @@ bool SessionSender::apply_report(const Report& report, Time now) {
   }
   for (size_t lane = 0; lane < kLaneCount; ++lane)
     streams_[lane].release_bytes(report.received_offsets[lane]);
-  history_.apply_report(report, get_group_duration() + get_round_trip() / 8, [&](const SentChunk& chunk) {
+  history_.apply_report(report, kMaxGroupDuration + get_round_trip() / 8, [&](const SentChunk& chunk) {
     streams_[static_cast<size_t>(chunk.lane)].mark_lost(chunk.range);
   });
   return is_progress;
@@ -83,7 +85,8 @@ void SessionSender::discard_started_frames() {
 }
 
 bool SessionSender::is_paced(size_t lane) const {
-  return Lane(lane) == Lane::kBulk || (Lane(lane) == Lane::kReplication && streams_[lane].is_recovering());
+  return Lane(lane) == Lane::kBulk ||
+         (Lane(lane) == Lane::kReplication && streams_[lane].is_recovering() && !pacer_.has_jitter());
 }
 
 size_t SessionSender::find_sendable_lane(Time now) const {
