@@ -2,6 +2,8 @@
 // AddressSanitizer they use the ordinary heap, so that misuse is detected.
 #pragma once
 
+#include <absl/base/config.h>
+
 #include <cstddef>
 #include <cstdint>
 #include <vector>
@@ -57,7 +59,7 @@ class ChunkArena {
   size_t free_chunk_count_ = 0;
 };
 
-#ifdef __SANITIZE_ADDRESS__
+#ifdef ABSL_HAVE_ADDRESS_SANITIZER
 constexpr size_t kMaxArenaObjectBytes = 0;
 #else
 constexpr size_t kMaxArenaObjectBytes = ChunkArena::kChunkBytes / 8;

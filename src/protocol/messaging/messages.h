@@ -276,7 +276,7 @@ constexpr bool is_for_leader(uint8_t type) {
 // What transactions need may be relayed. Replicas need direct links: a relayed heartbeat would keep a leader
 // that cannot replicate, and a relayed vote or publication would bypass the witnesses of a stale disk.
 constexpr bool is_relayable(uint8_t type) {
-  return is_for_leader(type) || is_for_gateway(type) || type == get_message_type<LeaderStatus>();
+  return is_for_leader(type) || is_for_gateway(type) || type == get_message_type<LeaderStatus>() || type == get_message_type<CutAnnouncement>() || type == get_message_type<CutRequest>();
 }
 
 struct Envelope {
