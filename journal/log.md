@@ -13,7 +13,7 @@ torn tail from corruption, and must never trust a sync that failed.
   for a recycled O_DIRECT write of 32 KB, against 0.34-0.57 ms for a growing buffered one.
 - **No preallocation.** Segments grow until the retention is reached, and are recycled from then on. A growing O_DIRECT
   file is only about 0.05 ms slower, and a new node opens in 10-15 ms and uses a few pages of disk.
-- **At most one sync per millisecond**, unless there is a backlog. A sync costs 43-147 us of CPU whatever its size, so
+- **At most one sync per 0.5 ms**, or per 1 or 2 ms after a frame of 24 or 96 KiB, unless there is a backlog. A sync costs 43-147 us of CPU whatever its size, so
   five unpaced writers would take about two cores. The price is 0.5 ms of confirmation latency on average. The unpaced
   variant was estimated, not run.
 - **One page-aligned frame per sync.** Only the last frame can be torn, so any valid later frame proves corruption.

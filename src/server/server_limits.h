@@ -27,9 +27,10 @@ struct BacklogLimit {
 
 struct ServerLimits {
   // A busy thread starts an iteration this often, instead of being woken for each input. A transaction passes
-  // through the workers many times but through the front end only twice, so the front end's period is longer.
+  // through the workers many times but through the front end only twice, so a loaded front end doubles its
+  // period.
   Duration iteration_period = std::chrono::microseconds(500);
-  Duration frontend_period = std::chrono::milliseconds(1);
+  Duration frontend_period = std::chrono::microseconds(500);
   // See FrameScheduler. At five sites, a busy node sends to a peer at another site every 0.5 ms among 5
   // nodes, and every 7.5 ms among 40.
   Duration frame_spacing = std::chrono::microseconds(250);

@@ -13,7 +13,7 @@ TEST(BacklogGateTest, LetsABurstPassAndKeepsTheQueueShortDuringAnOverload) {
   // Offers a send at `now` to a queue whose oldest send has waited for `delay`.
   const auto admit_send = [&](Duration now, Duration delay, size_t queued_bytes = size_t{1} << 20) {
     SendQueue queue;
-    queue.push({.arrival = Time(now - delay), .sends = std::string(queued_bytes, 'x')});
+    queue.push_batch({.arrival = Time(now - delay), .sends = std::string(queued_bytes, 'x')});
     return gate.admit_send(queue, limits, Time(now));
   };
   EXPECT_TRUE(admit_send(1000ms, 90ms));

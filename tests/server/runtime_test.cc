@@ -14,17 +14,17 @@ namespace {
 TEST(SendQueueTest, IsOverloadedOnlyIfBothLargeAndOld) {
   const auto make_time = [](int microseconds) { return Time(Duration(microseconds)); };
   SendQueue queue;
-  for (const int arrival : {10, 20, 30}) queue.push({0, make_time(arrival), std::string(100, 's')});
+  for (const int arrival : {10, 20, 30}) queue.push_batch({0, make_time(arrival), std::string(100, 's')});
   EXPECT_TRUE(queue.exceeds_backlog(299, make_time(11)));
   EXPECT_FALSE(queue.exceeds_backlog(300, make_time(11)));
   EXPECT_FALSE(queue.exceeds_backlog(299, make_time(10)));
 
   std::vector<SendBatch> batches;
-  queue.pop(101, batches);
+  queue.pop_batches(101, batches);
   EXPECT_EQ(batches.size(), 2);
   EXPECT_FALSE(queue.exceeds_backlog(0, make_time(30)));
   EXPECT_TRUE(queue.exceeds_backlog(0, make_time(31)));
-  queue.pop(1, batches);
+  queue.pop_batches(1, batches);
   EXPECT_TRUE(queue.is_empty());
 }
 
@@ -51,8 +51,8 @@ TEST(AnswerQueueTest, WakesAnArmedConsumerOnce) {
   ASSERT_TRUE(queue.arm_wakeup(wake_consumer));
   EXPECT_FALSE(queue.disarm_wakeup());
   ASSERT_TRUE(queue.arm_wakeup(wake_consumer));
-  queue.push({});
-  queue.push({});
+  queue.push_batch({});
+  queue.push_batch({});
   EXPECT_TRUE(queue.disarm_wakeup());
   EXPECT_EQ(wakeup_count, 1);
   EXPECT_FALSE(queue.arm_wakeup(wake_consumer));

@@ -38,7 +38,7 @@ FrontendThread::FrontendThread(NodeRuntime& runtime, FrontendServices& services,
 
 FrontendThread::~FrontendThread() {
   should_stop_ = true;
-  answer_queue_.push({});
+  answer_queue_.push_batch({});
   thread_.join();
 }
 
@@ -56,6 +56,9 @@ void FrontendThread::run_loop() {
     flush_calls();
     environment_.dispatcher.submit_batches();
     if (has_events || has_answers || !has_slept) pacer.record_iteration(start);
+    // A long iteration costs two tokens, because CPU is then scarcer than latency.
+    if (read_monotonic_clock() - start > environment_.limits.frontend_period / 4)
+      pacer.record_iteration(start);
   }
 }
 
@@ -73,7 +76,7 @@ void FrontendThread::wait_for_input() {
 }
 
 bool FrontendThread::poll_events() {
-  const Time deadline = environment_.now + environment_.limits.frontend_period;
+  const Time deadline = environment_.now + 2 * environment_.limits.frontend_period;
   bool has_events = false;
   for (int empty_poll_count = 0; empty_poll_count < kMaxEmptyPollCount;) {
     void* tag = nullptr;

@@ -23,7 +23,7 @@ class FrontendThread {
   void run_loop();
   // Blocks until an event, an answer or the next timer tick.
   void wait_for_input();
-  // Handles the events that are ready, for one period at most. Returns false if there was none.
+  // Handles the events that are ready, for two periods at most. Returns false if there was none.
   bool poll_events();
   void handle_event(void* tag, bool is_ok);
   void flush_calls();

@@ -21,7 +21,7 @@ struct AnswerBatch {
 class AnswerQueue {
  public:
   // An empty batch only wakes the consumer.
-  void push(AnswerBatch batch) {
+  void push_batch(AnswerBatch batch) {
     const std::lock_guard lock(mutex_);
     batches_.push_back(std::move(batch));
     if (wake_consumer_) std::exchange(wake_consumer_, nullptr)();
@@ -33,7 +33,7 @@ class AnswerQueue {
     batches.swap(batches_);
   }
 
-  // Makes the next push call `wake_consumer`. Does nothing and returns false if the queue is not empty.
+  // Makes the next push_batch call `wake_consumer`. Does nothing and returns false if the queue is not empty.
   bool arm_wakeup(std::function<void()> wake_consumer) {
     const std::lock_guard lock(mutex_);
     if (!batches_.empty()) return false;

@@ -155,7 +155,7 @@ absl::StatusOr<std::vector<WorkerStatus>> NodeRuntime::collect_worker_statuses()
 }
 
 void NodeRuntime::wake_frontends() {
-  for (AnswerQueue& queue : answer_queues_) queue.push({});
+  for (AnswerQueue& queue : answer_queues_) queue.push_batch({});
 }
 
 void NodeRuntime::send_to_other_workers(uint16_t sender_index, SharedPacketBatch batch) {
@@ -165,7 +165,7 @@ void NodeRuntime::send_to_other_workers(uint16_t sender_index, SharedPacketBatch
 }
 
 void NodeRuntime::send_to_frontend(uint16_t frontend_index, AnswerBatch batch) {
-  answer_queues_[frontend_index].push(std::move(batch));
+  answer_queues_[frontend_index].push_batch(std::move(batch));
 }
 
 void NodeRuntime::start_workers(const NodeStart& start) {

@@ -2,14 +2,14 @@
 
 namespace tideline {
 
-void SendQueue::push(SendBatch batch) {
+void SendQueue::push_batch(SendBatch batch) {
   const std::lock_guard lock(mutex_);
   if (batches_.empty()) oldest_arrival_ = batch.arrival;
   byte_count_ += batch.sends.size();
   batches_.push_back(std::move(batch));
 }
 
-void SendQueue::pop(size_t max_bytes, std::vector<SendBatch>& batches) {
+void SendQueue::pop_batches(size_t max_bytes, std::vector<SendBatch>& batches) {
   if (is_empty()) return;
   const std::lock_guard lock(mutex_);
   size_t popped_bytes = 0;

@@ -32,9 +32,9 @@ struct SendBatch {
 // All methods are thread-safe.
 class SendQueue {
  public:
-  void push(SendBatch batch);
+  void push_batch(SendBatch batch);
   // Appends the oldest batches to `batches`, until they reach `max_bytes` or the queue is empty.
-  void pop(size_t max_bytes, std::vector<SendBatch>& batches);
+  void pop_batches(size_t max_bytes, std::vector<SendBatch>& batches);
 
   bool is_empty() const { return byte_count_.load() == 0; }
   // True if the queue has more than `max_bytes`, and also a send that arrived before `min_arrival`.

@@ -48,7 +48,7 @@ void WorkerThread::post_packets(SharedPacketBatch batch) {
 }
 
 void WorkerThread::post_sends(SendBatch batch) {
-  send_queue_.push(std::move(batch));
+  send_queue_.push_batch(std::move(batch));
   mailbox_.wake();
 }
 
@@ -90,7 +90,7 @@ void WorkerThread::apply_inputs(Worker& worker, Inputs& inputs) {
 }
 
 void WorkerThread::submit_sends(Worker& worker) {
-  send_queue_.pop(limits_.send_bytes_per_iteration, send_batches_);
+  send_queue_.pop_batches(limits_.send_bytes_per_iteration, send_batches_);
   for (const SendBatch& batch : send_batches_) {
     for (Decoder decoder(batch.sends); !decoder.is_empty();) {
       SendHeader header;

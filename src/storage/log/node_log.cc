@@ -15,10 +15,6 @@ namespace {
 
 using Clock = std::chrono::steady_clock;
 
-// A sync costs about 100 us of CPU whatever its size, so a busy log limits their rate (journal/log.md).
-constexpr auto kMinSyncInterval = std::chrono::milliseconds(1);
-// After a frame of this size the interval is doubled, because CPU is then scarcer than latency.
-constexpr size_t kLargeFrameBytes = size_t{96} << 10;
 // An idle log appends an empty frame, which proves to recovery that the previous one was synced.
 constexpr auto kIdleFrameDelay = std::chrono::milliseconds(200);
 constexpr auto kStopPollInterval = std::chrono::milliseconds(20);
@@ -31,6 +27,12 @@ constexpr size_t kMaxCheckpointPeriodBytes = size_t{1} << 30;
 constexpr size_t kPacingStepsPerPeriod = 512;
 // The log may grow to this multiple of its retention for a follower that catches up.
 constexpr size_t kCatchUpRetentionFactor = 4;
+
+// A sync costs about 100 us of CPU whatever its size, so a busy log limits their rate. Large frames show that
+// CPU is scarcer than latency (journal/log.md).
+std::chrono::microseconds get_sync_interval(size_t body_size) {
+  return std::chrono::microseconds(body_size < 24 << 10 ? 500 : body_size < 96 << 10 ? 1000 : 2000);
+}
 
 }  // namespace
 
@@ -92,7 +94,7 @@ void NodeLog::run_writer() {
     if (unpaced_bytes_ >= checkpoint_period_bytes_ / kPacingStepsPerPeriod) pace_checkpoints();
     if (writer_.get_end_offset() >= segment_bytes_) roll_segment();
     if (has_backlog) continue;
-    std::this_thread::sleep_until(start_time + kMinSyncInterval * (body_size < kLargeFrameBytes ? 1 : 2));
+    std::this_thread::sleep_until(start_time + get_sync_interval(body_size));
   }
 }
 
