@@ -18,6 +18,18 @@ StoreContext::StoreContext(FileSystem& file_system, StopSignal& stop_signal, Mem
       digest_pool({"store-digest", 2, 10}, stop_signal),
       maintenance_pool({"store-maintain", 4, 5}, stop_signal) {}
 
+SortMemory StoreContext::take_sort_memory() {
+  const std::lock_guard lock(sort_memory_mutex_);
+  return std::exchange(sort_memory_, {});
+}
+
+void StoreContext::recycle_sort_memory(SortMemory memory) {
+  const size_t size = memory.get_memory_bytes();
+  const std::lock_guard lock(sort_memory_mutex_);
+  if (size > sort_memory_.get_memory_bytes() && size <= budget.retained_sort_memory)
+    std::swap(sort_memory_, memory);
+}
+
 void StoreContext::stop_threads() {
   for (ThreadPool* pool :
        {&read_pool, &scan_pool, &flush_pool, &compaction_pool, &digest_pool, &maintenance_pool})

@@ -2,11 +2,13 @@
 
 #include <atomic>
 #include <memory>
+#include <mutex>
 
 #include "storage/io/file_system.h"
 #include "storage/io/thread_pool.h"
 #include "storage/memory_budget.h"
 #include "storage/store/block_pool.h"
+#include "storage/store/buffer_cursors.h"
 
 namespace tideline {
 
@@ -38,6 +40,9 @@ struct StoreContext {
   size_t get_serving_share(size_t total_bytes) const {
     return total_bytes / std::max<size_t>(counters.serving_store_count.load(std::memory_order_relaxed), 1);
   }
+  // Flushes rarely overlap, so the node keeps the memory of one sort for the next.
+  SortMemory take_sort_memory();
+  void recycle_sort_memory(SortMemory memory);
 
   FileSystem& file_system;
   StopSignal& stop_signal;
@@ -56,6 +61,10 @@ struct StoreContext {
   ThreadPool digest_pool;
   // Served snapshots, the loading of filters, and the release of files and memory.
   ThreadPool maintenance_pool;
+
+ private:
+  std::mutex sort_memory_mutex_;
+  SortMemory sort_memory_;
 };
 
 }  // namespace tideline

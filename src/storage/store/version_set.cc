@@ -78,7 +78,7 @@ void VersionSet::ensure_directory() {
 void VersionSet::flush_buffer(const WriteBuffer& buffer, std::shared_ptr<const Checkpoint> checkpoint,
                               absl::FunctionRef<void()> before_commit) {
   ensure_directory();
-  thread_local SortMemory sort_memory;
+  SortMemory sort_memory = context_.take_sort_memory();
   std::array<Run, kTreeCount> new_runs;
   for (const Tree tree : kTrees) {
     new_runs[tree] =
@@ -86,7 +86,7 @@ void VersionSet::flush_buffer(const WriteBuffer& buffer, std::shared_ptr<const C
                            {.tree = tree, .is_serving = is_serving_}));
     context_.counters.flushed_bytes += new_runs[tree].get_size();
   }
-  if (sort_memory.get_memory_bytes() > context_.budget.retained_sort_memory) sort_memory = {};
+  context_.recycle_sort_memory(std::move(sort_memory));
   before_commit();
   const std::lock_guard lock(commit_mutex_);
   Version version = *get_version();
