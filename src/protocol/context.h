@@ -56,6 +56,8 @@ struct Context {
   // The large results that this iteration has produced.
   size_t iteration_result_bytes = 0;
   bool is_stopping = false;
+  // A moving average of how late the heartbeats run. It is high on a worker that lacks CPU time.
+  Duration heartbeat_delay{0};
   ReadId next_read_id = 1;
   std::mt19937_64 random;
   Counters counters;

@@ -13,6 +13,14 @@ constexpr Duration kHandoverTimeout = std::chrono::seconds(3);
 // timeouts before it steps down, so that it outlasts a sudden rise of the round trip.
 constexpr int kQuorumTimeoutFactor = 5;
 
+// A leader leaves a worker whose heartbeats are this late, and returns once they are a quarter as late.
+constexpr Duration kSlowHeartbeatDelay = std::chrono::milliseconds(40);
+
+// A handover gains nothing if both workers are slow, as in an overload of the whole cluster.
+bool is_much_slower(Duration delay, Duration other_delay, Duration min_delay) {
+  return delay > min_delay && delay > 8 * other_delay;
+}
+
 NodeId get_follower_node(const Replica& replica, int offset) {
   const Topology& topology = replica.context.topology;
   const int own_index = topology.find_replica_index(replica.shard, replica.context.node);
@@ -163,8 +171,11 @@ void Leader::consider_handover() {
   const NodeId home = context_.topology.shards[replica_.shard].replicas[0];
   for (FollowerLink& link : links_) {
     const bool returns_home =
-        link.get_node() == home && !is_pinned_ && link.get_healthy_duration() >= kHomeProbation;
-    if (returns_home || (must_leave && link.can_lead())) {
+        link.get_node() == home && !is_pinned_ && link.get_healthy_duration() >= kHomeProbation &&
+        !is_much_slower(link.get_heartbeat_delay(), context_.heartbeat_delay, kSlowHeartbeatDelay / 4);
+    const bool is_slower = !is_pinned_ && is_much_slower(context_.heartbeat_delay, link.get_heartbeat_delay(),
+                                                         kSlowHeartbeatDelay);
+    if (returns_home || ((must_leave || is_slower) && link.can_lead())) {
       start_handover(link, false);
       return;
     }

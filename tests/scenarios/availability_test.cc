@@ -169,6 +169,35 @@ TEST_F(Availability, TransfersBetweenLeadersWithoutALinkAreRelayed) {
   EXPECT_EQ(get_counters().pre_votes, before.pre_votes);
 }
 
+class StarvedNodes : public Availability {
+ protected:
+  // For 5 s, `node` runs for 5 ms of every 170 ms, which is often enough to prevent an election.
+  void starve_node(NodeId node) {
+    for (Duration start{0}; start < 5s; start += 170ms) {
+      schedule_task(start, [this, node] { get_node(node).set_paused(true); });
+      schedule_task(start + 165ms, [this, node] { get_node(node).set_paused(false); });
+    }
+  }
+};
+
+TEST_F(StarvedNodes, LeaderMovesToAFasterFollowerUntilItsNodeRecovers) {
+  const Counters before = get_counters();
+  starve_node(kVirginia);
+  run_for(5s);
+  EXPECT_NE(cluster_->find_leader(kVirginia), kVirginia);
+  run_for(8s);
+  EXPECT_EQ(cluster_->find_leader(kVirginia), kVirginia);
+  EXPECT_EQ(get_counters().handovers, before.handovers + 2);
+  EXPECT_EQ(get_counters().elections, before.elections);
+}
+
+TEST_F(StarvedNodes, NoLeaderMovesIfAllAreEquallySlow) {
+  const Counters before = get_counters();
+  for (const NodeId node : all_nodes_) starve_node(node);
+  run_for(10s);
+  EXPECT_EQ(get_counters().handovers, before.handovers);
+}
+
 TEST_F(Availability, LaggingShardDelaysOnlyItsOwnTransactions) {
   // Frankfurt is idle, Virginia replicates 2 s late, and Singapore changes its leader.
   add_link_fault({.senders = {kVirginia}, .lane = Lane::kReplication, .delay = 2s});

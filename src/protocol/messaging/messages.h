@@ -106,8 +106,10 @@ struct FollowerStatus {
   uint64_t recovery_nonce = 0;
   bool is_congested = false;
   bool accepts_leadership = false;
+  // Context::heartbeat_delay.
+  uint32_t heartbeat_delay_us = 0;
   TIDELINE_FIELDS(term, match_index, rejected_stream, conflict_index, conflict_term, recovery_nonce,
-                  is_congested, accepts_leadership)
+                  is_congested, accepts_leadership, heartbeat_delay_us)
 };
 
 // The leader sealed epoch `index` after it first saw recovery_nonce.
@@ -276,7 +278,8 @@ constexpr bool is_for_leader(uint8_t type) {
 // What transactions need may be relayed. Replicas need direct links: a relayed heartbeat would keep a leader
 // that cannot replicate, and a relayed vote or publication would bypass the witnesses of a stale disk.
 constexpr bool is_relayable(uint8_t type) {
-  return is_for_leader(type) || is_for_gateway(type) || type == get_message_type<LeaderStatus>() || type == get_message_type<CutAnnouncement>() || type == get_message_type<CutRequest>();
+  return is_for_leader(type) || is_for_gateway(type) || type == get_message_type<LeaderStatus>() ||
+         type == get_message_type<CutAnnouncement>() || type == get_message_type<CutRequest>();
 }
 
 struct Envelope {

@@ -58,15 +58,17 @@ void Follower::send_status(NodeId leader) {
   synchronize_term();
   unreported_bytes_ = 0;
   const bool is_recovering = replica_.election.is_recovering();
-  context_.outbox.send_message(leader, replica_.shard,
-                               FollowerStatus{.term = term_,
-                                              .match_index = match_index_,
-                                              .rejected_stream = rejected_stream_,
-                                              .conflict_index = conflict_index_,
-                                              .conflict_term = replica_.log.get_term(conflict_index_),
-                                              .recovery_nonce = is_recovering ? recovery_nonce_ : 0,
-                                              .is_congested = is_congested(),
-                                              .accepts_leadership = !is_recovering && can_campaign()});
+  context_.outbox.send_message(
+      leader, replica_.shard,
+      FollowerStatus{.term = term_,
+                     .match_index = match_index_,
+                     .rejected_stream = rejected_stream_,
+                     .conflict_index = conflict_index_,
+                     .conflict_term = replica_.log.get_term(conflict_index_),
+                     .recovery_nonce = is_recovering ? recovery_nonce_ : 0,
+                     .is_congested = is_congested(),
+                     .accepts_leadership = !is_recovering && can_campaign(),
+                     .heartbeat_delay_us = static_cast<uint32_t>(context_.heartbeat_delay.count())});
 }
 
 void Follower::handle_input(const RecoveryPoint& point) {

@@ -29,6 +29,7 @@ class FollowerLink {
   Time get_last_contact() const { return last_contact_; }
   // True if the follower receives new epochs as they are sealed, and could take over.
   bool can_lead() const;
+  Duration get_heartbeat_delay() const { return Duration(status_.heartbeat_delay_us); }
   bool accepts_leadership() const { return status_.accepts_leadership; }
   // Returns how long can_lead has held at every heartbeat.
   Duration get_healthy_duration() const { return can_lead() ? context_.now - last_unhealthy_ : Duration(0); }
