@@ -1,11 +1,62 @@
-# CPU per transaction, and what stands between it and 1,000,000/s
+# CPU per transaction on the way to 1,000,000/s
 
-**The target is missed.** 1,000,000/s allows about 28 us of CPU per transaction. A saturated run costs 32 us before any
-flush (servers 22.6, emulator 1.0, clients 8.5, at 737,000/s with refusals), flushes and compactions add about 6, and the
-p99 excess leaves its 25 ms bound well before saturation. `docs/benchmarks.md` has the capacity.
+1,000,000/s allows about 28 us of CPU per transaction, and less if the p99 excess is to stay within 25 ms. `d941184` needed 36 us
+at 700,000/s and saturated near 740,000/s. After the changes below, 1,000,000/s costs about 19 us.
+[Benchmarks](../docs/benchmarks.md) has the current figures.
 
-Two 32-core virtual machines were used. The **quiet** one ran nothing else. The **development** one had 3-5% steal time
-even when idle, and often other work, so its latencies only compare runs that were made alternately. Runs lasted 4 to 8 s.
+Two kinds of 32-core virtual machine were used. A **quiet** one ran nothing else. The **development** one had 3-5% steal time
+even when idle, and often other work, so its figures only compare runs that were made alternately.
+
+## From 36 to 19 us
+
+Quiet machine, 700,000/s, 10 million accounts, three alternations, in us per transaction. The roofline is that for balances in
+memory and rows in time order; it has no locks, dependencies or cross-shard messages.
+
+| Part | `d941184` | `9de7c99` | Roofline | Details |
+|---|---|---|---|---|
+| Workers | 18.4-19.0 | 11.9-13.4 | 2.5 | Below |
+| gRPC front end | 3.0-3.1 | 1.7-1.9 | 5, with the clients | [client-library.md](client-library.md) |
+| Client library and generator | 7.7-7.8 | 2.6-2.8 | | [load-generator.md](load-generator.md) |
+| Transport and emulator | 3.4 | 2.1-2.4 | 1, with the log | [transport.md](transport.md) |
+| Log | 1.3-1.4 | 1.3-1.4 | | [log.md](log.md) |
+| Flushes and reads | 1.1-1.3, with most flushes still to come | 2.4-2.6, paced | 3 | [storage-layout.md](storage-layout.md) |
+| p99 excess, ms | 103-133 | 12.5-14.7 | | |
+
+### The workers
+
+Their profile was flat, and the guess was that only cache misses mattered. A throw-away program ran five workers on one thread, with
+payments traffic and without disks or sockets. Callgrind counted **38,100 instructions per transaction**, half of them in the codec. Times
+are that program's on the development machine: the medians of nine runs of each version, side by side. Changes in one row were not timed apart.
+
+| Change | Before, after | Kept |
+|---|---|---|
+| Varints converted as one word, one encoding pass into memory that is not cleared, and adds that log only the bounds they have. Writes that depend on no other shard resolved in their own record. No overlay keys for the sole user of a partition. A timing wheel for waiters, ring queues, and an arena for each kind of object | 15.3 to 8.8 us; 26,400 instructions; log 616 to 545 bytes | Yes |
+| Stamped rows indexed on demand, last-freed-first memory for pieces and keys, no `rep stos` | 8.7 to 8.5 us, within the noise. A merchant's key tree fell from 3% of the profile to under 1% | Yes |
+| Hash tables that miss the cache once and shrink, on top of the previous row | 8.8 to 6.7 us | Yes |
+| LZ4 on each epoch, at its leader (real cluster, one pair of runs at 200,000/s) | Workers 15.4 to 16.4 us; WAN 449 to 278 bytes; disk 917 to 705 bytes | Yes |
+
+- The first row gained only 10% in the real cluster. Loading the accounts had grown the partition tables, which never shrank,
+  so every look-up in a nearly empty table missed the cache. Loading was not part of the throw-away program.
+- mimalloc hands out the rest of a page before it reuses a freed block, so objects that lived for a microsecond were always cold.
+- Compression costs CPU, but the disk was 87-97% busy at 1,000,000/s without it. On one quiet machine, all six such runs fell to
+  about 400,000/s after 6 to 20 s with idle processors. Six runs of the same and a later commit on another machine did not, so the cause is not
+  proven; that host's disk is the suspect.
+
+### Periods and cores
+
+Quiet machine, 4 million accounts, 5 s, three runs each; those with host contention are left out. So few accounts make 1% of
+the reads wait for a lock at 1,000,000/s, which puts every p99 excess there above 70 ms.
+
+| Periods in ms: worker, front end, log | Rate | Provisional p50, p99 | Excess p50 | Excess p99 | Server CPU, us |
+|---|---|---|---|---|---|
+| 0.5, 1, 1 | 250,000 | 2.2, 3.4-3.5 | 6.8-6.9 | 10.2-10.6 | 30-31 |
+| 0.5, 0.5, 0.5 (**default when lightly loaded**) | 250,000 | 1.6, 2.9-3.0 | 6.3 | 9.6-9.7 | 33 |
+| 0.25, 0.5, 0.5 | 250,000 | 1.6, 2.8-2.9 | 5.6-5.8 | 8.7-9.1 | 38-39 |
+| 0.5, 1, 1 (**default when loaded**) | 1,000,000 | 2.9-3.0, 6.7-7.4 | 9.7-10.0 | | 16 |
+| 1, 1, 1, six shared cores per site | 1,000,000 | 3.6, 7.7-7.8 | 11.6-11.8 | | 15 |
+| 0.3, 0.5, 0.5, six shared cores per site | 1,000,000 | 2.8-2.9, 10-14 | 9.2-9.5 | | 18 |
+| 0.5, 1, 1, six shared cores per site | 1,000,000 | 3.2-3.3, 7.8-8.6 | 10.1-10.2 | | 16 |
+| 0.5, 1, 1, no cores assigned | 1,000,000 | 3.1-3.3, 52-53 | 10.0-10.4 | | 17-18 |
 
 ## The machine
 
@@ -17,7 +68,7 @@ even when idle, and often other work, so its latencies only compare runs that we
 
 So a transaction's budget is about 90 cache misses, on all its machines together.
 
-## Where the time goes
+## Where the time went in `d941184`
 
 Development machine, 450,000/s, in us per transaction, beside the roofline for balances in memory and rows in time order.
 
@@ -33,7 +84,7 @@ Development machine, 450,000/s, in us per transaction, beside the roofline for b
 The workers' profile is flat. The largest groups are the overlay's key trees and partition table (12%), applying the log on
 three copies (13%), waking other threads (3-8%) and the row cache (5%). No other function reaches 2%.
 
-## What was tried
+## What was tried before `d941184`
 
 | Change | Result | Kept |
 |---|---|---|
@@ -69,9 +120,6 @@ that. With 1 GiB each, five nodes peaked at 4,790 MB together in 70 s at 250,000
 
 ## Not tried
 
-Each is a redesign, with a gain estimated from the profile. Together they would reach about 30 us, not 28.
-
-- Keep stamped rows and request ids out of the key trees, in one list per partition: 1-2 us.
-- Log finished rows, so that followers copy them without decoding effects: 2 us, for about 30% more log.
-- A table format of the project's own: 2 us.
-- Workers that poll the network and the log themselves, instead of four kinds of thread: 3-4 us at 450,000/s, less at saturation.
+- A leader that writes resolved rows to its store at once, and undoes them if it is deposed. It would save one of three passes over the log.
+- Dropping publications that a later one supersedes before their frame leaves: about 6% of a server at 40 nodes.
+- Profile-guided optimization, which would make the build depend on a benchmark run.

@@ -70,7 +70,30 @@ A read of a key with undecided deltas could take a timestamp, wait only for the 
 pass. It is not strictly serializable without clocks: a holder that is already confirmed elsewhere may have a
 higher timestamp, and raising the read's timestamp to cover it needs a second round of waiting. A drain needs one.
 
+A second idea was to take a blocked read's position when it arrives, so that its proof of leadership overlaps the wait
+for the holders. That would save a round trip, but a deposed leader can still learn a holder's decision. The read would
+then see that holder and miss an earlier delta of the new leader. Neither idea was built.
+
+## Relays
+
+One cut link between two leaders blocked every transaction that touched both, for as long as it lasted. The independent
+promise check found it as a timeout.
+
+- The first plan was to send through the followers of the destination, which already forward messages. With Tokyo cut from
+  Oregon and Singapore, no replica of the destination is of use, and answers and heartbeats need a path too.
+- Relaying whole packets is simpler, but a relayed heartbeat keeps a leader that cannot replicate. A relayed publication
+  could also come from a start that the receiver has already fenced as a witness.
+- So each hello reply lists the replier's round trips, and only commit messages, answers, leader heartbeats and cut tables
+  take the shortest path of two links.
+
+## A node without CPU time
+
+On real machines, a server that lost half of its cores to other tenants kept nine shards for 3.5 minutes and refused 17
+million sends. Its disk was fine, and it sent a heartbeat often enough to prevent elections. Counting it as unhealthy would also
+have kept it from campaigning, which stops a cluster whose nodes are all slow. Workers now report how late their heartbeats run, and
+a leader that is 40 ms late hands over to a follower that is eight times less so. Only the simulator has tested this.
+
 ## Messages
 
-Peer messages and log records use a 150-line varint codec instead of protobuf, because decoding must not copy or
+Peer messages and log records use a small varint codec instead of protobuf, because decoding must not copy or
 allocate: each record is decoded on three copies, and values stay views into the epoch.

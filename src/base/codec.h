@@ -31,8 +31,6 @@ concept Sequence = !Text<T> && requires(T sequence) {
   sequence.emplace_back();
 };
 
-using tideline::kMaxVarintBytes;
-
 // Traverses values and passes their varints and bytes to `Sink`.
 template <typename Sink>
 struct Encoder : Sink {
