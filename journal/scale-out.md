@@ -71,14 +71,19 @@ nothing had been retransmitted, one server had over 3 cores of steal time, and t
 
 ## Open
 
-- **A hot shard is one thread.** A credit costs its decider about 8 us on these machines. Only less work per credit,
-  or deltas of one key on several shards, would lift the limit.
-- **Catching up saturates a link.** The replication lane starts at 64 MB/s and has no window, so a returning site
-  overflows a slower link, heartbeats wait for retransmission, and healthy leaders are replaced. Sending old epochs on
-  the bulk lane, or control frames twice, should help. Neither was tried.
-- **One very slow machine can stall its shards without an election.** A server that lost 3.6 to 4.2 cores to steal time
-  kept its leaders. `transfers` at 1,500,000/s then had 1,540,000 aborts and requests that timed out; without that
-  server the p99 excess was 385 ms. The audits passed. The cause of the aborts was not found.
+- **A hot shard is one thread.** With 3,200,000/s offered to 40 servers, the merchants' workers used 0.75 to 0.90 of a core
+  and the others 0.35 to 0.5. Only less work per credit, or deltas of one key on several shards, would lift the limit.
+- **Publications.** Workers publish to every node in every iteration, although a remote peer gets a frame only every 7.5 ms
+  among 40 nodes, so most are superseded on arrival. Allocation was 3.6% of a server's samples there, and decoding messages
+  2.8%. Reports and parity on thin links were reduced after that run; their gain was not measured at 40.
+- **One very slow machine keeps its shards.** A leader hands over only for a slow disk or an apply backlog, and followers
+  campaign only after 450 ms of silence. A saturated worker still iterates more often than that.
+
+| Slow server | Result |
+|---|---|
+| 3.6 to 4.2 cores of steal time, `transfers` at 1,500,000/s on 40 servers | 1,540,000 aborts; without that server the p99 excess was 385 ms |
+| 3.5 to 5 cores of steal time, leading 9 of 20 shards after a machine's loss, `payments` at 100,000/s | It kept them for over three minutes, refused 17,000,000 sends, and grew to 10.4 GB. The history check passed. The audit failed: it counted 2,310,877 errors, of which the ten listed were outcomes that the generators could not resolve, and its totals differed. The pacer's collapse under jitter ([transport](transport.md#catch-up-in-spare-capacity)) may have contributed. |
+| Confined to one core with eight busy loops for 24 s (`taskset -apc 0 PID`), 300,000/s on five servers | No election or handover, 1,154,264 refusals, 38 aborts; the audit passed. Another server had 4.3 cores of steal time in that run. |
 
 ## Fault runs on one 8-core machine
 

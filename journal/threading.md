@@ -11,10 +11,9 @@ all. A transaction crosses threads at least six times: front end, worker, exchan
 |---|---|---|
 | `frontend-N` | `frontend_threads` | One gRPC completion queue: parse, validate, admit, answer |
 | `worker-N` | `worker_threads` | One protocol `Worker` |
-| `peer-exchange` | 1 | `PeerSessions` timers; joins all workers' packets into one frame per peer and lane |
-| `transport` | 1 | The UDP socket; hands each received batch to all workers as one shared pointer |
+| `transport` | 1 | The UDP socket and `PeerSessions`; joins all workers' packets into one frame per peer and lane; hands each received batch to all workers as one shared pointer |
 
-The first three use a token bucket (`IterationPacer`): one iteration per period, with a burst of six. A lightly
+The first two use a token bucket (`IterationPacer`): one iteration per period, with a burst of six. A lightly
 loaded thread always has a token, so it blocks and is woken at once. A busy thread has none and sleeps on a
 timer, so a producer only appends under a mutex and makes no system call. There is no mode switch to tune.
 

@@ -54,7 +54,7 @@ At 220 ms and 1% loss, 30 MB/s then had a p99 of 4.3 to 6.1 ms in all six direct
 six had 455 to 492 ms. At 50 MB/s, one pair of machines held the load (p99 7 to 34 ms, once 733 ms), and a slower pair did
 not: its tunnel was the limit.
 
-Still weak: on a saturated link, control frames are lost with the rest, and their p99 was 0.6 to 1.2 s. Frames of 2 MB
+Still weak: on a link that live traffic saturates, control frames are lost with the rest, and their p99 was 0.6 to 1.2 s. Frames of 2 MB
 leave at 64 MB/s, which overflowed the tunnels, and took 48 to 285 ms (p50).
 
 ## Processor cost on one machine
@@ -70,3 +70,78 @@ Five nodes and the emulator, 50 ms delay, one frame each millisecond for each pe
 Wake-ups were the larger cost, not bytes. Batching raised the median added delay at 30 MB/s from 0.3-0.4 ms to 0.6 ms. In the first
 version, TLS added 1.8 cores at 1,010 MB/s, and parity for 1% loss added 1.4. Segmentation offload is what makes 1,372 B
 datagrams affordable: on loopback, 47 of them cross the kernel as one buffer.
+
+### Second pass
+
+`transport_benchmark --replication-bytes 5000 --control-bytes 1200 --period-us 500` with mimalloc on four cores, which is
+the 248 MB/s of 500,000 payments/s before epochs were compressed. Cores, with the range of alternating runs. The
+benchmark has no peer exchange, whose thread cost another 0.28 cores and about 0.3 ms per message until it was merged
+into the transport's.
+
+| Version | Transport | Emulator | Added delay p50, ms |
+|---|---|---|---|
+| Before, six runs | 0.94-1.27 | 0.76-0.85 | 0.65-0.94 |
+| Reed-Solomon parity on loss-free links too, one run | 1.60 | 0.87 | 0.81 |
+| XOR parity; the transport runs every 0.5 ms without `ppoll` or an eventfd while busy, one run | 0.89 | 0.65 | 0.86 |
+| Also two emulator threads, which wake once in 0.5 ms and read arrivals lazily, three runs | 0.88-1.03 | 0.45-0.50 | 0.95-0.99 |
+| **Also prefetching**, six runs | 0.86-1.15 | 0.46-0.53 | 0.94-1.04, once 1.52 |
+| The transport every 1 ms and one emulator thread, one run | 0.74 | 0.33 | 1.49 |
+
+The total fell by about a third at about the same delay, not by the half that was the goal. Only the last row reaches that,
+for 0.5 ms more on every crossing, so it was not kept. The kernel is 57% of the transport and 88% of the emulator.
+Prefetching halved the samples in two copies but is within the noise of the totals, and prefetching the frames to send
+gained nothing. LZ4 on every frame was written and dropped before it was measured: compressing each epoch once at its
+leader gives the same bytes for half of the work.
+
+## The first loss
+
+Parity started only after a report of loss, so each link's first loss stalled a lane for a round trip.
+
+| Design | Cost | Result |
+|---|---|---|
+| Reed-Solomon always, 1 parity for 24 datagrams | 0.5 cores at 248 MB/s: both sides copy every payload into cold memory | Dropped |
+| **One running XOR for 48 datagrams or 40 ms** | 2% of the bytes of a busy link, and 6% of the transport's samples | A single loss costs at most 40 ms |
+| Small frames twice | Not built: it doubles the control bytes, and leaves the epochs unprotected | |
+| Both followers' paths | Not built: a majority already hides a stall of one follower, and commit messages have one path | |
+
+On five machines at 100,000/s, with groups of 16 ms, the p99 excess was 32 ms without loss, 27 ms over a run in which 0.1%
+loss began, and 28 ms in the next. One second at the onset had an interval with 178 ms; its cause was not found. So the earlier
+42 ms was not caused by loss. The 30 ms without loss come mostly from the test network: the same code has 10 ms on one machine,
+and plain UDP on the same machines had a one-way p99 of 27 to 84 ms above its minimum beside the load, and 2 to 4 ms on other
+machines without load. Groups became 40 ms long afterwards, because among 40 nodes most groups of 16 ms had two or three datagrams.
+
+## Catch-up in spare capacity
+
+A returning follower got 16 MB per shard in the replication lane at 64 MB/s. That overflowed slower links, and other shards'
+epochs waited behind it. The bulk lane was no refuge: its window doubled every round trip, and in the link test it filled the
+100 ms queue and lost 23 MB of 90.
+
+A window or rate that grows by a factor g per round trip queues about (g - 1) round trips before it learns of it, so it is
+either slow or disruptive at 200 ms. `BacklogPacer` instead doubles the rate for 20 ms and measures the delivery of that
+pulse. The rate grows 1.7 times per round trip, and the queue stays under 20 ms.
+
+| Five servers, 313,000/s, Tokyo cut off for 9 s, its links limited to 30 MB/s | Elections (13 needed) | Worst p99 excess after its return | Refusals |
+|---|---|---|---|
+| Before | 48 | 8.2 s, and 2.6 s after 24 s | 5,177,613 |
+| Paced bulk lane | 13 | 270 ms | 0 |
+| Also compressed epochs, and home shards first | 13 | 352 ms | 8,405 |
+
+Neither later run finished catching up in 24 s, so the p99 stayed at 130 to 200 ms: Singapore then leads Tokyo's shards too,
+and their live epochs take most of that link. At 60 MB/s, the link carried 51 MB/s more for 5 s, and those shards were home 7.3 s
+after the return. The gain of sending home shards first was not separable.
+
+| Guess | Result | Change |
+|---|---|---|
+| A standing delay is this link's queue. | With a delay that varied by 0 to 80 ms at any rate, 5 of 300 frames arrived in 15 s. A server with 4 cores of steal time took over two minutes to rebuild a follower, where another took 25 s. | A delay that outlasts halving the rate is learned as jitter, and lengthens the probes. All 300 arrive. |
+| Pacing the retransmission after an outage is harmless. | Heavy reordering looked like an outage, and live epochs were paced at 0.3 MB/s. | The pacing ends when the backlog doubles or the path has jitter. |
+| Parity and congestion are independent. | When a link fell from 2 to 1.2 MB/s, parity for the overflow's losses kept it saturated. | Loss behind a standing queue is forgotten, and a gap of over 64 datagrams is not counted. |
+
+Returning to the replication lane can overtake epochs in the bulk lane. Resending everything unacknowledged would be a burst
+of a round trip's traffic for every shard at once, so the leader pauses for the measured queue delay instead. If that is too
+short, the follower rejects an epoch and the catch-up repeats.
+
+## Forged hellos
+
+TLS authenticates a client only in its second flight, so five forged hellos in a round trip displaced a peer's handshake. A
+cluster-wide secret would be a new file for every deployment, and a rate limit would let forgeries starve the real hello.
+The hello now carries the node's certificate and a signature. A recorded hello can still be replayed.
