@@ -19,6 +19,9 @@ libFuzzer's `UpdateFeatureFrequency`, which is slow with 40,000 features, and 11
 
 In 180 s each, the four then ran 197,684, 377,310, 252,207 and 741,891 inputs without a crash.
 
+`session_datagrams` ran 24 inputs a second, because its corpus had inputs of 130 KB and it sent three frames per datagram.
+With at most 32 datagrams and a quarter of the sends it runs 1,605, at the same edge coverage (1,482 against 1,471).
+
 A fork for each input was not built: it would keep inputs independent, but the child's coverage counters do not reach
 libFuzzer. With a shared cluster a crash can depend on earlier inputs, so the program logs them for replay. Coverage is
 also credited to inputs that only happened to precede a timer, which inflates the corpus.

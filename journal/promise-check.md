@@ -88,3 +88,11 @@ from Tokyo to Oregon those were Tokyo itself and Singapore, and only Frankfurt r
 
 Nodes now relay through any third node. `check_relays` cuts the link between two leaders and demands commits through both
 as gateways. It times out on d941184.
+
+## Damage that is found late
+
+On c080c72, seed 23 hung in its final `compare-replicas`. `corrupt-file` had damaged a table of Oregon, which a start does not
+read. Two disk faults later the comparison read it, and the node exited as documented. The test was wrong twice: nothing
+restarted the node, and the two wipes in between were outside the fault model. The step now compares the replicas at once,
+restarts the node only if it left the file `corrupt`, and replaces the disk if no damage was found. The cost is that damage which
+a full read does not find no longer stays for the rest of the run.

@@ -1,11 +1,14 @@
 """The fault schedule. It stays inside the fault model: the cluster is healthy again before each fault."""
 
 import random
+import shutil
 import time
 from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager
+from pathlib import Path
 
+from client import iterate_attempts
 from history import Fault
 from local_cluster import LocalCluster
 from stubs import Operation, api, make_look_up, make_operation
@@ -153,5 +156,24 @@ class FaultSchedule:
 
     def _corrupt_file(self, node: str, group: KeyGroup) -> None:
         seed = str(self._generator.randrange(1 << 30))
+        data_directory = self._cluster.directory / self._cluster.nodes[node]["data_directory"]
+        shutil.rmtree(data_directory / "damaged", ignore_errors=True)
         with self._hold_fault(["corrupt-file", node, "--seed", seed], ["start", node]):
             self._require_progress(node, group)
+        self._read_all_rows(node, data_directory)
+        # Damage that no read has found would count as a second lost disk during the next disk fault.
+        if not (data_directory / "damaged").exists():
+            for action in ("wipe-disk", "start"):
+                self._cluster.inject_fault(action, node)
+
+    def _read_all_rows(self, node: str, data_directory: Path) -> None:
+        """Requires equal replicas. Like systemd, it restarts `node` if that exits on a damaged table."""
+        for attempt in iterate_attempts(f"compare-replicas after the corruption of {node}"):
+            process = self._cluster.run_program("compare-replicas", "--dir", str(self._cluster.directory),
+                                                "--timeout", f"{2 + attempt}s")
+            if process.returncode == 0:
+                return
+            if "differs" in process.stdout:
+                raise RuntimeError(process.stdout)
+            if (data_directory / "corrupt").exists():
+                self._cluster.inject_fault("start", node)

@@ -1,12 +1,13 @@
 """Checks what a cluster refuses to do while it cannot know its data. The cluster does not recover from it."""
 
 import json
+import random
 import time
 from collections.abc import Callable, Iterator
 from typing import Any
 
 from client import Client, iterate_attempts
-from limits import compare_values, execute_transaction, make_put, make_transaction
+from limits import compare_values, make_put, make_transaction
 from local_cluster import LocalCluster
 from stubs import Operation, api, make_operation
 
@@ -52,7 +53,7 @@ def check_two_lost_disks(cluster: LocalCluster, client: Client) -> Iterator[str]
     partition = f"{cluster.nodes[home]['site']}/two-disks".encode()
     # Only the two disks that are lost have this write.
     cluster.inject_fault("kill", survivor)
-    execute_transaction(client, make_transaction(make_put(b"", partition=partition)))
+    client.execute(make_transaction(make_put(b"", partition=partition)), random.Random(0), home)
     for node in (home, follower):
         cluster.inject_fault("wipe-disk", node)
     cluster.inject_fault("start", "all")
