@@ -106,7 +106,7 @@ Parity started only after a report of loss, so each link's first loss stalled a 
 
 On five machines at 100,000/s, with groups of 16 ms, the p99 excess was 32 ms without loss, 27 ms over a run in which 0.1%
 loss began, and 28 ms in the next. One second at the onset had an interval with 178 ms; its cause was not found. So the earlier
-42 ms was not caused by loss. The 30 ms without loss come mostly from the test network: the same code has 10 ms on one machine,
+42 ms was not caused by loss. The 30 ms without loss come mostly from the test network: one machine has 10 ms,
 and plain UDP on the same machines had a one-way p99 of 27 to 84 ms above its minimum beside the load, and 2 to 4 ms on other
 machines without load. Groups became 40 ms long afterwards, because among 40 nodes most groups of 16 ms had two or three datagrams.
 
@@ -142,6 +142,6 @@ short, the follower rejects an epoch and the catch-up repeats.
 
 ## Forged hellos
 
-TLS authenticates a client only in its second flight, so five forged hellos in a round trip displaced a peer's handshake. A
+TLS authenticates a client only in its second flight, so four forged hellos in a round trip displaced a peer's handshake. A
 cluster-wide secret would be a new file for every deployment, and a rate limit would let forgeries starve the real hello.
 The hello now carries the node's certificate and a signature. A recorded hello can still be replayed.
