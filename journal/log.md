@@ -43,6 +43,22 @@ oversubscribed, with load averages of 44 to 150 on 32 cores.
 
 A restart reads and verifies the whole retained log, so its time grows with `log_retention`.
 
+## The cost of a sync
+
+Writes of 32 KB with O_DIRECT, three alternations on the development machine (Linux 6.18, ext4 without a journal):
+
+| File and calls | CPU, us | Context switches |
+|---|---|---|
+| Recycled, `fstat` and `fdatasync` | 155-194 | 4.0 |
+| Recycled, `fdatasync` | 130-169 | 3.3-3.6 |
+| Recycled, `O_DSYNC` | 124-157 | 3.3-3.5 |
+| Growing | 170-195 | 4.0-4.9 |
+| After `fallocate` | 145-195 | 4.0 |
+
+The log called `fstat` before each sync, to tell files from directories. Since Linux 6.13 that gives the next write a fine-grained
+timestamp, so each sync also wrote the inode. The call is gone, and after a frame of 96 KiB or more the log waits 2 ms instead of 1.
+Together they took the benchmark from 1.76 to 1.23 us per transaction. Five busy logs still cost 0.55-0.75 core at low rates.
+
 ## Not tried
 
 LZ4 on frames would cut the disk's largest stream (600 of about 1,100 bytes per transaction) for roughly 0.7 us of CPU.
