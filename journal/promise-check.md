@@ -96,3 +96,6 @@ read. Two disk faults later the comparison read it, and the node exited as docum
 restarted the node, and the two wipes in between were outside the fault model. The step now compares the replicas at once,
 restarts the node only if it left the file `corrupt`, and replaces the disk if no damage was found. The cost is that damage which
 a full read does not find no longer stays for the rest of the run.
+
+A second reader checked this change. The step still demands progress while the node is down, now also demands equal replicas, and
+restarts a node only in the state that the documentation describes.
