@@ -111,10 +111,16 @@ std::unique_ptr<v1::Admin::Stub> AdminClient::connect_to_node(const std::string&
 }
 
 NodeReport AdminClient::fetch_node_report(NodeReport node, Duration timeout) const {
-  grpc::ClientContext context;
-  context.set_deadline(std::chrono::system_clock::now() + timeout);
+  const auto deadline = std::chrono::system_clock::now() + timeout;
   v1::NodeStatus status;
-  const grpc::Status result = connect_to_node(node.address)->GetStatus(&context, {}, &status);
+  const auto fetch_status = [&] {
+    grpc::ClientContext context;
+    context.set_deadline(deadline);
+    return connect_to_node(node.address)->GetStatus(&context, {}, &status);
+  };
+  grpc::Status result = fetch_status();
+  // gRPC 1.51 now and then fails a connection in progress with an unrelated errno, such as ENOENT.
+  if (result.error_code() == grpc::UNAVAILABLE) result = fetch_status();
   if (!result.ok()) {
     // The end of gRPC's message is the cause, such as "Connection refused".
     const std::string& message = result.error_message();

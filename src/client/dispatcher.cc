@@ -128,11 +128,13 @@ void Dispatcher::handle_events(Clock::time_point deadline) {
     }
     empty_poll_count = 0;
     if (!end_time) end_time = Clock::now() + kMaxEventHandlingTime;
+    // The polling continues after a wakeup. Otherwise a stream of wakeups would keep it from reading the
+    // socket.
     if (tag == &wake_alarm_) {
       is_wake_pending_ = false;
-      return;
+    } else {
+      Stream::handle_event(tag, is_ok);
     }
-    Stream::handle_event(tag, is_ok);
     if (Clock::now() >= *end_time) return;
     deadline = {};
   }
