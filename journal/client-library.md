@@ -90,3 +90,12 @@ stopped, in 1.15 s after it was paused and in 1.12 s after it was cut off. The `
 | Python: copying enum values out of the generated class | A wrong guess: reading one takes 0.02 µs. | no |
 | Python: encoding operations by hand | First rejected: 0.92 µs per operation in a loop, against 1.06 for protobuf plus its serialization. That loop was misleading; in the library it halved the payout (table above), together with a hand-encoded header and one expiry timer for all requests. | yes |
 | Handing the batch string to gRPC with a deleter, to save a copy | ThreadSanitizer reported the deleter, which gRPC may run on any thread. | no |
+
+## A client that stopped reading
+
+At 1,000,000/s, one stall of a few hundred milliseconds cut a site's throughput to a quarter for the rest of the run, with idle
+processors. The disk and the rate controller were suspected for almost an hour, because the stalls came from the host and the
+collapse appeared on some machines only. Pausing a node for 300 ms reproduced it every time, and `ss` then showed 2 MB unread in
+the client's socket. A client that could not send was woken by each of its own tasks, and returned from polling at each wakeup,
+before gRPC had looked at the socket. It now polls on. A test with an in-process node passed without the fix, because the
+server's threads poll all sockets of a process.

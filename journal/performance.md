@@ -38,9 +38,10 @@ are that program's on the development machine: the medians of nine runs of each 
 - The first row gained only 10% in the real cluster. Loading the accounts had grown the partition tables, which never shrank,
   so every look-up in a nearly empty table missed the cache. Loading was not part of the throw-away program.
 - mimalloc hands out the rest of a page before it reuses a freed block, so objects that lived for a microsecond were always cold.
-- Compression costs CPU, but the disk was 87-97% busy at 1,000,000/s without it. On one quiet machine, all six such runs fell to
-  about 400,000/s after 6 to 20 s with idle processors. Six runs of the same and a later commit on another machine did not, so the cause is not
-  proven; that host's disk is the suspect.
+- Compression costs CPU, but the disk was 87-97% busy at 1,000,000/s without it. It was added because runs collapsed and the
+  disk was suspected. The cause was [in the client](client-library.md#a-client-that-stopped-reading).
+- On the development machine at 1,000,000/s, the iterations of over 12 ms came in bursts on several nodes at once. They spent 70% of their
+  time running and 26% waiting for a core, with few page faults, so they are attributed to the host's other tenants.
 
 ### Periods and cores
 
