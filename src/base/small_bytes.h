@@ -14,7 +14,7 @@ template <size_t kInlineSize>
 class SmallBytes {
  public:
   // `bytes` must not point into this object.
-  void assign(std::string_view bytes) {
+  void assign_bytes(std::string_view bytes) {
     size_ = static_cast<uint32_t>(bytes.size());
     // NOLINTNEXTLINE(modernize-avoid-c-arrays)
     heap_bytes_ = size_ > kInlineSize ? std::make_unique_for_overwrite<char[]>(size_) : nullptr;

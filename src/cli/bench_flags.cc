@@ -88,7 +88,7 @@ bench::Target BenchTargetFlags::resolve_target() const {
   target.config.tls_directory = resolved.tls_directory;
   if (!connection.cluster_directory.empty()) {
     target.config_file = LocalCluster::find_config_file(connection.cluster_directory);
-    target.local_cluster = LocalCluster::attach(connection.cluster_directory);
+    target.local_cluster = LocalCluster::attach_to_directory(connection.cluster_directory);
   }
   return target;
 }

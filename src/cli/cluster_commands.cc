@@ -63,7 +63,7 @@ CLI::App& add_fault(CLI::App& parent, const std::shared_ptr<FaultFlags>& flags, 
   CLI::App& command = *parent.add_subcommand(name, description);
   command.add_option("TARGET", flags->target, "A node, a site, or all")->required();
   command.callback([=] {
-    const auto cluster = LocalCluster::attach(flags->directory);
+    const auto cluster = LocalCluster::attach_to_directory(flags->directory);
     action(*cluster, cluster->find_nodes(flags->target));
   });
   return command;
@@ -127,7 +127,7 @@ void add_link_faults(CLI::App& parent, const std::shared_ptr<FaultFlags>& flags)
   add_fault(parent, flags, "isolate", "Cut the links between TARGET and all other nodes",
             &LocalCluster::isolate_nodes);
   parent.add_subcommand("heal", "Remove all link faults")->callback([=] {
-    LocalCluster::attach(flags->directory)->heal_links();
+    LocalCluster::attach_to_directory(flags->directory)->heal_links();
   });
 }
 

@@ -84,7 +84,7 @@ LocalCluster::~LocalCluster() = default;
 std::unique_ptr<LocalCluster> LocalCluster::start_in_directory(const fs::path& directory,
                                                                const LocalClusterOptions& options) {
   launch_cluster(ClusterDirectory(directory), options);
-  return attach(directory);
+  return attach_to_directory(directory);
 }
 
 std::unique_ptr<LocalCluster> LocalCluster::start_temporary(const LocalClusterOptions& options) {
@@ -95,7 +95,7 @@ std::unique_ptr<LocalCluster> LocalCluster::start_temporary(const LocalClusterOp
   return std::unique_ptr<LocalCluster>(new LocalCluster(std::move(state)));
 }
 
-std::unique_ptr<LocalCluster> LocalCluster::attach(const fs::path& directory) {
+std::unique_ptr<LocalCluster> LocalCluster::attach_to_directory(const fs::path& directory) {
   auto state = std::make_unique<State>(directory);
   state->directory.check_cluster_exists();
   return std::unique_ptr<LocalCluster>(new LocalCluster(std::move(state)));

@@ -73,7 +73,7 @@ class LocalCluster {
   // deleted when the result is destroyed or the calling process ends for any reason.
   static std::unique_ptr<LocalCluster> start_temporary(const LocalClusterOptions& options = {});
   // Controls the existing cluster in `directory`, whether or not it runs.
-  static std::unique_ptr<LocalCluster> attach(const std::filesystem::path& directory);
+  static std::unique_ptr<LocalCluster> attach_to_directory(const std::filesystem::path& directory);
   // Returns the cluster file of the cluster in `directory`. Throws if there is none.
   static std::filesystem::path find_config_file(const std::filesystem::path& directory);
   // Stops all processes of the cluster in `directory`, and keeps the data.

@@ -84,7 +84,7 @@ class ShardStore {
   // Only a serving store (the leader's) is read, so the others need no cache or index.
   virtual void set_serving(bool is_serving) = 0;
   // A hint that `key` is about to be read.
-  virtual void prefetch(const RowKey& key) = 0;
+  virtual void prefetch_row(const RowKey& key) = 0;
   // Returns the value if memory suffices to know it. Its bytes are valid until the next call.
   virtual std::optional<Value> read_cached(const RowKey& key) = 0;
   // The result of a read or a scan reflects every earlier write, and may reflect later ones.
@@ -92,7 +92,7 @@ class ShardStore {
   virtual void start_scan(ReadId id, const ScanRequest& request) = 0;
 
   // Replaces a row without reading it. An absent value deletes it.
-  virtual void write(const RowKey& key, const Value& value) = 0;
+  virtual void write_row(const RowKey& key, const Value& value) = 0;
   // While true, the replica applies no more epochs, and a leader refuses new transactions.
   virtual bool is_backlogged() const = 0;
   // True if the store needs a checkpoint, to free memory, to truncate the log or to serve a snapshot.

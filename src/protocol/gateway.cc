@@ -11,7 +11,7 @@ constexpr size_t kMaxRetainedResultBytes = size_t{128} << 20;
 
 Gateway::Gateway(Context& context) : context_(context), first_id_(context.random() >> 9) {}
 
-void Gateway::submit(ClientTag tag, ShardId origin, std::string_view transaction) {
+void Gateway::submit_transaction(ClientTag tag, ShardId origin, std::string_view transaction) {
   auto send = std::make_unique<Send>();
   send->gateway = this;
   send->id = first_id_ + sends_.size();

@@ -16,7 +16,7 @@ class Gateway {
  public:
   explicit Gateway(Context& context);
 
-  void submit(ClientTag tag, ShardId origin, std::string_view transaction);
+  void submit_transaction(ClientTag tag, ShardId origin, std::string_view transaction);
   void handle_input(const Report& report);
   // The earlier leaders of `shard` may have lost the sends that they had received.
   void on_new_term(ShardId shard);

@@ -106,7 +106,7 @@ void Leader::replicate_epochs() {
 
 void Leader::seal_epoch() {
   undurable_epochs_.push_back({executor_.builder.get_index(), context_.now});
-  replica_.log.append(executor_.builder.seal_epoch(replica_.applier.get_applied_index()));
+  replica_.log.append_epoch(executor_.builder.seal_epoch(replica_.applier.get_applied_index()));
   next_seal_ = context_.now + context_.options.epoch_interval;
   ++context_.counters.epochs_sealed;
 }

@@ -32,7 +32,7 @@ class Leader : private OpenRecordVisitor {
     retained_commits_.handle_input(acknowledgement);
   }
   void handle_input(const MoveRequest& request);
-  void handle_input(const DigestRequest& /*request*/) { executor_.builder.append(DigestRecord()); }
+  void handle_input(const DigestRequest& /*request*/) { executor_.builder.append_record(DigestRecord()); }
   void handle_input(NodeId sender, const FollowerStatus& status);
   void handle_input(NodeId sender, const SnapshotRequest& request);
   void handle_input(const SnapshotChunkRead& event);
@@ -75,11 +75,13 @@ class Leader : private OpenRecordVisitor {
     std::vector<bool> consents;
   };
 
-  void visit(RecordId id, const PrepareRecord& record) override { participant_.restore_record(id, record); }
-  void visit(RecordId id, const WritesRecord& record) override {
+  void visit_record(RecordId id, const PrepareRecord& record) override {
+    participant_.restore_record(id, record);
+  }
+  void visit_record(RecordId id, const WritesRecord& record) override {
     executor_.write_sets.restore_record(id, record);
   }
-  void visit(RecordId id, const CommitRecord& record) override {
+  void visit_record(RecordId id, const CommitRecord& record) override {
     retained_commits_.retain_commit(id, record);
   }
 

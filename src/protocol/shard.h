@@ -16,7 +16,7 @@ class Shard {
 
   // Handles a message to this replica. `fields` is its encoding. Returns false if it is malformed.
   template <typename Message>
-  bool receive(NodeId sender, const Message& message, std::string_view fields) {
+  bool receive_message(NodeId sender, const Message& message, std::string_view fields) {
     constexpr uint8_t kType = get_message_type<Message>();
     if constexpr (!is_for_leader(kType)) {
       const bool is_cut_request = std::is_same_v<Message, CutRequest>;

@@ -23,14 +23,14 @@ class Worker::State {
     }
   }
 
-  void receive(NodeId sender, std::string_view packet) {
+  void receive_packet(NodeId sender, std::string_view packet) {
     for (Decoder messages(packet); !messages.is_empty();) {
       std::string_view bytes;
       if (!messages.read(bytes) || !receive_message(sender, bytes)) ++context.counters.malformed_messages;
     }
   }
 
-  Time flush() {
+  Time finish_iteration() {
     context.next_wakeup = Time::max();
     context.iteration_result_bytes = 0;
     const bool is_heartbeat = context.now >= next_heartbeat_;
@@ -68,7 +68,8 @@ class Worker::State {
         return handle_input(sender, message);
       } else {
         Shard* shard = shards_by_id_[envelope.target];
-        return shard != nullptr && names_valid_shards(message) && shard->receive(sender, message, fields);
+        return shard != nullptr && names_valid_shards(message) &&
+               shard->receive_message(sender, message, fields);
       }
     });
   }
@@ -104,7 +105,7 @@ class Worker::State {
       context.tracker.record_watermark({status.shard, status.term, status.durable_index});
     Shard* own_replica = shards_by_id_[status.shard];
     if (own_replica != nullptr && sender != context.node && !is_relayed_)
-      own_replica->receive(sender, status, {});
+      own_replica->receive_message(sender, status, {});
     const bool is_new_term = context.directory.record_leader(sender, status, context.now);
     if (is_new_term) gateway.on_new_term(status.shard);
     if (!is_new_term && !status.is_handing_over) return true;
@@ -133,7 +134,7 @@ class Worker::State {
     if (std::max(relayed.source, relayed.destination) >= context.topology.nodes.size()) return false;
     if (relayed.destination == context.node) {
       is_relayed_ = true;
-      receive(relayed.source, relayed.packet);
+      receive_packet(relayed.source, relayed.packet);
       is_relayed_ = false;
     } else if (context.worker_index == 0) {
       context.outbox.send_message(relayed.destination, 0, relayed);
@@ -191,7 +192,7 @@ class Worker::State {
     bool has_store_events = true;
     while (has_store_events || has_work()) {
       context.outbox.take_loopback_messages(loopback_packet_);
-      receive(context.node, loopback_packet_.get_view());
+      receive_packet(context.node, loopback_packet_.get_view());
       context.router.release_messages();
       context.tracker.notify_waiters(context.now);
       has_store_events = false;
@@ -230,15 +231,17 @@ void Worker::set_time(Time now, uint64_t wall_clock) {
   state_->context.wall_clock = wall_clock;
 }
 
-void Worker::submit(ClientTag tag, ShardId origin, std::string_view transaction) {
-  state_->gateway.submit(tag, origin, transaction);
+void Worker::submit_transaction(ClientTag tag, ShardId origin, std::string_view transaction) {
+  state_->gateway.submit_transaction(tag, origin, transaction);
 }
 
-void Worker::receive(NodeId sender, std::string_view packet) { state_->receive(sender, packet); }
+void Worker::receive_packet(NodeId sender, std::string_view packet) {
+  state_->receive_packet(sender, packet);
+}
 
 void Worker::set_links(std::span<const LinkState> links) { state_->context.directory.set_links(links); }
 
-Time Worker::flush() { return state_->flush(); }
+Time Worker::finish_iteration() { return state_->finish_iteration(); }
 
 void Worker::request_leader_move(ShardId shard, NodeId node) {
   state_->context.router.send_to_leader(shard, MoveRequest{node});

@@ -1,8 +1,9 @@
 // The protocol state of one server thread: a gateway and the replicas of some of the node's shards.
 //
 // A worker does no I/O and reads no clock. Its host repeats one iteration: set_time, any number of inputs
-// (submit, receive, ...), then flush. It starts an iteration when it has an input, when the log or a store
-// wakes it, or at the time that flush returned. Larger iterations cost less per transaction.
+// (submit_transaction, receive_packet, ...), then finish_iteration. It starts an iteration when it has an
+// input, when the log or a store wakes it, or at the time that finish_iteration returned. Larger iterations
+// cost less per transaction.
 #pragma once
 
 #include <memory>
@@ -31,13 +32,13 @@ class Worker {
   void set_time(Time now, uint64_t wall_clock);
   // Starts one send. `transaction` is an encoded Transaction that passed validate_transaction, and `origin`
   // is the shard of its first operation. Any worker accepts it; the one assigned to `origin` is fastest.
-  void submit(ClientTag tag, ShardId origin, std::string_view transaction);
+  void submit_transaction(ClientTag tag, ShardId origin, std::string_view transaction);
   // Every worker of a node receives every packet for that node, and picks its own messages.
-  void receive(NodeId sender, std::string_view packet);
+  void receive_packet(NodeId sender, std::string_view packet);
   // `links` is indexed by NodeId.
   void set_links(std::span<const LinkState> links);
   // Polls the log and the stores, runs timers, seals epochs and sends packets. Returns the next deadline.
-  Time flush();
+  Time finish_iteration();
 
   // Asks the leader of `shard` to hand over to its replica on `node`, which then keeps the leadership until
   // it fails or is asked again. The request may be lost, so the caller polls get_status and repeats it.

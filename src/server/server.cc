@@ -41,8 +41,8 @@ class NodeServer final : public Server {
 
   absl::Status start_components() {
     const std::optional<Endpoint>& metrics = runtime_.get_node_config().metrics;
-    absl::Status status = runtime_.start();
-    if (status.ok()) status = frontend_.start();
+    absl::Status status = runtime_.start_node();
+    if (status.ok()) status = frontend_.start_serving();
     if (status.ok() && metrics) status = metrics_.start(metrics->listen);
     return status;
   }

@@ -41,8 +41,8 @@ TEST(DurabilityTracker, EarlierFinalTableDoesNotReplaceAnAnnouncedOne) {
 TEST(DurabilityTracker, LossOfAnyEntrySettlesAWaiterAtOnce) {
   DurabilityTracker tracker(2);
   RecordingWaiter waiter;
-  waiter.dependencies.add({0, 1, 4});
-  waiter.dependencies.add({1, 1, 4});
+  waiter.dependencies.add_position({0, 1, 4});
+  waiter.dependencies.add_position({1, 1, 4});
   tracker.watch_dependencies(waiter);
   tracker.record_cut_table(1, {2, {{1, 3}}}, true);
   tracker.notify_waiters(Time());

@@ -37,9 +37,9 @@ class SimulatedDisk : public ::testing::Test {
 
 TEST_F(SimulatedDisk, HoldsOnlySyncedEpochsAndCompleteCheckpoints) {
   sync_on_majority(make_epoch(1, 1));
-  store_.write(key_, Value::make_integer(1));
+  store_.write_row(key_, Value::make_integer(1));
   store_.start_checkpoint({1, "metadata"});
-  store_.write(key_, Value::make_integer(2));
+  store_.write_row(key_, Value::make_integer(2));
   log_.append_epoch(0, make_epoch(2, 1));
   log_.submit_batch();
   EXPECT_EQ(node_log_.recover_shard(0).epochs.size(), 1U);
@@ -54,7 +54,7 @@ TEST_F(SimulatedDisk, RefusesCallsThatBreakAContract) {
   EXPECT_THROW(log_.append_epoch(0, make_epoch(2, 1)), Violation);
   EXPECT_THROW(store_.read_cached(key_), Violation);
   store_.store_snapshot_chunk(1, "chunk");
-  EXPECT_THROW(store_.write(key_, {}), Violation);
+  EXPECT_THROW(store_.write_row(key_, {}), Violation);
 }
 
 TEST_F(SimulatedDisk, MonitorDetectsDivergenceAndEarlyConfirmation) {

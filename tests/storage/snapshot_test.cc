@@ -19,8 +19,8 @@ class SnapshotTest : public ::testing::Test {
   static void add_rows(TestNode& node, EpochIndex index, int row_count) {
     for (int row = 0; row < row_count; ++row) {
       const std::string item = fmt::format("{}/{}", index, row);
-      node.get_store().write(make_key("p", item, row % 8 == 0 ? RowKind::kRequest : RowKind::kItem),
-                             Value::make_bytes(make_random_bytes(1000, index * 1'000'000 + row)));
+      node.get_store().write_row(make_key("p", item, row % 8 == 0 ? RowKind::kRequest : RowKind::kItem),
+                                 Value::make_bytes(make_random_bytes(1000, index * 1'000'000 + row)));
     }
     node.save_checkpoint(index, "metadata");
   }

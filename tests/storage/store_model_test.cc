@@ -49,8 +49,8 @@ class ModelChecker {
       const auto& [is_request, partition, item] = key;
       Value value;
       RC_ASSERT(decode(bytes, value));
-      reference.get_store().write(make_key(partition, item, is_request ? RowKind::kRequest : RowKind::kItem),
-                                  value);
+      reference.get_store().write_row(
+          make_key(partition, item, is_request ? RowKind::kRequest : RowKind::kItem), value);
     }
     RC_ASSERT(node_.compute_digest() == reference.compute_digest());
   }
@@ -64,7 +64,7 @@ class ModelChecker {
     const Value value = choice == 0   ? Value{}
                         : choice == 1 ? Value::make_integer(*rc::gen::arbitrary<int64_t>())
                                       : Value::make_bytes(bytes);
-    node_.get_store().write(make_key(partition, item, kind), value);
+    node_.get_store().write_row(make_key(partition, item, kind), value);
     const Model::key_type key{kind == RowKind::kRequest, partition, item};
     value.is_present() ? void(model_[key] = encode(value)) : void(model_.erase(key));
   }
@@ -79,7 +79,7 @@ class ModelChecker {
     const RowKey key = make_key(partition, item, kind);
     const auto row = model_.find({kind == RowKind::kRequest, partition, item});
     const std::string expected = row == model_.end() ? encode(Value{}) : row->second;
-    node_.get_store().prefetch(key);
+    node_.get_store().prefetch_row(key);
     if (const auto value = node_.get_store().read_cached(key)) RC_ASSERT(encode(*value) == expected);
     RC_ASSERT(node_.read_row(key) == expected);
   }

@@ -128,8 +128,8 @@ TEST_F(StoreTest, ADamagedPageStopsTheNodeWhichThenRebuilds) {
 
 TEST_F(StoreTest, MemoryProvesThatNewRequestIdsAreAbsent) {
   for (int index = 0; index < 30'000; ++index) {
-    node_.get_store().write(make_key("p", make_random_bytes(16, index), RowKind::kRequest),
-                            Value::make_integer(1));
+    node_.get_store().write_row(make_key("p", make_random_bytes(16, index), RowKind::kRequest),
+                                Value::make_integer(1));
     if (index % 10'000 == 5'000) node_.save_checkpoint(index);
   }
   int unknown_count = 0;
@@ -150,7 +150,7 @@ TEST_F(StoreTest, OnlyARequestIdAfterAllStoredOnesIsTakenAsAbsent) {
     EXPECT_EQ(node_.get_store().read_cached(make_key("p", "id-3", RowKind::kRequest)), Value{});
     EXPECT_NE(node_.get_store().read_cached(stored_key), Value{});
   };
-  node_.get_store().write(stored_key, Value::make_integer(1));
+  node_.get_store().write_row(stored_key, Value::make_integer(1));
   check_requests();
   node_.file_system.set_blocked_suffix(".sst");
   node_.get_store().start_checkpoint({1, ""});
@@ -176,7 +176,7 @@ TEST_F(StoreTest, ABackgroundReadDoesNotCacheAValueThatWasOverwrittenMeanwhile) 
   for (const RowKind kind : {RowKind::kItem, RowKind::kStampedItem}) {
     const std::string item = kind == RowKind::kItem ? "item" : "stamped item";
     node_.get_store().start_read(1, make_key("p", item));
-    node_.get_store().write(make_key("p", item, kind), Value::make_integer(2));
+    node_.get_store().write_row(make_key("p", item, kind), Value::make_integer(2));
     node_.wait_for_event();
     EXPECT_EQ(node_.get_store().read_cached(make_key("p", item)), Value::make_integer(2));
   }
@@ -186,7 +186,7 @@ TEST_F(StoreTest, CompactionRemovesOverwrittenAndDeletedRows) {
   const std::string value = make_random_bytes(50'000, 1);
   for (EpochIndex index = 1; index <= 40; ++index) {
     node_.put_bytes("p", std::to_string(index), value);
-    node_.get_store().write(make_key("p", std::to_string(index - 1)), Value{});
+    node_.get_store().write_row(make_key("p", std::to_string(index - 1)), Value{});
     node_.put_bytes("p", "-", "first");
     node_.put_bytes("p", "z", "last");
     node_.save_checkpoint(index);
@@ -208,9 +208,9 @@ TEST_F(StoreTest, TheDigestDependsOnEveryPartOfARow) {
                                            {make_key("q", "a"), Value::make_integer(1)},
                                            {make_key("p", "a", RowKind::kRequest), Value::make_integer(1)}};
   for (const auto& [key, value] : rows) {
-    node_.get_store().write(key, value);
+    node_.get_store().write_row(key, value);
     EXPECT_TRUE(digests.insert(node_.compute_digest()).second);
-    node_.get_store().write(key, Value{});
+    node_.get_store().write_row(key, Value{});
   }
   EXPECT_TRUE(digests.contains(node_.compute_digest()));
 }

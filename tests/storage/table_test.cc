@@ -162,7 +162,7 @@ TEST_F(VersionOneStoreTest, HasAllItsRows) {
 TEST_F(VersionOneStoreTest, IsCompactedWithNewTables) {
   for (EpochIndex index = 3; index <= 8; ++index) {
     for (int row = 0; row < 15; ++row)
-      node_.get_store().write(make_key(get_partition(row), get_item(row)), get_value(row));
+      node_.get_store().write_row(make_key(get_partition(row), get_item(row)), get_value(row));
     node_.save_checkpoint(index);
   }
   wait_until([&] { return node_.get_statistic("store_compactions_total") > 0; });

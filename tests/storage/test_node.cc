@@ -186,7 +186,7 @@ std::vector<Epoch> TestNode::read_log(ShardId shard, EpochIndex first_index, siz
 }
 
 void TestNode::put_bytes(std::string_view partition, std::string_view item, std::string_view bytes) const {
-  get_store().write(make_key(partition, item), Value::make_bytes(bytes));
+  get_store().write_row(make_key(partition, item), Value::make_bytes(bytes));
 }
 
 void TestNode::save_checkpoint(EpochIndex index, std::string metadata, ShardId shard) {

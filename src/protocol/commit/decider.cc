@@ -83,7 +83,7 @@ void Decider::handle_input(const Vote& vote) {
 
 void Decider::add_ballot(PendingAttempt& pending, const Ballot& ballot) {
   ++pending.vote_count;
-  pending.dependencies.merge(ballot.dependencies);
+  pending.dependencies.merge_vector(ballot.dependencies);
   executor_.builder.advance_clock(ballot.clock);
   if (ballot.verdict.outcome == Outcome::kRejected) {
     pending.rejection = ballot.verdict;
@@ -151,7 +151,7 @@ void Decider::commit_attempt(PendingAttempt& pending, Evaluation& evaluation) {
   } else if (evaluation.verdict.outcome == Outcome::kCommitted) {
     evaluation.verdict.results = pending.results.append(evaluation.verdict.results);
   }
-  evaluation.dependencies.merge(pending.dependencies);
+  evaluation.dependencies.merge_vector(pending.dependencies);
   uint64_t touched_shards = get_shard_bit(executor_.shard);
   for (const ShardId participant : pending.participants) touched_shards |= get_shard_bit(participant);
   const bool is_origin = attempt.id.origin == executor_.shard;

@@ -61,10 +61,10 @@ Participant::Prepared& Participant::prepare_piece(const Attempt& attempt, const 
       take_locks(executor_.builder.open_record(record), record, evaluation.sole_use, lock_duration);
   const Position position = executor_.builder.take_position();
   ballot = {executor_.shard, evaluation.verdict, evaluation.dependencies, executor_.builder.get_clock()};
-  ballot.dependencies.add(position);
+  ballot.dependencies.add_position(position);
   if (executor_.is_lagging) {
     prepared.withholds_messages = true;
-    prepared.dependencies.add(position);
+    prepared.dependencies.add_position(position);
     context_.tracker.watch_dependencies(prepared);
     withholding_.push_back(prepared);
   } else {
@@ -119,7 +119,7 @@ void Participant::handle_input(const Decision& decision) {
 
 void Participant::apply_decision(const Prepared& prepared, const Decision& decision) {
   if (decision.verdict.outcome == Outcome::kAborted) {
-    executor_.builder.append(CloseRecord{prepared.record});
+    executor_.builder.append_record(CloseRecord{prepared.record});
   } else {
     executor_.builder.advance_clock(decision.verdict.stamp.clock);
     WritesRecord record{prepared.record, decision.dependencies, decision.verdict, prepared.effects};
@@ -131,7 +131,7 @@ void Participant::apply_decision(const Prepared& prepared, const Decision& decis
   if (decision.is_presumed) {
     // If this leader is deposed, its successor may have acknowledged a commit that the decider then forgot.
     DependencyVector abort_record;
-    abort_record.add(executor_.builder.take_position());
+    abort_record.add_position(executor_.builder.take_position());
     context_.outbox.send_report(prepared.attempt.send, {.is_final = true, .verdict = decision.verdict},
                                 abort_record);
   } else if (decision.verdict.outcome == Outcome::kAborted) {

@@ -42,7 +42,7 @@ void RetainedCommits::handle_input(const Acknowledgement& acknowledgement) {
       std::find(commit.unacknowledged.begin(), commit.unacknowledged.end(), acknowledgement.position.shard);
   if (participant == commit.unacknowledged.end()) return;
   commit.unacknowledged.erase(participant);
-  commit.dependencies.add(acknowledgement.position);
+  commit.dependencies.add_position(acknowledgement.position);
   if (!commit.unacknowledged.empty()) return;
   commit.ListHook<Commit>::unlink();
   context_.tracker.watch_dependencies(commit);
@@ -53,7 +53,7 @@ void RetainedCommits::settle_commit(Commit& commit, Durability durability) {
     await_acknowledgements(commit);
     return;
   }
-  executor_.builder.append(CloseRecord{commit.id});
+  executor_.builder.append_record(CloseRecord{commit.id});
   commits_.erase_object(commit);
 }
 

@@ -30,7 +30,7 @@ struct Cut {
 // The positions that must be durable before a transaction is confirmed: at most one per shard and term.
 class DependencyVector {
  public:
-  void add(const Position& position) {
+  void add_position(const Position& position) {
     auto* entry = std::lower_bound(entries_.begin(), entries_.end(), position, has_lower_key);
     if (entry == entries_.end() || has_lower_key(position, *entry)) {
       entries_.insert(entry, position);
@@ -38,8 +38,8 @@ class DependencyVector {
       *entry = position;
     }
   }
-  void merge(const DependencyVector& other) {
-    for (const Position& position : other) add(position);
+  void merge_vector(const DependencyVector& other) {
+    for (const Position& position : other) add_position(position);
   }
   void erase_if(const auto& predicate) {
     entries_.erase(std::remove_if(entries_.begin(), entries_.end(), predicate), entries_.end());

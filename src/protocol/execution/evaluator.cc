@@ -317,10 +317,10 @@ bool Evaluator::run_scan(PieceOperation& scan) {
     const std::string_view last_item = cursor.get_stored_entry().item;
     const std::string after_last_item = std::string(last_item) + '\0';
     const bool is_full = entry_count == scan.limit;
-    effects_.append({.kind = EffectKind::kReadRange,
-                     .partition = scan.partition,
-                     .item = is_full && scan.is_reverse ? last_item : scan.item,
-                     .end_item = is_full && !scan.is_reverse ? after_last_item : scan.end_item});
+    effects_.append_effect({.kind = EffectKind::kReadRange,
+                            .partition = scan.partition,
+                            .item = is_full && scan.is_reverse ? last_item : scan.item,
+                            .end_item = is_full && !scan.is_reverse ? after_last_item : scan.end_item});
   }
   if (scan.kind == OperationKind::kScan) return add_result(scan, entries_);
   return entries_ == scan.expected_entries || reject_piece(RejectReason::kCheckFailed, scan.index);
@@ -364,7 +364,7 @@ bool Evaluator::check_range_locks(const Key& key) {
 
 bool Evaluator::observe_exact_write(Key& key) {
   if (key.last_exact_write == nullptr || is_planted(PlantedBug::drop_dependency)) return true;
-  evaluation_.dependencies.merge(key.last_exact_write->set->dependencies);
+  evaluation_.dependencies.merge_vector(key.last_exact_write->set->dependencies);
   return check_speculation(key, *key.last_exact_write->set);
 }
 
@@ -404,7 +404,7 @@ void Evaluator::observe_shards() {
        ++shard) {
     const Position position = context_.tracker.get_last_publication(static_cast<ShardId>(shard));
     if (position.index > 0 && context_.tracker.classify_position(position) == Durability::kPending) {
-      evaluation_.dependencies.add(position);
+      evaluation_.dependencies.add_position(position);
     }
   }
 }
@@ -425,7 +425,7 @@ bool Evaluator::reject_piece(RejectReason reason, uint16_t operation_index) {
 void Evaluator::append_effect(const Key& key, Effect effect) {
   effect.partition = key.partition->get_name();
   effect.item = key.get_item();
-  effects_.append(effect);
+  effects_.append_effect(effect);
 }
 
 }  // namespace tideline

@@ -6,7 +6,7 @@ Answer Executor::commit_evaluation(Evaluation& evaluation, bool is_write, bool s
                                    uint64_t touched_shards) {
   // Even a transaction without a record takes a position, which proves that this was still the leader.
   if (is_write || !is_planted(PlantedBug::read_without_epoch))
-    evaluation.dependencies.add(builder.take_position());
+    evaluation.dependencies.add_position(builder.take_position());
   if (is_write && evaluation.status == Evaluation::Status::kExecuted) {
     if (evaluation.verdict.outcome == Outcome::kCommitted)
       evaluation.verdict.stamp = builder.create_stamp(context.wall_clock);

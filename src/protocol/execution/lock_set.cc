@@ -64,7 +64,7 @@ void LockSet::create_keys() {
     state.ceiling = state.holders.empty() ? lock.ceiling : std::min(state.ceiling, lock.ceiling);
     state.holders.push_back(lock);
     ++state.counts[static_cast<size_t>(mode)];
-    state.undecided.add(lock.amount);
+    state.undecided.add_amount(lock.amount);
   }));
 }
 
@@ -73,7 +73,7 @@ LockSet::~LockSet() {
     LockState& state = *lock.key->lock_state;
     lock.unlink();
     --state.counts[static_cast<size_t>(lock.mode)];
-    state.undecided.remove(lock.amount);
+    state.undecided.remove_amount(lock.amount);
     overlay_.notify_waiters(*lock.key);
   }
 }

@@ -20,7 +20,7 @@ void link_write(KeyRef key, Write& write) {
 void Key::count_write(const Write& write) {
   if (write.is_delta) {
     ++delta_count;
-    deltas.add(write.value.integer);
+    deltas.add_amount(write.value.integer);
     return;
   }
   last_exact_write = &write;
@@ -43,7 +43,7 @@ void Key::set_owned_base(const Value& value) {
 
 void Overlay::prefetch_key(const RowKey& key, bool will_load) {
   deferred_keys_.prefetch_entry(key.partition_hash);
-  if (will_load) store_.prefetch(key);
+  if (will_load) store_.prefetch_row(key);
 }
 
 Partition& Overlay::get_partition(std::string_view name, uint64_t hash) {
@@ -56,7 +56,7 @@ Partition& Overlay::get_partition(std::string_view name, uint64_t hash) {
   Partition& partition = *created;
   partition.overlay = this;
   partition.hash = hash;
-  partition.name.assign(name);
+  partition.name.assign_bytes(name);
   partitions_.insert_object(hash, std::move(created));
   last_partition_ = &partition;
   // If the entry belongs to another partition with this hash, creating its keys does no harm.
@@ -122,13 +122,13 @@ KeyRef Overlay::get_key(Partition& partition, KeySpace space, std::string_view i
   auto* key = new Key;
   key->partition = &partition;
   key->space = space;
-  key->item.assign(item);
+  key->item.assign_bytes(item);
   partition.keys.insert_commit(*key, insert_position);
   if (space == KeySpace::kRanges) partition.range_key = key;
   return KeyRef(*key);
 }
 
-void Overlay::erase(Key& key) {
+void Overlay::erase_key(Key& key) {
   Partition& partition = *key.partition;
   if (partition.range_key == &key) partition.range_key = nullptr;
   partition.keys.erase_and_dispose(partition.keys.iterator_to(key), std::default_delete<Key>());

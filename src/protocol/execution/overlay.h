@@ -92,8 +92,8 @@ struct DeltaSums {
   Int128 positive = 0;
   Int128 negative = 0;
 
-  void add(int64_t amount) { (amount > 0 ? positive : negative) += amount; }
-  void remove(int64_t amount) { (amount > 0 ? positive : negative) -= amount; }
+  void add_amount(int64_t amount) { (amount > 0 ? positive : negative) += amount; }
+  void remove_amount(int64_t amount) { (amount > 0 ? positive : negative) -= amount; }
 };
 
 struct Waiter : ListHook<Waiter> {};
@@ -266,7 +266,7 @@ class Overlay {
   std::vector<KeyRef> take_notified_keys();
   bool has_notified_keys() const { return !notified_keys_.empty(); }
 
-  static void erase(Key& key);
+  static void erase_key(Key& key);
 
  private:
   friend class DeferredKeys;
@@ -296,7 +296,7 @@ inline void DeferredKeys::prefetch_entry() const {
 inline KeyRef::KeyRef(Key& key) : key_(&key) { ++key.reference_count; }
 
 inline KeyRef::~KeyRef() {
-  if (key_ != nullptr && --key_->reference_count == 0) Overlay::erase(*key_);
+  if (key_ != nullptr && --key_->reference_count == 0) Overlay::erase_key(*key_);
 }
 
 }  // namespace tideline

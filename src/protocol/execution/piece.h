@@ -22,11 +22,11 @@ class Reservation {
     return *this;
   }
   ~Reservation() {
-    for (const auto& [key, amount] : amounts_) key->lock_state->reserved.remove(amount);
+    for (const auto& [key, amount] : amounts_) key->lock_state->reserved.remove_amount(amount);
   }
 
-  void add(Key& key, int64_t amount) {
-    key.get_lock_state().reserved.add(amount);
+  void reserve_amount(Key& key, int64_t amount) {
+    key.get_lock_state().reserved.add_amount(amount);
     amounts_.emplace_back(KeyRef(key), amount);
   }
 
@@ -52,7 +52,7 @@ struct Evaluation {
   // Makes `amounts` count against later provisional answers.
   Reservation reserve_amounts() const {
     Reservation reservation;
-    for (const auto& [key, amount] : amounts) reservation.add(*key, amount);
+    for (const auto& [key, amount] : amounts) reservation.reserve_amount(*key, amount);
     return reservation;
   }
 
@@ -107,7 +107,7 @@ struct Piece : Waiter, ListHook<Piece> {
   // Copies the message that asked for the piece.
   void keep_message(const Envelope& message_envelope, std::string_view fields) {
     envelope = message_envelope;
-    field_bytes.assign(fields);
+    field_bytes.assign_bytes(fields);
   }
   std::string_view get_fields() const { return field_bytes.get_view(); }
   // Returns the copy of `part`, which is a part of the `fields` that keep_message copied.

@@ -88,10 +88,10 @@ void WriteSets::install_writes(WritesRecord& record, const SoleUse* sole_use, ui
     create_writes(*set, record.effects, record.verdict);
   }
   if (!set->is_deferred() && set->writes.empty()) {
-    if (record.prepare != 0) builder_.append(CloseRecord{record.prepare});
+    if (record.prepare != 0) builder_.append_record(CloseRecord{record.prepare});
   } else if (is_confirmed_with_epoch(record) && can_resolve(*set)) {
     resolve_set(*set);
-    builder_.append(ResolvedWritesRecord{record.verdict, record.effects, set->delta_results});
+    builder_.append_record(ResolvedWritesRecord{record.verdict, record.effects, set->delta_results});
     resolved_.push_back({builder_.get_index(), std::move(set)});
   } else {
     if (record.prepare != 0) record.effects = {};
@@ -132,7 +132,7 @@ void WriteSets::await_durability(std::unique_ptr<WriteSet> set, const Dependency
   set->dependencies = dependencies;
   if (context_.options.dependency_mode == DependencyMode::kPerShard ||
       context_.options.dependency_mode == DependencyMode::kGlobalWatermark) {
-    shard_dependencies_.merge(dependencies);
+    shard_dependencies_.merge_vector(dependencies);
   }
   context_.tracker.watch_dependencies(*set);
   ++unresolved_count_;
@@ -166,7 +166,7 @@ void WriteSets::settle_set(WriteSet& set, Durability durability) {
 
 void WriteSets::roll_back(WriteSet& set) {
   const std::unique_ptr<WriteSet> owned_set(&set);
-  builder_.append(CloseRecord{set.record});
+  builder_.append_record(CloseRecord{set.record});
   --unresolved_count_;
   ++context_.counters.undone_writes;
   const bool is_cascade =
@@ -182,7 +182,7 @@ void WriteSets::roll_back(WriteSet& set) {
     key.delta_summary.reset();
     if (write.is_delta && follows_last_exact_write(write)) {
       --key.delta_count;
-      key.deltas.remove(write.value.integer);
+      key.deltas.remove_amount(write.value.integer);
     } else if (key.last_exact_write == &write) {
       recount_writes(key);
     }
@@ -213,7 +213,7 @@ void WriteSets::resolve_set(WriteSet& set) {
       set.delta_results.push_back(key.base.integer);
       if (key.last_exact_write == nullptr) {
         --key.delta_count;
-        key.deltas.remove(write.value.integer);
+        key.deltas.remove_amount(write.value.integer);
       }
     } else {
       key.base = write.value;
@@ -246,7 +246,7 @@ void WriteSets::resolve_queued_sets() {
     queued_.pop_front();
     if (can_resolve(set)) {
       resolve_set(set);
-      builder_.append(ResolveRecord{set.record, set.delta_results});
+      builder_.append_record(ResolveRecord{set.record, set.delta_results});
       --unresolved_count_;
       resolved_.push_back({builder_.get_index(), std::unique_ptr<WriteSet>(&set)});
     } else {
@@ -278,19 +278,19 @@ void WriteSets::observe_deltas(Key& key, DependencyVector& dependencies) {
   const RecordId last_record = summary != nullptr ? summary->last_record : 0;
   for (auto write = key.writes.rbegin(); write != key.writes.rend(); ++write) {
     if (!write->is_delta || write->set->record <= last_record) break;
-    (summary != nullptr ? summary->dependencies : dependencies).merge(write->set->dependencies);
+    (summary != nullptr ? summary->dependencies : dependencies).merge_vector(write->set->dependencies);
   }
   if (summary == nullptr || key.writes.empty()) return;
   summary->last_record = key.writes.back().set->record;
   context_.tracker.prune_vector(summary->dependencies);
-  dependencies.merge(summary->dependencies);
+  dependencies.merge_vector(summary->dependencies);
 }
 
 void WriteSets::observe_all(DependencyVector& dependencies) {
   shard_dependencies_.erase_if([&](const Position& position) {
     return context_.tracker.classify_position(position) != Durability::kPending;
   });
-  dependencies.merge(shard_dependencies_);
+  dependencies.merge_vector(shard_dependencies_);
 }
 
 }  // namespace tideline

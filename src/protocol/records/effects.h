@@ -75,7 +75,7 @@ class EffectWriter {
   }
 
   // The bytes of effect.partition must stay valid until the next call. Only the same address repeats it.
-  void append(Effect effect) {
+  void append_effect(Effect effect) {
     if (effect.partition.data() == partition_.data() && effect.partition.size() == partition_.size()) {
       effect.partition = {};
     } else {

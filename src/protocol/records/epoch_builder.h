@@ -26,13 +26,13 @@ class EpochBuilder {
     return position_;
   }
   template <typename Record>
-  void append(const Record& record) {
+  void append_record(const Record& record) {
     is_needed_ = true;
     append_delimited(records_, Record::kKind, record);
   }
   // Appends a PrepareRecord, a WritesRecord or a CommitRecord, and returns its id.
   RecordId open_record(const auto& record) {
-    append(record);
+    append_record(record);
     return next_record_id_++;
   }
 
@@ -56,7 +56,7 @@ class EpochBuilder {
 
   // Returns the open epoch, and opens the next one.
   Epoch seal_epoch(EpochIndex durable_index) {
-    if (clock_ != logged_clock_) append(ClockRecord{clock_});
+    if (clock_ != logged_clock_) append_record(ClockRecord{clock_});
     logged_clock_ = clock_;
     Epoch epoch{position_.index++, position_.term,
                 std::make_shared<const std::string>(encode_epoch(header_, records_.get_view()))};

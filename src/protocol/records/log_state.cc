@@ -130,11 +130,11 @@ bool LogState::visit_open_records(OpenRecordVisitor& visitor) const {
   bool is_valid = true;
   open_records_.visit_all([&](RecordId id, const OpenRecord& open_record) {
     if (WritesRecord writes; decode_writes(open_record, writes)) {
-      visitor.visit(id, writes);
+      visitor.visit_record(id, writes);
     } else if (PrepareRecord prepare; decode_record(open_record.record.get_view(), prepare)) {
-      visitor.visit(id, prepare);
+      visitor.visit_record(id, prepare);
     } else if (CommitRecord commit; decode_record(open_record.record.get_view(), commit)) {
-      visitor.visit(id, commit);
+      visitor.visit_record(id, commit);
     } else {
       is_valid = false;
     }

@@ -20,10 +20,10 @@ namespace tideline {
 class OpenRecordVisitor {
  public:
   virtual ~OpenRecordVisitor() = default;
-  virtual void visit(RecordId id, const PrepareRecord& record) = 0;
+  virtual void visit_record(RecordId id, const PrepareRecord& record) = 0;
   // `record` includes the effects that it took from its prepare.
-  virtual void visit(RecordId id, const WritesRecord& record) = 0;
-  virtual void visit(RecordId id, const CommitRecord& record) = 0;
+  virtual void visit_record(RecordId id, const WritesRecord& record) = 0;
+  virtual void visit_record(RecordId id, const CommitRecord& record) = 0;
 };
 
 class LogState {

@@ -54,7 +54,7 @@ void Applier::apply_epochs() {
     }
     const Epoch& epoch = *log_.find_epoch(++applied_index_);
     TIDELINE_CHECK(state_.apply_epoch(
-        epoch, [&](const RowKey& key, const Value& value) { store_.write(key, value); },
+        epoch, [&](const RowKey& key, const Value& value) { store_.write_row(key, value); },
         [&] { store_.start_digest(epoch.index); }));
   }
   if (applied_index_ > 0 && store_.is_checkpoint_due()) {

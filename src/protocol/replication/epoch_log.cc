@@ -54,7 +54,7 @@ size_t EpochLog::get_bytes_after(EpochIndex index) const {
   return offset < epochs_.size() ? end_byte_offset_ - epochs_[offset].byte_offset : 0;
 }
 
-void EpochLog::append(Epoch epoch) {
+void EpochLog::append_epoch(Epoch epoch) {
   if (epoch.index <= get_last_index()) truncate_log(epoch.index - 1);
   TIDELINE_CHECK(epoch.index == get_last_index() + 1 && epoch.term >= get_last_term());
   log_.append_epoch(shard_, epoch);

@@ -31,7 +31,7 @@ class EpochLog {
   size_t get_bytes_after(EpochIndex index) const;
 
   // Replaces the log from epoch.index on, which is at most one past the end.
-  void append(Epoch epoch);
+  void append_epoch(Epoch epoch);
   // Drops the epochs up to `index` from memory.
   void evict_epochs(EpochIndex index);
   // Makes a snapshot with `cuts` the start of the log. Later epochs are kept if they continue it.

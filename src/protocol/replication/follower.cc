@@ -46,7 +46,7 @@ void Follower::handle_input(const Append& append) {
   if (append.payload.empty() || !is_valid || is_congested()) return;
   if (log.get_term(index) != append.epoch_term) {
     if (index <= std::max(match_index_, replica_.applier.get_applied_index())) return;
-    log.append({index, append.epoch_term, std::make_shared<const std::string>(append.payload)});
+    log.append_epoch({index, append.epoch_term, std::make_shared<const std::string>(append.payload)});
   }
   match_index_ = std::max(match_index_, index);
   unreported_bytes_ += append.payload.size();

@@ -68,7 +68,7 @@ Frontend::~Frontend() {
   }
 }
 
-absl::Status Frontend::start() {
+absl::Status Frontend::start_serving() {
   static std::once_flag reflection_flag;
   std::call_once(reflection_flag, grpc::reflection::InitProtoReflectionServerBuilderPlugin);
   const auto credentials = make_credentials(runtime_);

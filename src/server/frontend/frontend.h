@@ -21,7 +21,7 @@ class Frontend {
   ~Frontend();
 
   // Binds the node's client address.
-  absl::Status start();
+  absl::Status start_serving();
   // Indexed by thread.
   std::span<const FrontendStatistics> get_statistics() const { return statistics_; }
 

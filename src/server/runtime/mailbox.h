@@ -9,13 +9,13 @@
 
 namespace tideline {
 
-// The inputs of one thread, which any thread may add to. A post makes a system call only if the consumer is
-// blocked in wait_and_swap.
+// The inputs of one thread, which any thread may add to. post_input makes a system call only if the consumer
+// is blocked in wait_and_swap.
 template <typename Inputs>
 class Mailbox {
  public:
   // Calls `add_input` with the pending Inputs, under the lock.
-  void post(auto add_input) {
+  void post_input(auto add_input) {
     bool was_signaled = false;
     {
       const std::lock_guard lock(mutex_);
@@ -25,8 +25,8 @@ class Mailbox {
     if (!was_signaled) condition_.notify_one();
   }
 
-  void wake() {
-    post([](Inputs&) {});
+  void wake_consumer() {
+    post_input([](Inputs&) {});
   }
 
   // Waits for a post or for `deadline`, and then swaps the pending inputs with `inputs`, which are empty.

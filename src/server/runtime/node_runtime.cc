@@ -91,17 +91,17 @@ NodeRuntime::NodeRuntime(ClusterConfig config, ServerOptions options)
 NodeRuntime::~NodeRuntime() {
   if (exchange_ == nullptr) return;
   drain_and_stop_workers();
-  exchange_->stop();
+  exchange_->stop_exchange();
 }
 
-absl::Status NodeRuntime::start() {
+absl::Status NodeRuntime::start_node() {
   const NodeResources& resources = get_node_config().resources;
   auto storage = NodeStorage::open({
       .location = make_storage_location(config_, topology_, options_.node),
       .options = {.memory_budget_bytes = get_storage_budget(resources.memory_budget_bytes),
                   .log_retention_bytes = resources.log_retention_bytes},
       .worker_count = static_cast<uint16_t>(workers_.size()),
-      .wake_worker = [this](uint16_t worker_index) { workers_[worker_index]->wake(); },
+      .wake_worker = [this](uint16_t worker_index) { workers_[worker_index]->wake_thread(); },
   });
   if (!storage.ok()) return storage.status();
   storage_ = *std::move(storage);
@@ -114,7 +114,7 @@ absl::Status NodeRuntime::start() {
                                      .log_sequence = storage_->get_recovered_sequence(),
                                      .waived_sites = options_.waived_sites,
                                      .random_seed = generate_random_seed()};
-  return exchange_->start(session_config, make_transport_options(config_, topology_, options_));
+  return exchange_->start_exchange(session_config, make_transport_options(config_, topology_, options_));
 }
 
 void NodeRuntime::drain_and_stop_workers() {
@@ -127,7 +127,7 @@ void NodeRuntime::drain_and_stop_workers() {
     log_event(is_drained ? "drained" : "drain timed out");
   }
   exchange_->stop_receiving();
-  for (const auto& thread : workers_) thread->stop();
+  for (const auto& thread : workers_) thread->stop_thread();
   state_ = NodeState::kStopped;
   wake_frontends();
 }
@@ -177,7 +177,7 @@ void NodeRuntime::start_workers(const NodeStart& start) {
                                      .worker_count = static_cast<uint16_t>(workers_.size()),
                                      .start = start,
                                      .random_seed = generate_random_seed()};
-    workers_[index]->start(worker_config, *storage_);
+    workers_[index]->start_thread(worker_config, *storage_);
   }
   start_count_ = start.start_count;
   NodeState expected = NodeState::kStarting;

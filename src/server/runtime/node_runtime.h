@@ -25,14 +25,14 @@ enum class NodeState : uint8_t {
   kStopped,
 };
 
-// All methods are thread-safe, except that only the owner calls `start` and `drain_and_stop_workers`.
+// All methods are thread-safe, except that only the owner calls `start_node` and `drain_and_stop_workers`.
 class NodeRuntime final : private WorkerOutputSink, private PeerListener {
  public:
   NodeRuntime(ClusterConfig config, ServerOptions options);
   ~NodeRuntime() override;
 
   // Recovers the data directory and starts to register with the witnesses.
-  absl::Status start();
+  absl::Status start_node();
   void drain_and_stop_workers();
 
   const ClusterConfig& get_config() const { return config_; }

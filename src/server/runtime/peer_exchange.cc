@@ -17,7 +17,8 @@ constexpr Duration kAcknowledgementTimeout = milliseconds(350);
 PeerExchange::PeerExchange(NodeStorage& storage, PeerListener& listener, const ServerLimits& limits)
     : storage_(storage), listener_(listener), limits_(limits) {}
 
-absl::Status PeerExchange::start(const SessionConfig& session_config, TransportOptions transport_options) {
+absl::Status PeerExchange::start_exchange(const SessionConfig& session_config,
+                                          TransportOptions transport_options) {
   links_.resize(session_config.topology->nodes.size());
   auto sessions = PeerSessions::create(session_config, *this, read_monotonic_clock());
   if (!sessions.ok()) return sessions.status();
@@ -43,7 +44,7 @@ void PeerExchange::stop_receiving() {
   is_receiving_ = false;
 }
 
-void PeerExchange::stop() {
+void PeerExchange::stop_exchange() {
   if (transport_ == nullptr) return;
   wait_for_acknowledgements();
   std::unique_lock lock(inputs_mutex_);

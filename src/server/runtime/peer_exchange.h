@@ -30,18 +30,18 @@ class PeerListener {
   virtual void deliver_packets(const SharedPacketBatch& batch) = 0;
 };
 
-// Between `start` and `stop`, all methods are thread-safe.
+// Between `start_exchange` and `stop_exchange`, all methods are thread-safe.
 class PeerExchange final : private SessionHost {
  public:
-  // `storage` may complete a save after `stop`, so it must be destroyed before the exchange.
+  // `storage` may complete a save after `stop_exchange`, so it must be destroyed before the exchange.
   PeerExchange(NodeStorage& storage, PeerListener& listener, const ServerLimits& limits);
-  ~PeerExchange() override { stop(); }
+  ~PeerExchange() override { stop_exchange(); }
 
-  absl::Status start(const SessionConfig& session_config, TransportOptions transport_options);
+  absl::Status start_exchange(const SessionConfig& session_config, TransportOptions transport_options);
   // Drops all later frames from peers. The listener is not called after it returns.
   void stop_receiving();
   // Sends the queued packets, waits briefly for their acknowledgement, and joins the thread.
-  void stop();
+  void stop_exchange();
 
   // Takes the bodies of `packets`, and clears the vector.
   void send_packets(std::vector<OutgoingFrame>& packets);

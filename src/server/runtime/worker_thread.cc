@@ -31,32 +31,32 @@ std::vector<ReplicaDisk> take_disks(NodeStorage& storage, uint16_t worker_index)
 WorkerThread::WorkerThread(const ServerLimits& limits, size_t frontend_count, WorkerOutputSink& sink)
     : limits_(limits), sink_(sink), answer_batches_(frontend_count) {}
 
-void WorkerThread::start(const WorkerConfig& config, NodeStorage& storage) {
+void WorkerThread::start_thread(const WorkerConfig& config, NodeStorage& storage) {
   config_ = config;
-  thread_ =
-      start_named_thread(fmt::format("worker-{}", config.worker_index), [this, &storage] { run(storage); });
+  thread_ = start_named_thread(fmt::format("worker-{}", config.worker_index),
+                               [this, &storage] { run_loop(storage); });
 }
 
-void WorkerThread::stop() {
+void WorkerThread::stop_thread() {
   if (!thread_.joinable()) return;
-  mailbox_.post([](Inputs& inputs) { inputs.should_stop = true; });
+  mailbox_.post_input([](Inputs& inputs) { inputs.should_stop = true; });
   thread_.join();
 }
 
 void WorkerThread::post_packets(SharedPacketBatch batch) {
-  mailbox_.post([&](Inputs& inputs) { inputs.packet_batches.push_back(std::move(batch)); });
+  mailbox_.post_input([&](Inputs& inputs) { inputs.packet_batches.push_back(std::move(batch)); });
 }
 
 void WorkerThread::post_sends(SendBatch batch) {
   send_queue_.push_batch(std::move(batch));
-  mailbox_.wake();
+  mailbox_.wake_consumer();
 }
 
 void WorkerThread::post_task(Task task) {
-  mailbox_.post([&](Inputs& inputs) { inputs.tasks.push_back(std::move(task)); });
+  mailbox_.post_input([&](Inputs& inputs) { inputs.tasks.push_back(std::move(task)); });
 }
 
-void WorkerThread::run(NodeStorage& storage) {
+void WorkerThread::run_loop(NodeStorage& storage) {
   const uint16_t index = config_.worker_index;
   Worker worker(config_, *this, storage.get_log(index), take_disks(storage, index), read_monotonic_clock());
   IterationPacer pacer(limits_.iteration_period);
@@ -69,7 +69,7 @@ void WorkerThread::run(NodeStorage& storage) {
     apply_inputs(worker, inputs);
     submit_sends(worker);
     const bool has_backlog = !send_queue_.is_empty();
-    deadline = worker.flush();
+    deadline = worker.finish_iteration();
     publish_outputs();
     if (has_backlog) {
       deadline = now;
@@ -84,7 +84,8 @@ void WorkerThread::apply_inputs(Worker& worker, Inputs& inputs) {
   for (const Task& task : inputs.tasks) task(worker);
   inputs.tasks.clear();
   for (const SharedPacketBatch& batch : inputs.packet_batches) {
-    for (const PacketBatch::Packet& packet : batch->packets) worker.receive(packet.sender, packet.bytes);
+    for (const PacketBatch::Packet& packet : batch->packets)
+      worker.receive_packet(packet.sender, packet.bytes);
   }
   inputs.packet_batches.clear();
 }
@@ -97,7 +98,7 @@ void WorkerThread::submit_sends(Worker& worker) {
       std::string_view transaction;
       TIDELINE_CHECK(decoder.read(header, transaction));
       const ClientTag tag{batch.frontend_index | (header.needs_provisional ? 0 : kFinalOnlyBit), header.slot};
-      worker.submit(tag, header.origin, transaction);
+      worker.submit_transaction(tag, header.origin, transaction);
     }
   }
   send_batches_.clear();

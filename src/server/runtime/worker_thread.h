@@ -28,23 +28,23 @@ class WorkerOutputSink {
   virtual void send_to_frontend(uint16_t frontend_index, AnswerBatch batch) = 0;
 };
 
-// The public methods are thread-safe. Inputs that are posted before `start` wait for it.
+// The public methods are thread-safe. Inputs that are posted before `start_thread` wait for it.
 class WorkerThread final : private WorkerHost {
  public:
   using Task = std::function<void(Worker&)>;
 
   WorkerThread(const ServerLimits& limits, size_t frontend_count, WorkerOutputSink& sink);
-  ~WorkerThread() override { stop(); }
+  ~WorkerThread() override { stop_thread(); }
 
   // Starts the thread, which constructs the Worker from `storage`.
-  void start(const WorkerConfig& config, NodeStorage& storage);
+  void start_thread(const WorkerConfig& config, NodeStorage& storage);
   // Joins the thread, if it was started. Later inputs are ignored.
-  void stop();
+  void stop_thread();
 
   void post_packets(SharedPacketBatch batch);
   void post_sends(SendBatch batch);
   void post_task(Task task);
-  void wake() { mailbox_.wake(); }
+  void wake_thread() { mailbox_.wake_consumer(); }
   const SendQueue& get_send_queue() const { return send_queue_; }
 
  private:
@@ -54,7 +54,7 @@ class WorkerThread final : private WorkerHost {
     bool should_stop = false;
   };
 
-  void run(NodeStorage& storage);
+  void run_loop(NodeStorage& storage);
   void apply_inputs(Worker& worker, Inputs& inputs);
   void submit_sends(Worker& worker);
   void publish_outputs();

@@ -40,7 +40,7 @@ SendHandle SimulatedCluster::submit_transaction(NodeId gateway, const Transactio
   }
   node.get_process()->post_input(worker_shard.value_or(send->origin),
                                  [send, bytes = encode(transaction)](Worker& worker) {
-                                   worker.submit({.request = send->id}, send->origin, bytes);
+                                   worker.submit_transaction({.request = send->id}, send->origin, bytes);
                                  });
   return send;
 }

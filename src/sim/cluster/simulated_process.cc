@@ -117,7 +117,7 @@ void SimulatedProcess::deliver_packet(NodeId sender, std::string_view packet,
   for (size_t index = 0; index < workers_.size(); ++index) {
     if (index == skipped_index) continue;
     workers_[index].post_input(
-        [sender, copy = std::string(packet)](Worker& worker) { worker.receive(sender, copy); });
+        [sender, copy = std::string(packet)](Worker& worker) { worker.receive_packet(sender, copy); });
   }
 }
 

@@ -46,7 +46,7 @@ void SimulatedStore::start_scan(ReadId id, const ScanRequest& request) {
   });
 }
 
-void SimulatedStore::write(const RowKey& key, const Value& value) {
+void SimulatedStore::write_row(const RowKey& key, const Value& value) {
   check_contract(pending_chunk_count_ == 0, "write while a snapshot chunk is being stored");
   check_key(key);
   const auto& [row_key, row_value] =

@@ -23,11 +23,11 @@ class SimulatedStore final : public ShardStore {
   const Rows& get_rows() const { return rows_; }
 
   void set_serving(bool is_serving) override { is_serving_ = is_serving; }
-  void prefetch(const RowKey& key) override { check_key(key); }
+  void prefetch_row(const RowKey& key) override { check_key(key); }
   std::optional<Value> read_cached(const RowKey& key) override;
   void start_read(ReadId id, const RowKey& key) override;
   void start_scan(ReadId id, const ScanRequest& request) override;
-  void write(const RowKey& key, const Value& value) override;
+  void write_row(const RowKey& key, const Value& value) override;
   bool is_backlogged() const override { return is_backlogged_; }
   bool is_checkpoint_due() const override;
   void start_checkpoint(Checkpoint checkpoint) override;

@@ -80,7 +80,7 @@ bool DiskShardStore::is_after_all_requests(std::string_view stored_key) const {
          std::max(max_older_request_prefix_, open_buffer_->get_max_request_prefix());
 }
 
-void DiskShardStore::prefetch(const RowKey& key) {
+void DiskShardStore::prefetch_row(const RowKey& key) {
   if (!cache_) return;
   const std::string_view stored_key = key_encoder_.encode_key(key);
   if (key.kind != RowKind::kRequest) return cache_->queue_prefetch(hash_bytes(stored_key));
@@ -134,7 +134,7 @@ ChainList DiskShardStore::find_chains(Tree tree, uint64_t chain_hash) {
   return chains;
 }
 
-void DiskShardStore::write(const RowKey& key, const Value& value) {
+void DiskShardStore::write_row(const RowKey& key, const Value& value) {
   const BufferedRow& row = open_buffer_->append_row(key, value);
   if (cache_ && key.kind != RowKind::kRequest) cache_->write_row(key, row);
   if (open_buffer_->get_memory_bytes() != reported_buffer_bytes_) {

@@ -40,11 +40,11 @@ class DiskShardStore final : public ShardStore {
   void verify_files(absl::FunctionRef<void(size_t)> on_read) const { versions_.verify_files(on_read); }
 
   void set_serving(bool is_serving) override;
-  void prefetch(const RowKey& key) override;
+  void prefetch_row(const RowKey& key) override;
   std::optional<Value> read_cached(const RowKey& key) override;
   void start_read(ReadId id, const RowKey& key) override;
   void start_scan(ReadId id, const ScanRequest& request) override;
-  void write(const RowKey& key, const Value& value) override;
+  void write_row(const RowKey& key, const Value& value) override;
   bool is_backlogged() const override;
   bool is_checkpoint_due() const override;
   void start_checkpoint(Checkpoint checkpoint) override;

@@ -77,7 +77,7 @@ bool run_worker_packet(std::string_view input) {
     std::optional<bool> is_accepted;
     cluster.get_node(delivery.receiver).get_process()->post_input(0, [&](Worker& worker) {
       const uint64_t malformed_count = worker.get_status().counters.malformed_messages;
-      worker.receive(delivery.sender, delivery.bytes);
+      worker.receive_packet(delivery.sender, delivery.bytes);
       is_accepted = worker.get_status().counters.malformed_messages == malformed_count;
     });
     cluster.run_for(kInputInterval);

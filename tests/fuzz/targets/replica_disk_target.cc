@@ -18,9 +18,9 @@ struct ReplicaInput {
 
 class EffectReader final : public OpenRecordVisitor {
  public:
-  void visit(RecordId /*id*/, const PrepareRecord& record) override { read_effects(record.effects); }
-  void visit(RecordId /*id*/, const WritesRecord& record) override { read_effects(record.effects); }
-  void visit(RecordId /*id*/, const CommitRecord& /*record*/) override {}
+  void visit_record(RecordId /*id*/, const PrepareRecord& record) override { read_effects(record.effects); }
+  void visit_record(RecordId /*id*/, const WritesRecord& record) override { read_effects(record.effects); }
+  void visit_record(RecordId /*id*/, const CommitRecord& /*record*/) override {}
 
   bool is_valid = true;
 
