@@ -14,6 +14,7 @@ endfunction()
 
 # Defines the GoogleTest program <name>_test from the sources in the current directory.
 # The other arguments are the libraries that it links.
+# The caller may set `test_properties`.
 function(add_component_test name)
   file(GLOB sources CONFIGURE_DEPENDS *.cc)
   add_executable(${name}_test ${sources})
@@ -21,5 +22,5 @@ function(add_component_test name)
   target_include_directories(${name}_test PRIVATE ${PROJECT_SOURCE_DIR}/tests)
   target_link_libraries(${name}_test PRIVATE GTest::gmock GTest::gtest_main ${ARGN})
   gtest_discover_tests(${name}_test DISCOVERY_MODE PRE_TEST DISCOVERY_TIMEOUT 60
-                       PROPERTIES LABELS ${name} TIMEOUT 900)
+                       PROPERTIES LABELS ${name} TIMEOUT 900 ${test_properties})
 endfunction()

@@ -129,3 +129,15 @@ The test asks for 10 GiB in one batch and never reads; fewer than 100 of its 10,
 
 These layers bound what the front end holds. Results that the workers hold until confirmation are bounded only
 through the average of layer 1, which unary calls share and start at zero.
+
+## Saturated disks
+
+One quiet machine's disk slowed to 465 MB/s after a minute at 1,000,000/s. Nothing refused work until a shard held 64 MB, so the logs
+queued for seconds, every leader found its own disk stalled, and hundreds of thousands of transactions were rolled back. A leader now
+refuses while its oldest unsynced batch and its confirmations are both 150 ms late. One stalled disk does not trigger that, because the
+followers still confirm. With direct writes limited to 50 MB/s for 8 s at 250,000/s (one pair of runs, on a contended host):
+
+| | Elections | Revoked provisional answers | Admitted excess p50, p99 in ms | Servers' memory |
+|---|---|---|---|---|
+| Without the rule | 28 | 65,963 | 770, 5,439 | 7.5 GB |
+| With it | 0 | 0 | 215, 877 | 5.9 GB |

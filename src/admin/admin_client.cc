@@ -146,7 +146,8 @@ void AdminClient::send_request(const ClusterStatus& status, const Request& reque
     if (!node.status || node.status->state() != v1::NodeStatus::SERVING) continue;
     if (target == nullptr || node.name == status.shards[request.shard()].leader) target = &node;
   }
-  if (target == nullptr) throw std::runtime_error("no node serves: " + status.list_problems().at(0));
+  // The callers repeat the request until their timeout, and then report why the nodes do not serve.
+  if (target == nullptr) return;
   grpc::ClientContext context;
   context.set_deadline(std::chrono::system_clock::now() + kRequestTimeout);
   Response response;

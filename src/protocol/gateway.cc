@@ -99,10 +99,11 @@ void Gateway::count_answer(const Verdict& verdict) {
   counters.refusals += verdict.abort_reason == AbortReason::kOverloaded ? 1 : 0;
 }
 
-void Gateway::on_new_term(ShardId shard) {
+void Gateway::on_new_term(ShardId shard, bool follows_handover) {
   // A send that was held or forwarded during the change needs time to reach the new leader and its decider.
-  const Duration grace_period =
-      2 * context_.directory.get_max_normal_round_trip() + 2 * context_.options.heartbeat_interval;
+  const Duration grace_period = 2 * context_.directory.get_max_normal_round_trip() +
+                                2 * context_.options.heartbeat_interval +
+                                (follows_handover ? context_.options.lock_timeout : Duration(0));
   term_changes_.push_back({shard, first_id_ + sends_.size(), context_.now + grace_period});
 }
 
@@ -114,15 +115,15 @@ void Gateway::run_timers() {
       if (send != nullptr && !send->is_decided) abort_if_vote_is_lost(*send);
     }
   }
-  for (; !term_changes_.empty() && context_.is_due(term_changes_.front().deadline);
-       term_changes_.pop_front()) {
-    const TermChange& change = term_changes_.front();
+  std::erase_if(term_changes_, [&](const TermChange& change) {
+    if (!context_.is_due(change.deadline)) return false;
     for (uint64_t id = first_id_; id < change.end_id; ++id) {
       Send* send = sends_[id - first_id_].get();
       if (send != nullptr && !send->is_decided && send->origin == change.origin)
         finish_send(*send, kUnknownAnswer);
     }
-  }
+    return true;
+  });
   for (; !sends_.empty(); sends_.pop_front(), ++first_id_) {
     if (sends_.front() == nullptr) continue;
     if (sends_.front()->deadline > context_.now) break;

@@ -1,9 +1,9 @@
 // Forwards each send to its origin once, and answers the client when the verdict's dependencies settle.
 #pragma once
 
-#include <deque>
 #include <memory>
 #include <string>
+#include <vector>
 
 #include "base/object_memory.h"
 #include "base/prefetch.h"
@@ -18,8 +18,9 @@ class Gateway {
 
   void submit_transaction(ClientTag tag, ShardId origin, std::string_view transaction);
   void handle_input(const Report& report);
-  // The earlier leaders of `shard` may have lost the sends that they had received.
-  void on_new_term(ShardId shard);
+  // The earlier leaders of `shard` may have lost the sends that they had received. One that hands over passes
+  // them on, unless it fails meanwhile.
+  void on_new_term(ShardId shard, bool follows_handover);
   // Gives up on overdue sends, and aborts those whose origin's vote is lost.
   void run_timers();
   uint64_t get_pending_count() const { return pending_count_; }
@@ -60,7 +61,7 @@ class Gateway {
   uint64_t first_id_;
   uint64_t pending_count_ = 0;
   size_t result_bytes_ = 0;
-  std::deque<TermChange> term_changes_;
+  std::vector<TermChange> term_changes_;
   uint64_t checked_table_count_ = 0;
 };
 

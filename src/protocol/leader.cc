@@ -5,6 +5,8 @@ namespace {
 
 // Replication later than the slower follower's normal round trip by this much counts as lag.
 constexpr Duration kLagSlack = std::chrono::milliseconds(40);
+// Refusing work at this delay keeps saturated disks far from the delay that causes a handover.
+constexpr Duration kMaxSyncDelay = std::chrono::milliseconds(150);
 // A home replica must keep up this long before it gets the leadership back.
 constexpr Duration kHomeProbation = std::chrono::seconds(1);
 // A handover waits this long, besides its round trips, for the attempts that it would otherwise abort.
@@ -121,6 +123,8 @@ void Leader::update_lag() {
     undurable_epochs_.pop_front();
   const Duration normal_lag = std::max(context_.directory.get_normal_round_trip(links_[0].get_node()),
                                        context_.directory.get_normal_round_trip(links_[1].get_node()));
+  executor_.is_disk_saturated = replica_.log.get_sync_delay(context_.now) > kMaxSyncDelay &&
+                                get_replication_lag() > normal_lag + kMaxSyncDelay;
   // The next leader would not send the messages that a lagging leader withholds.
   const bool is_lagging = context_.options.scheduling.lag_isolation && handover_.target == nullptr &&
                           get_replication_lag() > normal_lag + kLagSlack;

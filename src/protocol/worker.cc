@@ -106,8 +106,10 @@ class Worker::State {
     Shard* own_replica = shards_by_id_[status.shard];
     if (own_replica != nullptr && sender != context.node && !is_relayed_)
       own_replica->receive_message(sender, status, {});
+    const LeaderStatus& previous = context.directory.get_leader(status.shard).status;
+    const bool follows_handover = previous.is_handing_over && previous.term + 1 == status.term;
     const bool is_new_term = context.directory.record_leader(sender, status, context.now);
-    if (is_new_term) gateway.on_new_term(status.shard);
+    if (is_new_term) gateway.on_new_term(status.shard, follows_handover);
     if (!is_new_term && !status.is_handing_over) return true;
     for (const auto& shard : shards) {
       Leader* leader = shard->get_leader();

@@ -33,6 +33,16 @@ TEST_F(Commit, ReadLockOfAParticipantSurvivesItsLeader) {
   EXPECT_EQ(get_final_answer(writer), "none");
 }
 
+TEST_F(Commit, SlowDecisionOutlastsTheHandoverOfItsOrigin) {
+  const SendHandle send = submit_transaction(kFrankfurt, transfer_);
+  wait_for_prepare(kFrankfurt);
+  add_link_fault({.senders = {kTokyo}, .receivers = {kFrankfurt, kVirginia}, .delay = 2s});
+  cluster_->request_leader_move(kFrankfurt, kVirginia);
+  EXPECT_EQ(await_answer(send), "committed");
+  cluster_->heal_faults();
+  move_leader(kFrankfurt, kFrankfurt);
+}
+
 TEST_F(Commit, DeciderThatOnlyReadsStillLogsTheCommitOfAWrite) {
   block_link(kTokyo, kFrankfurt);
   ASSERT_EQ(

@@ -42,6 +42,21 @@ TEST_F(StorageFault, RecoveringReplicaDoesNotPublish) {
   EXPECT_NE(get_final_answer(write), "committed");
 }
 
+TEST_F(StorageFault, LeaderRefusesWorkOnlyIfNoMajorityOfDisksKeepsUp) {
+  const auto submit_write = [&] { return submit_transaction(kVirginia, {make_add(virginia_wallet_, 1)}); };
+  get_node(kVirginia).set_disk_stalled(true);
+  submit_write();
+  run_for(300ms);
+  EXPECT_EQ(await_answer(submit_write()), "committed");
+  get_node(kOregon).set_disk_stalled(true);
+  const SendHandle admitted = submit_write();
+  run_for(300ms);
+  EXPECT_THAT(await_answer(submit_write()), ::testing::StartsWith("aborted overloaded"));
+  cluster_->heal_faults();
+  EXPECT_EQ(await_answer(admitted), "committed");
+  EXPECT_EQ(await_answer(submit_write()), "committed");
+}
+
 TEST_F(StorageFault, RecoveryContinuesAfterARestart) {
   get_node(kOregon).replace_disk({});
   const LinkFaultId fault =

@@ -35,7 +35,8 @@ struct Executor {
   size_t get_backlog_bytes() const { return get_executed_bytes() + scheduler.get_piece_bytes(); }
   // A shard takes pieces of transactions that others have begun for longer than it takes new transactions.
   bool refuses_transactions() const {
-    return get_backlog_bytes() > context.options.max_unconfirmed_bytes || store.is_backlogged();
+    return get_backlog_bytes() > context.options.max_unconfirmed_bytes || store.is_backlogged() ||
+           is_disk_saturated;
   }
   bool refuses_pieces() const { return get_backlog_bytes() > 2 * context.options.max_unconfirmed_bytes; }
 
@@ -46,6 +47,8 @@ struct Executor {
   const EpochIndex first_index;
   // Replication is slower than the links explain.
   bool is_lagging = false;
+  // The log has a standing queue, and the followers do not make up for it.
+  bool is_disk_saturated = false;
   size_t unapplied_bytes = 0;
 
   EpochBuilder builder;
