@@ -69,21 +69,79 @@ Parity needed no change. The first trials at 0.1% had a p99 excess of 81 to 119 
 nothing had been retransmitted, one server had over 3 cores of steal time, and the preceding trial without loss had
 105 ms. Later trials therefore ran on six clusters at once.
 
+## Superseded figures
+
+These precede 9b84e11, which fixed a client that stopped reading its socket after a stall. The guess was that this bug had limited
+them. The sustained rates of `payments` at 5 and 40 servers did not change, so it had not limited those.
+
+| Servers | Offered | Confirmed | Excess p50 / p99, ms | Busiest machine, cores | WAN bytes per transaction |
+|---|---|---|---|---|---|
+| 5 | 700,000 | 699,000 | 23 / 154 | 4.7 | 247 |
+| 5 | 900,000 | 891,000 | 25 / 332 | 5.1 | 242 |
+| 5 | 1,000,000 | 989,000 | 32 / 303 | 4.8 | 240 |
+| 10 | 1,500,000 | 1,470,000 | 42 / over 1% refused | 5.3 | 263 |
+| 20 | 2,200,000 | 2,148,000 | 38 / over 1% refused | 5.2 | 302 |
+| 40 | 2,500,000 | 2,496,000 | 40 / 135 | at most 5.2 | 357 |
+
+- **The network** was worse then. The median machine's one-way p99 above the minimum was 21 ms at 14,000 small datagrams/s, 90 ms at 100 MB/s
+  to all peers, and 180 ms at 40 MB/s to one peer, of which 28 to 39 MB/s arrived. Five machines that sent 300 MB/s received 193 to 242.
+- **Packet loss** at 100,000/s: a p99 excess of 32 ms without loss, 27 and 28 ms at 0.1%, and 39 ms at 1% before the running XOR parity.
+- **Faults:** a valid history of 590,829 sends. The worst p99 excess was 2.6 s for a site's power loss and 3.1 s for the slow disk.
+- **A lost site**, with 64 shards and 10,000,000 accounts: 249,000 to 251,000/s during the fault. The runs with limited links were not repeated.
+
+| Tokyo's links | Cut off for | After its return |
+|---|---|---|
+| Not limited | 18 s | p99 excess of at most 438 ms for 5 s, then as before the fault, apart from spikes of up to 93 ms |
+| 60 MB/s | 9 s | Its shards were home after 7.3 s |
+| 30 MB/s | 9 s | p99 excess of at most 352 ms, and still 130 ms after 24 s, because the catch-up had not ended |
+
+## All trials of 9b84e11
+
+Each entry is thousands confirmed / thousands offered per second, with the p99 excess in ms; a dash means that over 1% of the arrivals were
+not confirmed. A row is one cluster, and its trials ran in this order without a new load. All passed their audits. The reports of one more
+round (10 and 20 servers with `payments`, 5 and 40 with `transfers`) were lost before they were read.
+
+| Workload | Servers | Trials | Machines with much steal time |
+|---|---|---|---|
+| `payments` | 5 | 313/313 (42), 899/900 (105), 1,075/1,100 (-), 1,178/1,300 (-) | |
+| `payments` | 5 | 783/800 (-), 945/1,000 (-), 1,043/1,200 (-) | A generator |
+| `payments` | 5 | 698/700 (139), 888/900 (-), 972/1,000 (-) | |
+| `payments` | 10 | 1,341/1,400 (-), 1,523/1,700 (-) | A generator, and a server with 1.8 cores |
+| `payments` | 10 | 1,177/1,200 (1,737), 1,364/1,400 (-) | |
+| `payments` | 10 | 1,098/1,100 (98) | |
+| `payments` | 20 | 2,000/2,000 (975), 2,328/2,400 (-), 2,344/2,800 (-) | A generator, and a server with 1.5 cores |
+| `payments` | 20 | 1,727/1,800 (-), 1,993/2,100 (-) | A server with 4.4 cores |
+| `payments` | 20 | 1,599/1,600 (86) | A server with 2.3 cores |
+| `payments` | 40 | 2,438/2,500 (-), 3,123/3,200 (4,063), 2,839/2,900 (-) | A generator, and a server with 4.0 cores in the last trial |
+| `payments` | 40 | 2,497/2,500 (256), 2,977/3,000 (664) | A server with 2.0 cores; the two machines above were replaced |
+| `transfers` | 5 | 350/350 (38), 451/450 (94), 548/550 (139) | |
+| `transfers` | 5 | 605/650 (-), 632/750 (-) | A server with 1.5 cores |
+| `transfers` | 10 | 860/900 (-) | |
+| `transfers` | 40 | 2,991/3,000 (-) | |
+
+In the first trial of 40 servers only Singapore's clients were slow, with a provisional p50 of 1 s, and generators dropped 279,609
+arrivals. One of Singapore's generator machines accumulated 545 s of steal time in 10 minutes, against 11 to 196 s on the others. Generators also dropped
+arrivals in the first two clusters of 10 and of 20, so those figures may understate the servers.
+
 ## Open
 
 - **A hot shard is one thread.** With 3,200,000/s offered to 40 servers, the merchants' workers used 0.75 to 0.90 of a core
   and the others 0.35 to 0.5. Only less work per credit, or deltas of one key on several shards, would lift the limit.
 - **Publications.** Workers publish to every node in every iteration, although a remote peer gets a frame only every 7.5 ms
   among 40 nodes, so most are superseded on arrival. Allocation was 3.6% of a server's samples there, and decoding messages
-  2.8%. Reports and parity on thin links were reduced after that run; their gain was not measured at 40.
-- **One very slow machine keeps its shards.** A leader hands over only for a slow disk or an apply backlog, and followers
-  campaign only after 450 ms of silence. A saturated worker still iterates more often than that.
+  2.8%. Reports and parity on thin links were reduced after that run, and WAN bytes per transaction at 40 fell from 357 to 317.
+- **Leadership oscillates on a starved machine.** At first a leader handed over only for a slow disk or an apply backlog, and followers
+  campaign only after 450 ms of silence, which a saturated worker never reaches. The first three rows below are of that design. Since 7d239b8
+  a leader also leaves a worker whose heartbeats run 40 ms late. The last row shows that this helps only in part, because the
+  shards return. The likely cause, not tested: a worker that leads nothing needs little CPU time, so its heartbeats are punctual again.
+  A probation that grows with each such handover has not been tried.
 
 | Slow server | Result |
 |---|---|
 | 3.6 to 4.2 cores of steal time, `transfers` at 1,500,000/s on 40 servers | 1,540,000 aborts; without that server the p99 excess was 385 ms |
 | 3.5 to 5 cores of steal time, leading 9 of 20 shards after a machine's loss, `payments` at 100,000/s | It kept them for over three minutes, refused 17,000,000 sends, and grew to 10.4 GB. The history check passed. The audit failed: it counted 2,310,877 errors, of which the ten listed were outcomes that the generators could not resolve, and its totals differed. The pacer's collapse under jitter ([transport](transport.md#catch-up-in-spare-capacity)) may have contributed. |
 | Confined to one core with eight busy loops for 24 s (`taskset -apc 0 PID`), 300,000/s on five servers | No election or handover, 1,154,264 refusals, 38 aborts; the audit passed. Another server had 4.3 cores of steal time in that run. |
+| The same on 9b84e11, in a trial of 45 s | First handover after 2.7 s. The new leaders handed shards back 8 times within the 24 s, the first after 1.5 s. 8 elections, 743,565 refusals, 28,723 aborts, 284,214/s over the trial; the audit passed. |
 
 ## Fault runs on one 8-core machine
 
