@@ -96,7 +96,9 @@ promise check found it as a timeout.
 On real machines, a server that lost half of its cores to other tenants kept nine shards for 3.5 minutes and refused 17
 million sends. Its disk was fine, and it sent a heartbeat often enough to prevent elections. Counting it as unhealthy would also
 have kept it from campaigning, which stops a cluster whose nodes are all slow. Workers now report how late their heartbeats run, and
-a leader that is 40 ms late hands over to a follower that is eight times less so. Only the simulator has tested this.
+a leader that is 40 ms late hands over to a follower that is eight times less so. On real machines the first handover came after 2.7 s, but the
+shards then returned to the starved node eight times in 24 s, probably because a worker that leads nothing is punctual again. A probation
+that grows with each such handover is the next thing to try.
 
 ## Messages
 

@@ -66,8 +66,8 @@ class ShardLoad {
     if (is_leader_) read_rows();
     for (const Row& row : rows_) {
       if (!row.is_written) continue;
-      store_.write(get_key(row), row.kind == RowKind::kItem ? Value::make_integer(row.integer)
-                                                            : Value::make_bytes(get_bytes(row.value)));
+      store_.write_row(get_key(row), row.kind == RowKind::kItem ? Value::make_integer(row.integer)
+                                                                : Value::make_bytes(get_bytes(row.value)));
       ++totals.row_count;
       totals.row_bytes +=
           row.partition.size + row.item.size + (row.kind == RowKind::kItem ? 8 : row.value.size);
@@ -172,7 +172,7 @@ class ShardLoad {
   void read_rows() {
     if (totals.transaction_count == 0) return;
     for (const Row& row : rows_) {
-      if (row.kind != RowKind::kStampedItem) store_.prefetch(get_key(row));
+      if (row.kind != RowKind::kStampedItem) store_.prefetch_row(get_key(row));
     }
     for (const Row& row : rows_) {
       if (row.kind == RowKind::kStampedItem) continue;
