@@ -145,3 +145,10 @@ short, the follower rejects an epoch and the catch-up repeats.
 TLS authenticates a client only in its second flight, so four forged hellos in a round trip displaced a peer's handshake. A
 cluster-wide secret would be a new file for every deployment, and a rate limit would let forgeries starve the real hello.
 The hello now carries the node's certificate and a signature. A recorded hello can still be replayed.
+
+## Frames lost in a slow handshake
+
+Under AddressSanitizer on a busy machine, the test of 40 nodes hung in 3 of 60 runs. Its statistics showed connected links with both
+frames dropped. By the code, a node that waits too long for the end of a handshake starts another, and the new session replaces one that
+already held frames. The protocol tolerates that loss, so the transport was left as it is, and the test now waits for all links
+before it sends. Twelve copies of the test also took each other's ports, so each test process now has a loopback address of its own.

@@ -1,9 +1,11 @@
 // Helpers for the tests of the transport and the emulator.
 #pragma once
 
+#include <fmt/format.h>
 #include <gmock/gmock.h>
 #include <spdlog/sinks/ringbuffer_sink.h>
 #include <spdlog/spdlog.h>
+#include <unistd.h>
 
 #include <filesystem>
 #include <random>
@@ -39,8 +41,13 @@ class LogCapture {
       std::make_shared<spdlog::sinks::ringbuffer_sink_mt>(100);
 };
 
+// Each process has a loopback address of its own, so concurrent tests neither take nor reach its ports.
 inline UdpSocket bind_loopback_socket() {
-  return UdpSocket::bind_address(SocketAddress::resolve("127.0.0.1:0").value()).value();
+  const int process_id = getpid();
+  const std::string address =
+      fmt::format("127.{}.{}.{}:0", 1 + (process_id >> 16), process_id >> 8 & 255, process_id & 255);
+
+  return UdpSocket::bind_address(SocketAddress::resolve(address).value()).value();
 }
 
 // Returns distinct loopback addresses whose UDP ports were free.
