@@ -213,3 +213,8 @@ No part dominates. A flush spends 0.65 us on sorting and gathering rows, 0.2 on 
 costs about 55 us, mostly cache misses after its wakeup. Every further tier of compaction adds about 1.3 us, so a store of terabytes
 pays for about four. Tiering can keep up to about six versions of a row that is overwritten often. While a large merge runs, the same
 tree does no small ones. Not tried: larger tiers on followers, and an arena for the allocations of a scan.
+
+## 250,000/s with a small budget
+
+On `bec2561`, with 2 million accounts, 64 shards and a contended host, 10 s at 250,000/s held with budgets of 8 GiB and 512 MiB. With 256 MiB
+the cluster confirmed 125,000/s and refused the rest; the cause was not isolated. So that rate has not been shown with a history of ten times the budget.
