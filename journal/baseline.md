@@ -5,6 +5,43 @@
 On the development machine, `tideline bench payments --rate 100000 --duration 8 --accounts 4000000` passed its audit with a
 provisional p50 of 3.0 ms and a p50 excess of 9.3 ms (one run).
 
+## Comparison with `9b84e11`
+
+The two commits ran alternately on one 32-core virtual machine, with
+`tideline bench payments --rate 500000 --accounts 10000000 --duration 6`. Every audit passed. There was time for two pairs.
+**The host was contended, except in the last run**, so the first three compare best. The wait is the virtual CPUs' wait for the
+host as a share of their CPU time, over the run and the benchmarks that followed it.
+
+| Commit | Wait | Confirmed/s | Provisional p50, ms | Excess p50, p99, ms | Refusals | CPU, us each: servers, clients |
+|---|---|---|---|---|---|---|
+| `v0.1.0` | 41% | 317,096 | 2,294 | 2,654, infinite | 3,252,264 | 49.8, 15.3 |
+| `9b84e11` | 33% | 500,448 | 7.4 | 35, 104 | 3,137 | 32.8, 4.9 |
+| `v0.1.0` | 19% | 386,866 | 1,008 | 1,393, infinite | 3,808,714 | 46.4, 15.3 |
+| `9b84e11` | 3% | 499,774 | 2.3 | 7.3, 10.8 | 0 | 22.0, 3.2 |
+
+## Long runs at 1,000,000/s
+
+All have 40 million accounts and passed their audits, and none has a finite p99 excess.
+[The benchmarks](../docs/benchmarks.md#payments) have the run of `bec2561`.
+
+| Commit | Duration | Wait | Confirmed/s | Worst second | Elections | Memory |
+|---|---|---|---|---|---|---|
+| `7122025` | 150 s | 1% | 780,330 | 400,772 | 0 | 22.6 GB |
+| `9b84e11` | 60 s | 7% | 968,077 | 727,599 | 0 | 23.1 GB |
+| | 60 s | 0.5% | 953,907 | 654,769 | 0 | 23.9 GB |
+| | 200 s | 3% | 818,284 | 194,353 | 54 | 32.6 GB |
+
+- `7122025` collapsed for good after a short stall, with idle CPUs. The disk and the front end were suspected first, both wrongly.
+  Single sites fell to a third of their rate, and `strace` showed that their generators did not read their sockets for up to
+  930 ms. `9b84e11` fixed the client library.
+- The disk is a second limit. After 35 to 50 s at 550 to 610 MB/s, a write took 15 to 22 ms instead of 0.3, at 355 to 465 MB/s. That
+  looks like a throttle, but the disk was not tested by itself. No link was logged as congested.
+- All three runs of `9b84e11` also dipped within their first 30 s, before the disk slowed. The cause was not isolated.
+- After an `overload` from 1,000,000/s, `9b84e11` fell to 126,000/s and had 287,995 rollbacks. `bec2561`
+  [refuses work when its disks saturate](admission.md), and had none.
+- A run of `9b84e11` at 250,000/s for 300 s passed its audit on the contended host. The measuring script's timeout ended it
+  before it wrote its JSON, so it has no figures.
+
 ## Comparison with `13b3d0a`
 
 The two commits ran alternately on one 32-core virtual machine, with
@@ -13,7 +50,7 @@ The two commits ran alternately on one 32-core virtual machine, with
 **The host was oversubscribed: the virtual CPUs waited for 26% to 51% of their CPU time.** The latencies are
 therefore several times those of an idle host, and serve only as a comparison. They neither show nor refute the targets at
 100,000/s, a provisional p50 under 5 ms and a p50 excess under 10 ms. On a calmer host, `3052c25`
-[meets both](../docs/benchmarks.md#payments).
+met both, with 2.4 and 7.2 ms.
 
 | Rate, duration | Commit | Confirmed/s | Provisional p50, ms | Excess p50, ms | Excess p99, ms | Refusals | Server CPU, us each |
 |---|---|---|---|---|---|---|---|

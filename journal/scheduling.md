@@ -9,7 +9,7 @@ others, and hot keys form chains. Each [scheduling rule](../docs/architecture.md
 
 Each figure is one run at 250,000/s with 10 million accounts. The runs with `--disable-rule` were on `f79bdfd`, for 5 s, or for 12 s with
 a fault of 6 s. Defaults marked * were on `a4fab63` and about twice as long. Latencies are the p99 excess in ms unless stated. A healthy p99
-varies from 11 to 22 ms between runs, so smaller differences mean nothing.
+varied from 11 to 22 ms between those runs, so smaller differences mean nothing.
 
 | Rule | Case | Figure | With | Without |
 |---|---|---|---|---|
@@ -40,7 +40,9 @@ varies from 11 to 22 ms between runs, so smaller differences mean nothing.
 
 ## Alternatives
 
-[The comparison](../docs/benchmarks.md#alternatives) has the figures and plots.
+[The comparison](../docs/benchmarks.md#alternatives) has the figures and plots. `chain` was compared only on `f79bdfd`. The p99 excess
+of its merchant credits was 103 ms by default, 105 with `per-shard`, 109 with `global-watermark` and 133 with one leader site.
+With `no-speculation` it collapsed, and was stopped after 80 s.
 
 - Tracking dependencies by key is what isolates faults. One vector per shard is as fast while healthy, but every shard
   soon depends on the faulty one, and about a second of all traffic is delayed or rolled back.
@@ -48,3 +50,5 @@ varies from 11 to 22 ms between runs, so smaller differences mean nothing.
   for epochs that are sealed after the transaction, so this version flatters the design while healthy.
 - `no-speculation` rolls back none of the others, but holds locks for a replication round trip, which collapses `chain`.
 - One leader site removes the WAN from the commit, but adds it to the provisional answer of every remote client.
+- On `9b84e11` with a contended host (a wait of 19%), the others' p99 excess was 64 ms before `slow-shard` and 38 during it, and
+  38 and 43 for `leader-crash`, which rolled back 3 of them. Such a host hides a rise of 5 ms.
