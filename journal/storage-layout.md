@@ -217,4 +217,4 @@ tree does no small ones. Not tried: larger tiers on followers, and an arena for 
 ## 250,000/s with a small budget
 
 On `bec2561`, with 2 million accounts, 64 shards and a contended host, 10 s at 250,000/s held with budgets of 8 GiB and 512 MiB. With 256 MiB
-the cluster confirmed 125,000/s and refused the rest; the cause was not isolated. So that rate has not been shown with a history of ten times the budget.
+the cluster confirmed 125,000/s and refused the rest; the cause was not isolated. So this store has not shown that rate with a history of ten times the budget.
