@@ -4,6 +4,7 @@
 #include <random>
 
 #include "protocol/durability/tracker.h"
+#include "protocol/heartbeat_delay.h"
 #include "protocol/messaging/directory.h"
 #include "protocol/messaging/leader_router.h"
 #include "protocol/messaging/outbox.h"
@@ -56,8 +57,7 @@ struct Context {
   // The large results that this iteration has produced.
   size_t iteration_result_bytes = 0;
   bool is_stopping = false;
-  // A moving average of how late the heartbeats run. It is high on a worker that lacks CPU time.
-  Duration heartbeat_delay{0};
+  HeartbeatDelay heartbeat_delay;
   ReadId next_read_id = 1;
   std::mt19937_64 random;
   Counters counters;

@@ -15,9 +15,6 @@ constexpr Duration kHandoverTimeout = std::chrono::seconds(3);
 // timeouts before it steps down, so that it outlasts a sudden rise of the round trip.
 constexpr int kQuorumTimeoutFactor = 5;
 
-// A leader leaves a worker whose heartbeats are this late, and returns once they are a quarter as late.
-constexpr Duration kSlowHeartbeatDelay = std::chrono::milliseconds(40);
-
 // A handover gains nothing if both workers are slow, as in an overload of the whole cluster.
 bool is_much_slower(Duration delay, Duration other_delay, Duration min_delay) {
   return delay > min_delay && delay > 8 * other_delay;
@@ -173,13 +170,15 @@ void Leader::consider_handover() {
   if (handover_.target != nullptr) return;
   const bool must_leave = context_.is_stopping || !replica_.is_healthy();
   const NodeId home = context_.topology.shards[replica_.shard].replicas[0];
+  const Duration delay = context_.heartbeat_delay.get_average();
   for (FollowerLink& link : links_) {
     const bool returns_home =
         link.get_node() == home && !is_pinned_ && link.get_healthy_duration() >= kHomeProbation &&
-        !is_much_slower(link.get_heartbeat_delay(), context_.heartbeat_delay, kSlowHeartbeatDelay / 4);
-    const bool is_slower = !is_pinned_ && is_much_slower(context_.heartbeat_delay, link.get_heartbeat_delay(),
-                                                         kSlowHeartbeatDelay);
+        !is_much_slower(link.get_heartbeat_delay(), delay, HeartbeatDelay::kSlowDelay / 4);
+    const bool is_slower =
+        !is_pinned_ && is_much_slower(delay, link.get_heartbeat_delay(), HeartbeatDelay::kSlowDelay);
     if (returns_home || ((must_leave || is_slower) && link.can_lead())) {
+      if (is_slower) context_.heartbeat_delay.record_slow_handover(context_.now);
       start_handover(link, false);
       return;
     }

@@ -4,11 +4,6 @@
 #include "protocol/shard.h"
 
 namespace tideline {
-namespace {
-
-constexpr int kDelayAverageLength = 16;
-
-}  // namespace
 
 class Worker::State {
  public:
@@ -161,8 +156,7 @@ class Worker::State {
     // All workers of a node tick at the same times, so their packets share frames and wakeups.
     const Duration interval = context.options.heartbeat_interval;
     // The limit keeps one long pause from counting as a slow worker.
-    context.heartbeat_delay +=
-        (std::min(context.now - next_heartbeat_, interval) - context.heartbeat_delay) / kDelayAverageLength;
+    context.heartbeat_delay.add_sample(std::min(context.now - next_heartbeat_, interval));
     next_heartbeat_ = context.now + interval - context.now.time_since_epoch() % interval;
     for (const auto& shard : shards) shard->on_heartbeat();
     for (ShardId shard = 0; is_shard(shard); ++shard) {

@@ -191,6 +191,18 @@ TEST_F(StarvedNodes, LeaderMovesToAFasterFollowerUntilItsNodeRecovers) {
   EXPECT_EQ(get_counters().elections, before.elections);
 }
 
+TEST_F(StarvedNodes, LeaderReturnsLessOftenToANodeThatIsSlowOnlyWhileItLeads) {
+  const Counters before = get_counters();
+  for (Duration elapsed{0}; elapsed < 120s; elapsed += 170ms) {
+    get_node(kVirginia).set_paused(cluster_->find_leader(kVirginia) == kVirginia);
+    run_for(165ms);
+    get_node(kVirginia).set_paused(false);
+    run_for(5ms);
+  }
+  // It leaves five times, for 4, 8, 16, 32 and 64 s.
+  EXPECT_EQ(get_counters().handovers, before.handovers + 9);
+}
+
 TEST_F(StarvedNodes, NoLeaderMovesIfAllAreEquallySlow) {
   const Counters before = get_counters();
   for (const NodeId node : all_nodes_) starve_node(node);
@@ -249,6 +261,37 @@ TEST_F(HotRow, CreditsHaveNoAbortsAndReadersDoNotStarve) {
   EXPECT_THAT(await_answers(reads_), Each(StartsWith("committed")));
   EXPECT_LT(get_max_latency(credits), 600ms);
   EXPECT_LT(get_max_latency(reads_), 600ms);
+}
+
+// Every credit also reads the merchant's balance.
+class HotChain : public HotRow {
+ protected:
+  SendHandle submit_credit(NodeId gateway, ShardId payer_shard) {
+    const Key payer = make_key(payer_shard, fmt::format("payer{}", credit_count_++));
+    return submit_transaction(gateway, {make_add(payer, -1), make_add(merchant_, 1), make_get(merchant_)});
+  }
+  std::vector<SendHandle> run_local_credits(int count) {
+    return run_sends(count, 2ms, [&](int) { return submit_credit(kVirginia, kVirginia); });
+  }
+};
+
+TEST_F(HotChain, LostVoteOfAnotherNodeRollsBackNoOtherLink) {
+  run_local_credits(1000);
+  block_replication(kTokyo);
+  const SendHandle lost_credit = submit_credit(kVirginia, kTokyo);
+  const auto credits = run_local_credits(200);
+  isolate_node(kTokyo);
+  EXPECT_THAT(await_answers(credits), Each(StartsWith("committed")));
+  EXPECT_THAT(await_answer(lost_credit), Not(StartsWith("committed")));
+}
+
+TEST_F(HotChain, VoteOfTheSameNodeAddsNoRoundTrip) {
+  move_leader(kOregon, kVirginia);
+  run_local_credits(1000);
+  const auto credits = run_sends(200, 2ms, [&](int) { return submit_credit(kVirginia, kOregon); });
+  EXPECT_THAT(await_answers(credits), Each(StartsWith("committed")));
+  EXPECT_LT(get_max_latency(credits), 90ms);
+  move_leader(kOregon, kOregon);
 }
 
 // The fee account's locks last for the origin's round trip to the payee, not for its own to the origin.

@@ -99,8 +99,7 @@ void Decider::advance_attempt(PendingAttempt& pending) {
     pending.rejection = {.outcome = Outcome::kRejected, .reject_reason = RejectReason::kResultTooLarge};
   }
   if (pending.rejection.outcome != Outcome::kRejected && is_chain(*pending.piece)) {
-    // Every later link of the chain would depend on the votes, and be rolled back if one were lost.
-    context_.tracker.watch_dependencies(pending);
+    await_votes(pending);
   } else {
     submit_piece(pending);
   }
@@ -115,6 +114,20 @@ bool Decider::is_chain(const Piece& piece) const {
            return operation.is_exact() && operation.reads_item() &&
                   context_.directory.get_exact_access_rate(operation.partition_hash) >= kChainAccessRate;
          });
+}
+
+// Every later link of the chain depends on the votes, and would be rolled back if one were lost. Waiting for
+// a leader on this node that does not lag would gain nothing: a failure of the node loses the chain's own
+// epochs too.
+void Decider::await_votes(PendingAttempt& pending) {
+  pending.dependencies.erase_if([&](const Position& position) {
+    const Directory::Leader& leader = context_.directory.get_leader(position.shard);
+    const bool is_colocated =
+        leader.node == context_.node && leader.status.term == position.term && !leader.status.is_lagging;
+    if (is_colocated) pending.colocated_dependencies.add_position(position);
+    return is_colocated;
+  });
+  context_.tracker.watch_dependencies(pending);
 }
 
 void Decider::on_votes_settled(PendingAttempt& pending, Durability durability) {
@@ -152,6 +165,7 @@ void Decider::commit_attempt(PendingAttempt& pending, Evaluation& evaluation) {
     evaluation.verdict.results = pending.results.append(evaluation.verdict.results);
   }
   evaluation.dependencies.merge_vector(pending.dependencies);
+  evaluation.dependencies.merge_vector(pending.colocated_dependencies);
   uint64_t touched_shards = get_shard_bit(executor_.shard);
   for (const ShardId participant : pending.participants) touched_shards |= get_shard_bit(participant);
   const bool is_origin = attempt.id.origin == executor_.shard;

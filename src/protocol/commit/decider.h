@@ -31,7 +31,7 @@ class Decider {
 
  private:
   struct DeciderPiece;
-  // `dependencies` merges the votes.
+  // `dependencies` and `colocated_dependencies` together are those of the votes.
   struct PendingAttempt final : DurabilityWaiter, ListHook<PendingAttempt>, Recycled<PendingAttempt> {
     PendingAttempt(Decider& owner, const Attempt& attempt) : owner(owner), attempt(attempt) {}
     void on_settled(Durability durability) override { owner.on_votes_settled(*this, durability); }
@@ -47,12 +47,14 @@ class Decider {
     absl::InlinedVector<ShardId, 4> participants;
     std::string results;
     Verdict rejection;
+    DependencyVector colocated_dependencies;
   };
 
   // Returns null if the attempt cannot be decided here any more.
   PendingAttempt* find_or_create(const Attempt& attempt);
   void add_ballot(PendingAttempt& pending, const Ballot& ballot);
   void advance_attempt(PendingAttempt& pending);
+  void await_votes(PendingAttempt& pending);
   void on_votes_settled(PendingAttempt& pending, Durability durability);
   void submit_piece(PendingAttempt& pending);
   bool is_chain(const Piece& piece) const;

@@ -106,7 +106,7 @@ struct FollowerStatus {
   uint64_t recovery_nonce = 0;
   bool is_congested = false;
   bool accepts_leadership = false;
-  // Context::heartbeat_delay.
+  // HeartbeatDelay::get_reported_delay.
   uint32_t heartbeat_delay_us = 0;
   TIDELINE_FIELDS(term, match_index, rejected_stream, conflict_index, conflict_term, recovery_nonce,
                   is_congested, accepts_leadership, heartbeat_delay_us)

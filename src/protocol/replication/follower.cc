@@ -68,7 +68,8 @@ void Follower::send_status(NodeId leader) {
                      .recovery_nonce = is_recovering ? recovery_nonce_ : 0,
                      .is_congested = is_congested(),
                      .accepts_leadership = !is_recovering && can_campaign(),
-                     .heartbeat_delay_us = static_cast<uint32_t>(context_.heartbeat_delay.count())});
+                     .heartbeat_delay_us = static_cast<uint32_t>(
+                         context_.heartbeat_delay.get_reported_delay(context_.now).count())});
 }
 
 void Follower::handle_input(const RecoveryPoint& point) {
