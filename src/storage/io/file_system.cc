@@ -6,7 +6,9 @@
 #include <unistd.h>
 
 #include <algorithm>
+#include <chrono>
 #include <system_error>
+#include <thread>
 
 #include "base/check.h"
 #include "storage/io/storage_error.h"
@@ -169,6 +171,19 @@ void remove_path(const Path& path) {
   std::error_code error;
   std::filesystem::remove_all(path, error);
   check_error(error, "remove", path);
+}
+
+void remove_file_gradually(const Path& path) {
+  constexpr uint64_t kStepBytes = uint64_t{2} << 20;
+  // After an error, remove_path does the rest, or reports it.
+  std::error_code error;
+  for (uint64_t size = std::filesystem::file_size(path, error); !error && size > kStepBytes;) {
+    const auto start_time = std::chrono::steady_clock::now();
+    size -= kStepBytes;
+    std::filesystem::resize_file(path, size, error);
+    std::this_thread::sleep_for(2 * (std::chrono::steady_clock::now() - start_time));
+  }
+  remove_path(path);
 }
 
 }  // namespace tideline

@@ -90,5 +90,8 @@ void rename_path(const Path& source, const Path& destination);
 void rename_durably(FileSystem& file_system, const Path& source, const Path& destination);
 // Removes a file or a directory tree, if it exists.
 void remove_path(const Path& path);
+// Truncates a file in steps, and removes it, if it exists. A disk that discards a large extent at once delays
+// all other writes meanwhile.
+void remove_file_gradually(const Path& path);
 
 }  // namespace tideline

@@ -214,20 +214,25 @@ void NodeLog::start_retirement() {
 }
 
 void NodeLog::retire_segments() {
+  const Path spare_path = SegmentWriter::get_spare_path(config_.directory);
+  const Path retired_path = config_.directory / "retired";
   while (true) {
+    // Retiring the spare file early, and no other before it is taken, saves removing and growing files.
+    const size_t advance_bytes = path_exists(spare_path) ? 0 : segment_bytes_;
     std::unique_lock retirement_lock(retirement_mutex_);
     std::unique_lock lock(index_mutex_);
     const size_t factor = Clock::now() < index_.segments.front().needed_until ? kCatchUpRetentionFactor : 1;
-    const bool is_over_limit = index_.get_retained_bytes() > factor * config_.retention_bytes ||
-                               index_.get_memory_bytes() > config_.budget.log_index;
+    const bool is_over_limit =
+        index_.get_retained_bytes() + advance_bytes > factor * config_.retention_bytes ||
+        index_.get_memory_bytes() > config_.budget.log_index;
     if (!is_over_limit || index_.is_oldest_segment_pinned()) return;
     const Path path = get_segment_path(config_.directory, index_.remove_oldest_segment());
     lock.unlock();
     retirement_lock.unlock();
     File(file_system_, path, O_RDONLY).advise_access(POSIX_FADV_DONTNEED);
     // The file may be overwritten only when its old name is durably gone.
-    rename_durably(file_system_, path, config_.directory / "retired");
-    rename_path(config_.directory / "retired", SegmentWriter::get_spare_path(config_.directory));
+    rename_durably(file_system_, path, retired_path);
+    path_exists(spare_path) ? remove_file_gradually(retired_path) : rename_path(retired_path, spare_path);
   }
 }
 

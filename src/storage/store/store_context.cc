@@ -16,7 +16,8 @@ StoreContext::StoreContext(FileSystem& file_system, StopSignal& stop_signal, Mem
       flush_pool({"store-flush", 4, 2}, stop_signal),
       compaction_pool({"store-compact", 3, 5}, stop_signal),
       digest_pool({"store-digest", 2, 10}, stop_signal),
-      maintenance_pool({"store-maintain", 4, 5}, stop_signal) {}
+      maintenance_pool({"store-maintain", 4, 5}, stop_signal),
+      removal_pool({"store-remove", 1, 5}, stop_signal) {}
 
 SortMemory StoreContext::take_sort_memory() {
   const std::lock_guard lock(sort_memory_mutex_);
@@ -31,8 +32,8 @@ void StoreContext::recycle_sort_memory(SortMemory memory) {
 }
 
 void StoreContext::stop_threads() {
-  for (ThreadPool* pool :
-       {&read_pool, &scan_pool, &flush_pool, &compaction_pool, &digest_pool, &maintenance_pool})
+  for (ThreadPool* pool : {&read_pool, &scan_pool, &flush_pool, &compaction_pool, &digest_pool,
+                           &maintenance_pool, &removal_pool})
     pool->stop_threads();
 }
 

@@ -9,6 +9,7 @@
 #include "storage/memory_budget.h"
 #include "storage/store/block_pool.h"
 #include "storage/store/buffer_cursors.h"
+#include "storage/store/compaction_pacer.h"
 
 namespace tideline {
 
@@ -51,6 +52,7 @@ struct StoreContext {
   const size_t max_open_table_count;
   StoreCounters counters;
   BlockPool block_pool;
+  CompactionPacer compaction_pacer;
 
   // Transactions wait for these two. A point read never queues behind a scan.
   ThreadPool read_pool;
@@ -59,8 +61,10 @@ struct StoreContext {
   ThreadPool flush_pool;
   ThreadPool compaction_pool;
   ThreadPool digest_pool;
-  // Served snapshots, the loading of filters, and the release of files and memory.
+  // Served snapshots, the loading of filters, and the release of memory.
   ThreadPool maintenance_pool;
+  // Obsolete tables.
+  ThreadPool removal_pool;
 
  private:
   std::mutex sort_memory_mutex_;

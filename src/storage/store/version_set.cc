@@ -93,7 +93,11 @@ void VersionSet::flush_buffer(const WriteBuffer& buffer, std::shared_ptr<const C
   version.checkpoint = std::move(checkpoint);
   ++version.flushed_buffer_count;
   for (const Tree tree : kTrees) {
-    if (!new_runs[tree].tables.empty()) version.runs[tree].insert(version.runs[tree].begin(), new_runs[tree]);
+    if (new_runs[tree].tables.empty()) continue;
+    version.runs[tree].insert(version.runs[tree].begin(), new_runs[tree]);
+    if (!is_compacting_[tree]) continue;
+    ++overdue_run_counts_[tree];
+    context_.compaction_pacer.add_overdue_runs(1);
   }
   commit_version(std::move(version));
   ++context_.counters.checkpoint_count;
@@ -207,12 +211,13 @@ void VersionSet::compact_tree(Tree tree) {
   CursorList cursors;
   for (const Run& run : inputs) cursors.push_back(run.make_sequential_cursor());
   MergeCursor rows(std::move(cursors), /*is_reverse=*/false);
-  const Run output =
-      make_run(write_run(context_, directory_, rows, {tree, includes_oldest_run, is_serving_}));
+  const Run output = make_run(write_run(
+      context_, directory_, rows, {tree, includes_oldest_run, is_serving_, &context_.compaction_pacer}));
   context_.counters.compacted_bytes += output.get_size();
 
   lock.lock();
   is_compacting_[tree] = false;
+  context_.compaction_pacer.add_overdue_runs(-std::exchange(overdue_run_counts_[tree], 0));
   version = *get_version();
   std::vector<Run>& runs = version.runs[tree];
   auto position = std::search(runs.begin(), runs.end(), inputs.begin(), inputs.end(), is_same_run);

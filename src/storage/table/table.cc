@@ -22,7 +22,7 @@ Table::~Table() {
   context_.counters.table_bytes -= info_.size;
   // The last reference may be a worker's, which must not wait for the disk.
   if (is_obsolete_) {
-    context_.maintenance_pool.post_task([path = path_, file = std::move(file_)] { remove_path(path); });
+    context_.removal_pool.post_task([path = path_, file = std::move(file_)] { remove_file_gradually(path); });
   }
 }
 

@@ -4,6 +4,7 @@
 
 #include <deque>
 #include <optional>
+#include <thread>
 
 #include "base/check.h"
 #include "storage/io/checksum.h"
@@ -24,9 +25,10 @@ constexpr std::array<size_t, kTreeCount> kFilterBitsPerHash = {10, 16};
 // The file under a table. It computes the file's checksum, and writes at a steady pace.
 class TableOutput {
  public:
-  TableOutput(FileSystem& file_system, const Path& path, bool should_cache_pages)
+  TableOutput(FileSystem& file_system, const Path& path, bool should_cache_pages, CompactionPacer* pacer)
       : file_(file_system, path, O_WRONLY | O_CREAT | O_EXCL | (should_cache_pages ? 0 : O_DIRECT)),
-        should_cache_pages_(should_cache_pages) {
+        should_cache_pages_(should_cache_pages),
+        pacer_(pacer) {
     buffer_.reserve_bytes(kWriteBytes);
   }
 
@@ -61,10 +63,13 @@ class TableOutput {
     file_.write_bytes({buffer_.get_data(), padded_size}, written_size_);
     if (should_cache_pages_) file_.write_back(written_size_, padded_size);
     written_size_ += std::exchange(buffered_size_, 0);
+    if (pacer_ != nullptr)
+      std::this_thread::sleep_until(pacer_->reserve_bytes(padded_size, CompactionPacer::Clock::now()));
   }
 
   File file_;
   const bool should_cache_pages_;
+  CompactionPacer* const pacer_;
   AlignedBuffer buffer_;
   size_t buffered_size_ = 0;
   uint64_t written_size_ = 0;
@@ -119,7 +124,7 @@ class TableWriter {
         info_{.file_id = generate_unique_id()},
         // Requests are not worth caching: their filters answer almost every read.
         output_(context.file_system, get_table_path(directory, info_.file_id),
-                options.is_serving && tree_ == kItemTree),
+                options.is_serving && tree_ == kItemTree, options.pacer),
         hashes_(hashes) {
     hashes_.clear();
   }

@@ -11,6 +11,8 @@ struct RunWriteOptions {
   bool should_drop_tombstones = false;
   // A serving store will read the run, so its items are written through the page cache.
   bool is_serving = false;
+  // Null for a run that is written at full speed.
+  CompactionPacer* pacer = nullptr;
 };
 
 // Writes the rows of `cursor` to new, synced tables of bounded size in `directory`, and returns them in key
