@@ -40,7 +40,7 @@ class InteractiveTransaction {
   // The same reads for Client::transact_async.
   PendingRead<Value> get_async(std::string_view partition, std::string_view item);
   PendingRead<std::vector<Row>> scan_async(std::string_view partition, const ScanRange& range = {});
-  // Adds a key to the next read request, so that several gets share one round trip.
+  // Adds a key to the next read, so that several gets share one round trip.
   void prefetch(std::string_view partition, std::string_view item);
 
   // These match the methods of Transaction.

@@ -52,9 +52,8 @@ class AsyncClient:
         `on_rollback` is called when the last one no longer holds. They run on the event loop.
         """
         deadline = self._dispatcher.get_deadline(timeout)
-        return await self._execute_submission(
-            transaction, Submission(deadline, request_id, allow_resend, on_provisional, on_rollback)
-        )
+        submission = Submission(deadline, request_id, allow_resend, on_provisional, on_rollback)
+        return await (await self._start_request(transaction, submission))
 
     async def look_up(
         self, partition: Bytes, request_id: Bytes, *, timeout: float | None = None
@@ -64,7 +63,7 @@ class AsyncClient:
         `partition` is that of the transaction's first operation.
         """
         submission = Submission(self._dispatcher.get_deadline(timeout), request_id, kind=RequestKind.LOOK_UP)
-        return await self._execute_submission(make_look_up(partition, request_id), submission)
+        return await (await self._start_request(make_look_up(partition, request_id), submission))
 
     async def transact(
         self,
@@ -83,11 +82,20 @@ class AsyncClient:
             self._dispatcher.get_deadline(timeout), None, allow_resend, on_provisional, on_rollback
         )
         loop = AttemptLoop(
-            self._execute_submission, lambda attempt: body(AsyncInteractiveTransaction(attempt)), submission
+            self._execute_all, lambda attempt: body(AsyncInteractiveTransaction(attempt)), submission
         )
         return await loop.run_attempts()
 
-    async def _execute_submission(self, transaction: Transaction, submission: Submission) -> Result[None]:
+    async def _execute_all(
+        self, transactions: list[Transaction], submission: Submission
+    ) -> list[Result[None]]:
+        futures = [await self._start_request(transaction, submission) for transaction in transactions]
+        return [await future for future in futures]
+
+    async def _start_request(
+        self, transaction: Transaction, submission: Submission
+    ) -> asyncio.Future[Result[None]]:
+        """Wait until the bounds on pending requests admit the request, and return its future."""
         future: asyncio.Future[Result[None]] = asyncio.get_running_loop().create_future()
 
         def set_result(result: Result[None]) -> None:
@@ -107,4 +115,4 @@ class AsyncClient:
                 raise
             budget.stop_waiting(byte_count, waiter)
         self._dispatcher.admit_request(request)
-        return await future
+        return future

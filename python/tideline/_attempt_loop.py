@@ -10,7 +10,7 @@ from collections.abc import Awaitable, Callable
 from dataclasses import replace
 from typing import Generic, TypeVar, cast
 
-from ._interactive import Attempt
+from ._interactive import Attempt, Key
 from ._request import RequestKind, Submission, draw_backoff, run_callback
 from ._result import (
     Aborted,
@@ -22,24 +22,29 @@ from ._result import (
     RequestCounts,
     Result,
     Unknown,
+    Value,
 )
 from ._transaction import Transaction
 
 T = TypeVar("T")
-Execute = Callable[[Transaction, Submission], Awaitable[Result[None]]]
+# Executes transactions concurrently, and returns their results in order.
+ExecuteAll = Callable[[list[Transaction], Submission], Awaitable[list[Result[None]]]]
 
 
 class AttemptLoop(Generic[T]):
     """The private methods return None after a conflict."""
 
     def __init__(
-        self, execute: Execute, body: Callable[[Attempt], Awaitable[T]], submission: Submission
+        self, execute_all: ExecuteAll, body: Callable[[Attempt], Awaitable[T]], submission: Submission
     ) -> None:
-        self._execute = execute
+        self._execute_all = execute_all
         self._body = body
         self._submission = submission
         self._counts = RequestCounts(attempt_count=0)
         self._read_delay = 0.0
+        # The key whose check failed in the last attempt, and the values that the next one does not read.
+        self._conflict_key: Key | None = None
+        self._reused_values: dict[Key, Value] = {}
         self._has_provisional_answer = False
 
     async def run_attempts(self) -> Result[T]:
@@ -55,7 +60,8 @@ class AttemptLoop(Generic[T]):
 
     async def _run_attempt(self) -> Result[T] | None:
         self._counts.attempt_count += 1
-        attempt = Attempt(self._execute_read)
+        attempt = Attempt(self._execute_reads, self._reused_values)
+        self._reused_values = {}
         try:
             return_value = await self._body(attempt)
         except Exception:
@@ -78,7 +84,7 @@ class AttemptLoop(Generic[T]):
             submission = replace(
                 submission, on_provisional=self._report_provisional, on_rollback=self._report_rollback
             )
-        result = await self._execute(commit, submission)
+        [result] = await self._execute_all([commit], submission)
         self._counts.send_count += result.counts.send_count
         self._counts.abort_count += result.counts.abort_count
         self._counts.refusal_count += result.counts.refusal_count
@@ -86,6 +92,7 @@ class AttemptLoop(Generic[T]):
             return replace(cast(Committed[T], result), return_value=return_value)
         if isinstance(result, Rejected):
             if result.failed_operation < check_count:
+                self._record_conflict(attempt, result.failed_operation)
                 return None
             result.failed_operation -= check_count
         elif commit.has_writes and not isinstance(result, Invalid):
@@ -104,17 +111,29 @@ class AttemptLoop(Generic[T]):
         checks = attempt.checks
         if len(checks) == 0:
             return Committed(return_value=None)
-        result = await self._execute(
-            checks, Submission(self._submission.deadline, allow_resend=self._submission.allow_resend)
+        [result] = await self._execute_all(
+            [checks], Submission(self._submission.deadline, allow_resend=self._submission.allow_resend)
         )
         if isinstance(result, (Aborted, Unknown)):
             return self._make_aborted(result)
-        return None if isinstance(result, Rejected) else result
+        if isinstance(result, Rejected):
+            self._record_conflict(attempt, result.failed_operation)
+            return None
+        return result
 
-    async def _execute_read(self, reads: Transaction) -> Result[None]:
+    def _record_conflict(self, attempt: Attempt, check_index: int) -> None:
+        # A key that conflicts twice in a row is read alone. Its value then does not age while a more distant
+        # one is fetched. A conflict on any other key makes the next attempt read everything.
+        key = attempt.find_checked_key(check_index)
+        if key is not None and key == self._conflict_key:
+            self._reused_values = attempt.get_observed_values()
+            del self._reused_values[key]
+        self._conflict_key = key
+
+    async def _execute_reads(self, reads: list[Transaction]) -> list[Result[None]]:
         delay, self._read_delay = self._read_delay, 0.0
         deadline, allow_resend = self._submission.deadline, self._submission.allow_resend
-        return await self._execute(
+        return await self._execute_all(
             reads,
             Submission(deadline, allow_resend=allow_resend, kind=RequestKind.PROVISIONAL_READ, delay=delay),
         )

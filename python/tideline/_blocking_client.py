@@ -100,8 +100,10 @@ class Client:
     ) -> Result[T]:
         """Run `body` on this thread until it commits. See AsyncClient.transact."""
 
-        async def execute_submission(transaction: Transaction, submission: Submission) -> Result[None]:
-            return self._wait_for_result(transaction, submission)
+        async def execute_all(transactions: list[Transaction], submission: Submission) -> list[Result[None]]:
+            self._check_may_block()
+            futures = [self._start_request(transaction, submission) for transaction in transactions]
+            return [future.result() for future in futures]
 
         async def run_body(attempt: Attempt) -> T:
             return_value = body(InteractiveTransaction(attempt))
@@ -113,7 +115,7 @@ class Client:
         submission = Submission(
             self._dispatcher.get_deadline(timeout), None, allow_resend, on_provisional, on_rollback
         )
-        return run_without_loop(AttemptLoop(execute_submission, run_body, submission).run_attempts())
+        return run_without_loop(AttemptLoop(execute_all, run_body, submission).run_attempts())
 
     def _check_may_block(self) -> None:
         if threading.current_thread() is self._thread:

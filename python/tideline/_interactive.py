@@ -9,7 +9,8 @@ from ._transaction import Bytes, ScanRange, Transaction
 from ._wire import encode_text
 
 T = TypeVar("T")
-_Key = tuple[bytes, bytes]
+Key = tuple[bytes, bytes]
+_ExecuteReads = Callable[[list[Transaction]], Awaitable[list[Result[None]]]]
 _MAX_SCAN_LIMIT = 10_000
 
 
@@ -48,30 +49,39 @@ class _BufferedWrite:
 class Attempt:
     """The state of one execution of a body."""
 
-    def __init__(self, execute_read: Callable[[Transaction], Awaitable[Result[None]]]) -> None:
+    def __init__(self, execute_reads: _ExecuteReads, reused_values: dict[Key, Value]) -> None:
+        """The keys of `reused_values` are checked like any others, but not read."""
         # One check for each read whose result the body has seen, in the order of the reads. So the commit
         # executes first at the shard of the first read, and stores its request id there.
         self.checks = Transaction()
         self.writes = Transaction()
-        self.buffered_writes: dict[_Key, _BufferedWrite] = {}
-        self.prefetch_keys: list[_Key] = []
+        self.buffered_writes: dict[Key, _BufferedWrite] = {}
+        self.prefetch_keys: list[Key] = []
         # The result of the read that failed.
         self.failure: Failure | None = None
-        self._execute_read = execute_read
-        self._fetched_values: dict[_Key, Value] = {}
+        self._execute_reads = execute_reads
+        self._fetched_values = reused_values
         # A prefetched value that the body never reads needs no check.
-        self._observed_keys: set[_Key] = set()
+        self._check_indexes: dict[Key, int] = {}
         self._observed_scans: dict[tuple[bytes, ScanRange], list[Row]] = {}
 
-    async def read_value(self, key: _Key) -> Value:
+    def find_checked_key(self, check_index: int) -> Key | None:
+        """Return the key of a check, or None if it checks a scan."""
+        return next((key for key, index in self._check_indexes.items() if index == check_index), None)
+
+    def get_observed_values(self) -> dict[Key, Value]:
+        """Return the stored values that the body has seen."""
+        return {key: self._fetched_values[key] for key in self._check_indexes}
+
+    async def read_value(self, key: Key) -> Value:
         write = self.buffered_writes.get(key, _BufferedWrite())
         if write.has_base:
             return write.apply_to(None)
         if key not in self._fetched_values:
             self.prefetch_keys.append(key)
-            await self._fetch_reads(Transaction())
-        if key not in self._observed_keys:
-            self._observed_keys.add(key)
+            await self._fetch_reads({})
+        if key not in self._check_indexes:
+            self._check_indexes[key] = len(self.checks)
             self.checks.check_equals(*key, self._fetched_values[key])
         return write.apply_to(self._fetched_values[key])
 
@@ -112,31 +122,40 @@ class Attempt:
 
     async def _read_stored_rows(self, partition: bytes, scan_range: ScanRange) -> list[Row]:
         if (partition, scan_range) not in self._observed_scans:
-            result = await self._fetch_reads(Transaction().scan(partition, scan_range))
+            results = await self._fetch_reads({partition: Transaction().scan(partition, scan_range)})
+            rows = results[partition].rows[0]
             # A concurrent scan of the same range may have finished first.
             if (partition, scan_range) not in self._observed_scans:
-                self._observed_scans[partition, scan_range] = result.rows[0]
-                self.checks.check_range(partition, scan_range, result.rows[0])
+                self._observed_scans[partition, scan_range] = rows
+                self.checks.check_range(partition, scan_range, rows)
         return self._observed_scans[partition, scan_range]
 
-    async def _fetch_reads(self, reads: Transaction) -> Committed[None]:
-        """Execute `reads`, followed by a get of each key in prefetch_keys."""
-        keys = [key for key in dict.fromkeys(self.prefetch_keys) if key not in self._fetched_values]
+    async def _fetch_reads(self, reads: dict[bytes, Transaction]) -> dict[bytes, Committed[None]]:
+        """Execute `reads`, followed by a get of each key in prefetch_keys.
+
+        Each partition has a request of its own, because a read of several shards would hold locks for a round
+        trip. `reads` and the results are by partition.
+        """
+        operation_indexes: dict[Key, int] = {}
+        for key in self.prefetch_keys:
+            if key not in self._fetched_values and key not in operation_indexes:
+                operations = reads.setdefault(key[0], Transaction())
+                operation_indexes[key] = len(operations)
+                operations.get(*key)
         self.prefetch_keys.clear()
-        first_index = len(reads)
-        for key in keys:
-            reads.get(*key)
-        result = await self._execute_read(reads)
-        if not isinstance(result, Committed):
-            # The loop reports this failure, whether or not the body catches the exception.
-            self.failure = result
-            raise NotCommittedError(result)
-        for index, key in enumerate(keys, first_index):
-            self._fetched_values.setdefault(key, result.values[index])
-        return result
+        results: dict[bytes, Committed[None]] = {}
+        for partition, result in zip(reads, await self._execute_reads(list(reads.values()))):
+            if not isinstance(result, Committed):
+                # The loop reports this failure, whether or not the body catches the exception.
+                self.failure = result
+                raise NotCommittedError(result)
+            results[partition] = result
+        for key, index in operation_indexes.items():
+            self._fetched_values.setdefault(key, results[key[0]].values[index])
+        return results
 
 
-def _make_key(partition: Bytes, item: Bytes) -> _Key:
+def _make_key(partition: Bytes, item: Bytes) -> Key:
     return encode_text(partition), encode_text(item)
 
 
@@ -147,7 +166,7 @@ class _BufferingTransaction:
         self._attempt = attempt
 
     def prefetch(self, partition: Bytes, item: Bytes) -> None:
-        """Add a key to the next read request, so that several gets share one round trip."""
+        """Add a key to the next read, so that several gets share one round trip."""
         self._attempt.prefetch_keys.append(_make_key(partition, item))
 
     def put(self, partition: Bytes, item: Bytes, value: Bytes | int) -> None:

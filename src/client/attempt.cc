@@ -35,11 +35,32 @@ Value BufferedWrite::apply_to(const Value& stored_value) const {
   return value;
 }
 
+Attempt::Attempt(Dispatcher& dispatcher, const Submission& read_submission, Values reused_values)
+    : dispatcher_(dispatcher), read_submission_(read_submission) {
+  for (auto& [key, value] : reused_values) values_[key].value = std::move(value);
+}
+
+std::optional<Attempt::Key> Attempt::find_checked_key(size_t check_index) const {
+  for (const auto& [key, stored] : values_) {
+    if (stored.check_index == check_index) return key;
+  }
+  return std::nullopt;
+}
+
+Attempt::Values Attempt::take_observed_values() {
+  Values values;
+  for (auto& [key, stored] : values_) {
+    if (stored.value && stored.check_index) values.emplace(key, std::move(*stored.value));
+  }
+  return values;
+}
+
 void Attempt::queue_get(const Key& key) {
   const auto [entry, is_new] = values_.try_emplace(key);
   if (!is_new) return;
-  queued_reads_.get(key.first, key.second);
-  read_handlers_.emplace_back(
+  QueuedRead& queued = queued_reads_[key.first];
+  queued.operations.get(key.first, key.second);
+  queued.handlers.emplace_back(
       [&stored = entry->second](const ReadResult& read) { stored.value = read.value; });
 }
 
@@ -50,7 +71,10 @@ std::optional<Value> Attempt::try_get(const Key& key) {
   queue_get(key);
   StoredValue& stored = values_.at(key);
   if (!stored.value) return std::nullopt;
-  if (!std::exchange(stored.is_observed, true)) checks_.check_equals(key.first, key.second, *stored.value);
+  if (!stored.check_index) {
+    stored.check_index = checks_.get_operation_count();
+    checks_.check_equals(key.first, key.second, *stored.value);
+  }
   return is_written ? write->second.apply_to(*stored.value) : *stored.value;
 }
 
@@ -58,8 +82,9 @@ const std::vector<Row>* Attempt::find_or_queue_scan(const OwnedRange& range) {
   const auto [entry, is_new] = scans_.try_emplace(range);
   StoredRows& rows = entry->second;
   if (is_new) {
-    queued_reads_.scan(range.partition, range.get_view());
-    read_handlers_.emplace_back([this, &rows, &range = entry->first](const ReadResult& read) {
+    QueuedRead& queued = queued_reads_[range.partition];
+    queued.operations.scan(range.partition, range.get_view());
+    queued.handlers.emplace_back([this, &rows, &range = entry->first](const ReadResult& read) {
       rows = read.rows;
       checks_.check_range(range.partition, range.get_view(), read.rows);
     });
@@ -111,27 +136,30 @@ std::optional<std::vector<Row>> Attempt::try_scan(const OwnedRange& range) {
 }
 
 void Attempt::fetch_until(std::function<bool()> is_done, std::function<void()> on_end) {
+  // The last answer may destroy this object, on another thread, while the loop below still runs.
+  const auto fetch = std::make_shared<Fetch>(
+      Fetch{std::exchange(queued_reads_, {}), 0, std::move(is_done), std::move(on_end)});
   const Submission submission = read_submission_;
   read_submission_.delay = {};
-  auto handle_result = [this, is_done = std::move(is_done),
-                        on_end = std::move(on_end)](const Result& result) {
-    store_reads(result);
-    if (failure_ || is_done()) return on_end();
-    fetch_until(is_done, on_end);
-  };
-  dispatcher_.submit_request(queued_reads_, submission, {.on_final = std::move(handle_result)});
+  for (const auto& [partition, read] : fetch->reads) {
+    auto handle_result = [this, fetch, &read = read](const Result& result) {
+      store_reads(read, result);
+      if (++fetch->result_count < fetch->reads.size()) return;
+      if (failure_ || fetch->is_done()) return fetch->on_end();
+      fetch_until(fetch->is_done, fetch->on_end);
+    };
+    dispatcher_.submit_request(read.operations, submission, {.on_final = std::move(handle_result)});
+  }
 }
 
-void Attempt::store_reads(const Result& result) {
+void Attempt::store_reads(const QueuedRead& read, const Result& result) {
   if (!result.is_committed()) {
     failure_ = result;
-  } else if (result.reads.size() != read_handlers_.size()) {
+  } else if (result.reads.size() != read.handlers.size()) {
     failure_ = Result{.message = "the node did not return one result for each read"};
   } else {
-    for (size_t index = 0; index < read_handlers_.size(); ++index) read_handlers_[index](result.reads[index]);
+    for (size_t index = 0; index < read.handlers.size(); ++index) read.handlers[index](result.reads[index]);
   }
-  queued_reads_.clear();
-  read_handlers_.clear();
 }
 
 }  // namespace tideline::client

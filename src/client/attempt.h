@@ -3,6 +3,7 @@
 
 #include <functional>
 #include <map>
+#include <memory>
 #include <optional>
 #include <string>
 #include <tuple>
@@ -42,9 +43,11 @@ class Attempt {
  public:
   using Key = std::pair<std::string, std::string>;
 
-  // `read_submission` has the deadline of all reads, and the delay of the first.
-  Attempt(Dispatcher& dispatcher, const Submission& read_submission)
-      : dispatcher_(dispatcher), read_submission_(read_submission) {}
+  using Values = std::map<Key, Value>;
+
+  // `read_submission` has the deadline of all reads, and the delay of the first. The keys of `reused_values`
+  // are checked like any others, but not read.
+  Attempt(Dispatcher& dispatcher, const Submission& read_submission, Values reused_values);
 
   // These return nothing if they lack stored data, and then queue the read of that data.
   std::optional<Value> try_get(const Key& key);
@@ -52,7 +55,8 @@ class Attempt {
   void queue_get(const Key& key);
 
   // Sends the queued reads until `is_done` returns true or a read fails, and then calls `on_end`. Both run on
-  // the dispatcher's thread.
+  // the dispatcher's thread. Each partition has a request of its own, because a read of several shards would
+  // hold locks for a round trip.
   void fetch_until(std::function<bool()> is_done, std::function<void()> on_end);
   // The result of the read that failed.
   const std::optional<Result>& get_failure() const { return failure_; }
@@ -68,12 +72,28 @@ class Attempt {
   // One check for each read whose result the body has seen, in the order of the reads. So the commit executes
   // first at the shard of the first read, and stores its request id there.
   const Transaction& get_checks() const { return checks_; }
+  // Returns the key of a check, or nothing if it checks a scan.
+  std::optional<Key> find_checked_key(size_t check_index) const;
+  // Moves out the stored values that the body has seen.
+  Values take_observed_values();
 
  private:
   struct StoredValue {
     std::optional<Value> value;
     // A prefetched value that the body never reads needs no check.
-    bool is_observed = false;
+    std::optional<size_t> check_index;
+  };
+  // A read request, and where the result of each of its operations goes.
+  struct QueuedRead {
+    Transaction operations;
+    std::vector<std::function<void(const ReadResult&)>> handlers;
+  };
+  // The state of the concurrent requests of one fetch_until.
+  struct Fetch {
+    std::map<std::string, QueuedRead> reads;
+    size_t result_count = 0;
+    std::function<bool()> is_done;
+    std::function<void()> on_end;
   };
   using StoredRows = std::optional<std::vector<Row>>;
 
@@ -82,15 +102,14 @@ class Attempt {
   auto get_writes_in(const OwnedRange& range) const;
   void append_merged_rows(const OwnedRange& range, const std::vector<Row>& stored_rows,
                           std::vector<Row>& rows) const;
-  void store_reads(const Result& result);
+  void store_reads(const QueuedRead& read, const Result& result);
 
   Dispatcher& dispatcher_;
   Submission read_submission_;
   std::map<Key, StoredValue> values_;
   std::map<OwnedRange, StoredRows> scans_;
-  // The next read request, and where the result of each of its operations goes.
-  Transaction queued_reads_;
-  std::vector<std::function<void(const ReadResult&)>> read_handlers_;
+  // By partition.
+  std::map<std::string, QueuedRead> queued_reads_;
   std::optional<Result> failure_;
   std::map<Key, BufferedWrite> buffered_writes_;
   Transaction checks_;

@@ -28,7 +28,8 @@ InteractiveTransaction& AttemptLoop::begin_attempt() {
   read_submission.kind = RequestKind::kProvisionalRead;
   if (counts_.attempt_count > 0) read_submission.delay = draw_backoff(counts_.attempt_count);
   ++counts_.attempt_count;
-  return transaction_.emplace(attempt_.emplace(dispatcher_, read_submission));
+  return transaction_.emplace(
+      attempt_.emplace(dispatcher_, read_submission, std::exchange(reused_values_, {})));
 }
 
 void AttemptLoop::end_attempt(const std::exception_ptr& exception, std::function<void()> on_end) {
@@ -72,7 +73,7 @@ void AttemptLoop::handle_commit_result(Result result, size_t check_count) {
   counts_.abort_count += result.counts.abort_count;
   counts_.refusal_count += result.counts.refusal_count;
   if (result.outcome == Outcome::kRejected) {
-    if (result.failed_operation < check_count) return handle_conflict();
+    if (result.failed_operation < check_count) return handle_conflict(result.failed_operation);
     result.failed_operation -= check_count;
   }
   // A rejection is ordered where its shard failed, so the checks on other shards may not have run.
@@ -83,7 +84,7 @@ void AttemptLoop::handle_commit_result(Result result, size_t check_count) {
 
 void AttemptLoop::validate_reads(Result result, const std::exception_ptr& exception) {
   auto handle_validation = [this, result = std::move(result), exception](const Result& validation) {
-    if (validation.outcome == Outcome::kRejected) return handle_conflict();
+    if (validation.outcome == Outcome::kRejected) return handle_conflict(validation.failed_operation);
     if (validation.outcome == Outcome::kInvalid) return end_loop(validation);
     if (!validation.is_committed()) return end_without_effect(validation);
     exception_ = exception;
@@ -93,7 +94,15 @@ void AttemptLoop::validate_reads(Result result, const std::exception_ptr& except
                              {.on_final = std::move(handle_validation)});
 }
 
-void AttemptLoop::handle_conflict() {
+void AttemptLoop::handle_conflict(size_t check_index) {
+  // A key that conflicts twice in a row is read alone. Its value then does not age while a more distant one
+  // is fetched. A conflict on any other key makes the next attempt read everything.
+  const std::optional<Attempt::Key> key = attempt_->find_checked_key(check_index);
+  if (key && key == conflict_key_) {
+    reused_values_ = attempt_->take_observed_values();
+    reused_values_.erase(*key);
+  }
+  conflict_key_ = key;
   if (commit_submission_.allow_resend && Clock::now() < commit_submission_.deadline) return notify_end();
   end_without_effect(
       {.abort_reason = AbortReason::kConflict, .message = "the values that the body read have changed"});

@@ -36,7 +36,7 @@ class AttemptLoop {
   void handle_commit_result(Result result, size_t check_count);
   // Ends the loop with `result` and `exception` if the attempt's reads are confirmed.
   void validate_reads(Result result, const std::exception_ptr& exception);
-  void handle_conflict();
+  void handle_conflict(size_t check_index);
   void end_without_effect(const Result& cause);
   void end_loop(Result result);
   void notify_end();
@@ -47,6 +47,9 @@ class AttemptLoop {
   std::optional<Attempt> attempt_;
   std::optional<InteractiveTransaction> transaction_;
   std::function<void()> on_end_;
+  // The key whose check failed in the last attempt, and the values that the next attempt does not read again.
+  std::optional<Attempt::Key> conflict_key_;
+  Attempt::Values reused_values_;
   bool has_provisional_answer_ = false;
   RequestCounts counts_{.attempt_count = 0};
   std::optional<Result> result_;

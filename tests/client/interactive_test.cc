@@ -38,6 +38,46 @@ TEST(InteractiveTest, RepeatsAfterConflictWithNewId) {
   EXPECT_EQ(sends.at(3).operations(1).integer_value(), 10);
 }
 
+TEST(InteractiveTest, ReadsPartitionsApartAndRepeatedConflictKeyAlone) {
+  const Answers alice_conflict = {make_rejection(0)};
+  const Answers bob_conflict = {make_rejection(1)};
+  FakeNode node({make_read({1}),
+                 make_read({10}),
+                 alice_conflict,  // Both keys are read.
+                 make_read({2}),
+                 make_read({20}),
+                 alice_conflict,  // Both keys are read.
+                 make_read({3}),
+                 bob_conflict,  // Only alice is read.
+                 make_read({4}),
+                 make_read({40}),
+                 {kCommitted}});
+  std::vector<int64_t> sums;
+  const Result result =
+      Client(make_options({node.get_address()})).transact([&](InteractiveTransaction& transaction) {
+        transaction.prefetch("bob", "balance");
+        const int64_t balance = transaction.get("alice", "balance").integer;
+        sums.push_back(balance + transaction.get("bob", "balance").integer);
+        transaction.put_integer("alice", "balance", sums.back());
+      });
+  EXPECT_TRUE(result.is_committed());
+  EXPECT_THAT(sums, ElementsAre(11, 22, 23, 44));
+  const v1::Operation reused_check = node.get_sends().at(7).operations(1);
+  EXPECT_EQ(reused_check.kind(), v1::Operation::CHECK_EQUALS);
+  EXPECT_EQ(reused_check.integer_value(), 20);
+}
+
+TEST(InteractiveTest, FailedReadOfOnePartitionPreventsCommit) {
+  FakeNode node({{make_abort(v1::UNAVAILABLE)}, make_read({1})});
+  const auto body = [](InteractiveTransaction& transaction) {
+    transaction.prefetch("alice", "balance");
+    transaction.put_integer("bob", "balance", transaction.get("bob", "balance").integer);
+  };
+  EXPECT_EQ(Client(make_options({node.get_address()})).transact(body, {.allow_resend = false}).outcome,
+            Outcome::kAborted);
+  EXPECT_EQ(node.get_sends().size(), 2);
+}
+
 TEST(InteractiveTest, NeverRepeatsBodyAfterUnknownOutcome) {
   FakeNode node({make_read({1}), {make_answer(v1::UNKNOWN)}, {make_abort(v1::OVERLOADED, 0, 3'600'000)}});
   const Result result = Client(make_options({node.get_address()})).transact(double_balance);

@@ -46,6 +46,30 @@ def test_repeats_after_conflict_with_new_id() -> None:
     assert operations == [(proto.Operation.CHECK_EQUALS, 5), (proto.Operation.PUT, 10)]
 
 
+def test_reads_partitions_apart_and_repeated_conflict_key_alone() -> None:
+    sums: list[int] = []
+
+    def add_balances(transaction: InteractiveTransaction) -> None:
+        transaction.prefetch("alice", "balance")
+        transaction.prefetch("bob", "balance")
+        alice_balance, bob_balance = transaction.get("alice", "balance"), transaction.get("bob", "balance")
+        assert isinstance(alice_balance, int) and isinstance(bob_balance, int)
+        sums.append(alice_balance + bob_balance)
+        transaction.put("alice", "balance", sums[-1])
+
+    with FakeNode(
+        *(make_read(1), make_read(10), [make_rejection(0)]),
+        *(make_read(2), make_read(20), [make_rejection(0)]),
+        *(make_read(3), [make_rejection(1)]),
+        *(make_read(4), make_read(40), [COMMITTED]),
+    ) as node:
+        with Client(node.address, OPTIONS) as client:
+            client.transact(add_balances).require_commit()
+    assert sums == [11, 22, 23, 44]
+    reused_check = node.sends[7].operations[1]
+    assert (reused_check.kind, reused_check.integer_value) == (proto.Operation.CHECK_EQUALS, 20)
+
+
 def test_never_repeats_body_after_unknown_outcome() -> None:
     with FakeNode(make_read(1), [UNKNOWN], [LAST_ABORT]) as node, Client(node.address, OPTIONS) as client:
         result = client.transact(double_balance)
