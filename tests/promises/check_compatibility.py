@@ -10,6 +10,7 @@ import tempfile
 from collections.abc import Iterator
 from pathlib import Path
 
+from generate_fixture import make_fillers
 from local_cluster import LocalCluster
 from stubs import Message, Operation, api, make_look_up, make_operation
 
@@ -85,12 +86,8 @@ class FixtureCheck:
 
     def _write_checkpoints(self) -> None:
         """Fills the write buffer of every shard several times, so that old and new tables are merged."""
-        fillers = [[make_operation(Operation.PUT, f"{node['site']}/filler".encode(), item,
-                                   bytes_value=bytes(600_000)) for item in (b"a", b"b")]
-                   for node in self._cluster.nodes.values()]
         for round_index in range(5):
-            self._execute_all([api.Transaction(request_id=b"%d" % round_index, operations=operations)
-                               for operations in fillers])
+            self._execute_all(make_fillers(b"%d" % round_index))
 
 
 def check_fixture(program: Path, archive: Path) -> bool:

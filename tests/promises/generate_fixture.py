@@ -6,18 +6,21 @@ Run it with the program of each release, and never replace an existing fixture:
 
 Every shard has tables from several checkpoints that were taken under load, so that they include open
 records, and a log tail with undecided attempts. There are several terms, and one node was rebuilt.
+Since 3335a0c, every node also has a compacted table, and the log tails have compressible epochs.
 Beside the cluster, the archive holds transactions.pb (an ExecuteBatch) and answers.pb (an AnswerBatch).
 The answer to each transfer that was in flight at the kill is UNKNOWN.
 """
 
 import argparse
 import random
+import re
 import subprocess
 import tempfile
 import time
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
+from client import iterate_attempts
 from local_cluster import LocalCluster
 from stubs import Message, Operation, api, make_operation
 
@@ -25,6 +28,13 @@ CLUSTER_FLAGS = "--shards 5 --workers 1 --frontends 1 --memory 64MiB --log-reten
 SITES = ["virginia", "oregon", "frankfurt", "tokyo", "singapore"]
 ACCOUNTS = [f"{site}/account/{index}".encode() for site in SITES for index in range(2)] + [b"no-prefix\0\xff"]
 SEND_INTERVAL_SECONDS = 0.02
+
+
+def make_fillers(request_id: bytes) -> list[Message]:
+    """Returns a transaction for each shard that exceeds its write buffer, and so causes a checkpoint."""
+    return [api.Transaction(request_id=request_id, operations=[
+        make_operation(Operation.PUT, f"{site}/filler".encode(), item, bytes_value=bytes(600_000))
+        for item in (b"a", b"b")]) for site in SITES]
 
 
 class FixtureWriter:
@@ -36,13 +46,16 @@ class FixtureWriter:
 
     def run_workload(self) -> None:
         self._execute_concurrently([self._make_mixed_transaction() for _ in range(20)])
+        self._write_row_ranges(row_count=900, version=0)
         self._run_with_checkpoints(b"a")
         for fault in ("wipe-disk", "start"):
             self._cluster.inject_fault(fault, "virginia")
         self._cluster.wait_until_healthy()
+        self._run_until_compacted()
         self._run_with_checkpoints(b"b")
+        self._write_row_ranges(row_count=50, version=1)
         self._execute_concurrently([self._make_mixed_transaction() for _ in range(30)])
-        partitions = ACCOUNTS + [f"{site}/large".encode() for site in SITES]
+        partitions = ACCOUNTS + [f"{site}/{name}".encode() for site in SITES for name in ("large", "rows")]
         self._execute_concurrently([[make_operation(Operation.SCAN, partition)] for partition in partitions])
         self._kill_under_load()
 
@@ -52,6 +65,23 @@ class FixtureWriter:
                                         bytes_value=fill_byte * 600_000) for item in (b"shared", fill_byte)]
                         for site in SITES]
         self._execute_concurrently(large_writes + [self._make_mixed_transaction() for _ in range(60)])
+
+    def _write_row_ranges(self, row_count: int, version: int) -> None:
+        """Rows that fill many pages: byte values at the first site, and small integers at the others."""
+        def make_put(site: str, index: int) -> Message:
+            value = ({"bytes_value": b"%03d" % (index + version) * 220} if site == SITES[0]
+                     else {"integer_value": index + version})
+            return make_operation(Operation.PUT, f"{site}/rows".encode(), b"%03d" % index, **value)
+
+        self._execute_concurrently([[make_put(site, index) for index in range(row_count)] for site in SITES])
+
+    def _run_until_compacted(self) -> None:
+        for attempt in iterate_attempts("a compaction on every node"):
+            if all(re.search(r"^tideline_store_compactions_total [1-9]", self._cluster.fetch_metrics(node),
+                             re.MULTILINE) for node in self._cluster.nodes):
+                return
+            self._client.execute_all(make_fillers(b"compaction-%d" % attempt), self._retry_generator)
+            self._execute_concurrently([self._make_mixed_transaction() for _ in range(3)])
 
     def _make_mixed_transaction(self) -> list[Message]:
         generator = self._generator

@@ -1,7 +1,9 @@
 """Drives a local five-site cluster through the commands of docs/operations.md."""
 
+import http.client
 import subprocess
 import tomllib
+from contextlib import closing
 from pathlib import Path
 
 import grpc
@@ -27,6 +29,12 @@ class LocalCluster:
         addresses = {name: node["client_address"] for name, node in self.nodes.items()}
         credentials = self.load_credentials("client-client") if self.tls_directory.exists() else None
         return Client(addresses, credentials)
+
+    def fetch_metrics(self, node: str) -> str:
+        address = self.nodes[node]["metrics_address"]
+        with closing(http.client.HTTPConnection(address, timeout=PROGRESS_TIMEOUT_SECONDS)) as connection:
+            connection.request("GET", "/metrics")
+            return connection.getresponse().read().decode()
 
     def run_program(self, *arguments: str) -> subprocess.CompletedProcess[str]:
         """The result's stdout includes the standard error."""
