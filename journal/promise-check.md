@@ -22,17 +22,17 @@ the implementation or its other tests.
 | A stamp identifies a commit; stamped rows follow scanned ones | `check_stamps` |
 | A shard confirms while two copies are connected; nodes rejoin with equal rows | `FaultSchedule`: progress during each fault, then `status --wait` and `compare-replicas` |
 | Size limits, malformed requests | `limits.py` |
-| Certificates and roles; `certificates` overwrites nothing; the documented metrics, with help texts and without keys | `security.py` |
+| Certificates, their roles, host names, expiry and renewal; `certificates` overwrites nothing; the documented metrics, with help texts and without keys | `security.py` |
 | A shard without a majority does not stop the others | `FaultSchedule._kill_followers` |
 | Two leaders without a link commit together | `check_relays` |
-| A starting node waits for witnesses, and meanwhile answers only `Describe` | `check_witnesses` |
+| A starting node waits for witnesses unless they are waived, and meanwhile answers only `Describe` | `check_witnesses` |
 | A shard that has lost two disks stays unavailable rather than forget | `check_two_lost_disks` |
 | Homes of shards and prefixes; the fields of a stamp; health and reflection | `description.py` |
 | Exit statuses; fixed settings; the lock on a data directory; a foreign directory is refused and left as it is; mistakes name their line | `commands.py` |
 | The data directories of a release open whole | `check_compatibility.py` |
 
 Not checked here: latency, clock skew, failed syncs, the loss of unsynced pages (SIGKILL keeps the page cache), the
-limits on sends in flight, the cancellation of a client that does not read, `--waive-site`, the refusal to listen beyond
+limits on sends in flight, the cancellation of a client that does not read, the refusal to listen beyond
 loopback without TLS, and the client libraries. "A handover aborts nothing"
 is counted but not asserted, since a busy machine also causes elections.
 
@@ -63,6 +63,25 @@ finding above). The first versions were never committed, so the review compared 
 |---|---|---|
 | Results | Less strict. It accepted 8 MiB less 80 bytes and rejected 8 MiB plus one row, so the case that had failed, eight values of 1 MiB, was no longer tested either way. | Eight values of 1 MiB must be rejected. |
 | Values read on a shard | As strict about the limit, but the new sentence "each key counted once" had no test, and the limit was located only to within 1 MiB. | 64 MiB commits, one more byte is rejected, and 65 checks of one key commit. The limit on appends is also tested to the byte. |
+
+## gRPC against its documentation
+
+The server, both libraries and the admin client were read against the headers of gRPC 1.51, and the doubtful points tried.
+
+| Assumption | Result |
+|---|---|
+| The receive limit of 16 MiB bounds the memory of a request | Wrong. gRPC buffers the whole message before it compares the size, so only the resource quota bounds it. On 3335a0c, with a budget of 256 MiB and a quota of 1 GiB, single requests of 17, 200, 600 and 1,500 MiB took the node to 54, 258, 698 and 1,193 MB. The last was reset after 2.9 s. |
+| A client that idles in a blocking stub answers the server's pings | Holds: a call without `wait_for_ready` succeeded after 45 s. The ping's timeout was undocumented. |
+| A deadline or a cancellation ends a transaction | Nothing relies on it. The send runs on, which the retry rule states, and holds its slot for at most `send_timeout`. |
+| A stream has one read and one write in flight, and the server shuts down before its queues | Holds, by reading. The initial metadata counts as a write. |
+| Error messages fit the 8 KiB limit on metadata | Holds, by reading. The only text of a caller in one is cut to 64 characters. |
+| The client verifies the server's name and both sides verify expiry | Holds. Neither had a test; `security.py` now has them. |
+
+## Input files and flags
+
+59 variants of the sample cluster file and of `payments.toml` (encodings, line ends, quoting, spelling) were read alike or refused
+with their line and cause. The flags did worse: CLI11 read `move-leader 010` as shard 8 and `--seed -1` as 2^64 - 1, and its range
+check passed `--timeout nan`. `src/cli/number_flags.h` now parses every integer flag.
 
 ## Wrong guesses
 

@@ -28,7 +28,7 @@ from limits import LIMIT_CHECKS, check_stream_limit
 from local_cluster import LocalCluster
 from recovery import check_two_lost_disks, check_witnesses
 from relays import check_relays
-from security import check_certificates, check_metrics
+from security import CERTIFICATE_CHECKS, check_certificate_renewal, check_metrics
 from stubs import api, make_look_up
 from workload import Workload
 
@@ -116,15 +116,16 @@ def run_probes(cluster: LocalCluster, client: Client, partitions: list[bytes]) -
     """Runs the checks that need no history, and returns the number of violations."""
     independent_sequences = [
         [check(client) for check in LIMIT_CHECKS],
-        [*(check(cluster) for check in COMMAND_CHECKS), check_placement(cluster, client),
-         check_certificates(cluster), check_metrics(cluster, partitions), check_standard_services(cluster)],
+        [*(check(cluster) for check in COMMAND_CHECKS + CERTIFICATE_CHECKS), check_placement(cluster, client),
+         check_metrics(cluster, partitions), check_standard_services(cluster)],
     ]
     with ThreadPoolExecutor(len(independent_sequences)) as pool:
         violation_count = sum(pool.map(report_in_sequence, independent_sequences))
     cluster.wait_until_healthy()
     cluster.run_command("compare-replicas")
     exclusive_probes = [check_stream_limit(cluster), check_relays(cluster, client),
-                        check_witnesses(cluster, client), check_two_lost_disks(cluster, client)]
+                        check_certificate_renewal(cluster), check_witnesses(cluster, client),
+                        check_two_lost_disks(cluster, client)]
     return violation_count + report_in_sequence(exclusive_probes)
 
 

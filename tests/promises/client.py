@@ -33,10 +33,12 @@ def load_credentials(ca_directory: Path, certificate_stem: Path | None) -> grpc.
     return grpc.ssl_channel_credentials((ca_directory / "ca.crt").read_bytes(), *identity)
 
 
-def open_channel(address: str, credentials: grpc.ChannelCredentials | None) -> grpc.Channel:
+def open_channel(address: str, credentials: grpc.ChannelCredentials | None, host: str = "") -> grpc.Channel:
+    """`host` replaces the host of `address` in the check of the server's certificate."""
     if credentials is None:
         return grpc.insecure_channel(address, CHANNEL_OPTIONS)
-    return grpc.secure_channel(address, credentials, CHANNEL_OPTIONS)
+    host_options = [("grpc.ssl_target_name_override", host)] if host else []
+    return grpc.secure_channel(address, credentials, CHANNEL_OPTIONS + host_options)
 
 
 def iterate_attempts(description: str) -> Iterator[int]:

@@ -2,6 +2,7 @@
 
 import json
 import random
+import subprocess
 import time
 from collections.abc import Callable, Iterator
 from typing import Any
@@ -17,8 +18,9 @@ OBSERVATION_SECONDS = 3
 
 def wait_for_status(cluster: LocalCluster, description: str, condition: Callable[[Any], bool]) -> Any:
     """Returns the first output of `status --json` that satisfies `condition`."""
+    command = [str(cluster.program), "status", "--json", "--dir", str(cluster.directory)]
     for _ in iterate_attempts(description):
-        status = json.loads(cluster.run_program("status", "--json", "--dir", str(cluster.directory)).stdout)
+        status = json.loads(subprocess.run(command, capture_output=True).stdout)
         if condition(status):
             return status
         time.sleep(0.1)
@@ -28,8 +30,21 @@ def list_nodes_in_state(status: Any, state: str) -> list[str]:
     return [node["name"] for node in status["nodes"] if node.get("state") == state]
 
 
+def serve_with_waived_site(cluster: LocalCluster, node: str, site: str) -> None:
+    """Restarts `node`, which lacks one witness, with --waive-site until it serves, and then without it."""
+    cluster.inject_fault("kill", node)
+    with subprocess.Popen([cluster.program, "server", "--config", cluster.directory / "cluster.toml",
+                           "--node", node, "--waive-site", site], stderr=subprocess.DEVNULL) as server:
+        try:
+            wait_for_status(cluster, f"{node} serves with --waive-site",
+                            lambda status: node in list_nodes_in_state(status, "serving"))
+        finally:
+            server.kill()
+    cluster.inject_fault("start", node)
+
+
 def check_witnesses(cluster: LocalCluster, client: Client) -> Iterator[str]:
-    """A starting node waits for all other sites but one. Meanwhile it answers only Describe."""
+    """A starting node waits for all other sites but one, unless one is waived. It answers only Describe."""
     *first_nodes, next_node, last_node = client.nodes
     cluster.inject_fault("kill", "all")
     for node in first_nodes:
@@ -40,6 +55,12 @@ def check_witnesses(cluster: LocalCluster, client: Client) -> Iterator[str]:
     yield from compare_values("a starting node confirmed a write", send.is_confirmed, False)
     status = wait_for_status(cluster, "any status", lambda status: True)
     yield from compare_values("serving nodes without two sites", list_nodes_in_state(status, "serving"), [])
+    missing_sites = ", ".join(cluster.nodes[node]["site"] for node in (next_node, last_node))
+    for _ in iterate_attempts("status names the missing witnesses"):
+        output = cluster.run_command("status", expected_status=1)
+        if f"{first_nodes[0]} is starting and waits for {missing_sites}" in output:
+            break
+    serve_with_waived_site(cluster, first_nodes[0], cluster.nodes[last_node]["site"])
     cluster.inject_fault("start", next_node)
     wait_for_status(cluster, "serving nodes with one site down",
                     lambda status: list_nodes_in_state(status, "serving") == [*first_nodes, next_node])
