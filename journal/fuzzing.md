@@ -25,3 +25,27 @@ With at most 32 datagrams and a quarter of the sends it runs 1,605, at the same 
 A fork for each input was not built: it would keep inputs independent, but the child's coverage counters do not reach
 libFuzzer. With a shared cluster a crash can depend on earlier inputs, so the program logs them for replay. Coverage is
 also credited to inputs that only happened to precede a timer, which inflates the corpus.
+
+## After epoch compression, relays and the own table format
+
+Two of the three were out of the fuzzers' reach. No target read a table, and the recorded cluster never had a cut link, so the corpus
+had no relayed packet. `table_file` is new, and building a corpus now fails if it lacks a relayed packet, a compressed epoch or one of
+the three codecs of a page.
+
+Each target then ran for 120 s on one core, from its own corpus, with ASan and UBSan. None crashed.
+
+| Target | Inputs | Edges | Reached |
+|---|---|---|---|
+| `worker_packet` | 97,976 | 10,904 | 49 inputs of the final corpus reach the relay's handler |
+| `session_frame` | 484,099 | 11,221 | 6 do |
+| `node_record` | 191,730 | 10,444 | |
+| `transaction` | 995,125 | 10,058 | |
+| `replica_disk` | 6,052,544 | 1,083 | In 50,000 further inputs, LZ4 decoded 281 epochs and refused 477 |
+| `log_segment` | 572,906 | 843 | |
+| `table_file` | 516,475 | 873 | 94 inputs of the final corpus reach the row deltas. In 50,000 further inputs, LZ4 decoded 4,364 blocks and refused 915 |
+| `handshake_datagram` | 4,632,511 | 461 | |
+| `session_datagrams` | 146,881 | 1,598 | |
+
+The counts of inputs are from `-print_coverage=1`, and those of LZ4 from a preloaded wrapper of `LZ4_decompress_safe`. Debian's LZ4 is not
+instrumented, so it gives no coverage, and ASan sees only the accesses of its callers. Tables of version 1 are parsed by RocksDB, and are
+not fuzzed.

@@ -49,6 +49,8 @@ void BusyCluster::run_all_protocols() {
   cluster.run_for(1s);
   cluster.heal_faults();
   cluster.run_for(1s);
+  cluster.get_network().add_fault({.senders = {0}, .receivers = {1}, .is_bidirectional = true});
+  cluster.run_for(2s);
 }
 
 }  // namespace tideline::fuzz

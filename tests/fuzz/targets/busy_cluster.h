@@ -12,8 +12,8 @@ struct BusyCluster {
 
   // Runs until the inputs have taken effect on every node, and requires an answer to each of `sends`.
   void finish_inputs();
-  // Runs under load through a leader change, a rebuild, a snapshot and a digest, which use every message
-  // type.
+  // Runs under load through a leader change, a rebuild, a snapshot, a digest and a cut link, which use every
+  // message type.
   void run_all_protocols();
 
   sim::Environment environment{1};

@@ -24,12 +24,14 @@ extern const FuzzTarget kNodeRecordTarget;
 extern const FuzzTarget kTransactionTarget;
 extern const FuzzTarget kReplicaDiskTarget;
 extern const FuzzTarget kLogSegmentTarget;
+extern const FuzzTarget kTableFileTarget;
 extern const FuzzTarget kHandshakeDatagramTarget;
 extern const FuzzTarget kSessionDatagramTarget;
 
 inline std::vector<FuzzTarget> list_fuzz_targets() {
-  return {kWorkerPacketTarget, kSessionFrameTarget, kNodeRecordTarget,        kTransactionTarget,
-          kReplicaDiskTarget,  kLogSegmentTarget,   kHandshakeDatagramTarget, kSessionDatagramTarget};
+  return {kWorkerPacketTarget, kSessionFrameTarget,      kNodeRecordTarget,
+          kTransactionTarget,  kReplicaDiskTarget,       kLogSegmentTarget,
+          kTableFileTarget,    kHandshakeDatagramTarget, kSessionDatagramTarget};
 }
 
 }  // namespace tideline::fuzz

@@ -56,6 +56,10 @@ Corpus record_traffic() {
     corpus.push_back(encode_delivery({sender, receiver, bytes}));
   };
   busy.run_all_protocols();
+  uint64_t recorded_types = 0;
+  for (const auto& [types, count] : frame_counts) recorded_types |= types;
+  sim::require_condition((recorded_types >> get_message_type<RelayedPacket>() & 1) != 0,
+                         "the corpus has no relayed packet");
   return corpus;
 }
 

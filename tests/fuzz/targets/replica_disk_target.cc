@@ -1,6 +1,7 @@
 // The parsers of checkpoint metadata and epoch payloads.
 #include "fuzz/targets/busy_cluster.h"
 #include "fuzz/targets/fuzz_target.h"
+#include "protocol/records/epoch_format.h"
 #include "protocol/replication/applier.h"
 
 namespace tideline::fuzz {
@@ -46,8 +47,14 @@ bool run_replica_disk(std::string_view bytes) {
   return state.visit_open_records(reader) && reader.is_valid;
 }
 
+bool is_compressed(std::string_view payload) {
+  EpochHeader header;
+  return Decoder(payload).read(header) && header.expanded_size > 0;
+}
+
 Corpus record_replica_disks() {
   Corpus corpus;
+  bool has_compressed_epoch = false;
   BusyCluster busy;
   for (int sample = 0; sample < 40; ++sample) {
     busy.cluster.run_for(std::chrono::milliseconds(35));
@@ -57,10 +64,12 @@ Corpus record_replica_disks() {
         const Epoch* epoch = disk.epochs.find_epoch(disk.checkpoint.index + 1 + input.payloads.size());
         if (epoch == nullptr) break;
         input.payloads.push_back(*epoch->payload);
+        has_compressed_epoch |= is_compressed(*epoch->payload);
       }
       corpus.push_back(encode(input));
     }
   }
+  sim::require_condition(has_compressed_epoch, "the corpus has no compressed epoch");
   return corpus;
 }
 
