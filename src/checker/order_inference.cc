@@ -40,13 +40,13 @@ class OrderInference {
   }
 
  private:
-  bool precedes(int earlier, int later) const {
+  bool is_ordered_before(int earlier, int later) const {
     return contains_step(partition_.predecessors[later], earlier);
   }
 
   void apply_existence(StepSet creators, int reader) {
     visit_steps(creators, [&](int creator) {
-      if (precedes(reader, creator)) creators &= ~make_step_set(creator);
+      if (is_ordered_before(reader, creator)) creators &= ~make_step_set(creator);
     });
     if (std::has_single_bit(creators))
       add_order(std::countr_zero(creators), reader, DependencyKind::kWriteRead);
@@ -65,7 +65,7 @@ class OrderInference {
     visit_steps(hidden & partition_.predecessors[reader],
                 [&](int writer) { deleters &= ~partition_.predecessors[writer]; });
     visit_steps(deleters, [&](int deleter) {
-      if (precedes(reader, deleter)) deleters &= ~make_step_set(deleter);
+      if (is_ordered_before(reader, deleter)) deleters &= ~make_step_set(deleter);
     });
     return deleters;
   }
@@ -75,22 +75,22 @@ class OrderInference {
     add_order(base, reader, DependencyKind::kWriteRead);
     visit_steps(visible & others, [&](int writer) { add_order(base, writer, DependencyKind::kWriteWrite); });
     visit_steps(hidden & others, [&](int writer) {
-      if (precedes(base, writer)) {
+      if (is_ordered_before(base, writer)) {
         add_order(reader, writer, DependencyKind::kReadWrite);
-      } else if (precedes(writer, reader)) {
+      } else if (is_ordered_before(writer, reader)) {
         add_order(writer, base, DependencyKind::kWriteWrite);
       }
     });
   }
 
   void add_order(int earlier, int later, DependencyKind kind) {
-    if (has_cycle_ || precedes(earlier, later)) return;
+    if (has_cycle_ || is_ordered_before(earlier, later)) return;
     dependencies_.push_back({partition_.steps[earlier].execution_index,
                              partition_.steps[later].execution_index, kind, partition_index_});
-    has_cycle_ = precedes(later, earlier);
+    has_cycle_ = is_ordered_before(later, earlier);
     const StepSet added = partition_.predecessors[earlier] | make_step_set(earlier);
     for (int step = 0; step < partition_.get_step_count(); ++step) {
-      if (step == later || precedes(later, step)) partition_.predecessors[step] |= added;
+      if (step == later || is_ordered_before(later, step)) partition_.predecessors[step] |= added;
     }
   }
 

@@ -37,7 +37,7 @@ void apply_overrides(const ServerFlags& flags, ClusterConfig& config, NodeId id)
 
 void run_node(const ServerFlags& flags) {
   ClusterConfig config = read_cluster_config(flags.config_file);
-  ServerOptions options{.node = config.get_node_id(flags.node_names[0]), .insecure = flags.is_insecure};
+  ServerOptions options{.node = config.get_node_id(flags.node_names[0]), .is_insecure = flags.is_insecure};
   apply_overrides(flags, config, options.node);
   for (const std::string& name : flags.waived_sites) {
     const SiteId site = config.get_site_id(name);

@@ -20,7 +20,7 @@ namespace {
 
 // The transport checks the peer address.
 absl::Status check_listen_addresses(const ClusterConfig& config, const ServerOptions& options) {
-  if (options.insecure || !config.tls_directory.empty()) return absl::OkStatus();
+  if (options.is_insecure || !config.tls_directory.empty()) return absl::OkStatus();
   const NodeConfig& node = config.nodes[options.node];
   for (const Endpoint& endpoint : {node.client, node.metrics.value_or(node.client)}) {
     if (endpoint.listen.is_loopback()) continue;
@@ -43,7 +43,7 @@ class NodeServer final : public Server {
     const std::optional<Endpoint>& metrics = runtime_.get_node_config().metrics;
     absl::Status status = runtime_.start_node();
     if (status.ok()) status = frontend_.start_serving();
-    if (status.ok() && metrics) status = metrics_.start(metrics->listen);
+    if (status.ok() && metrics) status = metrics_.start_serving(metrics->listen);
     return status;
   }
 
@@ -61,7 +61,7 @@ absl::Status initialize_data_directory(const ClusterConfig& config, NodeId node)
                              PeerSessions::create_record(topology));
 }
 
-absl::StatusOr<std::unique_ptr<Server>> Server::start(const ClusterConfig& config, ServerOptions options) {
+absl::StatusOr<std::unique_ptr<Server>> start_server(const ClusterConfig& config, ServerOptions options) {
   if (absl::Status status = check_listen_addresses(config, options); !status.ok()) return status;
   // Debian builds Abseil with a deadlock detector, which records a stack trace for the locks that gRPC takes.
   absl::SetMutexDeadlockDetectionMode(absl::OnDeadlockCycle::kIgnore);
@@ -91,7 +91,7 @@ absl::Status run_server(const ClusterConfig& config, ServerOptions options) {
                          {"client_address", node.client.listen.to_string()},
                          {"data_directory", node.data_directory.string()},
                          {"worker_threads", node.resources.worker_threads}});
-  absl::StatusOr<std::unique_ptr<Server>> server = Server::start(config, std::move(options));
+  absl::StatusOr<std::unique_ptr<Server>> server = start_server(config, std::move(options));
   if (!server.ok()) return server.status();
 
   int signal_number = 0;

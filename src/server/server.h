@@ -16,7 +16,7 @@ struct ServerOptions {
   // The index in ClusterConfig::nodes, which holds the node's addresses, data directory and resources.
   NodeId node = 0;
   // Allows listen addresses other than loopback without TLS.
-  bool insecure = false;
+  bool is_insecure = false;
   // Sites that an operator declared lost, whose witnesses the node does not wait for.
   std::vector<SiteId> waived_sites;
   ServerLimits limits;
@@ -26,15 +26,17 @@ struct ServerOptions {
 // A node that starts without this step takes its disk for lost, and rebuilds it from the other nodes.
 absl::Status initialize_data_directory(const ClusterConfig& config, NodeId node);
 
+// A running node.
 class Server {
  public:
-  // Recovers the data directory, binds the addresses and starts the threads. The node serves transactions
-  // once the other sites have answered as witnesses; until then its health check reports NOT_SERVING.
-  static absl::StatusOr<std::unique_ptr<Server>> start(const ClusterConfig& config, ServerOptions options);
   // A planned stop: refuses new sends, hands over leadership, answers the sends in flight and joins the
   // threads. It takes about ServerLimits::drain_timeout at most, even if every other node is down.
   virtual ~Server() = default;
 };
+
+// Recovers the data directory, binds the addresses and starts the threads. The node serves transactions once
+// the other sites have answered as witnesses; until then its health check reports NOT_SERVING.
+absl::StatusOr<std::unique_ptr<Server>> start_server(const ClusterConfig& config, ServerOptions options);
 
 // Runs the node until SIGTERM or SIGINT, with logfmt log lines on stderr. Call it before the process starts
 // any other thread, because threads inherit its signal mask.

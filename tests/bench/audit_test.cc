@@ -22,7 +22,7 @@ class Audit : public testing::Test {
     return auditor.audit_run(plan).errors.messages;
   }
 
-  void execute(const client::Transaction& transaction) {
+  void commit_transaction(const client::Transaction& transaction) {
     ASSERT_TRUE(client.execute(transaction).is_committed());
   }
 
@@ -40,10 +40,10 @@ TEST_F(Audit, FindsWrongMoneyAndWrongRequestIds) {
   const ExpectedRequest& request = ledger.requests.front();
   const std::string partition(accounts.get_space().get_partition(request.account));
   // The account's total stays the same.
-  execute(client::Transaction().add(partition, "balance", 1).add(partition, "savings", -1));
+  commit_transaction(client::Transaction().add(partition, "balance", 1).add(partition, "savings", -1));
   EXPECT_THAT(list_errors(), testing::ElementsAre(HasSubstr("balance of " + partition),
                                                   HasSubstr("savings of " + partition)));
-  execute(client::Transaction().add(partition, "balance", -1).add(partition, "savings", 1));
+  commit_transaction(client::Transaction().add(partition, "balance", -1).add(partition, "savings", 1));
 
   ledger.requests.front().is_committed ^= true;
   ledger.requests.back().request_id = "never sent";
@@ -59,9 +59,9 @@ TEST_F(Audit, FindsDuplicatedAndMissingHistoryEntries) {
   // Foreign entries push the duplicate beyond the first page.
   client::Transaction transaction;
   for (int count = 0; count < 150; ++count) transaction.put_stamped(partition, kHistoryPrefix, "another run");
-  execute(transaction.put_stamped(partition, kHistoryPrefix, entry.value));
+  commit_transaction(transaction.put_stamped(partition, kHistoryPrefix, entry.value));
   EXPECT_THAT(list_errors(), testing::ElementsAre(HasSubstr("unexpected")));
-  execute(client::Transaction().remove(partition, history.get_rows(0).at(0).item));
+  commit_transaction(client::Transaction().remove(partition, history.get_rows(0).at(0).item));
   EXPECT_THAT(list_errors(), testing::ElementsAre(HasSubstr("missing"), HasSubstr("unexpected")));
 }
 

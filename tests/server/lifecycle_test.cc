@@ -12,7 +12,7 @@ using grpc::health::v1::HealthCheckResponse;
 using testing::HasSubstr;
 
 std::string get_start_error(const ClusterConfig& config, ServerOptions options = {}) {
-  return std::string(Server::start(config, std::move(options)).status().message());
+  return std::string(start_server(config, std::move(options)).status().message());
 }
 
 TEST(LifecycleTest, NodeRefusesTransactionsUntilItsWitnessesAnswer) {

@@ -49,7 +49,7 @@ TestCluster::TestCluster(TestClusterOptions options) : options_(options), server
 TestCluster::~TestCluster() { stop_all_nodes(); }
 
 void TestCluster::start_node(NodeId node) {
-  auto server = Server::start(config_, {.node = node, .limits = options_.limits});
+  auto server = start_server(config_, {.node = node, .limits = options_.limits});
   throw_on_error(server.status());
   servers_[node] = *std::move(server);
 }

@@ -192,7 +192,7 @@ MetricsEndpoint::~MetricsEndpoint() {
   }
 }
 
-absl::Status MetricsEndpoint::start(const Address& address) {
+absl::Status MetricsEndpoint::start_serving(const Address& address) {
   address_ = address;
   try {
     exposer_ = std::make_unique<prometheus::Exposer>(address.to_string());

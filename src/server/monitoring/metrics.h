@@ -20,7 +20,7 @@ class MetricsEndpoint {
   MetricsEndpoint(NodeRuntime& runtime, std::span<const FrontendStatistics> frontends);
   ~MetricsEndpoint();
 
-  absl::Status start(const Address& address);
+  absl::Status start_serving(const Address& address);
 
  private:
   Address address_;

@@ -37,7 +37,7 @@ TransportOptions make_transport_options(const ClusterConfig& config, const Topol
                              .cluster_id = config.cluster_id,
                              .topology_fingerprint = topology.compute_fingerprint(),
                              .tls = find_node_tls_files(config, options.node),
-                             .insecure = options.insecure};
+                             .insecure = options.is_insecure};
   if (config.max_datagram_bytes) transport.max_datagram_bytes = *config.max_datagram_bytes;
   for (size_t peer = 0; peer < config.nodes.size(); ++peer) {
     const Address& address = config.get_peer_address(options.node, static_cast<NodeId>(peer));
