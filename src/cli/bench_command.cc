@@ -5,6 +5,7 @@
 
 #include "bench/capacity_search.h"
 #include "bench/fault_injector.h"
+#include "bench/operations/operation_cases.h"
 #include "bench/operations/operations_benchmark.h"
 #include "bench/output_file.h"
 #include "bench/report/plot.h"
@@ -170,11 +171,21 @@ void run_operations(OperationsFlags& flags) {
     bench::write_file(flags.json_file, bench::format_json({{"format_version", 1}, {"cases", rows}}));
 }
 
+std::string validate_case_filter(const std::string& filter) {
+  std::vector<std::string> names;
+  for (const bench::OperationCase& operation : bench::make_operation_cases()) {
+    if (operation.name.find(filter) != std::string::npos) return "";
+    names.push_back(operation.name);
+  }
+  return fmt::format("no case has \"{}\" in its name; the cases are {}", filter, fmt::join(names, ", "));
+}
+
 void add_operations_command(CLI::App& bench_command) {
   const auto flags = std::make_shared<OperationsFlags>();
   CLI::App& command = *bench_command.add_subcommand(
       "operations", "Time every operation through the stream and the unary call");
-  command.add_option("--filter", flags->options.filter, "Only the cases whose name contains this text");
+  command.add_option("--filter", flags->options.filter, "Only the cases whose name contains this text")
+      ->check(validate_case_filter);
   command.add_option("--duration", flags->duration_s, "Time of each throughput measurement (default: 1)")
       ->type_name("SECONDS")
       ->check(make_range_check(0.01, 60));

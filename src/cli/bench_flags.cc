@@ -1,6 +1,5 @@
 #include "cli/bench_flags.h"
 
-#include <absl/strings/numbers.h>
 #include <fmt/format.h>
 #include <unistd.h>
 
@@ -58,14 +57,6 @@ uint32_t choose_default_account_count(const bench::Workload& workload) {
       is_large_machine ? kFullAccountCount : std::min<uint64_t>(100'000 * count_cores(), memory_bytes >> 14);
   // Large values get fewer accounts, so that the data has about the same size.
   return std::max<uint64_t>(count * kAccountBytes / std::max(workload.max_value_bytes, kAccountBytes), 1000);
-}
-
-CLI::Validator make_range_check(double min, double max) {
-  const auto check_value = [=](const std::string& text) -> std::string {
-    if (double value = 0; absl::SimpleAtod(text, &value) && value >= min && value <= max) return "";
-    return fmt::format("expected a number from {} to {}, found \"{}\"", min, max, text);
-  };
-  return {check_value, ""};
 }
 
 void BenchTargetFlags::add_options(CLI::App& command) {

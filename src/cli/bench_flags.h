@@ -1,12 +1,12 @@
 // The flags that several forms of `tideline bench` share. Each object must outlive the parsing.
 #pragma once
 
-#include <CLI/CLI.hpp>
 #include <optional>
 #include <string>
 
 #include "bench/benchmark.h"
 #include "cli/connection_flags.h"
+#include "cli/number_flags.h"
 
 namespace tideline {
 
@@ -57,9 +57,6 @@ struct ReportFlags {
   // Prints `summary` and writes the files. Then throws if the audit failed.
   void publish_summary(const bench::Json& summary) const;
 };
-
-// Accepts a number from `min` to `max`. Unlike CLI::Range, it refuses NaN.
-CLI::Validator make_range_check(double min, double max);
 
 // load, generate, audit and merge, which split a run over machines.
 void add_bench_step_commands(CLI::App& bench_command);

@@ -91,17 +91,17 @@ void add_chaos_command(CLI::App& app) {
   CLI::App* command =
       app.add_subcommand("chaos", "Run transactions under random faults, and check their history");
   command->add_option("--duration", flags->duration_seconds, "Seconds of load and faults")
-      ->check(CLI::Range(1, 86'400))
+      ->check(make_range_check(1, 86'400))
       ->capture_default_str();
-  command->add_option("--seed", flags->load.seed, "Selects the transactions and the faults (default: random)")
-      ->check(CLI::NonNegativeNumber);
+  command->add_option("--seed", flags->load.seed,
+                      "Selects the transactions and the faults (default: random)");
   command->add_option("--rate", flags->load.rate, "New transactions per second")
-      ->check(CLI::Range(1, 50'000))
+      ->check(make_range_check(1, 50'000))
       ->capture_default_str();
   command
       ->add_option("--recovery-timeout", flags->recovery_timeout_seconds,
                    "Seconds in which a healed cluster must recover")
-      ->check(CLI::Range(1, 86'400))
+      ->check(make_range_check(1, 86'400))
       ->capture_default_str();
   CLI::Option* config =
       command

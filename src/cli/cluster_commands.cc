@@ -123,7 +123,7 @@ void add_link_faults(CLI::App& parent, const std::shared_ptr<FaultFlags>& flags)
   add_duration_option(degrade, "--delay", flags->delay, "Extra delay in each direction");
   add_duration_option(degrade, "--jitter", flags->jitter, "Upper bound of a random extra delay");
   degrade.add_option("--loss", flags->loss_percent, "Percentage of datagrams to drop")
-      ->check(CLI::Range(0.0, 100.0));
+      ->check(make_range_check(0, 100));
   add_fault(parent, flags, "isolate", "Cut the links between TARGET and all other nodes",
             &LocalCluster::isolate_nodes);
   parent.add_subcommand("heal", "Remove all link faults")->callback([=] {

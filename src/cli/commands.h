@@ -4,7 +4,7 @@
 // CLI::RuntimeError for a bare exit status.
 #pragma once
 
-#include <CLI/CLI.hpp>
+#include "cli/number_flags.h"
 
 namespace tideline {
 

@@ -1,12 +1,12 @@
 // The flags that tell a command which cluster to connect to.
 #pragma once
 
-#include <CLI/CLI.hpp>
 #include <filesystem>
 #include <optional>
 #include <string>
 #include <vector>
 
+#include "cli/number_flags.h"
 #include "config/cluster_config.h"
 
 namespace tideline {

@@ -51,7 +51,6 @@ std::string format_value(const client::Value& value) {
                                                      : escape_bytes(value.bytes);
 }
 
-// CLI11 would read "010" as octal.
 int64_t parse_integer(std::string_view name, const std::string& text) {
   int64_t integer = 0;
   if (absl::SimpleAtoi(text, &integer)) return integer;
@@ -227,7 +226,7 @@ class CommandBuilder {
     command_
         ->add_option("--timeout", arguments_->timeout_seconds,
                      "Seconds for all sends of a request (default: 10)")
-        ->check(CLI::Range(0.001, 86'400.0).description(""))
+        ->check(make_range_check(0.001, 86'400))
         ->type_name("SECONDS");
     return *this;
   }

@@ -1,8 +1,7 @@
 // The flags of the commands that start a local cluster.
 #pragma once
 
-#include <CLI/CLI.hpp>
-
+#include "cli/number_flags.h"
 #include "cluster/local_cluster.h"
 
 namespace tideline {

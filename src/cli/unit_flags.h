@@ -1,10 +1,10 @@
 // Flags whose values have units, in the same notation as the cluster file.
 #pragma once
 
-#include <CLI/CLI.hpp>
 #include <functional>
 #include <string>
 
+#include "cli/number_flags.h"
 #include "config/units.h"
 
 namespace tideline {

@@ -74,6 +74,8 @@ TEST(BenchCommand, MistakesAreRefusedBeforeAClusterStarts) {
       {"bench transfers --fault slow-shard --fault-merchant", "has none"},
       {"bench payments --dir absent --shards 8", "excludes"},
       {"bench payments --json /absent/result.json", "/absent/result.json"},
+      {"bench /dev/null", "/dev/null:1: classes"},
+      {"bench operations --filter no-such-case", "no case has"},
       {"bench plot /dev/null --output /dev/null", "is not a result"},
   };
   for (const auto& [arguments, cause] : mistakes) {

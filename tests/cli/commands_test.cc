@@ -39,6 +39,14 @@ TEST_F(CommandsTest, NamesTheCauseOfBadInput) {
   EXPECT_FALSE(std::filesystem::exists(cluster_directory_));
 }
 
+TEST_F(CommandsTest, ReadsNumbersAsDecimalAndRefusesNan) {
+  EXPECT_THAT(run_on_cluster({"cluster", "up", "--shards", "05000"}), is_failure("the shard count is 5000"));
+  EXPECT_THAT(run_on_cluster({"cluster", "fault", "corrupt-file", "all", "--seed", "-1"}),
+              is_failure("--seed"));
+  EXPECT_THAT(run_on_cluster({"cluster", "fault", "degrade", "all", "--loss", "nan"}), is_failure("--loss"));
+  EXPECT_THAT(run_on_cluster({"get", "a", "b", "--timeout", "nan"}), is_failure("--timeout"));
+}
+
 TEST_F(CommandsTest, InitRefusesAnInitializedDirectory) {
   replace_file(scratch_.get_path() / "sample.toml",
                run_program({"sample-config"}).substr(std::strlen("exit 0: ")));
