@@ -5,7 +5,7 @@
 
 #include "base/ring_queue.h"
 #include "protocol/commit/origin.h"
-#include "protocol/replication/follower_link.h"
+#include "protocol/replication/handover.h"
 
 namespace tideline {
 
@@ -38,7 +38,7 @@ class Leader : private OpenRecordVisitor {
   void handle_input(const SnapshotChunkRead& event);
   void handle_input(const LogRead& read);
   void handle_input(ReadCompleted& read) { executor_.finish_read(read); }
-  void handle_input(const HandoverConsent& consent);
+  void handle_input(const HandoverConsent& consent) { handover_.handle_input(consent); }
   // The leader of another shard, or this one, has announced a handover.
   void on_handover_announced(const LeaderStatus& status);
   void on_new_term(ShardId shard, Term term) { participant_.on_new_term(shard, term); }
@@ -67,13 +67,6 @@ class Leader : private OpenRecordVisitor {
     EpochIndex index = 0;
     Time sealed_at;
   };
-  struct Handover {
-    FollowerLink* target = nullptr;
-    bool pins_target = false;
-    Time announced_at;
-    // Indexed by ShardId.
-    std::vector<bool> consents;
-  };
 
   void visit_record(RecordId id, const PrepareRecord& record) override {
     participant_.restore_record(id, record);
@@ -92,9 +85,6 @@ class Leader : private OpenRecordVisitor {
   void update_lag();
   void broadcast_status();
   void check_quorum();
-  void consider_handover();
-  void start_handover(FollowerLink& target, bool pins_target);
-  bool has_all_consents() const;
   void continue_handover();
 
   Replica& replica_;
@@ -105,11 +95,10 @@ class Leader : private OpenRecordVisitor {
   Decider decider_;
   Origin origin_;
   std::array<FollowerLink, kReplicaCount - 1> links_;
+  Handover handover_;
 
   Time next_seal_;
   RingQueue<SealedEpoch> undurable_epochs_;
-  bool is_pinned_;
-  Handover handover_;
 };
 
 }  // namespace tideline

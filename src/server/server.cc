@@ -57,8 +57,8 @@ class NodeServer final : public Server {
 
 absl::Status initialize_data_directory(const ClusterConfig& config, NodeId node) {
   const Topology topology = config.make_topology();
-  return NodeStorage::create(make_storage_location(config, topology, node),
-                             PeerSessions::create_record(topology));
+  return NodeStorage::create_storage(make_storage_location(config, topology, node),
+                                     PeerSessions::create_record(topology));
 }
 
 absl::StatusOr<std::unique_ptr<Server>> start_server(const ClusterConfig& config, ServerOptions options) {

@@ -209,7 +209,7 @@ class DiskNodeStorage final : public NodeStorage {
 
 }  // namespace
 
-absl::Status NodeStorage::create(const StorageLocation& location, std::string_view record) {
+absl::Status NodeStorage::create_storage(const StorageLocation& location, std::string_view record) {
   try {
     DataDirectory(location, get_file_system(nullptr)).initialize_contents(record);
     return absl::OkStatus();
@@ -218,7 +218,7 @@ absl::Status NodeStorage::create(const StorageLocation& location, std::string_vi
   }
 }
 
-absl::StatusOr<std::unique_ptr<NodeStorage>> NodeStorage::open(StorageConfig config) {
+absl::StatusOr<std::unique_ptr<NodeStorage>> NodeStorage::open_storage(StorageConfig config) {
   if (config.options.memory_budget_bytes < MemoryBudget::kMinTotalBytes) {
     return absl::InvalidArgumentError(fmt::format("memory_budget_bytes is {}, but must be at least {}",
                                                   config.options.memory_budget_bytes,

@@ -80,11 +80,11 @@ class NodeStorage {
  public:
   // Initializes the directory of a node of a new cluster with `record`, from PeerSessions::create_record.
   // Fails if the directory exists and is not empty.
-  static absl::Status create(const StorageLocation& location, std::string_view record);
+  static absl::Status create_storage(const StorageLocation& location, std::string_view record);
   // Locks and recovers the directory. Fails if another process holds it, if it belongs to another cluster,
   // node or topology, or if its format version is unknown. A missing, empty or corrupt directory opens
   // empty and without a record; corrupt data is moved to the subdirectory "damaged".
-  static absl::StatusOr<std::unique_ptr<NodeStorage>> open(StorageConfig config);
+  static absl::StatusOr<std::unique_ptr<NodeStorage>> open_storage(StorageConfig config);
   // Stops the storage threads. The workers must have stopped.
   virtual ~NodeStorage() = default;
 

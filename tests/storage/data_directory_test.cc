@@ -50,12 +50,13 @@ TEST_F(DataDirectoryTest, AMissingDirectoryOpensWithoutARecordUntilOneIsSaved) {
 }
 
 TEST_F(DataDirectoryTest, CreateRefusesAnInitializedDirectory) {
-  EXPECT_THAT(NodeStorage::create(node_.config.location, "").ToString(), HasSubstr("is not empty"));
+  EXPECT_THAT(NodeStorage::create_storage(node_.config.location, "").ToString(), HasSubstr("is not empty"));
 }
 
 TEST_F(DataDirectoryTest, RefusesASecondOpen) {
   node_.reopen();
-  EXPECT_THAT(NodeStorage::open(node_.config).status().ToString(), HasSubstr("is in use by another process"));
+  EXPECT_THAT(NodeStorage::open_storage(node_.config).status().ToString(),
+              HasSubstr("is in use by another process"));
 }
 
 TEST_F(DataDirectoryTest, RefusesAnotherCluster) {

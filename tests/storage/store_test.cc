@@ -103,7 +103,7 @@ TEST_F(StoreTest, ADamagedManifestOrAMissingOrTruncatedTableIsCorruptionAtOpen) 
   for (const auto& damage : damages) {
     node_.close();
     remove_path(node_.config.location.directory);
-    ASSERT_TRUE(NodeStorage::create(node_.config.location, "record").ok());
+    ASSERT_TRUE(NodeStorage::create_storage(node_.config.location, "record").ok());
     restart_node();
     node_.put_bytes("p", "a", "value");
     node_.save_checkpoint(1);

@@ -112,7 +112,7 @@ TestNode::TestNode()
                   failure_ = cause;
                 },
             .file_system = &file_system};
-  EXPECT_EQ(NodeStorage::create(config.location, kInitialRecord), absl::OkStatus());
+  EXPECT_EQ(NodeStorage::create_storage(config.location, kInitialRecord), absl::OkStatus());
 }
 
 TestNode::~TestNode() {
@@ -125,7 +125,7 @@ TestNode::~TestNode() {
 absl::Status TestNode::try_open() {
   close();
   events_.clear();
-  auto result = NodeStorage::open(config);
+  auto result = NodeStorage::open_storage(config);
   if (!result.ok()) return result.status();
   storage = std::move(*result);
   replicas = storage->take_replicas(0);

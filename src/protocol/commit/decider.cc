@@ -25,7 +25,7 @@ struct Decider::DeciderPiece final : Piece, Recycled<DeciderPiece> {
   AttemptId id;
 };
 
-Decider::PendingAttempt* Decider::find_or_create(const Attempt& attempt) {
+Decider::PendingAttempt* Decider::find_or_create_attempt(const Attempt& attempt) {
   if (PendingAttempt* pending = attempts_.find_object(attempt.id)) return pending;
   if (attempt.decider_term != executor_.term || attempt.expiry_index < executor_.builder.get_index() ||
       fenced_.contains(attempt.id)) {
@@ -43,13 +43,13 @@ bool Decider::handle_input(const DecideRequest& request, std::string_view fields
   auto piece = std::make_unique<DeciderPiece>(*this, attempt.id);
   piece->keep_message({get_message_type<DecideRequest>(), executor_.shard}, fields);
   if (!piece->decode_operations(piece->find_copy(request.operations, fields))) return false;
-  PendingAttempt* pending = find_or_create(attempt);
+  PendingAttempt* pending = find_or_create_attempt(attempt);
   if (pending == nullptr) {
     // The piece is delivered only once, so the attempt can never commit.
     if (is_origin) {
       context_.outbox.report_abort(attempt.send, AbortReason::kUnavailable);
     } else {
-      send_abort(attempt.id, attempt.id.origin, AbortReason::kUnavailable, false);
+      send_abort(attempt.id, attempt.id.origin, AbortReason::kUnavailable, /*is_presumed=*/false);
     }
     return true;
   }
@@ -70,7 +70,7 @@ bool Decider::handle_input(const DecideRequest& request, std::string_view fields
 
 void Decider::handle_input(const Vote& vote) {
   const Ballot& ballot = vote.ballot;
-  PendingAttempt* pending = find_or_create(vote.attempt);
+  PendingAttempt* pending = find_or_create_attempt(vote.attempt);
   if (pending == nullptr) {
     if (ballot.verdict.outcome == Outcome::kCommitted) handle_input(Inquiry{vote.attempt, ballot.shard});
   } else if (ballot.verdict.outcome == Outcome::kAborted) {
@@ -154,7 +154,8 @@ void Decider::commit_attempt(PendingAttempt& pending, Evaluation& evaluation) {
   if (evaluation.status == Evaluation::Status::kStored) {
     // Another send of the request id committed first. The gateway ignores the abort, which follows the
     // answer.
-    const Answer answer = executor_.commit_evaluation(evaluation, false, false, 0);
+    const Answer answer = executor_.commit_evaluation(evaluation, /*is_write=*/false,
+                                                      /*stores_outcome=*/false, /*touched_shards=*/0);
     context_.outbox.send_report(attempt.send, answer, evaluation.dependencies);
     abort_attempt(pending, AbortReason::kConflict);
     return;
@@ -188,7 +189,8 @@ void Decider::commit_attempt(PendingAttempt& pending, Evaluation& evaluation) {
 
 void Decider::abort_attempt(PendingAttempt& pending, AbortReason reason) {
   const Attempt& attempt = pending.attempt;
-  for (const ShardId participant : pending.participants) send_abort(attempt.id, participant, reason, false);
+  for (const ShardId participant : pending.participants)
+    send_abort(attempt.id, participant, reason, /*is_presumed=*/false);
   if (attempt.id.origin == executor_.shard) context_.outbox.report_abort(attempt.send, reason);
   fence_attempt(attempt);
   attempts_.erase_object(pending);
@@ -225,7 +227,7 @@ void Decider::handle_input(const Inquiry& inquiry) {
     if (attempts_.find_object(attempt.id) != nullptr) return;
     fence_attempt(attempt);
   }
-  send_abort(attempt.id, inquiry.participant, AbortReason::kUnavailable, true);
+  send_abort(attempt.id, inquiry.participant, AbortReason::kUnavailable, /*is_presumed=*/true);
 }
 
 void Decider::run_timers() {

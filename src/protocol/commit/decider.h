@@ -51,7 +51,7 @@ class Decider {
   };
 
   // Returns null if the attempt cannot be decided here any more.
-  PendingAttempt* find_or_create(const Attempt& attempt);
+  PendingAttempt* find_or_create_attempt(const Attempt& attempt);
   void add_ballot(PendingAttempt& pending, const Ballot& ballot);
   void advance_attempt(PendingAttempt& pending);
   void await_votes(PendingAttempt& pending);

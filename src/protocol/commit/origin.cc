@@ -26,7 +26,7 @@ struct Origin::OriginPiece final : Piece, Recycled<OriginPiece> {
   OriginPiece(Origin& owner, const SendAddress& send) : owner(owner), send(send) {}
   void on_evaluated(Evaluation& evaluation) override { owner.execute_piece(*this, evaluation); }
   void on_aborted(AbortReason reason) override { owner.context_.outbox.report_abort(send, reason); }
-  void on_postponed(Evaluation& evaluation) override { owner.answer_early(*this, evaluation); }
+  void on_postponed(Evaluation& evaluation) override { owner.send_early_answer(*this, evaluation); }
 
   Origin& owner;
   SendAddress send;
@@ -139,8 +139,8 @@ void Origin::execute_piece(OriginPiece& piece, Evaluation& evaluation) {
     if (!hold_if_unavailable(piece)) start_attempt(piece, evaluation);
     return;
   }
-  const Answer answer =
-      executor_.commit_evaluation(evaluation, piece.is_write, true, get_shard_bit(executor_.shard));
+  const Answer answer = executor_.commit_evaluation(evaluation, piece.is_write, /*stores_outcome=*/true,
+                                                    get_shard_bit(executor_.shard));
   context_.outbox.send_report(piece.send, answer, evaluation.dependencies);
 }
 
@@ -163,7 +163,7 @@ bool Origin::hold_if_unavailable(OriginPiece& piece) {
   return true;
 }
 
-void Origin::answer_early(OriginPiece& piece, const Evaluation& evaluation) {
+void Origin::send_early_answer(OriginPiece& piece, const Evaluation& evaluation) {
   if (!context_.options.scheduling.early_provisional || piece.has_provisional_answer ||
       !piece.are_remote_pieces_predictable || piece.remote_pieces.empty() ||
       !evaluation.verdict.results.empty() || !evaluation.fits_reservations) {
@@ -189,7 +189,7 @@ void Origin::start_attempt(OriginPiece& piece, Evaluation& evaluation) {
   const auto longest_round_trip_us = static_cast<uint32_t>(piece.lock_duration.count());
   if (!piece.takes_locks) {
     // The origin decides, so its piece runs again after the votes.
-    answer_early(piece, evaluation);
+    send_early_answer(piece, evaluation);
     std::string operations;
     for (const PieceOperation& operation : piece.operations) {
       append_encoded(operations, operation.index, operation);

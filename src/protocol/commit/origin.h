@@ -28,7 +28,7 @@ class Origin {
   bool hold_if_unavailable(OriginPiece& piece);
   void start_attempt(OriginPiece& piece, Evaluation& evaluation);
   // Answers provisionally, if that is safe, for a piece that has passed but will run later.
-  void answer_early(OriginPiece& piece, const Evaluation& evaluation);
+  void send_early_answer(OriginPiece& piece, const Evaluation& evaluation);
 
   Executor& executor_;
   Context& context_;

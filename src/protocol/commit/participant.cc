@@ -43,7 +43,7 @@ void Participant::send_vote(const Attempt& attempt, Evaluation& evaluation, Dura
     return;
   }
   // A rejection is ordered here and now, like a read.
-  executor_.commit_evaluation(evaluation, false, false, 0);
+  executor_.commit_evaluation(evaluation, /*is_write=*/false, /*stores_outcome=*/false, /*touched_shards=*/0);
   vote.ballot = {executor_.shard, evaluation.verdict, evaluation.dependencies};
   context_.router.send_to_leader(attempt.decider, vote);
 }

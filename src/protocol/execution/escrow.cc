@@ -3,7 +3,7 @@
 namespace tideline {
 namespace {
 
-Interval widen(const Interval& values, const DeltaSums& sums) {
+Interval widen_interval(const Interval& values, const DeltaSums& sums) {
   return {values.low + sums.negative, values.high + sums.positive};
 }
 
@@ -11,14 +11,14 @@ Interval widen(const Interval& values, const DeltaSums& sums) {
 Interval get_expected_values(const Key& key) {
   const Int128 value = key.get_value().integer;
   if (key.lock_state == nullptr || is_planted(PlantedBug::ignore_undecided_deltas)) return {value, value};
-  return widen({value, value}, key.lock_state->undecided);
+  return widen_interval({value, value}, key.lock_state->undecided);
 }
 
 // Over every outcome of the undecided and the unconfirmed deltas.
 Interval get_possible_values(const Key& key) {
   if (is_planted(PlantedBug::escrow_without_dependency)) return get_expected_values(key);
-  return widen(get_expected_values(key),
-               {.positive = -key.deltas.negative, .negative = -key.deltas.positive});
+  return widen_interval(get_expected_values(key),
+                        {.positive = -key.deltas.negative, .negative = -key.deltas.positive});
 }
 
 }  // namespace
@@ -38,7 +38,8 @@ EscrowResult test_bounds(const Key& key, const Operation& add, const Interval& a
   for (const bool depends_on_deltas : {false, true}) {
     const Interval values = depends_on_deltas ? get_expected_values(key) : get_possible_values(key);
     const RejectReason reason = find_violation(add, allowed, values);
-    if (reason != RejectReason::kNone || allowed.contains(values)) return {false, depends_on_deltas, reason};
+    if (reason != RejectReason::kNone || allowed.contains_interval(values))
+      return {false, depends_on_deltas, reason};
   }
   return {.is_undecided = true};
 }
@@ -70,7 +71,7 @@ EscrowResult test_holders(Key& key, int64_t amount) {
 
 bool fits_reservations(const Key& key, const Interval& allowed) {
   return key.lock_state == nullptr ||
-         allowed.contains(widen(get_expected_values(key), key.lock_state->reserved));
+         allowed.contains_interval(widen_interval(get_expected_values(key), key.lock_state->reserved));
 }
 
 }  // namespace tideline

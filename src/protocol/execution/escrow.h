@@ -10,7 +10,7 @@ struct Interval {
   Int128 low = INT64_MIN;
   Int128 high = INT64_MAX;
 
-  bool contains(const Interval& other) const { return low <= other.low && other.high <= high; }
+  bool contains_interval(const Interval& other) const { return low <= other.low && other.high <= high; }
 };
 
 struct EscrowResult {

@@ -32,7 +32,7 @@ bool LogState::apply_epoch(const Epoch& epoch, RowWriter write_row, absl::Functi
     switch (kind) {
       case RecordKind::kPrepare:
       case RecordKind::kCommit:
-        open_records_.insert(next_record_id_++, {.record = RecordBytes(bytes)});
+        open_records_.insert_record(next_record_id_++, {.record = RecordBytes(bytes)});
         break;
       case RecordKind::kWrites:
         if (!open_writes(bytes, fields)) return false;
@@ -48,7 +48,8 @@ bool LogState::apply_epoch(const Epoch& epoch, RowWriter write_row, absl::Functi
           return false;
         break;
       case RecordKind::kClose:
-        if (CloseRecord record; !fields.read_all(record) || !open_records_.erase(record.record)) return false;
+        if (CloseRecord record; !fields.read_all(record) || !open_records_.erase_record(record.record))
+          return false;
         break;
       case RecordKind::kClock:
         if (!fields.read_all(clock_)) return false;
@@ -66,12 +67,12 @@ bool LogState::open_writes(std::string_view bytes, Decoder& fields) {
   if (!fields.read(prepare_id)) return false;
   OpenRecord open_record{.record = RecordBytes(bytes)};
   if (prepare_id != 0) {
-    OpenRecord* prepare = open_records_.find(prepare_id);
+    OpenRecord* prepare = open_records_.find_record(prepare_id);
     if (prepare == nullptr) return false;
     open_record.prepare = std::move(prepare->record);
-    open_records_.erase(prepare_id);
+    open_records_.erase_record(prepare_id);
   }
-  open_records_.insert(next_record_id_++, std::move(open_record));
+  open_records_.insert_record(next_record_id_++, std::move(open_record));
   return true;
 }
 
@@ -85,11 +86,11 @@ bool LogState::decode_writes(const OpenRecord& open_record, WritesRecord& record
 }
 
 bool LogState::resolve_writes(const ResolveRecord& record, RowWriter write_row) {
-  const OpenRecord* entry = open_records_.find(record.writes);
+  const OpenRecord* entry = open_records_.find_record(record.writes);
   WritesRecord writes;
   return entry != nullptr && decode_writes(*entry, writes) &&
          write_rows(writes.effects, writes.verdict, record.delta_results, write_row) &&
-         open_records_.erase(record.writes);
+         open_records_.erase_record(record.writes);
 }
 
 bool LogState::write_rows(const EffectList& effects, const Verdict& verdict,
@@ -113,11 +114,11 @@ void LogState::prefetch_resolved_records(Decoder records) {
     // Each of these kinds starts with the id of the record that it closes.
     if (!Decoder(bytes).read(kind, id)) continue;
     if (kind == RecordKind::kResolve || kind == RecordKind::kWrites || kind == RecordKind::kClose)
-      open_records_.prefetch(id);
+      open_records_.prefetch_record(id);
     if (kind == RecordKind::kResolve) resolved_ids_.push_back(id);
   }
   for (const RecordId id : resolved_ids_) {
-    const OpenRecord* entry = open_records_.find(id);
+    const OpenRecord* entry = open_records_.find_record(id);
     if (entry == nullptr) continue;
     for (const std::string_view bytes : {entry->record.get_view(), entry->prepare.get_view()}) {
       if (!bytes.empty())
@@ -142,7 +143,7 @@ bool LogState::visit_open_records(OpenRecordVisitor& visitor) const {
   return is_valid;
 }
 
-std::string LogState::serialize() const {
+std::string LogState::encode_state() const {
   std::string bytes = encode(next_record_id_, clock_);
   open_records_.visit_all([&](RecordId id, const OpenRecord& open_record) {
     append_encoded(bytes, id, open_record.record.get_view(), open_record.prepare.get_view());
@@ -150,7 +151,7 @@ std::string LogState::serialize() const {
   return bytes;
 }
 
-bool LogState::deserialize(std::string_view bytes) {
+bool LogState::decode_state(std::string_view bytes) {
   Decoder decoder(bytes);
   open_records_ = {};
   if (!decoder.read(next_record_id_, clock_)) return false;
@@ -158,7 +159,7 @@ bool LogState::deserialize(std::string_view bytes) {
     std::string_view record;
     std::string_view prepare;
     if (!decoder.read(id, record, prepare) || id <= previous_id || id >= next_record_id_) return false;
-    open_records_.insert(id, {RecordBytes(record), RecordBytes(prepare)});
+    open_records_.insert_record(id, {RecordBytes(record), RecordBytes(prepare)});
   }
   return true;
 }

@@ -36,8 +36,8 @@ class LogState {
   // Visits the open records in log order. Returns false if one is malformed.
   [[nodiscard]] bool visit_open_records(OpenRecordVisitor& visitor) const;
 
-  std::string serialize() const;
-  [[nodiscard]] bool deserialize(std::string_view bytes);
+  std::string encode_state() const;
+  [[nodiscard]] bool decode_state(std::string_view bytes);
 
   RecordId get_next_record_id() const { return next_record_id_; }
   uint64_t get_clock() const { return clock_; }

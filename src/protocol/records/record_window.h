@@ -15,7 +15,7 @@ template <typename T>
 class RecordWindow {
  public:
   // `id` is greater than all earlier ones.
-  void insert(uint64_t id, T value) {
+  void insert_record(uint64_t id, T value) {
     while (!window_.empty() && id != first_id_ + window_.size()) retire_first();
     if (window_.empty()) first_id_ = id;
     window_.push_back(std::move(value));
@@ -23,22 +23,22 @@ class RecordWindow {
     // A few long-lived values must not keep the window from moving.
     while (window_.size() > kMinRetiringSize + 8 * (size_ - stragglers_.size())) retire_first();
   }
-  T* find(uint64_t id) {
+  T* find_record(uint64_t id) {
     if (id >= first_id_)
       return id - first_id_ < window_.size() && window_[id - first_id_] ? &*window_[id - first_id_] : nullptr;
     const auto entry = stragglers_.find(id);
     return entry == stragglers_.end() ? nullptr : &entry->second;
   }
   // Returns false if there is no such id.
-  bool erase(uint64_t id) {
-    if (find(id) == nullptr) return false;
+  bool erase_record(uint64_t id) {
+    if (find_record(id) == nullptr) return false;
     --size_;
     if (id < first_id_) return stragglers_.erase(id) > 0;
     window_[id - first_id_].reset();
     while (!window_.empty() && !window_.front()) retire_first();
     return true;
   }
-  void prefetch(uint64_t id) const {
+  void prefetch_record(uint64_t id) const {
     if (id - first_id_ < window_.size()) prefetch_object(&window_[id - first_id_]);
   }
   // Calls `visit` with each id and value, in order.

@@ -14,7 +14,7 @@ std::optional<std::vector<Cut>> decode_checkpoint(const Checkpoint& checkpoint, 
   if (checkpoint.index == 0) return metadata.cuts;
   if (!decode(checkpoint.metadata, metadata) || !is_known_record_format(metadata.format_version) ||
       metadata.cuts.empty() || metadata.cuts.back().last_index != checkpoint.index ||
-      !state.deserialize(metadata.log_state)) {
+      !state.decode_state(metadata.log_state)) {
     return std::nullopt;
   }
   return std::move(metadata.cuts);
@@ -58,7 +58,7 @@ void Applier::apply_epochs() {
         [&] { store_.start_digest(epoch.index); }));
   }
   if (applied_index_ > 0 && store_.is_checkpoint_due()) {
-    const std::string log_state = state_.serialize();
+    const std::string log_state = state_.encode_state();
     store_.start_checkpoint({applied_index_, encode(CheckpointMetadata{.cuts = log_.get_cuts(applied_index_),
                                                                        .log_state = log_state})});
   }

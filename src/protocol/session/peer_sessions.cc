@@ -305,8 +305,8 @@ std::string PeerSessions::create_record(const Topology& topology) {
   return encode(record);
 }
 
-absl::StatusOr<std::unique_ptr<PeerSessions>> PeerSessions::create(const SessionConfig& config,
-                                                                   SessionHost& host, Time now) {
+absl::StatusOr<std::unique_ptr<PeerSessions>> PeerSessions::create_sessions(const SessionConfig& config,
+                                                                            SessionHost& host, Time now) {
   const size_t node_count = config.topology->nodes.size();
   NodeRecord record;
   if (!config.record.has_value()) {

@@ -56,8 +56,8 @@ class PeerSessions {
   // Returns the record of a node of a newly created cluster.
   static std::string create_record(const Topology& topology);
   // Fails if config.record is malformed. The topology and `host` must outlive the result.
-  static absl::StatusOr<std::unique_ptr<PeerSessions>> create(const SessionConfig& config, SessionHost& host,
-                                                              Time now);
+  static absl::StatusOr<std::unique_ptr<PeerSessions>> create_sessions(const SessionConfig& config,
+                                                                       SessionHost& host, Time now);
   virtual ~PeerSessions() = default;
 
   // Returns the bytes that precede a packet in a frame. Frames must be sent in the order of these calls.

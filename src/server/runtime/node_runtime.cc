@@ -96,7 +96,7 @@ NodeRuntime::~NodeRuntime() {
 
 absl::Status NodeRuntime::start_node() {
   const NodeResources& resources = get_node_config().resources;
-  auto storage = NodeStorage::open({
+  auto storage = NodeStorage::open_storage({
       .location = make_storage_location(config_, topology_, options_.node),
       .options = {.memory_budget_bytes = get_storage_budget(resources.memory_budget_bytes),
                   .log_retention_bytes = resources.log_retention_bytes},

@@ -20,7 +20,7 @@ PeerExchange::PeerExchange(NodeStorage& storage, PeerListener& listener, const S
 absl::Status PeerExchange::start_exchange(const SessionConfig& session_config,
                                           TransportOptions transport_options) {
   links_.resize(session_config.topology->nodes.size());
-  auto sessions = PeerSessions::create(session_config, *this, read_monotonic_clock());
+  auto sessions = PeerSessions::create_sessions(session_config, *this, read_monotonic_clock());
   if (!sessions.ok()) return sessions.status();
   sessions_ = *std::move(sessions);
   scheduler_.emplace(*session_config.topology, session_config.node, limits_.frame_spacing);

@@ -16,13 +16,13 @@ SimulatedProcess::SimulatedProcess(ClusterContext& cluster, NodeId node, Disk& d
       log_(storage_),
       session_alarm_(cluster.environment.scheduler, storage_.read_tasks, [this] { run_session_timers(); }),
       worker_indexes_(cluster.spec.topology.assign_workers(node, cluster.spec.worker_counts[node])) {
-  auto sessions = PeerSessions::create({.topology = &cluster.spec.topology,
-                                        .node = node,
-                                        .record = disk.node_record,
-                                        .log_sequence = disk.log_sequence,
-                                        .waived_sites = waived_sites,
-                                        .random_seed = cluster.environment.random.draw_bits()},
-                                       *this, clock.get_time());
+  auto sessions = PeerSessions::create_sessions({.topology = &cluster.spec.topology,
+                                                 .node = node,
+                                                 .record = disk.node_record,
+                                                 .log_sequence = disk.log_sequence,
+                                                 .waived_sites = waived_sites,
+                                                 .random_seed = cluster.environment.random.draw_bits()},
+                                                *this, clock.get_time());
   require_condition(sessions.ok(), "node {} cannot start: {}", node, sessions.status().ToString());
   sessions_ = *std::move(sessions);
   session_alarm_.request_after(Duration(0));

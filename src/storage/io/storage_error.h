@@ -34,7 +34,6 @@ class StopSignal {
   explicit StopSignal(std::function<void(const StorageError&)> on_failure)
       : on_failure_(std::move(on_failure)) {}
 
-  bool is_stopped() const { return is_stopped_; }
   void request_stop() { is_stopped_ = true; }
   // Ends a long task early.
   void throw_if_stopped() const {

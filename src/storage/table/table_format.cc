@@ -1,10 +1,9 @@
 #include "storage/table/table_format.h"
 
-#include <lz4.h>
-
 #include <cstring>
 
 #include "base/check.h"
+#include "base/lz4_block.h"
 #include "storage/io/checksum.h"
 #include "storage/io/storage_error.h"
 #include "storage/table/row_delta.h"
@@ -16,15 +15,6 @@ constexpr size_t kPagesPerCodecTrial = 32;
 // How much a codec must save over the next cheaper one. journal/storage-layout.md has their costs.
 constexpr size_t kMinRowDeltaSavedPercent = 10;
 constexpr size_t kMinLz4SavedPercent = 20;
-// A property of the LZ4 format. It bounds the allocation for a malformed block.
-constexpr size_t kMaxLz4Ratio = 255;
-
-bool decode_lz4(std::string_view payload, size_t content_size, std::string& content) {
-  if (content_size > std::min<size_t>(payload.size() * kMaxLz4Ratio, LZ4_MAX_INPUT_SIZE)) return false;
-  content.resize(content_size);
-  return LZ4_decompress_safe(payload.data(), content.data(), static_cast<int>(payload.size()),
-                             static_cast<int>(content_size)) == static_cast<int>(content_size);
-}
 
 bool decode_payload(const BlockHeader& header, std::string_view payload, std::string& content) {
   switch (header.codec) {
@@ -34,7 +24,12 @@ bool decode_payload(const BlockHeader& header, std::string_view payload, std::st
     case BlockCodec::kRowDelta:
       return decode_row_deltas(payload, header.content_size, content);
     case BlockCodec::kLz4:
-      return decode_lz4(payload, header.content_size, content);
+      return decompress_lz4_block(payload, header.content_size,
+                                  [&](size_t size) {
+                                    content.resize(size);
+                                    return content.data();
+                                  })
+          .has_value();
   }
   return false;
 }
@@ -67,7 +62,7 @@ BlockCodec BlockEncoder::choose_codec(const PageRows& page) {
 
 std::string_view BlockEncoder::encode_block(const PageRows& page, BlockCodec codec) {
   const std::string_view content = page.bytes;
-  TIDELINE_CHECK(content.size() <= LZ4_MAX_INPUT_SIZE);
+  TIDELINE_CHECK(content.size() <= kMaxLz4InputBytes);
   size_t payload_size = 0;
   if (codec == BlockCodec::kPlain) {
     payload_size = content.copy(reserve_payload(content.size()), content.size());
@@ -75,9 +70,7 @@ std::string_view BlockEncoder::encode_block(const PageRows& page, BlockCodec cod
     char* payload = reserve_payload(get_max_row_delta_size(content.size(), page.row_sizes.size()));
     payload_size = encode_row_deltas(content.data(), page.row_sizes, payload);
   } else {
-    const auto size = static_cast<int>(content.size());
-    const int capacity = LZ4_compressBound(size);
-    payload_size = LZ4_compress_default(content.data(), reserve_payload(capacity), size, capacity);
+    payload_size = compress_lz4_block(content, [this](size_t size) { return reserve_payload(size); }).size();
   }
   const std::string_view block(block_.data(), sizeof(BlockHeader) + payload_size);
   BlockHeader header{0, static_cast<uint32_t>(content.size()), codec};
@@ -94,7 +87,7 @@ char* BlockEncoder::reserve_payload(size_t size) {
 
 void decode_block(std::string_view block, const Path& path, std::string& content) {
   BlockHeader header;
-  if (block.size() < sizeof(header) || block.size() > LZ4_MAX_INPUT_SIZE) {
+  if (block.size() < sizeof(header) || block.size() > kMaxLz4InputBytes) {
     throw_corruption("a block of {} has an invalid size of {} bytes", path.string(), block.size());
   }
   std::memcpy(&header, block.data(), sizeof(header));

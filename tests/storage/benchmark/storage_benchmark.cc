@@ -52,7 +52,7 @@ class Benchmark {
       topology_.shards.push_back(
           {is_leader ? std::array<NodeId, 3>{0, 1, 2} : std::array<NodeId, 3>{1, 0, 2}});
     }
-    const absl::Status status = NodeStorage::create(config_.location, "");
+    const absl::Status status = NodeStorage::create_storage(config_.location, "");
     if (!status.ok()) throw std::runtime_error(status.ToString());
     open_storage();
     for (uint16_t worker = 0; worker < kWorkerCount; ++worker) {
@@ -80,7 +80,7 @@ class Benchmark {
   void open_storage() {
     storage_.reset();
     const Clock::time_point start_time = Clock::now();
-    storage_ = NodeStorage::open(config_).value();
+    storage_ = NodeStorage::open_storage(config_).value();
     fmt::print("open: {:.3f} s\n", get_seconds_since(start_time));
   }
 

@@ -1,0 +1,45 @@
+// Decides when a leader passes its shard to a follower, and when it can do so without aborting an attempt.
+// The leader broadcasts its status whenever is_active() changes.
+#pragma once
+
+#include <span>
+
+#include "protocol/replication/follower_link.h"
+
+namespace tideline {
+
+class Handover {
+ public:
+  // A pinned leader does not return home.
+  Handover(Replica& replica, std::span<FollowerLink> links, bool is_pinned)
+      : replica_(replica), context_(replica.context), links_(links), is_pinned_(is_pinned) {}
+
+  bool is_active() const { return target_ != nullptr; }
+  void handle_input(const MoveRequest& request);
+  void handle_input(const HandoverConsent& consent);
+  // Starts a handover if the leader is stopping, unhealthy or slow, or if the shard can return home.
+  void on_heartbeat();
+  // Returns true if the leader must now send its last epochs and call transfer_leadership. Cancels the
+  // handover if its target stays behind. `is_leader_idle` is true if no attempt needs this term any more.
+  bool advance_handover(bool is_leader_idle);
+  // The replica steps down.
+  void transfer_leadership();
+
+ private:
+  void start_handover(FollowerLink& target, bool pins_target);
+  bool has_all_consents() const;
+
+  Replica& replica_;
+  Context& context_;
+  std::span<FollowerLink> links_;
+  bool is_pinned_;
+
+  // The rest describes the active handover.
+  FollowerLink* target_ = nullptr;
+  bool pins_target_ = false;
+  Time announced_at_;
+  // Indexed by ShardId.
+  std::vector<bool> consents_;
+};
+
+}  // namespace tideline
