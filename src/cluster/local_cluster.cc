@@ -4,44 +4,17 @@
 
 #include <algorithm>
 #include <csignal>
-#include <random>
 
 #include "cluster/cluster_processes.h"
 #include "cluster/emulator_control.h"
+#include "cluster/file_corruption.h"
 #include "cluster/temporary_directory.h"
-#include "config/files.h"
 #include "config/unknown_name.h"
 
 namespace tideline {
 namespace {
 
 namespace fs = std::filesystem;
-
-constexpr size_t kCorruptedByteCount = 16;
-
-// Returns the non-empty files of `directory` in a fixed order, without quarantined data.
-std::vector<fs::path> list_data_files(const fs::path& directory) {
-  std::vector<fs::path> files;
-  for (auto entry = fs::recursive_directory_iterator(directory); entry != end(entry); ++entry) {
-    if (entry->path().filename() == "damaged") entry.disable_recursion_pending();
-    if (entry->is_regular_file() && entry->file_size() > 0) files.push_back(entry->path());
-  }
-  std::ranges::sort(files);
-  return files;
-}
-
-// Preallocated files end in zeros, whose corruption would test nothing.
-void invert_written_bytes(const fs::path& file, std::mt19937_64& random) {
-  std::string contents = read_file(file);
-  const size_t last_written = contents.find_last_not_of('\0');
-  const size_t offset = last_written == std::string::npos ? 0 : random() % (last_written + 1);
-  std::string bytes = contents.substr(offset, kCorruptedByteCount);
-  for (char& byte : bytes) byte = static_cast<char>(~byte);
-  const FileDescriptor descriptor(file, O_WRONLY);
-  if (pwrite(descriptor.get_descriptor(), bytes.data(), bytes.size(), static_cast<off_t>(offset)) < 0) {
-    throw std::system_error(errno, std::generic_category(), "cannot write " + file.string());
-  }
-}
 
 void replace_directory(const fs::path& source, const fs::path& destination) {
   fs::remove_all(destination);
@@ -209,13 +182,7 @@ void LocalCluster::restore_disk(NodeId node) {
 
 fs::path LocalCluster::corrupt_file(NodeId node, uint64_t seed) {
   kill_node(node);
-  const std::vector<fs::path> files = list_data_files(state_->get_disk(node));
-  if (files.empty())
-    throw std::runtime_error(fmt::format("node {} has no data file", state_->get_name(node)));
-  std::mt19937_64 random(seed);
-  const fs::path& file = files[random() % files.size()];
-  invert_written_bytes(file, random);
-  return file;
+  return corrupt_random_file(state_->get_disk(node), seed);
 }
 
 void LocalCluster::set_link_fault(const NodeSet& from, const NodeSet& to, const LinkFault& fault,
