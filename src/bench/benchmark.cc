@@ -87,9 +87,9 @@ void Benchmark::print_progress(const std::string& text) const { output_ << text 
 
 void Benchmark::load_accounts() {
   print_progress(fmt::format("Loading {} accounts\n", format_number(account_count_)));
-  const Time start_time = get_time();
+  const Time start_time = read_monotonic_clock();
   accounts_.load_accounts();
-  load_seconds_ = to_seconds(get_time() - start_time);
+  load_seconds_ = to_seconds(read_monotonic_clock() - start_time);
   print_progress(fmt::format("Loaded in {:.1f} s\n", *load_seconds_));
 }
 
@@ -102,7 +102,7 @@ Json Benchmark::run_plan(RunPlan plan) {
   const ClusterConfig& config = target_.config;
   LocalCluster* cluster = target_.local_cluster.get();
   if (plan.generators_per_site == 0) plan.generators_per_site = choose_generators_per_site(config, plan);
-  plan.start_unix_ms = (get_unix_time() + kStartDelay).count() / 1000;
+  plan.start_unix_ms = (read_wall_clock() + kStartDelay).count() / 1000;
   print_progress(fmt::format("\nRunning {} at {} transactions/s\n{}", escape_text(plan.workload_name),
                              format_number(plan.rate), format_progress_header()));
   std::future<LocalUsage> local_usage;
@@ -135,10 +135,10 @@ Json Benchmark::run_plan(RunPlan plan) {
   FileList files;
   for (GeneratorProcess& generator : generators) files.push_back(generator.wait_for_result());
   print_progress("Auditing\n\n");
-  const Time audit_start_time = get_time();
+  const Time audit_start_time = read_monotonic_clock();
   outcome.measurements = merge_generator_results(files, config.sites.size(), &auditor_);
   outcome.audit = auditor_.audit_run(plan);
-  outcome.audit_seconds = to_seconds(get_time() - audit_start_time);
+  outcome.audit_seconds = to_seconds(read_monotonic_clock() - audit_start_time);
   return summarize_run(config, outcome);
 }
 

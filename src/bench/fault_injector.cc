@@ -59,7 +59,7 @@ Duration inject_fault(LocalCluster& cluster, const RunPlan& plan) {
   const Interval interval = plan.get_fault_interval();
   std::this_thread::sleep_until(start_time + interval.start);
   start_fault(cluster, plan.fault);
-  const Duration injection_delay = get_time() - (start_time + interval.start);
+  const Duration injection_delay = read_monotonic_clock() - (start_time + interval.start);
   std::this_thread::sleep_until(start_time + interval.end);
   cluster.heal_links();
   if (plan.fault.kind == FaultKind::kLeaderCrash) {

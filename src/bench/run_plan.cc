@@ -42,12 +42,6 @@ bool is_shard_fault(FaultKind kind) {
   return kind == FaultKind::kSlowShard || kind == FaultKind::kLeaderCrash || kind == FaultKind::kLeaderCutoff;
 }
 
-Time get_time() { return std::chrono::time_point_cast<Duration>(std::chrono::steady_clock::now()); }
-
-Duration get_unix_time() {
-  return std::chrono::duration_cast<Duration>(std::chrono::system_clock::now().time_since_epoch());
-}
-
 Workload RunPlan::make_workload() const {
   Workload workload = parse_workload(workload_source, workload_name);
   workload.has_random_request_ids = has_random_request_ids;
@@ -56,7 +50,9 @@ Workload RunPlan::make_workload() const {
 
 uint64_t RunPlan::get_run_id() const { return hash_bytes(encode(seed, start_unix_ms)); }
 
-Time RunPlan::get_start_time() const { return get_time() + (milliseconds(start_unix_ms) - get_unix_time()); }
+Time RunPlan::get_start_time() const {
+  return read_monotonic_clock() + (milliseconds(start_unix_ms) - read_wall_clock());
+}
 
 Interval RunPlan::get_measured_interval() const {
   return {milliseconds(warm_up_ms), milliseconds(warm_up_ms + duration_ms)};

@@ -7,6 +7,7 @@
 #include <string>
 #include <vector>
 
+#include "base/clock.h"
 #include "base/codec.h"
 #include "bench/workload/account_space.h"
 
@@ -80,8 +81,6 @@ struct RunPlan {
                   duration_ms, seed, start_unix_ms, generators_per_site, fault, timeout_ms)
 };
 
-Time get_time();
-Duration get_unix_time();
 inline double to_seconds(Duration duration) { return std::chrono::duration<double>(duration).count(); }
 
 // The default length of a run with `fault`: the fault, and healthy periods before and after it.

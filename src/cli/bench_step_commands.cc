@@ -35,10 +35,11 @@ struct StepFlags {
 void run_load(const StepFlags& flags) {
   const ClusterConfig config = flags.target.resolve_target().config;
   const bench::RunPlan plan = flags.plan.make_plan(config);
-  const Time start_time = bench::get_time();
+  const Time start_time = read_monotonic_clock();
   bench::AccountSet(config, plan.make_workload(), plan.account_count, flags.slice).load_accounts();
   fmt::print("Loaded slice {}/{} of {} accounts in {:.1f} s\n", flags.slice.index, flags.slice.count,
-             bench::format_number(plan.account_count), bench::to_seconds(bench::get_time() - start_time));
+             bench::format_number(plan.account_count),
+             bench::to_seconds(read_monotonic_clock() - start_time));
 }
 
 void run_generate(const StepFlags& flags) {
@@ -73,7 +74,7 @@ bench::RunOutcome merge_and_audit(const StepFlags& flags, const ClusterConfig& c
     outcome.audit = bench::merge_slice_audits(flags.audit_files, outcome.plan.get_run_id());
     return outcome;
   }
-  const Time start_time = bench::get_time();
+  const Time start_time = read_monotonic_clock();
   const bench::AccountSet accounts(config, outcome.plan.make_workload(), outcome.plan.account_count,
                                    flags.slice);
   bench::Auditor auditor(accounts);
@@ -84,7 +85,7 @@ bench::RunOutcome merge_and_audit(const StepFlags& flags, const ClusterConfig& c
   }
   outcome.measurements = bench::merge_generator_results(flags.result_files, config.sites.size(), &auditor);
   outcome.audit = auditor.audit_run(outcome.plan);
-  outcome.audit_seconds = bench::to_seconds(bench::get_time() - start_time);
+  outcome.audit_seconds = bench::to_seconds(read_monotonic_clock() - start_time);
   return outcome;
 }
 

@@ -60,7 +60,7 @@ void Forwarder::apply_rules(std::span<const LinkRule> rules) {
 void Forwarder::run_loop(const std::stop_token& stop) {
   prctl(PR_SET_TIMERSLACK, 1);
   for (Time receive_time; !stop.stop_requested();) {
-    const Time period_end_time = net::read_clock() + kBatchPeriod;
+    const Time period_end_time = read_monotonic_clock() + kBatchPeriod;
     std::unique_lock lock(mutex_);
     Time next_delivery_time = deliver_trains();
     // Arrivals wait in their sockets while none of them can be due before the thread next runs.
@@ -69,7 +69,7 @@ void Forwarder::run_loop(const std::stop_token& stop) {
     };
     bool has_arrivals = false;
     if (!can_ignore_arrivals()) {
-      receive_time = net::read_clock();
+      receive_time = read_monotonic_clock();
       for (Destination& destination : destinations_) has_arrivals |= receive_trains(destination);
       next_delivery_time = deliver_trains();
     }
@@ -86,18 +86,19 @@ void Forwarder::run_loop(const std::stop_token& stop) {
 Time Forwarder::deliver_trains() {
   Time next_delivery_time = Time::max();
   for (Destination& destination : destinations_)
-    next_delivery_time = std::min(next_delivery_time, deliver_trains(destination, net::read_clock()));
+    next_delivery_time = std::min(next_delivery_time, deliver_trains(destination, read_monotonic_clock()));
   return next_delivery_time;
 }
 
 bool Forwarder::receive_trains(Destination& destination) {
-  return 0 < destination.proxy_socket.receive_trains([&](const net::DatagramTrain& train,
-                                                         Duration queue_time) {
-    const auto sender = std::ranges::find(listen_addresses_, train.address);
-    if (sender == listen_addresses_.end()) return;
-    const Time arrival_time = net::read_clock() - std::clamp(queue_time, Duration::zero(), kMaxQueueTime);
-    destination.links[sender - listen_addresses_.begin()].add_train(train, arrival_time);
-  });
+  return 0 <
+         destination.proxy_socket.receive_trains([&](const net::DatagramTrain& train, Duration queue_time) {
+           const auto sender = std::ranges::find(listen_addresses_, train.address);
+           if (sender == listen_addresses_.end()) return;
+           const Time arrival_time =
+               read_monotonic_clock() - std::clamp(queue_time, Duration::zero(), kMaxQueueTime);
+           destination.links[sender - listen_addresses_.begin()].add_train(train, arrival_time);
+         });
 }
 
 Time Forwarder::deliver_trains(Destination& destination, Time now) {

@@ -4,12 +4,10 @@
 
 #include <vector>
 
+#include "base/clock.h"
 #include "base/file_descriptor.h"
-#include "base/time.h"
 
 namespace tideline::net {
-
-inline Time read_clock() { return std::chrono::time_point_cast<Duration>(std::chrono::steady_clock::now()); }
 
 // Lets one thread wait for readable descriptors, a deadline with microsecond resolution, or another thread.
 class Poller {

@@ -111,7 +111,7 @@ class UdpTransport final : public Transport {
       bool had_events = receive_datagrams();
       had_events |= thread_state_.exchange(ThreadState::kRunning) == ThreadState::kSignaled;
       const Time collection_time = collect_frames_(collected_frames_);
-      const Time now = read_clock();
+      const Time now = read_monotonic_clock();
       const Time deadline = std::min(collection_time, write_datagrams(now));
       const bool has_slept = poller_.sleep_if_busy(had_events || deadline < now + kBatchPeriod);
       if (!has_slept || now >= synchronization_time) {
@@ -157,7 +157,7 @@ class UdpTransport final : public Transport {
   bool receive_datagrams() {
     const size_t byte_count = socket_.receive_trains([&](const DatagramTrain& train,
                                                          Duration /*queue_time*/) {
-      const Time now = read_clock();
+      const Time now = read_monotonic_clock();
       train.visit_datagrams([&](std::string_view datagram) { route_datagram(datagram, train.address, now); });
     });
     if (!received_frames_.empty()) handle_frames_(received_frames_);

@@ -10,7 +10,7 @@ class Audit : public testing::Test {
  protected:
   void SetUp() override {
     accounts.load_accounts();
-    plan.start_unix_ms = get_unix_time().count() / 1000;
+    plan.start_unix_ms = read_wall_clock().count() / 1000;
     ledger = run_generator(config, plan, kVirginia, 0, [](const Progress&) {}).ledger;
     ASSERT_FALSE(ledger.entries.empty());
     ASSERT_THAT(list_errors(), testing::IsEmpty());

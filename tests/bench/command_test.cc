@@ -144,7 +144,7 @@ TEST(BenchCommand, SplitStepsAuditAndMergeSeveralRuns) {
   for (const int slice : {0, 1})
     run_successfully(fmt::format("bench load payments --accounts 2000 --slice {}/2 {}", slice, config));
   const auto generate_load = [&](const std::string& run_name) {
-    const double start_time = to_seconds(get_unix_time()) + 1;
+    const double start_time = to_seconds(read_wall_clock()) + 1;
     std::vector<std::string> files;
     std::vector<std::future<std::string>> generators;
     for (const SiteConfig& site : cluster->get_config().sites) {

@@ -48,11 +48,11 @@ class EmulatorTest : public testing::Test {
 
 TEST_F(EmulatorTest, DelayedDatagramArrivesAfterSenderHasClosed) {
   ASSERT_TRUE(client_.set_rule({.name = "slow", .delay = 20ms}).ok());
-  const Time start = read_clock();
+  const Time start = read_monotonic_clock();
   send_datagram(0, "delayed");
   { const UdpSocket closed_socket = std::move(sockets_[0]); }
   EXPECT_EQ(receive_datagrams(1), "delayed");
-  EXPECT_GE(read_clock() - start, 50ms - 10us);
+  EXPECT_GE(read_monotonic_clock() - start, 50ms - 10us);
 }
 
 TEST_F(EmulatorTest, BlockedDirectionDropsDatagramsInFlight) {

@@ -29,7 +29,7 @@ void ArrivalProcess::schedule_release() {
 }
 
 void ArrivalProcess::release_due_arrivals() {
-  const Duration now = std::min(get_time() - start_time_, end_ - Duration(1));
+  const Duration now = std::min(read_monotonic_clock() - start_time_, end_ - Duration(1));
   for (int count = 0; count < kMaxReleaseCount && get_next_arrival() <= now; ++count) {
     const Duration arrival_time = get_next_arrival();
     const bool is_in_fault = fault_interval_.contains_time(arrival_time);

@@ -38,7 +38,7 @@ void report_progress(const RunPlan& plan, PaymentClient& client, const ProgressH
 
 GeneratorResult run_generator(const ClusterConfig& config, const RunPlan& plan, SiteId site,
                               uint32_t generator_index, const ProgressHandler& handle_progress) {
-  if (const Duration delay = get_time() - plan.get_start_time(); delay > kMaxStartDelay) {
+  if (const Duration delay = read_monotonic_clock() - plan.get_start_time(); delay > kMaxStartDelay) {
     throw std::runtime_error(fmt::format("--start-time was {:.0f} s ago", to_seconds(delay)));
   }
   // Debian builds Abseil with its deadlock detector, which slows every lock of gRPC.

@@ -46,7 +46,7 @@ class PaymentClient {
     std::string request_id;
   };
 
-  Duration get_elapsed_time() const { return get_time() - start_time_; }
+  Duration get_elapsed_time() const { return read_monotonic_clock() - start_time_; }
   void submit_request(Request& request);
   void handle_final_result(Request& request, const client::Result& result);
   void record_confirmed_result(const Request& request, const client::Result& result);

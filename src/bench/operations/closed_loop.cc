@@ -21,7 +21,7 @@ client::BodyTask rewrite_value(const Lane& lane, client::InteractiveTransaction&
 class StreamLoop {
  public:
   StreamLoop(client::Client& client, const OperationCase& operation, Duration duration)
-      : client_(client), operation_(operation), end_time_(get_time() + duration) {}
+      : client_(client), operation_(operation), end_time_(read_monotonic_clock() + duration) {}
 
   LoopResult run_lanes(std::span<Lane> lanes) {
     for (Lane& lane : lanes) submit_request(lane);
@@ -31,10 +31,10 @@ class StreamLoop {
 
  private:
   void submit_request(Lane& lane) {
-    const Time start_time = get_time();
+    const Time start_time = read_monotonic_clock();
     client::Callbacks callbacks;
     callbacks.on_provisional = [this, start_time](const client::Result&) {
-      result_.provisional.record_value(get_time() - start_time);
+      result_.provisional.record_value(read_monotonic_clock() - start_time);
     };
     callbacks.on_final = [this, start_time, &lane](const client::Result& result) {
       handle_result(lane, start_time, result);
@@ -54,13 +54,13 @@ class StreamLoop {
 
   void handle_result(Lane& lane, Time start_time, const client::Result& result) {
     if (result.is_committed()) {
-      result_.confirmation.record_value(get_time() - start_time);
+      result_.confirmation.record_value(read_monotonic_clock() - start_time);
     } else {
       ++result_.failure_count;
       result_.failure = result.to_string();
     }
     ++lane.request_count;
-    if (get_time() < end_time_) submit_request(lane);
+    if (read_monotonic_clock() < end_time_) submit_request(lane);
     pending_.remove_request();
   }
 
@@ -85,7 +85,7 @@ struct UnaryCall {
 
 // The completion queue returns the UnaryCall as its tag, together with its ownership.
 void start_call(v1::Tideline::Stub& stub, const OperationCase& operation, Lane& lane,
-                grpc::CompletionQueue& queue, Time start_time = get_time()) {
+                grpc::CompletionQueue& queue, Time start_time = read_monotonic_clock()) {
   auto* call = new UnaryCall{.lane = &lane, .start_time = start_time};
   call->context.set_deadline(std::chrono::system_clock::now() + kCallTimeout);
   if (operation.call == OperationCase::Call::kLookUp) {
@@ -108,7 +108,7 @@ void start_call(v1::Tideline::Stub& stub, const OperationCase& operation, Lane& 
 // Like the library, the loop resends a refused transaction after the node's retry hint.
 bool should_resend(const UnaryCall& call) {
   return call.status.ok() && call.answer.abort_reason() == v1::OVERLOADED &&
-         get_time() - call.start_time < kCallTimeout;
+         read_monotonic_clock() - call.start_time < kCallTimeout;
 }
 
 void schedule_resend(std::unique_ptr<UnaryCall> call, grpc::CompletionQueue& queue) {
@@ -127,7 +127,7 @@ LoopResult run_stream_loop(client::Client& client, const OperationCase& operatio
 
 LoopResult run_unary_loop(v1::Tideline::Stub& stub, const OperationCase& operation, std::span<Lane> lanes,
                           Duration duration) {
-  const Time end_time = get_time() + duration;
+  const Time end_time = read_monotonic_clock() + duration;
   grpc::CompletionQueue queue;
   LoopResult result;
   for (Lane& lane : lanes) start_call(stub, operation, lane, queue);
@@ -145,13 +145,13 @@ LoopResult run_unary_loop(v1::Tideline::Stub& stub, const OperationCase& operati
       continue;
     }
     if (call->status.ok() && call->answer.outcome() == v1::COMMITTED) {
-      result.confirmation.record_value(get_time() - call->start_time);
+      result.confirmation.record_value(read_monotonic_clock() - call->start_time);
     } else {
       ++result.failure_count;
       result.failure = call->status.ok() ? call->answer.ShortDebugString() : call->status.error_message();
     }
     ++call->lane->request_count;
-    if (get_time() < end_time) {
+    if (read_monotonic_clock() < end_time) {
       start_call(stub, operation, *call->lane, queue);
     } else {
       --running_count;

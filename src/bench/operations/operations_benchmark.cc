@@ -33,7 +33,7 @@ std::unique_ptr<v1::Tideline::Stub> connect_stub(const client::ClientOptions& op
 
 std::vector<Lane> prepare_lanes(const ClusterConfig& config, const OperationCase& operation,
                                 size_t lane_count, client::Client& client) {
-  const std::string name = fmt::format("~operations{:x}", get_unix_time().count());
+  const std::string name = fmt::format("~operations{:x}", read_wall_clock().count());
   std::vector<Lane> lanes(lane_count);
   PendingCounter pending;
   std::string failure;
@@ -70,9 +70,9 @@ Json measure_loop(const Loop& run_loop, std::span<Lane> lanes, Duration duration
   const LoopResult unloaded = run_loop(lanes.first(1), std::min(duration, kLatencyDuration));
   const double initial_server_us = read_server_cpu_us(admin);
   const double initial_client_us = read_client_cpu_us();
-  const Time start_time = get_time();
+  const Time start_time = read_monotonic_clock();
   const LoopResult loaded = run_loop(lanes, duration);
-  const double seconds = to_seconds(get_time() - start_time);
+  const double seconds = to_seconds(read_monotonic_clock() - start_time);
   const double client_us = read_client_cpu_us() - initial_client_us;
   const double server_us = read_server_cpu_us(admin) - initial_server_us;
   const auto count = static_cast<double>(loaded.confirmation.get_count());

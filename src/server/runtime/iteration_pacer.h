@@ -4,13 +4,9 @@
 #include <algorithm>
 #include <thread>
 
-#include "base/time.h"
+#include "base/clock.h"
 
 namespace tideline {
-
-inline Time read_monotonic_clock() {
-  return std::chrono::time_point_cast<Duration>(std::chrono::steady_clock::now());
-}
 
 // A token bucket with one token per period. A lightly loaded thread always has a token and reacts at once. A
 // busy one has none, and sleeps on a timer, which spares its producers the cost of waking it.

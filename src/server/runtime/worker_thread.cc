@@ -14,10 +14,6 @@ namespace {
 constexpr uint64_t kFinalOnlyBit = uint64_t{1} << 32;
 constexpr size_t kMaxCopiedAnswerBytes = size_t{64} << 10;
 
-uint64_t read_wall_clock() {
-  return std::chrono::duration_cast<Duration>(std::chrono::system_clock::now().time_since_epoch()).count();
-}
-
 std::vector<ReplicaDisk> take_disks(NodeStorage& storage, uint16_t worker_index) {
   std::vector<ReplicaDisk> disks;
   for (StoredReplica& replica : storage.take_replicas(worker_index)) {
@@ -65,7 +61,7 @@ void WorkerThread::run_loop(NodeStorage& storage) {
   while (!inputs.should_stop) {
     mailbox_.wait_and_swap(deadline, inputs);
     const Time now = read_monotonic_clock();
-    worker.set_time(now, read_wall_clock());
+    worker.set_time(now, read_wall_clock().count());
     apply_inputs(worker, inputs);
     submit_sends(worker);
     const bool has_backlog = !send_queue_.is_empty();

@@ -104,7 +104,7 @@ class Benchmark {
       options.tls = get_tls_files(flags_.tls_directory, requests[0].identity);
     }
     const auto record_latencies = [&latencies = latencies_[node]](std::vector<IncomingFrame>& frames) {
-      const Time now = read_clock();
+      const Time now = read_monotonic_clock();
       for (const IncomingFrame& frame : frames) {
         const auto stamp = load_value<Stamp>(frame.bytes);
         if (stamp.is_measured) latencies[{frame.sender, frame.lane}].push_back(now - stamp.send_time);
@@ -117,7 +117,7 @@ class Benchmark {
   // count.
   size_t send_traffic(int seconds, bool is_measured) {
     const size_t round_count = seconds * 1s / Duration(flags_.period_us);
-    Time time = read_clock();
+    Time time = read_monotonic_clock();
     for (size_t round = 0; round < round_count; ++round) {
       for (auto& [node, transport] : transports_) {
         std::this_thread::sleep_until(time += Duration(flags_.period_us) / transports_.size());
@@ -135,7 +135,7 @@ class Benchmark {
       frames.push_back({peer, Lane::kControl, "", std::string(flags_.control_bytes, 'c')});
       frames.push_back({peer, Lane::kReplication, "", std::string(flags_.replication_bytes, 'r')});
     }
-    const Stamp stamp{read_clock(), is_measured};
+    const Stamp stamp{read_monotonic_clock(), is_measured};
     for (OutgoingFrame& frame : frames) std::memcpy(frame.body.data(), &stamp, sizeof stamp);
     transport.send_frames(frames);
   }
