@@ -37,6 +37,25 @@ TEST_F(ResourceLimit, ScansThatReturnNothingAreBoundedByWhatTheyRead) {
   EXPECT_THAT(execute_request(kOregon, operations), StartsWith("rejected result_too_large"));
 }
 
+class BackloggedStore : public ResourceLimit {
+ protected:
+  void configure_cluster(ClusterSpec& spec) override { spec.options.max_unconfirmed_bytes = 256 << 10; }
+};
+
+TEST_F(BackloggedStore, LeaderRefusesOnlyOnceAQuarterOfItsLimitIsUnapplied) {
+  get_node(kOregon).set_stores_backlogged(true);
+  const std::string value(4 << 10, 'x');
+  int commit_count = 0;
+  while (commit_count < 100 && await_answer(submit_transaction(
+                                   kOregon, {make_put(make_row(commit_count), value)})) == "committed") {
+    ++commit_count;
+  }
+  EXPECT_GE(commit_count, 5);
+  EXPECT_LE(commit_count, 16);
+  get_node(kOregon).set_stores_backlogged(false);
+  EXPECT_EQ(execute_request(kOregon, {make_put(make_row(0), value)}), "committed");
+}
+
 TEST_F(ResourceLimit, BurstOfLargeReadsIsPartlyRefused) {
   put_large_rows(1);
   std::vector<SendHandle> sends;

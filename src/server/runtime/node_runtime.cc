@@ -8,7 +8,7 @@
 
 #include "net/certificates.h"
 #include "server/monitoring/logging.h"
-#include "storage/memory_budget.h"
+#include "server/runtime/memory_plan.h"
 
 namespace tideline {
 namespace {
@@ -19,15 +19,6 @@ constexpr Duration kDrainPollInterval = std::chrono::milliseconds(10);
 uint64_t generate_random_seed() {
   std::random_device device;
   return std::uniform_int_distribution<uint64_t>()(device);
-}
-
-// The rest of a node's budget is for unconfirmed work, messages, libraries and the allocator's free memory.
-uint64_t get_storage_budget(uint64_t node_budget_bytes) {
-  constexpr uint64_t kFixedReservedBytes = uint64_t{48} << 20;
-  constexpr uint64_t kMaxReservedBytes = uint64_t{768} << 20;
-  const uint64_t reserved_bytes = std::min({kFixedReservedBytes + node_budget_bytes / 2, kMaxReservedBytes,
-                                            node_budget_bytes - MemoryBudget::kMinTotalBytes});
-  return node_budget_bytes - reserved_bytes;
 }
 
 TransportOptions make_transport_options(const ClusterConfig& config, const Topology& topology,
@@ -98,7 +89,7 @@ absl::Status NodeRuntime::start_node() {
   const NodeResources& resources = get_node_config().resources;
   auto storage = NodeStorage::open_storage({
       .location = make_storage_location(config_, topology_, options_.node),
-      .options = {.memory_budget_bytes = get_storage_budget(resources.memory_budget_bytes),
+      .options = {.memory_budget_bytes = MemoryPlan(resources.memory_budget_bytes).get_storage_bytes(),
                   .log_retention_bytes = resources.log_retention_bytes},
       .worker_count = static_cast<uint16_t>(workers_.size()),
       .wake_worker = [this](uint16_t worker_index) { workers_[worker_index]->wake_thread(); },
@@ -169,9 +160,14 @@ void NodeRuntime::send_to_frontend(uint16_t frontend_index, AnswerBatch batch) {
 }
 
 void NodeRuntime::start_workers(const NodeStart& start) {
+  const size_t replica_count = std::ranges::count_if(topology_.shards, [&](const Topology::Shard& shard) {
+    return std::ranges::count(shard.replicas, options_.node) > 0;
+  });
+  const ProtocolOptions protocol_options = MemoryPlan(get_node_config().resources.memory_budget_bytes)
+                                               .limit_options(config_.protocol, replica_count);
   for (size_t index = 0; index < workers_.size(); ++index) {
     const WorkerConfig worker_config{.topology = &topology_,
-                                     .options = config_.protocol,
+                                     .options = protocol_options,
                                      .node = options_.node,
                                      .worker_index = static_cast<uint16_t>(index),
                                      .worker_count = static_cast<uint16_t>(workers_.size()),

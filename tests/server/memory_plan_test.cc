@@ -1,0 +1,34 @@
+#include "server/runtime/memory_plan.h"
+
+#include <gtest/gtest.h>
+
+namespace tideline {
+namespace {
+
+constexpr uint64_t kMebibyte = uint64_t{1} << 20;
+
+TEST(MemoryPlanTest, StorageAndAllReplicasFitTheBudget) {
+  constexpr size_t kReplicaCount = 39;
+  for (const uint64_t budget_bytes : {1024 * kMebibyte, 2048 * kMebibyte, 8192 * kMebibyte}) {
+    const MemoryPlan plan(budget_bytes);
+    const size_t replica_bytes = plan.limit_options({}, kReplicaCount).max_unconfirmed_bytes;
+    EXPECT_LT(plan.get_storage_bytes() + kReplicaCount * replica_bytes, budget_bytes);
+    EXPECT_GT(plan.get_storage_bytes() + kReplicaCount * replica_bytes, budget_bytes / 10 * 9);
+  }
+}
+
+TEST(MemoryPlanTest, LowerConfiguredLimitsStay) {
+  const ProtocolOptions options =
+      MemoryPlan(8192 * kMebibyte).limit_options({.max_unconfirmed_bytes = 4096}, 1);
+  EXPECT_EQ(options.max_unconfirmed_bytes, 4096U);
+  EXPECT_EQ(options.max_in_flight_bytes, ProtocolOptions().max_in_flight_bytes);
+}
+
+TEST(MemoryPlanTest, TheSmallestBudgetHoldsStorageAndALargeTransaction) {
+  const MemoryPlan plan(64 * kMebibyte);
+  EXPECT_EQ(plan.get_storage_bytes(), MemoryBudget::kMinTotalBytes);
+  EXPECT_EQ(plan.limit_options({}, 1000).max_unconfirmed_bytes, 8 * kMebibyte);
+}
+
+}  // namespace
+}  // namespace tideline
