@@ -3,8 +3,11 @@
 #include <fmt/core.h>
 #include <netinet/in.h>
 #include <sys/socket.h>
+#include <sys/un.h>
 
 #include <algorithm>
+#include <deque>
+#include <mutex>
 #include <random>
 
 #include "base/file_descriptor.h"
@@ -24,6 +27,22 @@ bool can_bind(int socket_type, uint16_t port) {
   setsockopt(descriptor.get_descriptor(), SOL_SOCKET, SO_REUSEADDR, &reuses_address, sizeof(reuses_address));
   const sockaddr_in address = {AF_INET, htons(port), {htonl(INADDR_LOOPBACK)}};
   return bind(descriptor.get_descriptor(), reinterpret_cast<const sockaddr*>(&address), sizeof(address)) == 0;
+}
+
+// Nothing binds a new block until its node starts. So this process keeps a socket with the block's name until
+// it exits, and other processes choose other blocks. Returns false if the name is taken.
+bool reserve_block(int first_port) {
+  static std::mutex mutex;
+  static std::deque<FileDescriptor> reservations;
+  FileDescriptor descriptor(socket(AF_UNIX, SOCK_DGRAM | SOCK_CLOEXEC, 0));
+  // The leading zero byte selects the abstract namespace, which has no files.
+  sockaddr_un address{.sun_family = AF_UNIX};
+  fmt::format_to(address.sun_path + 1, "tideline-ports-{}", first_port);
+  if (bind(descriptor.get_descriptor(), reinterpret_cast<const sockaddr*>(&address), sizeof(address)) != 0)
+    return false;
+  const std::lock_guard lock(mutex);
+  reservations.push_back(std::move(descriptor));
+  return true;
 }
 
 void set_port_block(NodeConfig& node, int first_port) {
@@ -62,7 +81,8 @@ void assign_free_ports(ClusterConfig& config) {
         throw std::runtime_error(
             fmt::format("no free loopback ports from {} to {}", kFirstPort, kEndPort - 1));
       }
-      set_port_block(node, blocks(random) * kBlockSize);
+      if (const int first_port = blocks(random) * kBlockSize; reserve_block(first_port))
+        set_port_block(node, first_port);
     }
   }
 }
