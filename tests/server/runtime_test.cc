@@ -62,10 +62,10 @@ TEST(LatencyHistogramTest, BucketsIncludeTheirUpperBound) {
   LatencyHistogram histogram;
   for (const int64_t latency : {0L, 250L, 251L, 500L, 501L, 1L << 40})
     histogram.record_latency(Duration(latency));
-  EXPECT_EQ(histogram.buckets[0].get(), 2);
-  EXPECT_EQ(histogram.buckets[1].get(), 2);
-  EXPECT_EQ(histogram.buckets[2].get(), 1);
-  EXPECT_EQ(histogram.buckets.back().get(), 1);
+  EXPECT_EQ(histogram.buckets[0].get_value(), 2);
+  EXPECT_EQ(histogram.buckets[1].get_value(), 2);
+  EXPECT_EQ(histogram.buckets[2].get_value(), 1);
+  EXPECT_EQ(histogram.buckets.back().get_value(), 1);
 }
 
 TEST(LoggingTest, WritesOneEscapedLinePerEvent) {

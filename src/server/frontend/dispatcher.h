@@ -41,7 +41,7 @@ class Dispatcher {
   // Returns false if there was nothing to do.
   bool deliver_answers(Time now);
   // True if this thread has used up its share of ServerLimits::node_buffer_bytes.
-  bool is_short_of_buffers() const { return statistics_.buffered_bytes.get() > max_buffered_bytes_; }
+  bool is_short_of_buffers() const { return statistics_.buffered_bytes.get_value() > max_buffered_bytes_; }
 
  private:
   struct alignas(32) PendingSend {

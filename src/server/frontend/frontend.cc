@@ -3,6 +3,7 @@
 #include <fmt/core.h>
 #include <grpcpp/ext/proto_server_reflection_plugin.h>
 
+#include <algorithm>
 #include <mutex>
 
 #include "config/files.h"
@@ -13,8 +14,11 @@ namespace {
 // A connection is closed if its client does not answer a ping in time.
 constexpr int kKeepaliveIntervalMs = 10'000;
 constexpr int kKeepaliveTimeoutMs = 20'000;
-// gRPC's own buffers. Near this amount it shrinks its flow-control windows.
-constexpr size_t kTransportMemoryBytes = size_t{1} << 30;
+// gRPC's own buffers get half of the memory budget, within these bounds. Near its quota it shrinks its
+// flow-control windows, and then cancels calls. Nothing else bounds an oversized request, because gRPC
+// applies the size limit only to a whole message.
+constexpr uint64_t kMinTransportMemoryBytes = uint64_t{256} << 20;
+constexpr uint64_t kMaxTransportMemoryBytes = uint64_t{1} << 30;
 // Threads for Admin and reflection, which exist only during calls.
 constexpr int kMaxSynchronousThreadCount = 64;
 constexpr auto kShutdownTimeout = std::chrono::milliseconds(300);
@@ -32,7 +36,7 @@ absl::StatusOr<std::shared_ptr<grpc::ServerCredentials>> make_credentials(const 
   return grpc::SslServerCredentials(options);
 }
 
-void configure_transport(grpc::ServerBuilder& builder) {
+void configure_transport(grpc::ServerBuilder& builder, uint64_t memory_budget_bytes) {
   // By default a second process could bind the same port, and would get half of the connections.
   builder.AddChannelArgument(GRPC_ARG_ALLOW_REUSEPORT, 0);
   builder.AddChannelArgument(GRPC_ARG_KEEPALIVE_TIME_MS, kKeepaliveIntervalMs);
@@ -46,8 +50,10 @@ void configure_transport(grpc::ServerBuilder& builder) {
   // gRPC applies the size limit to a compressed message only after it has inflated all of it.
   builder.SetCompressionAlgorithmSupportStatus(GRPC_COMPRESS_DEFLATE, false);
   builder.SetCompressionAlgorithmSupportStatus(GRPC_COMPRESS_GZIP, false);
+  const uint64_t quota_bytes =
+      std::clamp(memory_budget_bytes / 2, kMinTransportMemoryBytes, kMaxTransportMemoryBytes);
   builder.SetResourceQuota(
-      grpc::ResourceQuota().Resize(kTransportMemoryBytes).SetMaxThreads(kMaxSynchronousThreadCount));
+      grpc::ResourceQuota().Resize(quota_bytes).SetMaxThreads(kMaxSynchronousThreadCount));
 }
 
 }  // namespace
@@ -76,7 +82,7 @@ absl::Status Frontend::start_serving() {
   const std::string address = runtime_.get_node_config().client.listen.to_string();
 
   grpc::ServerBuilder builder;
-  configure_transport(builder);
+  configure_transport(builder, runtime_.get_node_config().resources.memory_budget_bytes);
   builder.AddListeningPort(address, *credentials);
   builder.RegisterService(&services_.api).RegisterService(&services_.health).RegisterService(&admin_service_);
   while (queues_.size() < statistics_.size()) queues_.push_back(builder.AddCompletionQueue());

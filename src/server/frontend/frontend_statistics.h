@@ -21,8 +21,8 @@ namespace tideline {
 // With a single writer, an update needs no atomic read-modify-write instruction.
 class SingleWriterNumber {
  public:
-  void add_amount(int64_t amount) { value_.store(get() + amount, std::memory_order_relaxed); }
-  uint64_t get() const { return value_.load(std::memory_order_relaxed); }
+  void add_amount(int64_t amount) { value_.store(get_value() + amount, std::memory_order_relaxed); }
+  uint64_t get_value() const { return value_.load(std::memory_order_relaxed); }
 
  private:
   std::atomic<uint64_t> value_ = 0;

@@ -43,14 +43,15 @@ class MetricList {
     ClientMetric::Histogram& histogram = families_.back().metric.emplace_back().histogram;
     for (size_t bucket = 0; bucket < LatencyHistogram::kBucketCount; ++bucket) {
       for (const FrontendStatistics& frontend : frontends) {
-        histogram.sample_count += (frontend.*member).buckets[bucket].get();
+        histogram.sample_count += (frontend.*member).buckets[bucket].get_value();
       }
       const std::chrono::duration<double> bound = LatencyHistogram::get_upper_bound(bucket);
       histogram.bucket.push_back({histogram.sample_count, bound.count()});
     }
     histogram.bucket.back().upper_bound = std::numeric_limits<double>::infinity();
     for (const FrontendStatistics& frontend : frontends) {
-      histogram.sample_sum += static_cast<double>((frontend.*member).total_microseconds.get()) * kMicrosecond;
+      histogram.sample_sum +=
+          static_cast<double>((frontend.*member).total_microseconds.get_value()) * kMicrosecond;
     }
   }
 
@@ -142,7 +143,7 @@ void add_peer_metrics(const NodeRuntime& runtime, MetricList& list) {
 
 void add_frontend_metrics(std::span<const FrontendStatistics> frontends, MetricList& list) {
   uint64_t buffered_bytes = 0;
-  for (const FrontendStatistics& frontend : frontends) buffered_bytes += frontend.buffered_bytes.get();
+  for (const FrontendStatistics& frontend : frontends) buffered_bytes += frontend.buffered_bytes.get_value();
   list.add_value("client_buffer_bytes", "Unsent answers, and requests of paused streams", buffered_bytes);
   list.add_histogram("provisional_latency_seconds",
                      "Time from the arrival of a send to its provisional answer", frontends,

@@ -46,7 +46,7 @@ void add_counters(std::span<const WorkerStatus> workers, std::span<const Fronten
   TIDELINE_COUNTERS(TIDELINE_ADD_COUNTER)
 #undef TIDELINE_ADD_COUNTER
 #define TIDELINE_ADD_COUNTER(name, description) \
-  for (const FrontendStatistics& frontend : frontends) counters[#name] += frontend.name.get();
+  for (const FrontendStatistics& frontend : frontends) counters[#name] += frontend.name.get_value();
   TIDELINE_FRONTEND_COUNTERS(TIDELINE_ADD_COUNTER)
 #undef TIDELINE_ADD_COUNTER
 }
