@@ -9,6 +9,8 @@ namespace {
 
 // A node accepts messages of 16 MiB. The remainder is for the request id and the other fields.
 constexpr size_t kMaxEncodedBytes = (size_t{16} << 20) - 1024;
+// Smaller operations are copied into the batch, which costs less than another slice.
+constexpr size_t kMinSharedBytes = size_t{8} << 10;
 
 }  // namespace
 
@@ -32,9 +34,9 @@ void Request::assign_submission(const Transaction& transaction, const Submission
   id_partition_offset_ = static_cast<uint32_t>(request_id.size() + (id_partition.data() - operations.data()));
   id_partition_size_ = request_id.empty() ? 0 : static_cast<uint32_t>(id_partition.size());
   if (const size_t size = request_id.size() + operations.size(); size > inline_bytes_.size()) {
-    heap_bytes_ = std::make_unique_for_overwrite<char[]>(size);  // NOLINT(modernize-avoid-c-arrays)
+    heap_bytes_ = std::make_unique<grpc::Slice>(size);
   }
-  char* const bytes = heap_bytes_ ? heap_bytes_.get() : inline_bytes_.data();
+  char* const bytes = const_cast<char*>(get_bytes());
   std::copy(operations.begin(), operations.end(), std::copy(request_id.begin(), request_id.end(), bytes));
 
   callbacks = std::move(new_callbacks);
@@ -69,13 +71,17 @@ Outcome Request::get_unsettled_outcome() const {
 void Request::append_send(rpc::MessageBuffer& batch) const {
   const bool needs_provisional =
       kind == RequestKind::kProvisionalRead || callbacks.on_provisional || callbacks.on_rollback;
-  rpc::append_message(batch, v1::ExecuteBatch::kTransactionsFieldNumber, [&](auto& fields) {
+  const bool shares_operations = operations_size_ >= kMinSharedBytes;
+  const auto put_fields = [&](auto& fields) {
     if (has_writes) fields.put_bytes(v1::Transaction::kRequestIdFieldNumber, {get_bytes(), request_id_size_});
-    fields.put_raw({get_bytes() + request_id_size_, operations_size_});
     fields.put_nonzero(v1::Transaction::kAgeFieldNumber, age);
     fields.put_unsigned(v1::Transaction::kTagFieldNumber, tag);
     if (!needs_provisional) fields.put_unsigned(v1::Transaction::kFinalOnlyFieldNumber, 1);
-  });
+    if (!shares_operations) fields.put_raw({get_bytes() + request_id_size_, operations_size_});
+  };
+  rpc::append_message(batch, v1::ExecuteBatch::kTransactionsFieldNumber, put_fields,
+                      shares_operations ? operations_size_ : 0);
+  if (shares_operations) batch.append_slice(heap_bytes_->sub(request_id_size_, heap_bytes_->size()));
 }
 
 void Request::copy_request_state(Result& result) const {

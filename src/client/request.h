@@ -84,14 +84,17 @@ class alignas(64) Request {
 
  private:
   // The request id, and then the encoded operations.
-  const char* get_bytes() const { return heap_bytes_ ? heap_bytes_.get() : inline_bytes_.data(); }
+  const char* get_bytes() const {
+    return heap_bytes_ ? rpc::view_slice(*heap_bytes_).data() : inline_bytes_.data();
+  }
   void copy_request_state(Result& result) const;
 
   size_t request_id_size_ = 0;
   size_t operations_size_ = 0;
   uint32_t id_partition_offset_ = 0;
   uint32_t id_partition_size_ = 0;
-  std::unique_ptr<char[]> heap_bytes_;  // NOLINT(modernize-avoid-c-arrays)
+  // gRPC shares it during a write. The pointer keeps the object small.
+  std::unique_ptr<grpc::Slice> heap_bytes_;
   std::array<char, 256> inline_bytes_;
 };
 

@@ -91,18 +91,19 @@ inline uint8_t* append_bytes(std::string& output, size_t size) {
 uint8_t* append_bytes(auto& output, size_t size) { return output.append_bytes(size); }
 
 // Appends field `field_number` to a std::string or a MessageBuffer, and returns where the caller must write
-// its `size` bytes.
-uint8_t* append_field(auto& output, int field_number, size_t size) {
-  const size_t prefix_size = get_message_size([&](auto& sizer) { sizer.put_length(field_number, size); });
+// its `size` bytes. The field also covers the next `tail_size` bytes that the caller appends.
+uint8_t* append_field(auto& output, int field_number, size_t size, size_t tail_size = 0) {
+  const size_t prefix_size =
+      get_message_size([&](auto& sizer) { sizer.put_length(field_number, size + tail_size); });
   FieldWriter writer{{append_bytes(output, prefix_size + size)}};
-  writer.put_length(field_number, size);
+  writer.put_length(field_number, size + tail_size);
   return writer.cursor;
 }
 
-// Appends a nested message as field `field_number`, and returns the size of its fields.
-size_t append_message(auto& output, int field_number, const auto& put_fields) {
+// Appends a nested message as field `field_number`, and returns the size of the fields that it wrote.
+size_t append_message(auto& output, int field_number, const auto& put_fields, size_t tail_size = 0) {
   const size_t size = get_message_size(put_fields);
-  FieldWriter writer{{append_field(output, field_number, size)}};
+  FieldWriter writer{{append_field(output, field_number, size, tail_size)}};
   put_fields(writer);
   return size;
 }

@@ -24,6 +24,12 @@ class MessageBuffer {
     size_ += size;
     return const_cast<uint8_t*>(block_.begin()) + block_end_ - size;
   }
+  // Appends `slice` without copying its bytes, which must not change afterwards.
+  void append_slice(grpc::Slice slice) {
+    close_slice();
+    size_ += slice.size();
+    slices_.push_back(std::move(slice));
+  }
   size_t get_size() const { return size_; }
 
   // Returns the message, and starts an empty one.

@@ -203,6 +203,26 @@ TEST(ClientTest, SplitsBatchesAtMessageLimit) {
   EXPECT_TRUE(wait_until([&] { return single_send_count == 20; }));
 }
 
+TEST(ClientTest, SendsAndResendsValuesOfMixedSizesIntact) {
+  FakeNode node([](const v1::Transaction& send, size_t) {
+    return Answers{send.age() == 0 ? make_abort(v1::CONFLICT, 7) : make_answer(v1::COMMITTED)};
+  });
+  const std::vector<size_t> sizes = {1, 300, 100'000, 2, 8000, 8200, 9000, 3};
+  const auto make_value = [](size_t size) { return std::string(size, static_cast<char>(size)); };
+  std::atomic<size_t> commit_count = 0;
+  Client client(make_options({node.get_address()}));
+  for (const size_t size : sizes) {
+    client.submit(Transaction().put("p", std::to_string(size), make_value(size)),
+                  {.on_final = [&](const Result& result) { commit_count += result.is_committed(); }});
+  }
+  ASSERT_TRUE(wait_until([&] { return commit_count == sizes.size(); }));
+  EXPECT_EQ(node.get_sends().size(), 2 * sizes.size());
+  for (const v1::Transaction& send : node.get_sends()) {
+    EXPECT_EQ(send.request_id().size(), 16);
+    EXPECT_EQ(send.operations(0).bytes_value(), make_value(std::stoul(send.operations(0).item())));
+  }
+}
+
 TEST(ClientTest, RefusesBeyondBoundAndEndsRequestsOnDestruction) {
   FakeNode node({Answers{}});
   ClientOptions options = make_options({node.get_address()});
