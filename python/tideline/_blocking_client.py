@@ -7,7 +7,7 @@ import threading
 import time
 from collections.abc import Callable, Sequence
 from concurrent.futures import Future
-from typing import TypeVar
+from typing import Any, TypeVar
 
 from ._attempt_loop import AttemptLoop
 from ._dispatcher import Dispatcher
@@ -18,6 +18,13 @@ from ._result import Result
 from ._transaction import Bytes, Transaction, make_look_up
 
 T = TypeVar("T")
+
+
+def _handle_loop_exception(loop: asyncio.AbstractEventLoop, context: dict[str, Any]) -> None:
+    # gRPC wakes all event loops of a process through one socket, and those that find it empty raise
+    # BlockingIOError. The loop that read it delivers the events of all.
+    if not isinstance(context.get("exception"), BlockingIOError):
+        loop.default_exception_handler(context)
 
 
 class Client:
@@ -34,6 +41,7 @@ class Client:
         self._is_closed = False
         self._process_id = os.getpid()
         self._loop = asyncio.new_event_loop()
+        self._loop.set_exception_handler(_handle_loop_exception)
         self._thread = threading.Thread(target=self._loop.run_forever, name="tideline-client", daemon=True)
         self._thread.start()
 

@@ -71,19 +71,20 @@ class Dispatcher:
         endpoint = self._endpoints.current
         if not self._queued_requests or not endpoint.is_writable():
             return
-        sends: list[bytes] = []
-        byte_count = 0
+        parts: list[bytes] = []
+        byte_count = send_count = 0
         now = time.monotonic()
-        while self._queued_requests and len(sends) < _MAX_BATCH_REQUEST_COUNT:
+        while self._queued_requests and send_count < _MAX_BATCH_REQUEST_COUNT:
             request = next(iter(self._queued_requests))
             byte_count += len(request.encoded_operations)
-            if byte_count > _MAX_BATCH_BYTES and sends:
+            if byte_count > _MAX_BATCH_BYTES and parts:
                 break
             del self._queued_requests[request]
             if request.submission.deadline > now:
-                sends.append(self._start_send(request, endpoint, now))
-        if sends:
-            endpoint.write_batch(b"".join(sends))
+                parts += self._start_send(request, endpoint, now)
+                send_count += 1
+        if parts:
+            endpoint.write_batch(b"".join(parts))
 
     def handle_answers(self, endpoint: Endpoint, batch: proto.AnswerBatch) -> bool:
         has_confirmation = False
@@ -141,9 +142,9 @@ class Dispatcher:
         alternative = self._endpoints.find_alternative() if is_stuck else None
         if alternative is None:
             return self._queue_request(request)
-        alternative.write_batch(self._start_send(request, alternative, now))
+        alternative.write_batch(b"".join(self._start_send(request, alternative, now)))
 
-    def _start_send(self, request: Request, endpoint: Endpoint, now: float) -> bytes:
+    def _start_send(self, request: Request, endpoint: Endpoint, now: float) -> tuple[bytes, ...]:
         if request.counts.send_count == 0:
             request.first_send_time = now
         request.counts.send_count += 1

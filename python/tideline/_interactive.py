@@ -23,7 +23,7 @@ def run_without_loop(coroutine: Coroutine[Any, Any, T]) -> T:
     raise RuntimeError("a coroutine of the blocking client suspended")
 
 
-@dataclass
+@dataclass(slots=True)
 class _BufferedWrite:
     """The combined effect of the buffered writes to one key."""
 
@@ -44,6 +44,13 @@ class _BufferedWrite:
             elif isinstance(value, int) and isinstance(delta, int) and -(2**63) <= value + delta < 2**63:
                 value += delta
         return value
+
+
+def _merge_writes(rows: list[Row], writes: list[tuple[bytes, _BufferedWrite]], reverse: bool) -> list[Row]:
+    values: dict[bytes, Value] = dict(rows)
+    for item, write in writes:
+        values[item] = write.apply_to(values.get(item))
+    return sorted((Row(item, value) for item, value in values.items() if value is not None), reverse=reverse)
 
 
 class Attempt:
@@ -103,12 +110,8 @@ class Attempt:
                 page_start = end = stored_rows[-1].item
             elif has_more:
                 page_end = start = stored_rows[-1].item + b"\0"
-            values: dict[bytes, Value] = dict(stored_rows)
-            for item, write in self._get_writes_in(partition, page_start, page_end):
-                values[item] = write.apply_to(values.get(item))
-            rows += sorted(
-                (Row(item, value) for item, value in values.items() if value is not None), reverse=reverse
-            )
+            writes = self._get_writes_in(partition, page_start, page_end)
+            rows += _merge_writes(stored_rows, writes, reverse) if writes else stored_rows
         return rows[:limit]
 
     def _get_writes_in(

@@ -83,16 +83,20 @@ class Submission:
     delay: float = 0.0
 
 
-def _decode_value(message: proto.Result) -> Value:
+def _decode_empty_value(message: proto.Result | proto.Entry) -> Value:
+    """Only for empty bytes and 0 does it take HasField, which is slow, to tell the type."""
     if message.HasField("integer_value"):
-        return message.integer_value
-    return message.bytes_value if message.HasField("bytes_value") else None
+        return 0
+    return b"" if message.HasField("bytes_value") else None
 
 
-def _decode_row(entry: proto.Entry) -> Row:
-    if entry.HasField("integer_value"):
-        return Row(entry.item, entry.integer_value)
-    return Row(entry.item, entry.bytes_value)
+def _decode_rows(read: proto.Result) -> list[Row]:
+    # The constructor of Row would be a Python call for each row.
+    make_tuple = tuple.__new__
+    return [
+        make_tuple(Row, (entry.item, entry.bytes_value or entry.integer_value or _decode_empty_value(entry)))
+        for entry in read.entries
+    ]
 
 
 class Request:
@@ -138,8 +142,8 @@ class Request:
             )
         return None
 
-    def encode_send(self) -> bytes:
-        """Return an encoded ExecuteBatch with the current send. Such batches can be concatenated."""
+    def encode_send(self) -> tuple[bytes, ...]:
+        """Return the parts of an encoded ExecuteBatch with the current send. Batches can be concatenated."""
         submission = self.submission
         needs_provisional = (
             submission.kind is RequestKind.PROVISIONAL_READ
@@ -154,7 +158,7 @@ class Request:
         if not needs_provisional:
             header += _FINAL_ONLY_FIELD
         size = encode_varint(len(header) + len(self.encoded_operations))
-        return b"".join((_TRANSACTION_KEY, size, header, self.encoded_operations))
+        return _TRANSACTION_KEY, size, header, self.encoded_operations
 
     def end_send(self) -> None:
         """Ignore further answers to the current send, and withdraw its provisional answer."""
@@ -192,9 +196,10 @@ class Request:
         )
         for read in answer.results:
             if read.is_scan:
-                result.rows[read.operation_index] = [_decode_row(entry) for entry in read.entries]
+                result.rows[read.operation_index] = _decode_rows(read)
             else:
-                result.values[read.operation_index] = _decode_value(read)
+                value = read.bytes_value or read.integer_value or _decode_empty_value(read)
+                result.values[read.operation_index] = value
         return result
 
     def make_unknown(self, message: str) -> Unknown:

@@ -5,7 +5,7 @@ from dataclasses import dataclass
 
 from ._result import Row
 from ._wire import Bytes as Bytes
-from ._wire import encode_field, encode_sint64, encode_text, encode_varint, make_bytes_key, make_varint_key
+from ._wire import encode_sint64, encode_text, encode_varint, make_bytes_key, make_varint_key
 from .v1 import tideline_pb2 as proto
 
 _Operation = proto.Operation
@@ -26,20 +26,31 @@ _AMOUNT_KEY = make_varint_key(_Operation.AMOUNT_FIELD_NUMBER)
 _MIN_KEY = make_varint_key(_Operation.MIN_FIELD_NUMBER)
 _MAX_KEY = make_varint_key(_Operation.MAX_FIELD_NUMBER)
 _MUST_EXIST_FIELD = _Operation(must_exist=True).SerializeToString()
+_ENTRY_KEY = make_bytes_key(_Operation.EXPECTED_ENTRIES_FIELD_NUMBER)
+_ENTRY_ITEM_KEY = make_bytes_key(proto.Entry.ITEM_FIELD_NUMBER)
+_ENTRY_BYTES_KEY = make_bytes_key(proto.Entry.BYTES_VALUE_FIELD_NUMBER)
+_ENTRY_INTEGER_KEY = make_varint_key(proto.Entry.INTEGER_VALUE_FIELD_NUMBER)
 
 
-def _encode_value(value: Bytes | int) -> bytes:
+def _encode_value(value: Bytes | int) -> tuple[bytes, bytes]:
+    """Return the field in two parts, so that a large value is not copied."""
     if isinstance(value, int):
-        return _INTEGER_VALUE_KEY + encode_sint64(value)
+        return _INTEGER_VALUE_KEY + encode_sint64(value), b""
     if value is None:
         raise TypeError("value is None; expected bytes, str or int")
-    return encode_field(_BYTES_VALUE_KEY, encode_text(value))
+    value = encode_text(value)
+    return _BYTES_VALUE_KEY + encode_varint(len(value)), value
 
 
-def _make_entry(item: Bytes, value: Bytes | int) -> proto.Entry:
+def _encode_entry(item: Bytes, value: Bytes | int) -> bytes:
+    item = encode_text(item)
     if isinstance(value, int):
-        return proto.Entry(item=encode_text(item), integer_value=value)
-    return proto.Entry(item=encode_text(item), bytes_value=encode_text(value))
+        value_head, value = _ENTRY_INTEGER_KEY, encode_sint64(value)
+    else:
+        value = encode_text(value)
+        value_head = _ENTRY_BYTES_KEY + encode_varint(len(value))
+    entry = b"".join((_ENTRY_ITEM_KEY, encode_varint(len(item)), item, value_head, value))
+    return _ENTRY_KEY + encode_varint(len(entry)) + entry
 
 
 @dataclass(frozen=True)
@@ -82,17 +93,17 @@ class Transaction:
         return self._add_range_operation(_Operation.SCAN, partition, scan_range, ())
 
     def put(self, partition: Bytes, item: Bytes, value: Bytes | int) -> "Transaction":
-        return self._add_operation(_Operation.PUT, partition, item, _encode_value(value))
+        return self._add_operation(_Operation.PUT, partition, item, *_encode_value(value))
 
     def put_stamped(self, partition: Bytes, item_prefix: Bytes, value: Bytes | int) -> "Transaction":
         """Write under `item_prefix` + the commit's stamp + the operation index, so rows sort by commit."""
-        return self._add_operation(_Operation.STAMPED_PUT, partition, item_prefix, _encode_value(value))
+        return self._add_operation(_Operation.STAMPED_PUT, partition, item_prefix, *_encode_value(value))
 
     def delete(self, partition: Bytes, item: Bytes) -> "Transaction":
         return self._add_operation(_Operation.DELETE, partition, item)
 
     def append(self, partition: Bytes, item: Bytes, value: Bytes) -> "Transaction":
-        return self._add_operation(_Operation.APPEND, partition, item, _encode_value(encode_text(value)))
+        return self._add_operation(_Operation.APPEND, partition, item, *_encode_value(encode_text(value)))
 
     def add(
         self,
@@ -121,7 +132,7 @@ class Transaction:
         """Reject the transaction unless the key has the value `expected`. None means absent."""
         if expected is None:
             return self.check_absent(partition, item)
-        return self._add_operation(_Operation.CHECK_EQUALS, partition, item, _encode_value(expected))
+        return self._add_operation(_Operation.CHECK_EQUALS, partition, item, *_encode_value(expected))
 
     def check_exists(self, partition: Bytes, item: Bytes) -> "Transaction":
         return self._add_operation(_Operation.CHECK_EXISTS, partition, item)
@@ -153,13 +164,19 @@ class Transaction:
         return b"".join(self._encoded_parts)
 
     def _add_operation(
-        self, kind: proto.Operation.Kind, partition: Bytes, item: Bytes, arguments: bytes = b""
+        self,
+        kind: proto.Operation.Kind,
+        partition: Bytes,
+        item: Bytes,
+        arguments: bytes = b"",
+        tail: bytes = b"",
     ) -> "Transaction":
-        """`arguments` are the encoded fields that follow the item."""
+        """`arguments` and then `tail` are the encoded fields that follow the item."""
         partition, item = encode_text(partition), encode_text(item)
         prefix, partition_size = _OPERATION_PREFIXES[kind], encode_varint(len(partition))
-        head = b"".join((prefix, partition_size, partition, _ITEM_KEY, encode_varint(len(item)), item))
-        self._encoded_parts += (_OPERATION_KEY, encode_varint(len(head) + len(arguments)), head, arguments)
+        item_size = encode_varint(len(item))
+        head = b"".join((prefix, partition_size, partition, _ITEM_KEY, item_size, item, arguments))
+        self._encoded_parts += (_OPERATION_KEY, encode_varint(len(head) + len(tail)), head, tail)
         if self._operation_count == 0:
             self._id_partition = partition
         self._operation_count += 1
@@ -175,12 +192,10 @@ class Transaction:
         expected_rows: Iterable[Row],
     ) -> "Transaction":
         arguments = _Operation(
-            end_item=encode_text(scan_range.end),
-            limit=scan_range.limit,
-            reverse=scan_range.reverse,
-            expected_entries=[_make_entry(item, value) for item, value in expected_rows],
+            end_item=encode_text(scan_range.end), limit=scan_range.limit, reverse=scan_range.reverse
         )
-        return self._add_operation(kind, partition, scan_range.start, arguments.SerializeToString())
+        entries = b"".join([_encode_entry(item, value) for item, value in expected_rows])
+        return self._add_operation(kind, partition, scan_range.start, arguments.SerializeToString(), entries)
 
 
 def make_look_up(partition: Bytes, request_id: Bytes) -> Transaction:

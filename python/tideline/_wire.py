@@ -5,7 +5,11 @@ import operator
 # A str is encoded as UTF-8.
 Bytes = bytes | str
 
-_SINGLE_BYTES = [bytes([value]) for value in range(0x80)]
+# The varints of all sizes that keys and small values have.
+_TABLE_SIZE = 0x800
+_VARINTS = [
+    bytes([value] if value < 0x80 else [value & 0x7F | 0x80, value >> 7]) for value in range(_TABLE_SIZE)
+]
 
 
 def make_varint_key(field_number: int) -> bytes:
@@ -18,10 +22,12 @@ def make_bytes_key(field_number: int) -> bytes:
 
 def encode_varint(value: int) -> bytes:
     """`value` must not be negative."""
-    if value < 0x80:
-        return _SINGLE_BYTES[value]
-    if value < 0x4000:
+    if value < _TABLE_SIZE:
+        return _VARINTS[value]
+    if value < 1 << 14:
         return (value << 1 & 0x7F00 | value & 0x7F | 0x80).to_bytes(2, "little")
+    if value < 1 << 21:
+        return (value << 2 & 0x7F0000 | value << 1 & 0x7F00 | value & 0x7F | 0x8080).to_bytes(3, "little")
     digits = bytearray()
     while value >= 0x80:
         digits.append(value & 0x7F | 0x80)

@@ -201,3 +201,11 @@ def test_unreachable_endpoint_is_named_in_result() -> None:
 def test_refuses_invalid_endpoints(endpoints: list[str]) -> None:
     with pytest.raises(ValueError, match="endpoint"):
         Client(endpoints)
+
+
+def test_two_clients_log_no_errors(caplog: pytest.LogCaptureFixture) -> None:
+    with FakeNode([proto.Answer(outcome=proto.COMMITTED)]) as node:
+        with Client(node.address) as first_client, Client(node.address) as second_client:
+            for client in [first_client, second_client] * 100:
+                client.execute(Transaction().put("p", "i", 1), timeout=60).require_commit()
+    assert caplog.records == []
