@@ -12,12 +12,6 @@ namespace {
 
 constexpr auto kCallTimeout = std::chrono::seconds(30);
 
-client::BodyTask rewrite_value(const Lane& lane, client::InteractiveTransaction& transaction) {
-  client::Value value = co_await transaction.get_async(lane.partition, kValueItem);
-  ++value.bytes.at(0);
-  transaction.put(lane.partition, kValueItem, value.bytes);
-}
-
 class StreamLoop {
  public:
   StreamLoop(client::Client& client, const OperationCase& operation, Duration duration)
@@ -43,8 +37,9 @@ class StreamLoop {
     if (operation_.call == OperationCase::Call::kLookUp) {
       client_.submit_look_up(lane.partition, lane.preparation_id, std::move(callbacks));
     } else if (operation_.call == OperationCase::Call::kInteractive) {
-      client_.transact_async([&lane](auto& transaction) { return rewrite_value(lane, transaction); },
-                             std::move(callbacks));
+      client_.transact_async(
+          [this, &lane](auto& transaction) { return operation_.run_body(lane, transaction); },
+          std::move(callbacks));
     } else {
       client::Transaction transaction;
       operation_.add_operations(lane, transaction);
@@ -105,9 +100,9 @@ void start_call(v1::Tideline::Stub& stub, const OperationCase& operation, Lane& 
   call->reader->Finish(&call->answer, &call->status, call);
 }
 
-// Like the library, the loop resends a refused transaction after the node's retry hint.
+// Like the library, the loop resends an aborted transaction after the node's retry hint.
 bool should_resend(const UnaryCall& call) {
-  return call.status.ok() && call.answer.abort_reason() == v1::OVERLOADED &&
+  return call.status.ok() && call.answer.outcome() == v1::ABORTED &&
          read_monotonic_clock() - call.start_time < kCallTimeout;
 }
 

@@ -5,7 +5,7 @@
 #include <string>
 #include <vector>
 
-#include "tideline/transaction.h"
+#include "tideline/interactive.h"
 
 namespace tideline::bench {
 
@@ -20,22 +20,23 @@ struct Lane {
 };
 
 struct OperationCase {
-  // An interactive case reads and rewrites the item kValueItem. It has no unary form.
+  // An interactive case has run_body instead of add_operations, and no unary form.
   enum class Call : uint8_t { kExecute, kLookUp, kInteractive };
 
   std::string name;
-  // The size of the item kValueItem, and the number of rows, that prepare_lane stores.
+  // The size of the item "value", and the number of rows, that prepare_lane stores.
   size_t value_bytes = 0;
   uint32_t row_count = 0;
   // About how many bytes one transaction carries, which bounds the number of lanes.
   size_t transaction_bytes = 0;
   std::function<void(const Lane&, client::Transaction&)> add_operations;
   Call call = Call::kExecute;
+  std::function<client::BodyTask(const Lane&, client::InteractiveTransaction&)> run_body;
+  // Lane::partition is at the second site instead of the client's.
+  bool is_remote = false;
 
   client::Transaction prepare_lane(const Lane& lane) const;
 };
-
-constexpr std::string_view kValueItem = "value";
 
 std::vector<OperationCase> make_operation_cases();
 

@@ -4,6 +4,8 @@
 #include <grpcpp/grpcpp.h>
 #include <unistd.h>
 
+#include <thread>
+
 #include "admin/admin_client.h"
 #include "bench/connection.h"
 #include "bench/operations/closed_loop.h"
@@ -16,6 +18,7 @@ namespace {
 
 constexpr size_t kMaxBytesInFlight = size_t{8} << 20;
 constexpr Duration kLatencyDuration = std::chrono::milliseconds(300);
+constexpr Duration kMaxIdleDuration = std::chrono::seconds(1);
 constexpr std::string_view kRowFormat = "{:<32}{:<8}{:>12}{:>11}{:>7}{:>10}{:>12}{:>12}{:>9}\n";
 
 using Loop = std::function<LoopResult(std::span<Lane>, Duration)>;
@@ -41,6 +44,7 @@ std::vector<Lane> prepare_lanes(const ClusterConfig& config, const OperationCase
     Lane& lane = lanes[index];
     lane.partition = fmt::format("{}{}-{}", config.sites.at(0).prefixes.at(0), name, index);
     lane.remote_partition = fmt::format("{}{}-{}", config.sites.at(1).prefixes.at(0), name, index);
+    if (operation.is_remote) std::swap(lane.partition, lane.remote_partition);
     pending.add_request();
     client.submit(operation.prepare_lane(lane), {.on_final = [&](const client::Result& result) {
                     lane.preparation_id = result.request_id;
@@ -65,8 +69,20 @@ double read_server_cpu_us(const AdminClient& admin) {
 
 double read_client_cpu_us() { return to_seconds(read_process_usage(getpid()).value().cpu_time) * 1e6; }
 
-// Measures the latency with one lane, then the throughput and the CPU time with all of them.
-Json measure_loop(const Loop& run_loop, std::span<Lane> lanes, Duration duration, const AdminClient& admin) {
+// Returns the CPU time that all nodes use per second without requests.
+double measure_idle_cpu_us(const AdminClient& admin, Duration duration) {
+  // The first interval lets a new cluster finish its start.
+  std::this_thread::sleep_for(duration);
+  const double initial_us = read_server_cpu_us(admin);
+  const Time start_time = read_monotonic_clock();
+  std::this_thread::sleep_for(duration);
+  return (read_server_cpu_us(admin) - initial_us) / to_seconds(read_monotonic_clock() - start_time);
+}
+
+// Measures the latency with one lane, then the throughput and the CPU time with all of them. The nodes' CPU
+// time excludes `idle_cpu_us` per second, which would dominate the cases with few transactions.
+Json measure_loop(const Loop& run_loop, std::span<Lane> lanes, Duration duration, const AdminClient& admin,
+                  double idle_cpu_us) {
   const LoopResult unloaded = run_loop(lanes.first(1), std::min(duration, kLatencyDuration));
   const double initial_server_us = read_server_cpu_us(admin);
   const double initial_client_us = read_client_cpu_us();
@@ -74,7 +90,8 @@ Json measure_loop(const Loop& run_loop, std::span<Lane> lanes, Duration duration
   const LoopResult loaded = run_loop(lanes, duration);
   const double seconds = to_seconds(read_monotonic_clock() - start_time);
   const double client_us = read_client_cpu_us() - initial_client_us;
-  const double server_us = read_server_cpu_us(admin) - initial_server_us;
+  const double server_us =
+      std::max(read_server_cpu_us(admin) - initial_server_us - idle_cpu_us * seconds, 0.0);
   const auto count = static_cast<double>(loaded.confirmation.get_count());
   return {{"provisional_ms", make_figure(unloaded.provisional.get_quantile_ms(0.5))},
           {"confirmation_ms", make_figure(unloaded.confirmation.get_quantile_ms(0.5))},
@@ -108,13 +125,14 @@ Json run_operations_benchmark(const ClusterConfig& config, const OperationsOptio
   std::erase_if(cases, [&](const OperationCase& operation) {
     return operation.name.find(options.filter) == std::string::npos;
   });
-  if (cases.empty()) throw std::runtime_error(fmt::format("no case has \"{}\" in its name", options.filter));
   const client::ClientOptions client_options = make_client_options(config, 0, 0);
   client::Client client(client_options);
   const std::unique_ptr<v1::Tideline::Stub> stub = connect_stub(client_options);
   const AdminClient admin(config);
+  const double idle_cpu_us = measure_idle_cpu_us(admin, std::min(options.duration, kMaxIdleDuration));
 
-  output << fmt::format(kRowFormat, "", "", "provisional", "confirmed", "", "confirmed", "server CPU",
+  output << fmt::format("The server CPU excludes the idle load of {:.2f} cores.\n", idle_cpu_us / 1e6)
+         << fmt::format(kRowFormat, "", "", "provisional", "confirmed", "", "confirmed", "server CPU",
                         "client CPU", "")
          << fmt::format(kRowFormat, "case", "call", "ms", "ms", "lanes", "per s", "us each", "us each",
                         "failed");
@@ -125,7 +143,7 @@ Json run_operations_benchmark(const ClusterConfig& config, const OperationsOptio
     std::vector<Lane> lanes = prepare_lanes(config, operation, lane_count, client);
     const auto add_row = [&](const char* call, const Loop& run_loop) {
       Json& row = rows.emplace_back(Json{{"case", operation.name}, {"call", call}});
-      row.update(measure_loop(run_loop, lanes, options.duration, admin));
+      row.update(measure_loop(run_loop, lanes, options.duration, admin, idle_cpu_us));
       output << format_row(row) << std::flush;
     };
     add_row("stream", std::bind_front(run_stream_loop, std::ref(client), std::cref(operation)));

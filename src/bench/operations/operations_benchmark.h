@@ -15,8 +15,8 @@ struct OperationsOptions {
   size_t max_lane_count = 2048;
 };
 
-// Prints a table to `output` as it goes, and returns its rows. Throws std::runtime_error if no case matches
-// or a case cannot be prepared.
+// Prints a table to `output` as it goes, and returns its rows. Throws std::runtime_error if a case cannot
+// be prepared.
 Json run_operations_benchmark(const ClusterConfig& config, const OperationsOptions& options,
                               std::ostream& output);
 
