@@ -16,7 +16,7 @@ run_linter() {
 run_linter '*.cc *.h' clang-format --dry-run --Werror
 run_linter '*.sh .ci/run packaging/postinst' shellcheck
 run_linter '*.py' flake8
-run_linter ':(glob)python/tideline/*.py :(glob)examples/**/*.py' mypy --config-file python/pyproject.toml
+run_linter ':(glob)python/tideline/*.py :(glob)examples/**/*.py scripts/*.py' mypy --config-file python/pyproject.toml
 run_linter '*.cc' --max-args=1 --max-procs="$job_count" \
   clang-tidy --quiet -p "$build_directory" --extra-arg=-w --extra-arg=-fno-caret-diagnostics
 
