@@ -149,9 +149,18 @@ The hello now carries the node's certificate and a signature. A recorded hello c
 ## Frames lost in a slow handshake
 
 Under AddressSanitizer on a busy machine, the test of 40 nodes hung in 3 of 60 runs. Its statistics showed connected links with both
-frames dropped. By the code, a node that waits too long for the end of a handshake starts another, and the new session replaces one that
-already held frames. The protocol tolerates that loss, so the transport was left as it is, and the test now waits for all links
-before it sends. Twelve copies of the test also took each other's ports, so each test process now has a loopback address of its own.
+frames dropped. A responder that got no finish for 1 s started a second handshake. The initiator sent its reply before the pending
+finish, so the second handshake won and replaced a session that already held frames. At first the loss was only documented, and the test
+waited for all links before it sent. That hid the defect. Losing the finish for 2 s in simulated time reproduces it every time.
 
-A second reader found the new test less strict, because the documented contract did not allow that loss. The contract now names it. No
-test provokes the replacement on purpose yet; keeping frames out of a session until it is confirmed would remove the case.
+| Option | Result |
+|---|---|
+| Hold frames until the session is confirmed | Not built: a restarted node's first frame would take 2.5 round trips instead of 1.5. |
+| Carry unacknowledged frames into the new session | Not built: if only the reports were lost, the peer has delivered them, and gets them twice. |
+| Send the finish before the reply | Not built: it fails when the finish is lost. |
+| Ignore hellos while the session is unconfirmed | Not built: a peer that restarts at that moment would wait 3 s. |
+| The second hello names the nonce of the reply, and the initiator then only repeats its finish | Chosen. It costs no round trip, and uses a field that was 0 in a hello, so the wire version stays. |
+
+All unfinished replies share one nonce, so that a delayed duplicate of an older hello cannot change the name.
+
+Twelve copies of the test also took each other's ports, so each test process has a loopback address of its own.

@@ -1,8 +1,7 @@
 // Carries frames between the nodes of a cluster, over one UDP socket for each node. See docs/network.md.
 //
 // The frames of one lane arrive in order, at most once and intact. A frame is lost only if its lane's queue
-// is full, if either node restarts, if a slow handshake is repeated, or if the peer has acknowledged nothing
-// for `peer_timeout`.
+// is full, if either node restarts, or if the peer has acknowledged nothing for `peer_timeout`.
 #pragma once
 
 #include <absl/status/statusor.h>

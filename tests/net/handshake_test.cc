@@ -1,3 +1,5 @@
+#include <set>
+
 #include "net/certificates.h"
 #include "net/link_pair.h"
 
@@ -53,6 +55,70 @@ TEST_P(HandshakeModeTest, FramesFromBeforeHandshakeArriveDespiteLoss) {
   }
   run_for(5s);
   for (const NodeId node : {0, 1}) expect_all_delivered(node, Lane::kControl);
+}
+
+// The responder starts a second handshake after 1 s, while the initiator's session already holds a frame.
+TEST_P(HandshakeModeTest, FramesArriveAfterFinishIsLostForTwoSeconds) {
+  const std::unique_ptr<Protection> checksum = make_checksum_protection();
+  std::set<uint64_t> initiator_nonces;
+  intercept_datagram = [&](NodeId sender, std::string& datagram) {
+    HandshakeMessage message;
+    if (load_value<DatagramHeader>(datagram).type != DatagramType::kHandshake) return;
+    ASSERT_TRUE(decode(checksum->open_datagram(datagram).value_or(""), message));
+    initiator_nonces.insert(message.initiator_nonce);
+    if (sender == 0 && message.step == HandshakeStep::kFinish) datagram.clear();
+  };
+  for (const NodeId node : {0, 1}) {
+    start_node(node);
+    send_frame(node, Lane::kControl, 5000);
+  }
+  run_for(2s);
+  ASSERT_EQ(initiator_nonces.size(), 3) << "expected one hello from node 0 and two from node 1";
+  intercept_datagram = [](NodeId, std::string&) {};
+  run_for(2s);
+  for (const NodeId node : {0, 1}) {
+    expect_all_delivered(node, Lane::kControl);
+    EXPECT_EQ(get_statistics(node).dropped_frames, 0);
+  }
+}
+
+TEST_P(HandshakeModeTest, FramesArriveAfterHandshakesWithRandomDelayLossAndReordering) {
+  std::mt19937 random(1);
+  std::vector<std::pair<NodeId, std::string>> in_flight;
+  for (int round = 0; round < 100; ++round) {
+    for (const NodeId node : {0, 1}) {
+      get_options(node).peer_timeout = 100s;
+      start_node(node);
+      send_frame(node, Lane::kControl, 100);
+    }
+    intercept_datagram = [&](NodeId sender, std::string& datagram) {
+      in_flight.emplace_back(sender, std::exchange(datagram, {}));
+    };
+    for (int step = 0; step < 8; ++step) {
+      run_for(1ms * (random() % 1500));
+      std::ranges::shuffle(in_flight, random);
+      for (size_t count = random() % 4; count > 0 && !in_flight.empty(); --count, in_flight.pop_back()) {
+        inject_datagram(1 - in_flight.back().first, in_flight.back().second);
+      }
+    }
+    in_flight.clear();
+    intercept_datagram = [](NodeId, std::string&) {};
+    run_for(3s);
+    for (const NodeId node : {0, 1}) expect_all_delivered(node, Lane::kControl);
+    ASSERT_FALSE(HasFailure()) << "round " << round;
+    // Discards the datagrams that are in flight.
+    set_conditions({.is_blocked = true});
+    set_conditions({});
+  }
+}
+
+TEST_P(HandshakeModeTest, ResponderThatRestartsBeforeFinishConnectsWithinTwoRoundTrips) {
+  for (const NodeId node : {0, 1}) start_node(node);
+  run_for(2 * kDelay + 10ms);
+  start_node(1);
+  send_frame(1, Lane::kControl, 100);
+  run_for(3 * kDelay + 1ms);
+  expect_all_delivered(1, Lane::kControl);
 }
 
 TEST_P(HandshakeModeTest, RestartedNodeExchangesFramesWithinTwoRoundTrips) {

@@ -120,12 +120,6 @@ TEST_F(TransportTest, DeliversWithTlsThroughLossyEmulator) {
 TEST_F(TransportTest, ConnectsFortyNodes) {
   configure_nodes(40, {{.delay = 1ms}});
   for (NodeId node = 0; node < 40; ++node) start_node(node);
-  // A slow handshake may be repeated, and the frames of the session that it replaces are dropped.
-  for (const auto& transport : transports_) {
-    ASSERT_TRUE(wait_until([&] {
-      return std::ranges::count(transport->get_statistics(), true, &PeerStatistics::is_connected) == 39;
-    }));
-  }
   exchange_frames(Lane::kControl, {100, 3000});
 }
 

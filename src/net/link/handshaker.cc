@@ -80,11 +80,16 @@ absl::Status Handshaker::check_compatibility(const HandshakeMessage& message) co
   return absl::OkStatus();
 }
 
+uint64_t Handshaker::get_responder_nonce() const {
+  return answered_.empty() ? 0 : answered_.front().message.responder_nonce;
+}
+
 void Handshaker::start_attempt(Time now) {
   std::unique_ptr<KeyExchange> key_exchange = make_key_exchange_(peer_, /*is_initiator=*/true);
   absl::StatusOr<std::string> flight = key_exchange->exchange_flight({});
   TIDELINE_CHECK(flight.ok());
-  HandshakeMessage hello = make_message(HandshakeStep::kHello, generate_nonce(), 0, *flight);
+  HandshakeMessage hello =
+      make_message(HandshakeStep::kHello, generate_nonce(), get_responder_nonce(), *flight);
   hello.proof = key_exchange->make_hello_proof(encode(hello));
   initiated_ = {std::move(key_exchange), std::move(hello)};
   unconfirmed_finish_.reset();
@@ -97,7 +102,9 @@ void Handshaker::receive_hello(const HandshakeMessage& hello, Time now) {
   content.proof.clear();
   if (const absl::Status status = key_exchange->check_hello_proof(encode(content), hello.proof); !status.ok())
     return refuse_message(hello, status, now);
-  if (initiated_ && options_.node < peer_) {
+  const bool is_peer_awaiting_finish =
+      unconfirmed_finish_ && unconfirmed_finish_->responder_nonce == hello.responder_nonce;
+  if (is_peer_awaiting_finish || (initiated_ && options_.node < peer_)) {
     retransmission_time_ = now;
     return;
   }
@@ -108,7 +115,8 @@ void Handshaker::receive_hello(const HandshakeMessage& hello, Time now) {
   }
   absl::StatusOr<std::string> flight = key_exchange->exchange_flight(hello.bytes);
   if (!flight.ok()) return refuse_message(hello, flight.status(), now);
-  response_ = make_message(HandshakeStep::kReply, hello.initiator_nonce, generate_nonce(), *flight);
+  const uint64_t responder_nonce = answered_.empty() ? generate_nonce() : get_responder_nonce();
+  response_ = make_message(HandshakeStep::kReply, hello.initiator_nonce, responder_nonce, *flight);
   answered_.push_back({std::move(key_exchange), *response_});
   if (answered_.size() > kMaxAnsweredCount) answered_.pop_front();
   initiated_.reset();
@@ -129,10 +137,10 @@ std::optional<SessionKeys> Handshaker::receive_reply(const HandshakeMessage& rep
 }
 
 std::optional<SessionKeys> Handshaker::receive_finish(const HandshakeMessage& finish, Time now) {
-  const auto entry = std::ranges::find(answered_, finish.responder_nonce, [](const Attempt& attempt) {
-    return attempt.message.responder_nonce;
+  const auto entry = std::ranges::find(answered_, finish.initiator_nonce, [](const Attempt& attempt) {
+    return attempt.message.initiator_nonce;
   });
-  if (entry == answered_.end()) return std::nullopt;
+  if (entry == answered_.end() || finish.responder_nonce != get_responder_nonce()) return std::nullopt;
   const Attempt attempt = std::move(*entry);
   answered_.erase(entry);
   std::string unused_flight;

@@ -3,6 +3,10 @@
 // Either node may initiate, so a restarted node does not wait to be contacted. If both do, the lower NodeId
 // stays the initiator. Only the initiator retransmits. An unfinished handshake does not affect an existing
 // session.
+//
+// A responder that gets no finish initiates too, and names the nonce of its replies in its hello. An
+// initiator that has completed one of those handshakes then repeats its finish instead of replying, because a
+// new session would drop the frames in the current one. A restarted peer names no such nonce.
 #pragma once
 
 #include <deque>
@@ -34,6 +38,8 @@ class Handshaker {
   };
 
   absl::Status check_compatibility(const HandshakeMessage& message) const;
+  // Returns the nonce that all replies in answered_ share, or 0 if there are none.
+  uint64_t get_responder_nonce() const;
   void start_attempt(Time now);
   void receive_hello(const HandshakeMessage& hello, Time now);
   std::optional<SessionKeys> receive_reply(const HandshakeMessage& reply, Time now);

@@ -99,6 +99,7 @@ struct HandshakeMessage {
   NodeId receiver = 0;
   bool uses_tls = false;
   uint64_t initiator_nonce = 0;
+  // In a hello: the nonce of the sender's replies that still await a finish, or 0.
   uint64_t responder_nonce = 0;
   // One flight of the TLS handshake, or the cause of a refusal.
   std::string bytes;
