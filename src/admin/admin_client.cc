@@ -5,7 +5,6 @@
 
 #include <algorithm>
 #include <future>
-#include <numeric>
 #include <thread>
 
 #include "config/files.h"
@@ -49,11 +48,10 @@ void poll_until_done(Duration timeout, std::string_view goal,
 // Says when to repeat a request that may have been lost. The interval doubles, so that slow work completes.
 class ResendTimer {
  public:
-  bool take_turn() {
-    if (Clock::now() < next_time_) return false;
+  bool is_due() const { return Clock::now() >= next_time_; }
+  void record_send() {
     next_time_ = Clock::now() + interval_;
     interval_ *= 2;
-    return true;
   }
 
  private:
@@ -61,24 +59,40 @@ class ResendTimer {
   Duration interval_ = kResendInterval;
 };
 
+// A client without a topology knows the shards only from the nodes that answer.
+std::vector<std::string> list_causes_of_missing_shards(const ClusterStatus& status) {
+  std::vector<std::string> causes = status.list_problems();
+  causes.emplace_back("no node has reported the shards");
+  return causes;
+}
+
 const ShardReport& get_shard(const ClusterStatus& status, ShardId shard) {
-  if (status.shards.empty()) throw std::runtime_error(status.list_problems().at(0));
   if (shard < status.shards.size()) return status.shards[shard];
   throw std::runtime_error(
       fmt::format("shard {} does not exist; expected 0 to {}", shard, status.shards.size() - 1));
 }
 
-// Returns the digests if all replicas have one for the same epoch, later than `previous_index`.
-std::optional<ReplicaComparison> find_digests(const ShardReport& shard, EpochIndex previous_index) {
-  if (shard.replicas.size() != kReplicaCount) return std::nullopt;
-  ReplicaComparison comparison{shard.shard, shard.replicas[0].status.digest_index()};
-  for (const auto& [node_name, replica] : shard.replicas) {
-    if (replica.digest_index() != comparison.epoch_index || replica.digest_index() <= previous_index)
-      return std::nullopt;
-    comparison.digests[node_name] = replica.digest();
+struct PendingComparison {
+  // Returns the digests once all replicas have one for the same epoch, later than previous_index.
+  std::optional<ReplicaComparison> find_new_digests(const ShardReport& shard) {
+    if (shard.replicas.size() != kReplicaCount) return std::nullopt;
+    if (!previous_index) {
+      for (const auto& [node_name, replica] : shard.replicas)
+        previous_index = std::max(previous_index.value_or(0), replica.digest_index());
+    }
+    ReplicaComparison comparison{shard.shard, shard.replicas[0].status.digest_index()};
+    for (const auto& [node_name, replica] : shard.replicas) {
+      if (replica.digest_index() != comparison.epoch_index || replica.digest_index() <= previous_index)
+        return std::nullopt;
+      comparison.digests[node_name] = replica.digest();
+    }
+    return comparison;
   }
-  return comparison;
-}
+
+  // The highest digest index in the first status that has all replicas. A digest is requested only after it.
+  std::optional<EpochIndex> previous_index;
+  ResendTimer resend_timer;
+};
 
 }  // namespace
 
@@ -138,7 +152,7 @@ NodeReport AdminClient::fetch_node_report(NodeReport node, Duration timeout) con
 }
 
 template <typename Request, typename Response>
-void AdminClient::send_request(const ClusterStatus& status, const Request& request,
+bool AdminClient::send_request(const ClusterStatus& status, const Request& request,
                                grpc::Status (v1::Admin::Stub::*method)(grpc::ClientContext*, const Request&,
                                                                        Response*)) const {
   const NodeReport* target = nullptr;
@@ -147,14 +161,14 @@ void AdminClient::send_request(const ClusterStatus& status, const Request& reque
     if (target == nullptr || node.name == status.shards[request.shard()].leader) target = &node;
   }
   // The callers repeat the request until their timeout, and then report why the nodes do not serve.
-  if (target == nullptr) return;
+  if (target == nullptr) return false;
   grpc::ClientContext context;
   context.set_deadline(std::chrono::system_clock::now() + kRequestTimeout);
   Response response;
   const grpc::Status result = (connect_to_node(target->address).get()->*method)(&context, request, &response);
   if (result.ok() || result.error_code() == grpc::UNAVAILABLE ||
       result.error_code() == grpc::DEADLINE_EXCEEDED)
-    return;
+    return true;
   throw std::runtime_error(
       fmt::format("node {} refused the request: {}", target->name, result.error_message()));
 }
@@ -199,8 +213,10 @@ void AdminClient::move_leader(ShardId shard, const std::string& node_name, Durat
   ResendTimer resend_timer;
   poll_until_done(timeout, fmt::format("node {} to lead shard {}", node_name, shard), [&] {
     const ClusterStatus status = collect_status();
+    if (status.shards.empty()) return list_causes_of_missing_shards(status);
     const std::string& leader = get_shard(status, shard).leader;
-    if (resend_timer.take_turn()) send_request(status, request, &v1::Admin::Stub::MoveLeader);
+    if (resend_timer.is_due() && send_request(status, request, &v1::Admin::Stub::MoveLeader))
+      resend_timer.record_send();
     if (leader == node_name) return std::vector<std::string>();
     std::vector<std::string> causes = status.list_problems();
     if (!leader.empty()) causes.insert(causes.begin(), "the leader is " + leader);
@@ -208,41 +224,36 @@ void AdminClient::move_leader(ShardId shard, const std::string& node_name, Durat
   });
 }
 
-std::vector<ReplicaComparison> AdminClient::compare_replicas(std::vector<ShardId> shards,
+std::vector<ReplicaComparison> AdminClient::compare_replicas(const std::vector<ShardId>& shards,
                                                              Duration timeout) const {
-  const ClusterStatus initial = collect_status();
-  if (shards.empty()) {
-    shards.resize(std::max<size_t>(initial.shards.size(), 1));
-    std::iota(shards.begin(), shards.end(), 0);
-  }
-  // The last digest index of each shard that is not compared yet.
-  std::map<ShardId, EpochIndex> pending;
-  for (const ShardId shard : shards) {
-    pending[shard] = 0;
-    for (const ReplicaReport& replica : get_shard(initial, shard).replicas) {
-      pending[shard] = std::max(pending[shard], replica.status.digest_index());
-    }
-  }
+  std::map<ShardId, PendingComparison> pending;
+  for (const ShardId shard : shards) pending.try_emplace(shard);
   std::vector<ReplicaComparison> comparisons;
-  ResendTimer resend_timer;
   poll_until_done(timeout, "digests", [&] {
     const ClusterStatus status = collect_status();
-    std::erase_if(pending, [&](const auto& entry) {
-      const auto comparison = find_digests(get_shard(status, entry.first), entry.second);
-      if (comparison) comparisons.push_back(*comparison);
-      return comparison.has_value();
-    });
-    if (pending.empty()) return std::vector<std::string>();
+    if (status.shards.empty()) return list_causes_of_missing_shards(status);
+    if (pending.empty()) {
+      for (const ShardReport& shard : status.shards) pending.try_emplace(shard.shard);
+    }
     std::vector<std::string> causes = status.list_problems();
-    const bool should_send = resend_timer.take_turn();
-    for (const auto& [shard, previous_index] : pending) {
+    for (auto entry = pending.begin(); entry != pending.end();) {
+      auto& [shard, state] = *entry;
+      if (const auto comparison = state.find_new_digests(get_shard(status, shard))) {
+        comparisons.push_back(*comparison);
+        entry = pending.erase(entry);
+        continue;
+      }
       v1::RequestDigestRequest request;
       request.set_shard(shard);
-      if (should_send) send_request(status, request, &v1::Admin::Stub::RequestDigest);
+      if (state.previous_index && state.resend_timer.is_due() &&
+          send_request(status, request, &v1::Admin::Stub::RequestDigest)) {
+        state.resend_timer.record_send();
+      }
       causes.push_back(
           fmt::format("shard {} lacks a digest from one of its {} replicas", shard, kReplicaCount));
+      ++entry;
     }
-    return causes;
+    return pending.empty() ? std::vector<std::string>() : causes;
   });
   std::ranges::sort(comparisons, {}, &ReplicaComparison::shard);
   return comparisons;

@@ -52,14 +52,15 @@ class AdminClient {
 
   // Has the three replicas of each of `shards` (empty: all shards) compute a new digest of their rows at one
   // epoch. It works under load, and needs all three replicas.
-  std::vector<ReplicaComparison> compare_replicas(std::vector<ShardId> shards, Duration timeout) const;
+  std::vector<ReplicaComparison> compare_replicas(const std::vector<ShardId>& shards, Duration timeout) const;
 
  private:
   std::unique_ptr<v1::Admin::Stub> connect_to_node(const std::string& address) const;
   NodeReport fetch_node_report(NodeReport node, Duration timeout) const;
-  // Sends a request to the leader of `shard`, or else to any serving node. Only a refusal is an error.
+  // Sends a request to the leader of `shard`, or else to any serving node. Returns false if no node serves.
+  // Only a refusal is an error.
   template <typename Request, typename Response>
-  void send_request(const ClusterStatus& status, const Request& request,
+  bool send_request(const ClusterStatus& status, const Request& request,
                     grpc::Status (v1::Admin::Stub::*method)(grpc::ClientContext*, const Request&,
                                                             Response*)) const;
 

@@ -16,6 +16,7 @@ using testing::ContainsRegex;
 using testing::ElementsAre;
 using testing::HasSubstr;
 using testing::IsEmpty;
+using testing::Return;
 using testing::ThrowsMessage;
 
 // Answers with the status that a test gives it.
@@ -33,19 +34,32 @@ class FakeNode : public v1::Admin::Service {
     const std::lock_guard lock(mutex_);
     edit(status_);
   }
+  // The status requests in the range, counted from 0, fail as if their deadline had passed.
+  void fail_status_requests(int begin_index, int end_index) {
+    const std::lock_guard lock(mutex_);
+    failing_range_ = {begin_index, end_index};
+  }
 
   grpc::Status GetStatus(grpc::ServerContext*, const v1::GetStatusRequest*,
                          v1::NodeStatus* response) override {
-    edit_status([&](const v1::NodeStatus& status) { *response = status; });
+    const std::lock_guard lock(mutex_);
+    const int index = status_request_count_++;
+    if (index >= failing_range_.first && index < failing_range_.second)
+      return {grpc::DEADLINE_EXCEEDED, "no answer"};
+    *response = status_;
     return grpc::Status::OK;
   }
   MOCK_METHOD(grpc::Status, RequestDigest,
               (grpc::ServerContext*, const v1::RequestDigestRequest*, v1::RequestDigestResponse*),
               (override));
+  MOCK_METHOD(grpc::Status, MoveLeader,
+              (grpc::ServerContext*, const v1::MoveLeaderRequest*, v1::MoveLeaderResponse*), (override));
 
  private:
   std::mutex mutex_;
   v1::NodeStatus status_;
+  int status_request_count_ = 0;
+  std::pair<int, int> failing_range_;
   int port_ = 0;
   std::unique_ptr<grpc::Server> server_;
 };
@@ -88,6 +102,10 @@ class AdminClientTest : public testing::Test {
         status.mutable_replicas(0)->set_digest(digests[node]);
       });
     }
+  }
+
+  void fail_status_requests(int begin_index, int end_index) {
+    for (FakeNode& node : nodes_) node.fail_status_requests(begin_index, end_index);
   }
 
   ClusterStatus collect_status() const { return AdminClient(config_).collect_status(60s); }
@@ -145,7 +163,7 @@ TEST_F(AdminClientTest, RefusesANodeOfAnotherCluster) {
 
 TEST_F(AdminClientTest, IgnoresOldDigestsAndRepeatsALostRequest) {
   set_digests(5, {1, 1, 1});
-  EXPECT_CALL(nodes_[0], RequestDigest).WillOnce(testing::Return(grpc::Status::OK)).WillOnce([&] {
+  EXPECT_CALL(nodes_[0], RequestDigest).WillOnce(Return(grpc::Status::OK)).WillOnce([&] {
     set_digests(9, {2, 2, 3});
     return grpc::Status::OK;
   });
@@ -153,6 +171,80 @@ TEST_F(AdminClientTest, IgnoresOldDigestsAndRepeatsALostRequest) {
   ASSERT_EQ(comparisons.size(), 1);
   EXPECT_EQ(comparisons[0].epoch_index, 9);
   EXPECT_FALSE(comparisons[0].are_equal());
+}
+
+TEST_F(AdminClientTest, ReportsARefusedRequest) {
+  EXPECT_CALL(nodes_[0], MoveLeader).WillOnce(Return(grpc::Status(grpc::INVALID_ARGUMENT, "no replica")));
+  EXPECT_THAT([&] { AdminClient(config_).move_leader(0, "d", 60s); },
+              ThrowsMessage<std::runtime_error>(HasSubstr("node a refused the request: no replica")));
+}
+
+TEST_F(AdminClientTest, RefusesAnUnknownShard) {
+  const auto throws_shard_error = ThrowsMessage<std::runtime_error>(HasSubstr("shard 1 does not exist"));
+  EXPECT_THAT([&] { AdminClient(config_).move_leader(1, "b", 60s); }, throws_shard_error);
+  EXPECT_THAT([&] { AdminClient(config_).compare_replicas({1}, 60s); }, throws_shard_error);
+}
+
+// The parameter says whether the client has only endpoints, so that it learns the shards from the nodes.
+class AdminPollingTest : public AdminClientTest, public testing::WithParamInterface<bool> {
+ protected:
+  AdminClient make_client() const {
+    if (!GetParam()) return AdminClient(config_);
+    std::vector<std::string> endpoints;
+    for (const NodeConfig& node : config_.nodes) endpoints.push_back(node.client.advertised.to_string());
+    return {endpoints, {}};
+  }
+
+  void expect_move_request() {
+    EXPECT_CALL(nodes_[0], MoveLeader).WillOnce([&] {
+      for (const NodeId node : {0, 1, 2}) set_leader(node, "b", 2);
+      return grpc::Status::OK;
+    });
+  }
+
+  void expect_new_digests() {
+    set_digests(5, {1, 1, 1});
+    EXPECT_CALL(nodes_[0], RequestDigest).WillOnce([&] {
+      set_digests(9, {2, 2, 3});
+      return grpc::Status::OK;
+    });
+    EXPECT_THAT(make_client().compare_replicas({}, 60s),
+                ElementsAre(testing::Field(&ReplicaComparison::epoch_index, 9)));
+  }
+};
+INSTANTIATE_TEST_SUITE_P(HasOnlyEndpoints, AdminPollingTest, testing::Bool());
+
+TEST_P(AdminPollingTest, MovesLeaderAfterPollsWithoutAnswer) {
+  fail_status_requests(0, 3);
+  expect_move_request();
+  make_client().move_leader(0, "b", 60s);
+}
+
+TEST_P(AdminPollingTest, SendsNoRequestWhileNoNodeServes) {
+  for (FakeNode& node : nodes_) {
+    node.edit_status([](v1::NodeStatus& status) { status.set_state(v1::NodeStatus::STARTING); });
+    EXPECT_CALL(node, MoveLeader).Times(0);
+  }
+  EXPECT_THAT([&] { make_client().move_leader(0, "b", 200ms); },
+              ThrowsMessage<std::runtime_error>(ContainsRegex("timeout after.*node a is starting")));
+}
+
+TEST_P(AdminPollingTest, IgnoresOldDigestsAfterFirstPollsWithoutAnswer) {
+  fail_status_requests(0, 3);
+  expect_new_digests();
+}
+
+TEST_P(AdminPollingTest, ComparesReplicasAfterLaterPollsWithoutAnswer) {
+  fail_status_requests(1, 4);
+  expect_new_digests();
+}
+
+TEST_P(AdminPollingTest, NamesUnreachableNodesAfterTimeout) {
+  for (FakeNode& node : nodes_) node.stop();
+  const auto throws_timeout =
+      ThrowsMessage<std::runtime_error>(ContainsRegex("timeout after.*is unreachable"));
+  EXPECT_THAT([&] { make_client().move_leader(0, "b", 200ms); }, throws_timeout);
+  EXPECT_THAT([&] { make_client().compare_replicas({}, 200ms); }, throws_timeout);
 }
 
 }  // namespace
