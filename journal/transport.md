@@ -164,3 +164,19 @@ waited for all links before it sent. That hid the defect. Losing the finish for 
 All unfinished replies share one nonce, so that a delayed duplicate of an older hello cannot change the name.
 
 Twelve copies of the test also took each other's ports, so each test process has a loopback address of its own.
+
+## A starved node looked like a slow link
+
+A node that got no CPU for about a second had its links limited to 1.2 MB/s, with no datagram lost, and the rate needed 5 s to recover.
+Reports carried the time at which the transport's thread read a datagram, so the socket's backlog counted as a queue on the path. They now
+carry the kernel's timestamp, which only the emulator had used.
+
+The experiment sent 15 MB/s over a round trip of 70 ms, and blocked the receiving thread for 250 ms after each batch, for 2.5 s. Three runs each:
+
+| Arrival time | Lowest limit, MB/s | Highest smoothed round trip, ms |
+|---|---|---|
+| When the thread reads | 6.8, 6.8, 6.8 | 525, 513, 524 |
+| From the kernel | 64, 64, 64 (the initial limit) | 70, 70, 70 |
+
+Blocking for 1.5 s did not lower the limit with either. The experiment needs a socket buffer of about 20 MB, so the test that was kept
+checks the round trip instead. A starved emulator still looks like a slow link.

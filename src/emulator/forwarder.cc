@@ -27,7 +27,6 @@ Forwarder::Forwarder(const EmulatorOptions& options, std::vector<net::SocketAddr
       poller_(kBatchPeriod),
       destinations_(std::move(destinations)) {
   for (Destination& destination : destinations_) {
-    destination.proxy_socket.enable_timestamps();
     poller_.add_descriptor(destination.proxy_socket.get_descriptor());
   }
   apply_rules(options.base_rules);

@@ -155,22 +155,24 @@ class UdpTransport final : public Transport {
 
   // Returns whether there were any.
   bool receive_datagrams() {
-    const size_t byte_count = socket_.receive_trains([&](const DatagramTrain& train,
-                                                         Duration /*queue_time*/) {
+    const size_t byte_count = socket_.receive_trains([&](const DatagramTrain& train, Duration queue_time) {
+      // The kernel's timestamp keeps a stall of this thread out of the delivery rate and the round trip. It
+      // comes from the system clock, so the limits keep arrival times in order when that clock steps.
       const Time now = read_monotonic_clock();
-      train.visit_datagrams([&](std::string_view datagram) { route_datagram(datagram, train.address, now); });
+      arrival_time_ = std::clamp(now - queue_time, arrival_time_, now);
+      train.visit_datagrams([&](std::string_view datagram) { route_datagram(datagram, train.address); });
     });
     if (!received_frames_.empty()) handle_frames_(received_frames_);
     received_frames_.clear();
     return byte_count > 0;
   }
 
-  void route_datagram(std::string_view datagram, const SocketAddress& source, Time now) {
+  void route_datagram(std::string_view datagram, const SocketAddress& source) {
     if (datagram.size() < sizeof(DatagramHeader)) return;
     const NodeId sender = load_value<DatagramHeader>(datagram).sender;
     if (PeerLink* link = find_link(sender)) {
-      link->receive_datagram(datagram, now, received_frames_);
-    } else if (unknown_sender_log_.admit_message(now)) {
+      link->receive_datagram(datagram, arrival_time_, received_frames_);
+    } else if (unknown_sender_log_.admit_message(arrival_time_)) {
       spdlog::warn("refused a datagram from {}: node id {} is not a peer", source.format_text(), sender);
     }
   }
@@ -206,6 +208,7 @@ class UdpTransport final : public Transport {
   std::vector<SocketAddress> destinations_;
   std::vector<OutgoingFrame> collected_frames_;
   std::vector<IncomingFrame> received_frames_;
+  Time arrival_time_ = read_monotonic_clock();
   LogThrottle unknown_sender_log_;
 
   // Guards the members from here to the threads.

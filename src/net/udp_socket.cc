@@ -68,6 +68,7 @@ absl::StatusOr<UdpSocket> UdpSocket::bind_address(const SocketAddress& address) 
     set_option(descriptor, SOL_SOCKET, name, kSocketBufferBytes);
   }
   set_option(descriptor, SOL_UDP, UDP_GRO, 1);
+  set_option(descriptor, SOL_SOCKET, SO_TIMESTAMP, 1);
   // A long TLS flight, or a path whose MTU shrinks, needs fragmentation.
   allow_fragmentation(descriptor, true);
   return UdpSocket(std::move(socket));
@@ -76,8 +77,6 @@ absl::StatusOr<UdpSocket> UdpSocket::bind_address(const SocketAddress& address) 
 UdpSocket::UdpSocket(FileDescriptor socket)
     : socket_(std::move(socket)),
       receive_buffer_(std::make_unique_for_overwrite<char[]>(kReceiveBatchSize * kReceiveSlotBytes)) {}
-
-void UdpSocket::enable_timestamps() { set_option(get_descriptor(), SOL_SOCKET, SO_TIMESTAMP, 1); }
 
 SocketAddress UdpSocket::get_local_address() const {
   SocketAddress address;

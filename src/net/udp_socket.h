@@ -34,12 +34,11 @@ struct DatagramTrain {
 // One thread at a time may use it.
 class UdpSocket {
  public:
-  // `queue_time` is how long the train waited in the socket, or zero without enable_timestamps.
+  // `queue_time` is how long the train waited in the socket, by the system clock.
   using TrainHandler = absl::FunctionRef<void(const DatagramTrain& train, Duration queue_time)>;
 
   static absl::StatusOr<UdpSocket> bind_address(const SocketAddress& address);
 
-  void enable_timestamps();
   int get_descriptor() const { return socket_.get_descriptor(); }
   SocketAddress get_local_address() const;
   size_t get_receive_buffer_bytes() const;

@@ -40,6 +40,7 @@ class TransportTest : public testing::Test {
     transports_[node].reset();
     transports_[node] =
         std::make_unique<QueuedTransport>(options, [this, node](std::vector<IncomingFrame>& frames) {
+          if (node == 0) std::this_thread::sleep_for(handler_delay_.load());
           const std::lock_guard lock(mutex_);
           for (IncomingFrame& frame : frames) {
             received_[{frame.sender, node, frame.lane}].push_back(std::move(frame.bytes));
@@ -88,6 +89,8 @@ class TransportTest : public testing::Test {
   TransportOptions options_;
   EmulatorOptions emulator_options_;
   std::unique_ptr<Emulator> emulator_;
+  // Blocks the thread of node 0 at each batch of frames that it receives.
+  std::atomic<Duration> handler_delay_{};
   std::mutex mutex_;
   std::map<std::tuple<NodeId, NodeId, Lane>, std::vector<std::string>> received_;
   std::vector<std::unique_ptr<QueuedTransport>> transports_;
@@ -121,6 +124,24 @@ TEST_F(TransportTest, ConnectsFortyNodes) {
   configure_nodes(40, {{.delay = 1ms}});
   for (NodeId node = 0; node < 40; ++node) start_node(node);
   exchange_frames(Lane::kControl, {100, 3000});
+}
+
+// Congestion control would otherwise mistake a node that lacks CPU time for a slow link.
+TEST_F(TransportTest, RoundTripExcludesTimeInSocketBuffer) {
+  configure_nodes(2, {{.delay = 100ms}});
+  for (const NodeId node : {0, 1}) start_node(node);
+  const auto get_statistics = [&] { return transports_[0]->get_statistics()[1]; };
+  ASSERT_TRUE(wait_until([&] { return get_statistics().is_connected; }));
+  const Duration initial_round_trip = get_statistics().round_trip;
+  // The frame of node 1 blocks node 0, and the report of the other frame waits in the socket meanwhile.
+  handler_delay_ = 4s;
+  exchange_frames(Lane::kControl, {100});
+  ASSERT_TRUE(wait_until([&] {
+    const PeerStatistics statistics = get_statistics();
+    return statistics.received_frames == 1 && statistics.queued_bytes == 0;
+  }));
+  // A sample has a weight of 1/8 in round_trip.
+  EXPECT_LT(get_statistics().round_trip - initial_round_trip, handler_delay_.load() / 16);
 }
 
 TEST_F(TransportTest, ReconnectsAfterRestart) {

@@ -16,7 +16,8 @@ class PeerLink {
   PeerLink(const PeerLink&) = delete;
 
   void queue_frame(OutgoingFrame frame, Time now);
-  // Takes arbitrary bytes, and appends the frames that become complete to `frames`.
+  // Takes arbitrary bytes, and appends the frames that become complete to `frames`. `now` is the time of the
+  // arrival, which may precede earlier calls of the other methods.
   void receive_datagram(std::string_view datagram, Time now, std::vector<IncomingFrame>& frames);
   // Sends what is due, and returns the time of the next call, unless a frame or datagram comes first.
   Time write_datagrams(Time now, DatagramSink& sink);
