@@ -18,7 +18,8 @@ void run_emulator(const std::string& options_file) {
   sigaddset(&signals, SIGINT);
   sigaddset(&signals, SIGTERM);
   pthread_sigmask(SIG_BLOCK, &signals, nullptr);
-  const std::unique_ptr<Emulator> emulator = get_value_or_throw(Emulator::create(std::move(options)));
+  const std::unique_ptr<Emulator> emulator =
+      get_value_or_throw(Emulator::create_emulator(std::move(options)));
   int received_signal = 0;
   sigwait(&signals, &received_signal);
 }

@@ -20,7 +20,7 @@ constexpr size_t kCoresPerForwarder = 8;
 constexpr size_t kMaxRuleListBytes = 128 << 10;
 
 absl::StatusOr<net::SocketAddress> resolve_loopback_address(const std::string& text) {
-  absl::StatusOr<net::SocketAddress> address = net::SocketAddress::resolve(text);
+  absl::StatusOr<net::SocketAddress> address = net::SocketAddress::resolve_address(text);
   if (!address.ok() || address->is_loopback()) return address;
   return absl::InvalidArgumentError(
       fmt::format("emulator address {} is not loopback", address->format_text()));
@@ -139,7 +139,7 @@ class UdpEmulator final : public Emulator {
 
 namespace tideline {
 
-absl::StatusOr<std::unique_ptr<Emulator>> Emulator::create(EmulatorOptions options) {
+absl::StatusOr<std::unique_ptr<Emulator>> Emulator::create_emulator(EmulatorOptions options) {
   for (const LinkRule& rule : options.base_rules) {
     if (const absl::Status status = emulator::check_rule(rule, options.nodes); !status.ok()) return status;
   }

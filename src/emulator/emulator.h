@@ -44,7 +44,7 @@ absl::StatusOr<EmulatorOptions> parse_emulator_options(std::string_view text);
 // Serves on its own threads until it is destroyed.
 class Emulator {
  public:
-  static absl::StatusOr<std::unique_ptr<Emulator>> create(EmulatorOptions options);
+  static absl::StatusOr<std::unique_ptr<Emulator>> create_emulator(EmulatorOptions options);
   virtual ~Emulator() = default;
 };
 

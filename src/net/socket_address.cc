@@ -10,7 +10,7 @@
 
 namespace tideline::net {
 
-absl::StatusOr<SocketAddress> SocketAddress::resolve(std::string_view text, int family) {
+absl::StatusOr<SocketAddress> SocketAddress::resolve_address(std::string_view text, int family) {
   const std::string escaped_text = absl::CHexEscape(std::string(text));
   const size_t colon = text.rfind(':');
   std::string host(text.substr(0, colon));

@@ -13,7 +13,7 @@ class SocketAddress {
  public:
   // Resolves HOST:PORT, with an IPv6 address in brackets, to an address of `family`. AF_UNSPEC prefers IPv4.
   // Fails with kInvalidArgument if `text` is malformed, and with kUnavailable if the host does not resolve.
-  static absl::StatusOr<SocketAddress> resolve(std::string_view text, int family = AF_UNSPEC);
+  static absl::StatusOr<SocketAddress> resolve_address(std::string_view text, int family = AF_UNSPEC);
 
   // AF_UNSPEC for a default-constructed address.
   int get_family() const { return storage_.generic.sa_family; }

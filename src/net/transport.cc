@@ -46,7 +46,8 @@ absl::StatusOr<std::vector<SocketAddress>> resolve_peer_addresses(const Transpor
   std::vector<SocketAddress> addresses(options.nodes.size());
   for (size_t peer = 0; peer < addresses.size(); ++peer) {
     if (peer == options.node) continue;
-    const absl::StatusOr<SocketAddress> address = SocketAddress::resolve(options.nodes[peer].address, family);
+    const absl::StatusOr<SocketAddress> address =
+        SocketAddress::resolve_address(options.nodes[peer].address, family);
     if (absl::IsInvalidArgument(address.status())) return address.status();
     if (!address.ok())
       spdlog::warn("peer {}: {}", options.nodes[peer].name, std::string(address.status().message()));
@@ -187,7 +188,7 @@ class UdpTransport final : public Transport {
         if (!links_[peer] || statistics_[peer].is_connected) continue;
         lock.unlock();
         const absl::StatusOr<SocketAddress> address =
-            SocketAddress::resolve(options_.nodes[peer].address, family);
+            SocketAddress::resolve_address(options_.nodes[peer].address, family);
         lock.lock();
         if (address.ok()) addresses_[peer] = *address;
       }
@@ -227,10 +228,10 @@ class UdpTransport final : public Transport {
 
 namespace tideline {
 
-absl::StatusOr<std::unique_ptr<Transport>> Transport::create(TransportOptions options,
-                                                             FrameHandler handle_frames,
-                                                             FrameSource collect_frames) {
-  const auto listen_address = net::SocketAddress::resolve(options.listen_address);
+absl::StatusOr<std::unique_ptr<Transport>> Transport::create_transport(TransportOptions options,
+                                                                       FrameHandler handle_frames,
+                                                                       FrameSource collect_frames) {
+  const auto listen_address = net::SocketAddress::resolve_address(options.listen_address);
   if (!listen_address.ok()) return listen_address.status();
   if (const absl::Status status = net::check_options(options, *listen_address); !status.ok()) return status;
   auto addresses = net::resolve_peer_addresses(options, listen_address->get_family());

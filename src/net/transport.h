@@ -86,7 +86,7 @@ struct PeerStatistics {
 };
 
 // All methods are thread-safe, and may be called from the transport's thread. The destructor stops the
-// transport's thread, so neither function of `create` is called after it returns.
+// transport's thread, so neither function of create_transport is called after it returns.
 class Transport {
  public:
   // Runs on the transport's only thread and must not block. It may move from the frames.
@@ -97,9 +97,9 @@ class Transport {
   using FrameSource = std::function<Time(std::vector<OutgoingFrame>& frames)>;
 
   // Binds the socket and starts the thread. Both functions may be called before this returns.
-  static absl::StatusOr<std::unique_ptr<Transport>> create(TransportOptions options,
-                                                           FrameHandler handle_frames,
-                                                           FrameSource collect_frames);
+  static absl::StatusOr<std::unique_ptr<Transport>> create_transport(TransportOptions options,
+                                                                     FrameHandler handle_frames,
+                                                                     FrameSource collect_frames);
   virtual ~Transport() = default;
 
   // Causes a call of the FrameSource. It makes a system call only if the thread is idle.

@@ -19,11 +19,13 @@ class EmulatorTest : public testing::Test {
     }
     const std::vector<std::string> proxy_addresses = find_free_addresses(2);
     for (const size_t node : {0, 1}) options_.nodes[node].proxy_address = proxy_addresses[node];
-    emulator_ = Emulator::create(parse_emulator_options(format_emulator_options(options_)).value()).value();
+    emulator_ =
+        Emulator::create_emulator(parse_emulator_options(format_emulator_options(options_)).value()).value();
   }
 
   void send_datagram(size_t sender, std::string_view bytes) {
-    const SocketAddress address = SocketAddress::resolve(options_.nodes[1 - sender].proxy_address).value();
+    const SocketAddress address =
+        SocketAddress::resolve_address(options_.nodes[1 - sender].proxy_address).value();
     sockets_[sender].send_trains(std::array{DatagramTrain{address, bytes, bytes.size()}});
   }
 
@@ -90,12 +92,12 @@ TEST_F(EmulatorTest, InvalidRequestChangesNothing) {
 }
 
 TEST_F(EmulatorTest, ControlSocketIsExclusiveUnlessStale) {
-  EXPECT_THAT(Emulator::create(options_).status(), HasErrorText("Address already in use"));
+  EXPECT_THAT(Emulator::create_emulator(options_).status(), HasErrorText("Address already in use"));
   EXPECT_TRUE(client_.list_rules().ok());
   emulator_.reset();
   EXPECT_THAT(client_.list_rules().status(), HasErrorText("cannot reach"));
   ASSERT_TRUE(emulator::bind_control_socket(control_socket_).ok());
-  EXPECT_TRUE(Emulator::create(options_).ok());
+  EXPECT_TRUE(Emulator::create_emulator(options_).ok());
 }
 
 TEST_F(EmulatorTest, RejectsInvalidOptions) {
@@ -103,7 +105,7 @@ TEST_F(EmulatorTest, RejectsInvalidOptions) {
   EXPECT_THAT(parse_emulator_options(R"({"version": 2})").status(), HasErrorText("format version is 2"));
   emulator_.reset();
   options_.nodes[0].proxy_address = "0.0.0.0:0";
-  EXPECT_THAT(Emulator::create(options_).status(), HasErrorText("is not loopback"));
+  EXPECT_THAT(Emulator::create_emulator(options_).status(), HasErrorText("is not loopback"));
 }
 
 }  // namespace

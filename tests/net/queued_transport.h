@@ -12,12 +12,12 @@ namespace tideline::net {
 class QueuedTransport {
  public:
   QueuedTransport(TransportOptions options, Transport::FrameHandler handle_frames)
-      : transport_(Transport::create(std::move(options), std::move(handle_frames),
-                                     [this](std::vector<OutgoingFrame>& frames) {
-                                       const std::lock_guard lock(mutex_);
-                                       frames.swap(frames_);
-                                       return Time::max();
-                                     })
+      : transport_(Transport::create_transport(std::move(options), std::move(handle_frames),
+                                               [this](std::vector<OutgoingFrame>& frames) {
+                                                 const std::lock_guard lock(mutex_);
+                                                 frames.swap(frames_);
+                                                 return Time::max();
+                                               })
                        .value()) {}
 
   // Clears `frames`.

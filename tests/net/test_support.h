@@ -47,7 +47,7 @@ inline UdpSocket bind_loopback_socket() {
   const std::string address =
       fmt::format("127.{}.{}.{}:0", 1 + (process_id >> 16), process_id >> 8 & 255, process_id & 255);
 
-  return UdpSocket::bind_address(SocketAddress::resolve(address).value()).value();
+  return UdpSocket::bind_address(SocketAddress::resolve_address(address).value()).value();
 }
 
 // Returns distinct loopback addresses whose UDP ports were free.

@@ -24,7 +24,7 @@ class TransportTest : public testing::Test {
     }
     // No frame is discarded on a slow machine.
     options_.peer_timeout = 100s;
-    if (!rules.empty()) emulator_ = Emulator::create(emulator_options_).value();
+    if (!rules.empty()) emulator_ = Emulator::create_emulator(emulator_options_).value();
     transports_.resize(node_count);
   }
 
@@ -158,7 +158,7 @@ TEST_F(TransportTest, IgnoresMalformedDatagrams) {
   configure_nodes(2);
   for (const NodeId node : {0, 1}) start_node(node);
   UdpSocket socket = bind_loopback_socket();
-  const SocketAddress address = SocketAddress::resolve(options_.nodes[0].address).value();
+  const SocketAddress address = SocketAddress::resolve_address(options_.nodes[0].address).value();
   for (size_t size = 1; size < 500; ++size) {
     const std::string bytes = make_random_bytes(size, size);
     socket.send_trains(std::array{DatagramTrain{address, bytes, size}});
@@ -170,7 +170,7 @@ TEST_F(TransportTest, IgnoresMalformedDatagrams) {
 TEST(TransportOptionsTest, RejectsInvalidOptions) {
   const auto create_transport = [](TransportOptions options) {
     options.nodes.insert(options.nodes.begin(), {"self"});
-    return Transport::create(
+    return Transport::create_transport(
                options, [](auto&) {}, [](auto&) { return Time::max(); })
         .status();
   };

@@ -21,8 +21,7 @@ size_t choose_parity_count(size_t data_count, double loss_probability);
 
 class ParityEncoder {
  public:
-  size_t get_data_count() const { return data_count_; }
-  // Requires get_data_count() < kMaxGroupDataCount.
+  // A group takes at most kMaxGroupDataCount payloads.
   void add_payload(std::string_view payload);
   // Ends the group and returns its parity payloads, which are valid until the next call.
   std::span<const std::string> finish_group(size_t parity_count);

@@ -25,7 +25,7 @@ absl::Status PeerExchange::start_exchange(const SessionConfig& session_config,
   sessions_ = *std::move(sessions);
   scheduler_.emplace(*session_config.topology, session_config.node, limits_.frame_spacing);
   const std::lock_guard lock(inputs_mutex_);
-  auto transport = Transport::create(
+  auto transport = Transport::create_transport(
       std::move(transport_options), [this](std::vector<IncomingFrame>& frames) { receive_frames(frames); },
       [this](std::vector<OutgoingFrame>& frames) { return collect_frames(frames); });
   if (!transport.ok()) return transport.status();

@@ -90,7 +90,7 @@ class Benchmark {
       options.nodes.push_back(
           {flags_.transport.nodes[node].name, "", addresses[2 * node + 1], addresses[2 * node]});
     }
-    emulator_ = Emulator::create(options).value();
+    emulator_ = Emulator::create_emulator(options).value();
     for (size_t node = 0; node < flags_.node_count; ++node) start_node(node, addresses[2 * node + 1]);
   }
 
