@@ -14,8 +14,5 @@ function(add_python_test name)
 endfunction()
 
 foreach(suite IN ITEMS commands documentation failover python_library)
-  add_python_test(${suite} test_${suite}.py -k "not grpcurl")
+  add_python_test(${suite} test_${suite}.py)
 endforeach()
-# Debian does not package grpcurl. As a test of its own, it appears in CTest's list of skipped tests.
-add_python_test(grpcurl test_documentation.py::test_grpcurl)
-set_tests_properties(client_cluster_grpcurl PROPERTIES SKIP_REGULAR_EXPRESSION "1 skipped")

@@ -2,13 +2,14 @@
 
 import os
 import re
+import shlex
 import shutil
 import subprocess
 import sys
 from pathlib import Path
 
-import pytest
 from local_cluster import BUILD_DIRECTORY, SOURCE_DIRECTORY, LocalCluster
+from reflection_client import call_method
 
 BLOCKS: dict[str, str] = {
     name: text
@@ -46,11 +47,13 @@ def test_generated_stubs(cluster: LocalCluster, tmp_path: Path) -> None:
     assert cluster.run_command("get", "carol", "balance") == "100\n"
 
 
-@pytest.mark.skipif(shutil.which("grpcurl") is None, reason="grpcurl is not installed")
-def test_grpcurl(cluster: LocalCluster) -> None:
-    assert '"outcome": "COMMITTED"' in run_program(
-        "sh", "-ec", BLOCKS["grpcurl"], ENDPOINT=cluster.endpoints[0]
-    )
+def test_grpcurl_request_through_reflection(cluster: LocalCluster) -> None:
+    """Debian does not package grpcurl, so the command itself runs too only where it is installed."""
+    *_, request_json, _, method_path = shlex.split(BLOCKS["grpcurl"])
+    assert '"outcome": "COMMITTED"' in call_method(cluster.endpoints[0], method_path, request_json)
+    if shutil.which("grpcurl"):
+        output = run_program("sh", "-ec", BLOCKS["grpcurl"], ENDPOINT=cluster.endpoints[0])
+        assert '"outcome": "COMMITTED"' in output
     assert cluster.run_command("get", "dave", "balance") == "100\n"
 
 
