@@ -108,6 +108,9 @@ Storage first took the whole budget, and five nodes with 256 MiB each used 3.11 
 unconfirmed work, messages, libraries and the allocator's free memory. Half of the budget, up to 768 MiB, is now left for
 that. With 1 GiB each, five nodes peaked at 4,790 MB together in 70 s at 250,000/s (one run, development machine).
 
+The per-shard limits were still fixed, and 39 replicas could hold 2.5 GB under any budget. They are now shares of that part (`memory_plan.h`), which is at least a
+quarter of the budget. One pool for all shards was rejected by reasoning: a stalled shard would fill it, and the others would be refused.
+
 ## Wrong guesses
 
 - The 27 ms provisional latency was blamed on the overloaded machine for half an hour. The server's own histogram said

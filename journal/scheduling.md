@@ -52,3 +52,22 @@ With `no-speculation` it collapsed, and was stopped after 80 s.
 - One leader site removes the WAN from the commit, but adds it to the provisional answer of every remote client.
 - On `9b84e11` with a contended host (a wait of 19%), the others' p99 excess was 64 ms before `slow-shard` and 38 during it, and
   38 and 43 for `leader-crash`, which rolled back 3 of them. Such a host hides a rise of 5 ms.
+
+## Votes of the same node
+
+The merchant credits of `chain` had a p99 excess of 102 ms. The slowest were those within Frankfurt: the decider waited 90 ms for the vote to be durable,
+and its own epoch then took another 90. Shorter periods would have gained 1 ms for 6 us of CPU. But the wait protects the chain only from a failure that
+loses the vote and spares the chain's own epochs, which a crash or a partition of their common node does not. So the decider now waits only for positions
+whose leader is on another node, or is lagging.
+
+| Quiet machine, 250,000/s, 10 million accounts, 8 s | p99 excess of the credits | Of all transactions |
+|---|---|---|
+| Wait for every vote (two runs) | 102, 102 | 84, 85 |
+| Not for those of the same node (one run) | 23 | 22 |
+
+A site with several nodes still has the longer wait for the payers on its other nodes.
+
+## Returning to a slow node
+
+A node that lacked CPU time gave away its shards, was then fast, and got them back: eight times in 24 s. After such a handover a worker now reports itself
+as slow for 4 s, doubling up to 64 s. In the simulator, a node that is slow whenever it leads gets its shard back four times in 120 s.
