@@ -294,6 +294,20 @@ TEST_F(HotChain, VoteOfTheSameNodeAddsNoRoundTrip) {
   move_leader(kOregon, kOregon);
 }
 
+TEST_F(HotChain, ConfirmationWaitsForTheVoteOfTheSameNode) {
+  move_leader(kOregon, kVirginia);
+  run_local_credits(1000);
+  // Only the merchant's shard still reaches a follower, in Frankfurt.
+  const LinkFaultId fault = add_link_fault(
+      {.senders = {kVirginia}, .receivers = {kOregon, kTokyo}, .lane = Lane::kReplication, .loss_rate = 1});
+  const SendHandle credit = submit_credit(kVirginia, kOregon);
+  run_for(300ms);
+  EXPECT_EQ(get_final_answer(credit), "none");
+  remove_link_fault(fault);
+  EXPECT_THAT(await_answer(credit), StartsWith("committed"));
+  move_leader(kOregon, kOregon);
+}
+
 // The fee account's locks last for the origin's round trip to the payee, not for its own to the origin.
 TEST_F(Scenario, ReadOfAFeeAccountDoesNotStarveWhenTheOriginDecides) {
   ASSERT_EQ(execute_request(kVirginia, {make_put(virginia_wallet_, 1'000'000)}), "committed");

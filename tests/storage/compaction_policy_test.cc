@@ -42,6 +42,12 @@ TEST(CompactionPolicyTest, RewritesAndRunsGrowLogarithmically) {
   EXPECT_LT(result.max_run_count, 32U);
 }
 
+TEST(CompactionPolicyTest, RunsBeyondTheMinimumAreOverdue) {
+  const RunSummary run{10 << 20, "a", "z"};
+  EXPECT_EQ(pick_compaction(std::vector(8, run), 8).overdue_run_count, 0U);
+  EXPECT_EQ(pick_compaction(std::vector(128, run), 8).overdue_run_count, 120U);
+}
+
 TEST(CompactionPolicyTest, TimeOrderedRunsAreRewrittenLessOften) {
   EXPECT_EQ(simulate_flushes(40, /*is_time_ordered=*/true).rewrite_count, 0);
   const Amplification result = simulate_flushes(10'000, /*is_time_ordered=*/true);

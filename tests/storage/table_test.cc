@@ -28,13 +28,13 @@ class VectorCursor final : public RowCursor {
 class TableTest : public ::testing::Test {
  protected:
   // Writes one table with the even keys below 2 * row_count. Its first half is compressible.
-  void write_table(int row_count) {
+  void write_table(int row_count, CompactionPacer* pacer = nullptr) {
     for (int index = 0; index < row_count; ++index) {
       const std::string bytes = index < row_count / 2 ? std::string(300, 'v') : make_random_bytes(300, index);
       rows_.emplace_back(format_key(2 * index), encode(Value::make_bytes(bytes)));
     }
     VectorCursor cursor(rows_);
-    info_ = write_run(context_, directory_, cursor, {.tree = kRequestTree}).at(0);
+    info_ = write_run(context_, directory_, cursor, {.tree = kRequestTree, .pacer = pacer}).at(0);
   }
 
   static std::string format_key(int number) { return fmt::format("key-{:06}", number); }
@@ -63,6 +63,22 @@ class TableTest : public ::testing::Test {
   Rows rows_;
   TableInfo info_;
 };
+
+TEST_F(TableTest, APacedWriterReservesEveryByte) {
+  CompactionPacer pacer;
+  // The pacer's time never goes back, so all reservations start here.
+  const auto start_time = pacer.reserve_bytes(0, CompactionPacer::Clock::now() + std::chrono::seconds(1));
+  write_table(10'000, &pacer);
+  const std::chrono::duration<double> cost = pacer.reserve_bytes(0, start_time) - start_time;
+  EXPECT_GE(cost.count() * CompactionPacer::kBytesPerSecond, 0.99 * static_cast<double>(info_.size));
+}
+
+TEST_F(TableTest, AnObsoleteTableOfSeveralTruncationStepsIsRemoved) {
+  write_table(100);
+  std::filesystem::resize_file(get_table_path(directory_, info_.file_id), 7 << 20);
+  Table(context_, directory_, info_).set_obsolete(true);
+  wait_until([&] { return !path_exists(get_table_path(directory_, info_.file_id)); });
+}
 
 TEST_F(TableTest, RangesStartAndEndAtEveryPageAndIndexBlockBoundary) {
   constexpr int kRowCount = 2000;

@@ -48,7 +48,8 @@ NodeLog::NodeLog(NodeLogConfig config, std::map<ShardId, ShardLog> shards, FileS
       stop_signal_(stop_signal),
       writer_(file_system, config_.directory),
       index_{.shards = std::move(shards)},
-      maintenance_pool_({.thread_name = "log-read"}, stop_signal) {
+      read_pool_({.thread_name = "log-read"}, stop_signal),
+      retirement_pool_({.thread_name = "log-retire"}, stop_signal) {
   recovered_logs_ = recover_log(file_system_, config_.directory, index_, writer_);
   synced_sequence_ = submitted_sequence_ = index_.sequence;
   writer_thread_ = std::thread([this] {
@@ -64,7 +65,8 @@ void NodeLog::stop_threads() {
   }
   has_batch_.notify_one();
   if (writer_thread_.joinable()) writer_thread_.join();
-  maintenance_pool_.stop_threads();
+  read_pool_.stop_threads();
+  retirement_pool_.stop_threads();
 }
 
 LogSequence NodeLog::submit_batch(LogBatch batch) {
@@ -210,13 +212,13 @@ void NodeLog::retain_epochs(ShardId shard, EpochIndex first_index) {
 }
 
 void NodeLog::start_retirement() {
-  maintenance_pool_.post_task([this] { retire_segments(); });
+  retirement_pool_.post_task([this] { retire_segments(); });
 }
 
 void NodeLog::retire_segments() {
   const Path spare_path = SegmentWriter::get_spare_path(config_.directory);
   const Path retired_path = config_.directory / "retired";
-  while (true) {
+  while (!is_closing_) {
     // Retiring the spare file early, and no other before it is taken, saves removing and growing files.
     const size_t advance_bytes = path_exists(spare_path) ? 0 : segment_bytes_;
     std::unique_lock retirement_lock(retirement_mutex_);
@@ -238,7 +240,7 @@ void NodeLog::retire_segments() {
 
 void NodeLog::start_read(ShardId shard, EpochIndex first_index, size_t max_bytes,
                          std::function<void(LogRead)> on_read) {
-  maintenance_pool_.post_task([=, this, on_read = std::move(on_read)] {
+  read_pool_.post_task([=, this, on_read = std::move(on_read)] {
     retain_epochs(shard, first_index);
     LogRead read{shard, first_index, {}};
     for (const std::string& bytes : read_records(shard, first_index, max_bytes)) {

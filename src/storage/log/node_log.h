@@ -108,7 +108,7 @@ class NodeLog {
   std::condition_variable has_batch_;
   std::deque<LogBatch> queue_;
   LogSequence submitted_sequence_ = 0;
-  bool is_closing_ = false;
+  std::atomic<bool> is_closing_ = false;
 
   // Held while segments are read, so that none is retired. It is locked before index_mutex_.
   std::mutex retirement_mutex_;
@@ -118,7 +118,8 @@ class NodeLog {
   LogIndex index_;
   Statistics statistics_;
 
-  ThreadPool maintenance_pool_;
+  ThreadPool read_pool_;
+  ThreadPool retirement_pool_;
   std::thread writer_thread_;
 };
 

@@ -1,5 +1,5 @@
 // Spreads a node's compactions over time, because a log sync queues behind their reads and writes. The rate
-// grows with the number of runs that checkpoints have added to trees whose compaction was already due, so it
+// grows with the number of runs beyond those that made the compactions due, so it
 // settles at what the load needs. Thread-safe.
 #pragma once
 

@@ -41,7 +41,10 @@ RunWindow pick_compaction(std::span<const RunSummary> runs, size_t min_run_count
   }
   const bool is_almost_disjoint =
       get_overlap_depth(runs.subspan(window.first_index, window.run_count)) <= min_run_count / 2;
-  return is_almost_disjoint && window.run_count < min_run_count * kDisjointRunFactor ? RunWindow{} : window;
+  const size_t due_run_count = is_almost_disjoint ? min_run_count * kDisjointRunFactor : min_run_count;
+  if (window.run_count < due_run_count) return {};
+  window.overdue_run_count = window.run_count - due_run_count;
+  return window;
 }
 
 }  // namespace tideline

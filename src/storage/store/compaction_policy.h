@@ -16,6 +16,8 @@ struct RunSummary {
 struct RunWindow {
   size_t first_index = 0;
   size_t run_count = 0;
+  // How many more runs it has than a compaction needs.
+  size_t overdue_run_count = 0;
 };
 
 // Lazy tiering: returns the longest window of `runs` that has at least `min_run_count` runs, none of which

@@ -93,11 +93,7 @@ void VersionSet::flush_buffer(const WriteBuffer& buffer, std::shared_ptr<const C
   version.checkpoint = std::move(checkpoint);
   ++version.flushed_buffer_count;
   for (const Tree tree : kTrees) {
-    if (new_runs[tree].tables.empty()) continue;
-    version.runs[tree].insert(version.runs[tree].begin(), new_runs[tree]);
-    if (!is_compacting_[tree]) continue;
-    ++overdue_run_counts_[tree];
-    context_.compaction_pacer.add_overdue_runs(1);
+    if (!new_runs[tree].tables.empty()) version.runs[tree].insert(version.runs[tree].begin(), new_runs[tree]);
   }
   commit_version(std::move(version));
   ++context_.counters.checkpoint_count;
@@ -152,9 +148,12 @@ void VersionSet::publish_version(Version version) {
   assign_filters(version);
   version.is_backlogged = false;
   for (const Tree tree : kTrees) {
-    const size_t run_count = pick_window(version, tree).run_count;
-    version.is_backlogged |= run_count >= kBackloggedRunCount;
-    if (run_count > 0 && !std::exchange(is_compacting_[tree], true)) {
+    const RunWindow window = pick_window(version, tree);
+    const auto overdue_count = static_cast<ptrdiff_t>(window.overdue_run_count);
+    context_.compaction_pacer.add_overdue_runs(overdue_count -
+                                               std::exchange(overdue_run_counts_[tree], overdue_count));
+    version.is_backlogged |= window.run_count >= kBackloggedRunCount;
+    if (window.run_count > 0 && !std::exchange(is_compacting_[tree], true)) {
       context_.compaction_pool.post_task([this, tree] { compact_tree(tree); });
     }
   }
@@ -217,7 +216,6 @@ void VersionSet::compact_tree(Tree tree) {
 
   lock.lock();
   is_compacting_[tree] = false;
-  context_.compaction_pacer.add_overdue_runs(-std::exchange(overdue_run_counts_[tree], 0));
   version = *get_version();
   std::vector<Run>& runs = version.runs[tree];
   auto position = std::search(runs.begin(), runs.end(), inputs.begin(), inputs.end(), is_same_run);

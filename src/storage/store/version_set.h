@@ -56,7 +56,7 @@ class VersionSet {
   // Held from reading the current Version until its successor is published.
   std::mutex commit_mutex_;
   std::array<bool, kTreeCount> is_compacting_{};
-  // The runs that checkpoints have added while is_compacting_ was set.
+  // As last reported to the pacer.
   std::array<ptrdiff_t, kTreeCount> overdue_run_counts_{};
   mutable std::mutex version_mutex_;
   std::shared_ptr<const Version> version_;
