@@ -4,6 +4,7 @@
 
 #include "checker/conventions.h"
 #include "checker/names.h"
+#include "checker/operation_formatter.h"
 #include "model/limits.h"
 
 namespace tideline::checker {
@@ -35,33 +36,19 @@ std::string describe_item(std::string_view item) {
   return fmt::format("{:?}{}", item.substr(0, prefix_size), text);
 }
 
-std::string describe_entries(std::string_view encoded_entries, std::string_view partition) {
-  std::vector<Entry> entries;
-  if (!decode_entries(encoded_entries, entries)) return "malformed";
-  std::vector<std::string> texts;
-  for (const Entry& entry : entries) {
-    texts.push_back((entry.item.empty() ? "" : describe_item(entry.item) + "=") +
-                    describe_value(entry.value, partition));
-  }
-  return fmt::format("[{}]", fmt::join(texts, " "));
-}
+class ViolationFormatter final : public OperationFormatter {
+ public:
+  explicit ViolationFormatter(std::string_view partition) : partition_(partition) {}
 
-std::string describe_operation(const Operation& operation) {
-  const std::string_view partition = operation.partition;
-  std::string text =
-      fmt::format("{}({} {}", get_name(operation.kind), partition, describe_item(operation.item));
-  if (operation.has_value()) text += " " + describe_value(operation.value, partition);
-  if (operation.kind == OperationKind::kAdd) text += " " + describe_integer(operation.amount, partition);
-  if (operation.has_min) text += " min=" + describe_integer(operation.min, partition);
-  if (operation.has_max) text += " max=" + describe_integer(operation.max, partition);
-  if (operation.must_exist) text += " must_exist";
-  if (operation.is_range())
-    text += fmt::format("..{} limit={}", describe_item(operation.end_item), operation.limit);
-  if (operation.is_reverse) text += " reverse";
-  if (operation.kind == OperationKind::kCheckRange)
-    text += " " + describe_entries(operation.expected_entries, partition);
-  return text + ")";
-}
+ private:
+  std::string format_item(std::string_view item) const override { return describe_item(item); }
+  std::string format_value(const Value& value) const override { return describe_value(value, partition_); }
+  std::string format_amount(int64_t amount) const override { return describe_integer(amount, partition_); }
+  std::string format_bound(int64_t bound) const override { return describe_integer(bound, partition_); }
+  bool omits_empty_items() const override { return true; }
+
+  std::string_view partition_;
+};
 
 std::string describe_answer(const Answer& answer, const Transaction& transaction) {
   const Verdict& verdict = answer.verdict;
@@ -78,8 +65,8 @@ std::string describe_answer(const Answer& answer, const Transaction& transaction
   if (!decode_results(verdict.results, results)) return text + " with malformed results";
   for (const auto& [index, is_scan, entries] : results) {
     const bool is_known = index < transaction.operations.size();
-    text += fmt::format(" {}:{}", index,
-                        describe_entries(entries, is_known ? transaction.operations[index].partition : ""));
+    const ViolationFormatter formatter(is_known ? transaction.operations[index].partition : "");
+    text += fmt::format(" {}:{}", index, formatter.format_entries(entries));
   }
   return text;
 }
@@ -100,7 +87,9 @@ std::string describe_send(const History::Send& send, SendIndex index, const Tran
 std::string describe_request(RequestIndex request, const Transaction& transaction) {
   std::string text = fmt::format("  T{}", request);
   if (!transaction.request_id.empty()) text += fmt::format(" id={}", transaction.request_id);
-  for (const Operation& operation : transaction.operations) text += " " + describe_operation(operation);
+  for (const Operation& operation : transaction.operations) {
+    text += " " + ViolationFormatter(operation.partition).format_operation(operation, operation.partition);
+  }
   return text + "\n";
 }
 

@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "checker/names.h"
+#include "checker/operation_formatter.h"
 
 namespace tideline::sim {
 namespace {
@@ -19,31 +20,21 @@ std::string escape_bytes(std::string_view bytes) {
   return quoted.substr(1, quoted.size() - 2);
 }
 
-std::string format_entries(std::string_view bytes, bool is_scan) {
-  std::vector<Entry> entries;
-  if (!decode_entries(bytes, entries)) return "malformed";
-  if (!is_scan && entries.size() == 1) return format_value(entries[0].value);
-  std::vector<std::string> parts;
-  for (const Entry& entry : entries)
-    parts.push_back(escape_bytes(entry.item) + "=" + format_value(entry.value));
-  return fmt::format("[{}]", fmt::join(parts, " "));
-}
+class TraceFormatter final : public checker::OperationFormatter {
+ private:
+  std::string format_item(std::string_view item) const override { return escape_bytes(item); }
+  std::string format_value(const Value& value) const override { return sim::format_value(value); }
+  std::string format_amount(int64_t amount) const override { return fmt::format("{:+}", amount); }
+  std::string format_bound(int64_t bound) const override { return fmt::to_string(bound); }
+  bool omits_empty_items() const override { return false; }
+};
 
-std::string format_operation(const Operation& operation, const Topology& topology) {
-  std::string text =
-      fmt::format("{}(shard {} {} {}", get_name(operation.kind), topology.find_shard(operation.partition),
-                  escape_bytes(operation.partition), escape_bytes(operation.item));
-  if (operation.has_value()) text += " " + format_value(operation.value);
-  if (operation.kind == OperationKind::kAdd) text += fmt::format(" {:+}", operation.amount);
-  if (operation.has_min) text += fmt::format(" min={}", operation.min);
-  if (operation.has_max) text += fmt::format(" max={}", operation.max);
-  if (operation.must_exist) text += " must_exist";
-  if (operation.is_range())
-    text += fmt::format("..{} limit={}", escape_bytes(operation.end_item), operation.limit);
-  if (operation.is_reverse) text += " reverse";
-  if (operation.kind == OperationKind::kCheckRange)
-    text += " " + format_entries(operation.expected_entries, /*is_scan=*/true);
-  return text + ")";
+std::string format_result(const OperationResult& result) {
+  std::vector<Entry> entries;
+  if (!result.is_scan && decode_entries(result.entries, entries) && entries.size() == 1) {
+    return format_value(entries[0].value);
+  }
+  return TraceFormatter().format_entries(result.entries);
 }
 
 }  // namespace
@@ -58,15 +49,17 @@ std::string format_results(std::string_view results) {
   std::vector<OperationResult> decoded;
   if (!decode_results(results, decoded)) return "malformed";
   std::vector<std::string> parts;
-  for (const OperationResult& result : decoded)
-    parts.push_back(format_entries(result.entries, result.is_scan));
+  for (const OperationResult& result : decoded) parts.push_back(format_result(result));
   return fmt::to_string(fmt::join(parts, " "));
 }
 
 std::string format_transaction(const Transaction& transaction, const Topology& topology) {
   std::string text = "id=" + escape_bytes(transaction.request_id);
-  for (const Operation& operation : transaction.operations)
-    text += " " + format_operation(operation, topology);
+  for (const Operation& operation : transaction.operations) {
+    const std::string partition_label = fmt::format("shard {} {}", topology.find_shard(operation.partition),
+                                                    escape_bytes(operation.partition));
+    text += " " + TraceFormatter().format_operation(operation, partition_label);
+  }
   return text;
 }
 
