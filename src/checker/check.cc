@@ -10,6 +10,7 @@
 #include "checker/dependency_graph.h"
 #include "checker/order_inference.h"
 #include "checker/outcomes.h"
+#include "checker/report.h"
 #include "checker/serial_search.h"
 
 namespace tideline::checker {

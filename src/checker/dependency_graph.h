@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "checker/execution.h"
+#include "checker/report.h"
 
 namespace tideline::checker {
 

@@ -1,11 +1,9 @@
-// The confirmed transactions of a history, and the report that all stages of the check write to.
+// The confirmed transactions of a history.
 #pragma once
 
-#include <span>
-#include <string>
+#include <string_view>
 #include <vector>
 
-#include "checker/check.h"
 #include "checker/history.h"
 
 namespace tideline::checker {
@@ -32,23 +30,6 @@ struct DecodedExecution {
   Verdict verdict;
   // The encoded entries of each operation. They are empty unless it is a get or a scan that committed.
   std::vector<std::string_view> entries;
-};
-
-class Report {
- public:
-  explicit Report(const History& history) : history_(history) {}
-
-  // The explanation is `summary`, followed by all sends of `requests`.
-  void add_violation(Anomaly anomaly, std::string_view summary, std::span<const RequestIndex> requests);
-  // Reports that `reader` saw `tag` in a key, and lists the request that wrote it.
-  void add_uncommitted_read(RequestIndex reader, std::string_view partition, std::string_view item, int tag);
-
-  CheckResult result;
-
- private:
-  bool is_at_limit(Anomaly anomaly) const;
-
-  const History& history_;
 };
 
 }  // namespace tideline::checker

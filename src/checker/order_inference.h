@@ -9,6 +9,7 @@
 
 #include "checker/dependency_graph.h"
 #include "checker/partition_history.h"
+#include "checker/report.h"
 
 namespace tideline::checker {
 

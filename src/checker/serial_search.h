@@ -3,6 +3,7 @@
 #pragma once
 
 #include "checker/partition_history.h"
+#include "checker/report.h"
 
 namespace tideline::checker {
 
