@@ -8,7 +8,7 @@
 namespace tideline::checker {
 namespace {
 
-ReasonSet require_condition(bool condition, RejectReason reason) {
+ReasonSet make_failure_unless(bool condition, RejectReason reason) {
   return condition ? 0 : make_reason_set(reason);
 }
 
@@ -16,10 +16,10 @@ ReasonSet find_add_failures(const Operation& add, const Value& value) {
   if (value.kind == ValueKind::kBytes) return make_reason_set(RejectReason::kWrongType);
   const __int128 sum = __int128{value.integer} + add.amount;
   const bool fits = sum >= std::numeric_limits<int64_t>::min() && sum <= std::numeric_limits<int64_t>::max();
-  return require_condition(!add.must_exist || value.is_present(), RejectReason::kMissingKey) |
-         require_condition(!add.has_min || sum >= add.min, RejectReason::kBelowMin) |
-         require_condition(!add.has_max || sum <= add.max, RejectReason::kAboveMax) |
-         require_condition(fits, RejectReason::kOverflow);
+  return make_failure_unless(!add.must_exist || value.is_present(), RejectReason::kMissingKey) |
+         make_failure_unless(!add.has_min || sum >= add.min, RejectReason::kBelowMin) |
+         make_failure_unless(!add.has_max || sum <= add.max, RejectReason::kAboveMax) |
+         make_failure_unless(fits, RejectReason::kOverflow);
 }
 
 }  // namespace
@@ -34,16 +34,16 @@ ReasonSet PartitionState::find_failures(const Operation& operation) const {
     case OperationKind::kAdd:
       return find_add_failures(operation, value);
     case OperationKind::kAppend:
-      return require_condition(value.kind != ValueKind::kInteger, RejectReason::kWrongType);
+      return make_failure_unless(value.kind != ValueKind::kInteger, RejectReason::kWrongType);
     case OperationKind::kCheckEquals:
-      return require_condition(value == operation.value, RejectReason::kCheckFailed);
+      return make_failure_unless(value == operation.value, RejectReason::kCheckFailed);
     case OperationKind::kCheckExists:
-      return require_condition(value.is_present(), RejectReason::kCheckFailed);
+      return make_failure_unless(value.is_present(), RejectReason::kCheckFailed);
     case OperationKind::kCheckAbsent:
-      return require_condition(!value.is_present(), RejectReason::kCheckFailed);
+      return make_failure_unless(!value.is_present(), RejectReason::kCheckFailed);
     case OperationKind::kCheckRange:
-      return require_condition(read_entries(operation) == operation.expected_entries,
-                               RejectReason::kCheckFailed);
+      return make_failure_unless(read_entries(operation) == operation.expected_entries,
+                                 RejectReason::kCheckFailed);
     default:
       return 0;
   }
