@@ -15,13 +15,10 @@ constexpr Items kListItems = {"a", "b"};
 constexpr Items kLedgerPrefixes = {"g/", "h/"};
 constexpr std::array<std::string_view, 5> kTableItems = {"k", "k0", "k1", "k2", "l"};
 constexpr std::array<std::string_view, 5> kLedgerBounds = {"g", "g/", "g0", "h/", "h0"};
-constexpr std::array kKindNames = {"list", "wallet", "overflow", "register", "table", "ledger"};
 
-constexpr int kMaxAccessCount = 40;
 constexpr int kMaxLateReadCount = 8;
-constexpr int kMaxTagsPerAccess = 3;
 constexpr uint32_t kFullScanLimit = 100;
-static_assert(kMaxAccessCount + kMaxLateReadCount + 1 <= kMaxPartitionSteps);
+static_assert(PartitionPool::kMaxAccessCount + kMaxLateReadCount + 1 <= kMaxPartitionSteps);
 
 enum class Shape : uint8_t { kMixed, kSingleWrite, kWideRead, kWalletTransfer, kBank, kLateRead, kRowMove };
 
@@ -49,22 +46,18 @@ void set_max(Operation& add, int64_t unit_count) {
 }  // namespace
 
 Generator::Generator(const Topology& topology, const WorkloadOptions& options)
-    : random_(options.seed), run_name_(options.run_name), accesses_stamped_rows_(options.seed % 3 == 0) {
-  for (const Topology::Route& route : topology.routes) route_prefixes_.push_back(route.prefix);
-  if (route_prefixes_.empty()) route_prefixes_.emplace_back();
-  kind_weights_ = draw_weights<kKindCount>({6, 3, 1, 4, 5, 2}, random_);
+    : random_(options.seed),
+      partitions_(topology, options.run_name, random_),
+      run_name_(options.run_name),
+      accesses_stamped_rows_(options.seed % 3 == 0) {
+  kind_weights_ = draw_weights<PartitionPool::kKindCount>({6, 3, 1, 4, 5, 2}, random_);
   shape_weights_ = draw_weights<kShapeCount>({20, 4, 6, 8, 4, 1, 6}, random_);
   shape_weights_[static_cast<size_t>(Shape::kMixed)] += 4;
   probe_percent_ = random_.draw_element(std::array{10, 30, 60});
   max_width_ = random_.draw_integer(2, 5);
-  max_access_count_ = random_.draw_integer(12, kMaxAccessCount);
-  const int active_count =
-      options.active_partition_count > 0 ? options.active_partition_count : random_.draw_integer(1, 6);
-  for (std::vector<Partition>& partitions : active_partitions_) partitions.resize(active_count);
-  // A transfer needs two wallets.
-  active_partitions_[static_cast<size_t>(Kind::kWallet)].emplace_back();
+  partitions_.initialize_partitions(options.active_partition_count);
   for (int account = 0; account < kBankAccountCount; ++account) {
-    bank_accounts_.push_back(make_partition_name(fmt::format("{}{}", account, kBankSuffix)));
+    bank_accounts_.push_back(partitions_.make_partition_name(fmt::format("{}{}", account, kBankSuffix)));
   }
 }
 
@@ -113,8 +106,9 @@ std::optional<Transaction> Generator::generate_final_read() {
   constexpr size_t kPartitionsPerRead = 4;
   operations_.clear();
   if (!std::exchange(is_final_audit_generated_, true)) add_bank_audit();
-  while (operations_.size() < kPartitionsPerRead && final_read_count_ < used_partitions_.size()) {
-    add_full_scan(used_partitions_[final_read_count_++].name);
+  const auto& used_partitions = partitions_.get_used_partitions();
+  while (operations_.size() < kPartitionsPerRead && final_read_count_ < used_partitions.size()) {
+    add_full_scan(used_partitions[final_read_count_++].name);
   }
   if (operations_.empty()) return std::nullopt;
   return Transaction{.operations = operations_};
@@ -124,7 +118,7 @@ void Generator::observe_commit(const Transaction& transaction, const Verdict& ve
   observe_stamped_rows(transaction, verdict.stamp);
   for (const Operation& operation : transaction.operations) {
     if (operation.amount <= 0) continue;
-    const Partition* partition = find_active_partition(operation.partition);
+    const Partition* partition = partitions_.find_active_partition(operation.partition);
     if (partition != nullptr && partition->kind == Kind::kWallet) last_credited_wallet_ = partition->name;
   }
   // The check reports malformed results, so they are only skipped here.
@@ -135,7 +129,7 @@ void Generator::observe_commit(const Transaction& transaction, const Verdict& ve
     if (result.operation_index >= transaction.operations.size() || !decode_entries(result.entries, entries))
       return;
     const Operation& read = transaction.operations[result.operation_index];
-    if (Partition* partition = find_active_partition(read.partition)) {
+    if (Partition* partition = partitions_.find_active_partition(read.partition)) {
       partition->last_read = read;
       partition->last_entries = result.entries;
     }
@@ -161,45 +155,8 @@ void Generator::observe_provisional_commit(const Transaction& transaction) {
   if (write.is_write()) probed_write_ = write;
 }
 
-std::string Generator::make_partition_name(std::string_view suffix) {
-  return fmt::format("{}{}-{}", random_.draw_element(route_prefixes_), run_name_, suffix);
-}
-
-void Generator::replace_partition(Partition& partition, Kind kind) {
-  const std::string suffix =
-      fmt::format("{}{}", kKindNames.at(static_cast<size_t>(kind)), used_partitions_.size());
-  used_partitions_.push_back({make_partition_name(suffix)});
-  partition = {.name = used_partitions_.back().name, .kind = kind};
-  partition.remaining_access_count = random_.draw_integer(max_access_count_ / 3, max_access_count_);
-  partition.is_variant = random_.draw_chance(35);
-}
-
-Generator::Partition& Generator::acquire_partition(Kind kind, size_t index) {
-  Partition& partition = active_partitions_[static_cast<size_t>(kind)][index];
-  if (partition.remaining_access_count == 0 || partition.next_tag + kMaxTagsPerAccess > kTagCount) {
-    replace_partition(partition, kind);
-  }
-  --partition.remaining_access_count;
-  return partition;
-}
-
-Generator::Partition& Generator::draw_partition(Kind kind) {
-  // The first two partitions are hotter than the rest.
-  const size_t count = active_partitions_[static_cast<size_t>(kind)].size();
-  return acquire_partition(kind,
-                           random_.draw_index(random_.draw_chance(30) ? std::min<size_t>(count, 2) : count));
-}
-
 Generator::Partition& Generator::draw_partition() {
-  return draw_partition(static_cast<Kind>(random_.draw_weighted_index(kind_weights_)));
-}
-
-Generator::Partition* Generator::find_active_partition(std::string_view name) {
-  for (std::vector<Partition>& partitions : active_partitions_) {
-    const auto match = std::ranges::find(partitions, name, &Partition::name);
-    if (match != partitions.end()) return &*match;
-  }
-  return nullptr;
+  return partitions_.draw_partition(static_cast<Kind>(random_.draw_weighted_index(kind_weights_)));
 }
 
 Operation& Generator::add_operation(OperationKind kind, std::string_view partition, std::string_view item) {
@@ -319,7 +276,8 @@ void Generator::add_register_operation(Partition& partition) {
 }
 
 void Generator::add_access(Partition& partition) {
-  const int operation_count = random_.draw_chance(70) ? 1 : random_.draw_integer(2, kMaxTagsPerAccess);
+  const int operation_count =
+      random_.draw_chance(70) ? 1 : random_.draw_integer(2, PartitionPool::kMaxTagsPerAccess);
   for (int index = 0; index < operation_count; ++index) {
     const int choice = random_.draw_integer(0, 99);
     if (choice < 6 && index == 0) {
@@ -334,25 +292,25 @@ void Generator::add_access(Partition& partition) {
 
 // The payer is often the wallet whose credit was answered last, so the payment relies on unconfirmed money.
 void Generator::add_wallet_transfer() {
-  const std::vector<Partition>& wallets = active_partitions_[static_cast<size_t>(Kind::kWallet)];
+  const std::span<const Partition> wallets = partitions_.get_active_partitions(Kind::kWallet);
   const size_t credited_index =
       std::ranges::find(wallets, last_credited_wallet_, &Partition::name) - wallets.begin();
   const bool is_forwarded =
       !last_credited_wallet_.empty() && credited_index < wallets.size() && random_.draw_chance(60);
   const int unit_count = random_.draw_chance(80) ? 1 : 2;
   if (is_forwarded || random_.draw_chance(50)) {
-    Partition& payer =
-        is_forwarded ? acquire_partition(Kind::kWallet, credited_index) : draw_partition(Kind::kWallet);
+    Partition& payer = is_forwarded ? partitions_.acquire_partition(Kind::kWallet, credited_index)
+                                    : partitions_.draw_partition(Kind::kWallet);
     set_min(add_delta(payer, -unit_count), 0);
     last_credited_wallet_ = {};
   } else {
     // A deposit also writes elsewhere, so that another shard can roll it back.
-    add_write(draw_partition(Kind::kLedger));
+    add_write(partitions_.draw_partition(Kind::kLedger));
   }
   const size_t credit_index = operations_.size();
-  add_delta(draw_partition(Kind::kWallet), unit_count);
+  add_delta(partitions_.draw_partition(Kind::kWallet), unit_count);
   if (random_.draw_chance(30)) std::swap(operations_.front(), operations_[credit_index]);
-  if (random_.draw_chance(20)) add_write(draw_partition(Kind::kLedger));
+  if (random_.draw_chance(20)) add_write(partitions_.draw_partition(Kind::kLedger));
 }
 
 // Account 0 is a merchant that receives half of the transfers.
@@ -376,9 +334,9 @@ void Generator::add_bank_audit() {
 }
 
 void Generator::add_row_move() {
-  Partition& source = draw_partition(Kind::kTable);
+  Partition& source = partitions_.draw_partition(Kind::kTable);
   add_row_write(source, !source.put_items.empty());
-  add_row_write(draw_partition(Kind::kTable), false);
+  add_row_write(partitions_.draw_partition(Kind::kTable), false);
   if (random_.draw_chance(50)) std::swap(operations_[0], operations_[1]);
 }
 
@@ -386,7 +344,7 @@ void Generator::add_row_move() {
 // dependency that this read fails to take.
 bool Generator::add_probe() {
   const std::optional<Operation> write = std::exchange(probed_write_, std::nullopt);
-  Partition* partition = write ? find_active_partition(write->partition) : nullptr;
+  Partition* partition = write ? partitions_.find_active_partition(write->partition) : nullptr;
   if (partition == nullptr || partition->remaining_access_count == 0) return false;
   --partition->remaining_access_count;
   if (write->kind != OperationKind::kStampedPut && random_.draw_chance(50)) {
@@ -402,7 +360,7 @@ bool Generator::add_probe() {
 // Names the row that was confirmed last by its exact item, while its leader still has it in memory.
 bool Generator::add_stamped_row_access() {
   const std::optional<StampedRow> row = std::exchange(last_stamped_row_, std::nullopt);
-  Partition* partition = row ? find_active_partition(row->partition) : nullptr;
+  Partition* partition = row ? partitions_.find_active_partition(row->partition) : nullptr;
   if (partition == nullptr || partition->remaining_access_count == 0) return false;
   --partition->remaining_access_count;
   const std::string_view item = operation_bytes_.emplace_back(row->item);
@@ -411,14 +369,15 @@ bool Generator::add_stamped_row_access() {
   } else {
     add_bytes_write(random_.draw_chance(50) ? OperationKind::kPut : OperationKind::kAppend, *partition, item);
   }
-  if (random_.draw_chance(30)) add_write(draw_partition(Kind::kList));
+  if (random_.draw_chance(30)) add_write(partitions_.draw_partition(Kind::kList));
   return true;
 }
 
 // Reads old data, which has passed through checkpoints, snapshots and restarts.
 void Generator::add_late_read() {
-  if (used_partitions_.empty()) return add_bank_audit();
-  UsedPartition& partition = used_partitions_[random_.draw_index(used_partitions_.size())];
+  auto& used_partitions = partitions_.get_used_partitions();
+  if (used_partitions.empty()) return add_bank_audit();
+  PartitionPool::UsedPartition& partition = used_partitions[random_.draw_index(used_partitions.size())];
   if (partition.late_read_count == kMaxLateReadCount) return add_read(draw_partition());
   ++partition.late_read_count;
   add_full_scan(partition.name);

@@ -1,7 +1,6 @@
 // Generates random transactions that follow conventions.h.
 //
-// A transaction combines accesses to a few active partitions, which lie on arbitrary shards. A partition is
-// replaced after at most 40 accesses, which bounds its size and the cost of checking it.
+// A transaction combines accesses to a few active partitions, which lie on arbitrary shards.
 #pragma once
 
 #include <array>
@@ -11,6 +10,7 @@
 #include <vector>
 
 #include "base/random.h"
+#include "checker/partition_pool.h"
 #include "checker/workload.h"
 
 namespace tideline::checker {
@@ -18,6 +18,9 @@ namespace tideline::checker {
 class Generator {
  public:
   Generator(const Topology& topology, const WorkloadOptions& options);
+  // `partitions_` refers to `random_`.
+  Generator(const Generator&) = delete;
+  Generator& operator=(const Generator&) = delete;
 
   // The result is valid until the next call of a generate function.
   Transaction generate_transaction();
@@ -30,53 +33,19 @@ class Generator {
   void observe_provisional_commit(const Transaction& transaction);
 
  private:
-  enum class Kind : uint8_t {
-    // Two lists, with appends.
-    kList,
-    // One balance near 0, with bounded adds.
-    kWallet,
-    // One balance near a limit of int64.
-    kOverflow,
-    // One key, with every operation.
-    kRegister,
-    // A few rows, with puts, deletes and scans.
-    kTable,
-    // Stamped puts and scans.
-    kLedger,
-  };
-  static constexpr size_t kKindCount = 6;
+  using Kind = PartitionPool::Kind;
+  using Partition = PartitionPool::Partition;
+
   static constexpr size_t kShapeCount = 7;
 
-  struct Partition {
-    std::string_view name;
-    Kind kind = Kind::kList;
-    int remaining_access_count = 0;
-    int next_tag = 0;
-    // kRegister: it takes bytes as well as integers. kOverflow: it approaches the lower limit.
-    bool is_variant = false;
-    // The latest get or scan that was answered, which points into the history, and its result.
-    std::optional<Operation> last_read;
-    std::string last_entries;
-    // kTable: the rows with a put and no later delete, oldest first.
-    std::vector<std::string_view> put_items;
-  };
   struct StampedRow {
     // It points into the history.
     std::string_view partition;
     std::string item;
   };
-  struct UsedPartition {
-    std::string name;
-    int late_read_count = 0;
-  };
 
   void observe_stamped_rows(const Transaction& transaction, const Stamp& stamp);
-  std::string make_partition_name(std::string_view suffix);
-  void replace_partition(Partition& partition, Kind kind);
-  Partition& acquire_partition(Kind kind, size_t index);
-  Partition& draw_partition(Kind kind);
   Partition& draw_partition();
-  Partition* find_active_partition(std::string_view name);
 
   Operation& add_operation(OperationKind kind, std::string_view partition, std::string_view item);
   Operation& add_bytes_write(OperationKind kind, Partition& partition, std::string_view item);
@@ -100,17 +69,14 @@ class Generator {
   void add_late_read();
 
   Random random_;
-  std::vector<std::string> route_prefixes_;
+  PartitionPool partitions_;
   std::string run_name_;
   bool accesses_stamped_rows_;
-  std::array<int, kKindCount> kind_weights_{};
+  std::array<int, PartitionPool::kKindCount> kind_weights_{};
   std::array<int, kShapeCount> shape_weights_{};
   int probe_percent_ = 0;
   int max_width_ = 0;
-  int max_access_count_ = 0;
 
-  std::array<std::vector<Partition>, kKindCount> active_partitions_;
-  std::deque<UsedPartition> used_partitions_;
   std::vector<std::string> bank_accounts_;
   std::string_view last_credited_wallet_;
   std::optional<Operation> probed_write_;
