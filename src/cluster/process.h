@@ -21,8 +21,8 @@ struct Command {
   std::filesystem::path log_file = "/dev/null";
 };
 
-// Starts a child in a new session, with default signal handling. It inherits only `input`, if given, as its
-// standard input. The caller reaps it.
+// Starts a child in a new process group, with default signal handling. It inherits only `input`, if given, as
+// its standard input. The caller reaps it.
 pid_t spawn_command(const Command& command, const FileDescriptor* input = nullptr);
 
 // Runs `command` to its end, and returns whether its exit status is 0.
