@@ -3,7 +3,8 @@
 The rules are those of src/client/endpoint_set.h. Only a confirmed answer shows that a node works. If the
 current endpoint confirms nothing for a third of the failover timeout, all endpoints get probes. After the
 whole timeout, requests move to the first endpoint that has confirmed one. Endpoints that precede the current
-one are always probed, and get the requests back when they confirm.
+one are always probed, and get the requests back when they confirm. A later endpoint is probed while its
+confirmation is overdue.
 """
 
 import asyncio
@@ -137,7 +138,8 @@ class EndpointSet:
             self._end_stream_if_stalled(endpoint, now)
             if index <= current_index or should_probe_all:
                 self._connect_if_due(endpoint, now)
-            if index < current_index or should_probe_all:
+            is_overdue = now - endpoint.unconfirmed_since >= self._probe_interval
+            if index < current_index or should_probe_all or is_overdue:
                 self._probe_if_due(endpoint, now)
         self._listener.send_queued_requests()
 

@@ -55,7 +55,8 @@ Clock::time_point EndpointSet::update_endpoints(Clock::time_point now) {
   for (int index = 0; index < std::ssize(endpoints_); ++index) {
     end_stream_if_stalled(index, now);
     if (index <= current_index_ || should_probe_all) connect_if_due(index, now);
-    if (index < current_index_ || should_probe_all) probe_if_due(index, now);
+    const bool is_overdue = has_elapsed(endpoints_[index].unconfirmed_since, probe_interval_, now);
+    if (index < current_index_ || should_probe_all || is_overdue) probe_if_due(index, now);
     is_idle &= endpoints_[index].send_count == 0;
   }
   return now +

@@ -4,7 +4,8 @@
 // provisionally, and still aborts. If the current endpoint confirms nothing for a third of the failover
 // timeout, all endpoints get probes, which are look-ups on random shards. So a slow shard causes no failover.
 // After the whole timeout, requests move to the first endpoint that has confirmed a probe. Endpoints that
-// precede the current one are always probed, and get the requests back when they confirm.
+// precede the current one are always probed, and get the requests back when they confirm. A later endpoint is
+// probed while its confirmation is overdue, so it never counts as failed without a probe.
 #pragma once
 
 #include <memory>

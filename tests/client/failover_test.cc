@@ -59,6 +59,20 @@ TEST(EndpointTest, UnconfirmedRequestCausesNoFailoverWhileProbesConfirm) {
   EXPECT_THAT(second_node.get_sends(), testing::IsEmpty());
 }
 
+TEST(EndpointTest, ReturnToPreferredEndpointDoesNotResendUnconfirmedRequest) {
+  FakeNode first_node;
+  FakeNode second_node({Answers{}});
+  first_node.stop_server();
+  ClientOptions options = make_options({first_node.get_address(), second_node.get_address()});
+  options.failover_timeout = 3s;
+  const std::jthread starter([&] {
+    EXPECT_TRUE(wait_until([&] { return !second_node.get_sends().empty(); }));
+    first_node.start_server();
+  });
+  EXPECT_EQ(Client(options).execute(make_write(), {.timeout = 5s}).outcome, Outcome::kUnknown);
+  EXPECT_THAT(first_node.get_sends(), testing::IsEmpty());
+}
+
 TEST(EndpointTest, RequestThatOneNodeCannotServeMovesToAnother) {
   FakeNode first_node({Answers{make_abort(v1::UNAVAILABLE)}});
   FakeNode second_node;

@@ -4,6 +4,7 @@ import asyncio
 import time
 import uuid
 from collections.abc import Callable
+from concurrent.futures import ThreadPoolExecutor
 from dataclasses import replace
 
 import pytest
@@ -181,6 +182,17 @@ def test_fails_over_and_returns(mode: Mode | None) -> None:
             first.start_server()
         first.mode = Mode.SERVING
         wait_until(lambda: not is_served_by(second))
+
+
+def test_return_to_preferred_endpoint_does_not_resend_unconfirmed_request() -> None:
+    with FakeNode() as first, FakeNode([]) as second, ThreadPoolExecutor(1) as executor:
+        first.stop_server()
+        with Client([first.address, second.address], ClientOptions(timeout=5, failover_timeout=3)) as client:
+            result = executor.submit(client.execute, WRITE)
+            wait_until(lambda: second.sends)
+            first.start_server()
+            assert isinstance(result.result(), Unknown)
+        assert not first.sends
 
 
 def test_request_that_one_node_cannot_serve_moves_to_another() -> None:
