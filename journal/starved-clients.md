@@ -20,7 +20,8 @@ Each run put two rolling-restart tests on one pair of cores, with the client's p
 
 ## Options
 
-Other work shared the machine, so the rows are not paired.
+Other work shared the machine, so the rows are not paired. In each row with 0 of 6, four runs were stopped after 85 s; a normal
+run takes 35 to 45 s.
 
 | Change | Runs that passed |
 |---|---|
