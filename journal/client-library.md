@@ -56,10 +56,74 @@ against 414 and 439 (10,000/s, 1,000,000 accounts, a timeout of 6 s). It was not
 not built, would only choose which calls time out. Relief needs a read that reserves its key, so that the hot key can be read
 last and decide; even that helps only the clients at the hot key's site.
 
+### The bound, and what the client does within it
+
+Two commits on one key cannot have overlapping windows from the read to the decision. A window is at least the round trip to the
+other account's site, which is 111 ms on average, so a key admits 9 commits per second. With Zipf 0.6 over 975,000 accounts the
+hottest is in 0.32% of the transactions. So the workload's bound is 2,800/s, and 20,000/s offers that key seven times too much.
+
+The library exceeded the minimal window in two ways. A read of two shards was a distributed transaction, which held locks for a
+round trip. And a local hot value aged for a round trip while the remote one was fetched. These runs last 20 s with a timeout of
+20 s and 100,000 accounts, where the bound is 1,100/s. The runs of a column shared one seed and eight cores, at the same time.
+
+| Variant | 1,500/s: p99 in s, unfinished, aborts | 1,000/s | Kept |
+|---|---|---|---|
+| Before | 9.7, 97, 1,468 | 1.8, 13, 347 | |
+| One read request per partition | 6.9, 109, 168 | 2.7, 32, 47 | |
+| That, with the backoff capped at 16 ms instead of 256 | 10.1, 130, 206 | | no |
+| That without the cap, and a key that conflicts twice in a row is read alone | 2.8, 49, 182 | 1.6, 14, 67 | yes |
+| The kept variant with the cap | 3.6, 48, 265 | 1.6, 10, 86 | no: 16 to 39% more retries |
+| Reading the key alone after its first conflict | 3.6, 55, 178 | 1.4, 15, 62 | no: it wastes attempts if several keys change |
+
+Separate reads alone leave more transactions unfinished, probably because the locks had acted as a weak reservation.
+
+With 975,000 accounts, every transaction finishes at 1,500/s (three seeds, p99 0.51 to 0.52 s). At 2,000/s, 1 and 0 of 40,000 did
+not. The change does not measurably raise that rate: the previous release also finished all at 2,000/s with the second seed. At
+4,000/s it left 44 unfinished instead of 57, with 128 aborts instead of 801. With four clusters on the eight cores, 2,000/s left 4
+instead of 10. Near the bound the distant sites starve, because they need the longest interval without a commit.
+
+Not built: letting an attempt read the same client's unconfirmed writes. The checks compare values, so it would be safe. But 60% of
+a hot key's transactions come from its own site, and those execute in the order of their remote votes, which the client cannot
+control. It could at most double the rate.
+
+## Sizes that nobody tuned for
+
+`tideline bench operations` gained 10,000 rows, remote values of 1 MiB and transactions near the limits. It now subtracts the
+nodes' idle load, which was 2 ms of each transaction at 100/s. The runs below used eight cores, and the host's load moved their
+figures by up to 2x. One pass over 1 MiB (a copy or a checksum) takes about 70 µs in the profiles.
+
+| Case | Roofline of the nodes | Measured | Where the rest is |
+|---|---|---|---|
+| Put 1 MiB | 16 passes, 1.1 ms: a receive, a digest, two checksummed transfers, three logs and three stores | 9 to 17 ms | Workers 40%, transport 33%, log 19%, front end 9%. The leader copies the value about 14 times, each about 1% of the total. |
+| Get 1 MiB | 2 passes, 0.15 ms | 2.5 to 4.6 ms | Seven copies and three fills in the worker. With both answers the value is sent twice. |
+| Put 64 KiB | 0.07 ms | 0.8 to 1.8 ms | The same as for 1 MiB, per byte |
+| Scan 1,000 rows | 0.05 ms at 50 ns per row | 0.8 to 1.2 ms | For 10,000 rows: the store, the worker and the front end a third each |
+| Payout to 5,000 accounts | 6 ms at one TLB miss per row and replica | 11 to 31 ms | Flat, but for the overlay's partition table (19% of the workers) |
+| Append 16 bytes to 64 KiB | 0.02 ms | 0.6 to 1.1 ms | The log carries the whole result, because followers only write |
+
+These costs are linear and have no single cause, so they stay. The cases below were not linear, or had one cause. Each
+figure is a run, alternating.
+
+| Case | Cause and change | Before | After |
+|---|---|---|---|
+| 1,000 puts and scans in turn | After every eight store reads the worker ran all earlier operations again. With 33 such transactions in flight, some were rolled back. The first scan waits for the rows of all instead. | Workers 45, 46 ms | 18, 30 ms |
+| Scan and rewrite 10,000 rows | The scan emptied a heap of all buffered versions, comparing whole keys. A large scan radix-sorts them instead. | Scan threads 40, 47 ms | 11, 17 ms |
+| Scan 10,000 buffered rows | The same | 3.9, 3.8 ms | 1.4, 2.0 ms |
+| The last 20 of 10,000 buffered rows | Not kept: sorting for every scan | 2.4 ms | 3.0 ms |
+| Python, check a range of 1,000 rows | Entries are encoded by hand, not as messages | 3.6, 3.8 ms | 1.2, 1.4 ms |
+| Python, 1,000 puts | A table of varints, and one join less | 3.4, 3.1 ms | 1.8, 2.3 ms |
+| Python, 1,000 gets | That table, and no `HasField` per result | 3.5, 3.3 ms | 2.5, 2.3 ms |
+| Python, scan and rewrite 1,000 rows | Those, and no merge without buffered writes | 18.3, 17.6 ms | 13.2, 11.3 ms |
+| Python, put 1 MiB | A wrong guess: fewer copies gain nothing measurable beside `grpcio`'s | 4.1, 4.4, 3.6 ms | 4.7, 4.7, 3.5 ms |
+
+The C++ library also shares a large request's bytes with gRPC. The copy was 9% of the client's profile for a put of 1 MiB, which is
+within the noise of a run. Every scan still walks all buffered rows of its partition, so 1,000 scans of one partition take 30 ms in
+the store. Uncached keys restart an evaluation after every 128 reads, which is also quadratic and was not measured.
+
 ## Measurements
 
 `build/test_programs/client_benchmark` without arguments is a fake node that sends both answers at once. With that node's
-address it measures the C++ library, and `tests/client/benchmark/client_benchmark.py ADDRESS` measures Python. Figures are
+address it measures the C++ library, and an earlier form of `python/benchmarks/operations.py` measured Python. Figures are
 the CPU time of the whole client process per request. Each is one run on six cores of a shared machine, where repeated runs
 differ by up to 2x.
 
