@@ -30,6 +30,7 @@ Evaluation& Evaluator::evaluate_piece(Piece& piece) {
   results_.clear();
   appended_values_.clear();
   appended_byte_count_ = 0;
+  has_checked_scans_ = false;
 
   if (run_piece()) {
     evaluation_.verdict.results = results_;
@@ -273,16 +274,19 @@ bool Evaluator::run_stamped_put(const PieceOperation& put) {
   return true;
 }
 
-bool Evaluator::load_scans(PieceOperation& scan) {
-  if (scan.scan != nullptr) return scan.scan->is_loaded || block_piece(Status::kLoading, *scan.key);
+// Every load restarts the evaluation. So the first scan waits for the rows of all, and none runs repeatedly.
+bool Evaluator::load_scans() {
+  if (std::exchange(has_checked_scans_, true)) return true;
+  Key* loading_key = nullptr;
   int load_count = 0;
-  const PieceOperation* end = piece_->operations.data() + piece_->operations.size();
-  for (PieceOperation* next = &scan; next != end && load_count < kMaxConcurrentScanLoads; ++next) {
-    if (!next->is_range() || next->scan != nullptr) continue;
-    next->scan = scan_loader_.start_load(*next, *next->key, nullptr);
-    ++load_count;
+  for (PieceOperation& scan : piece_->operations) {
+    if (!scan.is_range() || (scan.scan != nullptr && scan.scan->is_loaded)) continue;
+    if (scan.scan != nullptr) return block_piece(Status::kLoading, *scan.key);
+    scan.scan = scan_loader_.start_load(scan, *scan.key, nullptr);
+    loading_key = scan.key.get();
+    if (++load_count == kMaxConcurrentScanLoads) break;
   }
-  return block_piece(Status::kLoading, *scan.key);
+  return loading_key == nullptr || block_piece(Status::kLoading, *loading_key);
 }
 
 bool Evaluator::run_scan(PieceOperation& scan) {
@@ -294,7 +298,7 @@ bool Evaluator::run_scan(PieceOperation& scan) {
     if (!check_lock(prefix_key, LockMode::kRead)) return false;
     Overlay::index_stamped_rows(prefix_key);
   }
-  if (!load_scans(scan)) return false;
+  if (!load_scans()) return false;
 
   entries_.clear();
   RangeCursor cursor(scan, partition, *scan.scan);

@@ -60,7 +60,7 @@ class Evaluator {
   bool finish_accesses();
   bool run_stamped_put(const PieceOperation& put);
   bool run_scan(PieceOperation& scan);
-  bool load_scans(PieceOperation& scan);
+  bool load_scans();
   bool read_scanned_key(Key& key, Value& value);
   bool add_result(const PieceOperation& read, std::string_view entries);
 
@@ -92,6 +92,7 @@ class Evaluator {
   // The values that appends have built.
   std::deque<std::string> appended_values_;
   size_t appended_byte_count_ = 0;
+  bool has_checked_scans_ = false;
 };
 
 }  // namespace tideline
