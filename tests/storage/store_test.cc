@@ -1,5 +1,7 @@
 #include <fmt/format.h>
 
+#include <map>
+
 #include "storage/test_node.h"
 
 namespace tideline {
@@ -213,6 +215,21 @@ TEST_F(StoreTest, TheDigestDependsOnEveryPartOfARow) {
     node_.get_store().write_row(key, Value{});
   }
   EXPECT_TRUE(digests.contains(node_.compute_digest()));
+}
+
+TEST_F(StoreTest, AScanOfManyBufferedRowsReturnsTheNewestValues) {
+  std::map<std::string, std::string> values;
+  for (int index = 0; index < 3000; ++index) {
+    const std::string item = fmt::format("row/{}", index * 7919 % 700);
+    node_.put_bytes("p", item, values[item] = std::to_string(index));
+  }
+  for (const bool is_reverse : {false, true}) {
+    std::vector<std::pair<std::string, std::string>> rows(values.begin(), values.end());
+    if (is_reverse) std::ranges::reverse(rows);
+    std::string expected;
+    for (const auto& [item, value] : rows) append_encoded(expected, Entry{item, Value::make_bytes(value)});
+    EXPECT_EQ(node_.scan_rows({"p", "", "", is_reverse, 1000, SIZE_MAX}), expected);
+  }
 }
 
 TEST_F(StoreTest, RepeatedScansOfALargeBufferedPartitionMakeACheckpointDue) {

@@ -35,7 +35,7 @@ std::string RangeScan::read_entries(const Version& version, size_t& visited_row_
   CursorList cursors;
   cursors.reserve(chains.size() + version.runs[kItemTree].size());
   for (const BufferedRow* chain : chains)
-    cursors.push_back(make_chain_cursor(chain, range, visited_row_count));
+    cursors.push_back(make_chain_cursor(chain, range, max_entries, visited_row_count));
   const uint64_t partition_hash = hash_bytes(get_partition_prefix());
   version.prefetch_filters(kItemTree, range.begin, partition_hash);
   for (const Run& run : version.runs[kItemTree]) {

@@ -24,8 +24,8 @@ struct SortMemory {
 std::unique_ptr<RowCursor> make_sorted_cursor(const std::vector<RowExtent>& extents, SortMemory& memory);
 
 // Yields the rows of `range` in the chain that starts at `newest_row`. Adds its length to
-// `visited_row_count`.
+// `visited_row_count`. `max_row_count` estimates how many rows the caller takes, and affects only the speed.
 std::unique_ptr<RowCursor> make_chain_cursor(const BufferedRow* newest_row, const KeyRange& range,
-                                             size_t& visited_row_count);
+                                             size_t max_row_count, size_t& visited_row_count);
 
 }  // namespace tideline
