@@ -66,8 +66,8 @@ The first two causes were read from logs and code, not isolated by experiment.
 
 Later, with two such tests on each pair of cores, 23 of 48 runs failed again. Logging showed gateways answering unknown 640 ms after a
 handover, for sends that were only slow. After a handover they now wait as long as a lock may, and 3 of 24 runs failed. In those a handover
-took 1.4 to 4 s, which exceeds the client's `failover_timeout`; that they failed for this reason is inferred from the logs. The system tests
-now declare two processors each, so two of them no longer share two cores.
+took 1.4 to 4 s, which exceeds the client's `failover_timeout`; that they failed for this reason was inferred from the logs, and wrong:
+[starved-clients.md](starved-clients.md) has the causes. The system tests declare two processors each.
 
 ## Considered and dropped: reads by timestamp
 
