@@ -30,6 +30,18 @@ One run each on a quiet machine, 90 s, with the short retention. The two changes
 | `3335a0c` | 15-49 | 16-102, typically 60 |
 | With both changes | 13-46, typically 15 | 16-52, typically 19 |
 
+### Smaller requests, and more cores
+
+A log sync also queues behind each table read and write that is in progress. These are alternate runs of 45 s on a quiet machine, with 10 million accounts and
+`--log-retention 256MiB`, so that compactions run for half of each. In the other variant, each site could also use one of the generators' cores.
+
+| p99 excess, ms | Own cores only | With a shared sixth core |
+|---|---|---|
+| Reads and writes of 512 KiB | 42, 25, 33 | 42, 82, 32 |
+| **Of 128 KiB** | **26, 22, 32** | 26, 44, 32 |
+
+The smaller requests were kept. The servers' CPU time was 19 to 21 us in all twelve runs. The second runs with a shared core had a contended host.
+
 ## 3. The disk slows down by itself
 
 For 10 to 35 s at a time, a write takes 5 to 30 ms instead of 0.3, and the disk delivers 430 to 510 MB/s. One run of 210 s had six such episodes, and

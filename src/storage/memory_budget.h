@@ -22,8 +22,8 @@ struct MemoryBudget {
   size_t log_index = total / 100 * 2;
   // What the node may keep between sorts.
   size_t retained_sort_memory = total / 20;
-  // The buffer of each sequential reader of a table: a power of two.
-  size_t read_window = std::bit_floor(std::clamp(total / 2048, size_t{32} << 10, size_t{512} << 10));
+  // The buffer of each sequential reader of a table: a power of two. A log sync may queue behind one read.
+  size_t read_window = std::bit_floor(std::clamp(total / 2048, size_t{32} << 10, size_t{128} << 10));
 };
 
 }  // namespace tideline

@@ -18,7 +18,7 @@ namespace {
 constexpr size_t kTargetPageBytes = 4000;
 constexpr size_t kMaxTableRowBytes = size_t{256} << 20;
 // A log sync may queue behind one such write.
-constexpr size_t kWriteBytes = size_t{512} << 10;
+constexpr size_t kWriteBytes = size_t{128} << 10;
 // A new request id is tested against every run, so that tree needs the lower false-positive rate.
 constexpr std::array<size_t, kTreeCount> kFilterBitsPerHash = {10, 16};
 
