@@ -141,3 +141,14 @@ followers still confirm. With direct writes limited to 50 MB/s for 8 s at 250,00
 |---|---|---|---|---|
 | Without the rule | 28 | 65,963 | 770, 5,439 | 7.5 GB |
 | With it | 0 | 0 | 215, 877 | 5.9 GB |
+
+## Riding out a late checkpoint
+
+A leader refuses new transactions as soon as its node's write buffers are full, which costs a node with a small budget throughput at every stall of its disk.
+`52f7846` refused only once a quarter of the shard's limit was unapplied too. On a saturated disk, the ordinary shards then kept admitting, while the merchants'
+shards, which take 2.5 times the pieces, fell behind until they aborted transfers that already had a provisional answer. The rule was removed.
+
+| Direct writes limited to 200 MB/s for 20 s, at 600,000/s with 2 GiB per node | Revoked provisional answers | Servers' memory |
+|---|---|---|
+| Refuse at a quarter of the limit (one run) | 86,357 | 6.8 GB |
+| **Refuse at once** (two runs) | 0, 0 | 5.6, 5.7 GB |

@@ -220,6 +220,6 @@ On `bec2561`, with 2 million accounts, 64 shards and a contended host, 10 s at 2
 the cluster confirmed 125,000/s and refused the rest; the cause was not isolated. So this store has not shown that rate with a history of ten times the budget.
 
 The cause was the write buffers: 21 MB for 38 replicas force about 100 checkpoints a second on each node, a stall of the disk fills them within 100 ms, and a
-leader refused work as soon as they were full. It now refuses only when a quarter of its own limit is unapplied too. With 512 MiB and the earlier rule,
+leader refuses work as soon as they are full ([a laxer rule failed](admission.md#riding-out-a-late-checkpoint)). With 512 MiB,
 300 s at 250,000/s had 274,058 refusals, all in a phase in which every table was evicted from the page cache each second. Statements then read about 40,000 pages a second,
 and the mean log sync rose from 1.6 to between 3 and 7 ms, because all five nodes share the disk.

@@ -37,23 +37,15 @@ TEST_F(ResourceLimit, ScansThatReturnNothingAreBoundedByWhatTheyRead) {
   EXPECT_THAT(execute_request(kOregon, operations), StartsWith("rejected result_too_large"));
 }
 
-class BackloggedStore : public ResourceLimit {
- protected:
-  void configure_cluster(ClusterSpec& spec) override { spec.options.max_unconfirmed_bytes = 256 << 10; }
-};
-
-TEST_F(BackloggedStore, LeaderRefusesOnlyOnceAQuarterOfItsLimitIsUnapplied) {
+// Otherwise a busy decider would fill up first, and abort transactions that have a provisional answer.
+TEST_F(ResourceLimit, LeaderWithABackloggedStoreRefusesNewTransactionsButNotPieces) {
   get_node(kOregon).set_stores_backlogged(true);
-  const std::string value(4 << 10, 'x');
-  int commit_count = 0;
-  while (commit_count < 100 && await_answer(submit_transaction(
-                                   kOregon, {make_put(make_row(commit_count), value)})) == "committed") {
-    ++commit_count;
-  }
-  EXPECT_GE(commit_count, 5);
-  EXPECT_LE(commit_count, 16);
+  const SendHandle own_send = submit_transaction(kOregon, make_transfer(oregon_wallet_, virginia_wallet_, 1));
+  EXPECT_THAT(await_answer(own_send), StartsWith("aborted overloaded"));
+  EXPECT_EQ(get_provisional_answer(own_send), "none");
+  EXPECT_EQ(await_answer(submit_transaction(kVirginia, make_transfer(virginia_wallet_, oregon_wallet_, 1))),
+            "committed");
   get_node(kOregon).set_stores_backlogged(false);
-  EXPECT_EQ(execute_request(kOregon, {make_put(make_row(0), value)}), "committed");
 }
 
 TEST_F(ResourceLimit, BurstOfLargeReadsIsPartlyRefused) {

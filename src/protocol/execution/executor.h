@@ -35,9 +35,8 @@ struct Executor {
   size_t get_backlog_bytes() const { return get_executed_bytes() + scheduler.get_piece_bytes(); }
   // A shard takes pieces of transactions that others have begun for longer than it takes new transactions.
   bool refuses_transactions() const {
-    // The lower limit rides out a slow checkpoint, and keeps the replica healthy through a longer stall.
-    const size_t max_bytes = context.options.max_unconfirmed_bytes / (store.is_backlogged() ? 4 : 1);
-    return get_backlog_bytes() > max_bytes || is_disk_saturated;
+    return get_backlog_bytes() > context.options.max_unconfirmed_bytes || store.is_backlogged() ||
+           is_disk_saturated;
   }
   bool refuses_pieces() const { return get_backlog_bytes() > 2 * context.options.max_unconfirmed_bytes; }
 
