@@ -5,6 +5,8 @@
 On the development machine, `tideline bench payments --rate 100000 --duration 8 --accounts 4000000` passed its audit with a
 provisional p50 of 3.0 ms and a p50 excess of 9.3 ms (one run).
 
+[The benchmarks](../docs/benchmarks.md#payments) have the latest comparison.
+
 ## Comparison with `9b84e11`
 
 The two commits ran alternately on one 32-core virtual machine, with
@@ -21,8 +23,8 @@ host as a share of their CPU time, over the run and the benchmarks that followed
 
 ## Long runs at 1,000,000/s
 
-All have 40 million accounts and passed their audits, and none has a finite p99 excess.
-[The benchmarks](../docs/benchmarks.md#payments) have the run of `bec2561`.
+All have 40 million accounts and passed their audits. Only the run of 70 s has a finite p99 excess, of 19.2 ms.
+[disk-contention.md](disk-contention.md) has the causes that were found later, and [the benchmarks](../docs/benchmarks.md#payments) the current runs.
 
 | Commit | Duration | Wait | Confirmed/s | Worst second | Elections | Memory |
 |---|---|---|---|---|---|---|
@@ -30,6 +32,11 @@ All have 40 million accounts and passed their audits, and none has a finite p99 
 | `9b84e11` | 60 s | 7% | 968,077 | 727,599 | 0 | 23.1 GB |
 | | 60 s | 0.5% | 953,907 | 654,769 | 0 | 23.9 GB |
 | | 200 s | 3% | 818,284 | 194,353 | 54 | 32.6 GB |
+| `bec2561` | 60 s | | 982,942 | 776,171 | 0 | 22.5 GB |
+| | 70 s | | 1,000,263 | | 0 | 20.1 GB |
+| | 220 s | | 951,952 | | 21 | 30.2 GB |
+| `1c07a3f` | 210 s | 0.1% | 902,590 | | 0 | 25.7 GB |
+| `52f7846` | 210 s | 2% | 963,249 | | 0 | 26.7 GB |
 
 - `7122025` collapsed for good after a short stall, with idle CPUs. The disk and the front end were suspected first, both wrongly.
   Single sites fell to a third of their rate, and `strace` showed that their generators did not read their sockets for up to

@@ -49,7 +49,12 @@ another two. They began with and without compactions, and the disk delivered 750
 normally takes 0.1 to 0.3 ms, which suggests a cache in the host that sometimes has to drain. The nodes then refuse the excess, which makes the p99 of the run infinite.
 
 A throw-away program wrote the same 590 MB/s on the development machine for 200 s, and saw no such episode, even while old files were read and removed.
-So the episodes depend on the host or its other tenants.
+On the quiet machine, `fio` alone did. With five synced writers and one plain writer, its throughput in each 10 s was:
+
+    592 591 580 530 557 654 580 457 431 854 580 531 411 799 580 404 492 MB/s
+
+Three runs of the cluster on that machine slowed down with the same period of about 40 s. At 250,000/s, or 180 to 220 MB/s, it never did. So the episodes
+belong to the host, and vary between hosts. Whether overwriting the recycled log makes them worse was not tested.
 
 ### Writing less
 
@@ -72,4 +77,5 @@ only about 0.6 of the four rewrites of a large store, and slow a new leader's re
 ## A wrong guess
 
 The first long run had 21 elections, 433,583 rollbacks and latencies of 7 s after an episode. Full write buffers were suspected, but limiting the nodes' direct
-writes to 200 MB/s for 16 s at 600,000/s caused only refusals. That run's logs were not kept, so its cause is unknown.
+writes to 200 MB/s for 16 s at 600,000/s caused only refusals. That run's logs were not kept, so its cause is unknown. One candidate has since been removed: a stalled
+receiver [counted as a congested link](transport.md), whose limit then fell to 1.2 MB/s for seconds.

@@ -7,6 +7,23 @@ at 700,000/s and saturated near 740,000/s. After the changes below, 1,000,000/s 
 Two kinds of 32-core virtual machine were used. A **quiet** one ran nothing else. The **development** one had 3-5% steal time
 even when idle, and often other work, so its figures only compare runs that were made alternately.
 
+## What remains
+
+Development machine, 1,000,000/s, 40 million accounts, in us per transaction. The ranges span the samples of three runs of `3335a0c` and its next commits,
+with compactions running. The roofline is that for balances in memory and rows in time order, which has no locks, dependencies or cross-shard messages.
+
+| Part | Measured | Roofline |
+|---|---|---|
+| Workers | 9.5-12.3 | 2.5 |
+| gRPC front end; client library and generators | 1.2-1.4; 2.0-2.1 | 5 together |
+| Transport, emulator and log | 1.9-2.4 | 1 |
+| Flushes; statements; compactions | 1.2-1.6; 0.7-1.1; 1.1-2.4 | 3 together |
+| All | 18-23, which leaves 8 to 13 cores idle | 10.5 |
+| Bytes written to the disk | 590, and 680 to 700 with compactions | 930 |
+| The disk's bandwidth | 400 to 1,000 MB/s by turns | 1,850 MB/s, in bursts of a second |
+
+So the processors permit 1,000,000/s, and confirm 1,660,000/s in an overload. In long runs [the disk](disk-contention.md) does not.
+
 ## From 36 to 19 us
 
 Quiet machine, 700,000/s, 10 million accounts, three alternations, in us per transaction. The roofline is that for balances in
