@@ -73,3 +73,9 @@ met both, with 2.4 and 7.2 ms.
 In an earlier series of three runs each, the virtual CPUs waited for 63% to 107% of their CPU time. Offered 500,000/s,
 `v0.1.0` confirmed 302,000 to 418,000/s, and `f1cc1cc` 427,000 to 521,000/s. Two capacity searches under such contention
 descended below 63,000/s and were stopped.
+
+## Comparison with `3335a0c`
+
+Three alternations with `544c227` on the development machine, at 1,000,000/s for 15 s with 40 million accounts, right after a long run had been deleted. The p99
+excess was infinite, 103 and 50 ms for `3335a0c`, and infinite, 52 and 21 ms for `544c227`. The servers took 19 us, except 15 in the last run. Earlier that day, the same
+`3335a0c` had held 19 ms for 70 s on this machine, so the host decides these figures more than the commit does.
