@@ -7,6 +7,15 @@ provisional p50 of 3.0 ms and a p50 excess of 9.3 ms (one run).
 
 [The benchmarks](../docs/benchmarks.md#payments) have the latest comparison.
 
+## Comparison with `52f7846`
+
+Three alternations on a quiet machine, at 500,000/s with 10 million accounts for 10 s. The first run of `v0.1.0` had a contended host.
+
+| Commit | Excess p50, ms | Excess p99, ms | Refusals | CPU, us each: servers; clients |
+|---|---|---|---|---|
+| `v0.1.0` | 103, 11.1, 11.9 | 475, 95, 40 | 477,471, 33,120, 0 | 32-35; 7.5 |
+| `52f7846` | 7.8, 7.5, 7.7 | 12.5, 11.0, 12.4 | 0 | 23-24; 3.3 |
+
 ## Comparison with `9b84e11`
 
 The two commits ran alternately on one 32-core virtual machine, with
