@@ -11,6 +11,8 @@ namespace {
 using client::Outcome;
 
 constexpr size_t kMaxPendingRequests = 200'000;
+// Without a bound, the resolutions would overload the cluster themselves.
+constexpr size_t kMaxPendingResolutions = 4'000;
 constexpr auto kConnectionTimeout = std::chrono::seconds(20);
 constexpr auto kResolutionTimeout = std::chrono::seconds(60);
 
@@ -18,6 +20,14 @@ client::ClientOptions remove_pending_limits(client::ClientOptions options) {
   // send_request enforces kMaxPendingRequests itself, because an open-loop client must not block.
   options.max_pending_requests = 10 * kMaxPendingRequests;
   options.max_pending_bytes = size_t{8} << 30;
+  return options;
+}
+
+client::ClientOptions make_resolution_options(client::ClientOptions options) {
+  // The audit needs every outcome, so a refused resolution is resent until kResolutionTimeout.
+  options.resend_budget = SIZE_MAX;
+  options.timeout = kResolutionTimeout;
+  options.max_pending_requests = kMaxPendingResolutions;
   return options;
 }
 
@@ -45,6 +55,7 @@ PaymentClient::PaymentClient(const RunPlan& plan, const Workload& workload, cons
       start_time_(plan.get_start_time()),
       encoder_(workload, accounts, run_id_),
       sample_(plan, accounts),
+      resolution_options_(make_resolution_options(options)),
       client_(remove_pending_limits(std::move(options))) {}
 
 void PaymentClient::check_connection(AccountId account) {
@@ -183,8 +194,8 @@ void PaymentClient::record_resolved_outcome(const Request& request, const client
   pending_.remove_request();
 }
 
-void PaymentClient::resolve_outcome(const UnknownRequest& unknown) {
-  const client::RequestOptions options{.request_id = unknown.request_id, .timeout = kResolutionTimeout};
+void PaymentClient::resolve_outcome(const UnknownRequest& unknown, client::Client& resolver) {
+  const client::RequestOptions options{.request_id = unknown.request_id};
   const auto record_outcome = [this, &unknown](const client::Result& result) {
     record_resolved_outcome(unknown.request, result);
   };
@@ -192,23 +203,24 @@ void PaymentClient::resolve_outcome(const UnknownRequest& unknown) {
   if (unknown.request.payment.kind != PaymentKind::kInteractive) {
     client::Transaction transaction;
     encoder_.build_transaction(unknown.request.payment, transaction);
-    client_.submit(transaction, {.on_final = record_outcome}, options);
+    resolver.submit(transaction, {.on_final = record_outcome}, options);
     return;
   }
   // An interactive commit cannot be resent, and may still be in flight. So another transaction claims its
   // request id: either that commits and the original never will, or the original's outcome is stored.
-  const auto handle_claim = [this, &unknown, options, record_outcome](const client::Result& result) {
+  const auto handle_claim = [this, &unknown, &resolver, record_outcome](const client::Result& result) {
     if (result.is_committed()) return pending_.remove_request();
     if (result.outcome != Outcome::kIdConflict) return record_outcome(result);
-    client_.submit_look_up(unknown.id_partition, unknown.request_id, {.on_final = record_outcome}, options);
+    resolver.submit_look_up(unknown.id_partition, unknown.request_id, {.on_final = record_outcome});
   };
-  client_.submit(client::Transaction().remove(unknown.id_partition, "unused"), {.on_final = handle_claim},
-                 options);
+  resolver.submit(client::Transaction().remove(unknown.id_partition, "unused"), {.on_final = handle_claim},
+                  options);
 }
 
 Ledger PaymentClient::finish_requests() {
   pending_.wait_until_zero();
-  for (const UnknownRequest& unknown : unknown_requests_) resolve_outcome(unknown);
+  client::Client resolver(resolution_options_);
+  for (const UnknownRequest& unknown : unknown_requests_) resolve_outcome(unknown, resolver);
   pending_.wait_until_zero();
   return std::move(ledger_);
 }

@@ -52,7 +52,7 @@ class PaymentClient {
   void record_confirmed_result(const Request& request, const client::Result& result);
   void check_reads(const Payment& payment, const client::Result& result);
   void resend_confirmed_payment(const Payment& payment, const client::Result& first_result);
-  void resolve_outcome(const UnknownRequest& unknown);
+  void resolve_outcome(const UnknownRequest& unknown, client::Client& resolver);
   void record_resolved_outcome(const Request& request, const client::Result& result);
   void report_error(const Payment& payment, std::string_view problem);
 
@@ -64,6 +64,7 @@ class PaymentClient {
   Time start_time_;
   PaymentEncoder encoder_;
   AuditSample sample_;
+  client::ClientOptions resolution_options_;
   PendingCounter pending_;
 
   // While requests are pending, only the client library's thread uses these and the recorder.
