@@ -3,6 +3,7 @@
 import asyncio
 from collections.abc import Callable
 from pathlib import Path
+from typing import Any
 
 import grpc
 
@@ -40,6 +41,29 @@ class ChannelFactory:
         return grpc.aio.secure_channel(address, self._credentials, self._arguments)
 
 
+def _find_grpc_tasks() -> set[asyncio.Task[Any]]:
+    """Return the internal tasks of all gRPC calls on the running event loop."""
+    return {
+        task
+        for task in asyncio.all_tasks()
+        if getattr(task.get_coro(), "__qualname__", "").startswith("_AioCall.")
+    }
+
+
+def _start_call(channel: grpc.aio.Channel, grpc_tasks: set[asyncio.Task[Any]]) -> grpc.aio.StreamStreamCall:
+    """After the next iteration of the event loop, `grpc_tasks` has the task that awaits the call's status."""
+    # grpcio does not expose that task. It creates it in the call's first step, which runs between the two
+    # callbacks below.
+    loop = asyncio.get_running_loop()
+    earlier_tasks: set[asyncio.Task[Any]] = set()
+    loop.call_soon(lambda: earlier_tasks.update(_find_grpc_tasks()))
+    call = channel.stream_stream(
+        "/tideline.v1.Tideline/ExecuteStream", response_deserializer=proto.AnswerBatch.FromString
+    )()
+    loop.call_soon(lambda: grpc_tasks.update(_find_grpc_tasks() - earlier_tasks))
+    return call
+
+
 class Stream:
     """No callback is called after on_end or cancel_call."""
 
@@ -57,10 +81,9 @@ class Stream:
         self._on_answers = on_answers
         self._on_end = on_end
         self._write_task: asyncio.Task[None] | None = None
-        self._call = channel.stream_stream(
-            "/tideline.v1.Tideline/ExecuteStream",
-            response_deserializer=proto.AnswerBatch.FromString,
-        )()
+        self._grpc_tasks: set[asyncio.Task[Any]] = set()
+        self._call = _start_call(channel, self._grpc_tasks)
+        self._connection_task = asyncio.create_task(self._call.wait_for_connection())
         self.task = asyncio.create_task(self._run_call(channel))
 
     def is_writable(self) -> bool:
@@ -74,6 +97,8 @@ class Stream:
         self.is_open = False
         self._is_cancelled = True
         self._call.cancel()
+        # wait_for_connection never returns if the call is cancelled before it has connected.
+        self._connection_task.cancel()
 
     async def _run_call(self, channel: grpc.aio.Channel) -> None:
         cause, is_denied = "the stream ended", False
@@ -87,9 +112,13 @@ class Stream:
             if not self._is_cancelled:
                 self._on_end(cause, is_denied)
             await channel.close()
+            # grpcio logs an error if an operation completes after its event loop has closed.
+            if self._write_task is not None:
+                self._grpc_tasks.add(self._write_task)
+            await asyncio.gather(*self._grpc_tasks, return_exceptions=True)
 
     async def _read_answers(self) -> None:
-        await self._call.wait_for_connection()
+        await self._connection_task
         self.is_open = not self._is_cancelled
         if self.is_open:
             self._on_writable()
