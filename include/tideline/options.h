@@ -39,6 +39,8 @@ struct ClientOptions {
   // one. Beyond this budget a refused request ends at once, with Result::retry_after set, unless the client
   // has at most 256 unfinished requests. A bulk loader, which prefers to wait, sets SIZE_MAX.
   size_t resend_budget = 5'000;
+  // Called for each aborted send, also if a resend then commits. The rules of Callbacks apply.
+  std::function<void(AbortReason)> on_abort;
 };
 
 struct RequestOptions {

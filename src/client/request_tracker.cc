@@ -188,6 +188,7 @@ void RequestTracker::handle_abort(Request& request, const AnswerView& answer, Cl
   request.abort_reason = answer.abort_reason;
   request.retry_after_ms = answer.retry_after_ms;
   if (answer.age != 0) request.age = answer.age;
+  if (on_abort_) on_abort_(answer.abort_reason);
   if (answer.abort_reason == AbortReason::kOverloaded) {
     ++request.counts.refusal_count;
     // A request that may have taken effect is always resent, because only that settles it.

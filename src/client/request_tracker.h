@@ -17,6 +17,7 @@ class RequestTracker final : public Stream::Listener {
   RequestTracker(const ClientOptions& options, grpc::CompletionQueue& queue)
       : alternative_delay_(
             2 * std::min<std::chrono::milliseconds>(options.failover_timeout, std::chrono::years(1))),
+        on_abort_(options.on_abort),
         resend_budget_(options.resend_budget),
         endpoints_(options, queue, *this) {}
 
@@ -57,6 +58,7 @@ class RequestTracker final : public Stream::Listener {
 
   // After this long, every second resend goes to another node, in case only this one cannot reach a shard.
   const Clock::duration alternative_delay_;
+  const std::function<void(AbortReason)> on_abort_;
   ResendBudget resend_budget_;
   EndpointSet endpoints_;
   // Indexed by Request::get_index. An element is null unless its request is active.

@@ -45,6 +45,15 @@ TEST(RetryTest, ResendsSameIdWithAgeAfterRetryHint) {
   EXPECT_EQ(sends.at(2).request_id(), sends.at(0).request_id());
 }
 
+TEST(RetryTest, ReportsTheReasonOfEveryAbortedSend) {
+  FakeNode node({{make_abort(v1::OVERLOADED)}, {kUnknown}, {make_abort(v1::UNAVAILABLE)}, {kCommitted}});
+  std::vector<AbortReason> reasons;
+  ClientOptions options = make_options({node.get_address()});
+  options.on_abort = [&](AbortReason reason) { reasons.push_back(reason); };
+  EXPECT_TRUE(Client(options).execute(make_write()).is_committed());
+  EXPECT_THAT(reasons, ElementsAre(AbortReason::kOverloaded, AbortReason::kUnavailable));
+}
+
 TEST(RetryTest, ReportsAbortedOnlyForGeneratedIdWhoseSendsAllAborted) {
   // The retry hint exceeds the timeout, so the request ends with this answer.
   const v1::Answer last_abort = make_abort(v1::OVERLOADED, 0, 3'600'000);

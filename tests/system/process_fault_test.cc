@@ -1,7 +1,11 @@
 // Kills, pauses and planned restarts of server processes.
+#include <absl/time/clock.h>
+#include <fmt/core.h>
+
 #include <deque>
 #include <future>
 
+#include "admin/cluster_certificates.h"
 #include "system/system_fixture.h"
 
 namespace tideline {
@@ -9,11 +13,28 @@ namespace {
 
 using ProcessFaultTest = SystemTest;
 
+// The time has the format of the server logs, so that the lines can be sorted together.
+void print_client_event(std::string_view site_name, std::string_view event) {
+  fmt::print("time={} client={} event=\"{}\"\n",
+             absl::FormatTime("%Y-%m-%dT%H:%M:%E6SZ", absl::Now(), absl::UTCTimeZone()), site_name, event);
+}
+
 // Repeats one transaction with `window` of them in flight, and counts the outcomes.
 class TransferStream {
  public:
-  TransferStream(std::unique_ptr<client::Client> client, client::Transaction transaction, int window)
-      : transaction_(std::move(transaction)), active_count_(window), client_(std::move(client)) {
+  // With `prints_events`, each aborted send and each withdrawn provisional answer is printed.
+  TransferStream(const ClusterConfig& config, SiteId site, client::Transaction transaction, int window,
+                 bool prints_events = false)
+      : site_name_(config.sites[site].name),
+        prints_events_(prints_events),
+        transaction_(std::move(transaction)),
+        active_count_(window),
+        client_({.endpoints = config.get_client_endpoints(site),
+                 .tls = find_client_tls_options(config.tls_directory),
+                 .on_abort = [this](client::AbortReason reason) {
+                   if (prints_events_)
+                     print_client_event(site_name_, fmt::format("send aborted: {}", to_string(reason)));
+                 }}) {
     for (int index = 0; index < window; ++index) submit_transaction();
   }
 
@@ -39,22 +60,21 @@ class TransferStream {
       if (result.is_committed() && !is_stopping_) return submit_transaction();
       --active_count_;
     };
-    client_->submit(transaction_, {.on_provisional = [](const client::Result&) {}, .on_final = on_final},
-                    {.timeout = kTimeout});
+    const auto on_rollback = [this] {
+      if (prints_events_) print_client_event(site_name_, "provisional answer withdrawn");
+    };
+    client_.submit(transaction_, {.on_rollback = on_rollback, .on_final = on_final}, {.timeout = kTimeout});
   }
 
+  const std::string site_name_;
+  const bool prints_events_;
   const client::Transaction transaction_;
   std::atomic<bool> is_stopping_ = false;
   std::atomic<int> active_count_;
-  std::unique_ptr<client::Client> client_;
+  client::Client client_;
 };
 
 using TransferStreams = std::deque<TransferStream>;
-
-void add_stream(TransferStreams& streams, const ClusterConfig& config, SiteId site,
-                const client::Transaction& transaction, int window) {
-  streams.emplace_back(chaos::create_client(config, config.get_client_endpoints(site)), transaction, window);
-}
 
 // Returns a condition that holds once every stream has committed `count` more transactions.
 std::function<bool()> make_progress_condition(const TransferStreams& streams, int64_t count) {
@@ -114,8 +134,8 @@ TEST_F(ProcessFaultTest, HotAccountStarvesNobodyAndSurvivesItsLeader) {
   ASSERT_THAT(execute_at(kTokyo, make_deposit(merchant, kInitialBalance)), is_committed());
   TransferStreams credits;
   TransferStreams others;
-  add_stream(others, config, kOregon, make_transfer(merchant, "oregon/refund", 1), 2);
-  add_stream(others, config, kFrankfurt, client::Transaction().get(merchant, "balance"), 2);
+  others.emplace_back(config, kOregon, make_transfer(merchant, "oregon/refund", 1), 2);
+  others.emplace_back(config, kFrankfurt, client::Transaction().get(merchant, "balance"), 2);
   const auto wait_for_progress = [&] {
     wait_until("every site's credits commit", make_progress_condition(credits, 500));
     wait_until("debits and reads commit", make_progress_condition(others, 5));
@@ -123,8 +143,9 @@ TEST_F(ProcessFaultTest, HotAccountStarvesNobodyAndSurvivesItsLeader) {
   // The second round doubles the clients.
   for (int round = 0; round < 2; ++round) {
     for (SiteId site = 0; site < config.sites.size(); ++site) {
-      add_stream(credits, config, site,
-                 make_deposit(config.sites[site].name + "/payer", -1).add(merchant, "balance", 1), 150);
+      credits.emplace_back(config, site,
+                           make_deposit(config.sites[site].name + "/payer", -1).add(merchant, "balance", 1),
+                           150);
     }
     wait_for_progress();
   }
@@ -151,8 +172,9 @@ TEST_F(ProcessFaultTest, RollingRestartAbortsNothing) {
   };
   TransferStreams streams;
   for (SiteId site = 0; site < config.sites.size(); ++site) {
-    add_stream(streams, config, site,
-               make_deposit(get_account(site), 1).add(get_account(site + 2), "balance", 1), 10);
+    streams.emplace_back(config, site,
+                         make_deposit(get_account(site), 1).add(get_account(site + 2), "balance", 1), 10,
+                         /*prints_events=*/true);
   }
   for (const NodeId node : cluster_->find_nodes("all")) {
     wait_until("every site commits", make_progress_condition(streams, 20));
