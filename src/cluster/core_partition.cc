@@ -1,31 +1,12 @@
 #include "cluster/core_partition.h"
 
-#include <sched.h>
+#include "base/affinity.h"
 
 namespace tideline {
 namespace {
 
 // With fewer, a site cannot absorb a burst.
 constexpr size_t kMinCoresPerSite = 4;
-
-std::vector<int> get_allowed_cores() {
-  cpu_set_t set;
-  CPU_ZERO(&set);
-  sched_getaffinity(0, sizeof set, &set);
-  std::vector<int> cores;
-  for (int core = 0; core < CPU_SETSIZE; ++core) {
-    if (CPU_ISSET(core, &set)) cores.push_back(core);
-  }
-  return cores;
-}
-
-void set_allowed_cores(const std::vector<int>& cores) {
-  if (cores.empty()) return;
-  cpu_set_t set;
-  CPU_ZERO(&set);
-  for (const int core : cores) CPU_SET(core, &set);
-  sched_setaffinity(0, sizeof set, &set);
-}
 
 }  // namespace
 

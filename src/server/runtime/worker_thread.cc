@@ -2,6 +2,7 @@
 
 #include <fmt/core.h>
 
+#include "base/affinity.h"
 #include "base/check.h"
 #include "server/monitoring/logging.h"
 #include "server/runtime/named_thread.h"
@@ -55,6 +56,8 @@ void WorkerThread::post_task(Task task) {
 void WorkerThread::run_loop(NodeStorage& storage) {
   const uint16_t index = config_.worker_index;
   Worker worker(config_, *this, storage.get_log(index), take_disks(storage, index), read_monotonic_clock());
+  // Otherwise the kernel may queue two busy workers on one core while another is idle (journal/threading.md).
+  set_allowed_cores(select_core_subset(get_allowed_cores(), index, config_.worker_count));
   IterationPacer pacer(limits_.iteration_period);
   Inputs inputs;
   Time deadline;

@@ -4,6 +4,8 @@
 #include <sys/resource.h>
 #include <unistd.h>
 
+#include "base/affinity.h"
+
 namespace tideline {
 
 void ThreadPool::post_task(Task task) {
@@ -42,7 +44,8 @@ void ThreadPool::stop_threads() {
 
 void ThreadPool::run_thread() {
   pthread_setname_np(pthread_self(), options_.thread_name.c_str());
-  // Relative to the main thread, because a new thread inherits the nice value of its creator.
+  // A new thread inherits the affinity and the nice value of its creator, which may be a worker.
+  reset_allowed_cores();
   setpriority(PRIO_PROCESS, gettid(), getpriority(PRIO_PROCESS, getpid()) + options_.nice_increment);
   std::unique_lock lock(mutex_);
   while (true) {

@@ -6,6 +6,7 @@
 #include <algorithm>
 #include <memory>
 
+#include "base/affinity.h"
 #include "base/check.h"
 
 namespace tideline {
@@ -59,6 +60,7 @@ bool BlockPool::needs_reserve() const {
 
 void BlockPool::maintain_reserve() {
   pthread_setname_np(pthread_self(), "store-memory");
+  reset_allowed_cores();
   std::unique_lock lock(mutex_);
   while (true) {
     reserve_needed_.wait(lock, [this] { return is_stopping_ || needs_reserve(); });

@@ -1,0 +1,19 @@
+// The cores on which a thread may run.
+#pragma once
+
+#include <cstddef>
+#include <vector>
+
+namespace tideline {
+
+std::vector<int> get_allowed_cores();
+// Restricts the calling thread, and the threads and processes that it starts. An empty list changes nothing.
+void set_allowed_cores(const std::vector<int>& cores);
+// Replaces the affinity that the calling thread has inherited with that of the main thread.
+void reset_allowed_cores();
+
+// Returns subset `index` of `subset_count` disjoint subsets of `cores`, or nothing if there are fewer cores
+// than subsets.
+std::vector<int> select_core_subset(const std::vector<int>& cores, size_t index, size_t subset_count);
+
+}  // namespace tideline
