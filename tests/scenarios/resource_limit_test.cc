@@ -64,5 +64,29 @@ TEST_F(ResourceLimit, BurstOfLargeReadsIsPartlyRefused) {
   EXPECT_LE(commit_count, 130);
 }
 
+class UncachedReads : public ResourceLimit {
+ protected:
+  void configure_cluster(ClusterSpec& spec) override { spec.disk.cache_miss_rate = 1; }
+
+  // Checks 70 times, each in another group of loads, one of the first `row_count` large rows.
+  std::string check_large_rows(int row_count) {
+    put_large_rows(row_count);
+    run_for(1s);
+    Operations operations;
+    for (int index = 0; index < 70 * 150; ++index) {
+      const bool is_large = index % 150 == 0;
+      operations.push_back(make_get(make_row(is_large ? index / 150 % row_count : -index)));
+      operations.back().kind = is_large ? OperationKind::kCheckExists : OperationKind::kCheckAbsent;
+    }
+    return execute_request(kOregon, operations);
+  }
+};
+
+TEST_F(UncachedReads, CountARepeatedKeyOnce) { EXPECT_EQ(check_large_rows(1), "committed"); }
+
+TEST_F(UncachedReads, AreRejectedAtTheKeyThatExceedsTheLimit) {
+  EXPECT_EQ(check_large_rows(65), fmt::format("rejected result_too_large at {}", 64 * 150));
+}
+
 }  // namespace
 }  // namespace tideline::sim

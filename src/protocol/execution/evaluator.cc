@@ -49,7 +49,7 @@ Evaluation& Evaluator::evaluate_piece(Piece& piece) {
 bool Evaluator::run_piece() {
   const bool is_alone = piece_->operations[0].key.get() == nullptr && bind_keys();
   // The reads of the request id and of the items overlap.
-  const bool is_loaded = piece_->skips_operations || plan_accesses();
+  const bool is_loaded = piece_->skips_operations || (resume_loads() && plan_accesses());
   if (!check_request_id() || !is_loaded) return false;
   if (piece_->skips_operations) return true;
   for (PieceOperation& operation : piece_->operations) {
@@ -117,18 +117,29 @@ Evaluator::Access& Evaluator::get_access(Key& key) {
   return accesses_.emplace_back(Access{.key = &key});
 }
 
-bool Evaluator::plan_accesses() {
+// Planning from the first operation after each group of loads would take quadratic time.
+bool Evaluator::resume_loads() {
+  if (piece_->load_progress.operation_count == 0) return true;
+  plan_accesses(std::exchange(piece_->load_progress, {}));
+  // Only a plan of all operations may reject the piece.
+  evaluation_.verdict = {.outcome = Outcome::kCommitted};
+  accesses_.clear();
+  return evaluation_.status != Status::kLoading;
+}
+
+bool Evaluator::plan_accesses(LoadProgress start) {
   Key* unloaded_key = nullptr;
   int load_count = 0;
-  size_t read_byte_count = 0;
-  for (const PieceOperation& operation : piece_->operations) {
+  size_t read_byte_count = start.byte_count;
+  for (uint32_t index = start.operation_count;
+       index < piece_->operations.size() && load_count < kMaxConcurrentKeyLoads; ++index) {
+    const PieceOperation& operation = piece_->operations[index];
     if (operation.kind == OperationKind::kStampedPut) continue;
     Key& key = *operation.key;
     Access& access = get_access(key);
-    if (operation.reads_item() && !key.has_value() && load_count < kMaxConcurrentKeyLoads &&
-        !overlay_.load_key(key)) {
+    if (operation.reads_item() && !key.has_value() && !overlay_.load_key(key)) {
       unloaded_key = &key;
-      ++load_count;
+      if (load_count++ == 0) piece_->load_progress = {index, static_cast<uint32_t>(read_byte_count)};
     }
     if (operation.reads_item() && !access.has_exact_access)
       read_byte_count += key.get_exact_value().bytes.size();

@@ -52,7 +52,8 @@ class Evaluator {
   // Each of the following that returns bool returns false if it has ended the evaluation.
   bool run_piece();
   bool check_request_id();
-  bool plan_accesses();
+  bool resume_loads();
+  bool plan_accesses(LoadProgress start = {});
   bool run_operation(PieceOperation& operation);
   bool run_exact_operation(const PieceOperation& operation, Access& access);
   bool run_delta(const PieceOperation& add, Access& access);

@@ -96,6 +96,13 @@ inline bool is_executable(const Operation& operation, bool allows_look_up) {
   return !operation.partition.empty() && (!operation.is_range() || operation.limit > 0);
 }
 
+// The first operations of a piece, whose keys are loaded.
+struct LoadProgress {
+  uint32_t operation_count = 0;
+  // The bytes that they read. A key may count more than once.
+  uint32_t byte_count = 0;
+};
+
 struct Piece : Waiter, ListHook<Piece> {
   // The scheduler calls one of these two, and then destroys the piece.
   virtual void on_evaluated(Evaluation& evaluation) = 0;
@@ -129,6 +136,7 @@ struct Piece : Waiter, ListHook<Piece> {
   // Only the request id is evaluated, because another piece was rejected or this is a look-up.
   bool skips_operations = false;
   size_t max_result_bytes = 0;
+  LoadProgress load_progress;
 
   uint64_t age = 0;
   // If it passes, it holds locks for about lock_duration.
