@@ -12,6 +12,7 @@
 #include <string>
 #include <vector>
 
+#include "base/byte_buffer.h"
 #include "base/time.h"
 #include "model/ids.h"
 #include "net/tls_files.h"
@@ -47,12 +48,17 @@ struct TransportOptions {
   bool use_error_correction = true;
 };
 
-// The receiver gets the concatenation of `header` and `body`. Either may be empty.
+// The receiver gets the concatenation of `header` and the body. Either may be empty.
 struct OutgoingFrame {
   NodeId receiver = 0;
   Lane lane = Lane::kControl;
   std::string header;
   std::string body;
+  // Replaces `body` unless it is null. It is released when the frame is acknowledged or dropped.
+  std::shared_ptr<const ByteBuffer> shared_body;
+
+  std::string_view get_body() const { return shared_body != nullptr ? shared_body->get_view() : body; }
+  size_t get_size() const { return header.size() + get_body().size(); }
 };
 
 struct IncomingFrame {

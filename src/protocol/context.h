@@ -23,15 +23,18 @@ struct Context {
         node(config.node),
         worker_index(config.worker_index),
         start(config.start),
+        memory(config.memory != nullptr ? config.memory
+                                        : std::make_shared<NodeMemory>(options.memory_limits, topology)),
         host(host),
         log(log),
         now(now),
         random(config.random_seed),
         tracker(topology.shards.size()),
         directory(topology.nodes.size(), topology.shards.size(), options.election_timeout),
-        outbox(directory, topology.nodes.size(), node, worker_index,
+        outbox(directory, memory, topology.nodes.size(), node, worker_index,
                topology.assign_workers(node, config.worker_count)),
-        router(topology.shards.size(), directory, outbox, this->now) {}
+        router(topology.shards.size(), directory, outbox, this->now,
+               options.memory_limits.held_message_bytes) {}
   Context(const Context&) = delete;
   Context& operator=(const Context&) = delete;
 
@@ -48,6 +51,7 @@ struct Context {
   const NodeId node;
   const uint16_t worker_index;
   const NodeStart start;
+  const std::shared_ptr<NodeMemory> memory;
   WorkerHost& host;
   Log& log;
 

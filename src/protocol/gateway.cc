@@ -5,11 +5,11 @@ namespace {
 
 constexpr Answer kUnknownAnswer{.verdict = {.outcome = Outcome::kUnknown}};
 constexpr Answer kRolledBackAnswer = make_abort_answer(AbortReason::kRolledBack);
-constexpr size_t kMaxRetainedResultBytes = size_t{128} << 20;
 
 }  // namespace
 
-Gateway::Gateway(Context& context) : context_(context), first_id_(context.random() >> 9) {}
+Gateway::Gateway(Context& context)
+    : context_(context), first_id_(context.random() >> 9), result_pool_(context.memory->retained_results) {}
 
 void Gateway::submit_transaction(ClientTag tag, ShardId origin, std::string_view transaction) {
   auto send = std::make_unique<Send>();
@@ -34,8 +34,8 @@ void Gateway::handle_input(const Report& report) {
   prefetch_object(&send);
   if (send.is_decided) return;
   const Verdict& verdict = report.answer.verdict;
-  if (report.answer.is_final && verdict.results.size() > kSmallOutputBytes &&
-      result_bytes_ > kMaxRetainedResultBytes) {
+  const bool has_large_results = verdict.results.size() > kSmallOutputBytes;
+  if (report.answer.is_final && has_large_results && !result_pool_.has_capacity(send.origin)) {
     // Only a transaction without a stamp wrote nothing. The resend of another gets the stored results.
     finish_send(send,
                 verdict.stamp.clock == 0 ? make_abort_answer(AbortReason::kOverloaded) : kUnknownAnswer);
@@ -50,7 +50,7 @@ void Gateway::handle_input(const Report& report) {
   send.is_decided = true;
   send.answer = report.answer;
   send.results = verdict.results;
-  result_bytes_ += send.results.size();
+  if (has_large_results) result_pool_.add_bytes(send.origin, send.results.size());
   send.answer.verdict.results = send.results;
   context_.tracker.watch_dependencies(send);
 }
@@ -85,7 +85,7 @@ void Gateway::finish_send(Send& send, Answer answer) {
   count_answer(answer.verdict);
   context_.host.send_answer(send.tag, answer);
   --pending_count_;
-  result_bytes_ -= send.results.size();
+  if (send.results.size() > kSmallOutputBytes) result_pool_.remove_bytes(send.origin, send.results.size());
   sends_[send.id - first_id_].reset();
 }
 

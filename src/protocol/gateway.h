@@ -60,7 +60,7 @@ class Gateway {
   RingQueue<std::unique_ptr<Send>> sends_;
   uint64_t first_id_;
   uint64_t pending_count_ = 0;
-  size_t result_bytes_ = 0;
+  MemoryPool& result_pool_;
   std::vector<TermChange> term_changes_;
   uint64_t checked_table_count_ = 0;
 };

@@ -26,10 +26,11 @@ Leader::Leader(Replica& replica, bool is_pinned)
                 {replica.shard, replica.election.get_term(), replica.log.get_last_index() + 1},
                 {.previous_term = replica.log.get_last_term(),
                  .durable_index = replica.applier.get_applied_index()}),
+      admission_(executor_),
       retained_commits_(executor_),
-      participant_(executor_),
-      decider_(executor_, retained_commits_),
-      origin_(executor_, participant_, decider_),
+      participant_(executor_, admission_),
+      decider_(executor_, admission_, retained_commits_),
+      origin_(executor_, admission_, participant_, decider_),
       links_{FollowerLink(replica, get_follower_node(replica, 0)),
              FollowerLink(replica, get_follower_node(replica, 1))},
       handover_(replica, links_, is_pinned),
@@ -90,6 +91,7 @@ void Leader::replicate_epochs() {
   executor_.unapplied_bytes = applier.get_unapplied_bytes();
   executor_.write_sets.evict_writes(
       executor_.scan_loader.advance_eviction_index(applier.get_applied_index()));
+  admission_.update_charge();
   update_lag();
   if (handover_.is_active()) continue_handover();
 }

@@ -90,6 +90,7 @@ class Leader : private OpenRecordVisitor {
   Replica& replica_;
   Context& context_;
   Executor executor_;
+  Admission admission_;
   RetainedCommits retained_commits_;
   Participant participant_;
   Decider decider_;

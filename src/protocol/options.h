@@ -4,6 +4,7 @@
 #include <cstdint>
 
 #include "base/time.h"
+#include "protocol/node_memory.h"
 
 namespace tideline {
 
@@ -57,6 +58,8 @@ struct ProtocolOptions {
   size_t max_cached_epoch_bytes = size_t{8} << 20;
   // Per follower: epochs that are sent but not acknowledged.
   size_t max_in_flight_bytes = size_t{16} << 20;
+  // Each node derives these from its memory budget.
+  NodeMemoryLimits memory_limits;
 };
 
 }  // namespace tideline

@@ -103,6 +103,7 @@ void Shard::advance_replica() {
   if (leader_ != nullptr) leader_->replicate_epochs();
   synchronize_role();
   evict_epochs();
+  follower_.update_charge(leader_ != nullptr);
 }
 
 void Shard::evict_epochs() {

@@ -189,12 +189,16 @@ class Worker::State {
     while (has_store_events || has_work()) {
       context.outbox.take_loopback_messages(loopback_packet_);
       receive_packet(context.node, loopback_packet_.get_view());
+      loopback_packet_.clear();
       context.router.release_messages();
       context.tracker.notify_waiters(context.now);
       has_store_events = false;
       for (const auto& shard : shards) {
         if (Leader* leader = shard->get_leader()) leader->run_pieces();
-        has_store_events |= shard->poll_store();
+        if (!shard->poll_store()) continue;
+        has_store_events = true;
+        // This frees the rows that were read before the next shard takes its own.
+        if (Leader* leader = shard->get_leader()) leader->run_pieces();
       }
     }
   }

@@ -1,6 +1,8 @@
 // What a Worker is constructed from.
 #pragma once
 
+#include <memory>
+
 #include "model/topology.h"
 #include "ports/log.h"
 #include "ports/shard_store.h"
@@ -17,6 +19,8 @@ struct WorkerConfig {
   uint16_t worker_count = 1;
   NodeStart start;
   uint64_t random_seed = 0;
+  // Shared by the workers of the node. If it is null, the worker has options.memory_limits to itself.
+  std::shared_ptr<NodeMemory> memory;
 };
 
 // The stored state of one replica. Topology::assign_workers says which worker owns it.

@@ -1,9 +1,11 @@
 // The outputs of a Worker.
 #pragma once
 
+#include <memory>
 #include <string>
 #include <string_view>
 
+#include "base/byte_buffer.h"
 #include "model/answer.h"
 #include "model/ids.h"
 #include "ports/network.h"
@@ -23,6 +25,11 @@ class WorkerHost {
 
   // A packet for the worker's own node goes to the node's other workers, reliably and in order.
   virtual void send_packet(NodeId receiver, Lane lane, std::string packet) = 0;
+  // Like send_packet, but spares a copy. `packet` counts against NodeMemory until the host releases it.
+  virtual void send_large_packet(NodeId receiver, Lane lane,
+                                 const std::shared_ptr<const ByteBuffer>& packet) {
+    send_packet(receiver, lane, std::string(packet->get_view()));
+  }
   // The bytes of `answer` are valid only during the call.
   virtual void send_answer(ClientTag tag, const Answer& answer) = 0;
   // Reports a rare event of one replica, such as "became leader", for the operator's log.

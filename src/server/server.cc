@@ -10,10 +10,7 @@
 #include "server/monitoring/logging.h"
 #include "server/monitoring/metrics.h"
 #include "server/runtime/node_runtime.h"
-
-#ifdef TIDELINE_USES_MIMALLOC
-#include <mimalloc.h>
-#endif
+#include "server/runtime/process_allocator.h"
 
 namespace tideline {
 namespace {
@@ -71,13 +68,7 @@ absl::StatusOr<std::unique_ptr<Server>> start_server(const ClusterConfig& config
 }
 
 absl::Status run_server(const ClusterConfig& config, ServerOptions options) {
-#ifdef TIDELINE_USES_MIMALLOC
-  // By default the allocator returns free memory after 25 ms, and the next burst pays the page faults again.
-  // Keeping it for long takes about 100 MB, which a small budget lacks.
-  constexpr uint64_t kSmallBudgetBytes = uint64_t{1} << 30;
-  const bool has_small_budget = config.nodes[options.node].resources.memory_budget_bytes <= kSmallBudgetBytes;
-  mi_option_set(mi_option_decommit_delay, has_small_budget ? 500 : 30'000);
-#endif
+  configure_process_allocator(config.nodes[options.node].resources.memory_budget_bytes);
   sigset_t stop_signals;
   sigemptyset(&stop_signals);
   sigaddset(&stop_signals, SIGTERM);

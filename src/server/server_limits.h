@@ -1,4 +1,5 @@
-// The bounds and periods of a node. tideline.proto states those that a client can observe.
+// The bounds and periods of a node. MemoryPlan lowers the bounds to fit its memory budget.
+// tideline.proto states those that a client can observe.
 // journal/threading.md and journal/admission.md have the measurements behind the defaults.
 #pragma once
 
@@ -10,6 +11,7 @@
 namespace tideline {
 
 constexpr size_t kMaxRequestMessageBytes = size_t{16} << 20;
+constexpr size_t kMaxSmallRequestBytes = size_t{4} << 10;
 constexpr size_t kMaxBatchTransactionCount = 65'536;
 constexpr uint32_t kDefaultScanLimit = 1000;
 
@@ -17,6 +19,8 @@ constexpr uint32_t kDefaultScanLimit = 1000;
 struct InFlightLimit {
   size_t send_count = 0;
   size_t bytes = 0;
+  // A further bound on the results alone, as the sizes of earlier results predict them.
+  size_t result_bytes = SIZE_MAX;
 };
 
 // A worker's queue exceeds this if it has more than `bytes` of sends, and also a send older than `delay`.
@@ -53,6 +57,8 @@ struct ServerLimits {
   // At these limits the node refuses sends as overloaded. The first covers all unary calls together.
   InFlightLimit unary_in_flight{32'768, size_t{256} << 20};
   InFlightLimit node_in_flight{524'288, size_t{512} << 20};
+  // Requests of more than kMaxSmallRequestBytes count against this instead of node_in_flight.bytes.
+  size_t large_request_bytes = size_t{512} << 20;
   size_t max_stream_count = 4096;
 
   // The node stops reading a stream that has this many bytes of unsent answers.

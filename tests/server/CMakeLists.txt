@@ -1,1 +1,4 @@
-add_component_test(server tideline_server tideline_cluster)
+add_component_test(server tideline_server tideline_cluster tideline_bench)
+add_dependencies(server_test tideline)
+target_compile_definitions(server_test PRIVATE TIDELINE_PROGRAM="$<TARGET_FILE:tideline>"
+                                               TIDELINE_HAS_SANITIZER=$<BOOL:${TIDELINE_SANITIZER}>)

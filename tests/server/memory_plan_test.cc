@@ -2,6 +2,8 @@
 
 #include <gtest/gtest.h>
 
+#include "storage/memory_budget.h"
+
 namespace tideline {
 namespace {
 

@@ -120,6 +120,19 @@ TEST(StreamTest, NodeLimitRefusesTheExcessWithARetryHint) {
   EXPECT_THAT(execute_transaction(channel, make_get("99")), EqualsText("outcome: COMMITTED results {}"));
 }
 
+TEST(StreamTest, LargeRequestsForOneShardDoNotBlockOtherRequests) {
+  constexpr size_t kValueBytes = 64 << 10;
+  TestCluster cluster({.limits = {.large_request_bytes = kValueBytes}});
+  cluster.start_all_nodes();
+  TestStream stream(cluster.connect_to_node(0));
+  stream.write_batch(make_batch(4, [&](uint64_t tag) {
+    return make_put(tag == 2 ? "b/1" : "a/1", std::string(tag == 3 ? 1 : kValueBytes, 'v'), tag);
+  }));
+  ASSERT_TRUE(stream.finish_call().ok());
+  EXPECT_EQ(stream.answers.at(1).back().abort_reason(), v1::OVERLOADED);
+  EXPECT_EQ(get_counter(cluster, "admission_refusals"), 1);
+}
+
 TEST(StreamTest, RefusesStreamsPastTheLimit) {
   TestCluster cluster({.limits = {.max_stream_count = 1}});
   cluster.start_all_nodes();
@@ -147,7 +160,8 @@ TEST(StreamTest, ClientThatDoesNotReadIsPausedAndThenCancelled) {
 }
 
 TEST(StreamTest, ResultsPastTheBufferLimitAreReplacedByARequestToResend) {
-  TestCluster cluster({.limits = {.stream_buffer_bytes = 2 << 20}});
+  // With this budget, no other limit applies.
+  TestCluster cluster({.limits = {.stream_buffer_bytes = 2 << 20}, .memory_budget_bytes = uint64_t{8} << 30});
   cluster.start_all_nodes();
   const auto channel = cluster.connect_to_node(0);
   execute_transaction(channel, make_put("a/large", std::string(kMaxValueBytes, 'v')));

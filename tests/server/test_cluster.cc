@@ -34,7 +34,7 @@ TestCluster::TestCluster(TestClusterOptions options) : options_(options), server
         {.name = name + "-1",
          .site = site,
          .data_directory = directory_.get_path() / name,
-         .resources = {2, options.frontend_threads, uint64_t{256} << 20, uint64_t{64} << 20}});
+         .resources = {2, options.frontend_threads, options.memory_budget_bytes, uint64_t{64} << 20}});
   }
   assign_free_ports(config_);
   // There is no link emulator between the nodes.
@@ -77,17 +77,14 @@ void TestCluster::stop_all_nodes() {
 }
 
 std::shared_ptr<grpc::Channel> TestCluster::connect_to_node(NodeId node, CertificateRole role,
-                                                            grpc::ChannelArguments arguments) const {
+                                                            const grpc::ChannelArguments& arguments) const {
   auto credentials = grpc::InsecureChannelCredentials();
   if (options_.use_tls) {
     const TlsFiles files = get_tls_files(config_.tls_directory, {role, "test"});
     credentials = grpc::SslCredentials(
         {read_file(files.ca_certificate), read_file(files.private_key), read_file(files.certificate)});
   }
-  arguments.SetMaxReceiveMessageSize(32 << 20);
-  arguments.SetInt(GRPC_ARG_USE_LOCAL_SUBCHANNEL_POOL, 1);
-  arguments.SetInt(GRPC_ARG_ENABLE_HTTP_PROXY, 0);
-  return grpc::CreateCustomChannel(config_.nodes[node].client.advertised.to_string(), credentials, arguments);
+  return open_channel(config_.nodes[node].client.advertised, credentials, arguments);
 }
 
 v1::NodeStatus TestCluster::get_status(NodeId node) const {
@@ -96,6 +93,15 @@ v1::NodeStatus TestCluster::get_status(NodeId node) const {
       v1::Admin::NewStub(connect_to_node(node))->GetStatus(make_context().get(), {}, &response);
   if (!status.ok()) throw std::runtime_error("GetStatus failed: " + status.error_message());
   return response;
+}
+
+std::shared_ptr<grpc::Channel> open_channel(const Address& address,
+                                            const std::shared_ptr<grpc::ChannelCredentials>& credentials,
+                                            grpc::ChannelArguments arguments) {
+  arguments.SetMaxReceiveMessageSize(32 << 20);
+  arguments.SetInt(GRPC_ARG_USE_LOCAL_SUBCHANNEL_POOL, 1);
+  arguments.SetInt(GRPC_ARG_ENABLE_HTTP_PROXY, 0);
+  return grpc::CreateCustomChannel(address.to_string(), credentials, arguments);
 }
 
 std::unique_ptr<grpc::ClientContext> make_context() {

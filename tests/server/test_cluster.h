@@ -23,6 +23,7 @@ struct TestClusterOptions {
   ServerLimits limits;
   bool use_tls = false;
   int frontend_threads = 2;
+  uint64_t memory_budget_bytes = uint64_t{256} << 20;
 };
 
 class TestCluster {
@@ -44,7 +45,7 @@ class TestCluster {
 
   // Opens a new connection. With TLS it presents a certificate with `role`.
   std::shared_ptr<grpc::Channel> connect_to_node(NodeId node, CertificateRole role = CertificateRole::kAdmin,
-                                                 grpc::ChannelArguments arguments = {}) const;
+                                                 const grpc::ChannelArguments& arguments = {}) const;
   v1::NodeStatus get_status(NodeId node) const;
 
  private:
@@ -54,6 +55,10 @@ class TestCluster {
   std::vector<std::unique_ptr<Server>> servers_;
 };
 
+// Opens a new connection that accepts the largest answers.
+std::shared_ptr<grpc::Channel> open_channel(const Address& address,
+                                            const std::shared_ptr<grpc::ChannelCredentials>& credentials,
+                                            grpc::ChannelArguments arguments = {});
 // Returns a context whose deadline is kTestTimeout from now.
 std::unique_ptr<grpc::ClientContext> make_context();
 

@@ -6,11 +6,6 @@
 #include <utility>
 
 namespace tideline::net {
-namespace {
-
-size_t get_frame_size(const OutgoingFrame& frame) { return frame.header.size() + frame.body.size(); }
-
-}  // namespace
 
 PeerLink::PeerLink(const TransportOptions& options, NodeId peer, const KeyExchangeFactory& make_key_exchange)
     : options_(options), peer_(peer), handshaker_(options, peer, make_key_exchange, statistics_) {}
@@ -18,12 +13,12 @@ PeerLink::PeerLink(const TransportOptions& options, NodeId peer, const KeyExchan
 void PeerLink::queue_frame(OutgoingFrame frame, Time now) {
   next_write_time_ = now;
   size_t& waiting_bytes = waiting_bytes_[static_cast<size_t>(frame.lane)];
-  if (get_frame_size(frame) > kMaxFrameBytes || waiting_bytes >= options_.max_queued_bytes) {
+  if (frame.get_size() > kMaxFrameBytes || waiting_bytes >= options_.max_queued_bytes) {
     ++statistics_.dropped_frames;
   } else if (session_) {
     session_->queue_frame(std::move(frame));
   } else {
-    waiting_bytes += get_frame_size(frame);
+    waiting_bytes += frame.get_size();
     waiting_frames_.push_back({now + options_.peer_timeout, std::move(frame)});
   }
 }
@@ -31,7 +26,7 @@ void PeerLink::queue_frame(OutgoingFrame frame, Time now) {
 OutgoingFrame PeerLink::take_waiting_frame() {
   OutgoingFrame frame = std::move(waiting_frames_.front().frame);
   waiting_frames_.pop_front();
-  waiting_bytes_[static_cast<size_t>(frame.lane)] -= get_frame_size(frame);
+  waiting_bytes_[static_cast<size_t>(frame.lane)] -= frame.get_size();
   return frame;
 }
 

@@ -12,10 +12,10 @@ constexpr uint64_t kMinOutageBytes = 512 << 10;
 
 }  // namespace
 
-void SendStream::append_frame(std::string header, std::string body) {
-  const auto length = static_cast<uint32_t>(header.size() + body.size());
+void SendStream::append_frame(OutgoingFrame frame) {
+  const auto length = static_cast<uint32_t>(frame.get_size());
   end_offset_ += sizeof length + length;
-  frames_.push_back({end_offset_, length, std::move(header), std::move(body)});
+  frames_.push_back({end_offset_, length, std::move(frame)});
 }
 
 uint64_t SendStream::get_new_byte_count() const {
@@ -49,7 +49,7 @@ void SendStream::copy_range(StreamRange range, char* output) const {
   for (uint64_t remaining_size = range.size; remaining_size > 0; ++frame) {
     const std::string_view prefix(reinterpret_cast<const char*>(&frame->length), sizeof frame->length);
     for (const std::string_view part :
-         {prefix, std::string_view(frame->header), std::string_view(frame->body)}) {
+         {prefix, std::string_view(frame->contents.header), frame->contents.get_body()}) {
       const size_t start = std::min<uint64_t>(skipped_size, part.size());
       const size_t size = part.copy(output, remaining_size, start);
       skipped_size -= start;

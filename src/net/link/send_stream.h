@@ -3,7 +3,8 @@
 #pragma once
 
 #include <deque>
-#include <string>
+
+#include "net/transport.h"
 
 namespace tideline::net {
 
@@ -14,7 +15,7 @@ struct StreamRange {
 
 class SendStream {
  public:
-  void append_frame(std::string header, std::string body);
+  void append_frame(OutgoingFrame frame);
   uint64_t get_queued_bytes() const { return end_offset_ - released_offset_; }
   uint64_t get_discarded_offset() const { return discarded_offset_; }
 
@@ -40,8 +41,7 @@ class SendStream {
   struct Frame {
     uint64_t end_offset;
     uint32_t length;
-    std::string header;
-    std::string body;
+    OutgoingFrame contents;
 
     uint64_t get_offset() const { return end_offset - length - sizeof length; }
   };

@@ -36,7 +36,7 @@ void SessionSender::queue_frame(OutgoingFrame frame) {
     ++statistics_.dropped_frames;
     return;
   }
-  stream.append_frame(std::move(frame.header), std::move(frame.body));
+  stream.append_frame(std::move(frame));
   ++statistics_.sent_frames;
 }
 

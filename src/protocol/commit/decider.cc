@@ -15,6 +15,7 @@ constexpr size_t kMaxEarlyInquiryCount = 100'000;
 struct Decider::DeciderPiece final : Piece, Recycled<DeciderPiece> {
   DeciderPiece(Decider& owner, const AttemptId& id) : owner(owner), id(id) {}
   void on_evaluated(Evaluation& evaluation) override {
+    if (!owner.admission_.admit_piece_output(*this, evaluation)) return on_aborted(AbortReason::kOverloaded);
     if (PendingAttempt* pending = owner.attempts_.find_object(id)) owner.commit_attempt(*pending, evaluation);
   }
   void on_aborted(AbortReason reason) override {
@@ -60,7 +61,7 @@ bool Decider::handle_input(const DecideRequest& request, std::string_view fields
   piece->reservation = std::move(reservation);
   pending->piece = std::move(piece);
   if (!is_origin) add_ballot(*pending, request.ballot);
-  if (executor_.refuses_pieces()) {
+  if (!admission_.admit_piece(fields.size())) {
     abort_attempt(*pending, AbortReason::kOverloaded);
   } else {
     advance_attempt(*pending);

@@ -8,6 +8,7 @@
 #include <memory>
 #include <string>
 
+#include "protocol/commit/admission.h"
 #include "protocol/commit/attempt_table.h"
 #include "protocol/commit/retained_commits.h"
 #include "protocol/execution/executor.h"
@@ -19,8 +20,11 @@ constexpr uint32_t kChainAccessRate = 100;
 
 class Decider {
  public:
-  Decider(Executor& executor, RetainedCommits& retained_commits)
-      : executor_(executor), context_(executor.context), retained_commits_(retained_commits) {}
+  Decider(Executor& executor, Admission& admission, RetainedCommits& retained_commits)
+      : executor_(executor),
+        admission_(admission),
+        context_(executor.context),
+        retained_commits_(retained_commits) {}
 
   // Returns false if the message is malformed. `reservation` lasts until the piece has run.
   bool handle_input(const DecideRequest& request, std::string_view fields, Reservation reservation = {});
@@ -65,6 +69,7 @@ class Decider {
   bool is_cut_final() const;
 
   Executor& executor_;
+  Admission& admission_;
   Context& context_;
   RetainedCommits& retained_commits_;
   AttemptTable<PendingAttempt> attempts_;

@@ -38,7 +38,7 @@ struct Origin::OriginPiece final : Piece, Recycled<OriginPiece> {
 };
 
 bool Origin::handle_input(const Submit& submit, std::string_view fields) {
-  if (executor_.refuses_transactions()) {
+  if (!admission_.admit_transaction(fields.size())) {
     context_.outbox.report_abort(submit.send, AbortReason::kOverloaded);
     return true;
   }
@@ -133,6 +133,8 @@ void Origin::choose_decider(OriginPiece& piece) const {
 }
 
 void Origin::execute_piece(OriginPiece& piece, Evaluation& evaluation) {
+  if (!admission_.admit_transaction_output(piece, evaluation, piece.send.node))
+    return piece.on_aborted(AbortReason::kOverloaded);
   const bool has_passed =
       evaluation.status == Evaluation::Status::kExecuted && evaluation.verdict.outcome == Outcome::kCommitted;
   if (has_passed && !piece.remote_pieces.empty()) {

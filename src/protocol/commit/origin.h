@@ -4,6 +4,7 @@
 
 #include <vector>
 
+#include "protocol/commit/admission.h"
 #include "protocol/commit/decider.h"
 #include "protocol/commit/participant.h"
 
@@ -11,8 +12,12 @@ namespace tideline {
 
 class Origin {
  public:
-  Origin(Executor& executor, Participant& participant, Decider& decider)
-      : executor_(executor), context_(executor.context), participant_(participant), decider_(decider) {}
+  Origin(Executor& executor, Admission& admission, Participant& participant, Decider& decider)
+      : executor_(executor),
+        admission_(admission),
+        context_(executor.context),
+        participant_(participant),
+        decider_(decider) {}
 
   // Returns false if the message is malformed.
   bool handle_input(const Submit& submit, std::string_view fields);
@@ -31,6 +36,7 @@ class Origin {
   void send_early_answer(OriginPiece& piece, const Evaluation& evaluation);
 
   Executor& executor_;
+  Admission& admission_;
   Context& context_;
   Participant& participant_;
   Decider& decider_;

@@ -7,7 +7,10 @@ namespace tideline {
 
 struct Participant::ParticipantPiece final : Piece, Recycled<ParticipantPiece> {
   ParticipantPiece(Participant& owner, const Attempt& attempt) : owner(owner), attempt(attempt) {}
-  void on_evaluated(Evaluation& evaluation) override { owner.send_vote(attempt, evaluation, lock_duration); }
+  void on_evaluated(Evaluation& evaluation) override {
+    if (!owner.admission_.admit_piece_output(*this, evaluation)) return on_aborted(AbortReason::kOverloaded);
+    owner.send_vote(attempt, evaluation, lock_duration);
+  }
   void on_aborted(AbortReason reason) override { owner.vote_to_abort(attempt, reason); }
 
   Participant& owner;
@@ -16,7 +19,7 @@ struct Participant::ParticipantPiece final : Piece, Recycled<ParticipantPiece> {
 
 bool Participant::handle_input(const PrepareRequest& request, std::string_view fields) {
   const Attempt& attempt = request.attempt;
-  if (executor_.refuses_pieces()) {
+  if (!admission_.admit_piece(fields.size())) {
     vote_to_abort(attempt, AbortReason::kOverloaded);
     return true;
   }

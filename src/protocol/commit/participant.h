@@ -7,6 +7,7 @@
 #include <string>
 #include <vector>
 
+#include "protocol/commit/admission.h"
 #include "protocol/commit/attempt_table.h"
 #include "protocol/execution/executor.h"
 #include "protocol/execution/lock_set.h"
@@ -33,7 +34,8 @@ class Participant {
     std::vector<std::pair<Envelope, std::string>> withheld_messages;
   };
 
-  explicit Participant(Executor& executor) : executor_(executor), context_(executor.context) {}
+  Participant(Executor& executor, Admission& admission)
+      : executor_(executor), admission_(admission), context_(executor.context) {}
 
   // Returns false if the message is malformed.
   bool handle_input(const PrepareRequest& request, std::string_view fields);
@@ -73,6 +75,7 @@ class Participant {
   void apply_decision(const Prepared& prepared, const Decision& decision);
 
   Executor& executor_;
+  Admission& admission_;
   Context& context_;
   AttemptTable<Prepared> prepared_;
   // Each Prepared is in one of these. The last two are in about the order of their deadlines.

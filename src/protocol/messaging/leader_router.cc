@@ -7,7 +7,6 @@ namespace {
 constexpr Duration kHoldTimeout = std::chrono::seconds(2);
 // Longer than the slowest handover.
 constexpr Duration kHandoverHoldTimeout = std::chrono::seconds(6);
-constexpr size_t kMaxHeldBytes = size_t{64} << 20;
 
 }  // namespace
 
@@ -29,7 +28,7 @@ void LeaderRouter::hold_for_handover(ShardId awaited_shard, const Envelope& enve
 }
 
 void LeaderRouter::enqueue_message(Queue& queue, HeldMessage message) {
-  if (held_bytes_ > kMaxHeldBytes) {
+  if (held_bytes_ > max_held_bytes_) {
     discard_message(message, AbortReason::kOverloaded);
     return;
   }

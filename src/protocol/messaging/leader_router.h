@@ -14,10 +14,12 @@ namespace tideline {
 class LeaderRouter {
  public:
   // `now` is the worker's current time.
-  LeaderRouter(size_t shard_count, const Directory& directory, Outbox& outbox, const Time& now)
+  LeaderRouter(size_t shard_count, const Directory& directory, Outbox& outbox, const Time& now,
+               size_t max_held_bytes)
       : directory_(directory),
         outbox_(outbox),
         now_(now),
+        max_held_bytes_(max_held_bytes),
         queues_(shard_count),
         handover_queues_(shard_count) {}
 
@@ -54,6 +56,7 @@ class LeaderRouter {
   const Directory& directory_;
   Outbox& outbox_;
   const Time& now_;
+  const size_t max_held_bytes_;
   // Indexed by the awaited shard.
   std::vector<Queue> queues_;
   std::vector<Queue> handover_queues_;

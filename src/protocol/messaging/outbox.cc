@@ -3,12 +3,46 @@
 namespace tideline {
 namespace {
 
+// A larger packet counts against a pool of NodeMemory.
+constexpr size_t kMaxUnchargedPacketBytes = size_t{64} << 10;
+
 void append_message(ByteBuffer& packet, const Envelope& envelope, std::string_view fields) {
   append_encoded(packet, get_encoded_size(envelope) + fields.size(), envelope);
   packet.append_bytes(fields);
 }
 
 }  // namespace
+
+struct Outbox::LargePacket {
+  LargePacket(const Outbox& outbox, NodeId receiver, Lane lane, ByteBuffer packet)
+      : receiver(receiver),
+        lane(lane),
+        bytes(std::move(packet)),
+        memory(outbox.memory_),
+        charge(outbox.get_pool(lane), receiver, bytes.get_size()) {}
+
+  NodeId receiver;
+  Lane lane;
+  ByteBuffer bytes;
+  // The host may keep the packet after the worker is destroyed.
+  std::shared_ptr<NodeMemory> memory;
+  MemoryCharge charge;
+};
+
+void Outbox::close_packet(NodeId receiver, Lane lane) {
+  ByteBuffer& packet = packets_[receiver][static_cast<size_t>(lane)];
+  // After a copy, `packet` keeps its capacity for the next iteration.
+  large_packets_.push_back(std::make_shared<LargePacket>(
+      *this, receiver, lane, packet.get_size() > kMaxOpenPacketBytes ? std::exchange(packet, {}) : packet));
+  packet.clear();
+}
+
+bool Outbox::has_capacity(NodeId receiver, Lane lane) const {
+  if (receiver >= packets_.size()) return true;
+  const MemoryPool& pool = get_pool(lane);
+  const ByteBuffer& uncharged_packet = receiver == node_ ? loopback_ : relayed_packets_[receiver];
+  return pool.has_capacity(receiver) && uncharged_packet.get_size() < pool.get_limit_bytes() / 2;
+}
 
 void Outbox::send_encoded(NodeId receiver, const Envelope& envelope, std::string_view fields) {
   append_message(get_packet(receiver, envelope, Lane::kControl), envelope, fields);
@@ -18,7 +52,7 @@ void Outbox::send_to_all_workers(NodeId receiver, const Envelope& envelope, std:
   if (receiver == node_) append_message(loopback_, envelope, fields);
   // A link may work in this direction only, so it still gets the message.
   if (needs_relay(receiver, envelope)) append_message(relayed_packets_[receiver], envelope, fields);
-  append_message(packets_[receiver][static_cast<size_t>(Lane::kControl)], envelope, fields);
+  append_message(get_open_packet(receiver, Lane::kControl), envelope, fields);
 }
 
 void Outbox::send_report(const SendAddress& address, const Answer& answer,
@@ -41,15 +75,26 @@ void Outbox::send_packets(WorkerHost& host) {
     send_message(relay == kNoNode ? receiver : relay, 0, RelayedPacket{node_, receiver, packet.get_view()});
     packet.clear();
   }
+  send_large_packets(host);
   for (size_t receiver = 0; receiver < packets_.size(); ++receiver) {
     for (size_t lane = 0; lane < kLaneCount; ++lane) {
       ByteBuffer& packet = packets_[receiver][lane];
-      if (packet.is_empty()) continue;
-      host.send_packet(static_cast<NodeId>(receiver), static_cast<Lane>(lane),
-                       std::string(packet.get_view()));
-      packet.clear();
+      if (packet.get_size() > kMaxUnchargedPacketBytes) {
+        close_packet(static_cast<NodeId>(receiver), static_cast<Lane>(lane));
+      } else if (!packet.is_empty()) {
+        host.send_packet(static_cast<NodeId>(receiver), static_cast<Lane>(lane),
+                         std::string(packet.get_view()));
+        packet.clear();
+      }
     }
   }
+  send_large_packets(host);
+}
+
+void Outbox::send_large_packets(WorkerHost& host) {
+  for (const std::shared_ptr<LargePacket>& packet : large_packets_)
+    host.send_large_packet(packet->receiver, packet->lane, {packet, &packet->bytes});
+  large_packets_.clear();
 }
 
 }  // namespace tideline

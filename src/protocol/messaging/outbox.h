@@ -2,12 +2,14 @@
 #pragma once
 
 #include <array>
+#include <memory>
 #include <string>
 #include <vector>
 
 #include "ports/network.h"
 #include "protocol/messaging/directory.h"
 #include "protocol/messaging/messages.h"
+#include "protocol/node_memory.h"
 #include "protocol/worker_host.h"
 
 namespace tideline {
@@ -22,9 +24,10 @@ constexpr Answer make_abort_answer(AbortReason reason) {
 class Outbox {
  public:
   // `shard_workers` is Topology::assign_workers for `node`.
-  Outbox(const Directory& directory, size_t node_count, NodeId node, uint16_t worker_index,
-         std::vector<uint16_t> shard_workers)
+  Outbox(const Directory& directory, std::shared_ptr<NodeMemory> memory, size_t node_count, NodeId node,
+         uint16_t worker_index, std::vector<uint16_t> shard_workers)
       : directory_(directory),
+        memory_(std::move(memory)),
         node_(node),
         worker_index_(worker_index),
         shard_workers_(std::move(shard_workers)),
@@ -69,23 +72,42 @@ class Outbox {
   // Replaces `packet` with the messages that the worker has sent to itself.
   void take_loopback_messages(ByteBuffer& packet);
   void send_packets(WorkerHost& host);
+  // True if the node has the memory to queue a large message for `receiver`.
+  bool has_capacity(NodeId receiver, Lane lane) const;
 
  private:
+  // A larger packet takes no further message, so it is never copied to grow.
+  static constexpr size_t kMaxOpenPacketBytes = size_t{256} << 10;
+  struct LargePacket;
+
+  MemoryPool& get_pool(Lane lane) const {
+    return lane == Lane::kControl ? memory_->control_packets : memory_->epoch_packets;
+  }
+  // Moves the open packet for `receiver` and `lane` to large_packets_.
+  void close_packet(NodeId receiver, Lane lane);
+  void send_large_packets(WorkerHost& host);
   bool needs_relay(NodeId receiver, const Envelope& envelope) const {
     return is_relayable(envelope.type) && directory_.get_relay(receiver) != kNoNode;
   }
   ByteBuffer& get_packet(NodeId receiver, const Envelope& envelope, Lane lane) {
     if (receiver == node_ && is_for_this_worker(envelope)) return loopback_;
     if (needs_relay(receiver, envelope)) return relayed_packets_[receiver];
-    return packets_[receiver][static_cast<size_t>(lane)];
+    return get_open_packet(receiver, lane);
+  }
+  ByteBuffer& get_open_packet(NodeId receiver, Lane lane) {
+    ByteBuffer& packet = packets_[receiver][static_cast<size_t>(lane)];
+    if (packet.get_size() > kMaxOpenPacketBytes) close_packet(receiver, lane);
+    return packet;
   }
   void send_to_all_workers(NodeId receiver, const Envelope& envelope, std::string_view fields);
 
   const Directory& directory_;
+  std::shared_ptr<NodeMemory> memory_;
   NodeId node_;
   uint16_t worker_index_;
   std::vector<uint16_t> shard_workers_;
   std::vector<std::array<ByteBuffer, kLaneCount>> packets_;
+  std::vector<std::shared_ptr<LargePacket>> large_packets_;
   std::vector<ByteBuffer> relayed_packets_;
   ByteBuffer loopback_;
 };

@@ -10,13 +10,17 @@ constexpr int kMaxChunkBackoffExponent = 4;
 }  // namespace
 
 Follower::Follower(Replica& replica)
-    : replica_(replica), context_(replica.context), recovery_nonce_(context_.random() | 1) {}
+    : replica_(replica),
+      context_(replica.context),
+      recovery_nonce_(context_.random() | 1),
+      charge_(context_.memory->followers, replica.shard) {}
 
 void Follower::synchronize_term() {
   if (term_ == replica_.election.get_term()) return;
   term_ = replica_.election.get_term();
   match_index_ = replica_.applier.get_applied_index();
   rejected_stream_ = 0;
+  offered_bytes_ = 0;
   recovery_index_ = 0;
   offer_expiry_ = context_.now;
   chunk_deadline_ = context_.now;
@@ -24,7 +28,10 @@ void Follower::synchronize_term() {
 }
 
 bool Follower::is_congested() const {
-  return replica_.applier.get_backlog_bytes() > context_.options.max_unconfirmed_bytes;
+  const size_t backlog_bytes = replica_.applier.get_backlog_bytes();
+  return backlog_bytes > context_.options.max_unconfirmed_bytes ||
+         (backlog_bytes + offered_bytes_ > context_.options.memory_limits.guaranteed_replica_bytes &&
+          !context_.memory->followers.has_capacity(replica_.shard));
 }
 
 void Follower::handle_input(const Append& append) {
@@ -43,7 +50,10 @@ void Follower::handle_input(const Append& append) {
   const EpochIndex index = append.previous_index + 1;
   const bool is_valid =
       append.epoch_term >= std::max<Term>(append.previous_term, 1) && append.epoch_term <= term_;
-  if (append.payload.empty() || !is_valid || is_congested()) return;
+  if (append.payload.empty() || !is_valid) return;
+  offered_bytes_ = append.payload.size();
+  if (is_congested()) return;
+  offered_bytes_ = 0;
   if (log.get_term(index) != append.epoch_term) {
     if (index <= std::max(match_index_, replica_.applier.get_applied_index())) return;
     log.append_epoch({index, append.epoch_term, std::make_shared<const std::string>(append.payload)});

@@ -19,6 +19,10 @@ class Follower {
 
   void advance_recovery();
   void on_heartbeat();
+  // Charges the durable but unapplied epochs to the node's pool. Those of a leader are charged by Admission.
+  void update_charge(bool is_leader) {
+    charge_.set_bytes(is_leader ? 0 : replica_.applier.get_backlog_bytes());
+  }
   void send_status(NodeId leader);
 
   // While true, the store must not be written.
@@ -35,6 +39,7 @@ class Follower {
   Replica& replica_;
   Context& context_;
   const uint64_t recovery_nonce_;
+  MemoryCharge charge_;
 
   Term term_ = 0;
   // The log is known to equal the leader's up to this index.
@@ -42,6 +47,8 @@ class Follower {
   uint32_t rejected_stream_ = 0;
   EpochIndex conflict_index_ = 0;
   size_t unreported_bytes_ = 0;
+  // The size of the next epoch, from its arrival until it is accepted.
+  size_t offered_bytes_ = 0;
   EpochIndex recovery_index_ = 0;
 
   Time offer_expiry_;

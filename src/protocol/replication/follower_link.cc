@@ -1,5 +1,7 @@
 #include "protocol/replication/follower_link.h"
 
+#include "model/limits.h"
+
 namespace tideline {
 namespace {
 
@@ -16,6 +18,7 @@ constexpr Duration kHomeTargetQueueDelay = milliseconds(400);
 constexpr Duration kToleratedQueueDelayStep = milliseconds(25);
 constexpr Duration kMaxToleratedQueueDelay = milliseconds(1000);
 constexpr Duration kDrainSlack = milliseconds(15);
+constexpr Duration kCapacityPollInterval = milliseconds(2);
 
 }  // namespace
 
@@ -98,6 +101,15 @@ bool FollowerLink::is_window_open() const {
   return in_flight_bytes_ < get_window_bytes() && !status_.is_congested && !needs_snapshot_;
 }
 
+bool FollowerLink::check_queue_capacity(size_t byte_count) {
+  if (in_flight_bytes_ + byte_count <= context_.options.memory_limits.guaranteed_replica_bytes ||
+      context_.outbox.has_capacity(node_, get_lane())) {
+    return true;
+  }
+  context_.request_wakeup(context_.now + kCapacityPollInterval);
+  return false;
+}
+
 void FollowerLink::send_append(const Epoch* epoch) {
   Append append{term_, stream_, next_index_ - 1, replica_.log.get_term(next_index_ - 1)};
   if (epoch != nullptr) {
@@ -106,8 +118,7 @@ void FollowerLink::send_append(const Epoch* epoch) {
     in_flight_.push_back({next_index_++, append.payload.size(), context_.now});
     in_flight_bytes_ += append.payload.size();
   }
-  context_.outbox.send_message(node_, replica_.shard, append,
-                               mode_ == Mode::kLive ? Lane::kReplication : Lane::kBulk);
+  context_.outbox.send_message(node_, replica_.shard, append, get_lane());
 }
 
 void FollowerLink::send_epochs() {
@@ -118,7 +129,10 @@ void FollowerLink::send_epochs() {
     start_catch_up();
   }
   while (next_index_ <= replica_.log.get_last_index() && is_window_open() && !is_reading_log_) {
-    if (const Epoch* epoch = replica_.log.find_epoch(next_index_)) {
+    const Epoch* epoch = replica_.log.find_epoch(next_index_);
+    // The size of an epoch on disk is not known, and may be that of the largest transaction.
+    if (!check_queue_capacity(epoch != nullptr ? epoch->payload->size() : kMaxTransactionBytes)) return;
+    if (epoch != nullptr) {
       send_append(epoch);
     } else {
       is_reading_log_ = true;
@@ -131,6 +145,8 @@ void FollowerLink::send_epochs() {
 void FollowerLink::handle_input(const LogRead& read) {
   if (!is_reading_log_ || read.first_index != next_index_) return;
   is_reading_log_ = false;
+  // The reads of several shards may have started while there was capacity for one.
+  if (!read.epochs.empty() && !check_queue_capacity(read.epochs.back().payload->size())) return;
   for (const Epoch& epoch : read.epochs) {
     // The disk may hold epochs that a snapshot has since replaced.
     if (epoch.term != replica_.log.get_term(epoch.index)) break;

@@ -47,6 +47,9 @@ class FollowerLink {
   void send_append(const Epoch* epoch);
   void restart_stream(EpochIndex next_index);
   bool is_window_open() const;
+  Lane get_lane() const { return mode_ == Mode::kLive ? Lane::kReplication : Lane::kBulk; }
+  // Returns false, and requests a wakeup, if the node lacks the memory to queue `byte_count` more bytes.
+  bool check_queue_capacity(size_t byte_count);
   size_t get_window_bytes() const;
   void start_catch_up();
   // Called when a status has acknowledged `acknowledged_bytes`.

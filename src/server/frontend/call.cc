@@ -64,7 +64,7 @@ void Call::enforce_write_timeout() {
 }
 
 void Call::set_buffered_bytes(size_t byte_count) {
-  environment_.statistics.buffered_bytes.add_amount(static_cast<int64_t>(byte_count - buffered_bytes_));
+  environment_.dispatcher.add_buffered_bytes(static_cast<int64_t>(byte_count - buffered_bytes_));
   buffered_bytes_ = byte_count;
 }
 

@@ -39,7 +39,8 @@ Dispatcher::Dispatcher(NodeRuntime& runtime, uint16_t frontend_index, FrontendSt
       limits_(runtime.get_options().limits),
       frontend_index_(frontend_index),
       statistics_(statistics),
-      max_buffered_bytes_(get_frontend_share(runtime, limits_.node_buffer_bytes)),
+      buffer_charge_(runtime.get_buffer_pool()),
+      large_request_pool_(runtime.get_large_request_pool()),
       window_(get_frontend_share(runtime, limits_.node_in_flight)),
       open_batches_(runtime.get_worker_count()),
       backlog_gates_(runtime.get_worker_count()) {}
@@ -51,7 +52,7 @@ void Dispatcher::dispatch_transaction(std::string_view bytes, AnswerSink& sink, 
   const Transaction& transaction = parser_.get_transaction();
   const ShardId origin = runtime_.get_topology().find_shard(transaction.operations.front().partition);
   const uint16_t worker_index = runtime_.get_worker_index(origin);
-  const AbortReason refusal = check_admission(worker_index, sink, now);
+  const AbortReason refusal = check_admission(origin, bytes.size(), sink, now);
   if (refusal != AbortReason::kNone) {
     statistics_.admission_refusals.add_amount(refusal == AbortReason::kOverloaded);
     return write_answer(parser_.get_tag(), make_refusal(refusal, transaction.age), sink);
@@ -63,11 +64,13 @@ void Dispatcher::dispatch_transaction(std::string_view bytes, AnswerSink& sink, 
           .tag = parser_.get_tag(),
           .arrival = now,
           .request_bytes = static_cast<uint32_t>(bytes.size()),
+          .origin = origin,
           .is_final_only = parser_.is_final_only() || !sink.accepts_provisional_answers(),
           .has_write = std::ranges::any_of(transaction.operations, &Operation::is_write),
           .has_results = std::ranges::any_of(transaction.operations, has_result)};
   sink.get_window().add_send(send.request_bytes, send.has_results);
-  window_.add_send(send.request_bytes, false);
+  window_.add_send(send.is_large() ? 0 : send.request_bytes, send.has_results);
+  if (send.is_large()) large_request_pool_.add_bytes(origin, send.request_bytes);
 
   SendBatch& batch = open_batches_[worker_index];
   if (batch.sends.empty()) {
@@ -87,10 +90,13 @@ void Dispatcher::answer_invalid(uint64_t tag, const absl::Status& cause, AnswerS
   sink.write_answer(encoder_);
 }
 
-AbortReason Dispatcher::check_admission(size_t worker_index, AnswerSink& sink, Time now) {
+AbortReason Dispatcher::check_admission(ShardId origin, size_t request_bytes, AnswerSink& sink, Time now) {
   // A draining node closes its calls, but still runs the sends that it has already read.
   const NodeState state = runtime_.get_state();
   if (state != NodeState::kServing && state != NodeState::kDraining) return AbortReason::kUnavailable;
+  if (request_bytes > kMaxSmallRequestBytes && !large_request_pool_.has_capacity(origin))
+    return AbortReason::kOverloaded;
+  const uint16_t worker_index = runtime_.get_worker_index(origin);
   const SendQueue& queue = runtime_.get_worker(worker_index).get_send_queue();
   const bool is_overloaded = !backlog_gates_[worker_index].admit_send(queue, limits_, now) ||
                              window_.is_full() || sink.get_window().is_full();
@@ -133,8 +139,9 @@ bool Dispatcher::deliver_answers(Time now) {
 void Dispatcher::route_batch(const AnswerBatch& batch, Time now) {
   // A slot was written a WAN round trip ago, and has left the cache.
   for (const uint32_t slot : batch.slots) prefetch_object(&sends_[slot]);
-  prefetch_bytes(batch.answers.data(), std::min(batch.answers.size(), kMaxPrefetchedAnswerBytes));
-  Decoder decoder(batch.answers);
+  const std::string_view answers = batch.answers.get_view();
+  prefetch_bytes(answers.data(), std::min(answers.size(), kMaxPrefetchedAnswerBytes));
+  Decoder decoder(answers);
   for (const uint32_t slot : batch.slots) {
     Answer answer;
     TIDELINE_CHECK(decoder.read(answer));
@@ -148,6 +155,7 @@ void Dispatcher::route_answer(uint32_t slot, const Answer& answer, Time now) {
   SendWindow& window = send.sink->get_window();
   if (send.has_results && answer.verdict.outcome != Outcome::kAborted) {
     window.record_result_size(answer.verdict.results.size());
+    window_.record_result_size(std::min(answer.verdict.results.size(), kSmallResultBytes));
   }
   if (!answer.is_final) {
     statistics_.provisional_latency.record_latency(now - send.arrival);
@@ -156,15 +164,20 @@ void Dispatcher::route_answer(uint32_t slot, const Answer& answer, Time now) {
   }
   statistics_.final_latency.record_latency(now - send.arrival);
   window.remove_send(send.request_bytes, send.has_results);
-  window_.remove_send(send.request_bytes, false);
+  window_.remove_send(send.is_large() ? 0 : send.request_bytes, send.has_results);
+  if (send.is_large()) large_request_pool_.remove_bytes(send.origin, send.request_bytes);
   write_bounded_answer(send, answer);
   send.sink = nullptr;
   sends_.release_slot(slot);
 }
 
 void Dispatcher::write_bounded_answer(const PendingSend& send, const Answer& answer) {
-  const bool fits = answer.verdict.results.size() <= kSmallResultBytes ||
-                    (send.sink->get_unsent_bytes() <= limits_.stream_buffer_bytes && !is_short_of_buffers());
+  const size_t result_bytes = answer.verdict.results.size();
+  // A provisional answer must not take the stream to the limit at which its final answer is dropped.
+  const size_t required_bytes = answer.is_final ? 0 : result_bytes + kSmallResultBytes;
+  const bool fits = result_bytes <= kSmallResultBytes ||
+                    (send.sink->get_unsent_bytes() + required_bytes <= limits_.stream_buffer_bytes &&
+                     !is_short_of_buffers());
   if (fits) return write_answer(send.tag, answer, *send.sink);
   statistics_.dropped_results.add_amount(1);
   if (!answer.is_final) return;

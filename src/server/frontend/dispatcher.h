@@ -40,8 +40,13 @@ class Dispatcher {
   // Routes the workers' answers. Once the workers have stopped, the remaining sends are answered as unknown.
   // Returns false if there was nothing to do.
   bool deliver_answers(Time now);
-  // True if this thread has used up its share of ServerLimits::node_buffer_bytes.
-  bool is_short_of_buffers() const { return statistics_.buffered_bytes.get_value() > max_buffered_bytes_; }
+  // Records a change of the memory that the calls hold on behalf of their clients.
+  void add_buffered_bytes(int64_t difference) {
+    statistics_.buffered_bytes.add_amount(difference);
+    buffer_charge_.set_bytes(statistics_.buffered_bytes.get_value());
+  }
+  // True if the node has reached ServerLimits::node_buffer_bytes.
+  bool is_short_of_buffers() const { return runtime_.get_buffer_pool().is_full(); }
 
  private:
   struct alignas(32) PendingSend {
@@ -50,13 +55,16 @@ class Dispatcher {
     uint64_t tag = 0;
     Time arrival;
     uint32_t request_bytes = 0;
-    bool is_final_only = false;
-    bool has_write = false;
-    bool has_results = false;
+    ShardId origin = 0;
+    bool is_final_only : 1 = false;
+    bool has_write : 1 = false;
+    bool has_results : 1 = false;
+
+    bool is_large() const { return request_bytes > kMaxSmallRequestBytes; }
   };
 
-  // Returns kNone if a send for the worker is admitted.
-  AbortReason check_admission(size_t worker_index, AnswerSink& sink, Time now);
+  // Returns kNone if the send is admitted.
+  AbortReason check_admission(ShardId origin, size_t request_bytes, AnswerSink& sink, Time now);
   void submit_batch(size_t worker_index);
   void route_batch(const AnswerBatch& batch, Time now);
   void route_answer(uint32_t slot, const Answer& answer, Time now);
@@ -68,9 +76,10 @@ class Dispatcher {
   const ServerLimits& limits_;
   const uint16_t frontend_index_;
   FrontendStatistics& statistics_;
-  const size_t max_buffered_bytes_;
-  // This thread's share of ServerLimits::node_in_flight. It counts only request bytes, so that one client's
-  // large results do not get the others refused.
+  MemoryCharge buffer_charge_;
+  MemoryPool& large_request_pool_;
+  // This thread's share of ServerLimits::node_in_flight. It counts only the bytes of small requests and
+  // results, so that one client's large ones do not get the others refused.
   SendWindow window_;
 
   TransactionParser parser_;

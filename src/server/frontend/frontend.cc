@@ -3,10 +3,10 @@
 #include <fmt/core.h>
 #include <grpcpp/ext/proto_server_reflection_plugin.h>
 
-#include <algorithm>
 #include <mutex>
 
 #include "config/files.h"
+#include "server/runtime/memory_plan.h"
 
 namespace tideline {
 namespace {
@@ -14,11 +14,6 @@ namespace {
 // A connection is closed if its client does not answer a ping in time.
 constexpr int kKeepaliveIntervalMs = 10'000;
 constexpr int kKeepaliveTimeoutMs = 20'000;
-// gRPC's own buffers get half of the memory budget, within these bounds. Near its quota it shrinks its
-// flow-control windows, and then cancels calls. Nothing else bounds an oversized request, because gRPC
-// applies the size limit only to a whole message.
-constexpr uint64_t kMinTransportMemoryBytes = uint64_t{256} << 20;
-constexpr uint64_t kMaxTransportMemoryBytes = uint64_t{1} << 30;
 // Threads for Admin and reflection, which exist only during calls.
 constexpr int kMaxSynchronousThreadCount = 64;
 constexpr auto kShutdownTimeout = std::chrono::milliseconds(300);
@@ -50,8 +45,9 @@ void configure_transport(grpc::ServerBuilder& builder, uint64_t memory_budget_by
   // gRPC applies the size limit to a compressed message only after it has inflated all of it.
   builder.SetCompressionAlgorithmSupportStatus(GRPC_COMPRESS_DEFLATE, false);
   builder.SetCompressionAlgorithmSupportStatus(GRPC_COMPRESS_GZIP, false);
-  const uint64_t quota_bytes =
-      std::clamp(memory_budget_bytes / 2, kMinTransportMemoryBytes, kMaxTransportMemoryBytes);
+  // Near its quota gRPC shrinks its flow-control windows, and then cancels calls. Nothing else bounds an
+  // oversized request, because gRPC applies the size limit only to a whole message.
+  const uint64_t quota_bytes = MemoryPlan(memory_budget_bytes).get_grpc_bytes();
   builder.SetResourceQuota(
       grpc::ResourceQuota().Resize(quota_bytes).SetMaxThreads(kMaxSynchronousThreadCount));
 }

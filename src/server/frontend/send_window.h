@@ -12,7 +12,7 @@ namespace tideline {
 class SendWindow {
  public:
   explicit SendWindow(InFlightLimit limit, size_t initial_result_bytes = 0)
-      : limit_(limit), mean_result_bytes_(initial_result_bytes) {}
+      : limit_(limit), assumed_result_bytes_(initial_result_bytes) {}
 
   void add_send(size_t request_bytes, bool has_results) {
     ++send_count_;
@@ -26,12 +26,15 @@ class SendWindow {
   }
   void record_result_size(size_t result_bytes) {
     mean_result_bytes_ = (mean_result_bytes_ * (kAverageLength - 1) + result_bytes) / kAverageLength;
+    assumed_result_bytes_ = assumed_result_bytes_ * (kAverageLength - 1) / kAverageLength;
   }
 
   // A window that is not full admits one more send of any size.
   bool is_full() const {
     return send_count_ >= limit_.send_count ||
-           request_bytes_ + result_send_count_ * mean_result_bytes_ >= limit_.bytes;
+           request_bytes_ + result_send_count_ * (mean_result_bytes_ + assumed_result_bytes_) >=
+               limit_.bytes ||
+           result_send_count_ * mean_result_bytes_ >= limit_.result_bytes;
   }
 
  private:
@@ -41,7 +44,9 @@ class SendWindow {
   size_t send_count_ = 0;
   size_t request_bytes_ = 0;
   size_t result_send_count_ = 0;
-  size_t mean_result_bytes_;
+  size_t mean_result_bytes_ = 0;
+  // The part of `initial_result_bytes` that observed results have not yet replaced in the average.
+  size_t assumed_result_bytes_;
 };
 
 }  // namespace tideline

@@ -3,6 +3,7 @@
 #include <deque>
 
 #include "rpc/field_encoder.h"
+#include "server/frontend/request_message.h"
 
 namespace tideline {
 namespace {
@@ -113,8 +114,8 @@ class StreamCall final : public Call, private AnswerSink {
     is_reading_ = false;
     if (state_ != State::kOpen) return;
     if (!is_ok) return begin_closing(grpc::Status::OK);
-    batch_ = rpc::take_slice(read_buffer_);
-    if (const absl::Status status = split_batch(rpc::view_slice(batch_), transactions_); !status.ok()) {
+    batch_ = RequestMessage(read_buffer_);
+    if (const absl::Status status = split_batch(batch_.get_view(), transactions_); !status.ok()) {
       release_batch();
       begin_closing(make_grpc_status(status));
     }
@@ -148,7 +149,7 @@ class StreamCall final : public Call, private AnswerSink {
     stream_.Read(&read_buffer_, begin_operation(CallEvent::kRead));
   }
 
-  void update_buffered_bytes() { set_buffered_bytes(get_unsent_bytes() + batch_.size()); }
+  void update_buffered_bytes() { set_buffered_bytes(get_unsent_bytes() + batch_.get_view().size()); }
 
   SendWindow& get_window() override { return window_; }
   bool accepts_provisional_answers() const override { return true; }
@@ -170,7 +171,7 @@ class StreamCall final : public Call, private AnswerSink {
 
   bool is_reading_ = false;
   grpc::ByteBuffer read_buffer_;
-  grpc::Slice batch_;
+  RequestMessage batch_;
   // They point into batch_.
   std::vector<std::string_view> transactions_;
   size_t next_transaction_ = 0;

@@ -2,6 +2,7 @@
 
 #include "server/frontend/authorization.h"
 #include "server/frontend/health.h"
+#include "server/frontend/request_message.h"
 #include "server/monitoring/node_status.h"
 
 namespace tideline {
@@ -36,8 +37,8 @@ class UnaryCall final : public Call, private AnswerSink {
   void handle_event(CallEvent event, bool is_ok) override {
     if (event != CallEvent::kAccepted || !is_ok) return;
     environment_.add_call(std::make_unique<UnaryCall>(environment_, method_));
-    const grpc::Slice request = rpc::take_slice(request_);
-    const grpc::Status status = serve_request(rpc::view_slice(request));
+    const RequestMessage request(request_);
+    const grpc::Status status = serve_request(request.get_view());
     if (!status.ok()) responder_.FinishWithError(status, begin_operation(CallEvent::kFinished));
   }
 

@@ -4,9 +4,10 @@
 #include <cstdint>
 #include <functional>
 #include <mutex>
-#include <string>
 #include <utility>
 #include <vector>
+
+#include "base/byte_buffer.h"
 
 namespace tideline {
 
@@ -14,7 +15,7 @@ struct AnswerBatch {
   // The SendHeader::slot of each answer. They stand apart so that the consumer can prefetch the slots.
   std::vector<uint32_t> slots;
   // Concatenated encoded Answers.
-  std::string answers;
+  ByteBuffer answers;
 };
 
 // All methods are thread-safe.

@@ -15,7 +15,8 @@ constexpr int kUnpacedPeerCount = 2;
 OutgoingFrame concatenate_packets(std::span<OutgoingFrame>& packets) {
   size_t byte_count = packets[0].body.size();
   size_t packet_count = 1;
-  while (packet_count < packets.size() &&
+  while (packet_count < packets.size() && packets[0].shared_body == nullptr &&
+         packets[packet_count].shared_body == nullptr &&
          byte_count + packets[packet_count].body.size() <= kMaxConcatenatedBytes)
     byte_count += packets[packet_count++].body.size();
   OutgoingFrame frame = std::move(packets[0]);
@@ -41,7 +42,7 @@ FrameScheduler::FrameScheduler(const Topology& topology, NodeId node, Duration f
 void FrameScheduler::add_packets(std::vector<OutgoingFrame>& packets) {
   for (OutgoingFrame& packet : packets) {
     Peer& peer = peers_[packet.receiver];
-    peer.held_bytes += packet.body.size();
+    peer.held_bytes += packet.get_size();
     peer.lanes[static_cast<size_t>(packet.lane)].push_back(std::move(packet));
   }
   packets.clear();

@@ -1,44 +1,36 @@
-// Divides a node's memory budget between storage and the work in flight.
+// Divides a node's memory budget between storage and the work in flight. docs/configuration.md lists the
+// shares, and journal/memory-budget.md has the measurements behind them.
 #pragma once
 
-#include <algorithm>
 #include <cstdint>
 
-#include "model/limits.h"
 #include "protocol/options.h"
-#include "storage/memory_budget.h"
+#include "server/server_limits.h"
 
 namespace tideline {
 
 class MemoryPlan {
  public:
   // `budget_bytes` exceeds MemoryBudget::kMinTotalBytes.
-  explicit MemoryPlan(uint64_t budget_bytes)
-      : budget_bytes_(budget_bytes),
-        reserved_bytes_(
-            std::min({kFixedBytes + budget_bytes / 2, std::max(kAmpleReservedBytes, budget_bytes / 4),
-                      budget_bytes - MemoryBudget::kMinTotalBytes})) {}
+  explicit MemoryPlan(uint64_t budget_bytes);
 
   uint64_t get_storage_bytes() const { return budget_bytes_ - reserved_bytes_; }
-
-  // Lowers the per-shard limits of `options` to what the budget leaves for each of `replica_count` replicas.
-  ProtocolOptions limit_options(ProtocolOptions options, size_t replica_count) const {
-    const size_t in_flight_bytes = reserved_bytes_ - std::min(reserved_bytes_, kFixedBytes);
-    const size_t share = std::max(in_flight_bytes / std::max<size_t>(replica_count, 1), kMaxTransactionBytes);
-    options.max_unconfirmed_bytes = std::min(options.max_unconfirmed_bytes, share);
-    options.max_in_flight_bytes = std::min(options.max_in_flight_bytes, share / 2);
-    options.max_cached_epoch_bytes = std::min(options.max_cached_epoch_bytes, share / 4);
-    return options;
-  }
+  // Returns the resource quota, which covers the requests that gRPC is receiving.
+  uint64_t get_grpc_bytes() const;
+  // Returns the free memory that the heap of large blocks may keep.
+  uint64_t get_free_block_bytes() const;
+  // These lower the limits of their first argument to what the budget allows.
+  ProtocolOptions limit_options(ProtocolOptions options, size_t replica_count, size_t worker_count = 1) const;
+  ServerLimits limit_frontend(ServerLimits limits) const;
 
  private:
-  // Libraries, thread stacks and the allocator's free memory.
-  static constexpr uint64_t kFixedBytes = uint64_t{48} << 20;
-  // Enough for a healthy node at full load.
-  static constexpr uint64_t kAmpleReservedBytes = uint64_t{768} << 20;
-
   const uint64_t budget_bytes_;
+  // Everything except storage.
   const uint64_t reserved_bytes_;
+  // The part of reserved_bytes_ that an idle node does not use.
+  const uint64_t in_flight_bytes_;
+  // The part of in_flight_bytes_ that the limits of the pools add up to.
+  const uint64_t pooled_bytes_;
 };
 
 }  // namespace tideline

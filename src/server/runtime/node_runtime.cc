@@ -37,6 +37,12 @@ TransportOptions make_transport_options(const ClusterConfig& config, const Topol
   return transport;
 }
 
+ServerOptions limit_server_options(const ClusterConfig& config, ServerOptions options) {
+  options.limits =
+      MemoryPlan(config.nodes[options.node].resources.memory_budget_bytes).limit_frontend(options.limits);
+  return options;
+}
+
 // Runs `query` on each worker's thread, and returns the results that are ready by `deadline`.
 template <typename Result>
 std::vector<Result> query_workers(std::span<const std::unique_ptr<WorkerThread>> workers, Time deadline,
@@ -69,9 +75,11 @@ std::optional<TlsFiles> find_node_tls_files(const ClusterConfig& config, NodeId 
 
 NodeRuntime::NodeRuntime(ClusterConfig config, ServerOptions options)
     : config_(std::move(config)),
-      options_(std::move(options)),
+      options_(limit_server_options(config_, std::move(options))),
       topology_(config_.make_topology()),
       shard_workers_(topology_.assign_workers(options_.node, get_node_config().resources.worker_threads)),
+      buffer_pool_(options_.limits.node_buffer_bytes),
+      large_request_pool_(options_.limits.large_request_bytes, topology_.shards.size()),
       answer_queues_(get_node_config().resources.frontend_threads) {
   WorkerOutputSink& sink = *this;
   for (int index = 0; index < get_node_config().resources.worker_threads; ++index) {
@@ -163,8 +171,10 @@ void NodeRuntime::start_workers(const NodeStart& start) {
   const size_t replica_count = std::ranges::count_if(topology_.shards, [&](const Topology::Shard& shard) {
     return std::ranges::count(shard.replicas, options_.node) > 0;
   });
-  const ProtocolOptions protocol_options = MemoryPlan(get_node_config().resources.memory_budget_bytes)
-                                               .limit_options(config_.protocol, replica_count);
+  const ProtocolOptions protocol_options =
+      MemoryPlan(get_node_config().resources.memory_budget_bytes)
+          .limit_options(config_.protocol, replica_count, workers_.size());
+  const auto memory = std::make_shared<NodeMemory>(protocol_options.memory_limits, topology_);
   for (size_t index = 0; index < workers_.size(); ++index) {
     const WorkerConfig worker_config{.topology = &topology_,
                                      .options = protocol_options,
@@ -172,7 +182,8 @@ void NodeRuntime::start_workers(const NodeStart& start) {
                                      .worker_index = static_cast<uint16_t>(index),
                                      .worker_count = static_cast<uint16_t>(workers_.size()),
                                      .start = start,
-                                     .random_seed = generate_random_seed()};
+                                     .random_seed = generate_random_seed(),
+                                     .memory = memory};
     workers_[index]->start_thread(worker_config, *storage_);
   }
   start_count_ = start.start_count;

@@ -45,6 +45,9 @@ class NodeRuntime final : private WorkerOutputSink, private PeerListener {
   Duration get_uptime() const { return read_monotonic_clock() - start_time_; }
   const NodeStorage& get_storage() const { return *storage_; }
   const PeerExchange& get_peer_exchange() const { return *exchange_; }
+  // The front-end threads share these pools, for ServerLimits::node_buffer_bytes and large_request_bytes.
+  MemoryPool& get_buffer_pool() { return buffer_pool_; }
+  MemoryPool& get_large_request_pool() { return large_request_pool_; }
 
   size_t get_worker_count() const { return workers_.size(); }
   uint16_t get_worker_index(ShardId shard) const { return shard_workers_[shard]; }
@@ -71,6 +74,8 @@ class NodeRuntime final : private WorkerOutputSink, private PeerListener {
   const Time start_time_ = read_monotonic_clock();
   // Indexed by ShardId.
   const std::vector<uint16_t> shard_workers_;
+  MemoryPool buffer_pool_;
+  MemoryPool large_request_pool_;
   std::atomic<NodeState> state_ = NodeState::kStarting;
   std::atomic<uint64_t> start_count_ = 0;
   std::vector<AnswerQueue> answer_queues_;

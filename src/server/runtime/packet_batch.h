@@ -12,11 +12,13 @@ namespace tideline {
 struct PacketBatch {
   struct Packet {
     NodeId sender = 0;
-    // Points into `frames`.
+    // Points into `frames` or `local_frames`.
     std::string_view bytes;
   };
 
   std::vector<IncomingFrame> frames;
+  // From another worker of this node.
+  std::vector<OutgoingFrame> local_frames;
   std::vector<Packet> packets;
 };
 

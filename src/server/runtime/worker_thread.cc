@@ -107,34 +107,45 @@ void WorkerThread::publish_outputs() {
   if (!peer_packets_.empty()) sink_.send_to_peers(peer_packets_);
   if (!local_packets_.empty()) {
     auto batch = std::make_shared<PacketBatch>();
-    batch->frames.swap(local_packets_);
-    for (const IncomingFrame& frame : batch->frames) batch->packets.push_back({frame.sender, frame.bytes});
+    batch->local_frames.swap(local_packets_);
+    for (const OutgoingFrame& frame : batch->local_frames)
+      batch->packets.push_back({config_.node, frame.get_body()});
     sink_.send_to_other_workers(config_.worker_index, std::move(batch));
   }
   for (size_t index = 0; index < answer_batches_.size(); ++index) {
     AnswerBatch& batch = answer_batches_[index];
     if (batch.slots.empty()) continue;
     // A copy allocates once, and `batch` keeps its capacity for the next iteration.
-    const bool is_large = batch.answers.size() > kMaxCopiedAnswerBytes;
+    const bool is_large = batch.answers.get_size() > kMaxCopiedAnswerBytes;
     sink_.send_to_frontend(static_cast<uint16_t>(index), is_large ? std::exchange(batch, {}) : batch);
     batch.slots.clear();
     batch.answers.clear();
   }
 }
 
+void WorkerThread::queue_packet(OutgoingFrame packet) {
+  std::vector<OutgoingFrame>& packets = packet.receiver == config_.node ? local_packets_ : peer_packets_;
+  packets.push_back(std::move(packet));
+}
+
 void WorkerThread::send_packet(NodeId receiver, Lane lane, std::string packet) {
-  if (receiver == config_.node) {
-    local_packets_.push_back({receiver, lane, std::move(packet)});
-  } else {
-    peer_packets_.push_back({.receiver = receiver, .lane = lane, .body = std::move(packet)});
-  }
+  queue_packet({.receiver = receiver, .lane = lane, .body = std::move(packet)});
+}
+
+void WorkerThread::send_large_packet(NodeId receiver, Lane lane,
+                                     const std::shared_ptr<const ByteBuffer>& packet) {
+  queue_packet({.receiver = receiver, .lane = lane, .shared_body = packet});
 }
 
 void WorkerThread::send_answer(ClientTag tag, const Answer& answer) {
   if (!answer.is_final && (tag.connection & kFinalOnlyBit) != 0) return;
-  AnswerBatch& batch = answer_batches_[tag.connection & ~kFinalOnlyBit];
+  const auto frontend_index = static_cast<uint16_t>(tag.connection & ~kFinalOnlyBit);
+  AnswerBatch& batch = answer_batches_[frontend_index];
   batch.slots.push_back(static_cast<uint32_t>(tag.request));
   append_encoded(batch.answers, answer);
+  // The next answer would copy a large one to grow the batch.
+  if (answer.verdict.results.size() > kMaxCopiedAnswerBytes)
+    sink_.send_to_frontend(frontend_index, std::exchange(batch, {}));
 }
 
 void WorkerThread::report_event(ShardId shard, Term term, std::string_view event) {

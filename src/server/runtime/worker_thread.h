@@ -58,8 +58,11 @@ class WorkerThread final : private WorkerHost {
   void apply_inputs(Worker& worker, Inputs& inputs);
   void submit_sends(Worker& worker);
   void publish_outputs();
+  void queue_packet(OutgoingFrame packet);
 
   void send_packet(NodeId receiver, Lane lane, std::string packet) override;
+  void send_large_packet(NodeId receiver, Lane lane,
+                         const std::shared_ptr<const ByteBuffer>& packet) override;
   void send_answer(ClientTag tag, const Answer& answer) override;
   void report_event(ShardId shard, Term term, std::string_view event) override;
 
@@ -72,7 +75,7 @@ class WorkerThread final : private WorkerHost {
   WorkerConfig config_;
   std::vector<SendBatch> send_batches_;
   std::vector<OutgoingFrame> peer_packets_;
-  std::vector<IncomingFrame> local_packets_;
+  std::vector<OutgoingFrame> local_packets_;
   // Indexed by front-end thread.
   std::vector<AnswerBatch> answer_batches_;
 

@@ -1,0 +1,79 @@
+// Accounts for memory that the threads of a node share.
+#pragma once
+
+#include <algorithm>
+#include <atomic>
+#include <bit>
+#include <cstdint>
+#include <vector>
+
+namespace tideline {
+
+// A limit on the bytes of several holders, such as shards or peers. All methods are thread-safe.
+class MemoryPool {
+ public:
+  static constexpr size_t kUnlimitedBytes = SIZE_MAX / 8;
+
+  explicit MemoryPool(size_t limit_bytes, size_t holder_count = 1)
+      : limit_bytes_(static_cast<int64_t>(limit_bytes)), held_bytes_(holder_count) {}
+
+  // A holder may add one item of any size while it holds less than is free, so small items cannot starve a
+  // large one. A holder counts with at most half of the limit, so a stalled one cannot block the others.
+  bool has_capacity(size_t holder) const { return counted_bytes_ + held_bytes_[holder] < limit_bytes_; }
+  // True if all holders together have reached the limit plus `margin_bytes`.
+  bool is_full(size_t margin_bytes = 0) const {
+    return total_bytes_ >= limit_bytes_ + static_cast<int64_t>(margin_bytes);
+  }
+  size_t get_limit_bytes() const { return limit_bytes_; }
+
+  void add_bytes(size_t holder, size_t byte_count) { change_bytes(holder, static_cast<int64_t>(byte_count)); }
+  void remove_bytes(size_t holder, size_t byte_count) {
+    change_bytes(holder, -static_cast<int64_t>(byte_count));
+  }
+
+ private:
+  void change_bytes(size_t holder, int64_t difference) {
+    const int64_t previous_bytes = held_bytes_[holder].fetch_add(difference);
+    total_bytes_ += difference;
+    counted_bytes_ +=
+        std::min(previous_bytes + difference, limit_bytes_ / 2) - std::min(previous_bytes, limit_bytes_ / 2);
+  }
+
+  const int64_t limit_bytes_;
+  std::vector<std::atomic<int64_t>> held_bytes_;
+  std::atomic<int64_t> total_bytes_ = 0;
+  std::atomic<int64_t> counted_bytes_ = 0;
+};
+
+// Bytes of one holder in a pool, until the charge is destroyed. The pool sees them rounded down, so small
+// changes write no shared cache line.
+class MemoryCharge {
+ public:
+  explicit MemoryCharge(MemoryPool& pool, size_t holder = 0, size_t byte_count = 0)
+      : pool_(pool),
+        holder_(holder),
+        rounding_mask_(
+            -std::bit_floor(std::clamp<size_t>(pool.get_limit_bytes() / 256, 1, kMaxGranuleBytes))) {
+    set_bytes(byte_count);
+  }
+  MemoryCharge(const MemoryCharge&) = delete;
+  MemoryCharge& operator=(const MemoryCharge&) = delete;
+  ~MemoryCharge() { set_bytes(0); }
+
+  void set_bytes(size_t byte_count) {
+    byte_count &= rounding_mask_;
+    if (byte_count > byte_count_) pool_.add_bytes(holder_, byte_count - byte_count_);
+    if (byte_count < byte_count_) pool_.remove_bytes(holder_, byte_count_ - byte_count);
+    byte_count_ = byte_count;
+  }
+
+ private:
+  static constexpr size_t kMaxGranuleBytes = size_t{64} << 10;
+
+  MemoryPool& pool_;
+  const size_t holder_;
+  const size_t rounding_mask_;
+  size_t byte_count_ = 0;
+};
+
+}  // namespace tideline

@@ -1,0 +1,42 @@
+// The bounds on the work in flight that all workers of a node share. See journal/memory-budget.md.
+#pragma once
+
+#include "model/topology.h"
+#include "protocol/memory_pool.h"
+
+namespace tideline {
+
+struct NodeMemoryLimits {
+  // Up to this backlog, a replica needs no capacity in a pool, so other shards cannot block it.
+  size_t guaranteed_replica_bytes = MemoryPool::kUnlimitedBytes;
+  // The unapplied and waiting work of all leaders.
+  size_t leader_bytes = MemoryPool::kUnlimitedBytes;
+  // The durable but unapplied epochs of all followers.
+  size_t follower_bytes = MemoryPool::kUnlimitedBytes;
+  // Unacknowledged packets: those with epochs, and those with requests and results.
+  size_t epoch_packet_bytes = MemoryPool::kUnlimitedBytes;
+  size_t control_packet_bytes = MemoryPool::kUnlimitedBytes;
+  // Large results that the gateways keep until they are confirmed.
+  size_t retained_result_bytes = size_t{128} << 20;
+  // Per worker: messages that wait for a shard to have a leader.
+  size_t held_message_bytes = size_t{64} << 20;
+};
+
+struct NodeMemory {
+  NodeMemory(const NodeMemoryLimits& limits, const Topology& topology)
+      : leaders(limits.leader_bytes, topology.shards.size()),
+        followers(limits.follower_bytes, topology.shards.size()),
+        retained_results(limits.retained_result_bytes, topology.shards.size()),
+        epoch_packets(limits.epoch_packet_bytes, topology.nodes.size()),
+        control_packets(limits.control_packet_bytes, topology.nodes.size()) {}
+
+  // The holders are shards.
+  MemoryPool leaders;
+  MemoryPool followers;
+  MemoryPool retained_results;
+  // The holders are the receiving nodes.
+  MemoryPool epoch_packets;
+  MemoryPool control_packets;
+};
+
+}  // namespace tideline

@@ -1,0 +1,81 @@
+#include "server/runtime/memory_plan.h"
+
+#include <algorithm>
+
+#include "model/limits.h"
+#include "storage/memory_budget.h"
+
+namespace tideline {
+namespace {
+
+// Libraries, thread stacks and the allocator's free memory.
+constexpr uint64_t kFixedBytes = uint64_t{48} << 20;
+// Enough for the copies of the largest transactions, on a node that is their gateway, leader and follower.
+constexpr uint64_t kMinReservedBytes = uint64_t{208} << 20;
+// Enough for a healthy node at full load.
+constexpr uint64_t kAmpleReservedBytes = uint64_t{768} << 20;
+// Each pool can exceed its limit by one transaction, and a thread copies the one that it works on.
+constexpr uint64_t kHeadroomBytes = 16 * kMaxTransactionBytes;
+constexpr uint64_t kMinInFlightBytes = uint64_t{32} << 20;
+constexpr uint64_t kMinGrpcBytes = 2 * kMaxRequestMessageBytes;
+constexpr uint64_t kMaxGrpcBytes = uint64_t{1} << 30;
+// The front end and the gateway use a quarter of this for each send, beside its request and results.
+constexpr uint64_t kInFlightBytesPerSend = 2048;
+
+uint64_t subtract_saturating(uint64_t minuend, uint64_t subtrahend) {
+  return minuend - std::min(minuend, subtrahend);
+}
+
+void lower_limit(size_t& limit, size_t max_value) { limit = std::min(limit, max_value); }
+
+}  // namespace
+
+MemoryPlan::MemoryPlan(uint64_t budget_bytes)
+    : budget_bytes_(budget_bytes),
+      reserved_bytes_(std::min({std::max(kFixedBytes + budget_bytes / 2, kMinReservedBytes),
+                                std::max(kAmpleReservedBytes, budget_bytes / 4),
+                                budget_bytes - MemoryBudget::kMinTotalBytes})),
+      in_flight_bytes_(std::max(subtract_saturating(reserved_bytes_, kFixedBytes), kMinInFlightBytes)),
+      pooled_bytes_(std::max(subtract_saturating(in_flight_bytes_, kHeadroomBytes), kMinInFlightBytes)) {}
+
+uint64_t MemoryPlan::get_grpc_bytes() const {
+  return std::clamp(budget_bytes_ / 8, kMinGrpcBytes, kMaxGrpcBytes);
+}
+
+uint64_t MemoryPlan::get_free_block_bytes() const {
+  return std::min(pooled_bytes_ / 4, in_flight_bytes_ / 8);
+}
+
+ProtocolOptions MemoryPlan::limit_options(ProtocolOptions options, size_t replica_count,
+                                          size_t worker_count) const {
+  replica_count = std::max<size_t>(replica_count, 1);
+  const size_t replica_bytes = in_flight_bytes_ / replica_count;
+  // The pools bound the sum of the first two limits over all shards.
+  lower_limit(options.max_unconfirmed_bytes, std::max(replica_bytes, kMaxTransactionBytes));
+  lower_limit(options.max_in_flight_bytes, std::max(replica_bytes, kMaxTransactionBytes) / 2);
+  lower_limit(options.max_cached_epoch_bytes, replica_bytes / 4);
+
+  NodeMemoryLimits& limits = options.memory_limits;
+  limits.leader_bytes = limits.follower_bytes = pooled_bytes_ / 4;
+  limits.epoch_packet_bytes = pooled_bytes_ / 8;
+  limits.control_packet_bytes = limits.retained_result_bytes = pooled_bytes_ / 8;
+  limits.guaranteed_replica_bytes = limits.leader_bytes / replica_count;
+  lower_limit(limits.held_message_bytes, in_flight_bytes_ / 8 / worker_count);
+  return options;
+}
+
+ServerLimits MemoryPlan::limit_frontend(ServerLimits limits) const {
+  lower_limit(limits.node_in_flight.send_count, in_flight_bytes_ / kInFlightBytesPerSend);
+  lower_limit(limits.node_in_flight.bytes, in_flight_bytes_ / 8);
+  lower_limit(limits.large_request_bytes, pooled_bytes_ / 8);
+  // One stream, with its last answer beyond its limit, must not make the node short of buffers.
+  const size_t buffer_bytes = std::max(in_flight_bytes_ / 8, 2 * kMaxResultBytes);
+  const size_t stream_bytes = (buffer_bytes - kMaxResultBytes) / 2;
+  lower_limit(limits.node_buffer_bytes, buffer_bytes);
+  lower_limit(limits.stream_buffer_bytes, stream_bytes);
+  // A stream gets each result twice.
+  lower_limit(limits.stream_in_flight.result_bytes, stream_bytes / 2);
+  return limits;
+}
+
+}  // namespace tideline

@@ -1,0 +1,69 @@
+#include "server/runtime/process_allocator.h"
+
+#ifdef TIDELINE_USES_MIMALLOC
+
+#include <mimalloc.h>
+
+#include "server/runtime/large_block_heap.h"
+#include "server/runtime/memory_plan.h"
+
+namespace tideline {
+namespace {
+
+constexpr size_t kMinLargeBlockBytes = size_t{256} << 10;
+// Releasing a larger block would hold the heap's lock for milliseconds.
+constexpr size_t kMaxLargeBlockBytes = size_t{40} << 20;
+constexpr size_t kRegionBytes = size_t{2} << 30;
+
+// Never destroyed, because blocks are freed until the process ends.
+LargeBlockHeap* large_block_heap = nullptr;
+std::span<char> large_block_region;
+
+[[gnu::noinline]] void* allocate_large_block(size_t size) {
+  void* block = large_block_heap != nullptr && size <= kMaxLargeBlockBytes
+                    ? large_block_heap->allocate_block(size)
+                    : nullptr;
+  return block != nullptr ? block : mi_new(size);
+}
+
+void* allocate_memory(size_t size) {
+  return size < kMinLargeBlockBytes ? mi_new(size) : allocate_large_block(size);
+}
+
+void free_memory(void* block) {
+  const size_t offset =
+      reinterpret_cast<uintptr_t>(block) - reinterpret_cast<uintptr_t>(large_block_region.data());
+  if (offset < large_block_region.size()) [[unlikely]]
+    return large_block_heap->free_block(block);
+  mi_free(block);
+}
+
+// After mimalloc has returned free memory, the next burst pays the page faults again. Keeping it for long
+// takes about 100 MB, which a small budget lacks.
+int get_decommit_delay_ms(uint64_t memory_budget_bytes) {
+  if (memory_budget_bytes < uint64_t{512} << 20) return 25;
+  return memory_budget_bytes <= uint64_t{1} << 30 ? 500 : 30'000;
+}
+
+}  // namespace
+
+void configure_process_allocator(uint64_t memory_budget_bytes) {
+  mi_option_set(mi_option_decommit_delay, get_decommit_delay_ms(memory_budget_bytes));
+  large_block_heap = new LargeBlockHeap(kRegionBytes, MemoryPlan(memory_budget_bytes).get_free_block_bytes());
+  large_block_region = large_block_heap->get_region();
+}
+
+}  // namespace tideline
+
+void* operator new(size_t size) { return tideline::allocate_memory(size); }
+void* operator new[](size_t size) { return tideline::allocate_memory(size); }
+void operator delete(void* block) noexcept { tideline::free_memory(block); }
+void operator delete[](void* block) noexcept { tideline::free_memory(block); }
+void operator delete(void* block, size_t /*size*/) noexcept { tideline::free_memory(block); }
+void operator delete[](void* block, size_t /*size*/) noexcept { tideline::free_memory(block); }
+
+#else
+
+void tideline::configure_process_allocator(uint64_t /*memory_budget_bytes*/) {}
+
+#endif

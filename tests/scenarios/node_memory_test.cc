@@ -1,0 +1,54 @@
+// The pools of NodeMemory, with limits far below those of each shard.
+#include <random>
+
+#include "scenarios/scenario.h"
+
+namespace tideline::sim {
+namespace {
+
+class SmallNodeMemory : public Scenario {
+ protected:
+  static constexpr size_t kValueBytes = 300 << 10;
+
+  void configure_cluster(ClusterSpec& spec) override {
+    spec.options.memory_limits = {.guaranteed_replica_bytes = 16 << 10,
+                                  .leader_bytes = kValueBytes,
+                                  .follower_bytes = kValueBytes,
+                                  .epoch_packet_bytes = kValueBytes,
+                                  .control_packet_bytes = kValueBytes,
+                                  .retained_result_bytes = kValueBytes};
+  }
+
+  Operations make_large_put() {
+    std::string value(kValueBytes, '\0');
+    for (char& byte : value) byte = static_cast<char>(random_());
+    return {make_put(key_, value)};
+  }
+
+  const Key key_ = make_key(kOregon, "large");
+  std::mt19937 random_;
+};
+
+TEST_F(SmallNodeMemory, LeaderAdmitsOneTransactionPastItsLimit) {
+  const auto sends = run_sends(2, 5ms, [&](int) { return submit_transaction(kOregon, make_large_put()); });
+  EXPECT_THAT(await_answers(sends), testing::ElementsAre("committed", StartsWith("aborted overloaded")));
+  EXPECT_EQ(execute_request(kOregon, make_large_put()), "committed");
+}
+
+TEST_F(SmallNodeMemory, GatewayRetainsOneResultPastItsLimit) {
+  ASSERT_EQ(execute_request(kOregon, make_large_put()), "committed");
+  run_for(1s);
+  const auto sends = run_sends(2, 5ms, [&](int) { return submit_transaction(kOregon, {make_get(key_)}); });
+  EXPECT_THAT(await_answer(sends[0]).substr(0, 32), StartsWith("committed"));
+  EXPECT_THAT(await_answer(sends[1]).substr(0, 32), StartsWith("aborted overloaded"));
+}
+
+TEST_F(SmallNodeMemory, FollowerWithABackloggedStoreStopsReceivingAndThenCatchesUp) {
+  get_node(kTokyo).set_stores_backlogged(true);
+  for (int count = 0; count < 20; ++count) ASSERT_EQ(execute_request(kOregon, make_large_put()), "committed");
+  EXPECT_LT(get_status(kTokyo, kOregon).epoch_bytes, 4 * kValueBytes);
+  get_node(kTokyo).set_stores_backlogged(false);
+}
+
+}  // namespace
+}  // namespace tideline::sim

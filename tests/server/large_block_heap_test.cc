@@ -1,0 +1,58 @@
+#include "server/runtime/large_block_heap.h"
+
+#include <gtest/gtest.h>
+#include <sys/mman.h>
+#include <unistd.h>
+
+#include <algorithm>
+#include <cstring>
+#include <random>
+#include <thread>
+
+namespace tideline {
+namespace {
+
+constexpr size_t kPageBytes = LargeBlockHeap::kPageBytes;
+
+size_t get_resident_bytes(std::span<char> region) {
+  std::vector<unsigned char> flags(region.size() / getpagesize());
+  EXPECT_EQ(mincore(region.data(), region.size(), flags.data()), 0);
+  return std::ranges::count_if(flags, [](unsigned char flag) { return (flag & 1) != 0; }) * getpagesize();
+}
+
+TEST(LargeBlockHeapTest, MergesFreeNeighborsAndReportsExhaustion) {
+  LargeBlockHeap heap(6 * kPageBytes, 0);
+  void* first = heap.allocate_block(kPageBytes + 1);
+  void* second = heap.allocate_block(2 * kPageBytes);
+  ASSERT_NE(heap.allocate_block(2 * kPageBytes), nullptr);
+  EXPECT_EQ(heap.allocate_block(1), nullptr);
+  heap.free_block(first);
+  EXPECT_EQ(heap.allocate_block(4 * kPageBytes), nullptr);
+  heap.free_block(second);
+  EXPECT_EQ(heap.allocate_block(4 * kPageBytes), first);
+}
+
+TEST(LargeBlockHeapTest, KeepsConcurrentBlocksIntactAndReleasesFreeMemoryPastTheLimit) {
+  constexpr size_t kMaxCachedBytes = 3 * kPageBytes;
+  LargeBlockHeap heap(256 * kPageBytes, kMaxCachedBytes);
+  std::vector<std::jthread> threads;
+  for (char pattern = 1; pattern <= 4; ++pattern) {
+    threads.emplace_back([&heap, pattern] {
+      std::mt19937 random(pattern);
+      for (int round = 0; round < 200; ++round) {
+        const size_t size = 1 + random() % (8 * kPageBytes);
+        auto* block = static_cast<char*>(heap.allocate_block(size));
+        std::memset(block, pattern, size);
+        std::this_thread::yield();
+        ASSERT_EQ(std::string_view(block, size).find_first_not_of(pattern), std::string_view::npos);
+        heap.free_block(block);
+      }
+    });
+  }
+  threads.clear();
+  EXPECT_GT(get_resident_bytes(heap.get_region()), 0);
+  EXPECT_LE(get_resident_bytes(heap.get_region()), kMaxCachedBytes);
+}
+
+}  // namespace
+}  // namespace tideline

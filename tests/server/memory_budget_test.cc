@@ -1,0 +1,126 @@
+// The peak resident memory of real server processes, under loads that ask for several times their budget.
+#include <fmt/core.h>
+
+#include <deque>
+#include <random>
+#include <thread>
+
+#include "bench/process_usage.h"
+#include "cluster/local_cluster.h"
+#include "model/limits.h"
+#include "server/test_client.h"
+
+namespace tideline {
+namespace {
+
+constexpr uint64_t kBudgetBytes = uint64_t{256} << 20;
+constexpr int kNodeCount = 5;
+constexpr int kRowCount = 8;
+constexpr size_t kRowBytes = kMaxValueBytes - 1024;
+
+// Writes nearly kMaxTransactionBytes of incompressible values.
+v1::Transaction make_largest_write(const std::string& partition) {
+  std::mt19937 random(partition.size());
+  v1::Transaction transaction;
+  transaction.set_request_id("write");
+  for (int row = 0; row < kRowCount; ++row) {
+    std::string value(kRowBytes, '\0');
+    for (char& byte : value) byte = static_cast<char>(random());
+    v1::Operation& put = *transaction.add_operations() = make_put(partition, value).operations(0);
+    put.set_item(std::to_string(row));
+  }
+  return transaction;
+}
+
+v1::Transaction make_largest_read(const std::string& partition) {
+  v1::Transaction transaction;
+  for (int row = 0; row < kRowCount; ++row) {
+    v1::Operation& get = *transaction.add_operations() = make_get(partition).operations(0);
+    get.set_item(std::to_string(row));
+  }
+  return transaction;
+}
+
+class MemoryBudgetTest : public testing::Test {
+ protected:
+  void SetUp() override {
+    if (TIDELINE_HAS_SANITIZER) GTEST_SKIP() << "a sanitizer's memory is not part of the budget";
+    cluster_ = LocalCluster::start_temporary({.program = TIDELINE_PROGRAM,
+                                              .shard_count = 10,
+                                              .worker_threads = 2,
+                                              .frontend_threads = 1,
+                                              .memory_budget_bytes = kBudgetBytes});
+  }
+
+  void TearDown() override {
+    for (NodeId node = 0; cluster_ != nullptr && node < kNodeCount; ++node) {
+      const auto usage = bench::read_process_usage(cluster_->find_node_pid(node).value());
+      EXPECT_LE(usage.value().peak_memory_bytes >> 20, kBudgetBytes >> 20) << "MiB on node " << node;
+    }
+  }
+
+  std::shared_ptr<grpc::Channel> connect_to_node(int node) const {
+    return open_channel(cluster_->get_config().nodes[node].client.advertised,
+                        grpc::InsecureChannelCredentials());
+  }
+
+  // Resends `transaction`, also after a failed call, until it commits.
+  v1::Answer commit_transaction(int node, const v1::Transaction& transaction) const {
+    const auto stub = v1::Tideline::NewStub(connect_to_node(node));
+    v1::Answer answer;
+    EXPECT_TRUE(wait_until([&] {
+      if (stub->Execute(make_context().get(), transaction, &answer).ok() && answer.outcome() == v1::COMMITTED)
+        return true;
+      std::this_thread::sleep_for(std::chrono::milliseconds(std::random_device()() % 1000));
+      return false;
+    }));
+    return answer;
+  }
+
+  static void run_clients(int client_count, const std::function<void(int)>& run_client) {
+    std::vector<std::jthread> threads;
+    threads.reserve(client_count);
+    for (int client = 0; client < client_count; ++client) threads.emplace_back(run_client, client);
+  }
+
+  std::unique_ptr<LocalCluster> cluster_;
+};
+
+TEST_F(MemoryBudgetTest, ConcurrentLargestWritesAllCommit) {
+  run_clients(30, [&](int client) {
+    commit_transaction(client % kNodeCount, make_largest_write(fmt::format("virginia/{}", client)));
+  });
+}
+
+TEST_F(MemoryBudgetTest, ConcurrentLargestReadsAllCommit) {
+  const v1::Transaction write = make_largest_write("oregon/large");
+  commit_transaction(1, write);
+  run_clients(40, [&](int client) {
+    const v1::Answer answer = commit_transaction(client % kNodeCount, make_largest_read("oregon/large"));
+    ASSERT_EQ(answer.results_size(), kRowCount);
+    for (int row = 0; row < kRowCount; ++row)
+      EXPECT_TRUE(answer.results(row).bytes_value() == write.operations(row).bytes_value());
+  });
+}
+
+TEST_F(MemoryBudgetTest, ClientsThatDoNotReadLeaveMemoryForOthers) {
+  commit_transaction(0, make_largest_write("virginia/large"));
+  v1::ExecuteBatch batch;
+  for (int index = 0; index < 4; ++index) *batch.add_transactions() = make_largest_read("virginia/large");
+  std::deque<TestStream> streams;
+  for (int index = 0; index < 12; ++index) {
+    streams.emplace_back(connect_to_node(0)).write_batch(batch);
+    EXPECT_EQ(commit_transaction(0, make_largest_read("virginia/large")).results_size(), kRowCount);
+  }
+}
+
+// gRPC checks the size limit only when it has the whole message, so its resource quota must end the call.
+TEST_F(MemoryBudgetTest, RequestLargerThanTheBudgetIsRefused) {
+  const grpc::Status status =
+      try_execute(connect_to_node(0), make_put("virginia/1", std::string(kBudgetBytes * 5 / 4, 'v')));
+  EXPECT_EQ(status.error_code(), grpc::StatusCode::RESOURCE_EXHAUSTED) << status.error_message();
+  commit_transaction(0, make_put("virginia/1", "value"));
+}
+
+}  // namespace
+}  // namespace tideline
