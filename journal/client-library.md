@@ -163,3 +163,15 @@ collapse appeared on some machines only. Pausing a node for 300 ms reproduced it
 the client's socket. A client that could not send was woken by each of its own tasks, and returned from polling at each wakeup,
 before gRPC had looked at the socket. It now polls on. A test with an in-process node passed without the fix, because the
 server's threads poll all sockets of a process.
+
+## Closing a Python client
+
+`grpcio` awaits a call's status in a task of its own. `close` did not wait for it, so its completion could arrive after the event loop had
+closed, and another client's loop then logged "Event loop is closed". That took a node that had not answered yet, and one core: 6 of 600
+closes logged it, and 0 of 600 with the fix. The search also found a hang. `wait_for_connection` never returns for a call that is
+cancelled while it connects, so `close` blocked forever on a node that accepted the connection and sent nothing.
+
+`close` now cancels that wait, and awaits the status task and the pending write. `grpcio` does not expose the task. A first version took
+every task created during the call's first step, and deadlocked when another thread started `close` in that interval; it now takes only
+`grpcio`'s tasks. The cost is that a blocked write delays `close` until the keepalive timeout. With 36 MB submitted to a paused node, `close`
+took 10.5 s in one of two runs and 16 ms in the other. A loop shared by all blocking clients was not built: it would not help `AsyncClient`.

@@ -40,3 +40,10 @@ machine, without the client library). Without building the transaction it took 0
 - **The capacity search did not end** on a noisy host. No rate met the 25 ms, so it halved the rate down to 100/s. It now
   stops after 16 trials, and after three trials that keep up but miss the bound, it searches for the highest sustained
   rate instead. On a quarter-size cluster it took five trials and 55 s.
+- **The resend budget failed audits.** One run of `interactive` at 20,000/s ended without a result, and its log was lost. A search
+  drew seeds, 20,000 to 100,000 accounts, 3,000 to 40,000/s, timeouts from 0.15 s, and a leader crash, an overload, a site loss or no
+  fault. On four cores, 5 of 13 runs failed their audit, and every printed error was an outcome that could not be resolved. The
+  generator sent all resolutions at once, the cluster refused some, and the run had used up the client's resend budget. A second client
+  now sends them, with no budget and at most 4,000 in flight. Then 56 of 56 runs passed, with 3.6 million commits and 2.6 million unknown
+  outcomes: the five that had failed, 37 new draws, and 14 at 20,000/s for 15 s on six cores. Reading the interactive path found no way to
+  lose or repeat an outcome. The lost run stays unexplained: it was near `6d89c92`, and the budget came later, in `631bf8c`.

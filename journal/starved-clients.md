@@ -36,8 +36,35 @@ Two conditions still fail the test with both changes:
 
 - With a compiler on the same cores, 7 of 12 runs passed. In the traces a node confirmed nothing for a second despite probes, so the
   failover was correct.
-- While other programs wrote about 800 MB/s to the disk, 5 of 12 passed, and the others had aborted sends. The reason was not logged. A
-  refusal for a saturated disk is the likely one.
+- While other programs wrote about 800 MB/s to the disk, 5 of 12 passed, and the others had aborted sends. The reason was not logged. The
+  next section reproduces this.
+
+## Aborted sends on stalled disks
+
+A committed result does not say why its earlier sends were aborted, so the client gained `on_abort`, and the test prints each reason with
+its time. These runs kept their data in memory, and a preloaded library blocked `fdatasync` periodically. The control is the same test
+with a wait of 8 s in place of each stop.
+
+| Stall of `fdatasync` | Failed, with restarts | Failed, control | Events in the failed runs |
+|---|---|---|---|
+| None | 0 of 5 | 0 of 2 | |
+| 600 ms in 3 s, each process with its own phase | 8 of 8 | 3 of 6 | Only `overloaded`: 920 with restarts, 621 in the control |
+| 400 ms in 0.7 s, 500 or 800 ms in 3 s, all nodes at once | 0 of 3 | | |
+| 1.2 s in 4 s, all at once | 5 of 5 | 6 of 6 | `overloaded`, and withdrawals at the end of a stall |
+| 2.5 s in 8 s, all at once | 1 of 1 | 4 of 4 | Withdrawals; in three runs also `overloaded` and `unavailable` |
+| Every sync 50, 100 or 200 ms late | 2 of 3 | | From 100 ms on, `overloaded`, and the cluster never became healthy again |
+
+No send was aborted as rolled back or for a conflict. The second row has the original symptom, and its cause is the refusal for a
+saturated disk (`admission.md`). The original runs cannot be checked any more.
+
+- A restart makes refusals more likely. The refusal needs late replication, which two prompt followers prevent. With one copy down, the
+  leader's disk is in every majority. Of the 920 refusals, 670 came between a node's drain and 1.5 s after it served again.
+- A wrong guess was that short stalls of all disks would reproduce it. The test's clients send only after a confirmation, and none arrives
+  during such a stall.
+- In the one trace that was read for `unavailable`, a stall began 0.1 s after a leader had stepped down to return its shard home. The votes
+  could not be synced, the shard had no leader for 2.6 s, and sends are held for 2 s.
+
+The protocol and the test's assertions are unchanged. docs/guarantees.md states the three conditions.
 
 ## Old digests after a missed poll
 
