@@ -1,0 +1,95 @@
+# Keeping to the memory budget
+
+## Problem
+
+Concurrent transactions of 8 MiB took a node with a budget of 256 MiB to 660 MiB, and large reads took it to 1,057 MiB.
+
+| Cause | Size |
+|---|---|
+| Each of a node's 39 replicas had a limit of at least 8 MiB, and could exceed it by one transaction. | Over 300 MiB, times the copies |
+| The front end's limits ignored the budget. | 512 MiB of requests and 512 MiB of answers |
+| So did those of each worker. | 128 MiB of results and 64 MiB of held messages |
+| Nothing counted the results in the transport's queues. | 256 MiB per peer |
+| gRPC's quota was at least 256 MiB. | The whole budget |
+| mimalloc keeps a freed block for the thread that allocated it. | Not measured alone |
+| Each leader keeps four buffers at the size of its last or largest transaction. | Up to 32 MiB per shard |
+| A store thread delivers 16 scans at once, and eight threads run. | Up to 1 GiB |
+
+## Design
+
+`MemoryPool` is a node-wide limit whose holders are shards or peers. Each stage at which bytes wait has its own pool, so no stage
+waits for memory that an earlier one holds. A small transaction writes no shared counter: a replica has a guaranteed backlog, and charges
+are rounded. `LargeBlockHeap` serves blocks of 256 KiB or more to all threads, and bounds its free memory.
+
+| Rejected by reasoning | Objection |
+|---|---|
+| Refuse while the resident size is high | Full caches or one stalled shard would refuse everything, and a follower reacts a round trip late. |
+| Admit an item only if it fits | Small items starve large ones, and a small budget never admits 8 MiB. |
+| Admit while a holder has less than is free | Written first. One stalled transaction fills a small pool and blocks all shards, so a holder now counts with at most half of the limit. |
+| The origin's rule for pieces too | The first pieces of a transaction get its last ones refused, at every resend. Pieces have a margin. |
+| A lower transaction limit for small budgets | 256 MiB does hold the largest transaction. |
+| Pause a stream instead of refusing a large request | The request is already in memory, and its shard would delay the stream's other sends. |
+| Permits for reading a stream | gRPC reveals neither the size of a message nor that one is waiting, so idle streams would hold the permits. |
+
+## Measurements
+
+Five sites, 64 shards, two workers and one front-end thread. Closed-loop Python clients ran for 4 or 5 s with incompressible
+values, and resent refusals after 50 to 200 ms. Each figure is the highest `VmHWM` of the five nodes in one run, in MiB. The
+twelve cores were shared with builds and other clusters, so the commit counts varied severalfold, and some runs had handovers.
+
+| Step | Change |
+|---|---|
+| A | Pools, front-end limits and gRPC's quota from the budget, and the heap. They were not measured apart. |
+| B | The evaluator and the write sets release large buffers. |
+| C | Storage gets 48 instead of 80 MiB of 256 MiB. |
+| D | The heap keeps 8 instead of 20 MiB, mimalloc decommits after 25 ms, requests are assembled in the heap, and LZ4 skips incompressible epochs. |
+| E | Store threads deliver after 1 MiB and wait for the workers, and a small budget has two scan threads. |
+
+| Load, with a budget of 256 MiB | Before | A | A, B | A to C | A, C, D | A to E |
+|---|---|---|---|---|---|---|
+| 40 writes of 8 MiB on 20 streams | 661 | 330 | 242 | 226 | 205, 241 | 201 |
+| The same, each over eight shards | | | 262 | 270, 270 | 235, 249 | 251 |
+| The same, all to one shard | | | | | 178 | |
+| 64 unary writes of 8 MiB to one node | 914 | 245 | 191 | | 151 | |
+| 320 writes of 1 MiB | | | 198 | | 170 | |
+| 4,000 writes of 32 KB; 40,000 of 3 KB | | | 158; 199 | | | |
+| 160 reads of 8 MiB from one node's shards | 1,057 | 328 | 272 | | 285 | 169 |
+| The same as scans | | | 856 | | 727 | 152 |
+| 20 streams that ask for 1.6 GiB each and do not read | | | 223 | | 248 | |
+| The 40 writes and the 160 reads together | | | | | 388 | 260 |
+
+| With a budget of 1 GiB | Before | A, C, D | A to E |
+|---|---|---|---|
+| Writes on streams | 695, 789 | 590, 623 | 383 |
+| Unary writes | 829 | 315 | |
+| Reads | 664, 965 | 457 | 376 |
+| Scans | | 1,354 | 396 |
+| Streams that do not read | 645 | 468 | |
+| Writes and reads | | 811 | |
+
+With 8 GiB, no run passed 1,200 MiB. Step C hardly helped the cross-shard writes, whose peak was 147 MiB of large blocks, 71 MiB in
+mimalloc and 29 MiB of mapped files. Prepared writes are in no pool, and only the gateways' limits bound them.
+
+The cost is throughput at a small budget: the reads committed 283 times in 4 s before, and 68 times after step A. With 64 unary
+writes at once, gRPC's quota ended 1,243 calls while 11 committed.
+
+Payments at 250,000/s with 1 GiB and two workers took 32.9 and 32.7 µs of server CPU after steps A to E, against 32.8 and 32.8 before.
+They had 0 and 8,657 refusals, against 38,263 and 28,185. A sample of every hundredth refusal showed only the workers' backlog as the
+cause, and no pool. One run after steps A, C and D, without sampling, had 31.5 µs and 68,281 refusals.
+
+## Copies of large values
+
+A packet over 256 KiB now reaches the transport without a copy and is never copied to grow, answers are not zero-filled first, and LZ4
+does not copy an incompressible epoch. The guess that this would show in the CPU time was wrong. Milliseconds of server CPU in three
+alternating runs of `tideline bench operations --workers 2 --shards 10`:
+
+| 1 MiB | Before | After |
+|---|---|---|
+| Put, stream | 15.5, 15.0, 15.7 | 15.2, 15.4, 15.0 |
+| Put, unary | 14.0, 14.8, 14.3 | 14.7, 13.5, 13.4 |
+| Get, stream | 5.6, 5.2, 5.1 | 5.2, 5.4, 5.4 |
+| Get, unary | 5.6, 4.4, 5.0 | 4.0, 5.5, 4.4 |
+
+The profile of a remote put is flat. All user-space copies are 16%, socket calls 12%, context switches and wakeups 12%, page
+faults 7%, checksums and the digest 7%, the log's system calls 6% and XOR parity 5%. The transport's thread has 43%, for about 2,300
+datagrams that it sends and receives. Of a get, copies are 10%, and the TCP send is 8%.
