@@ -60,8 +60,6 @@ class Log {
   virtual LogSequence submit_batch() = 0;
   virtual LogSequence get_synced_sequence() const = 0;
 
-  // A hint that every replica of `shard` has its epochs up to `index`, so they are unlikely to be read.
-  virtual void set_replicated_index(ShardId shard, EpochIndex index) = 0;
   // Starts to read synced epochs: at least one, and then up to `max_bytes`.
   virtual void start_read(ShardId shard, EpochIndex first_index, size_t max_bytes) = 0;
   virtual std::vector<LogRead> take_completed_reads() = 0;

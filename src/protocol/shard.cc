@@ -66,11 +66,6 @@ void Shard::on_heartbeat() {
   follower_.on_heartbeat();
   if (leader_ != nullptr) leader_->on_heartbeat();
   synchronize_role();
-  Context& context = replica_.context;
-  // A replica whose last epochs may be lost can need their indexes again.
-  const Position slowest = context.tracker.get_slowest_publication(replica_.shard);
-  if (context.tracker.classify_position(slowest) == Durability::kDurable)
-    context.log.set_replicated_index(replica_.shard, slowest.index);
 }
 
 bool Shard::poll_store() {

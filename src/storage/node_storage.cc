@@ -142,7 +142,6 @@ class DiskNodeStorage final : public NodeStorage {
     NodeLogConfig config{
         .directory = directory_->get_log_directory(),
         .budget = context_.budget,
-        .active_bytes = config_.options.active_log_bytes,
         .retention_bytes = config_.options.log_retention_bytes,
         .catch_up_timeout = config_.options.snapshot_timeout,
         .worker_count = config_.worker_count,

@@ -34,9 +34,6 @@ struct StorageLocation {
 struct StorageOptions {
   // Write buffers, caches, filters and log buffers together. Memory is allocated as it is needed.
   size_t memory_budget_bytes = size_t{4} << 30;
-  // The size of the log while no replica is behind. Checkpoints keep pace with it. A disk's write cache
-  // absorbs the overwrites of a small log (journal/disk-contention.md).
-  size_t active_log_bytes = size_t{256} << 20;
   // The log keeps this much for slow followers, and more only while a checkpoint is outstanding or a follower
   // catches up.
   size_t log_retention_bytes = size_t{2} << 30;

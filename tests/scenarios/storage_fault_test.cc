@@ -57,21 +57,6 @@ TEST_F(StorageFault, LeaderRefusesWorkOnlyIfNoMajorityOfDisksKeepsUp) {
   EXPECT_EQ(await_answer(submit_write()), "committed");
 }
 
-TEST_F(StorageFault, ReplicatedIndexWaitsForTheSlowestReplica) {
-  const auto get_replicated_index = [&](NodeId node) {
-    return get_node(node).get_disk().shards.at(kVirginia).replicated_index;
-  };
-  run_for(1s);
-  const EpochIndex common_index = get_status(kFrankfurt, kVirginia).last_index;
-  get_node(kFrankfurt).set_disk_stalled(true);
-  ASSERT_EQ(execute_request(kVirginia, {make_put(virginia_wallet_, 1)}), "committed");
-  run_for(1s);
-  for (const NodeId node : {kVirginia, kOregon}) EXPECT_EQ(get_replicated_index(node), common_index);
-  heal_and_settle();
-  run_for(1s);
-  for (const NodeId node : {kVirginia, kOregon}) EXPECT_GT(get_replicated_index(node), common_index);
-}
-
 TEST_F(StorageFault, RecoveryContinuesAfterARestart) {
   get_node(kOregon).replace_disk({});
   const LinkFaultId fault =

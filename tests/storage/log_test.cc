@@ -292,22 +292,7 @@ TEST_F(LogTest, RecyclesSegmentsBehindCheckpointsAndKeepsTheVote) {
   EXPECT_EQ(encode(node_.replicas[2].log.vote_state), encode(VoteState{5, 1, 3}));
 }
 
-TEST_F(LogTest, ExceedsItsActiveSizeOnlyWhileAReplicaIsBehind) {
-  node_.config.options.active_log_bytes = 1 << 20;
-  node_.config.options.log_retention_bytes = 16 << 20;
-  node_.reopen();
-  node_.get_log().set_replicated_index(0, 50);
-  write_traffic(0, 250);
-  // Each epoch takes a frame of five pages, and every third adds a segment header.
-  wait_for_log_size(220 * 5 * kPageBytes);
-  EXPECT_GE(node_.get_statistic("log_retained_bytes"), 200 * 5 * kPageBytes);
-  node_.get_log().set_replicated_index(0, 250);
-  write_traffic(0, 10);
-  wait_for_log_size(1.2 * (1 << 20));
-}
-
 TEST_F(LogTest, KeepsEpochsThatNoCheckpointCovers) {
-  node_.get_log().set_replicated_index(0, 200);
   write_traffic(0, 200, /*should_checkpoint=*/false);
   node_.reopen();
   EXPECT_EQ(node_.replicas[0].log.epochs.size(), 200U);

@@ -143,10 +143,6 @@ Position DurabilityTracker::get_last_publication(ShardId shard) const {
   return *std::max_element(publications.begin(), publications.end(), is_earlier);
 }
 
-Position DurabilityTracker::get_slowest_publication(ShardId shard) const {
-  return std::ranges::min(shards_[shard].publications, is_earlier);
-}
-
 bool DurabilityTracker::is_missing_cut_table(ShardId shard) const {
   return shards_[shard].final_table.term < shards_[shard].term;
 }

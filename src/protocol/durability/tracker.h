@@ -63,8 +63,6 @@ class DurabilityTracker {
   EpochIndex get_watermark(ShardId shard, Term term) const;
   // Returns the highest position that any replica has published.
   Position get_last_publication(ShardId shard) const;
-  // Returns the lowest of the replicas' last publications.
-  Position get_slowest_publication(ShardId shard) const;
   const CutTable& get_final_table(ShardId shard) const { return shards_[shard].final_table; }
   bool is_missing_cut_table(ShardId shard) const;
   // Grows whenever a table takes effect, which is the only way in which positions become lost.

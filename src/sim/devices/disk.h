@@ -58,8 +58,6 @@ struct PartialSnapshot {
 struct ShardDisk {
   VoteState vote_state;
   EpochRun epochs;
-  // The last argument of Log::set_replicated_index. Truncation ignores it, so that snapshots are frequent.
-  EpochIndex replicated_index = 0;
   Checkpoint checkpoint;
   // The rows as of `checkpoint`.
   Rows rows;

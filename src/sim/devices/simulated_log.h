@@ -61,9 +61,6 @@ class SimulatedLog final : public Log {
   void append_vote_state(ShardId shard, const VoteState& vote_state) override;
   LogSequence submit_batch() override;
   LogSequence get_synced_sequence() const override { return context_.disk.log_sequence; }
-  void set_replicated_index(ShardId shard, EpochIndex index) override {
-    context_.disk.shards[shard].replicated_index = index;
-  }
   void start_read(ShardId shard, EpochIndex first_index, size_t max_bytes) override;
   std::vector<LogRead> take_completed_reads() override { return std::exchange(completed_reads_, {}); }
 

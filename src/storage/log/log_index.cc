@@ -85,9 +85,9 @@ size_t LogIndex::get_memory_bytes() const {
   return location_count * sizeof(EpochLocation);
 }
 
-bool LogIndex::is_oldest_segment_covered(EpochIndex ShardLog::*last_covered_index) const {
-  return segments.size() > 1 && std::none_of(shards.begin(), shards.end(), [&](const auto& entry) {
-           const EpochLocation* location = entry.second.find_location(entry.second.*last_covered_index + 1);
+bool LogIndex::is_oldest_segment_pinned() const {
+  return segments.size() == 1 || std::any_of(shards.begin(), shards.end(), [this](const auto& entry) {
+           const EpochLocation* location = entry.second.find_location(entry.second.checkpoint_index + 1);
            return location != nullptr && &get_segment(*location) == &segments.front();
          });
 }

@@ -27,8 +27,6 @@ struct ShardLog {
   std::deque<EpochLocation> locations;
   // The store's durable checkpoint. Later epochs must be kept.
   EpochIndex checkpoint_index = 0;
-  // Every replica has the epochs up to this one.
-  EpochIndex replicated_index = 0;
   // The last snapshot that the store installed. Epochs up to it may be from a discarded history.
   EpochIndex snapshot_index = 0;
   // The last_index when a checkpoint was last requested to keep the pace.
@@ -76,8 +74,8 @@ struct LogIndex {
   uint64_t get_distance_to_end(const EpochLocation& location) const;
   uint64_t get_retained_bytes() const { return get_end_position() - segments.front().start_position; }
   size_t get_memory_bytes() const;
-  // True if the oldest segment is complete, and has no epoch after its shard's `last_covered_index`.
-  bool is_oldest_segment_covered(EpochIndex ShardLog::*last_covered_index) const;
+  // True if the oldest segment has an epoch that no checkpoint covers, or is still being written.
+  bool is_oldest_segment_pinned() const;
   SegmentHeader make_next_segment_header() const;
 };
 

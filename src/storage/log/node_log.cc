@@ -22,6 +22,8 @@ constexpr size_t kMinSegmentBytes = size_t{64} << 10;
 constexpr size_t kMaxSegmentBytes = size_t{64} << 20;
 constexpr size_t kMaxGroupBytes = size_t{4} << 20;
 constexpr size_t kMaxRelocatedBytes = size_t{1} << 30;
+// Bounds the memory of the write buffers and the time of a restart, whatever the retention and the budget.
+constexpr size_t kMaxCheckpointPeriodBytes = size_t{1} << 30;
 constexpr size_t kPacingStepsPerPeriod = 512;
 // The log may grow to this multiple of its retention for a follower that catches up.
 constexpr size_t kCatchUpRetentionFactor = 4;
@@ -37,12 +39,11 @@ std::chrono::microseconds get_sync_interval(size_t body_size) {
 NodeLog::NodeLog(NodeLogConfig config, std::map<ShardId, ShardLog> shards, FileSystem& file_system,
                  StopSignal& stop_signal)
     : config_(std::move(config)),
-      active_bytes_(std::min(config_.active_bytes, config_.retention_bytes)),
-      segment_bytes_(
-          std::clamp(std::min(active_bytes_, config_.budget.total) / 16, kMinSegmentBytes, kMaxSegmentBytes)),
+      segment_bytes_(std::clamp(std::min(config_.retention_bytes, config_.budget.total) / 16,
+                                kMinSegmentBytes, kMaxSegmentBytes)),
       max_pinned_bytes_(
           std::max(std::min(config_.retention_bytes / 8 * 7, config_.budget.total / 2), 4 * segment_bytes_)),
-      checkpoint_period_bytes_(std::min(max_pinned_bytes_ / 8 * 7, active_bytes_ / 4 * 3)),
+      checkpoint_period_bytes_(std::min(max_pinned_bytes_ / 8 * 7, kMaxCheckpointPeriodBytes)),
       file_system_(file_system),
       stop_signal_(stop_signal),
       writer_(file_system, config_.directory),
@@ -214,18 +215,6 @@ void NodeLog::start_retirement() {
   retirement_pool_.post_task([this] { retire_segments(); });
 }
 
-bool NodeLog::can_retire_oldest_segment(size_t advance_bytes) const {
-  size_t max_bytes = config_.retention_bytes;
-  if (Clock::now() < index_.segments.front().needed_until) {
-    max_bytes *= kCatchUpRetentionFactor;
-  } else if (index_.is_oldest_segment_covered(&ShardLog::replicated_index)) {
-    max_bytes = active_bytes_;
-  }
-  const bool is_over_limit = index_.get_retained_bytes() + advance_bytes > max_bytes ||
-                             index_.get_memory_bytes() > config_.budget.log_index;
-  return is_over_limit && index_.is_oldest_segment_covered(&ShardLog::checkpoint_index);
-}
-
 void NodeLog::retire_segments() {
   const Path spare_path = SegmentWriter::get_spare_path(config_.directory);
   const Path retired_path = config_.directory / "retired";
@@ -234,7 +223,11 @@ void NodeLog::retire_segments() {
     const size_t advance_bytes = path_exists(spare_path) ? 0 : segment_bytes_;
     std::unique_lock retirement_lock(retirement_mutex_);
     std::unique_lock lock(index_mutex_);
-    if (!can_retire_oldest_segment(advance_bytes)) return;
+    const size_t factor = Clock::now() < index_.segments.front().needed_until ? kCatchUpRetentionFactor : 1;
+    const bool is_over_limit =
+        index_.get_retained_bytes() + advance_bytes > factor * config_.retention_bytes ||
+        index_.get_memory_bytes() > config_.budget.log_index;
+    if (!is_over_limit || index_.is_oldest_segment_pinned()) return;
     const Path path = get_segment_path(config_.directory, index_.remove_oldest_segment());
     lock.unlock();
     retirement_lock.unlock();
@@ -313,11 +306,6 @@ void NodeLog::set_checkpoint(ShardId shard, EpochIndex checkpoint_index, EpochIn
     index_.shards.at(shard).snapshot_index = snapshot_index;
   }
   start_retirement();
-}
-
-void NodeLog::set_replicated_index(ShardId shard, EpochIndex index) {
-  const std::lock_guard lock(index_mutex_);
-  index_.shards.at(shard).replicated_index = index;
 }
 
 void NodeLog::verify_segments(absl::FunctionRef<void(size_t)> on_read) const {

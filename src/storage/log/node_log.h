@@ -27,8 +27,6 @@ struct LogBatch {
 struct NodeLogConfig {
   Path directory;
   MemoryBudget budget;
-  // See StorageOptions.
-  size_t active_bytes = 0;
   size_t retention_bytes = 0;
   // How long retain_epochs has an effect.
   std::chrono::milliseconds catch_up_timeout{0};
@@ -70,7 +68,6 @@ class NodeLog {
   void wait_until_synced(ShardId shard, uint64_t record_count);
   // Reports a durable checkpoint, behind which the log may be truncated.
   void set_checkpoint(ShardId shard, EpochIndex checkpoint_index, EpochIndex snapshot_index);
-  void set_replicated_index(ShardId shard, EpochIndex index);
   // Keeps the shard's epochs from `first_index` on for catch_up_timeout, unless the log grows to several
   // times its retention. A read has the same effect.
   void retain_epochs(ShardId shard, EpochIndex first_index);
@@ -90,12 +87,9 @@ class NodeLog {
   void pace_checkpoints();
   void release_old_epochs(ShardId shard);
   void retire_segments();
-  // Requires index_mutex_. The log counts as `advance_bytes` larger than it is.
-  bool can_retire_oldest_segment(size_t advance_bytes) const;
   std::vector<std::string> read_records(ShardId shard, EpochIndex first_index, size_t max_bytes);
 
   const NodeLogConfig config_;
-  const size_t active_bytes_;
   const size_t segment_bytes_;
   // The approximate limit of the bytes that a restart replays.
   const size_t max_pinned_bytes_;

@@ -25,9 +25,6 @@ class WorkerLog final : public Log {
   }
   LogSequence get_synced_sequence() const override { return log_.get_synced_sequence(); }
 
-  void set_replicated_index(ShardId shard, EpochIndex index) override {
-    log_.set_replicated_index(shard, index);
-  }
   void start_read(ShardId shard, EpochIndex first_index, size_t max_bytes) override {
     log_.start_read(shard, first_index, max_bytes, [this](LogRead read) {
       std::unique_lock lock(mutex_);
