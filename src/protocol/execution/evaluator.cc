@@ -16,6 +16,15 @@ constexpr int kMaxConcurrentKeyLoads = 128;
 
 }  // namespace
 
+void Evaluator::release_large_buffers() {
+  constexpr size_t kMaxRetainedBytes = size_t{256} << 10;
+  effects_.clear();
+  if (appended_byte_count_ > kMaxRetainedBytes) appended_values_.clear();
+  for (std::string* buffer : {&results_, &entries_}) {
+    if (buffer->capacity() > kMaxRetainedBytes) std::string().swap(*buffer);
+  }
+}
+
 Evaluation& Evaluator::evaluate_piece(Piece& piece) {
   piece_ = &piece;
   evaluation_.status = Status::kExecuted;

@@ -22,6 +22,8 @@ class Evaluator {
 
   // The result is valid until the next call, and while `piece` exists.
   Evaluation& evaluate_piece(Piece& piece);
+  // Invalidates the last evaluation, and frees the buffers that a large piece has grown.
+  void release_large_buffers();
 
  private:
   // What the piece does with one key.

@@ -60,6 +60,7 @@ void Scheduler::run_pieces() {
       ready_.pop_front();
       run_piece(piece);
     }
+    evaluator_.release_large_buffers();
   }
 }
 

@@ -82,6 +82,7 @@ void WriteSets::install_writes(WritesRecord& record, const SoleUse* sole_use, ui
     buffer_.clear();
     append_encoded(buffer_, record.verdict, record.effects);
     set->bytes = ArenaBytes<WriteSet>(buffer_.get_view());
+    buffer_.clear();
     set->delta_results = sole_use->delta_results;
     overlay_.defer_keys(*set, sole_use->partition_hash);
   } else if (!is_lost) {
@@ -121,6 +122,7 @@ void WriteSets::create_writes(WriteSet& set, const EffectList& effects, const Ve
     buffer_.append_bytes(row.value.bytes);
   }));
   set.bytes = ArenaBytes<WriteSet>(buffer_.get_view());
+  buffer_.clear();
   const char* bytes = set.bytes.get_view().data();
   for (Write& write : set.writes) {
     write.value.bytes = {bytes, write.value.bytes.size()};

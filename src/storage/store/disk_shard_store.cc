@@ -10,6 +10,7 @@ namespace {
 // The longest chain of buffered rows that read_cached follows.
 constexpr size_t kMaxInlineChainLength = 8;
 constexpr size_t kReadBatchSize = 16;
+constexpr size_t kMaxReadBatchBytes = size_t{1} << 20;
 // Reached only while the previous flush is stalled. It keeps the buffer within the range of its index.
 constexpr size_t kMaxOpenBufferBytes = size_t{1} << 30;
 // A scan visits all buffered rows of its partition. Beyond this many visits per row, sorting them is cheaper.
@@ -261,7 +262,15 @@ void DiskShardStore::submit_reads(std::vector<QueuedRead>& reads, ThreadPool& po
 
 void DiskShardStore::run_reads(std::vector<QueuedRead>& reads) {
   size_t visited_row_count = 0;
-  for (QueuedRead& read : reads) {
+  size_t result_bytes = 0;
+  std::atomic<size_t>& completed_bytes = context_.counters.completed_read_bytes;
+  while (completed_bytes > context_.budget.total / 16) {
+    context_.stop_signal.throw_if_stopped();
+    std::this_thread::sleep_for(std::chrono::milliseconds(1));
+  }
+  auto next_read = reads.begin();
+  while (next_read != reads.end() && result_bytes < kMaxReadBatchBytes) {
+    QueuedRead& read = *next_read++;
     const Version& version = *read.view->version;
     if (const auto* scan = std::get_if<RangeScan>(&read.operation)) {
       read.result = scan->read_entries(version, visited_row_count);
@@ -271,6 +280,15 @@ void DiskShardStore::run_reads(std::vector<QueuedRead>& reads) {
       ++context_.counters.background_read_count;
     }
     read.view.reset();
+    result_bytes += read.result.size();
+  }
+  completed_bytes += result_bytes;
+  if (next_read != reads.end()) {
+    const bool is_scan = std::holds_alternative<RangeScan>(next_read->operation);
+    std::vector<QueuedRead> remaining_reads(std::make_move_iterator(next_read),
+                                            std::make_move_iterator(reads.end()));
+    reads.erase(next_read, reads.end());
+    submit_reads(remaining_reads, is_scan ? context_.scan_pool : context_.read_pool);
   }
   scanned_row_count_ += visited_row_count;
   post_to_worker([&] { std::move(reads.begin(), reads.end(), std::back_inserter(inbox_.reads)); });
@@ -290,6 +308,7 @@ void DiskShardStore::drain_inbox(std::vector<StoreEvent>& events) {
   has_updates_ = false;
   lock.unlock();
   for (QueuedRead& read : inbox.reads) {
+    context_.counters.completed_read_bytes -= read.result.size();
     if (cache_ && read.fill_id != 0) {
       cache_->finish_fill(read.fill_id, std::get<PointRead>(read.operation).key, read.result);
     }

@@ -28,6 +28,8 @@ struct StoreCounters {
   std::atomic<size_t> open_table_bytes = 0;
   std::atomic<size_t> row_cache_bytes = 0;
   std::atomic<size_t> filter_bytes = 0;
+  // Results of background reads that no worker has taken yet.
+  std::atomic<size_t> completed_read_bytes = 0;
   std::atomic<size_t> serving_store_count = 0;
 };
 
