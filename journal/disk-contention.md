@@ -54,7 +54,36 @@ On the quiet machine, `fio` alone did. With five synced writers and one plain wr
     592 591 580 530 557 654 580 457 431 854 580 531 411 799 580 404 492 MB/s
 
 Three runs of the cluster on that machine slowed down with the same period of about 40 s. At 250,000/s, or 180 to 220 MB/s, it never did. So the episodes
-belong to the host, and vary between hosts. Whether overwriting the recycled log makes them worse was not tested.
+belong to the host, and vary between hosts.
+
+### A smaller log
+
+The guess was that overwriting recycled files causes the episodes. The opposite is true. A probe on the quiet machine wrote 370 MB/s to five synced logs and 350 MB/s to new
+files, for 90 s each:
+
+| Log of each writer | MB/s in the worst 10 s | p99 of a sync in the worst 10 s, ms |
+|---|---|---|
+| 2 GiB, recycled (two runs) | 347, 377 | 76, 21 |
+| New files, removed after 2 GiB | 347 | 20 |
+| 512 MiB, recycled | 534 | 11 |
+| 128 MiB, recycled | 720 | 2 |
+| 2 GiB, recycled, with 450 MB/s in all | 359 | 12 |
+| No log, so 350 MB/s in all | 350 | |
+
+So the host caches writes, drains about 400 MB/s, and absorbs overwrites of what it has not drained. (It follows that a sync on these machines does not wait for
+the medium.) `4b60f42` therefore kept the log at 256 MiB, and let it grow to `log_retention` only while the publications showed a replica to be behind. But a
+log can be only as small as the checkpoints are frequent, and smaller runs are compacted sooner and once more. One run each at 1,000,000/s:
+
+| Log | Machine | Written, MB/s | Result |
+|---|---|---|---|
+| 256 MiB, `4b60f42` | Development, 0.1 to 2.9 cores of steal time | 750-1,020 from 30 s on | 998,828/s for 200 s at a p99 excess of 89 ms, and about 38 ms in its calm phase |
+| `--log-retention 512MiB` | Quiet | Up to 960 | Episodes from 30 s on; 927,901/s for 150 s |
+| `--log-retention 256MiB` | Quiet | Up to 940 | Episodes from 50 s on. No result: the benchmark [gave up resolving unknown outcomes](load-generator.md) |
+| `--log-retention 128MiB` | Quiet | Up to 880 | Episodes from 70 s on; 744,061/s for 190 s, with 12 elections. That retention lasts under 2 s. |
+| **2 GiB** | Development, no steal time | 600, and up to 845 from 100 s on | 999,908/s for 200 s. The p99 excess was about 13 ms for 190 s, and an episode in the last 10 s made it 72 ms. |
+
+The additional compactions write more than the cache saves, so the change was reverted. Merging five times as many runs at once would avoid them, but every read
+would then test five times as many filters, on real disks too, to suit a cache that only these machines have. That was not built.
 
 ### Writing less
 

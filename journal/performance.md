@@ -58,7 +58,8 @@ are that program's on the development machine: the medians of nine runs of each 
 - Compression costs CPU, but the disk was 87-97% busy at 1,000,000/s without it. It was added because runs collapsed and the
   disk was suspected. The cause was [in the client](client-library.md#a-client-that-stopped-reading).
 - On the development machine at 1,000,000/s, the iterations of over 12 ms came in bursts on several nodes at once. They spent 70% of their
-  time running and 26% waiting for a core, with few page faults, so they are attributed to the host's other tenants.
+  time running and 26% waiting for a core, with few page faults, so they were attributed to the host's other tenants. Much of that was
+  [the kernel's placement of the workers](threading.md#workers-on-different-cores).
 
 ### Periods and cores
 
@@ -75,6 +76,11 @@ the reads wait for a lock at 1,000,000/s, which puts every p99 excess there abov
 | 0.3, 0.5, 0.5, six shared cores per site | 1,000,000 | 2.8-2.9, 10-14 | 9.2-9.5 | | 18 |
 | 0.5, 1, 1, six shared cores per site | 1,000,000 | 3.2-3.3, 7.8-8.6 | 10.1-10.2 | | 16 |
 | 0.5, 1, 1, no cores assigned | 1,000,000 | 3.1-3.3, 52-53 | 10.0-10.4 | | 17-18 |
+
+## Many uncached keys
+
+A piece loads 128 keys at a time, and planned all its operations again after each group. It now resumes where it stopped. Reading 20,000 uncached keys
+took 266 to 320 ms of the worker's CPU time before, and 109 to 110 ms after; cached ones take 40 ms. With 2,000 keys there is no difference.
 
 ## The machine
 

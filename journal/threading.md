@@ -48,6 +48,31 @@ millisecond each. CPU is the threads' run time from `/proc`, over 2 s. Compilers
 A unary call at 20,000/s costs 56 µs with one front-end thread (46 of them on that thread, which is then nearly
 saturated), 86 µs with two, and 133 µs with two and no pacing. With two, gRPC moves contended writes to its executor.
 
+## Workers on different cores
+
+At 1,000,000/s, `2bf6537` had a p99 excess of 60 to 200 ms on a machine with a fast disk and 30% of its cores idle. That had been blamed on the host's
+other tenants. A trace of 3 s of context switches showed otherwise: the virtual processors had stalled for 13 ms in all, but the twenty workers had spent 14.2 s,
+or 24% of their time, in run queues, usually behind another worker. The kernel wakes a thread near its waker, and moves it to an idle core only later.
+
+One run of 126 s changed the threads' policy from outside every 6 s, in three rounds. Each row has twelve seconds. A site has five cores and four workers, and
+the last round had compactions.
+
+| Policy | Excess p50, ms | Excess p99 of a second, ms |
+|---|---|---|
+| The kernel decides | 16-24 | 62-217 |
+| **Each worker on a core of its own** | **10-12** | **18-27** |
+| The same, and the front end, transport and log on the fifth core | 10-13 | 18-62 |
+| The same, and flushes and compactions on the workers' cores | 10-12 | 21-31 |
+| The same, and those with `SCHED_IDLE` | 10-13 | 17-57 |
+| The same, but those on the generators' cores at their normal priority | 11-18 | 22-54 |
+| No affinity; `SCHED_RR` for workers, front end, transport and log | 11-19 | 22-60 |
+
+Nothing beat the simplest rule. A node does not know whether it has its cores to itself, so it does not bind a worker to one core. It deals all its cores out to
+its workers in turn, which keeps them apart and leaves each a choice on a large machine. With fewer cores than workers it does nothing. The
+cost is that a worker cannot leave a core that another process keeps busy; the kernel has to move that process.
+
+The same idea had been [rejected](performance.md#what-was-tried-before-d941184) after one run on a noisy machine.
+
 ## Smaller decisions
 
 - **Raw gRPC methods.** A batch is split at its top-level fields, and each transaction is parsed into one reused

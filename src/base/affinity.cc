@@ -4,9 +4,8 @@
 #include <unistd.h>
 
 namespace tideline {
-namespace {
 
-std::vector<int> get_cores_of_thread(pid_t thread_id) {
+std::vector<int> get_allowed_cores(pid_t thread_id) {
   cpu_set_t set;
   CPU_ZERO(&set);
   sched_getaffinity(thread_id, sizeof set, &set);
@@ -17,10 +16,6 @@ std::vector<int> get_cores_of_thread(pid_t thread_id) {
   return cores;
 }
 
-}  // namespace
-
-std::vector<int> get_allowed_cores() { return get_cores_of_thread(gettid()); }
-
 void set_allowed_cores(const std::vector<int>& cores) {
   if (cores.empty()) return;
   cpu_set_t set;
@@ -29,7 +24,7 @@ void set_allowed_cores(const std::vector<int>& cores) {
   sched_setaffinity(0, sizeof set, &set);
 }
 
-void reset_allowed_cores() { set_allowed_cores(get_cores_of_thread(getpid())); }
+void reset_allowed_cores() { set_allowed_cores(get_allowed_cores(getpid())); }
 
 std::vector<int> select_core_subset(const std::vector<int>& cores, size_t index, size_t subset_count) {
   if (cores.size() < subset_count) return {};

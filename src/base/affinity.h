@@ -1,12 +1,15 @@
 // The cores on which a thread may run.
 #pragma once
 
+#include <sys/types.h>
+
 #include <cstddef>
 #include <vector>
 
 namespace tideline {
 
-std::vector<int> get_allowed_cores();
+// A `thread_id` of 0 means the calling thread.
+std::vector<int> get_allowed_cores(pid_t thread_id = 0);
 // Restricts the calling thread, and the threads and processes that it starts. An empty list changes nothing.
 void set_allowed_cores(const std::vector<int>& cores);
 // Replaces the affinity that the calling thread has inherited with that of the main thread.

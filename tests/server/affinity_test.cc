@@ -1,5 +1,7 @@
 #include "base/affinity.h"
 
+#include <filesystem>
+#include <fstream>
 #include <future>
 
 #include "server/test_client.h"
@@ -14,6 +16,26 @@ TEST(AffinityTest, SubsetsAreDisjointAndCoverAllCores) {
   EXPECT_THAT(select_core_subset({3, 4, 7, 8, 9}, 0, 2), ElementsAre(3, 7, 9));
   EXPECT_THAT(select_core_subset({3, 4, 7, 8, 9}, 1, 2), ElementsAre(4, 8));
   EXPECT_THAT(select_core_subset({3, 4}, 0, 3), testing::IsEmpty());
+}
+
+// Returns nothing if this process has no such thread.
+std::vector<int> get_cores_of_thread(const std::string& thread_name) {
+  for (const std::filesystem::path task : std::filesystem::directory_iterator("/proc/self/task")) {
+    std::string name;
+    std::ifstream(task / "comm") >> name;
+    if (name == thread_name) return get_allowed_cores(std::stoi(task.filename()));
+  }
+  return {};
+}
+
+TEST(AffinityTest, TwoWorkersDivideTheCoresOfTheirNode) {
+  const std::vector<int> cores = get_allowed_cores();
+  if (cores.size() < 2) GTEST_SKIP() << "the test needs 2 cores";
+  TestCluster cluster;
+  cluster.start_all_nodes();
+  EXPECT_EQ(get_cores_of_thread("worker-0"), select_core_subset(cores, 0, 2));
+  EXPECT_EQ(get_cores_of_thread("worker-1"), select_core_subset(cores, 1, 2));
+  EXPECT_EQ(get_cores_of_thread("frontend-0"), cores);
 }
 
 TEST(AffinityTest, StorageThreadDoesNotInheritTheCoresOfAWorker) {
