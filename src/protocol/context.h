@@ -31,7 +31,7 @@ struct Context {
         random(config.random_seed),
         tracker(topology.shards.size()),
         directory(topology.nodes.size(), topology.shards.size(), options.election_timeout),
-        outbox(directory, memory, topology.nodes.size(), node, worker_index,
+        outbox(directory, memory, options.memory_limits, topology.nodes.size(), node, worker_index,
                topology.assign_workers(node, config.worker_count)),
         router(topology.shards.size(), directory, outbox, this->now,
                options.memory_limits.held_message_bytes) {}

@@ -19,7 +19,12 @@ class MemoryPool {
 
   // A holder may add one item of any size while it holds less than is free, so small items cannot starve a
   // large one. A holder counts with at most half of the limit, so a stalled one cannot block the others.
-  bool has_capacity(size_t holder) const { return counted_bytes_ + held_bytes_[holder] < limit_bytes_; }
+  // `ignored_bytes` is the sum of get_counted_bytes for other holders that are not to count at all.
+  bool has_capacity(size_t holder, size_t ignored_bytes = 0) const {
+    return counted_bytes_ + held_bytes_[holder] < limit_bytes_ + static_cast<int64_t>(ignored_bytes);
+  }
+  size_t get_counted_bytes(size_t holder) const { return limit_share(held_bytes_[holder]); }
+  bool is_empty() const { return total_bytes_ == 0 && counted_bytes_ == 0; }
   // True if all holders together have reached the limit plus `margin_bytes`.
   bool is_full(size_t margin_bytes = 0) const {
     return total_bytes_ >= limit_bytes_ + static_cast<int64_t>(margin_bytes);
@@ -32,11 +37,11 @@ class MemoryPool {
   }
 
  private:
+  int64_t limit_share(int64_t held_bytes) const { return std::min(held_bytes, limit_bytes_ / 2); }
   void change_bytes(size_t holder, int64_t difference) {
     const int64_t previous_bytes = held_bytes_[holder].fetch_add(difference);
     total_bytes_ += difference;
-    counted_bytes_ +=
-        std::min(previous_bytes + difference, limit_bytes_ / 2) - std::min(previous_bytes, limit_bytes_ / 2);
+    counted_bytes_ += limit_share(previous_bytes + difference) - limit_share(previous_bytes);
   }
 
   const int64_t limit_bytes_;
@@ -52,8 +57,8 @@ class MemoryCharge {
   explicit MemoryCharge(MemoryPool& pool, size_t holder = 0, size_t byte_count = 0)
       : pool_(pool),
         holder_(holder),
-        rounding_mask_(
-            -std::bit_floor(std::clamp<size_t>(pool.get_limit_bytes() / 256, 1, kMaxGranuleBytes))) {
+        rounding_mask_(-std::bit_floor(
+            std::clamp<size_t>(pool.get_limit_bytes() / kMinGranuleCount, 1, kMaxGranuleBytes))) {
     set_bytes(byte_count);
   }
   MemoryCharge(const MemoryCharge&) = delete;
@@ -68,6 +73,7 @@ class MemoryCharge {
   }
 
  private:
+  static constexpr size_t kMinGranuleCount = 256;
   static constexpr size_t kMaxGranuleBytes = size_t{64} << 10;
 
   MemoryPool& pool_;

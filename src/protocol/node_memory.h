@@ -20,6 +20,10 @@ struct NodeMemoryLimits {
   size_t retained_result_bytes = size_t{128} << 20;
   // Per worker: messages that wait for a shard to have a leader.
   size_t held_message_bytes = size_t{64} << 20;
+  // Only a larger packet counts against a pool.
+  size_t uncharged_packet_bytes = size_t{64} << 10;
+  // A larger packet takes no further message, so it is never copied to grow.
+  size_t open_packet_bytes = size_t{256} << 10;
 };
 
 struct NodeMemory {

@@ -27,9 +27,7 @@ class WorkerHost {
   virtual void send_packet(NodeId receiver, Lane lane, std::string packet) = 0;
   // Like send_packet, but spares a copy. `packet` counts against NodeMemory until the host releases it.
   virtual void send_large_packet(NodeId receiver, Lane lane,
-                                 const std::shared_ptr<const ByteBuffer>& packet) {
-    send_packet(receiver, lane, std::string(packet->get_view()));
-  }
+                                 const std::shared_ptr<const ByteBuffer>& packet) = 0;
   // The bytes of `answer` are valid only during the call.
   virtual void send_answer(ClientTag tag, const Answer& answer) = 0;
   // Reports a rare event of one replica, such as "became leader", for the operator's log.

@@ -7,9 +7,10 @@
 namespace tideline {
 
 // The division of a node's memory budget, in bytes. The remaining 10% is for the temporary memory of sorts,
-// compactions and snapshots.
+// compactions, snapshots and reads.
 struct MemoryBudget {
   static constexpr size_t kMinTotalBytes = size_t{32} << 20;
+  static constexpr size_t kBytesPerScanThread = size_t{64} << 20;
 
   explicit MemoryBudget(size_t total_bytes) : total(total_bytes) {}
 
@@ -22,6 +23,10 @@ struct MemoryBudget {
   size_t log_index = total / 100 * 2;
   // What the node may keep between sorts.
   size_t retained_sort_memory = total / 20;
+  // Store threads wait while the results that no worker has taken exceed this.
+  size_t completed_reads = total / 16;
+  // Each scan thread may hold the largest result.
+  size_t scan_thread_count = std::clamp<size_t>(total / kBytesPerScanThread, 2, 8);
   // The buffer of each sequential reader of a table: a power of two. A log sync may queue behind one read.
   size_t read_window = std::bit_floor(std::clamp(total / 2048, size_t{32} << 10, size_t{128} << 10));
 };

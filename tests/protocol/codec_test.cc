@@ -3,8 +3,6 @@
 #include <gtest/gtest.h>
 #include <rapidcheck.h>
 
-#include <random>
-
 #include "protocol/records/records.h"
 
 namespace tideline {
@@ -66,17 +64,6 @@ TEST(EpochFormat, CompressesRepetitiveRecordsAndRefusesTruncatedOnes) {
   for (size_t size = 0; size < payload.size(); ++size)
     EXPECT_EQ(decode_epoch(payload.substr(0, size)), std::nullopt);
   EXPECT_EQ(decode_epoch(encode_epoch({}, "short")), "short");
-}
-
-TEST(EpochFormat, CompressesLargeRecordsWhoseBeginningIsIncompressible) {
-  std::mt19937 random;
-  std::string records(1 << 20, '\0');
-  for (char& byte : records) byte = static_cast<char>(random());
-  EXPECT_TRUE(decode_epoch(encode_epoch({}, records)) == records);
-  records.append(records.size(), 'r');
-  const std::string payload = encode_epoch({}, records);
-  EXPECT_LT(payload.size(), records.size() * 6 / 10);
-  EXPECT_TRUE(decode_epoch(payload) == records);
 }
 
 TEST(EpochFormat, ReadsVersion1AndRefusesLaterVersions) {

@@ -1,7 +1,10 @@
 #include <fmt/format.h>
 
 #include <map>
+#include <set>
+#include <thread>
 
+#include "storage/memory_budget.h"
 #include "storage/test_node.h"
 
 namespace tideline {
@@ -43,6 +46,42 @@ TEST_F(StoreTest, ARestartKeepsExactlyTheRowsBeforeTheLastCheckpoint) {
   EXPECT_EQ(node_.replicas[0].checkpoint.index, 5U);
   EXPECT_EQ(node_.replicas[0].checkpoint.metadata, "metadata");
   EXPECT_EQ(node_.read_row(make_key("p", "a")), encode_bytes("saved"));
+  EXPECT_EQ(node_.read_row(make_key("p", "b")), encode(Value{}));
+}
+
+// Far more results than MemoryBudget::completed_reads, which the worker does not take at first.
+class LargeScanTest : public StoreTest {
+ protected:
+  static constexpr ReadId kScanCount = 100;
+  static constexpr size_t kValueBytes = size_t{1} << 20;
+
+  void SetUp() override {
+    node_.config.options.memory_budget_bytes = MemoryBudget::kMinTotalBytes;
+    restart_node();
+    node_.put_bytes("p", "a", make_random_bytes(kValueBytes, 1));
+    for (ReadId id = 0; id < kScanCount; ++id)
+      node_.get_store().start_scan(id, {.partition = "p", .max_entries = 1, .max_bytes = kValueBytes});
+    node_.poll_store();
+    wait_until([&] { return get_scan_count() >= 2; });
+    std::this_thread::sleep_for(std::chrono::milliseconds(200));
+  }
+
+  double get_scan_count() const { return node_.get_statistic("store_scans_total"); }
+};
+
+TEST_F(LargeScanTest, ThreadsWaitUntilTheWorkerTakesTheResults) {
+  EXPECT_LT(get_scan_count(), 10);
+  std::set<ReadId> completed_ids;
+  for (ReadId count = 0; count < kScanCount; ++count) {
+    const auto read = std::get<ReadCompleted>(node_.wait_for_event());
+    EXPECT_GT(read.bytes.size(), kValueBytes);
+    completed_ids.insert(read.id);
+  }
+  EXPECT_EQ(completed_ids.size(), kScanCount);
+}
+
+TEST_F(LargeScanTest, StorageClosesWhileThreadsWait) {
+  restart_node();
   EXPECT_EQ(node_.read_row(make_key("p", "b")), encode(Value{}));
 }
 

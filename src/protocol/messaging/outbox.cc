@@ -3,9 +3,6 @@
 namespace tideline {
 namespace {
 
-// A larger packet counts against a pool of NodeMemory.
-constexpr size_t kMaxUnchargedPacketBytes = size_t{64} << 10;
-
 void append_message(ByteBuffer& packet, const Envelope& envelope, std::string_view fields) {
   append_encoded(packet, get_encoded_size(envelope) + fields.size(), envelope);
   packet.append_bytes(fields);
@@ -33,15 +30,27 @@ void Outbox::close_packet(NodeId receiver, Lane lane) {
   ByteBuffer& packet = packets_[receiver][static_cast<size_t>(lane)];
   // After a copy, `packet` keeps its capacity for the next iteration.
   large_packets_.push_back(std::make_shared<LargePacket>(
-      *this, receiver, lane, packet.get_size() > kMaxOpenPacketBytes ? std::exchange(packet, {}) : packet));
+      *this, receiver, lane, packet.get_size() > max_open_bytes_ ? std::exchange(packet, {}) : packet));
   packet.clear();
 }
 
 bool Outbox::has_capacity(NodeId receiver, Lane lane) const {
   if (receiver >= packets_.size()) return true;
   const MemoryPool& pool = get_pool(lane);
-  const ByteBuffer& uncharged_packet = receiver == node_ ? loopback_ : relayed_packets_[receiver];
-  return pool.has_capacity(receiver) && uncharged_packet.get_size() < pool.get_limit_bytes() / 2;
+  const size_t uncharged_bytes = packets_[receiver][static_cast<size_t>(lane)].get_size() +
+                                 (receiver == node_ ? loopback_ : relayed_packets_[receiver]).get_size();
+  if (uncharged_bytes >= pool.get_limit_bytes() / 2) return false;
+  if (pool.has_capacity(receiver)) return true;
+  // The host keeps the packets for a failed peer for seconds, and those of two peers can fill the pool.
+  return directory_.is_connected(receiver) && pool.has_capacity(receiver, count_disconnected_bytes(pool));
+}
+
+size_t Outbox::count_disconnected_bytes(const MemoryPool& pool) const {
+  size_t byte_count = 0;
+  for (size_t peer = 0; peer < packets_.size(); ++peer) {
+    if (!directory_.is_connected(static_cast<NodeId>(peer))) byte_count += pool.get_counted_bytes(peer);
+  }
+  return byte_count;
 }
 
 void Outbox::send_encoded(NodeId receiver, const Envelope& envelope, std::string_view fields) {
@@ -79,7 +88,7 @@ void Outbox::send_packets(WorkerHost& host) {
   for (size_t receiver = 0; receiver < packets_.size(); ++receiver) {
     for (size_t lane = 0; lane < kLaneCount; ++lane) {
       ByteBuffer& packet = packets_[receiver][lane];
-      if (packet.get_size() > kMaxUnchargedPacketBytes) {
+      if (packet.get_size() > max_uncharged_bytes_) {
         close_packet(static_cast<NodeId>(receiver), static_cast<Lane>(lane));
       } else if (!packet.is_empty()) {
         host.send_packet(static_cast<NodeId>(receiver), static_cast<Lane>(lane),

@@ -24,10 +24,12 @@ constexpr Answer make_abort_answer(AbortReason reason) {
 class Outbox {
  public:
   // `shard_workers` is Topology::assign_workers for `node`.
-  Outbox(const Directory& directory, std::shared_ptr<NodeMemory> memory, size_t node_count, NodeId node,
-         uint16_t worker_index, std::vector<uint16_t> shard_workers)
+  Outbox(const Directory& directory, std::shared_ptr<NodeMemory> memory, const NodeMemoryLimits& limits,
+         size_t node_count, NodeId node, uint16_t worker_index, std::vector<uint16_t> shard_workers)
       : directory_(directory),
         memory_(std::move(memory)),
+        max_uncharged_bytes_(limits.uncharged_packet_bytes),
+        max_open_bytes_(limits.open_packet_bytes),
         node_(node),
         worker_index_(worker_index),
         shard_workers_(std::move(shard_workers)),
@@ -76,13 +78,12 @@ class Outbox {
   bool has_capacity(NodeId receiver, Lane lane) const;
 
  private:
-  // A larger packet takes no further message, so it is never copied to grow.
-  static constexpr size_t kMaxOpenPacketBytes = size_t{256} << 10;
   struct LargePacket;
 
   MemoryPool& get_pool(Lane lane) const {
     return lane == Lane::kControl ? memory_->control_packets : memory_->epoch_packets;
   }
+  size_t count_disconnected_bytes(const MemoryPool& pool) const;
   // Moves the open packet for `receiver` and `lane` to large_packets_.
   void close_packet(NodeId receiver, Lane lane);
   void send_large_packets(WorkerHost& host);
@@ -96,13 +97,15 @@ class Outbox {
   }
   ByteBuffer& get_open_packet(NodeId receiver, Lane lane) {
     ByteBuffer& packet = packets_[receiver][static_cast<size_t>(lane)];
-    if (packet.get_size() > kMaxOpenPacketBytes) close_packet(receiver, lane);
+    if (packet.get_size() > max_open_bytes_) close_packet(receiver, lane);
     return packet;
   }
   void send_to_all_workers(NodeId receiver, const Envelope& envelope, std::string_view fields);
 
   const Directory& directory_;
   std::shared_ptr<NodeMemory> memory_;
+  const size_t max_uncharged_bytes_;
+  const size_t max_open_bytes_;
   NodeId node_;
   uint16_t worker_index_;
   std::vector<uint16_t> shard_workers_;

@@ -15,23 +15,10 @@ char* get_scratch_memory(size_t size) {
   return buffer.reserve_tail(size);
 }
 
-// Tests samples of large records, because LZ4 would copy all of them if they are incompressible.
-bool may_be_compressible(std::string_view records) {
-  constexpr size_t kSampleBytes = size_t{16} << 10;
-  constexpr size_t kSampleStrideBytes = size_t{256} << 10;
-  if (records.size() < 2 * kSampleStrideBytes) return records.size() >= kMinCompressedBytes;
-  for (size_t offset = 0; offset + kSampleBytes <= records.size(); offset += kSampleStrideBytes) {
-    const std::string_view block =
-        compress_lz4_block(records.substr(offset, kSampleBytes), get_scratch_memory);
-    if (block.size() < kSampleBytes / 16 * 15) return true;
-  }
-  return false;
-}
-
 }  // namespace
 
 std::string encode_epoch(EpochHeader header, std::string_view records) {
-  if (records.size() <= kMaxLz4InputBytes && may_be_compressible(records)) {
+  if (records.size() >= kMinCompressedBytes && records.size() <= kMaxLz4InputBytes) {
     if (const std::string_view block = compress_lz4_block(records, get_scratch_memory);
         block.size() < records.size()) {
       header.expanded_size = records.size();

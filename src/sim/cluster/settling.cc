@@ -22,6 +22,12 @@ const char* find_replica_problem(const ReplicaStatus& replica, const ReplicaStat
   return nullptr;
 }
 
+// Ignores the control packets, among which there are always heartbeats.
+bool has_charges(const NodeMemory& memory) {
+  return !memory.leaders.is_empty() || !memory.followers.is_empty() || !memory.retained_results.is_empty() ||
+         !memory.epoch_packets.is_empty();
+}
+
 // Returns what keeps the cluster from being settled, or an empty string.
 std::string find_problem(const SimulatedCluster& cluster) {
   for (const SimulatedNode& node : cluster.get_nodes()) {
@@ -39,6 +45,10 @@ std::string find_problem(const SimulatedCluster& cluster) {
           return fmt::format("shard {} on node {} {}", replica.shard, node.get_id(), problem);
       }
     }
+  }
+  for (const SimulatedNode& node : cluster.get_nodes()) {
+    if (has_charges(node.get_process()->get_memory()))
+      return fmt::format("a memory pool of node {} is not empty", node.get_id());
   }
   return {};
 }

@@ -36,6 +36,7 @@ class SimulatedNode {
   NodeClock& get_clock() { return clock_; }
   // Null while the node is down.
   SimulatedProcess* get_process() { return process_.get(); }
+  const SimulatedProcess* get_process() const { return process_.get(); }
   bool is_running() const { return process_ != nullptr; }
   bool has_workers() const { return process_ != nullptr && process_->get_start().has_value(); }
   bool is_accepting_sends() const { return has_workers() && !is_shutting_down_; }

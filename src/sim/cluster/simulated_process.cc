@@ -15,7 +15,8 @@ SimulatedProcess::SimulatedProcess(ClusterContext& cluster, NodeId node, Disk& d
                cluster.environment.scheduler.create_group()},
       log_(storage_),
       session_alarm_(cluster.environment.scheduler, storage_.read_tasks, [this] { run_session_timers(); }),
-      worker_indexes_(cluster.spec.topology.assign_workers(node, cluster.spec.worker_counts[node])) {
+      worker_indexes_(cluster.spec.topology.assign_workers(node, cluster.spec.worker_counts[node])),
+      memory_(std::make_shared<NodeMemory>(cluster.spec.options.memory_limits, cluster.spec.topology)) {
   auto sessions = PeerSessions::create_sessions({.topology = &cluster.spec.topology,
                                                  .node = node,
                                                  .record = disk.node_record,
@@ -83,7 +84,8 @@ void SimulatedProcess::start_workers(const NodeStart& start) {
                               index,
                               worker_count,
                               start,
-                              cluster_.environment.random.draw_bits()};
+                              cluster_.environment.random.draw_bits(),
+                              memory_};
     workers_.emplace_back(cluster_, storage_, log_, clock_, config,
                           [this, index](NodeId receiver, Lane lane, const std::string& packet) {
                             route_packet(index, receiver, lane, packet);

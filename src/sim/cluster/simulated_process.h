@@ -20,6 +20,7 @@ class SimulatedProcess final : private SessionHost {
   // Has a value once the workers have started.
   const std::optional<NodeStart>& get_start() const { return start_; }
   std::vector<SiteId> get_missing_witness_sites() const { return sessions_->get_missing_witness_sites(); }
+  const NodeMemory& get_memory() const { return *memory_; }
   void set_suspended(bool is_paused, bool is_disk_stalled);
   // Completes a random part of the unsynced writes, just before a crash.
   void persist_some_unsynced_writes();
@@ -52,6 +53,7 @@ class SimulatedProcess final : private SessionHost {
   std::optional<std::string> unsynced_record_;
   std::optional<NodeStart> start_;
   std::vector<uint16_t> worker_indexes_;
+  std::shared_ptr<NodeMemory> memory_;
   std::deque<SimulatedWorker> workers_;
   std::unique_ptr<PeerSessions> sessions_;
 };

@@ -33,6 +33,13 @@ void SimulatedWorker::send_packet(NodeId receiver, Lane lane, std::string packet
   outgoing_packets_.push_back({receiver, lane, std::move(packet)});
 }
 
+void SimulatedWorker::send_large_packet(NodeId receiver, Lane lane,
+                                        const std::shared_ptr<const ByteBuffer>& packet) {
+  send_packet(receiver, lane, std::string(packet->get_view()));
+  // Like the transport, which releases a packet when it is acknowledged.
+  cluster_.environment.scheduler.schedule_task(cluster_.spec.round_trips[node_][receiver], [packet] {});
+}
+
 void SimulatedWorker::send_answer(ClientTag tag, const Answer& answer) {
   cluster_.sends.record_answer(node_, tag, answer);
 }

@@ -7,6 +7,19 @@ namespace {
 
 using namespace std::chrono_literals;
 
+// The workload's messages have tens of bytes, so these limits are those of a few transactions.
+NodeMemoryLimits draw_memory_limits(Random& random) {
+  return {.guaranteed_replica_bytes = random.draw_element<size_t>({0, 256, 2048}),
+          .leader_bytes = random.draw_element<size_t>({8192, 65536}),
+          .follower_bytes = random.draw_element<size_t>({128, 2048}),
+          .epoch_packet_bytes = random.draw_element<size_t>({2048, 16384}),
+          .control_packet_bytes = random.draw_element<size_t>({2048, 16384}),
+          .retained_result_bytes = 8192,
+          .held_message_bytes = random.draw_element<size_t>({1024, 65536}),
+          .uncharged_packet_bytes = random.draw_element<size_t>({0, 64}),
+          .open_packet_bytes = random.draw_element<size_t>({64, 256})};
+}
+
 ProtocolOptions draw_options(Random& random) {
   ProtocolOptions options;
   if (random.draw_bool(0.15)) {
@@ -25,6 +38,7 @@ ProtocolOptions draw_options(Random& random) {
   if (random.draw_bool(0.1)) options.max_unconfirmed_bytes = random.draw_element({4096, 32768});
   if (random.draw_bool(0.6)) options.max_cached_epoch_bytes = random.draw_element({0, 512, 4096});
   if (random.draw_bool(0.2)) options.max_in_flight_bytes = random.draw_element({2048, 16384});
+  if (random.draw_bool(0.25)) options.memory_limits = draw_memory_limits(random);
   return options;
 }
 
@@ -78,6 +92,13 @@ std::string describe_cluster_spec(const ClusterSpec& spec) {
       options.epoch_interval.count(), options.lock_timeout.count(), options.send_timeout.count(),
       options.attempt_expiry_epochs, options.max_unconfirmed_bytes, options.max_cached_epoch_bytes,
       options.max_in_flight_bytes);
+  const NodeMemoryLimits& limits = options.memory_limits;
+  text += fmt::format(
+      "memory limits: guaranteed_replica={} leader={} follower={} epoch_packet={} control_packet={} "
+      "retained_result={} held_message={} uncharged_packet={} open_packet={}\n",
+      limits.guaranteed_replica_bytes, limits.leader_bytes, limits.follower_bytes, limits.epoch_packet_bytes,
+      limits.control_packet_bytes, limits.retained_result_bytes, limits.held_message_bytes,
+      limits.uncharged_packet_bytes, limits.open_packet_bytes);
   return text + fmt::format(
                     "sync={}us read={}us checkpoint={}us checkpoint_interval={}us cache_miss_rate={} "
                     "truncation_rate={} snapshot_chunk_bytes={}",

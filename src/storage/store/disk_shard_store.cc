@@ -263,11 +263,7 @@ void DiskShardStore::submit_reads(std::vector<QueuedRead>& reads, ThreadPool& po
 void DiskShardStore::run_reads(std::vector<QueuedRead>& reads) {
   size_t visited_row_count = 0;
   size_t result_bytes = 0;
-  std::atomic<size_t>& completed_bytes = context_.counters.completed_read_bytes;
-  while (completed_bytes > context_.budget.total / 16) {
-    context_.stop_signal.throw_if_stopped();
-    std::this_thread::sleep_for(std::chrono::milliseconds(1));
-  }
+  context_.completed_reads.wait_for_capacity();
   auto next_read = reads.begin();
   while (next_read != reads.end() && result_bytes < kMaxReadBatchBytes) {
     QueuedRead& read = *next_read++;
@@ -282,7 +278,7 @@ void DiskShardStore::run_reads(std::vector<QueuedRead>& reads) {
     read.view.reset();
     result_bytes += read.result.size();
   }
-  completed_bytes += result_bytes;
+  context_.completed_reads.add_bytes(result_bytes);
   if (next_read != reads.end()) {
     const bool is_scan = std::holds_alternative<RangeScan>(next_read->operation);
     std::vector<QueuedRead> remaining_reads(std::make_move_iterator(next_read),
@@ -307,13 +303,15 @@ void DiskShardStore::drain_inbox(std::vector<StoreEvent>& events) {
   Inbox inbox = std::exchange(inbox_, {});
   has_updates_ = false;
   lock.unlock();
+  size_t result_bytes = 0;
   for (QueuedRead& read : inbox.reads) {
-    context_.counters.completed_read_bytes -= read.result.size();
+    result_bytes += read.result.size();
     if (cache_ && read.fill_id != 0) {
       cache_->finish_fill(read.fill_id, std::get<PointRead>(read.operation).key, read.result);
     }
     events.emplace_back(ReadCompleted{read.id, std::move(read.result)});
   }
+  context_.completed_reads.remove_bytes(result_bytes);
   for (StoreEvent& event : inbox.events) {
     if (const auto* installed = std::get_if<SnapshotInstalled>(&event)) {
       started_checkpoint_index_ = installed->checkpoint.index;

@@ -11,7 +11,7 @@ StoreContext::StoreContext(FileSystem& file_system, StopSignal& stop_signal, Mem
       max_open_table_count(sysconf(_SC_OPEN_MAX) / 4),
       block_pool(budget.row_caches + budget.write_buffers),
       read_pool({"store-read", 8, 0, std::chrono::microseconds(250)}, stop_signal),
-      scan_pool({"store-scan", std::clamp<size_t>(budget.total >> 26, 2, 8), 0, std::chrono::milliseconds(2),
+      scan_pool({"store-scan", budget.scan_thread_count, 0, std::chrono::milliseconds(2),
                  std::chrono::milliseconds(1)},
                 stop_signal),
       flush_pool({"store-flush", 4, 2}, stop_signal),
@@ -33,6 +33,7 @@ void StoreContext::recycle_sort_memory(SortMemory memory) {
 }
 
 void StoreContext::stop_threads() {
+  completed_reads.stop_waiting();
   for (ThreadPool* pool : {&read_pool, &scan_pool, &flush_pool, &compaction_pool, &digest_pool,
                            &maintenance_pool, &removal_pool})
     pool->stop_threads();

@@ -10,6 +10,7 @@
 #include "storage/store/block_pool.h"
 #include "storage/store/buffer_cursors.h"
 #include "storage/store/compaction_pacer.h"
+#include "storage/store/completed_read_limiter.h"
 
 namespace tideline {
 
@@ -28,8 +29,6 @@ struct StoreCounters {
   std::atomic<size_t> open_table_bytes = 0;
   std::atomic<size_t> row_cache_bytes = 0;
   std::atomic<size_t> filter_bytes = 0;
-  // Results of background reads that no worker has taken yet.
-  std::atomic<size_t> completed_read_bytes = 0;
   std::atomic<size_t> serving_store_count = 0;
 };
 
@@ -55,6 +54,7 @@ struct StoreContext {
   StoreCounters counters;
   BlockPool block_pool;
   CompactionPacer compaction_pacer;
+  CompletedReadLimiter completed_reads{budget.completed_reads};
 
   // Transactions wait for these two. A point read never queues behind a scan.
   ThreadPool read_pool;

@@ -1,0 +1,87 @@
+#include "protocol/messaging/outbox.h"
+
+#include <gtest/gtest.h>
+
+namespace tideline {
+namespace {
+
+// Node 0 of four. Its host keeps every large packet, as if no peer acknowledged it.
+class OutboxTest : public testing::Test, protected WorkerHost {
+ protected:
+  static constexpr size_t kNodeCount = 4;
+  static constexpr size_t kPoolBytes = size_t{1} << 20;
+
+  OutboxTest() { set_connected_nodes({0, 1, 2, 3}); }
+
+  static Topology make_topology() {
+    Topology topology;
+    topology.nodes.resize(kNodeCount);
+    return topology;
+  }
+  void set_connected_nodes(std::initializer_list<NodeId> nodes) {
+    std::vector<LinkState> links(kNodeCount);
+    for (const NodeId node : nodes) links[node].is_connected = true;
+    directory_.set_links(links);
+  }
+  void queue_message(NodeId receiver, size_t size, char byte = 'x') {
+    outbox_.send_encoded(receiver, {get_message_type<Submit>(), 0}, std::string(size, byte));
+  }
+
+  void send_packet(NodeId /*receiver*/, Lane /*lane*/, std::string packet) override { sent_bytes_ += packet; }
+  void send_large_packet(NodeId /*receiver*/, Lane /*lane*/,
+                         const std::shared_ptr<const ByteBuffer>& packet) override {
+    sent_bytes_ += packet->get_view();
+    large_packets_.push_back(packet);
+  }
+  void send_answer(ClientTag /*tag*/, const Answer& /*answer*/) override {}
+  void report_event(ShardId /*shard*/, Term /*term*/, std::string_view /*event*/) override {}
+
+  const NodeMemoryLimits limits_{.control_packet_bytes = kPoolBytes};
+  const std::shared_ptr<NodeMemory> memory_ = std::make_shared<NodeMemory>(limits_, make_topology());
+  Directory directory_{kNodeCount, 1, std::chrono::seconds(1)};
+  Outbox outbox_{directory_, memory_, limits_, kNodeCount, 0, 0, {0}};
+  std::string sent_bytes_;
+  std::vector<std::shared_ptr<const ByteBuffer>> large_packets_;
+};
+
+TEST_F(OutboxTest, KeepsTheOrderOfSmallAndLargeMessages) {
+  std::vector<std::string> messages;
+  for (const size_t last_size : {size_t{20}, limits_.uncharged_packet_bytes + 1}) {
+    for (const size_t size : {size_t{20}, kPoolBytes, kPoolBytes, size_t{20}, last_size}) {
+      messages.emplace_back(size, static_cast<char>('a' + messages.size()));
+      queue_message(1, size, messages.back()[0]);
+    }
+    outbox_.send_packets(*this);
+  }
+  size_t offset = 0;
+  for (const std::string& message : messages) {
+    offset = sent_bytes_.find(message, offset);
+    ASSERT_NE(offset, std::string::npos) << "message " << message[0];
+  }
+}
+
+TEST_F(OutboxTest, LargeMessageCountsFromItsQueueingUntilTheHostReleasesIt) {
+  queue_message(1, kPoolBytes);
+  EXPECT_FALSE(outbox_.has_capacity(1, Lane::kControl));
+  outbox_.send_packets(*this);
+  EXPECT_FALSE(outbox_.has_capacity(1, Lane::kControl));
+  large_packets_.clear();
+  EXPECT_TRUE(outbox_.has_capacity(1, Lane::kControl));
+  EXPECT_TRUE(memory_->control_packets.is_empty());
+}
+
+TEST_F(OutboxTest, DisconnectedPeersDoNotBlockAConnectedOne) {
+  queue_message(1, kPoolBytes);
+  queue_message(2, kPoolBytes);
+  outbox_.send_packets(*this);
+  EXPECT_FALSE(outbox_.has_capacity(3, Lane::kControl));
+  set_connected_nodes({0, 3});
+  EXPECT_TRUE(outbox_.has_capacity(3, Lane::kControl));
+  EXPECT_FALSE(outbox_.has_capacity(1, Lane::kControl));
+  queue_message(3, kPoolBytes / 2);
+  outbox_.send_packets(*this);
+  EXPECT_FALSE(outbox_.has_capacity(3, Lane::kControl));
+}
+
+}  // namespace
+}  // namespace tideline
