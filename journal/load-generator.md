@@ -46,4 +46,4 @@ machine, without the client library). Without building the transaction it took 0
   generator sent all resolutions at once, the cluster refused some, and the run had used up the client's resend budget. A second client
   now sends them, with no budget and at most 4,000 in flight. Then 56 of 56 runs passed, with 3.6 million commits and 2.6 million unknown
   outcomes: the five that had failed, 37 new draws, and 14 at 20,000/s for 15 s on six cores. Reading the interactive path found no way to
-  lose or repeat an outcome. The lost run stays unexplained: it was near `6d89c92`, and the budget came later, in `631bf8c`.
+  lose or repeat an outcome. The lost run was of a commit after `3335a0c`, which had this bug, so that is its likely cause.

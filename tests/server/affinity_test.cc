@@ -20,10 +20,10 @@ TEST(AffinityTest, SubsetsAreDisjointAndCoverAllCores) {
 
 // Returns nothing if this process has no such thread.
 std::vector<int> get_cores_of_thread(const std::string& thread_name) {
-  for (const std::filesystem::path task : std::filesystem::directory_iterator("/proc/self/task")) {
+  for (const auto& task : std::filesystem::directory_iterator("/proc/self/task")) {
     std::string name;
-    std::ifstream(task / "comm") >> name;
-    if (name == thread_name) return get_allowed_cores(std::stoi(task.filename()));
+    std::ifstream(task.path() / "comm") >> name;
+    if (name == thread_name) return get_allowed_cores(std::stoi(task.path().filename()));
   }
   return {};
 }
