@@ -60,6 +60,8 @@ struct Context {
   Time next_wakeup = Time::max();
   // The large results that this iteration has produced.
   size_t iteration_result_bytes = 0;
+  // The results of background reads that this iteration has taken from the stores.
+  size_t iteration_read_bytes = 0;
   bool is_stopping = false;
   HeartbeatDelay heartbeat_delay;
   ReadId next_read_id = 1;

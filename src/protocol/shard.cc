@@ -72,6 +72,8 @@ bool Shard::poll_store() {
   store_events_.clear();
   replica_.store.poll_events(store_events_);
   for (StoreEvent& event : store_events_) {
+    if (const auto* read = std::get_if<ReadCompleted>(&event))
+      replica_.context.iteration_read_bytes += read->bytes.size();
     std::visit(
         [&]<typename Event>(Event& alternative) {
           if constexpr (std::is_same_v<Event, DigestComputed>) {

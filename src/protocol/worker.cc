@@ -28,6 +28,7 @@ class Worker::State {
   Time finish_iteration() {
     context.next_wakeup = Time::max();
     context.iteration_result_bytes = 0;
+    context.iteration_read_bytes = 0;
     const bool is_heartbeat = context.now >= next_heartbeat_;
     poll_log();
     if (is_heartbeat) send_heartbeats();
@@ -50,6 +51,9 @@ class Worker::State {
   std::vector<std::unique_ptr<Shard>> shards;
 
  private:
+  // Large reads can complete as fast as the worker takes them, which would postpone its heartbeats.
+  static constexpr size_t kMaxIterationReadBytes = size_t{4} << 20;
+
   bool receive_message(NodeId sender, std::string_view bytes) {
     Decoder decoder(bytes);
     Envelope envelope;
@@ -193,9 +197,11 @@ class Worker::State {
       context.router.release_messages();
       context.tracker.notify_waiters(context.now);
       has_store_events = false;
+      const bool may_poll_stores = context.iteration_read_bytes < kMaxIterationReadBytes;
+      if (!may_poll_stores) context.request_wakeup(context.now);
       for (const auto& shard : shards) {
         if (Leader* leader = shard->get_leader()) leader->run_pieces();
-        if (!shard->poll_store()) continue;
+        if (!may_poll_stores || !shard->poll_store()) continue;
         has_store_events = true;
         // This frees the rows that were read before the next shard takes its own.
         if (Leader* leader = shard->get_leader()) leader->run_pieces();

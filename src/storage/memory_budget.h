@@ -10,6 +10,7 @@ namespace tideline {
 // compactions, snapshots and reads.
 struct MemoryBudget {
   static constexpr size_t kMinTotalBytes = size_t{32} << 20;
+  static constexpr size_t kMaxCompletedReadBytes = size_t{16} << 20;
   static constexpr size_t kBytesPerScanThread = size_t{64} << 20;
 
   explicit MemoryBudget(size_t total_bytes) : total(total_bytes) {}
@@ -24,7 +25,7 @@ struct MemoryBudget {
   // What the node may keep between sorts.
   size_t retained_sort_memory = total / 20;
   // Store threads wait while the results that no worker has taken exceed this.
-  size_t completed_reads = total / 16;
+  size_t completed_reads = std::min(total / 16, kMaxCompletedReadBytes);
   // Each scan thread may hold the largest result.
   size_t scan_thread_count = std::clamp<size_t>(total / kBytesPerScanThread, 2, 8);
   // The buffer of each sequential reader of a table: a power of two. A log sync may queue behind one read.

@@ -9,10 +9,11 @@ namespace {
 constexpr size_t kMinCompressedBytes = 256;
 
 // All replicas of a worker share it, so it stays cached.
+thread_local ByteBuffer scratch_buffer;
+
 char* get_scratch_memory(size_t size) {
-  static thread_local ByteBuffer buffer;
-  buffer.clear();
-  return buffer.reserve_tail(size);
+  scratch_buffer.clear();
+  return scratch_buffer.reserve_tail(size);
 }
 
 }  // namespace
@@ -23,6 +24,9 @@ std::string encode_epoch(EpochHeader header, std::string_view records) {
         block.size() < records.size()) {
       header.expanded_size = records.size();
       records = block;
+    } else {
+      // Frees a large buffer before the payload is allocated.
+      scratch_buffer.clear();
     }
   }
   std::string payload;
