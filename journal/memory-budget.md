@@ -77,10 +77,29 @@ Payments at 250,000/s with 1 GiB and two workers took 32.9 and 32.7 µs of serve
 They had 0 and 8,657 refusals, against 38,263 and 28,185. A sample of every hundredth refusal showed only the workers' backlog as the
 cause, and no pool. One run after steps A, C and D, without sampling, had 31.5 µs and 68,281 refusals.
 
+## Review
+
+Steps B and E landed after the others. A review of all five found these faults:
+
+| Fault | How it showed | Change |
+|---|---|---|
+| A front-end thread crashed in gRPC's `ExecCtx::Run`, without an execution context, under a load that exhausted the quota. | Once in 22 runs at 256 MiB. There was no stack trace, so the cause is inferred: `grpc::Slice` sets up no context when it frees a received slice. | A `grpc::ByteBuffer` drops the last reference. |
+| Large scans completed as fast as a worker took them, so it sent no heartbeats and lost its shards. | Six of seven runs with scans had 20 to 113 unknown outcomes. None of seven had any after the change. | An iteration stops polling the stores after 4 MiB, and at most about 16 MiB wait. |
+| The packets of two failed peers filled a pool for the transport's timeout of 3 s. | By reading | Disconnected peers do not count against connected ones. |
+| A large message counted only once the next one was queued. | By reading | The open packet counts. |
+
+Store threads now wait on a condition variable. The simulator draws small pools for one seed in four, and 10,000 seeds passed.
+Its transactions are small, so only the scenarios and the server tests aim at the limits on results.
+
+The 260 MiB above was not reproduced. The writes and reads together peaked at 287, 326 and 331 MiB once LZ4's test of samples,
+which had gained no CPU time, was removed. Freeing LZ4's buffer before an incompressible payload is allocated gave 282, 301 and 295 MiB,
+in runs of 4 instead of 5 s. The test's own effect on memory was not measured. No simple cause of the rest was found, and
+docs/configuration.md has the figures.
+
 ## Copies of large values
 
 A packet over 256 KiB now reaches the transport without a copy and is never copied to grow, answers are not zero-filled first, and LZ4
-does not copy an incompressible epoch. The guess that this would show in the CPU time was wrong. Milliseconds of server CPU in three
+did not copy an incompressible epoch (since removed). The guess that this would show in the CPU time was wrong. Milliseconds of server CPU in three
 alternating runs of `tideline bench operations --workers 2 --shards 10`:
 
 | 1 MiB | Before | After |

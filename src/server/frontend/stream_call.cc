@@ -114,7 +114,7 @@ class StreamCall final : public Call, private AnswerSink {
     is_reading_ = false;
     if (state_ != State::kOpen) return;
     if (!is_ok) return begin_closing(grpc::Status::OK);
-    batch_ = RequestMessage(read_buffer_);
+    batch_.take_buffer(read_buffer_);
     if (const absl::Status status = split_batch(batch_.get_view(), transactions_); !status.ok()) {
       release_batch();
       begin_closing(make_grpc_status(status));
@@ -124,7 +124,7 @@ class StreamCall final : public Call, private AnswerSink {
   void release_batch() {
     transactions_.clear();
     next_transaction_ = 0;
-    batch_ = {};
+    batch_.release_memory();
   }
 
   bool should_pause() const {
