@@ -114,6 +114,15 @@ TEST_F(MemoryBudgetTest, ClientsThatDoNotReadLeaveMemoryForOthers) {
   }
 }
 
+TEST_F(MemoryBudgetTest, NodeSurvivesAnExhaustedGrpcQuota) {
+  const v1::Transaction write = make_largest_write("virginia/large");
+  run_clients(60, [&](int /*client*/) {
+    const auto channel = connect_to_node(0);
+    for (int index = 0; index < 24; ++index) try_execute(channel, write);
+  });
+  commit_transaction(0, write);
+}
+
 // gRPC checks the size limit only when it has the whole message, so its resource quota must end the call.
 TEST_F(MemoryBudgetTest, RequestLargerThanTheBudgetIsRefused) {
   const grpc::Status status =

@@ -137,7 +137,6 @@ class RowExpander {
     return visit_effects(effects, [&](const Effect& effect, uint64_t partition_hash) {
       if (verdict.outcome != Outcome::kCommitted && effect.kind != EffectKind::kRequest) return;
       Row row{.key = {RowKind::kItem, effect.partition, effect.item, partition_hash}, .value = effect.value};
-      buffer_.clear();
       if (effect.kind == EffectKind::kAdd) {
         row.value = Value::make_integer(effect.amount);
         row.is_delta = true;
@@ -155,6 +154,8 @@ class RowExpander {
         return;
       }
       visit(row);
+      // This also frees a large buffer.
+      buffer_.clear();
     });
   }
 

@@ -1,5 +1,7 @@
 #include "server/frontend/health.h"
 
+#include "server/frontend/request_message.h"
+
 namespace tideline {
 namespace {
 
@@ -19,14 +21,14 @@ class HealthWatchCall final : public Call {
     // gRPC never delivers kClosed for a call that did not start.
     if (!is_ok) return remove_reference();
     accept_health_watches(environment_);
-    request_ = rpc::take_slice(request_buffer_);
+    request_.take_buffer(request_buffer_);
     is_writing_ = false;
     if (const grpc::Status status = register_stream(); !status.ok()) finish_call(status);
   }
 
   void start_operations() override {
     if (is_writing_ || is_closed_) return;
-    const HealthResponse response = get_health(environment_.runtime, rpc::view_slice(request_));
+    const HealthResponse response = get_health(environment_.runtime, request_.get_view());
     if (response.status() != last_status_) {
       last_status_ = response.status();
       is_writing_ = true;
@@ -42,7 +44,7 @@ class HealthWatchCall final : public Call {
   }
 
   grpc::ByteBuffer request_buffer_;
-  grpc::Slice request_;
+  RequestMessage request_;
   grpc::ServerAsyncWriter<grpc::ByteBuffer> writer_;
   HealthResponse::ServingStatus last_status_ = HealthResponse::UNKNOWN;
   // Also true until the call is accepted.

@@ -15,7 +15,7 @@ constexpr uint64_t kMinReservedBytes = uint64_t{208} << 20;
 // Enough for a healthy node at full load.
 constexpr uint64_t kAmpleReservedBytes = uint64_t{768} << 20;
 // Each pool can exceed its limit by one transaction, and a thread copies the one that it works on.
-constexpr uint64_t kHeadroomBytes = 16 * kMaxTransactionBytes;
+constexpr uint64_t kHeadroomBytes = 24 * kMaxTransactionBytes;
 constexpr uint64_t kMinInFlightBytes = uint64_t{32} << 20;
 constexpr uint64_t kMinGrpcBytes = 2 * kMaxRequestMessageBytes;
 constexpr uint64_t kMaxGrpcBytes = uint64_t{1} << 30;
