@@ -123,6 +123,67 @@ In the first trial of 40 servers only Singapore's clients were slow, with a prov
 arrivals. One of Singapore's generator machines accumulated 545 s of steal time in 10 minutes, against 11 to 196 s on the others. Generators also dropped
 arrivals in the first two clusters of 10 and of 20, so those figures may understate the servers.
 
+### Superseded details of 9b84e11
+
+| Workload | Servers | Offered | Excess p50, ms | Busiest machine, cores | WAN bytes per transaction |
+|---|---|---|---|---|---|
+| `payments` | 5 | 900,000; 1,300,000 | 21; 51 | 5.2; 5.9 | 242; 237 |
+| `payments` | 10 | 1,100,000; 1,700,000 | 22; 56 | 4.7; 5.9 | 262; 252 |
+| `payments` | 20 | 1,600,000; 2,800,000 (7 elections) | 28; 77 | 4.5; 5.6 | 290; 286 |
+| `transfers` | 5 | 550,000; 750,000 | 20; 262 | 5.0; 5.6 | 419; 401 |
+
+- **Machines:** a server typically lost 0.2 to 0.8 cores to steal time. Clusters of under 40 servers ran side by side, and shared generator machines of 8 cores.
+- **A lost site**, two runs: 250,500 and 250,300/s during the fault, at a p99 excess of 48 and 78 ms, and of 1.5 and 1.6 s in its first second.
+  Latency was normal 10.3 and 12.3 s after Tokyo's return, and the lowest throughput after the first second of that time was 280,000 and 302,000/s.
+  Of 11,331,000 requests, 14,743 and 47,254 were abandoned.
+- **Packet loss**, three clusters: a p99 excess of 24.1, 231 and 274 ms without loss, 17.2, 24.8 and 32.8 at 0.1%, and 19.2, 25.9 and 32.8 at 1%.
+  The median p50 was 12.2, 9.2 and 11.8 ms, with 318, 410 and 490 WAN bytes per transaction. The trials without loss began seconds after the
+  load, and the cause of their two high figures was not isolated.
+- **Faults:** a valid history of 483,644 sends. The worst p99 excess was 1.5 s for a site's power loss, 0.6 s for the slow disk and 2.1 s for
+  the replaced machine, which was normal 17 s after its start. Each cost at most 2% of an interval of 3 s. The power loss of all sites stopped confirmations for 6 s.
+- **The starved server** led 0 to 3 of its 4 shards. The cluster confirmed 237,000 to 288,000/s in intervals of 2 s, and recovered after about 10 s.
+
+## All trials of 9af3a4b
+
+The trials ran in this order, and all passed their audits. A letter is one load of the accounts. Virginia's server was replaced in C, and
+Singapore's after E, because these two had the most steal time. The five servers were then part of the 20 and of the 10. Forty were not run.
+A dash means that over 1% of the arrivals were not confirmed. The last column has the busiest server machine and the most steal time of a server.
+
+| Load | Servers | Trial | Offered | Confirmed | Excess p50 / p99, ms | Abandoned; dropped | Server CPU, us each | WAN bytes each | Busy; steal, cores |
+|---|---|---|---|---|---|---|---|---|---|
+| A | 5 | `payments` | 313,000 | 312,802 | 29 / 76 | 0; 0 | 36 | 264 | 3.8; 2.4 |
+| A | 5 | `payments` | 600,000 | 600,792 | 27 / 72 | 0; 0 | 27 | 249 | 4.9; 1.1 |
+| A | 5 | `payments` | 900,000 | 879,564 | 45 / - | 207,309; 0 | 21 | 240 | 5.5; 0.9 |
+| A | 5 | `payments` | 1,300,000 | 1,086,780 | 91 / - | 2,153,350; 0 | 20 | 234 | 6.0; 0.8 |
+| B | 5 | `transfers` | 350,000 | 349,836 | 30 / 92 | 0; 0 | 40 | 429 | 4.3; 1.4 |
+| B | 5 | `transfers` | 550,000 | 526,369 | 71 / - | 166,463; 0 | 35 | 403 | 5.4; 1.2 |
+| B | 5 | `transfers` | 750,000 | 622,507 | 176 / - | 1,132,941; 0 | 33 | 402 | 5.7; 1.1 |
+| C | 5 | Faults, 180 s | 100,000 | 98,936 | 23 / - | 195,403; 0 | 93 | 419 | 3.5; 1.8 |
+| D | 5 | Starved server, 45 s | 300,000 | 287,768 | 23 / - | 554,490; 0 | 37 | 285 | 3.7; 1.6 |
+| E | 5 | Site lost, 33 s | 313,000 | 278,296 | 17 / 213 | 13,492; 0 | 42 | 340 | 4.2; 1.4 |
+| E | 5 | Site lost, 33 s | 313,000 | 276,318 | 19 / 1,180 | 79,019; 0 | 41 | 351 | 4.2; 1.6 |
+| F | 5 | `payments` | 313,000 | 312,960 | 18 / 174 | 0; 0 | 37 | 267 | 3.8; 0.9 |
+| F | 5 | `payments` | 750,000 | 748,695 | 24 / 100 | 4,530; 0 | 23 | 245 | 5.1; 0.8 |
+| F | 5 | `payments` | 900,000 | 859,223 | 37 / - | 122,723; 17,926 | 21 | 241 | 5.3; 1.2 |
+| F | 5 | `payments` | 1,100,000 | 1,018,746 | 62 / - | 726,898; 3,109 | 20 | 233 | 5.7; 0.5 |
+| F | 5 | `payments` | 1,300,000 | 1,118,911 | 68 / - | 1,487,392; 256,387 | 20 | 233 | 6.1; 0.4 |
+| G | 5 | No loss | 100,000 | 100,054 | 13 / 29 | 0; 0 | 80 | 319 | 3.0; 1.3 |
+| G | 5 | No loss | 100,000 | 100,013 | 15 / 39 | 0; 0 | 80 | 322 | 3.0; 2.1 |
+| G | 5 | 0.1% loss | 100,000 | 100,003 | 16 / 49 | 0; 0 | 80 | 397 | 2.9; 2.3 |
+| G | 5 | 0.1% loss | 100,000 | 100,166 | 16 / 58 | 0; 0 | 81 | 398 | 3.0; 2.3 |
+| G | 5 | 1% loss | 100,000 | 99,818 | 16 / 42 | 0; 0 | 84 | 472 | 3.0; 1.7 |
+| G | 5 | 1% loss | 100,000 | 100,095 | 13 / 30 | 0; 0 | 82 | 484 | 3.2; 0.9 |
+| H | 20 | `payments` | 1,600,000 | 1,599,210 | 28 / 78 | 0; 0 | 32 | 289 | 4.6; 1.5 |
+| H | 20 | `payments` | 2,800,000 | 2,307,397 | 90 / - | 4,070,178; 31,927 | 31 | 291 | 5.9; 1.0 |
+| I | 10 | `payments` | 1,100,000 | 1,098,894 | 24 / 86 | 3,905; 0 | 27 | 261 | 4.7; 1.4 |
+| I | 10 | `payments` | 1,700,000 | 1,589,271 | 47 / - | 929,090; 0 | 23 | 250 | 5.6; 1.1 |
+
+Ten and twenty servers are within 5% of the throughput of 9b84e11. Five are below its best cluster, which sustained 900,000 `payments` and 550,000
+`transfers` a second, and are like its other two with `payments`. At 550,000/s and above, a transfer took 33 to 35 us against 27 to 30. The two
+commits did not run on the same machines, and the generators of five servers now had 4 cores, so these trials neither show nor exclude a regression.
+The lower tail latency that [separate cores for the workers](threading.md) gave on one machine is not visible here. Whether that binding costs
+anything when a virtual CPU is stolen was not tested.
+
 ## Open
 
 - **A hot shard is one thread.** With 3,200,000/s offered to 40 servers, the merchants' workers used 0.75 to 0.90 of a core
@@ -132,9 +193,9 @@ arrivals in the first two clusters of 10 and of 20, so those figures may underst
   2.8%. Reports and parity on thin links were reduced after that run, and WAN bytes per transaction at 40 fell from 357 to 317.
 - **Leadership oscillates on a starved machine.** At first a leader handed over only for a slow disk or an apply backlog, and followers
   campaign only after 450 ms of silence, which a saturated worker never reaches. The first three rows below are of that design. Since 7d239b8
-  a leader also leaves a worker whose heartbeats run 40 ms late. The last row shows that this helps only in part, because the
+  a leader also leaves a worker whose heartbeats run 40 ms late. The fourth row shows that this helps only in part, because the
   shards return. The likely cause, not tested: a worker that leads nothing needs little CPU time, so its heartbeats are punctual again.
-  A probation that grows with each such handover has not been tried.
+  On 9af3a4b, in the last row, they return half as often.
 
 | Slow server | Result |
 |---|---|
@@ -142,6 +203,7 @@ arrivals in the first two clusters of 10 and of 20, so those figures may underst
 | 3.5 to 5 cores of steal time, leading 9 of 20 shards after a machine's loss, `payments` at 100,000/s | It kept them for over three minutes, refused 17,000,000 sends, and grew to 10.4 GB. The history check passed. The audit failed: it counted 2,310,877 errors, of which the ten listed were outcomes that the generators could not resolve, and its totals differed. The pacer's collapse under jitter ([transport](transport.md#catch-up-in-spare-capacity)) may have contributed. |
 | Confined to one core with eight busy loops for 24 s (`taskset -apc 0 PID`), 300,000/s on five servers | No election or handover, 1,154,264 refusals, 38 aborts; the audit passed. Another server had 4.3 cores of steal time in that run. |
 | The same on 9b84e11, in a trial of 45 s | First handover after 2.7 s. The new leaders handed shards back 8 times within the 24 s, the first after 1.5 s. 8 elections, 743,565 refusals, 28,723 aborts, 284,214/s over the trial; the audit passed. |
+| The same on 9af3a4b | The first shard had a new leader after 2.9 s. Shards returned 4 times within the 24 s, the first after 5 s away. 2 elections, 563,900 refusals, 11,593 aborts, 287,768/s over the trial; the audit passed. |
 
 ## Fault runs on one 8-core machine
 
