@@ -88,3 +88,8 @@ descended below 63,000/s and were stopped.
 Three alternations with `544c227` on the development machine, at 1,000,000/s for 15 s with 40 million accounts, right after a long run had been deleted. The p99
 excess was infinite, 103 and 50 ms for `3335a0c`, and infinite, 52 and 21 ms for `544c227`. The servers took 19 us, except 15 in the last run. Earlier that day, the same
 `3335a0c` had held 19 ms for 70 s on this machine, so the host decides these figures more than the commit does.
+
+## Runs of `9af3a4b` that were discarded
+
+By mistake, two series ran on one machine at once for ten minutes. A run at 1,000,000/s confirmed 697,036/s with 72 elections, `merchant` confirmed 79,566/s with
+17, and three alternations of `leader-cutoff` had a p99 excess of 121 ms to infinite on `2bf6537` and 40 to 43 ms on `9af3a4b`. Their audits passed. Their figures are not published.

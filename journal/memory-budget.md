@@ -94,7 +94,8 @@ Its transactions are small, so only the scenarios and the server tests aim at th
 The 260 MiB above was not reproduced. The writes and reads together peaked at 287, 326 and 331 MiB once LZ4's test of samples,
 which had gained no CPU time, was removed. Freeing LZ4's buffer before an incompressible payload is allocated gave 282, 301 and 295 MiB,
 in runs of 4 instead of 5 s. The test's own effect on memory was not measured. No simple cause of the rest was found, and
-docs/configuration.md has the figures.
+512 MiB was exceeded too, with 524. Raising the headroom from 128 to 192 MiB lowered that to at most 444 MiB in ten runs. The pools of 256 MiB are already at their
+minimum; docs/configuration.md has the figures.
 
 ## Copies of large values
 

@@ -22,7 +22,8 @@ with compactions running. The roofline is that for balances in memory and rows i
 | Bytes written to the disk | 590, and 680 to 700 with compactions | 930 |
 | The disk's bandwidth | 400 to 1,000 MB/s by turns | 1,850 MB/s, in bursts of a second |
 
-So the processors permit 1,000,000/s, and confirm 1,660,000/s in an overload. In long runs [the disk](disk-contention.md) does not.
+`9af3a4b` takes 21 to 23 us in all in runs of 210 s, and took 14 us at 1,500,000/s on a calm host. Since its
+[workers have different cores](threading.md#workers-on-different-cores), the processors permit 1,000,000/s within 25 ms. In long runs [the disk](disk-contention.md) does not.
 
 ## From 36 to 19 us
 
