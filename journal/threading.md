@@ -82,3 +82,15 @@ The same idea had been [rejected](performance.md#what-was-tried-before-d941184) 
   cannot describe it.
 - **The metrics library's stop took 2 s**, the timeout of its poll, which took a whole-cluster stop to 3.6 s or more by
   arithmetic. A connection to its port wakes it. `cluster down` now takes 2.1 s, of which 1.5 s is the drain timeout.
+
+## Open questions about the workers' cores
+
+Three results of `9af3a4b` are worse than those of earlier commits. Each may come from the hosts, from binding the workers or from the memory pools. None was isolated.
+
+| Result | Before | `9af3a4b` |
+|---|---|---|
+| Latency normal after a slow merchant shard, two alternations on a contended host, ms | 1,250 and 1,250 | 8,250 and 1,250; in two other runs over 10,000 and 1,250 |
+| Rise of the deposits' p99 excess when statements read from the disk, on different hosts, ms | about 3 | about 6 |
+| `payments` that five machines sustain, on different machines | 698,000 to 899,000/s | 749,000/s |
+
+The first case puts two nodes on a site's five cores, so their workers can be bound to the same ones. No design was tried for the second, such as fewer pages per statement.
