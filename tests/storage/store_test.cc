@@ -167,6 +167,48 @@ TEST_F(StoreTest, ADamagedPageStopsTheNodeWhichThenRebuilds) {
   EXPECT_TRUE(node_.is_rebuilt());
 }
 
+TEST_F(StoreTest, AScanReadsNoPageOfARunWhoseItemsItDoesNotReach) {
+  const auto write_run = [&](EpochIndex index) {
+    for (const std::string& item :
+         {std::string("balance"), fmt::format("h/{:016}", index), std::string("savings")})
+      node_.put_bytes("p", item, make_random_bytes(1000, index));
+    node_.save_checkpoint(index);
+  };
+  write_run(1);
+  // Any read of the older run's page now stops the node.
+  flip_byte(list_files(node_.get_store_directory(), ".sst").at(0), 500);
+  write_run(2);
+  restart_node();
+  const std::string newest_item = fmt::format("h/{:016}", 2);
+  const std::string expected = encode(newest_item) + encode_bytes(make_random_bytes(1000, 2));
+  EXPECT_EQ(node_.scan_rows({"p", "h/", "h0", /*is_reverse=*/true, 1, SIZE_MAX}), expected);
+  EXPECT_EQ(node_.scan_rows({"p", newest_item, "h0", /*is_reverse=*/false, 2, SIZE_MAX}), expected);
+
+  node_.get_store().start_scan(1, {"p", "h/", "h0", /*is_reverse=*/true, 2, SIZE_MAX});
+  node_.poll_store();
+  EXPECT_EQ(node_.wait_for_failure().code(), absl::StatusCode::kDataLoss);
+}
+
+TEST_F(StoreTest, TheFiltersOfOldTimeOrderedRequestsDoNotDisplaceThoseOfItems) {
+  node_.config.options.memory_budget_bytes = MemoryBudget::kMinTotalBytes;
+  restart_node();
+  for (ShardId shard = 1; shard < TestNode::kShardCount; ++shard) node_.get_store(shard).set_serving(true);
+  // At two bytes each, the filters of these requests alone exceed the store's share.
+  const size_t request_count =
+      MemoryBudget(MemoryBudget::kMinTotalBytes).filters / TestNode::kShardCount * 3 / 5;
+  for (size_t index = 0; index < request_count; ++index) {
+    const std::string id = fmt::format("{:07}", index);
+    node_.get_store().write_row(make_key("p", id, RowKind::kRequest), Value::make_integer(1));
+    if (index % 4 == 0) node_.put_bytes(id, "a", make_random_bytes(8, index));
+    if (index % 1000 == 0) run_worker_iteration();
+  }
+  node_.save_checkpoint(++checkpoint_index_);
+  int unknown_count = 0;
+  for (int index = 0; index < 1000; ++index)
+    unknown_count += node_.get_store().read_cached(make_key(std::to_string(index), "absent")) ? 0 : 1;
+  EXPECT_LT(unknown_count, 500);
+}
+
 TEST_F(StoreTest, MemoryProvesThatNewRequestIdsAreAbsent) {
   for (int index = 0; index < 30'000; ++index) {
     node_.get_store().write_row(make_key("p", make_random_bytes(16, index), RowKind::kRequest),

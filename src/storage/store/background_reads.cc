@@ -18,6 +18,7 @@ RangeScan RangeScan::from_request(const ScanRequest& request) {
       KeyEncoder().encode_key({RowKind::kItem, request.partition, "", hash_bytes(request.partition)}));
   RangeScan scan{
       {prefix + std::string(request.begin_item), prefix + std::string(request.end_item), request.is_reverse},
+      {std::string(request.begin_item), std::string(request.end_item), request.is_reverse},
       prefix.size(),
       request.max_entries,
       request.max_bytes};
@@ -41,7 +42,7 @@ std::string RangeScan::read_entries(const Version& version, size_t& visited_row_
   for (const Run& run : version.runs[kItemTree]) {
     TableList tables = run.select_tables(range, partition_hash);
     if (!tables.empty())
-      cursors.push_back(make_table_cursor(std::move(tables), range, /*is_sequential=*/false));
+      cursors.push_back(make_deferred_cursor(std::move(tables), range, get_partition_prefix(), item_range));
   }
   MergeCursor rows(std::move(cursors), range.is_reverse);
   std::string entries;

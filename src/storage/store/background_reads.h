@@ -30,6 +30,8 @@ struct PointRead {
 
 struct RangeScan {
   KeyRange range;
+  // The same range without the partition's prefix.
+  KeyRange item_range;
   size_t partition_prefix_size = 0;
   size_t max_entries = 0;
   size_t max_bytes = 0;

@@ -23,6 +23,7 @@ bool MergeCursor::advance_row() {
     }
     advance_heap_entry(0);
   }
+  while (!heap_.empty() && cursors_[heap_[0].cursor_index]->is_bound()) advance_heap_entry(0);
   if (heap_.empty()) return false;
   const RowCursor& cursor = *cursors_[heap_[0].cursor_index];
   key_ = cursor.get_key();
@@ -34,8 +35,12 @@ inline bool MergeCursor::is_before(const HeapEntry& left, const HeapEntry& right
   if (left.prefix != right.prefix) [[likely]] {
     return left.prefix < right.prefix;
   }
-  const int order = cursors_[left.cursor_index]->get_key().compare(cursors_[right.cursor_index]->get_key());
-  return order == 0 ? left.cursor_index < right.cursor_index : (order < 0) != is_reverse_;
+  const RowCursor& left_cursor = *cursors_[left.cursor_index];
+  const RowCursor& right_cursor = *cursors_[right.cursor_index];
+  const int order = left_cursor.get_key().compare(right_cursor.get_key());
+  if (order != 0) return (order < 0) != is_reverse_;
+  if (left_cursor.is_bound() != right_cursor.is_bound()) return left_cursor.is_bound();
+  return left.cursor_index < right.cursor_index;
 }
 
 inline bool MergeCursor::advance_entry(HeapEntry& entry) {

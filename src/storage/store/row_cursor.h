@@ -19,6 +19,8 @@ class RowCursor {
   std::string_view get_key() const { return key_; }
   std::string_view get_value() const { return value_; }
   bool is_tombstone() const { return value_.front() == 0; }
+  // An input of a MergeCursor may start with a bound: a key without a value, which none of its rows precedes.
+  bool is_bound() const { return value_.empty(); }
 
  protected:
   std::string_view key_;
@@ -27,7 +29,8 @@ class RowCursor {
 
 using CursorList = std::vector<std::unique_ptr<RowCursor>>;
 
-// Merges cursors that have one direction. Of rows with equal keys, it yields that of the earliest cursor.
+// Merges cursors that have one direction. Of rows with equal keys, it yields that of the earliest cursor. It
+// advances a cursor past its bound only when the merge reaches that key.
 class MergeCursor final : public RowCursor {
  public:
   MergeCursor(CursorList cursors, bool is_reverse) : cursors_(std::move(cursors)), is_reverse_(is_reverse) {}

@@ -35,6 +35,16 @@ bool is_same_run(const Run& left, const Run& right) {
   return std::ranges::equal(left.tables, right.tables, {}, &RunTable::table, &RunTable::table);
 }
 
+// Returns a measure of the filter bytes per read that they save. Every write tests the request runs whose
+// range contains its id, which is probably near the newest run. Time-ordered ids leave the other runs unread.
+uint64_t estimate_filter_cost(const Version& version, Tree tree, const Run& run) {
+  if (tree == kItemTree) return run.get_size();
+  const Run& newest_run = version.runs[kRequestTree].front();
+  const bool is_tested =
+      run.get_first_key() <= newest_run.get_last_key() && newest_run.get_first_key() <= run.get_last_key();
+  return is_tested ? run.get_size() / kRequestFilterWeight : run.get_size() * kRequestFilterWeight;
+}
+
 }  // namespace
 
 VersionSet::VersionSet(StoreContext& context, Path directory, size_t jitter,
@@ -165,15 +175,12 @@ void VersionSet::publish_version(Version version) {
   on_published_(*get_version());
 }
 
-// The filters that save the most reads per byte come first: those of small runs, and those of requests, which
-// every write tests.
 void VersionSet::assign_filters(Version& version) const {
   size_t available_bytes = is_serving_ ? context_.get_serving_share(context_.budget.filters) : 0;
   std::vector<std::pair<uint64_t, Run*>> runs_by_cost;
   for (const Tree tree : kTrees) {
-    for (Run& run : version.runs[tree]) {
-      runs_by_cost.emplace_back(run.get_size() / (tree == kRequestTree ? kRequestFilterWeight : 1), &run);
-    }
+    for (Run& run : version.runs[tree])
+      runs_by_cost.emplace_back(estimate_filter_cost(version, tree, run), &run);
   }
   std::ranges::sort(runs_by_cost);
   for (const auto& [cost, run] : runs_by_cost) {

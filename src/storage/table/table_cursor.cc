@@ -131,11 +131,49 @@ class ReverseCursor final : public RowCursor {
   absl::InlinedVector<Row, 4> rows_;
 };
 
+// Yields a bound, and then the rows.
+class DeferredCursor final : public RowCursor {
+ public:
+  DeferredCursor(TableList tables, const KeyRange& range, std::string bound)
+      : tables_(std::move(tables)), range_(range), bound_(std::move(bound)) {}
+
+  bool advance_row() override {
+    if (key_.empty()) {
+      key_ = bound_;
+      return true;
+    }
+    if (!rows_) rows_ = make_table_cursor(std::move(tables_), range_, /*is_sequential=*/false);
+    if (!rows_->advance_row()) return false;
+    key_ = rows_->get_key();
+    value_ = rows_->get_value();
+    return true;
+  }
+
+ private:
+  TableList tables_;
+  const KeyRange& range_;
+  const std::string bound_;
+  std::unique_ptr<RowCursor> rows_;
+};
+
 }  // namespace
 
 std::unique_ptr<RowCursor> make_table_cursor(TableList tables, const KeyRange& range, bool is_sequential) {
   if (range.is_reverse) return std::make_unique<ReverseCursor>(std::move(tables), range, is_sequential);
   return std::make_unique<ForwardCursor>(std::move(tables), range, is_sequential);
+}
+
+std::unique_ptr<RowCursor> make_deferred_cursor(TableList tables, const KeyRange& range,
+                                                std::string_view partition_prefix,
+                                                const KeyRange& item_range) {
+  // Each of several tables has a row in the range, so the first table's bound holds for all.
+  const auto file = (range.is_reverse ? tables.back() : tables.front())->open_file(/*should_keep_open=*/true);
+  const ItemSummary* summary = file->get_item_summary();
+  if (summary == nullptr) return make_table_cursor(std::move(tables), range, /*is_sequential=*/false);
+  const std::optional<std::string_view> bound = summary->find_bound(item_range);
+  if (!bound) return make_table_cursor({}, range, /*is_sequential=*/false);
+  return std::make_unique<DeferredCursor>(std::move(tables), range,
+                                          fmt::format("{}{}", partition_prefix, *bound));
 }
 
 }  // namespace tideline

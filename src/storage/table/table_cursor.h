@@ -13,4 +13,11 @@ using TableList = absl::InlinedVector<const Table*, 2>;
 // time. The tables and `range` must outlive the cursor. `is_sequential` suits a reader of most of each table.
 std::unique_ptr<RowCursor> make_table_cursor(TableList tables, const KeyRange& range, bool is_sequential);
 
+// Like make_table_cursor, for a `range` within one partition and at least one table. `item_range` is that
+// range without `partition_prefix`. The cursor is an input for a MergeCursor: it reads no page until that
+// needs one.
+std::unique_ptr<RowCursor> make_deferred_cursor(TableList tables, const KeyRange& range,
+                                                std::string_view partition_prefix,
+                                                const KeyRange& item_range);
+
 }  // namespace tideline

@@ -26,6 +26,7 @@ class IndexedFile final : public TableFile {
     check_extent(root_.index);
     if (root_.index.size <= max_index_bytes)
       index_ = file_->read_string(root_.index.size, root_.index.offset);
+    read_item_summary();
   }
 
   std::unique_ptr<PageSource> open_pages(const KeyRange& range, bool is_sequential) const override;
@@ -39,10 +40,14 @@ class IndexedFile final : public TableFile {
     return bytes;
   }
 
+  const ItemSummary* get_item_summary() const override {
+    return item_summary_.intervals.empty() ? nullptr : &item_summary_;
+  }
+
   size_t get_memory_bytes() const override {
     constexpr size_t kFixedBytes = 1024;
     return kFixedBytes + root_bytes_.size() + root_.index_blocks.size() * sizeof(IndexBlockEntry) +
-           index_.size();
+           index_.size() + item_summary_.get_memory_bytes();
   }
 
  private:
@@ -68,6 +73,15 @@ class IndexedFile final : public TableFile {
     }
   }
 
+  void read_item_summary() {
+    check_extent(root_.filter);
+    const uint64_t offset = root_.filter.offset + root_.filter.size;
+    if (offset == root_offset_) return;
+    std::string bytes;
+    read_block({offset, static_cast<uint32_t>(root_offset_ - offset)}, nullptr, bytes);
+    if (!decode(bytes, item_summary_)) throw_invalid_index();
+  }
+
   void read_index_block(const BlockExtent& extent, std::string& content) const {
     if (index_.empty())
       return read_block({root_.index.offset + extent.offset, extent.size}, nullptr, content);
@@ -84,6 +98,7 @@ class IndexedFile final : public TableFile {
   TableRoot root_;
   // All index blocks, or empty if they are read on demand.
   std::string index_;
+  ItemSummary item_summary_;
 };
 
 class IndexedFile::Pages final : public PageSource {

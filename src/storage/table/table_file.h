@@ -7,6 +7,7 @@
 
 #include "storage/store/store_context.h"
 #include "storage/store/stored_key.h"
+#include "storage/table/item_summary.h"
 
 namespace tideline {
 
@@ -27,6 +28,8 @@ class TableFile {
   // The file and `range` must outlive the result. `is_sequential` suits a reader of most of the file.
   virtual std::unique_ptr<PageSource> open_pages(const KeyRange& range, bool is_sequential) const = 0;
   virtual std::string read_filter_bytes() const = 0;
+  // Returns null if the table has none.
+  virtual const ItemSummary* get_item_summary() const { return nullptr; }
   virtual size_t get_memory_bytes() const = 0;
 };
 

@@ -88,10 +88,11 @@ class IndexBuilder {
   }
 
   // Appends everything that follows the pages.
-  void write_metadata(const BloomFilter& filter, TableOutput& output) {
+  void write_metadata(const BloomFilter& filter, const ItemSummary& item_summary, TableOutput& output) {
     finish_block();
     root_.index = output.append_bytes(blocks_);
     root_.filter = output.append_bytes(encoder_.encode_plain(filter.get_bytes()));
+    if (!item_summary.intervals.empty()) output.append_bytes(encoder_.encode_plain(encode(item_summary)));
     const TableFooter footer{.root_size = output.append_bytes(encoder_.encode_plain(encode(root_))).size};
     output.append_bytes({reinterpret_cast<const char*>(&footer), sizeof(footer)});
   }
@@ -150,6 +151,7 @@ class TableWriter {
       hashes_.push_back(hash_bytes(prefix));
     }
     hashes_.push_back(hash_bytes(key));
+    if (tree_ == kItemTree) item_summary_.add_item(key.substr(partition_prefix_size_));
 
     const size_t shared_size = page_size_ == 0 ? 0 : common_size;
     const size_t max_page_size =
@@ -170,7 +172,7 @@ class TableWriter {
   TableInfo finish_table() {
     write_page();
     const BloomFilter filter(hashes_, kFilterBitsPerHash[tree_]);
-    index_.write_metadata(filter, output_);
+    index_.write_metadata(filter, item_summary_, output_);
     output_.finish_file(info_);
     info_.filter_size = filter.get_bytes().size();
     info_.last_key = get_last_key();
@@ -196,6 +198,7 @@ class TableWriter {
   TableOutput output_;
   BlockEncoder encoder_;
   IndexBuilder index_;
+  ItemSummary item_summary_;
   // These three describe the open page.
   std::string separator_;
   std::vector<uint8_t> row_sizes_;

@@ -1,0 +1,40 @@
+// A few intervals that cover the items of all partitions of a table. Items that grow with time, as stamped
+// ones do, fall into other intervals in each run. So a scan for the newest items need not read the older
+// runs.
+#pragma once
+
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "storage/store/stored_key.h"
+
+namespace tideline {
+
+struct ItemSummary {
+  static constexpr size_t kMaxIntervalCount = 32;
+
+  struct Interval {
+    std::string first_item;
+    std::string last_item;
+
+    TIDELINE_FIELDS(first_item, last_item)
+  };
+
+  // Ascending and disjoint. Empty if the table has no summary.
+  std::vector<Interval> intervals;
+
+  TIDELINE_FIELDS(intervals)
+
+  void add_item(std::string_view item);
+  // `range` is a range of items. Returns an item that no added item of `range` precedes in its direction, or
+  // none if no added item is in `range`.
+  std::optional<std::string_view> find_bound(const KeyRange& range) const;
+  size_t get_memory_bytes() const;
+
+ private:
+  void insert_item(size_t index, std::string_view item);
+  void merge_closest_intervals();
+};
+
+}  // namespace tideline
