@@ -28,6 +28,7 @@ from limits import LIMIT_CHECKS, check_stream_limit
 from local_cluster import LocalCluster
 from recovery import check_two_lost_disks, check_witnesses
 from relays import check_relays
+from scans import check_scans_across_checkpoints
 from security import CERTIFICATE_CHECKS, check_certificate_renewal, check_metrics
 from stubs import api, make_look_up
 from workload import Workload
@@ -123,9 +124,9 @@ def run_probes(cluster: LocalCluster, client: Client, partitions: list[bytes]) -
         violation_count = sum(pool.map(report_in_sequence, independent_sequences))
     cluster.wait_until_healthy()
     cluster.run_command("compare-replicas")
-    exclusive_probes = [check_stream_limit(cluster), check_relays(cluster, client),
-                        check_certificate_renewal(cluster), check_witnesses(cluster, client),
-                        check_two_lost_disks(cluster, client)]
+    exclusive_probes = [check_stream_limit(cluster), check_scans_across_checkpoints(cluster, client),
+                        check_relays(cluster, client), check_certificate_renewal(cluster),
+                        check_witnesses(cluster, client), check_two_lost_disks(cluster, client)]
     return violation_count + report_in_sequence(exclusive_probes)
 
 

@@ -1,6 +1,10 @@
 #include <fmt/format.h>
 
+#include <map>
+#include <random>
+
 #include "storage/io/checksum.h"
+#include "storage/store/background_reads.h"
 #include "storage/table/table_cursor.h"
 #include "storage/table/table_writer.h"
 #include "storage/test_node.h"
@@ -116,6 +120,89 @@ TEST_F(TableTest, DamageToAnyByteIsCorruption) {
     // The middle of the file is all alike.
     if (offset > 1000 && offset + 500 < info_.size) offset += 50;
   }
+}
+
+// Runs of small tables, so that a partition spans several tables with different item summaries.
+class ItemTableTest : public TableTest {
+ protected:
+  static constexpr std::string_view kPartitions[] = {"p", "q", "r"};
+  static constexpr std::string_view kItems[] = {"", "a", {"a\0", 2}, "b", "c", "\xFF"};
+
+  // Adds a run that writes or deletes about half of the keys.
+  void add_newest_run() {
+    Rows rows;
+    for (const std::string_view partition : kPartitions) {
+      for (const std::string_view item : kItems) {
+        if (generator_() % 2 == 0) continue;
+        const Value value = generator_() % 3 == 0 ? Value{} : Value::make_integer(++write_count_);
+        rows.emplace_back(KeyEncoder().encode_key(make_key(partition, item)), encode(value));
+        model_[partition][item] = value;
+      }
+    }
+    std::ranges::sort(rows);
+    tideline::Run& run = *version_.runs[kItemTree].emplace(version_.runs[kItemTree].begin());
+    Rows table_rows;
+    for (const auto& row : rows) {
+      table_rows.push_back(row);
+      if (generator_() % 3 == 0 || row == rows.back()) append_table(run, std::exchange(table_rows, {}));
+    }
+  }
+
+  void append_table(tideline::Run& run, const Rows& rows) {
+    // Like an item table of an earlier release, a request table has no item summary.
+    const Tree tree = generator_() % 4 == 0 ? kRequestTree : kItemTree;
+    VectorCursor cursor(rows);
+    const TableInfo info = write_run(context_, directory_, cursor, {.tree = tree}).at(0);
+    run.append_table(std::make_shared<Table>(context_, directory_, info));
+    if (tree == kItemTree && generator_() % 2 == 0)
+      run.tables.back().filter = run.tables.back().table->read_filter();
+  }
+
+  void check_scan(const ScanRequest& request) {
+    std::string expected;
+    for (const auto& [item, value] : model_[request.partition]) {
+      if (value.is_present() && item >= request.begin_item &&
+          (request.end_item.empty() || item < request.end_item))
+        expected.insert(request.is_reverse ? 0 : expected.size(), encode(Entry{item, value}));
+    }
+    size_t visited_row_count = 0;
+    EXPECT_EQ(RangeScan::from_request(request).read_entries(version_, visited_row_count), expected);
+  }
+
+  void check_all_ranges(std::string_view partition) {
+    for (const std::string_view begin_item : kItems) {
+      for (const std::string_view end_item : kItems) {
+        for (const bool is_reverse : {false, true})
+          check_scan({partition, begin_item, end_item, is_reverse, SIZE_MAX, SIZE_MAX});
+      }
+    }
+  }
+
+  std::mt19937 generator_{1};
+  int64_t write_count_ = 0;
+  Version version_;
+  std::map<std::string_view, std::map<std::string_view, Value>> model_;
+};
+
+TEST_F(ItemTableTest, AScanReturnsTheNewestRowOfEachItem) {
+  for (int run_index = 0; run_index < 60 && !HasFailure(); ++run_index) {
+    if (run_index % 6 == 0) {
+      version_ = {};
+      model_.clear();
+    }
+    add_newest_run();
+    for (const std::string_view partition : kPartitions) check_all_ranges(partition);
+  }
+}
+
+TEST_F(ItemTableTest, DamageToTheItemSummaryIsCorruption) {
+  const std::string item = "the only item";
+  rows_.emplace_back(KeyEncoder().encode_key(make_key("p", item)), encode(Value{}));
+  VectorCursor cursor(rows_);
+  const Table table(context_, directory_, write_run(context_, directory_, cursor, {}).at(0));
+  flip_byte(table.get_path(), read_file(table.get_path()).rfind(item));
+  EXPECT_THAT([&] { table.open_file(/*should_keep_open=*/false); },
+              ::testing::Throws<StorageError>(::testing::Property(&StorageError::is_corruption, true)));
 }
 
 // The fixture was written by the release with format version 1. Checkpoint 1 has the item and the request of
