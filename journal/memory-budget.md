@@ -84,7 +84,7 @@ Steps B and E landed after the others. A review of all five found these faults:
 | Fault | How it showed | Change |
 |---|---|---|
 | A front-end thread crashed in gRPC's `ExecCtx::Run`, without an execution context, under a load that exhausted the quota. | About 60 connections that sent writes of 4 or 8 MiB crashed a node with 256 MiB in four of six runs, and in none of six after the change. | `grpc::Slice` sets up no context when it frees a received slice, so a `grpc::ByteBuffer` drops the last reference. |
-| Large scans completed as fast as a worker took them, so it sent no heartbeats and lost its shards. | Six of seven runs with scans had 20 to 113 unknown outcomes. None of seven had any after the change. | An iteration stops polling the stores after 4 MiB, and at most about 16 MiB wait. |
+| Large scans completed as fast as a worker took them, so it sent no heartbeats and lost its shards. | Six of seven runs with scans had 20 to 113 unknown outcomes. None of seven had any after the change. | An iteration stops polling the stores after 4 MiB, and at most about 16 MiB wait. `WorkerIteration` tests it. |
 | The packets of two failed peers filled a pool for the transport's timeout of 3 s. | By reading | Disconnected peers do not count against connected ones. |
 | A large message counted only once the next one was queued. | By reading | The open packet counts. |
 

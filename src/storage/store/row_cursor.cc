@@ -35,12 +35,8 @@ inline bool MergeCursor::is_before(const HeapEntry& left, const HeapEntry& right
   if (left.prefix != right.prefix) [[likely]] {
     return left.prefix < right.prefix;
   }
-  const RowCursor& left_cursor = *cursors_[left.cursor_index];
-  const RowCursor& right_cursor = *cursors_[right.cursor_index];
-  const int order = left_cursor.get_key().compare(right_cursor.get_key());
-  if (order != 0) return (order < 0) != is_reverse_;
-  if (left_cursor.is_bound() != right_cursor.is_bound()) return left_cursor.is_bound();
-  return left.cursor_index < right.cursor_index;
+  const int order = cursors_[left.cursor_index]->get_key().compare(cursors_[right.cursor_index]->get_key());
+  return order == 0 ? left.cursor_index < right.cursor_index : (order < 0) != is_reverse_;
 }
 
 inline bool MergeCursor::advance_entry(HeapEntry& entry) {

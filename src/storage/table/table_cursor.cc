@@ -12,19 +12,23 @@ class PageReader {
     if (!range.is_reverse) std::reverse(tables_.begin(), tables_.end());
   }
 
+  // Returns the file of the current table.
+  const TableFile& open_file() {
+    if (!file_) file_ = tables_.back()->open_file(/*should_keep_open=*/!is_sequential_);
+    return *file_;
+  }
+
   // Returns false after the last page.
   bool load_next_page() {
     while (!tables_.empty()) {
-      if (!pages_) {
-        file_ = tables_.back()->open_file(/*should_keep_open=*/!is_sequential_);
-        pages_ = file_->open_pages(range_, is_sequential_);
-      }
+      if (!pages_) pages_ = open_file().open_pages(range_, is_sequential_);
       if (const std::optional<std::string_view> rows = pages_->read_next_page()) {
         rows_ = Decoder(*rows);
         key_size_ = 0;
         return true;
       }
       pages_.reset();
+      file_.reset();
       tables_.pop_back();
     }
     return false;
@@ -69,10 +73,21 @@ class PageReader {
   size_t key_size_ = 0;
 };
 
-class ForwardCursor final : public RowCursor {
+class TableCursor : public RowCursor {
  public:
-  ForwardCursor(TableList tables, const KeyRange& range, bool is_sequential)
+  TableCursor(TableList tables, const KeyRange& range, bool is_sequential)
       : pages_(std::move(tables), range, is_sequential), range_(range) {}
+
+  const TableFile& open_file() { return pages_.open_file(); }
+
+ protected:
+  PageReader pages_;
+  const KeyRange& range_;
+};
+
+class ForwardCursor final : public TableCursor {
+ public:
+  using TableCursor::TableCursor;
 
   bool advance_row() override {
     do {
@@ -85,16 +100,13 @@ class ForwardCursor final : public RowCursor {
   }
 
  private:
-  PageReader pages_;
-  const KeyRange& range_;
   bool is_in_range_ = false;
 };
 
 // Collects the rows of the range from one page at a time, because a page can only be decoded forwards.
-class ReverseCursor final : public RowCursor {
+class ReverseCursor final : public TableCursor {
  public:
-  ReverseCursor(TableList tables, const KeyRange& range, bool is_sequential)
-      : pages_(std::move(tables), range, is_sequential), range_(range) {}
+  using TableCursor::TableCursor;
 
   bool advance_row() override {
     while (rows_.empty()) {
@@ -125,8 +137,6 @@ class ReverseCursor final : public RowCursor {
     }
   }
 
-  PageReader pages_;
-  const KeyRange& range_;
   std::string keys_;
   absl::InlinedVector<Row, 4> rows_;
 };
@@ -134,15 +144,14 @@ class ReverseCursor final : public RowCursor {
 // Yields a bound, and then the rows.
 class DeferredCursor final : public RowCursor {
  public:
-  DeferredCursor(TableList tables, const KeyRange& range, std::string bound)
-      : tables_(std::move(tables)), range_(range), bound_(std::move(bound)) {}
+  DeferredCursor(std::string bound, std::unique_ptr<RowCursor> rows)
+      : bound_(std::move(bound)), rows_(std::move(rows)) {}
 
   bool advance_row() override {
     if (key_.empty()) {
       key_ = bound_;
       return true;
     }
-    if (!rows_) rows_ = make_table_cursor(std::move(tables_), range_, /*is_sequential=*/false);
     if (!rows_->advance_row()) return false;
     key_ = rows_->get_key();
     value_ = rows_->get_value();
@@ -150,30 +159,31 @@ class DeferredCursor final : public RowCursor {
   }
 
  private:
-  TableList tables_;
-  const KeyRange& range_;
   const std::string bound_;
-  std::unique_ptr<RowCursor> rows_;
+  const std::unique_ptr<RowCursor> rows_;
 };
+
+std::unique_ptr<TableCursor> make_cursor(TableList tables, const KeyRange& range, bool is_sequential) {
+  if (range.is_reverse) return std::make_unique<ReverseCursor>(std::move(tables), range, is_sequential);
+  return std::make_unique<ForwardCursor>(std::move(tables), range, is_sequential);
+}
 
 }  // namespace
 
 std::unique_ptr<RowCursor> make_table_cursor(TableList tables, const KeyRange& range, bool is_sequential) {
-  if (range.is_reverse) return std::make_unique<ReverseCursor>(std::move(tables), range, is_sequential);
-  return std::make_unique<ForwardCursor>(std::move(tables), range, is_sequential);
+  return make_cursor(std::move(tables), range, is_sequential);
 }
 
 std::unique_ptr<RowCursor> make_deferred_cursor(TableList tables, const KeyRange& range,
                                                 std::string_view partition_prefix,
                                                 const KeyRange& item_range) {
+  std::unique_ptr<TableCursor> rows = make_cursor(std::move(tables), range, /*is_sequential=*/false);
   // Each of several tables has a row in the range, so the first table's bound holds for all.
-  const auto file = (range.is_reverse ? tables.back() : tables.front())->open_file(/*should_keep_open=*/true);
-  const ItemSummary* summary = file->get_item_summary();
-  if (summary == nullptr) return make_table_cursor(std::move(tables), range, /*is_sequential=*/false);
+  const ItemSummary* summary = rows->open_file().get_item_summary();
+  if (summary == nullptr) return rows;
   const std::optional<std::string_view> bound = summary->find_bound(item_range);
-  if (!bound) return make_table_cursor({}, range, /*is_sequential=*/false);
-  return std::make_unique<DeferredCursor>(std::move(tables), range,
-                                          fmt::format("{}{}", partition_prefix, *bound));
+  if (!bound) return make_cursor({}, range, /*is_sequential=*/false);
+  return std::make_unique<DeferredCursor>(fmt::format("{}{}", partition_prefix, *bound), std::move(rows));
 }
 
 }  // namespace tideline

@@ -77,9 +77,10 @@ class IndexedFile final : public TableFile {
     check_extent(root_.filter);
     const uint64_t offset = root_.filter.offset + root_.filter.size;
     if (offset == root_offset_) return;
+    if (root_offset_ - offset > kMaxItemSummaryBytes) throw_invalid_index();
     std::string bytes;
     read_block({offset, static_cast<uint32_t>(root_offset_ - offset)}, nullptr, bytes);
-    if (!decode(bytes, item_summary_)) throw_invalid_index();
+    if (bytes.size() > kMaxItemSummaryBytes || !decode(bytes, item_summary_)) throw_invalid_index();
   }
 
   void read_index_block(const BlockExtent& extent, std::string& content) const {

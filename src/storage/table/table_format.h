@@ -13,6 +13,7 @@
 namespace tideline {
 
 constexpr size_t kMaxIndexBlockPageCount = 64;
+constexpr size_t kMaxItemSummaryBytes = size_t{128} << 10;
 
 enum class BlockCodec : uint8_t { kPlain, kRowDelta, kLz4 };
 

@@ -7,6 +7,7 @@
 #include <thread>
 
 #include "base/check.h"
+#include "model/limits.h"
 #include "storage/io/checksum.h"
 #include "storage/io/processor_yield.h"
 #include "storage/table/row_delta.h"
@@ -21,6 +22,7 @@ constexpr size_t kMaxTableRowBytes = size_t{256} << 20;
 constexpr size_t kWriteBytes = size_t{128} << 10;
 // A new request id is tested against every run, so that tree needs the lower false-positive rate.
 constexpr std::array<size_t, kTreeCount> kFilterBitsPerHash = {10, 16};
+static_assert(ItemSummary::kMaxIntervalCount * 2 * (kMaxItemBytes + kMaxVarintBytes) < kMaxItemSummaryBytes);
 
 // The file under a table. It computes the file's checksum, and writes at a steady pace.
 class TableOutput {
