@@ -180,9 +180,28 @@ A dash means that over 1% of the arrivals were not confirmed. The last column ha
 
 Ten and twenty servers are within 5% of the throughput of 9b84e11. Five are below its best cluster, which sustained 900,000 `payments` and 550,000
 `transfers` a second, and are like its other two with `payments`. At 550,000/s and above, a transfer took 33 to 35 us against 27 to 30. The two
-commits did not run on the same machines, and the generators of five servers now had 4 cores, so these trials neither show nor exclude a regression.
-The lower tail latency that [separate cores for the workers](threading.md) gave on one machine is not visible here. Whether that binding costs
-anything when a virtual CPU is stolen was not tested.
+commits did not run on the same machines.
+
+## Three variants on the same five machines
+
+[Separate cores for the workers](threading.md) were suspected of that difference. So one set of machines ran three variants alternately, three times each,
+with fresh data: the last release without binding, f87dfa0, and f87dfa0 with the affinity of its threads reset. All 27 trials of `payments` passed their audits,
+and none had an election.
+
+| Offered | Variant | Confirmed, thousands | Excess p50, ms | Excess p99, ms | Most steal time, cores |
+|---|---|---|---|---|---|
+| 750,000 | 2bf6537 | 747; 750; 752 | 19; 20; 19 | 143; 92; 133 | 0.8; 1.3; 2.0 |
+| 750,000 | f87dfa0, unbound | 749; 746; 749 | 18; 17; 16 | 95; 137; 81 | 0.5; 0.5; 0.3 |
+| 750,000 | f87dfa0 | 745; 749; 748 | 15; 15; 14 | 170; 104; 118 | 0.3; 0.3; 1.2 |
+| 900,000 | 2bf6537 | 889; 897; 892 | 28; 23; 24 | -; 164; 225 | 1.4; 0.8; 0.8 |
+| 900,000 | f87dfa0, unbound | 894; 893; 888 | 27; 20; 24 | 647; 215; 754 | 0.9; 0.7; 2.2 |
+| 900,000 | f87dfa0 | 894; 898; 888 | 19; 14; 18 | 174; 139; - | 0.7; 0.1; 1.7 |
+| 1,300,000 | 2bf6537 | 1,228; 1,214; 1,143 | 52; 41; 72 | -; -; - | 0.4; 0.6; 1.8 |
+| 1,300,000 | f87dfa0, unbound | 1,200; 1,225; 995 | 50; 40; 83 | -; -; - | 0.6; 0.6; 2.5 |
+| 1,300,000 | f87dfa0 | 1,196; 1,233; 1,224 | 42; 28; 35 | -; -; - | 0.7; 0.1; 0.6 |
+
+The suspicion was wrong. The throughput is the same, and bound workers have the lowest median. The earlier difference was that of the machines.
+`transfers` was not repeated.
 
 ## Open
 
