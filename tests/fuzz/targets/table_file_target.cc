@@ -1,4 +1,5 @@
-// The reader of table files: the root, the index, the codecs of blocks and the rows of pages.
+// The reader of table files: the root, the index, the item summary, the codecs of blocks and the rows of
+// pages.
 #include <unistd.h>
 
 #include <fstream>
@@ -46,6 +47,10 @@ void read_table(const Table& table) {
       Value value;
       TIDELINE_CHECK(decode(cursor->get_value(), value));
     }
+    CursorList cursors;
+    cursors.push_back(make_deferred_cursor({&table}, range, "1", {"-05", "", range.is_reverse}));
+    for (MergeCursor rows(std::move(cursors), range.is_reverse); rows.advance_row();)
+      TIDELINE_CHECK(!rows.is_bound());
   }
   table.read_filter();
 }
@@ -116,6 +121,8 @@ Blocks make_table(int row_count, size_t first_page_count) {
     root.index.size += size;
   }
   root.filter = append_block(encoder.encode_plain(BloomFilter({}, 0).get_bytes()));
+  if (first_page_count == 1)
+    append_block(encoder.encode_plain(encode(ItemSummary{{{"-00", "-04"}, {"-05", "-11"}}})));
   append_block(encoder.encode_plain(encode(root)));
   return blocks;
 }
