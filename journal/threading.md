@@ -83,14 +83,16 @@ The same idea had been [rejected](performance.md#what-was-tried-before-d941184) 
 - **The metrics library's stop took 2 s**, the timeout of its poll, which took a whole-cluster stop to 3.6 s or more by
   arithmetic. A connection to its port wakes it. `cluster down` now takes 2.1 s, of which 1.5 s is the drain timeout.
 
-## Open questions about the workers' cores
+## Suspected costs of binding
 
-Three results of `9af3a4b` are worse than those of earlier commits. Each may come from the hosts, from binding the workers or from the memory pools. None was isolated.
+Three results of `9af3a4b` were worse than those of earlier commits, and binding the workers was suspected of each.
 
-| Result | Before | `9af3a4b` |
-|---|---|---|
-| Latency normal after a slow merchant shard, two alternations on a contended host, ms | 1,250 and 1,250 | 8,250 and 1,250; in two other runs over 10,000 and 1,250 |
-| Rise of the deposits' p99 excess when statements read from the disk, on different hosts, ms | about 3 | about 6 |
-| `payments` that five machines sustain, on different machines | 698,000 to 899,000/s | 749,000/s |
+- Five real machines sustained less. [On the same machines](scale-out.md#three-variants-on-the-same-five-machines), there is no difference.
+- Statements from the disk delayed others more. That was [the disk's queue](statements-from-disk.md).
+- Latency was not normal within 5 s after a `leader-cutoff`, nor in two of four runs of a slow merchant shard. These faults put two nodes on a site's five cores, so
+  their workers might have collided.
 
-The first case puts two nodes on a site's five cores, so their workers can be bound to the same ones. No design was tried for the second, such as fewer pages per statement.
+For the last, each of the two faults ran six times on a quiet machine, with a sample every 250 ms of the disk's counters and of each thread's run and queue times. In
+eleven runs latency was normal after 1,250 to 2,750 ms, and no later 250 ms had a p99 excess above 18. In the twelfth, 7.5 s after the fault's end, two intervals had 46
+and 51, which restarts the measure. No thread queued longer than usual in them, but the disk's mean write time doubled, during a burst of 543 MB/s. So these
+peaks are neither a collision nor a slow recovery. On a contended host, an interval with a p99 of 50 to 59 had writes of 1.3 to 2.3 ms instead of 0.2.
