@@ -55,7 +55,7 @@ The last two rows looked like the answer, and neither held up. The last had just
 
 - **Two threads** gained nothing in the second series. In the first they once raised the statements' p99 from 70 to 348 ms, and a disk that takes 0.5 ms per read would limit a node to about 700 statements a second.
 - **The growing queue delay** had only contended runs. Its statements were slower, with a median of 10 to 13 ms instead of 5 to 8.
-- **Early merges** save a quarter of the disk reads and write about 12% more, with no visible gain in latency. A real machine caches the small runs that they merge.
+- **Early merges** save a quarter of the disk reads and write about 10% more, with no visible gain in latency. A real machine caches the small runs that they merge.
 - **The idle I/O class** for scan threads starved them. `mq-deadline` holds such reads while any write is in flight, and one of five logs almost always has one. Reads fell from 34,000 to between 7,000 and 10,000 a second, and most statements failed.
 - **`O_DSYNC`** instead of `fdatasync`, and direct reads instead of buffered ones, showed no gain in a noisy `fio` model of this load.
 
