@@ -7,7 +7,7 @@
 #include <cstring>
 
 #include "server/frontend/frontend.h"
-#include "server/monitoring/logging.h"
+#include "server/logging.h"
 #include "server/monitoring/metrics.h"
 #include "server/runtime/node_runtime.h"
 #include "server/runtime/process_allocator.h"

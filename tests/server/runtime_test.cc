@@ -2,9 +2,9 @@
 #include <gmock/gmock.h>
 #include <spdlog/spdlog.h>
 
-#include "server/frontend/frontend_statistics.h"
 #include "server/frontend/send_window.h"
-#include "server/monitoring/logging.h"
+#include "server/logging.h"
+#include "server/monitoring/frontend_statistics.h"
 #include "server/runtime/answer_queue.h"
 #include "server/runtime/send_queue.h"
 

@@ -1,4 +1,4 @@
-#include "storage/store/compaction_pacer.h"
+#include "storage/context/compaction_pacer.h"
 
 #include <gtest/gtest.h>
 

@@ -1,7 +1,7 @@
 #include <fmt/format.h>
 
-#include "storage/store/manifest.h"
 #include "storage/store/snapshot_format.h"
+#include "storage/table/manifest.h"
 #include "storage/test_node.h"
 
 namespace tideline {

@@ -4,7 +4,7 @@
 
 #include "server/frontend/authorization.h"
 #include "server/frontend/call.h"
-#include "server/monitoring/logging.h"
+#include "server/logging.h"
 #include "server/monitoring/node_status.h"
 
 namespace tideline {

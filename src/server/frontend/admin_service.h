@@ -3,7 +3,7 @@
 
 #include <span>
 
-#include "server/frontend/frontend_statistics.h"
+#include "server/monitoring/frontend_statistics.h"
 #include "server/runtime/node_runtime.h"
 #include "tideline/v1/tideline.grpc.pb.h"
 

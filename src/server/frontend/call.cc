@@ -3,7 +3,7 @@
 #include <fmt/core.h>
 
 #include "server/frontend/authorization.h"
-#include "server/monitoring/logging.h"
+#include "server/logging.h"
 
 namespace tideline {
 namespace {

@@ -9,9 +9,9 @@
 #include "rpc/slot_ring.h"
 #include "server/frontend/answer_encoder.h"
 #include "server/frontend/backlog_gate.h"
-#include "server/frontend/frontend_statistics.h"
 #include "server/frontend/request_parser.h"
 #include "server/frontend/send_window.h"
+#include "server/monitoring/frontend_statistics.h"
 #include "server/runtime/node_runtime.h"
 
 namespace tideline {

@@ -8,7 +8,7 @@
 #include <memory>
 #include <span>
 
-#include "server/frontend/frontend_statistics.h"
+#include "server/monitoring/frontend_statistics.h"
 #include "server/runtime/node_runtime.h"
 
 namespace tideline {

@@ -7,7 +7,7 @@
 #include <random>
 
 #include "net/certificates.h"
-#include "server/monitoring/logging.h"
+#include "server/logging.h"
 #include "server/runtime/memory_plan.h"
 
 namespace tideline {

@@ -4,7 +4,7 @@
 
 #include "base/affinity.h"
 #include "base/check.h"
-#include "server/monitoring/logging.h"
+#include "server/logging.h"
 #include "server/runtime/named_thread.h"
 
 namespace tideline {

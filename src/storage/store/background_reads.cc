@@ -2,7 +2,7 @@
 
 #include <deque>
 
-#include "storage/store/buffer_cursors.h"
+#include "storage/buffer/buffer_cursors.h"
 
 namespace tideline {
 

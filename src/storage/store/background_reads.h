@@ -4,8 +4,8 @@
 
 #include <absl/container/inlined_vector.h>
 
+#include "storage/buffer/write_buffer.h"
 #include "storage/store/version.h"
-#include "storage/store/write_buffer.h"
 
 namespace tideline {
 

@@ -7,8 +7,8 @@
 #include <chrono>
 #include <map>
 
+#include "storage/buffer/checkpoint_scheduler.h"
 #include "storage/store/background_reads.h"
-#include "storage/store/checkpoint_scheduler.h"
 #include "storage/store/item_cache.h"
 #include "storage/store/snapshot_receiver.h"
 #include "storage/store/snapshot_sender.h"

@@ -4,9 +4,9 @@
 
 #include <bitset>
 
+#include "storage/buffer/write_buffer.h"
+#include "storage/context/store_context.h"
 #include "storage/store/row_cache.h"
-#include "storage/store/store_context.h"
-#include "storage/store/write_buffer.h"
 
 namespace tideline {
 

@@ -9,7 +9,7 @@
 #include <string_view>
 #include <vector>
 
-#include "storage/store/block_pool.h"
+#include "storage/buffer/block_pool.h"
 
 namespace tideline {
 

@@ -4,8 +4,8 @@
 
 #include <algorithm>
 
+#include "storage/buffer/buffer_cursors.h"
 #include "storage/io/checksum.h"
-#include "storage/store/buffer_cursors.h"
 #include "storage/table/table_writer.h"
 
 namespace tideline {

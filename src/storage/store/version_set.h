@@ -6,9 +6,9 @@
 #include <functional>
 #include <mutex>
 
+#include "storage/buffer/write_buffer.h"
 #include "storage/store/compaction_policy.h"
 #include "storage/store/version.h"
-#include "storage/store/write_buffer.h"
 
 namespace tideline {
 

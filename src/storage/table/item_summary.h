@@ -7,7 +7,7 @@
 #include <string>
 #include <vector>
 
-#include "storage/store/stored_key.h"
+#include "storage/row/stored_key.h"
 
 namespace tideline {
 

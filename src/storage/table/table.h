@@ -5,8 +5,8 @@
 
 #include <mutex>
 
-#include "storage/store/manifest.h"
 #include "storage/table/bloom_filter.h"
+#include "storage/table/manifest.h"
 #include "storage/table/table_file.h"
 
 namespace tideline {

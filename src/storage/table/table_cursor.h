@@ -2,7 +2,7 @@
 
 #include <absl/container/inlined_vector.h>
 
-#include "storage/store/row_cursor.h"
+#include "storage/row/row_cursor.h"
 #include "storage/table/table.h"
 
 namespace tideline {

@@ -5,8 +5,8 @@
 #include <memory>
 #include <optional>
 
-#include "storage/store/store_context.h"
-#include "storage/store/stored_key.h"
+#include "storage/context/store_context.h"
+#include "storage/row/stored_key.h"
 #include "storage/table/item_summary.h"
 
 namespace tideline {

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "storage/store/row_cursor.h"
+#include "storage/row/row_cursor.h"
 #include "storage/table/table.h"
 
 namespace tideline {

@@ -1,4 +1,4 @@
-#include "storage/store/block_pool.h"
+#include "storage/buffer/block_pool.h"
 
 #include <pthread.h>
 #include <sys/mman.h>

@@ -7,7 +7,7 @@
 #include <vector>
 
 #include "base/prefetch.h"
-#include "storage/store/block_pool.h"
+#include "storage/buffer/block_pool.h"
 
 namespace tideline {
 

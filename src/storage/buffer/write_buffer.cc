@@ -1,4 +1,4 @@
-#include "storage/store/write_buffer.h"
+#include "storage/buffer/write_buffer.h"
 
 #include "base/check.h"
 

@@ -1,4 +1,4 @@
-#include "storage/store/store_context.h"
+#include "storage/context/store_context.h"
 
 #include <unistd.h>
 

@@ -1,4 +1,4 @@
-#include "storage/store/checkpoint_scheduler.h"
+#include "storage/buffer/checkpoint_scheduler.h"
 
 #include <algorithm>
 

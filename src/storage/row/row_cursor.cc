@@ -1,8 +1,8 @@
-#include "storage/store/row_cursor.h"
+#include "storage/row/row_cursor.h"
 
 #include <algorithm>
 
-#include "storage/store/stored_key.h"
+#include "storage/row/stored_key.h"
 
 namespace tideline {
 

@@ -8,10 +8,10 @@
 #include <vector>
 
 #include "base/prefetch.h"
-#include "storage/store/block_pool.h"
-#include "storage/store/chain_index.h"
-#include "storage/store/checkpoint_scheduler.h"
-#include "storage/store/stored_key.h"
+#include "storage/buffer/block_pool.h"
+#include "storage/buffer/chain_index.h"
+#include "storage/buffer/checkpoint_scheduler.h"
+#include "storage/row/stored_key.h"
 
 namespace tideline {
 

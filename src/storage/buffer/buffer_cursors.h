@@ -1,8 +1,8 @@
 // Cursors over the rows of a WriteBuffer, which must outlive them. Each yields the last write of each key.
 #pragma once
 
-#include "storage/store/row_cursor.h"
-#include "storage/store/write_buffer.h"
+#include "storage/buffer/write_buffer.h"
+#include "storage/row/row_cursor.h"
 
 namespace tideline {
 

@@ -1,4 +1,4 @@
-#include "server/monitoring/logging.h"
+#include "server/logging.h"
 
 #include <absl/strings/ascii.h>
 #include <absl/strings/escaping.h>

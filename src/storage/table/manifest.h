@@ -7,7 +7,7 @@
 #include <vector>
 
 #include "base/codec.h"
-#include "storage/store/stored_key.h"
+#include "storage/row/stored_key.h"
 
 namespace tideline {
 

@@ -1,4 +1,4 @@
-#include "storage/store/buffer_cursors.h"
+#include "storage/buffer/buffer_cursors.h"
 
 #include <algorithm>
 #include <bit>

@@ -4,13 +4,13 @@
 #include <memory>
 #include <mutex>
 
+#include "storage/buffer/block_pool.h"
+#include "storage/buffer/buffer_cursors.h"
+#include "storage/context/compaction_pacer.h"
+#include "storage/context/completed_read_limiter.h"
 #include "storage/io/file_system.h"
 #include "storage/io/thread_pool.h"
 #include "storage/memory_budget.h"
-#include "storage/store/block_pool.h"
-#include "storage/store/buffer_cursors.h"
-#include "storage/store/compaction_pacer.h"
-#include "storage/store/completed_read_limiter.h"
 
 namespace tideline {
 
