@@ -62,4 +62,8 @@ The last two rows looked like the answer, and neither held up. The last had just
 ## Remaining cost
 
 The newest 20 entries of an account are in about five runs, so a cold statement reads about five pages. Those of all five sites keep the one disk about half busy, which adds
-under 1 ms to the others' median and up to 5 ms to their p99. A node with its own disk would put a fifth of those reads on it.
+under 1 ms to the others' median and up to 5 ms to their p99.
+
+A node with its own disk puts a fifth of those reads on it. To model that, three alternations of 8 s evicted the tables of one node only. The disk read 6,300 to 7,200 times
+a second instead of 1,700. The deposits' median excess was 7.9, 7.6 and 6.9 ms against 7.6, 7.3 and 6.9, and their p99 13.3, 18.7 and 10.4 against 12.3, 11.1 and 11.9.
+With 6 cores of steal time, evicting the tables of all five still saturated the disk in one run of two.

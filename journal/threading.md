@@ -96,3 +96,6 @@ For the last, each of the two faults ran six times on a quiet machine, with a sa
 eleven runs latency was normal after 1,250 to 2,750 ms, and no later 250 ms had a p99 excess above 18. In the twelfth, 7.5 s after the fault's end, two intervals had 46
 and 51, which restarts the measure. No thread queued longer than usual in them, but the disk's mean write time doubled, during a burst of 543 MB/s. So these
 peaks are neither a collision nor a slow recovery. On a contended host, an interval with a p99 of 50 to 59 had writes of 1.3 to 2.3 ms instead of 0.2.
+
+A later run had a third kind of peak, of 29 and 37 ms, with a fast disk and no steal time: one thread of the link emulator used 167 and 204 ms of CPU time per
+interval instead of about 90. It had used 109 in the twelfth run. Why was not isolated.
