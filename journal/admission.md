@@ -152,3 +152,12 @@ shards, which take 2.5 times the pieces, fell behind until they aborted transfer
 |---|---|---|
 | Refuse at a quarter of the limit (one run) | 86,357 | 6.8 GB |
 | **Refuse at once** (two runs) | 0, 0 | 5.6, 5.7 GB |
+
+## Recovery needs spare capacity
+
+On `f7a59de`, six overloads from a base of 1,000,000/s were normal after 4.25, 6.25, 6.75, 9.0, 9.75 and over 10 s. In five of them the host was contended, and the p99 excess was
+33 to 89 ms before the overload, so the base rate exceeded the capacity. The sixth ran on a host whose slow disk also failed a plain trial at that rate.
+
+Three were sampled. Four seconds after the end, the busiest workers still used 77 to 97% of their cores, and flush threads waited for one 50 to 78% of the time. Refusals
+came and went, probably because the write buffers stayed full. From a base of 750,000/s, three runs confirmed about 1,300,000/s in the overload and were back
+at their earlier latency after 250 ms. One had a single peak of 95 ms at 5 s, like one before its overload. No other design was tried.
