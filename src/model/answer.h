@@ -117,8 +117,13 @@ struct Answer {
   // kAborted: the value for Transaction::age of the resend, and the minimum delay before it.
   uint64_t age = 0;
   uint32_t retry_after_ms = 0;
+  // kIdConflict: what the request that owns the id was answered (kCommitted or kRejected).
+  Verdict stored_verdict;
 
-  TIDELINE_FIELDS(is_final, verdict, is_duplicate, age, retry_after_ms)
+  void visit_fields(auto& visit) {
+    visit(is_final, verdict, is_duplicate, age, retry_after_ms);
+    if (verdict.outcome == Outcome::kIdConflict) visit(stored_verdict);
+  }
 };
 
 // Replaces `results` with the contents of Verdict::results, sorted by operation index.

@@ -61,6 +61,10 @@ absl::Status validate_transaction(const Transaction& transaction) {
     return absl::InvalidArgumentError(
         describe_excess("request_id", transaction.request_id.size(), kMaxRequestIdBytes));
   }
+  if (transaction.id_partition.size() > kMaxPartitionBytes) {
+    return absl::InvalidArgumentError(
+        describe_excess("id_partition", transaction.id_partition.size(), kMaxPartitionBytes));
+  }
   size_t total_bytes = 0;
   size_t range_operation_count = 0;
   for (size_t index = 0; index < operations.size(); ++index) {

@@ -77,8 +77,11 @@ struct Transaction {
   // Answer::age of an earlier aborted send of this request, or 0. Older requests win lock conflicts.
   uint64_t age = 0;
   std::vector<Operation> operations;
+  // The partition that stores `request_id` in addition to that of the first operation. If it is empty,
+  // find_anchor_partition chooses one. It is not part of the request's digest.
+  std::string_view id_partition;
 
-  TIDELINE_FIELDS(request_id, age, operations)
+  TIDELINE_FIELDS(request_id, age, operations, id_partition)
 };
 
 // Returns InvalidArgument, with the field, the value and the limit, if `transaction` is malformed.
