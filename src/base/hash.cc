@@ -3,10 +3,31 @@
 #define XXH_INLINE_ALL
 #include <xxhash.h>
 
+#include <algorithm>
+#include <array>
+#include <functional>
+#include <random>
+
 namespace tideline {
+namespace {
+
+using HashSecret = std::array<uint32_t, XXH3_SECRET_DEFAULT_SIZE / sizeof(uint32_t)>;
+
+const HashSecret kProcessSecret = [] {
+  HashSecret secret;
+  std::random_device device;
+  std::ranges::generate(secret, std::ref(device));
+  return secret;
+}();
+
+}  // namespace
 
 uint64_t hash_bytes(std::string_view bytes, uint64_t seed) {
   return XXH3_64bits_withSeed(bytes.data(), bytes.size(), seed);
+}
+
+uint64_t hash_keyed(std::string_view bytes) {
+  return XXH3_64bits_withSecret(bytes.data(), bytes.size(), kProcessSecret.data(), sizeof kProcessSecret);
 }
 
 }  // namespace tideline

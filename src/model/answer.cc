@@ -24,6 +24,11 @@ void append_stamp_suffix(std::string& output, const Stamp& stamp, uint16_t opera
   output.append(make_stamp_suffix(stamp, operation_index).data(), kStampSuffixBytes);
 }
 
+Verdict get_stored_verdict(const Verdict& conflict) {
+  Verdict stored;
+  return decode(conflict.results, stored) ? stored : Verdict();
+}
+
 bool decode_results(std::string_view bytes, std::vector<OperationResult>& results) {
   if (!decode_concatenation(bytes, results)) return false;
   std::sort(results.begin(), results.end(),

@@ -97,12 +97,13 @@ struct Verdict {
   AbortReason abort_reason = AbortReason::kNone;
   // kCommitted. Only a final answer has a stamp.
   Stamp stamp;
-  // kCommitted: concatenated OperationResults, in any order.
+  // kCommitted: concatenated OperationResults, in any order. kIdConflict: see get_stored_verdict.
   std::string_view results;
 
   void visit_fields(auto& visit) {
     visit(outcome);
     if (outcome == Outcome::kCommitted) visit(stamp, results);
+    if (outcome == Outcome::kIdConflict) visit(results);
     if (outcome == Outcome::kRejected) visit(reject_reason, failed_operation);
     if (outcome == Outcome::kAborted) visit(abort_reason);
   }
@@ -117,15 +118,13 @@ struct Answer {
   // kAborted: the value for Transaction::age of the resend, and the minimum delay before it.
   uint64_t age = 0;
   uint32_t retry_after_ms = 0;
-  // kIdConflict: what the request that owns the id was answered (kCommitted or kRejected).
-  Verdict stored_verdict;
 
-  void visit_fields(auto& visit) {
-    visit(is_final, verdict, is_duplicate, age, retry_after_ms);
-    if (verdict.outcome == Outcome::kIdConflict) visit(stored_verdict);
-  }
+  TIDELINE_FIELDS(is_final, verdict, is_duplicate, age, retry_after_ms)
 };
 
+// Returns the verdict (kCommitted or kRejected) of the request that owns the id. `conflict` has the outcome
+// kIdConflict, and carries that verdict, encoded, as its results.
+Verdict get_stored_verdict(const Verdict& conflict);
 // Replaces `results` with the contents of Verdict::results, sorted by operation index.
 [[nodiscard]] bool decode_results(std::string_view bytes, std::vector<OperationResult>& results);
 // Replaces `entries` with the contents of an encoded list of entries.

@@ -94,12 +94,15 @@ bool Origin::split_transaction(std::string_view transaction, OriginPiece& piece)
       piece.operations.pop_back();
     }
   }
+  const size_t operation_byte_count = operation_bytes.size() - decoder.get_remainder().size();
+  std::string_view id_partition;
+  if (!decoder.read(id_partition)) return false;
   if (piece.operations[0].kind == OperationKind::kLookUp) {
     piece.request_id = piece.operations[0].item;
     piece.is_look_up = piece.skips_operations = true;
   } else if (piece.is_write) {
     piece.request_id = request_id;
-    piece.digest = hash_bytes(operation_bytes);
+    piece.digest = hash_bytes(operation_bytes.substr(0, operation_byte_count));
   }
   return decoder.is_empty();
 }
