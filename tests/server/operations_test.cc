@@ -147,8 +147,8 @@ TEST_F(OperationsTest, ResendAndLookUpReturnTheStoredOutcome) {
     EXPECT_EQ(answer.results(0).integer_value(), 3);
     EXPECT_EQ(answer.stamp(), first.stamp());
   }
-  EXPECT_THAT(execute_text(R"(request_id: "r" operations { kind: DELETE partition: "b/1" })"),
-              EqualsText("outcome: ID_CONFLICT"));
+  EXPECT_THAT(execute_text(R"(request_id: "r" operations { kind: DELETE partition: "b/1" })").outcome(),
+              v1::ID_CONFLICT);
   EXPECT_THAT(look_up(R"(partition: "b/1")"),
               EqualsText(R"(outcome: INVALID error_message: "operation 0: request_id is empty")"));
 }

@@ -29,7 +29,7 @@ VALUE_TOO_LARGE: RejectReason
 WRONG_TYPE: RejectReason
 
 class Answer(_message.Message):
-    __slots__ = ["abort_reason", "age", "duplicate", "error_message", "failed_operation", "outcome", "provisional", "reject_reason", "results", "retry_after_ms", "stamp", "tag"]
+    __slots__ = ["abort_reason", "age", "duplicate", "error_message", "failed_operation", "outcome", "provisional", "reject_reason", "results", "retry_after_ms", "stamp", "stored_answer", "tag"]
     ABORT_REASON_FIELD_NUMBER: _ClassVar[int]
     AGE_FIELD_NUMBER: _ClassVar[int]
     DUPLICATE_FIELD_NUMBER: _ClassVar[int]
@@ -41,6 +41,7 @@ class Answer(_message.Message):
     RESULTS_FIELD_NUMBER: _ClassVar[int]
     RETRY_AFTER_MS_FIELD_NUMBER: _ClassVar[int]
     STAMP_FIELD_NUMBER: _ClassVar[int]
+    STORED_ANSWER_FIELD_NUMBER: _ClassVar[int]
     TAG_FIELD_NUMBER: _ClassVar[int]
     abort_reason: AbortReason
     age: int
@@ -53,8 +54,9 @@ class Answer(_message.Message):
     results: _containers.RepeatedCompositeFieldContainer[Result]
     retry_after_ms: int
     stamp: bytes
+    stored_answer: Answer
     tag: int
-    def __init__(self, tag: _Optional[int] = ..., outcome: _Optional[_Union[Outcome, str]] = ..., provisional: bool = ..., results: _Optional[_Iterable[_Union[Result, _Mapping]]] = ..., stamp: _Optional[bytes] = ..., duplicate: bool = ..., reject_reason: _Optional[_Union[RejectReason, str]] = ..., failed_operation: _Optional[int] = ..., abort_reason: _Optional[_Union[AbortReason, str]] = ..., age: _Optional[int] = ..., retry_after_ms: _Optional[int] = ..., error_message: _Optional[str] = ...) -> None: ...
+    def __init__(self, tag: _Optional[int] = ..., outcome: _Optional[_Union[Outcome, str]] = ..., provisional: bool = ..., results: _Optional[_Iterable[_Union[Result, _Mapping]]] = ..., stamp: _Optional[bytes] = ..., duplicate: bool = ..., reject_reason: _Optional[_Union[RejectReason, str]] = ..., failed_operation: _Optional[int] = ..., abort_reason: _Optional[_Union[AbortReason, str]] = ..., age: _Optional[int] = ..., retry_after_ms: _Optional[int] = ..., error_message: _Optional[str] = ..., stored_answer: _Optional[_Union[Answer, _Mapping]] = ...) -> None: ...
 
 class AnswerBatch(_message.Message):
     __slots__ = ["answers"]
@@ -331,18 +333,20 @@ class ShardView(_message.Message):
     def __init__(self, shard: _Optional[int] = ..., leader: _Optional[str] = ..., term: _Optional[int] = ..., durable_index: _Optional[int] = ..., waiter_count: _Optional[int] = ..., stalled_for_us: _Optional[int] = ...) -> None: ...
 
 class Transaction(_message.Message):
-    __slots__ = ["age", "final_only", "operations", "request_id", "tag"]
+    __slots__ = ["age", "final_only", "id_partition", "operations", "request_id", "tag"]
     AGE_FIELD_NUMBER: _ClassVar[int]
     FINAL_ONLY_FIELD_NUMBER: _ClassVar[int]
+    ID_PARTITION_FIELD_NUMBER: _ClassVar[int]
     OPERATIONS_FIELD_NUMBER: _ClassVar[int]
     REQUEST_ID_FIELD_NUMBER: _ClassVar[int]
     TAG_FIELD_NUMBER: _ClassVar[int]
     age: int
     final_only: bool
+    id_partition: bytes
     operations: _containers.RepeatedCompositeFieldContainer[Operation]
     request_id: bytes
     tag: int
-    def __init__(self, request_id: _Optional[bytes] = ..., operations: _Optional[_Iterable[_Union[Operation, _Mapping]]] = ..., age: _Optional[int] = ..., tag: _Optional[int] = ..., final_only: bool = ...) -> None: ...
+    def __init__(self, request_id: _Optional[bytes] = ..., operations: _Optional[_Iterable[_Union[Operation, _Mapping]]] = ..., age: _Optional[int] = ..., tag: _Optional[int] = ..., final_only: bool = ..., id_partition: _Optional[bytes] = ...) -> None: ...
 
 class Outcome(int, metaclass=_enum_type_wrapper.EnumTypeWrapper):
     __slots__ = []

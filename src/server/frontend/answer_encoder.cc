@@ -34,6 +34,13 @@ void put_result(auto& fields, const OperationResult& result) {
   fields.put_unsigned(v1::Result::kIsScanFieldNumber, 1);
 }
 
+void put_outcome(auto& fields, const Verdict& verdict) {
+  fields.put_unsigned(v1::Answer::kOutcomeFieldNumber, static_cast<int>(verdict.outcome) + 1);
+  if (verdict.outcome != Outcome::kRejected) return;
+  fields.put_nonzero(v1::Answer::kRejectReasonFieldNumber, static_cast<int>(verdict.reject_reason));
+  fields.put_nonzero(v1::Answer::kFailedOperationFieldNumber, verdict.failed_operation);
+}
+
 }  // namespace
 
 void AnswerEncoder::put_commit(auto& fields) const {
@@ -52,14 +59,16 @@ void AnswerEncoder::put_fields(auto& fields) const {
     return;
   }
   const Verdict& verdict = answer_->verdict;
-  fields.put_unsigned(v1::Answer::kOutcomeFieldNumber, static_cast<int>(verdict.outcome) + 1);
+  put_outcome(fields, verdict);
   fields.put_nonzero(v1::Answer::kProvisionalFieldNumber, !answer_->is_final);
   fields.put_nonzero(v1::Answer::kDuplicateFieldNumber, answer_->is_duplicate);
   if (verdict.outcome == Outcome::kCommitted) {
     put_commit(fields);
-  } else if (verdict.outcome == Outcome::kRejected) {
-    fields.put_nonzero(v1::Answer::kRejectReasonFieldNumber, static_cast<int>(verdict.reject_reason));
-    fields.put_nonzero(v1::Answer::kFailedOperationFieldNumber, verdict.failed_operation);
+  } else if (verdict.outcome == Outcome::kIdConflict) {
+    fields.put_message(v1::Answer::kStoredAnswerFieldNumber, [&](auto& stored_fields) {
+      put_outcome(stored_fields, answer_->stored_verdict);
+      put_commit(stored_fields);
+    });
   } else if (verdict.outcome == Outcome::kAborted) {
     fields.put_nonzero(v1::Answer::kAbortReasonFieldNumber, static_cast<int>(verdict.abort_reason));
     fields.put_nonzero(v1::Answer::kAgeFieldNumber, answer_->age);
@@ -76,6 +85,9 @@ void AnswerEncoder::set_answer(uint64_t tag, const Answer& answer) {
   if (const Verdict& verdict = answer.verdict; verdict.outcome == Outcome::kCommitted) {
     if (answer.is_final && verdict.stamp.clock != 0) append_stamp(stamp_, verdict.stamp);
     if (!verdict.results.empty()) TIDELINE_CHECK(decode_results(verdict.results, results_));
+  } else if (verdict.outcome == Outcome::kIdConflict &&
+             answer.stored_verdict.outcome == Outcome::kCommitted) {
+    append_stamp(stamp_, answer.stored_verdict.stamp);
   }
   for (const OperationResult& result : results_) {
     result_sizes_.push_back(rpc::get_message_size([&](auto& fields) { put_result(fields, result); }));

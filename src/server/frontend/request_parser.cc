@@ -180,7 +180,7 @@ absl::Status TransactionParser::parse_transaction(std::string_view bytes) {
 absl::Status TransactionParser::read_top_level_fields(std::string_view bytes) {
   tag_ = transaction_.age = 0;
   is_final_only_ = false;
-  transaction_.request_id = {};
+  transaction_.request_id = transaction_.id_partition = {};
   serialized_operations_.clear();
   size_t operation_count = 0;
   int unknown_field_number = 0;
@@ -192,6 +192,9 @@ absl::Status TransactionParser::read_top_level_fields(std::string_view bytes) {
         break;
       case make_bytes_key(v1::Transaction::kOperationsFieldNumber):
         if (++operation_count <= kMaxOperationCount) serialized_operations_.push_back(fields.get_bytes());
+        break;
+      case make_bytes_key(v1::Transaction::kIdPartitionFieldNumber):
+        transaction_.id_partition = fields.get_bytes();
         break;
       case make_varint_key(v1::Transaction::kAgeFieldNumber):
         transaction_.age = fields.get_unsigned();
