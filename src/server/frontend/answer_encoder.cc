@@ -66,7 +66,7 @@ void AnswerEncoder::put_fields(auto& fields) const {
     put_commit(fields);
   } else if (verdict.outcome == Outcome::kIdConflict) {
     fields.put_message(v1::Answer::kStoredAnswerFieldNumber, [&](auto& stored_fields) {
-      put_outcome(stored_fields, answer_->stored_verdict);
+      put_outcome(stored_fields, get_stored_verdict(verdict));
       put_commit(stored_fields);
     });
   } else if (verdict.outcome == Outcome::kAborted) {
@@ -82,12 +82,11 @@ void AnswerEncoder::set_answer(uint64_t tag, const Answer& answer) {
   results_.clear();
   result_sizes_.clear();
   stamp_.clear();
-  if (const Verdict& verdict = answer.verdict; verdict.outcome == Outcome::kCommitted) {
+  const bool is_conflict = answer.verdict.outcome == Outcome::kIdConflict;
+  const Verdict verdict = is_conflict ? get_stored_verdict(answer.verdict) : answer.verdict;
+  if (verdict.outcome == Outcome::kCommitted) {
     if (answer.is_final && verdict.stamp.clock != 0) append_stamp(stamp_, verdict.stamp);
     if (!verdict.results.empty()) TIDELINE_CHECK(decode_results(verdict.results, results_));
-  } else if (verdict.outcome == Outcome::kIdConflict &&
-             answer.stored_verdict.outcome == Outcome::kCommitted) {
-    append_stamp(stamp_, answer.stored_verdict.stamp);
   }
   for (const OperationResult& result : results_) {
     result_sizes_.push_back(rpc::get_message_size([&](auto& fields) { put_result(fields, result); }));
