@@ -22,8 +22,16 @@ struct Epoch {
 struct VoteState {
   Term term = 0;
   NodeId voted_for = kNoNode;
-  // The node's start count when this replica last completed a recovery.
+  // The value of NodeStart::recovery_start when this replica last completed a recovery, or kDamaged.
   uint64_t recovered_start = 0;
+
+  // The storage sets it when it has lost data of this replica, which must then recover.
+  static constexpr uint64_t kDamaged = UINT64_MAX;
+
+  bool is_damaged() const { return recovered_start == kDamaged; }
+  bool needs_recovery(uint64_t recovery_start) const {
+    return is_damaged() || recovered_start < recovery_start;
+  }
 
   TIDELINE_FIELDS(term, voted_for, recovered_start)
 };

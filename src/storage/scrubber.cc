@@ -1,10 +1,11 @@
 #include "storage/scrubber.h"
 
-#include <absl/random/random.h>
 #include <pthread.h>
 
 #include <algorithm>
+#include <random>
 
+#include "storage/io/checksum.h"
 #include "storage/io/thread_pool.h"
 
 namespace tideline {
@@ -16,7 +17,7 @@ Scrubber::Scrubber(std::vector<Task> tasks, std::chrono::milliseconds interval, 
       bytes_per_second_(bytes_per_second),
       stop_signal_(stop_signal) {
   // A node that restarts more often than a pass takes still reaches all files eventually.
-  std::shuffle(tasks_.begin(), tasks_.end(), absl::BitGen());
+  std::shuffle(tasks_.begin(), tasks_.end(), std::mt19937_64(generate_unique_id()));
   thread_ = std::jthread([this](const std::stop_token& stop_token) {
     pthread_setname_np(pthread_self(), "store-scrub");
     stop_signal_.run_task([&] { run_passes(stop_token); });

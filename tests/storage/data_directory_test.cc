@@ -1,3 +1,5 @@
+#include <fmt/format.h>
+
 #include <fstream>
 
 #include "storage/io/checksum.h"
@@ -76,7 +78,7 @@ TEST_F(DataDirectoryTest, RefusesOtherRoutes) {
 
 TEST_F(DataDirectoryTest, RefusesAnUnknownFormatVersionAndKeepsTheData) {
   std::ofstream(directory_ / "identity") << wrap_in_envelope("", kStorageFormatVersion + 1);
-  EXPECT_THAT(get_open_error(), HasSubstr("has format version 3"));
+  EXPECT_THAT(get_open_error(), HasSubstr(fmt::format("has format version {}", kStorageFormatVersion + 1)));
   EXPECT_TRUE(path_exists(directory_ / "record"));
 }
 

@@ -15,7 +15,7 @@ class Election {
   // Returns the leader of the current term, or kNoNode.
   NodeId get_leader() const { return leader_; }
   // A recovering replica may have forgotten votes and epochs, so it neither votes nor publishes.
-  bool is_recovering() const { return log_.get_vote_state().recovered_start < context_.start.recovery_start; }
+  bool is_recovering() const { return log_.get_vote_state().needs_recovery(context_.start.recovery_start); }
   bool can_vote() const { return !is_recovering() || is_planted(PlantedBug::wiped_replica_votes); }
 
   // Becomes a follower if `term` is new.

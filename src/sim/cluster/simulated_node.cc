@@ -80,7 +80,7 @@ void SimulatedNode::replace_disk(const Disk& disk) {
 
 bool SimulatedNode::is_recovered() const {
   return has_workers() && std::all_of(disk_.shards.begin(), disk_.shards.end(), [&](const auto& entry) {
-           return entry.second.vote_state.recovered_start >= process_->get_start()->recovery_start;
+           return !entry.second.vote_state.needs_recovery(process_->get_start()->recovery_start);
          });
 }
 

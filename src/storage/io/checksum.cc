@@ -69,6 +69,8 @@ std::string_view unwrap_envelope(std::string_view envelope, std::string_view des
 
 void write_envelope_file(FileSystem& file_system, const Path& path, std::string_view payload) {
   const Path temporary_path = path.string() + ".tmp";
+  // In a copy made with hard links, a leftover file may be the original's current one.
+  if (has_other_links(temporary_path)) remove_path(temporary_path);
   File file(file_system, temporary_path, O_WRONLY | O_CREAT | O_TRUNC);
   file.write_bytes(wrap_in_envelope(payload), 0);
   file.sync_data();

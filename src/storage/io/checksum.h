@@ -10,8 +10,8 @@
 
 namespace tideline {
 
-// The version of the formats in docs/formats.md. Version 1 differs only in its tables, and is still read.
-constexpr uint32_t kStorageFormatVersion = 2;
+// The version of the formats in docs/formats.md. It describes how earlier versions differ.
+constexpr uint32_t kStorageFormatVersion = 3;
 
 constexpr bool is_supported_format_version(uint32_t version) {
   return version >= 1 && version <= kStorageFormatVersion;

@@ -3,6 +3,7 @@
 #include <fcntl.h>
 #include <sys/file.h>
 #include <sys/stat.h>
+#include <sys/sysmacros.h>
 #include <unistd.h>
 
 #include <algorithm>
@@ -27,6 +28,10 @@ template <typename Result>
 Result check_result(Result result, std::string_view operation, const Path& path) {
   if (result < 0) check_error({errno, std::generic_category()}, operation, path);
   return result;
+}
+
+FileId get_file_id(const struct statx& status) {
+  return {makedev(status.stx_dev_major, status.stx_dev_minor), status.stx_ino};
 }
 
 }  // namespace
@@ -112,6 +117,16 @@ void File::advise_access(int advice, uint64_t offset, size_t size) const {
   posix_fadvise(descriptor_, static_cast<off_t>(offset), static_cast<off_t>(size), advice);
 }
 
+void File::check_path() {
+  if (!id_) {
+    struct statx status {};
+    check_result(statx(descriptor_, "", AT_EMPTY_PATH, STATX_INO, &status), "stat", path_);
+    id_ = get_file_id(status);
+  }
+  const std::optional<PathStatus> status = get_path_status(path_);
+  if (!status || status->id != id_) throw_removal(path_);
+}
+
 bool File::try_lock() {
   const int result = flock(descriptor_, LOCK_EX | LOCK_NB);
   if (result < 0 && errno == EWOULDBLOCK) return false;
@@ -124,6 +139,27 @@ bool path_exists(const Path& path) {
   const bool result = std::filesystem::exists(path, error);
   check_error(error, "stat", path);
   return result;
+}
+
+std::optional<PathStatus> get_path_status(const Path& path) {
+  struct statx status {};
+  const int result = statx(AT_FDCWD, path.c_str(), 0, STATX_INO | STATX_NLINK, &status);
+  if (result < 0 && errno == ENOENT) return std::nullopt;
+  check_result(result, "stat", path);
+  return PathStatus{get_file_id(status), status.stx_nlink};
+}
+
+bool has_other_links(const Path& path) { return get_path_status(path).value_or(PathStatus{}).link_count > 1; }
+
+int64_t get_modification_time(const Path& path) {
+  struct statx status {};
+  check_result(statx(AT_FDCWD, path.c_str(), 0, STATX_MTIME, &status), "stat", path);
+  return status.stx_mtime.tv_sec * std::nano::den + status.stx_mtime.tv_nsec;
+}
+
+void throw_removal(const Path& path) {
+  throw StorageError(absl::StatusCode::kUnavailable,
+                     fmt::format("{} was removed or replaced while the node was running", path.string()));
 }
 
 uint64_t get_file_size(const Path& path) {
@@ -175,6 +211,7 @@ void remove_path(const Path& path) {
 
 void remove_file_gradually(const Path& path) {
   constexpr uint64_t kStepBytes = uint64_t{2} << 20;
+  if (has_other_links(path)) return remove_path(path);
   // After an error, remove_path does the rest, or reports it.
   std::error_code error;
   for (uint64_t size = std::filesystem::file_size(path, error); !error && size > kStepBytes;) {

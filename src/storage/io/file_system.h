@@ -8,6 +8,7 @@
 #include <cstdlib>
 #include <filesystem>
 #include <memory>
+#include <optional>
 #include <string>
 #include <string_view>
 #include <vector>
@@ -47,6 +48,19 @@ class AlignedBuffer {
   size_t capacity_ = 0;
 };
 
+// Identifies a file or a directory, whatever its name.
+struct FileId {
+  uint64_t device = 0;
+  uint64_t inode = 0;
+
+  bool operator==(const FileId&) const = default;
+};
+
+struct PathStatus {
+  FileId id;
+  uint32_t link_count = 0;
+};
+
 class File {
  public:
   // `flags` are those of open(2).
@@ -66,6 +80,8 @@ class File {
   void write_back(uint64_t offset, size_t size);
   // `advice` is that of posix_fadvise. A size of 0 extends to the end of the file.
   void advise_access(int advice, uint64_t offset = 0, size_t size = 0) const;
+  // Throws unless the path that opened the file still leads to it.
+  void check_path();
   // Takes an exclusive lock until the file is closed. Returns false if another open file holds it.
   bool try_lock();
 
@@ -76,9 +92,19 @@ class File {
   // From the flags. After an fstat, Linux 6.13 gives the next write a new timestamp, and the sync an inode
   // write.
   bool is_directory_;
+  // Set by the first check_path.
+  std::optional<FileId> id_;
 };
 
 bool path_exists(const Path& path);
+// Returns none if `path` does not exist. It reads no timestamp, so it does not slow down the next sync.
+std::optional<PathStatus> get_path_status(const Path& path);
+// True if `path` is a file that has other hard links, such as those of a backup.
+bool has_other_links(const Path& path);
+// In nanoseconds. For a directory, it changes when an entry is added or removed.
+int64_t get_modification_time(const Path& path);
+// Reports that a file or a directory in use is gone. That is not corruption, since it may return intact.
+[[noreturn]] void throw_removal(const Path& path);
 uint64_t get_file_size(const Path& path);
 // Returns the sorted names in `directory`.
 std::vector<std::string> list_directory(const Path& directory);
@@ -91,7 +117,7 @@ void rename_durably(FileSystem& file_system, const Path& source, const Path& des
 // Removes a file or a directory tree, if it exists.
 void remove_path(const Path& path);
 // Truncates a file in steps, and removes it, if it exists. A disk that discards a large extent at once delays
-// all other writes meanwhile.
+// all other writes meanwhile. A file with other hard links keeps its content.
 void remove_file_gradually(const Path& path);
 
 }  // namespace tideline

@@ -22,6 +22,7 @@ class StorageError : public std::runtime_error {
   absl::StatusCode code_;
 };
 
+// The message must have the path of the damaged file, which tells the next start what to rebuild.
 template <typename... Arguments>
 [[noreturn]] void throw_corruption(fmt::format_string<Arguments...> format, Arguments&&... arguments) {
   throw StorageError(absl::StatusCode::kDataLoss,

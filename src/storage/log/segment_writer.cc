@@ -20,6 +20,8 @@ uint64_t SegmentWriter::start_segment(const SegmentHeader& header, LogSequence s
   salt_ = generate_unique_id();
   end_offset_ = 0;
   if (path_exists(get_spare_path(directory_))) rename_path(get_spare_path(directory_), directory_ / "next");
+  // Overwriting the file would destroy a copy that was made with hard links.
+  if (has_other_links(directory_ / "next")) remove_path(directory_ / "next");
   file_ = std::make_unique<File>(file_system_, directory_ / "next", O_WRONLY | O_CREAT | O_DIRECT);
   write_frame(encode(header), sequence);
   return end_offset_;
@@ -44,6 +46,8 @@ Frame SegmentWriter::write_frame(LogSequence sequence) {
   const std::string_view bytes = seal_frame(buffer_.get_data(), header);
   file_->write_bytes(bytes, end_offset_);
   file_->sync_data();
+  // The sync of an unlinked file succeeds, but no restart would find the frame.
+  file_->check_path();
   end_offset_ += bytes.size();
   return {header, bytes.substr(sizeof(header), body_size_)};
 }
