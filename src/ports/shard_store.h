@@ -90,6 +90,9 @@ class ShardStore {
   // The result of a read or a scan reflects every earlier write, and may reflect later ones.
   virtual void start_read(ReadId id, const RowKey& key) = 0;
   virtual void start_scan(ReadId id, const ScanRequest& request) = 0;
+  // Drops a read or a scan, and stops it soon if it is running. No later poll_events returns its event. Does
+  // nothing if the event has been returned.
+  virtual void cancel_read(ReadId id) = 0;
 
   // Replaces a row without reading it. An absent value deletes it.
   virtual void write_row(const RowKey& key, const Value& value) = 0;

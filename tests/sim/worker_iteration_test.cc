@@ -16,6 +16,7 @@ class MockStore : public ShardStore {
   MOCK_METHOD(std::optional<Value>, read_cached, (const RowKey&), (override));
   MOCK_METHOD(void, start_read, (ReadId, const RowKey&), (override));
   MOCK_METHOD(void, start_scan, (ReadId, const ScanRequest&), (override));
+  MOCK_METHOD(void, cancel_read, (ReadId), (override));
   MOCK_METHOD(void, write_row, (const RowKey&, const Value&), (override));
   MOCK_METHOD(bool, is_backlogged, (), (const, override));
   MOCK_METHOD(bool, is_checkpoint_due, (), (const, override));

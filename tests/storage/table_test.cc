@@ -165,8 +165,9 @@ class ItemTableTest : public TableTest {
           (request.end_item.empty() || item < request.end_item))
         expected.insert(request.is_reverse ? 0 : expected.size(), encode(Entry{item, value}));
     }
-    size_t visited_row_count = 0;
-    EXPECT_EQ(RangeScan::from_request(request).read_entries(version_, visited_row_count), expected);
+    const std::atomic<bool> is_cancelled = false;
+    ScanBudget budget{SIZE_MAX, is_cancelled};
+    EXPECT_EQ(RangeScan::from_request(request).read_entries(version_, budget), expected);
   }
 
   void check_all_ranges(std::string_view partition) {

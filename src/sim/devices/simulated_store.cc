@@ -100,6 +100,8 @@ void SimulatedStore::store_snapshot_chunk(EpochIndex min_index, std::string_view
 void SimulatedStore::poll_events(std::vector<StoreEvent>& events) {
   invalidate_cached_value();
   for (StoreEvent& event : events_) {
+    const auto* read = std::get_if<ReadCompleted>(&event);
+    if (read != nullptr && pending_read_ids_.erase(read->id) == 0) continue;
     const auto* installed = std::get_if<SnapshotInstalled>(&event);
     if (installed != nullptr) log_.record_snapshot(shard_, installed->checkpoint.index);
     if (installed != nullptr || std::holds_alternative<SnapshotChunkStored>(event)) --pending_chunk_count_;
@@ -125,6 +127,7 @@ void SimulatedStore::invalidate_cached_value() {
 
 void SimulatedStore::schedule_read(ReadId id, std::function<std::string()> read) {
   check_contract(is_serving_, "start_read or start_scan on a store that is not serving");
+  check_contract(pending_read_ids_.insert(id).second, "the id of a pending read is used again");
   Task evaluate = [this, id, read = std::move(read)] {
     context_.schedule_read([this, event = ReadCompleted{id, read()}] { push_event(event); });
   };

@@ -4,6 +4,7 @@
 
 #include <deque>
 #include <map>
+#include <set>
 #include <string>
 #include <utility>
 #include <vector>
@@ -27,6 +28,7 @@ class SimulatedStore final : public ShardStore {
   std::optional<Value> read_cached(const RowKey& key) override;
   void start_read(ReadId id, const RowKey& key) override;
   void start_scan(ReadId id, const ScanRequest& request) override;
+  void cancel_read(ReadId id) override { pending_read_ids_.erase(id); }
   void write_row(const RowKey& key, const Value& value) override;
   bool is_backlogged() const override { return is_backlogged_; }
   bool is_checkpoint_due() const override;
@@ -68,6 +70,8 @@ class SimulatedStore final : public ShardStore {
   Rows rows_;
   WriteList writes_since_checkpoint_;
   std::string cached_value_;
+  // The reads and scans that are neither cancelled nor polled.
+  std::set<ReadId> pending_read_ids_;
   bool is_serving_ = false;
   bool is_backlogged_ = false;
   Time next_checkpoint_time_;

@@ -216,10 +216,14 @@ class SortedCursor final : public RowCursor {
 // sorts them instead, which costs a third of emptying the heap.
 class ChainCursor final : public RowCursor {
  public:
-  ChainCursor(const BufferedRow* row, const KeyRange& range, size_t max_row_count, size_t& visited_row_count)
+  ChainCursor(const BufferedRow* row, const KeyRange& range, size_t max_row_count, ScanBudget& budget)
       : is_after_{range.is_reverse} {
     for (; row != nullptr; row = row->previous) {
-      ++visited_row_count;
+      ++budget.buffered_row_count;
+      if (!budget.add_work(1)) {
+        entries_.clear();
+        return;
+      }
       if (range.contains_key(row->get_key())) entries_.push_back({entries_.size(), row});
     }
     is_heap_ = std::min(entries_.size(), max_row_count) < kMinSortedCount ||
@@ -278,8 +282,8 @@ std::unique_ptr<RowCursor> make_sorted_cursor(const std::vector<RowExtent>& exte
 }
 
 std::unique_ptr<RowCursor> make_chain_cursor(const BufferedRow* newest_row, const KeyRange& range,
-                                             size_t max_row_count, size_t& visited_row_count) {
-  return std::make_unique<ChainCursor>(newest_row, range, max_row_count, visited_row_count);
+                                             size_t max_row_count, ScanBudget& budget) {
+  return std::make_unique<ChainCursor>(newest_row, range, max_row_count, budget);
 }
 
 }  // namespace tideline

@@ -3,6 +3,7 @@
 
 #include "storage/buffer/write_buffer.h"
 #include "storage/row/row_cursor.h"
+#include "storage/row/scan_budget.h"
 
 namespace tideline {
 
@@ -23,9 +24,9 @@ struct SortMemory {
 // Sorts all rows of `extents` in `memory`, which must outlive the cursor.
 std::unique_ptr<RowCursor> make_sorted_cursor(const std::vector<RowExtent>& extents, SortMemory& memory);
 
-// Yields the rows of `range` in the chain that starts at `newest_row`. Adds its length to
-// `visited_row_count`. `max_row_count` estimates how many rows the caller takes, and affects only the speed.
+// Yields the rows of `range` in the chain that starts at `newest_row`. It omits rows if it exhausts
+// `budget`. `max_row_count` estimates how many rows the caller takes, and affects only the speed.
 std::unique_ptr<RowCursor> make_chain_cursor(const BufferedRow* newest_row, const KeyRange& range,
-                                             size_t max_row_count, size_t& visited_row_count);
+                                             size_t max_row_count, ScanBudget& budget);
 
 }  // namespace tideline

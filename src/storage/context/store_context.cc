@@ -14,6 +14,8 @@ StoreContext::StoreContext(FileSystem& file_system, StopSignal& stop_signal, Mem
       scan_pool({"store-scan", budget.scan_thread_count, 0, std::chrono::milliseconds(2),
                  std::chrono::milliseconds(1)},
                 stop_signal),
+      long_scan_pool({"store-scan-long", budget.scan_thread_count / 2, 2}, stop_signal),
+      unlimited_scan_pool({"store-scan-max", budget.scan_thread_count / 2, 5}, stop_signal),
       flush_pool({"store-flush", 4, 2}, stop_signal),
       compaction_pool({"store-compact", 3, 5}, stop_signal),
       digest_pool({"store-digest", 2, 10}, stop_signal),
@@ -34,8 +36,8 @@ void StoreContext::recycle_sort_memory(SortMemory memory) {
 
 void StoreContext::stop_threads() {
   completed_reads.stop_waiting();
-  for (ThreadPool* pool : {&read_pool, &scan_pool, &flush_pool, &compaction_pool, &digest_pool,
-                           &maintenance_pool, &removal_pool})
+  for (ThreadPool* pool : {&read_pool, &scan_pool, &long_scan_pool, &unlimited_scan_pool, &flush_pool,
+                           &compaction_pool, &digest_pool, &maintenance_pool, &removal_pool})
     pool->stop_threads();
 }
 

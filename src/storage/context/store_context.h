@@ -56,9 +56,12 @@ struct StoreContext {
   CompactionPacer compaction_pacer;
   CompletedReadLimiter completed_reads{budget.completed_reads};
 
-  // Transactions wait for these two. A point read never queues behind a scan.
+  // Transactions wait for these. A point read never queues behind a scan. A scan that exceeds the work limit
+  // of its pool starts again in the next one, so it never queues behind a much more expensive scan.
   ThreadPool read_pool;
   ThreadPool scan_pool;
+  ThreadPool long_scan_pool;
+  ThreadPool unlimited_scan_pool;
   // Checkpoints and received snapshots.
   ThreadPool flush_pool;
   ThreadPool compaction_pool;

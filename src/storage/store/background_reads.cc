@@ -31,12 +31,13 @@ RangeScan RangeScan::from_request(const ScanRequest& request) {
   return scan;
 }
 
-std::string RangeScan::read_entries(const Version& version, size_t& visited_row_count) const {
-  if (range.end <= range.begin) return {};
+std::optional<std::string> RangeScan::read_entries(const Version& version, ScanBudget& budget) const {
+  if (range.end <= range.begin) return std::string();
   CursorList cursors;
   cursors.reserve(chains.size() + version.runs[kItemTree].size());
   for (const BufferedRow* chain : chains)
-    cursors.push_back(make_chain_cursor(chain, range, max_entries, visited_row_count));
+    cursors.push_back(make_chain_cursor(chain, range, max_entries, budget));
+  if (budget.is_exhausted()) return std::nullopt;
   const uint64_t partition_hash = hash_bytes(get_partition_prefix());
   version.prefetch_filters(kItemTree, range.begin, partition_hash);
   for (const Run& run : version.runs[kItemTree]) {
@@ -47,6 +48,8 @@ std::string RangeScan::read_entries(const Version& version, size_t& visited_row_
   MergeCursor rows(std::move(cursors), range.is_reverse);
   std::string entries;
   for (size_t count = 0; count < max_entries && entries.size() <= max_bytes && rows.advance_row();) {
+    const size_t row_bytes = rows.get_key().size() + rows.get_value().size();
+    if (!budget.add_work(1 + row_bytes / ScanBudget::kBytesPerWorkUnit)) return std::nullopt;
     if (rows.is_tombstone()) continue;
     append_encoded(entries, rows.get_key().substr(partition_prefix_size));
     entries += rows.get_value();

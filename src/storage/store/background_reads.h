@@ -5,6 +5,7 @@
 #include <absl/container/inlined_vector.h>
 
 #include "storage/buffer/write_buffer.h"
+#include "storage/row/scan_budget.h"
 #include "storage/store/version.h"
 
 namespace tideline {
@@ -42,8 +43,8 @@ struct RangeScan {
   std::string_view get_partition_prefix() const {
     return std::string_view(range.begin).substr(0, partition_prefix_size);
   }
-  // Returns concatenated encoded Entries. Adds the number of buffered rows visited to `visited_row_count`.
-  std::string read_entries(const Version& version, size_t& visited_row_count) const;
+  // Returns concatenated encoded Entries. Returns none if it exhausts `budget`.
+  std::optional<std::string> read_entries(const Version& version, ScanBudget& budget) const;
 };
 
 // For each tree, the rows of each buffer of a StoreView.

@@ -9,8 +9,6 @@ namespace {
 
 // The longest chain of buffered rows that read_cached follows.
 constexpr size_t kMaxInlineChainLength = 8;
-constexpr size_t kReadBatchSize = 16;
-constexpr size_t kMaxReadBatchBytes = size_t{1} << 20;
 // Reached only while the previous flush is stalled. It keeps the buffer within the range of its index.
 constexpr size_t kMaxOpenBufferBytes = size_t{1} << 30;
 // A scan visits all buffered rows of its partition. Beyond this many visits per row, sorting them is cheaper.
@@ -40,6 +38,10 @@ DiskShardStore::DiskShardStore(StoreContext& context, CheckpointScheduler& sched
                 }),
       view_(std::make_shared<const StoreView>(StoreView{{}, versions_.get_version()})),
       started_checkpoint_index_(view_->version->checkpoint->index),
+      read_executor_(context,
+                     [this](std::vector<QueuedRead>& reads) {
+                       post_to_worker([&] { std::ranges::move(reads, std::back_inserter(inbox_.reads)); });
+                     }),
       commit_queue_(context.flush_pool),
       receiver_(context, versions_),
       sender_queue_(context.maintenance_pool),
@@ -117,13 +119,13 @@ void DiskShardStore::start_read(ReadId id, const RowKey& key) {
   read.chains = find_chains(read.tree, compute_chain_hash(read.tree, read.key));
   const uint64_t fill_id = cache_ && read.tree == kItemTree ? ++last_fill_id_ : 0;
   if (fill_id != 0) cache_->start_fill(fill_id, key, read.key);
-  queued_reads_.push_back({id, std::move(read), view_, fill_id});
+  read_executor_.queue_read({id, std::move(read), view_, fill_id});
 }
 
 void DiskShardStore::start_scan(ReadId id, const ScanRequest& request) {
   RangeScan scan = RangeScan::from_request(request);
   scan.chains = find_chains(kItemTree, compute_chain_hash(kItemTree, scan.range.begin));
-  queued_scans_.push_back({id, std::move(scan), view_});
+  read_executor_.queue_read({id, std::move(scan), view_});
 }
 
 ChainList DiskShardStore::find_chains(Tree tree, uint64_t chain_hash) {
@@ -151,11 +153,11 @@ bool DiskShardStore::is_backlogged() const {
 
 bool DiskShardStore::is_checkpoint_due() const {
   if (is_flushing_) return false;
+  const size_t visit_count = read_executor_.get_buffered_visit_count();
   return scheduler_member_.is_checkpoint_requested ||
          requested_checkpoint_index_ > started_checkpoint_index_ || !waiting_followers_.empty() ||
-         (scanned_row_count_ > kMinScanVisitsForCheckpoint &&
-          scanned_row_count_ >
-              kMinScanVisitsForCheckpoint + kMaxScanVisitsPerRow * open_buffer_->get_row_count());
+         (visit_count > kMinScanVisitsForCheckpoint &&
+          visit_count > kMinScanVisitsForCheckpoint + kMaxScanVisitsPerRow * open_buffer_->get_row_count());
 }
 
 void DiskShardStore::start_checkpoint(Checkpoint checkpoint) {
@@ -180,7 +182,7 @@ void DiskShardStore::replace_open_buffer(std::vector<std::shared_ptr<WriteBuffer
   older_buffers.insert(older_buffers.begin(), std::move(buffer));
   set_view({std::move(older_buffers), view_->version});
   reported_buffer_bytes_ = 0;
-  scanned_row_count_ = 0;
+  read_executor_.reset_buffered_visit_count();
   scheduler_.set_open_buffer_bytes(scheduler_member_, 0);
 }
 
@@ -244,50 +246,9 @@ void DiskShardStore::store_snapshot_chunk(EpochIndex min_index, std::string_view
 }
 
 void DiskShardStore::poll_events(std::vector<StoreEvent>& events) {
-  if (!queued_reads_.empty()) submit_reads(queued_reads_, context_.read_pool);
-  if (!queued_scans_.empty()) submit_reads(queued_scans_, context_.scan_pool);
+  read_executor_.submit_reads();
   if (has_updates_.load(std::memory_order_acquire)) drain_inbox(events);
   if (cache_) cache_->update_capacity();
-}
-
-void DiskShardStore::submit_reads(std::vector<QueuedRead>& reads, ThreadPool& pool) {
-  for (auto begin = reads.begin(); begin != reads.end();) {
-    const auto end = begin + std::min<ptrdiff_t>(kReadBatchSize, reads.end() - begin);
-    std::vector<QueuedRead> batch(std::make_move_iterator(begin), std::make_move_iterator(end));
-    pool.post_task([this, batch = std::move(batch)]() mutable { run_reads(batch); });
-    begin = end;
-  }
-  reads.clear();
-}
-
-void DiskShardStore::run_reads(std::vector<QueuedRead>& reads) {
-  size_t visited_row_count = 0;
-  size_t result_bytes = 0;
-  context_.completed_reads.wait_for_capacity();
-  auto next_read = reads.begin();
-  while (next_read != reads.end() && result_bytes < kMaxReadBatchBytes) {
-    QueuedRead& read = *next_read++;
-    const Version& version = *read.view->version;
-    if (const auto* scan = std::get_if<RangeScan>(&read.operation)) {
-      read.result = scan->read_entries(version, visited_row_count);
-      ++context_.counters.scan_count;
-    } else {
-      read.result = std::get<PointRead>(read.operation).read_value(version);
-      ++context_.counters.background_read_count;
-    }
-    read.view.reset();
-    result_bytes += read.result.size();
-  }
-  context_.completed_reads.add_bytes(result_bytes);
-  if (next_read != reads.end()) {
-    const bool is_scan = std::holds_alternative<RangeScan>(next_read->operation);
-    std::vector<QueuedRead> remaining_reads(std::make_move_iterator(next_read),
-                                            std::make_move_iterator(reads.end()));
-    reads.erase(next_read, reads.end());
-    submit_reads(remaining_reads, is_scan ? context_.scan_pool : context_.read_pool);
-  }
-  scanned_row_count_ += visited_row_count;
-  post_to_worker([&] { std::move(reads.begin(), reads.end(), std::back_inserter(inbox_.reads)); });
 }
 
 void DiskShardStore::post_to_worker(absl::FunctionRef<void()> update) {
@@ -303,15 +264,14 @@ void DiskShardStore::drain_inbox(std::vector<StoreEvent>& events) {
   Inbox inbox = std::exchange(inbox_, {});
   has_updates_ = false;
   lock.unlock();
-  size_t result_bytes = 0;
   for (QueuedRead& read : inbox.reads) {
-    result_bytes += read.result.size();
+    const bool is_complete = read_executor_.acknowledge_read(read);
     if (cache_ && read.fill_id != 0) {
-      cache_->finish_fill(read.fill_id, std::get<PointRead>(read.operation).key, read.result);
+      cache_->finish_fill(read.fill_id, std::get<PointRead>(read.operation).key,
+                          is_complete ? std::optional<std::string_view>(read.result) : std::nullopt);
     }
-    events.emplace_back(ReadCompleted{read.id, std::move(read.result)});
+    if (is_complete) events.emplace_back(ReadCompleted{read.id, std::move(read.result)});
   }
-  context_.completed_reads.remove_bytes(result_bytes);
   for (StoreEvent& event : inbox.events) {
     if (const auto* installed = std::get_if<SnapshotInstalled>(&event)) {
       started_checkpoint_index_ = installed->checkpoint.index;

@@ -8,8 +8,8 @@
 #include <map>
 
 #include "storage/buffer/checkpoint_scheduler.h"
-#include "storage/store/background_reads.h"
 #include "storage/store/item_cache.h"
+#include "storage/store/read_executor.h"
 #include "storage/store/snapshot_receiver.h"
 #include "storage/store/snapshot_sender.h"
 
@@ -44,6 +44,7 @@ class DiskShardStore final : public ShardStore {
   std::optional<Value> read_cached(const RowKey& key) override;
   void start_read(ReadId id, const RowKey& key) override;
   void start_scan(ReadId id, const ScanRequest& request) override;
+  void cancel_read(ReadId id) override { read_executor_.cancel_read(id); }
   void write_row(const RowKey& key, const Value& value) override;
   bool is_backlogged() const override;
   bool is_checkpoint_due() const override;
@@ -55,15 +56,6 @@ class DiskShardStore final : public ShardStore {
   void poll_events(std::vector<StoreEvent>& events) override;
 
  private:
-  struct QueuedRead {
-    ReadId id = 0;
-    std::variant<PointRead, RangeScan> operation;
-    // The view at the time of the call.
-    std::shared_ptr<const StoreView> view;
-    // Nonzero if the result may fill the cache.
-    uint64_t fill_id = 0;
-    std::string result;
-  };
   struct SnapshotDemand {
     EpochIndex min_index = 0;
     std::string request;
@@ -77,8 +69,6 @@ class DiskShardStore final : public ShardStore {
   // A new time-ordered request id is, so it is known to be absent without a cache miss.
   bool is_after_all_requests(std::string_view stored_key) const;
   ChainList find_chains(Tree tree, uint64_t chain_hash);
-  void submit_reads(std::vector<QueuedRead>& reads, ThreadPool& pool);
-  void run_reads(std::vector<QueuedRead>& reads);
   void serve_waiting_followers();
   // Calls `update` with the inbox and the snapshot request locked, then wakes the worker.
   void post_to_worker(absl::FunctionRef<void()> update);
@@ -110,8 +100,7 @@ class DiskShardStore final : public ShardStore {
   std::optional<ItemCache> cache_;
   uint64_t last_fill_id_ = 0;
   KeyEncoder key_encoder_;
-  std::vector<QueuedRead> queued_reads_;
-  std::vector<QueuedRead> queued_scans_;
+  ReadExecutor read_executor_;
   std::map<NodeId, SnapshotDemand> waiting_followers_;
   // Chunks whose events have not been polled.
   size_t pending_chunk_count_ = 0;
@@ -123,8 +112,6 @@ class DiskShardStore final : public ShardStore {
   SnapshotSender sender_;
 
   std::atomic<EpochIndex> requested_checkpoint_index_ = 0;
-  // The rows of buffers that scans have visited since the last checkpoint.
-  std::atomic<size_t> scanned_row_count_ = 0;
   std::atomic<bool> has_updates_ = false;
   std::mutex inbox_mutex_;
   Inbox inbox_;

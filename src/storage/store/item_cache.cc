@@ -28,13 +28,15 @@ void ItemCache::start_fill(uint64_t fill_id, const RowKey& key, std::string_view
   pending_fills_[hash_bytes(stored_key)] = fill_id;
 }
 
-void ItemCache::finish_fill(uint64_t fill_id, std::string_view stored_key, std::string_view value) {
+void ItemCache::finish_fill(uint64_t fill_id, std::string_view stored_key,
+                            std::optional<std::string_view> value) {
   const uint64_t hash = hash_bytes(stored_key);
   const auto fill = pending_fills_.find(hash);
   if (fill == pending_fills_.end() || fill->second != fill_id) return;
   pending_fills_.erase(fill);
+  if (!value) return;
   apply_pending_writes();
-  cache_.put_row(hash, stored_key, value);
+  cache_.put_row(hash, stored_key, *value);
 }
 
 void ItemCache::update_capacity() {

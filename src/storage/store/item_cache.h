@@ -38,7 +38,8 @@ class ItemCache {
   // Announces a background read, whose `fill_id` is never reused. Its result is cached unless the key is
   // written first.
   void start_fill(uint64_t fill_id, const RowKey& key, std::string_view stored_key);
-  void finish_fill(uint64_t fill_id, std::string_view stored_key, std::string_view value);
+  // `value` is none if the read was cancelled.
+  void finish_fill(uint64_t fill_id, std::string_view stored_key, std::optional<std::string_view> value);
 
   // Follows changes of the store's share, and reports the memory in use.
   void update_capacity();
