@@ -70,8 +70,9 @@ void check_nodes_run(const LocalCluster& cluster) {
 Target start_temporary_target(const LocalClusterOptions& options, std::ostream& output) {
   output << "Starting a temporary five-site cluster" << std::endl;
   std::unique_ptr<LocalCluster> cluster = LocalCluster::start_temporary(options);
-  return {cluster->get_config(), LocalCluster::find_config_file(cluster->get_directory()),
-          std::move(cluster)};
+  // A new cluster has no data to protect.
+  return {cluster->get_config(), LocalCluster::find_config_file(cluster->get_directory()), std::move(cluster),
+          OverwritePolicy::kAllow};
 }
 
 Benchmark::Benchmark(Target& target, const Workload& workload, uint32_t account_count,
@@ -88,13 +89,14 @@ void Benchmark::print_progress(const std::string& text) const { output_ << text 
 void Benchmark::load_accounts() {
   print_progress(fmt::format("Loading {} accounts\n", format_number(account_count_)));
   const Time start_time = read_monotonic_clock();
-  accounts_.load_accounts();
+  bench::load_accounts(accounts_, target_.overwrite_policy);
   load_seconds_ = to_seconds(read_monotonic_clock() - start_time);
   print_progress(fmt::format("Loaded in {:.1f} s\n", *load_seconds_));
 }
 
 void Benchmark::read_initial_balances() {
   print_progress(fmt::format("Reading the balances of {} accounts\n", format_number(account_count_)));
+  check_accounts_loaded(accounts_, target_.overwrite_policy);
   auditor_.read_initial_balances();
 }
 

@@ -4,6 +4,7 @@
 #include <ostream>
 
 #include "bench/accounts/auditor.h"
+#include "bench/accounts/load_records.h"
 #include "bench/report/summary.h"
 #include "cluster/local_cluster.h"
 
@@ -14,6 +15,7 @@ struct Target {
   std::filesystem::path config_file;
   // Null unless the cluster runs on this machine.
   std::unique_ptr<LocalCluster> local_cluster;
+  OverwritePolicy overwrite_policy = OverwritePolicy::kRefuse;
 };
 
 // Starts a temporary cluster, and says so on `output`.

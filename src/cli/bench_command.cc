@@ -222,6 +222,7 @@ void add_bench_command(CLI::App& app) {
                 "Search from --rate for the highest rate with a p99 excess within 25 ms")
       ->excludes("--fault");
   command.add_flag("--skip-load", flags->skips_load, "Start from the balances that an earlier run left");
+  flags->cluster.target.add_overwrite_option(command);
   flags->cluster.add_options(command);
   command.require_subcommand(0, 1);
   add_bench_step_commands(command);

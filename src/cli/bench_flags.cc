@@ -72,10 +72,18 @@ void BenchTargetFlags::add_options(CLI::App& command) {
       ->check(CLI::ExistingDirectory.description(""));
 }
 
+void BenchTargetFlags::add_overwrite_option(CLI::App& command) {
+  command.add_flag_callback(
+      "--overwrite-accounts", [this] { overwrite_policy = bench::OverwritePolicy::kAllow; },
+      "Change the partitions PREFIX~NUMBER even if no benchmark created them; destroys their balances");
+}
+
 bench::Target BenchTargetFlags::resolve_target() const {
   if (!connection.has_target()) throw std::runtime_error("no cluster is given; pass --dir or --config");
   ConnectionTarget resolved = connection.resolve_target();
-  bench::Target target{.config = std::move(*resolved.config), .config_file = connection.config_file};
+  bench::Target target{.config = std::move(*resolved.config),
+                       .config_file = connection.config_file,
+                       .overwrite_policy = overwrite_policy};
   target.config.tls_directory = resolved.tls_directory;
   if (!connection.cluster_directory.empty()) {
     target.config_file = LocalCluster::find_config_file(connection.cluster_directory);

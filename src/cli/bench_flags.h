@@ -17,9 +17,12 @@ uint32_t choose_default_account_count(const bench::Workload& workload);
 // The cluster under test, if it exists already.
 struct BenchTargetFlags {
   ConnectionFlags connection;
+  bench::OverwritePolicy overwrite_policy = bench::OverwritePolicy::kRefuse;
 
   // Registers --dir, --config and --tls-dir.
   void add_options(CLI::App& command);
+  // Registers --overwrite-accounts.
+  void add_overwrite_option(CLI::App& command);
   bench::Target resolve_target() const;
 };
 

@@ -36,7 +36,8 @@ void run_load(const StepFlags& flags) {
   const ClusterConfig config = flags.target.resolve_target().config;
   const bench::RunPlan plan = flags.plan.make_plan(config);
   const Time start_time = read_monotonic_clock();
-  bench::AccountSet(config, plan.make_workload(), plan.account_count, flags.slice).load_accounts();
+  bench::load_accounts({config, plan.make_workload(), plan.account_count, flags.slice},
+                       flags.target.overwrite_policy);
   fmt::print("Loaded slice {}/{} of {} accounts in {:.1f} s\n", flags.slice.index, flags.slice.count,
              bench::format_number(plan.account_count),
              bench::to_seconds(read_monotonic_clock() - start_time));
@@ -57,6 +58,8 @@ void run_generate(const StepFlags& flags) {
   }
   const SiteId site = config.get_site_id(flags.site);
   bench::check_writable(flags.output_file);
+  bench::check_accounts_loaded({config, plan.make_workload(), plan.account_count},
+                               flags.target.overwrite_policy);
   const auto handle_progress = [&](const bench::Progress& progress) {
     if (has_parent) return bench::append_progress(flags.progress_file, progress);
     std::cout << (progress.second == 1 ? bench::format_progress_header() : "")
@@ -126,6 +129,7 @@ void add_result_options(CLI::App& command, StepFlags& flags) {
 void add_generate_options(CLI::App& command, StepFlags& flags) {
   flags.plan.add_account_options(command);
   flags.plan.add_traffic_options(command);
+  flags.target.add_overwrite_option(command);
   for (const char* name : {"--accounts", "--rate", "--seed"}) command.get_option(name)->required();
   command.add_option("--start-time", flags.start_unix_s, "Unix time at which all generators start")
       ->type_name("SECONDS")
@@ -155,6 +159,7 @@ void add_bench_step_commands(CLI::App& bench_command) {
   flags->plan.add_account_options(load);
   load.get_option("--accounts")->required();
   add_slice_option(load, flags->slice);
+  flags->target.add_overwrite_option(load);
 
   add_generate_options(add_step("generate", "Run one load generator and write its result file", run_generate),
                        *flags);

@@ -1,4 +1,5 @@
 // Runs generators in this process against a real cluster, damages the data, and expects the audit to notice.
+#include "bench/accounts/load_records.h"
 #include "bench/connection.h"
 #include "bench/generator/generator.h"
 #include "bench/test_support.h"
@@ -9,7 +10,7 @@ namespace {
 class Audit : public testing::Test {
  protected:
   void SetUp() override {
-    accounts.load_accounts();
+    load_accounts(accounts, OverwritePolicy::kRefuse);
     plan.start_unix_ms = read_wall_clock().count() / 1000;
     ledger = run_generator(config, plan, kVirginia, 0, [](const Progress&) {}).ledger;
     ASSERT_FALSE(ledger.entries.empty());

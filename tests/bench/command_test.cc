@@ -4,6 +4,7 @@
 
 #include <future>
 
+#include "bench/connection.h"
 #include "bench/generator/generator_process.h"
 #include "bench/output_file.h"
 #include "bench/report/summary.h"
@@ -97,6 +98,63 @@ TEST(BenchCommand, EveryWorkloadPassesItsAuditOnOneCluster) {
     SCOPED_TRACE(workload);
     expect_audited_result(run_for_json(fmt::format("bench {} {}", workload, options)));
   }
+}
+
+// A cluster in which a user has a balance of 7 in one of the benchmark's partitions.
+class LiveCluster : public testing::Test {
+ protected:
+  static constexpr char kPartition[] = "virginia/~400";
+
+  void SetUp() override {
+    ASSERT_TRUE(client.execute(client::Transaction().put_integer(kPartition, "balance", 7)).is_committed());
+  }
+
+  std::vector<client::Row> scan_partition(std::string_view partition) {
+    return client.execute(client::Transaction().scan(partition, {.limit = 100})).get_rows(0);
+  }
+
+  void expect_refusal(const std::string& arguments, const std::string& cause) {
+    const Execution execution = run_program(arguments + target);
+    EXPECT_FALSE(execution.has_succeeded) << arguments;
+    EXPECT_THAT(execution.output, testing::AllOf(HasSubstr(cause), HasSubstr("--overwrite-accounts")));
+    expect_unchanged_account();
+  }
+
+  void expect_unchanged_account() {
+    EXPECT_THAT(scan_partition(kPartition),
+                testing::ElementsAre(client::Row{"balance", client::Value::make_integer(7)}));
+  }
+
+  std::unique_ptr<LocalCluster> cluster = start_cluster();
+  std::string target = " --dir " + cluster->get_directory().string();
+  client::Client client{make_client_options(cluster->get_config(), kVirginia, 0)};
+};
+
+TEST_F(LiveCluster, NoCommandChangesAUsersAccount) {
+  const std::string run = fmt::format("payments {} --duration 1", kSmallRun);
+  expect_refusal("bench " + run, kPartition);
+  expect_refusal("bench load interactive --accounts 2000", kPartition);
+  EXPECT_THAT(scan_partition("oregon/~1"), testing::IsEmpty());
+
+  // Earlier loads of fewer accounts and of another slice do not cover kPartition, whose id is 2000.
+  run_successfully("bench load payments --accounts 1000" + target);
+  run_successfully("bench load payments --accounts 2000 --slice 1/2" + target);
+  expect_refusal("bench load payments --accounts 2000 --slice 0/2", kPartition);
+  expect_refusal("bench --skip-load " + run, "is not loaded");
+  expect_refusal(fmt::format("bench generate {} --seed 1 --start-time {} --site virginia --output /dev/null",
+                             run, to_seconds(read_wall_clock())),
+                 "is not loaded");
+
+  run_successfully("bench operations --filter transfer --duration 0.01 --lanes 2" + target);
+  run_successfully("chaos --duration 1 --rate 100 --config " +
+                   LocalCluster::find_config_file(cluster->get_directory()).string());
+  expect_unchanged_account();
+}
+
+TEST_F(LiveCluster, TheOverwriteFlagIsNeededOnce) {
+  run_successfully("bench load payments --accounts 2000 --overwrite-accounts" + target);
+  EXPECT_EQ(scan_partition(kPartition).at(0).value.integer, 1'000'000'000);
+  expect_audited_result(run_for_json(fmt::format("bench payments {} --duration 1{}", kSmallRun, target)));
 }
 
 TEST(BenchCommand, TheManualsWorkloadFileRuns) {

@@ -45,7 +45,8 @@ class BatchSubmitter {
     if (result.is_committed()) {
       if (job_.handle_result) job_.handle_result(accounts, result);
     } else if (!has_failed_.exchange(true)) {
-      failure_ = result.to_string();
+      const bool is_described = result.outcome == client::Outcome::kRejected && job_.describe_rejection;
+      failure_ = is_described ? job_.describe_rejection(accounts, result) : result.to_string();
     }
   }
 
@@ -66,22 +67,15 @@ size_t AccountSet::get_balance_batch_size() const {
   return std::clamp<size_t>(kMaxBatchBytes / (workload_.max_value_bytes + 1), 1, kMaxAccountsPerBatch);
 }
 
-void AccountSet::load_accounts() const {
-  const auto put_balances = [&](AccountId account, std::string_view partition,
-                                client::Transaction& transaction) {
-    if (workload_.has_byte_values()) {
-      transaction.put(partition, kBalanceItems[0],
-                      encode_byte_value(workload_, account, workload_.initial_balance));
-      return;
-    }
-    for (const std::string_view item : kBalanceItems) {
-      transaction.put_integer(partition, item, workload_.initial_balance);
-    }
-  };
-  run_batches({.description = "loading the accounts",
-               .accounts_per_batch = get_balance_batch_size(),
-               .add_operations = put_balances});
+client::ClientOptions AccountSet::make_site_options(SiteId site) const {
+  client::ClientOptions options = make_client_options(config_, site, slice_.index / get_site_step());
+  options.timeout = kBatchTimeout;
+  // A queue of large batches is no reason to move to a distant node.
+  options.failover_timeout = kBatchTimeout / 4;
+  return options;
 }
+
+uint32_t AccountSet::get_site_step() const { return std::gcd(slice_.count, space_.get_site_count()); }
 
 void AccountSet::run_batches(const BatchJob& job) const {
   BatchSubmitter submitter(job, space_);
@@ -100,15 +94,11 @@ void AccountSet::run_batches(const BatchJob& job) const {
 }
 
 void AccountSet::run_at_sites(size_t max_pending_requests, const SiteTask& task) const {
-  // Other sites have no account in the slice.
-  const uint32_t site_step = std::gcd(slice_.count, space_.get_site_count());
+  const uint32_t site_step = get_site_step();
   std::vector<std::future<void>> tasks;
   for (SiteId site = slice_.index % site_step; site < space_.get_site_count(); site += site_step) {
     tasks.push_back(std::async(std::launch::async, [&, site] {
-      client::ClientOptions options = make_client_options(config_, site, slice_.index / site_step);
-      options.timeout = kBatchTimeout;
-      // A queue of large batches is no reason to move to a distant node.
-      options.failover_timeout = kBatchTimeout / 4;
+      client::ClientOptions options = make_site_options(site);
       options.max_pending_requests = max_pending_requests;
       PendingCounter pending;
       client::Client client(options);

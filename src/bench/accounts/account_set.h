@@ -30,12 +30,15 @@ class AccountSet {
     std::function<void(AccountId, std::string_view partition, client::Transaction&)> add_operations;
     // Called for each committed batch, by one thread at a time. May be empty.
     std::function<void(std::span<const AccountId>, const client::Result&)> handle_result;
+    // Returns the cause of a rejected batch for the error message. May be empty.
+    std::function<std::string(std::span<const AccountId>, const client::Result&)> describe_rejection;
   };
   using SiteTask = std::function<void(SiteId, client::Client&, PendingCounter&)>;
 
   // `config` must outlive this object.
   AccountSet(const ClusterConfig& config, Workload workload, uint32_t account_count, AccountSlice slice = {});
 
+  const ClusterConfig& get_config() const { return config_; }
   const Workload& get_workload() const { return workload_; }
   const AccountSpace& get_space() const { return space_; }
   const AccountSlice& get_slice() const { return slice_; }
@@ -43,14 +46,17 @@ class AccountSet {
   // How many accounts' balances one transaction reads or writes.
   size_t get_balance_batch_size() const;
 
-  // Sets every balance to the workload's initial balance.
-  void load_accounts() const;
+  // Returns the options of this slice's client at `site`.
+  client::ClientOptions make_site_options(SiteId site) const;
   // Throws std::runtime_error if a batch does not commit.
   void run_batches(const BatchJob& job) const;
   // Runs `task` on one thread for each site, then waits for the requests that it counted.
   void run_at_sites(size_t max_pending_requests, const SiteTask& task) const;
 
  private:
+  // The slice has accounts at the sites that are this far apart.
+  uint32_t get_site_step() const;
+
   const ClusterConfig& config_;
   Workload workload_;
   AccountSpace space_;

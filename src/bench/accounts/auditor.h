@@ -27,7 +27,7 @@ struct AuditReport {
 // std::runtime_error if they cannot read the cluster.
 class Auditor {
  public:
-  // Expects the balances that AccountSet::load_accounts sets. `accounts` must outlive this object.
+  // Expects the balances that load_accounts sets. `accounts` must outlive this object.
   explicit Auditor(const AccountSet& accounts);
 
   // Expects the balances that the cluster holds now. Throws if an account is not loaded.

@@ -44,6 +44,8 @@ std::vector<std::string> GeneratorProcess::make_arguments(const Launch& launch, 
                                                           uint32_t generator_index) const {
   const RunPlan& plan = launch.plan;
   std::vector<std::string> arguments = {launch.program, "bench", "generate", workload_file_.get_path()};
+  // The parent has loaded or checked the accounts.
+  arguments.emplace_back("--overwrite-accounts");
   const auto add_flag = [&](const char* name, const auto& value) {
     arguments.insert(arguments.end(), {name, fmt::to_string(value)});
   };
