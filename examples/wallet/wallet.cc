@@ -122,6 +122,7 @@ int64_t Wallet::get_balance(const std::string& account) {
 
 StatementPage Wallet::get_statement(const std::string& account, uint32_t page_size,
                                     const std::string& cursor) {
+  if (page_size == 0) throw std::invalid_argument("page_size is 0; it must be positive");
   // The cursor is the stamp of the last line. New lines sort above it, so they never shift later pages.
   const std::string end = cursor.empty() ? tideline::client::get_prefix_end(kHistoryPrefix)
                                          : std::string(kHistoryPrefix) + cursor;
@@ -138,7 +139,8 @@ StatementPage Wallet::get_statement(const std::string& account, uint32_t page_si
 
 Result Wallet::execute_write(const std::string& id, const Transaction& transaction) {
   if (id.empty()) throw std::invalid_argument("id is empty");
-  return client_.execute(transaction, {.request_id = id});
+  // Each method starts with the account within which its ids are unique.
+  return client_.execute(transaction, {.request_id = id, .id_partition = transaction.get_id_partition()});
 }
 
 Result Wallet::execute_read(const Transaction& transaction) {

@@ -5,9 +5,9 @@
 //   hold/MERCHANT\0ID         money set aside for a merchant
 //   refundable/PAYEE\0ID      the part of a payment that has not been refunded
 //
-// Each method is one transaction under a request id that the caller chooses. After an unknown outcome or a
-// crash, repeating the call with the same id is safe. An amount that is not positive throws
-// std::invalid_argument.
+// Each method is one transaction under a request id that the caller chooses, unique within the account that
+// pays (for a deposit, the one that is credited). After an unknown outcome or a crash, repeating the call
+// with the same id and account is safe. An amount that is not positive throws std::invalid_argument.
 #pragma once
 
 #include <tideline/client.h>

@@ -42,7 +42,8 @@ class Client {
                                 const RequestOptions& options = {});
 
   // Returns the stored result of `request_id` (kCommitted or kRejected), or kUnknown if there is none yet.
-  // `partition` is that of the transaction's first operation. RequestOptions::request_id is ignored.
+  // `partition` is one that stores the id, such as Result::id_partition. RequestOptions::request_id and
+  // id_partition are ignored.
   Result look_up(std::string_view partition, std::string_view request_id, const RequestOptions& options = {});
   void submit_look_up(std::string_view partition, std::string_view request_id, Callbacks callbacks,
                       const RequestOptions& options = {});

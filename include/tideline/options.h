@@ -51,6 +51,10 @@ struct RequestOptions {
   std::optional<std::chrono::milliseconds> timeout;
   // If false, the request is sent at most once, and ends with that send.
   bool allow_resend = true;
+  // The id is stored in the partition of the first operation and in this one, which is copied by the call.
+  // Empty means the lowest partition with a negative add, or else the lowest written one. Set it if a retry
+  // may debit another partition.
+  std::string_view id_partition;
 };
 
 // Callbacks run on the client's thread, one at a time. They may submit requests, but must not block, throw

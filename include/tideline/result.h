@@ -3,6 +3,7 @@
 
 #include <chrono>
 #include <cstdint>
+#include <memory>
 #include <string>
 #include <string_view>
 #include <vector>
@@ -23,7 +24,8 @@ enum class Outcome : uint8_t {
   kUnknown,
   // The request is malformed, exceeds a limit or is not authorized. It had no effect.
   kInvalid,
-  // The request id is stored with different operations. This request had no effect.
+  // The request id is stored with different operations. This request had no effect, but the one that owns the
+  // id may have committed: see Result::stored_result.
   kIdConflict,
 };
 
@@ -72,7 +74,7 @@ struct [[nodiscard]] Result {
   Outcome outcome = Outcome::kUnknown;
   // The caller's id or the generated one. It is empty for a read-only transaction.
   std::string request_id;
-  // The partition that stores `request_id`, for Client::look_up. It is empty if `request_id` is.
+  // A partition that stores `request_id`, for Client::look_up. It is empty if `request_id` is.
   std::string id_partition;
 
   // kCommitted: one element for each get and scan, sorted by operation index.
@@ -94,8 +96,14 @@ struct [[nodiscard]] Result {
   RequestCounts counts;
   // With AbortReason::kOverloaded: the minimum delay that the node asked for before another send.
   std::chrono::milliseconds retry_after{0};
+  // kIdConflict: the result (kCommitted or kRejected) of the request that owns the id.
+  std::shared_ptr<const Result> stored_result;
 
+  // Both are false for kUnknown and kIdConflict, so neither is the negation of the other.
   bool is_committed() const { return outcome == Outcome::kCommitted; }
+  bool is_failed() const {
+    return outcome == Outcome::kRejected || outcome == Outcome::kAborted || outcome == Outcome::kInvalid;
+  }
   // Return the data of the get, or of the scan, at `operation_index`. They throw std::out_of_range if the
   // operation is of another kind or the transaction did not commit.
   const Value& get_value(size_t operation_index) const;

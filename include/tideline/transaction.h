@@ -19,12 +19,14 @@ struct AddOptions {
   bool must_exist = false;
 };
 
-// Selects at most `limit` rows from the items in [start, end) of one partition. It does not own its bytes.
+// Selects the rows of one partition whose items are in [start, end). It does not own its bytes.
 struct ScanRange {
   std::string_view start;
   // Empty means no upper bound.
   std::string_view end;
-  uint32_t limit = 1000;
+  // The maximum number of rows, up to 10,000. 0 selects the whole range, and rejects the transaction with
+  // RejectReason::kResultTooLarge if that has more than 10,000 rows.
+  uint32_t limit = 0;
   // Returns the last rows of the range, in descending order.
   bool is_reverse = false;
 };
@@ -64,7 +66,7 @@ class Transaction {
 
   size_t get_operation_count() const { return operation_count_; }
   bool has_writes() const { return has_writes_; }
-  // The partition of the first operation. Request ids are unique within it, and Client::look_up names it.
+  // The partition of the first operation. It stores the request id, as does RequestOptions::id_partition.
   std::string_view get_id_partition() const;
   // The `operations` field of the protobuf message tideline.v1.Transaction.
   std::string_view get_encoded_operations() const { return encoded_operations_; }

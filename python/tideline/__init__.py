@@ -19,6 +19,7 @@ from ._result import (
     Result,
     Row,
     Unknown,
+    UnsettledError,
     Value,
 )
 from ._transaction import ScanRange, Transaction
@@ -45,6 +46,7 @@ __all__ = [
     "TlsOptions",
     "Transaction",
     "Unknown",
+    "UnsettledError",
     "Value",
     "generate_request_id",
 ]

@@ -41,6 +41,7 @@ class AsyncClient:
         transaction: Transaction,
         *,
         request_id: Bytes | None = None,
+        id_partition: Bytes | None = None,
         timeout: float | None = None,
         allow_resend: bool = True,
         on_provisional: ProvisionalCallback | None = None,
@@ -48,11 +49,17 @@ class AsyncClient:
     ) -> Result[None]:
         """Execute `transaction`, and wait until its outcome is confirmed or `timeout` seconds have passed.
 
-        Without `request_id`, the library generates one. `on_provisional` gets each provisional answer, and
-        `on_rollback` is called when the last one no longer holds. They run on the event loop.
+        Without `request_id`, the library generates one. The id is stored in the partition of the first
+        operation and in `id_partition`, which defaults to the lowest partition with a negative add, or else
+        the lowest written one. Set it if a retry may debit another partition.
+
+        `on_provisional` gets each provisional answer, and `on_rollback` is called when the last one no longer
+        holds. They run on the event loop.
         """
         deadline = self._dispatcher.get_deadline(timeout)
-        submission = Submission(deadline, request_id, allow_resend, on_provisional, on_rollback)
+        submission = Submission(
+            deadline, request_id, allow_resend, on_provisional, on_rollback, id_partition=id_partition
+        )
         return await (await self._start_request(transaction, submission))
 
     async def look_up(
@@ -60,7 +67,7 @@ class AsyncClient:
     ) -> Result[None]:
         """Return the stored result of `request_id`, or Unknown if there is none yet.
 
-        `partition` is that of the transaction's first operation.
+        `partition` is one that stores the id, such as the id_partition of a result.
         """
         submission = Submission(self._dispatcher.get_deadline(timeout), request_id, kind=RequestKind.LOOK_UP)
         return await (await self._start_request(make_look_up(partition, request_id), submission))

@@ -16,8 +16,8 @@ from ._result import (
     Aborted,
     AbortReason,
     Committed,
-    Failure,
     Invalid,
+    OtherResult,
     Rejected,
     RequestCounts,
     Result,
@@ -99,7 +99,7 @@ class AttemptLoop(Generic[T]):
             return result
         return await self._handle_failure(attempt, result)
 
-    async def _handle_failure(self, attempt: Attempt, failure: Failure) -> Failure | None:
+    async def _handle_failure(self, attempt: Attempt, failure: OtherResult) -> OtherResult | None:
         """`failure` is the result of a request that wrote nothing."""
         if not isinstance(failure, (Rejected, Invalid)):
             return self._make_aborted(failure)
@@ -138,7 +138,7 @@ class AttemptLoop(Generic[T]):
             Submission(deadline, allow_resend=allow_resend, kind=RequestKind.PROVISIONAL_READ, delay=delay),
         )
 
-    def _make_aborted(self, cause: Failure) -> Aborted:
+    def _make_aborted(self, cause: OtherResult) -> Aborted:
         reason = cause.reason if isinstance(cause, Aborted) else AbortReason.UNSPECIFIED
         if reason is AbortReason.UNSPECIFIED and self._counts.attempt_count > 1:
             reason = AbortReason.CONFLICT

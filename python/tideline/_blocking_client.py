@@ -68,12 +68,14 @@ class Client:
         transaction: Transaction,
         *,
         request_id: Bytes | None = None,
+        id_partition: Bytes | None = None,
         timeout: float | None = None,
         allow_resend: bool = True,
     ) -> Result[None]:
         """Execute `transaction`, and block until its outcome is confirmed or `timeout` seconds pass."""
+        deadline = self._dispatcher.get_deadline(timeout)
         return self._wait_for_result(
-            transaction, Submission(self._dispatcher.get_deadline(timeout), request_id, allow_resend)
+            transaction, Submission(deadline, request_id, allow_resend, id_partition=id_partition)
         )
 
     def submit(
@@ -81,6 +83,7 @@ class Client:
         transaction: Transaction,
         *,
         request_id: Bytes | None = None,
+        id_partition: Bytes | None = None,
         timeout: float | None = None,
         allow_resend: bool = True,
         on_provisional: ProvisionalCallback | None = None,
@@ -88,9 +91,10 @@ class Client:
     ) -> Future[Result[None]]:
         """Start `transaction`. While the bounds on pending requests are reached, it first blocks."""
         deadline = self._dispatcher.get_deadline(timeout)
-        return self._start_request(
-            transaction, Submission(deadline, request_id, allow_resend, on_provisional, on_rollback)
+        submission = Submission(
+            deadline, request_id, allow_resend, on_provisional, on_rollback, id_partition=id_partition
         )
+        return self._start_request(transaction, submission)
 
     def look_up(self, partition: Bytes, request_id: Bytes, *, timeout: float | None = None) -> Result[None]:
         """Return the stored result of `request_id`, or Unknown if there is none yet."""

@@ -13,7 +13,7 @@ from ._budget import PendingBudget, ResendBudget
 from ._endpoints import Endpoint, EndpointSet
 from ._options import ClientOptions
 from ._request import Request, RequestKind, draw_backoff, run_callback
-from ._result import AbortReason, IdConflict, Invalid, Result
+from ._result import AbortReason, Invalid, Result
 from .v1 import tideline_pb2 as proto
 
 # A batch is larger only if it has a single request.
@@ -170,7 +170,7 @@ class Dispatcher:
         elif outcome == proto.NOT_FOUND:
             self._end_request(request, request.make_unknown("no outcome is stored under the request id"))
         elif outcome == proto.ID_CONFLICT:
-            self._end_request(request, IdConflict(request_id=request.request_id, counts=request.counts))
+            self._end_request(request, request.decode_conflict(answer))
         elif outcome == proto.INVALID:
             self._end_invalid(request, answer.error_message)
         elif outcome == proto.ABORTED:

@@ -4,7 +4,7 @@ from collections.abc import Awaitable, Callable, Coroutine
 from dataclasses import dataclass, field, replace
 from typing import Any, TypeVar, cast
 
-from ._result import Committed, Failure, NotCommittedError, Result, Row, Value
+from ._result import Committed, NotCommittedError, OtherResult, Result, Row, Value
 from ._transaction import Bytes, ScanRange, Transaction
 from ._wire import encode_text
 
@@ -65,7 +65,7 @@ class Attempt:
         self.buffered_writes: dict[Key, _BufferedWrite] = {}
         self.prefetch_keys: list[Key] = []
         # The result of the read that failed.
-        self.failure: Failure | None = None
+        self.failure: OtherResult | None = None
         self._execute_reads = execute_reads
         self._fetched_values = reused_values
         # A prefetched value that the body never reads needs no check.
@@ -94,7 +94,10 @@ class Attempt:
 
     async def read_rows(self, partition: bytes, scan_range: ScanRange) -> list[Row]:
         start, end, reverse = encode_text(scan_range.start), encode_text(scan_range.end), scan_range.reverse
-        limit = scan_range.limit or ScanRange().limit
+        limit = scan_range.limit
+        if limit == 0:
+            stored_rows = await self._read_stored_rows(partition, replace(scan_range, start=start, end=end))
+            return _merge_writes(stored_rows, self._get_writes_in(partition, start, end), reverse)
         # Each buffered write may hide one stored row. The node refuses a limit that is too large.
         page_limit = max(limit, min(limit + len(self._get_writes_in(partition, start, end)), _MAX_SCAN_LIMIT))
         rows: list[Row] = []

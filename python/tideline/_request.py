@@ -12,6 +12,7 @@ from ._result import (
     Aborted,
     AbortReason,
     Committed,
+    IdConflict,
     Rejected,
     RejectReason,
     RequestCounts,
@@ -25,12 +26,14 @@ from ._wire import Bytes, encode_field, encode_text, encode_varint, make_bytes_k
 from .v1 import tideline_pb2 as proto
 
 _MAX_REQUEST_ID_BYTES = 255
+_MAX_PARTITION_BYTES = 1024
 _MAX_TRANSACTION_BYTES = 8 << 20
 # A node accepts messages of 16 MiB. The remainder is for the request id and the other fields.
-_MAX_ENCODED_BYTES = (16 << 20) - 1024
+_MAX_ENCODED_BYTES = (16 << 20) - 2048
 
 _TRANSACTION_KEY = make_bytes_key(proto.ExecuteBatch.TRANSACTIONS_FIELD_NUMBER)
 _REQUEST_ID_KEY = make_bytes_key(proto.Transaction.REQUEST_ID_FIELD_NUMBER)
+_ID_PARTITION_KEY = make_bytes_key(proto.Transaction.ID_PARTITION_FIELD_NUMBER)
 _AGE_KEY = make_varint_key(proto.Transaction.AGE_FIELD_NUMBER)
 _TAG_KEY = make_varint_key(proto.Transaction.TAG_FIELD_NUMBER)
 _FINAL_ONLY_FIELD = proto.Transaction(final_only=True).SerializeToString()
@@ -81,6 +84,7 @@ class Submission:
     kind: RequestKind = RequestKind.TRANSACTION
     # The minimum time before the first send.
     delay: float = 0.0
+    id_partition: Bytes | None = None
 
 
 def _decode_empty_value(message: proto.Result | proto.Entry) -> Value:
@@ -121,6 +125,10 @@ class Request:
         elif self.has_writes:
             self.request_id = generate_request_id()
         self.id_partition = transaction.get_id_partition() if self.request_id else b""
+        if submission.id_partition is not None and self.has_writes:
+            self.id_partition = encode_text(submission.id_partition)
+            if not self.id_partition:
+                raise ValueError("id_partition is empty")
         self.counts = RequestCounts()
         self.age = 0
         self.retry_after = 0.0
@@ -136,6 +144,8 @@ class Request:
         """Return why the request cannot be sent without breaking the stream."""
         if len(self.request_id) > _MAX_REQUEST_ID_BYTES:
             return f"request_id has {len(self.request_id)} bytes; the limit is {_MAX_REQUEST_ID_BYTES}"
+        if self.submission.id_partition is not None and len(self.id_partition) > _MAX_PARTITION_BYTES:
+            return f"id_partition has {len(self.id_partition)} bytes; the limit is {_MAX_PARTITION_BYTES}"
         if len(self.encoded_operations) > _MAX_ENCODED_BYTES:
             return (
                 f"transaction has {len(self.encoded_operations)} bytes; the limit is {_MAX_TRANSACTION_BYTES}"
@@ -153,6 +163,8 @@ class Request:
         header = _TAG_KEY + encode_varint(self.tag)
         if self.has_writes:
             header += encode_field(_REQUEST_ID_KEY, self.request_id)
+            if submission.id_partition is not None:
+                header += encode_field(_ID_PARTITION_KEY, self.id_partition)
         if self.age:
             header += _AGE_KEY + encode_varint(self.age)
         if not needs_provisional:
@@ -201,6 +213,13 @@ class Request:
                 value = read.bytes_value or read.integer_value or _decode_empty_value(read)
                 result.values[read.operation_index] = value
         return result
+
+    def decode_conflict(self, answer: proto.Answer) -> IdConflict:
+        conflict = IdConflict(request_id=self.request_id, counts=self.counts)
+        if answer.stored_answer.outcome in (proto.COMMITTED, proto.REJECTED):
+            conflict.stored_result = self.decode_answer(answer.stored_answer)
+            conflict.stored_result.is_duplicate = True
+        return conflict
 
     def make_unknown(self, message: str) -> Unknown:
         return Unknown(

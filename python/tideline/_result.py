@@ -79,17 +79,22 @@ class Committed(Generic[T]):
     is_duplicate: bool = False
 
     def require_commit(self) -> "Committed[T]":
-        """Return this result. The other outcomes raise NotCommittedError."""
+        """Return this result. A failure raises NotCommittedError, and the others UnsettledError."""
         return self
 
 
 @dataclass(slots=True, kw_only=True)
-class _NotCommitted:
+class _OtherResult:
     request_id: bytes = b""
     counts: RequestCounts = field(default_factory=RequestCounts)
 
+
+@dataclass(slots=True, kw_only=True)
+class _Failure(_OtherResult):
+    """The request certainly had no effect."""
+
     def require_commit(self) -> NoReturn:
-        assert isinstance(self, (Rejected, Aborted, Unknown, Invalid, IdConflict))
+        assert isinstance(self, (Rejected, Aborted, Invalid))
         raise NotCommittedError(self)
 
     def __bool__(self) -> bool:
@@ -97,7 +102,19 @@ class _NotCommitted:
 
 
 @dataclass(slots=True, kw_only=True)
-class Rejected(_NotCommitted):
+class _Unsettled(_OtherResult):
+    """The request id may have committed, so the result is neither true nor false."""
+
+    def require_commit(self) -> NoReturn:
+        assert isinstance(self, (Unknown, IdConflict))
+        raise UnsettledError(self)
+
+    def __bool__(self) -> NoReturn:
+        self.require_commit()
+
+
+@dataclass(slots=True, kw_only=True)
+class Rejected(_Failure):
     """A check or a bound failed, and nothing was written. A resend of the request id is rejected again."""
 
     failed_operation: int
@@ -108,7 +125,7 @@ class Rejected(_NotCommitted):
 
 
 @dataclass(slots=True, kw_only=True)
-class Aborted(_NotCommitted):
+class Aborted(_Failure):
     """The transaction had no effect and never will. Never reported for a request id that the caller chose."""
 
     # Why the last send was aborted.
@@ -119,7 +136,7 @@ class Aborted(_NotCommitted):
 
 
 @dataclass(slots=True, kw_only=True)
-class Unknown(_NotCommitted):
+class Unknown(_Unsettled):
     """The transaction may have taken effect, or may still do so. Resend it with the same request id."""
 
     # The partition to pass to look_up with request_id.
@@ -130,24 +147,42 @@ class Unknown(_NotCommitted):
 
 
 @dataclass(slots=True, kw_only=True)
-class Invalid(_NotCommitted):
+class Invalid(_Failure):
     """The request is malformed, exceeds a limit or is not authorized. It had no effect."""
 
     message: str
 
 
 @dataclass(slots=True, kw_only=True)
-class IdConflict(_NotCommitted):
+class IdConflict(_Unsettled):
     """The request id is stored with different operations. This request had no effect."""
 
+    # The result of the request that owns the id. It is None only if the node is too old to report it.
+    stored_result: Committed[None] | Rejected | None = None
 
-Failure = Rejected | Aborted | Unknown | Invalid | IdConflict
-Result = Committed[T] | Failure
+
+Failure = Rejected | Aborted | Invalid
+OtherResult = Failure | Unknown | IdConflict
+Result = Committed[T] | OtherResult
 
 
 class NotCommittedError(Exception):
-    """Raised by require_commit. If `result` is Unknown, the transaction may still have committed."""
+    """Raised by require_commit if the transaction certainly had no effect."""
 
-    def __init__(self, result: Failure) -> None:
+    def __init__(self, result: OtherResult) -> None:
         super().__init__(result)
         self.result = result
+
+
+class UnsettledError(Exception):
+    """Raised by require_commit, and by a truth test, if the request id may have committed.
+
+    It is no NotCommittedError, so that a handler of failures does not take it for one.
+    """
+
+    def __init__(self, result: Unknown | IdConflict) -> None:
+        super().__init__(result)
+        self.result = result
+
+    def __str__(self) -> str:
+        return f"the request id may have committed: {self.result!r}"

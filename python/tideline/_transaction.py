@@ -55,16 +55,18 @@ def _encode_entry(item: Bytes, value: Bytes | int) -> bytes:
 
 @dataclass(frozen=True)
 class ScanRange:
-    """Selects at most `limit` rows from the items in [start, end). An empty `end` means no upper bound."""
+    """Selects the rows whose items are in [start, end). An empty `end` means no upper bound."""
 
     start: Bytes = b""
     end: Bytes = b""
-    limit: int = 1000
+    # The maximum number of rows, up to 10,000. 0 selects the whole range, and rejects the transaction with
+    # RESULT_TOO_LARGE if that has more than 10,000 rows.
+    limit: int = 0
     # Returns the last rows of the range, in descending order.
     reverse: bool = False
 
     @staticmethod
-    def from_prefix(prefix: Bytes, limit: int = 1000, reverse: bool = False) -> "ScanRange":
+    def from_prefix(prefix: Bytes, limit: int = 0, reverse: bool = False) -> "ScanRange":
         """Return the range of the items that begin with `prefix`."""
         stem = encode_text(prefix).rstrip(b"\xff")
         return ScanRange(prefix, stem and stem[:-1] + bytes([stem[-1] + 1]), limit, reverse)
@@ -156,7 +158,7 @@ class Transaction:
         return self
 
     def get_id_partition(self) -> bytes:
-        """Return the partition that stores the request id: that of the first operation."""
+        """Return the partition of the first operation, which stores the request id."""
         return self._id_partition
 
     def encode_operations(self) -> bytes:

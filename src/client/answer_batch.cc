@@ -67,6 +67,9 @@ bool AnswerBatch::parse_answer(std::string_view bytes) {
       case make_bytes_key(v1::Answer::kErrorMessageFieldNumber):
         answer.error_message = fields.get_bytes();
         break;
+      case make_bytes_key(v1::Answer::kStoredAnswerFieldNumber):
+        answer.stored_answer = fields.get_bytes();
+        break;
       default:
         break;
     }

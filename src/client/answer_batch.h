@@ -25,6 +25,8 @@ struct AnswerView {
   uint64_t age = 0;
   std::string_view stamp;
   std::string_view error_message;
+  // A serialized v1::Answer.
+  std::string_view stored_answer;
   // The range of this answer's results in its AnswerBatch.
   uint32_t first_result = 0;
   uint32_t result_count = 0;
@@ -35,6 +37,8 @@ struct AnswerView {
   AbortReason abort_reason = AbortReason::kNone;
   bool is_provisional = false;
   bool is_duplicate = false;
+
+  bool is_executed() const { return outcome == v1::COMMITTED || outcome == v1::REJECTED; }
 };
 
 // Reuses its memory from one batch to the next.
@@ -42,6 +46,8 @@ class AnswerBatch {
  public:
   // Returns false if `bytes` is malformed. They must stay valid while the answers are used.
   [[nodiscard]] bool parse_batch(std::string_view bytes);
+  // Appends the serialized v1::Answer `bytes`, under the same rules.
+  [[nodiscard]] bool parse_answer(std::string_view bytes);
 
   const std::vector<AnswerView>& get_answers() const { return answers_; }
   // Replaces `reads` with the results of `answer`, which belongs to this batch.
@@ -68,7 +74,6 @@ class AnswerBatch {
   };
 
   // Each appends one element, and returns false if `bytes` is malformed.
-  bool parse_answer(std::string_view bytes);
   bool parse_result(std::string_view bytes);
   bool parse_entry(std::string_view bytes);
 

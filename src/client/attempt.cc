@@ -115,13 +115,19 @@ void Attempt::append_merged_rows(const OwnedRange& range, const std::vector<Row>
 }
 
 std::optional<std::vector<Row>> Attempt::try_scan(const OwnedRange& range) {
-  const size_t limit = range.limit == 0 ? ScanRange().limit : range.limit;
+  std::vector<Row> rows;
+  const size_t limit = range.limit;
+  if (limit == 0) {
+    const std::vector<Row>* stored_rows = find_or_queue_scan(range);
+    if (stored_rows == nullptr) return std::nullopt;
+    append_merged_rows(range, *stored_rows, rows);
+    return rows;
+  }
   OwnedRange remainder = range;
   // Each buffered write may hide one stored row. A limit that is too large is left for the node to refuse.
   const auto [first_write, writes_end] = get_writes_in(range);
   const size_t write_count = std::distance(first_write, writes_end);
   remainder.limit = static_cast<uint32_t>(std::max(limit, std::min(limit + write_count, kMaxScanLimit)));
-  std::vector<Row> rows;
   for (bool has_more = true; has_more && rows.size() < limit;) {
     const std::vector<Row>* stored_rows = find_or_queue_scan(remainder);
     if (stored_rows == nullptr) return std::nullopt;

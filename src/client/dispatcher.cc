@@ -55,7 +55,7 @@ void Dispatcher::stop_thread() {
 
 Submission Dispatcher::make_submission(RequestKind kind, const RequestOptions& options) const {
   return {kind, options.request_id, get_deadline(options.timeout.value_or(default_timeout_)),
-          options.allow_resend};
+          options.allow_resend, options.id_partition};
 }
 
 bool Dispatcher::submit_request(const Transaction& transaction, const Submission& submission,

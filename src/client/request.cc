@@ -8,7 +8,7 @@ namespace tideline::client {
 namespace {
 
 // A node accepts messages of 16 MiB. The remainder is for the request id and the other fields.
-constexpr size_t kMaxEncodedBytes = (size_t{16} << 20) - 1024;
+constexpr size_t kMaxEncodedBytes = (size_t{16} << 20) - 2048;
 // Smaller operations are copied into the batch, which costs less than another slice.
 constexpr size_t kMinSharedBytes = size_t{8} << 10;
 
@@ -28,16 +28,24 @@ void Request::assign_submission(const Transaction& transaction, const Submission
   }
 
   const std::string_view operations = transaction.get_encoded_operations();
-  const std::string_view id_partition = transaction.get_id_partition();
+  const std::string_view id_partition = has_writes ? submission.id_partition : std::string_view();
+  has_id_partition = !id_partition.empty();
   request_id_size_ = request_id.size();
   operations_size_ = operations.size();
-  id_partition_offset_ = static_cast<uint32_t>(request_id.size() + (id_partition.data() - operations.data()));
-  id_partition_size_ = request_id.empty() ? 0 : static_cast<uint32_t>(id_partition.size());
-  if (const size_t size = request_id.size() + operations.size(); size > inline_bytes_.size()) {
+  id_partition_offset_ = static_cast<uint32_t>(request_id.size());
+  id_partition_size_ = static_cast<uint32_t>(id_partition.size());
+  if (!has_id_partition && !request_id.empty()) {
+    const std::string_view first_partition = transaction.get_id_partition();
+    id_partition_offset_ += static_cast<uint32_t>(first_partition.data() - operations.data());
+    id_partition_size_ = static_cast<uint32_t>(first_partition.size());
+  }
+  if (const size_t size = request_id.size() + id_partition.size() + operations.size();
+      size > inline_bytes_.size()) {
     heap_bytes_ = std::make_unique<grpc::Slice>(size);
   }
-  char* const bytes = const_cast<char*>(get_bytes());
-  std::copy(operations.begin(), operations.end(), std::copy(request_id.begin(), request_id.end(), bytes));
+  char* bytes = const_cast<char*>(get_bytes());
+  for (const std::string_view part : {request_id, id_partition, operations})
+    bytes = std::copy(part.begin(), part.end(), bytes);
 
   callbacks = std::move(new_callbacks);
   allow_resend = submission.allow_resend;
@@ -52,13 +60,18 @@ void Request::assign_submission(const Transaction& transaction, const Submission
 }
 
 bool Request::exceeds_size_limit() const {
-  return request_id_size_ > kMaxRequestIdBytes || operations_size_ > kMaxEncodedBytes;
+  return request_id_size_ > kMaxRequestIdBytes || operations_size_ > kMaxEncodedBytes ||
+         (has_id_partition && id_partition_size_ > kMaxPartitionBytes);
 }
 
 std::string Request::describe_size_error() const {
   if (request_id_size_ > kMaxRequestIdBytes) {
     return "request_id has " + std::to_string(request_id_size_) + " bytes; the limit is " +
            std::to_string(kMaxRequestIdBytes);
+  }
+  if (operations_size_ <= kMaxEncodedBytes) {
+    return "id_partition has " + std::to_string(id_partition_size_) + " bytes; the limit is " +
+           std::to_string(kMaxPartitionBytes);
   }
   return "transaction has " + std::to_string(operations_size_) + " bytes; the limit is " +
          std::to_string(kMaxTransactionBytes);
@@ -74,20 +87,25 @@ void Request::append_send(rpc::MessageBuffer& batch) const {
   const bool shares_operations = operations_size_ >= kMinSharedBytes;
   const auto put_fields = [&](auto& fields) {
     if (has_writes) fields.put_bytes(v1::Transaction::kRequestIdFieldNumber, {get_bytes(), request_id_size_});
+    if (has_id_partition) {
+      fields.put_bytes(v1::Transaction::kIdPartitionFieldNumber,
+                       {get_bytes() + id_partition_offset_, id_partition_size_});
+    }
     fields.put_nonzero(v1::Transaction::kAgeFieldNumber, age);
     fields.put_unsigned(v1::Transaction::kTagFieldNumber, tag);
     if (!needs_provisional) fields.put_unsigned(v1::Transaction::kFinalOnlyFieldNumber, 1);
-    if (!shares_operations) fields.put_raw({get_bytes() + request_id_size_, operations_size_});
+    if (!shares_operations) fields.put_raw({get_bytes() + get_operations_offset(), operations_size_});
   };
   rpc::append_message(batch, v1::ExecuteBatch::kTransactionsFieldNumber, put_fields,
                       shares_operations ? operations_size_ : 0);
-  if (shares_operations) batch.append_slice(heap_bytes_->sub(request_id_size_, heap_bytes_->size()));
+  if (shares_operations) batch.append_slice(heap_bytes_->sub(get_operations_offset(), heap_bytes_->size()));
 }
 
 void Request::copy_request_state(Result& result) const {
   assign_bytes(result.request_id, {get_bytes(), request_id_size_});
   assign_bytes(result.id_partition, {get_bytes() + id_partition_offset_, id_partition_size_});
   result.counts = counts;
+  result.stored_result.reset();
 }
 
 void Request::fill_result(Result& result, Outcome outcome, std::string_view message) const {
@@ -114,6 +132,15 @@ void Request::fill_result(Result& result, const AnswerBatch& batch, const Answer
   result.retry_after = {};
   result.message.clear();
   copy_request_state(result);
+}
+
+std::shared_ptr<const Result> Request::decode_stored_result(const AnswerView& conflict) const {
+  AnswerBatch batch;
+  if (!batch.parse_answer(conflict.stored_answer) || !batch.get_answers()[0].is_executed()) return nullptr;
+  auto result = std::make_shared<Result>();
+  fill_result(*result, batch, batch.get_answers()[0]);
+  result->is_duplicate = true;
+  return result;
 }
 
 }  // namespace tideline::client

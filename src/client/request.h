@@ -30,12 +30,14 @@ struct Submission {
   std::string_view request_id;
   Clock::time_point deadline;
   bool allow_resend = true;
+  // RequestOptions::id_partition.
+  std::string_view id_partition;
   // The minimum time before the first send.
   Clock::duration delay{};
 };
 
 // Objects are reused, and a typical request allocates nothing. An answer touches only the first
-// kAnsweredBytes, which end with the request id and the partition of the first operation.
+// kAnsweredBytes, which end with the request id and its partition.
 class alignas(64) Request {
  public:
   static constexpr int kNoEndpoint = -1;
@@ -56,6 +58,8 @@ class alignas(64) Request {
   AbortReason abort_reason = AbortReason::kNone;
   uint32_t retry_after_ms = 0;
   RequestCounts counts;
+  // The submission named an id_partition.
+  bool has_id_partition = false;
   uint64_t age = 0;
   Clock::time_point deadline;
   // Until the first send, the earliest time for it.
@@ -81,11 +85,16 @@ class alignas(64) Request {
   void fill_result(Result& result, Outcome outcome, std::string_view message) const;
   // `answer` is COMMITTED or REJECTED.
   void fill_result(Result& result, const AnswerBatch& batch, const AnswerView& answer) const;
+  // Returns the result in the stored_answer of an ID_CONFLICT, or null if it has none.
+  std::shared_ptr<const Result> decode_stored_result(const AnswerView& conflict) const;
 
  private:
-  // The request id, and then the encoded operations.
+  // The request id, the submission's id_partition, and then the encoded operations.
   const char* get_bytes() const {
     return heap_bytes_ ? rpc::view_slice(*heap_bytes_).data() : inline_bytes_.data();
+  }
+  size_t get_operations_offset() const {
+    return request_id_size_ + (has_id_partition ? id_partition_size_ : 0);
   }
   void copy_request_state(Result& result) const;
 

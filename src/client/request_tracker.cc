@@ -15,12 +15,8 @@ constexpr size_t kPrefetchCount = 32;
 constexpr size_t kMaxBatchRequestCount = 65'536;
 constexpr auto kMinExpiryInterval = std::chrono::milliseconds(10);
 
-bool is_executed(const AnswerView& answer) {
-  return answer.outcome == v1::COMMITTED || answer.outcome == v1::REJECTED;
-}
-
 bool is_confirmation(const AnswerView& answer) {
-  return !answer.is_provisional && (is_executed(answer) || answer.outcome == v1::NOT_FOUND);
+  return !answer.is_provisional && (answer.is_executed() || answer.outcome == v1::NOT_FOUND);
 }
 
 void withdraw_provisional_answer(Request& request) {
@@ -154,7 +150,7 @@ void RequestTracker::handle_answers(int endpoint_index, const AnswerBatch& batch
 
 void RequestTracker::handle_provisional_answer(Request& request, const AnswerBatch& batch,
                                                const AnswerView& answer) {
-  if (!is_executed(answer)) return;
+  if (!answer.is_executed()) return;
   if (request.kind == RequestKind::kProvisionalRead && answer.outcome == v1::COMMITTED) {
     return end_request(request, batch, answer);
   }
@@ -173,7 +169,11 @@ void RequestTracker::handle_final_answer(Request& request, const AnswerBatch& ba
     case v1::NOT_FOUND:
       return end_request(request, Outcome::kUnknown, "no outcome is stored under the request id");
     case v1::ID_CONFLICT:
-      return end_request(request, Outcome::kIdConflict, "the request id is stored with different operations");
+      withdraw_provisional_answer(request);
+      request.fill_result(result_, Outcome::kIdConflict,
+                          "the request id is stored with different operations");
+      result_.stored_result = request.decode_stored_result(answer);
+      return deliver_result(request);
     case v1::INVALID:
       return end_request(request, Outcome::kInvalid, answer.error_message);
     case v1::ABORTED:

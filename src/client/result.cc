@@ -32,6 +32,7 @@ std::string Result::to_string() const {
     text += client::to_string(reject_reason);
   }
   if (!message.empty()) text += ": " + message;
+  if (stored_result) text += "; the stored outcome is " + stored_result->to_string();
   return text;
 }
 

@@ -189,7 +189,7 @@ std::vector<Row> scan_model(const Model& model, const ScanRange& range) {
       rows.push_back({item, Value::make_integer(integer)});
   }
   if (range.is_reverse) std::ranges::reverse(rows);
-  if (rows.size() > range.limit) rows.resize(range.limit);
+  if (range.limit != 0 && rows.size() > range.limit) rows.resize(range.limit);
   return rows;
 }
 
@@ -204,6 +204,7 @@ FakeNode::Script make_model_script(const Model& stored) {
       if (operation.kind() == v1::Operation::GET && stored.contains(operation.item())) {
         result.set_integer_value(stored.at(operation.item()));
       }
+      if (!result.is_scan()) continue;
       for (const Row& row : scan_model(
                stored, {operation.item(), operation.end_item(), operation.limit(), operation.reverse()})) {
         v1::Entry& entry = *result.add_entries();
@@ -221,7 +222,7 @@ void run_random_step(std::mt19937& generator, InteractiveTransaction& transactio
   };
   const std::string item = draw_item();
   const std::string end = generator() % 2 == 0 ? "" : std::max(item, draw_item());
-  const ScanRange range{item, end, static_cast<uint32_t>(1 + generator() % 4), generator() % 2 == 0};
+  const ScanRange range{item, end, static_cast<uint32_t>(generator() % 5), generator() % 2 == 0};
   switch (generator() % 5) {
     case 0:
       transaction.put_integer("p", item, model[item] = 100);
@@ -282,6 +283,19 @@ TEST(InteractiveTest, CommitChecksInOrderOfReadsAndNamesIdPartition) {
   EXPECT_THAT(partitions, ElementsAre("zoe", "bob", "alice", "carol"));
   EXPECT_TRUE(result.is_committed());
   EXPECT_EQ(result.id_partition, "zoe");
+}
+
+TEST(InteractiveTest, ScanWithoutLimitReadsAndChecksWholeRange) {
+  Model stored;
+  for (int index = 0; index < 1500; ++index) stored[std::to_string(index)] = index;
+  FakeNode node(make_model_script(stored));
+  const auto body = [](InteractiveTransaction& transaction) {
+    EXPECT_EQ(transaction.scan("p").size(), 1500);
+  };
+  EXPECT_TRUE(Client(make_options({node.get_address()})).transact(body).is_committed());
+  const v1::Operation check = node.get_sends().at(1).operations(0);
+  EXPECT_EQ(check.limit(), 0);
+  EXPECT_EQ(check.expected_entries_size(), 1500);
 }
 
 TEST(InteractiveTest, ScanContinuesPastDeletedRowsAtMaximumLimit) {

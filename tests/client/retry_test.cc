@@ -29,6 +29,42 @@ TEST(RetryTest, ReturnsReadsAndStamp) {
   EXPECT_EQ(result.request_id, node.get_sends().at(0).request_id());
 }
 
+TEST(RetryTest, IdConflictHasStoredResultAndIsNoFailure) {
+  v1::Answer conflict = make_answer(v1::ID_CONFLICT);
+  *conflict.mutable_stored_answer() = kCommitted;
+  conflict.mutable_stored_answer()->set_stamp("stamp");
+  conflict.mutable_stored_answer()->add_results()->set_integer_value(5);
+  FakeNode node({Answers{conflict}, Answers{kUnknown}, Answers{make_rejection(0)}});
+  Client client(make_options({node.get_address()}));
+  const Result result = client.execute(make_write(), {.request_id = "id"});
+  EXPECT_EQ(result.outcome, Outcome::kIdConflict);
+  EXPECT_FALSE(result.is_committed() || result.is_failed());
+  ASSERT_NE(result.stored_result, nullptr);
+  EXPECT_EQ(result.stored_result->stamp, "stamp");
+  EXPECT_EQ(result.stored_result->get_value(0).integer, 5);
+  const Result unknown = client.execute(make_write(), {.allow_resend = false});
+  EXPECT_FALSE(unknown.is_committed() || unknown.is_failed());
+  EXPECT_EQ(unknown.stored_result, nullptr);
+  EXPECT_TRUE(client.execute(make_write()).is_failed());
+}
+
+TEST(RetryTest, SendsIdPartitionOnlyIfSet) {
+  FakeNode node;
+  Client client(make_options({node.get_address()}));
+  EXPECT_EQ(client.execute(make_write()).id_partition, "alice");
+  // The operations are inline, copied from the heap, and shared with gRPC.
+  for (const size_t value_size : {1, 1000, 100'000}) {
+    const std::string value(value_size, 'v');
+    EXPECT_EQ(client.execute(Transaction().put("p", "i", value), {.id_partition = "orders"}).id_partition,
+              "orders");
+    EXPECT_EQ(node.get_sends().back().id_partition(), "orders");
+    EXPECT_TRUE(node.get_sends().back().operations(0).bytes_value() == value);
+  }
+  EXPECT_EQ(node.get_sends().front().id_partition(), "");
+  EXPECT_EQ(client.execute(make_write(), {.id_partition = std::string(1025, 'p')}).to_string(),
+            "invalid: id_partition has 1025 bytes; the limit is 1024");
+}
+
 TEST(RetryTest, ResendsSameIdWithAgeAfterRetryHint) {
   FakeNode node({{make_abort(v1::OVERLOADED, 77, 200)}, {kUnknown}, {kCommitted}});
   Client client(make_options({node.get_address()}));

@@ -36,7 +36,7 @@ TEST(TransactionTest, EncodesEveryOperation) {
     {kind: CHECK_EQUALS partition: "p" item: "i" bytes_value: "v"},
     {kind: CHECK_ABSENT partition: "p" item: "i"},
     {kind: CHECK_EXISTS partition: "p" item: "i"},
-    {kind: CHECK_RANGE partition: "p" limit: 1000
+    {kind: CHECK_RANGE partition: "p"
      expected_entries: [{item: "a" bytes_value: ""}, {item: "b" integer_value: 0}]}])",
                                                             &expected));
   v1::Transaction actual;

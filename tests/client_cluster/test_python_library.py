@@ -7,6 +7,7 @@ from pathlib import Path
 from local_cluster import LocalCluster, run_cluster
 
 from tideline import (
+    Aborted,
     AsyncClient,
     AsyncInteractiveTransaction,
     Client,
@@ -131,5 +132,5 @@ def test_tls_requires_client_certificate(tmp_path: Path) -> None:
         with Client(cluster.endpoints, ClientOptions(tls=tls, timeout=120)) as client:
             client.execute(Transaction().add("p", "i", 1)).require_commit()
         with Client(cluster.endpoints) as client:
-            assert not client.execute(Transaction().add("p", "i", 1), timeout=1)
+            assert isinstance(client.execute(Transaction().add("p", "i", 1), timeout=1), Aborted)
         assert cluster.run_command("get", "p", "i") == "1\n"

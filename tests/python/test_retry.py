@@ -15,6 +15,8 @@ from tideline import (
     AsyncClient,
     Client,
     ClientOptions,
+    Committed,
+    Failure,
     IdConflict,
     Invalid,
     NotCommittedError,
@@ -23,6 +25,7 @@ from tideline import (
     TlsOptions,
     Transaction,
     Unknown,
+    UnsettledError,
 )
 from tideline.v1 import tideline_pb2 as proto
 
@@ -80,8 +83,44 @@ def test_reports_aborted_only_for_generated_id_whose_sends_all_aborted(
     with FakeNode([first_answer], [LAST_ABORT]) as node, Client(node.address, OPTIONS) as client:
         result = client.execute(WRITE, request_id=request_id)
     assert type(result) is expected_type
-    with pytest.raises(NotCommittedError):
+    with pytest.raises(NotCommittedError if expected_type is Aborted else UnsettledError):
         result.require_commit()
+
+
+@pytest.mark.parametrize("outcome", [proto.UNKNOWN, proto.NOT_FOUND, proto.ID_CONFLICT])
+def test_unsettled_result_is_neither_true_nor_false_nor_failure(outcome: proto.Outcome) -> None:
+    with FakeNode([proto.Answer(outcome=outcome)]) as node, Client(node.address, OPTIONS) as client:
+        result = client.execute(WRITE, allow_resend=False)
+    assert not isinstance(result, Failure)
+    for convert_result in (bool, lambda result: result.require_commit()):
+        with pytest.raises(UnsettledError, match="may have committed") as error:
+            convert_result(result)
+        assert error.value.result is result and not isinstance(error.value, NotCommittedError)
+
+
+@pytest.mark.parametrize("outcome", [proto.COMMITTED, proto.REJECTED, proto.ABORTED, proto.INVALID])
+def test_settled_result_is_true_only_if_committed(outcome: proto.Outcome) -> None:
+    with FakeNode([proto.Answer(outcome=outcome)]) as node, Client(node.address, OPTIONS) as client:
+        assert bool(client.execute(WRITE, allow_resend=False)) == (outcome == proto.COMMITTED)
+
+
+def test_id_conflict_has_stored_result() -> None:
+    stored = proto.Answer(outcome=proto.COMMITTED, stamp=b"stamp", results=[proto.Result(integer_value=5)])
+    with FakeNode([proto.Answer(outcome=proto.ID_CONFLICT, stored_answer=stored)]) as node:
+        with Client(node.address, OPTIONS) as client:
+            result = client.execute(WRITE, request_id="id")
+    assert isinstance(result, IdConflict) and isinstance(result.stored_result, Committed)
+    assert (result.stored_result.stamp, result.stored_result.values) == (b"stamp", {0: 5})
+
+
+def test_sends_id_partition_only_if_set() -> None:
+    with FakeNode() as node, Client(node.address, OPTIONS) as client:
+        assert client.execute(WRITE).require_commit().id_partition == b"alice"
+        assert client.execute(WRITE, id_partition="orders").require_commit().id_partition == b"orders"
+        assert isinstance(client.execute(WRITE, id_partition=bytes(1025)), Invalid)
+        with pytest.raises(ValueError, match="id_partition is empty"):
+            client.submit(WRITE, id_partition="")
+    assert [send.id_partition for send in node.sends] == [b"", b"orders"]
 
 
 def test_aborted_look_up_is_unknown() -> None:
