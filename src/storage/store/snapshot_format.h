@@ -1,7 +1,7 @@
 // The messages of a snapshot transfer. Each is sent in an envelope.
 //
-// A snapshot is a set of files, each identified by its CRC-64: an encoded Manifest, and the tables that it
-// names. The receiver asks for the ranges that it lacks, so a transfer resumes and reuses earlier files.
+// A snapshot is a set of files: an encoded Manifest, and the tables that it names. The receiver asks for the
+// ranges that it lacks, so a transfer resumes and reuses earlier files.
 #pragma once
 
 #include <string_view>
@@ -16,14 +16,16 @@ namespace tideline {
 
 constexpr size_t kSnapshotChunkBytes = size_t{2} << 20;
 constexpr size_t kMaxSnapshotRangeCount = 256;
+// Stands for the manifest where a message has a table_id.
+constexpr uint64_t kManifestId = 0;
 
 struct FileRequest {
   // The rest of a file.
   struct Range {
-    uint64_t file_checksum = 0;
+    uint64_t table_id = 0;
     uint64_t offset = 0;
 
-    TIDELINE_FIELDS(file_checksum, offset)
+    TIDELINE_FIELDS(table_id, offset)
   };
 
   // Identifies the snapshot. If the sender does not have it, it starts to send its latest one.
@@ -35,11 +37,11 @@ struct FileRequest {
 
 struct FileChunk {
   struct Piece {
-    uint64_t file_checksum = 0;
+    uint64_t table_id = 0;
     uint64_t offset = 0;
     std::string bytes;
 
-    TIDELINE_FIELDS(file_checksum, offset, bytes)
+    TIDELINE_FIELDS(table_id, offset, bytes)
   };
 
   EpochIndex index = 0;

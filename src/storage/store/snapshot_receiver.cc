@@ -31,9 +31,10 @@ std::optional<Checkpoint> SnapshotReceiver::store_chunk(EpochIndex min_index, st
     return std::nullopt;
   }
   last_chunk_time_ = std::chrono::steady_clock::now();
-  if (chunk.manifest_checksum != transfer_.manifest_checksum ||
+  // Users influence the checksum through the metadata, but two manifests of one index differ in random ids.
+  if (chunk.index != transfer_.index || chunk.manifest_checksum != transfer_.manifest_checksum ||
       chunk.manifest_size != transfer_.manifest_size) {
-    transfer_ = {chunk.manifest_checksum, chunk.manifest_size};
+    transfer_ = {chunk.index, chunk.manifest_checksum, chunk.manifest_size};
   }
   for (const FileChunk::Piece& piece : chunk.pieces) {
     transfer_.manifest ? store_table_piece(piece) : store_manifest_piece(piece);
@@ -45,11 +46,10 @@ std::optional<Checkpoint> SnapshotReceiver::store_chunk(EpochIndex min_index, st
 
 std::string SnapshotReceiver::make_request() const {
   FileRequest request{transfer_.manifest_checksum, {}};
-  if (!transfer_.manifest)
-    request.ranges.push_back({transfer_.manifest_checksum, transfer_.manifest_bytes.size()});
-  for (const auto& [checksum, table] : transfer_.missing_tables) {
+  if (!transfer_.manifest) request.ranges.push_back({kManifestId, transfer_.manifest_bytes.size()});
+  for (const auto& [table_id, table] : transfer_.missing_tables) {
     if (request.ranges.size() == kMaxSnapshotRangeCount) break;
-    request.ranges.push_back({checksum, table.received_size});
+    request.ranges.push_back({table_id, table.received_size});
   }
   return wrap_in_envelope(encode(request));
 }
@@ -62,7 +62,7 @@ bool SnapshotReceiver::discard_idle_transfer(std::chrono::milliseconds timeout) 
 
 void SnapshotReceiver::store_manifest_piece(const FileChunk::Piece& piece) {
   std::string& bytes = transfer_.manifest_bytes;
-  if (piece.file_checksum != transfer_.manifest_checksum || piece.offset != bytes.size()) return;
+  if (piece.table_id != kManifestId || piece.offset != bytes.size()) return;
   bytes += piece.bytes;
   if (bytes.size() < transfer_.manifest_size) return;
   if (extend_crc64(0, bytes) != transfer_.manifest_checksum ||
@@ -78,17 +78,18 @@ void SnapshotReceiver::find_missing_tables() {
   create_directory(context_.file_system, directory_);
   std::map<uint64_t, std::shared_ptr<Table>> live_tables;
   versions_.get_version()->visit_tables(
-      [&](const auto& table) { live_tables[table->get_info().checksum] = table; });
+      [&](const auto& table) { live_tables[table->get_info().table_id] = table; });
   absl::flat_hash_set<std::string> needed_names;
   visit_table_infos(*transfer_.manifest, [&](const TableInfo& info) {
-    if (live_tables.contains(info.checksum)) {
-      transfer_.local_tables[info.checksum] = live_tables[info.checksum];
+    const auto live_table = live_tables.find(info.table_id);
+    if (live_table != live_tables.end() && live_table->second->get_info().checksum == info.checksum) {
+      transfer_.local_tables.insert(*live_table);
       return;
     }
-    const Path path = get_table_path(directory_, info.checksum);
+    const Path path = get_table_path(directory_, info.table_id);
     needed_names.insert(path.filename());
     IncomingTable table{info, path_exists(path) ? get_file_size(path) : 0};
-    if (!finish_table(table)) transfer_.missing_tables.emplace(info.checksum, std::move(table));
+    if (!finish_table(table)) transfer_.missing_tables.emplace(info.table_id, std::move(table));
   });
   for (const std::string& name : list_directory(directory_)) {
     if (!needed_names.contains(name)) remove_path(directory_ / name);
@@ -96,9 +97,9 @@ void SnapshotReceiver::find_missing_tables() {
 }
 
 void SnapshotReceiver::store_table_piece(const FileChunk::Piece& piece) {
-  const auto entry = transfer_.missing_tables.find(piece.file_checksum);
+  const auto entry = transfer_.missing_tables.find(piece.table_id);
   if (entry == transfer_.missing_tables.end() || piece.offset != entry->second.received_size) return;
-  File file(context_.file_system, get_table_path(directory_, piece.file_checksum), O_WRONLY | O_CREAT);
+  File file(context_.file_system, get_table_path(directory_, piece.table_id), O_WRONLY | O_CREAT);
   file.write_bytes(piece.bytes, piece.offset);
   file.write_back(piece.offset, piece.bytes.size());
   entry->second.received_size += piece.bytes.size();
@@ -107,7 +108,7 @@ void SnapshotReceiver::store_table_piece(const FileChunk::Piece& piece) {
 
 bool SnapshotReceiver::finish_table(IncomingTable& table) {
   if (table.received_size == 0 || table.received_size < table.info.size) return false;
-  const Path path = get_table_path(directory_, table.info.checksum);
+  const Path path = get_table_path(directory_, table.info.table_id);
   File(context_.file_system, path, O_WRONLY).sync_data();
   if (table.received_size == table.info.size && is_valid_table(table.info)) return true;
   spdlog::warn("discarding the invalid snapshot table {}", path.string());
@@ -118,7 +119,7 @@ bool SnapshotReceiver::finish_table(IncomingTable& table) {
 
 bool SnapshotReceiver::is_valid_table(const TableInfo& info) {
   TableInfo incoming_info = info;
-  incoming_info.file_id = info.checksum;
+  incoming_info.file_id = info.table_id;
   const Table table(context_, directory_, incoming_info);
   try {
     // The page cache may hold bytes whose sync failed in an earlier process, so this reads the disk.
@@ -134,15 +135,15 @@ Checkpoint SnapshotReceiver::install_snapshot() {
   const Manifest& manifest = *transfer_.manifest;
   std::map<uint64_t, std::shared_ptr<Table>>& tables = transfer_.local_tables;
   visit_table_infos(manifest, [&](TableInfo info) {
-    std::shared_ptr<Table>& table = tables[info.checksum];
+    std::shared_ptr<Table>& table = tables[info.table_id];
     if (table) return;
     info.file_id = generate_unique_id();
     table = std::make_shared<Table>(context_, versions_.get_directory(), info);
-    rename_path(get_table_path(directory_, info.checksum), table->get_path());
+    rename_path(get_table_path(directory_, info.table_id), table->get_path());
   });
   // The renames changed this directory too. Committing the manifest syncs only the other one.
   sync_directory(context_.file_system, directory_);
-  versions_.install_snapshot(manifest, [&](const TableInfo& info) { return tables.at(info.checksum); });
+  versions_.install_snapshot(manifest, [&](const TableInfo& info) { return tables.at(info.table_id); });
   Checkpoint checkpoint{manifest.index, manifest.metadata};
   discard_transfer();
   return checkpoint;

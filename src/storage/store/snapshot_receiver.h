@@ -28,8 +28,9 @@ class SnapshotReceiver {
     TableInfo info;
     uint64_t received_size = 0;
   };
-  // Maps are keyed by checksum.
+  // Maps are keyed by table_id.
   struct Transfer {
+    EpochIndex index = 0;
     uint64_t manifest_checksum = 0;
     uint64_t manifest_size = 0;
     std::string manifest_bytes;

@@ -15,7 +15,7 @@ std::string SnapshotSender::read_chunk(NodeId follower, EpochIndex min_index,
     snapshot = pin_current_version();
   }
   if (snapshot.manifest_checksum != request.manifest_checksum) {
-    request.ranges = {{snapshot.manifest_checksum, 0}};
+    request.ranges = {{kManifestId, 0}};
   }
   snapshot.last_request_time = std::chrono::steady_clock::now();
 
@@ -24,7 +24,7 @@ std::string SnapshotSender::read_chunk(NodeId follower, EpochIndex min_index,
   for (const FileRequest::Range& range : request.ranges) {
     if (total_size == kSnapshotChunkBytes) break;
     chunk.pieces.push_back(
-        {range.file_checksum, range.offset, read_range(snapshot, range, kSnapshotChunkBytes - total_size)});
+        {range.table_id, range.offset, read_range(snapshot, range, kSnapshotChunkBytes - total_size)});
     total_size += chunk.pieces.back().bytes.size();
   }
   context_.counters.snapshot_sent_bytes += total_size;
@@ -40,18 +40,18 @@ void SnapshotSender::release_idle_snapshots(std::chrono::milliseconds timeout) {
 
 SnapshotSender::PinnedSnapshot SnapshotSender::pin_current_version() const {
   const std::shared_ptr<const Version> version = versions_.get_version();
-  PinnedSnapshot snapshot{version->checkpoint->index, encode(version->make_manifest())};
+  PinnedSnapshot snapshot{version->checkpoint->index, encode_manifest(version->make_manifest())};
   snapshot.manifest_checksum = extend_crc64(0, snapshot.manifest);
-  version->visit_tables([&](const auto& table) { snapshot.tables[table->get_info().checksum] = table; });
+  version->visit_tables([&](const auto& table) { snapshot.tables[table->get_info().table_id] = table; });
   return snapshot;
 }
 
 std::string SnapshotSender::read_range(const PinnedSnapshot& snapshot, const FileRequest::Range& range,
                                        size_t max_bytes) {
-  if (range.file_checksum == snapshot.manifest_checksum) {
+  if (range.table_id == kManifestId) {
     return snapshot.manifest.substr(std::min<uint64_t>(range.offset, snapshot.manifest.size()), max_bytes);
   }
-  const auto entry = snapshot.tables.find(range.file_checksum);
+  const auto entry = snapshot.tables.find(range.table_id);
   if (entry == snapshot.tables.end() || range.offset >= entry->second->get_info().size) return {};
   const Table& table = *entry->second;
   const size_t size = std::min<uint64_t>(max_bytes, table.get_info().size - range.offset);
@@ -63,7 +63,7 @@ std::string SnapshotSender::read_range(const PinnedSnapshot& snapshot, const Fil
 
 // A receiver rejects a damaged table and asks for it again from its start, so the sender must notice too.
 void SnapshotSender::verify_piece(const Table& table, uint64_t offset, std::string_view bytes) {
-  auto& [size, checksum] = verified_prefixes_[table.get_info().checksum];
+  auto& [size, checksum] = verified_prefixes_[table.get_info().table_id];
   if (offset > size || offset + bytes.size() <= size) return;
   checksum = extend_crc64(checksum, bytes.substr(size - offset));
   size = offset + bytes.size();
@@ -71,7 +71,7 @@ void SnapshotSender::verify_piece(const Table& table, uint64_t offset, std::stri
   if (checksum != table.get_info().checksum) {
     throw_corruption("checksum mismatch in {}", table.get_path().string());
   }
-  verified_prefixes_.erase(table.get_info().checksum);
+  verified_prefixes_.erase(table.get_info().table_id);
 }
 
 }  // namespace tideline

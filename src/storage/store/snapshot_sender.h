@@ -26,7 +26,7 @@ class SnapshotSender {
     EpochIndex index = 0;
     std::string manifest;
     uint64_t manifest_checksum = 0;
-    // By checksum.
+    // By table_id.
     std::map<uint64_t, std::shared_ptr<Table>> tables;
     std::chrono::steady_clock::time_point last_request_time;
   };
@@ -38,7 +38,7 @@ class SnapshotSender {
   StoreContext& context_;
   const VersionSet& versions_;
   std::map<NodeId, PinnedSnapshot> snapshots_;
-  // For each table being sent, by checksum: the length and the CRC-64 of the prefix that has been read.
+  // For each table being sent, by table_id: the length and the CRC-64 of the prefix that has been read.
   std::map<uint64_t, std::pair<uint64_t, uint64_t>> verified_prefixes_;
 };
 

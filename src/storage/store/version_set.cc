@@ -1,6 +1,6 @@
 #include "storage/store/version_set.h"
 
-#include <absl/container/flat_hash_set.h>
+#include <absl/container/flat_hash_map.h>
 
 #include <algorithm>
 
@@ -31,10 +31,6 @@ Version make_version(const Manifest& manifest,
   return version;
 }
 
-bool is_same_run(const Run& left, const Run& right) {
-  return std::ranges::equal(left.tables, right.tables, {}, &RunTable::table, &RunTable::table);
-}
-
 // Returns a measure of the filter bytes per read that they save. Every write tests the request runs whose
 // range contains its id, which is probably near the newest run. Time-ordered ids leave the other runs unread.
 uint64_t estimate_filter_cost(const Version& version, Tree tree, const Run& run) {
@@ -60,18 +56,20 @@ VersionSet::VersionSet(StoreContext& context, Path directory, size_t jitter,
     // The previous process may have stopped before this manifest was durable.
     write_envelope_file(context_.file_system, manifest_path, *bytes);
   }
-  absl::flat_hash_set<std::string> live_names;
+  // A manifest may name a file twice. Its one Table then lives until no run needs it.
+  absl::flat_hash_map<std::string, std::shared_ptr<Table>> tables_by_name;
   version_ = std::make_shared<const Version>(make_version(manifest, [&](const TableInfo& info) {
-    auto table = std::make_shared<Table>(context_, directory_, info);
-    if (!path_exists(table->get_path()) || get_file_size(table->get_path()) != info.size) {
-      throw_corruption("{} is missing, or its size is not {} bytes", table->get_path().string(), info.size);
+    const Path path = get_table_path(directory_, info.file_id);
+    if (!path_exists(path) || get_file_size(path) != info.size) {
+      throw_corruption("{} is missing, or its size is not {} bytes", path.string(), info.size);
     }
-    live_names.insert(table->get_path().filename());
+    std::shared_ptr<Table>& table = tables_by_name[path.filename().string()];
+    if (!table) table = std::make_shared<Table>(context_, directory_, info);
     return table;
   }));
   if (!path_exists(directory_)) return;
   for (const std::string& name : list_directory(directory_)) {
-    if (name.ends_with(".sst") && !live_names.contains(name)) remove_path(directory_ / name);
+    if (name.ends_with(".sst") && !tables_by_name.contains(name)) remove_path(directory_ / name);
   }
 }
 
@@ -113,6 +111,7 @@ void VersionSet::install_snapshot(const Manifest& manifest,
                                   absl::FunctionRef<std::shared_ptr<Table>(const TableInfo&)> get_table) {
   const std::lock_guard lock(commit_mutex_);
   Version version = make_version(manifest, get_table);
+  ++snapshot_count_;
   version.snapshot_index = manifest.index;
   version.flushed_buffer_count = get_version()->flushed_buffer_count;
   commit_version(std::move(version));
@@ -148,7 +147,8 @@ Run VersionSet::make_run(const std::vector<TableInfo>& tables) {
 void VersionSet::commit_version(Version version) {
   // The names of new tables must be durable before the manifest that refers to them.
   sync_directory(context_.file_system, directory_);
-  write_envelope_file(context_.file_system, directory_ / kManifestName, encode(version.make_manifest()));
+  write_envelope_file(context_.file_system, directory_ / kManifestName,
+                      encode_manifest(version.make_manifest()));
   get_version()->visit_tables([](const auto& table) { table->set_obsolete(true); });
   version.visit_tables([](const auto& table) { table->set_obsolete(false); });
   publish_version(std::move(version));
@@ -207,32 +207,32 @@ RunWindow VersionSet::pick_window(const Version& version, Tree tree) const {
 void VersionSet::compact_tree(Tree tree) {
   std::unique_lock lock(commit_mutex_);
   Version version = *get_version();
+  const uint64_t initial_snapshot_count = snapshot_count_;
   lock.unlock();
   const RunWindow window = pick_window(version, tree);
   const auto first_input = version.runs[tree].begin() + static_cast<ptrdiff_t>(window.first_index);
   const std::vector<Run> inputs(first_input, first_input + static_cast<ptrdiff_t>(window.run_count));
-  const bool includes_oldest_run = window.first_index + window.run_count == version.runs[tree].size();
+  const ptrdiff_t older_run_count = version.runs[tree].end() - first_input - std::ssize(inputs);
   version = {};
 
   CursorList cursors;
   for (const Run& run : inputs) cursors.push_back(run.make_sequential_cursor());
   MergeCursor rows(std::move(cursors), /*is_reverse=*/false);
   const Run output = make_run(write_run(
-      context_, directory_, rows, {tree, includes_oldest_run, is_serving_, &context_.compaction_pacer}));
+      context_, directory_, rows, {tree, older_run_count == 0, is_serving_, &context_.compaction_pacer}));
   context_.counters.compacted_bytes += output.get_size();
 
   lock.lock();
   is_compacting_[tree] = false;
   version = *get_version();
   std::vector<Run>& runs = version.runs[tree];
-  auto position = std::search(runs.begin(), runs.end(), inputs.begin(), inputs.end(), is_same_run);
-  // A snapshot may have replaced the inputs, or put older runs behind them.
-  if (inputs.empty() || position == runs.end() ||
-      (includes_oldest_run && runs.end() - position != std::ssize(inputs))) {
+  if (inputs.empty() || snapshot_count_ != initial_snapshot_count) {
     for (const RunTable& entry : output.tables) entry.table->set_obsolete(true);
     return publish_version(std::move(version));
   }
-  position = runs.erase(position, position + std::ssize(inputs));
+  // Flushes have only added runs at the front.
+  const auto inputs_end = runs.end() - older_run_count;
+  const auto position = runs.erase(inputs_end - std::ssize(inputs), inputs_end);
   if (!output.tables.empty()) runs.insert(position, output);
   commit_version(std::move(version));
   ++context_.counters.compaction_count;

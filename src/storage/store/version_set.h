@@ -56,6 +56,8 @@ class VersionSet {
   // Held from reading the current Version until its successor is published.
   std::mutex commit_mutex_;
   std::array<bool, kTreeCount> is_compacting_{};
+  // The number of installed snapshots. Each invalidates the running compactions.
+  uint64_t snapshot_count_ = 0;
   // As last reported to the pacer.
   std::array<ptrdiff_t, kTreeCount> overdue_run_counts_{};
   mutable std::mutex version_mutex_;

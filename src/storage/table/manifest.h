@@ -15,12 +15,16 @@ struct TableInfo {
   // Names the file in this store.
   uint64_t file_id = 0;
   uint64_t size = 0;
-  // The CRC-64 of the file. It identifies the table across replicas.
+  // The CRC-64 of the file.
   uint64_t checksum = 0;
   uint64_t filter_size = 0;
   std::string first_key;
   std::string last_key;
+  // Identifies the table across replicas. It is the random file_id under which the table was first written,
+  // because users could choose rows for which a checksum collides.
+  uint64_t table_id = 0;
 
+  // encode_manifest appends table_id separately.
   TIDELINE_FIELDS(file_id, size, checksum, filter_size, first_key, last_key)
 };
 
@@ -31,30 +35,17 @@ struct Manifest {
   std::string metadata;
   // For each tree, its runs, newest first. A run is a list of tables with ascending, disjoint key ranges.
   std::array<std::vector<std::vector<TableInfo>>, kTreeCount> runs;
-
-  TIDELINE_FIELDS(index, snapshot_index, metadata, runs[kItemTree], runs[kRequestTree])
 };
 
-void visit_table_infos(const Manifest& manifest, auto visit) {
-  for (const auto& runs : manifest.runs) {
-    for (const std::vector<TableInfo>& run : runs) std::for_each(run.begin(), run.end(), visit);
+// `manifest` is a Manifest, which may be const.
+void visit_table_infos(auto& manifest, auto visit) {
+  for (auto& runs : manifest.runs) {
+    for (auto& run : runs) std::for_each(run.begin(), run.end(), visit);
   }
 }
 
+std::string encode_manifest(const Manifest& manifest);
 // Returns false if `bytes` is malformed, or if a run is empty or out of order.
-[[nodiscard]] inline bool decode_manifest(std::string_view bytes, Manifest& manifest) {
-  if (!decode(bytes, manifest)) return false;
-  for (const auto& runs : manifest.runs) {
-    for (const std::vector<TableInfo>& run : runs) {
-      std::string_view previous_key;
-      for (const TableInfo& table : run) {
-        if (table.first_key <= previous_key || table.last_key < table.first_key) return false;
-        previous_key = table.last_key;
-      }
-      if (run.empty()) return false;
-    }
-  }
-  return true;
-}
+[[nodiscard]] bool decode_manifest(std::string_view bytes, Manifest& manifest);
 
 }  // namespace tideline

@@ -178,6 +178,7 @@ class TableWriter {
     output_.finish_file(info_);
     info_.filter_size = filter.get_bytes().size();
     info_.last_key = get_last_key();
+    info_.table_id = info_.file_id;
     return info_;
   }
 
