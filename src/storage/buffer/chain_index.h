@@ -11,9 +11,9 @@
 
 namespace tideline {
 
-// An open-addressed map from a hash to a nonzero 36-bit reference. Hashes that agree in their low 28 bits
-// share an entry. Unlike a general hash map, it lives in recycled huge pages, and a look-up reads one cache
-// line.
+// An open-addressed map from a keyed hash to a nonzero 36-bit reference. Hashes that agree in their low 28
+// bits share an entry, unless the caller's `is_match` tells their references apart. Unlike a general hash
+// map, it lives in recycled huge pages, and a look-up reads one cache line.
 class ChainIndex {
  public:
   static constexpr int kReferenceBits = 36;
@@ -35,7 +35,7 @@ class ChainIndex {
     }
     for (const uint64_t* block : old_blocks) {
       for (const uint64_t* slot = block; slot != block + kSlotsPerBlock; ++slot) {
-        if (*slot != 0) probe_slot(*slot >> kReferenceBits) = *slot;
+        if (*slot != 0) probe_slot(*slot >> kReferenceBits, [](uint64_t) { return false; }) = *slot;
       }
     }
     release_blocks(old_blocks);
@@ -45,12 +45,12 @@ class ChainIndex {
     if (!blocks_.empty()) prefetch_memory(&get_slot(hash & kHashMask));
   }
   // These two return 0 if there is no entry.
-  uint64_t find_reference(uint64_t hash) const {
-    return blocks_.empty() ? 0 : probe_slot(hash) & kReferenceMask;
+  uint64_t find_reference(uint64_t hash, auto is_match) const {
+    return blocks_.empty() ? 0 : probe_slot(hash, is_match) & kReferenceMask;
   }
-  uint64_t exchange_reference(uint64_t hash, uint64_t reference) {
+  uint64_t exchange_reference(uint64_t hash, uint64_t reference, auto is_match) {
     reserve_entries(entry_count_ + 1);
-    const uint64_t previous = std::exchange(probe_slot(hash), (hash << kReferenceBits) | reference);
+    const uint64_t previous = std::exchange(probe_slot(hash, is_match), (hash << kReferenceBits) | reference);
     entry_count_ += previous == 0 ? 1 : 0;
     return previous & kReferenceMask;
   }
@@ -65,10 +65,11 @@ class ChainIndex {
   uint64_t& get_slot(size_t index) const {
     return blocks_[(index / kSlotsPerBlock) & (blocks_.size() - 1)][index % kSlotsPerBlock];
   }
-  uint64_t& probe_slot(uint64_t hash) const {
+  uint64_t& probe_slot(uint64_t hash, auto is_match) const {
     for (size_t index = hash & kHashMask;; ++index) {
       uint64_t& slot = get_slot(index);
-      if (slot == 0 || slot >> kReferenceBits == (hash & kHashMask)) return slot;
+      if (slot == 0 || (slot >> kReferenceBits == (hash & kHashMask) && is_match(slot & kReferenceMask)))
+        return slot;
     }
   }
   void release_blocks(const std::vector<uint64_t*>& blocks) {

@@ -10,11 +10,17 @@ constexpr size_t kMaxBufferBytes = size_t{128} << 20;
 
 }  // namespace
 
-void CheckpointScheduler::set_open_buffer_bytes(Member& member, size_t bytes) {
+void CheckpointScheduler::add_memory(size_t bytes, Member* member) {
   const std::lock_guard lock(mutex_);
-  member.open_buffer_bytes = bytes;
-  if (bytes == 0) member.is_checkpoint_requested = false;
-  request_largest_buffer();
+  memory_bytes_ += bytes;
+  if (member != nullptr) member->open_buffer_bytes += bytes;
+  while (request_largest_buffer()) continue;
+}
+
+void CheckpointScheduler::close_buffer(Member& member) {
+  const std::lock_guard lock(mutex_);
+  member.open_buffer_bytes = 0;
+  member.is_checkpoint_requested = false;
 }
 
 void CheckpointScheduler::release_memory(size_t bytes) {
@@ -23,7 +29,7 @@ void CheckpointScheduler::release_memory(size_t bytes) {
   for (const Member& member : members_) member.wake_worker();
 }
 
-void CheckpointScheduler::request_largest_buffer() {
+bool CheckpointScheduler::request_largest_buffer() {
   size_t open_bytes = 0;
   Member* largest = nullptr;
   for (Member& member : members_) {
@@ -31,14 +37,15 @@ void CheckpointScheduler::request_largest_buffer() {
     open_bytes += member.open_buffer_bytes;
     if (largest == nullptr || member.open_buffer_bytes > largest->open_buffer_bytes) largest = &member;
   }
-  if (largest == nullptr) return;
+  if (largest == nullptr) return false;
   // The limit is lower while slow flushes or digests hold the rest of the budget.
   const size_t eighth = budget_bytes_ / 8;
   const size_t max_open_bytes = get_memory_bytes() > budget_bytes_ - eighth / 2 ? eighth : 6 * eighth;
-  if (open_bytes > max_open_bytes || largest->open_buffer_bytes > std::min(kMaxBufferBytes, eighth)) {
-    largest->is_checkpoint_requested = true;
-    largest->wake_worker();
-  }
+  if (open_bytes <= max_open_bytes && largest->open_buffer_bytes <= std::min(kMaxBufferBytes, eighth))
+    return false;
+  largest->is_checkpoint_requested = true;
+  largest->wake_worker();
+  return true;
 }
 
 }  // namespace tideline

@@ -16,6 +16,7 @@ class CheckpointScheduler {
   struct Member {
     std::function<void()> wake_worker;
     std::atomic<bool> is_checkpoint_requested = false;
+    // Only the store's worker changes it.
     size_t open_buffer_bytes = 0;
   };
 
@@ -26,18 +27,21 @@ class CheckpointScheduler {
     members_.emplace_back().wake_worker = std::move(wake_worker);
     return members_.back();
   }
-  // The size is 0 when a checkpoint has started.
-  void set_open_buffer_bytes(Member& member, size_t bytes);
 
-  // These count all buffers, including those that are being flushed or read.
-  void add_memory(size_t bytes) { memory_bytes_ += bytes; }
+  // All memory enters here, and is reconsidered at once: either a checkpoint can free it, or a flush will.
+  // `member` is null unless the memory belongs to its open buffer.
+  void add_memory(size_t bytes, Member* member);
+  // The member's open buffer is being flushed or discarded.
+  void close_buffer(Member& member);
   // Wakes all workers when the backlog ends.
   void release_memory(size_t bytes);
+  // Counts all buffers, including those that are being flushed or read.
   size_t get_memory_bytes() const { return memory_bytes_.load(std::memory_order_relaxed); }
   bool is_backlogged() const { return get_memory_bytes() > budget_bytes_; }
 
  private:
-  void request_largest_buffer();
+  // Needs mutex_. Returns false if no further checkpoint is needed.
+  bool request_largest_buffer();
 
   const size_t budget_bytes_;
   std::atomic<size_t> memory_bytes_ = 0;

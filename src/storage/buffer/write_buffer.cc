@@ -1,11 +1,20 @@
 #include "storage/buffer/write_buffer.h"
 
+#include <span>
+
 #include "base/check.h"
 
 namespace tideline {
 namespace {
 
 constexpr size_t kMaxPendingRowCount = 64;
+// A search that has not ended after this many rows of a chain uses the index of keys.
+constexpr size_t kMaxChainSearchLength = 16;
+// Bounds the time for which one search delays the worker.
+constexpr size_t kMaxKeyBatchCountPerSearch = 128;
+
+// Chains whose hashes collide are merged.
+constexpr auto kMatchAnyChain = [](uint64_t /*reference*/) { return true; };
 
 }  // namespace
 
@@ -49,26 +58,28 @@ void WriteBuffer::add_extent(TreeRows& rows, size_t row_size) {
   large_row_bytes_ += is_large ? row_size : 0;
   rows.extents.push_back({memory, memory});
   rows.limit = memory + (is_large ? row_size : BlockPool::kBlockBytes);
+  rows.chains.reserve_entries(rows.expected_chain_count);
   update_memory_bytes();
 }
 
 void WriteBuffer::update_memory_bytes() {
   size_t bytes = blocks_.size() * BlockPool::kBlockBytes + large_row_bytes_;
-  for (const TreeRows& rows : trees_) bytes += rows.chains.get_memory_bytes();
-  scheduler_.add_memory(bytes - std::exchange(memory_bytes_, bytes));
+  for (const TreeRows& rows : trees_) bytes += rows.chains.get_memory_bytes() + rows.keys.get_memory_bytes();
+  if (bytes != memory_bytes_) scheduler_.add_memory(bytes - std::exchange(memory_bytes_, bytes), member_);
 }
+
+void WriteBuffer::close_buffer() { scheduler_.close_buffer(*std::exchange(member_, nullptr)); }
 
 void WriteBuffer::enable_index(const WriteBuffer* predecessor) {
   if (std::exchange(is_indexed_, true)) return;
   for (const Tree tree : kTrees) {
     TreeRows& rows = trees_[tree];
     if (predecessor != nullptr)
-      rows.chains.reserve_entries(predecessor->trees_[tree].chains.get_entry_count());
+      rows.expected_chain_count = predecessor->trees_[tree].chains.get_entry_count();
     for (size_t index = 0; index < rows.extents.size(); ++index) {
       visit_rows(rows.extents[index], [&](const BufferedRow& row) { index_row(tree, index, row); });
     }
   }
-  update_memory_bytes();
 }
 
 inline BufferedRow* WriteBuffer::TreeRows::get_row(uint64_t reference) const {
@@ -77,26 +88,75 @@ inline BufferedRow* WriteBuffer::TreeRows::get_row(uint64_t reference) const {
                                         reference % BlockPool::kBlockBytes);
 }
 
+inline uint64_t WriteBuffer::TreeRows::get_reference(size_t extent_index, const BufferedRow& row) const {
+  const size_t offset = reinterpret_cast<const char*>(&row) - extents[extent_index].begin;
+  return (extent_index + 1) * BlockPool::kBlockBytes + offset;
+}
+
 void WriteBuffer::index_row(Tree tree, size_t extent_index, const BufferedRow& row) {
   TreeRows& rows = trees_[tree];
   if (rows.pending_rows.size() == kMaxPendingRowCount) link_pending_rows(rows);
-  const size_t offset = reinterpret_cast<const char*>(&row) - rows.extents[extent_index].begin;
-  const uint64_t chain_hash = compute_chain_hash(tree, row.get_key());
-  rows.pending_rows.push_back({chain_hash, (extent_index + 1) * BlockPool::kBlockBytes + offset});
+  rows.pending_rows.push_back(
+      {compute_chain_hash(tree, row.get_key()), rows.get_reference(extent_index, row)});
 }
 
 void WriteBuffer::link_pending_rows(TreeRows& rows) {
-  for (const PendingRow& row : rows.pending_rows) rows.chains.prefetch_entry(row.chain_hash);
-  for (const auto& [chain_hash, reference] : rows.pending_rows) {
-    rows.get_row(reference)->previous = rows.get_row(rows.chains.exchange_reference(chain_hash, reference));
+  for (const PendingRow& row : rows.pending_rows) rows.chains.prefetch_entry(row.hash);
+  for (const auto& [hash, reference] : rows.pending_rows) {
+    rows.get_row(reference)->previous =
+        rows.get_row(rows.chains.exchange_reference(hash, reference, kMatchAnyChain));
   }
   rows.pending_rows.clear();
+  update_memory_bytes();
 }
 
 const BufferedRow* WriteBuffer::find_chain(Tree tree, uint64_t chain_hash) {
   TreeRows& rows = trees_[tree];
   if (!rows.pending_rows.empty()) link_pending_rows(rows);
-  return rows.get_row(rows.chains.find_reference(chain_hash));
+  return rows.get_row(rows.chains.find_reference(chain_hash, kMatchAnyChain));
+}
+
+RowSearch WriteBuffer::find_row(Tree tree, std::string_view stored_key, uint64_t chain_hash) {
+  const BufferedRow* row = find_chain(tree, chain_hash);
+  for (size_t length = 0; length < kMaxChainSearchLength; ++length, row = row->previous) {
+    if (row == nullptr || row->get_key() == stored_key) return {row};
+  }
+  if (row == nullptr) return {};
+  TreeRows& rows = trees_[tree];
+  const bool is_complete = extend_key_index(rows);
+  update_memory_bytes();
+  if (!is_complete) return {row, false};
+  return {rows.get_row(rows.keys.find_reference(hash_keyed(stored_key), [&](uint64_t reference) {
+    return rows.get_row(reference)->get_key() == stored_key;
+  }))};
+}
+
+bool WriteBuffer::extend_key_index(TreeRows& rows) {
+  std::array<PendingRow, kMaxPendingRowCount> batch;
+  for (size_t batch_count = 0; batch_count < kMaxKeyBatchCountPerSearch; ++batch_count) {
+    size_t row_count = 0;
+    while (row_count < batch.size()) {
+      const RowExtent& extent = rows.extents[rows.keyed_extent_index];
+      if (extent.begin + rows.keyed_offset != extent.end) {
+        const auto& row = *reinterpret_cast<const BufferedRow*>(extent.begin + rows.keyed_offset);
+        batch[row_count++] = {hash_keyed(row.get_key()), rows.get_reference(rows.keyed_extent_index, row)};
+        rows.keyed_offset = row.get_value().end() - extent.begin;
+      } else if (rows.keyed_extent_index + 1 < rows.extents.size()) {
+        ++rows.keyed_extent_index;
+        rows.keyed_offset = 0;
+      } else {
+        break;
+      }
+    }
+    for (const PendingRow& row : std::span(batch).first(row_count)) rows.keys.prefetch_entry(row.hash);
+    for (const PendingRow& row : std::span(batch).first(row_count)) {
+      rows.keys.exchange_reference(row.hash, row.reference, [&](uint64_t reference) {
+        return rows.get_row(reference)->get_key() == rows.get_row(row.reference)->get_key();
+      });
+    }
+    if (row_count < batch.size()) return true;
+  }
+  return false;
 }
 
 }  // namespace tideline

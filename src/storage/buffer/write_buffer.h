@@ -45,11 +45,7 @@ void visit_rows(const RowExtent& extent, auto visit) {
 // The index links the items of one partition into a chain, and gives each request a chain of its own. Chains
 // whose hashes collide are merged, so readers compare keys.
 inline uint64_t compute_chain_hash(Tree tree, std::string_view stored_key) {
-  if (tree == kRequestTree) return hash_bytes(stored_key);
-  // An item's key starts with a hash of its partition.
-  uint32_t partition_hash = 0;
-  std::memcpy(&partition_hash, stored_key.data(), sizeof(partition_hash));
-  return partition_hash;
+  return hash_keyed(tree == kRequestTree ? stored_key : get_partition_prefix(stored_key));
 }
 
 // Returns the newest row with `stored_key` in the chain that starts at `row`, or null.
@@ -58,11 +54,19 @@ inline const BufferedRow* find_in_chain(const BufferedRow* row, std::string_view
   return row;
 }
 
+struct RowSearch {
+  // The newest row of the key, or null. If the search is incomplete, the row from which find_in_chain
+  // continues.
+  const BufferedRow* row = nullptr;
+  bool is_complete = true;
+};
+
 class WriteBuffer {
  public:
-  // The buffer reports its memory to `scheduler`.
-  WriteBuffer(BlockPool& pool, CheckpointScheduler& scheduler)
-      : pool_(pool), scheduler_(scheduler), trees_{TreeRows(pool), TreeRows(pool)} {}
+  // The buffer reports its memory to `scheduler`, as the open buffer of `member` until close_buffer. It takes
+  // no memory before its first row.
+  WriteBuffer(BlockPool& pool, CheckpointScheduler& scheduler, CheckpointScheduler::Member& member)
+      : pool_(pool), scheduler_(scheduler), member_(&member), trees_{TreeRows(pool), TreeRows(pool)} {}
   WriteBuffer(const WriteBuffer&) = delete;
   WriteBuffer& operator=(const WriteBuffer&) = delete;
   ~WriteBuffer();
@@ -73,8 +77,8 @@ class WriteBuffer {
   size_t get_row_count() const { return row_count_; }
   // The largest load_key_prefix of a request, or 0.
   uint64_t get_max_request_prefix() const { return max_request_prefix_; }
-  // As of the last allocation of a block.
-  size_t get_memory_bytes() const { return memory_bytes_; }
+  // No row follows.
+  void close_buffer();
 
   // Indexes the existing rows and all later ones. `predecessor`, if not null, suggests the index's size.
   void enable_index(const WriteBuffer* predecessor = nullptr);
@@ -84,18 +88,21 @@ class WriteBuffer {
   }
   // Returns the newest row of a chain, or null.
   const BufferedRow* find_chain(Tree tree, uint64_t chain_hash);
+  // Does a bounded amount of work. Its amortized cost is independent of the length of the chain.
+  RowSearch find_row(Tree tree, std::string_view stored_key, uint64_t chain_hash);
 
  private:
   struct PendingRow {
-    uint64_t chain_hash;
+    uint64_t hash;
     // The row's extent, counted from 1, times the block size, plus its offset in the extent.
     uint64_t reference;
   };
   struct TreeRows {
-    explicit TreeRows(BlockPool& pool) : chains(pool) {}
+    explicit TreeRows(BlockPool& pool) : chains(pool), keys(pool) {}
 
     // Returns null for 0.
     BufferedRow* get_row(uint64_t reference) const;
+    uint64_t get_reference(size_t extent_index, const BufferedRow& row) const;
 
     std::vector<RowExtent> extents;
     // The end of the last extent's memory.
@@ -103,15 +110,26 @@ class WriteBuffer {
     ChainIndex chains;
     // Rows that are linked in a batch, so that their cache misses in `chains` overlap.
     std::vector<PendingRow> pending_rows;
+    // The size for which `chains` is allocated with the first extent.
+    size_t expected_chain_count = 0;
+    // The newest row of each key, among the rows before the following position. Only the searches of long
+    // chains extend it, so writes do not pay for it.
+    ChainIndex keys;
+    size_t keyed_extent_index = 0;
+    size_t keyed_offset = 0;
   };
 
   void add_extent(TreeRows& rows, size_t row_size);
   void index_row(Tree tree, size_t extent_index, const BufferedRow& row);
-  static void link_pending_rows(TreeRows& rows);
+  void link_pending_rows(TreeRows& rows);
+  // Adds a bounded number of rows to `rows.keys`. Returns true if it then covers all rows.
+  bool extend_key_index(TreeRows& rows);
   void update_memory_bytes();
 
   BlockPool& pool_;
   CheckpointScheduler& scheduler_;
+  // Null once the buffer is closed.
+  CheckpointScheduler::Member* member_;
   std::array<TreeRows, kTreeCount> trees_;
   std::vector<char*> blocks_;
   std::vector<std::unique_ptr<char[]>> large_rows_;

@@ -17,7 +17,7 @@ struct StoreView {
   std::shared_ptr<const Version> version;
 };
 
-// The newest row of one chain in each buffer of a StoreView, or null.
+// For the buffers of a StoreView, newest first: the row from which a read follows a chain.
 using ChainList = absl::InlinedVector<const BufferedRow*, 2>;
 
 struct PointRead {

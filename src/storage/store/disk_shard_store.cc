@@ -7,8 +7,6 @@
 namespace tideline {
 namespace {
 
-// The longest chain of buffered rows that read_cached follows.
-constexpr size_t kMaxInlineChainLength = 8;
 // Reached only while the previous flush is stalled. It keeps the buffer within the range of its index.
 constexpr size_t kMaxOpenBufferBytes = size_t{1} << 30;
 // A scan visits all buffered rows of its partition. Beyond this many visits per row, sorting them is cheaper.
@@ -86,11 +84,11 @@ bool DiskShardStore::is_after_all_requests(std::string_view stored_key) const {
 void DiskShardStore::prefetch_row(const RowKey& key) {
   if (!cache_) return;
   const std::string_view stored_key = key_encoder_.encode_key(key);
-  if (key.kind != RowKind::kRequest) return cache_->queue_prefetch(hash_bytes(stored_key));
+  if (key.kind != RowKind::kRequest) return cache_->queue_prefetch(hash_keyed(stored_key));
   if (is_after_all_requests(stored_key)) return;
-  const uint64_t hash = hash_bytes(stored_key);
-  for (const auto& buffer : view_->buffers) buffer->prefetch_chain(kRequestTree, hash);
-  view_->version->prefetch_filters(kRequestTree, stored_key, hash);
+  const uint64_t chain_hash = compute_chain_hash(kRequestTree, stored_key);
+  for (const auto& buffer : view_->buffers) buffer->prefetch_chain(kRequestTree, chain_hash);
+  view_->version->prefetch_filters(kRequestTree, stored_key, hash_bytes(stored_key));
 }
 
 std::optional<Value> DiskShardStore::read_cached(const RowKey& key) {
@@ -98,25 +96,25 @@ std::optional<Value> DiskShardStore::read_cached(const RowKey& key) {
   const Tree tree = get_tree(key.kind);
   const std::string_view stored_key = key_encoder_.encode_key(key);
   if (tree == kRequestTree && is_after_all_requests(stored_key)) return Value{};
-  const uint64_t hash = hash_bytes(stored_key);
   if (tree == kItemTree) {
-    if (const auto value = cache_->find_value(hash, stored_key)) return decode_value(*value);
+    if (const auto value = cache_->find_value(hash_keyed(stored_key), stored_key))
+      return decode_value(*value);
   }
-  const uint64_t chain_hash = tree == kItemTree ? compute_chain_hash(tree, stored_key) : hash;
+  const uint64_t chain_hash = compute_chain_hash(tree, stored_key);
   for (const auto& buffer : view_->buffers) {
-    size_t chain_length = 0;
-    for (const BufferedRow* row = buffer->find_chain(tree, chain_hash); row != nullptr; row = row->previous) {
-      if (row->get_key() == stored_key) return decode_value(row->get_value());
-      if (++chain_length == kMaxInlineChainLength) return std::nullopt;
-    }
+    const RowSearch search = buffer->find_row(tree, stored_key, chain_hash);
+    if (!search.is_complete) return std::nullopt;
+    if (search.row != nullptr) return decode_value(search.row->get_value());
   }
-  if (view_->version->may_contain_key(tree, stored_key, hash)) return std::nullopt;
+  if (view_->version->may_contain_key(tree, stored_key, hash_bytes(stored_key))) return std::nullopt;
   return Value{};
 }
 
 void DiskShardStore::start_read(ReadId id, const RowKey& key) {
   PointRead read{get_tree(key.kind), std::string(key_encoder_.encode_key(key)), {}};
-  read.chains = find_chains(read.tree, compute_chain_hash(read.tree, read.key));
+  const uint64_t chain_hash = compute_chain_hash(read.tree, read.key);
+  read.chains = collect_chains(
+      [&](WriteBuffer& buffer) { return buffer.find_row(read.tree, read.key, chain_hash).row; });
   const uint64_t fill_id = cache_ && read.tree == kItemTree ? ++last_fill_id_ : 0;
   if (fill_id != 0) cache_->start_fill(fill_id, key, read.key);
   read_executor_.queue_read({id, std::move(read), view_, fill_id});
@@ -124,15 +122,16 @@ void DiskShardStore::start_read(ReadId id, const RowKey& key) {
 
 void DiskShardStore::start_scan(ReadId id, const ScanRequest& request) {
   RangeScan scan = RangeScan::from_request(request);
-  scan.chains = find_chains(kItemTree, compute_chain_hash(kItemTree, scan.range.begin));
+  const uint64_t chain_hash = compute_chain_hash(kItemTree, scan.range.begin);
+  scan.chains = collect_chains([&](WriteBuffer& buffer) { return buffer.find_chain(kItemTree, chain_hash); });
   read_executor_.queue_read({id, std::move(scan), view_});
 }
 
-ChainList DiskShardStore::find_chains(Tree tree, uint64_t chain_hash) {
+ChainList DiskShardStore::collect_chains(absl::FunctionRef<const BufferedRow*(WriteBuffer&)> find_first_row) {
   ChainList chains;
   for (const auto& buffer : view_->buffers) {
     buffer->enable_index();
-    if (const BufferedRow* row = buffer->find_chain(tree, chain_hash)) chains.push_back(row);
+    if (const BufferedRow* row = find_first_row(*buffer)) chains.push_back(row);
   }
   return chains;
 }
@@ -140,14 +139,10 @@ ChainList DiskShardStore::find_chains(Tree tree, uint64_t chain_hash) {
 void DiskShardStore::write_row(const RowKey& key, const Value& value) {
   const BufferedRow& row = open_buffer_->append_row(key, value);
   if (cache_ && key.kind != RowKind::kRequest) cache_->write_row(key, row);
-  if (open_buffer_->get_memory_bytes() != reported_buffer_bytes_) {
-    reported_buffer_bytes_ = open_buffer_->get_memory_bytes();
-    scheduler_.set_open_buffer_bytes(scheduler_member_, reported_buffer_bytes_);
-  }
 }
 
 bool DiskShardStore::is_backlogged() const {
-  return scheduler_.is_backlogged() || reported_buffer_bytes_ > kMaxOpenBufferBytes ||
+  return scheduler_.is_backlogged() || scheduler_member_.open_buffer_bytes > kMaxOpenBufferBytes ||
          is_compaction_backlogged_ || hooks_.is_log_backlogged();
 }
 
@@ -173,7 +168,8 @@ void DiskShardStore::start_checkpoint(Checkpoint checkpoint) {
 }
 
 void DiskShardStore::replace_open_buffer(std::vector<std::shared_ptr<WriteBuffer>> older_buffers) {
-  auto buffer = std::make_shared<WriteBuffer>(context_.block_pool, scheduler_);
+  if (open_buffer_ != nullptr) open_buffer_->close_buffer();
+  auto buffer = std::make_shared<WriteBuffer>(context_.block_pool, scheduler_, scheduler_member_);
   if (cache_) {
     cache_->apply_pending_writes();
     buffer->enable_index(open_buffer_);
@@ -181,9 +177,7 @@ void DiskShardStore::replace_open_buffer(std::vector<std::shared_ptr<WriteBuffer
   open_buffer_ = buffer.get();
   older_buffers.insert(older_buffers.begin(), std::move(buffer));
   set_view({std::move(older_buffers), view_->version});
-  reported_buffer_bytes_ = 0;
   read_executor_.reset_buffered_visit_count();
-  scheduler_.set_open_buffer_bytes(scheduler_member_, 0);
 }
 
 std::shared_ptr<const StoreView> DiskShardStore::set_view(StoreView view) {

@@ -68,7 +68,7 @@ class DiskShardStore final : public ShardStore {
 
   // A new time-ordered request id is, so it is known to be absent without a cache miss.
   bool is_after_all_requests(std::string_view stored_key) const;
-  ChainList find_chains(Tree tree, uint64_t chain_hash);
+  ChainList collect_chains(absl::FunctionRef<const BufferedRow*(WriteBuffer&)> find_first_row);
   void serve_waiting_followers();
   // Calls `update` with the inbox and the snapshot request locked, then wakes the worker.
   void post_to_worker(absl::FunctionRef<void()> update);
@@ -93,7 +93,6 @@ class DiskShardStore final : public ShardStore {
   bool is_compaction_backlogged_ = false;
   // The largest load_key_prefix of a request.
   uint64_t max_older_request_prefix_ = 0;
-  size_t reported_buffer_bytes_ = 0;
   uint64_t started_checkpoint_count_ = 0;
   EpochIndex started_checkpoint_index_ = 0;
   // Present while the store is serving.

@@ -7,7 +7,7 @@ void ItemCache::write_row(const RowKey& key, const BufferedRow& row) {
   const size_t size_class = key.item.size() % kItemSizeClassCount;
   if (is_stamped && !item_sizes_[size_class]) return;
   item_sizes_[size_class] = true;
-  const uint64_t hash = hash_bytes(row.get_key());
+  const uint64_t hash = hash_keyed(row.get_key());
   queue_prefetch(hash);
   pending_writes_.push_back({hash, &row, is_stamped});
   if (!pending_fills_.empty()) pending_fills_.erase(hash);
@@ -25,12 +25,12 @@ void ItemCache::apply_pending_writes() {
 
 void ItemCache::start_fill(uint64_t fill_id, const RowKey& key, std::string_view stored_key) {
   item_sizes_[key.item.size() % kItemSizeClassCount] = true;
-  pending_fills_[hash_bytes(stored_key)] = fill_id;
+  pending_fills_[hash_keyed(stored_key)] = fill_id;
 }
 
 void ItemCache::finish_fill(uint64_t fill_id, std::string_view stored_key,
                             std::optional<std::string_view> value) {
-  const uint64_t hash = hash_bytes(stored_key);
+  const uint64_t hash = hash_keyed(stored_key);
   const auto fill = pending_fills_.find(hash);
   if (fill == pending_fills_.end() || fill->second != fill_id) return;
   pending_fills_.erase(fill);

@@ -11,7 +11,7 @@
 namespace tideline {
 
 // Keeps the RowCache of a serving store coherent with its writes and its background reads, and within its
-// share of the node's budget. It belongs to the store's worker. `hash` is hash_bytes(key) in all methods.
+// share of the node's budget. It belongs to the store's worker. `hash` is hash_keyed(key) in all methods.
 class ItemCache {
  public:
   explicit ItemCache(StoreContext& context) : context_(context), cache_(context.block_pool) {

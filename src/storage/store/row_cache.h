@@ -20,7 +20,7 @@ class RowCache {
   RowCache& operator=(const RowCache&) = delete;
   ~RowCache();
 
-  // `hash` is hash_bytes(key) in all methods.
+  // `hash` is hash_keyed(key) in all methods.
   void prefetch_rows(std::span<const uint64_t> hashes) const;
   // The result is valid until the cache is modified.
   std::optional<std::string_view> find_value(uint64_t hash, std::string_view key);
