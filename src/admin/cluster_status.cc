@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <cmath>
 #include <map>
 
 namespace tideline {
@@ -60,6 +61,12 @@ std::string describe_node_problem(const NodeReport& node) {
   return peers.empty() ? "" : fmt::format("has no link to {}", fmt::join(peers, ", "));
 }
 
+std::string describe_wrong_clock(const NodeReport& node) {
+  const double error_seconds = static_cast<double>(node.status->clock_error_us()) / 1e6;
+  return fmt::format("node {} has a clock that is {:.1f} s {} the median of the sites", node.name,
+                     std::abs(error_seconds), error_seconds > 0 ? "ahead of" : "behind");
+}
+
 std::string describe_blocking_shard(const ShardReport& shard) {
   const Duration delay =
       std::max(shard.stalled_for, Duration(shard.get_leader_status().replication_lag_us()));
@@ -110,6 +117,7 @@ std::vector<std::string> ClusterStatus::list_problems() const {
   for (const NodeReport& node : nodes) {
     const std::string problem = describe_node_problem(node);
     if (!problem.empty()) problems.push_back(fmt::format("node {} {}", node.name, problem));
+    if (node.status && node.status->is_clock_wrong()) problems.push_back(describe_wrong_clock(node));
     if (node.status) list_replica_problems(node, shards, problems);
   }
   if (!has_answer()) return problems;

@@ -24,6 +24,7 @@ namespace tideline {
   X(resolve_out_of_order)      /* A write reaches the store before earlier writes of its key. */     \
   X(drop_deferred_keys)        /* A transaction does not see the sole user of its partition. */      \
   X(resolve_foreign_writes)    /* Writes that depend on another shard are resolved at once. */       \
+  X(trust_wall_clock)          /* A node does not compare its wall clock with the cluster time. */   \
   X(vote_for_stale_log)        /* A replica votes for a candidate whose log is behind its own. */
 
 enum class PlantedBug : uint8_t {

@@ -47,6 +47,7 @@ class Worker::State {
   }
 
   Context context;
+  ClusterClock cluster_clock;
   Gateway gateway;
   std::vector<std::unique_ptr<Shard>> shards;
 
@@ -234,7 +235,7 @@ Worker::~Worker() = default;
 
 void Worker::set_time(Time now, uint64_t wall_clock) {
   state_->context.now = now;
-  state_->context.wall_clock = wall_clock;
+  state_->context.wall_clock = state_->cluster_clock.correct_reading(now, wall_clock);
 }
 
 void Worker::submit_transaction(ClientTag tag, ShardId origin, std::string_view transaction) {
@@ -245,7 +246,10 @@ void Worker::receive_packet(NodeId sender, std::string_view packet) {
   state_->receive_packet(sender, packet);
 }
 
-void Worker::set_links(std::span<const LinkState> links) { state_->context.directory.set_links(links); }
+void Worker::set_links(std::span<const LinkState> links, const ClusterClock& clock) {
+  state_->context.directory.set_links(links);
+  state_->cluster_clock = clock;
+}
 
 Time Worker::finish_iteration() { return state_->finish_iteration(); }
 

@@ -16,6 +16,7 @@
 #include "model/answer.h"
 #include "ports/log.h"
 #include "ports/network.h"
+#include "protocol/session/clock_guard.h"
 #include "protocol/status.h"
 #include "protocol/worker_config.h"
 #include "protocol/worker_host.h"
@@ -28,7 +29,8 @@ class Worker {
   Worker(const WorkerConfig& config, WorkerHost& host, Log& log, std::vector<ReplicaDisk> disks, Time now);
   ~Worker();
 
-  // `wall_clock` is in microseconds since the Unix epoch. It may jump; only stamps and ages use it.
+  // `wall_clock` is in microseconds since the Unix epoch. It may jump; only stamps and ages use it, after
+  // the ClusterClock of set_links has corrected it.
   void set_time(Time now, uint64_t wall_clock);
   // Starts one send. `transaction` is an encoded Transaction that passed validate_transaction, and `origin`
   // is the shard of its first operation. Any worker accepts it; the one assigned to `origin` is fastest.
@@ -36,7 +38,7 @@ class Worker {
   // Every worker of a node receives every packet for that node, and picks its own messages.
   void receive_packet(NodeId sender, std::string_view packet);
   // `links` is indexed by NodeId.
-  void set_links(std::span<const LinkState> links);
+  void set_links(std::span<const LinkState> links, const ClusterClock& clock);
   // Polls the log and the stores, runs timers, seals epochs and sends packets. Returns the next deadline.
   Time finish_iteration();
 

@@ -155,6 +155,15 @@ TEST_F(AdminClientTest, ReportsReplicasThatAreRecoveringOrFarBehind) {
               ElementsAre("node b is recovering shards 0", "node c is behind on shards 0"));
 }
 
+TEST_F(AdminClientTest, ReportsAWrongClock) {
+  nodes_[1].edit_status([](v1::NodeStatus& status) {
+    status.set_clock_error_us(-2'500'000);
+    status.set_is_clock_wrong(true);
+  });
+  EXPECT_THAT(collect_status().list_problems(),
+              ElementsAre("node b has a clock that is 2.5 s behind the median of the sites"));
+}
+
 TEST_F(AdminClientTest, RefusesANodeOfAnotherCluster) {
   nodes_[1].edit_status([](v1::NodeStatus& status) { status.set_cluster_id("other"); });
   EXPECT_THAT(collect_status().list_problems(),

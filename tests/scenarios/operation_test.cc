@@ -143,9 +143,9 @@ TEST_F(Semantics, StampedPutStoresItsRowUnderTheFinalAnswersStamp) {
 
 TEST_F(Semantics, StampedRowsKeepCommitOrderAcrossClockJumpsAndRestarts) {
   const Key prefix = table_.with_item("log/");
-  get_node(kTokyo).get_clock().set_wall_clock_offset(1h);
+  set_wall_clock_offsets(1h);
   ASSERT_EQ(execute_request(kOregon, {make_stamped_put(prefix, 1), make_add(tokyo_wallet_, 1)}), "committed");
-  get_node(kTokyo).get_clock().set_wall_clock_offset(0h);
+  set_wall_clock_offsets(0h);
   ASSERT_EQ(execute_request(kOregon, {make_stamped_put(prefix, 2), make_add(frankfurt_wallet_, 1)}),
             "committed");
   heal_and_settle();

@@ -75,7 +75,10 @@ TEST_F(OutcomeFault, NothingConfirmedReflectsALostDebit) {
 }
 
 TEST_F(OutcomeFault, ReadsRespectRealTimeOrderAcrossShards) {
-  get_node(kTokyo).get_clock().set_wall_clock_offset(-1h);
+  // Leaves the clock of Virginia's shard an hour ahead of Tokyo's.
+  set_wall_clock_offsets(1h);
+  ASSERT_EQ(execute_request(kVirginia, {make_put(virginia_wallet_, 100)}), "committed");
+  set_wall_clock_offsets(0h);
   const SendHandle first_write = submit_transaction(kVirginia, {make_put(virginia_wallet_, 1)});
   SendHandle second_write;
   std::vector<testing::Matcher<std::string>> expected_answers;

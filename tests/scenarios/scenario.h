@@ -79,6 +79,11 @@ class Scenario : public ::testing::Test {
   void move_leader(ShardId shard, NodeId node);
   void heal_and_settle();
   void restart_all_nodes();
+  // Sets the wall clocks of all nodes, and runs until their clock guards have followed.
+  void set_wall_clock_offsets(Duration offset) {
+    for (SimulatedNode& node : cluster_->get_nodes()) node.get_clock().set_wall_clock_offset(offset);
+    run_for(1s);
+  }
 
   LinkFaultId add_link_fault(const LinkFault& fault) { return cluster_->get_network().add_fault(fault); }
   void remove_link_fault(LinkFaultId id) { cluster_->get_network().remove_fault(id); }

@@ -32,10 +32,11 @@ struct HelloReply {
   WitnessRecord record;
   // record.progress.start_count as it is on the replier's disk.
   uint64_t saved_start_count = 0;
-
+  // The replier's uncorrected wall clock.
+  uint64_t wall_clock = 0;
   // Indexed by NodeId: the replier's round trips in milliseconds, rounded up, or 0 where it is not connected.
   std::vector<uint32_t> round_trips_ms;
-  TIDELINE_FIELDS(requester, sent_at, record, saved_start_count, round_trips_ms)
+  TIDELINE_FIELDS(requester, sent_at, record, saved_start_count, wall_clock, round_trips_ms)
 };
 
 // Precedes a packet. A frame is addressed to one process, which accepts each sequence of a lane at most once.

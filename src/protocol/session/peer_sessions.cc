@@ -35,6 +35,7 @@ class Sessions final : public PeerSessions {
         created_at_(now),
         next_hello_(now),
         peers_(topology_.nodes.size()),
+        clock_guard_(topology_, node_),
         saved_record_(record_) {}
 
   std::string make_frame_header(NodeId receiver, Lane lane, LogSequence synced_sequence) override {
@@ -52,8 +53,9 @@ class Sessions final : public PeerSessions {
     const bool is_current = witness_frame(sender, frame_sender);
     save_record_if_due(now);
     if (Hello hello; kind == FrameKind::kHello && decoder.read_all(hello)) {
-      const HelloReply reply{frame_sender.identity, hello.sent_at, record_.witnessed[sender],
-                             saved_record_.witnessed[sender].progress.start_count, round_trips_ms_};
+      const HelloReply reply{frame_sender.identity,     hello.sent_at,
+                             record_.witnessed[sender], saved_record_.witnessed[sender].progress.start_count,
+                             host_.get_wall_clock(),    round_trips_ms_};
       host_.send_frame(sender, encode(FrameKind::kHelloReply, get_sender(), reply));
     } else if (HelloReply reply; kind == FrameKind::kHelloReply && decoder.read_all(reply)) {
       handle_reply(sender, frame_sender, reply, now);
@@ -158,6 +160,7 @@ class Sessions final : public PeerSessions {
     Peer& peer = peers_[node];
     const auto sent_at = Time(Duration(reply.sent_at));
     if (sent_at < created_at_ || sent_at > now) return;
+    clock_guard_.add_sample(node, reply.wall_clock, sent_at, now);
     peer.round_trip =
         peer.round_trip == Duration(0) ? now - sent_at : (peer.round_trip + (now - sent_at)) / 2;
     if (sender.is_running) {
@@ -256,7 +259,7 @@ class Sessions final : public PeerSessions {
       links.push_back({is_linked, peer.round_trip, is_linked ? kNoNode : find_relay(node, now)});
       round_trips_ms_.push_back(is_linked ? static_cast<uint32_t>(peer.round_trip / milliseconds(1) + 1) : 0);
     }
-    host_.update_links(links);
+    host_.update_links(links, clock_guard_.update_estimate(now, host_.get_wall_clock()));
   }
 
   // Returns the node on the shortest path of two links to `destination`, or kNoNode.
@@ -292,6 +295,7 @@ class Sessions final : public PeerSessions {
   Time next_hello_;
   Time next_save_ = Time::min();
   std::vector<Peer> peers_;
+  ClockGuard clock_guard_;
   std::vector<uint32_t> round_trips_ms_;
   NodeRecord saved_record_;
   NodeRecord saving_record_;

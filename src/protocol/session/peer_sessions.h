@@ -1,5 +1,6 @@
 // The protocol state of a node as a whole, between the network and the workers. It registers the node's start
-// with witnesses to detect a stale disk, delivers each frame at most once, and measures round trips.
+// with witnesses to detect a stale disk, delivers each frame at most once, and measures round trips and the
+// cluster time.
 //
 // It does no I/O and reads no clock. One thread at a time may call it.
 #pragma once
@@ -17,6 +18,7 @@
 #include "model/topology.h"
 #include "ports/log.h"
 #include "ports/network.h"
+#include "protocol/session/clock_guard.h"
 #include "protocol/session/node_start.h"
 
 namespace tideline {
@@ -33,8 +35,10 @@ class SessionHost {
   virtual void save_record(std::string record) = 0;
   // Called once. Nothing may be appended to the log before it.
   virtual void start_workers(const NodeStart& start) = 0;
-  // Passes `links` to Worker::set_links of every worker. It first follows start_workers at once.
-  virtual void update_links(std::span<const LinkState> links) = 0;
+  // Passes both arguments to Worker::set_links of every worker. It first follows start_workers at once.
+  virtual void update_links(std::span<const LinkState> links, const ClusterClock& clock) = 0;
+  // Returns the machine's uncorrected wall clock, in microseconds since the Unix epoch.
+  virtual uint64_t get_wall_clock() const = 0;
 };
 
 struct SessionConfig {

@@ -169,6 +169,9 @@ absl::StatusOr<v1::NodeStatus> collect_node_status(NodeRuntime& runtime,
   add_replicas(*workers, status);
   add_shard_views(runtime, *workers, status);
   add_links(runtime, status);
+  const Duration clock_error = runtime.get_peer_exchange().get_clock_error();
+  status.set_clock_error_us(clock_error.count());
+  status.set_is_clock_wrong(is_clock_wrong(clock_error));
   add_resource_usage(node.data_directory, status);
   return status;
 }

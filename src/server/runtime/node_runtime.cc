@@ -193,10 +193,11 @@ void NodeRuntime::start_workers(const NodeStart& start) {
   wake_frontends();
 }
 
-void NodeRuntime::update_links(std::span<const LinkState> links) {
+void NodeRuntime::update_links(std::span<const LinkState> links, const ClusterClock& clock) {
   for (const auto& thread : workers_) {
-    thread->post_task(
-        [links = std::vector(links.begin(), links.end())](Worker& worker) { worker.set_links(links); });
+    thread->post_task([links = std::vector(links.begin(), links.end()), clock](Worker& worker) {
+      worker.set_links(links, clock);
+    });
   }
 }
 

@@ -65,7 +65,7 @@ class NodeRuntime final : private WorkerOutputSink, private PeerListener {
   void send_to_other_workers(uint16_t sender_index, SharedPacketBatch batch) override;
   void send_to_frontend(uint16_t frontend_index, AnswerBatch batch) override;
   void start_workers(const NodeStart& start) override;
-  void update_links(std::span<const LinkState> links) override;
+  void update_links(std::span<const LinkState> links, const ClusterClock& clock) override;
   void deliver_packets(const SharedPacketBatch& batch) override;
 
   const ClusterConfig config_;

@@ -4,6 +4,8 @@
 #include <iterator>
 #include <thread>
 
+#include "server/logging.h"
+
 namespace tideline {
 namespace {
 
@@ -74,6 +76,11 @@ std::vector<SiteId> PeerExchange::get_missing_witness_sites() const {
   return sessions_->get_missing_witness_sites();
 }
 
+Duration PeerExchange::get_clock_error() const {
+  const std::lock_guard lock(sessions_mutex_);
+  return clock_error_;
+}
+
 std::vector<LinkState> PeerExchange::get_links() const {
   const std::lock_guard lock(sessions_mutex_);
   return links_;
@@ -131,9 +138,14 @@ void PeerExchange::save_record(std::string record) {
                        [this] { post_input([](Inputs& inputs) { inputs.is_record_saved = true; }); });
 }
 
-void PeerExchange::update_links(std::span<const LinkState> links) {
+void PeerExchange::update_links(std::span<const LinkState> links, const ClusterClock& clock) {
   links_.assign(links.begin(), links.end());
-  listener_.update_links(links);
+  listener_.update_links(links, clock);
+  const bool was_clock_wrong = is_clock_wrong(clock_error_);
+  clock_error_ = clock.measure_error(read_monotonic_clock(), get_wall_clock());
+  if (is_clock_wrong(clock_error_) == was_clock_wrong) return;
+  log_event(was_clock_wrong ? "wall clock is correct" : "wall clock is wrong",
+            {{"error_ms", clock_error_ / milliseconds(1)}});
 }
 
 }  // namespace tideline

@@ -11,6 +11,7 @@
 #include <string>
 #include <vector>
 
+#include "base/clock.h"
 #include "net/transport.h"
 #include "protocol/session/peer_sessions.h"
 #include "server/runtime/frame_scheduler.h"
@@ -26,7 +27,7 @@ class PeerListener {
   virtual ~PeerListener() = default;
 
   virtual void start_workers(const NodeStart& start) = 0;
-  virtual void update_links(std::span<const LinkState> links) = 0;
+  virtual void update_links(std::span<const LinkState> links, const ClusterClock& clock) = 0;
   virtual void deliver_packets(const SharedPacketBatch& batch) = 0;
 };
 
@@ -46,6 +47,9 @@ class PeerExchange final : private SessionHost {
   // Takes the bodies of `packets`, and clears the vector.
   void send_packets(std::vector<OutgoingFrame>& packets);
   std::vector<SiteId> get_missing_witness_sites() const;
+  // Returns how far the wall clock was ahead of the cluster time at the last comparison, or behind it if
+  // negative.
+  Duration get_clock_error() const;
   // Both are indexed by NodeId.
   std::vector<LinkState> get_links() const;
   std::vector<PeerStatistics> get_statistics() const { return transport_->get_statistics(); }
@@ -66,7 +70,8 @@ class PeerExchange final : private SessionHost {
   void send_frame(NodeId receiver, std::string frame) override;
   void save_record(std::string record) override;
   void start_workers(const NodeStart& start) override { listener_.start_workers(start); }
-  void update_links(std::span<const LinkState> links) override;
+  void update_links(std::span<const LinkState> links, const ClusterClock& clock) override;
+  uint64_t get_wall_clock() const override { return read_wall_clock().count(); }
 
   NodeStorage& storage_;
   PeerListener& listener_;
@@ -86,6 +91,7 @@ class PeerExchange final : private SessionHost {
   // Frames with headers, in the order in which they must be sent.
   std::vector<OutgoingFrame> ready_frames_;
   std::vector<LinkState> links_;
+  Duration clock_error_{0};
   bool is_receiving_ = true;
 
   std::unique_ptr<Transport> transport_;

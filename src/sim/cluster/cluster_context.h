@@ -7,6 +7,7 @@
 #include "sim/cluster/send_tracker.h"
 #include "sim/devices/replication_monitor.h"
 #include "sim/devices/simulated_network.h"
+#include "sim/devices/stamp_monitor.h"
 #include "sim/runtime/environment.h"
 
 namespace tideline::sim {
@@ -24,6 +25,7 @@ struct ClusterContext {
   Environment& environment;
   const ClusterSpec& spec;
   ReplicationMonitor& monitor;
+  const StampMonitor& stamps;
   SimulatedNetwork& network;
   SendTracker& sends;
   ClusterObservers observers;

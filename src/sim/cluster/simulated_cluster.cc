@@ -7,15 +7,18 @@ namespace tideline::sim {
 SimulatedCluster::SimulatedCluster(Environment& environment, ClusterSpec spec)
     : spec_(std::move(spec)),
       monitor_(spec_.topology),
+      stamps_(spec_.topology),
       network_(environment, spec_.round_trips, spec_.max_jitter,
                [this](NodeId sender, NodeId receiver, std::string frame) {
                  SimulatedProcess* process = get_node(receiver).get_process();
                  if (process != nullptr) process->receive_frame(sender, std::move(frame));
                }),
       sends_(environment, monitor_),
-      context_{environment, spec_, monitor_, network_, sends_, {}} {
-  for (NodeId node = 0; node < spec_.topology.nodes.size(); ++node)
+      context_{environment, spec_, monitor_, stamps_, network_, sends_, {}} {
+  for (NodeId node = 0; node < spec_.topology.nodes.size(); ++node) {
     nodes_.emplace_back(context_, node).start_process();
+    stamps_.add_clock(node, nodes_.back().get_clock());
+  }
 }
 
 bool SimulatedCluster::run_until(const std::function<bool()>& condition, Duration timeout,

@@ -54,6 +54,7 @@ class SimulatedCluster {
 
   ClusterSpec spec_;
   ReplicationMonitor monitor_;
+  StampMonitor stamps_;
   SimulatedNetwork network_;
   SendTracker sends_;
   ClusterContext context_;

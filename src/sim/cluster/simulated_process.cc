@@ -93,11 +93,11 @@ void SimulatedProcess::start_workers(const NodeStart& start) {
   }
 }
 
-void SimulatedProcess::update_links(std::span<const LinkState> links) {
+void SimulatedProcess::update_links(std::span<const LinkState> links, const ClusterClock& clock) {
   std::vector copy(links.begin(), links.end());
   for (LinkState& link : copy) link.relay = cluster_.spec.has_relays ? link.relay : kNoNode;
   for (SimulatedWorker& worker : workers_)
-    worker.post_input([copy](Worker& target) { target.set_links(copy); });
+    worker.post_input([copy, clock](Worker& target) { target.set_links(copy, clock); });
 }
 
 void SimulatedProcess::process_frame(NodeId sender, std::string_view frame) {

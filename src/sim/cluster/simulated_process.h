@@ -36,7 +36,8 @@ class SimulatedProcess final : private SessionHost {
   void send_frame(NodeId receiver, std::string frame) override;
   void save_record(std::string record) override;
   void start_workers(const NodeStart& start) override;
-  void update_links(std::span<const LinkState> links) override;
+  void update_links(std::span<const LinkState> links, const ClusterClock& clock) override;
+  uint64_t get_wall_clock() const override { return clock_.get_wall_clock(); }
 
   void process_frame(NodeId sender, std::string_view frame);
   void route_packet(size_t worker_index, NodeId receiver, Lane lane, std::string_view packet);

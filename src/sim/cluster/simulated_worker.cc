@@ -42,6 +42,7 @@ void SimulatedWorker::send_large_packet(NodeId receiver, Lane lane,
 
 void SimulatedWorker::send_answer(ClientTag tag, const Answer& answer) {
   cluster_.sends.record_answer(node_, tag, answer);
+  cluster_.stamps.check_stamp(answer.verdict.stamp);
 }
 
 void SimulatedWorker::report_event(ShardId shard, Term term, std::string_view event) {

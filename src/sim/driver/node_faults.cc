@@ -57,7 +57,12 @@ void FaultInjector::backlog_stores(NodeId target, Duration duration) {
 void FaultInjector::skew_clocks(NodeId target, Duration duration) {
   NodeClock& clock = cluster_.get_node(target).get_clock();
   const Duration max_offset = random_.draw_element<Duration>({100ms, 10s, 1h});
-  clock.set_wall_clock_offset(random_.draw_duration(-max_offset, max_offset));
+  // The clock guard hides a minority of wrong wall clocks, so only a majority makes the stamps jump.
+  const bool skews_all_nodes = random_.draw_bool(0.3);
+  for (SimulatedNode& node : cluster_.get_nodes()) {
+    if (skews_all_nodes || node.get_id() == target)
+      node.get_clock().set_wall_clock_offset(random_.draw_duration(-max_offset, max_offset));
+  }
   clock.set_rate_percent(random_.draw_element({10, 50, 100, 200, 500}));
   schedule_task(duration, [&clock] { clock.set_rate_percent(100); });
 }

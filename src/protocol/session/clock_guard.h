@@ -1,0 +1,61 @@
+// Keeps wrong wall clocks out of stamps and ages. A shard's clock never runs backwards, so a single reading
+// from the future would move all later stamps. It does no I/O and reads no clock.
+//
+// The cluster time is the median of the sites' wall clocks. Wall clocks are in microseconds since the Unix
+// epoch, and an offset is a wall clock minus this node's monotonic clock.
+#pragma once
+
+#include <cstdint>
+#include <vector>
+
+#include "base/time.h"
+#include "model/topology.h"
+
+namespace tideline {
+
+// A wall clock is wrong if it differs from the cluster time by more than this.
+constexpr Duration kMaxClockError = std::chrono::seconds(1);
+
+inline bool is_clock_wrong(Duration error) { return std::chrono::abs(error) > kMaxClockError; }
+
+// What a node knows about the offset of a remote clock. The default is no knowledge.
+struct OffsetInterval {
+  Duration lower = Duration::min();
+  Duration upper = Duration::max();
+};
+
+// A node's estimate of the cluster time, which it extrapolates on its monotonic clock.
+struct ClusterClock {
+  // Returns `wall_clock` if it is within kMaxClockError of the estimate, and otherwise the estimate. Returns
+  // 0 until a majority of sites has been heard.
+  uint64_t correct_reading(Time now, uint64_t wall_clock) const;
+  // Returns how far `wall_clock` is certainly ahead of the cluster time, or behind it if negative.
+  Duration measure_error(Time now, uint64_t wall_clock) const;
+
+  OffsetInterval offset;
+};
+
+class ClockGuard {
+ public:
+  // `topology` must outlive the guard.
+  ClockGuard(const Topology& topology, NodeId node);
+
+  // `peer` read `wall_clock` between `request_time` and `now`.
+  void add_sample(NodeId peer, uint64_t wall_clock, Time request_time, Time now);
+  // Moves the estimate as little as the recent samples and this node's `wall_clock` require.
+  const ClusterClock& update_estimate(Time now, uint64_t wall_clock);
+
+ private:
+  struct Sample {
+    OffsetInterval offset;
+    Time expiry_time = Time::min();
+  };
+
+  const Topology& topology_;
+  const NodeId node_;
+  // Indexed by NodeId.
+  std::vector<Sample> samples_;
+  ClusterClock estimate_;
+};
+
+}  // namespace tideline
