@@ -9,6 +9,7 @@
 #include <vector>
 
 #include "base/codec.h"
+#include "model/cause.h"
 #include "model/ids.h"
 #include "model/limits.h"
 #include "model/value.h"
@@ -42,19 +43,6 @@ enum class RejectReason : uint8_t {
   kValueTooLarge,
   kResultTooLarge,
   kLast = kResultTooLarge,
-};
-
-enum class AbortReason : uint8_t {
-  kNone,
-  // The send executed, but something that it depends on was lost.
-  kRolledBack,
-  // It lost a lock conflict, or waited past the lock timeout.
-  kConflict,
-  // A shard refused it. Answer::retry_after_ms is set.
-  kOverloaded,
-  // A shard has no reachable leader, or changed its leader.
-  kUnavailable,
-  kLast = kUnavailable,
 };
 
 // Identifies a commit, and orders the rows of stamped puts.
@@ -95,6 +83,8 @@ struct Verdict {
   uint16_t failed_operation = 0;
   // kAborted.
   AbortReason abort_reason = AbortReason::kNone;
+  // kAborted and kUnknown.
+  Cause cause = Cause::kNone;
   // kCommitted. Only a final answer has a stamp.
   Stamp stamp;
   // kCommitted: concatenated OperationResults, in any order. kIdConflict: see get_stored_verdict.
@@ -106,6 +96,7 @@ struct Verdict {
     if (outcome == Outcome::kIdConflict) visit(results);
     if (outcome == Outcome::kRejected) visit(reject_reason, failed_operation);
     if (outcome == Outcome::kAborted) visit(abort_reason);
+    if (outcome == Outcome::kAborted || outcome == Outcome::kUnknown) visit(cause);
   }
 };
 
@@ -125,6 +116,24 @@ struct Answer {
 // Returns the verdict (kCommitted or kRejected) of the request that owns the id. `conflict` has the outcome
 // kIdConflict, and carries that verdict, encoded, as its results.
 Verdict get_stored_verdict(const Verdict& conflict);
+
+constexpr Answer make_abort_answer(Cause cause) {
+  return {.is_final = true,
+          .verdict = {.outcome = Outcome::kAborted, .abort_reason = get_abort_reason(cause), .cause = cause},
+          .retry_after_ms = get_retry_after_ms(cause)};
+}
+
+constexpr Answer make_unknown_answer(Cause cause) {
+  return {.is_final = true, .verdict = {.outcome = Outcome::kUnknown, .cause = cause}};
+}
+
+// Returns what replaces a commit whose results a node has no memory for. Only a transaction that wrote
+// nothing may be reported as aborted. The resend of another gets the stored results.
+constexpr Answer make_dropped_result_answer(const Verdict& verdict) {
+  return verdict.stamp.clock == 0 ? make_abort_answer(Cause::kResultMemory)
+                                  : make_unknown_answer(Cause::kResultMemory);
+}
+
 // Replaces `results` with the contents of Verdict::results, sorted by operation index.
 [[nodiscard]] bool decode_results(std::string_view bytes, std::vector<OperationResult>& results);
 // Replaces `entries` with the contents of an encoded list of entries.

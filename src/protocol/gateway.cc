@@ -1,12 +1,6 @@
 #include "protocol/gateway.h"
 
 namespace tideline {
-namespace {
-
-constexpr Answer kUnknownAnswer{.verdict = {.outcome = Outcome::kUnknown}};
-constexpr Answer kRolledBackAnswer = make_abort_answer(AbortReason::kRolledBack);
-
-}  // namespace
 
 Gateway::Gateway(Context& context)
     : context_(context), first_id_(context.random() >> 9), result_pool_(context.memory->retained_results) {}
@@ -36,9 +30,7 @@ void Gateway::handle_input(const Report& report) {
   const Verdict& verdict = report.answer.verdict;
   const bool has_large_results = verdict.results.size() > kSmallOutputBytes;
   if (report.answer.is_final && has_large_results && !result_pool_.has_capacity(send.origin)) {
-    // Only a transaction without a stamp wrote nothing. The resend of another gets the stored results.
-    finish_send(send,
-                verdict.stamp.clock == 0 ? make_abort_answer(AbortReason::kOverloaded) : kUnknownAnswer);
+    finish_send(send, make_dropped_result_answer(verdict));
     return;
   }
   send.dependencies = report.dependencies;
@@ -70,13 +62,15 @@ void Gateway::settle_send(Send& send, Durability durability) {
     finish_send(send, send.answer);
   } else {
     // A presumed abort whose record is lost may have come from a deposed leader, about a forgotten commit.
-    finish_send(send, send.answer.verdict.outcome == Outcome::kAborted ? kUnknownAnswer : kRolledBackAnswer);
+    const bool is_presumed_abort = send.answer.verdict.outcome == Outcome::kAborted;
+    finish_send(send, is_presumed_abort ? make_unknown_answer(Cause::kLeaderChanged)
+                                        : make_abort_answer(Cause::kDependencyLost));
   }
 }
 
 void Gateway::abort_if_vote_is_lost(Send& send) {
   if (context_.tracker.prune_vector(send.dependencies) == Durability::kLost)
-    finish_send(send, kRolledBackAnswer);
+    finish_send(send, make_abort_answer(Cause::kDependencyLost));
 }
 
 void Gateway::finish_send(Send& send, Answer answer) {
@@ -120,14 +114,14 @@ void Gateway::run_timers() {
     for (uint64_t id = first_id_; id < change.end_id; ++id) {
       Send* send = sends_[id - first_id_].get();
       if (send != nullptr && !send->is_decided && send->origin == change.origin)
-        finish_send(*send, kUnknownAnswer);
+        finish_send(*send, make_unknown_answer(Cause::kLeaderChanged));
     }
     return true;
   });
   for (; !sends_.empty(); sends_.pop_front(), ++first_id_) {
     if (sends_.front() == nullptr) continue;
     if (sends_.front()->deadline > context_.now) break;
-    finish_send(*sends_.front(), kUnknownAnswer);
+    finish_send(*sends_.front(), make_unknown_answer(Cause::kSendTimeout));
   }
 }
 

@@ -44,13 +44,12 @@ struct ServerLimits {
   // A worker takes all peer packets in each iteration, but only this many bytes of sends. That keeps
   // the iterations of an overloaded worker short, and a transaction passes through several.
   size_t send_bytes_per_iteration = size_t{32} << 10;
-  // New sends for a worker are refused with `retry_after` while its queue exceeds `burst_backlog`, which lets
+  // New sends for a worker are refused while its queue exceeds `burst_backlog`, which lets
   // a stall or a burst pass. For `overload_hold_time` after each refusal `overload_backlog` applies instead,
   // so the sends that are admitted during an overload wait only briefly.
   BacklogLimit burst_backlog{size_t{256} << 10, std::chrono::milliseconds(100)};
   BacklogLimit overload_backlog{size_t{32} << 10, std::chrono::milliseconds(5)};
   Duration overload_hold_time = std::chrono::milliseconds(50);
-  Duration retry_after = std::chrono::milliseconds(50);
 
   // At this limit the node stops reading the stream.
   InFlightLimit stream_in_flight{65'536, size_t{64} << 20};

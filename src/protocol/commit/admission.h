@@ -10,29 +10,39 @@ class Admission {
  public:
   explicit Admission(Executor& executor)
       : executor_(executor),
+        max_backlog_bytes_(executor.context.options.max_unconfirmed_bytes),
         guaranteed_bytes_(executor.context.options.memory_limits.guaranteed_replica_bytes),
         pool_(executor.context.memory->leaders),
         charge_(pool_, executor.shard) {}
 
-  // The first of each pair is for the origin, and the second for the other shards of a transaction.
-  bool admit_transaction(size_t byte_count) {
-    return !executor_.refuses_transactions() && reserve_bytes(byte_count, /*has_begun=*/false);
+  // Each admit method returns Cause::kNone if it admits the work.
+  // Admits a new transaction of `byte_count` at its origin.
+  Cause admit_transaction(size_t byte_count) {
+    if (executor_.is_disk_saturated) return Cause::kLogSyncDelay;
+    if (executor_.store.is_backlogged()) return Cause::kStoreBacklog;
+    if (executor_.get_backlog_bytes() > max_backlog_bytes_) return Cause::kShardBacklog;
+    return reserve_bytes(byte_count, /*has_begun=*/false);
   }
-  bool admit_piece(size_t byte_count) {
-    return !executor_.refuses_pieces() &&
-           (byte_count <= kSmallOutputBytes || reserve_bytes(byte_count, /*has_begun=*/true));
+  // Admits a piece of a transaction that its origin has admitted. A refusal would waste the other pieces'
+  // work, so the limits are higher.
+  Cause admit_piece(size_t byte_count) {
+    if (executor_.get_backlog_bytes() > 2 * max_backlog_bytes_) return Cause::kShardBacklog;
+    return byte_count <= kSmallOutputBytes ? Cause::kNone : reserve_bytes(byte_count, /*has_begun=*/true);
   }
 
-  // A small piece can have large effects and results.
-  bool admit_transaction_output(const Piece& piece, const Evaluation& evaluation, NodeId gateway) {
-    return (evaluation.verdict.results.size() <= kSmallOutputBytes ||
-            executor_.context.outbox.has_capacity(gateway, Lane::kControl)) &&
-           admit_records(piece, evaluation);
+  // Admits the effects and results of the origin's piece, which can be much larger than the piece.
+  Cause admit_transaction_output(const Piece& piece, const Evaluation& evaluation, NodeId gateway) {
+    const bool has_large_results = evaluation.verdict.results.size() > kSmallOutputBytes;
+    if (has_large_results && !executor_.context.outbox.has_capacity(gateway, Lane::kControl))
+      return Cause::kResultMemory;
+    return admit_output(piece, evaluation);
   }
-  bool admit_piece_output(const Piece& piece, const Evaluation& evaluation) {
-    return (evaluation.verdict.results.size() <= kSmallOutputBytes ||
-            !executor_.context.memory->control_packets.is_full(kResultMarginBytes)) &&
-           admit_records(piece, evaluation);
+  // Admits the effects and results of another shard's piece.
+  Cause admit_piece_output(const Piece& piece, const Evaluation& evaluation) {
+    const bool has_large_results = evaluation.verdict.results.size() > kSmallOutputBytes;
+    if (has_large_results && executor_.context.memory->control_packets.is_full(kResultMarginBytes))
+      return Cause::kResultMemory;
+    return admit_output(piece, evaluation);
   }
 
   void update_charge() { charge_.set_bytes(executor_.get_backlog_bytes()); }
@@ -44,25 +54,34 @@ class Admission {
   // reserves the whole transaction, and each other shard its piece again.
   static constexpr size_t kPieceMarginBytes = 2 * kCopyCount * kMaxTransactionBytes;
   static constexpr size_t kResultMarginBytes = kMaxResultBytes;
+  static constexpr size_t kMaxResultBytesPerIteration = size_t{32} << 20;
 
-  // Reserves memory for records that are much larger than their piece. A request id stores the results.
-  bool admit_records(const Piece& piece, const Evaluation& evaluation) {
-    const size_t record_bytes =
-        evaluation.effects.bytes.size() + (piece.request_id.empty() ? 0 : evaluation.verdict.results.size());
-    return record_bytes <= 2 * piece.get_fields().size() + kSmallOutputBytes ||
-           reserve_bytes(record_bytes, /*has_begun=*/true);
+  Cause admit_output(const Piece& piece, const Evaluation& evaluation) {
+    const size_t effect_bytes = evaluation.effects.bytes.size();
+    const size_t result_bytes = evaluation.verdict.results.size();
+    if (effect_bytes > kSmallOutputBytes && executor_.get_executed_bytes() > 2 * max_backlog_bytes_)
+      return Cause::kShardBacklog;
+    if (result_bytes > kSmallOutputBytes) {
+      if (executor_.context.iteration_result_bytes > kMaxResultBytesPerIteration) return Cause::kResultMemory;
+      executor_.context.iteration_result_bytes += result_bytes;
+    }
+    // A request id stores the results.
+    const size_t record_bytes = effect_bytes + (piece.request_id.empty() ? 0 : result_bytes);
+    const bool is_reserved = record_bytes <= 2 * piece.get_fields().size() + kSmallOutputBytes;
+    return is_reserved ? Cause::kNone : reserve_bytes(record_bytes, /*has_begun=*/true);
   }
 
-  bool reserve_bytes(size_t byte_count, bool has_begun) {
+  Cause reserve_bytes(size_t byte_count, bool has_begun) {
     const size_t backlog_bytes = executor_.get_backlog_bytes();
-    if (backlog_bytes + byte_count <= guaranteed_bytes_) return true;
-    const bool is_admitted =
-        has_begun ? !pool_.is_full(kPieceMarginBytes) : pool_.has_capacity(executor_.shard);
-    if (is_admitted) charge_.set_bytes(backlog_bytes + kCopyCount * byte_count);
-    return is_admitted;
+    if (backlog_bytes + byte_count <= guaranteed_bytes_) return Cause::kNone;
+    if (has_begun ? pool_.is_full(kPieceMarginBytes) : !pool_.has_capacity(executor_.shard))
+      return Cause::kWriteMemory;
+    charge_.set_bytes(backlog_bytes + kCopyCount * byte_count);
+    return Cause::kNone;
   }
 
   Executor& executor_;
+  const size_t max_backlog_bytes_;
   const size_t guaranteed_bytes_;
   MemoryPool& pool_;
   MemoryCharge charge_;

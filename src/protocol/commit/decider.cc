@@ -15,11 +15,12 @@ constexpr size_t kMaxEarlyInquiryCount = 100'000;
 struct Decider::DeciderPiece final : Piece, Recycled<DeciderPiece> {
   DeciderPiece(Decider& owner, const AttemptId& id) : owner(owner), id(id) {}
   void on_evaluated(Evaluation& evaluation) override {
-    if (!owner.admission_.admit_piece_output(*this, evaluation)) return on_aborted(AbortReason::kOverloaded);
+    const Cause cause = owner.admission_.admit_piece_output(*this, evaluation);
+    if (cause != Cause::kNone) return on_aborted(cause);
     if (PendingAttempt* pending = owner.attempts_.find_object(id)) owner.commit_attempt(*pending, evaluation);
   }
-  void on_aborted(AbortReason reason) override {
-    if (PendingAttempt* pending = owner.attempts_.find_object(id)) owner.abort_attempt(*pending, reason);
+  void on_aborted(Cause cause) override {
+    if (PendingAttempt* pending = owner.attempts_.find_object(id)) owner.abort_attempt(*pending, cause);
   }
 
   Decider& owner;
@@ -47,10 +48,11 @@ bool Decider::handle_input(const DecideRequest& request, std::string_view fields
   PendingAttempt* pending = find_or_create_attempt(attempt);
   if (pending == nullptr) {
     // The piece is delivered only once, so the attempt can never commit.
+    const Cause cause = get_undecidable_cause(attempt);
     if (is_origin) {
-      context_.outbox.report_abort(attempt.send, AbortReason::kUnavailable);
+      context_.outbox.report_abort(attempt.send, cause);
     } else {
-      send_abort(attempt.id, attempt.id.origin, AbortReason::kUnavailable, /*is_presumed=*/false);
+      send_abort(attempt.id, attempt.id.origin, cause, /*is_presumed=*/false);
     }
     return true;
   }
@@ -61,8 +63,8 @@ bool Decider::handle_input(const DecideRequest& request, std::string_view fields
   piece->reservation = std::move(reservation);
   pending->piece = std::move(piece);
   if (!is_origin) add_ballot(*pending, request.ballot);
-  if (!admission_.admit_piece(fields.size())) {
-    abort_attempt(*pending, AbortReason::kOverloaded);
+  if (const Cause cause = admission_.admit_piece(fields.size()); cause != Cause::kNone) {
+    abort_attempt(*pending, cause);
   } else {
     advance_attempt(*pending);
   }
@@ -75,7 +77,7 @@ void Decider::handle_input(const Vote& vote) {
   if (pending == nullptr) {
     if (ballot.verdict.outcome == Outcome::kCommitted) handle_input(Inquiry{vote.attempt, ballot.shard});
   } else if (ballot.verdict.outcome == Outcome::kAborted) {
-    abort_attempt(*pending, ballot.verdict.abort_reason);
+    abort_attempt(*pending, ballot.verdict.cause);
   } else {
     add_ballot(*pending, ballot);
     advance_attempt(*pending);
@@ -133,7 +135,7 @@ void Decider::await_votes(PendingAttempt& pending) {
 
 void Decider::on_votes_settled(PendingAttempt& pending, Durability durability) {
   if (durability == Durability::kLost) {
-    abort_attempt(pending, AbortReason::kRolledBack);
+    abort_attempt(pending, Cause::kDependencyLost);
   } else if (pending.piece != nullptr) {
     submit_piece(pending);
   }
@@ -149,7 +151,7 @@ void Decider::submit_piece(PendingAttempt& pending) {
 void Decider::commit_attempt(PendingAttempt& pending, Evaluation& evaluation) {
   const Attempt& attempt = pending.attempt;
   if (attempt.expiry_index < executor_.builder.get_index()) {
-    abort_attempt(pending, AbortReason::kUnavailable);
+    abort_attempt(pending, Cause::kVoteTimeout);
     return;
   }
   if (evaluation.status == Evaluation::Status::kStored) {
@@ -158,7 +160,7 @@ void Decider::commit_attempt(PendingAttempt& pending, Evaluation& evaluation) {
     const Answer answer = executor_.commit_evaluation(evaluation, /*is_write=*/false,
                                                       /*stores_outcome=*/false, /*touched_shards=*/0);
     context_.outbox.send_report(attempt.send, answer, evaluation.dependencies);
-    abort_attempt(pending, AbortReason::kConflict);
+    abort_attempt(pending, Cause::kLockConflict);
     return;
   }
   if (pending.rejection.outcome == Outcome::kRejected) {
@@ -188,26 +190,31 @@ void Decider::commit_attempt(PendingAttempt& pending, Evaluation& evaluation) {
   attempts_.erase_object(pending);
 }
 
-void Decider::abort_attempt(PendingAttempt& pending, AbortReason reason) {
+void Decider::abort_attempt(PendingAttempt& pending, Cause cause) {
   const Attempt& attempt = pending.attempt;
   for (const ShardId participant : pending.participants)
-    send_abort(attempt.id, participant, reason, /*is_presumed=*/false);
-  if (attempt.id.origin == executor_.shard) context_.outbox.report_abort(attempt.send, reason);
-  fence_attempt(attempt);
+    send_abort(attempt.id, participant, cause, /*is_presumed=*/false);
+  if (attempt.id.origin == executor_.shard) context_.outbox.report_abort(attempt.send, cause);
+  fence_attempt(attempt, cause);
   attempts_.erase_object(pending);
 }
 
-void Decider::send_abort(const AttemptId& attempt, ShardId participant, AbortReason reason,
-                         bool is_presumed) {
-  context_.router.send_to_leader(participant,
-                                 Decision{.attempt = attempt,
-                                          .decider = executor_.shard,
-                                          .verdict = {.outcome = Outcome::kAborted, .abort_reason = reason},
-                                          .is_presumed = is_presumed});
+void Decider::send_abort(const AttemptId& attempt, ShardId participant, Cause cause, bool is_presumed) {
+  context_.router.send_to_leader(participant, Decision{.attempt = attempt,
+                                                       .decider = executor_.shard,
+                                                       .verdict = make_abort_answer(cause).verdict,
+                                                       .is_presumed = is_presumed});
 }
 
-void Decider::fence_attempt(const Attempt& attempt) {
-  if (fenced_.insert(attempt.id).second) fence_expiries_.emplace_back(attempt.expiry_index, attempt.id);
+void Decider::fence_attempt(const Attempt& attempt, Cause cause) {
+  if (fenced_.try_emplace(attempt.id, cause).second)
+    fence_expiries_.emplace_back(attempt.expiry_index, attempt.id);
+}
+
+Cause Decider::get_undecidable_cause(const Attempt& attempt) const {
+  if (attempt.decider_term != executor_.term) return Cause::kLeaderChanged;
+  const auto fence = fenced_.find(attempt.id);
+  return fence != fenced_.end() ? fence->second : Cause::kVoteTimeout;
 }
 
 bool Decider::is_cut_final() const {
@@ -226,14 +233,14 @@ void Decider::handle_input(const Inquiry& inquiry) {
   if (attempt.decider_term == executor_.term && !is_planted(PlantedBug::skip_fence)) {
     // An attempt in progress ends by itself, and may still commit: a participant's new leader asks at once.
     if (attempts_.find_object(attempt.id) != nullptr) return;
-    fence_attempt(attempt);
+    fence_attempt(attempt, Cause::kVoteTimeout);
   }
-  send_abort(attempt.id, inquiry.participant, AbortReason::kUnavailable, /*is_presumed=*/true);
+  send_abort(attempt.id, inquiry.participant, get_undecidable_cause(attempt), /*is_presumed=*/true);
 }
 
 void Decider::run_timers() {
   while (!incomplete_.empty() && incomplete_.front().deadline <= context_.now) {
-    abort_attempt(incomplete_.front(), AbortReason::kUnavailable);
+    abort_attempt(incomplete_.front(), Cause::kVoteTimeout);
   }
   while (!fence_expiries_.empty() && fence_expiries_.front().first < executor_.builder.get_index()) {
     fenced_.erase(fence_expiries_.front().second);

@@ -2,7 +2,7 @@
 // its own piece and commits in one step, so it holds no lock across the network.
 #pragma once
 
-#include <absl/container/flat_hash_set.h>
+#include <absl/container/flat_hash_map.h>
 
 #include <deque>
 #include <memory>
@@ -63,9 +63,11 @@ class Decider {
   void submit_piece(PendingAttempt& pending);
   bool is_chain(const Piece& piece) const;
   void commit_attempt(PendingAttempt& pending, Evaluation& evaluation);
-  void abort_attempt(PendingAttempt& pending, AbortReason reason);
-  void send_abort(const AttemptId& attempt, ShardId participant, AbortReason reason, bool is_presumed);
-  void fence_attempt(const Attempt& attempt);
+  void abort_attempt(PendingAttempt& pending, Cause cause);
+  void send_abort(const AttemptId& attempt, ShardId participant, Cause cause, bool is_presumed);
+  void fence_attempt(const Attempt& attempt, Cause cause);
+  // Returns why `attempt`, which is neither pending nor committed, cannot be decided here.
+  Cause get_undecidable_cause(const Attempt& attempt) const;
   bool is_cut_final() const;
 
   Executor& executor_;
@@ -75,8 +77,9 @@ class Decider {
   AttemptTable<PendingAttempt> attempts_;
   // The attempts that lack their piece or a durable vote, in about the order of their deadlines.
   IntrusiveList<PendingAttempt, PendingAttempt> incomplete_;
-  // Attempts that must not execute although they have not expired, and their expiry indexes.
-  absl::flat_hash_set<AttemptId> fenced_;
+  // Attempts that must not execute although they have not expired, why they were aborted, and their expiry
+  // indexes.
+  absl::flat_hash_map<AttemptId, Cause> fenced_;
   std::deque<std::pair<EpochIndex, AttemptId>> fence_expiries_;
   // About earlier terms, whose commits are not known until this term's first epoch is durable.
   std::vector<Inquiry> early_inquiries_;

@@ -25,7 +25,7 @@ bool is_predictable(const Operation& operation) {
 struct Origin::OriginPiece final : Piece, Recycled<OriginPiece> {
   OriginPiece(Origin& owner, const SendAddress& send) : owner(owner), send(send) {}
   void on_evaluated(Evaluation& evaluation) override { owner.execute_piece(*this, evaluation); }
-  void on_aborted(AbortReason reason) override { owner.context_.outbox.report_abort(send, reason); }
+  void on_aborted(Cause cause) override { owner.context_.outbox.report_abort(send, cause); }
   void on_postponed(Evaluation& evaluation) override { owner.send_early_answer(*this, evaluation); }
 
   Origin& owner;
@@ -38,8 +38,8 @@ struct Origin::OriginPiece final : Piece, Recycled<OriginPiece> {
 };
 
 bool Origin::handle_input(const Submit& submit, std::string_view fields) {
-  if (!admission_.admit_transaction(fields.size())) {
-    context_.outbox.report_abort(submit.send, AbortReason::kOverloaded);
+  if (const Cause cause = admission_.admit_transaction(fields.size()); cause != Cause::kNone) {
+    context_.outbox.report_abort(submit.send, cause);
     return true;
   }
   auto piece = std::make_unique<OriginPiece>(*this, submit.send);
@@ -136,8 +136,8 @@ void Origin::choose_decider(OriginPiece& piece) const {
 }
 
 void Origin::execute_piece(OriginPiece& piece, Evaluation& evaluation) {
-  if (!admission_.admit_transaction_output(piece, evaluation, piece.send.node))
-    return piece.on_aborted(AbortReason::kOverloaded);
+  const Cause cause = admission_.admit_transaction_output(piece, evaluation, piece.send.node);
+  if (cause != Cause::kNone) return piece.on_aborted(cause);
   const bool has_passed =
       evaluation.status == Evaluation::Status::kExecuted && evaluation.verdict.outcome == Outcome::kCommitted;
   if (has_passed && !piece.remote_pieces.empty()) {

@@ -8,10 +8,11 @@ namespace tideline {
 struct Participant::ParticipantPiece final : Piece, Recycled<ParticipantPiece> {
   ParticipantPiece(Participant& owner, const Attempt& attempt) : owner(owner), attempt(attempt) {}
   void on_evaluated(Evaluation& evaluation) override {
-    if (!owner.admission_.admit_piece_output(*this, evaluation)) return on_aborted(AbortReason::kOverloaded);
+    const Cause cause = owner.admission_.admit_piece_output(*this, evaluation);
+    if (cause != Cause::kNone) return on_aborted(cause);
     owner.send_vote(attempt, evaluation, lock_duration);
   }
-  void on_aborted(AbortReason reason) override { owner.vote_to_abort(attempt, reason); }
+  void on_aborted(Cause cause) override { owner.vote_to_abort(attempt, cause); }
 
   Participant& owner;
   Attempt attempt;
@@ -19,8 +20,8 @@ struct Participant::ParticipantPiece final : Piece, Recycled<ParticipantPiece> {
 
 bool Participant::handle_input(const PrepareRequest& request, std::string_view fields) {
   const Attempt& attempt = request.attempt;
-  if (!admission_.admit_piece(fields.size())) {
-    vote_to_abort(attempt, AbortReason::kOverloaded);
+  if (const Cause cause = admission_.admit_piece(fields.size()); cause != Cause::kNone) {
+    vote_to_abort(attempt, cause);
     return true;
   }
   auto piece = std::make_unique<ParticipantPiece>(*this, attempt);
@@ -51,10 +52,9 @@ void Participant::send_vote(const Attempt& attempt, Evaluation& evaluation, Dura
   context_.router.send_to_leader(attempt.decider, vote);
 }
 
-void Participant::vote_to_abort(const Attempt& attempt, AbortReason reason) {
-  context_.router.send_to_leader(
-      attempt.decider,
-      Vote{attempt, {executor_.shard, {.outcome = Outcome::kAborted, .abort_reason = reason}}});
+void Participant::vote_to_abort(const Attempt& attempt, Cause cause) {
+  context_.router.send_to_leader(attempt.decider,
+                                 Vote{attempt, {executor_.shard, make_abort_answer(cause).verdict}});
 }
 
 Participant::Prepared& Participant::prepare_piece(const Attempt& attempt, const Evaluation& evaluation,
@@ -135,10 +135,10 @@ void Participant::apply_decision(const Prepared& prepared, const Decision& decis
     // If this leader is deposed, its successor may have acknowledged a commit that the decider then forgot.
     DependencyVector abort_record;
     abort_record.add_position(executor_.builder.take_position());
-    context_.outbox.send_report(prepared.attempt.send, {.is_final = true, .verdict = decision.verdict},
+    context_.outbox.send_report(prepared.attempt.send, make_abort_answer(decision.verdict.cause),
                                 abort_record);
   } else if (decision.verdict.outcome == Outcome::kAborted) {
-    context_.outbox.report_abort(prepared.attempt.send, decision.verdict.abort_reason);
+    context_.outbox.report_abort(prepared.attempt.send, decision.verdict.cause);
   } else {
     context_.outbox.send_report(prepared.attempt.send, {.is_final = true, .verdict = decision.verdict},
                                 decision.dependencies);

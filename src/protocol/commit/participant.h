@@ -69,7 +69,7 @@ class Participant {
   Prepared& take_locks(RecordId id, const PrepareRecord& record, std::optional<SoleUse> sole_use,
                        Duration lock_duration);
   void send_vote(const Attempt& attempt, Evaluation& evaluation, Duration lock_duration);
-  void vote_to_abort(const Attempt& attempt, AbortReason reason);
+  void vote_to_abort(const Attempt& attempt, Cause cause);
   void release_messages(Prepared& prepared);
   void send_inquiry(Prepared& prepared);
   void apply_decision(const Prepared& prepared, const Decision& decision);

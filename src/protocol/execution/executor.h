@@ -19,9 +19,7 @@ struct Executor {
         write_sets(context, overlay, builder),
         scan_loader(context, store, overlay),
         evaluator(context, shard, overlay, write_sets, scan_loader),
-        scheduler(context, overlay, evaluator, hot_partitions,
-                  [this] { return get_executed_bytes() > 2 * this->context.options.max_unconfirmed_bytes; }) {
-  }
+        scheduler(context, overlay, evaluator, hot_partitions) {}
 
   // Orders a transaction here and now. If `is_write`, it stamps evaluation.verdict and installs the effects.
   // Afterwards the verdict holds once evaluation.dependencies is durable.
@@ -33,12 +31,6 @@ struct Executor {
     return unapplied_bytes + builder.get_size() + write_sets.get_memory_bytes();
   }
   size_t get_backlog_bytes() const { return get_executed_bytes() + scheduler.get_piece_bytes(); }
-  // A shard takes pieces of transactions that others have begun for longer than it takes new transactions.
-  bool refuses_transactions() const {
-    return get_backlog_bytes() > context.options.max_unconfirmed_bytes || store.is_backlogged() ||
-           is_disk_saturated;
-  }
-  bool refuses_pieces() const { return get_backlog_bytes() > 2 * context.options.max_unconfirmed_bytes; }
 
   Context& context;
   ShardStore& store;

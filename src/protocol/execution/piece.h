@@ -106,7 +106,7 @@ struct LoadProgress {
 struct Piece : Waiter, ListHook<Piece> {
   // The scheduler calls one of these two, and then destroys the piece.
   virtual void on_evaluated(Evaluation& evaluation) = 0;
-  virtual void on_aborted(AbortReason reason) = 0;
+  virtual void on_aborted(Cause cause) = 0;
   // The piece passed, but a drain postpones it.
   virtual void on_postponed(Evaluation& /*evaluation*/) {}
   virtual ~Piece() = default;
@@ -148,6 +148,8 @@ struct Piece : Waiter, ListHook<Piece> {
 
   // The scheduler's state.
   Time deadline;
+  // What it waits for, which is reported if `deadline` passes.
+  Cause timeout_cause = Cause::kLockTimeout;
   bool was_postponed = false;
   bool has_waited = false;
   // One key of each partition that it drains, and the key that it waits for.

@@ -10,7 +10,10 @@ using Status = Evaluation::Status;
 // A holder that is later than this is overdue, and draining for it would only delay others.
 constexpr Duration kDecisionSlack = std::chrono::milliseconds(100);
 
-constexpr size_t kMaxResultBytesPerIteration = size_t{32} << 20;
+Cause get_timeout_cause(Status status) {
+  if (status == Status::kLoading) return Cause::kReadTimeout;
+  return status == Status::kUnconfirmed ? Cause::kDependencyTimeout : Cause::kLockTimeout;
+}
 
 size_t get_memory_size(const Piece& piece) {
   return sizeof piece + piece.get_fields().size() + piece.operations.size() * sizeof(PieceOperation);
@@ -78,11 +81,7 @@ void Scheduler::run_piece(Piece& piece) {
   Evaluation& evaluation = evaluator_.evaluate_piece(piece);
   if (evaluation.status == Status::kExecuted || evaluation.status == Status::kStored) {
     if (postpone_piece(piece, evaluation)) return;
-    if (admit_output(evaluation)) {
-      piece.on_evaluated(evaluation);
-    } else {
-      piece.on_aborted(AbortReason::kOverloaded);
-    }
+    piece.on_evaluated(evaluation);
     destroy_piece(piece);
     return;
   }
@@ -90,7 +89,7 @@ void Scheduler::run_piece(Piece& piece) {
       evaluation.status == Status::kLocked || evaluation.status == Status::kUndecided;
   if (waits_for_holders && piece.holds_locks_elsewhere &&
       !is_older_than_holders(piece, *evaluation.blocker, evaluation.blocked_mode)) {
-    piece.on_aborted(AbortReason::kConflict);
+    piece.on_aborted(Cause::kLockConflict);
     destroy_piece(piece);
     return;
   }
@@ -98,17 +97,10 @@ void Scheduler::run_piece(Piece& piece) {
   wait_for_key(piece, evaluation);
 }
 
-bool Scheduler::admit_output(const Evaluation& evaluation) {
-  if (evaluation.effects.bytes.size() > kSmallOutputBytes && is_shard_full_()) return false;
-  if (evaluation.verdict.results.size() <= kSmallOutputBytes) return true;
-  if (context_.iteration_result_bytes > kMaxResultBytesPerIteration) return false;
-  context_.iteration_result_bytes += evaluation.verdict.results.size();
-  return true;
-}
-
 void Scheduler::wait_for_key(Piece& piece, const Evaluation& evaluation) {
   Key& key = *evaluation.blocker;
   piece.blocker = KeyRef(key);
+  piece.timeout_cause = get_timeout_cause(evaluation.status);
   LockState& state = key.get_lock_state();
   // Wait-die must test a piece again after every release, because an older holder may have joined.
   const bool needs_all_releases = evaluation.status == Status::kLocked && !piece.holds_locks_elsewhere &&
@@ -180,6 +172,7 @@ bool Scheduler::postpone_piece(Piece& piece, Evaluation& evaluation) {
     if (drain.postponed.empty()) postponing_keys_.emplace_back(*operation.key);
     drain.postponed.push_back(piece);
     piece.was_postponed = true;
+    piece.timeout_cause = Cause::kLockTimeout;
     ++context_.counters.postponed_pieces;
     piece.on_postponed(evaluation);
     return true;
@@ -189,7 +182,7 @@ bool Scheduler::postpone_piece(Piece& piece, Evaluation& evaluation) {
 
 void Scheduler::run_timers() {
   while (!pieces_.empty() && pieces_.front().deadline <= context_.now) {
-    pieces_.front().on_aborted(AbortReason::kConflict);
+    pieces_.front().on_aborted(pieces_.front().timeout_cause);
     destroy_piece(pieces_.front());
   }
   std::erase_if(postponing_keys_, [&](const KeyRef& key) {

@@ -2,7 +2,6 @@
 // holds locks elsewhere. While it waits it drains the partition, so that a stream of deltas cannot starve it.
 #pragma once
 
-#include <functional>
 #include <memory>
 #include <vector>
 
@@ -13,13 +12,8 @@ namespace tideline {
 
 class Scheduler {
  public:
-  Scheduler(Context& context, Overlay& overlay, Evaluator& evaluator, HotPartitions& hot_partitions,
-            std::function<bool()> is_shard_full)
-      : context_(context),
-        overlay_(overlay),
-        evaluator_(evaluator),
-        hot_partitions_(hot_partitions),
-        is_shard_full_(std::move(is_shard_full)) {}
+  Scheduler(Context& context, Overlay& overlay, Evaluator& evaluator, HotPartitions& hot_partitions)
+      : context_(context), overlay_(overlay), evaluator_(evaluator), hot_partitions_(hot_partitions) {}
   ~Scheduler();
 
   // The piece is first evaluated by run_pieces, which gives its prefetches time to complete.
@@ -36,8 +30,6 @@ class Scheduler {
  private:
   void wake_waiters(Key& key, WaiterList& woken);
   void run_piece(Piece& piece);
-  // A small request can have large effects or results, so admission on arrival does not bound them.
-  bool admit_output(const Evaluation& evaluation);
   void wait_for_key(Piece& piece, const Evaluation& evaluation);
   bool postpone_piece(Piece& piece, Evaluation& evaluation);
   void destroy_piece(Piece& piece);
@@ -53,7 +45,6 @@ class Scheduler {
   Overlay& overlay_;
   Evaluator& evaluator_;
   HotPartitions& hot_partitions_;
-  std::function<bool()> is_shard_full_;
 
   // Owns all pieces, in order of arrival.
   IntrusiveList<Piece, Piece> pieces_;

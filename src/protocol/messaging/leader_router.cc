@@ -29,7 +29,7 @@ void LeaderRouter::hold_for_handover(ShardId awaited_shard, const Envelope& enve
 
 void LeaderRouter::enqueue_message(Queue& queue, HeldMessage message) {
   if (held_bytes_ > max_held_bytes_) {
-    discard_message(message, AbortReason::kOverloaded);
+    discard_message(message, Cause::kRequestMemory);
     return;
   }
   held_bytes_ += sizeof message + message.fields.size();
@@ -51,15 +51,15 @@ void LeaderRouter::release_queue(Queue& queue, bool can_proceed) {
     if (can_proceed) {
       forward_message(message.envelope, message.fields);
     } else {
-      discard_message(message, AbortReason::kUnavailable);
+      discard_message(message, Cause::kNoLeader);
     }
   }
 }
 
-void LeaderRouter::discard_message(const HeldMessage& message, AbortReason reason) {
+void LeaderRouter::discard_message(const HeldMessage& message, Cause cause) {
   Submit submit;
   if (message.envelope.type == get_message_type<Submit>() && decode(message.fields, submit)) {
-    outbox_.report_abort(submit.send, reason);
+    outbox_.report_abort(submit.send, cause);
   }
 }
 

@@ -51,7 +51,7 @@ class LeaderRouter {
   void enqueue_message(Queue& queue, HeldMessage message);
   void release_queue(Queue& queue, bool can_proceed);
   // A discarded Submit is reported as aborted. The commit protocol recovers from the loss of other messages.
-  void discard_message(const HeldMessage& message, AbortReason reason);
+  void discard_message(const HeldMessage& message, Cause cause);
 
   const Directory& directory_;
   Outbox& outbox_;

@@ -14,13 +14,6 @@
 
 namespace tideline {
 
-constexpr Answer make_abort_answer(AbortReason reason) {
-  constexpr uint32_t kOverloadRetryMs = 50;
-  return {.is_final = true,
-          .verdict = {.outcome = Outcome::kAborted, .abort_reason = reason},
-          .retry_after_ms = reason == AbortReason::kOverloaded ? kOverloadRetryMs : 0};
-}
-
 class Outbox {
  public:
   // `shard_workers` is Topology::assign_workers for `node`.
@@ -60,8 +53,8 @@ class Outbox {
   void send_report(const SendAddress& address, const Answer& answer,
                    const DependencyVector& dependencies = {});
   // Reports that the send at `address` certainly had no effect.
-  void report_abort(const SendAddress& address, AbortReason reason) {
-    send_report(address, make_abort_answer(reason));
+  void report_abort(const SendAddress& address, Cause cause) {
+    send_report(address, make_abort_answer(cause));
   }
 
   // True if a message with `envelope` that arrives at this node is for this worker.

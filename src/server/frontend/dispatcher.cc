@@ -17,8 +17,6 @@ constexpr size_t kMaxPrefetchedAnswerBytes = size_t{8} << 10;
 // Results up to this size are never dropped, so large results of one client do not affect the others.
 constexpr size_t kSmallResultBytes = size_t{4} << 10;
 
-constexpr Answer kUnknownAnswer{.is_final = true, .verdict = {.outcome = Outcome::kUnknown}};
-
 bool has_result(const Operation& operation) {
   return operation.kind == OperationKind::kGet || operation.kind == OperationKind::kScan ||
          operation.kind == OperationKind::kLookUp;
@@ -52,10 +50,11 @@ void Dispatcher::dispatch_transaction(std::string_view bytes, AnswerSink& sink, 
   const Transaction& transaction = parser_.get_transaction();
   const ShardId origin = runtime_.get_topology().find_shard(transaction.operations.front().partition);
   const uint16_t worker_index = runtime_.get_worker_index(origin);
-  const AbortReason refusal = check_admission(origin, bytes.size(), sink, now);
-  if (refusal != AbortReason::kNone) {
-    statistics_.admission_refusals.add_amount(refusal == AbortReason::kOverloaded);
-    return write_answer(parser_.get_tag(), make_refusal(refusal, transaction.age), sink);
+  if (const Cause cause = check_admission(origin, bytes.size(), sink, now); cause != Cause::kNone) {
+    statistics_.admission_refusals.add_amount(get_abort_reason(cause) == AbortReason::kOverloaded);
+    Answer refusal = make_abort_answer(cause);
+    refusal.age = transaction.age;
+    return write_answer(parser_.get_tag(), refusal, sink);
   }
 
   const uint32_t slot = sends_.allocate_slot();
@@ -90,26 +89,16 @@ void Dispatcher::answer_invalid(uint64_t tag, const absl::Status& cause, AnswerS
   sink.write_answer(encoder_);
 }
 
-AbortReason Dispatcher::check_admission(ShardId origin, size_t request_bytes, AnswerSink& sink, Time now) {
+Cause Dispatcher::check_admission(ShardId origin, size_t request_bytes, AnswerSink& sink, Time now) {
   // A draining node closes its calls, but still runs the sends that it has already read.
   const NodeState state = runtime_.get_state();
-  if (state != NodeState::kServing && state != NodeState::kDraining) return AbortReason::kUnavailable;
+  if (state != NodeState::kServing && state != NodeState::kDraining) return Cause::kNodeStopping;
   if (request_bytes > kMaxSmallRequestBytes && !large_request_pool_.has_capacity(origin))
-    return AbortReason::kOverloaded;
+    return Cause::kRequestMemory;
   const uint16_t worker_index = runtime_.get_worker_index(origin);
   const SendQueue& queue = runtime_.get_worker(worker_index).get_send_queue();
-  const bool is_overloaded = !backlog_gates_[worker_index].admit_send(queue, limits_, now) ||
-                             window_.is_full() || sink.get_window().is_full();
-  return is_overloaded ? AbortReason::kOverloaded : AbortReason::kNone;
-}
-
-Answer Dispatcher::make_refusal(AbortReason reason, uint64_t age) const {
-  const Duration delay = reason == AbortReason::kOverloaded ? limits_.retry_after : Duration(0);
-  return {
-      .is_final = true,
-      .verdict = {.outcome = Outcome::kAborted, .abort_reason = reason},
-      .age = age,
-      .retry_after_ms = static_cast<uint32_t>(std::chrono::ceil<std::chrono::milliseconds>(delay).count())};
+  if (!backlog_gates_[worker_index].admit_send(queue, limits_, now)) return Cause::kWorkerQueue;
+  return window_.is_full() || sink.get_window().is_full() ? Cause::kRequestMemory : Cause::kNone;
 }
 
 void Dispatcher::submit_batches() {
@@ -124,14 +113,14 @@ void Dispatcher::submit_batch(size_t worker_index) {
 }
 
 bool Dispatcher::deliver_answers(Time now) {
-  // Read before the queue, so that no answer can follow kUnknownAnswer.
+  // Read before the queue, so that no answer can follow an unknown outcome.
   const bool have_workers_stopped = runtime_.get_state() == NodeState::kStopped;
   runtime_.get_answer_queue(frontend_index_).pop_all(answer_batches_);
   const bool has_answers = !answer_batches_.empty();
   for (const AnswerBatch& batch : answer_batches_) route_batch(batch, now);
   answer_batches_.clear();
   for (uint32_t slot = 0; have_workers_stopped && sends_.get_used_count() > 0; ++slot) {
-    if (sends_[slot].sink != nullptr) route_answer(slot, kUnknownAnswer, now);
+    if (sends_[slot].sink != nullptr) route_answer(slot, make_unknown_answer(Cause::kNodeStopping), now);
   }
   return has_answers;
 }
@@ -180,14 +169,14 @@ void Dispatcher::write_bounded_answer(const PendingSend& send, const Answer& ans
                      !is_short_of_buffers());
   if (fits) return write_answer(send.tag, answer, *send.sink);
   statistics_.dropped_results.add_amount(1);
-  if (!answer.is_final) return;
-  // Only a send that writes nothing may be reported as aborted. The resend of a write gets the stored
-  // results.
-  const Answer substitute = send.has_write ? kUnknownAnswer : make_refusal(AbortReason::kOverloaded, 0);
-  write_answer(send.tag, substitute, *send.sink);
+  if (answer.is_final) write_answer(send.tag, make_dropped_result_answer(answer.verdict), *send.sink);
 }
 
 void Dispatcher::write_answer(uint64_t tag, const Answer& answer, AnswerSink& sink) {
+  if (const Verdict& verdict = answer.verdict; verdict.cause != Cause::kNone) {
+    auto& counts = verdict.outcome == Outcome::kAborted ? statistics_.aborts : statistics_.unknown_outcomes;
+    counts[static_cast<size_t>(verdict.cause)].add_amount(1);
+  }
   encoder_.set_answer(tag, answer);
   sink.write_answer(encoder_);
 }

@@ -64,13 +64,12 @@ class Dispatcher {
   };
 
   // Returns kNone if the send is admitted.
-  AbortReason check_admission(ShardId origin, size_t request_bytes, AnswerSink& sink, Time now);
+  Cause check_admission(ShardId origin, size_t request_bytes, AnswerSink& sink, Time now);
   void submit_batch(size_t worker_index);
   void route_batch(const AnswerBatch& batch, Time now);
   void route_answer(uint32_t slot, const Answer& answer, Time now);
   void write_bounded_answer(const PendingSend& send, const Answer& answer);
   void write_answer(uint64_t tag, const Answer& answer, AnswerSink& sink);
-  Answer make_refusal(AbortReason reason, uint64_t age) const;
 
   NodeRuntime& runtime_;
   const ServerLimits& limits_;

@@ -8,6 +8,7 @@
 #include <cstdint>
 
 #include "base/time.h"
+#include "model/cause.h"
 
 namespace tideline {
 
@@ -45,10 +46,15 @@ struct LatencyHistogram {
   SingleWriterNumber total_microseconds;
 };
 
+// Indexed by Cause.
+using CauseCounts = std::array<SingleWriterNumber, kCauseCount>;
+
 struct alignas(64) FrontendStatistics {
 #define TIDELINE_DECLARE_COUNTER(name, description) SingleWriterNumber name;
   TIDELINE_FRONTEND_COUNTERS(TIDELINE_DECLARE_COUNTER)
 #undef TIDELINE_DECLARE_COUNTER
+  CauseCounts aborts;
+  CauseCounts unknown_outcomes;
   // Answers that clients have not accepted, and requests of paused streams.
   SingleWriterNumber buffered_bytes;
   // From the arrival of a send to its answer.

@@ -141,6 +141,27 @@ void add_peer_metrics(const NodeRuntime& runtime, MetricList& list) {
       [](const Peer& peer) { return peer.second.round_trip.count(); }, kMicrosecond);
 }
 
+void add_cause_metrics(std::span<const FrontendStatistics> frontends, MetricList& list) {
+  std::vector<Cause> causes;
+  for (size_t index = 1; index < kCauseCount; ++index) causes.push_back(static_cast<Cause>(index));
+  const auto add_causes = [&](std::string_view name, std::string_view help,
+                              CauseCounts FrontendStatistics::*member) {
+    const auto get_label = [](Cause cause) {
+      return ClientMetric::Label{"cause", std::string(get_name(cause))};
+    };
+    list.add_series(name, help, causes, get_label, [&](Cause cause) {
+      uint64_t count = 0;
+      for (const FrontendStatistics& frontend : frontends)
+        count += (frontend.*member)[static_cast<size_t>(cause)].get_value();
+      return count;
+    });
+  };
+  add_causes("aborted_sends_total", "Sends that this node answered as aborted, by cause",
+             &FrontendStatistics::aborts);
+  add_causes("unknown_sends_total", "Sends that this node answered as unknown, by cause",
+             &FrontendStatistics::unknown_outcomes);
+}
+
 void add_frontend_metrics(std::span<const FrontendStatistics> frontends, MetricList& list) {
   uint64_t buffered_bytes = 0;
   for (const FrontendStatistics& frontend : frontends) buffered_bytes += frontend.buffered_bytes.get_value();
@@ -168,6 +189,7 @@ class NodeCollector final : public prometheus::Collectable {
     }
     add_peer_metrics(runtime_, list);
     add_frontend_metrics(frontends_, list);
+    add_cause_metrics(frontends_, list);
     for (const StorageStatistic& statistic : runtime_.get_storage().get_statistics()) {
       list.add_value(statistic.name, statistic.description, statistic.value);
     }
