@@ -16,6 +16,7 @@ from pathlib import Path
 from typing import Any
 
 PEAK = "--rate 250000"
+SITES = ("virginia", "oregon", "frankfurt", "tokyo", "singapore")
 DEPENDENCY_MODES = ("per-key", "per-shard", "global-watermark", "no-speculation")
 DESIGNS = {mode: f"--dependency-mode {mode}" for mode in DEPENDENCY_MODES} | {
     "one-site": "--leader-site virginia"
@@ -39,6 +40,8 @@ CASES = {
         f"fault/merchant-{name}": f"payments {PEAK} --fault {name} --fault-merchant"
         for name in ("slow-shard", "leader-crash", "leader-cutoff")
     },
+    **{f"fault/{name}": f"payments {PEAK} --fault {name}" for name in ("site-rejoin", "cold-start")},
+    **{f"fault/node-crash-{site}": f"payments {PEAK} --fault node-crash --fault-site {site}" for site in SITES},
     "fault/chain-leader-crash": f"chain {PEAK} --fault leader-crash",
     "fault/overload": "payments --rate 1000000 --fault overload",
     **{
@@ -75,6 +78,7 @@ def format_result(result: dict[str, Any]) -> str:
             f"others {others['excess_before_fault_ms']['p99']}>{others['excess_ms']['p99']}",
             f"rollbacks {others['rollback_count']}/{result['rollback_count']}",
             f"recovery {result['recovery_ms']}",
+            f"abandoned {'/'.join(str(site['counts']['abandoned']) for site in result['client_sites'].values())}",
             f"normal {result['normal_latency_after_ms']}",
         ]
     return ", ".join(fields)

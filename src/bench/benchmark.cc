@@ -18,6 +18,8 @@ namespace {
 
 // The time for the generators to start and connect.
 constexpr Duration kStartDelay = std::chrono::milliseconds(1500);
+// After a cold start, a longer delay would let the nodes fill their caches.
+constexpr Duration kColdStartDelay = std::chrono::milliseconds(500);
 // One generator's client thread needs about half a core for this rate.
 constexpr uint32_t kMaxGeneratorRate = 200'000;
 
@@ -104,7 +106,13 @@ Json Benchmark::run_plan(RunPlan plan) {
   const ClusterConfig& config = target_.config;
   LocalCluster* cluster = target_.local_cluster.get();
   if (plan.generators_per_site == 0) plan.generators_per_site = choose_generators_per_site(config, plan);
-  plan.start_unix_ms = (read_wall_clock() + kStartDelay).count() / 1000;
+  const bool is_cold_start = plan.fault.kind == FaultKind::kColdStart;
+  std::optional<double> restart_seconds;
+  if (is_cold_start) {
+    print_progress("Restarting all nodes with cold caches\n");
+    restart_seconds = to_seconds(restart_with_cold_caches(*cluster));
+  }
+  plan.start_unix_ms = (read_wall_clock() + (is_cold_start ? kColdStartDelay : kStartDelay)).count() / 1000;
   print_progress(fmt::format("\nRunning {} at {} transactions/s\n{}", escape_text(plan.workload_name),
                              format_number(plan.rate), format_progress_header()));
   std::future<LocalUsage> local_usage;
@@ -120,7 +128,7 @@ Json Benchmark::run_plan(RunPlan plan) {
   }
   if (cluster != nullptr) {
     local_usage = std::async(std::launch::async, [&] { return measure_local_usage(*cluster, plan); });
-    if (needs_injection(plan.fault.kind)) {
+    if (needs_injection(plan.fault.kind) && !is_cold_start) {
       injection_delay = std::async(std::launch::async, [&] { return inject_fault(*cluster, plan); });
     }
   }
@@ -130,7 +138,7 @@ Json Benchmark::run_plan(RunPlan plan) {
     print_progress(format_progress(plan, progress));
   }
 
-  RunOutcome outcome{.plan = plan, .load_seconds = load_seconds_};
+  RunOutcome outcome{.plan = plan, .load_seconds = load_seconds_, .restart_seconds = restart_seconds};
   if (local_usage.valid()) outcome.local_usage = local_usage.get();
   if (injection_delay.valid()) outcome.injection_delay = injection_delay.get();
   if (cluster != nullptr) check_nodes_run(*cluster);

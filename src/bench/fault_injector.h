@@ -14,6 +14,10 @@ inline bool needs_injection(FaultKind kind) {
 // Throws unless the replicas of `shard` are on nodes that hold no other shard.
 void check_shard_isolation(const Topology& topology, ShardId shard);
 
+// The fault kColdStart, which precedes the run: kills all nodes, evicts their files from the page cache and
+// starts them. Returns when every shard serves, with the time that this took since their start.
+Duration restart_with_cold_caches(LocalCluster& cluster);
+
 // Waits for the fault's start, injects it, and removes it at its end. Returns how long after the planned
 // start the fault was in force.
 Duration inject_fault(LocalCluster& cluster, const RunPlan& plan);

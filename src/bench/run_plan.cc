@@ -16,8 +16,21 @@ constexpr uint32_t kMsAfterFault = 10'000;
 
 uint32_t get_fault_duration_ms(const FaultPlan& fault) {
   if (fault.duration_ms > 0) return fault.duration_ms;
-  if (fault.kind == FaultKind::kSiteLoss) return 30'000;
-  return fault.kind == FaultKind::kSlowShard || fault.kind == FaultKind::kPacketLoss ? 20'000 : 10'000;
+  switch (fault.kind) {
+    case FaultKind::kSiteLoss:
+      return 30'000;
+    case FaultKind::kSlowShard:
+    case FaultKind::kPacketLoss:
+      return 20'000;
+    case FaultKind::kSiteRejoin:
+      return 15'000;
+    case FaultKind::kNodeCrash:
+      return 8000;
+    case FaultKind::kColdStart:
+      return 5000;
+    default:
+      return 10'000;
+  }
 }
 
 }  // namespace
@@ -27,6 +40,8 @@ const std::map<std::string, FaultKind>& get_fault_names() {
       {"slow-shard", FaultKind::kSlowShard},       {"leader-crash", FaultKind::kLeaderCrash},
       {"leader-cutoff", FaultKind::kLeaderCutoff}, {"site-loss", FaultKind::kSiteLoss},
       {"packet-loss", FaultKind::kPacketLoss},     {"overload", FaultKind::kOverload},
+      {"site-rejoin", FaultKind::kSiteRejoin},     {"node-crash", FaultKind::kNodeCrash},
+      {"cold-start", FaultKind::kColdStart},
   };
   return names;
 }
@@ -40,6 +55,10 @@ std::string get_fault_name(FaultKind kind) {
 
 bool is_shard_fault(FaultKind kind) {
   return kind == FaultKind::kSlowShard || kind == FaultKind::kLeaderCrash || kind == FaultKind::kLeaderCutoff;
+}
+
+bool is_site_fault(FaultKind kind) {
+  return kind == FaultKind::kSiteLoss || kind == FaultKind::kSiteRejoin || kind == FaultKind::kNodeCrash;
 }
 
 Workload RunPlan::make_workload() const {
@@ -64,6 +83,7 @@ Interval RunPlan::get_fault_interval() const {
   if (fault.duration_ms == 0) {
     length_ms = std::min(length_ms, length_ms * duration_ms / get_default_duration_ms(fault));
   }
+  if (fault.kind == FaultKind::kColdStart) return {{}, milliseconds(length_ms)};
   const uint64_t lead_ms = (duration_ms - length_ms) * kMsBeforeFault / (kMsBeforeFault + kMsAfterFault);
   return {milliseconds(warm_up_ms + lead_ms), milliseconds(warm_up_ms + lead_ms + length_ms)};
 }
@@ -85,9 +105,10 @@ uint32_t get_default_duration_ms(const FaultPlan& fault) {
 
 std::vector<ShardId> find_faulty_shards(const FaultPlan& fault, const Topology& topology) {
   if (is_shard_fault(fault.kind)) return {fault.shard};
+  const std::vector<NodeId> failed_nodes = find_failed_nodes(fault, topology);
   std::vector<ShardId> shards;
-  for (ShardId shard = 0; fault.kind == FaultKind::kSiteLoss && shard < topology.shards.size(); ++shard) {
-    if (topology.nodes[topology.shards[shard].replicas[0]].site == fault.site) shards.push_back(shard);
+  for (ShardId shard = 0; shard < topology.shards.size(); ++shard) {
+    if (std::ranges::count(failed_nodes, topology.shards[shard].replicas[0]) > 0) shards.push_back(shard);
   }
   return shards;
 }
@@ -97,9 +118,10 @@ std::vector<NodeId> find_failed_nodes(const FaultPlan& fault, const Topology& to
     return {topology.shards[fault.shard].replicas[0]};
   }
   std::vector<NodeId> nodes;
-  for (NodeId node = 0; fault.kind == FaultKind::kSiteLoss && node < topology.nodes.size(); ++node) {
+  for (NodeId node = 0; is_site_fault(fault.kind) && node < topology.nodes.size(); ++node) {
     if (topology.nodes[node].site == fault.site) nodes.push_back(node);
   }
+  if (fault.kind == FaultKind::kNodeCrash) nodes.resize(1);
   return nodes;
 }
 

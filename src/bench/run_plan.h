@@ -21,18 +21,22 @@ enum class FaultKind : uint8_t {
   kSiteLoss,
   kPacketLoss,
   kOverload,
-  kLast = kOverload,
+  kSiteRejoin,
+  kNodeCrash,
+  kColdStart,
+  kLast = kColdStart,
 };
 
 const std::map<std::string, FaultKind>& get_fault_names();
 std::string get_fault_name(FaultKind kind);
 bool is_shard_fault(FaultKind kind);
+bool is_site_fault(FaultKind kind);
 
 constexpr double kOverloadFactor = 2.5;
 
 struct FaultPlan {
   FaultKind kind = FaultKind::kNone;
-  // The target of a shard fault, and that of kSiteLoss.
+  // The target of a shard fault, and that of a site fault.
   ShardId shard = 0;
   SiteId site = 0;
   // Zero means the default of the kind, shortened if the run is too short for it.
@@ -72,7 +76,7 @@ struct RunPlan {
   // Returns the start on this machine's monotonic clock.
   Time get_start_time() const;
   Interval get_measured_interval() const;
-  // Empty without a fault.
+  // Empty without a fault. That of kColdStart is the start of the run, when the caches are cold.
   Interval get_fault_interval() const;
   // Calls `action` at the start of `interval`, after every `period`, and at its end, with the time of each.
   void run_periodically(Interval interval, Duration period, absl::FunctionRef<void(Duration)> action) const;

@@ -14,6 +14,7 @@ namespace tideline {
 namespace {
 
 constexpr uint32_t kFullAccountCount = 40'000'000;
+constexpr double kDefaultWarmUpSeconds = 3;
 constexpr double kMaxSeconds = 86'400;
 
 uint32_t to_milliseconds(double seconds) { return std::lround(seconds * 1000); }
@@ -35,8 +36,8 @@ bench::FaultPlan make_fault_plan(const PlanFlags& flags, const ClusterConfig& co
         "--fault-shard and --fault-merchant need --fault slow-shard, leader-crash or leader-cutoff");
   }
   if (!flags.fault_site.empty()) {
-    if (fault.kind != bench::FaultKind::kSiteLoss)
-      throw std::runtime_error("--fault-site needs --fault site-loss");
+    if (!bench::is_site_fault(fault.kind))
+      throw std::runtime_error("--fault-site needs --fault site-loss, site-rejoin or node-crash");
     fault.site = config.get_site_id(flags.fault_site);
   }
   return fault;
@@ -128,7 +129,7 @@ void PlanFlags::add_traffic_options(CLI::App& command) {
   CLI::Option* fault = command.add_option("--fault", fault_name, "Fault during the run")
                            ->check(CLI::IsMember(bench::get_fault_names()));
   command
-      .add_option("--fault-duration", fault_duration_s, "Duration of the fault (default: 10 to 30, by fault)")
+      .add_option("--fault-duration", fault_duration_s, "Duration of the fault (default: 5 to 30, by fault)")
       ->type_name("SECONDS")
       ->check(make_range_check(0.25, kMaxSeconds))
       ->needs(fault);
@@ -138,7 +139,7 @@ void PlanFlags::add_traffic_options(CLI::App& command) {
                            ->type_name("N");
   command.add_flag("--fault-merchant", has_faulty_merchant, "Choose a faulty shard that has a merchant")
       ->excludes(shard);
-  command.add_option("--fault-site", fault_site, "Site that is lost (default: the first)")->type_name("NAME");
+  command.add_option("--fault-site", fault_site, "Site of the fault (default: the first)")->type_name("NAME");
 }
 
 bench::RunPlan PlanFlags::make_plan(const ClusterConfig& config) const {
@@ -150,12 +151,14 @@ bench::RunPlan PlanFlags::make_plan(const ClusterConfig& config) const {
       .has_random_request_ids = request_ids ? *request_ids == "random" : parsed.has_random_request_ids,
       .account_count = account_count.value_or(choose_default_account_count(parsed)),
       .rate = rate.value_or(choose_default_rate()),
-      .warm_up_ms = to_milliseconds(warm_up_s),
       .seed = seed.value_or(std::random_device()()),
       .generators_per_site = generators_per_site,
       .timeout_ms = to_milliseconds(timeout_s),
   };
   plan.fault = make_fault_plan(*this, config, parsed, bench::AccountSpace(config, plan.account_count));
+  const bool is_cold_start = plan.fault.kind == bench::FaultKind::kColdStart;
+  plan.warm_up_ms = to_milliseconds(warm_up_s.value_or(is_cold_start ? 0 : kDefaultWarmUpSeconds));
+  if (is_cold_start && plan.warm_up_ms > 0) throw std::runtime_error("--fault cold-start needs --warm-up 0");
   plan.duration_ms = duration_s ? to_milliseconds(*duration_s) : bench::get_default_duration_ms(plan.fault);
   if (plan.fault.duration_ms > plan.duration_ms)
     throw std::runtime_error("--fault-duration exceeds --duration");

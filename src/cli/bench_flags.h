@@ -31,7 +31,7 @@ struct PlanFlags {
   std::optional<uint32_t> account_count;
   std::optional<uint32_t> rate;
   std::optional<double> duration_s;
-  double warm_up_s = 3;
+  std::optional<double> warm_up_s;
   double timeout_s = 20;
   std::optional<uint64_t> seed;
   std::optional<std::string> request_ids;

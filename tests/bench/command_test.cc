@@ -72,6 +72,8 @@ TEST(BenchCommand, MistakesAreRefusedBeforeAClusterStarts) {
       {"bench payments --fault-merchant", "--fault"},
       {"bench payments --fault slow-shard --fault-shard 64", "0 to 63"},
       {"bench payments --fault site-loss --fault-site mars", "mars"},
+      {"bench payments --fault overload --fault-site tokyo", "node-crash"},
+      {"bench payments --fault cold-start --warm-up 1", "--warm-up 0"},
       {"bench transfers --fault slow-shard --fault-merchant", "has none"},
       {"bench payments --dir absent --shards 8", "excludes"},
       {"bench payments --json /absent/result.json", "/absent/result.json"},
@@ -193,7 +195,31 @@ TEST_P(BenchFault, PassesItsAuditAndReportsTheFault) {
 
 INSTANTIATE_TEST_SUITE_P(AllFaults, BenchFault,
                          testing::Values("slow-shard", "leader-crash", "leader-cutoff", "site-loss",
-                                         "packet-loss", "overload"));
+                                         "packet-loss", "overload", "site-rejoin", "node-crash"));
+
+TEST(BenchCommand, AnIsolatedSitesClientsKeepSendingAndWait) {
+  const Json summary = run_for_json(fmt::format(
+      "bench transfers {} {} --duration 6 --fault site-rejoin --fault-site tokyo --fault-duration 4",
+      kSmallRun, kSmallCluster));
+  expect_audited_result(summary);
+  // The site has a fifth of the 3,000 arrivals. Two thirds of them wait for the fault's end.
+  const Json& site = summary["client_sites"]["tokyo"];
+  EXPECT_GT(site["counts"]["arrivals"], 450);
+  EXPECT_GT(get_figure(site["confirmation_ms"]["max"]), 3500);
+}
+
+TEST(BenchCommand, AColdStartRestartsEveryNodeBeforeTheFirstArrival) {
+  const auto cluster = start_cluster();
+  const std::optional<pid_t> initial_pid = cluster->find_node_pid(4);
+  const Json summary =
+      run_for_json("bench payments --accounts 2000 --rate 500 --duration 2 --fault cold-start --dir " +
+                   cluster->get_directory().string());
+  expect_audited_result(summary);
+  EXPECT_NE(cluster->find_node_pid(4), initial_pid);
+  EXPECT_EQ(summary["warm_up_s"], 0);
+  EXPECT_EQ(summary["fault"]["start_s"], 0);
+  EXPECT_GT(summary["fault"]["restart_s"], 0);
+}
 
 TEST(BenchCommand, SplitStepsAuditAndMergeSeveralRuns) {
   const auto cluster = start_cluster();

@@ -51,6 +51,19 @@ TEST(FloorTable, FollowsTheLeaderAndTheLiveFollowers) {
   EXPECT_EQ(floors.get_floor(std::array{home}), 152500us);
 }
 
+TEST(FloorTable, AClientWithoutALocalNodeUsesTheBestOtherGateway) {
+  const ClusterConfig config = make_test_config();
+  const AccountSpace accounts(config, 1000);
+  const std::array shards = {accounts.find_shard(accounts.get_ordinary(kVirginia, 0))};
+  FloorTable floors(config, kVirginia);
+  floors.set_leader(shards[0], config.get_site_nodes(kOregon)[0], config.get_site_nodes(kVirginia));
+  floors.set_local_gateway(false);
+  // The round trip to oregon, and that between oregon and frankfurt.
+  EXPECT_EQ(floors.get_floor(shards), 70ms + 145ms);
+  floors.set_local_gateway(true);
+  EXPECT_EQ(floors.get_floor(shards), 152500us);
+}
+
 // A run of 25 s in which shard 0 is faulty from 5 s to 15 s.
 class FaultSummary : public testing::Test {
  protected:
@@ -109,6 +122,33 @@ TEST_F(FaultSummary, SeparatesTheOthersAndTimesTheRecovery) {
   EXPECT_NEAR(summary["others"]["excess_before_fault_ms"]["p99"], 2, 0.1);
   EXPECT_NEAR(summary["others"]["excess_ms"]["p99"], 10, 0.2);
   EXPECT_EQ(summary["confirmed_per_second"], 6.0 / 25);
+}
+
+TEST_F(FaultSummary, SeparatesThePhasesOfTheFault) {
+  record_read(0, 6400ms, 900ms);
+  record_read(0, 6500ms, 100ms);
+  record_read(0, 14'900ms, 80ms);
+  record_read(0, 15s, 170ms);
+  for (int count = 0; count < 200; ++count) record_read(0, 20s, 72ms);
+  const Json summary = summarize_records();
+  EXPECT_NEAR(summary["confirmation_ms"]["max"], 900, 15);
+  EXPECT_NEAR(summary["fault"]["after_failover"]["excess_ms"]["max"], 30, 0.5);
+  EXPECT_NEAR(summary["fault"]["after_end"]["excess_ms"]["p99"], 2, 0.1);
+  EXPECT_NEAR(summary["fault"]["after_end"]["worst_250ms_excess_p99_ms"], 100, 2);
+}
+
+TEST_F(FaultSummary, CountsByClientSiteAndGivesTheRevokedShare) {
+  record_read(1, 6s, 1s, 0, Ending::kAbandoned);
+  recorder.record_observation({.shards = {1}}, {.arrival_time = 6s,
+                                                .end_time = 7s,
+                                                .ending = Ending::kCommitted,
+                                                .provisional_count = 4,
+                                                .counts = {.rollback_count = 3}});
+  const Json summary = summarize_records();
+  EXPECT_EQ(summary["client_sites"]["virginia"]["counts"]["abandoned"], 1);
+  EXPECT_EQ(summary["client_sites"]["tokyo"]["counts"]["abandoned"], 0);
+  EXPECT_EQ(summary["revoked_provisional_share"], 0.75);
+  EXPECT_THAT(format_html_report(summary), testing::HasSubstr("by client site: virginia 1, oregon 0"));
 }
 
 TEST_F(FaultSummary, UnconfirmedArrivalsHaveInfiniteLatency) {

@@ -56,6 +56,10 @@ GeneratorResult run_generator(const ClusterConfig& config, const RunPlan& plan, 
   client::ClientOptions client_options = make_client_options(config, site, generator_index);
   client_options.resend_budget = client::ClientOptions().resend_budget;
   client_options.timeout = std::chrono::milliseconds(plan.timeout_ms);
+  if (plan.fault.kind == FaultKind::kSiteRejoin && plan.fault.site == site) {
+    // The link emulator does not cut client connections, so these clients could fail over to another site.
+    client_options.endpoints.resize(std::max<size_t>(count_gateways(config, site), 1));
+  }
   PaymentClient client(plan, workload, accounts, floors, recorder, std::move(client_options));
   client.check_connection(accounts.get_ordinary(site, accounts.get_ordinary_count(site) - 1));
 

@@ -63,8 +63,7 @@ std::vector<std::string> GeneratorProcess::make_arguments(const Launch& launch, 
   add_flag("--generators-per-site", plan.generators_per_site);
   if (plan.fault.kind != FaultKind::kNone) add_flag("--fault", get_fault_name(plan.fault.kind));
   if (is_shard_fault(plan.fault.kind)) add_flag("--fault-shard", plan.fault.shard);
-  if (plan.fault.kind == FaultKind::kSiteLoss)
-    add_flag("--fault-site", launch.config.sites[plan.fault.site].name);
+  if (is_site_fault(plan.fault.kind)) add_flag("--fault-site", launch.config.sites[plan.fault.site].name);
   if (plan.fault.duration_ms > 0) add_flag("--fault-duration", plan.fault.duration_ms / 1000.0);
   add_flag("--site", launch.config.sites[site].name);
   add_flag("--index", generator_index);

@@ -22,6 +22,7 @@ namespace tideline::bench {
   X(retries)                     \
   X(aborts)                      \
   X(refusals)                    \
+  X(provisionals)                \
   X(revoked_provisionals)
 
 struct Counts {

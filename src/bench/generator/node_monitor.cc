@@ -1,6 +1,7 @@
 #include "bench/generator/node_monitor.h"
 
 #include "admin/admin_client.h"
+#include "bench/connection.h"
 
 namespace tideline::bench {
 namespace {
@@ -69,29 +70,41 @@ ServerUsage measure_servers(const ClusterConfig& config, const RunPlan& plan, Si
 
 void track_leaders(const ClusterConfig& config, const RunPlan& plan, SiteId site, FloorTable& floors) {
   const Topology topology = config.make_topology();
-  const std::vector<NodeId> failed_nodes = find_failed_nodes(plan.fault, topology);
+  std::vector<NodeId> failed_nodes = find_failed_nodes(plan.fault, topology);
   if (failed_nodes.empty()) return;
-  const AdminClient admin({config.get_client_endpoints(site).at(0)}, config.tls_directory);
+  const bool is_node_crash = plan.fault.kind == FaultKind::kNodeCrash;
+  const std::string failed_endpoint = config.nodes[failed_nodes[0]].client.advertised.to_string();
+  std::vector<std::string> endpoints = config.get_client_endpoints(site);
+  const bool loses_gateway = is_node_crash && plan.fault.site == site && count_gateways(config, site) == 1;
+  if (is_node_crash) std::erase(endpoints, failed_endpoint);
+  const AdminClient admin({endpoints.at(0)}, config.tls_directory);
+  const AdminClient failed_node_admin({failed_endpoint}, config.tls_directory);
   const Interval fault_interval = plan.get_fault_interval();
+  const auto has_fault_ended = [&](Duration time) {
+    if (time < fault_interval.end) return false;
+    if (!is_node_crash) return true;
+    const NodeReport report = failed_node_admin.collect_status(kLeaderPollInterval).nodes.at(0);
+    return report.status && report.status->state() == v1::NodeStatus::SERVING;
+  };
   std::vector<NodeId> leaders;
   for (const Topology::Shard& shard : topology.shards) leaders.push_back(shard.replicas[0]);
-  const auto update_floors = [&](Duration time) {
-    for (ShardId shard = 0; shard < leaders.size(); ++shard) {
-      floors.set_leader(shard, leaders[shard],
-                        fault_interval.contains_time(time) ? failed_nodes : std::vector<NodeId>());
+  const auto update_floors = [&] {
+    floors.set_local_gateway(!loses_gateway || failed_nodes.empty());
+    for (ShardId shard = 0; shard < leaders.size(); ++shard)
+      floors.set_leader(shard, leaders[shard], failed_nodes);
+  };
+  const auto poll_leaders = [&](Duration time) {
+    if (!failed_nodes.empty() && has_fault_ended(time)) failed_nodes.clear();
+    update_floors();
+    const NodeReport report = admin.collect_status(kLeaderPollInterval).nodes.at(0);
+    if (!report.status) return;
+    for (const v1::ShardView& view : report.status->shards()) {
+      if (!view.leader().empty()) leaders.at(view.shard()) = config.get_node_id(view.leader());
     }
+    update_floors();
   };
   plan.run_periodically({fault_interval.start, plan.get_measured_interval().end}, kLeaderPollInterval,
-                        [&](Duration time) {
-                          update_floors(time);
-                          const NodeReport report = admin.collect_status(kLeaderPollInterval).nodes.at(0);
-                          if (!report.status) return;
-                          for (const v1::ShardView& view : report.status->shards()) {
-                            if (!view.leader().empty())
-                              leaders.at(view.shard()) = config.get_node_id(view.leader());
-                          }
-                          update_floors(time);
-                        });
+                        poll_leaders);
 }
 
 }  // namespace tideline::bench

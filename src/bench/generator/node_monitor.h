@@ -11,8 +11,8 @@ namespace tideline::bench {
 ServerUsage measure_servers(const ClusterConfig& config, const RunPlan& plan, SiteId site,
                             uint32_t generator_index);
 
-// From the start of the plan's fault, keeps `floors` at the actual leaders and the live followers. In a run
-// without failed nodes it returns at once, so a leader that leaves its site then causes excess.
+// From the start of the plan's fault, keeps `floors` at the actual leaders, live followers and live gateways.
+// In a run without failed nodes it returns at once, so a leader that leaves its site then causes excess.
 void track_leaders(const ClusterConfig& config, const RunPlan& plan, SiteId site, FloorTable& floors);
 
 }  // namespace tideline::bench

@@ -98,6 +98,7 @@ void PaymentClient::submit_request(Request& request) {
   // Callbacks that capture only two pointers need no allocation.
   client::Callbacks callbacks{.on_provisional =
                                   [this, &request](const client::Result&) {
+                                    ++request.observation.provisional_count;
                                     request.observation.provisional_time =
                                         std::min(request.observation.provisional_time, get_elapsed_time());
                                   },

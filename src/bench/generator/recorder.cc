@@ -30,6 +30,7 @@ void add_counts(Counts& counts, const Payment& payment, const Observation& obser
   counts.retries += std::max({request.send_count, request.attempt_count, 1U}) - 1;
   counts.aborts += request.abort_count - request.refusal_count;
   counts.refusals += request.refusal_count;
+  counts.provisionals += observation.provisional_count;
   counts.revoked_provisionals += request.rollback_count;
 }
 
@@ -40,7 +41,7 @@ Recorder::Recorder(const RunPlan& plan, size_t class_count, const AccountSpace& 
       site_(site),
       measured_interval_(plan.get_measured_interval()),
       fault_interval_(plan.get_fault_interval()),
-      is_site_lost_(plan.fault.kind == FaultKind::kSiteLoss && plan.fault.site == site),
+      is_site_faulty_(is_site_fault(plan.fault.kind) && plan.fault.site == site),
       is_shard_faulty_(accounts.get_topology().shards.size()) {
   for (const ShardId shard : find_faulty_shards(plan.fault, accounts.get_topology())) {
     is_shard_faulty_[shard] = true;
@@ -61,7 +62,7 @@ size_t Recorder::find_route(const Payment& payment) const {
 }
 
 bool Recorder::is_faulty(const Payment& payment) const {
-  return is_site_lost_ ||
+  return is_site_faulty_ ||
          std::ranges::any_of(payment.shards, [&](ShardId shard) { return is_shard_faulty_[shard]; });
 }
 

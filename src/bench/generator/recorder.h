@@ -28,6 +28,7 @@ struct Observation {
   Ending ending = Ending::kUnknown;
   // kAbandoned: the last send was refused.
   bool is_refused = false;
+  uint32_t provisional_count = 0;
   client::RequestCounts counts;
 };
 
@@ -53,7 +54,7 @@ class Recorder {
   SiteId site_;
   Interval measured_interval_;
   Interval fault_interval_;
-  bool is_site_lost_;
+  bool is_site_faulty_;
   // Indexed by ShardId.
   std::vector<bool> is_shard_faulty_;
 

@@ -95,6 +95,8 @@ Json measure_loop(const Loop& run_loop, std::span<Lane> lanes, Duration duration
   const auto count = static_cast<double>(loaded.confirmation.get_count());
   return {{"provisional_ms", make_figure(unloaded.provisional.get_quantile_ms(0.5))},
           {"confirmation_ms", make_figure(unloaded.confirmation.get_quantile_ms(0.5))},
+          {"provisional_max_ms", make_figure(unloaded.provisional.get_quantile_ms(1))},
+          {"confirmation_max_ms", make_figure(unloaded.confirmation.get_quantile_ms(1))},
           {"lanes", lanes.size()},
           {"confirmed_per_second", make_figure(count / seconds)},
           {"server_cpu_us", make_figure(server_us / count)},

@@ -18,7 +18,14 @@ Json make_ratio(double dividend, uint64_t divisor) {
 Json summarize_histogram(const Histogram& histogram) {
   return {{"p50", make_figure(histogram.get_quantile_ms(0.5))},
           {"p99", make_figure(histogram.get_quantile_ms(0.99))},
-          {"p999", make_figure(histogram.get_quantile_ms(0.999))}};
+          {"p999", make_figure(histogram.get_quantile_ms(0.999))},
+          {"max", make_figure(histogram.get_quantile_ms(1))}};
+}
+
+// Not rounded like other figures, because the shares of interest are below 0.001.
+Json compute_revoked_share(const Counts& counts) {
+  if (counts.provisionals == 0) return nullptr;
+  return static_cast<double>(counts.revoked_provisionals) / static_cast<double>(counts.provisionals);
 }
 
 Json summarize_group(const GroupStatistics& group) {
@@ -30,6 +37,7 @@ Json summarize_group(const GroupStatistics& group) {
           {"confirmation_ms", summarize_histogram(group.confirmation)},
           {"excess_ms", summarize_histogram(group.excess)},
           {"admitted_excess_ms", summarize_histogram(group.excess.copy_finite_values())},
+          {"revoked_provisional_share", compute_revoked_share(group.counts)},
           {"counts", counts}};
 }
 
@@ -56,6 +64,17 @@ Json summarize_routes(const std::vector<SiteConfig>& sites, const Measurements& 
   return routes;
 }
 
+Json summarize_client_sites(const std::vector<SiteConfig>& sites, const Measurements& measurements) {
+  Json groups = Json::object();
+  for (size_t site = 0; site < sites.size(); ++site) {
+    GroupStatistics group = measurements.routes.at(get_route_index(sites.size(), site, std::nullopt));
+    for (size_t payee_site = 0; payee_site < sites.size(); ++payee_site)
+      group.merge_from(measurements.routes.at(get_route_index(sites.size(), site, payee_site)));
+    groups[sites[site].name] = summarize_group(group);
+  }
+  return groups;
+}
+
 Json summarize_time_series(const RunOutcome& outcome) {
   Json series = Json::array();
   Duration start{0};
@@ -69,9 +88,12 @@ Json summarize_time_series(const RunOutcome& outcome) {
           make_figure(static_cast<double>(bucket.confirmed_count) / to_seconds(length))},
          {"excess_p50_ms", make_figure(all.excess.get_quantile_ms(0.5))},
          {"excess_p99_ms", make_figure(all.excess.get_quantile_ms(0.99))},
+         {"excess_max_ms", make_figure(all.excess.get_quantile_ms(1))},
          {"admitted_excess_p99_ms", make_figure(all.excess.copy_finite_values().get_quantile_ms(0.99))},
+         {"admitted_excess_max_ms", make_figure(all.excess.copy_finite_values().get_quantile_ms(1))},
          {"others_excess_p50_ms", make_figure(bucket.others.excess.get_quantile_ms(0.5))},
          {"others_excess_p99_ms", make_figure(bucket.others.excess.get_quantile_ms(0.99))},
+         {"others_excess_max_ms", make_figure(bucket.others.excess.get_quantile_ms(1))},
          {"rollback_count", all.rollback_count},
          {"others_rollback_count", bucket.others.rollback_count}});
     start += kBucketLength;
@@ -134,6 +156,20 @@ double compute_normal_latency_ms(const Measurements& measurements, Duration faul
   return 0;
 }
 
+// Covers the arrivals of the buckets that end after `phase` starts, and no later than it ends.
+Json summarize_phase(const Measurements& measurements, Interval phase) {
+  Histogram excess;
+  double worst_p99_ms = kNoData;
+  const size_t end_index = std::min<size_t>(phase.end / kBucketLength, measurements.buckets.size());
+  for (size_t index = phase.start / kBucketLength; index < end_index; ++index) {
+    const Histogram bucket_excess = measurements.buckets[index].get_all().excess;
+    excess.merge_from(bucket_excess);
+    worst_p99_ms = std::fmax(worst_p99_ms, bucket_excess.get_quantile_ms(0.99));
+  }
+  return {{"excess_ms", summarize_histogram(excess)},
+          {"worst_250ms_excess_p99_ms", make_figure(worst_p99_ms)}};
+}
+
 Json summarize_fault(const ClusterConfig& config, const RunOutcome& outcome) {
   const Measurements& measurements = outcome.measurements;
   const Interval interval = outcome.plan.get_fault_interval();
@@ -147,7 +183,13 @@ Json summarize_fault(const ClusterConfig& config, const RunOutcome& outcome) {
            {{"name", get_fault_name(outcome.plan.fault.kind)},
             {"start_s", to_seconds(interval.start - warm_up)},
             {"end_s", to_seconds(interval.end - warm_up)},
+            {"site", is_site_fault(outcome.plan.fault.kind) ? Json(config.sites[outcome.plan.fault.site].name)
+                                                            : Json()},
             {"shards", faulty_shards},
+            {"restart_s", make_figure(outcome.restart_seconds.value_or(kNoData))},
+            {"after_failover", summarize_phase(measurements, {interval.start - warm_up + kFailoverDuration,
+                                                              interval.end - warm_up})},
+            {"after_end", summarize_phase(measurements, {interval.end - warm_up, Duration::max()})},
             {"confirmed_per_second", make_figure(confirmed_per_second)},
             {"admitted_excess_ms",
              summarize_histogram(measurements.others_during_fault.excess.copy_finite_values())}}},
@@ -213,6 +255,7 @@ Json summarize_run(const ClusterConfig& config, const RunOutcome& outcome) {
   if (outcome.plan.fault.kind != FaultKind::kNone) summary.update(summarize_fault(config, outcome));
   summary.update(summarize_resources(outcome, confirmed_count));
   summary["classes"] = summarize_classes(outcome.plan.make_workload(), measurements);
+  summary["client_sites"] = summarize_client_sites(config.sites, measurements);
   summary["routes"] = summarize_routes(config.sites, measurements);
   summary["time_series"] = summarize_time_series(outcome);
   return summary;

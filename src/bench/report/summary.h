@@ -16,6 +16,9 @@ constexpr double kMaxExcessMs = 25;
 // kMaxExcessMs.
 constexpr double kMaxSustainedExcessMs = 500;
 
+// Elections and the clients' failover should be over this long after a fault's start.
+constexpr Duration kFailoverDuration = std::chrono::milliseconds(1500);
+
 // What only the machine of a local cluster can measure.
 struct LocalUsage {
   Duration emulator_cpu_time{0};
@@ -31,6 +34,8 @@ struct RunOutcome {
   // How long after its planned start the fault was in force.
   Duration injection_delay{0};
   std::optional<double> load_seconds;
+  // kColdStart: from the start of the nodes until every shard served.
+  std::optional<double> restart_seconds;
   double audit_seconds = 0;
 };
 

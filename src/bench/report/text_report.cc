@@ -19,33 +19,52 @@ std::string format_quantiles(const Json& quantiles) {
 }
 
 std::string format_row(std::string_view name, const Json& group) {
-  return fmt::format("{:<24}{:>12} {} {} {}\n", escape_text(name), format_figure(group["counts"]["arrivals"]),
+  const Json& counts = group["counts"];
+  const uint64_t unconfirmed_count = counts["abandoned"].get<uint64_t>() +
+                                     counts["unknown_outcomes"].get<uint64_t>() +
+                                     counts["dropped"].get<uint64_t>();
+  return fmt::format("{:<24}{:>12}{:>12} {} {}{:>8} {}\n", escape_text(name),
+                     format_figure(counts["arrivals"]), format_figure(unconfirmed_count),
                      format_quantiles(group["provisional_ms"]), format_quantiles(group["confirmation_ms"]),
-                     format_quantiles(group["excess_ms"]));
+                     format_figure(group["confirmation_ms"]["max"], 1), format_quantiles(group["excess_ms"]));
+}
+
+std::string format_rows(const Json& groups) {
+  std::string text;
+  for (const auto& [name, group] : groups.items()) text += format_row(name, group);
+  return text;
 }
 
 std::string format_latencies(const Json& summary, Detail detail) {
   const std::string quantiles = fmt::format("{:>8}{:>8}{:>8}", "p50", "p99", "p99.9");
-  std::string text = fmt::format("{:<36} {:>24} {:>24} {:>24}\n", "Latency in ms", "provisional answer",
+  std::string text = fmt::format("{:<48} {:>24} {:>32} {:>24}\n", "Latency in ms", "provisional answer",
                                  "confirmation", "excess over the floor");
-  text += fmt::format("{0:>36} {1} {1} {1}\n", "arrivals", quantiles) + format_row("all", summary);
-  for (const auto& [name, group] : summary["classes"].items()) text += format_row(name, group);
+  text += fmt::format("{0:>36}{1:>12} {2} {2}{3:>8} {2}\n", "arrivals", "unconfirmed", quantiles, "max");
+  text += format_row("all", summary) + format_rows(summary["classes"]);
   if (detail == Detail::kBrief) return text;
-  text += "\n";
-  for (const auto& [name, group] : summary["routes"].items()) text += format_row(name, group);
-  return text;
+  return text + "\n" + format_rows(summary["client_sites"]) + "\n" + format_rows(summary["routes"]);
 }
 
-std::string format_counts(const Json& counts) {
+std::string format_abandoned_counts(const Json& client_sites) {
+  std::vector<std::string> texts;
+  for (const auto& [name, group] : client_sites.items())
+    texts.push_back(fmt::format("{} {}", escape_text(name), format_figure(group["counts"]["abandoned"])));
+  return fmt::format("Abandoned    by client site: {}\n", fmt::join(texts, ", "));
+}
+
+std::string format_counts(const Json& summary) {
+  const Json& counts = summary["counts"];
   const auto format_count = [&](const char* name) { return format_figure(counts[name]); };
   return fmt::format(
       "Confirmed    {} commits, {} rejections, {} reads\n"
       "Unconfirmed  {} abandoned, {} unknown outcomes, {} dropped by the generators\n"
-      "Sends        {} resends, {} retries, {} aborts, {} refusals, {} revoked provisional answers\n",
+      "Sends        {} resends, {} retries, {} aborts, {} refusals\n"
+      "Provisional  {} answers, of which {} were revoked ({}%)\n",
       format_count("commits"), format_count("rejections"), format_count("reads"), format_count("abandoned"),
       format_count("unknown_outcomes"), format_count("dropped"), format_count("resends"),
-      format_count("retries"), format_count("aborts"), format_count("refusals"),
-      format_count("revoked_provisionals"));
+      format_count("retries"), format_count("aborts"), format_count("refusals"), format_count("provisionals"),
+      format_count("revoked_provisionals"),
+      format_number(get_figure(summary["revoked_provisional_share"]) * 100, 4));
 }
 
 std::string format_resources(const Json& summary) {
@@ -75,18 +94,27 @@ std::string format_refusals(const Json& summary) {
       format_figure(admitted_ms["p99"], 1));
 }
 
+std::string format_phase(const Json& phase) {
+  return fmt::format("p99 excess {} ms ({} ms in the worst 250 ms)",
+                     format_figure(phase["excess_ms"]["p99"], 1),
+                     format_figure(phase["worst_250ms_excess_p99_ms"], 1));
+}
+
 std::string format_fault(const Json& summary) {
   const Json& fault = summary["fault"];
   const Json& others = summary["others"];
   return fmt::format(
       "Fault        {} from {} s to {} s, with {} confirmed/s and {} rollbacks\n"
       "Recovery     confirming again after {} ms; normal latency {} ms after the fault's end\n"
-      "Others       p99 excess {} ms ({} ms before the fault), {} rollbacks\n",
+      "Others       p99 excess {} ms ({} ms before the fault), {} rollbacks\n"
+      "Failed over  {}, from {} s after the fault's start\n"
+      "Afterwards   {}\n",
       fault["name"].get<std::string>(), format_figure(fault["start_s"], 1), format_figure(fault["end_s"], 1),
       format_figure(fault["confirmed_per_second"]), format_figure(summary["rollback_count"]),
       format_figure(summary["recovery_ms"]), format_figure(summary["normal_latency_after_ms"]),
       format_figure(others["excess_ms"]["p99"], 1), format_figure(others["excess_before_fault_ms"]["p99"], 1),
-      format_figure(others["rollback_count"]));
+      format_figure(others["rollback_count"]), format_phase(fault["after_failover"]),
+      to_seconds(kFailoverDuration), format_phase(fault["after_end"]));
 }
 
 }  // namespace
@@ -158,7 +186,9 @@ std::string format_summary(const Json& summary, Detail detail) {
                       summary["duration_s"].get<double>(), summary["seed"].get<uint64_t>());
   text += fmt::format("Throughput   {} confirmed transactions/s at an offered rate of {}/s\n",
                       format_figure(summary["confirmed_per_second"]), format_figure(summary["rate"]));
-  text += format_counts(summary["counts"]);
+  text += format_counts(summary);
+  if (summary.contains("fault") || summary["counts"]["abandoned"] > 0)
+    text += format_abandoned_counts(summary["client_sites"]);
   if (detail == Detail::kFull) text += format_resources(summary);
   if (summary.contains("fault")) text += format_fault(summary);
   if (summary["refused"]["count"] > 0) text += format_refusals(summary);
