@@ -1,7 +1,6 @@
 #include "cluster/local_config.h"
 
 #include <fmt/core.h>
-#include <unistd.h>
 
 #include <algorithm>
 
@@ -33,7 +32,7 @@ void check_unchanged(std::string_view name, const std::optional<T>& requested, c
 // the page cache.
 NodeResources choose_default_resources(int node_count) {
   const int worker_threads = std::clamp(count_cores() * 5 / 8 / node_count, 1, kMaxThreadCount);
-  const auto memory_bytes = static_cast<uint64_t>(sysconf(_SC_PHYS_PAGES)) * sysconf(_SC_PAGESIZE);
+  const uint64_t memory_bytes = get_usable_memory_bytes();
   const uint64_t budget_bytes =
       std::min(memory_bytes * 3 / 8, 40 * kGibibyte) / node_count / kMebibyte * kMebibyte;
   return {worker_threads, std::max(worker_threads / 4, 1), std::max(budget_bytes, kMinMemoryBudgetBytes),

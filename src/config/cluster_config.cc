@@ -1,13 +1,13 @@
 #include "config/cluster_config.h"
 
 #include <fmt/core.h>
-#include <sched.h>
 
 #include <algorithm>
 #include <cmath>
 #include <numeric>
 #include <random>
 
+#include "config/units.h"
 #include "config/unknown_name.h"
 
 namespace tideline {
@@ -148,10 +148,20 @@ std::vector<SiteConfig> make_default_sites(double round_trip_scale) {
   return sites;
 }
 
-int count_cores() {
-  cpu_set_t cores;
-  // The call fails on a machine with more cores than cpu_set_t holds.
-  return sched_getaffinity(0, sizeof(cores), &cores) == 0 ? CPU_COUNT(&cores) : CPU_SETSIZE;
+uint64_t choose_memory_budget(uint64_t usable_memory_bytes) {
+  constexpr uint64_t kMebibyte = uint64_t{1} << 20;
+  return std::clamp(usable_memory_bytes / 4 * 3 / kMebibyte * kMebibyte, kMinMemoryBudgetBytes,
+                    uint64_t{8} << 30);
+}
+
+void check_memory_budget(const NodeConfig& node, const CgroupLimits& limits) {
+  if (node.resources.memory_budget_bytes <= limits.memory_bytes.value_or(UINT64_MAX)) return;
+  throw ConfigError(
+      fmt::format("memory_budget of node {} is {}, but the memory limit of its cgroup is {}; lower "
+                  "memory_budget or raise "
+                  "the limit",
+                  node.name, format_byte_count(node.resources.memory_budget_bytes),
+                  format_byte_count(*limits.memory_bytes)));
 }
 
 std::string generate_cluster_id() {

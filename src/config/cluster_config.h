@@ -13,6 +13,7 @@
 #include "base/time.h"
 #include "config/address.h"
 #include "config/config_error.h"
+#include "config/machine_limits.h"
 #include "model/topology.h"
 #include "protocol/options.h"
 
@@ -46,14 +47,14 @@ struct Endpoint {
   Address advertised;
 };
 
-// Returns the number of cores that this process may run on.
-int count_cores();
+// Returns the default budget: at most 8 GiB, and a quarter of the memory remains for the kernel's buffers.
+uint64_t choose_memory_budget(uint64_t usable_memory_bytes);
 
-// The default thread counts suit a node that has its machine to itself. See journal/scale-out.md.
+// The defaults suit a node that has its machine or its cgroup to itself. See journal/scale-out.md.
 struct NodeResources {
   int worker_threads = std::clamp(count_cores() / 2, 1, kMaxThreadCount);
   int frontend_threads = std::clamp(count_cores() / 4, 1, kMaxThreadCount);
-  uint64_t memory_budget_bytes = uint64_t{8} << 30;
+  uint64_t memory_budget_bytes = choose_memory_budget(get_usable_memory_bytes());
   // The log that a node keeps for followers that are behind. Beyond it they get a snapshot.
   uint64_t log_retention_bytes = uint64_t{2} << 30;
 
@@ -75,6 +76,9 @@ struct NodeConfig {
   bool is_dedicated = false;
   NodeResources resources;
 };
+
+// Throws ConfigError if the kernel would kill or throttle `node` before it reached its memory budget.
+void check_memory_budget(const NodeConfig& node, const CgroupLimits& limits);
 
 struct ClusterConfig {
   std::string cluster_id;

@@ -62,6 +62,12 @@ Address read_address(const TableReader& table, const std::string& key) {
   return *address;
 }
 
+// Returns a name for the machine of the node in `table`.
+std::string read_host(const TableReader& table) {
+  const Address address = read_address(table, "peer_address");
+  return address.is_loopback() ? "localhost" : address.host;
+}
+
 NodeResources read_resources(const TableReader& parent, const NodeResources& defaults) {
   const TableReader table = parent.get_table("resources", kResourceKeys);
   return {
@@ -214,8 +220,15 @@ class ConfigReader {
                                      "the wildcard address in {}",
                                      address.to_string(), listen_key));
     }
-    claim_value(table, address_key, "address " + address.to_string(),
-                fmt::format("{} of node {}", address_key, table.get_string("name")));
+    const std::string owner = fmt::format("{} of node {}", address_key, table.get_string("name"));
+    // Nodes and commands connect to the peer and client addresses of all nodes, but only a local agent
+    // scrapes a loopback metrics address, so each host may have the same one.
+    if (service != "metrics" || !address.is_loopback())
+      claim_value(table, address_key, "address " + address.to_string(), owner);
+    if (address.is_loopback()) {
+      claim_value(table, address_key,
+                  fmt::format("address {} on host {}", address.to_string(), read_host(table)), owner);
+    }
     return {table.has_key(listen_key) ? read_address(table, listen_key) : address, address};
   }
 

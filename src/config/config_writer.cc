@@ -77,7 +77,7 @@ std::string format_cluster_config(const ClusterConfig& config) {
   if (!config.tls_directory.empty()) text += format_entry("tls_directory", config.tls_directory.string());
   if (config.max_datagram_bytes) text += fmt::format("max_datagram_bytes = {}\n", *config.max_datagram_bytes);
   const NodeResources defaults = config.nodes.empty() ? NodeResources{} : config.nodes[0].resources;
-  // Omitted, the thread counts follow the machine that reads the file.
+  // Omitted, the thread counts and the memory budget follow the machine that reads the file.
   if (defaults != NodeResources{}) text += "\n[resources]\n" + format_resources(defaults);
   text += format_protocol_table(config.protocol);
   for (SiteId site = 0; site < config.sites.size(); ++site) text += format_site(config, site);

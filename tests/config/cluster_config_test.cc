@@ -91,6 +91,20 @@ TEST(ClusterConfigTest, DerivesThreadCountsFromTheCoresOfTheReader) {
   EXPECT_GE(parse_cluster_config(text, kFile).nodes[0].resources.worker_threads, count_cores() / 2);
 }
 
+TEST(ClusterConfigTest, AllowsOneLoopbackMetricsAddressOnEachHost) {
+  const std::string text =
+      absl::StrReplaceAll(kThreeSites, {{"data_directory", "metrics_address = \"7009\"\ndata_directory"}});
+  EXPECT_EQ(parse_cluster_config(text, kFile).nodes[2].metrics->listen.to_string(), "127.0.0.1:7009");
+  for (const auto& [original, replacement] :
+       {std::pair("10.0.0.3:7001", "127.0.0.2:7001"), std::pair("\"7009", "\"10.0.0.9:7009"),
+        std::pair("\"7009", "\"7002"), std::pair("10.0.0.3:7002", "7002")}) {
+    const std::string invalid_text = absl::StrReplaceAll(text, {{original, replacement}});
+    EXPECT_THAT([&] { parse_cluster_config(invalid_text, kFile); },
+                ThrowsMessage<ConfigError>(HasSubstr("duplicate address")))
+        << replacement;
+  }
+}
+
 TEST(ClusterConfigTest, IgnoresByteOrderMarkAndCarriageReturns) {
   const std::string windows_text = "\xEF\xBB\xBF" + absl::StrReplaceAll(kThreeSites, {{"\n", "\r\n"}});
   EXPECT_EQ(format_cluster_config(parse_cluster_config(windows_text, kFile)),
