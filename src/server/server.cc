@@ -28,6 +28,28 @@ absl::Status check_listen_addresses(const ClusterConfig& config, const ServerOpt
   return absl::OkStatus();
 }
 
+// Blocks the signals that wait_for_stop_signal takes, and returns them.
+sigset_t configure_signals() {
+  // The write that raises one of these then fails with an error, which names the cause.
+  for (const int signal_number : {SIGPIPE, SIGXFSZ}) std::signal(signal_number, SIG_IGN);
+  sigset_t signals;
+  sigemptyset(&signals);
+  for (const int signal_number : {SIGTERM, SIGINT, SIGHUP, SIGUSR1, SIGUSR2, SIGALRM})
+    sigaddset(&signals, signal_number);
+  pthread_sigmask(SIG_BLOCK, &signals, nullptr);
+  return signals;
+}
+
+// Log rotation and certificate tools send the other signals, whose default action would kill the node.
+int wait_for_stop_signal(const sigset_t& signals) {
+  while (true) {
+    int signal_number = 0;
+    sigwait(&signals, &signal_number);
+    if (signal_number == SIGTERM || signal_number == SIGINT) return signal_number;
+    log_event("signal ignored", {{"signal", sigabbrev_np(signal_number)}});
+  }
+}
+
 class NodeServer final : public Server {
  public:
   NodeServer(const ClusterConfig& config, ServerOptions options)
@@ -68,28 +90,27 @@ absl::StatusOr<std::unique_ptr<Server>> start_server(const ClusterConfig& config
 }
 
 absl::Status run_server(const ClusterConfig& config, ServerOptions options) {
-  configure_process_allocator(config.nodes[options.node].resources.memory_budget_bytes);
-  sigset_t stop_signals;
-  sigemptyset(&stop_signals);
-  sigaddset(&stop_signals, SIGTERM);
-  sigaddset(&stop_signals, SIGINT);
-  pthread_sigmask(SIG_BLOCK, &stop_signals, nullptr);
-  std::signal(SIGPIPE, SIG_IGN);
-
   const NodeConfig& node = config.nodes[options.node];
+  check_memory_budget(node, read_cgroup_limits());
+  configure_process_allocator(node.resources.memory_budget_bytes);
+  const sigset_t signals = configure_signals();
   configure_process_logging(node.name);
   log_event("starting", {{"version", TIDELINE_VERSION},
                          {"client_address", node.client.listen.to_string()},
                          {"data_directory", node.data_directory.string()},
-                         {"worker_threads", node.resources.worker_threads}});
+                         {"worker_threads", node.resources.worker_threads},
+                         {"memory_budget_bytes", node.resources.memory_budget_bytes}});
   absl::StatusOr<std::unique_ptr<Server>> server = start_server(config, std::move(options));
-  if (!server.ok()) return server.status();
+  if (!server.ok()) {
+    // The caller would block while it prints the error.
+    if (!flush_logs()) std::_Exit(EXIT_FAILURE);
+    return server.status();
+  }
 
-  int signal_number = 0;
-  sigwait(&stop_signals, &signal_number);
-  log_event("stopping", {{"signal", sigabbrev_np(signal_number)}});
+  log_event("stopping", {{"signal", sigabbrev_np(wait_for_stop_signal(signals))}});
   server->reset();
   log_event("stopped");
+  flush_logs();
   return absl::OkStatus();
 }
 

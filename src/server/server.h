@@ -39,7 +39,7 @@ class Server {
 absl::StatusOr<std::unique_ptr<Server>> start_server(const ClusterConfig& config, ServerOptions options);
 
 // Runs the node until SIGTERM or SIGINT, with logfmt log lines on stderr. Call it before the process starts
-// any other thread, because threads inherit its signal mask.
+// any other thread, because threads inherit its signal mask. Throws ConfigError as check_memory_budget does.
 absl::Status run_server(const ClusterConfig& config, ServerOptions options);
 
 }  // namespace tideline

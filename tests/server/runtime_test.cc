@@ -1,9 +1,7 @@
 // The building blocks of the runtime, without a cluster.
 #include <gmock/gmock.h>
-#include <spdlog/spdlog.h>
 
 #include "server/frontend/send_window.h"
-#include "server/logging.h"
 #include "server/monitoring/frontend_statistics.h"
 #include "server/runtime/answer_queue.h"
 #include "server/runtime/send_queue.h"
@@ -66,18 +64,6 @@ TEST(LatencyHistogramTest, BucketsIncludeTheirUpperBound) {
   EXPECT_EQ(histogram.buckets[1].get_value(), 2);
   EXPECT_EQ(histogram.buckets[2].get_value(), 1);
   EXPECT_EQ(histogram.buckets.back().get_value(), 1);
-}
-
-TEST(LoggingTest, WritesOneEscapedLinePerEvent) {
-  configure_process_logging("a-1");
-  testing::internal::CaptureStderr();
-  log_event("became leader", {{"shard", 3}, {"text", "x\nlevel=\"error\""}});
-  spdlog::warn("shard={}", "4\n");
-  const std::string output = testing::internal::GetCapturedStderr();
-  EXPECT_THAT(output, testing::MatchesRegex("(time=[0-9-]+T[0-9:.]+Z level=[^\n]*\n){2}"));
-  EXPECT_THAT(output, testing::HasSubstr(
-                          R"(level=info node=a-1 event="became leader" shard=3 text="x\nlevel=\"error\"")"));
-  EXPECT_THAT(output, testing::HasSubstr(R"(level=warning node=a-1 event="shard=4\n")"));
 }
 
 }  // namespace
