@@ -1,5 +1,7 @@
 #include "admin/cluster_status.h"
 
+#include <absl/strings/ascii.h>
+#include <absl/strings/str_replace.h>
 #include <fmt/format.h>
 
 #include <algorithm>
@@ -13,6 +15,7 @@ namespace {
 constexpr Duration kStallThreshold = std::chrono::seconds(1);
 // At least two seconds of a shard's work at the default epoch interval.
 constexpr EpochIndex kMaxFollowerLagEpochs = 2000;
+constexpr std::chrono::days kCertificateWarningPeriod{30};
 
 void merge_node_status(const NodeReport& node, std::vector<ShardReport>& shards) {
   for (const v1::ReplicaStatus& replica : node.status->replicas()) {
@@ -67,6 +70,19 @@ std::string describe_wrong_clock(const NodeReport& node) {
                      std::abs(error_seconds), error_seconds > 0 ? "ahead of" : "behind");
 }
 
+std::string_view describe_outage(v1::NodeStatus::Outage outage) {
+  switch (outage) {
+    case v1::NodeStatus::NO_SHARD_AVAILABLE:
+      return "it reaches no shard that can confirm";
+    case v1::NodeStatus::WORKER_UNRESPONSIVE:
+      return "a worker thread does not respond";
+    case v1::NodeStatus::IMPAIRED:
+      return "it is impaired and leads no shard";
+    default:
+      return "the cause is unknown to this version";
+  }
+}
+
 std::string describe_blocking_shard(const ShardReport& shard) {
   const Duration delay =
       std::max(shard.stalled_for, Duration(shard.get_leader_status().replication_lag_us()));
@@ -79,8 +95,12 @@ std::string describe_blocking_shard(const ShardReport& shard) {
 
 void list_replica_problems(const NodeReport& node, const std::vector<ShardReport>& shards,
                            std::vector<std::string>& problems) {
-  std::map<std::string_view, std::vector<uint32_t>> shards_by_problem;
+  std::map<std::string, std::vector<uint32_t>> shards_by_problem;
   for (const v1::ReplicaStatus& replica : node.status->replicas()) {
+    if (replica.impairment() != v1::ReplicaStatus::NO_IMPAIRMENT) {
+      const std::string cause = absl::StrReplaceAll(get_impairment_name(replica), {{"_", " "}});
+      shards_by_problem[fmt::format("is impaired ({}) on", cause)].push_back(replica.shard());
+    }
     if (replica.is_recovering() || replica.is_receiving_snapshot()) {
       shards_by_problem["is recovering"].push_back(replica.shard());
     } else if (replica.shard() < shards.size() &&
@@ -117,14 +137,37 @@ std::vector<std::string> ClusterStatus::list_problems() const {
   for (const NodeReport& node : nodes) {
     const std::string problem = describe_node_problem(node);
     if (!problem.empty()) problems.push_back(fmt::format("node {} {}", node.name, problem));
-    if (node.status && node.status->is_clock_wrong()) problems.push_back(describe_wrong_clock(node));
-    if (node.status) list_replica_problems(node, shards, problems);
+    if (!node.status) continue;
+    if (node.status->is_clock_wrong()) problems.push_back(describe_wrong_clock(node));
+    if (node.status->outage() != v1::NodeStatus::NO_OUTAGE) {
+      problems.push_back(
+          fmt::format("node {} is not serving: {}", node.name, describe_outage(node.status->outage())));
+    }
+    if (node.status->certificate_remaining_seconds() < 0)
+      problems.push_back(fmt::format("node {} has an expired certificate or authority", node.name));
+    list_replica_problems(node, shards, problems);
   }
   if (!has_answer()) return problems;
   for (const ShardReport& shard : shards) {
     if (shard.is_blocking()) problems.push_back(describe_blocking_shard(shard));
   }
   return problems;
+}
+
+std::vector<std::string> ClusterStatus::list_warnings() const {
+  std::vector<std::string> warnings;
+  for (const NodeReport& node : nodes) {
+    if (!node.status || !node.status->has_certificate_remaining_seconds()) continue;
+    const std::chrono::seconds remaining_time(node.status->certificate_remaining_seconds());
+    if (remaining_time.count() < 0 || remaining_time > kCertificateWarningPeriod) continue;
+    warnings.push_back(fmt::format("the certificate of node {} or of its authority expires within {} days",
+                                   node.name, std::chrono::ceil<std::chrono::days>(remaining_time).count()));
+  }
+  return warnings;
+}
+
+std::string get_impairment_name(const v1::ReplicaStatus& replica) {
+  return absl::AsciiStrToLower(v1::ReplicaStatus::Impairment_Name(replica.impairment()));
 }
 
 ClusterStatus merge_node_reports(std::vector<NodeReport> nodes, const Topology* topology) {

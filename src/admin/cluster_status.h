@@ -57,13 +57,17 @@ struct ClusterStatus {
   // Indexed by ShardId.
   std::vector<ShardReport> shards;
 
-  // Sums a counter of protocol/status.h, such as "rollbacks", over the nodes that answered.
   // False if no node answered, so that nothing is known about the shards.
   bool has_answer() const;
   // Describes each node that does not serve or has lost a link, each blocking shard, and each replica that
-  // is being rebuilt or far behind. Empty if the cluster is healthy.
+  // is impaired, being rebuilt or far behind. Empty if the cluster is healthy.
   std::vector<std::string> list_problems() const;
+  // Describes what will become a problem: certificates that expire soon.
+  std::vector<std::string> list_warnings() const;
 };
+
+// Returns a name such as "reads_stalled".
+std::string get_impairment_name(const v1::ReplicaStatus& replica);
 
 // `topology` is null if only some endpoints of the cluster are known.
 ClusterStatus merge_node_reports(std::vector<NodeReport> nodes, const Topology* topology);

@@ -93,15 +93,20 @@ std::string format_health(const ClusterStatus& status, bool is_healthy) {
          (displaced_count > 0 ? fmt::format(", {} not on the preferred node\n", displaced_count) : "\n");
 }
 
+std::string format_list(std::string_view prefix, const std::vector<std::string>& items) {
+  std::string text;
+  for (size_t index = 0; index < std::min(items.size(), kMaxListedProblemCount); ++index) {
+    text += fmt::format("{}{}\n", prefix, absl::CEscape(items[index]));
+  }
+  if (items.size() > kMaxListedProblemCount)
+    text += fmt::format("{}and {} more\n", prefix, items.size() - kMaxListedProblemCount);
+  return text;
+}
+
 std::string format_summary(const ClusterStatus& status) {
   const std::vector<std::string> problems = status.list_problems();
-  std::string text = format_health(status, problems.empty());
-  for (size_t index = 0; index < std::min(problems.size(), kMaxListedProblemCount); ++index) {
-    text += fmt::format("  {}\n", absl::CEscape(problems[index]));
-  }
-  if (problems.size() > kMaxListedProblemCount)
-    text += fmt::format("  and {} more\n", problems.size() - kMaxListedProblemCount);
-  return text;
+  return format_health(status, problems.empty()) + format_list("  ", problems) +
+         format_list("  warning: ", status.list_warnings());
 }
 
 Json make_node_json(const NodeReport& node) {
@@ -113,6 +118,11 @@ Json make_node_json(const NodeReport& node) {
   }
   const v1::NodeStatus& status = *node.status;
   json["version"] = status.version();
+  json["outage"] = status.outage() == v1::NodeStatus::NO_OUTAGE
+                       ? Json()
+                       : Json(absl::AsciiStrToLower(v1::NodeStatus::Outage_Name(status.outage())));
+  json["certificate_remaining_seconds"] =
+      status.has_certificate_remaining_seconds() ? Json(status.certificate_remaining_seconds()) : Json();
   json["uptime_ms"] = status.uptime_us() / 1000;
   json["cpu_time_ms"] = status.cpu_time_us() / 1000;
   json["resident_memory_bytes"] = status.resident_memory_bytes();
@@ -136,6 +146,9 @@ Json make_shard_json(const ShardReport& shard) {
                         {"role", absl::AsciiStrToLower(v1::ReplicaStatus::Role_Name(replica.role()))},
                         {"last_index", replica.last_index()},
                         {"applied_index", replica.applied_index()},
+                        {"impairment", replica.impairment() == v1::ReplicaStatus::NO_IMPAIRMENT
+                                           ? Json()
+                                           : Json(get_impairment_name(replica))},
                         {"is_recovering", replica.is_recovering()},
                         {"is_receiving_snapshot", replica.is_receiving_snapshot()}});
   }
@@ -173,11 +186,9 @@ std::string format_status_table(const ClusterStatus& status, bool lists_all_shar
 
 std::string format_status_json(const ClusterStatus& status) {
   const std::vector<std::string> problems = status.list_problems();
-  Json json = {{"format_version", kStatusFormatVersion},
-               {"is_healthy", problems.empty()},
-               {"problems", problems},
-               {"nodes", Json::array()},
-               {"shards", Json::array()}};
+  Json json = {
+      {"format_version", kStatusFormatVersion}, {"is_healthy", problems.empty()}, {"problems", problems},
+      {"warnings", status.list_warnings()},     {"nodes", Json::array()},         {"shards", Json::array()}};
   for (const NodeReport& node : status.nodes) json["nodes"].push_back(make_node_json(node));
   for (const ShardReport& shard : status.shards) json["shards"].push_back(make_shard_json(shard));
   return json.dump(-1, ' ', false, Json::error_handler_t::replace) + '\n';

@@ -2,6 +2,7 @@
 
 #include <absl/synchronization/mutex.h>
 #include <fmt/core.h>
+#include <sys/resource.h>
 
 #include <csignal>
 #include <cstring>
@@ -9,6 +10,7 @@
 #include "server/frontend/frontend.h"
 #include "server/logging.h"
 #include "server/monitoring/metrics.h"
+#include "server/monitoring/metrics_endpoint.h"
 #include "server/runtime/node_runtime.h"
 #include "server/runtime/process_allocator.h"
 
@@ -26,6 +28,14 @@ absl::Status check_listen_addresses(const ClusterConfig& config, const ServerOpt
         endpoint.listen.to_string()));
   }
   return absl::OkStatus();
+}
+
+// The usual soft limit of 1,024 exists only for programs that call select(2).
+void raise_descriptor_limit() {
+  rlimit limit{};
+  getrlimit(RLIMIT_NOFILE, &limit);
+  limit.rlim_cur = limit.rlim_max;
+  setrlimit(RLIMIT_NOFILE, &limit);
 }
 
 // Blocks the signals that wait_for_stop_signal takes, and returns them.
@@ -53,23 +63,29 @@ int wait_for_stop_signal(const sigset_t& signals) {
 class NodeServer final : public Server {
  public:
   NodeServer(const ClusterConfig& config, ServerOptions options)
-      : runtime_(config, std::move(options)),
-        frontend_(runtime_),
-        metrics_(runtime_, frontend_.get_statistics()) {}
-  ~NodeServer() override { runtime_.drain_and_stop_workers(); }
+      : runtime_(config, std::move(options)), monitor_(runtime_), frontend_(monitor_) {}
+  ~NodeServer() override {
+    monitor_.stop_monitoring();
+    runtime_.drain_and_stop_workers();
+  }
 
   absl::Status start_components() {
-    const std::optional<Endpoint>& metrics = runtime_.get_node_config().metrics;
     absl::Status status = runtime_.start_node();
+    if (status.ok()) status = monitor_.start_monitoring();
     if (status.ok()) status = frontend_.start_serving();
-    if (status.ok() && metrics) status = metrics_.start_serving(metrics->listen);
-    return status;
+    const std::optional<Endpoint>& metrics = runtime_.get_node_config().metrics;
+    if (!status.ok() || !metrics) return status;
+    auto endpoint = start_metrics_endpoint(metrics->listen, [this] { return format_metrics(monitor_); });
+    if (!endpoint.ok()) return endpoint.status();
+    metrics_endpoint_ = *std::move(endpoint);
+    return absl::OkStatus();
   }
 
  private:
   NodeRuntime runtime_;
+  NodeMonitor monitor_;
   Frontend frontend_;
-  MetricsEndpoint metrics_;
+  std::unique_ptr<MetricsEndpoint> metrics_endpoint_;
 };
 
 }  // namespace
@@ -93,6 +109,7 @@ absl::Status run_server(const ClusterConfig& config, ServerOptions options) {
   const NodeConfig& node = config.nodes[options.node];
   check_memory_budget(node, read_cgroup_limits());
   configure_process_allocator(node.resources.memory_budget_bytes);
+  raise_descriptor_limit();
   const sigset_t signals = configure_signals();
   configure_process_logging(node.name);
   log_event("starting", {{"version", TIDELINE_VERSION},

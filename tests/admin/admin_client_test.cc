@@ -145,6 +145,37 @@ TEST_F(AdminClientTest, NamesTheShardThatDelaysOthers) {
               HasSubstr("shard 0 (leader a) lags by 2000 ms; 12 sends and writes wait for it"));
 }
 
+TEST_F(AdminClientTest, NamesTheCauseOfAnOutageAndOfAnImpairment) {
+  nodes_[1].edit_status(
+      [](v1::NodeStatus& status) { status.set_outage(v1::NodeStatus::NO_SHARD_AVAILABLE); });
+  nodes_[2].edit_status([](v1::NodeStatus& status) {
+    status.mutable_replicas(0)->set_impairment(v1::ReplicaStatus::READS_STALLED);
+  });
+  const ClusterStatus status = collect_status();
+  EXPECT_THAT(status.list_problems(),
+              ElementsAre("node b is not serving: it reaches no shard that can confirm",
+                          "node c is impaired (reads stalled) on shards 0"));
+  const auto json = nlohmann::json::parse(format_status_json(status));
+  EXPECT_EQ(json["nodes"][1]["outage"], "no_shard_available");
+  EXPECT_EQ(json["shards"][0]["replicas"][2]["impairment"], "reads_stalled");
+}
+
+TEST_F(AdminClientTest, WarnsBeforeACertificateExpires) {
+  const auto set_remaining_time = [&](NodeId node, std::chrono::seconds time) {
+    nodes_[node].edit_status(
+        [&](v1::NodeStatus& status) { status.set_certificate_remaining_seconds(time.count()); });
+  };
+  set_remaining_time(0, 31 * 24h);
+  set_remaining_time(1, 12 * 24h - 1h);
+  EXPECT_THAT(
+      format_status_table(collect_status(), false),
+      testing::EndsWith("healthy: 1 of 1 shards have a leader\n"
+                        "  warning: the certificate of node b or of its authority expires within 12 days\n"));
+  set_remaining_time(1, -1s);
+  EXPECT_THAT(collect_status().list_problems(),
+              ElementsAre("node b has an expired certificate or authority"));
+}
+
 TEST_F(AdminClientTest, ReportsReplicasThatAreRecoveringOrFarBehind) {
   nodes_[0].edit_status([](v1::NodeStatus& status) {
     status.mutable_replicas(0)->set_last_index(50'000);

@@ -2,7 +2,6 @@
 #include <google/protobuf/unknown_field_set.h>
 #include <grpcpp/impl/codegen/client_unary_call.h>
 
-#include <asio.hpp>
 #include <set>
 
 #include "server/test_client.h"
@@ -23,12 +22,6 @@ grpc::Status request_digest(const std::shared_ptr<grpc::Channel>& channel, uint3
   request.set_shard(shard);
   v1::RequestDigestResponse response;
   return v1::Admin::NewStub(channel)->RequestDigest(make_context().get(), request, &response);
-}
-
-std::string fetch_metrics(const Address& address) {
-  asio::ip::tcp::iostream connection(address.host, std::to_string(address.port));
-  connection << "GET /metrics HTTP/1.0\r\n\r\n" << std::flush;
-  return (std::ostringstream() << connection.rdbuf()).str();
 }
 
 // Sends a ServerReflectionRequest with one string field, and returns the serialized response. Debian ships
@@ -127,10 +120,10 @@ TEST(AdminTest, ServesPrometheusMetrics) {
   TestCluster cluster;
   cluster.start_node(0);
   const Address& address = cluster.get_config().nodes[0].metrics->listen;
-  EXPECT_THAT(fetch_metrics(address), HasSubstr("\ntideline_is_serving 0\n"));
+  EXPECT_THAT(send_http_request(address, "GET /metrics HTTP/1.0"), HasSubstr("\ntideline_is_serving 0\n"));
   cluster.start_all_nodes();
   execute_transaction(cluster.connect_to_node(0), make_put("a/1", "value"));
-  const std::string metrics = fetch_metrics(address);
+  const std::string metrics = send_http_request(address, "GET /metrics HTTP/1.0");
   for (const char* line :
        {"tideline_is_serving 1\n", "# TYPE tideline_commits_total counter\n", "tideline_commits_total 1\n",
         "tideline_replica_is_leader{shard=\"0\"} 1\n", "tideline_replication_lag_seconds{shard=\"0\"} ",

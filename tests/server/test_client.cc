@@ -1,5 +1,7 @@
 #include "server/test_client.h"
 
+#include <boost/asio/ip/tcp.hpp>
+
 namespace tideline {
 
 v1::Transaction make_get(const std::string& partition, uint64_t tag) {
@@ -51,6 +53,22 @@ v1::Answer execute_transaction(const std::shared_ptr<grpc::Channel>& channel, v1
 grpc::Status try_execute(const std::shared_ptr<grpc::Channel>& channel, const v1::Transaction& transaction) {
   v1::Answer answer;
   return v1::Tideline::NewStub(channel)->Execute(make_context().get(), transaction, &answer);
+}
+
+std::string send_http_request(const Address& address, const std::string& request_line) {
+  boost::asio::ip::tcp::iostream connection(address.host, std::to_string(address.port));
+  connection.expires_after(kTestTimeout);
+  connection << request_line << "\r\n\r\n" << std::flush;
+  return (std::ostringstream() << connection.rdbuf()).str();
+}
+
+double fetch_metric(TestCluster& cluster, NodeId node, const std::string& name) {
+  const std::string response =
+      send_http_request(cluster.get_config().nodes[node].metrics->listen, "GET /metrics HTTP/1.0");
+  const std::string prefix = "\ntideline_" + name + " ";
+  const size_t position = response.find(prefix);
+  if (position == std::string::npos) throw std::runtime_error("no sample of " + name + " in: " + response);
+  return std::stod(response.substr(position + prefix.size()));
 }
 
 }  // namespace tideline

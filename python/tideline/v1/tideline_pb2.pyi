@@ -151,7 +151,9 @@ class MoveLeaderResponse(_message.Message):
     def __init__(self) -> None: ...
 
 class NodeStatus(_message.Message):
-    __slots__ = ["cluster_id", "counters", "cpu_time_us", "disk_available_bytes", "disk_used_bytes", "links", "missing_witness_sites", "node_name", "pending_send_count", "replicas", "resident_memory_bytes", "shards", "site", "start_count", "state", "uptime_us", "version", "worker_count"]
+    __slots__ = ["certificate_remaining_seconds", "clock_error_us", "cluster_id", "counters", "cpu_time_us", "disk_available_bytes", "disk_used_bytes", "is_clock_wrong", "links", "missing_witness_sites", "node_name", "outage", "pending_send_count", "replicas", "resident_memory_bytes", "shards", "site", "start_count", "state", "uptime_us", "version", "worker_count"]
+    class Outage(int, metaclass=_enum_type_wrapper.EnumTypeWrapper):
+        __slots__ = []
     class State(int, metaclass=_enum_type_wrapper.EnumTypeWrapper):
         __slots__ = []
     class CountersEntry(_message.Message):
@@ -161,14 +163,21 @@ class NodeStatus(_message.Message):
         key: str
         value: int
         def __init__(self, key: _Optional[str] = ..., value: _Optional[int] = ...) -> None: ...
+    CERTIFICATE_REMAINING_SECONDS_FIELD_NUMBER: _ClassVar[int]
+    CLOCK_ERROR_US_FIELD_NUMBER: _ClassVar[int]
     CLUSTER_ID_FIELD_NUMBER: _ClassVar[int]
     COUNTERS_FIELD_NUMBER: _ClassVar[int]
     CPU_TIME_US_FIELD_NUMBER: _ClassVar[int]
     DISK_AVAILABLE_BYTES_FIELD_NUMBER: _ClassVar[int]
     DISK_USED_BYTES_FIELD_NUMBER: _ClassVar[int]
+    IMPAIRED: NodeStatus.Outage
+    IS_CLOCK_WRONG_FIELD_NUMBER: _ClassVar[int]
     LINKS_FIELD_NUMBER: _ClassVar[int]
     MISSING_WITNESS_SITES_FIELD_NUMBER: _ClassVar[int]
     NODE_NAME_FIELD_NUMBER: _ClassVar[int]
+    NO_OUTAGE: NodeStatus.Outage
+    NO_SHARD_AVAILABLE: NodeStatus.Outage
+    OUTAGE_FIELD_NUMBER: _ClassVar[int]
     PENDING_SEND_COUNT_FIELD_NUMBER: _ClassVar[int]
     REPLICAS_FIELD_NUMBER: _ClassVar[int]
     RESIDENT_MEMORY_BYTES_FIELD_NUMBER: _ClassVar[int]
@@ -183,14 +192,19 @@ class NodeStatus(_message.Message):
     UPTIME_US_FIELD_NUMBER: _ClassVar[int]
     VERSION_FIELD_NUMBER: _ClassVar[int]
     WORKER_COUNT_FIELD_NUMBER: _ClassVar[int]
+    WORKER_UNRESPONSIVE: NodeStatus.Outage
+    certificate_remaining_seconds: int
+    clock_error_us: int
     cluster_id: str
     counters: _containers.ScalarMap[str, int]
     cpu_time_us: int
     disk_available_bytes: int
     disk_used_bytes: int
+    is_clock_wrong: bool
     links: _containers.RepeatedCompositeFieldContainer[LinkStatus]
     missing_witness_sites: _containers.RepeatedScalarFieldContainer[str]
     node_name: str
+    outage: NodeStatus.Outage
     pending_send_count: int
     replicas: _containers.RepeatedCompositeFieldContainer[ReplicaStatus]
     resident_memory_bytes: int
@@ -201,7 +215,7 @@ class NodeStatus(_message.Message):
     uptime_us: int
     version: str
     worker_count: int
-    def __init__(self, cluster_id: _Optional[str] = ..., node_name: _Optional[str] = ..., site: _Optional[str] = ..., version: _Optional[str] = ..., state: _Optional[_Union[NodeStatus.State, str]] = ..., missing_witness_sites: _Optional[_Iterable[str]] = ..., start_count: _Optional[int] = ..., uptime_us: _Optional[int] = ..., worker_count: _Optional[int] = ..., counters: _Optional[_Mapping[str, int]] = ..., pending_send_count: _Optional[int] = ..., replicas: _Optional[_Iterable[_Union[ReplicaStatus, _Mapping]]] = ..., shards: _Optional[_Iterable[_Union[ShardView, _Mapping]]] = ..., links: _Optional[_Iterable[_Union[LinkStatus, _Mapping]]] = ..., resident_memory_bytes: _Optional[int] = ..., disk_used_bytes: _Optional[int] = ..., disk_available_bytes: _Optional[int] = ..., cpu_time_us: _Optional[int] = ...) -> None: ...
+    def __init__(self, cluster_id: _Optional[str] = ..., node_name: _Optional[str] = ..., site: _Optional[str] = ..., version: _Optional[str] = ..., state: _Optional[_Union[NodeStatus.State, str]] = ..., missing_witness_sites: _Optional[_Iterable[str]] = ..., start_count: _Optional[int] = ..., uptime_us: _Optional[int] = ..., worker_count: _Optional[int] = ..., counters: _Optional[_Mapping[str, int]] = ..., pending_send_count: _Optional[int] = ..., replicas: _Optional[_Iterable[_Union[ReplicaStatus, _Mapping]]] = ..., shards: _Optional[_Iterable[_Union[ShardView, _Mapping]]] = ..., links: _Optional[_Iterable[_Union[LinkStatus, _Mapping]]] = ..., resident_memory_bytes: _Optional[int] = ..., disk_used_bytes: _Optional[int] = ..., disk_available_bytes: _Optional[int] = ..., cpu_time_us: _Optional[int] = ..., clock_error_us: _Optional[int] = ..., is_clock_wrong: bool = ..., outage: _Optional[_Union[NodeStatus.Outage, str]] = ..., certificate_remaining_seconds: _Optional[int] = ...) -> None: ...
 
 class Operation(_message.Message):
     __slots__ = ["amount", "bytes_value", "end_item", "expected_entries", "integer_value", "item", "kind", "limit", "max", "min", "must_exist", "partition", "reverse"]
@@ -249,34 +263,44 @@ class Operation(_message.Message):
     def __init__(self, kind: _Optional[_Union[Operation.Kind, str]] = ..., partition: _Optional[bytes] = ..., item: _Optional[bytes] = ..., bytes_value: _Optional[bytes] = ..., integer_value: _Optional[int] = ..., amount: _Optional[int] = ..., min: _Optional[int] = ..., max: _Optional[int] = ..., must_exist: bool = ..., end_item: _Optional[bytes] = ..., limit: _Optional[int] = ..., reverse: bool = ..., expected_entries: _Optional[_Iterable[_Union[Entry, _Mapping]]] = ...) -> None: ...
 
 class ReplicaStatus(_message.Message):
-    __slots__ = ["applied_index", "digest", "digest_index", "epoch_bytes", "is_lagging", "is_receiving_snapshot", "is_recovering", "last_index", "open_record_count", "replication_lag_us", "retained_commit_count", "role", "shard", "term", "unconfirmed_write_count", "undecided_prepare_count", "waiting_piece_count"]
+    __slots__ = ["applied_index", "digest", "digest_index", "epoch_bytes", "impairment", "is_lagging", "is_receiving_snapshot", "is_recovering", "last_index", "open_record_count", "replication_lag_us", "retained_commit_count", "role", "shard", "term", "unconfirmed_write_count", "undecided_prepare_count", "waiting_piece_count"]
+    class Impairment(int, metaclass=_enum_type_wrapper.EnumTypeWrapper):
+        __slots__ = []
     class Role(int, metaclass=_enum_type_wrapper.EnumTypeWrapper):
         __slots__ = []
     APPLIED_INDEX_FIELD_NUMBER: _ClassVar[int]
     CANDIDATE: ReplicaStatus.Role
     DIGEST_FIELD_NUMBER: _ClassVar[int]
     DIGEST_INDEX_FIELD_NUMBER: _ClassVar[int]
+    DISK_STALLED: ReplicaStatus.Impairment
     EPOCH_BYTES_FIELD_NUMBER: _ClassVar[int]
     FOLLOWER: ReplicaStatus.Role
+    IMPAIRMENT_FIELD_NUMBER: _ClassVar[int]
     IS_LAGGING_FIELD_NUMBER: _ClassVar[int]
     IS_RECEIVING_SNAPSHOT_FIELD_NUMBER: _ClassVar[int]
     IS_RECOVERING_FIELD_NUMBER: _ClassVar[int]
     LAST_INDEX_FIELD_NUMBER: _ClassVar[int]
     LEADER: ReplicaStatus.Role
+    NO_IMPAIRMENT: ReplicaStatus.Impairment
     OPEN_RECORD_COUNT_FIELD_NUMBER: _ClassVar[int]
+    READS_STALLED: ReplicaStatus.Impairment
     REPLICATION_LAG_US_FIELD_NUMBER: _ClassVar[int]
     RETAINED_COMMIT_COUNT_FIELD_NUMBER: _ClassVar[int]
     ROLE_FIELD_NUMBER: _ClassVar[int]
     ROLE_UNSPECIFIED: ReplicaStatus.Role
     SHARD_FIELD_NUMBER: _ClassVar[int]
+    SLOW_LINKS: ReplicaStatus.Impairment
+    STORE_BACKLOGGED: ReplicaStatus.Impairment
     TERM_FIELD_NUMBER: _ClassVar[int]
     UNCONFIRMED_WRITE_COUNT_FIELD_NUMBER: _ClassVar[int]
     UNDECIDED_PREPARE_COUNT_FIELD_NUMBER: _ClassVar[int]
     WAITING_PIECE_COUNT_FIELD_NUMBER: _ClassVar[int]
+    WORKER_LATE: ReplicaStatus.Impairment
     applied_index: int
     digest: int
     digest_index: int
     epoch_bytes: int
+    impairment: ReplicaStatus.Impairment
     is_lagging: bool
     is_receiving_snapshot: bool
     is_recovering: bool
@@ -290,7 +314,7 @@ class ReplicaStatus(_message.Message):
     unconfirmed_write_count: int
     undecided_prepare_count: int
     waiting_piece_count: int
-    def __init__(self, shard: _Optional[int] = ..., role: _Optional[_Union[ReplicaStatus.Role, str]] = ..., term: _Optional[int] = ..., is_recovering: bool = ..., is_receiving_snapshot: bool = ..., last_index: _Optional[int] = ..., applied_index: _Optional[int] = ..., replication_lag_us: _Optional[int] = ..., is_lagging: bool = ..., unconfirmed_write_count: _Optional[int] = ..., undecided_prepare_count: _Optional[int] = ..., retained_commit_count: _Optional[int] = ..., waiting_piece_count: _Optional[int] = ..., open_record_count: _Optional[int] = ..., epoch_bytes: _Optional[int] = ..., digest_index: _Optional[int] = ..., digest: _Optional[int] = ...) -> None: ...
+    def __init__(self, shard: _Optional[int] = ..., role: _Optional[_Union[ReplicaStatus.Role, str]] = ..., term: _Optional[int] = ..., is_recovering: bool = ..., is_receiving_snapshot: bool = ..., last_index: _Optional[int] = ..., applied_index: _Optional[int] = ..., replication_lag_us: _Optional[int] = ..., is_lagging: bool = ..., unconfirmed_write_count: _Optional[int] = ..., undecided_prepare_count: _Optional[int] = ..., retained_commit_count: _Optional[int] = ..., waiting_piece_count: _Optional[int] = ..., open_record_count: _Optional[int] = ..., epoch_bytes: _Optional[int] = ..., digest_index: _Optional[int] = ..., digest: _Optional[int] = ..., impairment: _Optional[_Union[ReplicaStatus.Impairment, str]] = ...) -> None: ...
 
 class RequestDigestRequest(_message.Message):
     __slots__ = ["shard"]

@@ -13,7 +13,7 @@ grpc::Status AdminService::GetStatus(grpc::ServerContext* context, const v1::Get
                                      v1::NodeStatus* response) {
   grpc::Status permission = check_caller_role(runtime_.get_config(), *context, CertificateRole::kAdmin);
   if (!permission.ok()) return permission;
-  absl::StatusOr<v1::NodeStatus> status = collect_node_status(runtime_, statistics_);
+  absl::StatusOr<v1::NodeStatus> status = collect_node_status(monitor_);
   if (status.ok()) response->Swap(&*status);
   return make_grpc_status(status.status());
 }

@@ -1,18 +1,14 @@
 // The service Admin. Its calls are rare and may block, so they run on gRPC's synchronous threads.
 #pragma once
 
-#include <span>
-
-#include "server/monitoring/frontend_statistics.h"
-#include "server/runtime/node_runtime.h"
+#include "server/monitoring/node_monitor.h"
 #include "tideline/v1/tideline.grpc.pb.h"
 
 namespace tideline {
 
 class AdminService final : public v1::Admin::Service {
  public:
-  AdminService(NodeRuntime& runtime, std::span<const FrontendStatistics> statistics)
-      : runtime_(runtime), statistics_(statistics) {}
+  explicit AdminService(const NodeMonitor& monitor) : runtime_(monitor.get_runtime()), monitor_(monitor) {}
 
   grpc::Status GetStatus(grpc::ServerContext* context, const v1::GetStatusRequest* request,
                          v1::NodeStatus* response) override;
@@ -27,7 +23,7 @@ class AdminService final : public v1::Admin::Service {
   void post_shard_task(ShardId shard, WorkerThread::Task task);
 
   NodeRuntime& runtime_;
-  const std::span<const FrontendStatistics> statistics_;
+  const NodeMonitor& monitor_;
 };
 
 }  // namespace tideline

@@ -2,6 +2,7 @@
 
 #include <fmt/core.h>
 #include <grpcpp/ext/proto_server_reflection_plugin.h>
+#include <unistd.h>
 
 #include <mutex>
 
@@ -11,6 +12,9 @@
 namespace tideline {
 namespace {
 
+// Covers the handshakes of TLS and HTTP/2. Until then, a connection without a certificate counts against the
+// limit.
+constexpr int kHandshakeTimeoutMs = 10'000;
 // A connection is closed if its client does not answer a ping in time.
 constexpr int kKeepaliveIntervalMs = 10'000;
 constexpr int kKeepaliveTimeoutMs = 20'000;
@@ -32,8 +36,7 @@ absl::StatusOr<std::shared_ptr<grpc::ServerCredentials>> make_credentials(const 
 }
 
 void configure_transport(grpc::ServerBuilder& builder, uint64_t memory_budget_bytes) {
-  // By default a second process could bind the same port, and would get half of the connections.
-  builder.AddChannelArgument(GRPC_ARG_ALLOW_REUSEPORT, 0);
+  builder.AddChannelArgument(GRPC_ARG_SERVER_HANDSHAKE_TIMEOUT_MS, kHandshakeTimeoutMs);
   builder.AddChannelArgument(GRPC_ARG_KEEPALIVE_TIME_MS, kKeepaliveIntervalMs);
   builder.AddChannelArgument(GRPC_ARG_KEEPALIVE_TIMEOUT_MS, kKeepaliveTimeoutMs);
   builder.AddChannelArgument(GRPC_ARG_KEEPALIVE_PERMIT_WITHOUT_CALLS, 1);
@@ -54,12 +57,13 @@ void configure_transport(grpc::ServerBuilder& builder, uint64_t memory_budget_by
 
 }  // namespace
 
-Frontend::Frontend(NodeRuntime& runtime)
-    : runtime_(runtime),
-      statistics_(runtime.get_node_config().resources.frontend_threads),
-      admin_service_(runtime, statistics_) {}
+Frontend::Frontend(NodeMonitor& monitor)
+    : runtime_(monitor.get_runtime()), monitor_(monitor), admin_service_(monitor) {
+  services_.monitor = &monitor;
+}
 
 Frontend::~Frontend() {
+  listener_.reset();
   if (server_ != nullptr) server_->Shutdown(std::chrono::system_clock::now() + kShutdownTimeout);
   threads_.clear();
   for (const auto& queue : queues_) {
@@ -75,21 +79,29 @@ absl::Status Frontend::start_serving() {
   std::call_once(reflection_flag, grpc::reflection::InitProtoReflectionServerBuilderPlugin);
   const auto credentials = make_credentials(runtime_);
   if (!credentials.ok()) return credentials.status();
-  const std::string address = runtime_.get_node_config().client.listen.to_string();
+  const absl::StatusOr<size_t> connection_limit = compute_connection_limit(sysconf(_SC_OPEN_MAX));
+  if (!connection_limit.ok()) return connection_limit.status();
+  const std::span<FrontendStatistics> statistics = monitor_.get_frontends();
 
   grpc::ServerBuilder builder;
   configure_transport(builder, runtime_.get_node_config().resources.memory_budget_bytes);
-  builder.AddListeningPort(address, *credentials);
+  auto acceptor = builder.experimental().AddExternalConnectionAcceptor(
+      grpc::ServerBuilder::experimental_type::ExternalConnectionType::FROM_FD, *credentials);
   builder.RegisterService(&services_.api).RegisterService(&services_.health).RegisterService(&admin_service_);
-  while (queues_.size() < statistics_.size()) queues_.push_back(builder.AddCompletionQueue());
+  while (queues_.size() < statistics.size()) queues_.push_back(builder.AddCompletionQueue());
   server_ = builder.BuildAndStart();
-  if (server_ == nullptr) {
-    return absl::UnavailableError(
-        fmt::format("cannot listen on the client address {}: it is in use or not local", address));
-  }
+  if (server_ == nullptr)
+    return absl::FailedPreconditionError("cannot start the gRPC server; see its log lines");
+  auto listener =
+      start_client_listener({.address = runtime_.get_node_config().client.listen,
+                             .max_connection_count = *connection_limit,
+                             .acknowledgement_timeout = std::chrono::milliseconds(kKeepaliveTimeoutMs)},
+                            std::move(acceptor), monitor_.get_connections());
+  if (!listener.ok()) return listener.status();
+  listener_ = *std::move(listener);
   for (size_t index = 0; index < queues_.size(); ++index) {
     threads_.push_back(std::make_unique<FrontendThread>(runtime_, services_, static_cast<uint16_t>(index),
-                                                        *queues_[index], statistics_[index]));
+                                                        *queues_[index], statistics[index]));
   }
   return absl::OkStatus();
 }

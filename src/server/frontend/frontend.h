@@ -5,34 +5,33 @@
 #include <grpcpp/grpcpp.h>
 
 #include <memory>
-#include <span>
 #include <vector>
 
 #include "server/frontend/admin_service.h"
+#include "server/frontend/client_listener.h"
 #include "server/frontend/frontend_thread.h"
 
 namespace tideline {
 
 class Frontend {
  public:
-  explicit Frontend(NodeRuntime& runtime);
+  explicit Frontend(NodeMonitor& monitor);
   // Gives clients a moment to receive their last answers, and closes the connections. If `start` succeeded,
   // the runtime's workers must have stopped.
   ~Frontend();
 
   // Binds the node's client address.
   absl::Status start_serving();
-  // Indexed by thread.
-  std::span<const FrontendStatistics> get_statistics() const { return statistics_; }
 
  private:
   NodeRuntime& runtime_;
-  std::vector<FrontendStatistics> statistics_;
+  NodeMonitor& monitor_;
   FrontendServices services_;
   AdminService admin_service_;
   std::vector<std::unique_ptr<grpc::ServerCompletionQueue>> queues_;
   std::unique_ptr<grpc::Server> server_;
   std::vector<std::unique_ptr<FrontendThread>> threads_;
+  std::unique_ptr<ClientListener> listener_;
 };
 
 }  // namespace tideline

@@ -28,7 +28,7 @@ class HealthWatchCall final : public Call {
 
   void start_operations() override {
     if (is_writing_ || is_closed_) return;
-    const HealthResponse response = get_health(environment_.runtime, request_.get_view());
+    const HealthResponse response = get_health(*environment_.services.monitor, request_.get_view());
     if (response.status() != last_status_) {
       last_status_ = response.status();
       is_writing_ = true;
@@ -52,7 +52,7 @@ class HealthWatchCall final : public Call {
   bool is_closed_ = false;
 };
 
-HealthResponse::ServingStatus get_serving_status(const NodeRuntime& runtime, std::string_view request_bytes) {
+HealthResponse::ServingStatus get_serving_status(const NodeMonitor& monitor, std::string_view request_bytes) {
   grpc::health::v1::HealthCheckRequest request;
   if (!request.ParseFromArray(request_bytes.data(), static_cast<int>(request_bytes.size()))) {
     return HealthResponse::SERVICE_UNKNOWN;
@@ -61,14 +61,14 @@ HealthResponse::ServingStatus get_serving_status(const NodeRuntime& runtime, std
   if (!request.service().empty() && request.service() != v1::Tideline::service_full_name()) {
     return HealthResponse::SERVICE_UNKNOWN;
   }
-  return runtime.get_state() == NodeState::kServing ? HealthResponse::SERVING : HealthResponse::NOT_SERVING;
+  return monitor.is_serving() ? HealthResponse::SERVING : HealthResponse::NOT_SERVING;
 }
 
 }  // namespace
 
-HealthResponse get_health(const NodeRuntime& runtime, std::string_view request) {
+HealthResponse get_health(const NodeMonitor& monitor, std::string_view request) {
   HealthResponse response;
-  response.set_status(get_serving_status(runtime, request));
+  response.set_status(get_serving_status(monitor, request));
   return response;
 }
 

@@ -4,6 +4,7 @@
 #include <atomic>
 
 #include "grpc/health/v1/health.grpc.pb.h"
+#include "server/monitoring/node_monitor.h"
 #include "tideline/v1/tideline.grpc.pb.h"
 
 namespace tideline {
@@ -16,6 +17,8 @@ struct FrontendServices {
       Api::WithRawMethod_ExecuteStream<Api::WithRawMethod_LookUp<Api::WithRawMethod_Describe<Api::Service>>>>
       api;
   Health::WithRawMethod_Check<Health::WithRawMethod_Watch<Health::Service>> health;
+  // Answers `health`.
+  const NodeMonitor* monitor = nullptr;
   // Open calls of ExecuteStream and Health.Watch, on all threads.
   std::atomic<size_t> stream_count = 0;
 };

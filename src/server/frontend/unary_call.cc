@@ -68,7 +68,7 @@ class UnaryCall final : public Call, private AnswerSink {
   }
 
   grpc::Status check_health(std::string_view request) {
-    const HealthResponse response = get_health(environment_.runtime, request);
+    const HealthResponse response = get_health(*environment_.services.monitor, request);
     if (response.status() == HealthResponse::SERVICE_UNKNOWN) {
       return {grpc::StatusCode::NOT_FOUND, "the node has no service with the requested name"};
     }

@@ -62,4 +62,11 @@ struct alignas(64) FrontendStatistics {
   LatencyHistogram final_latency;
 };
 
+// The TCP connections of clients, which the listener's thread counts.
+struct ConnectionStatistics {
+  std::atomic<uint64_t> open_count = 0;
+  std::atomic<uint64_t> max_count = 0;
+  std::atomic<uint64_t> refused_count = 0;
+};
+
 }  // namespace tideline

@@ -1,13 +1,15 @@
 #include "server/monitoring/metrics.h"
 
+#include <absl/strings/ascii.h>
 #include <fmt/core.h>
 #include <prometheus/metric_family.h>
+#include <prometheus/text_serializer.h>
 
-#include <asio/ip/tcp.hpp>
 #include <functional>
-#include <future>
 #include <limits>
+#include <ranges>
 
+#include "server/logging.h"
 #include "server/monitoring/node_status.h"
 
 namespace tideline {
@@ -72,6 +74,10 @@ class MetricList {
   std::vector<MetricFamily> families_;
 };
 
+ClientMetric::Label make_cause_label(const std::string& enumerator_name) {
+  return {"cause", absl::AsciiStrToLower(enumerator_name)};
+}
+
 void add_node_metrics(const v1::NodeStatus& status, MetricList& list) {
 #define TIDELINE_ADD_COUNTER(name, description) \
   list.add_value(#name "_total", description, status.counters().at(#name));
@@ -98,6 +104,11 @@ void add_shard_metrics(const v1::NodeStatus& status, MetricList& list) {
   add_replicas("replica_is_leader", "1 if this node leads the shard",
                [](const Replica& replica) { return replica.role() == Replica::LEADER; });
   add_replicas("replica_is_recovering", "1 while the replica is being rebuilt", &Replica::is_recovering);
+  list.add_series(
+      "impaired_replicas", "Replicas on this node that cannot lead for this cause",
+      std::views::iota(int{Replica::NO_IMPAIRMENT} + 1, Replica::Impairment_ARRAYSIZE),
+      [](int cause) { return make_cause_label(Replica::Impairment_Name(cause)); },
+      [&](int cause) { return std::ranges::count(status.replicas(), cause, &Replica::impairment); });
   add_replicas("replica_term", "Current term", &Replica::term);
   add_replicas("replica_last_index", "Last epoch in the log", &Replica::last_index);
   add_replicas("replica_applied_index", "Last epoch applied to the store", &Replica::applied_index);
@@ -173,58 +184,47 @@ void add_frontend_metrics(std::span<const FrontendStatistics> frontends, MetricL
                      frontends, &FrontendStatistics::final_latency);
 }
 
-class NodeCollector final : public prometheus::Collectable {
- public:
-  NodeCollector(NodeRuntime& runtime, std::span<const FrontendStatistics> frontends)
-      : runtime_(runtime), frontends_(frontends) {}
+void add_connection_metrics(const ConnectionStatistics& connections, MetricList& list) {
+  list.add_value("client_connections", "Open connections of clients", connections.open_count.load());
+  list.add_value("client_connection_limit", "Client connections that the limit on open files allows",
+                 connections.max_count.load());
+  list.add_value("refused_connections_total", "Client connections closed because of client_connection_limit",
+                 connections.refused_count.load());
+}
 
-  std::vector<MetricFamily> Collect() const override {
-    MetricList list;
-    const absl::StatusOr<v1::NodeStatus> status = collect_node_status(runtime_, frontends_);
-    list.add_value("is_serving", "1 if the node accepts transactions and its workers respond",
-                   status.ok() && status->state() == v1::NodeStatus::SERVING);
-    if (status.ok()) {
-      add_node_metrics(*status, list);
-      add_shard_metrics(*status, list);
-    }
-    add_peer_metrics(runtime_, list);
-    add_frontend_metrics(frontends_, list);
-    add_cause_metrics(frontends_, list);
-    for (const StorageStatistic& statistic : runtime_.get_storage().get_statistics()) {
-      list.add_value(statistic.name, statistic.description, statistic.value);
-    }
-    return list.take_families();
-  }
-
- private:
-  NodeRuntime& runtime_;
-  std::span<const FrontendStatistics> frontends_;
-};
-
-}  // namespace
-
-MetricsEndpoint::MetricsEndpoint(NodeRuntime& runtime, std::span<const FrontendStatistics> frontends)
-    : collector_(std::make_shared<NodeCollector>(runtime, frontends)) {}
-
-MetricsEndpoint::~MetricsEndpoint() {
-  if (exposer_ == nullptr) return;
-  // The exposer's thread notices a stop only after a poll of up to 2 s, unless a connection wakes it.
-  const std::future<void> stop = std::async(std::launch::async, [this] { exposer_.reset(); });
-  while (stop.wait_for(std::chrono::milliseconds(20)) != std::future_status::ready) {
-    const asio::ip::tcp::iostream connection(address_.host, std::to_string(address_.port));
+void add_health_metrics(const NodeMonitor& monitor, MetricList& list) {
+  list.add_value("is_serving", "1 if the health check answers SERVING", monitor.is_serving());
+  list.add_series(
+      "outage", "1 while the node is not serving for this cause",
+      std::views::iota(int{v1::NodeStatus::NO_OUTAGE} + 1, v1::NodeStatus::Outage_ARRAYSIZE),
+      [](int cause) { return make_cause_label(v1::NodeStatus::Outage_Name(cause)); },
+      [outage = monitor.get_outage()](int cause) { return cause == outage; });
+  list.add_value("dropped_log_lines_total", "Log lines that standard error did not accept",
+                 get_dropped_log_line_count());
+  if (const auto expiry = monitor.get_certificate_expiry()) {
+    list.add_value("certificate_expiry_timestamp_seconds",
+                   "Unix time at which the node's certificate or its authority's expires", expiry->count());
   }
 }
 
-absl::Status MetricsEndpoint::start_serving(const Address& address) {
-  address_ = address;
-  try {
-    exposer_ = std::make_unique<prometheus::Exposer>(address.to_string());
-  } catch (const std::exception&) {
-    return absl::UnavailableError(fmt::format(
-        "cannot listen on the metrics address {}: it is in use or not local", address.to_string()));
+}  // namespace
+
+std::string format_metrics(const NodeMonitor& monitor) {
+  MetricList list;
+  const NodeRuntime& runtime = monitor.get_runtime();
+  if (const absl::StatusOr<v1::NodeStatus> status = collect_node_status(monitor); status.ok()) {
+    add_node_metrics(*status, list);
+    add_shard_metrics(*status, list);
   }
-  exposer_->RegisterCollectable(collector_);
-  return absl::OkStatus();
+  add_health_metrics(monitor, list);
+  add_peer_metrics(runtime, list);
+  add_frontend_metrics(monitor.get_frontends(), list);
+  add_cause_metrics(monitor.get_frontends(), list);
+  add_connection_metrics(monitor.get_connections(), list);
+  for (const StorageStatistic& statistic : runtime.get_storage().get_statistics()) {
+    list.add_value(statistic.name, statistic.description, statistic.value);
+  }
+  return prometheus::TextSerializer().Serialize(list.take_families());
 }
 
 }  // namespace tideline

@@ -98,19 +98,6 @@ void add_links(const NodeRuntime& runtime, v1::NodeStatus& status) {
   }
 }
 
-// Skips the files that the storage deletes during the traversal.
-uint64_t measure_directory_size(const fs::path& directory) {
-  uint64_t total_bytes = 0;
-  std::error_code traversal_error;
-  for (fs::recursive_directory_iterator entry(directory, traversal_error); entry != end(entry);
-       entry.increment(traversal_error)) {
-    std::error_code size_error;
-    const uintmax_t size = entry->file_size(size_error);
-    if (!size_error) total_bytes += size;
-  }
-  return total_bytes;
-}
-
 void add_resource_usage(const fs::path& data_directory, v1::NodeStatus& status) {
   uint64_t virtual_pages = 0;
   uint64_t resident_pages = 0;
@@ -150,8 +137,22 @@ v1::ClusterDescription describe_cluster(const NodeRuntime& runtime) {
   return description;
 }
 
-absl::StatusOr<v1::NodeStatus> collect_node_status(NodeRuntime& runtime,
-                                                   std::span<const FrontendStatistics> frontends) {
+uint64_t measure_directory_size(const fs::path& directory) {
+  uint64_t total_bytes = 0;
+  // A recursive_directory_iterator would end at its first error.
+  std::error_code traversal_error;
+  for (fs::directory_iterator entry(directory, traversal_error); entry != end(entry);
+       entry.increment(traversal_error)) {
+    std::error_code error;
+    const bool is_directory = entry->is_directory(error) && !entry->is_symlink(error);
+    const uintmax_t size = is_directory ? measure_directory_size(entry->path()) : entry->file_size(error);
+    if (!error) total_bytes += size;
+  }
+  return total_bytes;
+}
+
+absl::StatusOr<v1::NodeStatus> collect_node_status(const NodeMonitor& monitor) {
+  NodeRuntime& runtime = monitor.get_runtime();
   const NodeConfig& node = runtime.get_node_config();
   v1::NodeStatus status;
   status.set_cluster_id(runtime.get_config().cluster_id);
@@ -162,10 +163,15 @@ absl::StatusOr<v1::NodeStatus> collect_node_status(NodeRuntime& runtime,
   status.set_start_count(runtime.get_start_count());
   status.set_uptime_us(runtime.get_uptime().count());
   status.set_worker_count(static_cast<uint32_t>(runtime.get_worker_count()));
+  status.set_outage(monitor.get_outage());
+  if (const auto expiry = monitor.get_certificate_expiry()) {
+    status.set_certificate_remaining_seconds(
+        (*expiry - std::chrono::floor<std::chrono::seconds>(read_wall_clock())).count());
+  }
 
   const absl::StatusOr<std::vector<WorkerStatus>> workers = runtime.collect_worker_statuses();
   if (!workers.ok()) return workers.status();
-  add_counters(*workers, frontends, status);
+  add_counters(*workers, monitor.get_frontends(), status);
   add_replicas(*workers, status);
   add_shard_views(runtime, *workers, status);
   add_links(runtime, status);

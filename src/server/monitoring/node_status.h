@@ -3,10 +3,7 @@
 
 #include <absl/status/statusor.h>
 
-#include <span>
-
-#include "server/monitoring/frontend_statistics.h"
-#include "server/runtime/node_runtime.h"
+#include "server/monitoring/node_monitor.h"
 #include "tideline/v1/tideline.pb.h"
 
 namespace tideline {
@@ -14,7 +11,10 @@ namespace tideline {
 v1::ClusterDescription describe_cluster(const NodeRuntime& runtime);
 
 // Blocks until every worker has reported, and merges their views.
-absl::StatusOr<v1::NodeStatus> collect_node_status(NodeRuntime& runtime,
-                                                   std::span<const FrontendStatistics> frontends);
+absl::StatusOr<v1::NodeStatus> collect_node_status(const NodeMonitor& monitor);
+
+// Returns the total size of the files below `directory`, without those that are unreadable or that are
+// deleted during the traversal.
+uint64_t measure_directory_size(const std::filesystem::path& directory);
 
 }  // namespace tideline

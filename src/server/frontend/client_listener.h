@@ -1,0 +1,39 @@
+// Accepts the connections of clients and passes them to gRPC. gRPC's own listener has no limit on their
+// number, stops for good after EMFILE, and gives no access to their socket options.
+#pragma once
+
+#include <absl/status/statusor.h>
+#include <grpcpp/server_builder.h>
+
+#include <memory>
+
+#include "config/address.h"
+#include "server/monitoring/frontend_statistics.h"
+
+namespace tideline {
+
+// Returns how many clients may connect to a process that may open `descriptor_limit` files. Fails if storage
+// and peers would leave too few.
+absl::StatusOr<size_t> compute_connection_limit(size_t descriptor_limit);
+
+struct ClientListenerOptions {
+  Address address;
+  // Further connections are closed at once, so that their clients fail over.
+  size_t max_connection_count = 0;
+  // A connection ends if its client acknowledges no data for this long.
+  std::chrono::milliseconds acknowledgement_timeout{0};
+};
+
+// Destruction closes the listening sockets, and leaves the connections to gRPC.
+class ClientListener {
+ public:
+  virtual ~ClientListener() = default;
+};
+
+// The server of `acceptor` has started, and must not shut down before the listener is destroyed.
+absl::StatusOr<std::unique_ptr<ClientListener>> start_client_listener(
+    const ClientListenerOptions& options,
+    std::unique_ptr<grpc::experimental::ExternalConnectionAcceptor> acceptor,
+    ConnectionStatistics& statistics);
+
+}  // namespace tideline

@@ -1,0 +1,42 @@
+#include "server/monitoring/health_rule.h"
+
+#include <algorithm>
+
+namespace tideline {
+namespace {
+
+// Several times the longest round trip between two regions.
+constexpr Duration kStallThreshold = std::chrono::seconds(1);
+
+bool can_confirm(const std::vector<WorkerStatus>& workers, size_t shard) {
+  bool has_leader = false;
+  for (const WorkerStatus& worker : workers) {
+    if (worker.shards[shard].stalled_for > kStallThreshold) return false;
+    has_leader |= worker.shards[shard].leader != kNoNode;
+  }
+  return has_leader;
+}
+
+HealthRule::Outage find_outage(const std::vector<WorkerStatus>& workers) {
+  if (workers.empty()) return v1::NodeStatus::NO_OUTAGE;
+  // One shard suffices, because a shard that is down for all nodes is no reason to avoid this one.
+  for (size_t shard = 0; shard < workers[0].shards.size(); ++shard) {
+    if (can_confirm(workers, shard)) return v1::NodeStatus::NO_OUTAGE;
+  }
+  return v1::NodeStatus::NO_SHARD_AVAILABLE;
+}
+
+}  // namespace
+
+HealthRule::Outage HealthRule::evaluate_sample(const absl::StatusOr<std::vector<WorkerStatus>>& workers,
+                                               Time request_time, Time now) {
+  const Outage outage = workers.ok() ? find_outage(*workers) : v1::NodeStatus::WORKER_UNRESPONSIVE;
+  if (outage == v1::NodeStatus::NO_OUTAGE) {
+    outage_start_time_.reset();
+    return outage;
+  }
+  if (!outage_start_time_) outage_start_time_ = request_time;
+  return now - *outage_start_time_ >= grace_period_ ? outage : v1::NodeStatus::NO_OUTAGE;
+}
+
+}  // namespace tideline

@@ -1,0 +1,68 @@
+#include "server/monitoring/node_monitor.h"
+
+#include <fmt/core.h>
+#include <openssl/pem.h>
+
+#include "net/openssl_handles.h"
+#include "server/logging.h"
+#include "server/monitoring/health_rule.h"
+#include "server/runtime/named_thread.h"
+
+namespace tideline {
+namespace {
+
+constexpr Duration kSampleInterval = std::chrono::milliseconds(500);
+
+// A failover takes one election timeout and a few round trips, and more after a split vote.
+Duration compute_grace_period(const ProtocolOptions& options) {
+  return std::chrono::seconds(3) + 4 * options.election_timeout;
+}
+
+absl::StatusOr<std::chrono::seconds> read_certificate_expiry(const std::filesystem::path& file) {
+  const net::OpenSslHandle<BIO> input(BIO_new_file(file.c_str(), "r"));
+  const net::OpenSslHandle<X509> certificate(input ? PEM_read_bio_X509(input.get(), nullptr, nullptr, nullptr)
+                                                   : nullptr);
+  std::tm expiry{};
+  if (!certificate || ASN1_TIME_to_tm(X509_get0_notAfter(certificate.get()), &expiry) != 1) {
+    return absl::FailedPreconditionError(
+        fmt::format("cannot read {}: {}", file.string(), net::take_openssl_error()));
+  }
+  return std::chrono::seconds(timegm(&expiry));
+}
+
+}  // namespace
+
+NodeMonitor::NodeMonitor(NodeRuntime& runtime)
+    : runtime_(runtime), frontends_(runtime.get_node_config().resources.frontend_threads) {}
+
+absl::Status NodeMonitor::start_monitoring() {
+  if (const auto files = find_node_tls_files(runtime_.get_config(), runtime_.get_options().node)) {
+    for (const std::filesystem::path& file : {files->certificate, files->ca_certificate}) {
+      const absl::StatusOr<std::chrono::seconds> expiry = read_certificate_expiry(file);
+      if (!expiry.ok()) return expiry.status();
+      certificate_expiry_ = std::min(*expiry, certificate_expiry_.value_or(*expiry));
+    }
+  }
+  thread_ = start_named_thread("monitor", [this] { sample_workers(); });
+  return absl::OkStatus();
+}
+
+void NodeMonitor::stop_monitoring() {
+  if (!thread_.joinable()) return;
+  stop_request_.set_value();
+  thread_.join();
+}
+
+void NodeMonitor::sample_workers() {
+  HealthRule rule(compute_grace_period(runtime_.get_config().protocol));
+  const std::future<void> stop_request = stop_request_.get_future();
+  while (stop_request.wait_for(kSampleInterval) == std::future_status::timeout) {
+    const Time request_time = read_monotonic_clock();
+    const absl::StatusOr<std::vector<WorkerStatus>> workers = runtime_.collect_worker_statuses();
+    const v1::NodeStatus::Outage outage = rule.evaluate_sample(workers, request_time, read_monotonic_clock());
+    if (outage_.exchange(outage) != outage)
+      log_event("health changed", {{"outage", v1::NodeStatus::Outage_Name(outage)}});
+  }
+}
+
+}  // namespace tideline

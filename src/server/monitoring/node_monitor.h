@@ -1,0 +1,54 @@
+// What a node measures about itself, for the health check, the status and the metrics.
+#pragma once
+
+#include <atomic>
+#include <future>
+#include <optional>
+#include <span>
+#include <thread>
+#include <vector>
+
+#include "server/monitoring/frontend_statistics.h"
+#include "server/runtime/node_runtime.h"
+#include "tideline/v1/tideline.pb.h"
+
+namespace tideline {
+
+// The getters are thread-safe.
+class NodeMonitor {
+ public:
+  explicit NodeMonitor(NodeRuntime& runtime);
+  ~NodeMonitor() { stop_monitoring(); }
+
+  // Reads the certificates that the node has just loaded, and starts a thread that samples the workers.
+  absl::Status start_monitoring();
+  // Call it before the workers stop, or a sample waits for them until its timeout.
+  void stop_monitoring();
+
+  NodeRuntime& get_runtime() const { return runtime_; }
+  // Indexed by front-end thread.
+  std::span<FrontendStatistics> get_frontends() { return frontends_; }
+  std::span<const FrontendStatistics> get_frontends() const { return frontends_; }
+  ConnectionStatistics& get_connections() { return connections_; }
+  const ConnectionStatistics& get_connections() const { return connections_; }
+  v1::NodeStatus::Outage get_outage() const { return outage_; }
+  // The answer of the health check.
+  bool is_serving() const {
+    return runtime_.get_state() == NodeState::kServing && get_outage() == v1::NodeStatus::NO_OUTAGE;
+  }
+  // When the node's certificate or its authority's expires, since the Unix epoch. None without TLS.
+  std::optional<std::chrono::seconds> get_certificate_expiry() const { return certificate_expiry_; }
+
+ private:
+  void sample_workers();
+
+  NodeRuntime& runtime_;
+  std::vector<FrontendStatistics> frontends_;
+  ConnectionStatistics connections_;
+  std::optional<std::chrono::seconds> certificate_expiry_;
+  std::atomic<v1::NodeStatus::Outage> outage_ = v1::NodeStatus::NO_OUTAGE;
+  std::promise<void> stop_request_;
+  std::thread thread_;
+};
+
+}  // namespace tideline

@@ -1,0 +1,124 @@
+// The listeners of a node: limits, idle connections and HTTP errors.
+#include <sys/resource.h>
+
+#include <list>
+
+#include "server/frontend/client_listener.h"
+#include "server/tcp_listener.h"
+#include "server/test_client.h"
+
+namespace tideline {
+namespace {
+
+using boost::asio::ip::tcp;
+using testing::HasSubstr;
+using testing::StartsWith;
+
+constexpr size_t kDescriptorLimit = 1024;
+
+// Sets the soft limit on open files until destruction.
+class ScopedDescriptorLimit {
+ public:
+  explicit ScopedDescriptorLimit(rlim_t descriptor_count) {
+    getrlimit(RLIMIT_NOFILE, &original_);
+    const rlimit limit{std::min(descriptor_count, original_.rlim_max), original_.rlim_max};
+    setrlimit(RLIMIT_NOFILE, &limit);
+  }
+  ~ScopedDescriptorLimit() { setrlimit(RLIMIT_NOFILE, &original_); }
+
+ private:
+  rlimit original_{};
+};
+
+class ConnectionTest : public testing::Test {
+ protected:
+  static tcp::endpoint make_endpoint(const Address& address) {
+    return {boost::asio::ip::make_address(address.host), address.port};
+  }
+  void open_idle_connections(const Address& address, size_t connection_count) {
+    for (size_t index = 0; index < connection_count; ++index)
+      sockets_.emplace_back(context_).connect(make_endpoint(address));
+  }
+
+  boost::asio::io_context context_;
+  std::list<tcp::socket> sockets_;
+};
+
+TEST(ConnectionLimitTest, LeavesDescriptorsToStorageAndPeers) {
+  EXPECT_THAT(std::string(compute_connection_limit(256).status().message()),
+              HasSubstr("(RLIMIT_NOFILE) is 256; a node needs at least 512"));
+  EXPECT_EQ(*compute_connection_limit(512), 128);
+  EXPECT_EQ(*compute_connection_limit(4096), 2048);
+  EXPECT_EQ(*compute_connection_limit(1 << 20), 65'536);
+}
+
+TEST_F(ConnectionTest, ClosesConnectionsBeyondTheLimitAndThoseWithoutAHandshake) {
+  TestCluster cluster({.use_tls = true});
+  {
+    const ScopedDescriptorLimit limit(kDescriptorLimit);
+    cluster.start_node(0);
+  }
+  const ScopedDescriptorLimit limit(4 * kDescriptorLimit);
+  cluster.start_all_nodes();
+  const NodeConfig& node = cluster.get_config().nodes[0];
+  const auto channel = cluster.connect_to_node(0);
+  execute_transaction(channel, make_put("a/1", "value"));
+
+  open_idle_connections(node.client.listen, kDescriptorLimit);
+  EXPECT_TRUE(wait_until([&] { return fetch_metric(cluster, 0, "refused_connections_total") >= 512; }));
+  EXPECT_EQ(fetch_metric(cluster, 0, "client_connection_limit"), 512);
+  EXPECT_LE(fetch_metric(cluster, 0, "client_connections"), 512);
+  EXPECT_EQ(execute_transaction(channel, make_get("a/1")).outcome(), v1::COMMITTED);
+
+  // The test keeps its ends open.
+  ASSERT_TRUE(wait_until([&] { return fetch_metric(cluster, 0, "client_connections") == 1; }));
+  EXPECT_EQ(execute_transaction(cluster.connect_to_node(0), make_get("a/1")).outcome(), v1::COMMITTED);
+}
+
+TEST_F(ConnectionTest, ListenerRecoversAfterTheProcessHadNoDescriptor) {
+  TestCluster cluster;
+  const Address& address = cluster.get_config().nodes[0].client.listen;
+  std::atomic<int> accepted_count = 0;
+  TcpListener listener("test", [&](TcpListener::Socket /*socket*/) { ++accepted_count; });
+  ASSERT_TRUE(listener.start_listening(address.host, address.port).ok());
+  tcp::socket socket(context_, tcp::v4());
+  {
+    const ScopedDescriptorLimit limit(0);
+    socket.connect(make_endpoint(address));
+    std::this_thread::sleep_for(std::chrono::milliseconds(200));
+    EXPECT_EQ(accepted_count, 0);
+  }
+  EXPECT_TRUE(wait_until([&] { return accepted_count == 1; }));
+}
+
+TEST_F(ConnectionTest, ListensOnAHostName) {
+  TestCluster cluster;
+  cluster.get_config().nodes[0].client.listen.host = "localhost";
+  cluster.start_node(0);
+  EXPECT_EQ(cluster.get_status(0).node_name(), "a-1");
+}
+
+TEST_F(ConnectionTest, ScrapeReplacesTheOldestIdleConnection) {
+  TestCluster cluster;
+  cluster.start_node(0);
+  open_idle_connections(cluster.get_config().nodes[0].metrics->listen, 100);
+  EXPECT_EQ(fetch_metric(cluster, 0, "is_serving"), 0);
+  boost::system::error_code error;
+  char byte = 0;
+  sockets_.front().read_some(boost::asio::buffer(&byte, 1), error);
+  EXPECT_EQ(error, boost::asio::error::eof);
+}
+
+TEST_F(ConnectionTest, MetricsEndpointRefusesOtherRequests) {
+  TestCluster cluster;
+  cluster.start_node(0);
+  const Address& address = cluster.get_config().nodes[0].metrics->listen;
+  EXPECT_THAT(send_http_request(address, "GET /other HTTP/1.1"), StartsWith("HTTP/1.1 404"));
+  EXPECT_THAT(send_http_request(address, "POST /metrics HTTP/1.1"), StartsWith("HTTP/1.1 405"));
+  EXPECT_EQ(send_http_request(address, "not HTTP"), "");
+  EXPECT_EQ(send_http_request(address, "GET /" + std::string(100'000, 'x') + " HTTP/1.1"), "");
+  EXPECT_THAT(send_http_request(address, "GET /metrics?x=1 HTTP/1.1"), StartsWith("HTTP/1.1 200"));
+}
+
+}  // namespace
+}  // namespace tideline
