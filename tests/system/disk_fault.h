@@ -1,5 +1,5 @@
-// Disk faults inside a real server process. The library in preload/ replaces write and pwrite. While the
-// fault directory has a file named after the process id, its first byte selects the fault.
+// Disk faults inside a real server process. The library in preload/ replaces write, pwrite and pread. While
+// the fault directory has a file named after the process id, its first byte selects the fault.
 #pragma once
 
 namespace tideline {
@@ -14,6 +14,8 @@ enum class DiskFault : char {
   kTruncatedWrite = 't',
   kZeroedWrite = 'z',
   kMissingStart = 'm',
+  // Every read of a table blocks until the fault ends.
+  kBlockedTableReads = 'r',
 };
 
 }  // namespace tideline

@@ -32,9 +32,12 @@ DiskFault read_fault(int descriptor) {
   return static_cast<DiskFault>(fault);
 }
 
+std::filesystem::path get_path(int descriptor) {
+  return std::filesystem::read_symlink("/proc/self/fd/" + std::to_string(descriptor));
+}
+
 bool is_log_segment(int descriptor) {
-  const std::filesystem::path path =
-      std::filesystem::read_symlink("/proc/self/fd/" + std::to_string(descriptor));
+  const std::filesystem::path path = get_path(descriptor);
   return path.parent_path().filename() == "log" && path.filename() != "next";
 }
 
@@ -66,10 +69,18 @@ extern "C" ssize_t pwrite(int descriptor, const void* bytes, size_t size, off_t 
   static const auto original = find_original<ssize_t(int, const void*, size_t, off_t)>("pwrite");
   const DiskFault fault = read_fault(descriptor);
   if (fault == DiskFault::kFull) return fail_with_full_disk();
-  if (fault != DiskFault::kNone && is_log_segment(descriptor)) {
+  if (fault != DiskFault::kNone && fault != DiskFault::kBlockedTableReads && is_log_segment(descriptor)) {
     original(descriptor, make_torn_copy(bytes, size, fault), size, offset);
     kill(getpid(), SIGKILL);
   }
+  return original(descriptor, bytes, size, offset);
+}
+
+extern "C" ssize_t pread(int descriptor, void* bytes, size_t size, off_t offset) {
+  static const auto original = find_original<ssize_t(int, void*, size_t, off_t)>("pread");
+  while (read_fault(descriptor) == DiskFault::kBlockedTableReads &&
+         get_path(descriptor).extension() == ".sst")
+    usleep(10'000);
   return original(descriptor, bytes, size, offset);
 }
 
