@@ -29,7 +29,11 @@ CASES = {
     "long/1000k": "payments --rate 1000000 --duration 210",
     "capacity": "payments --rate 1000000 --find-capacity",
     "workload/merchant": "merchant --rate 100000 --duration 15",
-    **{f"workload/{name}": f"{name} {PEAK} --duration 15" for name in ("chain", "fees", "zipf", "transfers")},
+    **{
+        f"workload/{name}": f"{name} {PEAK} --duration 15"
+        for name in ("chain", "fees", "zipf", "transfers", "opaque", "reports")
+    },
+    **{f"workload/{name}": name for name in ("hot-group", "hot-pair")},
     "workload/interactive": "interactive --rate 20000 --duration 15",
     "workload/tls": f"payments {PEAK} --duration 15 --tls",
     **{
@@ -41,7 +45,10 @@ CASES = {
         for name in ("slow-shard", "leader-crash", "leader-cutoff")
     },
     **{f"fault/{name}": f"payments {PEAK} --fault {name}" for name in ("site-rejoin", "cold-start")},
-    **{f"fault/node-crash-{site}": f"payments {PEAK} --fault node-crash --fault-site {site}" for site in SITES},
+    **{
+        f"fault/node-crash-{site}": f"payments {PEAK} --fault node-crash --fault-site {site}"
+        for site in SITES
+    },
     "fault/chain-leader-crash": f"chain {PEAK} --fault leader-crash",
     "fault/overload": "payments --rate 1000000 --fault overload",
     **{
@@ -74,11 +81,12 @@ def format_result(result: dict[str, Any]) -> str:
     ]
     if result.get("fault"):
         others = result["others"]
+        abandoned_counts = [str(site["counts"]["abandoned"]) for site in result["client_sites"].values()]
         fields += [
             f"others {others['excess_before_fault_ms']['p99']}>{others['excess_ms']['p99']}",
             f"rollbacks {others['rollback_count']}/{result['rollback_count']}",
             f"recovery {result['recovery_ms']}",
-            f"abandoned {'/'.join(str(site['counts']['abandoned']) for site in result['client_sites'].values())}",
+            f"abandoned {'/'.join(abandoned_counts)}",
             f"normal {result['normal_latency_after_ms']}",
         ]
     return ", ".join(fields)

@@ -9,6 +9,7 @@
 #include "bench/output_file.h"
 #include "bench/report/plot.h"
 #include "bench/report/text_report.h"
+#include "bench/workload/account_groups.h"
 
 namespace tideline {
 namespace {
@@ -50,6 +51,7 @@ uint32_t choose_default_rate() {
 }
 
 uint32_t choose_default_account_count(const bench::Workload& workload) {
+  if (workload.default_account_count) return *workload.default_account_count;
   constexpr uint64_t kMinFullMemoryBytes = uint64_t{96} << 30;
   constexpr uint32_t kAccountBytes = 100;
   const auto memory_bytes = static_cast<uint64_t>(sysconf(_SC_PHYS_PAGES)) * sysconf(_SC_PAGESIZE);
@@ -99,15 +101,17 @@ void PlanFlags::add_account_options(CLI::App& command) {
   command.add_option("WORKLOAD", workload, fmt::format("A TOML file, or one of {}", fmt::join(names, ", ")));
   command
       .add_option("--accounts", account_count,
-                  "Ordinary accounts (default: 40000000, or fewer on a small machine)")
+                  "Ordinary accounts (default: from the workload, or 40000000, or fewer on a small machine)")
       ->type_name("N")
       ->check(make_range_check(1, bench::kMaxAccountCount));
 }
 
 void PlanFlags::add_traffic_options(CLI::App& command) {
-  command.add_option("--rate", rate, "Arrivals per second over all sites (default: by core count)")
+  command
+      .add_option("--rate", rate,
+                  "Arrivals per second over all sites (default: from the workload, or by core count)")
       ->type_name("N")
-      ->check(make_range_check(1, 100'000'000));
+      ->check(make_range_check(1, bench::kMaxRate));
   command
       .add_option("--duration", duration_s, "Measured time (default: 20, or the fault's duration plus 15)")
       ->type_name("SECONDS")
@@ -150,12 +154,14 @@ bench::RunPlan PlanFlags::make_plan(const ClusterConfig& config) const {
       .workload_source = parsed.source,
       .has_random_request_ids = request_ids ? *request_ids == "random" : parsed.has_random_request_ids,
       .account_count = account_count.value_or(choose_default_account_count(parsed)),
-      .rate = rate.value_or(choose_default_rate()),
+      .rate = rate.value_or(parsed.default_rate.value_or(choose_default_rate())),
       .seed = seed.value_or(std::random_device()()),
       .generators_per_site = generators_per_site,
       .timeout_ms = to_milliseconds(timeout_s),
   };
-  plan.fault = make_fault_plan(*this, config, parsed, bench::AccountSpace(config, plan.account_count));
+  const bench::AccountSpace accounts(config, plan.account_count);
+  bench::check_workload_fits(parsed, accounts);
+  plan.fault = make_fault_plan(*this, config, parsed, accounts);
   const bool is_cold_start = plan.fault.kind == bench::FaultKind::kColdStart;
   plan.warm_up_ms = to_milliseconds(warm_up_s.value_or(is_cold_start ? 0 : kDefaultWarmUpSeconds));
   if (is_cold_start && plan.warm_up_ms > 0) throw std::runtime_error("--fault cold-start needs --warm-up 0");

@@ -68,6 +68,7 @@ TEST(BenchCommand, MistakesAreRefusedBeforeAClusterStarts) {
       {"bench payments --rate 0", "--rate"},
       {"bench payments --duration nan", "--duration"},
       {"bench payments --accounts 3", "at least 10"},
+      {"bench reports --accounts 30", "raise --accounts"},
       {"bench payments --skip-load", "--dir"},
       {"bench payments --fault-merchant", "--fault"},
       {"bench payments --fault slow-shard --fault-shard 64", "0 to 63"},
@@ -94,9 +95,9 @@ TEST(BenchCommand, EveryWorkloadPassesItsAuditOnOneCluster) {
   const std::string options =
       fmt::format("{} --duration 1 --seed 5 --dir {}", kSmallRun, cluster->get_directory().string());
   EXPECT_THAT(run_program("bench payments --skip-load " + options).output, HasSubstr("is not loaded"));
-  for (const char* workload :
-       {"interactive", "payments", "payments --skip-load", "transfers --request-ids random",
-        "merchant --skip-load", "chain", "fees --generators-per-site 2", "zipf"}) {
+  for (const char* workload : {"interactive", "payments", "payments --skip-load",
+                               "transfers --request-ids random", "merchant --skip-load", "chain",
+                               "fees --generators-per-site 2", "zipf", "opaque", "reports", "hot-pair"}) {
     SCOPED_TRACE(workload);
     expect_audited_result(run_for_json(fmt::format("bench {} {}", workload, options)));
   }

@@ -91,7 +91,7 @@ class FaultSummary : public testing::Test {
   ClusterConfig config = make_test_config();
   RunPlan plan = make_plan();
   AccountSpace accounts{config, 1000};
-  Recorder recorder{plan, 1, accounts, kVirginia};
+  Recorder recorder{plan, plan.make_workload(), accounts, kVirginia};
 };
 
 TEST_F(FaultSummary, TimesRefusalsApartFromAdmittedTransactions) {
@@ -168,6 +168,24 @@ TEST_F(FaultSummary, TheReportEscapesTheWorkloadName) {
   EXPECT_THAT(page, testing::HasSubstr("&lt;script&gt;&amp;"));
   EXPECT_THAT(page, testing::Not(testing::HasSubstr("<script>")));
   EXPECT_THAT(page, testing::HasSubstr("p99 of the others"));
+}
+
+TEST(Summary, SeparatesMultiAccountReadsAndTheTransactionsThatTheyCover) {
+  const ClusterConfig config = make_test_config();
+  const RunPlan plan = make_test_plan("reports");
+  const AccountSpace accounts(config, plan.account_count);
+  Recorder recorder(plan, plan.make_workload(), accounts, kVirginia);
+  recorder.record_observation({.touches_covered_account = true, .other_read_accounts = {8}, .shards = {0, 1}},
+                              {.ending = Ending::kAbandoned});
+  recorder.record_observation({.touches_covered_account = true, .shards = {0}},
+                              {.end_time = 500ms, .ending = Ending::kCommitted});
+  recorder.record_observation({.shards = {0}}, {.end_time = 10ms, .ending = Ending::kCommitted});
+  const Json coverage =
+      summarize_run(config, {.plan = plan, .measurements = recorder.take_measurements()})["read_coverage"];
+  EXPECT_EQ(coverage["multi_account_reads"]["counts"]["abandoned"], 1);
+  EXPECT_EQ(coverage["multi_account_reads"]["confirmation_ms"]["max"], "infinite");
+  EXPECT_NEAR(coverage["covered"]["excess_ms"]["max"], 500, 8);
+  EXPECT_NEAR(coverage["uncovered"]["excess_ms"]["max"], 10, 0.2);
 }
 
 TEST(Summary, AFailedAuditLeavesNoFigures) {

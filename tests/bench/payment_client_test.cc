@@ -46,7 +46,7 @@ TEST_P(UnknownOutcomes, AreResolvedAfterTheResendBudgetIsUsedUp) {
   const AccountSpace accounts(config, plan.account_count);
   TrafficSource source(workload, accounts, {.site = kVirginia, .total_rate = 500, .seed = plan.seed});
   const FloorTable floors(config, kVirginia);
-  Recorder recorder(plan, workload.classes.size(), accounts, kVirginia);
+  Recorder recorder(plan, workload, accounts, kVirginia);
   const client::FakeNode node{OverloadedNodeScript(workload)};
   PaymentClient payment_client(
       plan, workload, accounts, floors, recorder,

@@ -52,7 +52,7 @@ GeneratorResult run_generator(const ClusterConfig& config, const RunPlan& plan, 
                         .stream_index = site * plan.generators_per_site + generator_index,
                         .run_id = plan.get_run_id()});
   FloorTable floors(config, site);
-  Recorder recorder(plan, workload.classes.size(), accounts, site);
+  Recorder recorder(plan, workload, accounts, site);
   client::ClientOptions client_options = make_client_options(config, site, generator_index);
   client_options.resend_budget = client::ClientOptions().resend_budget;
   client_options.timeout = std::chrono::milliseconds(plan.timeout_ms);

@@ -67,6 +67,7 @@ GroupStatistics Measurements::get_total() const {
 void Measurements::merge_from(const Measurements& other) {
   merge_elements(classes, other.classes);
   merge_elements(routes, other.routes);
+  merge_elements(read_coverage, other.read_coverage);
   merge_elements(buckets, other.buckets);
   others_before_fault.merge_from(other.others_before_fault);
   others_during_fault.merge_from(other.others_during_fault);

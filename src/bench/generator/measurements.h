@@ -1,6 +1,7 @@
 // What generators count and time. Every struct can be merged with that of another generator.
 #pragma once
 
+#include <array>
 #include <optional>
 #include <vector>
 
@@ -105,11 +106,17 @@ inline size_t get_route_index(size_t site_count, size_t client_site, std::option
   return client_site * (site_count + 1) + payee_site.value_or(site_count);
 }
 
+// How a transaction relates to the workload's reads of several accounts.
+enum class ReadCoverage : uint8_t { kMultiAccountRead, kCovered, kUncovered };
+inline constexpr std::array kReadCoverageNames = {"multi_account_reads", "covered", "uncovered"};
+
 // The measured interval of a run, without the warm-up.
 struct Measurements {
   std::vector<GroupStatistics> classes;
   // Indexed by get_route_index.
   std::vector<GroupStatistics> routes;
+  // Indexed by ReadCoverage. Empty unless the workload has reads of several accounts.
+  std::vector<GroupStatistics> read_coverage;
   std::vector<TimeBucket> buckets;
   // Transactions that touch no faulty shard: those that ended before the fault, and those in flight during
   // it.
@@ -126,8 +133,9 @@ struct Measurements {
 
   GroupStatistics get_total() const;
   void merge_from(const Measurements& other);
-  TIDELINE_FIELDS(classes, routes, buckets, others_before_fault, others_during_fault, confirmed_during_fault,
-                  refusal_latency, recoveries, servers, client_cpu_us, client_peak_memory_bytes)
+  TIDELINE_FIELDS(classes, routes, read_coverage, buckets, others_before_fault, others_during_fault,
+                  confirmed_during_fault, refusal_latency, recoveries, servers, client_cpu_us,
+                  client_peak_memory_bytes)
 };
 
 // The transactions that ended in one second of a run.

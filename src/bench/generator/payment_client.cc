@@ -164,8 +164,12 @@ void PaymentClient::check_reads(const Payment& payment, const client::Result& re
       report_error(payment, "the statement is missing or exceeds its limit");
     }
   } else if (payment.kind == PaymentKind::kRead || payment.reads_payee_balance) {
-    if (result.reads.size() != 1 || decode_balance(workload_, result.reads[0].value).value_or(-1) < 0) {
-      report_error(payment, "the balance that it read is missing or negative");
+    const auto is_valid = [&](const client::ReadResult& read) {
+      return decode_balance(workload_, read.value).value_or(-1) >= 0;
+    };
+    if (result.reads.size() != 1 + payment.other_read_accounts.size() ||
+        !std::ranges::all_of(result.reads, is_valid)) {
+      report_error(payment, "a balance that it read is missing or negative");
     }
   }
 }

@@ -34,9 +34,14 @@ void add_counts(Counts& counts, const Payment& payment, const Observation& obser
   counts.revoked_provisionals += request.rollback_count;
 }
 
+ReadCoverage get_read_coverage(const Payment& payment) {
+  if (!payment.other_read_accounts.empty()) return ReadCoverage::kMultiAccountRead;
+  return payment.touches_covered_account ? ReadCoverage::kCovered : ReadCoverage::kUncovered;
+}
+
 }  // namespace
 
-Recorder::Recorder(const RunPlan& plan, size_t class_count, const AccountSpace& accounts, SiteId site)
+Recorder::Recorder(const RunPlan& plan, const Workload& workload, const AccountSpace& accounts, SiteId site)
     : accounts_(accounts),
       site_(site),
       measured_interval_(plan.get_measured_interval()),
@@ -48,7 +53,8 @@ Recorder::Recorder(const RunPlan& plan, size_t class_count, const AccountSpace& 
   }
   const size_t site_count = accounts.get_site_count();
   const Duration length = measured_interval_.end - measured_interval_.start;
-  measurements_.classes.resize(class_count);
+  measurements_.classes.resize(workload.classes.size());
+  if (workload.has_multi_account_reads()) measurements_.read_coverage.resize(kReadCoverageNames.size());
   measurements_.routes.resize(site_count * (site_count + 1));
   measurements_.buckets.resize((length + kBucketLength - Duration(1)) / kBucketLength);
   if (plan.fault.kind != FaultKind::kNone) measurements_.recoveries.resize(is_shard_faulty_.size());
@@ -58,7 +64,9 @@ size_t Recorder::find_route(const Payment& payment) const {
   const bool is_single_shard =
       std::ranges::count(payment.shards, payment.shards[0]) == std::ssize(payment.shards);
   if (is_single_shard) return get_route_index(accounts_.get_site_count(), site_, std::nullopt);
-  return get_route_index(accounts_.get_site_count(), site_, accounts_.get_site(payment.legs[1].account));
+  const AccountId second_account =
+      payment.legs.empty() ? payment.other_read_accounts[0] : payment.legs[1].account;
+  return get_route_index(accounts_.get_site_count(), site_, accounts_.get_site(second_account));
 }
 
 bool Recorder::is_faulty(const Payment& payment) const {
@@ -122,13 +130,16 @@ void Recorder::record_observation(const Payment& payment, const Observation& obs
   progress_.excess.record_value(excess);
   if (is_confirmed) record_confirmation(payment, observation);
   if (!measured_interval_.contains_time(observation.arrival_time)) return;
-  for (GroupStatistics* group :
-       {&measurements_.classes[payment.class_index], &measurements_.routes[find_route(payment)]}) {
-    add_counts(group->counts, payment, observation, is_confirmed);
-    group->provisional.record_value(provisional);
-    group->confirmation.record_value(confirmation);
-    group->excess.record_value(excess);
-  }
+  const auto record_in = [&](GroupStatistics& group) {
+    add_counts(group.counts, payment, observation, is_confirmed);
+    group.provisional.record_value(provisional);
+    group.confirmation.record_value(confirmation);
+    group.excess.record_value(excess);
+  };
+  record_in(measurements_.classes[payment.class_index]);
+  record_in(measurements_.routes[find_route(payment)]);
+  if (!measurements_.read_coverage.empty())
+    record_in(measurements_.read_coverage[static_cast<size_t>(get_read_coverage(payment))]);
   if (observation.is_refused)
     measurements_.refusal_latency.record_value(observation.end_time - observation.arrival_time);
   record_excess(payment, observation, excess);

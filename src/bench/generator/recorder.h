@@ -36,7 +36,7 @@ struct Observation {
 class Recorder {
  public:
   // `accounts` must outlive this object.
-  Recorder(const RunPlan& plan, size_t class_count, const AccountSpace& accounts, SiteId site);
+  Recorder(const RunPlan& plan, const Workload& workload, const AccountSpace& accounts, SiteId site);
 
   void record_observation(const Payment& payment, const Observation& observation);
   // Returns what has ended since the last call.

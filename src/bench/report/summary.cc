@@ -255,6 +255,9 @@ Json summarize_run(const ClusterConfig& config, const RunOutcome& outcome) {
   if (outcome.plan.fault.kind != FaultKind::kNone) summary.update(summarize_fault(config, outcome));
   summary.update(summarize_resources(outcome, confirmed_count));
   summary["classes"] = summarize_classes(outcome.plan.make_workload(), measurements);
+  for (size_t index = 0; index < measurements.read_coverage.size(); ++index)
+    summary["read_coverage"][kReadCoverageNames.at(index)] =
+        summarize_group(measurements.read_coverage[index]);
   summary["client_sites"] = summarize_client_sites(config.sites, measurements);
   summary["routes"] = summarize_routes(config.sites, measurements);
   summary["time_series"] = summarize_time_series(outcome);

@@ -41,6 +41,7 @@ std::string format_latencies(const Json& summary, Detail detail) {
                                  "confirmation", "excess over the floor");
   text += fmt::format("{0:>36}{1:>12} {2} {2}{3:>8} {2}\n", "arrivals", "unconfirmed", quantiles, "max");
   text += format_row("all", summary) + format_rows(summary["classes"]);
+  if (summary.contains("read_coverage")) text += "\n" + format_rows(summary["read_coverage"]);
   if (detail == Detail::kBrief) return text;
   return text + "\n" + format_rows(summary["client_sites"]) + "\n" + format_rows(summary["routes"]);
 }

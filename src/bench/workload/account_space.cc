@@ -10,6 +10,8 @@
 #include "base/codec.h"
 #include "base/hash.h"
 #include "bench/workload/random.h"
+#include "config/config_error.h"
+#include "config/unknown_name.h"
 #include "model/limits.h"
 
 namespace tideline::bench {
@@ -22,6 +24,7 @@ PartitionName::PartitionName(std::string_view prefix, uint32_t number) {
 
 AccountSpace::AccountSpace(const ClusterConfig& config, uint32_t ordinary_count)
     : topology_(config.make_topology()),
+      site_names_(config.get_site_names()),
       site_count_(static_cast<SiteId>(config.sites.size())),
       first_ordinary_((2 + kMaxMerchantCount / site_count_) * site_count_),
       ordinary_count_(ordinary_count) {
@@ -37,6 +40,12 @@ AccountSpace::AccountSpace(const ClusterConfig& config, uint32_t ordinary_count)
     throw std::runtime_error(fmt::format("--accounts is {}, but {} sites need at least {}", ordinary_count,
                                          site_count_, 2 * site_count_));
   }
+}
+
+SiteId AccountSpace::get_site_id(std::string_view name) const {
+  const auto site = std::ranges::find(site_names_, name);
+  if (site == site_names_.end()) throw ConfigError(describe_unknown_name("site", name, site_names_));
+  return site - site_names_.begin();
 }
 
 std::string_view get_filler(size_t size, uint64_t variant) {

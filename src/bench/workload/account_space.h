@@ -16,8 +16,6 @@ namespace tideline::bench {
 // ordinary accounts. So an id means the same account in every workload.
 using AccountId = uint32_t;
 
-constexpr uint32_t kMaxAccountCount = 2'000'000'000;
-
 // An account has two integer balances, or one balance inside a byte value.
 constexpr std::array<std::string_view, 2> kBalanceItems = {"balance", "savings"};
 constexpr std::string_view kHistoryPrefix = "h/";
@@ -55,6 +53,8 @@ class AccountSpace {
   }
   bool is_ordinary(AccountId account) const { return account >= first_ordinary_; }
 
+  // Throws ConfigError if there is no such site.
+  SiteId get_site_id(std::string_view name) const;
   SiteId get_site(AccountId account) const { return account % site_count_; }
   PartitionName get_partition(AccountId account) const {
     return {prefixes_[get_site(account)], account / site_count_};
@@ -64,6 +64,7 @@ class AccountSpace {
 
  private:
   Topology topology_;
+  std::vector<std::string> site_names_;
   std::vector<std::string> prefixes_;
   SiteId site_count_;
   AccountId first_ordinary_;

@@ -2,7 +2,24 @@
 
 #include <cstring>
 
+#include "bench/workload/random.h"
+
 namespace tideline::bench {
+namespace {
+
+// The bytes depend only on the request id and the leg, so that a resend and the audit get the same ones.
+void randomize_entry_end(const Payment& payment, const Leg& leg, HistoryEntry& entry) {
+  std::array<uint64_t, 2> id_words{};
+  std::memcpy(id_words.data(), payment.request_id.data(), sizeof(id_words));
+  Random random(Random(id_words[0] + (&leg - payment.legs.data()))() ^ id_words[1]);
+  for (size_t offset = entry.size() - payment.history_random_bytes; offset < entry.size();
+       offset += sizeof(uint64_t)) {
+    const uint64_t word = random();
+    std::memcpy(&entry[offset], &word, std::min(sizeof(word), entry.size() - offset));
+  }
+}
+
+}  // namespace
 
 HistoryEntry make_history_entry(uint64_t run_id, const Payment& payment, const Leg& leg) {
   const bool is_first_leg = &leg == &payment.legs.front();
@@ -14,6 +31,7 @@ HistoryEntry make_history_entry(uint64_t run_id, const Payment& payment, const L
   };
   append_fields(run_id, payment.request_id, leg.amount, leg.account, counterparty, payment.class_index,
                 payment.kind, leg.balance_index);
+  if (payment.history_random_bytes > 0) randomize_entry_end(payment, leg, entry);
   return entry;
 }
 
@@ -31,6 +49,8 @@ void PaymentEncoder::build_transaction(const Payment& payment, client::Transacti
   transaction.clear();
   if (payment.kind == PaymentKind::kRead) {
     transaction.get(accounts_.get_partition(payment.account), kBalanceItems[0]);
+    for (const AccountId account : payment.other_read_accounts)
+      transaction.get(accounts_.get_partition(account), kBalanceItems[0]);
   } else if (payment.kind == PaymentKind::kStatement) {
     transaction.scan(
         accounts_.get_partition(payment.account),

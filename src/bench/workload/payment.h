@@ -11,7 +11,6 @@
 
 namespace tideline::bench {
 
-constexpr size_t kHistoryEntryBytes = 50;
 constexpr uint32_t kStatementEntryCount = 20;
 
 // A change of one balance.
@@ -29,12 +28,17 @@ struct Payment {
   bool reads_payee_balance = false;
   // The client sends the request again after its final answer.
   bool is_resent = false;
+  // It touches an account of a group that some class reads several accounts of.
+  bool touches_covered_account = false;
+  uint8_t history_random_bytes = 0;
   uint32_t class_index = 0;
   // The account of the first operation.
   AccountId account = 0;
+  // A read of several accounts: those after `account`.
+  std::vector<AccountId> other_read_accounts;
   // The debit, then the payee's credit, then the fee. Empty for a read.
   absl::InlinedVector<Leg, 3> legs;
-  // The shard of `account`, then that of each further leg.
+  // The shard of `account`, then that of each further leg or account that is read.
   absl::InlinedVector<ShardId, 3> shards;
   std::array<char, 16> request_id{};
 

@@ -3,9 +3,11 @@
 #include <cmath>
 #include <cstring>
 #include <numeric>
+#include <utility>
 
 #include "base/codec.h"
 #include "base/hash.h"
+#include "bench/workload/account_groups.h"
 
 namespace tideline::bench {
 namespace {
@@ -33,44 +35,60 @@ TrafficSource::TrafficSource(const Workload& workload, const AccountSpace& accou
   any_site_ = absl::discrete_distribution<SiteId>(weights.begin(), weights.end());
   weights[options.site] = 0;
   other_site_ = absl::discrete_distribution<SiteId>(weights.begin(), weights.end());
-  for (uint32_t index = 0; index < workload.merchant_count; ++index) {
-    const AccountId merchant = accounts.get_merchant(index);
-    if (accounts.get_site(merchant) == options.site) site_merchants_.push_back(merchant);
-  }
+  move_hot_spots(0);
   const std::vector<double> rates = compute_class_rates(options.total_rate);
   site_rate_ = std::accumulate(rates.begin(), rates.end(), 0.0);
   if (site_rate_ > 0) classes_ = absl::discrete_distribution<uint32_t>(rates.begin(), rates.end());
-  move_hot_spots(0);
 }
 
-double TrafficSource::get_site_share(AccountGroup group) const {
-  if (group == AccountGroup::kOrdinary) return any_site_.probabilities()[options_.site];
-  if (group == AccountGroup::kFee) return 1.0 / accounts_.get_site_count();
-  return static_cast<double>(site_merchants_.size()) / workload_.merchant_count;
+double TrafficSource::get_site_share(const TrafficClass& traffic) const {
+  if (!traffic.client_site.empty())
+    return accounts_.get_site_id(traffic.client_site) == options_.site ? 1 : 0;
+  const GroupIndex group = traffic.has_local_payee ? traffic.payee_group : traffic.account_group;
+  if (group == kOrdinaryGroup) return any_site_.probabilities()[options_.site];
+  return static_cast<double>(groups_[group].local.size()) / static_cast<double>(groups_[group].all.size());
 }
 
+// The classes with a rate are served first, then those with a rate per account. The shares divide the rest.
 std::vector<double> TrafficSource::compute_class_rates(double total_rate) const {
-  std::vector<double> rates;
+  const auto get_group_rate = [&](const TrafficClass& traffic) {
+    return traffic.rate_per_account * static_cast<double>(groups_[traffic.account_group].all.size());
+  };
+  double fixed_rate = 0;
+  double group_rate = 0;
   for (const TrafficClass& traffic : workload_.classes) {
-    const bool is_fee = traffic.account_group == AccountGroup::kFee;
-    rates.push_back(traffic.rate_per_account *
-                    (is_fee ? accounts_.get_site_count() : workload_.merchant_count));
+    fixed_rate += traffic.rate;
+    group_rate += get_group_rate(traffic);
   }
-  const double fixed_rate = std::accumulate(rates.begin(), rates.end(), 0.0);
-  const double granted_rate =
-      std::min(fixed_rate * std::min(1.0, total_rate / workload_.reference_rate), total_rate);
-  for (size_t index = 0; index < rates.size(); ++index) {
-    const TrafficClass& traffic = workload_.classes[index];
-    const double rate = traffic.share > 0 ? traffic.share * (total_rate - granted_rate)
-                                          : rates[index] * granted_rate / fixed_rate;
-    rates[index] = rate * get_site_share(traffic.account_group);
-  }
+  const double granted_fixed_rate = std::min(fixed_rate, total_rate);
+  const double granted_group_rate = std::min(
+      group_rate * std::min(1.0, total_rate / workload_.reference_rate), total_rate - granted_fixed_rate);
+  const auto get_class_rate = [&](const TrafficClass& traffic) {
+    if (traffic.rate > 0) return traffic.rate * granted_fixed_rate / fixed_rate;
+    if (traffic.rate_per_account > 0) return get_group_rate(traffic) * granted_group_rate / group_rate;
+    return traffic.share * (total_rate - granted_fixed_rate - granted_group_rate);
+  };
+  std::vector<double> rates;
+  for (const TrafficClass& traffic : workload_.classes)
+    rates.push_back(get_class_rate(traffic) * get_site_share(traffic));
   return rates;
 }
 
 void TrafficSource::move_hot_spots(int64_t period_index) {
   hot_spot_period_index_ = period_index;
   rank_offset_ = hash_bytes(encode(period_index), options_.seed) % accounts_.get_ordinary_count(0);
+  groups_.clear();
+  for (GroupIndex group = 0; group < workload_.groups.size(); ++group) {
+    GroupMembers& members = groups_.emplace_back();
+    members.all = list_group_members(workload_, group, accounts_, rank_offset_);
+    std::ranges::copy_if(members.all, std::back_inserter(members.local),
+                         [&](AccountId account) { return accounts_.get_site(account) == options_.site; });
+  }
+  covered_accounts_.clear();
+  for (const TrafficClass& traffic : workload_.classes) {
+    const std::vector<AccountId>& members = groups_[traffic.account_group].all;
+    if (traffic.account_count > 1) covered_accounts_.insert(members.begin(), members.end());
+  }
 }
 
 double TrafficSource::draw_interval(double rate) { return -std::log(1 - draw_fraction(random_)) / rate; }
@@ -80,16 +98,38 @@ AccountId TrafficSource::draw_ordinary(SiteId site) {
   return accounts_.get_ordinary(site, index % accounts_.get_ordinary_count(site));
 }
 
-AccountId TrafficSource::draw_first_account(AccountGroup group) {
-  if (group == AccountGroup::kOrdinary) return draw_ordinary(options_.site);
-  if (group == AccountGroup::kFee) return accounts_.get_fee_account(options_.site);
-  return site_merchants_[draw_below(random_, site_merchants_.size())];
+AccountId TrafficSource::draw_member(const std::vector<AccountId>& members) {
+  return members[draw_below(random_, members.size())];
+}
+
+AccountId TrafficSource::draw_first_account(const TrafficClass& traffic) {
+  if (traffic.account_group == kOrdinaryGroup) return draw_ordinary(options_.site);
+  const GroupMembers& members = groups_[traffic.account_group];
+  if (!traffic.client_site.empty()) return draw_member(members.all);
+  return traffic.account_group == kFeeGroup ? members.local[0] : draw_member(members.local);
+}
+
+void TrafficSource::draw_other_read_accounts(const TrafficClass& traffic, Payment& payment) {
+  std::vector<AccountId> candidates = groups_[traffic.account_group].all;
+  std::erase(candidates, payment.account);
+  for (AccountId account = payment.account; payment.shards.size() < traffic.account_count;) {
+    if (traffic.has_distinct_sites) {
+      std::erase_if(candidates, [&](AccountId other) {
+        return accounts_.get_site(other) == accounts_.get_site(account);
+      });
+    }
+    account = std::exchange(candidates[draw_below(random_, candidates.size())], candidates.back());
+    candidates.pop_back();
+    payment.other_read_accounts.push_back(account);
+    payment.shards.push_back(accounts_.find_shard(account));
+  }
 }
 
 AccountId TrafficSource::draw_payee(const TrafficClass& traffic, SiteId site) {
-  if (traffic.payee_group == AccountGroup::kOrdinary) return draw_ordinary(site);
-  if (traffic.payee_group == AccountGroup::kFee) return accounts_.get_fee_account(site);
-  return accounts_.get_merchant(draw_below(random_, workload_.merchant_count));
+  if (traffic.payee_group == kOrdinaryGroup) return draw_ordinary(site);
+  if (traffic.has_local_payee) return draw_member(groups_[traffic.payee_group].local);
+  if (traffic.payee_group == kFeeGroup) return accounts_.get_fee_account(site);
+  return draw_member(groups_[traffic.payee_group].all);
 }
 
 int64_t TrafficSource::draw_amount(bool is_debit) {
@@ -109,8 +149,8 @@ void TrafficSource::draw_transfer(const TrafficClass& traffic, Payment& payment)
   for (int draw_count = 1; payment.shards[0] == payment.shards[1]; ++draw_count) {
     const bool needs_other_shard = traffic.is_cross_shard && draw_count < kMaxCrossShardDrawCount;
     if (payee != payment.account && !needs_other_shard) break;
-    if (traffic.payee_group == AccountGroup::kOrdinary) {
-      payee = draw_ordinary(site);
+    if (traffic.payee_group == kOrdinaryGroup || traffic.account_group != kOrdinaryGroup) {
+      payee = draw_payee(traffic, site);
       payment.shards[1] = accounts_.find_shard(payee);
     } else {
       payment.account = draw_ordinary(options_.site);
@@ -148,10 +188,22 @@ void TrafficSource::draw_payment(Duration unix_time, Payment& payment) {
   payment.class_index = classes_(random_);
   const TrafficClass& traffic = workload_.classes[payment.class_index];
   payment.kind = traffic.kind;
-  payment.account = draw_first_account(traffic.account_group);
+  payment.account = draw_first_account(traffic);
   payment.shards.push_back(accounts_.find_shard(payment.account));
-  if (traffic.kind == PaymentKind::kRead || traffic.kind == PaymentKind::kStatement) return;
+  if (traffic.account_count > 1) draw_other_read_accounts(traffic, payment);
+  if (traffic.kind != PaymentKind::kRead && traffic.kind != PaymentKind::kStatement)
+    draw_write(traffic, unix_time, payment);
+  payment.touches_covered_account = !covered_accounts_.empty() && touches_covered_account(payment);
+}
 
+bool TrafficSource::touches_covered_account(const Payment& payment) const {
+  return covered_accounts_.contains(payment.account) ||
+         std::ranges::any_of(payment.legs,
+                             [&](const Leg& leg) { return covered_accounts_.contains(leg.account); });
+}
+
+void TrafficSource::draw_write(const TrafficClass& traffic, Duration unix_time, Payment& payment) {
+  payment.history_random_bytes = workload_.history_random_bytes;
   if (traffic.has_payee()) {
     draw_transfer(traffic, payment);
   } else if (traffic.kind == PaymentKind::kDeposit) {

@@ -1,6 +1,7 @@
 // Draws the transactions that the clients of one site send.
 #pragma once
 
+#include <absl/container/flat_hash_set.h>
 #include <absl/random/discrete_distribution.h>
 
 #include <vector>
@@ -37,14 +38,24 @@ class TrafficSource {
   void draw_payment(Duration unix_time, Payment& payment);
 
  private:
-  double get_site_share(AccountGroup group) const;
+  struct GroupMembers {
+    std::vector<AccountId> all;
+    // Those at Options::site.
+    std::vector<AccountId> local;
+  };
+
+  double get_site_share(const TrafficClass& traffic) const;
   std::vector<double> compute_class_rates(double total_rate) const;
   void move_hot_spots(int64_t period_index);
   AccountId draw_ordinary(SiteId site);
-  AccountId draw_first_account(AccountGroup group);
+  AccountId draw_member(const std::vector<AccountId>& members);
+  AccountId draw_first_account(const TrafficClass& traffic);
+  void draw_other_read_accounts(const TrafficClass& traffic, Payment& payment);
   AccountId draw_payee(const TrafficClass& traffic, SiteId site);
   int64_t draw_amount(bool is_debit);
   void draw_transfer(const TrafficClass& traffic, Payment& payment);
+  void draw_write(const TrafficClass& traffic, Duration unix_time, Payment& payment);
+  bool touches_covered_account(const Payment& payment) const;
   void draw_request_id(Duration unix_time, Payment& payment);
 
   const Workload& workload_;
@@ -57,7 +68,10 @@ class TrafficSource {
   absl::discrete_distribution<SiteId> any_site_;
   absl::discrete_distribution<SiteId> other_site_;
   absl::discrete_distribution<uint32_t> classes_;
-  std::vector<AccountId> site_merchants_;
+  // Indexed by GroupIndex.
+  std::vector<GroupMembers> groups_;
+  // The members of the groups that a class reads several accounts of.
+  absl::flat_hash_set<AccountId> covered_accounts_;
   double site_rate_ = 0;
   int64_t hot_spot_period_index_ = 0;
   uint32_t rank_offset_ = 0;

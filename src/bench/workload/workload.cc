@@ -22,14 +22,17 @@ const std::map<std::string, PaymentKind> kKindNames = {
     {"statement", PaymentKind::kStatement},
     {"interactive", PaymentKind::kInteractive},
 };
-const std::map<std::string, AccountGroup> kGroupNames = {{"ordinary", AccountGroup::kOrdinary},
-                                                         {"merchant", AccountGroup::kMerchant},
-                                                         {"fee", AccountGroup::kFee}};
+constexpr uint32_t kMaxGroupAccountCount = 10'000;
+// The other bytes of a history entry identify the run.
+constexpr size_t kMaxHistoryRandomBytes = kHistoryEntryBytes - sizeof(uint64_t);
 
 void read_accounts(const TableReader& root, Workload& workload) {
-  const TableReader table =
-      root.get_table("accounts", {"zipf", "hot_spot_period", "merchant_count", "initial_balance",
-                                  "max_amount", "unfunded_share", "min_value_bytes", "max_value_bytes"});
+  const TableReader table = root.get_table(
+      "accounts", {"count", "zipf", "hot_spot_period", "history_random_bytes", "merchant_count",
+                   "initial_balance", "max_amount", "unfunded_share", "min_value_bytes", "max_value_bytes"});
+  if (table.has_key("count"))
+    workload.default_account_count = table.get_integer("count", 1, kMaxAccountCount);
+  workload.history_random_bytes = table.get_integer("history_random_bytes", 0, kMaxHistoryRandomBytes, 0);
   workload.zipf_exponent = table.get_number("zipf", 0, 2, 0);
   workload.hot_spot_period = table.get_duration("hot_spot_period", std::chrono::milliseconds(1),
                                                 std::chrono::hours(24), Duration(0));
@@ -43,9 +46,25 @@ void read_accounts(const TableReader& root, Workload& workload) {
       table.get_byte_count("max_value_bytes", workload.min_value_bytes, kMaxValueBytes);
 }
 
-AccountGroup read_group(const TableReader& table, std::string_view key, const Workload& workload) {
-  const AccountGroup group = table.get_choice(key, kGroupNames, AccountGroup::kOrdinary);
-  if (group == AccountGroup::kMerchant && workload.merchant_count == 0) {
+void read_groups(const TableReader& root, Workload& workload) {
+  for (const TableReader& table : root.get_tables("groups", {"name", "count", "sites"})) {
+    AccountGroup group{.name = table.get_string("name"),
+                       .count = static_cast<uint32_t>(table.get_integer("count", 1, kMaxGroupAccountCount)),
+                       .sites = table.get_strings("sites", TableReader::Names())};
+    if (std::ranges::count(workload.groups, group.name, &AccountGroup::name) > 0)
+      table.report_error("name", fmt::format("another group has the name \"{}\"", group.name));
+    if (std::set(group.sites.begin(), group.sites.end()).size() < group.sites.size())
+      table.report_error("sites", "a site is repeated");
+    workload.groups.push_back(std::move(group));
+  }
+}
+
+GroupIndex read_group_index(const TableReader& table, std::string_view key, const Workload& workload) {
+  if (!table.has_key(key)) return kOrdinaryGroup;
+  TableReader::Names names;
+  for (const AccountGroup& group : workload.groups) names.push_back(group.name);
+  const GroupIndex group = table.get_name_index(key, names);
+  if (group == kMerchantGroup && workload.merchant_count == 0) {
     table.report_error(key, "\"merchant\" requires a positive accounts.merchant_count");
   }
   return group;
@@ -59,19 +78,27 @@ void reject_keys(const TableReader& table, const TableReader::Names& keys, std::
 
 void read_payee(const TableReader& table, const Workload& workload, TrafficClass& traffic) {
   if (!traffic.has_payee()) {
-    reject_keys(table, {"payee", "cross_region_share", "cross_shard"},
+    reject_keys(table, {"payee", "local_payee", "cross_region_share", "cross_shard"},
                 "applies only to the kinds \"transfer\" and \"interactive\"");
   }
   if (traffic.kind != PaymentKind::kTransfer) {
     reject_keys(table, {"fee_share", "read_payee_balance"}, "applies only to the kind \"transfer\"");
   }
-  traffic.payee_group = read_group(table, "payee", workload);
-  if (traffic.payee_group != AccountGroup::kOrdinary) {
+  traffic.payee_group = read_group_index(table, "payee", workload);
+  if (traffic.payee_group != kOrdinaryGroup) {
     reject_keys(table, {"cross_region_share"}, "applies only to an \"ordinary\" payee");
-    if (traffic.account_group != AccountGroup::kOrdinary) {
-      table.report_error("payee", "one of account and payee must be \"ordinary\"");
+    if (traffic.account_group != kOrdinaryGroup && workload.groups[traffic.payee_group].count < 2) {
+      table.report_error("payee",
+                         "one of account and payee must be \"ordinary\", unless payee is one of the "
+                         "[[groups]] with a count of at least 2");
     }
   }
+  if (traffic.payee_group == kOrdinaryGroup || traffic.account_group != kOrdinaryGroup ||
+      !traffic.client_site.empty()) {
+    reject_keys(table, {"local_payee"},
+                "requires an \"ordinary\" account, a payee of another group, and no client_site");
+  }
+  traffic.has_local_payee = table.get_boolean("local_payee", false);
   if (table.has_key("cross_region_share")) {
     traffic.cross_region_share = table.get_number("cross_region_share", 0, 1);
   }
@@ -91,15 +118,23 @@ TrafficClass read_class(const TableReader& table, const Workload& workload) {
         "kind", needs_byte_values ? "\"interactive\" requires accounts.min_value_bytes and max_value_bytes"
                                   : "this kind adds to integers, so accounts.max_value_bytes must be absent");
   }
-  traffic.account_group = read_group(table, "account", workload);
-  if (table.has_key("share") == table.has_key("rate_per_account")) {
-    table.report_error("share", "a class needs exactly one of share and rate_per_account");
+  traffic.account_group = read_group_index(table, "account", workload);
+  traffic.client_site = table.get_string("client_site", "");
+  if (table.has_key("share") + table.has_key("rate") + table.has_key("rate_per_account") != 1) {
+    table.report_error("share", "a class needs exactly one of share, rate and rate_per_account");
   }
   traffic.share = table.get_number("share", 1e-9, 1, 0);
+  traffic.rate = table.get_number("rate", 1e-9, kMaxRate, 0);
   traffic.rate_per_account = table.get_number("rate_per_account", 1e-9, 1e7, 0);
-  if (traffic.account_group == AccountGroup::kOrdinary) {
-    reject_keys(table, {"rate_per_account"}, "requires account = \"merchant\" or \"fee\"");
+  if (traffic.account_group == kOrdinaryGroup) {
+    reject_keys(table, {"rate_per_account", "account_count", "distinct_sites"},
+                "requires an account other than \"ordinary\"");
   }
+  if (traffic.kind != PaymentKind::kRead) {
+    reject_keys(table, {"account_count", "distinct_sites"}, "applies only to the kind \"read\"");
+  }
+  traffic.account_count = table.get_integer("account_count", 1, kMaxGroupAccountCount, 1);
+  traffic.has_distinct_sites = table.get_boolean("distinct_sites", false);
   read_payee(table, workload, traffic);
   return traffic;
 }
@@ -108,7 +143,8 @@ void read_classes(const TableReader& root, Workload& workload) {
   std::set<std::string> names;
   double share_sum = 0;
   for (const TableReader& table :
-       root.get_tables("classes", {"name", "kind", "share", "rate_per_account", "account", "payee",
+       root.get_tables("classes", {"name", "kind", "share", "rate", "rate_per_account", "account",
+                                   "client_site", "account_count", "distinct_sites", "payee", "local_payee",
                                    "cross_region_share", "cross_shard", "fee_share", "read_payee_balance"})) {
     const TrafficClass& traffic = workload.classes.emplace_back(read_class(table, workload));
     if (!names.insert(traffic.name).second) {
@@ -125,14 +161,16 @@ void read_classes(const TableReader& root, Workload& workload) {
 
 Workload parse_workload(const std::string& source, const std::string& name) {
   const toml::table document = parse_toml_text(source, name);
-  const TableReader root(
-      document, {"description", "request_ids", "resend_share", "reference_rate", "accounts", "classes"});
+  const TableReader root(document, {"description", "request_ids", "resend_share", "rate", "reference_rate",
+                                    "accounts", "groups", "classes"});
   Workload workload{.name = name, .source = source, .description = root.get_string("description", "")};
   workload.has_random_request_ids =
       root.get_choice<bool>("request_ids", {{"uuidv7", false}, {"random", true}}, false);
   workload.resend_share = root.get_number("resend_share", 0, 1, 0);
   workload.reference_rate = root.get_number("reference_rate", 1, 1e9, 1);
+  if (root.has_key("rate")) workload.default_rate = root.get_integer("rate", 1, kMaxRate);
   read_accounts(root, workload);
+  read_groups(root, workload);
   read_classes(root, workload);
   return workload;
 }

@@ -1,6 +1,7 @@
 // The description of a benchmark's traffic. docs/benchmarks.md describes the TOML format.
 #pragma once
 
+#include <algorithm>
 #include <cstdint>
 #include <map>
 #include <optional>
@@ -12,22 +13,46 @@
 namespace tideline::bench {
 
 enum class PaymentKind : uint8_t { kTransfer, kDeposit, kWithdrawal, kMove, kRead, kStatement, kInteractive };
-enum class AccountGroup : uint8_t { kOrdinary, kMerchant, kFee };
 
+constexpr uint32_t kMaxAccountCount = 2'000'000'000;
+constexpr uint32_t kMaxRate = 100'000'000;
 constexpr uint32_t kMaxMerchantCount = 100;
 constexpr int64_t kMaxInitialBalance = 1'000'000'000'000;
+
+constexpr size_t kHistoryEntryBytes = 50;
+
+// An index into Workload::groups. The groups of the workload file follow these three.
+using GroupIndex = uint32_t;
+constexpr GroupIndex kOrdinaryGroup = 0;
+constexpr GroupIndex kMerchantGroup = 1;
+constexpr GroupIndex kFeeGroup = 2;
+
+struct AccountGroup {
+  std::string name;
+  // A group of the workload file is the `count` most popular ordinary accounts at `sites` (empty: all sites).
+  uint32_t count = 0;
+  std::vector<std::string> sites;
+};
 
 struct TrafficClass {
   std::string name;
   PaymentKind kind = PaymentKind::kTransfer;
-  // Exactly one is positive: a share of the rate, or transactions per second for each account of the group.
+  // Exactly one is positive: a share of the rate, or transactions per second in all or for each account of
+  // the group.
   double share = 0;
+  double rate = 0;
   double rate_per_account = 0;
-  // The group of the first account. The client is at that account's site.
-  AccountGroup account_group = AccountGroup::kOrdinary;
+  // The group of the first account. The client is at that account's site, unless client_site names one.
+  GroupIndex account_group = kOrdinaryGroup;
+  std::string client_site;
+
+  // Reads: how many accounts of the group one transaction reads.
+  uint32_t account_count = 1;
+  bool has_distinct_sites = false;
 
   // Classes with two accounts. Without cross_region_share, the payee is independent of the payer.
-  AccountGroup payee_group = AccountGroup::kOrdinary;
+  GroupIndex payee_group = kOrdinaryGroup;
+  bool has_local_payee = false;
   std::optional<double> cross_region_share;
   bool is_cross_shard = false;
   double fee_share = 0;
@@ -45,6 +70,11 @@ struct Workload {
   double resend_share = 0;
   // Below this rate, rate_per_account shrinks in proportion, so that the mix stays the same.
   double reference_rate = 1;
+  // The defaults of --rate and --accounts.
+  std::optional<uint32_t> default_rate;
+  std::optional<uint32_t> default_account_count;
+  // How many bytes at the end of each history entry are random.
+  uint8_t history_random_bytes = 0;
 
   double zipf_exponent = 0;
   // The popularity ranks move to other accounts at this interval. Zero means never.
@@ -58,9 +88,14 @@ struct Workload {
   uint32_t min_value_bytes = 0;
   uint32_t max_value_bytes = 0;
 
+  std::vector<AccountGroup> groups = {{"ordinary"}, {"merchant"}, {"fee"}};
   std::vector<TrafficClass> classes;
 
   bool has_byte_values() const { return max_value_bytes > 0; }
+  bool has_multi_account_reads() const {
+    return std::ranges::any_of(classes,
+                               [](const TrafficClass& traffic) { return traffic.account_count > 1; });
+  }
 };
 
 // Returns the TOML text of each file in workloads/, by name.
