@@ -21,6 +21,7 @@ struct ScanBudget {
   size_t work = 0;
   // The part of `work` that a checkpoint would save.
   size_t buffered_row_count = 0;
+  size_t tombstone_count = 0;
 };
 
 }  // namespace tideline

@@ -50,7 +50,10 @@ std::optional<std::string> RangeScan::read_entries(const Version& version, ScanB
   for (size_t count = 0; count < max_entries && entries.size() <= max_bytes && rows.advance_row();) {
     const size_t row_bytes = rows.get_key().size() + rows.get_value().size();
     if (!budget.add_work(1 + row_bytes / ScanBudget::kBytesPerWorkUnit)) return std::nullopt;
-    if (rows.is_tombstone()) continue;
+    if (rows.is_tombstone()) {
+      ++budget.tombstone_count;
+      continue;
+    }
     append_encoded(entries, rows.get_key().substr(partition_prefix_size));
     entries += rows.get_value();
     ++count;

@@ -10,6 +10,10 @@ constexpr uint64_t kMinGrowthFactor = 6;
 constexpr uint64_t kMinRunBytes = uint64_t{64} << 10;
 // A read touches few of a set of almost disjoint runs, so this many times more of them may accumulate.
 constexpr size_t kDisjointRunFactor = 6;
+// Less garbage than this is left to pick_compaction.
+constexpr uint64_t kMinIdleGarbageBytes = uint64_t{256} << 10;
+constexpr uint64_t kMinBusyGarbageBytes = uint64_t{16} << 20;
+constexpr uint64_t kMinSkippedTombstoneCount = 1'000'000;
 
 // Returns the largest number of runs whose ranges contain one key.
 size_t get_overlap_depth(std::span<const RunSummary> runs) {
@@ -45,6 +49,18 @@ RunWindow pick_compaction(std::span<const RunSummary> runs, size_t min_run_count
   if (window.run_count < due_run_count) return {};
   window.overdue_run_count = window.run_count - due_run_count;
   return window;
+}
+
+bool is_full_compaction_due(const GarbageSummary& summary) {
+  // Passing a tombstone takes several times as long as compacting a byte.
+  if (summary.total_bytes > 0 &&
+      summary.skipped_tombstone_count > summary.total_bytes + kMinSkippedTombstoneCount)
+    return true;
+  // Only a compaction gives a run a sample.
+  const uint64_t garbage_bytes = summary.garbage_bytes + (summary.is_idle ? summary.unsampled_bytes : 0);
+  const uint64_t live_bytes = summary.total_bytes - garbage_bytes;
+  return summary.is_idle ? garbage_bytes > live_bytes / 2 + kMinIdleGarbageBytes
+                         : garbage_bytes > 2 * live_bytes + kMinBusyGarbageBytes;
 }
 
 }  // namespace tideline

@@ -12,6 +12,10 @@ constexpr size_t kMaxOpenBufferBytes = size_t{1} << 30;
 // A scan visits all buffered rows of its partition. Beyond this many visits per row, sorting them is cheaper.
 constexpr size_t kMaxScanVisitsPerRow = 32;
 constexpr size_t kMinScanVisitsForCheckpoint = 1'000'000;
+// Garbage is found only when the rows that replace it are flushed. So an idle store flushes a buffer that has
+// a tombstone or this size, and a busy one flushes a tombstone after this many reviews.
+constexpr size_t kMinIdleFlushBytes = size_t{1} << 20;
+constexpr size_t kMaxTombstoneReviewCount = 40;
 // A receiver keeps its files longer than a sender, since a later transfer can reuse them.
 constexpr int kReceiverTimeoutFactor = 10;
 
@@ -54,6 +58,7 @@ void DiskShardStore::request_checkpoint(EpochIndex index) {
 }
 
 void DiskShardStore::release_idle_snapshots(std::chrono::milliseconds snapshot_timeout) {
+  post_to_worker([this] { inbox_.is_garbage_review_due = true; });
   sender_queue_.post_task([this, snapshot_timeout] { sender_.release_idle_snapshots(snapshot_timeout); });
   commit_queue_.post_task([this, snapshot_timeout] {
     if (!receiver_.discard_idle_transfer(snapshot_timeout * kReceiverTimeoutFactor)) return;
@@ -138,6 +143,8 @@ ChainList DiskShardStore::collect_chains(absl::FunctionRef<const BufferedRow*(Wr
 
 void DiskShardStore::write_row(const RowKey& key, const Value& value) {
   const BufferedRow& row = open_buffer_->append_row(key, value);
+  has_recent_write_ = true;
+  has_buffered_tombstone_ |= !value.is_present();
   if (cache_ && key.kind != RowKind::kRequest) cache_->write_row(key, row);
 }
 
@@ -149,7 +156,7 @@ bool DiskShardStore::is_backlogged() const {
 bool DiskShardStore::is_checkpoint_due() const {
   if (is_flushing_) return false;
   const size_t visit_count = read_executor_.get_buffered_visit_count();
-  return scheduler_member_.is_checkpoint_requested ||
+  return scheduler_member_.is_checkpoint_requested || is_garbage_checkpoint_due_ ||
          requested_checkpoint_index_ > started_checkpoint_index_ || !waiting_followers_.empty() ||
          (visit_count > kMinScanVisitsForCheckpoint &&
           visit_count > kMinScanVisitsForCheckpoint + kMaxScanVisitsPerRow * open_buffer_->get_row_count());
@@ -178,6 +185,9 @@ void DiskShardStore::replace_open_buffer(std::vector<std::shared_ptr<WriteBuffer
   older_buffers.insert(older_buffers.begin(), std::move(buffer));
   set_view({std::move(older_buffers), view_->version});
   read_executor_.reset_buffered_visit_count();
+  has_buffered_tombstone_ = false;
+  tombstone_review_count_ = 0;
+  is_garbage_checkpoint_due_ = false;
 }
 
 std::shared_ptr<const StoreView> DiskShardStore::set_view(StoreView view) {
@@ -281,6 +291,20 @@ void DiskShardStore::drain_inbox(std::vector<StoreEvent>& events) {
   }
   // The tables of a snapshot must not appear before its event.
   if (pending_chunk_count_ == 0) adopt_durable_version();
+  if (inbox.is_garbage_review_due) review_garbage();
+}
+
+void DiskShardStore::review_garbage() {
+  const bool is_idle = !std::exchange(has_recent_write_, false);
+  if (versions_.record_usage(is_idle, read_executor_.take_skipped_tombstone_count())) {
+    context_.maintenance_pool.post_task([this] { versions_.refresh_version(); });
+  }
+  tombstone_review_count_ += has_buffered_tombstone_ ? 1 : 0;
+  if (tombstone_review_count_ > kMaxTombstoneReviewCount ||
+      (is_idle && (has_buffered_tombstone_ || scheduler_member_.open_buffer_bytes >= kMinIdleFlushBytes))) {
+    is_garbage_checkpoint_due_ = true;
+    hooks_.wake_worker();
+  }
 }
 
 void DiskShardStore::adopt_durable_version() {

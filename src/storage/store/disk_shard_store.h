@@ -35,6 +35,7 @@ class DiskShardStore final : public ShardStore {
   std::shared_ptr<const Version> get_durable_version() const { return versions_.get_version(); }
   // Makes a checkpoint due, unless one that covers `index` has started.
   void request_checkpoint(EpochIndex index);
+  // The node calls this at a fixed interval. It also lets the worker review the store's garbage.
   void release_idle_snapshots(std::chrono::milliseconds snapshot_timeout);
   // A Scrubber::Task.
   void verify_files(absl::FunctionRef<void(size_t)> on_read) const { versions_.verify_files(on_read); }
@@ -64,6 +65,7 @@ class DiskShardStore final : public ShardStore {
   struct Inbox {
     std::vector<StoreEvent> events;
     std::vector<QueuedRead> reads;
+    bool is_garbage_review_due = false;
   };
 
   // A new time-ordered request id is, so it is known to be absent without a cache miss.
@@ -74,6 +76,7 @@ class DiskShardStore final : public ShardStore {
   void post_to_worker(absl::FunctionRef<void()> update);
   void drain_inbox(std::vector<StoreEvent>& events);
   void adopt_durable_version();
+  void review_garbage();
   // Starts a new open buffer in front of `older_buffers`.
   void replace_open_buffer(std::vector<std::shared_ptr<WriteBuffer>> older_buffers);
   // Returns the previous view.
@@ -93,6 +96,12 @@ class DiskShardStore final : public ShardStore {
   bool is_compaction_backlogged_ = false;
   // The largest load_key_prefix of a request.
   uint64_t max_older_request_prefix_ = 0;
+  // Since the last review_garbage.
+  bool has_recent_write_ = false;
+  // These three describe the open buffer.
+  bool has_buffered_tombstone_ = false;
+  size_t tombstone_review_count_ = 0;
+  bool is_garbage_checkpoint_due_ = false;
   uint64_t started_checkpoint_count_ = 0;
   EpochIndex started_checkpoint_index_ = 0;
   // Present while the store is serving.

@@ -77,6 +77,8 @@ bool ReadExecutor::run_read(QueuedRead& read, size_t max_scan_work) {
   ScanBudget budget{max_scan_work, *read.is_cancelled};
   std::optional<std::string> entries = std::get<RangeScan>(read.operation).read_entries(version, budget);
   buffered_visit_count_ += budget.buffered_row_count;
+  if (budget.tombstone_count > budget.buffered_row_count)
+    skipped_tombstone_count_ += budget.tombstone_count - budget.buffered_row_count;
   if (!entries) return *read.is_cancelled;
   read.result = std::move(*entries);
   ++context_.counters.scan_count;

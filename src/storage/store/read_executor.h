@@ -36,6 +36,8 @@ class ReadExecutor {
   // The rows of write buffers that scans have visited since the last reset.
   size_t get_buffered_visit_count() const { return buffered_visit_count_; }
   void reset_buffered_visit_count() { buffered_visit_count_ = 0; }
+  // Returns a lower bound of the tombstones of tables that scans have passed since the last call.
+  size_t take_skipped_tombstone_count() { return skipped_tombstone_count_.exchange(0); }
 
  private:
   // A thread pool, and the work after which a scan leaves it for the next tier.
@@ -64,6 +66,7 @@ class ReadExecutor {
   // The flags of the reads that are neither cancelled nor acknowledged.
   absl::flat_hash_map<ReadId, std::shared_ptr<std::atomic<bool>>> cancellation_flags_;
   std::atomic<size_t> buffered_visit_count_ = 0;
+  std::atomic<size_t> skipped_tombstone_count_ = 0;
 };
 
 }  // namespace tideline

@@ -37,6 +37,20 @@ const RunTable* Run::find_table(std::string_view key) const {
   return entry != tables.end() && entry->table->get_info().first_key <= key ? &*entry : nullptr;
 }
 
+bool Run::may_contain_key(std::string_view key, uint64_t hash) const {
+  return may_contain_hash(find_table(key), hash);
+}
+
+std::optional<std::string> Run::find_value(std::string_view key, uint64_t hash) const {
+  const RunTable* entry = find_table(key);
+  if (!may_contain_hash(entry, hash)) return std::nullopt;
+  const KeyRange range{std::string(key), std::string(key) + '\0', false};
+  const std::unique_ptr<RowCursor> cursor =
+      make_table_cursor({entry->table.get()}, range, /*is_sequential=*/false);
+  if (!cursor->advance_row()) return std::nullopt;
+  return std::string(cursor->get_value());
+}
+
 std::unique_ptr<RowCursor> Run::make_sequential_cursor() const {
   static const KeyRange kAllKeys;
   TableList all_tables;
@@ -63,6 +77,7 @@ Manifest Version::make_manifest() const {
       for (const RunTable& entry : run.tables) tables.push_back(entry.table->get_info());
     }
   }
+  for (const Run& run : runs[kItemTree]) manifest.samples.push_back(*run.sample);
   return manifest;
 }
 
@@ -83,17 +98,12 @@ void Version::prefetch_filters(Tree tree, std::string_view key, uint64_t hash) c
 
 bool Version::may_contain_key(Tree tree, std::string_view key, uint64_t hash) const {
   return std::any_of(runs[tree].begin(), runs[tree].end(),
-                     [&](const Run& run) { return may_contain_hash(run.find_table(key), hash); });
+                     [&](const Run& run) { return run.may_contain_key(key, hash); });
 }
 
 std::string Version::read_value(Tree tree, std::string_view key, uint64_t hash) const {
-  const KeyRange range{std::string(key), std::string(key) + '\0', false};
   for (const Run& run : runs[tree]) {
-    const RunTable* entry = run.find_table(key);
-    if (!may_contain_hash(entry, hash)) continue;
-    const std::unique_ptr<RowCursor> cursor =
-        make_table_cursor({entry->table.get()}, range, /*is_sequential=*/false);
-    if (cursor->advance_row()) return std::string(cursor->get_value());
+    if (std::optional<std::string> value = run.find_value(key, hash)) return std::move(*value);
   }
   return encode(Value{});
 }

@@ -20,6 +20,8 @@ struct Run {
   // The load_key_prefix of the first and the last key, which exclude most keys without a cache miss.
   uint64_t first_prefix = 0;
   uint64_t last_prefix = 0;
+  // Empty in a run of requests, which are never replaced.
+  std::shared_ptr<const RunSample> sample = std::make_shared<const RunSample>();
 
   void append_table(std::shared_ptr<Table> table);
   std::string_view get_first_key() const { return tables.front().table->get_info().first_key; }
@@ -27,6 +29,9 @@ struct Run {
   uint64_t get_size() const;
   // Returns the table whose range contains `key`, or null.
   const RunTable* find_table(std::string_view key) const;
+  // `hash` is hash_bytes(key) in these two. Only find_value uses the disk. It returns an encoded Value.
+  bool may_contain_key(std::string_view key, uint64_t hash) const;
+  std::optional<std::string> find_value(std::string_view key, uint64_t hash) const;
   // Returns the tables that may have rows of `range`, which is within the partition whose prefix has the hash
   // `partition_hash`.
   TableList select_tables(const KeyRange& range, uint64_t partition_hash) const;

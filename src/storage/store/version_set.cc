@@ -28,6 +28,9 @@ Version make_version(const Manifest& manifest,
       for (const TableInfo& info : tables) run.append_table(get_table(info));
     }
   }
+  for (size_t index = 0; index < manifest.samples.size(); ++index) {
+    version.runs[kItemTree][index].sample = std::make_shared<const RunSample>(manifest.samples[index]);
+  }
   return version;
 }
 
@@ -78,6 +81,12 @@ std::shared_ptr<const Version> VersionSet::get_version() const {
   return version_;
 }
 
+bool VersionSet::record_usage(bool is_idle, uint64_t skipped_tombstone_count) {
+  is_idle_ = is_idle;
+  skipped_tombstone_count_ += skipped_tombstone_count;
+  return is_full_compaction_due(summarize_garbage(*get_version()));
+}
+
 void VersionSet::ensure_directory() {
   if (!has_directory_) create_directory(context_.file_system, directory_);
   has_directory_ = true;
@@ -88,18 +97,22 @@ void VersionSet::flush_buffer(const WriteBuffer& buffer, std::shared_ptr<const C
   ensure_directory();
   SortMemory sort_memory = context_.take_sort_memory();
   std::array<Run, kTreeCount> new_runs;
-  for (const Tree tree : kTrees) {
-    new_runs[tree] =
-        make_run(write_run(context_, directory_, *make_sorted_cursor(buffer.get_extents(tree), sort_memory),
-                           {.tree = tree, .is_serving = is_serving_}));
-    context_.counters.flushed_bytes += new_runs[tree].get_size();
-  }
+  // Compactions add no key, so these runs cover the keys of those that will be behind the new one.
+  const std::vector<Run> older_runs = get_version()->runs[kItemTree];
+  const std::unique_ptr<RowCursor> sorted_items =
+      make_sorted_cursor(buffer.get_extents(kItemTree), sort_memory);
+  SamplingCursor items(*sorted_items, older_runs, generate_unique_id());
+  new_runs[kItemTree] = write_item_run(items, nullptr);
+  new_runs[kRequestTree] = write_plain_run(*make_sorted_cursor(buffer.get_extents(kRequestTree), sort_memory),
+                                           kRequestTree, nullptr);
+  context_.counters.flushed_bytes += new_runs[kItemTree].get_size() + new_runs[kRequestTree].get_size();
   context_.recycle_sort_memory(std::move(sort_memory));
   before_commit();
   const std::lock_guard lock(commit_mutex_);
   Version version = *get_version();
   version.checkpoint = std::move(checkpoint);
   ++version.flushed_buffer_count;
+  for (Run& run : version.runs[kItemTree]) items.update_sample(run, new_runs[kItemTree]);
   for (const Tree tree : kTrees) {
     if (!new_runs[tree].tables.empty()) version.runs[tree].insert(version.runs[tree].begin(), new_runs[tree]);
   }
@@ -136,11 +149,17 @@ void VersionSet::verify_files(absl::FunctionRef<void(size_t)> on_read) const {
   }
 }
 
-Run VersionSet::make_run(const std::vector<TableInfo>& tables) {
+Run VersionSet::write_plain_run(RowCursor& rows, Tree tree, CompactionPacer* pacer) {
   Run run;
-  for (const TableInfo& info : tables) {
+  for (const TableInfo& info : write_run(context_, directory_, rows, {tree, is_serving_, pacer})) {
     run.append_table(std::make_shared<Table>(context_, directory_, info));
   }
+  return run;
+}
+
+Run VersionSet::write_item_run(SamplingCursor& rows, CompactionPacer* pacer) {
+  Run run = write_plain_run(rows, kItemTree, pacer);
+  run.sample = std::make_shared<const RunSample>(rows.make_sample());
   return run;
 }
 
@@ -162,7 +181,7 @@ void VersionSet::publish_version(Version version) {
     const auto overdue_count = static_cast<ptrdiff_t>(window.overdue_run_count);
     context_.compaction_pacer.add_overdue_runs(overdue_count -
                                                std::exchange(overdue_run_counts_[tree], overdue_count));
-    version.is_backlogged |= window.run_count >= kBackloggedRunCount;
+    version.is_backlogged |= window.overdue_run_count > 0 && window.run_count >= kBackloggedRunCount;
     if (window.run_count > 0 && !std::exchange(is_compacting_[tree], true)) {
       context_.compaction_pool.post_task([this, tree] { compact_tree(tree); });
     }
@@ -201,39 +220,68 @@ RunWindow VersionSet::pick_window(const Version& version, Tree tree) const {
   for (const Run& run : version.runs[tree]) {
     summaries.push_back({run.get_size(), run.get_first_key(), run.get_last_key()});
   }
-  return pick_compaction(summaries, min_compaction_run_count_);
+  const RunWindow window = pick_compaction(summaries, min_compaction_run_count_);
+  if (window.run_count > 0 || tree != kItemTree || !is_full_compaction_due(summarize_garbage(version)))
+    return window;
+  return {0, summaries.size()};
+}
+
+GarbageSummary VersionSet::summarize_garbage(const Version& version) const {
+  GarbageSummary summary{.skipped_tombstone_count = skipped_tombstone_count_, .is_idle = is_idle_};
+  for (const Run& run : version.runs[kItemTree]) {
+    const uint64_t size = run.get_size();
+    const uint64_t row_count = run.sample->row_count;
+    summary.total_bytes += size;
+    if (row_count == 0) {
+      summary.unsampled_bytes += size;
+    } else {
+      summary.garbage_bytes += size * (row_count - run.sample->live_keys.size()) / row_count;
+    }
+  }
+  return summary;
+}
+
+Run VersionSet::merge_runs(Tree tree, std::span<const Run> inputs, std::span<const Run> older_runs) {
+  CursorList cursors;
+  for (const Run& run : inputs) cursors.push_back(run.make_sequential_cursor());
+  MergeCursor rows(std::move(cursors), /*is_reverse=*/false);
+  if (tree == kRequestTree) return write_plain_run(rows, tree, &context_.compaction_pacer);
+  SamplingCursor items(rows, older_runs, generate_unique_id());
+  return write_item_run(items, &context_.compaction_pacer);
 }
 
 void VersionSet::compact_tree(Tree tree) {
   std::unique_lock lock(commit_mutex_);
-  Version version = *get_version();
+  std::vector<Run> initial_runs = get_version()->runs[tree];
+  const RunWindow window = pick_window(*get_version(), tree);
   const uint64_t initial_snapshot_count = snapshot_count_;
   lock.unlock();
-  const RunWindow window = pick_window(version, tree);
-  const auto first_input = version.runs[tree].begin() + static_cast<ptrdiff_t>(window.first_index);
-  const std::vector<Run> inputs(first_input, first_input + static_cast<ptrdiff_t>(window.run_count));
-  const ptrdiff_t older_run_count = version.runs[tree].end() - first_input - std::ssize(inputs);
-  version = {};
-
-  CursorList cursors;
-  for (const Run& run : inputs) cursors.push_back(run.make_sequential_cursor());
-  MergeCursor rows(std::move(cursors), /*is_reverse=*/false);
-  const Run output = make_run(write_run(
-      context_, directory_, rows, {tree, older_run_count == 0, is_serving_, &context_.compaction_pacer}));
+  const auto inputs = std::span(initial_runs).subspan(window.first_index, window.run_count);
+  const auto older_runs = std::span(initial_runs).subspan(window.first_index + window.run_count);
+  Run output = merge_runs(tree, inputs, older_runs);
   context_.counters.compacted_bytes += output.get_size();
+
+  // Most reads for the sample precede the commit, so that they delay no checkpoint.
+  lock.lock();
+  std::vector<Run> checked_runs = get_version()->runs[tree];
+  // Without a snapshot, runs have only been added at the front.
+  checked_runs.resize(snapshot_count_ == initial_snapshot_count ? checked_runs.size() - inputs.size() - older_runs.size() : 0);
+  lock.unlock();
+  update_sample_from_disk(output, checked_runs);
 
   lock.lock();
   is_compacting_[tree] = false;
-  version = *get_version();
-  std::vector<Run>& runs = version.runs[tree];
+  Version version = *get_version();
   if (inputs.empty() || snapshot_count_ != initial_snapshot_count) {
     for (const RunTable& entry : output.tables) entry.table->set_obsolete(true);
     return publish_version(std::move(version));
   }
-  // Flushes have only added runs at the front.
-  const auto inputs_end = runs.end() - older_run_count;
+  std::vector<Run>& runs = version.runs[tree];
+  const auto inputs_end = runs.end() - std::ssize(older_runs);
   const auto position = runs.erase(inputs_end - std::ssize(inputs), inputs_end);
+  update_sample_from_disk(output, {runs.begin(), position - std::ssize(checked_runs)});
   if (!output.tables.empty()) runs.insert(position, output);
+  if (tree == kItemTree && inputs.size() == initial_runs.size()) skipped_tombstone_count_ = 0;
   commit_version(std::move(version));
   ++context_.counters.compaction_count;
 }

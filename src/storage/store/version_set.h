@@ -8,6 +8,7 @@
 
 #include "storage/buffer/write_buffer.h"
 #include "storage/store/compaction_policy.h"
+#include "storage/store/garbage_tracking.h"
 #include "storage/store/version.h"
 
 namespace tideline {
@@ -19,9 +20,11 @@ class VersionSet {
   VersionSet(StoreContext& context, Path directory, size_t jitter,
              std::function<void(const Version&)> on_published);
 
-  // These three do not block.
+  // These four do not block.
   std::shared_ptr<const Version> get_version() const;
   void set_serving(bool is_serving) { is_serving_ = is_serving; }
+  // Reports the use of the store since the last call. Returns true if refresh_version should follow.
+  bool record_usage(bool is_idle, uint64_t skipped_tombstone_count);
   const Path& get_directory() const { return directory_; }
 
   void ensure_directory();
@@ -38,19 +41,25 @@ class VersionSet {
   void verify_files(absl::FunctionRef<void(size_t)> on_read) const;
 
  private:
-  Run make_run(const std::vector<TableInfo>& tables);
+  // These two return a run without tables if there are no rows.
+  Run write_plain_run(RowCursor& rows, Tree tree, CompactionPacer* pacer);
+  Run write_item_run(SamplingCursor& rows, CompactionPacer* pacer);
+  Run merge_runs(Tree tree, std::span<const Run> inputs, std::span<const Run> older_runs);
+  RunWindow pick_window(const Version& version, Tree tree) const;
+  GarbageSummary summarize_garbage(const Version& version) const;
+  void compact_tree(Tree tree);
   // These need commit_mutex_.
   void commit_version(Version version);
   void publish_version(Version version);
   void assign_filters(Version& version) const;
-  RunWindow pick_window(const Version& version, Tree tree) const;
-  void compact_tree(Tree tree);
 
   StoreContext& context_;
   const Path directory_;
   const size_t min_compaction_run_count_;
   const std::function<void(const Version&)> on_published_;
   std::atomic<bool> is_serving_ = false;
+  std::atomic<bool> is_idle_ = false;
+  std::atomic<uint64_t> skipped_tombstone_count_ = 0;
   bool has_directory_ = false;
 
   // Held from reading the current Version until its successor is published.

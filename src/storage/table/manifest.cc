@@ -23,6 +23,7 @@ std::string encode_manifest(const Manifest& manifest) {
   std::string bytes = encode(manifest.index, manifest.snapshot_index, manifest.metadata,
                              manifest.runs[kItemTree], manifest.runs[kRequestTree]);
   visit_table_infos(manifest, [&](const TableInfo& table) { append_encoded(bytes, table.table_id); });
+  append_encoded(bytes, manifest.samples);
   return bytes;
 }
 
@@ -36,6 +37,9 @@ bool decode_manifest(std::string_view bytes, Manifest& manifest) {
     table.table_id = table.file_id;
     is_valid = is_valid && (!has_extension || decoder.read(table.table_id));
   });
+  is_valid = is_valid && (!has_extension || decoder.read(manifest.samples));
+  manifest.samples.resize(manifest.runs[kItemTree].size());
+  for (const RunSample& sample : manifest.samples) is_valid &= sample.live_keys.size() <= sample.row_count;
   return is_valid && decoder.is_empty() && has_ordered_runs(manifest);
 }
 

@@ -28,6 +28,17 @@ struct TableInfo {
   TIDELINE_FIELDS(file_id, size, checksum, filter_size, first_key, last_key)
 };
 
+// Rows of a run, drawn in proportion to their sizes. They estimate the part of the run that is garbage:
+// tombstones, and rows that a newer run replaces.
+struct RunSample {
+  // 0 if the run is very small, or of format version 2.
+  uint32_t row_count = 0;
+  // The keys of the drawn rows that are not garbage, in ascending order. A large row may occur several times.
+  std::vector<std::string> live_keys;
+
+  TIDELINE_FIELDS(row_count, live_keys)
+};
+
 struct Manifest {
   EpochIndex index = 0;
   // The index of the last snapshot that the store installed, or 0.
@@ -35,6 +46,8 @@ struct Manifest {
   std::string metadata;
   // For each tree, its runs, newest first. A run is a list of tables with ascending, disjoint key ranges.
   std::array<std::vector<std::vector<TableInfo>>, kTreeCount> runs;
+  // One for each run of items.
+  std::vector<RunSample> samples;
 };
 
 // `manifest` is a Manifest, which may be const.

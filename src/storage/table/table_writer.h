@@ -7,8 +7,6 @@ namespace tideline {
 
 struct RunWriteOptions {
   Tree tree = kItemTree;
-  // Correct only if no older run can hold the deleted keys.
-  bool should_drop_tombstones = false;
   // A serving store will read the run, so its items are written through the page cache.
   bool is_serving = false;
   // Null for a run that is written at full speed.
