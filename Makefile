@@ -49,7 +49,7 @@ test-asan: packages
 	$(call run_tests,build-asan,$(ASAN_SUITES))
 	build-asan/tideline-sim --seed 1 --count $(ASAN_SEED_COUNT)
 
-# Debian's gRPC and RocksDB are not instrumented, so ThreadSanitizer cannot see their synchronization.
+# Debian's gRPC is not instrumented, so ThreadSanitizer cannot see its synchronization.
 test-tsan: export TSAN_OPTIONS = ignore_noninstrumented_modules=1 halt_on_error=1 \
 	suppressions='$(CURDIR)/.ci/tsan-suppressions.txt'
 test-tsan: packages

@@ -6,7 +6,7 @@ Run it with the program of each release, and never replace an existing fixture:
 
 Every shard has tables from several checkpoints that were taken under load, so that they include open
 records, and a log tail with undecided attempts. There are several terms, and one node was rebuilt.
-Since 3335a0c, every node also has a compacted table, and the log tails have compressible epochs.
+Every node also has a compacted table, and the log tails have compressible epochs.
 Beside the cluster, the archive holds transactions.pb (an ExecuteBatch) and answers.pb (an AnswerBatch).
 The answer to each transfer that was in flight at the kill is UNKNOWN.
 """

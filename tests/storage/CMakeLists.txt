@@ -1,6 +1,5 @@
 find_package(rapidcheck REQUIRED GLOBAL)
 add_component_test(storage tideline_storage rapidcheck rapidcheck_gtest)
-target_compile_definitions(storage_test PRIVATE TIDELINE_STORAGE_TEST_DATA="${CMAKE_CURRENT_SOURCE_DIR}/data")
 
 # Not built by default: ninja -C build storage_benchmark
 find_package(CLI11 REQUIRED GLOBAL)

@@ -206,83 +206,14 @@ TEST_F(ItemTableTest, DamageToTheItemSummaryIsCorruption) {
               ::testing::Throws<StorageError>(::testing::Property(&StorageError::is_corruption, true)));
 }
 
-// The fixture was written by the release with format version 1. Checkpoint 1 has the item and the request of
-// each index below 900, with the index as their value. Checkpoint 2 deletes the items of odd multiples of 3,
-// and adds 1000 to those of the other odd indexes.
-class VersionOneStoreTest : public ::testing::Test {
- protected:
-  static constexpr int kRowCount = 900;
-  // As that release computed it.
-  static constexpr uint64_t kDigest = 9957878029216467537U;
-
-  VersionOneStoreTest() {
-    std::filesystem::copy(Path(TIDELINE_STORAGE_TEST_DATA) / "version-1-store", node_.get_store_directory());
-    node_.reopen();
-    node_.get_store().set_serving(true);
-  }
-
-  static std::string get_partition(int index) {
-    return fmt::format("partition-{}", index % 3 == 0 ? 0 : index % 5);
-  }
-  static std::string get_item(int index) { return fmt::format("{:03}{}", index, std::string(40, '.')); }
-  static Value get_value(int index) {
-    if (index % 2 == 0) return Value::make_integer(index);
-    return index % 3 == 0 ? Value{} : Value::make_integer(index + 1000);
-  }
-
-  void check_scan(const std::string& partition, int begin, int end, bool is_reverse) {
-    std::string expected;
-    for (int index = begin; index < std::min(end, kRowCount); ++index) {
-      if (get_partition(index) != partition || !get_value(index).is_present()) continue;
-      expected.insert(is_reverse ? 0 : expected.size(), encode(Entry{get_item(index), get_value(index)}));
-    }
-    ASSERT_EQ(node_.scan_rows({partition, get_item(begin), get_item(end), is_reverse, SIZE_MAX, SIZE_MAX}),
-              expected);
-  }
-
-  void check_all_rows() {
-    EXPECT_EQ(node_.compute_digest(), kDigest);
-    for (int index = 0; index < kRowCount; ++index) {
-      ASSERT_EQ(node_.read_row(make_key(get_partition(index), get_item(index))), encode(get_value(index)));
-      const std::string id = fmt::format("request-{}", index);
-      ASSERT_EQ(node_.read_row(make_key("partition-0", id, RowKind::kRequest)),
-                encode(Value::make_integer(index)));
-    }
-    for (int begin = 0; begin < kRowCount; begin += 19) {
-      for (const bool is_reverse : {false, true})
-        check_scan(get_partition(begin), begin, std::min(begin + 400, 999), is_reverse);
-    }
-  }
-
-  TestNode node_;
-};
-
-TEST_F(VersionOneStoreTest, HasAllItsRows) {
-  EXPECT_EQ(node_.replicas[0].checkpoint.index, 2U);
-  EXPECT_EQ(node_.replicas[0].checkpoint.metadata, "metadata");
-  check_all_rows();
-}
-
-TEST_F(VersionOneStoreTest, IsCompactedWithNewTables) {
-  for (EpochIndex index = 3; index <= 8; ++index) {
-    for (int row = 0; row < 15; ++row)
-      node_.get_store().write_row(make_key(get_partition(row), get_item(row)), get_value(row));
-    node_.save_checkpoint(index);
-  }
-  wait_until([&] { return node_.get_statistic("store_compactions_total") > 0; });
-  node_.reopen();
-  EXPECT_EQ(list_files(node_.get_store_directory(), ".sst").size(), 2U);
-  check_all_rows();
-}
-
-TEST_F(VersionOneStoreTest, OpeningADirectoryRaisesItsVersion) {
-  node_.close();
-  const Path path = node_.config.location.directory / "identity";
-  const std::string current_bytes = read_file(path);
-  overwrite_file(path, 0, wrap_in_envelope(unwrap_envelope(current_bytes, "identity"), 1));
-  node_.reopen();
-  EXPECT_FALSE(node_.is_rebuilt());
-  EXPECT_EQ(read_file(path), current_bytes);
+TEST_F(TableTest, AStoreWithATableOfFormatVersionOneIsRefused) {
+  write_table(10);
+  check_table_formats(node_.file_system, directory_);
+  // The magic number of RocksDB's tables.
+  overwrite_file(get_table_path(directory_, info_.file_id), info_.size - 8,
+                 "\xF7\xCF\xF4\x85\xB7\x41\xE2\x88");
+  EXPECT_THAT([&] { check_table_formats(node_.file_system, directory_); },
+              ::testing::Throws<StorageError>(::testing::Property(&StorageError::is_corruption, false)));
 }
 
 }  // namespace

@@ -52,6 +52,7 @@ VersionSet::VersionSet(StoreContext& context, Path directory, size_t jitter,
       directory_(std::move(directory)),
       min_compaction_run_count_(kMinCompactionRunCount + jitter % kCompactionJitterRunCount),
       on_published_(std::move(on_published)) {
+  check_table_formats(context_.file_system, directory_);
   const Path manifest_path = directory_ / kManifestName;
   Manifest manifest;
   if (const std::optional<std::string> bytes = read_envelope_file(context_.file_system, manifest_path)) {
@@ -265,7 +266,9 @@ void VersionSet::compact_tree(Tree tree) {
   lock.lock();
   std::vector<Run> checked_runs = get_version()->runs[tree];
   // Without a snapshot, runs have only been added at the front.
-  checked_runs.resize(snapshot_count_ == initial_snapshot_count ? checked_runs.size() - inputs.size() - older_runs.size() : 0);
+  checked_runs.resize(snapshot_count_ == initial_snapshot_count
+                          ? checked_runs.size() - inputs.size() - older_runs.size()
+                          : 0);
   lock.unlock();
   update_sample_from_disk(output, checked_runs);
 

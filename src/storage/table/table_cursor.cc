@@ -21,7 +21,7 @@ class PageReader {
   // Returns false after the last page.
   bool load_next_page() {
     while (!tables_.empty()) {
-      if (!pages_) pages_ = open_file().open_pages(range_, is_sequential_);
+      if (!pages_) pages_.emplace(open_file(), range_, is_sequential_);
       if (const std::optional<std::string_view> rows = pages_->read_next_page()) {
         rows_ = Decoder(*rows);
         key_size_ = 0;
@@ -67,7 +67,7 @@ class PageReader {
   const KeyRange& range_;
   const bool is_sequential_;
   std::shared_ptr<const TableFile> file_;
-  std::unique_ptr<PageSource> pages_;
+  std::optional<PageSource> pages_;
   Decoder rows_{""};
   absl::InlinedVector<char, kInlineKeyBytes> key_buffer_ = decltype(key_buffer_)(kInlineKeyBytes);
   size_t key_size_ = 0;

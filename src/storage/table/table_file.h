@@ -1,39 +1,87 @@
-// An open table file. Both format versions encode the rows of a page alike, and differ in how pages are
-// found.
+// An open table file: its root, and what else of it is kept in memory.
 #pragma once
 
 #include <memory>
 #include <optional>
 
 #include "storage/context/store_context.h"
+#include "storage/io/direct_reader.h"
 #include "storage/row/stored_key.h"
 #include "storage/table/item_summary.h"
+#include "storage/table/table_format.h"
 
 namespace tideline {
-
-// Yields the pages that may hold the rows of a KeyRange, in its direction.
-class PageSource {
- public:
-  virtual ~PageSource() = default;
-
-  // Returns the encoded rows of the next page, which are valid until the next call, or none at the end.
-  virtual std::optional<std::string_view> read_next_page() = 0;
-};
 
 // Thread-safe. Methods throw StorageError.
 class TableFile {
  public:
-  virtual ~TableFile() = default;
+  // Keeps the index in memory if that takes at most `max_index_bytes`.
+  TableFile(StoreContext& context, Path path, size_t max_index_bytes);
 
-  // The file and `range` must outlive the result. `is_sequential` suits a reader of most of the file.
-  virtual std::unique_ptr<PageSource> open_pages(const KeyRange& range, bool is_sequential) const = 0;
-  virtual std::string read_filter_bytes() const = 0;
+  std::string read_filter_bytes() const;
   // Returns null if the table has none.
-  virtual const ItemSummary* get_item_summary() const { return nullptr; }
-  virtual size_t get_memory_bytes() const = 0;
+  const ItemSummary* get_item_summary() const {
+    return item_summary_.intervals.empty() ? nullptr : &item_summary_;
+  }
+  size_t get_memory_bytes() const;
+
+ private:
+  friend class PageSource;
+
+  [[noreturn]] void throw_invalid_index() const;
+  void check_extent(const BlockExtent& extent) const;
+  // Reads through `direct_reader`, or through the page cache if it is null.
+  void read_block(const BlockExtent& extent, DirectReader* direct_reader, std::string& content) const;
+  void read_root();
+  void read_item_summary();
+  void read_index_block(const BlockExtent& extent, std::string& content) const;
+
+  StoreContext& context_;
+  const Path path_;
+  const File file_;
+  uint64_t root_offset_ = 0;
+  std::string root_bytes_;
+  // Points into root_bytes_.
+  TableRoot root_;
+  // All index blocks, or empty if they are read on demand.
+  std::string index_;
+  ItemSummary item_summary_;
 };
 
-// Opens a file of either version. It keeps its index in memory if that takes at most `max_index_bytes`.
-std::unique_ptr<TableFile> open_table_file(StoreContext& context, const Path& path, size_t max_index_bytes);
+// Yields the pages that may hold the rows of a KeyRange, in its direction.
+class PageSource {
+ public:
+  // `file` and `range` must outlive it. `is_sequential` suits a reader of most of the file.
+  PageSource(const TableFile& file, const KeyRange& range, bool is_sequential);
+
+  // Returns the encoded rows of the next page, which are valid until the next call, or none at the end.
+  std::optional<std::string_view> read_next_page();
+
+ private:
+  struct Page {
+    std::string_view separator;
+    BlockExtent extent;
+  };
+
+  void load_index_block(size_t block_index);
+  // These two return false at the end of the range.
+  bool move_forward();
+  bool move_backward();
+
+  const TableFile& file_;
+  const KeyRange& range_;
+  std::optional<DirectReader> direct_reader_;
+  size_t block_index_ = 0;
+  std::string index_block_;
+  // The entries of index_block_.
+  std::vector<Page> pages_;
+  size_t page_index_ = 0;
+  bool is_started_ = false;
+  std::string rows_;
+};
+
+// Throws an error that is no corruption if `directory`, which may be missing, has a table of format
+// version 1. It changes nothing.
+void check_table_formats(FileSystem& file_system, const Path& directory);
 
 }  // namespace tideline
