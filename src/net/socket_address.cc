@@ -38,8 +38,10 @@ absl::StatusOr<SocketAddress> SocketAddress::resolve_address(std::string_view te
 }
 
 bool SocketAddress::is_loopback() const {
-  return get_family() == AF_INET ? ntohl(storage_.ipv4.sin_addr.s_addr) >> 24 == IN_LOOPBACKNET
-                                 : IN6_IS_ADDR_LOOPBACK(&storage_.ipv6.sin6_addr);
+  if (get_family() == AF_INET) return ntohl(storage_.ipv4.sin_addr.s_addr) >> 24 == IN_LOOPBACKNET;
+  const in6_addr& address = storage_.ipv6.sin6_addr;
+  return IN6_IS_ADDR_V4MAPPED(&address) ? address.s6_addr[12] == IN_LOOPBACKNET
+                                        : IN6_IS_ADDR_LOOPBACK(&address);
 }
 
 std::string SocketAddress::format_text() const {

@@ -8,7 +8,8 @@ constexpr size_t kBufferBytes = 256 << 10;
 
 }  // namespace
 
-TrainWriter::TrainWriter(UdpSocket& socket) : socket_(socket), buffer_(kBufferBytes) {}
+TrainWriter::TrainWriter(UdpSocket& socket, ErrorHandler handle_error)
+    : socket_(socket), handle_error_(std::move(handle_error)), buffer_(kBufferBytes) {}
 
 void TrainWriter::set_destination(const SocketAddress& address) {
   destination_ = address;
@@ -47,7 +48,7 @@ void TrainWriter::commit_unfragmented_datagram(size_t size) {
 }
 
 void TrainWriter::flush_trains() {
-  socket_.send_trains(trains_);
+  socket_.send_trains(trains_, handle_error_);
   trains_.clear();
   used_size_ = 0;
   is_train_open_ = false;

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <functional>
 #include <vector>
 
 #include "net/link/datagram_sink.h"
@@ -10,7 +11,10 @@ namespace tideline::net {
 // Collects datagrams into trains, and sends the trains of all destinations together.
 class TrainWriter final : public DatagramSink {
  public:
-  explicit TrainWriter(UdpSocket& socket);
+  // Like UdpSocket::ErrorHandler.
+  using ErrorHandler = std::function<void(const SocketAddress& address, int error)>;
+
+  TrainWriter(UdpSocket& socket, ErrorHandler handle_error);
 
   // Applies to the following datagrams. They are dropped if `address` is default-constructed.
   void set_destination(const SocketAddress& address);
@@ -23,6 +27,7 @@ class TrainWriter final : public DatagramSink {
   bool can_extend_train(size_t size) const;
 
   UdpSocket& socket_;
+  ErrorHandler handle_error_;
   std::vector<char> buffer_;
   size_t used_size_ = 0;
   std::vector<DatagramTrain> trains_;

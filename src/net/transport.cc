@@ -42,15 +42,23 @@ absl::Status check_options(const TransportOptions& options, const SocketAddress&
 
 // The address of a peer whose host name does not resolve yet is default-constructed.
 absl::StatusOr<std::vector<SocketAddress>> resolve_peer_addresses(const TransportOptions& options,
-                                                                  int family) {
+                                                                  const SocketAddress& listen_address) {
   std::vector<SocketAddress> addresses(options.nodes.size());
   for (size_t peer = 0; peer < addresses.size(); ++peer) {
     if (peer == options.node) continue;
     const absl::StatusOr<SocketAddress> address =
-        SocketAddress::resolve_address(options.nodes[peer].address, family);
+        SocketAddress::resolve_address(options.nodes[peer].address, listen_address.get_family());
     if (absl::IsInvalidArgument(address.status())) return address.status();
     if (!address.ok())
       spdlog::warn("peer {}: {}", options.nodes[peer].name, std::string(address.status().message()));
+    // Debian maps a machine's own host name to 127.0.1.1.
+    if (address.ok() && listen_address.is_loopback() && !address->is_loopback()) {
+      return absl::FailedPreconditionError(fmt::format(
+          "listen address {} resolves to the loopback address {}, which cannot reach peer {} at {}: set "
+          "peer_listen to an address of the network, or to 0.0.0.0:{}",
+          options.listen_address, listen_address.format_text(), options.nodes[peer].name,
+          address->format_text(), listen_address.get_port()));
+    }
     addresses[peer] = address.value_or(SocketAddress());
   }
   return addresses;
@@ -84,7 +92,7 @@ class UdpTransport final : public Transport {
     links_.resize(options_.nodes.size());
     for (size_t peer = 0; peer < links_.size(); ++peer) {
       if (peer != options_.node)
-        links_[peer] = std::make_unique<PeerLink>(options_, peer, make_key_exchange_);
+        links_[peer] = std::make_unique<PeerLink>(options_, peer, make_key_exchange_, hello_limiter_);
     }
     poller_.add_descriptor(socket_.get_descriptor());
     resolver_thread_ = std::jthread([this] { run_resolver(); });
@@ -154,6 +162,13 @@ class UdpTransport final : public Transport {
     return next_write_time;
   }
 
+  void record_send_error(const SocketAddress& address, int error) {
+    for (size_t peer = 0; peer < links_.size(); ++peer) {
+      if (destinations_[peer] == address)
+        links_[peer]->record_send_error(address, error, read_monotonic_clock());
+    }
+  }
+
   // Returns whether there were any.
   bool receive_datagrams() {
     const size_t byte_count = socket_.receive_trains([&](const DatagramTrain& train, Duration queue_time) {
@@ -173,7 +188,7 @@ class UdpTransport final : public Transport {
     const NodeId sender = load_value<DatagramHeader>(datagram).sender;
     if (PeerLink* link = find_link(sender)) {
       link->receive_datagram(datagram, arrival_time_, received_frames_);
-    } else if (unknown_sender_log_.admit_message(arrival_time_)) {
+    } else if (unknown_sender_log_.admit_event(arrival_time_)) {
       spdlog::warn("refused a datagram from {}: node id {} is not a peer", source.format_text(), sender);
     }
   }
@@ -204,7 +219,9 @@ class UdpTransport final : public Transport {
 
   // State of the socket thread. links_ is indexed by NodeId, and null for this node.
   UdpSocket socket_;
-  TrainWriter writer_{socket_};
+  TrainWriter writer_{socket_,
+                      [this](const SocketAddress& address, int error) { record_send_error(address, error); }};
+  HelloLimiter hello_limiter_;
   std::vector<std::unique_ptr<PeerLink>> links_;
   std::vector<SocketAddress> destinations_;
   std::vector<OutgoingFrame> collected_frames_;
@@ -234,7 +251,7 @@ absl::StatusOr<std::unique_ptr<Transport>> Transport::create_transport(Transport
   const auto listen_address = net::SocketAddress::resolve_address(options.listen_address);
   if (!listen_address.ok()) return listen_address.status();
   if (const absl::Status status = net::check_options(options, *listen_address); !status.ok()) return status;
-  auto addresses = net::resolve_peer_addresses(options, listen_address->get_family());
+  auto addresses = net::resolve_peer_addresses(options, *listen_address);
   if (!addresses.ok()) return addresses.status();
   auto socket = net::UdpSocket::bind_address(*listen_address);
   if (!socket.ok()) return socket.status();

@@ -1,7 +1,8 @@
 // Carries frames between the nodes of a cluster, over one UDP socket for each node. See docs/network.md.
 //
 // The frames of one lane arrive in order, at most once and intact. A frame is lost only if its lane's queue
-// is full, if either node restarts, or if the peer has acknowledged nothing for `peer_timeout`.
+// is full, if either node restarts or its certificate expires, or if the peer has acknowledged nothing for
+// `peer_timeout`.
 #pragma once
 
 #include <absl/status/statusor.h>
@@ -39,7 +40,7 @@ struct TransportOptions {
   std::optional<TlsFiles> tls;
   // Allows a listen_address other than loopback without TLS.
   bool insecure = false;
-  // The largest UDP payload that this node sends. A path that drops it gets 1200 bytes instead.
+  // The largest UDP payload that this node sends. A path gets 1200 bytes while it drops this size.
   size_t max_datagram_bytes = 1372;
   // A frame is dropped if its lane already holds this many unacknowledged bytes for the receiver.
   size_t max_queued_bytes = size_t{256} << 20;
@@ -81,6 +82,8 @@ struct PeerStatistics {
   // Handshakes after the first, and recoveries from a peer_timeout.
   uint64_t reconnections = 0;
   uint64_t refused_handshakes = 0;
+  // Trains of datagrams for the peer that the kernel refused.
+  uint64_t send_errors = 0;
   uint64_t retransmitted_bytes = 0;
   uint64_t parity_bytes = 0;
   // Lost datagrams from the peer that were reconstructed from parity.
@@ -89,6 +92,10 @@ struct PeerStatistics {
   Duration round_trip{0};
   // Congestion control's limit, in bytes per second.
   double send_rate_limit = 0;
+  // The current limit of a datagram's size, or 0 before the first session.
+  size_t datagram_bytes = 0;
+  // When the certificate chain of the peer's last handshake expires. Time::max() if there is none.
+  Time certificate_expiry_time = Time::max();
 };
 
 // All methods are thread-safe, and may be called from the transport's thread. The destructor stops the

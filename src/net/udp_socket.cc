@@ -92,17 +92,21 @@ size_t UdpSocket::get_receive_buffer_bytes() const {
   return byte_count;
 }
 
-void UdpSocket::send_trains(std::span<const DatagramTrain> trains) {
+void UdpSocket::send_trains(std::span<const DatagramTrain> trains, ErrorHandler handle_error) {
   while (!trains.empty()) {
     const size_t sent_count = send_batch(trains.first(std::min(trains.size(), kSendBatchSize)));
+    const SocketAddress& address = trains[0].address;
+    int error = sent_count == 0 ? errno : 0;
     // The kernel does not segment for a device without checksum offload, or above the MTU of the route.
-    if (sent_count == 0 && (errno == EIO || errno == EINVAL || errno == EMSGSIZE)) {
-      const SocketAddress& address = trains[0].address;
+    if (error == EIO || error == EINVAL || error == EMSGSIZE) {
+      error = 0;
       trains[0].visit_datagrams([&](std::string_view datagram) {
-        sendto(get_descriptor(), datagram.data(), datagram.size(), 0, address.get_data(),
-               SocketAddress::kSize);
+        if (sendto(get_descriptor(), datagram.data(), datagram.size(), 0, address.get_data(),
+                   SocketAddress::kSize) < 0)
+          error = errno;
       });
     }
+    if (error != 0) handle_error(address, error);
     trains = trains.subspan(std::max<size_t>(sent_count, 1));
   }
 }

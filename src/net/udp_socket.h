@@ -36,6 +36,8 @@ class UdpSocket {
  public:
   // `queue_time` is how long the train waited in the socket, by the system clock.
   using TrainHandler = absl::FunctionRef<void(const DatagramTrain& train, Duration queue_time)>;
+  // `error` is an errno value.
+  using ErrorHandler = absl::FunctionRef<void(const SocketAddress& address, int error)>;
 
   static absl::StatusOr<UdpSocket> bind_address(const SocketAddress& address);
 
@@ -43,8 +45,11 @@ class UdpSocket {
   SocketAddress get_local_address() const;
   size_t get_receive_buffer_bytes() const;
 
-  // A train that the kernel refuses is lost, as it could be on the network.
-  void send_trains(std::span<const DatagramTrain> trains);
+  // A train that the kernel refuses is lost, as it could be on the network, and causes a call of
+  // `handle_error`.
+  void send_trains(
+      std::span<const DatagramTrain> trains, ErrorHandler handle_error = [](const SocketAddress&, int) {});
+  // Ignores errors, since the kernel refuses a datagram that exceeds the MTU of the route.
   void send_unfragmented(const SocketAddress& address, std::string_view datagram);
   // Passes the waiting trains to `handle_train`, up to 512 of them or about 2 MB. Returns their bytes.
   size_t receive_trains(TrainHandler handle_train);

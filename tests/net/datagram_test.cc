@@ -113,7 +113,8 @@ TEST(MalformedInputTest, SessionSurvivesMutatedDatagrams) {
   for (int round = 0; round < 100; ++round) {
     Session session(pair.get_options(0), 1, {0, make_checksum_protection(), make_checksum_protection()},
                     statistics);
-    Handshaker handshaker(pair.get_options(0), 1, factory, statistics);
+    HelloLimiter hello_limiter;
+    Handshaker handshaker(pair.get_options(0), 1, factory, hello_limiter, statistics);
     Time now{1000s};
     for (std::string datagram : datagrams) {
       const size_t size = datagram.size() - sizeof(uint32_t);

@@ -7,6 +7,7 @@ namespace tideline::net {
 namespace {
 
 using testing::HasSubstr;
+using testing::Not;
 
 class HandshakeTest : public testing::Test, protected LinkPair {
  protected:
@@ -194,7 +195,7 @@ TEST_F(HandshakeTest, RefusesOtherProtocolVersion) {
     datagram[0] = 9;
     make_checksum_protection()->seal_datagram(datagram.data(), datagram.size() - sizeof(uint32_t));
   };
-  expect_refusal("protocol version is 9, expected 2");
+  expect_refusal(fmt::format("protocol version is 9, expected {}", kProtocolVersion));
 }
 
 TEST_F(HandshakeTest, RefusesPeerWithoutTls) {
@@ -204,30 +205,89 @@ TEST_F(HandshakeTest, RefusesPeerWithoutTls) {
 }
 
 // Each forgery is an earlier hello of the peer with a new nonce, so its certificate is genuine.
-TEST_F(HandshakeTest, ForgedHellosDoNotPreventHandshake) {
-  enable_tls();
-  std::array<std::string, 2> hellos;
-  intercept_datagram = [&](NodeId sender, std::string& datagram) {
-    if (hellos[sender].empty()) hellos[sender] = datagram;
-  };
-  connect_nodes();
-  const std::unique_ptr<Protection> checksum = make_checksum_protection();
-  uint64_t nonce = 0;
-  const auto forge_hello = [&](NodeId sender) {
-    HandshakeMessage hello;
-    ASSERT_TRUE(decode(checksum->open_datagram(hellos[sender]).value_or(""), hello));
-    hello.initiator_nonce = ++nonce;
-    std::string datagram = hellos[sender].substr(0, sizeof(DatagramHeader)) + encode(hello) + "crc.";
-    checksum->seal_datagram(datagram.data(), datagram.size() - checksum->get_trailer_size());
-    inject_datagram(1 - sender, datagram);
-  };
+class ForgedHelloTest : public HandshakeTest {
+ protected:
+  void SetUp() override {
+    enable_tls();
+    intercept_datagram = [&](NodeId sender, std::string& datagram) {
+      if (hellos_[sender].empty()) hellos_[sender] = datagram;
+    };
+    connect_nodes();
+  }
+
+  void forge_hellos() {
+    const std::unique_ptr<Protection> checksum = make_checksum_protection();
+    for (const NodeId sender : {0, 1}) {
+      HandshakeMessage hello;
+      ASSERT_TRUE(decode(checksum->open_datagram(hellos_[sender]).value_or(""), hello));
+      hello.initiator_nonce = ++forgery_count_;
+      std::string datagram = hellos_[sender].substr(0, sizeof(DatagramHeader)) + encode(hello) + "crc.";
+      checksum->seal_datagram(datagram.data(), datagram.size() - checksum->get_trailer_size());
+      inject_datagram(1 - sender, datagram);
+    }
+  }
+
+  std::array<std::string, 2> hellos_;
+  uint64_t forgery_count_ = 0;
+};
+
+TEST_F(ForgedHelloTest, ForgedHellosDoNotPreventHandshake) {
   start_node(1);
   send_frame(1, Lane::kControl, 100);
-  run_for(3 * kDelay + 1ms, [&] {
-    for (const NodeId sender : {0, 1}) forge_hello(sender);
-  });
+  run_for(3 * kDelay + 1ms, [&] { forge_hellos(); });
   expect_all_delivered(1, Lane::kControl);
-  EXPECT_EQ(get_statistics(0).refused_handshakes + get_statistics(1).refused_handshakes, nonce);
+  EXPECT_EQ(get_statistics(0).refused_handshakes + get_statistics(1).refused_handshakes, forgery_count_);
+}
+
+TEST_F(ForgedHelloTest, FloodCausesFewSignatureChecksAndDelaysHandshakeByOneRoundTrip) {
+  const auto send_flood = [&] {
+    for (int count = 0; count < 10; ++count) forge_hellos();
+  };
+  run_for(1s, send_flood);
+  // Each signature check ends in a refusal. The limit is a burst of 512, and then 100 a second.
+  EXPECT_LE(get_statistics(0).refused_handshakes, 512 + 100);
+  start_node(1);
+  send_frame(1, Lane::kControl, 100);
+  run_for(5 * kDelay + 1ms, send_flood);
+  expect_all_delivered(1, Lane::kControl);
+}
+
+TEST_F(HandshakeTest, ReplayedHellosDoNotPreventHandshake) {
+  enable_tls();
+  std::array<std::set<std::string>, 2> hellos;
+  intercept_datagram = [&](NodeId sender, std::string& datagram) {
+    hellos[sender].insert(std::exchange(datagram, {}));
+  };
+  for (int count = 0; count < 10; ++count) {
+    for (const NodeId node : {0, 1}) start_node(node);
+    run_for(1ms);
+  }
+  intercept_datagram = [](NodeId, std::string&) {};
+  const auto replay_hellos = [&] {
+    for (const NodeId sender : {0, 1}) {
+      for (const std::string& hello : hellos[sender]) inject_datagram(1 - sender, hello);
+    }
+  };
+  for (const NodeId node : {0, 1, 1, 0}) {
+    start_node(node);
+    send_frame(node, Lane::kControl, 100);
+    run_for(2s, replay_hellos);
+    expect_all_delivered(node, Lane::kControl);
+  }
+}
+
+TEST_F(HandshakeTest, SessionEndsWhenCertificateExpires) {
+  enable_tls();
+  connect_nodes();
+  EXPECT_THAT(log_.get_text(), Not(HasSubstr("certificate")));
+  skip_time(std::chrono::days(kDefaultValidityDays) - 150min);
+  run_for(1s);
+  EXPECT_THAT(log_.get_text(), HasSubstr("the certificate of peer west expires in 2 hours"));
+  EXPECT_TRUE(get_statistics(0).is_connected);
+  skip_time(150min);
+  run_for(1ms);
+  EXPECT_THAT(log_.get_text(), HasSubstr("the certificate of peer west has expired"));
+  EXPECT_FALSE(get_statistics(0).is_connected);
 }
 
 class CertificateCheckTest : public HandshakeTest, public testing::WithParamInterface<NodeId> {};

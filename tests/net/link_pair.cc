@@ -37,7 +37,9 @@ LinkPair::LinkPair() {
 void LinkPair::start_node(NodeId node) {
   Node& state = nodes_[node];
   state.make_key_exchange = make_key_exchange_factory(state.options).value();
-  state.link = std::make_unique<PeerLink>(state.options, 1 - node, state.make_key_exchange);
+  state.hello_limiter = {};
+  state.link =
+      std::make_unique<PeerLink>(state.options, 1 - node, state.make_key_exchange, state.hello_limiter);
 }
 
 void LinkPair::connect_nodes() {
@@ -108,6 +110,12 @@ std::vector<Delivery>& LinkPair::get_deliveries(NodeId sender, Lane lane) {
 
 void LinkPair::expect_all_delivered(NodeId sender, Lane lane) {
   EXPECT_EQ(get_deliveries(sender, lane).size(), nodes_[sender].sent_counts[static_cast<size_t>(lane)]);
+}
+
+bool LinkPair::is_last_frame_delivered(NodeId sender, Lane lane) {
+  const std::vector<Delivery>& deliveries = get_deliveries(sender, lane);
+  return !deliveries.empty() &&
+         deliveries.back().sequence + 1 == nodes_[sender].sent_counts[static_cast<size_t>(lane)];
 }
 
 Duration LinkPair::get_added_delay(NodeId sender, Lane lane, double quantile) {

@@ -35,11 +35,14 @@ class LinkPair {
   // Calls `on_step` once in each simulated millisecond.
   void run_for(
       Duration duration, const std::function<void()>& on_step = [] {});
+  // Advances the time without running the nodes.
+  void skip_time(Duration duration) { now_ += duration; }
   void inject_datagram(NodeId receiver, std::string_view datagram);
 
   std::vector<Delivery>& get_deliveries(NodeId sender, Lane lane);
   // Expects that each frame of the lane has arrived once, in order.
   void expect_all_delivered(NodeId sender, Lane lane);
+  bool is_last_frame_delivered(NodeId sender, Lane lane);
   Duration get_added_delay(NodeId sender, Lane lane, double quantile);
   const PeerStatistics& get_statistics(NodeId node) const { return nodes_[node].link->get_statistics(); }
 
@@ -50,6 +53,7 @@ class LinkPair {
   struct Node {
     TransportOptions options;
     KeyExchangeFactory make_key_exchange;
+    HelloLimiter hello_limiter;
     std::unique_ptr<PeerLink> link;
     emulator::EmulatedLink outgoing_link{1};
     std::array<uint64_t, kLaneCount> sent_counts{};

@@ -151,6 +151,113 @@ TEST_F(SessionTest, DatagramSizeFitsPathOfEachDirection) {
   EXPECT_EQ(last_full_sizes[1], 9000);
 }
 
+class PathMtuTest : public SessionTest {
+ protected:
+  void SetUp() override {
+    get_options(0).max_datagram_bytes = get_options(1).max_datagram_bytes = 9000;
+    intercept_datagram = [&](NodeId sender, std::string& datagram) {
+      if (datagram.size() > path_limits_[sender]) datagram.clear();
+    };
+    connect_nodes();
+    expect_datagram_size(9000);
+  }
+
+  void expect_datagram_size(size_t expected_size) {
+    for (const NodeId sender : {0, 1}) EXPECT_EQ(get_statistics(sender).datagram_bytes, expected_size);
+  }
+
+  // Indexed by sender: the largest datagram that the path carries.
+  std::array<size_t, 2> path_limits_{9000, 9000};
+};
+
+TEST_F(PathMtuTest, SizeFallsWithoutLosingFramesAndRisesAgain) {
+  run_traffic(1s);
+  path_limits_ = {1252, 1252};
+  run_traffic(3s);
+  expect_traffic_delivered();
+  expect_datagram_size(kBaseDatagramBytes);
+  EXPECT_THAT(log_.get_text(), testing::HasSubstr("peer west acknowledges no datagram of 9000 bytes"));
+  path_limits_ = {9000, 9000};
+  run_for(11s);
+  expect_datagram_size(9000);
+}
+
+TEST_F(PathMtuTest, SingleFrameBelowFullSizeRevealsBlackHole) {
+  path_limits_[0] = 1472;
+  send_frame(0, Lane::kControl, 3000);
+  run_for(2500ms);
+  expect_all_delivered(0, Lane::kControl);
+  EXPECT_EQ(get_statistics(1).datagram_bytes, 9000);
+}
+
+TEST_F(PathMtuTest, ParityRepairsLossAtBaseSize) {
+  path_limits_ = {1252, 1252};
+  set_conditions({.loss_probability = 0.01});
+  run_traffic(10s, 1000);
+  clear_deliveries();
+  run_traffic(3s, 1000);
+  EXPECT_LT(get_added_delay(0, Lane::kReplication, 0.99), kDelay);
+}
+
+TEST_F(PathMtuTest, LostProbesCauseNoExtraParity) {
+  path_limits_ = {1252, 1252};
+  run_traffic(50s, 1000);
+  const PeerStatistics before = get_statistics(0);
+  run_traffic(25s, 1000);
+  EXPECT_LT(get_statistics(0).parity_bytes - before.parity_bytes,
+            (get_statistics(0).sent_bytes - before.sent_bytes) / 25);
+}
+
+TEST_F(PathMtuTest, RandomLossDoesNotLowerSize) {
+  set_conditions({.loss_probability = 0.1});
+  for (int count = 0; count < 100; ++count) {
+    for (const NodeId sender : {0, 1}) send_frame(sender, Lane::kReplication, 2000 + 100 * count);
+    run_for(700ms);
+  }
+  EXPECT_THAT(log_.get_text(), testing::Not(testing::HasSubstr("acknowledges no datagram")));
+}
+
+TEST_F(PathMtuTest, SizeRisesSoonAfterOutage) {
+  for (const Duration outage_duration : {2s, 30s}) {
+    set_conditions({.is_blocked = true});
+    run_traffic(outage_duration, 2000);
+    set_conditions({});
+    run_traffic(1s, 2000);
+    expect_datagram_size(9000);
+  }
+}
+
+TEST_F(PathMtuTest, EveryLaneRecoversAfterRandomNetworkEvents) {
+  constexpr std::array kLanes = {Lane::kControl, Lane::kReplication, Lane::kBulk};
+  std::mt19937 random(1);
+  const auto send_frames = [&](size_t size) {
+    for (const NodeId sender : {0, 1}) {
+      for (const Lane lane : kLanes) send_frame(sender, lane, size);
+    }
+  };
+  for (int round = 0; round < 100; ++round) {
+    for (int step = 0; step < 8; ++step) {
+      const NodeId node = random() % 2;
+      path_limits_[node] = std::array{600, 1200, 1472, 9000}[random() % 4];
+      set_conditions(node, {.delay = 1ms * std::array{0, 0, 300, 2000}[random() % 4],
+                            .loss_probability = std::array{0.0, 0.01, 0.5}[random() % 3],
+                            .is_blocked = random() % 4 == 0});
+      if (random() % 16 == 0) start_node(node);
+      run_for(1ms * (random() % 4000), [&] {
+        if (random() % 50 == 0) send_frames(16 + random() % 20'000);
+      });
+    }
+    set_conditions({});
+    for (size_t& limit : path_limits_) limit = std::max(limit, kBaseDatagramBytes);
+    run_for(10s);
+    send_frames(20'000);
+    run_for(5s);
+    for (const NodeId sender : {0, 1}) {
+      for (const Lane lane : kLanes) ASSERT_TRUE(is_last_frame_delivered(sender, lane)) << "round " << round;
+    }
+  }
+}
+
 TEST_F(SessionTest, PartitionBelowPeerTimeoutLosesNoFrame) {
   connect_nodes();
   run_traffic(1s);

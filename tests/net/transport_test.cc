@@ -167,6 +167,20 @@ TEST_F(TransportTest, IgnoresMalformedDatagrams) {
   EXPECT_THAT(log_.get_text(), testing::HasSubstr("is not a peer"));
 }
 
+TEST_F(TransportTest, CountsAndLogsSendErrors) {
+  configure_nodes(3);
+  // The kernel refuses to send to port 0.
+  options_.nodes[1].address = "127.0.0.1:0";
+  for (const NodeId node : {0, 2}) start_node(node);
+  ASSERT_TRUE(wait_until([&] {
+    const std::vector<PeerStatistics> statistics = transports_[0]->get_statistics();
+    return statistics[1].send_errors > 0 && statistics[2].is_connected;
+  }));
+  EXPECT_EQ(transports_[0]->get_statistics()[2].send_errors, 0);
+  EXPECT_THAT(log_.get_text(),
+              testing::HasSubstr("cannot send to peer node1 at 127.0.0.1:0: Invalid argument"));
+}
+
 TEST(TransportOptionsTest, RejectsInvalidOptions) {
   const auto create_transport = [](TransportOptions options) {
     options.nodes.insert(options.nodes.begin(), {"self"});
@@ -179,6 +193,8 @@ TEST(TransportOptionsTest, RejectsInvalidOptions) {
   EXPECT_THAT(create_transport({.listen_address = "127.0.0.1"}), HasErrorText("is not HOST:PORT"));
   EXPECT_THAT(create_transport({.nodes = {{"peer", "127.0.0.1:65536"}}, .listen_address = "127.0.0.1:0"}),
               HasErrorText("is not HOST:PORT"));
+  EXPECT_THAT(create_transport({.nodes = {{"peer", "0.0.0.0:0"}}, .listen_address = "127.0.1.1:0"}),
+              HasErrorText("the loopback address 127.0.1.1:0, which cannot reach peer peer"));
   EXPECT_THAT(create_transport({.node = 1, .listen_address = "127.0.0.1:0"}), HasErrorText("node id 1"));
   EXPECT_THAT(create_transport({.listen_address = "127.0.0.1:0", .max_datagram_bytes = 100}),
               HasErrorText("max_datagram_bytes is 100"));

@@ -18,6 +18,8 @@ constexpr Duration kRetransmissionInterval = 100ms;
 // The time until this node initiates after a failure, or after it answered a hello.
 constexpr Duration kAttemptDelay = 1s;
 constexpr size_t kMaxAnsweredCount = 4;
+// As many datagrams as the transport usually receives between two writes.
+constexpr size_t kMaxChallengedCount = 512;
 constexpr size_t kMaxLoggedBytes = 200;
 
 uint64_t generate_nonce() {
@@ -33,8 +35,14 @@ std::string escape_peer_text(const std::string& text) {
 }  // namespace
 
 Handshaker::Handshaker(const TransportOptions& options, NodeId peer,
-                       const KeyExchangeFactory& make_key_exchange, PeerStatistics& statistics)
-    : options_(options), peer_(peer), make_key_exchange_(make_key_exchange), statistics_(statistics) {}
+                       const KeyExchangeFactory& make_key_exchange, HelloLimiter& hello_limiter,
+                       PeerStatistics& statistics)
+    : options_(options),
+      peer_(peer),
+      make_key_exchange_(make_key_exchange),
+      hello_limiter_(hello_limiter),
+      statistics_(statistics),
+      challenge_(generate_nonce()) {}
 
 std::optional<SessionKeys> Handshaker::receive_datagram(std::string_view datagram, Time now) {
   const std::optional<std::string_view> payload = checksum_->open_datagram(datagram);
@@ -48,7 +56,7 @@ std::optional<SessionKeys> Handshaker::receive_datagram(std::string_view datagra
   if (!decode(*payload, message)) return std::nullopt;
 
   if (message.step == HandshakeStep::kRefusal) {
-    if (peer_refusal_log_.admit_message(now)) {
+    if (peer_refusal_log_.admit_event(now)) {
       spdlog::warn("peer {} refused this node: {}", options_.nodes[peer_].name,
                    escape_peer_text(message.bytes));
     }
@@ -56,6 +64,8 @@ std::optional<SessionKeys> Handshaker::receive_datagram(std::string_view datagra
     refuse_message(message, status, now);
   } else if (message.step == HandshakeStep::kHello) {
     receive_hello(message, now);
+  } else if (message.step == HandshakeStep::kChallenge) {
+    receive_challenge(message, now);
   } else {
     return message.step == HandshakeStep::kReply ? receive_reply(message, now) : receive_finish(message, now);
   }
@@ -88,36 +98,66 @@ void Handshaker::start_attempt(Time now) {
   std::unique_ptr<KeyExchange> key_exchange = make_key_exchange_(peer_, /*is_initiator=*/true);
   absl::StatusOr<std::string> flight = key_exchange->exchange_flight({});
   TIDELINE_CHECK(flight.ok());
-  HandshakeMessage hello =
-      make_message(HandshakeStep::kHello, generate_nonce(), get_responder_nonce(), *flight);
-  hello.proof = key_exchange->make_hello_proof(encode(hello));
-  initiated_ = {std::move(key_exchange), std::move(hello)};
+  initiated_ = {std::move(key_exchange),
+                make_message(HandshakeStep::kHello, generate_nonce(), get_responder_nonce(), *flight)};
   unconfirmed_finish_.reset();
+  prepare_hello(/*challenge=*/0, now);
+}
+
+void Handshaker::prepare_hello(uint64_t challenge, Time now) {
+  HandshakeMessage& hello = initiated_->message;
+  hello.challenge = challenge;
+  hello.proof.clear();
+  hello.proof = initiated_->key_exchange->make_hello_proof(encode(hello));
   retransmission_time_ = now;
 }
 
-void Handshaker::receive_hello(const HandshakeMessage& hello, Time now) {
+void Handshaker::receive_challenge(const HandshakeMessage& message, Time now) {
+  if (initiated_ && initiated_->message.initiator_nonce == message.initiator_nonce &&
+      initiated_->message.challenge != message.challenge) {
+    prepare_hello(message.challenge, now);
+  }
+}
+
+std::unique_ptr<KeyExchange> Handshaker::authenticate_hello(const HandshakeMessage& hello, Time now) {
+  if (hello.challenge == challenge_) {
+    if (!challenged_hello_limiter_.admit_event(now)) return nullptr;
+  } else if (answered_.size() == kMaxAnsweredCount || !hello_limiter_.admit_event(now)) {
+    if (challenged_nonces_.size() < kMaxChallengedCount) challenged_nonces_.push_back(hello.initiator_nonce);
+    return nullptr;
+  }
   std::unique_ptr<KeyExchange> key_exchange = make_key_exchange_(peer_, /*is_initiator=*/false);
   HandshakeMessage content = hello;
   content.proof.clear();
-  if (const absl::Status status = key_exchange->check_hello_proof(encode(content), hello.proof); !status.ok())
-    return refuse_message(hello, status, now);
+  const absl::Status status = key_exchange->check_hello_proof(encode(content), hello.proof);
+  if (status.ok()) return key_exchange;
+  refuse_message(hello, status, now);
+  return nullptr;
+}
+
+void Handshaker::receive_hello(const HandshakeMessage& hello, Time now) {
+  const auto answered = std::ranges::find(answered_, hello.initiator_nonce, &Attempt::get_initiator_nonce);
+  std::unique_ptr<KeyExchange> key_exchange;
+  if (answered == answered_.end()) {
+    key_exchange = authenticate_hello(hello, now);
+    if (key_exchange == nullptr) return;
+  }
   const bool is_peer_awaiting_finish =
       unconfirmed_finish_ && unconfirmed_finish_->responder_nonce == hello.responder_nonce;
   if (is_peer_awaiting_finish || (initiated_ && options_.node < peer_)) {
     retransmission_time_ = now;
     return;
   }
-  for (const Attempt& attempt : answered_) {
-    if (attempt.message.initiator_nonce != hello.initiator_nonce) continue;
-    response_ = attempt.message;
+  if (answered != answered_.end()) {
+    answered->is_reply_due = true;
     return;
   }
   absl::StatusOr<std::string> flight = key_exchange->exchange_flight(hello.bytes);
   if (!flight.ok()) return refuse_message(hello, flight.status(), now);
   const uint64_t responder_nonce = answered_.empty() ? generate_nonce() : get_responder_nonce();
-  response_ = make_message(HandshakeStep::kReply, hello.initiator_nonce, responder_nonce, *flight);
-  answered_.push_back({std::move(key_exchange), *response_});
+  answered_.push_back({std::move(key_exchange),
+                       make_message(HandshakeStep::kReply, hello.initiator_nonce, responder_nonce, *flight),
+                       /*is_reply_due=*/true});
   if (answered_.size() > kMaxAnsweredCount) answered_.pop_front();
   initiated_.reset();
   next_attempt_time_ = now + kAttemptDelay;
@@ -137,9 +177,7 @@ std::optional<SessionKeys> Handshaker::receive_reply(const HandshakeMessage& rep
 }
 
 std::optional<SessionKeys> Handshaker::receive_finish(const HandshakeMessage& finish, Time now) {
-  const auto entry = std::ranges::find(answered_, finish.initiator_nonce, [](const Attempt& attempt) {
-    return attempt.message.initiator_nonce;
-  });
+  const auto entry = std::ranges::find(answered_, finish.initiator_nonce, &Attempt::get_initiator_nonce);
   if (entry == answered_.end() || finish.responder_nonce != get_responder_nonce()) return std::nullopt;
   const Attempt attempt = std::move(*entry);
   answered_.erase(entry);
@@ -168,18 +206,19 @@ std::optional<SessionKeys> Handshaker::complete_exchange(KeyExchange& key_exchan
   output = *std::move(flight);
   initiated_.reset();
   answered_.clear();
+  challenge_ = generate_nonce();
   unconfirmed_finish_.reset();
   const auto session_id = static_cast<uint32_t>(message.initiator_nonce ^ message.responder_nonce);
-  return SessionKeys{session_id, *std::move(sending), *std::move(receiving)};
+  return SessionKeys{session_id, *std::move(sending), *std::move(receiving),
+                     key_exchange.get_expiry_time(now)};
 }
 
 void Handshaker::refuse_message(const HandshakeMessage& message, const absl::Status& cause, Time now) {
   const std::string text(cause.message());
   ++statistics_.refused_handshakes;
-  if (refusal_log_.admit_message(now)) spdlog::warn("refused peer {}: {}", options_.nodes[peer_].name, text);
-  // A forged message must not displace the reply to a genuine hello.
-  if (message.step == HandshakeStep::kRefusal || response_) return;
-  response_ = make_message(HandshakeStep::kRefusal, message.initiator_nonce, message.responder_nonce, text);
+  if (refusal_log_.admit_event(now)) spdlog::warn("refused peer {}: {}", options_.nodes[peer_].name, text);
+  if (message.step == HandshakeStep::kRefusal) return;
+  refusal_ = make_message(HandshakeStep::kRefusal, message.initiator_nonce, message.responder_nonce, text);
 }
 
 HandshakeMessage Handshaker::make_message(HandshakeStep step, uint64_t initiator_nonce,
@@ -196,7 +235,7 @@ HandshakeMessage Handshaker::make_message(HandshakeStep step, uint64_t initiator
 
 Time Handshaker::write_datagrams(bool needs_session, bool is_session_confirmed, Time now,
                                  DatagramSink& sink) {
-  if (response_) write_message(*std::exchange(response_, std::nullopt), sink);
+  write_responses(sink);
   if (is_session_confirmed) unconfirmed_finish_.reset();
   if (!needs_session) initiated_.reset();
   if (needs_session && !initiated_) {
@@ -209,6 +248,19 @@ Time Handshaker::write_datagrams(bool needs_session, bool is_session_confirmed, 
     retransmission_time_ = now + kRetransmissionInterval;
   }
   return retransmission_time_;
+}
+
+void Handshaker::write_responses(DatagramSink& sink) {
+  for (Attempt& attempt : answered_) {
+    if (std::exchange(attempt.is_reply_due, false)) write_message(attempt.message, sink);
+  }
+  if (refusal_) write_message(*std::exchange(refusal_, std::nullopt), sink);
+  for (const uint64_t initiator_nonce : challenged_nonces_) {
+    HandshakeMessage message = make_message(HandshakeStep::kChallenge, initiator_nonce, 0, {});
+    message.challenge = challenge_;
+    write_message(message, sink);
+  }
+  challenged_nonces_.clear();
 }
 
 void Handshaker::write_message(const HandshakeMessage& message, DatagramSink& sink) {

@@ -7,22 +7,33 @@
 // A responder that gets no finish initiates too, and names the nonce of its replies in its hello. An
 // initiator that has completed one of those handshakes then repeats its finish instead of replying, because a
 // new session would drop the frames in the current one. A restarted peer names no such nonce.
+//
+// A signed hello may be a replay. If answering it would evict another handshake or exceed the node's rate of
+// signature checks, the responder sends a challenge to the peer's address instead. A hello that repeats the
+// challenge is fresh, and is answered regardless.
 #pragma once
 
 #include <deque>
 #include <optional>
+#include <vector>
 
 #include "net/link/key_exchange.h"
-#include "net/link/log_throttle.h"
+#include "net/link/rate_limiter.h"
 #include "net/link/session.h"
 
 namespace tideline::net {
+
+// Limits the signature checks of hellos without a challenge, for all peers of a node together. They run on
+// the thread that serves every session.
+struct HelloLimiter : RateLimiter {
+  HelloLimiter() : RateLimiter(std::chrono::milliseconds(10), /*burst_count=*/512) {}
+};
 
 class Handshaker {
  public:
   // The references must outlive the handshaker.
   Handshaker(const TransportOptions& options, NodeId peer, const KeyExchangeFactory& make_key_exchange,
-             PeerStatistics& statistics);
+             HelloLimiter& hello_limiter, PeerStatistics& statistics);
 
   // Returns the keys of a new session if the kHandshake datagram completes a handshake.
   std::optional<SessionKeys> receive_datagram(std::string_view datagram, Time now);
@@ -32,15 +43,25 @@ class Handshaker {
 
  private:
   struct Attempt {
+    uint64_t get_initiator_nonce() const { return message.initiator_nonce; }
+
     std::unique_ptr<KeyExchange> key_exchange;
     // The hello or the reply that this node sent.
     HandshakeMessage message;
+    // The next write_datagrams sends the reply.
+    bool is_reply_due = false;
   };
 
   absl::Status check_compatibility(const HandshakeMessage& message) const;
   // Returns the nonce that all replies in answered_ share, or 0 if there are none.
   uint64_t get_responder_nonce() const;
   void start_attempt(Time now);
+  // Signs the hello of initiated_ with `challenge`, and makes it due.
+  void prepare_hello(uint64_t challenge, Time now);
+  // Returns the key exchange for a new hello, or null if the hello is challenged, dropped or refused.
+  std::unique_ptr<KeyExchange> authenticate_hello(const HandshakeMessage& hello, Time now);
+  void receive_challenge(const HandshakeMessage& message, Time now);
+  void write_responses(DatagramSink& sink);
   void receive_hello(const HandshakeMessage& hello, Time now);
   std::optional<SessionKeys> receive_reply(const HandshakeMessage& reply, Time now);
   std::optional<SessionKeys> receive_finish(const HandshakeMessage& finish, Time now);
@@ -55,14 +76,19 @@ class Handshaker {
   const TransportOptions& options_;
   NodeId peer_;
   const KeyExchangeFactory& make_key_exchange_;
+  HelloLimiter& hello_limiter_;
   PeerStatistics& statistics_;
   std::unique_ptr<Protection> checksum_ = make_checksum_protection();
 
   std::optional<Attempt> initiated_;
   std::deque<Attempt> answered_;
   std::optional<HandshakeMessage> unconfirmed_finish_;
-  // The reply or refusal that the next write_datagrams sends.
-  std::optional<HandshakeMessage> response_;
+  // The refusal that the next write_datagrams sends, and the nonces of the hellos that it challenges.
+  std::optional<HandshakeMessage> refusal_;
+  std::vector<uint64_t> challenged_nonces_;
+  // Changes with each completed handshake.
+  uint64_t challenge_;
+  RateLimiter challenged_hello_limiter_{std::chrono::milliseconds(50)};
   Time retransmission_time_;
   Time next_attempt_time_;
   LogThrottle refusal_log_;

@@ -3,6 +3,8 @@
 #include <absl/strings/escaping.h>
 #include <fmt/format.h>
 
+#include <algorithm>
+
 #include "base/check.h"
 #include "net/certificates.h"
 #include "net/link/hello_signature.h"
@@ -43,6 +45,7 @@ class PlainKeyExchange final : public KeyExchange {
   absl::StatusOr<std::unique_ptr<Protection>> make_protection(std::string_view /*context*/) override {
     return make_checksum_protection();
   }
+  Time get_expiry_time(Time /*now*/) const override { return Time::max(); }
 };
 
 class TlsKeyExchange final : public KeyExchange {
@@ -90,6 +93,20 @@ class TlsKeyExchange final : public KeyExchange {
       return absl::InternalError("TLS key export failed: " + take_openssl_error());
     }
     return make_cipher_protection(std::move(secret));
+  }
+
+  // The result is monotonic, so that a later jump of the wall clock ends no session.
+  Time get_expiry_time(Time now) const override {
+    Time expiry_time = Time::max();
+    const STACK_OF(X509)* chain = SSL_get0_verified_chain(connection_.get());
+    for (int index = 0; index < sk_X509_num(chain); ++index) {
+      int day_count = 0;
+      int second_count = 0;
+      ASN1_TIME_diff(&day_count, &second_count, nullptr, X509_get0_notAfter(sk_X509_value(chain, index)));
+      expiry_time =
+          std::min(expiry_time, now + std::chrono::days(day_count) + std::chrono::seconds(second_count));
+    }
+    return expiry_time;
   }
 
  private:

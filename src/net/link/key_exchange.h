@@ -25,6 +25,8 @@ class KeyExchange {
   // After the last flight: checks the peer's identity and returns the protection of one direction. Both nodes
   // must pass the same `context` for a direction, and another for the opposite direction.
   virtual absl::StatusOr<std::unique_ptr<Protection>> make_protection(std::string_view context) = 0;
+  // After make_protection: returns when the first certificate of the peer's chain expires, or Time::max().
+  virtual Time get_expiry_time(Time now) const = 0;
 };
 
 using KeyExchangeFactory = std::function<std::unique_ptr<KeyExchange>(NodeId peer, bool is_initiator)>;

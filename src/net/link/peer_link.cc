@@ -3,12 +3,21 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
+#include <system_error>
 #include <utility>
 
 namespace tideline::net {
+namespace {
 
-PeerLink::PeerLink(const TransportOptions& options, NodeId peer, const KeyExchangeFactory& make_key_exchange)
-    : options_(options), peer_(peer), handshaker_(options, peer, make_key_exchange, statistics_) {}
+constexpr Duration kExpiryWarningDuration = std::chrono::days(30);
+
+}  // namespace
+
+PeerLink::PeerLink(const TransportOptions& options, NodeId peer, const KeyExchangeFactory& make_key_exchange,
+                   HelloLimiter& hello_limiter)
+    : options_(options),
+      peer_(peer),
+      handshaker_(options, peer, make_key_exchange, hello_limiter, statistics_) {}
 
 void PeerLink::queue_frame(OutgoingFrame frame, Time now) {
   next_write_time_ = now;
@@ -39,7 +48,7 @@ void PeerLink::receive_datagram(std::string_view datagram, Time now, std::vector
   } else if (session_ && header.session_id == session_->get_id()) {
     const double previous_limit = statistics_.send_rate_limit;
     session_->receive_datagram(datagram, now, frames);
-    if (statistics_.send_rate_limit < previous_limit && congestion_log_.admit_message(now)) {
+    if (statistics_.send_rate_limit < previous_limit && congestion_log_.admit_event(now)) {
       spdlog::warn("the link to peer {} is congested: its limit is now {:.1f} MB/s",
                    options_.nodes[peer_].name, statistics_.send_rate_limit / 1e6);
     }
@@ -48,20 +57,33 @@ void PeerLink::receive_datagram(std::string_view datagram, Time now, std::vector
   }
 }
 
+void PeerLink::record_send_error(const SocketAddress& address, int error, Time now) {
+  ++statistics_.send_errors;
+  if (!send_error_log_.admit_event(now)) return;
+  spdlog::warn("cannot send to peer {} at {}: {}", options_.nodes[peer_].name, address.format_text(),
+               std::generic_category().message(error));
+}
+
 void PeerLink::start_session(SessionKeys keys) {
+  statistics_.certificate_expiry_time = keys.expiry_time;
+  statistics_.datagram_bytes = kBaseDatagramBytes;
   session_.emplace(options_, peer_, std::move(keys), statistics_);
   statistics_.is_connected = false;
   statistics_.send_rate_limit = 0;
   while (!waiting_frames_.empty()) session_->queue_frame(take_waiting_frame());
 }
 
-void PeerLink::end_unusable_session() {
+void PeerLink::end_unusable_session(Time now) {
   if (session_->has_malformed_stream()) {
     spdlog::warn("peer {} sent a frame length above {} bytes", options_.nodes[peer_].name, kMaxFrameBytes);
+  } else if (now >= statistics_.certificate_expiry_time) {
+    spdlog::warn("the certificate of peer {} has expired, which ends its session",
+                 options_.nodes[peer_].name);
   } else if (session_->is_confirmed() || !session_->is_unresponsive()) {
     return;
   }
   session_.reset();
+  statistics_.is_connected = false;
   statistics_.queued_bytes = 0;
 }
 
@@ -77,9 +99,24 @@ void PeerLink::update_connection_state() {
   }
 }
 
+Time PeerLink::write_session_datagrams(Time now, DatagramSink& sink) {
+  const std::string& name = options_.nodes[peer_].name;
+  const size_t previous_size = statistics_.datagram_bytes;
+  const Time next_write_time = session_->write_datagrams(now, sink);
+  if (statistics_.datagram_bytes < previous_size && datagram_size_log_.admit_event(now)) {
+    spdlog::warn("peer {} acknowledges no datagram of {} bytes: using {} bytes until it does", name,
+                 previous_size, statistics_.datagram_bytes);
+  }
+  if (now + kExpiryWarningDuration > statistics_.certificate_expiry_time && expiry_log_.admit_event(now)) {
+    spdlog::warn("the certificate of peer {} expires in {} hours: renew it before that ends its sessions",
+                 name, (statistics_.certificate_expiry_time - now) / std::chrono::hours(1));
+  }
+  return next_write_time;
+}
+
 Time PeerLink::write_datagrams(Time now, DatagramSink& sink) {
   if (now < next_write_time_) return next_write_time_;
-  if (session_) end_unusable_session();
+  if (session_) end_unusable_session(now);
   has_session_mismatch_ &= session_ && session_->is_unresponsive();
   for (; !waiting_frames_.empty() && waiting_frames_.front().expiry_time <= now;
        ++statistics_.dropped_frames) {
@@ -87,7 +124,7 @@ Time PeerLink::write_datagrams(Time now, DatagramSink& sink) {
   }
   next_write_time_ = handshaker_.write_datagrams(/*needs_session=*/!session_ || has_session_mismatch_,
                                                  session_ && session_->is_confirmed(), now, sink);
-  if (session_) next_write_time_ = std::min(next_write_time_, session_->write_datagrams(now, sink));
+  if (session_) next_write_time_ = std::min(next_write_time_, write_session_datagrams(now, sink));
   update_connection_state();
   return next_write_time_;
 }

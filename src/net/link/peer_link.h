@@ -6,13 +6,15 @@
 #include <optional>
 
 #include "net/link/handshaker.h"
+#include "net/socket_address.h"
 
 namespace tideline::net {
 
 class PeerLink {
  public:
   // The references must outlive the link.
-  PeerLink(const TransportOptions& options, NodeId peer, const KeyExchangeFactory& make_key_exchange);
+  PeerLink(const TransportOptions& options, NodeId peer, const KeyExchangeFactory& make_key_exchange,
+           HelloLimiter& hello_limiter);
   PeerLink(const PeerLink&) = delete;
 
   void queue_frame(OutgoingFrame frame, Time now);
@@ -21,6 +23,8 @@ class PeerLink {
   void receive_datagram(std::string_view datagram, Time now, std::vector<IncomingFrame>& frames);
   // Sends what is due, and returns the time of the next call, unless a frame or datagram comes first.
   Time write_datagrams(Time now, DatagramSink& sink);
+  // The kernel refused a datagram for the peer at `address`, with the errno value `error`.
+  void record_send_error(const SocketAddress& address, int error, Time now);
   const PeerStatistics& get_statistics() const { return statistics_; }
 
  private:
@@ -30,7 +34,8 @@ class PeerLink {
   };
 
   void start_session(SessionKeys keys);
-  void end_unusable_session();
+  void end_unusable_session(Time now);
+  Time write_session_datagrams(Time now, DatagramSink& sink);
   OutgoingFrame take_waiting_frame();
   void update_connection_state();
 
@@ -45,6 +50,9 @@ class PeerLink {
   bool has_session_mismatch_ = false;
   bool was_ever_connected_ = false;
   LogThrottle congestion_log_;
+  LogThrottle datagram_size_log_;
+  LogThrottle send_error_log_;
+  RateLimiter expiry_log_{std::chrono::days(1)};
   Time next_write_time_ = Time::min();
 };
 

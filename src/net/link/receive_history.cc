@@ -26,7 +26,6 @@ bool ReceiveHistory::record_arrival(uint64_t number, size_t size, Time now) {
     return false;
   }
   received_bytes_ += size;
-  max_datagram_size_ = std::max<uint16_t>(max_datagram_size_, size);
   return true;
 }
 
@@ -59,7 +58,6 @@ void ReceiveHistory::fill_report(Report& report, Time now) const {
   report.arrival_time_us = static_cast<uint32_t>(highest_arrival_time_.time_since_epoch().count());
   report.received_bytes = received_bytes_;
   report.loss_count = loss_count_;
-  report.max_datagram_size = max_datagram_size_;
   uint64_t next_number = highest_number_;
   size_t encoded_size = 0;
   for (auto range = ranges_.rbegin(); range != ranges_.rend() && encoded_size < kMaxEncodedRangeBytes;

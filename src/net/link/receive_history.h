@@ -29,7 +29,6 @@ class ReceiveHistory {
   Time highest_arrival_time_;
   uint64_t received_bytes_ = 0;
   uint64_t loss_count_ = 0;
-  uint16_t max_datagram_size_ = 0;
 };
 
 }  // namespace tideline::net

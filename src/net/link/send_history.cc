@@ -9,17 +9,20 @@ const SentDatagram* SendHistory::find_datagram(uint64_t number) const {
                                                                : nullptr;
 }
 
-void SendHistory::apply_report(const Report& report, Duration reorder_time, LossHandler handle_loss) {
+size_t SendHistory::apply_report(const Report& report, Duration reorder_time, LossHandler handle_loss) {
   const SentDatagram* highest = find_datagram(report.highest_number);
-  if (highest == nullptr) return;
+  if (highest == nullptr) return 0;
   const Time loss_time = highest->send_time - reorder_time;
 
   // The datagrams from this index on have been compared with the report.
   uint64_t end_index = report.highest_number - first_number_ + 1;
+  size_t largest_size = 0;
   for (const ReceivedRange& range : report.ranges) {
     end_index -= std::min(range.gap, end_index);
     for (uint64_t count = std::min(range.length, end_index); count > 0; --count) {
-      datagrams_[--end_index].chunks.clear();
+      SentDatagram& datagram = datagrams_[--end_index];
+      datagram.chunks.clear();
+      largest_size = std::max(largest_size, datagram.size);
     }
   }
 
@@ -28,6 +31,7 @@ void SendHistory::apply_report(const Report& report, Duration reorder_time, Loss
     if (!datagram.chunks.empty() && datagram.send_time >= loss_time) break;
     for (const SentChunk& chunk : datagram.chunks) handle_loss(chunk);
   }
+  return largest_size;
 }
 
 Time SendHistory::get_oldest_chunk_time() const {

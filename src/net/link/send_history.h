@@ -19,6 +19,7 @@ struct SentDatagram {
   Time send_time;
   // The session's total, including this datagram.
   uint64_t sent_bytes = 0;
+  size_t size = 0;
   // Empty once the datagram is reported as received.
   absl::InlinedVector<SentChunk, 2> chunks;
 };
@@ -35,7 +36,8 @@ class SendHistory {
   const SentDatagram* find_datagram(uint64_t number) const;
 
   // A datagram is lost if the report lacks it and has one that was sent more than `reorder_time` later.
-  void apply_report(const Report& report, Duration reorder_time, LossHandler handle_loss);
+  // Returns the size of the largest unresolved datagram that the report has.
+  size_t apply_report(const Report& report, Duration reorder_time, LossHandler handle_loss);
   // Returns the send time of the oldest datagram whose chunks are unresolved, or Time::max().
   Time get_oldest_chunk_time() const;
   void forget_datagrams();

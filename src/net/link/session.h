@@ -15,6 +15,8 @@ struct SessionKeys {
   uint32_t session_id = 0;
   std::unique_ptr<Protection> sending;
   std::unique_ptr<Protection> receiving;
+  // When the peer's certificate chain expires.
+  Time expiry_time = Time::max();
 };
 
 class Session {

@@ -18,6 +18,12 @@ ReceivedDatagram SessionReceiver::receive_datagram(std::string_view datagram, Ti
   const auto header = load_value<DatagramHeader>(datagram);
   if (!history_.record_arrival(header.number, datagram.size(), now)) return result;
 
+  if (header.type == DatagramType::kSizeProbe) {
+    history_.record_acceptance(header.number);
+    statistics_.received_bytes += datagram.size();
+    return {.needs_report = true};
+  }
+
   const size_t previous_frame_count = frames.size();
   const bool is_parity = header.type == DatagramType::kParity || header.type == DatagramType::kXorParity;
   if (is_parity || receive_records(*payload, result, frames)) history_.record_acceptance(header.number);

@@ -14,9 +14,6 @@ constexpr Duration kLossFreeGroupDuration = 40ms;
 // While bytes wait for the rate limit, bandwidth matters more, and larger groups need less parity.
 constexpr Duration kMaxRateLimitedGroupDuration = 30ms;
 
-constexpr Duration kSizeProbeInterval = 300ms;
-constexpr int kMaxSizeProbeCount = 8;
-
 }  // namespace
 
 SessionSender::SessionSender(const TransportOptions& options, uint32_t session_id,
@@ -24,7 +21,8 @@ SessionSender::SessionSender(const TransportOptions& options, uint32_t session_i
     : options_(options),
       session_id_(session_id),
       protection_(std::move(protection)),
-      statistics_(statistics) {}
+      statistics_(statistics),
+      sizer_(options.max_datagram_bytes) {}
 
 SessionSender::~SessionSender() {
   for (const SendStream& stream : streams_) statistics_.dropped_frames += stream.get_frame_count();
@@ -52,8 +50,9 @@ bool SessionSender::apply_report(const Report& report, Time now) {
     return false;
   }
   const bool is_progress = report.highest_number > highest_reported_number_;
+  const bool has_passed_probe =
+      highest_reported_number_ < last_probe_number_ && last_probe_number_ < report.highest_number;
   highest_reported_number_ = report.highest_number;
-  datagram_size_ = std::clamp<size_t>(report.max_datagram_size, datagram_size_, options_.max_datagram_bytes);
   if (const SentDatagram* highest = history_.find_datagram(report.highest_number); highest && is_progress) {
     const DeliverySample sample{highest->send_time, highest->sent_bytes, report.received_bytes,
                                 report.arrival_time_us, now - Duration(report.delay_us)};
@@ -61,18 +60,25 @@ bool SessionSender::apply_report(const Report& report, Time now) {
     pacer_.add_sample(sample);
     statistics_.send_rate_limit = rate_.get_rate_limit();
   }
-  if (options_.use_error_correction) {
-    loss_estimator_.add_report(report.highest_number, report.loss_count, now);
-    // The lower rate ends the losses that congestion caused, so they need no parity.
-    if (rate_.is_reduction_pending() || pacer_.is_path_overflowing()) loss_estimator_.forget_losses();
-    loss_probability_ = loss_estimator_.get_loss_probability();
-  }
   for (size_t lane = 0; lane < kLaneCount; ++lane)
     streams_[lane].release_bytes(report.received_offsets[lane]);
-  history_.apply_report(report, kMaxGroupDuration + get_round_trip() / 8, [&](const SentChunk& chunk) {
-    streams_[static_cast<size_t>(chunk.lane)].mark_lost(chunk.range);
-  });
+  const size_t largest_size = history_.apply_report(
+      report, kMaxGroupDuration + get_round_trip() / 8,
+      [&](const SentChunk& chunk) { streams_[static_cast<size_t>(chunk.lane)].mark_lost(chunk.range); });
+  if (is_progress) sizer_.apply_report(largest_size);
+  if (options_.use_error_correction)
+    update_loss_probability(report, has_passed_probe && largest_size < options_.max_datagram_bytes, now);
   return is_progress;
+}
+
+void SessionSender::update_loss_probability(const Report& report, bool is_probe_lost, Time now) {
+  // A path with a small MTU loses every size probe, and needs no parity for that.
+  if (is_probe_lost && report.loss_count > reported_loss_count_) ++lost_probe_count_;
+  reported_loss_count_ = std::max(reported_loss_count_, report.loss_count);
+  loss_estimator_.add_report(report.highest_number, reported_loss_count_ - lost_probe_count_, now);
+  // The lower rate ends the losses that congestion caused, so they need no parity.
+  if (rate_.is_reduction_pending() || pacer_.is_path_overflowing()) loss_estimator_.forget_losses();
+  loss_probability_ = loss_estimator_.get_loss_probability();
 }
 
 void SessionSender::discard_sent_frames() {
@@ -114,11 +120,9 @@ bool SessionSender::can_send_chunk(Time now) {
 
 void SessionSender::write_datagrams(Report* report, Time now, DatagramSink& sink) {
   update_rate_limits(now);
-  const bool is_size_probe_due = datagram_size_ < options_.max_datagram_bytes &&
-                                 size_probe_count_ < kMaxSizeProbeCount && now >= next_size_probe_time_;
-  // The numbers of a parity group are consecutive, so a probe ends it.
-  if (group_.is_open() && (is_size_probe_due || now >= get_parity_time())) write_parity(now, sink);
-  if (is_size_probe_due) write_size_probe(now, sink);
+  if (now >= get_parity_time()) write_parity(now, sink);
+  run_size_timer(now, sink);
+  statistics_.datagram_bytes = sizer_.get_size();
   for (; report != nullptr || find_sendable_lane(now) < kLaneCount; report = nullptr) {
     write_records(report, now, sink);
     if (group_.is_full()) write_parity(now, sink);
@@ -131,13 +135,17 @@ size_t SessionSender::get_payload_size(size_t datagram_size) const {
   return datagram_size - sizeof(DatagramHeader) - protection_->get_trailer_size();
 }
 
-void SessionSender::write_size_probe(Time now, DatagramSink& sink) {
+void SessionSender::run_size_timer(Time now, DatagramSink& sink) {
+  if (now < sizer_.get_timer_deadline(get_round_trip())) return;
+  // The numbers of a parity group are consecutive, and its parity is as large as its largest datagram. So
+  // both a probe and a lower size end it.
+  if (group_.is_open()) write_parity(now, sink);
+  if (!sizer_.run_timer(now)) return;
+  last_probe_number_ = history_.get_next_number();
   char* datagram = sink.reserve_datagram(options_.max_datagram_bytes);
   std::memset(datagram, 0, options_.max_datagram_bytes);
-  commit_datagram({.type = DatagramType::kRecords}, datagram, get_payload_size(options_.max_datagram_bytes),
+  commit_datagram({.type = DatagramType::kSizeProbe}, datagram, get_payload_size(options_.max_datagram_bytes),
                   {.send_time = now}, sink);
-  ++size_probe_count_;
-  next_size_probe_time_ = now + kSizeProbeInterval;
 }
 
 Duration SessionSender::get_group_duration() const {
@@ -151,7 +159,8 @@ Time SessionSender::get_parity_time() const {
 
 Time SessionSender::get_next_write_time() const {
   // The parity of a loss-free link waits for the next datagram, so that an idle node needs no timer for it.
-  return std::min(loss_probability_ > 0 ? get_parity_time() : Time::max(), get_retry_time());
+  return std::min({loss_probability_ > 0 ? get_parity_time() : Time::max(), get_retry_time(),
+                   sizer_.get_timer_deadline(get_round_trip())});
 }
 
 Time SessionSender::get_retry_time() const {
@@ -169,7 +178,7 @@ void SessionSender::write_records(Report* report, Time now, DatagramSink& sink) 
   char* payload = datagram + sizeof(DatagramHeader);
   SentDatagram description{.send_time = now};
   size_t size = report != nullptr ? write_report(*report, payload) : 0;
-  const size_t capacity = get_payload_size(datagram_size_);
+  const size_t capacity = get_payload_size(sizer_.get_size());
   bool has_backlog_chunk = false;
   for (size_t lane = 0; size < capacity && (lane = find_sendable_lane(now)) < kLaneCount;) {
     has_backlog_chunk |= is_paced(lane);
@@ -231,15 +240,17 @@ void SessionSender::commit_datagram(DatagramHeader header, char* datagram, size_
   std::memcpy(datagram, &header, sizeof header);
   protection_->seal_datagram(datagram, sizeof header + payload_size);
   const size_t size = sizeof header + payload_size + protection_->get_trailer_size();
-  // Only a size probe is longer than datagram_size_.
-  if (size > datagram_size_) {
+  if (header.type == DatagramType::kSizeProbe) {
+    // Congestion control does not count it, or its loss would look like congestion of a nearly idle link.
     sink.commit_unfragmented_datagram(size);
   } else {
     sink.commit_datagram(size);
+    rate_.record_sent_bytes(size);
+    pacer_.record_sent_bytes(size, description.send_time);
   }
+  if (!description.chunks.empty()) sizer_.record_datagram(size, description.send_time);
   statistics_.sent_bytes += size;
-  rate_.record_sent_bytes(size);
-  pacer_.record_sent_bytes(size, description.send_time);
+  description.size = size;
   description.sent_bytes = rate_.get_sent_bytes();
   history_.add_datagram(std::move(description));
 }

@@ -6,6 +6,7 @@
 
 #include "net/link/backlog_pacer.h"
 #include "net/link/datagram_sink.h"
+#include "net/link/datagram_sizer.h"
 #include "net/link/loss_estimator.h"
 #include "net/link/parity_group.h"
 #include "net/link/protection.h"
@@ -56,8 +57,9 @@ class SessionSender {
   Duration get_group_duration() const;
   Time get_parity_time() const;
   size_t get_payload_size(size_t datagram_size) const;
-  // Sends a datagram of padding, to test whether the path carries max_datagram_bytes.
-  void write_size_probe(Time now, DatagramSink& sink);
+  void update_loss_probability(const Report& report, bool is_probe_lost, Time now);
+  // Sends a size probe, or lowers the datagram size, if either is due.
+  void run_size_timer(Time now, DatagramSink& sink);
   void write_records(Report* report, Time now, DatagramSink& sink);
   size_t write_report(Report& report, char* output);
   size_t write_chunk(size_t lane, char* output, size_t capacity, SentDatagram& description);
@@ -69,10 +71,8 @@ class SessionSender {
   uint32_t session_id_;
   std::unique_ptr<Protection> protection_;
   PeerStatistics& statistics_;
-  // The largest size that the peer has reported, and at least kBaseDatagramBytes.
-  size_t datagram_size_ = kBaseDatagramBytes;
-  int size_probe_count_ = 0;
-  Time next_size_probe_time_;
+  DatagramSizer sizer_;
+  uint64_t last_probe_number_ = 0;
 
   std::array<SendStream, kLaneCount> streams_;
   SendHistory history_;
@@ -82,6 +82,8 @@ class SessionSender {
   BacklogPacer pacer_;
 
   LossEstimator loss_estimator_;
+  uint64_t reported_loss_count_ = 0;
+  uint64_t lost_probe_count_ = 0;
   double loss_probability_ = 0;
   ParityGroup group_;
 };

@@ -16,7 +16,7 @@ namespace tideline::net {
 
 static_assert(std::endian::native == std::endian::little);
 
-constexpr uint8_t kProtocolVersion = 2;
+constexpr uint8_t kProtocolVersion = 3;
 // Every path carries this UDP payload: it fits the minimum MTU of IPv6.
 constexpr size_t kBaseDatagramBytes = 1200;
 // A packet and its session header.
@@ -24,7 +24,16 @@ constexpr size_t kMaxFrameBytes = kMaxPacketBytes + 4096;
 // A sender stays within this distance of the offset up to which the receiver has a lane's stream.
 constexpr uint64_t kStreamWindowBytes = uint64_t{128} << 20;
 
-enum class DatagramType : uint8_t { kHandshake, kRecords, kGroupedRecords, kParity, kXorRecords, kXorParity };
+enum class DatagramType : uint8_t {
+  kHandshake,
+  kRecords,
+  kGroupedRecords,
+  kParity,
+  kXorRecords,
+  kXorParity,
+  // Padding that tests whether the path carries its size.
+  kSizeProbe
+};
 
 // A datagram is this header, a payload, and a checksum or authentication tag. The header and the checksum of
 // a handshake datagram must be the same in all protocol versions, so that a mismatch can be reported.
@@ -74,7 +83,6 @@ struct Report {
   std::vector<ReceivedRange> ranges;
   uint64_t received_bytes = 0;
   uint64_t loss_count = 0;
-  uint16_t max_datagram_size = 0;
   // For each lane, the offset up to which the stream has arrived without a gap.
   std::array<uint64_t, kLaneCount> received_offsets{};
   // The lowest of its own datagram numbers about which the sender still needs reports.
@@ -84,12 +92,12 @@ struct Report {
 
   void visit_fields(auto& visit) {
     visit(requests_report, highest_number, delay_us, arrival_time_us, ranges, received_bytes, loss_count);
-    visit(max_datagram_size, lowest_unresolved_number);
+    visit(lowest_unresolved_number);
     for (size_t lane = 0; lane < kLaneCount; ++lane) visit(received_offsets[lane], discarded_offsets[lane]);
   }
 };
 
-enum class HandshakeStep : uint8_t { kHello, kReply, kFinish, kRefusal, kLast = kRefusal };
+enum class HandshakeStep : uint8_t { kHello, kReply, kFinish, kRefusal, kChallenge, kLast = kChallenge };
 
 // The payload of a kHandshake datagram.
 struct HandshakeMessage {
@@ -105,8 +113,10 @@ struct HandshakeMessage {
   std::string bytes;
   // In a hello with TLS: the sender's certificates, and its signature of the other fields.
   std::string proof;
+  // In a challenge: the value that the hello must repeat. In a hello: that value, or 0.
+  uint64_t challenge = 0;
   TIDELINE_FIELDS(step, cluster_id, topology_fingerprint, receiver, uses_tls, initiator_nonce,
-                  responder_nonce, bytes, proof)
+                  responder_nonce, bytes, proof, challenge)
 };
 
 // `bytes` must hold at least sizeof(T) bytes.

@@ -56,7 +56,9 @@ struct HandshakeEndpoint {
   TransportOptions options;
   net::KeyExchangeFactory make_key_exchange = net::make_key_exchange_factory(options).value();
   PeerStatistics statistics;
-  net::Handshaker handshaker{options, static_cast<NodeId>(1 - options.node), make_key_exchange, statistics};
+  net::HelloLimiter hello_limiter;
+  net::Handshaker handshaker{options, static_cast<NodeId>(1 - options.node), make_key_exchange, hello_limiter,
+                             statistics};
 };
 
 bool run_handshake_datagram(std::string_view input) {
