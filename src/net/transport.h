@@ -70,7 +70,8 @@ struct IncomingFrame {
 
 // Counters start at zero when the transport is created.
 struct PeerStatistics {
-  // The peer has completed a handshake, and has acknowledged a datagram within peer_timeout.
+  // The peer has completed a handshake and has acknowledged a datagram within peer_timeout, and no lane has
+  // retransmitted the same bytes for that long.
   bool is_connected = false;
   // Datagram bytes, with headers, parity and retransmissions.
   uint64_t sent_bytes = 0;
@@ -94,8 +95,6 @@ struct PeerStatistics {
   double send_rate_limit = 0;
   // The current limit of a datagram's size, or 0 before the first session.
   size_t datagram_bytes = 0;
-  // When the certificate chain of the peer's last handshake expires. Time::max() if there is none.
-  Time certificate_expiry_time = Time::max();
 };
 
 // All methods are thread-safe, and may be called from the transport's thread. The destructor stops the

@@ -190,6 +190,18 @@ TEST_F(PathMtuTest, SingleFrameBelowFullSizeRevealsBlackHole) {
   EXPECT_EQ(get_statistics(1).datagram_bytes, 9000);
 }
 
+TEST_F(PathMtuTest, PathBelowBaseSizeIsNotReportedAsConnected) {
+  path_limits_[0] = 1000;
+  send_frame(0, Lane::kReplication, 3000);
+  run_for(5s);
+  EXPECT_FALSE(get_statistics(0).is_connected);
+  EXPECT_THAT(log_.get_text(), testing::HasSubstr("the path to peer west passes reports but drops data"));
+  path_limits_[0] = kBaseDatagramBytes;
+  run_for(1s);
+  EXPECT_TRUE(get_statistics(0).is_connected);
+  expect_all_delivered(0, Lane::kReplication);
+}
+
 TEST_F(PathMtuTest, ParityRepairsLossAtBaseSize) {
   path_limits_ = {1252, 1252};
   set_conditions({.loss_probability = 0.01});

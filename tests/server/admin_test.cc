@@ -128,7 +128,8 @@ TEST(AdminTest, ServesPrometheusMetrics) {
        {"tideline_is_serving 1\n", "# TYPE tideline_commits_total counter\n", "tideline_commits_total 1\n",
         "tideline_replica_is_leader{shard=\"0\"} 1\n", "tideline_replication_lag_seconds{shard=\"0\"} ",
         "tideline_peer_is_connected{peer=\"b-1\"} 1\n", "tideline_final_latency_seconds_bucket{le=\"+Inf\"} ",
-        "tideline_client_buffer_bytes "}) {
+        "tideline_clock_error_seconds ", "tideline_peer_send_errors_total{peer=\"b-1\"} 0\n",
+        "tideline_peer_datagram_bytes{peer=\"b-1\"} ", "tideline_client_buffer_bytes "}) {
     EXPECT_THAT(metrics, HasSubstr(std::string("\n") + line));
   }
   EXPECT_THAT(metrics, testing::ContainsRegex("tideline_final_latency_seconds_count [1-9]"));

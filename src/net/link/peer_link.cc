@@ -65,7 +65,7 @@ void PeerLink::record_send_error(const SocketAddress& address, int error, Time n
 }
 
 void PeerLink::start_session(SessionKeys keys) {
-  statistics_.certificate_expiry_time = keys.expiry_time;
+  session_expiry_time_ = keys.expiry_time;
   statistics_.datagram_bytes = kBaseDatagramBytes;
   session_.emplace(options_, peer_, std::move(keys), statistics_);
   statistics_.is_connected = false;
@@ -76,7 +76,7 @@ void PeerLink::start_session(SessionKeys keys) {
 void PeerLink::end_unusable_session(Time now) {
   if (session_->has_malformed_stream()) {
     spdlog::warn("peer {} sent a frame length above {} bytes", options_.nodes[peer_].name, kMaxFrameBytes);
-  } else if (now >= statistics_.certificate_expiry_time) {
+  } else if (now >= session_expiry_time_) {
     spdlog::warn("the certificate of peer {} has expired, which ends its session",
                  options_.nodes[peer_].name);
   } else if (session_->is_confirmed() || !session_->is_unresponsive()) {
@@ -88,12 +88,16 @@ void PeerLink::end_unusable_session(Time now) {
 }
 
 void PeerLink::update_connection_state() {
-  const bool is_connected = session_ && session_->is_confirmed() && !session_->is_unresponsive();
+  const bool is_connected =
+      session_ && session_->is_confirmed() && !session_->is_unresponsive() && !session_->has_stalled_lane();
   if (is_connected == std::exchange(statistics_.is_connected, is_connected)) return;
   const std::string& name = options_.nodes[peer_].name;
   if (is_connected) {
     if (std::exchange(was_ever_connected_, true)) ++statistics_.reconnections;
     spdlog::info("connected to peer {}", name);
+  } else if (session_->has_stalled_lane()) {
+    spdlog::warn("the path to peer {} passes reports but drops data: it must carry datagrams of {} bytes",
+                 name, kBaseDatagramBytes);
   } else {
     spdlog::warn("peer {} has acknowledged nothing for {} ms", name, options_.peer_timeout.count() / 1000);
   }
@@ -107,9 +111,9 @@ Time PeerLink::write_session_datagrams(Time now, DatagramSink& sink) {
     spdlog::warn("peer {} acknowledges no datagram of {} bytes: using {} bytes until it does", name,
                  previous_size, statistics_.datagram_bytes);
   }
-  if (now + kExpiryWarningDuration > statistics_.certificate_expiry_time && expiry_log_.admit_event(now)) {
+  if (now + kExpiryWarningDuration > session_expiry_time_ && expiry_log_.admit_event(now)) {
     spdlog::warn("the certificate of peer {} expires in {} hours: renew it before that ends its sessions",
-                 name, (statistics_.certificate_expiry_time - now) / std::chrono::hours(1));
+                 name, (session_expiry_time_ - now) / std::chrono::hours(1));
   }
   return next_write_time;
 }

@@ -44,6 +44,8 @@ class PeerLink {
   PeerStatistics statistics_;
   Handshaker handshaker_;
   std::optional<Session> session_;
+  // When the certificate chain that the peer showed for session_ expires.
+  Time session_expiry_time_ = Time::max();
   std::deque<WaitingFrame> waiting_frames_;
   std::array<size_t, kLaneCount> waiting_bytes_{};
   // The peer sent a datagram of another session while it was unresponsive in this one.

@@ -59,7 +59,11 @@ void SendStream::copy_range(StreamRange range, char* output) const {
   }
 }
 
-void SendStream::mark_lost(StreamRange range) {
+void SendStream::mark_lost(StreamRange range, Time now) {
+  if (range.offset <= released_offset_ && released_offset_ < range.offset + range.size) {
+    stall_start_ = std::min(stall_start_, now);
+    stall_duration_ = now - stall_start_;
+  }
   add_lost_range(range);
   if (recovery_limit_bytes_ == 0 && has_lost_bytes() && lost_ranges_.back().size >= kMinOutageBytes)
     recovery_limit_bytes_ = 2 * get_queued_bytes();
@@ -79,6 +83,8 @@ void SendStream::add_lost_range(StreamRange range) {
 void SendStream::release_bytes(uint64_t offset) {
   if (offset <= released_offset_ || offset > sent_offset_) return;
   released_offset_ = offset;
+  stall_start_ = Time::max();
+  stall_duration_ = Duration(0);
   while (!frames_.empty() && frames_.front().end_offset <= offset) frames_.pop_front();
   if (!has_lost_bytes()) return;
   for (const StreamRange& range : std::exchange(lost_ranges_, {})) add_lost_range(range);

@@ -28,7 +28,9 @@ class SendStream {
   // Copies the next bytes to send, lost ones first, to `output`. Requires has_sendable_bytes.
   StreamRange take_chunk(char* output, size_t max_size);
 
-  void mark_lost(StreamRange range);
+  void mark_lost(StreamRange range, Time now);
+  // Returns the time from the first to the last loss of the lowest byte that the receiver lacks.
+  Duration get_stall_duration() const { return stall_duration_; }
   // The receiver has all bytes below `offset`.
   void release_bytes(uint64_t offset);
   // Discards the frames that were sent completely, and returns their count.
@@ -59,6 +61,8 @@ class SendStream {
   uint64_t end_offset_ = 0;
   // Zero outside a recovery.
   uint64_t recovery_limit_bytes_ = 0;
+  Time stall_start_ = Time::max();
+  Duration stall_duration_{0};
 };
 
 }  // namespace tideline::net

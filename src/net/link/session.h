@@ -33,6 +33,7 @@ class Session {
   // The peer has reported a datagram, so it has the session too.
   bool is_confirmed() const { return is_confirmed_; }
   bool is_unresponsive() const { return is_unresponsive_; }
+  bool has_stalled_lane() const { return sender_.has_stalled_lane(); }
   bool has_malformed_stream() const { return receiver_.has_malformed_stream(); }
 
  private:

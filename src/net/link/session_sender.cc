@@ -44,6 +44,12 @@ uint64_t SessionSender::get_queued_bytes() const {
   return byte_count;
 }
 
+bool SessionSender::has_stalled_lane() const {
+  return std::ranges::any_of(streams_, [&](const SendStream& stream) {
+    return stream.get_stall_duration() >= options_.peer_timeout;
+  });
+}
+
 bool SessionSender::apply_report(const Report& report, Time now) {
   if (report.highest_number < highest_reported_number_ ||
       report.highest_number >= history_.get_next_number()) {
@@ -64,7 +70,7 @@ bool SessionSender::apply_report(const Report& report, Time now) {
     streams_[lane].release_bytes(report.received_offsets[lane]);
   const size_t largest_size = history_.apply_report(
       report, kMaxGroupDuration + get_round_trip() / 8,
-      [&](const SentChunk& chunk) { streams_[static_cast<size_t>(chunk.lane)].mark_lost(chunk.range); });
+      [&](const SentChunk& chunk) { streams_[static_cast<size_t>(chunk.lane)].mark_lost(chunk.range, now); });
   if (is_progress) sizer_.apply_report(largest_size);
   if (options_.use_error_correction)
     update_loss_probability(report, has_passed_probe && largest_size < options_.max_datagram_bytes, now);

@@ -25,6 +25,8 @@ class SessionSender {
 
   void queue_frame(OutgoingFrame frame);
   uint64_t get_queued_bytes() const;
+  // Whether the path has dropped each retransmission of some bytes for peer_timeout, while reports arrive.
+  bool has_stalled_lane() const;
   // Returns whether the report has a datagram that no earlier report had.
   bool apply_report(const Report& report, Time now);
   // Gives up retransmitting the frames that were sent completely.

@@ -88,6 +88,8 @@ void add_node_metrics(const v1::NodeStatus& status, MetricList& list) {
   list.add_value("resident_memory_bytes", "Resident memory of the process", status.resident_memory_bytes());
   list.add_value("disk_used_bytes", "Size of the data directory", status.disk_used_bytes());
   list.add_value("disk_available_bytes", "Free space for the data directory", status.disk_available_bytes());
+  list.add_value("clock_error_seconds", "How far the wall clock is ahead of the median of the sites' clocks",
+                 static_cast<double>(status.clock_error_us()) * kMicrosecond);
   list.add_value("cpu_seconds_total", "User and system time of the process",
                  static_cast<double>(status.cpu_time_us()) * kMicrosecond);
 }
@@ -146,6 +148,8 @@ void add_peer_metrics(const NodeRuntime& runtime, MetricList& list) {
   add_peers("peer_retransmitted_bytes_total", "Bytes sent again", &PeerStatistics::retransmitted_bytes);
   add_peers("peer_dropped_frames_total", "Frames discarded unacknowledged", &PeerStatistics::dropped_frames);
   add_peers("peer_refused_handshakes_total", "Handshakes refused", &PeerStatistics::refused_handshakes);
+  add_peers("peer_send_errors_total", "Sends that the kernel refused", &PeerStatistics::send_errors);
+  add_peers("peer_datagram_bytes", "Current limit of a datagram's size", &PeerStatistics::datagram_bytes);
   add_peers("peer_queued_bytes", "Bytes that the peer has not acknowledged", &PeerStatistics::queued_bytes);
   list.add_series(
       "peer_round_trip_seconds", "Round trip to the peer", peers, get_label,
