@@ -91,11 +91,14 @@ TEST_F(ConnectionTest, ListenerRecoversAfterTheProcessHadNoDescriptor) {
   EXPECT_TRUE(wait_until([&] { return accepted_count == 1; }));
 }
 
-TEST_F(ConnectionTest, ListensOnAHostName) {
-  TestCluster cluster;
-  cluster.get_config().nodes[0].client.listen.host = "localhost";
-  cluster.start_node(0);
-  EXPECT_EQ(cluster.get_status(0).node_name(), "a-1");
+TEST_F(ConnectionTest, ListensOnAHostNameAndOnEitherWildcard) {
+  TestCluster cluster({.use_tls = true});
+  for (const char* host : {"localhost", "0.0.0.0", "::"}) {
+    cluster.get_config().nodes[0].client.listen.host = host;
+    cluster.start_node(0);
+    EXPECT_EQ(cluster.get_status(0).node_name(), "a-1") << host;
+    cluster.stop_node(0);
+  }
 }
 
 TEST_F(ConnectionTest, ScrapeReplacesTheOldestIdleConnection) {

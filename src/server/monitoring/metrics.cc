@@ -7,7 +7,6 @@
 
 #include <functional>
 #include <limits>
-#include <ranges>
 
 #include "server/logging.h"
 #include "server/monitoring/node_status.h"
@@ -74,8 +73,17 @@ class MetricList {
   std::vector<MetricFamily> families_;
 };
 
-ClientMetric::Label make_cause_label(const std::string& enumerator_name) {
-  return {"cause", absl::AsciiStrToLower(enumerator_name)};
+// Adds a sample for each value of the protobuf enum `Enum` but the first, which means "none".
+template <typename Enum>
+void add_enum_series(std::string_view name, std::string_view help, auto get_value, MetricList& list) {
+  const google::protobuf::EnumDescriptor& descriptor = *google::protobuf::GetEnumDescriptor<Enum>();
+  std::vector<Enum> causes;
+  for (int index = 1; index < descriptor.value_count(); ++index)
+    causes.push_back(static_cast<Enum>(descriptor.value(index)->number()));
+  const auto get_label = [&](Enum cause) {
+    return ClientMetric::Label{"cause", absl::AsciiStrToLower(descriptor.FindValueByNumber(cause)->name())};
+  };
+  list.add_series(name, help, causes, get_label, get_value);
 }
 
 void add_node_metrics(const v1::NodeStatus& status, MetricList& list) {
@@ -106,11 +114,12 @@ void add_shard_metrics(const v1::NodeStatus& status, MetricList& list) {
   add_replicas("replica_is_leader", "1 if this node leads the shard",
                [](const Replica& replica) { return replica.role() == Replica::LEADER; });
   add_replicas("replica_is_recovering", "1 while the replica is being rebuilt", &Replica::is_recovering);
-  list.add_series(
+  add_enum_series<Replica::Impairment>(
       "impaired_replicas", "Replicas on this node that cannot lead for this cause",
-      std::views::iota(int{Replica::NO_IMPAIRMENT} + 1, Replica::Impairment_ARRAYSIZE),
-      [](int cause) { return make_cause_label(Replica::Impairment_Name(cause)); },
-      [&](int cause) { return std::ranges::count(status.replicas(), cause, &Replica::impairment); });
+      [&](Replica::Impairment cause) {
+        return std::ranges::count(status.replicas(), cause, &Replica::impairment);
+      },
+      list);
   add_replicas("replica_term", "Current term", &Replica::term);
   add_replicas("replica_last_index", "Last epoch in the log", &Replica::last_index);
   add_replicas("replica_applied_index", "Last epoch applied to the store", &Replica::applied_index);
@@ -198,11 +207,9 @@ void add_connection_metrics(const ConnectionStatistics& connections, MetricList&
 
 void add_health_metrics(const NodeMonitor& monitor, MetricList& list) {
   list.add_value("is_serving", "1 if the health check answers SERVING", monitor.is_serving());
-  list.add_series(
+  add_enum_series<v1::NodeStatus::Outage>(
       "outage", "1 while the node is not serving for this cause",
-      std::views::iota(int{v1::NodeStatus::NO_OUTAGE} + 1, v1::NodeStatus::Outage_ARRAYSIZE),
-      [](int cause) { return make_cause_label(v1::NodeStatus::Outage_Name(cause)); },
-      [outage = monitor.get_outage()](int cause) { return cause == outage; });
+      [outage = monitor.get_outage()](v1::NodeStatus::Outage cause) { return cause == outage; }, list);
   list.add_value("dropped_log_lines_total", "Log lines that standard error did not accept",
                  get_dropped_log_line_count());
   if (const auto expiry = monitor.get_certificate_expiry()) {
