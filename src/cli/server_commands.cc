@@ -1,9 +1,10 @@
-// `tideline server`, `init` and `sample-config`.
+// `tideline server`, `init`, `rebuild`, `waive-site` and `sample-config`.
 #include <fmt/core.h>
 
 #include "base/throw_on_error.h"
 #include "cli/commands.h"
 #include "config/sample_config.h"
+#include "server/provisioning.h"
 #include "server/server.h"
 
 namespace tideline {
@@ -37,19 +38,15 @@ void apply_overrides(const ServerFlags& flags, ClusterConfig& config, NodeId id)
 
 void run_node(const ServerFlags& flags) {
   ClusterConfig config = read_cluster_config(flags.config_file);
-  ServerOptions options{.node = config.get_node_id(flags.node_names[0]), .is_insecure = flags.is_insecure};
+  const ServerOptions options{.node = config.get_node_id(flags.node_names[0]),
+                              .is_insecure = flags.is_insecure};
   apply_overrides(flags, config, options.node);
-  for (const std::string& name : flags.waived_sites) {
-    const SiteId site = config.get_site_id(name);
-    if (site == config.nodes[options.node].site) {
-      throw std::runtime_error(fmt::format("--waive-site: {} is the site of this node", name));
-    }
-    options.waived_sites.push_back(site);
-  }
   throw_on_error(run_server(config, options));
 }
 
-void initialize_nodes(const ServerFlags& flags) {
+// Applies `update` to each of the named nodes, and prints `action` for it.
+void update_data_directories(const ServerFlags& flags, std::string_view action,
+                             const std::function<absl::Status(const ClusterConfig&, NodeId)>& update) {
   if (flags.node_names.size() > 1 && !flags.data_directory.empty()) {
     throw std::runtime_error("--data-dir requires exactly one --node");
   }
@@ -58,9 +55,20 @@ void initialize_nodes(const ServerFlags& flags) {
   for (const std::string& name : flags.node_names) nodes.push_back(config.get_node_id(name));
   for (const NodeId node : nodes) {
     apply_overrides(flags, config, node);
-    throw_on_error(initialize_data_directory(config, node));
-    fmt::print("initialized {} in {}\n", config.nodes[node].name, config.nodes[node].data_directory.string());
+    throw_on_error(update(config, node));
+    fmt::print("{} {} in {}\n", action, config.nodes[node].name, config.nodes[node].data_directory.string());
   }
+}
+
+std::vector<SiteId> find_waived_sites(const ServerFlags& flags, const ClusterConfig& config, NodeId node) {
+  std::vector<SiteId> sites;
+  for (const std::string& name : flags.waived_sites) {
+    sites.push_back(config.get_site_id(name));
+    if (sites.back() == config.nodes[node].site) {
+      throw std::runtime_error(fmt::format("{} is the site of node {}", name, config.nodes[node].name));
+    }
+  }
+  return sites;
 }
 
 // Returns the option --node.
@@ -89,15 +97,27 @@ void add_server_commands(CLI::App& app) {
         ->check(validate_address);
   }
   server.add_flag("--insecure", flags->is_insecure, "Allow addresses other than loopback without TLS");
-  server
-      .add_option("--waive-site", flags->waived_sites,
-                  "Start without waiting for this site, which is lost for good")
-      ->type_name("NAME");
   server.callback([=] { run_node(*flags); });
 
   CLI::App& init = *app.add_subcommand("init", "Create the data directories of nodes of a new cluster");
   add_node_options(init, *flags);
-  init.callback([=] { initialize_nodes(*flags); });
+  init.callback([=] { update_data_directories(*flags, "initialized", initialize_data_directory); });
+
+  CLI::App& rebuild = *app.add_subcommand(
+      "rebuild", "Declare a stopped node's missing data lost, so that its next start rebuilds it");
+  add_node_options(rebuild, *flags);
+  rebuild.callback([=] { update_data_directories(*flags, "prepared the rebuild of", declare_data_lost); });
+
+  CLI::App& waive = *app.add_subcommand(
+      "waive-site", "Let the next start of a stopped node proceed without a site that is lost for good");
+  waive.add_option("site", flags->waived_sites, "Name of the lost site")->type_name("SITE")->required();
+  add_node_options(waive, *flags);
+  waive.callback([=] {
+    update_data_directories(
+        *flags, "saved a waiver for the next start of", [&](const ClusterConfig& config, NodeId node) {
+          return waive_witness_sites(config, node, find_waived_sites(*flags, config, node));
+        });
+  });
 
   CLI::App& sample = *app.add_subcommand("sample-config", "Print a cluster file to start from");
   sample.add_option("--cluster-id", flags->cluster_id, "Default: a new random id")->type_name("ID");

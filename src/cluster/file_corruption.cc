@@ -14,7 +14,7 @@ namespace fs = std::filesystem;
 
 constexpr size_t kCorruptedByteCount = 16;
 
-// Returns the non-empty files of `directory` in a fixed order, without quarantined data.
+// Returns the non-empty files of `directory` in a fixed order, without discarded stores.
 std::vector<fs::path> list_data_files(const fs::path& directory) {
   std::vector<fs::path> files;
   for (auto entry = fs::recursive_directory_iterator(directory); entry != end(entry); ++entry) {

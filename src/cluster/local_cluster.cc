@@ -165,6 +165,13 @@ void LocalCluster::resume_node(NodeId node) {
 void LocalCluster::wipe_disk(NodeId node) {
   kill_node(node);
   fs::remove_all(state_->get_disk(node));
+  const ClusterDirectory& directory = state_->directory;
+  const std::string& name = state_->get_name(node);
+  if (!run_command(directory.make_command(
+          name, {"rebuild", "--config", directory.get_config_file(), "--node", name}))) {
+    throw std::runtime_error(
+        fmt::format("cannot declare the disk of {} lost:\n{}", name, directory.read_log_tail(name)));
+  }
 }
 
 void LocalCluster::save_disk(NodeId node) {

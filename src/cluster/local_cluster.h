@@ -110,6 +110,7 @@ class LocalCluster {
   void resume_node(NodeId node);
 
   // Disk faults. Each kills the node if it runs, and leaves it stopped.
+  // Deletes the data directory and declares it lost, as an operator does after replacing a disk.
   void wipe_disk(NodeId node);
   // Copies the data directory, replacing the node's previous copy.
   void save_disk(NodeId node);

@@ -1,9 +1,9 @@
 #include "storage/data_directory.h"
 
 #include <fcntl.h>
+#include <spdlog/spdlog.h>
 
 #include <algorithm>
-#include <array>
 
 #include "storage/io/checksum.h"
 #include "storage/io/storage_error.h"
@@ -14,110 +14,256 @@ namespace {
 
 constexpr std::string_view kIdentityName = "identity";
 constexpr std::string_view kRecordName = "record";
+constexpr std::string_view kWaiverName = "waiver";
 constexpr std::string_view kMarkerName = "corrupt";
-constexpr std::string_view kDataName = "data";
+// An empty file that distinguishes a store without a checkpoint from a mount point without its volume.
+constexpr std::string_view kPlaceholderName = "present";
+// The snapshot receiver's directory. It removes unknown entries before it stores a table.
+constexpr std::string_view kIncomingName = "incoming";
 // Present on a newly formatted volume.
 constexpr std::string_view kVolumeEntryName = "lost+found";
 
-bool is_known_entry(const Path& name) {
-  constexpr std::array<std::string_view, 6> kStems = {kIdentityName, kRecordName,      kMarkerName,
-                                                      kDataName,     kVolumeEntryName, "damaged"};
-  return std::ranges::count(kStems, (name.extension() == ".tmp" ? name.stem() : name).string()) > 0;
+// A missing directory has no entries.
+std::vector<std::string> list_entries(const Path& directory) {
+  if (!path_exists(directory)) return {};
+  std::vector<std::string> names = list_directory(directory);
+  std::erase(names, kVolumeEntryName);
+  return names;
 }
 
 }  // namespace
 
-DataDirectory::DataDirectory(const StorageLocation& location, FileSystem& file_system)
+DataDirectory::DataDirectory(const StorageLocation& location, FileSystem& file_system, IfMissing if_missing)
     : directory_(std::filesystem::absolute(location.directory)),
       identity_{location.cluster_id, location.topology->nodes.at(location.node).name,
                 location.topology->compute_fingerprint()},
       file_system_(file_system) {
-  if (!path_exists(directory_)) create_directory(file_system_, directory_);
+  for (ShardId shard = 0; shard < location.topology->shards.size(); ++shard) {
+    if (location.topology->find_replica_index(shard, location.node) >= 0) shards_.push_back(shard);
+  }
+  if (!path_exists(directory_)) {
+    if (if_missing == IfMissing::kRefuse) throw_missing(directory_);
+    create_directory(file_system_, directory_);
+  }
   lock_file_ = std::make_unique<File>(file_system_, directory_, O_RDONLY | O_DIRECTORY);
   if (!lock_file_->try_lock()) throw_refusal("is in use by another process");
 }
 
 void DataDirectory::initialize_contents(std::string_view record) {
-  for (const std::string& name : list_directory(directory_)) {
-    if (name != kVolumeEntryName) throw_refusal(fmt::format("is not empty: it contains {:?}", name));
-  }
-  create_empty_data();
+  const std::vector<std::string> names = list_entries(directory_);
+  if (!names.empty()) throw_refusal(fmt::format("is not empty: it contains {:?}", names.front()));
+  complete_layout();
   write_record(record);
+  create_log(file_system_, get_log_directory(), {});
+}
+
+void DataDirectory::declare_loss() {
+  if (check_identity() && !find_missing_directory()) {
+    throw_refusal("lacks no directory; to rebuild all of its data, empty it first");
+  }
+  // The log's recovery notices that a new store lacks the checkpoint behind which the log was truncated.
+  complete_layout();
+  if (!has_log()) create_log(file_system_, get_log_directory(), /*damaged_shards=*/shards_);
+}
+
+void DataDirectory::check_contents() const {
+  if (!check_identity()) throw_missing(directory_);
+  if (const std::optional<Path> path = find_missing_directory()) throw_missing(*path);
 }
 
 std::optional<std::string> DataDirectory::recover_record() {
-  if (!path_exists(directory_ / kIdentityName)) {
-    for (const std::string& name : list_directory(directory_)) {
-      if (!is_known_entry(name)) throw_refusal(fmt::format("has no identity file, but contains {:?}", name));
-    }
-    if (path_exists(directory_ / kDataName) && !path_exists(directory_ / kDataName / "log")) {
-      throw_refusal("has no identity file, but contains \"data\"");
-    }
-    if (path_exists(directory_ / kRecordName) || path_exists(directory_ / kDataName)) {
-      throw_corruption("{} is missing", (directory_ / kIdentityName).string());
-    }
-    create_empty_data();
+  check_contents();
+  std::optional<std::string> record;
+  for (const Path& directory : get_copy_directories()) {
+    if (!record) record = read_intact_file(directory / kRecordName);
   }
-  check_identity();
-  if (const auto cause = read_envelope_file(file_system_, directory_ / kMarkerName)) {
-    throw StorageError(absl::StatusCode::kDataLoss, *cause);
+  complete_layout();
+  if (record) {
+    // The previous process may have stopped before this version was durable.
+    write_record(*record);
+  } else {
+    for (const Path& directory : get_copy_directories()) remove_path(directory / kRecordName);
   }
-  std::optional<std::string> record = read_envelope_file(file_system_, directory_ / kRecordName);
-  // With the current format version in it, an older program refuses the directory instead of discarding it.
-  write_envelope_file(file_system_, directory_ / kIdentityName, encode(identity_));
-  // The previous process may have stopped before this version was durable.
-  if (record) write_record(*record);
   return record;
 }
 
 void DataDirectory::write_record(std::string_view record) {
-  write_envelope_file(file_system_, directory_ / kRecordName, record);
+  lock_file_->check_path();
+  for (const Path& directory : get_copy_directories()) {
+    write_envelope_file(file_system_, directory / kRecordName, record);
+  }
+  has_record_ = true;
 }
 
 void DataDirectory::verify_files() const {
-  for (const std::string_view name : {kIdentityName, kRecordName})
-    read_envelope_file(file_system_, directory_ / name);
+  for (const Path& directory : get_copy_directories()) {
+    for (const std::string_view name : {kIdentityName, kRecordName})
+      read_envelope_file(file_system_, directory / name);
+  }
 }
 
-void DataDirectory::mark_corrupt(std::string_view cause) {
+void DataDirectory::check_files_exist() const {
+  for (const Path& directory : get_copy_directories()) {
+    check_path_exists(directory / kIdentityName);
+    if (has_record_) check_path_exists(directory / kRecordName);
+  }
+}
+
+void DataDirectory::write_waiver(const std::vector<SiteId>& sites) {
+  write_envelope_file(file_system_, directory_ / kWaiverName, encode(sites));
+}
+
+std::vector<SiteId> DataDirectory::take_waiver() {
+  const Path path = directory_ / kWaiverName;
+  if (!path_exists(path)) return {};
+  const std::optional<std::string> bytes = read_intact_file(path);
+  remove_path(path);
+  sync_directory(file_system_, directory_);
+  std::vector<SiteId> sites;
+  return bytes && decode(*bytes, sites) ? sites : std::vector<SiteId>();
+}
+
+void DataDirectory::report_damage(std::string_view cause) {
+  // Files also seem to be missing if their directory was moved or unmounted, and may then return intact.
+  lock_file_->check_path();
+  check_contents();
   write_envelope_file(file_system_, directory_ / kMarkerName, cause);
 }
 
-void DataDirectory::discard_data() {
-  remove_path(directory_ / kRecordName);
-  sync_directory(file_system_, directory_);
-  if (path_exists(directory_ / kDataName)) {
-    remove_path(get_damaged_directory());
-    rename_durably(file_system_, directory_ / kDataName, get_damaged_directory());
+ReportedDamage DataDirectory::read_reported_damage() const {
+  const std::string cause = read_intact_file(directory_ / kMarkerName).value_or("");
+  // The directory may have been moved since, so only the end of the path counts.
+  const size_t path_offset = cause.rfind("/data/");
+  if (path_offset == std::string::npos) return {};
+  spdlog::error("the previous process stopped with: {}", cause);
+  const auto names_path = [&](const Path& path) {
+    return cause.substr(path_offset + 1).starts_with(path.lexically_relative(directory_).string());
+  };
+  ReportedDamage damage;
+  for (const ShardId shard : shards_) {
+    if (names_path(get_store_directory(shard) / "")) damage.shard = shard;
   }
+  for (const uint64_t number : list_segments(get_log_directory())) {
+    if (names_path(get_segment_path(get_log_directory(), number))) damage.segment_number = number;
+  }
+  return damage;
+}
+
+void DataDirectory::clear_reported_damage() {
   remove_path(directory_ / kMarkerName);
-  create_empty_data();
+  sync_directory(file_system_, directory_);
+}
+
+void DataDirectory::discard_store(ShardId shard) {
+  const Path directory = get_store_directory(shard);
+  const Path destination = get_discarded_store_directory(shard);
+  create_directory(file_system_, destination);
+  // Without this file, the directory might be empty after the rebuild's transfer is abandoned.
+  File(file_system_, directory / kPlaceholderName, O_WRONLY | O_CREAT);
+  // The manifest goes last: until then, a restart finds the store damaged and continues here.
+  std::vector<std::string> names = list_entries(directory);
+  std::ranges::stable_partition(names, [](const std::string& name) { return name != "manifest"; });
+  for (const std::string& name : names) {
+    if (name != kPlaceholderName && name != kIncomingName) rename_path(directory / name, destination / name);
+  }
+  sync_directory(file_system_, destination);
+  sync_directory(file_system_, directory);
+}
+
+void DataDirectory::remove_discarded_store(ShardId shard) {
+  remove_path(get_discarded_store_directory(shard));
+}
+
+bool DataDirectory::has_discarded_store(ShardId shard) const {
+  return path_exists(get_discarded_store_directory(shard));
 }
 
 Path DataDirectory::get_store_directory(ShardId shard) const {
-  return directory_ / kDataName / fmt::format("shard-{}", shard);
+  return directory_ / "data" / fmt::format("shard-{}", shard);
 }
 
-void DataDirectory::check_identity() const {
-  const Path path = directory_ / kIdentityName;
-  Identity stored;
-  if (!decode(read_envelope_file(file_system_, path).value_or(""), stored)) {
-    throw_corruption("{} is malformed", path.string());
-  }
-  if (stored.cluster_id != identity_.cluster_id) {
-    throw_refusal(fmt::format("belongs to cluster {:?}, not {:?}", stored.cluster_id, identity_.cluster_id));
-  }
-  if (stored.node_name != identity_.node_name) {
-    throw_refusal(fmt::format("belongs to node {:?}, not {:?}", stored.node_name, identity_.node_name));
-  }
-  if (stored.topology_fingerprint != identity_.topology_fingerprint) {
-    throw_refusal("was created with different nodes, shards, placement or routes");
+Path DataDirectory::get_discarded_store_directory(ShardId shard) const {
+  return get_store_directory(shard) / kIncomingName / "damaged";
+}
+
+std::optional<std::string> DataDirectory::read_intact_file(const Path& path) const {
+  try {
+    return read_envelope_file(file_system_, path);
+  } catch (const StorageError& error) {
+    if (!error.is_corruption()) throw;
+    spdlog::error("{}", error.what());
+    return std::nullopt;
   }
 }
 
-void DataDirectory::create_empty_data() {
+bool DataDirectory::check_identity() const {
+  bool has_identity = false;
+  for (const Path& directory : get_copy_directories()) {
+    Identity stored;
+    const std::optional<std::string> bytes = read_intact_file(directory / kIdentityName);
+    if (!bytes || !decode(*bytes, stored)) continue;
+    if (stored.cluster_id != identity_.cluster_id) {
+      throw_refusal(
+          fmt::format("belongs to cluster {:?}, not {:?}", stored.cluster_id, identity_.cluster_id));
+    }
+    if (stored.node_name != identity_.node_name) {
+      throw_refusal(fmt::format("belongs to node {:?}, not {:?}", stored.node_name, identity_.node_name));
+    }
+    if (stored.topology_fingerprint != identity_.topology_fingerprint) {
+      throw_refusal("was created with different nodes, shards, placement or routes");
+    }
+    has_identity = true;
+  }
+  if (has_identity) return true;
+  for (const std::string& name : list_entries(directory_)) {
+    if (name == "identity.tmp" || (name == "data" && list_entries(directory_ / name).empty())) continue;
+    throw_refusal(fmt::format("has no intact identity file, but contains {:?}", name));
+  }
+  return false;
+}
+
+bool DataDirectory::has_log() const {
+  return path_exists(get_log_directory()) && !list_segments(get_log_directory()).empty();
+}
+
+std::optional<Path> DataDirectory::find_missing_directory() const {
+  const Path data_directory = directory_ / "data";
+  if (list_entries(data_directory).empty()) return data_directory;
+  if (!has_log()) return get_log_directory();
+  // Before format version 3, which added this file, a store had no directory until its first checkpoint.
+  if (!path_exists(data_directory / kIdentityName)) return std::nullopt;
+  for (const ShardId shard : shards_) {
+    if (list_entries(get_store_directory(shard)).empty()) return get_store_directory(shard);
+  }
+  return std::nullopt;
+}
+
+void DataDirectory::complete_layout() {
+  // With the current format version in it, an older program refuses the directory instead of discarding it.
   write_envelope_file(file_system_, directory_ / kIdentityName, encode(identity_));
-  create_log(file_system_, get_log_directory());
+  std::vector<Path> new_directories;
+  for (const ShardId shard : shards_) {
+    const Path directory = get_store_directory(shard);
+    if (!path_exists(directory / kPlaceholderName)) new_directories.push_back(directory);
+  }
+  // Syncing after all creations takes one commit of the file system's journal instead of one for each shard.
+  create_directory(file_system_, directory_ / "data");
+  for (const Path& directory : new_directories) {
+    create_unsynced_directory(directory);
+    File(file_system_, directory / kPlaceholderName, O_WRONLY | O_CREAT);
+  }
+  for (const Path& directory : new_directories) sync_directory(file_system_, directory);
+  sync_directory(file_system_, directory_ / "data");
+  write_envelope_file(file_system_, directory_ / "data" / kIdentityName, encode(identity_));
+}
+
+void DataDirectory::throw_missing(const Path& path) const {
+  throw StorageError(
+      absl::StatusCode::kFailedPrecondition,
+      fmt::format("{} is missing or has no data. Check that its volume is mounted and that data_directory is "
+                  "right. If the data is lost for good, run `tideline rebuild` for node {}; if the whole "
+                  "cluster is new, run `tideline init`",
+                  path.string(), identity_.node_name));
 }
 
 void DataDirectory::throw_refusal(std::string_view reason) const {

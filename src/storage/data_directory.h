@@ -1,37 +1,70 @@
 #pragma once
 
+#include <array>
+#include <atomic>
 #include <memory>
 #include <optional>
 #include <string>
+#include <vector>
 
 #include "storage/io/file_system.h"
 #include "storage/node_storage.h"
 
 namespace tideline {
 
-// The top level of a node's directory: its lock, its identity, its node record and the corruption marker.
-// Methods throw StorageError.
+// The file in which the previous process found corruption, if it was one of a store or of the log.
+struct ReportedDamage {
+  std::optional<ShardId> shard;
+  std::optional<uint64_t> segment_number;
+};
+
+// The layout of a node's directory, and its small files: the identity, the node record, the waiver and the
+// corruption marker. Methods throw StorageError.
+//
+// A missing or empty directory, at any level, may be a volume that is not mounted yet. So only declare_loss
+// creates one again, whereas a damaged or missing file is rebuilt automatically.
 class DataDirectory {
  public:
-  // Creates the directory if it is missing, and locks it.
-  DataDirectory(const StorageLocation& location, FileSystem& file_system);
+  enum class IfMissing : uint8_t { kRefuse, kCreate };
+
+  // Locks the directory.
+  DataDirectory(const StorageLocation& location, FileSystem& file_system, IfMissing if_missing);
 
   // Initializes an empty directory.
   void initialize_contents(std::string_view record);
-  // Checks the identity and returns the durable node record. Initializes an empty directory without a record.
+  // Creates the directories that are missing, so that the next start rebuilds their data. Deletes nothing.
+  void declare_loss();
+  // Refuses the directory if it has another owner or lacks a subdirectory. Changes nothing.
+  void check_contents() const;
+
+  // Checks the contents, repairs the identity and the record, and returns the durable record.
   std::optional<std::string> recover_record();
   void write_record(std::string_view record);
-  // Throws corruption if the identity or the record is damaged on the disk.
+  // Throws corruption if a copy of the identity or of the record is damaged on the disk.
   void verify_files() const;
+  // Throws if a copy of the identity or of the record is missing.
+  void check_files_exist() const;
 
-  // Makes the next recover_record throw corruption with `cause`.
-  void mark_corrupt(std::string_view cause);
-  // Deletes the node record, then moves the log and the stores aside, and leaves an empty log.
-  void discard_data();
+  void write_waiver(const std::vector<SiteId>& sites);
+  // Returns the waived sites, and removes the waiver durably.
+  std::vector<SiteId> take_waiver();
 
+  // Saves `cause`, the message of a corruption error, for the next start.
+  void report_damage(std::string_view cause);
+  ReportedDamage read_reported_damage() const;
+  void clear_reported_damage();
+
+  // Empties a store. Its files stay until a leader's snapshot arrives or remove_discarded_store is called,
+  // because they may be the last ones if the other replicas are damaged too.
+  void discard_store(ShardId shard);
+  void remove_discarded_store(ShardId shard);
+  bool has_discarded_store(ShardId shard) const;
+
+  const std::vector<ShardId>& get_shards() const { return shards_; }
+  // The two directories that have a copy of the identity and of the record. The first copy is written first.
+  std::array<Path, 2> get_copy_directories() const { return {directory_ / "data", directory_}; }
   Path get_log_directory() const { return directory_ / "data" / "log"; }
   Path get_store_directory(ShardId shard) const;
-  Path get_damaged_directory() const { return directory_ / "damaged"; }
 
  private:
   struct Identity {
@@ -42,14 +75,24 @@ class DataDirectory {
     TIDELINE_FIELDS(cluster_id, node_name, topology_fingerprint)
   };
 
-  void check_identity() const;
-  void create_empty_data();
+  // Returns none if the file is missing or damaged.
+  std::optional<std::string> read_intact_file(const Path& path) const;
+  // Refuses another owner's directory. Returns false if it has no intact identity and no data.
+  bool check_identity() const;
+  std::optional<Path> find_missing_directory() const;
+  bool has_log() const;
+  // Writes the identity, and creates the directories of the stores.
+  void complete_layout();
+  Path get_discarded_store_directory(ShardId shard) const;
+  [[noreturn]] void throw_missing(const Path& path) const;
   [[noreturn]] void throw_refusal(std::string_view reason) const;
 
   const Path directory_;
   const Identity identity_;
+  std::vector<ShardId> shards_;
   FileSystem& file_system_;
   std::unique_ptr<File> lock_file_;
+  std::atomic<bool> has_record_ = false;
 };
 
 }  // namespace tideline

@@ -6,6 +6,7 @@
 
 #include "storage/data_directory.h"
 #include "storage/log/worker_log.h"
+#include "storage/removal_detector.h"
 #include "storage/scrubber.h"
 #include "storage/store/disk_shard_store.h"
 
@@ -20,20 +21,20 @@ FileSystem& get_file_system(FileSystem* override_file_system) {
 class DiskNodeStorage final : public NodeStorage {
  public:
   // Throws StorageError.
-  DiskNodeStorage(const StorageConfig& config, std::shared_ptr<DataDirectory> directory)
+  explicit DiskNodeStorage(const StorageConfig& config)
       : config_(config),
-        directory_(std::move(directory)),
-        record_(directory_->recover_record()),
+        directory_(config.location, get_file_system(config.file_system), DataDirectory::IfMissing::kRefuse),
+        record_(directory_.recover_record()),
         shard_workers_(config.location.topology->assign_workers(config.location.node, config.worker_count)),
         stop_signal_([this](const StorageError& error) { report_failure(error); }),
         context_(get_file_system(config.file_system), stop_signal_,
                  MemoryBudget(config.options.memory_budget_bytes)),
         scheduler_(context_.budget.write_buffers),
         record_pool_({.thread_name = "node-record"}, stop_signal_) {
-    open_log(open_stores());
+    recover_replicas();
     recovered_sequence_ = log_->get_synced_sequence();
-    const bool has_data = recovered_sequence_ > 0 || context_.counters.table_bytes > 0;
-    if (!record_ && has_data) throw_corruption("the node record is missing");
+    waived_sites_ = directory_.take_waiver();
+    start_removal_detector();
     start_scrubber();
     timer_thread_ = std::jthread([this](const std::stop_token& stop_token) { run_timer(stop_token); });
   }
@@ -41,6 +42,7 @@ class DiskNodeStorage final : public NodeStorage {
   ~DiskNodeStorage() override {
     is_closing_ = true;
     timer_thread_ = {};
+    removal_detector_.reset();
     log_->stop_threads();
     record_pool_.stop_threads();
     stop_signal_.request_stop();
@@ -50,6 +52,7 @@ class DiskNodeStorage final : public NodeStorage {
 
   const std::optional<std::string>& get_recovered_record() const override { return record_; }
   LogSequence get_recovered_sequence() const override { return recovered_sequence_; }
+  const std::vector<SiteId>& get_waived_sites() const override { return waived_sites_; }
   Log& get_log(uint16_t worker_index) override { return worker_logs_.at(worker_index); }
   LogSequence get_synced_sequence() const override { return log_->get_synced_sequence(); }
 
@@ -65,7 +68,7 @@ class DiskNodeStorage final : public NodeStorage {
 
   void save_record(std::string record, std::function<void()> on_saved) override {
     record_pool_.post_task([this, record = std::move(record), on_saved = std::move(on_saved)] {
-      directory_->write_record(record);
+      directory_.write_record(record);
       on_saved();
     });
   }
@@ -105,20 +108,45 @@ class DiskNodeStorage final : public NodeStorage {
   }
 
  private:
-  // Returns the initial state of the log's index.
-  std::map<ShardId, ShardLog> open_stores() {
-    const StorageLocation& location = config_.location;
+  // A damaged store is discarded only after the log has durably marked its replica as damaged.
+  void recover_replicas() {
+    const ReportedDamage reported = directory_.read_reported_damage();
+    KnownDamage damage{.segment_number = reported.segment_number, .is_record_lost = !record_};
     std::map<ShardId, ShardLog> shard_logs;
-    for (ShardId shard = 0; shard < location.topology->shards.size(); ++shard) {
-      if (location.topology->find_replica_index(shard, location.node) < 0) continue;
-      const auto entry =
-          stores_.try_emplace(shard, context_, scheduler_, directory_->get_store_directory(shard),
-                              shard + 3 * location.node, make_store_hooks(shard));
-      const std::shared_ptr<const Version> version = entry.first->second.get_durable_version();
-      shard_logs[shard] = {.checkpoint_index = version->checkpoint->index,
-                           .snapshot_index = version->snapshot_index};
+    for (const ShardId shard : directory_.get_shards()) {
+      ShardLog& log = shard_logs[shard];
+      if (reported.shard == shard || !try_open_store(shard)) {
+        damage.shards.insert(shard);
+        continue;
+      }
+      const std::shared_ptr<const Version> version = stores_.at(shard).get_durable_version();
+      log = {.checkpoint_index = version->checkpoint->index, .snapshot_index = version->snapshot_index};
     }
-    return shard_logs;
+    open_log(std::move(shard_logs), damage);
+    for (const ShardId shard : damage.shards) {
+      spdlog::error("shard {} has to recover: discarding the store in {}", shard,
+                    directory_.get_store_directory(shard).string());
+      directory_.discard_store(shard);
+      open_store(shard);
+    }
+    directory_.clear_reported_damage();
+  }
+
+  void open_store(ShardId shard) {
+    stores_.try_emplace(shard, context_, scheduler_, directory_.get_store_directory(shard),
+                        shard + 3 * config_.location.node, make_store_hooks(shard));
+  }
+
+  // Returns false if the store is damaged.
+  bool try_open_store(ShardId shard) {
+    try {
+      open_store(shard);
+      return true;
+    } catch (const StorageError& error) {
+      if (!error.is_corruption()) throw;
+      spdlog::error("{}", error.what());
+      return false;
+    }
   }
 
   StoreHooks make_store_hooks(ShardId shard) {
@@ -131,16 +159,20 @@ class DiskNodeStorage final : public NodeStorage {
           return [this, shard, record_count] { log_->wait_until_synced(shard, record_count); };
         },
         .on_durable_version =
-            [this, shard](const Version& version) {
+            [this, shard,
+             has_discarded_store = directory_.has_discarded_store(shard)](const Version& version) mutable {
               log_->set_checkpoint(shard, version.checkpoint->index, version.snapshot_index);
+              // A rebuild from the leader's log needs no snapshot, whose arrival would have removed it.
+              if (std::exchange(has_discarded_store, false)) directory_.remove_discarded_store(shard);
             },
         .retain_epochs = [this, shard](EpochIndex first_index) { log_->retain_epochs(shard, first_index); },
     };
   }
 
-  void open_log(std::map<ShardId, ShardLog> shard_logs) {
+  void open_log(std::map<ShardId, ShardLog> shard_logs, const KnownDamage& known_damage) {
     NodeLogConfig config{
-        .directory = directory_->get_log_directory(),
+        .directory = directory_.get_log_directory(),
+        .known_damage = known_damage,
         .budget = context_.budget,
         .retention_bytes = config_.options.log_retention_bytes,
         .catch_up_timeout = config_.options.snapshot_timeout,
@@ -168,8 +200,28 @@ class DiskNodeStorage final : public NodeStorage {
     }
   }
 
+  void start_removal_detector() {
+    std::vector<RemovalDetector::WatchedDirectory> directories;
+    for (const Path& path : directory_.get_copy_directories()) {
+      directories.push_back({path, [this] { directory_.check_files_exist(); }});
+    }
+    directories.push_back({directory_.get_log_directory(), [this] { log_->check_segments_exist(); }});
+    for (const ShardId shard : directory_.get_shards()) {
+      directories.push_back(
+          {directory_.get_store_directory(shard), [this, shard] { check_store_files_exist(shard); }});
+    }
+    removal_detector_ = std::make_unique<RemovalDetector>(std::move(directories), stop_signal_);
+  }
+
+  void check_store_files_exist(ShardId shard) const {
+    // A table's file stays as long as a Version refers to it.
+    const std::shared_ptr<const Version> version = stores_.at(shard).get_durable_version();
+    if (version->checkpoint->index > 0) check_path_exists(directory_.get_store_directory(shard) / "manifest");
+    version->visit_tables([](const auto& table) { check_path_exists(table->get_path()); });
+  }
+
   void start_scrubber() {
-    std::vector<Scrubber::Task> tasks = {[this](auto /*on_read*/) { directory_->verify_files(); },
+    std::vector<Scrubber::Task> tasks = {[this](auto /*on_read*/) { directory_.verify_files(); },
                                          [this](auto on_read) { log_->verify_segments(on_read); }};
     for (const auto& entry : stores_) {
       tasks.emplace_back([&store = entry.second](auto on_read) { store.verify_files(on_read); });
@@ -180,7 +232,7 @@ class DiskNodeStorage final : public NodeStorage {
 
   void report_failure(const StorageError& error) {
     try {
-      if (error.is_corruption()) directory_->mark_corrupt(error.what());
+      if (error.is_corruption()) directory_.report_damage(error.what());
     } catch (const StorageError& marker_error) {
       spdlog::error("cannot record the corruption: {}", marker_error.what());
     }
@@ -191,7 +243,7 @@ class DiskNodeStorage final : public NodeStorage {
   }
 
   const StorageConfig config_;
-  const std::shared_ptr<DataDirectory> directory_;
+  DataDirectory directory_;
   const std::optional<std::string> record_;
   const std::vector<uint16_t> shard_workers_;
   std::atomic<bool> is_closing_ = false;
@@ -202,20 +254,41 @@ class DiskNodeStorage final : public NodeStorage {
   std::unique_ptr<NodeLog> log_;
   std::deque<WorkerLog> worker_logs_;
   LogSequence recovered_sequence_ = 0;
+  std::vector<SiteId> waived_sites_;
   ThreadPool record_pool_;
+  std::unique_ptr<RemovalDetector> removal_detector_;
   std::unique_ptr<Scrubber> scrubber_;
   std::jthread timer_thread_;
 };
 
-}  // namespace
-
-absl::Status NodeStorage::create_storage(const StorageLocation& location, std::string_view record) {
+absl::Status update_directory(const StorageLocation& location, DataDirectory::IfMissing if_missing,
+                              absl::FunctionRef<void(DataDirectory&)> update) {
   try {
-    DataDirectory(location, get_file_system(nullptr)).initialize_contents(record);
+    DataDirectory directory(location, get_file_system(nullptr), if_missing);
+    update(directory);
     return absl::OkStatus();
   } catch (const StorageError& error) {
     return error.get_status();
   }
+}
+
+}  // namespace
+
+absl::Status NodeStorage::create_storage(const StorageLocation& location, std::string_view record) {
+  return update_directory(location, DataDirectory::IfMissing::kCreate,
+                          [&](DataDirectory& directory) { directory.initialize_contents(record); });
+}
+
+absl::Status NodeStorage::declare_loss(const StorageLocation& location) {
+  return update_directory(location, DataDirectory::IfMissing::kCreate,
+                          [](DataDirectory& directory) { directory.declare_loss(); });
+}
+
+absl::Status NodeStorage::waive_sites(const StorageLocation& location, const std::vector<SiteId>& sites) {
+  return update_directory(location, DataDirectory::IfMissing::kRefuse, [&](DataDirectory& directory) {
+    directory.check_contents();
+    directory.write_waiver(sites);
+  });
 }
 
 absl::StatusOr<std::unique_ptr<NodeStorage>> NodeStorage::open_storage(StorageConfig config) {
@@ -225,17 +298,7 @@ absl::StatusOr<std::unique_ptr<NodeStorage>> NodeStorage::open_storage(StorageCo
                                                   MemoryBudget::kMinTotalBytes));
   }
   try {
-    const auto directory =
-        std::make_shared<DataDirectory>(config.location, get_file_system(config.file_system));
-    try {
-      return std::make_unique<DiskNodeStorage>(config, directory);
-    } catch (const StorageError& error) {
-      if (!error.is_corruption()) throw;
-      spdlog::error("{}; moving the node's data to {} and starting empty", error.what(),
-                    directory->get_damaged_directory().string());
-    }
-    directory->discard_data();
-    return std::make_unique<DiskNodeStorage>(config, directory);
+    return std::make_unique<DiskNodeStorage>(config);
   } catch (const StorageError& error) {
     return error.get_status();
   }

@@ -53,8 +53,9 @@ struct StorageConfig {
   // Called from storage threads when a worker's Log or one of its stores has an event, or a backlog has
   // ended. It must not block. It is not called before some worker has used its Log or a store.
   std::function<void(uint16_t worker_index)> wake_worker;
-  // Called once, from any thread, after a failed disk operation or on corruption. Nothing is reported as
-  // synced afterwards. If it is empty, the process logs the cause and exits with status 1.
+  // Called once, from any thread, after a failed disk operation, on corruption, or when a file was removed.
+  // Nothing is reported as synced afterwards. If it is empty, the process logs the cause and exits with
+  // status 1.
   std::function<void(const absl::Status& cause)> on_failure;
   // Null selects the operating system. Tests pass one that injects faults.
   FileSystem* file_system = nullptr;
@@ -81,9 +82,14 @@ class NodeStorage {
   // Initializes the directory of a node of a new cluster with `record`, from PeerSessions::create_record.
   // Fails if the directory exists and is not empty.
   static absl::Status create_storage(const StorageLocation& location, std::string_view record);
-  // Locks and recovers the directory. Fails if another process holds it, if it belongs to another cluster,
-  // node or topology, or if its format version is unknown. A missing, empty or corrupt directory opens
-  // empty and without a record; corrupt data is moved to the subdirectory "damaged".
+  // Accepts that the directory, or the subdirectories that it lacks, are lost, and creates them empty. The
+  // replicas that depended on them will recover. Fails if nothing is missing.
+  static absl::Status declare_loss(const StorageLocation& location);
+  // Saves `sites` for get_waived_sites of the next open_storage only.
+  static absl::Status waive_sites(const StorageLocation& location, const std::vector<SiteId>& sites);
+  // Locks and recovers the directory. Fails, and changes nothing, if another process holds it, if it belongs
+  // to another cluster, node or topology, if its format version is unknown, or if it or a subdirectory is
+  // missing or empty. A replica that has lost data to damage opens with VoteState::kDamaged.
   static absl::StatusOr<std::unique_ptr<NodeStorage>> open_storage(StorageConfig config);
   // Stops the storage threads. The workers must have stopped.
   virtual ~NodeStorage() = default;
@@ -91,6 +97,7 @@ class NodeStorage {
   // The values at the time of `open`, for SessionConfig.
   virtual const std::optional<std::string>& get_recovered_record() const = 0;
   virtual LogSequence get_recovered_sequence() const = 0;
+  virtual const std::vector<SiteId>& get_waived_sites() const = 0;
   // Returns the replicas that `worker_index` owns, in shard order. Call it once per worker.
   virtual std::vector<StoredReplica> take_replicas(uint16_t worker_index) = 0;
   virtual Log& get_log(uint16_t worker_index) = 0;

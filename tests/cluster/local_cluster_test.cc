@@ -85,7 +85,8 @@ TEST_F(LocalClusterTest, RecoversFromEachDiskFault) {
   cluster->restore_disk(0);
   restart_node();
   cluster->wipe_disk(0);
-  EXPECT_FALSE(fs::exists(cluster->get_config().nodes[0].data_directory));
+  for (const char* name : {"record", "data/record", "data/log/000000000002.log"})
+    EXPECT_FALSE(fs::exists(cluster->get_config().nodes[0].data_directory / name));
   restart_node();
   EXPECT_TRUE(fs::exists(cluster->corrupt_file(0, /*seed=*/1)));
   restart_node();

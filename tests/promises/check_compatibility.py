@@ -2,6 +2,7 @@
 
 import argparse
 import random
+import re
 import shutil
 import signal
 import sys
@@ -81,8 +82,9 @@ class FixtureCheck:
         if any(pair != [-1, 1] for pair in self._read_in_flight_balances()):
             yield "a transfer that was in flight did not take effect exactly once"
         self._cluster.run_command("compare-replicas")
-        for path in self._cluster.directory.glob("data/*/damaged"):
-            yield f"{path} exists: the node took its data for corrupt"
+        for path in self._cluster.directory.glob("logs/*.log"):
+            if re.search("corrupt data|(has|have) to recover", path.read_text(errors="replace")):
+                yield f"{path} shows that the node took its data for damaged"
 
     def _write_checkpoints(self) -> None:
         """Fills the write buffer of every shard several times, so that old and new tables are merged."""

@@ -51,14 +51,17 @@ def check_fixed_settings(cluster: LocalCluster) -> Iterator[str]:
 
 
 def check_data_directories(cluster: LocalCluster) -> Iterator[str]:
-    """A node refuses a mistake in its cluster file, and leaves a directory of another cluster as it is."""
+    """A node refuses a missing directory and a wrong cluster file, and leaves a foreign directory as it is."""
     directory = cluster.directory / "refusals"
     shutil.copytree(cluster.tls_directory, directory / cluster.tls_directory.name)
     config_file, text = directory / "cluster.toml", (cluster.directory / "cluster.toml").read_text()
     arguments = ["--config", str(config_file), "--node", next(iter(cluster.nodes))]
     config_file.write_text(text)
+    yield from check_command(cluster, ["server", *arguments], 1, "is missing or has no data")
+    yield from compare_values("a refused start created the directory", (directory / "data").exists(), False)
     yield from check_command(cluster, ["init", *arguments], 0, "initialized")
     files = read_files(directory / "data")
+    yield from check_command(cluster, ["rebuild", *arguments], 1, "lacks no directory")
     changes = [
         (r'cluster_id = ".*"', 'cluster_id = "other"', "belongs to cluster"),
         (r"shard_count = \d+", "shard_count = 4095", "created with different"),

@@ -1,7 +1,6 @@
 """The fault schedule. It stays inside the fault model: the cluster is healthy again before each fault."""
 
 import random
-import shutil
 import time
 from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
@@ -157,14 +156,12 @@ class FaultSchedule:
     def _corrupt_file(self, node: str, group: KeyGroup) -> None:
         seed = str(self._generator.randrange(1 << 30))
         data_directory = self._cluster.directory / self._cluster.nodes[node]["data_directory"]
-        shutil.rmtree(data_directory / "damaged", ignore_errors=True)
         with self._hold_fault(["corrupt-file", node, "--seed", seed], ["start", node]):
             self._require_progress(node, group)
         self._read_all_rows(node, data_directory)
         # Damage that no read has found would count as a second lost disk during the next disk fault.
-        if not (data_directory / "damaged").exists():
-            for action in ("wipe-disk", "start"):
-                self._cluster.inject_fault(action, node)
+        for action in ("wipe-disk", "start"):
+            self._cluster.inject_fault(action, node)
 
     def _read_all_rows(self, node: str, data_directory: Path) -> None:
         """Requires equal replicas. Like systemd, it restarts `node` if that exits on a damaged table."""

@@ -31,15 +31,14 @@ def list_nodes_in_state(status: Any, state: str) -> list[str]:
 
 
 def serve_with_waived_site(cluster: LocalCluster, node: str, site: str) -> None:
-    """Restarts `node`, which lacks one witness, with --waive-site until it serves, and then without it."""
+    """Restarts `node`, which lacks one witness, with a waiver until it serves, and then without it."""
     cluster.inject_fault("kill", node)
-    with subprocess.Popen([cluster.program, "server", "--config", cluster.directory / "cluster.toml",
-                           "--node", node, "--waive-site", site], stderr=subprocess.DEVNULL) as server:
-        try:
-            wait_for_status(cluster, f"{node} serves with --waive-site",
-                            lambda status: node in list_nodes_in_state(status, "serving"))
-        finally:
-            server.kill()
+    config_file = str(cluster.directory / "cluster.toml")
+    cluster.run_program("waive-site", site, "--config", config_file, "--node", node).check_returncode()
+    cluster.inject_fault("start", node)
+    wait_for_status(cluster, f"{node} serves with a waiver",
+                    lambda status: node in list_nodes_in_state(status, "serving"))
+    cluster.inject_fault("kill", node)
     cluster.inject_fault("start", node)
 
 
@@ -61,6 +60,9 @@ def check_witnesses(cluster: LocalCluster, client: Client) -> Iterator[str]:
         if f"{first_nodes[0]} is starting and waits for {missing_sites}" in output:
             break
     serve_with_waived_site(cluster, first_nodes[0], cluster.nodes[last_node]["site"])
+    time.sleep(OBSERVATION_SECONDS)
+    status = wait_for_status(cluster, "any status", lambda status: True)
+    yield from compare_values("serving nodes after a used waiver", list_nodes_in_state(status, "serving"), [])
     cluster.inject_fault("start", next_node)
     wait_for_status(cluster, "serving nodes with one site down",
                     lambda status: list_nodes_in_state(status, "serving") == [*first_nodes, next_node])

@@ -33,6 +33,25 @@ TEST_F(StorageFault, RestoredBackupDoesNotFormAMajority) {
   expect_shard_to_wait_for_its_last_copy(backup);
 }
 
+TEST_F(StorageFault, DamagedReplicaDoesNotFormAMajorityWhileTheOthersOfItsNodeDo) {
+  add_link_fault({.receivers = {kFrankfurt}, .lane = Lane::kReplication, .loss_rate = 1});
+  ASSERT_EQ(execute_request(kVirginia, {make_put(virginia_wallet_, 1)}), "committed");
+  Disk disk = get_node(kOregon).get_disk();
+  disk.shards.at(kVirginia).discard_store();
+  get_node(kOregon).replace_disk(disk);
+  cluster_->heal_faults();
+  isolate_node(kVirginia);
+  wait_until([&] { return get_node(kOregon).has_workers(); });
+  const auto reads =
+      run_sends(10, 500ms, [&](int) { return submit_transaction(kFrankfurt, {make_get(virginia_wallet_)}); });
+  EXPECT_THAT(await_answers(reads), Each(Not(StartsWith("committed"))));
+  EXPECT_TRUE(get_status(kOregon, kVirginia).is_recovering);
+  EXPECT_EQ(execute_request(kOregon, {make_put(oregon_wallet_, 2)}), "committed");
+  heal_and_settle();
+  EXPECT_EQ(read_values({virginia_wallet_}), "1");
+  EXPECT_EQ(get_counters().replicas_recovered, 1U);
+}
+
 TEST_F(StorageFault, RecoveringReplicaDoesNotPublish) {
   get_node(kOregon).replace_disk({});
   get_node(kFrankfurt).set_disk_stalled(true);

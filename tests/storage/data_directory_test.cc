@@ -39,12 +39,12 @@ TEST_F(DataDirectoryTest, ReturnsTheLastSavedRecord) {
   EXPECT_EQ(node_.storage->get_recovered_record(), "second");
 }
 
-TEST_F(DataDirectoryTest, AMissingDirectoryOpensWithoutARecordUntilOneIsSaved) {
+TEST_F(DataDirectoryTest, ALostDirectoryOpensWithoutARecordUntilOneIsSaved) {
   remove_path(directory_);
+  ASSERT_EQ(NodeStorage::declare_loss(node_.config.location), absl::OkStatus());
   for (int restart = 0; restart < 2; ++restart) {
     node_.reopen();
     EXPECT_EQ(node_.storage->get_recovered_record(), std::nullopt);
-    EXPECT_FALSE(path_exists(directory_ / "damaged"));
   }
   save_record("rebuilt");
   node_.reopen();
@@ -85,7 +85,7 @@ TEST_F(DataDirectoryTest, RefusesAnUnknownFormatVersionAndKeepsTheData) {
 TEST_F(DataDirectoryTest, RefusesADirectoryWithUnrelatedFiles) {
   remove_path(directory_);
   std::filesystem::create_directories(directory_ / "photos");
-  EXPECT_THAT(get_open_error(), HasSubstr(R"(has no identity file, but contains "photos")"));
+  EXPECT_THAT(get_open_error(), HasSubstr(R"(has no intact identity file, but contains "photos")"));
 }
 
 TEST_F(DataDirectoryTest, RefusesATinyMemoryBudget) {
@@ -93,29 +93,13 @@ TEST_F(DataDirectoryTest, RefusesATinyMemoryBudget) {
   EXPECT_THAT(get_open_error(), HasSubstr("memory_budget_bytes is 1000"));
 }
 
-TEST_F(DataDirectoryTest, RebuildsAfterDamageToASmallFileAndKeepsOneDamagedCopy) {
-  const std::function<void()> damages[] = {
-      [&] { flip_byte(directory_ / "record", 9); }, [&] { flip_byte(directory_ / "identity", 5); },
-      [&] { resize_file(directory_ / "record", 0); }, [&] { remove_path(directory_ / "record"); },
-      [&] { remove_path(directory_ / "identity"); }};
-  for (const auto& damage : damages) {
-    write_one_epoch();
-    damage();
-    node_.reopen();
-    EXPECT_TRUE(node_.is_rebuilt());
-    EXPECT_THAT(list_directory(directory_), ::testing::ElementsAre("damaged", "data", "identity"));
-    save_record("rebuilt");
-  }
-}
-
-TEST_F(DataDirectoryTest, DeletesTheRecordDurablyBeforeItMovesDamagedData) {
-  write_one_epoch();
-  flip_byte(directory_ / "record", 9);
-  node_.file_system.fail_sync("/node", EIO);
-  EXPECT_THAT(get_open_error(), HasSubstr("Input/output error"));
-  EXPECT_THAT(list_directory(directory_), ::testing::ElementsAre("data", "identity"));
+TEST_F(DataDirectoryTest, AWaiverAppliesToOneStart) {
+  ASSERT_EQ(NodeStorage::waive_sites(node_.config.location, {2}), absl::OkStatus());
   node_.reopen();
-  EXPECT_TRUE(node_.is_rebuilt());
+  EXPECT_THAT(node_.storage->get_waived_sites(), ::testing::ElementsAre(2));
+  EXPECT_THAT(NodeStorage::waive_sites(node_.config.location, {1}).ToString(), HasSubstr("is in use"));
+  node_.reopen();
+  EXPECT_THAT(node_.storage->get_waived_sites(), ::testing::IsEmpty());
 }
 
 TEST_F(DataDirectoryTest, AFailedRecordSyncStopsTheNodeAndKeepsTheOldRecord) {

@@ -213,9 +213,7 @@ INSTANTIATE_TEST_SUITE_P(
         SegmentDamage{"MissingMiddleSegment", [](const auto& paths) { remove_path(paths[2]); }},
         SegmentDamage{"MisnamedSegment", [](const auto& paths) { rename_path(paths[3], paths[2]); }},
         SegmentDamage{"MissingFirstSegments",
-                      [](const auto& paths) { std::for_each_n(paths.begin(), 2, remove_path); }},
-        SegmentDamage{"MissingAllSegments",
-                      [](const auto& paths) { std::ranges::for_each(paths, remove_path); }}),
+                      [](const auto& paths) { std::for_each_n(paths.begin(), 2, remove_path); }}),
     [](const auto& info) { return info.param.name; });
 
 TEST_F(LogTest, DamageFoundByAReadStopsTheNode) {
@@ -312,7 +310,7 @@ TEST_F(LogTest, AMissingManifestBehindATruncatedLogIsCorruption) {
   write_traffic(0, 200);
   wait_for_log_size(1.2 * (1 << 20));
   node_.close();
-  remove_path(node_.get_store_directory());
+  remove_path(node_.get_store_directory() / "manifest");
   node_.reopen();
   EXPECT_TRUE(node_.is_rebuilt());
 }

@@ -52,11 +52,12 @@ struct UnreadDamage {
   const char* name;
   std::function<Path(const TestNode&)> find_file;
   uint64_t offset;
+  bool needs_rebuild = true;
 };
 
 class UnreadDamageTest : public ScrubberTest, public ::testing::WithParamInterface<UnreadDamage> {};
 
-TEST_P(UnreadDamageTest, StopsTheNodeWhichThenRebuilds) {
+TEST_P(UnreadDamageTest, StopsTheNodeWhichThenRepairsIt) {
   write_epoch_and_row(1);
   wait_for_complete_pass();
   const Path path = GetParam().find_file(node_);
@@ -65,7 +66,9 @@ TEST_P(UnreadDamageTest, StopsTheNodeWhichThenRebuilds) {
   EXPECT_EQ(failure.code(), absl::StatusCode::kDataLoss);
   EXPECT_THAT(failure.ToString(), ::testing::HasSubstr(path.string()));
   node_.reopen();
-  EXPECT_TRUE(node_.is_rebuilt());
+  EXPECT_EQ(node_.is_rebuilt(), GetParam().needs_rebuild);
+  EXPECT_EQ(node_.storage->get_recovered_record(), TestNode::kInitialRecord);
+  wait_for_complete_pass();
 }
 
 INSTANTIATE_TEST_SUITE_P(
@@ -81,7 +84,7 @@ INSTANTIATE_TEST_SUITE_P(
                      [](const TestNode& node) { return list_files(node.get_log_directory(), ".log").at(1); },
                      40'000},
         UnreadDamage{"Record", [](const TestNode& node) { return node.config.location.directory / "record"; },
-                     12}),
+                     12, /*needs_rebuild=*/false}),
     [](const auto& info) { return info.param.name; });
 
 }  // namespace

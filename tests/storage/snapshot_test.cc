@@ -169,7 +169,7 @@ class PinnedSnapshotTest : public SnapshotTest {
   // Returns the tables of a snapshot that was started and whose tables were then compacted.
   std::vector<Path> compact_pinned_tables() {
     leader_.close();
-    remove_path(leader_.get_store_directory());
+    remove_path(leader_.get_store_directory() / "manifest");
     leader_.reopen();
     for (const char* item : {"-", "z"}) leader_.put_bytes("p", item, "value");
     leader_.save_checkpoint(1);
@@ -255,7 +255,7 @@ TEST_F(SnapshotTest, AFullDiskStopsTheFollowerWhichThenResumes) {
 
 TEST_F(SnapshotTest, ALeaderThatServesADamagedTableStops) {
   leader_.close();
-  remove_path(leader_.get_store_directory());
+  remove_path(leader_.get_store_directory() / "manifest");
   leader_.reopen();
   add_rows(leader_, 1, 1);
   flip_byte(list_files(leader_.get_store_directory(), ".sst").at(0), 100);

@@ -46,6 +46,11 @@ int FaultyFileSystem::sync_file(const Path& path, int descriptor, bool is_direct
     return !blocked_suffix_ || !path.string().ends_with(*blocked_suffix_);
   });
   if (take_fault(sync_fault_, path)) return -1;
+  if (remaining_sync_count_ == 0) {
+    errno = EIO;
+    return -1;
+  }
+  --remaining_sync_count_;
   const int result = FileSystem::sync_file(path, descriptor, is_directory);
   const std::lock_guard lock(mutex_);
   synced_paths_.push_back(path);
@@ -161,10 +166,7 @@ double TestNode::get_statistic(std::string_view name) const {
   throw std::runtime_error("unknown statistic " + std::string(name));
 }
 
-bool TestNode::is_rebuilt() const {
-  return !storage->get_recovered_record() && storage->get_recovered_sequence() == 0 &&
-         replicas[0].checkpoint.index == 0 && path_exists(config.location.directory / "damaged");
-}
+bool TestNode::is_rebuilt() const { return replicas[0].log.vote_state.is_damaged(); }
 
 void TestNode::append_epoch(ShardId shard, EpochIndex index, Term term, std::string payload) const {
   get_log().append_epoch(shard, {index, term, std::make_shared<const std::string>(std::move(payload))});

@@ -18,6 +18,8 @@ class FaultyFileSystem final : public FileSystem {
   // Each fails once, with `error_number`. A failed sync of a log or a temporary file loses no bytes.
   void fail_write(std::string path_suffix, int error_number);
   void fail_sync(std::string path_suffix, int error_number);
+  // Every sync after `count` more fails.
+  void set_remaining_sync_count(size_t count) { remaining_sync_count_ = count; }
   // Syncs block while the suffix is set.
   void set_blocked_suffix(std::optional<std::string> path_suffix);
   // Returns and clears the paths that were synced.
@@ -30,6 +32,7 @@ class FaultyFileSystem final : public FileSystem {
   using Fault = std::optional<std::pair<std::string, int>>;
   bool take_fault(Fault& fault, const Path& path);
 
+  std::atomic<size_t> remaining_sync_count_ = SIZE_MAX;
   std::mutex mutex_;
   Fault write_fault_;
   Fault sync_fault_;
@@ -67,7 +70,7 @@ class TestNode {
   // Returns the status that the storage reports to on_failure.
   absl::Status wait_for_failure();
   double get_statistic(std::string_view name) const;
-  // True if the last open discarded the data as corrupt.
+  // True if the replica of shard 0 has lost data, and has to recover.
   bool is_rebuilt() const;
   Path get_log_directory() const { return config.location.directory / "data" / "log"; }
   Path get_store_directory() const { return config.location.directory / "data" / "shard-0"; }

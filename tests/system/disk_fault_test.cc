@@ -1,4 +1,6 @@
-// Wiped, stale, torn and full disks, and replicas that need a snapshot.
+// Wiped, missing, damaged, stale, torn and full disks, and replicas that need a snapshot.
+#include <fstream>
+
 #include "system/system_fixture.h"
 
 namespace tideline {
@@ -41,10 +43,13 @@ class DiskFaultTest : public SystemTest {
     wait_until("frankfurt receives a snapshot", [&] { return is_receiving_snapshot(kFrankfurt); });
   }
 
+  std::filesystem::path get_data_directory(NodeId node) const {
+    return cluster_->get_config().nodes[node].data_directory;
+  }
+
   uintmax_t measure_log_bytes(NodeId node) const {
     uintmax_t byte_count = 0;
-    for (const auto& file : std::filesystem::directory_iterator(
-             cluster_->get_config().nodes[node].data_directory / "data/log")) {
+    for (const auto& file : std::filesystem::directory_iterator(get_data_directory(node) / "data/log")) {
       std::error_code removed;
       const uintmax_t size = file.file_size(removed);
       if (!removed) byte_count += size;
@@ -83,6 +88,59 @@ TEST_F(DiskFaultTest, WholeSiteIsRebuiltFromEmptyDisks) {
     EXPECT_GT(get_node_status(find_site(site).front()).counters().at("replicas_recovered"), 0U);
   }
   EXPECT_EQ(read_balance(gateway, "virginia/alice"), 100);
+}
+
+TEST_F(DiskFaultTest, DamagedShardsOfTwoNodesAreRebuiltAlone) {
+  start_cluster();
+  ASSERT_THAT(execute_at(kVirginia, make_deposit("virginia/alice", 100)), is_committed());
+  ASSERT_THAT(execute_at(kOregon, make_deposit("oregon/bob", 50)), is_committed());
+  for (const char* partition : {"virginia/bulk", "oregon/bulk"})
+    write_bulk_data(kVirginia, partition, 4 * kMinLogRetentionBytes);
+  // Both nodes have a replica of virginia's shard.
+  cluster_->kill_nodes({kOregon, kFrankfurt});
+  for (const auto& [node, partition] : {std::pair(kOregon, "oregon/bob"), {kFrankfurt, "virginia/alice"}}) {
+    const std::string store_name = "shard-" + std::to_string(find_shard(partition));
+    std::ofstream(get_data_directory(node) / "data" / store_name / "manifest") << "damaged";
+  }
+  heal_cluster();
+  for (const NodeId node : {kOregon, kFrankfurt})
+    EXPECT_EQ(get_node_status(node).counters().at("replicas_recovered"), 1U);
+  EXPECT_EQ(read_balance(kTokyo, "virginia/alice"), 100);
+  EXPECT_EQ(read_balance(kTokyo, "oregon/bob"), 50);
+}
+
+TEST_F(DiskFaultTest, StartWithoutTheVolumeAtTwoSitesLosesNothing) {
+  start_cluster();
+  ASSERT_THAT(execute_at(kVirginia, make_deposit("virginia/alice", 100)), is_committed());
+  cluster_->kill_nodes({kOregon, kFrankfurt});
+  for (const NodeId node : {kOregon, kFrankfurt}) {
+    const std::filesystem::path directory = get_data_directory(node);
+    std::filesystem::rename(directory, directory.string() + ".volume");
+    std::filesystem::create_directory(directory);
+    cluster_->start_node(node);
+    wait_for_exit(node);
+    EXPECT_THAT(read_log(node), HasSubstr("is missing or has no data"));
+    std::filesystem::rename(directory.string() + ".volume", directory);
+  }
+  heal_cluster();
+  EXPECT_EQ(get_node_status(kOregon).counters().at("replicas_recovered"), 0U);
+  EXPECT_EQ(read_balance(kOregon, "virginia/alice"), 100);
+}
+
+TEST_F(DiskFaultTest, FollowerWhoseLogIsDeletedCountsAsNoCopy) {
+  start_cluster();
+  cluster_->isolate_nodes({kFrankfurt});
+  ASSERT_THAT(execute_at(kVirginia, make_deposit("virginia/alice", 100)), is_committed());
+  cluster_->pause_node(kOregon);
+  std::filesystem::remove_all(get_data_directory(kOregon) / "data/log");
+  cluster_->resume_node(kOregon);
+  const client::Result write =
+      get_client(kVirginia).execute(make_deposit("virginia/bob", 1), {.timeout = 2 * kObservationTime});
+  EXPECT_THAT(write, Not(is_committed()));
+  wait_for_exit(kOregon);
+  cluster_->wipe_disk(kOregon);
+  heal_cluster();
+  EXPECT_EQ(read_balance(kVirginia, "virginia/alice"), 100);
 }
 
 TEST_F(DiskFaultTest, TornLogTailIsDroppedWithoutRebuild) {

@@ -143,7 +143,9 @@ void Election::request_votes(bool is_pre_vote) {
 }
 
 void Election::finish_recovery() {
-  log_.set_vote_state({get_term(), leader_, context_.start.recovery_start});
+  const NodeId voted_for = log_.get_vote_state().voted_for;
+  log_.set_vote_state(
+      {get_term(), voted_for != kNoNode ? voted_for : leader_, context_.start.recovery_start});
 }
 
 void Election::advance_election(bool can_campaign) {

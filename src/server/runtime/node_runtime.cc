@@ -111,7 +111,7 @@ absl::Status NodeRuntime::start_node() {
                                      .node = options_.node,
                                      .record = storage_->get_recovered_record(),
                                      .log_sequence = storage_->get_recovered_sequence(),
-                                     .waived_sites = options_.waived_sites,
+                                     .waived_sites = storage_->get_waived_sites(),
                                      .random_seed = generate_random_seed()};
   return exchange_->start_exchange(session_config, make_transport_options(config_, topology_, options_));
 }

@@ -62,6 +62,16 @@ struct ShardDisk {
   // The rows as of `checkpoint`.
   Rows rows;
   PartialSnapshot partial_snapshot;
+
+  // What the real storage does after damage to a log segment, and after damage to a manifest or a table.
+  void discard_epochs() {
+    epochs = {};
+    vote_state.recovered_start = VoteState::kDamaged;
+  }
+  void discard_store() {
+    *this = {.vote_state = vote_state};
+    discard_epochs();
+  }
 };
 
 // A default-constructed Disk is an empty one. A copy is an atomic backup.

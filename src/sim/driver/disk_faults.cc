@@ -19,6 +19,15 @@ void DiskFaults::take_offline_backup(NodeId node) { backups_[node] = cluster_.ge
 
 bool DiskFaults::wipe_disk(NodeId node) { return replace_disk(node, {}); }
 
+bool DiskFaults::damage_replicas(NodeId node) {
+  Disk disk = cluster_.get_node(node).get_disk();
+  auto& random = cluster_.get_environment().random;
+  for (auto& [shard, replica] : disk.shards) {
+    if (random.draw_bool(0.5)) random.draw_bool(0.5) ? replica.discard_epochs() : replica.discard_store();
+  }
+  return replace_disk(node, disk);
+}
+
 bool DiskFaults::delete_node_record(NodeId node) {
   Disk disk = cluster_.get_node(node).get_disk();
   disk.node_record.reset();

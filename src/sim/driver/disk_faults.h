@@ -23,7 +23,8 @@ class DiskFaults {
 
   // Each crashes `node` and returns true, or does nothing if the fault model forbids the fault now.
   bool wipe_disk(NodeId node);
-  // As when a node finds corruption, deletes its record, and crashes before it has deleted its data.
+  // Some of the node's replicas lose their epochs, and some of those their stores too.
+  bool damage_replicas(NodeId node);
   bool delete_node_record(NodeId node);
   bool restore_backup(NodeId node);
 

@@ -75,10 +75,10 @@ void FaultInjector::move_leader(NodeId /*target*/, Duration /*duration*/) {
 }
 
 void FaultInjector::wipe_disk(NodeId target, Duration duration) {
-  const bool keeps_data = random_.draw_bool(0.15);
-  lose_disk(target, duration, [this, target, keeps_data] {
-    return keeps_data ? disk_faults_.delete_node_record(target) : disk_faults_.wipe_disk(target);
-  });
+  const auto damage = random_.draw_element({&DiskFaults::wipe_disk, &DiskFaults::wipe_disk,
+                                            &DiskFaults::wipe_disk, &DiskFaults::damage_replicas,
+                                            &DiskFaults::damage_replicas, &DiskFaults::delete_node_record});
+  lose_disk(target, duration, [this, target, damage] { return (disk_faults_.*damage)(target); });
 }
 
 void FaultInjector::restore_backup(NodeId target, Duration duration) {

@@ -162,6 +162,10 @@ void throw_removal(const Path& path) {
                      fmt::format("{} was removed or replaced while the node was running", path.string()));
 }
 
+void check_path_exists(const Path& path) {
+  if (!path_exists(path)) throw_removal(path);
+}
+
 uint64_t get_file_size(const Path& path) {
   std::error_code error;
   const uint64_t size = std::filesystem::file_size(path, error);
@@ -185,12 +189,16 @@ void sync_directory(FileSystem& file_system, const Path& directory) {
   File(file_system, directory, O_RDONLY | O_DIRECTORY).sync_data();
 }
 
-void create_directory(FileSystem& file_system, const Path& directory) {
-  const Path parent = std::filesystem::absolute(directory).parent_path();
-  if (!path_exists(parent)) create_directory(file_system, parent);
+void create_unsynced_directory(const Path& directory) {
   std::error_code error;
   std::filesystem::create_directory(directory, error);
   check_error(error, "create", directory);
+}
+
+void create_directory(FileSystem& file_system, const Path& directory) {
+  const Path parent = std::filesystem::absolute(directory).parent_path();
+  if (!path_exists(parent)) create_directory(file_system, parent);
+  create_unsynced_directory(directory);
   sync_directory(file_system, parent);
 }
 

@@ -105,10 +105,13 @@ bool has_other_links(const Path& path);
 int64_t get_modification_time(const Path& path);
 // Reports that a file or a directory in use is gone. That is not corruption, since it may return intact.
 [[noreturn]] void throw_removal(const Path& path);
+void check_path_exists(const Path& path);
 uint64_t get_file_size(const Path& path);
 // Returns the sorted names in `directory`.
 std::vector<std::string> list_directory(const Path& directory);
 void sync_directory(FileSystem& file_system, const Path& directory);
+// Does nothing if `directory` exists.
+void create_unsynced_directory(const Path& directory);
 // Creates `directory` and its missing ancestors, durably.
 void create_directory(FileSystem& file_system, const Path& directory);
 void rename_path(const Path& source, const Path& destination);

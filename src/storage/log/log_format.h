@@ -65,7 +65,7 @@ struct SegmentHeader {
   TIDELINE_FIELDS(format_version, number, previous_end_offset, shards)
 };
 
-enum class LogRecordKind : uint8_t { kEpoch, kVoteState, kLast = kVoteState };
+enum class LogRecordKind : uint8_t { kEpoch, kVoteState, kDiscardEpochs, kLast = kDiscardEpochs };
 
 // The body of every other frame is a concatenation of records.
 struct LogRecord {

@@ -34,6 +34,9 @@ void LogIndex::add_frame(const Frame& frame, absl::FunctionRef<void(const LogRec
     bytes.remove_suffix(decoder.get_remainder().size());
     if (record.kind == LogRecordKind::kVoteState) {
       shard->second.vote_state = record.vote_state;
+    } else if (record.kind == LogRecordKind::kDiscardEpochs) {
+      shard->second.locations.clear();
+      shard->second.last_index = 0;
     } else {
       add_epoch(shard->second, record.index,
                 {static_cast<uint32_t>(segment.number), static_cast<uint32_t>(offset),

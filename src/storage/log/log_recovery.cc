@@ -1,6 +1,7 @@
 #include "storage/log/log_recovery.h"
 
 #include <fcntl.h>
+#include <spdlog/spdlog.h>
 
 #include "storage/io/checksum.h"
 #include "storage/io/storage_error.h"
@@ -16,33 +17,49 @@ struct LoadedSegment {
   SegmentHeader header;
 };
 
+// A segment's header has the vote and the last index of every shard. So damage before the last segment loses
+// only epochs, and the replay restarts behind it. Damage in the last segment may hide anything of any shard.
+//
+// The new segment records the consequences, and gets its name atomically. Nothing is removed before that.
 class LogRecovery {
  public:
-  LogRecovery(FileSystem& file_system, const Path& directory, LogIndex& index)
-      : file_system_(file_system), directory_(directory), index_(index) {}
+  LogRecovery(FileSystem& file_system, const Path& directory, LogIndex& index,
+              const KnownDamage& known_damage)
+      : file_system_(file_system), directory_(directory), index_(index), known_damage_(known_damage) {}
 
   std::map<ShardId, RecoveredLog> recover_shard_logs(SegmentWriter& writer) {
-    const std::vector<uint64_t> numbers =
-        path_exists(directory_) ? list_segments(directory_) : std::vector<uint64_t>{};
-    if (numbers.empty()) throw_corruption("{} has no log segment", directory_.string());
+    const std::vector<uint64_t> numbers = list_segments(directory_);
     LoadedSegment segment;
-    LoadedSegment next_segment;
-    load_segment(numbers.front(), segment);
-    restore_summaries(segment.header);
-    for (size_t position = 1; position < numbers.size(); ++position) {
-      if (numbers[position] != segment.header.number + 1) {
-        throw_corruption("{} is missing", get_segment_path(directory_, segment.header.number + 1).string());
-      }
-      load_segment(numbers[position], next_segment);
-      replay_segment(segment, next_segment.header.previous_end_offset);
-      std::swap(segment, next_segment);
-    }
-    replay_last_segment(segment, writer);
-    return take_logs();
+    replay_older_segments(numbers, segment);
+    std::optional<Frame> last_frame;
+    if (!segment.bytes.empty()) last_frame = replay_last_segment(segment);
+    write_new_segment(writer, last_frame);
+    remove_unused_segments(numbers);
+    for (const auto& [shard, log] : index_.shards) logs_[shard].vote_state = log.vote_state;
+    return std::move(logs_);
   }
 
  private:
-  void load_segment(uint64_t number, LoadedSegment& segment) const {
+  // Leaves the last segment that has a valid header in `segment`.
+  void replay_older_segments(const std::vector<uint64_t>& numbers, LoadedSegment& segment) {
+    LoadedSegment next_segment;
+    for (const uint64_t number : numbers) {
+      if (!load_segment(number, next_segment)) continue;
+      if (segment.bytes.empty()) {
+        restart_replay(next_segment.header);
+      } else if (number != segment.header.number + 1 ||
+                 !replay_segment(segment, next_segment.header.previous_end_offset)) {
+        spdlog::error("dropping the segments before {}, because one is damaged or missing",
+                      get_segment_path(directory_, number).string());
+        restart_replay(next_segment.header);
+      }
+      std::swap(segment, next_segment);
+    }
+    is_tail_lost_ = segment.bytes.empty() || segment.header.number != numbers.back() ||
+                    known_damage_.segment_number == numbers.back();
+  }
+
+  bool load_segment(uint64_t number, LoadedSegment& segment) const {
     const Path path = get_segment_path(directory_, number);
     const File file(file_system_, path, O_RDONLY | O_DIRECT);
     const size_t size = round_up_to_page(file.get_size());
@@ -50,93 +67,142 @@ class LogRecovery {
     const std::optional<Frame> frame = parse_frame(segment.bytes, 0, std::nullopt);
     if (!frame || !decode(frame->body, segment.header) || segment.header.number != number ||
         !is_supported_format_version(segment.header.format_version)) {
-      throw_corruption("invalid segment header in {}", path.string());
+      spdlog::error("corrupt data: invalid segment header in {}", path.string());
+      return false;
     }
     segment.first_frame = frame->header;
+    return true;
   }
 
-  void restore_summaries(const SegmentHeader& header) {
+  void restart_replay(const SegmentHeader& header) {
+    logs_.clear();
+    index_.segments.clear();
     for (const ShardSummary& summary : header.shards) {
       const auto shard = index_.shards.find(summary.shard);
       if (shard == index_.shards.end()) throw_corruption("the log has the unknown shard {}", summary.shard);
       shard->second.vote_state = summary.vote_state;
       shard->second.last_index = summary.last_index;
     }
+    for (auto& [shard, log] : index_.shards) log.locations.clear();
   }
 
-  [[noreturn]] void throw_invalid_frame(const LoadedSegment& segment, size_t offset) const {
-    throw_corruption("invalid frame at offset {} of {}", offset,
-                     get_segment_path(directory_, segment.header.number).string());
-  }
-
-  // The frames before `end_offset` were synced.
-  void replay_segment(const LoadedSegment& segment, size_t end_offset) {
+  // The frames before `end_offset` were synced. Returns false at the first invalid one.
+  bool replay_segment(const LoadedSegment& segment, size_t end_offset) {
     index_.add_segment(segment.header.number, get_frame_size(segment.first_frame.body_size));
     index_.sequence = segment.first_frame.sequence;
     while (index_.segments.back().end_offset < end_offset) {
       const size_t offset = index_.segments.back().end_offset;
       const std::optional<Frame> frame = parse_frame(segment.bytes, offset, segment.first_frame.salt);
-      if (!frame) throw_invalid_frame(segment, offset);
+      if (!frame) {
+        spdlog::error("corrupt data: invalid frame at offset {} of {}", offset,
+                      get_segment_path(directory_, segment.header.number).string());
+        return false;
+      }
       replay_frame(*frame);
     }
+    return true;
   }
 
   // A frame is written only after the previous one is synced. So the last intact frame proves that all
-  // earlier ones were synced, but its own sync may have failed: it is copied to the new segment.
-  void replay_last_segment(const LoadedSegment& segment, SegmentWriter& writer) {
+  // earlier ones were synced, but its own sync may have failed: it is returned, to be written again.
+  std::optional<Frame> replay_last_segment(const LoadedSegment& segment) {
     std::optional<Frame> last_frame;
     for (size_t offset = round_up_to_page(segment.bytes.size()); offset > 0 && !last_frame;
          offset -= kPageBytes) {
       last_frame = parse_frame(segment.bytes, offset, segment.first_frame.salt);
     }
-    replay_segment(segment, last_frame ? last_frame->header.offset : 0);
+    if (replay_segment(segment, last_frame ? last_frame->header.offset : 0)) return last_frame;
+    is_tail_lost_ = true;
+    return std::nullopt;
+  }
+
+  void write_new_segment(SegmentWriter& writer, const std::optional<Frame>& last_frame) {
     const SegmentHeader header = index_.make_next_segment_header();
-    index_.add_segment(header.number, writer.start_segment(header, index_.sequence));
+    const uint64_t header_end_offset = writer.start_segment(header, index_.sequence);
+    index_.add_segment(header.number, header_end_offset);
     if (last_frame && !last_frame->body.empty()) {
       replay_frame(writer.write_frame(last_frame->body, last_frame->header.sequence));
-      replay_frame(writer.write_frame({}, index_.sequence));
     }
+    if (const std::string records = encode_damage_records(); !records.empty()) {
+      replay_frame(writer.write_frame(records, index_.sequence));
+    }
+    // Damage to the last frame would look like a torn write.
+    if (writer.get_end_offset() > header_end_offset) replay_frame(writer.write_frame({}, index_.sequence));
     writer.publish_segment();
+  }
+
+  std::string encode_damage_records() const {
+    const bool are_all_damaged = is_tail_lost_ || (known_damage_.is_record_lost && index_.sequence > 0);
+    if (are_all_damaged) {
+      spdlog::error("{} is lost, so all replicas of this node have to recover",
+                    is_tail_lost_ ? "the end of the log" : "the node record");
+    }
+    std::string records;
+    for (const auto& [shard, log] : index_.shards) {
+      const bool is_store_lost = known_damage_.shards.contains(shard);
+      const bool has_gap = log.get_first_index() > log.checkpoint_index + 1;
+      if (has_gap && !is_store_lost) {
+        spdlog::error(
+            "shard {} has to recover: its checkpoint is at epoch {}, but its log starts at epoch {}", shard,
+            log.checkpoint_index, log.get_first_index());
+      }
+      if (is_store_lost || has_gap) {
+        append_encoded(records, LogRecord{.kind = LogRecordKind::kDiscardEpochs, .shard = shard});
+      } else if (!are_all_damaged) {
+        continue;
+      }
+      const VoteState vote_state{log.vote_state.term, log.vote_state.voted_for, VoteState::kDamaged};
+      append_encoded(records,
+                     LogRecord{.kind = LogRecordKind::kVoteState, .shard = shard, .vote_state = vote_state});
+    }
+    return records;
   }
 
   void replay_frame(const Frame& frame) {
     index_.add_frame(frame, [this](const LogRecord& record) {
-      if (record.kind != LogRecordKind::kEpoch) return;
+      if (record.kind == LogRecordKind::kVoteState) return;
       std::vector<Epoch>& epochs = logs_[record.shard].epochs;
+      if (record.kind == LogRecordKind::kDiscardEpochs) return epochs.clear();
       while (!epochs.empty() && epochs.back().index + 1 != record.index) epochs.pop_back();
-      if (record.index > index_.shards[record.shard].checkpoint_index) epochs.push_back(record.copy_epoch());
+      // Epochs behind a gap are replaced or discarded later, and would fill the memory until then.
+      if (record.index == index_.shards[record.shard].checkpoint_index + 1 + epochs.size()) {
+        epochs.push_back(record.copy_epoch());
+      }
     });
   }
 
-  std::map<ShardId, RecoveredLog> take_logs() {
-    for (const auto& [shard, log] : index_.shards) {
-      logs_[shard].vote_state = log.vote_state;
-      if (log.get_first_index() > log.checkpoint_index + 1) {
-        throw_corruption("shard {} has a checkpoint at epoch {}, but its log starts at epoch {}", shard,
-                         log.checkpoint_index, log.get_first_index());
-      }
+  void remove_unused_segments(const std::vector<uint64_t>& numbers) const {
+    for (const uint64_t number : numbers) {
+      if (number >= index_.segments.front().number && number <= index_.segments.back().number) continue;
+      remove_path(get_segment_path(directory_, number));
+      // An invalid segment that reappeared behind the last one would mark all replicas again.
+      sync_directory(file_system_, directory_);
     }
-    return std::move(logs_);
   }
 
   FileSystem& file_system_;
   const Path& directory_;
   LogIndex& index_;
+  const KnownDamage& known_damage_;
+  bool is_tail_lost_ = false;
   std::map<ShardId, RecoveredLog> logs_;
 };
 
 }  // namespace
 
-void create_log(FileSystem& file_system, const Path& directory) {
+void create_log(FileSystem& file_system, const Path& directory, const std::vector<ShardId>& damaged_shards) {
+  LogIndex index;
+  for (const ShardId shard : damaged_shards)
+    index.shards[shard].vote_state.recovered_start = VoteState::kDamaged;
   create_directory(file_system, directory);
   SegmentWriter writer(file_system, directory);
-  writer.start_segment(LogIndex{}.make_next_segment_header(), 0);
+  writer.start_segment(index.make_next_segment_header(), 0);
   writer.publish_segment();
 }
 
 std::map<ShardId, RecoveredLog> recover_log(FileSystem& file_system, const Path& directory, LogIndex& index,
-                                            SegmentWriter& writer) {
-  return LogRecovery(file_system, directory, index).recover_shard_logs(writer);
+                                            SegmentWriter& writer, const KnownDamage& known_damage) {
+  return LogRecovery(file_system, directory, index, known_damage).recover_shard_logs(writer);
 }
 
 }  // namespace tideline

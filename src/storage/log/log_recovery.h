@@ -1,19 +1,32 @@
 #pragma once
 
 #include <map>
+#include <set>
 
 #include "storage/log/log_index.h"
 #include "storage/log/segment_writer.h"
 
 namespace tideline {
 
-// Creates `directory` with the first segment of an empty log.
-void create_log(FileSystem& file_system, const Path& directory);
+// Damage that was found before the log's recovery.
+struct KnownDamage {
+  // The shards whose stores will be discarded, so that their epochs continue nothing.
+  std::set<ShardId> shards;
+  // A segment in which a read found corruption. In the last frame, it would look like a torn write.
+  std::optional<uint64_t> segment_number;
+  // The node record is lost, and with it the knowledge of which replicas were recovering.
+  bool is_record_lost = false;
+};
+
+// Creates `directory` with the first segment of an empty log, in which `damaged_shards` have to recover.
+void create_log(FileSystem& file_system, const Path& directory, const std::vector<ShardId>& damaged_shards);
 
 // Replays the segments of `directory` into `index`, whose shards have their checkpoint indexes set, and
-// starts a new segment in `writer`. Drops a torn last frame. Throws corruption on any other damage, and if an
-// epoch after a checkpoint is missing. Everything that it returns is synced.
+// starts a new segment in `writer`. Drops a torn last frame. After any other damage it keeps what is still
+// consistent, and marks each replica that may have lost an epoch or a vote with VoteState::kDamaged.
+// Everything that it returns is synced. Throws corruption if a frame has a valid checksum but invalid
+// content.
 std::map<ShardId, RecoveredLog> recover_log(FileSystem& file_system, const Path& directory, LogIndex& index,
-                                            SegmentWriter& writer);
+                                            SegmentWriter& writer, const KnownDamage& known_damage = {});
 
 }  // namespace tideline

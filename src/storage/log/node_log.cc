@@ -8,7 +8,6 @@
 #include "storage/io/checksum.h"
 #include "storage/io/direct_reader.h"
 #include "storage/log/checkpoint_pacing.h"
-#include "storage/log/log_recovery.h"
 
 namespace tideline {
 namespace {
@@ -50,7 +49,7 @@ NodeLog::NodeLog(NodeLogConfig config, std::map<ShardId, ShardLog> shards, FileS
       index_{.shards = std::move(shards)},
       read_pool_({.thread_name = "log-read"}, stop_signal),
       retirement_pool_({.thread_name = "log-retire"}, stop_signal) {
-  recovered_logs_ = recover_log(file_system_, config_.directory, index_, writer_);
+  recovered_logs_ = recover_log(file_system_, config_.directory, index_, writer_, config_.known_damage);
   synced_sequence_ = submitted_sequence_ = index_.sequence;
   writer_thread_ = std::thread([this] {
     pthread_setname_np(pthread_self(), "log-write");
@@ -321,6 +320,19 @@ void NodeLog::verify_segments(absl::FunctionRef<void(size_t)> on_read) const {
       const std::lock_guard index_lock(index_mutex_);
       if (segment.number >= index_.segments.front().number) throw;
     }
+  }
+}
+
+void NodeLog::check_segments_exist() const {
+  std::unique_lock lock(index_mutex_);
+  const uint64_t last_number = index_.segments.back().number;
+  for (uint64_t number = index_.segments.front().number; number <= last_number; ++number) {
+    lock.unlock();
+    const Path path = get_segment_path(config_.directory, number);
+    const bool exists = path_exists(path);
+    lock.lock();
+    // A segment leaves the index before its file is renamed.
+    if (!exists && number >= index_.segments.front().number) throw_removal(path);
   }
 }
 

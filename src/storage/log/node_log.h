@@ -9,7 +9,7 @@
 #include <thread>
 
 #include "storage/io/thread_pool.h"
-#include "storage/log/log_index.h"
+#include "storage/log/log_recovery.h"
 #include "storage/log/segment_writer.h"
 #include "storage/memory_budget.h"
 
@@ -26,6 +26,7 @@ struct LogBatch {
 
 struct NodeLogConfig {
   Path directory;
+  KnownDamage known_damage;
   MemoryBudget budget;
   size_t retention_bytes = 0;
   // How long retain_epochs has an effect.
@@ -75,6 +76,8 @@ class NodeLog {
   void start_retirement();
   // A Scrubber::Task.
   void verify_segments(absl::FunctionRef<void(size_t)> on_read) const;
+  // Throws if the file of a segment is missing.
+  void check_segments_exist() const;
   Statistics get_statistics() const;
 
  private:
