@@ -1,4 +1,4 @@
 find_package(Boost REQUIRED GLOBAL)
-add_component(protocol tideline_model Boost::headers)
-add_component(protocol_with_bugs tideline_model Boost::headers)
+add_component(protocol tideline_admission Boost::headers)
+add_component(protocol_with_bugs tideline_admission Boost::headers)
 target_compile_definitions(tideline_protocol_with_bugs PUBLIC TIDELINE_WITH_PLANTED_BUGS)

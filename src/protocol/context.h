@@ -29,6 +29,7 @@ struct Context {
         log(log),
         now(now),
         random(config.random_seed),
+        disk_space(topology.nodes.size()),
         tracker(topology.shards.size()),
         directory(topology.nodes.size(), topology.shards.size(), options.election_timeout),
         outbox(directory, memory, options.memory_limits, topology.nodes.size(), node, worker_index,
@@ -68,6 +69,7 @@ struct Context {
   std::mt19937_64 random;
   Counters counters;
 
+  ClusterDiskSpace disk_space;
   DurabilityTracker tracker;
   Directory directory;
   Outbox outbox;

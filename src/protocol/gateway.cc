@@ -1,11 +1,14 @@
 #include "protocol/gateway.h"
 
+#include <absl/container/flat_hash_set.h>
+
 namespace tideline {
 
 Gateway::Gateway(Context& context)
     : context_(context), first_id_(context.random() >> 9), result_pool_(context.memory->retained_results) {}
 
-void Gateway::submit_transaction(ClientTag tag, ShardId origin, std::string_view transaction) {
+void Gateway::submit_transaction(ClientTag tag, ClientId client, ShardId origin,
+                                 std::string_view transaction) {
   auto send = std::make_unique<Send>();
   send->gateway = this;
   send->id = first_id_ + sends_.size();
@@ -13,12 +16,29 @@ void Gateway::submit_transaction(ClientTag tag, ShardId origin, std::string_view
   send->origin = origin;
   send->deadline = context_.now + context_.options.send_timeout;
   std::string_view request_id;
-  if (!Decoder(transaction).read(request_id, send->age) || send->age == 0) send->age = context_.wall_clock;
-  context_.router.send_to_leader(
-      origin, Submit{{context_.node, context_.worker_index, send->id}, send->age, transaction});
+  uint16_t operation_count = 0;
+  if (!Decoder(transaction).read(request_id, send->age, operation_count) || send->age == 0)
+    send->age = context_.wall_clock;
+  context_.router.send_to_leader(origin, Submit{{context_.node, context_.worker_index, send->id},
+                                                send->age,
+                                                client,
+                                                estimate_cost(operation_count, transaction.size()),
+                                                transaction});
   sends_.push_back(std::move(send));
   ++pending_count_;
   ++context_.counters.sends;
+}
+
+void Gateway::cancel_reads(std::span<const uint64_t> requests) {
+  const absl::flat_hash_set<uint64_t> request_set(requests.begin(), requests.end());
+  CancelledSends cancelled{context_.worker_index};
+  for (size_t index = 0; index < sends_.size(); ++index) {
+    const Send* send = sends_[index].get();
+    if (send != nullptr && !send->is_decided && request_set.contains(send->tag.request))
+      cancelled.ids.push_back(send->id);
+  }
+  // The gateway knows only the origin of a send, but its pieces may wait on any shard.
+  if (!cancelled.ids.empty()) context_.outbox.broadcast_message(cancelled);
 }
 
 void Gateway::handle_input(const Report& report) {
@@ -49,7 +69,8 @@ void Gateway::handle_input(const Report& report) {
 
 void Gateway::send_provisional_answer(Send& send, Answer answer) {
   const Outcome outcome = answer.verdict.outcome;
-  if (send.has_provisional_answer || (outcome != Outcome::kCommitted && outcome != Outcome::kRejected))
+  if (send.tag.is_final_only || send.has_provisional_answer ||
+      (outcome != Outcome::kCommitted && outcome != Outcome::kRejected))
     return;
   send.has_provisional_answer = true;
   answer.is_final = false;

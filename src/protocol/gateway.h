@@ -2,6 +2,7 @@
 #pragma once
 
 #include <memory>
+#include <span>
 #include <string>
 #include <vector>
 
@@ -16,7 +17,9 @@ class Gateway {
  public:
   explicit Gateway(Context& context);
 
-  void submit_transaction(ClientTag tag, ShardId origin, std::string_view transaction);
+  void submit_transaction(ClientTag tag, ClientId client, ShardId origin, std::string_view transaction);
+  // See Worker::cancel_reads.
+  void cancel_reads(std::span<const uint64_t> requests);
   void handle_input(const Report& report);
   // The earlier leaders of `shard` may have lost the sends that they had received. One that hands over passes
   // them on, unless it fails meanwhile.

@@ -15,6 +15,12 @@ class Leader : private OpenRecordVisitor {
   Leader(Replica& replica, bool is_pinned);
   ~Leader() override;
 
+  // Returns what the shard lacks for a new transaction, or reserves its memory and returns Cause::kNone.
+  Cause admit_transaction(size_t byte_count) { return admission_.admit_transaction(byte_count); }
+  void cancel_pieces(absl::FunctionRef<bool(const SendAddress&)> is_cancelled) {
+    executor_.scheduler.cancel_pieces(is_cancelled);
+  }
+
   // `fields` is the encoding of the message. These return false if it is malformed.
   bool handle_input(const Submit& submit, std::string_view fields) {
     return origin_.handle_input(submit, fields);

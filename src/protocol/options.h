@@ -3,8 +3,9 @@
 #include <cstddef>
 #include <cstdint>
 
+#include "admission/fair_queue.h"
+#include "admission/node_memory.h"
 #include "base/time.h"
-#include "protocol/node_memory.h"
 
 namespace tideline {
 
@@ -52,12 +53,13 @@ struct ProtocolOptions {
   // How far ahead of its decider's last known epoch an attempt expires.
   uint64_t attempt_expiry_epochs = 10'000;
 
-  // Per shard: a leader refuses new transactions while its unapplied and waiting work exceeds this.
+  // Per shard: a leader starts no new transaction while its unapplied and waiting work exceeds this.
   size_t max_unconfirmed_bytes = size_t{64} << 20;
   // Per shard: applied epochs that a leader keeps in memory for a slow follower, which then needs the log.
   size_t max_cached_epoch_bytes = size_t{8} << 20;
   // Per follower: epochs that are sent but not acknowledged.
   size_t max_in_flight_bytes = size_t{16} << 20;
+  FairQueueLimits queue_limits;
   // Each node derives these from its memory budget.
   NodeMemoryLimits memory_limits;
 };

@@ -2,6 +2,7 @@
 
 #include "protocol/gateway.h"
 #include "protocol/shard.h"
+#include "protocol/submit_queue.h"
 
 namespace tideline {
 
@@ -11,6 +12,7 @@ class Worker::State {
       : context(config, host, log, now),
         gateway(context),
         shards_by_id_(context.topology.shards.size()),
+        submit_queue_(context, shards_by_id_),
         next_heartbeat_(now) {
     for (ReplicaDisk& disk : disks) {
       const ShardId id = disk.shard;
@@ -24,6 +26,13 @@ class Worker::State {
       if (!messages.read(bytes) || !receive_message(sender, bytes)) ++context.counters.malformed_messages;
     }
   }
+
+  void submit_transaction(ClientTag tag, ClientId client, ShardId origin, std::string_view transaction) {
+    gateway.submit_transaction(tag, client, origin, transaction);
+    if (context.outbox.get_loopback_bytes() > kMaxLoopbackBytes) receive_loopback_messages();
+  }
+
+  size_t get_queued_send_count() const { return submit_queue_.get_send_count(); }
 
   Time finish_iteration() {
     context.next_wakeup = Time::max();
@@ -40,6 +49,8 @@ class Worker::State {
       execute_transactions();
       for (const auto& shard : shards) shard->advance_replica();
     } while (has_work());
+    submit_queue_.finish_iteration();
+    if (context.outbox.has_loopback_messages()) context.request_wakeup(context.now);
     gateway.run_timers();
     submit_log_batch();
     context.outbox.send_packets(context.host);
@@ -50,10 +61,19 @@ class Worker::State {
   ClusterClock cluster_clock;
   Gateway gateway;
   std::vector<std::unique_ptr<Shard>> shards;
+  DiskSpace disk_space = DiskSpace::kAmple;
 
  private:
   // Large reads can complete as fast as the worker takes them, which would postpone its heartbeats.
   static constexpr size_t kMaxIterationReadBytes = size_t{4} << 20;
+  // A burst of sends is passed on in parts of this size, so that the loopback buffer is not copied to grow.
+  static constexpr size_t kMaxLoopbackBytes = size_t{128} << 10;
+
+  void receive_loopback_messages() {
+    context.outbox.take_loopback_messages(loopback_packet_);
+    receive_packet(context.node, loopback_packet_.get_view());
+    loopback_packet_.clear();
+  }
 
   bool receive_message(NodeId sender, std::string_view bytes) {
     Decoder decoder(bytes);
@@ -66,6 +86,10 @@ class Worker::State {
       if constexpr (is_broadcast(get_message_type<Message>()) ||
                     is_for_gateway(get_message_type<Message>())) {
         return handle_input(sender, message);
+      } else if constexpr (std::is_same_v<Message, Submit>) {
+        if (shards_by_id_[envelope.target] == nullptr) return false;
+        submit_queue_.receive_submit(envelope.target, message, fields);
+        return true;
       } else {
         Shard* shard = shards_by_id_[envelope.target];
         return shard != nullptr && names_valid_shards(message) &&
@@ -132,6 +156,16 @@ class Worker::State {
     return true;
   }
 
+  bool handle_input(NodeId sender, const DiskStatus& status) {
+    context.disk_space.record_report(sender, status.space, context.now);
+    return true;
+  }
+
+  bool handle_input(NodeId sender, const CancelledSends& cancelled) {
+    submit_queue_.cancel_sends(sender, cancelled);
+    return true;
+  }
+
   bool handle_input(NodeId /*sender*/, const RelayedPacket& relayed) {
     if (std::max(relayed.source, relayed.destination) >= context.topology.nodes.size()) return false;
     if (relayed.destination == context.node) {
@@ -164,6 +198,7 @@ class Worker::State {
     context.heartbeat_delay.add_sample(std::min(context.now - next_heartbeat_, interval));
     next_heartbeat_ = context.now + interval - context.now.time_since_epoch() % interval;
     for (const auto& shard : shards) shard->on_heartbeat();
+    if (context.worker_index == 0) context.outbox.broadcast_message(DiskStatus{disk_space});
     for (ShardId shard = 0; is_shard(shard); ++shard) {
       if (!context.tracker.is_missing_cut_table(shard)) continue;
       for (const NodeId node : context.topology.shards[shard].replicas)
@@ -192,9 +227,8 @@ class Worker::State {
   void execute_transactions() {
     bool has_store_events = true;
     while (has_store_events || has_work()) {
-      context.outbox.take_loopback_messages(loopback_packet_);
-      receive_packet(context.node, loopback_packet_.get_view());
-      loopback_packet_.clear();
+      receive_loopback_messages();
+      submit_queue_.start_sends();
       context.router.release_messages();
       context.tracker.notify_waiters(context.now);
       has_store_events = false;
@@ -220,6 +254,7 @@ class Worker::State {
   }
 
   std::vector<Shard*> shards_by_id_;
+  SubmitQueue submit_queue_;
   // The packet that is being received came through a relay.
   bool is_relayed_ = false;
   Time next_heartbeat_;
@@ -238,9 +273,14 @@ void Worker::set_time(Time now, uint64_t wall_clock) {
   state_->context.wall_clock = state_->cluster_clock.correct_reading(now, wall_clock);
 }
 
-void Worker::submit_transaction(ClientTag tag, ShardId origin, std::string_view transaction) {
-  state_->gateway.submit_transaction(tag, origin, transaction);
+void Worker::submit_transaction(ClientTag tag, ClientId client, ShardId origin,
+                                std::string_view transaction) {
+  state_->submit_transaction(tag, client, origin, transaction);
 }
+
+void Worker::cancel_reads(std::span<const uint64_t> requests) { state_->gateway.cancel_reads(requests); }
+
+void Worker::set_disk_space(DiskSpace space) { state_->disk_space = space; }
 
 void Worker::receive_packet(NodeId sender, std::string_view packet) {
   state_->receive_packet(sender, packet);
@@ -262,7 +302,7 @@ void Worker::request_digest(ShardId shard) { state_->context.router.send_to_lead
 void Worker::begin_shutdown() { state_->context.is_stopping = true; }
 
 bool Worker::is_drained() const {
-  return state_->gateway.get_pending_count() == 0 &&
+  return state_->gateway.get_pending_count() == 0 && state_->get_queued_send_count() == 0 &&
          std::none_of(state_->shards.begin(), state_->shards.end(),
                       [&](const auto& shard) { return shard->is_needed(); });
 }

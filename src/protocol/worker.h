@@ -12,6 +12,7 @@
 #include <string_view>
 #include <vector>
 
+#include "admission/disk_space.h"
 #include "base/time.h"
 #include "model/answer.h"
 #include "ports/log.h"
@@ -34,7 +35,13 @@ class Worker {
   void set_time(Time now, uint64_t wall_clock);
   // Starts one send. `transaction` is an encoded Transaction that passed validate_transaction, and `origin`
   // is the shard of its first operation. Any worker accepts it; the one assigned to `origin` is fastest.
-  void submit_transaction(ClientTag tag, ShardId origin, std::string_view transaction);
+  // Under overload, each `client` gets an equal share.
+  void submit_transaction(ClientTag tag, ClientId client, ShardId origin, std::string_view transaction);
+  // Asks the shards to abort the read-only sends with these values of ClientTag::request, unless they have
+  // run. Each still gets its final answer.
+  void cancel_reads(std::span<const uint64_t> requests);
+  // Sets what worker 0 tells all nodes about this node's disk.
+  void set_disk_space(DiskSpace space);
   // Every worker of a node receives every packet for that node, and picks its own messages.
   void receive_packet(NodeId sender, std::string_view packet);
   // `links` is indexed by NodeId.

@@ -12,10 +12,11 @@
 
 namespace tideline {
 
-// Identifies one send to the host. It is opaque to the worker.
 struct ClientTag {
-  uint64_t connection = 0;
+  // Identifies one send to the host. It is opaque to the worker.
   uint64_t request = 0;
+  // The send's provisional answer is not passed to the host.
+  bool is_final_only = false;
 };
 
 // These methods must not call back into the worker.

@@ -23,12 +23,6 @@ struct InFlightLimit {
   size_t result_bytes = SIZE_MAX;
 };
 
-// A worker's queue exceeds this if it has more than `bytes` of sends, and also a send older than `delay`.
-struct BacklogLimit {
-  size_t bytes = 0;
-  Duration delay{0};
-};
-
 struct ServerLimits {
   // A busy thread starts an iteration this often, instead of being woken for each input. A transaction passes
   // through the workers many times but through the front end only twice, so a loaded front end doubles its
@@ -40,16 +34,6 @@ struct ServerLimits {
   Duration frame_spacing = std::chrono::microseconds(250);
   // A planned stop waits this long for handovers and answers.
   Duration drain_timeout = std::chrono::seconds(8);
-
-  // A worker takes all peer packets in each iteration, but only this many bytes of sends. That keeps
-  // the iterations of an overloaded worker short, and a transaction passes through several.
-  size_t send_bytes_per_iteration = size_t{32} << 10;
-  // New sends for a worker are refused while its queue exceeds `burst_backlog`, which lets
-  // a stall or a burst pass. For `overload_hold_time` after each refusal `overload_backlog` applies instead,
-  // so the sends that are admitted during an overload wait only briefly.
-  BacklogLimit burst_backlog{size_t{256} << 10, std::chrono::milliseconds(100)};
-  BacklogLimit overload_backlog{size_t{32} << 10, std::chrono::milliseconds(5)};
-  Duration overload_hold_time = std::chrono::milliseconds(50);
 
   // At this limit the node stops reading the stream.
   InFlightLimit stream_in_flight{65'536, size_t{64} << 20};

@@ -31,8 +31,9 @@ class SmallNodeMemory : public Scenario {
 
 TEST_F(SmallNodeMemory, LeaderAdmitsOneTransactionPastItsLimit) {
   const auto sends = run_sends(2, 5ms, [&](int) { return submit_transaction(kOregon, make_large_put()); });
-  EXPECT_THAT(await_answers(sends), testing::ElementsAre("committed", StartsWith("aborted overloaded")));
-  EXPECT_EQ(execute_request(kOregon, make_large_put()), "committed");
+  EXPECT_THAT(await_answers(sends), Each("committed"));
+  // The second starts only once the first is durable, which frees its memory.
+  EXPECT_GE(sends[1]->provisional.value().latency + 5ms, sends[0]->final->latency);
 }
 
 TEST_F(SmallNodeMemory, GatewayRetainsOneResultPastItsLimit) {

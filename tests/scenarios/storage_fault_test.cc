@@ -70,8 +70,14 @@ TEST_F(StorageFault, LeaderRefusesWorkOnlyIfNoMajorityOfDisksKeepsUp) {
   get_node(kOregon).set_disk_stalled(true);
   const SendHandle admitted = submit_write();
   run_for(300ms);
-  EXPECT_THAT(await_answer(submit_write()), ::testing::StartsWith("aborted overloaded"));
+  const SendHandle queued = submit_write();
+  run_for(110ms);
+  const SendHandle refused = submit_write();
+  EXPECT_THAT(await_answer(refused), StartsWith("aborted overloaded"));
+  EXPECT_EQ(refused->final->answer.verdict.cause, Cause::kLogSyncDelay);
+  EXPECT_EQ(get_provisional_answer(queued), "none");
   cluster_->heal_faults();
+  EXPECT_EQ(await_answer(queued), "committed");
   EXPECT_EQ(await_answer(admitted), "committed");
   EXPECT_EQ(await_answer(submit_write()), "committed");
 }

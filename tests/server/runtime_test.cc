@@ -4,27 +4,9 @@
 #include "server/frontend/send_window.h"
 #include "server/monitoring/frontend_statistics.h"
 #include "server/runtime/answer_queue.h"
-#include "server/runtime/send_queue.h"
 
 namespace tideline {
 namespace {
-
-TEST(SendQueueTest, IsOverloadedOnlyIfBothLargeAndOld) {
-  const auto make_time = [](int microseconds) { return Time(Duration(microseconds)); };
-  SendQueue queue;
-  for (const int arrival : {10, 20, 30}) queue.push_batch({0, make_time(arrival), std::string(100, 's')});
-  EXPECT_TRUE(queue.exceeds_backlog(299, make_time(11)));
-  EXPECT_FALSE(queue.exceeds_backlog(300, make_time(11)));
-  EXPECT_FALSE(queue.exceeds_backlog(299, make_time(10)));
-
-  std::vector<SendBatch> batches;
-  queue.pop_batches(101, batches);
-  EXPECT_EQ(batches.size(), 2);
-  EXPECT_FALSE(queue.exceeds_backlog(0, make_time(30)));
-  EXPECT_TRUE(queue.exceeds_backlog(0, make_time(31)));
-  queue.pop_batches(1, batches);
-  EXPECT_TRUE(queue.is_empty());
-}
 
 TEST(SendWindowTest, FollowsTheSizeOfRecentResults) {
   SendWindow window({.send_count = 100, .bytes = 10'000}, 5000);

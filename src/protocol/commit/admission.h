@@ -8,6 +8,21 @@ namespace tideline {
 
 class Admission {
  public:
+  // Counts memory that an undecided attempt holds as backlog of the shard, until it is destroyed.
+  class AttemptCharge {
+   public:
+    explicit AttemptCharge(Admission& admission) : total_bytes_(admission.undecided_bytes_) {}
+    AttemptCharge(const AttemptCharge&) = delete;
+    AttemptCharge& operator=(const AttemptCharge&) = delete;
+    ~AttemptCharge() { set_bytes(0); }
+
+    void set_bytes(size_t byte_count) { total_bytes_ += byte_count - std::exchange(byte_count_, byte_count); }
+
+   private:
+    size_t& total_bytes_;
+    size_t byte_count_ = 0;
+  };
+
   explicit Admission(Executor& executor)
       : executor_(executor),
         max_backlog_bytes_(executor.context.options.max_unconfirmed_bytes),
@@ -16,17 +31,17 @@ class Admission {
         charge_(pool_, executor.shard) {}
 
   // Each admit method returns Cause::kNone if it admits the work.
-  // Admits a new transaction of `byte_count` at its origin.
+  // Admits a new transaction of `byte_count` at its origin. One that is not admitted waits in the FairQueue.
   Cause admit_transaction(size_t byte_count) {
     if (executor_.is_disk_saturated) return Cause::kLogSyncDelay;
     if (executor_.store.is_backlogged()) return Cause::kStoreBacklog;
-    if (executor_.get_backlog_bytes() > max_backlog_bytes_) return Cause::kShardBacklog;
+    if (get_backlog_bytes() > max_backlog_bytes_) return Cause::kShardBacklog;
     return reserve_bytes(byte_count, /*has_begun=*/false);
   }
   // Admits a piece of a transaction that its origin has admitted. A refusal would waste the other pieces'
   // work, so the limits are higher.
   Cause admit_piece(size_t byte_count) {
-    if (executor_.get_backlog_bytes() > 2 * max_backlog_bytes_) return Cause::kShardBacklog;
+    if (get_backlog_bytes() > 2 * max_backlog_bytes_) return Cause::kShardBacklog;
     return byte_count <= kSmallOutputBytes ? Cause::kNone : reserve_bytes(byte_count, /*has_begun=*/true);
   }
 
@@ -45,7 +60,7 @@ class Admission {
     return admit_output(piece, evaluation);
   }
 
-  void update_charge() { charge_.set_bytes(executor_.get_backlog_bytes()); }
+  void update_charge() { charge_.set_bytes(get_backlog_bytes()); }
 
  private:
   // A leader holds each write in its overlay and in an epoch.
@@ -56,10 +71,13 @@ class Admission {
   static constexpr size_t kResultMarginBytes = kMaxResultBytes;
   static constexpr size_t kMaxResultBytesPerIteration = size_t{32} << 20;
 
+  size_t get_backlog_bytes() const { return executor_.get_backlog_bytes() + undecided_bytes_; }
+
   Cause admit_output(const Piece& piece, const Evaluation& evaluation) {
     const size_t effect_bytes = evaluation.effects.bytes.size();
     const size_t result_bytes = evaluation.verdict.results.size();
-    if (effect_bytes > kSmallOutputBytes && executor_.get_executed_bytes() > 2 * max_backlog_bytes_)
+    if (effect_bytes > kSmallOutputBytes &&
+        executor_.get_executed_bytes() + undecided_bytes_ > 2 * max_backlog_bytes_)
       return Cause::kShardBacklog;
     if (result_bytes > kSmallOutputBytes) {
       if (executor_.context.iteration_result_bytes > kMaxResultBytesPerIteration) return Cause::kResultMemory;
@@ -72,7 +90,7 @@ class Admission {
   }
 
   Cause reserve_bytes(size_t byte_count, bool has_begun) {
-    const size_t backlog_bytes = executor_.get_backlog_bytes();
+    const size_t backlog_bytes = get_backlog_bytes();
     if (backlog_bytes + byte_count <= guaranteed_bytes_) return Cause::kNone;
     if (has_begun ? pool_.is_full(kPieceMarginBytes) : !pool_.has_capacity(executor_.shard))
       return Cause::kWriteMemory;
@@ -85,6 +103,7 @@ class Admission {
   const size_t guaranteed_bytes_;
   MemoryPool& pool_;
   MemoryCharge charge_;
+  size_t undecided_bytes_ = 0;
 };
 
 }  // namespace tideline

@@ -58,6 +58,7 @@ bool Decider::handle_input(const DecideRequest& request, std::string_view fields
   }
   piece->request_id = piece->find_copy(request.request_id, fields);
   piece->digest = request.digest;
+  piece->send = attempt.send;
   piece->age = attempt.age;
   piece->holds_locks_elsewhere = true;
   piece->reservation = std::move(reservation);
@@ -97,6 +98,8 @@ void Decider::add_ballot(PendingAttempt& pending, const Ballot& ballot) {
 }
 
 void Decider::advance_attempt(PendingAttempt& pending) {
+  pending.charge.set_bytes(pending.results.size() +
+                           (pending.piece == nullptr ? 0 : pending.piece->get_fields().size()));
   if (pending.piece == nullptr || pending.vote_count != pending.attempt.vote_count) return;
   if (pending.results.size() > kMaxResultBytes) {
     pending.rejection = {.outcome = Outcome::kRejected, .reject_reason = RejectReason::kResultTooLarge};
@@ -145,6 +148,7 @@ void Decider::submit_piece(PendingAttempt& pending) {
   pending.ListHook<PendingAttempt>::unlink();
   pending.piece->skips_operations = pending.rejection.outcome == Outcome::kRejected;
   pending.piece->max_result_bytes = kMaxResultBytes - std::min(kMaxResultBytes, pending.results.size());
+  pending.charge.set_bytes(pending.results.size());
   executor_.scheduler.submit_piece(std::move(pending.piece));
 }
 

@@ -37,11 +37,13 @@ class Decider {
   struct DeciderPiece;
   // `dependencies` and `colocated_dependencies` together are those of the votes.
   struct PendingAttempt final : DurabilityWaiter, ListHook<PendingAttempt>, Recycled<PendingAttempt> {
-    PendingAttempt(Decider& owner, const Attempt& attempt) : owner(owner), attempt(attempt) {}
+    PendingAttempt(Decider& owner, const Attempt& attempt)
+        : owner(owner), charge(owner.admission_), attempt(attempt) {}
     void on_settled(Durability durability) override { owner.on_votes_settled(*this, durability); }
     const AttemptId& get_attempt_id() const { return attempt.id; }
 
     Decider& owner;
+    Admission::AttemptCharge charge;
     Attempt attempt;
     Time deadline;
     // From its arrival until the scheduler takes it.

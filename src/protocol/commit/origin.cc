@@ -23,14 +23,15 @@ bool is_predictable(const Operation& operation) {
 }  // namespace
 
 struct Origin::OriginPiece final : Piece, Recycled<OriginPiece> {
-  OriginPiece(Origin& owner, const SendAddress& send) : owner(owner), send(send) {}
+  explicit OriginPiece(Origin& owner) : owner(owner) {}
   void on_evaluated(Evaluation& evaluation) override { owner.execute_piece(*this, evaluation); }
   void on_aborted(Cause cause) override { owner.context_.outbox.report_abort(send, cause); }
   void on_postponed(Evaluation& evaluation) override { owner.send_early_answer(*this, evaluation); }
 
   Origin& owner;
-  SendAddress send;
   bool is_write = false;
+  // It has a write other than a delete.
+  bool adds_data = false;
   absl::InlinedVector<RemotePiece, 2> remote_pieces;
   bool are_remote_pieces_predictable = true;
   ShardId decider = 0;
@@ -38,11 +39,8 @@ struct Origin::OriginPiece final : Piece, Recycled<OriginPiece> {
 };
 
 bool Origin::handle_input(const Submit& submit, std::string_view fields) {
-  if (const Cause cause = admission_.admit_transaction(fields.size()); cause != Cause::kNone) {
-    context_.outbox.report_abort(submit.send, cause);
-    return true;
-  }
-  auto piece = std::make_unique<OriginPiece>(*this, submit.send);
+  auto piece = std::make_unique<OriginPiece>(*this);
+  piece->send = submit.send;
   piece->keep_message({get_message_type<Submit>(), executor_.shard}, fields);
   piece->age = submit.age;
   piece->max_result_bytes = kMaxResultBytes;
@@ -70,6 +68,7 @@ bool Origin::split_transaction(std::string_view transaction, OriginPiece& piece)
     PieceOperation& operation = piece.operations.emplace_back(index);
     if (!decoder.read(operation) || !is_executable(operation, operation_count == 1)) return false;
     piece.is_write |= operation.is_write();
+    piece.adds_data |= operation.is_write() && operation.kind != OperationKind::kDelete;
     if (operation.partition != partition) {
       partition = operation.partition;
       partition_hash = hash_bytes(partition);
@@ -135,7 +134,20 @@ void Origin::choose_decider(OriginPiece& piece) const {
   piece.takes_locks = piece.decider != executor_.shard;
 }
 
+bool Origin::lacks_disk_space(const OriginPiece& piece) const {
+  if (!piece.is_write || context_.disk_space.is_ample(context_.now)) return false;
+  const auto lacks_space = [&](ShardId shard) {
+    return context_.disk_space.get_shard_space(context_.topology.shards[shard], context_.now) >=
+           (piece.adds_data ? DiskSpace::kLow : DiskSpace::kExhausted);
+  };
+  return lacks_space(executor_.shard) ||
+         std::ranges::any_of(piece.remote_pieces, lacks_space, &RemotePiece::shard);
+}
+
 void Origin::execute_piece(OriginPiece& piece, Evaluation& evaluation) {
+  // The resend of a stored request id writes nothing, so it gets its outcome even from a full disk.
+  if (evaluation.status != Evaluation::Status::kStored && lacks_disk_space(piece))
+    return piece.on_aborted(Cause::kDiskFull);
   const Cause cause = admission_.admit_transaction_output(piece, evaluation, piece.send.node);
   if (cause != Cause::kNone) return piece.on_aborted(cause);
   const bool has_passed =
@@ -171,7 +183,7 @@ bool Origin::hold_if_unavailable(OriginPiece& piece) {
 void Origin::send_early_answer(OriginPiece& piece, const Evaluation& evaluation) {
   if (!context_.options.scheduling.early_provisional || piece.has_provisional_answer ||
       !piece.are_remote_pieces_predictable || piece.remote_pieces.empty() ||
-      !evaluation.verdict.results.empty() || !evaluation.fits_reservations) {
+      !evaluation.verdict.results.empty() || !evaluation.fits_reservations || lacks_disk_space(piece)) {
     return;
   }
   piece.has_provisional_answer = true;

@@ -28,6 +28,9 @@ class Origin {
   // Distributes the operations of `transaction` over `piece` and its remote pieces.
   bool split_transaction(std::string_view transaction, OriginPiece& piece);
   void choose_decider(OriginPiece& piece) const;
+  // The origin tests the disks of all shards of the transaction, so that no piece is refused for that cause
+  // after the provisional answer.
+  bool lacks_disk_space(const OriginPiece& piece) const;
   void execute_piece(OriginPiece& piece, Evaluation& evaluation);
   // Holds the transaction and returns true if one of its shards cannot take part now.
   bool hold_if_unavailable(OriginPiece& piece);

@@ -28,6 +28,7 @@ bool Participant::handle_input(const PrepareRequest& request, std::string_view f
   piece->keep_message({get_message_type<PrepareRequest>(), executor_.shard}, fields);
   if (!piece->decode_operations(piece->find_copy(request.operations, fields))) return false;
   piece->max_result_bytes = kMaxResultBytes;
+  piece->send = attempt.send;
   piece->age = attempt.age;
   piece->takes_locks = true;
   const Directory& directory = context_.directory;
@@ -82,6 +83,8 @@ Participant::Prepared& Participant::take_locks(RecordId id, const PrepareRecord&
   prepared->attempt = record.attempt;
   prepared->record = id;
   prepared->effect_bytes = ArenaBytes<LockSet>(record.effects.bytes);
+  // The effects are also in the open record.
+  prepared->charge.set_bytes(sizeof(Prepared) + 2 * record.effects.bytes.size());
   prepared->effects = {record.effects.count, prepared->effect_bytes.get_view()};
   prepared->locks.emplace(executor_.overlay, prepared->effects, std::move(sole_use), record.attempt.age,
                           context_.now + lock_duration);

@@ -17,11 +17,12 @@ namespace tideline {
 class Participant {
  public:
   struct Prepared final : DurabilityWaiter, ListHook<Prepared>, ArenaAllocated<LockSet> {
-    explicit Prepared(Participant& owner) : owner(owner) {}
+    explicit Prepared(Participant& owner) : owner(owner), charge(owner.admission_) {}
     void on_settled(Durability /*durability*/) override { owner.release_messages(*this); }
     const AttemptId& get_attempt_id() const { return attempt.id; }
 
     Participant& owner;
+    Admission::AttemptCharge charge;
     Attempt attempt;
     RecordId record = 0;
     ArenaBytes<LockSet> effect_bytes;

@@ -138,6 +138,7 @@ struct Piece : Waiter, ListHook<Piece> {
   size_t max_result_bytes = 0;
   LoadProgress load_progress;
 
+  SendAddress send;
   uint64_t age = 0;
   // If it passes, it holds locks for about lock_duration.
   bool takes_locks = false;

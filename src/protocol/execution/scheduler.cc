@@ -193,6 +193,15 @@ void Scheduler::run_timers() {
   });
 }
 
+void Scheduler::cancel_pieces(absl::FunctionRef<bool(const SendAddress&)> is_cancelled) {
+  for (auto next = pieces_.begin(); next != pieces_.end();) {
+    Piece& piece = *next++;
+    if (!is_cancelled(piece.send)) continue;
+    piece.on_aborted(Cause::kCancelled);
+    destroy_piece(piece);
+  }
+}
+
 void Scheduler::destroy_piece(Piece& piece) {
   leave_drains(piece);
   --piece_count_;

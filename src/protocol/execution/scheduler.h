@@ -2,6 +2,8 @@
 // holds locks elsewhere. While it waits it drains the partition, so that a stream of deltas cannot starve it.
 #pragma once
 
+#include <absl/functional/function_ref.h>
+
 #include <memory>
 #include <vector>
 
@@ -20,6 +22,8 @@ class Scheduler {
   void submit_piece(std::unique_ptr<Piece> piece);
   void run_pieces();
   void run_timers();
+  // Aborts the waiting pieces whose send `is_cancelled`.
+  void cancel_pieces(absl::FunctionRef<bool(const SendAddress&)> is_cancelled);
   // Sends the pieces that have not run to the shard's next leader.
   void forward_pieces();
 

@@ -6,6 +6,8 @@
 #include <tuple>
 #include <vector>
 
+#include "admission/disk_space.h"
+#include "admission/fair_queue.h"
 #include "model/answer.h"
 #include "protocol/durability/dependency_vector.h"
 #include "protocol/durability/tracker.h"
@@ -51,6 +53,21 @@ struct HotPartitionList {
   ShardId shard = 0;
   std::vector<HotPartition> partitions;
   TIDELINE_FIELDS(shard, partitions)
+};
+
+// The sender repeats this with every heartbeat.
+struct DiskStatus {
+  DiskSpace space = DiskSpace::kAmple;
+  TIDELINE_FIELDS(space)
+};
+
+// Nobody waits for these read-only sends of the sender's gateway `worker`. Pieces that have not run are
+// aborted.
+struct CancelledSends {
+  uint16_t worker = 0;
+  // Ascending values of SendAddress::id.
+  std::vector<uint64_t> ids;
+  TIDELINE_FIELDS(worker, ids)
 };
 
 // Messages between two nodes without a link, on their way to the relay and from it. Each link delivers a
@@ -175,8 +192,11 @@ struct HandoverConsent {
 struct Submit {
   SendAddress send;
   uint64_t age = 0;
+  ClientId client = 0;
+  // From estimate_cost.
+  uint32_t cost = 0;
   std::string_view transaction;
-  TIDELINE_FIELDS(send, age, transaction)
+  TIDELINE_FIELDS(send, age, client, cost, transaction)
 };
 
 // The result of a participant's piece. With Outcome::kCommitted, it has prepared.
@@ -255,10 +275,11 @@ struct Report {
 
 // A message's index in this list is its type on the wire.
 using MessageTypes =
-    std::tuple<Publications, LeaderStatus, CutAnnouncement, HotPartitionList, RelayedPacket, VoteRequest,
-               VoteReply, Append, FollowerStatus, RecoveryPoint, TakeOver, SnapshotOffer, SnapshotRequest,
-               SnapshotChunk, CutRequest, MoveRequest, DigestRequest, HandoverConsent, Submit, PrepareRequest,
-               DecideRequest, Vote, Inquiry, Decision, Acknowledgement, Report>;
+    std::tuple<Publications, LeaderStatus, CutAnnouncement, HotPartitionList, DiskStatus, CancelledSends,
+               RelayedPacket, VoteRequest, VoteReply, Append, FollowerStatus, RecoveryPoint, TakeOver,
+               SnapshotOffer, SnapshotRequest, SnapshotChunk, CutRequest, MoveRequest, DigestRequest,
+               HandoverConsent, Submit, PrepareRequest, DecideRequest, Vote, Inquiry, Decision,
+               Acknowledgement, Report>;
 
 template <typename Message, size_t kIndex = 0>
 constexpr uint8_t get_message_type() {
@@ -279,7 +300,8 @@ constexpr bool is_for_leader(uint8_t type) {
 // that cannot replicate, and a relayed vote or publication would bypass the witnesses of a stale disk.
 constexpr bool is_relayable(uint8_t type) {
   return is_for_leader(type) || is_for_gateway(type) || type == get_message_type<LeaderStatus>() ||
-         type == get_message_type<CutAnnouncement>() || type == get_message_type<CutRequest>();
+         type == get_message_type<CutAnnouncement>() || type == get_message_type<CutRequest>() ||
+         type == get_message_type<DiskStatus>() || type == get_message_type<CancelledSends>();
 }
 
 struct Envelope {

@@ -6,10 +6,10 @@
 #include <string>
 #include <vector>
 
+#include "admission/node_memory.h"
 #include "ports/network.h"
 #include "protocol/messaging/directory.h"
 #include "protocol/messaging/messages.h"
-#include "protocol/node_memory.h"
 #include "protocol/worker_host.h"
 
 namespace tideline {
@@ -64,6 +64,7 @@ class Outbox {
     return envelope.target < shard_workers_.size() && shard_workers_[envelope.target] == worker_index_;
   }
   bool has_loopback_messages() const { return !loopback_.is_empty(); }
+  size_t get_loopback_bytes() const { return loopback_.get_size(); }
   // Replaces `packet` with the messages that the worker has sent to itself.
   void take_loopback_messages(ByteBuffer& packet);
   void send_packets(WorkerHost& host);

@@ -33,9 +33,17 @@ void* Call::begin_operation(CallEvent event) {
   return &tag;
 }
 
+void Call::request_close_event() {
+  awaits_close_event_ = true;
+  context_.AsyncNotifyWhenDone(begin_operation(CallEvent::kClosed));
+}
+
 void Call::complete_operation(CallEvent event, bool is_ok) {
   remove_reference();
   if (is_write(event)) write_start_.reset();
+  // gRPC never delivers kClosed for a call that did not start.
+  if (event == CallEvent::kAccepted && !is_ok && awaits_close_event_) remove_reference();
+  if (event == CallEvent::kClosed) is_cancelled_ = context_.IsCancelled();
   handle_event(event, is_ok);
   schedule_flush();
 }

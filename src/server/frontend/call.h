@@ -63,6 +63,10 @@ class Call {
 
   // Returns the tag of a new gRPC operation. The call stays alive until the operation completes.
   void* begin_operation(CallEvent event);
+  // Asks for CallEvent::kClosed when the call ends. It must precede the request to accept the call.
+  void request_close_event();
+  // True if the call has ended without a status from this node. It requires request_close_event.
+  bool is_cancelled() const { return is_cancelled_; }
   // Keeps the call alive for another reason, such as a send without a final answer.
   void add_reference() { ++reference_count_; }
   void remove_reference() { --reference_count_; }
@@ -86,6 +90,8 @@ class Call {
   std::optional<Time> write_start_;
   bool is_active_ = false;
   bool is_stream_ = false;
+  bool awaits_close_event_ = false;
+  bool is_cancelled_ = false;
 };
 
 // Returns UNAVAILABLE if the node is starting or stopping.

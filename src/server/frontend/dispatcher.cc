@@ -8,7 +8,6 @@
 namespace tideline {
 namespace {
 
-// Smaller than ServerLimits::send_bytes_per_iteration, because a worker takes whole batches.
 constexpr size_t kMaxSendBatchBytes = size_t{15} << 10;
 constexpr size_t kSendBatchCapacity = kMaxSendBatchBytes + 1024;
 // The memory of a batch was last read on another core, so it is fetched this far ahead of the writes.
@@ -16,6 +15,8 @@ constexpr size_t kPrefetchBytes = 512;
 constexpr size_t kMaxPrefetchedAnswerBytes = size_t{8} << 10;
 // Results up to this size are never dropped, so large results of one client do not affect the others.
 constexpr size_t kSmallResultBytes = size_t{4} << 10;
+// A search for abandoned reads visits every pending send, here and in the workers.
+constexpr Duration kMinCancellationInterval = std::chrono::milliseconds(50);
 
 bool has_result(const Operation& operation) {
   return operation.kind == OperationKind::kGet || operation.kind == OperationKind::kScan ||
@@ -40,8 +41,7 @@ Dispatcher::Dispatcher(NodeRuntime& runtime, uint16_t frontend_index, FrontendSt
       buffer_charge_(runtime.get_buffer_pool()),
       large_request_pool_(runtime.get_large_request_pool()),
       window_(get_frontend_share(runtime, limits_.node_in_flight)),
-      open_batches_(runtime.get_worker_count()),
-      backlog_gates_(runtime.get_worker_count()) {}
+      open_batches_(runtime.get_worker_count()) {}
 
 void Dispatcher::dispatch_transaction(std::string_view bytes, AnswerSink& sink, Time now) {
   if (const absl::Status status = parser_.parse_transaction(bytes); !status.ok()) {
@@ -50,7 +50,7 @@ void Dispatcher::dispatch_transaction(std::string_view bytes, AnswerSink& sink, 
   const Transaction& transaction = parser_.get_transaction();
   const ShardId origin = runtime_.get_topology().find_shard(transaction.operations.front().partition);
   const uint16_t worker_index = runtime_.get_worker_index(origin);
-  if (const Cause cause = check_admission(origin, bytes.size(), sink, now); cause != Cause::kNone) {
+  if (const Cause cause = check_admission(origin, bytes.size(), sink); cause != Cause::kNone) {
     statistics_.admission_refusals.add_amount(get_abort_reason(cause) == AbortReason::kOverloaded);
     Answer refusal = make_abort_answer(cause);
     refusal.age = transaction.age;
@@ -72,12 +72,10 @@ void Dispatcher::dispatch_transaction(std::string_view bytes, AnswerSink& sink, 
   if (send.is_large()) large_request_pool_.add_bytes(origin, send.request_bytes);
 
   SendBatch& batch = open_batches_[worker_index];
-  if (batch.sends.empty()) {
-    batch.arrival = now;
-    batch.sends.reserve(kSendBatchCapacity);
-  }
+  if (batch.sends.empty()) batch.sends.reserve(kSendBatchCapacity);
   // Even if the client declines it, a provisional answer tells the window the size of the results early.
-  append_encoded(batch.sends, SendHeader{slot, origin, !send.is_final_only || send.has_results});
+  append_encoded(batch.sends,
+                 SendHeader{slot, origin, sink.get_client_id(), !send.is_final_only || send.has_results});
   append_delimited(batch.sends, transaction);
   prefetch_bytes(batch.sends.data() + batch.sends.size(), kPrefetchBytes);
   if (batch.sends.size() >= kMaxSendBatchBytes) submit_batch(worker_index);
@@ -89,21 +87,32 @@ void Dispatcher::answer_invalid(uint64_t tag, const absl::Status& cause, AnswerS
   sink.write_answer(encoder_);
 }
 
-Cause Dispatcher::check_admission(ShardId origin, size_t request_bytes, AnswerSink& sink, Time now) {
+Cause Dispatcher::check_admission(ShardId origin, size_t request_bytes, AnswerSink& sink) {
   // A draining node closes its calls, but still runs the sends that it has already read.
   const NodeState state = runtime_.get_state();
   if (state != NodeState::kServing && state != NodeState::kDraining) return Cause::kNodeStopping;
   if (request_bytes > kMaxSmallRequestBytes && !large_request_pool_.has_capacity(origin))
     return Cause::kRequestMemory;
-  const uint16_t worker_index = runtime_.get_worker_index(origin);
-  const SendQueue& queue = runtime_.get_worker(worker_index).get_send_queue();
-  if (!backlog_gates_[worker_index].admit_send(queue, limits_, now)) return Cause::kWorkerQueue;
   return window_.is_full() || sink.get_window().is_full() ? Cause::kRequestMemory : Cause::kNone;
+}
+
+void Dispatcher::cancel_abandoned_reads(Time now) {
+  has_abandoned_sink_ = false;
+  next_cancellation_ = now + kMinCancellationInterval;
+  for (uint32_t slot = 0; slot < sends_.get_slot_count(); ++slot) {
+    PendingSend& send = sends_[slot];
+    if (send.sink == nullptr || send.has_write || send.is_cancelled || !send.sink->is_abandoned()) continue;
+    send.is_cancelled = true;
+    open_batches_[runtime_.get_worker_index(send.origin)].cancelled_slots.push_back(slot);
+  }
+  // Afterwards a slot may be released and used for another send.
+  submit_batches();
 }
 
 void Dispatcher::submit_batches() {
   for (size_t worker_index = 0; worker_index < open_batches_.size(); ++worker_index) {
-    if (!open_batches_[worker_index].sends.empty()) submit_batch(worker_index);
+    const SendBatch& batch = open_batches_[worker_index];
+    if (!batch.sends.empty() || !batch.cancelled_slots.empty()) submit_batch(worker_index);
   }
 }
 
@@ -122,6 +131,7 @@ bool Dispatcher::deliver_answers(Time now) {
   for (uint32_t slot = 0; have_workers_stopped && sends_.get_used_count() > 0; ++slot) {
     if (sends_[slot].sink != nullptr) route_answer(slot, make_unknown_answer(Cause::kNodeStopping), now);
   }
+  if (has_abandoned_sink_ && now >= next_cancellation_) cancel_abandoned_reads(now);
   return has_answers;
 }
 

@@ -8,7 +8,6 @@
 
 #include "rpc/slot_ring.h"
 #include "server/frontend/answer_encoder.h"
-#include "server/frontend/backlog_gate.h"
 #include "server/frontend/request_parser.h"
 #include "server/frontend/send_window.h"
 #include "server/monitoring/frontend_statistics.h"
@@ -21,6 +20,9 @@ class AnswerSink {
  public:
   virtual ~AnswerSink() = default;
 
+  virtual ClientId get_client_id() const = 0;
+  // True once the client has cancelled the call, its deadline has passed or its connection has closed.
+  virtual bool is_abandoned() const = 0;
   virtual SendWindow& get_window() = 0;
   virtual bool accepts_provisional_answers() const = 0;
   virtual size_t get_unsent_bytes() const = 0;
@@ -35,6 +37,12 @@ class Dispatcher {
   // Gives the serialized v1::Transaction `bytes` exactly one final answer, possibly before it returns.
   void dispatch_transaction(std::string_view bytes, AnswerSink& sink, Time now);
   void answer_invalid(uint64_t tag, const absl::Status& cause, AnswerSink& sink);
+  // Returns the id of a new stream. The ids of different threads differ.
+  ClientId allocate_client_id() {
+    return frontend_index_ + stream_count_++ * runtime_.get_node_config().resources.frontend_threads;
+  }
+  // Notes that an AnswerSink with pending sends has been abandoned. Its read-only sends are then cancelled.
+  void on_sink_abandoned() { has_abandoned_sink_ = true; }
   // Hands the admitted sends to the workers.
   void submit_batches();
   // Routes the workers' answers. Once the workers have stopped, the remaining sends are answered as unknown.
@@ -59,12 +67,14 @@ class Dispatcher {
     bool is_final_only : 1 = false;
     bool has_write : 1 = false;
     bool has_results : 1 = false;
+    bool is_cancelled : 1 = false;
 
     bool is_large() const { return request_bytes > kMaxSmallRequestBytes; }
   };
 
   // Returns kNone if the send is admitted.
-  Cause check_admission(ShardId origin, size_t request_bytes, AnswerSink& sink, Time now);
+  Cause check_admission(ShardId origin, size_t request_bytes, AnswerSink& sink);
+  void cancel_abandoned_reads(Time now);
   void submit_batch(size_t worker_index);
   void route_batch(const AnswerBatch& batch, Time now);
   void route_answer(uint32_t slot, const Answer& answer, Time now);
@@ -87,8 +97,10 @@ class Dispatcher {
   rpc::SlotRing<PendingSend> sends_;
   // Indexed by worker.
   std::vector<SendBatch> open_batches_;
-  std::vector<BacklogGate> backlog_gates_;
   std::vector<AnswerBatch> answer_batches_;
+  ClientId stream_count_ = 0;
+  bool has_abandoned_sink_ = false;
+  Time next_cancellation_;
 };
 
 // Returns the part of a node-wide limit that each front-end thread enforces.

@@ -49,6 +49,7 @@ class StreamCall final : public Call, private AnswerSink {
       : Call(environment),
         stream_(&context_),
         window_(environment.limits.stream_in_flight, kInitialResultBytes) {
+    request_close_event();
     environment.services.api.RequestExecuteStream(&context_, &stream_, &environment.queue, &environment.queue,
                                                   begin_operation(CallEvent::kAccepted));
   }
@@ -67,11 +68,8 @@ class StreamCall final : public Call, private AnswerSink {
     if (event == CallEvent::kAccepted && is_ok) open_stream();
     if (event == CallEvent::kRead) receive_batch(is_ok);
     if (event == CallEvent::kWritten) writing_bytes_ = 0;
-    if (event == CallEvent::kWritten && !is_ok) {
-      state_ = State::kClosed;
-      answers_ = {};
-      release_batch();
-    }
+    if ((event == CallEvent::kWritten && !is_ok) || (event == CallEvent::kClosed && is_cancelled()))
+      abandon_stream();
     // Reading at once lets a client with small batches deliver many of them in one iteration.
     consume_input();
   }
@@ -96,6 +94,7 @@ class StreamCall final : public Call, private AnswerSink {
 
   void open_stream() {
     accept_stream_calls(environment_);
+    if (is_abandoned()) return;
     state_ = State::kOpen;
     grpc::Status status = check_transaction_access();
     if (status.ok()) status = register_stream();
@@ -103,6 +102,13 @@ class StreamCall final : public Call, private AnswerSink {
     // Tells the client that the node has accepted the stream.
     writing_bytes_ = 1;
     stream_.SendInitialMetadata(begin_operation(CallEvent::kWritten));
+  }
+
+  void abandon_stream() {
+    state_ = State::kClosed;
+    answers_ = {};
+    release_batch();
+    if (pending_send_count_ > 0) environment_.dispatcher.on_sink_abandoned();
   }
 
   void begin_closing(grpc::Status status) {
@@ -151,6 +157,8 @@ class StreamCall final : public Call, private AnswerSink {
 
   void update_buffered_bytes() { set_buffered_bytes(get_unsent_bytes() + batch_.get_view().size()); }
 
+  ClientId get_client_id() const override { return client_id_; }
+  bool is_abandoned() const override { return state_ == State::kClosed; }
   SendWindow& get_window() override { return window_; }
   bool accepts_provisional_answers() const override { return true; }
   size_t get_unsent_bytes() const override { return answers_.get_byte_count() + writing_bytes_; }
@@ -166,6 +174,7 @@ class StreamCall final : public Call, private AnswerSink {
   }
 
   grpc::ServerAsyncReaderWriter<grpc::ByteBuffer, grpc::ByteBuffer> stream_;
+  const ClientId client_id_ = environment_.dispatcher.allocate_client_id();
   State state_ = State::kAccepting;
   grpc::Status final_status_;
 

@@ -16,6 +16,7 @@ class UnaryCall final : public Call, private AnswerSink {
       : Call(environment), method_(method), responder_(&context_) {
     FrontendServices& services = environment.services;
     grpc::ServerCompletionQueue* const queue = &environment.queue;
+    request_close_event();
     void* const tag = begin_operation(CallEvent::kAccepted);
     switch (method) {
       case UnaryMethod::kExecute:
@@ -35,6 +36,7 @@ class UnaryCall final : public Call, private AnswerSink {
 
  private:
   void handle_event(CallEvent event, bool is_ok) override {
+    if (event == CallEvent::kClosed && is_cancelled()) environment_.dispatcher.on_sink_abandoned();
     if (event != CallEvent::kAccepted || !is_ok) return;
     environment_.add_call(std::make_unique<UnaryCall>(environment_, method_));
     const RequestMessage request(request_);
@@ -49,6 +51,7 @@ class UnaryCall final : public Call, private AnswerSink {
     if (grpc::Status status = check_transaction_access(); !status.ok()) return status;
     add_reference();
     Dispatcher& dispatcher = environment_.dispatcher;
+    if (is_cancelled()) dispatcher.on_sink_abandoned();
     if (method_ == UnaryMethod::kExecute) {
       dispatcher.dispatch_transaction(request, *this, environment_.now);
     } else if (const absl::StatusOr<std::string> transaction = convert_look_up_request(request);
@@ -86,6 +89,11 @@ class UnaryCall final : public Call, private AnswerSink {
                       begin_operation(CallEvent::kFinished));
   }
 
+  // The calls of one connection share an id.
+  ClientId get_client_id() const override {
+    return static_cast<ClientId>(std::hash<std::string>()(context_.peer()));
+  }
+  bool is_abandoned() const override { return is_cancelled(); }
   SendWindow& get_window() override { return environment_.unary_window; }
   bool accepts_provisional_answers() const override { return false; }
   size_t get_unsent_bytes() const override { return 0; }

@@ -46,14 +46,12 @@ ServerOptions limit_server_options(const ClusterConfig& config, ServerOptions op
 // Runs `query` on each worker's thread, and returns the results that are ready by `deadline`.
 template <typename Result>
 std::vector<Result> query_workers(std::span<const std::unique_ptr<WorkerThread>> workers, Time deadline,
-                                  const std::function<Result(const WorkerThread&, const Worker&)>& query) {
+                                  const std::function<Result(const Worker&)>& query) {
   std::vector<std::future<Result>> futures;
   for (const auto& thread : workers) {
     auto promise = std::make_shared<std::promise<Result>>();
     futures.push_back(promise->get_future());
-    thread->post_task([promise, query, thread = thread.get()](Worker& worker) {
-      promise->set_value(query(*thread, worker));
-    });
+    thread->post_task([promise, query](Worker& worker) { promise->set_value(query(worker)); });
   }
   std::vector<Result> results;
   for (std::future<Result>& future : futures) {
@@ -135,9 +133,7 @@ bool NodeRuntime::wait_until_drained(Time deadline) {
   while (read_monotonic_clock() < deadline) {
     std::this_thread::sleep_for(kDrainPollInterval);
     const std::vector<bool> results =
-        query_workers<bool>(workers_, deadline, [](const WorkerThread& thread, const Worker& worker) {
-          return worker.is_drained() && thread.get_send_queue().is_empty();
-        });
+        query_workers<bool>(workers_, deadline, [](const Worker& worker) { return worker.is_drained(); });
     if (std::ranges::count(results, true) == std::ssize(workers_)) return true;
   }
   return false;
@@ -145,9 +141,9 @@ bool NodeRuntime::wait_until_drained(Time deadline) {
 
 absl::StatusOr<std::vector<WorkerStatus>> NodeRuntime::collect_worker_statuses() {
   if (start_count_ == 0 || state_ == NodeState::kStopped) return std::vector<WorkerStatus>();
-  std::vector<WorkerStatus> statuses = query_workers<WorkerStatus>(
-      workers_, read_monotonic_clock() + kStatusTimeout,
-      [](const WorkerThread&, const Worker& worker) { return worker.get_status(); });
+  std::vector<WorkerStatus> statuses =
+      query_workers<WorkerStatus>(workers_, read_monotonic_clock() + kStatusTimeout,
+                                  [](const Worker& worker) { return worker.get_status(); });
   if (statuses.size() == workers_.size()) return statuses;
   return absl::UnavailableError(
       fmt::format("only {} of {} workers reported their status", statuses.size(), workers_.size()));

@@ -10,10 +10,28 @@
 namespace tideline {
 namespace {
 
-// ClientTag::connection is the index of the front-end thread, with this bit set if it needs no provisional
-// answer. ClientTag::request is SendHeader::slot.
-constexpr uint64_t kFinalOnlyBit = uint64_t{1} << 32;
 constexpr size_t kMaxCopiedAnswerBytes = size_t{64} << 10;
+
+// Returns the value of ClientTag::request for a SendHeader::slot.
+uint64_t make_request_key(uint16_t frontend_index, uint32_t slot) {
+  return uint64_t{frontend_index} << 32 | slot;
+}
+
+void submit_sends(Worker& worker, const SendBatch& batch) {
+  for (Decoder decoder(batch.sends); !decoder.is_empty();) {
+    SendHeader header;
+    std::string_view transaction;
+    TIDELINE_CHECK(decoder.read(header, transaction));
+    const ClientTag tag{make_request_key(batch.frontend_index, header.slot), !header.needs_provisional};
+    worker.submit_transaction(tag, header.client, header.origin, transaction);
+  }
+  if (batch.cancelled_slots.empty()) return;
+  std::vector<uint64_t> requests;
+  requests.reserve(batch.cancelled_slots.size());
+  for (const uint32_t slot : batch.cancelled_slots)
+    requests.push_back(make_request_key(batch.frontend_index, slot));
+  worker.cancel_reads(requests);
+}
 
 std::vector<ReplicaDisk> take_disks(NodeStorage& storage, uint16_t worker_index) {
   std::vector<ReplicaDisk> disks;
@@ -45,8 +63,7 @@ void WorkerThread::post_packets(SharedPacketBatch batch) {
 }
 
 void WorkerThread::post_sends(SendBatch batch) {
-  send_queue_.push_batch(std::move(batch));
-  mailbox_.wake_consumer();
+  mailbox_.post_input([&](Inputs& inputs) { inputs.send_batches.push_back(std::move(batch)); });
 }
 
 void WorkerThread::post_task(Task task) {
@@ -66,41 +83,24 @@ void WorkerThread::run_loop(NodeStorage& storage) {
     const Time now = read_monotonic_clock();
     worker.set_time(now, read_wall_clock().count());
     apply_inputs(worker, inputs);
-    submit_sends(worker);
-    const bool has_backlog = !send_queue_.is_empty();
     deadline = worker.finish_iteration();
     publish_outputs();
-    if (has_backlog) {
-      deadline = now;
-    } else {
-      pacer.record_iteration(now);
-      pacer.sleep_until_next_iteration();
-    }
+    pacer.record_iteration(now);
+    pacer.sleep_until_next_iteration();
   }
 }
 
 void WorkerThread::apply_inputs(Worker& worker, Inputs& inputs) {
-  for (const Task& task : inputs.tasks) task(worker);
-  inputs.tasks.clear();
   for (const SharedPacketBatch& batch : inputs.packet_batches) {
     for (const PacketBatch::Packet& packet : batch->packets)
       worker.receive_packet(packet.sender, packet.bytes);
   }
   inputs.packet_batches.clear();
-}
-
-void WorkerThread::submit_sends(Worker& worker) {
-  send_queue_.pop_batches(limits_.send_bytes_per_iteration, send_batches_);
-  for (const SendBatch& batch : send_batches_) {
-    for (Decoder decoder(batch.sends); !decoder.is_empty();) {
-      SendHeader header;
-      std::string_view transaction;
-      TIDELINE_CHECK(decoder.read(header, transaction));
-      const ClientTag tag{batch.frontend_index | (header.needs_provisional ? 0 : kFinalOnlyBit), header.slot};
-      worker.submit_transaction(tag, header.origin, transaction);
-    }
-  }
-  send_batches_.clear();
+  for (SendBatch& batch : inputs.send_batches) submit_sends(worker, std::exchange(batch, {}));
+  inputs.send_batches.clear();
+  // A task sees the effects of all inputs that were posted before it.
+  for (const Task& task : inputs.tasks) task(worker);
+  inputs.tasks.clear();
 }
 
 void WorkerThread::publish_outputs() {
@@ -138,8 +138,7 @@ void WorkerThread::send_large_packet(NodeId receiver, Lane lane,
 }
 
 void WorkerThread::send_answer(ClientTag tag, const Answer& answer) {
-  if (!answer.is_final && (tag.connection & kFinalOnlyBit) != 0) return;
-  const auto frontend_index = static_cast<uint16_t>(tag.connection & ~kFinalOnlyBit);
+  const auto frontend_index = static_cast<uint16_t>(tag.request >> 32);
   AnswerBatch& batch = answer_batches_[frontend_index];
   batch.slots.push_back(static_cast<uint32_t>(tag.request));
   append_encoded(batch.answers, answer);

@@ -11,7 +11,7 @@
 #include "server/runtime/answer_queue.h"
 #include "server/runtime/mailbox.h"
 #include "server/runtime/packet_batch.h"
-#include "server/runtime/send_queue.h"
+#include "server/runtime/send_batch.h"
 #include "server/server_limits.h"
 #include "storage/node_storage.h"
 
@@ -45,18 +45,17 @@ class WorkerThread final : private WorkerHost {
   void post_sends(SendBatch batch);
   void post_task(Task task);
   void wake_thread() { mailbox_.wake_consumer(); }
-  const SendQueue& get_send_queue() const { return send_queue_; }
 
  private:
   struct Inputs {
     std::vector<Task> tasks;
     std::vector<SharedPacketBatch> packet_batches;
+    std::vector<SendBatch> send_batches;
     bool should_stop = false;
   };
 
   void run_loop(NodeStorage& storage);
   void apply_inputs(Worker& worker, Inputs& inputs);
-  void submit_sends(Worker& worker);
   void publish_outputs();
   void queue_packet(OutgoingFrame packet);
 
@@ -69,11 +68,9 @@ class WorkerThread final : private WorkerHost {
   const ServerLimits& limits_;
   WorkerOutputSink& sink_;
   Mailbox<Inputs> mailbox_;
-  SendQueue send_queue_;
 
   // Used only by the thread.
   WorkerConfig config_;
-  std::vector<SendBatch> send_batches_;
   std::vector<OutgoingFrame> peer_packets_;
   std::vector<OutgoingFrame> local_packets_;
   // Indexed by front-end thread.

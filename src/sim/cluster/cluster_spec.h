@@ -23,6 +23,8 @@ struct ClusterSpec {
   Duration max_jitter{100};
   // The maximum time between a worker's first input and its iteration.
   Duration max_wake_delay{50};
+  // A worker that has work left and gets no new input starts its next iteration after this long.
+  Duration iteration_time{0};
   // If false, workers learn of no relay, so a scenario can withhold a message by blocking one link.
   bool has_relays = true;
 };

@@ -32,7 +32,7 @@ bool SimulatedCluster::run_until(const std::function<bool()>& condition, Duratio
 
 SendHandle SimulatedCluster::submit_transaction(NodeId gateway, const Transaction& transaction,
                                                 std::function<void(const Send&)> on_update,
-                                                std::optional<ShardId> worker_shard) {
+                                                std::optional<ShardId> worker_shard, ClientId client) {
   const absl::Status status = validate_transaction(transaction);
   require_condition(status.ok(), "the client submitted an invalid transaction: {}", status.ToString());
   SendHandle send = sends_.start_send(gateway, transaction, std::move(on_update));
@@ -41,11 +41,24 @@ SendHandle SimulatedCluster::submit_transaction(NodeId gateway, const Transactio
     sends_.disconnect_send(send->id);
     return send;
   }
-  node.get_process()->post_input(worker_shard.value_or(send->origin),
-                                 [send, bytes = encode(transaction)](Worker& worker) {
-                                   worker.submit_transaction({.request = send->id}, send->origin, bytes);
-                                 });
+  node.get_process()->post_input(
+      worker_shard.value_or(send->origin), [send, client, bytes = encode(transaction)](Worker& worker) {
+        worker.submit_transaction({.request = send->id}, client, send->origin, bytes);
+      });
   return send;
+}
+
+void SimulatedCluster::cancel_read(const SendHandle& send) {
+  SimulatedNode& node = get_node(send->gateway);
+  if (!node.has_workers()) return;
+  for (SimulatedWorker& worker : node.get_process()->get_workers())
+    worker.post_input([id = send->id](Worker& target) { target.cancel_reads({&id, 1}); });
+}
+
+void SimulatedCluster::set_disk_space(NodeId node, DiskSpace space) {
+  if (!get_node(node).has_workers()) return;
+  get_node(node).get_process()->get_workers().front().post_input(
+      [=](Worker& worker) { worker.set_disk_space(space); });
 }
 
 void SimulatedCluster::request_leader_move(ShardId shard, NodeId node) {

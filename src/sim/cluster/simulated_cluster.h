@@ -34,7 +34,11 @@ class SimulatedCluster {
   // Sends a valid transaction once. `worker_shard` selects the gateway's worker; the default is the origin's.
   SendHandle submit_transaction(NodeId gateway, const Transaction& transaction,
                                 std::function<void(const Send&)> on_update = {},
-                                std::optional<ShardId> worker_shard = std::nullopt);
+                                std::optional<ShardId> worker_shard = std::nullopt, ClientId client = 0);
+  // Tells the gateway that nobody waits for `send`, which is read-only.
+  void cancel_read(const SendHandle& send);
+  // Sets the free space that `node` reports until it restarts.
+  void set_disk_space(NodeId node, DiskSpace space);
   // These are sent once, to the leader of `shard` if there is one, and may be lost.
   void request_leader_move(ShardId shard, NodeId node);
   void request_digest(ShardId shard);

@@ -57,7 +57,8 @@ void SimulatedWorker::request_iteration() {
 void SimulatedWorker::run_iteration() {
   worker_->set_time(clock_.get_time(), clock_.get_wall_clock());
   for (const Input& input : std::exchange(inputs_, {})) input(*worker_);
-  alarm_.request_after(clock_.get_delay_until(worker_->finish_iteration()));
+  alarm_.request_after(
+      std::max(cluster_.spec.iteration_time, clock_.get_delay_until(worker_->finish_iteration())));
   for (Packet& packet : outgoing_packets_)
     packet_sink_(packet.receiver, packet.lane, std::move(packet.bytes));
   outgoing_packets_.clear();

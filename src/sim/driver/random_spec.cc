@@ -20,6 +20,14 @@ NodeMemoryLimits draw_memory_limits(Random& random) {
           .open_packet_bytes = random.draw_element<size_t>({64, 256})};
 }
 
+// With these limits, most sends wait in the queue.
+FairQueueLimits draw_queue_limits(Random& random) {
+  return {.cost_per_iteration = random.draw_element<uint32_t>({1, 20}),
+          .burst_delay = random.draw_element<Duration>({1ms, 100ms}),
+          .timeout = random.draw_element<Duration>({50ms, 2s}),
+          .max_bytes = random.draw_element<size_t>({512, 65536})};
+}
+
 ProtocolOptions draw_options(Random& random) {
   ProtocolOptions options;
   if (random.draw_bool(0.15)) {
@@ -38,7 +46,10 @@ ProtocolOptions draw_options(Random& random) {
   if (random.draw_bool(0.1)) options.max_unconfirmed_bytes = random.draw_element({4096, 32768});
   if (random.draw_bool(0.6)) options.max_cached_epoch_bytes = random.draw_element({0, 512, 4096});
   if (random.draw_bool(0.2)) options.max_in_flight_bytes = random.draw_element({2048, 16384});
-  if (random.draw_bool(0.25)) options.memory_limits = draw_memory_limits(random);
+  if (random.draw_bool(0.25)) {
+    options.memory_limits = draw_memory_limits(random);
+    options.queue_limits = draw_queue_limits(random);
+  }
   return options;
 }
 

@@ -9,6 +9,10 @@ constexpr Duration kPollInterval = 5ms;
 constexpr Duration kProgressTimeout = 120s;
 constexpr size_t kMaxPendingRequestCount = 100;
 constexpr int kMaxBurstSize = 3;
+constexpr ClientId kClientCount = 3;
+// Of this many read-only sends, one is cancelled, after up to kCancellationDelayCount poll intervals.
+constexpr int kCancellationPeriod = 16;
+constexpr int kCancellationDelayCount = 31;
 
 }  // namespace
 
@@ -66,9 +70,14 @@ void WorkloadDriver::submit_send(const checker::OutgoingSend& outgoing) {
   }
   std::optional<ShardId> worker_shard;
   if (random.draw_bool(0.2)) worker_shard = random.draw_index(topology.shards.size());
-  cluster_.submit_transaction(
+  const SendHandle handle = cluster_.submit_transaction(
       random.draw_element(gateways), outgoing.transaction,
-      [this, index = outgoing.index](const Send& send) { record_update(index, send); }, worker_shard);
+      [this, index = outgoing.index](const Send& send) { record_update(index, send); }, worker_shard,
+      outgoing.index % kClientCount);
+  if (handle->request_id.empty() && outgoing.index % kCancellationPeriod == 0) {
+    const Duration delay = outgoing.index % kCancellationDelayCount * kPollInterval;
+    environment_.scheduler.schedule_task(tasks_, delay, [this, handle] { cluster_.cancel_read(handle); });
+  }
 }
 
 void WorkloadDriver::record_update(checker::SendIndex index, const Send& send) {

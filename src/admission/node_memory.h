@@ -1,8 +1,8 @@
 // The bounds on the work in flight that all workers of a node share. See journal/memory-budget.md.
 #pragma once
 
+#include "admission/memory_pool.h"
 #include "model/topology.h"
-#include "protocol/memory_pool.h"
 
 namespace tideline {
 

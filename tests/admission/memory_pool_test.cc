@@ -1,4 +1,4 @@
-#include "protocol/memory_pool.h"
+#include "admission/memory_pool.h"
 
 #include <gtest/gtest.h>
 

@@ -1,0 +1,1 @@
+add_component(admission tideline_model absl::node_hash_map)

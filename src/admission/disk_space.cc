@@ -1,0 +1,39 @@
+#include "admission/disk_space.h"
+
+#include <algorithm>
+
+namespace tideline {
+namespace {
+
+// Covers deletes, and the writes that are admitted before every node has heard of the shortage.
+constexpr uint64_t kMarginBytes = uint64_t{512} << 20;
+constexpr Duration kReportLifetime = std::chrono::seconds(3);
+
+}  // namespace
+
+uint64_t get_disk_reserve_bytes(const DiskUsage& usage) {
+  return std::min(usage.working_bytes + kMarginBytes, usage.capacity_bytes / 2);
+}
+
+DiskSpace classify_disk_space(const DiskUsage& usage, DiskSpace previous) {
+  const uint64_t reserve_bytes = get_disk_reserve_bytes(usage);
+  if (usage.available_bytes < std::min(reserve_bytes / 8, kMarginBytes / 4)) return DiskSpace::kExhausted;
+  const uint64_t min_bytes =
+      previous == DiskSpace::kAmple ? reserve_bytes : reserve_bytes + reserve_bytes / 8;
+  return usage.available_bytes < min_bytes ? DiskSpace::kLow : DiskSpace::kAmple;
+}
+
+void ClusterDiskSpace::record_report(NodeId node, DiskSpace space, Time now) {
+  reports_[node] = {space, now + kReportLifetime};
+  if (space != DiskSpace::kAmple) last_expiry_ = reports_[node].expiry;
+}
+
+DiskSpace ClusterDiskSpace::get_shard_space(const Topology::Shard& shard, Time now) const {
+  DiskSpace space = DiskSpace::kAmple;
+  for (const NodeId node : shard.replicas) {
+    if (now < reports_[node].expiry) space = std::max(space, reports_[node].space);
+  }
+  return space;
+}
+
+}  // namespace tideline

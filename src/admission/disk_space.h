@@ -1,0 +1,57 @@
+// Decides which writes a node's free disk space allows.
+#pragma once
+
+#include <cstdint>
+#include <vector>
+
+#include "base/time.h"
+#include "model/topology.h"
+
+namespace tideline {
+
+enum class DiskSpace : uint8_t {
+  kAmple,
+  // Less than the reserve is free. Of the writes, only deletes are admitted.
+  kLow,
+  // Most of the reserve is used. Even a delete takes space until it is compacted, so no write is admitted.
+  kExhausted,
+  kLast = kExhausted,
+};
+
+struct DiskUsage {
+  uint64_t capacity_bytes = 0;
+  uint64_t available_bytes = 0;
+  // What the log, checkpoints and compactions may take without any new data.
+  uint64_t working_bytes = 0;
+};
+
+// Returns the free space below which a node is kLow.
+uint64_t get_disk_reserve_bytes(const DiskUsage& usage);
+// Leaving kLow takes more free space than entering it, so that the state does not alternate with each
+// compaction.
+DiskSpace classify_disk_space(const DiskUsage& usage, DiskSpace previous);
+
+// What one worker has heard about the disks of all nodes. A write fills the disks of all replicas of its
+// shards.
+class ClusterDiskSpace {
+ public:
+  explicit ClusterDiskSpace(size_t node_count) : reports_(node_count) {}
+
+  void record_report(NodeId node, DiskSpace space, Time now);
+  // True if no node is short of space.
+  bool is_ample(Time now) const { return now >= last_expiry_; }
+  // Returns the worst state among the replicas of `shard`.
+  DiskSpace get_shard_space(const Topology::Shard& shard, Time now) const;
+
+ private:
+  struct Report {
+    DiskSpace space = DiskSpace::kAmple;
+    // A node that has stopped takes no writes, so it must not block those of the other replicas.
+    Time expiry;
+  };
+
+  std::vector<Report> reports_;
+  Time last_expiry_ = Time::min();
+};
+
+}  // namespace tideline

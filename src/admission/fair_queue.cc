@@ -1,0 +1,147 @@
+#include "admission/fair_queue.h"
+
+#include <algorithm>
+
+namespace tideline {
+namespace {
+
+// Another thread can free what a shard lacks without waking the worker.
+constexpr Duration kPollInterval = std::chrono::milliseconds(2);
+constexpr Duration kCleanupInterval = std::chrono::seconds(1);
+// An empty flow may always add a send of this size, so others' large sends cannot get it refused.
+constexpr size_t kGuaranteedFlowBytes = 4096;
+
+uint64_t get_flow_key(const FlowId& id) {
+  return uint64_t{id.client} << 32 | uint64_t{id.gateway} << 16 | id.shard;
+}
+
+}  // namespace
+
+void FairQueue::push_send(const FlowId& id, uint32_t cost, std::string_view message, Time now) {
+  Flow& flow = flows_[get_flow_key(id)];
+  flow.id = id;
+  if (const Cause cause = admit_send(flow, message.size(), now); cause != Cause::kNone)
+    return consumer_.refuse_send(message, cause);
+  flow.sends.push_back({now, cost, std::string(message)});
+  flow.byte_count += flow.sends.back().get_memory_bytes();
+  byte_count_ += flow.sends.back().get_memory_bytes();
+  ++send_count_;
+  if (flow.sends.size() == 1) add_waiting_flow(flow);
+}
+
+Cause FairQueue::admit_send(Flow& flow, size_t byte_count, Time now) const {
+  if (flow.sends.empty() && byte_count <= kGuaranteedFlowBytes) return Cause::kNone;
+  if (!flow.sends.empty()) {
+    const Time arrival = flow.sends.front().arrival;
+    // A pause of the worker since last_iteration_ is no evidence that the flow exceeds its share.
+    const bool is_late = now < flow.overload_end ? now - arrival > limits_.overload_delay
+                                                 : last_iteration_ - arrival > limits_.burst_delay;
+    if (is_late) {
+      flow.overload_end = now + limits_.overload_hold_time;
+      return flow.delay_cause;
+    }
+  }
+  return byte_count_ + flow.byte_count < limits_.max_bytes ? Cause::kNone : Cause::kRequestMemory;
+}
+
+void FairQueue::start_sends() {
+  if (waiting_flows_.empty() || remaining_cost_ <= 0) return;
+  const auto is_later = [](const Flow* left, const Flow* right) {
+    return left->virtual_deadline > right->virtual_deadline;
+  };
+  // The flows from heap_end on are empty or blocked.
+  const auto heap_begin = waiting_flows_.begin();
+  auto heap_end = waiting_flows_.end();
+  std::make_heap(heap_begin, heap_end, is_later);
+  while (heap_end != heap_begin && remaining_cost_ > 0) {
+    std::pop_heap(heap_begin, heap_end--, is_later);
+    Flow& flow = **heap_end;
+    const WaitingSend& send = flow.sends.front();
+    if (const Cause cause = consumer_.try_start_send(flow.id.shard, send.message); cause != Cause::kNone) {
+      flow.delay_cause = cause;
+      continue;
+    }
+    remaining_cost_ -= send.cost;
+    virtual_time_ = std::max(virtual_time_, flow.virtual_deadline);
+    release_send(flow, send);
+    flow.sends.pop_front();
+    if (flow.sends.empty()) continue;
+    schedule_first_send(flow);
+    std::push_heap(heap_begin, ++heap_end, is_later);
+  }
+  std::for_each(heap_begin, heap_end, [](Flow* flow) { flow->delay_cause = Cause::kWorkerQueue; });
+  remove_empty_flows();
+}
+
+Time FairQueue::finish_iteration(Time now) {
+  const bool is_budget_spent = std::exchange(remaining_cost_, limits_.cost_per_iteration) <= 0;
+  last_iteration_ = now;
+  if (now >= next_cleanup_) {
+    next_cleanup_ = now + kCleanupInterval;
+    absl::erase_if(flows_, [&](const auto& entry) {
+      return entry.second.sends.empty() && entry.second.overload_end <= now;
+    });
+  }
+  for (Flow* flow : waiting_flows_) {
+    for (; !flow->sends.empty() && now - flow->sends.front().arrival >= limits_.timeout;
+         flow->sends.pop_front()) {
+      consumer_.refuse_send(flow->sends.front().message, flow->delay_cause);
+      release_send(*flow, flow->sends.front());
+    }
+  }
+  remove_empty_flows();
+  if (waiting_flows_.empty()) return Time::max();
+  return is_budget_spent ? now : now + kPollInterval;
+}
+
+void FairQueue::cancel_sends(NodeId gateway, absl::FunctionRef<bool(std::string_view message)> is_cancelled) {
+  for (Flow* flow : waiting_flows_) {
+    if (flow->id.gateway != gateway) continue;
+    // One rotation keeps the order of the remaining sends.
+    for (size_t count = flow->sends.size(); count > 0; --count) {
+      WaitingSend send = std::move(flow->sends.front());
+      flow->sends.pop_front();
+      if (is_cancelled(send.message)) {
+        consumer_.refuse_send(send.message, Cause::kCancelled);
+        release_send(*flow, send);
+      } else {
+        flow->sends.push_back(std::move(send));
+      }
+    }
+  }
+  remove_empty_flows();
+}
+
+void FairQueue::schedule_first_send(Flow& flow) {
+  // The flow's share of the worker is inversely proportional to `divisor`.
+  const uint64_t divisor =
+      uint64_t{client_counts_[flow.id.gateway]} * flow_counts_[{flow.id.gateway, flow.id.client}];
+  flow.virtual_deadline = virtual_time_ + divisor * flow.sends.front().cost;
+}
+
+void FairQueue::release_send(Flow& flow, const WaitingSend& send) {
+  flow.byte_count -= send.get_memory_bytes();
+  byte_count_ -= send.get_memory_bytes();
+  --send_count_;
+}
+
+void FairQueue::add_waiting_flow(Flow& flow) {
+  waiting_flows_.push_back(&flow);
+  if (++flow_counts_[{flow.id.gateway, flow.id.client}] == 1) ++client_counts_[flow.id.gateway];
+  flow.delay_cause = Cause::kWorkerQueue;
+  schedule_first_send(flow);
+}
+
+void FairQueue::remove_empty_flows() {
+  std::erase_if(waiting_flows_, [&](const Flow* flow) {
+    if (!flow->sends.empty()) return false;
+    const auto flow_count = flow_counts_.find({flow->id.gateway, flow->id.client});
+    if (--flow_count->second == 0) {
+      flow_counts_.erase(flow_count);
+      --client_counts_[flow->id.gateway];
+    }
+    return true;
+  });
+}
+
+}  // namespace tideline

@@ -1,0 +1,58 @@
+#include "protocol/submit_queue.h"
+
+#include <algorithm>
+
+#include "base/check.h"
+
+namespace tideline {
+namespace {
+
+Submit decode_submit(std::string_view fields) {
+  Submit submit;
+  TIDELINE_CHECK(decode(fields, submit));
+  return submit;
+}
+
+}  // namespace
+
+void SubmitQueue::receive_submit(ShardId origin, const Submit& submit, std::string_view fields) {
+  if (shards_by_id_[origin]->get_leader() == nullptr) {
+    context_.router.forward_message({get_message_type<Submit>(), origin}, fields);
+  } else if (queue_.can_bypass() && try_start_submit(origin, submit, fields) == Cause::kNone) {
+    queue_.record_bypass(submit.cost);
+  } else {
+    queue_.push_send({submit.send.node, submit.client, origin}, submit.cost, fields, context_.now);
+  }
+}
+
+Cause SubmitQueue::try_start_submit(ShardId origin, const Submit& submit, std::string_view fields) {
+  Shard& shard = *shards_by_id_[origin];
+  // If the replica has stopped leading, it forwards the message.
+  if (Leader* leader = shard.get_leader()) {
+    if (const Cause cause = leader->admit_transaction(fields.size()); cause != Cause::kNone) return cause;
+  }
+  if (!shard.receive_message(submit.send.node, submit, fields)) ++context_.counters.malformed_messages;
+  return Cause::kNone;
+}
+
+Cause SubmitQueue::try_start_send(ShardId shard, std::string_view message) {
+  return try_start_submit(shard, decode_submit(message), message);
+}
+
+void SubmitQueue::refuse_send(std::string_view message, Cause cause) {
+  context_.outbox.report_abort(decode_submit(message).send, cause);
+}
+
+void SubmitQueue::cancel_sends(NodeId gateway, const CancelledSends& cancelled) {
+  const auto is_cancelled = [&](const SendAddress& send) {
+    return send.node == gateway && send.worker == cancelled.worker &&
+           std::ranges::binary_search(cancelled.ids, send.id);
+  };
+  queue_.cancel_sends(gateway,
+                      [&](std::string_view message) { return is_cancelled(decode_submit(message).send); });
+  for (Shard* shard : shards_by_id_) {
+    if (shard != nullptr && shard->get_leader() != nullptr) shard->get_leader()->cancel_pieces(is_cancelled);
+  }
+}
+
+}  // namespace tideline

@@ -1,0 +1,36 @@
+// Passes each Submit for a leader of this worker through the worker's FairQueue, whichever gateway sent it.
+#pragma once
+
+#include <memory>
+#include <vector>
+
+#include "admission/fair_queue.h"
+#include "protocol/shard.h"
+
+namespace tideline {
+
+class SubmitQueue final : private SendConsumer {
+ public:
+  // `shards_by_id` has the worker's replicas, and null for the other shards.
+  SubmitQueue(Context& context, const std::vector<Shard*>& shards_by_id)
+      : context_(context), shards_by_id_(shards_by_id), queue_(context.options.queue_limits, *this) {}
+
+  // `fields` is the encoding of `submit`.
+  void receive_submit(ShardId origin, const Submit& submit, std::string_view fields);
+  void start_sends() { queue_.start_sends(); }
+  void finish_iteration() { context_.request_wakeup(queue_.finish_iteration(context_.now)); }
+  // Aborts the cancelled sends that wait in the queue, or as pieces of a leader.
+  void cancel_sends(NodeId gateway, const CancelledSends& cancelled);
+  size_t get_send_count() const { return queue_.get_send_count(); }
+
+ private:
+  Cause try_start_submit(ShardId origin, const Submit& submit, std::string_view fields);
+  Cause try_start_send(ShardId shard, std::string_view message) override;
+  void refuse_send(std::string_view message, Cause cause) override;
+
+  Context& context_;
+  const std::vector<Shard*>& shards_by_id_;
+  FairQueue queue_;
+};
+
+}  // namespace tideline

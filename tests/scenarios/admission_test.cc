@@ -1,0 +1,117 @@
+// Fair shares, full disks, cancellation, and the causes that answers name.
+#include <set>
+
+#include "scenarios/scenario.h"
+
+namespace tideline::sim {
+namespace {
+
+class AdmissionScenario : public Scenario {
+ protected:
+  std::string_view await_cause(const SendHandle& send) {
+    await_answer(send);
+    return get_name(send->final.value().answer.verdict.cause);
+  }
+  void set_disk_space(NodeId node, DiskSpace space) {
+    cluster_->set_disk_space(node, space);
+    run_for(500ms);
+  }
+  // Leaves virginia_wallet_ locked, because the decision from singapore is late.
+  void lock_virginia_wallet() {
+    delay_link(kVirginia, kSingapore, 20s);
+    submit_transaction(kVirginia, {make_put(virginia_wallet_, 1), make_put(singapore_wallet_, 1)});
+    run_for(10ms);
+  }
+};
+
+TEST_F(AdmissionScenario, FullDiskOfAFollowerRefusesOnlyNewDataOfItsShards) {
+  const Operations transfer = make_transfer(virginia_wallet_, oregon_wallet_, 1);
+  ASSERT_EQ(execute_request(kVirginia, transfer, "stored-id"), "committed");
+  // Frankfurt has replicas of the shards virginia, frankfurt and singapore.
+  set_disk_space(kFrankfurt, DiskSpace::kLow);
+  EXPECT_EQ(await_cause(submit_transaction(kVirginia, transfer)), "disk_full");
+  const SendHandle credit = submit_transaction(kOregon, make_transfer(oregon_wallet_, virginia_wallet_, 1));
+  EXPECT_EQ(await_cause(credit), "disk_full");
+  EXPECT_EQ(get_provisional_answer(credit), "none");
+  EXPECT_EQ(await_answer(submit_transaction(kVirginia, transfer, "stored-id")), "committed (duplicate)");
+  EXPECT_EQ(await_answer(submit_transaction(kOregon, make_transfer(oregon_wallet_, tokyo_wallet_, 1))),
+            "committed");
+  EXPECT_EQ(
+      await_answer(submit_transaction(kTokyo, {make_get(virginia_wallet_), make_delete(frankfurt_wallet_)})),
+      "committed 99");
+
+  set_disk_space(kFrankfurt, DiskSpace::kExhausted);
+  EXPECT_EQ(await_cause(submit_transaction(kVirginia, {make_delete(virginia_wallet_)})), "disk_full");
+  EXPECT_EQ(await_answer(submit_transaction(kVirginia, {make_get(virginia_wallet_)})), "committed 99");
+
+  set_disk_space(kFrankfurt, DiskSpace::kAmple);
+  EXPECT_EQ(await_answer(submit_transaction(kVirginia, transfer)), "committed");
+}
+
+TEST_F(AdmissionScenario, StoppedNodeWithAFullDiskBlocksNoWrite) {
+  set_disk_space(kFrankfurt, DiskSpace::kLow);
+  get_node(kFrankfurt).crash_process();
+  run_for(4s);
+  EXPECT_EQ(await_answer(submit_transaction(kVirginia, {make_add(virginia_wallet_, 1)})), "committed");
+}
+
+TEST_F(AdmissionScenario, LockTimeoutNamesItsCause) {
+  lock_virginia_wallet();
+  EXPECT_EQ(await_cause(submit_transaction(kVirginia, {make_get(virginia_wallet_)})), "lock_timeout");
+}
+
+TEST_F(AdmissionScenario, MissingLeaderNamesItsCause) {
+  get_node(kVirginia).crash_process();
+  get_node(kOregon).crash_process();
+  run_for(2s);
+  EXPECT_EQ(await_cause(submit_transaction(kTokyo, {make_get(virginia_wallet_)})), "no_leader");
+}
+
+TEST_F(AdmissionScenario, SendWaitsForABackloggedStoreAndThenNamesIt) {
+  get_node(kOregon).set_stores_backlogged(true);
+  EXPECT_EQ(await_cause(submit_transaction(kTokyo, {make_add(oregon_wallet_, 1)})), "store_backlog");
+  const SendHandle send = submit_transaction(kTokyo, {make_add(oregon_wallet_, 1)});
+  run_for(500ms);
+  get_node(kOregon).set_stores_backlogged(false);
+  EXPECT_EQ(await_answer(send), "committed");
+}
+
+TEST_F(AdmissionScenario, CancelledReadEndsInTheQueueOrWhileItWaitsForALock) {
+  lock_virginia_wallet();
+  get_node(kOregon).set_stores_backlogged(true);
+  const std::vector<SendHandle> reads = {submit_transaction(kTokyo, {make_get(oregon_wallet_)}),
+                                         submit_transaction(kTokyo, {make_get(virginia_wallet_)})};
+  const SendHandle other_read = submit_transaction(kTokyo, {make_get(virginia_wallet_)});
+  run_for(300ms);
+  for (const SendHandle& read : reads) cluster_->cancel_read(read);
+  EXPECT_EQ(await_cause(reads[0]), "cancelled");
+  EXPECT_EQ(await_cause(reads[1]), "cancelled");
+  EXPECT_EQ(get_final_answer(other_read), "none");
+  get_node(kOregon).set_stores_backlogged(false);
+}
+
+// Each iteration of a worker starts one send.
+class SlowWorkers : public AdmissionScenario {
+ protected:
+  void configure_cluster(ClusterSpec& spec) override {
+    spec.options.queue_limits.cost_per_iteration = 1;
+    spec.iteration_time = 1ms;
+  }
+};
+
+TEST_F(SlowWorkers, ForwardedBacklogDoesNotDelayLocalClients) {
+  std::vector<SendHandle> forwarded;
+  const auto local = run_sends(200, 10ms, [&](int) {
+    for (int count = 0; count < 100; ++count)
+      forwarded.push_back(submit_transaction(kTokyo, {make_add(make_key(kOregon, "other"), 1)}));
+    return submit_transaction(kOregon, {make_add(oregon_wallet_, 1)});
+  });
+  EXPECT_THAT(await_answers(local), Each("committed"));
+  for (const SendHandle& send : local) EXPECT_LT(send->provisional.value().latency, 20ms);
+  std::set<std::string_view> causes;
+  for (const SendHandle& send : forwarded) causes.insert(await_cause(send));
+  EXPECT_THAT(causes, testing::ElementsAre("none", "worker_queue"));
+}
+
+}  // namespace
+}  // namespace tideline::sim
