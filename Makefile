@@ -6,7 +6,7 @@ PREFIX ?= /usr/local
 comma := ,
 
 # The test programs that run under each sanitizer, by their CTest labels.
-ASAN_SUITES = checker config fuzz net scenarios storage
+ASAN_SUITES = checker config fuzz net scenarios storage storage_sim
 TSAN_SUITES = admin client emulator net server storage
 ASAN_SEED_COUNT = 200
 

@@ -1,12 +1,12 @@
 #include "base/hash.h"
 
 #define XXH_INLINE_ALL
+#include <unistd.h>
 #include <xxhash.h>
 
-#include <algorithm>
 #include <array>
-#include <functional>
-#include <random>
+
+#include "base/check.h"
 
 namespace tideline {
 namespace {
@@ -15,8 +15,8 @@ using HashSecret = std::array<uint32_t, XXH3_SECRET_DEFAULT_SIZE / sizeof(uint32
 
 const HashSecret kProcessSecret = [] {
   HashSecret secret;
-  std::random_device device;
-  std::ranges::generate(secret, std::ref(device));
+  // The storage simulation can replace getentropy, but not std::random_device.
+  TIDELINE_CHECK(getentropy(secret.data(), sizeof(secret)) == 0);
   return secret;
 }();
 

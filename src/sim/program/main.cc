@@ -1,11 +1,9 @@
 // The programs tideline-sim and, linked with the planted bugs, tideline-sim-bugs.
 #include <CLI/CLI.hpp>
-#include <algorithm>
 #include <map>
-#include <thread>
 
 #include "protocol/planted_bug.h"
-#include "sim/program/seed_runner.h"
+#include "sim/program/seed_options.h"
 
 namespace tideline::sim {
 namespace {
@@ -45,24 +43,14 @@ void add_bug_option(CLI::App& app, SeedRange& range) {
 #endif
 
 int run_program(int argc, char** argv) {
-  SeedRange range{.job_count = std::clamp(std::thread::hardware_concurrency(), 1U, kMaxJobCount),
-                  .replay_prefix = argv[0]};
+  SeedRange range{.replay_prefix = argv[0]};
   CLI::App app(
       "Runs simulated clusters under random faults. Exits 0 if every guarantee holds for every seed.");
-  app.option_defaults()->always_capture_default();
-  app.add_option("--seed", range.first_seed, "The first seed")->check(CLI::NonNegativeNumber);
-  app.add_option("--count", range.seed_count, "The number of consecutive seeds")->check(CLI::PositiveNumber);
-  app.add_option("--jobs", range.job_count, "The number of parallel processes")
-      ->check(CLI::Range(1U, kMaxJobCount));
-  app.add_option("--max-failures", range.max_failure_count, "Stop after this many failed seeds")
-      ->check(CLI::PositiveNumber);
-  app.add_flag("--trace", range.is_tracing,
-               "Print faults, replica events, sends and answers, in one process");
+  add_seed_options(app, range);
 #ifdef TIDELINE_WITH_PLANTED_BUGS
   add_bug_option(app, range);
 #endif
   CLI11_PARSE(app, argc, argv);
-  if (range.is_tracing) range.job_count = 1;
 
   const SeedTotals totals = run_seeds(range, run_random_simulation);
   print_totals(totals);

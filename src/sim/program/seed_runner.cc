@@ -79,14 +79,14 @@ void run_seed(const SeedRange& range, const Simulation& simulation, Job& job) {
   std::exit(0);
 }
 
+}  // namespace
+
 std::string describe_exit(int status) {
   if (!WIFSIGNALED(status)) return fmt::format("the process exited with status {}", WEXITSTATUS(status));
   if (WTERMSIG(status) == SIGPROF)
     return fmt::format("it used more than {} s of CPU time", kMaxCpuSecondsPerSeed);
   return fmt::format("the process ended with the signal \"{}\"", strsignal(WTERMSIG(status)));
 }
-
-}  // namespace
 
 SeedTotals run_seeds(const SeedRange& range, const Simulation& simulation) {
   void* memory =

@@ -33,6 +33,8 @@ struct SeedTotals {
 
 using Simulation = std::function<RunStatistics(Environment&)>;
 
+// Describes a nonzero `status` from wait(2).
+std::string describe_exit(int status);
 // Prints the cause and the replay command of each failure to the standard output.
 SeedTotals run_seeds(const SeedRange& range, const Simulation& simulation);
 

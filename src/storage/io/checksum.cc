@@ -1,9 +1,9 @@
 #include "storage/io/checksum.h"
 
-#include <absl/random/random.h>
 #include <fcntl.h>
 #include <isa-l/crc.h>
 #include <isa-l/crc64.h>
+#include <unistd.h>
 
 #include <bit>
 #include <climits>
@@ -37,8 +37,9 @@ uint64_t extend_crc64(uint64_t checksum, std::string_view bytes) {
 }
 
 uint64_t generate_unique_id() {
-  thread_local absl::BitGen generator;
-  return absl::Uniform<uint64_t>(generator) | 1;
+  uint64_t id = 0;
+  TIDELINE_CHECK(getentropy(&id, sizeof(id)) == 0);
+  return id | 1;
 }
 
 std::string wrap_in_envelope(std::string_view payload, uint32_t version) {

@@ -20,7 +20,8 @@ constexpr bool is_supported_format_version(uint32_t version) {
 uint32_t compute_crc32c(std::string_view bytes);
 // CRC-64/XZ. `checksum` is that of the preceding bytes, or 0.
 uint64_t extend_crc64(uint64_t checksum, std::string_view bytes);
-// Returns a nonzero value that no other process or call is expected to return.
+// Returns a nonzero value that no other process or call is expected to return. It is the only source of
+// randomness in src/storage, because the storage simulation can seed it.
 uint64_t generate_unique_id();
 
 std::string wrap_in_envelope(std::string_view payload, uint32_t version = kStorageFormatVersion);

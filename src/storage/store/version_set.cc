@@ -202,7 +202,7 @@ void VersionSet::assign_filters(Version& version) const {
     for (Run& run : version.runs[tree])
       runs_by_cost.emplace_back(estimate_filter_cost(version, tree, run), &run);
   }
-  std::ranges::sort(runs_by_cost);
+  std::ranges::stable_sort(runs_by_cost, {}, &std::pair<uint64_t, Run*>::first);
   for (const auto& [cost, run] : runs_by_cost) {
     for (RunTable& entry : run->tables) {
       const size_t size = entry.table->get_info().filter_size;

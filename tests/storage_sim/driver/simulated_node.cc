@@ -1,0 +1,216 @@
+#include "storage_sim/driver/simulated_node.h"
+
+#include <future>
+#include <thread>
+
+namespace tideline::storage_sim {
+namespace {
+
+using std::chrono::milliseconds;
+
+constexpr std::string_view kVolumePath = "/simulated-volume";
+
+double get_statistic(const NodeStorage& storage, std::string_view name) {
+  const std::vector<StorageStatistic> statistics = storage.get_statistics();
+  return statistics.at(std::ranges::find(statistics, name, &StorageStatistic::name) - statistics.begin())
+      .value;
+}
+
+}  // namespace
+
+SimulatedNode::SimulatedNode(ClusterState& cluster, NodeId node)
+    : cluster_(cluster),
+      context_(cluster.context),
+      node_(node),
+      disk_(context_, fmt::format("node {}", node), context_.random.draw_element<size_t>({512, 4096})),
+      model_(cluster, node) {
+  SimulatedProcess process{&disk_};
+  std::jthread([&] {
+    ThreadScheduler::enter_process(process);
+    const auto [record, number] = model_.make_record();
+    const absl::Status status = NodeStorage::create_storage(get_location(), record);
+    context_.require_condition(status.ok(), "node {}: create_storage failed: {}", node_, status.ToString());
+    model_.mark_record_saved(number);
+  });
+}
+
+bool SimulatedNode::is_settled() const {
+  return is_running() && !process_->is_opening && !process_->should_stop && !process_->exit_time &&
+         !has_damage() && std::ranges::all_of(process_->workers, &WorkerDriver::is_settled);
+}
+
+std::string SimulatedNode::describe_state() const {
+  return fmt::format("node {} (is_running {}, has_damage {}, last failure {:?})", node_, is_running(),
+                     has_damage(), last_failure_);
+}
+
+void SimulatedNode::supervise_process() {
+  if (is_running()) {
+    if (process_->exit_time && context_.get_time() >= *process_->exit_time) kill_process();
+    return;
+  }
+  if (context_.get_time() < restart_time_) return;
+  context_.record_event("node {}: starts", node_);
+  Process& process = *(process_ = &processes_.emplace_back());
+  process.disk = &disk_;
+  process.disk_error_count = disk_.get_error_count();
+  process.damage_count = damage_count_;
+  for (uint16_t index = 0; index < cluster_.worker_count; ++index)
+    process.workers.emplace_back(cluster_, node_, model_);
+  std::thread([this, &process] {
+    ThreadScheduler::enter_process(process);
+    // The process may have been killed before this thread ran.
+    if (process_ == &process) run_process(process);
+  }).detach();
+}
+
+void SimulatedNode::kill_process() {
+  if (!is_running()) return;
+  context_.record_event("node {}: is killed", node_);
+  ++context_.coverage.process_kills;
+  end_process();
+}
+
+void SimulatedNode::cut_power() {
+  context_.record_event("node {}: loses power", node_);
+  ++context_.coverage.power_losses;
+  disk_.get_tree().lose_power(context_.random, context_.coverage);
+  if (is_running()) end_process();
+}
+
+void SimulatedNode::request_clean_stop() {
+  if (!is_running()) return;
+  process_->should_stop = true;
+  context_.scheduler.wake_threads(process_);
+}
+
+void SimulatedNode::wipe_disk() {
+  context_.record_event("node {}: gets an empty disk", node_);
+  if (is_running()) end_process();
+  disk_.get_tree() = {};
+  model_.forget_all_data();
+  checked_damage_count_ = damage_count_;
+}
+
+void SimulatedNode::damage_file() { damage_count_ += disk_.damage_random_file().has_value(); }
+
+void SimulatedNode::wake_workers() {
+  if (!is_running()) return;
+  for (WorkerDriver& worker : process_->workers) worker.wake_worker();
+}
+
+StorageLocation SimulatedNode::get_location() const {
+  return {std::filesystem::path(kVolumePath) / "node", "cluster", &cluster_.topology, node_};
+}
+
+void SimulatedNode::run_process(Process& process) {
+  if (!open_storage(process)) return;
+  std::vector<std::vector<StoredReplica>> replicas_by_worker;
+  std::vector<StoredReplica> replicas;
+  for (uint16_t index = 0; index < cluster_.worker_count; ++index) {
+    replicas_by_worker.push_back(process.storage->take_replicas(index));
+    std::ranges::copy(replicas_by_worker.back(), std::back_inserter(replicas));
+  }
+  model_.check_recovery(*process.storage, replicas, has_damage());
+  process.is_opening = false;
+  // Like a server, it saves its start before it uses its log.
+  save_record(process);
+  run_workers(process, replicas_by_worker);
+  for (auto& peers : cluster_.peers) peers[node_] = nullptr;
+  process.storage.reset();
+  context_.record_event("node {}: has stopped", node_);
+  ++context_.coverage.clean_stops;
+  end_process();
+}
+
+bool SimulatedNode::open_storage(Process& process) {
+  auto storage = NodeStorage::open_storage({
+      .location = get_location(),
+      .options = cluster_.storage_options,
+      .worker_count = cluster_.worker_count,
+      .wake_worker = [&process](uint16_t index) { process.workers.at(index).wake_worker(); },
+      .on_failure = [this, &process](const absl::Status& cause) { handle_failure(process, cause); },
+  });
+  if (!storage.ok()) {
+    handle_failure(process, storage.status());
+    return false;
+  }
+  process.storage = std::move(*storage);
+  return true;
+}
+
+void SimulatedNode::run_workers(Process& process, const std::vector<std::vector<StoredReplica>>& replicas) {
+  const ReplicaHooks hooks{
+      .on_snapshot_installed =
+          [this](ShardId shard, EpochIndex index) {
+            model_.mark_checkpoint_durable(shard, index);
+            count_snapshot();
+          },
+      .get_statistic = [&](std::string_view name) { return get_statistic(*process.storage, name); }};
+  std::vector<std::jthread> threads;
+  for (uint16_t index = 0; index < cluster_.worker_count; ++index) {
+    threads.emplace_back([&, index] {
+      process.workers[index].run_worker(process.storage->get_log(index), replicas[index], hooks);
+    });
+  }
+  while (!process.should_stop) {
+    context_.scheduler.wait_for_wake(&process, context_.get_time() + milliseconds(50));
+    read_statistics(process);
+    if (!cluster_.is_settling && context_.random.draw_chance(20)) save_record(process);
+  }
+  for (WorkerDriver& worker : process.workers) worker.request_stop();
+}
+
+void SimulatedNode::save_record(Process& process) {
+  const auto [record, number] = model_.make_record();
+  const auto saved = std::make_shared<std::promise<void>>();
+  process.storage->save_record(record, [saved] { saved->set_value(); });
+  saved->get_future().wait();
+  model_.mark_record_saved(number);
+}
+
+void SimulatedNode::read_statistics(Process& process) {
+  const auto read_increase = [&](const std::string& name) {
+    const double value = get_statistic(*process.storage, name);
+    return static_cast<uint64_t>(value - std::exchange(process.statistics[name], value));
+  };
+  context_.coverage.checkpoints += read_increase("store_checkpoints_total");
+  context_.coverage.compactions += read_increase("store_compactions_total");
+  if (read_increase("storage_scrub_passes_total") == 0 || process.exit_time) return;
+  checked_damage_count_ = process.damage_count;
+  // Some damage shows only at a start.
+  if (cluster_.is_settling && has_damage()) process.should_stop = true;
+}
+
+void SimulatedNode::count_snapshot() {
+  ++context_.coverage.snapshots;
+  std::set<std::pair<std::filesystem::path, std::string_view>> tables;
+  for (const auto& [path, inode] : disk_.get_tree().list_files()) {
+    context_.coverage.identical_files +=
+        path.extension() == ".sst" && !tables.emplace(path.parent_path(), inode->file.get_contents()).second;
+  }
+}
+
+void SimulatedNode::handle_failure(Process& process, const absl::Status& cause) {
+  last_failure_ = cause.ToString();
+  context_.record_event("node {}: reports {}", node_, last_failure_);
+  const bool is_corruption = absl::IsDataLoss(cause);
+  const bool has_disk_error = disk_.get_error_count() > process.disk_error_count;
+  context_.require_condition(has_damage() || (has_disk_error && !is_corruption),
+                             "node {} reported a failure that no fault explains: {}", node_, last_failure_);
+  context_.coverage.corruption_reports += is_corruption;
+  // Until it exits, its workers go on using the failed storage.
+  process.exit_time = context_.get_time() + context_.random.draw_duration(milliseconds(20));
+}
+
+void SimulatedNode::end_process() {
+  Process& process = *std::exchange(process_, nullptr);
+  context_.coverage.crashes_in_recovery += process.is_opening && !process.exit_time;
+  for (auto& peers : cluster_.peers) peers[node_] = nullptr;
+  disk_.close_all_files();
+  restart_time_ = context_.get_time() +
+                  context_.random.draw_duration(milliseconds(context_.random.draw_element({10, 200})));
+  context_.scheduler.kill_process(process);
+}
+
+}  // namespace tideline::storage_sim

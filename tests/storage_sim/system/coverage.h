@@ -1,0 +1,50 @@
+// The rare events that a range of seeds must reach. A simulation that stops reaching one has stopped testing
+// it.
+#pragma once
+
+#include <cstdint>
+
+// clang-format off
+#define TIDELINE_STORAGE_PROBES(X)                                                                 \
+  X(process_kills, "Processes killed with the page cache intact")                                  \
+  X(power_losses, "Power losses")                                                                  \
+  X(clean_stops, "Storages closed in order")                                                       \
+  X(crashes_in_recovery, "Crashes inside open_storage")                                            \
+  X(torn_files, "Files that kept only some of their unsynced sectors")                             \
+  X(dropped_directory_changes, "Unsynced creations, renames and removals that were lost")          \
+  X(failed_syncs, "Syncs that failed")                                                             \
+  X(failed_operations, "Other file operations that failed with EIO")                               \
+  X(full_disk_errors, "Operations that failed with ENOSPC")                                        \
+  X(damaged_files, "Files with a flipped bit, truncated or removed")                               \
+  X(corruption_reports, "Running nodes that reported corruption")                                  \
+  X(rebuilds, "Replicas that started empty after damage or a wiped disk")                          \
+  X(lost_batches, "Recoveries that dropped a submitted batch")                                     \
+  X(kept_unsynced_batches, "Recoveries that kept a batch that was not reported as synced")         \
+  X(replaced_epochs, "Appends that replaced epochs")                                               \
+  X(recycled_files, "Files that were overwritten from their start")                                \
+  X(relocations, "Unapplied epochs that outlived the log segment that they were written to")       \
+  X(log_reads, "Log reads that returned epochs")                                                   \
+  X(truncated_log_reads, "Log reads of epochs that the log no longer had")                         \
+  X(checkpoints, "Completed checkpoints")                                                          \
+  X(compactions, "Completed compactions")                                                          \
+  X(backlogs, "Iterations in which a backlogged store delayed an epoch")                           \
+  X(snapshots, "Installed snapshots")                                                              \
+  X(identical_files, "Snapshots installed while a disk had two files with equal contents")         \
+  X(cached_reads, "Reads answered from memory")                                                    \
+  X(background_reads, "Reads answered by another thread")                                          \
+  X(scans, "Scans")                                                                                \
+  X(limited_scans, "Scans that stopped at max_entries or max_bytes")                               \
+  X(equal_digests, "Digests compared with another of the same rows")                               \
+  X(largest_values, "Values of kMaxValueBytes that were read back")                                \
+  X(largest_keys, "Rows with kMaxPartitionBytes and kMaxItemBytes that were read back")
+// clang-format on
+
+namespace tideline::storage_sim {
+
+struct Coverage {
+#define TIDELINE_DECLARE_PROBE(name, description) uint64_t name = 0;
+  TIDELINE_STORAGE_PROBES(TIDELINE_DECLARE_PROBE)
+#undef TIDELINE_DECLARE_PROBE
+};
+
+}  // namespace tideline::storage_sim
