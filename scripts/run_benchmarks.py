@@ -77,6 +77,7 @@ def format_result(result: dict[str, Any]) -> str:
         f"excess {format_quantiles(result['excess_ms'])}",
         f"cpu {cpu['servers']:.1f}/{cpu['emulator']:.1f}/{cpu['clients']:.1f}",
         f"{result['peak_memory_bytes']['servers'] / 1e9:.1f} GB",
+        f"bytes written {result['bytes_written_per_transaction_with_final_flush']}",
         f"elections {result['election_count']}",
     ]
     if result.get("fault"):

@@ -28,6 +28,14 @@ std::shared_ptr<grpc::ChannelCredentials> make_credentials(const std::filesystem
       {read_file(files.ca_certificate), read_file(files.private_key), read_file(files.certificate)});
 }
 
+// Throws if `result` is a failure that a repeated request would meet again.
+void check_not_refused(const grpc::Status& result, const NodeReport& node) {
+  if (result.ok() || result.error_code() == grpc::UNAVAILABLE ||
+      result.error_code() == grpc::DEADLINE_EXCEEDED)
+    return;
+  throw std::runtime_error(fmt::format("node {} refused the request: {}", node.name, result.error_message()));
+}
+
 // Calls `list_causes` until it returns no cause of further waiting.
 void poll_until_done(Duration timeout, std::string_view goal,
                      const std::function<std::vector<std::string>()>& list_causes) {
@@ -166,11 +174,8 @@ bool AdminClient::send_request(const ClusterStatus& status, const Request& reque
   context.set_deadline(std::chrono::system_clock::now() + kRequestTimeout);
   Response response;
   const grpc::Status result = (connect_to_node(target->address).get()->*method)(&context, request, &response);
-  if (result.ok() || result.error_code() == grpc::UNAVAILABLE ||
-      result.error_code() == grpc::DEADLINE_EXCEEDED)
-    return true;
-  throw std::runtime_error(
-      fmt::format("node {} refused the request: {}", target->name, result.error_message()));
+  check_not_refused(result, *target);
+  return true;
 }
 
 ClusterStatus AdminClient::collect_status(Duration timeout) const {
@@ -220,6 +225,25 @@ void AdminClient::move_leader(ShardId shard, const std::string& node_name, Durat
     if (leader == node_name) return std::vector<std::string>();
     std::vector<std::string> causes = status.list_problems();
     if (!leader.empty()) causes.insert(causes.begin(), "the leader is " + leader);
+    return causes;
+  });
+}
+
+void AdminClient::flush_write_buffers(Duration timeout) const {
+  poll_until_done(timeout, "empty write buffers", [&] {
+    std::vector<std::string> causes;
+    for (const NodeReport& node : nodes_) {
+      grpc::ClientContext context;
+      context.set_deadline(std::chrono::system_clock::now() + kRequestTimeout);
+      v1::RequestFlushResponse response;
+      const grpc::Status result = connect_to_node(node.address)->RequestFlush(&context, {}, &response);
+      check_not_refused(result, node);
+      if (!result.ok()) {
+        causes.push_back(fmt::format("node {}: {}", node.name, result.error_message()));
+      } else if (response.write_buffer_bytes() > 0) {
+        causes.push_back(fmt::format("node {} buffers {} bytes", node.name, response.write_buffer_bytes()));
+      }
+    }
     return causes;
   });
 }

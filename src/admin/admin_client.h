@@ -54,6 +54,9 @@ class AdminClient {
   // epoch. It works under load, and needs all three replicas.
   std::vector<ReplicaComparison> compare_replicas(const std::vector<ShardId>& shards, Duration timeout) const;
 
+  // Returns once no node has a row in a write buffer, which needs a pause in the writes.
+  void flush_write_buffers(Duration timeout) const;
+
  private:
   std::unique_ptr<v1::Admin::Stub> connect_to_node(const std::string& address) const;
   NodeReport fetch_node_report(NodeReport node, Duration timeout) const;

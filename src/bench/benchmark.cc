@@ -8,7 +8,6 @@
 #include "bench/connection.h"
 #include "bench/fault_injector.h"
 #include "bench/generator/generator_process.h"
-#include "bench/process_usage.h"
 #include "bench/report/text_report.h"
 #include "bench/result_file.h"
 #include "cluster/core_partition.h"
@@ -29,35 +28,6 @@ uint32_t choose_generators_per_site(const ClusterConfig& config, const RunPlan& 
       std::ceil(peak_rate / static_cast<double>(config.sites.size()) / kMaxGeneratorRate));
   const size_t gateway_count = std::max<size_t>(count_gateways(config, 0), 1);
   return (needed_count + gateway_count - 1) / gateway_count * gateway_count;
-}
-
-// Samples the processes of `cluster` each second, so that a killed node's writes still count.
-LocalUsage measure_local_usage(const LocalCluster& cluster, const RunPlan& plan) {
-  std::map<pid_t, ProcessUsage> first_samples;
-  std::map<pid_t, ProcessUsage> last_samples;
-  const std::optional<pid_t> emulator_pid = cluster.find_emulator_pid();
-  const auto sample_process = [&](std::optional<pid_t> pid) {
-    const std::optional<ProcessUsage> usage = pid ? read_process_usage(*pid) : std::nullopt;
-    if (!usage) return;
-    first_samples.try_emplace(*pid, *usage);
-    last_samples[*pid] = *usage;
-  };
-  plan.run_periodically(plan.get_measured_interval(), std::chrono::seconds(1), [&](Duration) {
-    sample_process(emulator_pid);
-    for (NodeId node = 0; node < cluster.get_config().nodes.size(); ++node)
-      sample_process(cluster.find_node_pid(node));
-  });
-  LocalUsage usage;
-  for (const auto& [pid, last] : last_samples) {
-    const ProcessUsage& first = first_samples.at(pid);
-    if (pid == emulator_pid) {
-      usage.emulator_cpu_time = last.cpu_time - first.cpu_time;
-      usage.emulator_peak_memory_bytes = last.peak_memory_bytes;
-    } else if (first.written_bytes && last.written_bytes) {
-      usage.written_bytes = usage.written_bytes.value_or(0) + *last.written_bytes - *first.written_bytes;
-    }
-  }
-  return usage;
 }
 
 void check_nodes_run(const LocalCluster& cluster) {
@@ -102,7 +72,7 @@ void Benchmark::read_initial_balances() {
   auditor_.read_initial_balances();
 }
 
-Json Benchmark::run_plan(RunPlan plan) {
+Json Benchmark::run_plan(RunPlan plan, FinalFlush final_flush) {
   const ClusterConfig& config = target_.config;
   LocalCluster* cluster = target_.local_cluster.get();
   if (plan.generators_per_site == 0) plan.generators_per_site = choose_generators_per_site(config, plan);
@@ -115,7 +85,8 @@ Json Benchmark::run_plan(RunPlan plan) {
   plan.start_unix_ms = (read_wall_clock() + (is_cold_start ? kColdStartDelay : kStartDelay)).count() / 1000;
   print_progress(fmt::format("\nRunning {} at {} transactions/s\n{}", escape_text(plan.workload_name),
                              format_number(plan.rate), format_progress_header()));
-  std::future<LocalUsage> local_usage;
+  std::optional<LocalUsageMeter> meter;
+  std::future<void> measurement;
   std::future<Duration> injection_delay;
   std::list<GeneratorProcess> generators;
   for (SiteId site = 0; site < config.sites.size(); ++site) {
@@ -127,7 +98,8 @@ Json Benchmark::run_plan(RunPlan plan) {
     }
   }
   if (cluster != nullptr) {
-    local_usage = std::async(std::launch::async, [&] { return measure_local_usage(*cluster, plan); });
+    meter.emplace(*cluster);
+    measurement = std::async(std::launch::async, [&] { meter->measure_run(plan); });
     if (needs_injection(plan.fault.kind) && !is_cold_start) {
       injection_delay = std::async(std::launch::async, [&] { return inject_fault(*cluster, plan); });
     }
@@ -139,11 +111,21 @@ Json Benchmark::run_plan(RunPlan plan) {
   }
 
   RunOutcome outcome{.plan = plan, .load_seconds = load_seconds_, .restart_seconds = restart_seconds};
-  if (local_usage.valid()) outcome.local_usage = local_usage.get();
+  if (measurement.valid()) measurement.get();
   if (injection_delay.valid()) outcome.injection_delay = injection_delay.get();
   if (cluster != nullptr) check_nodes_run(*cluster);
   FileList files;
   for (GeneratorProcess& generator : generators) files.push_back(generator.wait_for_result());
+  if (meter && final_flush == FinalFlush::kMeasure) {
+    print_progress("Flushing the write buffers\n");
+    try {
+      meter->measure_final_flush();
+    } catch (const std::runtime_error& error) {
+      // The audit and all other figures are still valid.
+      print_progress(fmt::format("The final flush is not measured: {}\n", escape_text(error.what())));
+    }
+  }
+  if (meter) outcome.local_usage = meter->get_usage();
   print_progress("Auditing\n\n");
   const Time audit_start_time = read_monotonic_clock();
   outcome.measurements = merge_generator_results(files, config.sites.size(), &auditor_);

@@ -18,6 +18,9 @@ struct Target {
   OverwritePolicy overwrite_policy = OverwritePolicy::kRefuse;
 };
 
+// Whether a run on a local cluster ends with a flush of all write buffers, which makes a next run easier.
+enum class FinalFlush : uint8_t { kSkip, kMeasure };
+
 // Starts a temporary cluster, and says so on `output`.
 Target start_temporary_target(const LocalClusterOptions& options, std::ostream& output);
 
@@ -33,7 +36,7 @@ class Benchmark {
   void read_initial_balances();
 
   // Returns the summary. This method sets the start time, and generators_per_site if that is 0.
-  Json run_plan(RunPlan plan);
+  Json run_plan(RunPlan plan, FinalFlush final_flush);
 
  private:
   void print_progress(const std::string& text) const;

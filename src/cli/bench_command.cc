@@ -85,7 +85,7 @@ bench::RunPlan make_local_plan(BenchFlags& flags) {
 
 bench::Json run_trial(bench::Benchmark& benchmark, const bench::Target& target, const bench::RunPlan& plan) {
   if (target.local_cluster) target.local_cluster->wait_until_healthy(kHealthTimeout);
-  bench::Json summary = benchmark.run_plan(plan);
+  bench::Json summary = benchmark.run_plan(plan, bench::FinalFlush::kSkip);
   if (summary["audit_passed"] == true) {
     fmt::print("At {}/s: {} confirmed/s, p99 excess {} ms\n", bench::format_number(plan.rate),
                bench::format_number(summary["confirmed_per_second"]),
@@ -101,7 +101,8 @@ void run_bench(BenchFlags& flags) {
   bench::Benchmark benchmark(target, plan.make_workload(), plan.account_count, flags.cluster.options.program,
                              std::cout);
   flags.skips_load ? benchmark.read_initial_balances() : benchmark.load_accounts();
-  if (!flags.finds_capacity) return flags.report.publish_summary(benchmark.run_plan(plan));
+  if (!flags.finds_capacity)
+    return flags.report.publish_summary(benchmark.run_plan(plan, bench::FinalFlush::kMeasure));
   flags.report.publish_summary(bench::find_capacity(plan.rate, [&](uint32_t rate) {
     plan.rate = rate;
     ++plan.seed;
@@ -117,7 +118,7 @@ void run_demo(PlanFlags flags) {
   bench::Target target = bench::start_temporary_target(options, std::cout);
   bench::Benchmark benchmark(target, workload, *flags.account_count, options.program, std::cout);
   benchmark.load_accounts();
-  const bench::Json summary = benchmark.run_plan(flags.make_plan(target.config));
+  const bench::Json summary = benchmark.run_plan(flags.make_plan(target.config), bench::FinalFlush::kSkip);
   std::cout << bench::format_summary(summary, bench::Detail::kBrief);
   if (summary["audit_passed"] == false) throw std::runtime_error("the audit failed");
   std::cout << "\nThe provisional answer comes from the client's own site. A confirmation needs a copy at a "

@@ -1,7 +1,6 @@
 #include "cli/bench_flags.h"
 
 #include <fmt/format.h>
-#include <unistd.h>
 
 #include <iostream>
 #include <random>
@@ -10,6 +9,7 @@
 #include "bench/report/plot.h"
 #include "bench/report/text_report.h"
 #include "bench/workload/account_groups.h"
+#include "config/machine_limits.h"
 
 namespace tideline {
 namespace {
@@ -54,7 +54,7 @@ uint32_t choose_default_account_count(const bench::Workload& workload) {
   if (workload.default_account_count) return *workload.default_account_count;
   constexpr uint64_t kMinFullMemoryBytes = uint64_t{96} << 30;
   constexpr uint32_t kAccountBytes = 100;
-  const auto memory_bytes = static_cast<uint64_t>(sysconf(_SC_PHYS_PAGES)) * sysconf(_SC_PAGESIZE);
+  const uint64_t memory_bytes = get_usable_memory_bytes();
   const bool is_large_machine = count_cores() >= 24 && memory_bytes >= kMinFullMemoryBytes;
   const uint64_t count =
       is_large_machine ? kFullAccountCount : std::min<uint64_t>(100'000 * count_cores(), memory_bytes >> 14);

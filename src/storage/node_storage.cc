@@ -73,6 +73,11 @@ class DiskNodeStorage final : public NodeStorage {
     });
   }
 
+  size_t request_checkpoints() override {
+    scheduler_.request_all_buffers();
+    return scheduler_.get_memory_bytes();
+  }
+
   std::vector<StorageStatistic> get_statistics() const override {
     const NodeLog::Statistics log = log_->get_statistics();
     const StoreCounters& store = context_.counters;

@@ -105,6 +105,8 @@ class NodeStorage {
   // Starts to replace the node record atomically and durably, then calls `on_saved` from a storage thread.
   virtual void save_record(std::string record, std::function<void()> on_saved) = 0;
   virtual LogSequence get_synced_sequence() const = 0;
+  // Makes a checkpoint due in every store that has buffered rows. Returns the memory of all write buffers.
+  virtual size_t request_checkpoints() = 0;
   // Always returns the same names in the same order.
   virtual std::vector<StorageStatistic> get_statistics() const = 0;
 };

@@ -171,6 +171,21 @@ TEST(BenchCommand, TheManualsWorkloadFileRuns) {
   EXPECT_GT(summary["counts"]["rejections"], 0);
 }
 
+TEST(BenchCommand, ARunEndsWithAFlushOfTheWriteBuffers) {
+  const auto cluster = start_cluster();
+  const Json summary = run_for_json(
+      fmt::format("bench transfers {} --duration 1 --dir {}", kSmallRun, cluster->get_directory().string()));
+  // A run of this size fills no write buffer.
+  for (const NodeConfig& node : cluster->get_config().nodes) {
+    EXPECT_TRUE(std::ranges::any_of(std::filesystem::recursive_directory_iterator(node.data_directory),
+                                    [](const auto& entry) { return entry.path().extension() == ".sst"; }))
+        << node.name;
+  }
+  // Both are null or 0 where the kernel counts no written bytes, as on tmpfs.
+  EXPECT_GE(summary.at("bytes_written_per_transaction_with_final_flush"),
+            summary.at("bytes_written_per_transaction"));
+}
+
 TEST(BenchCommand, UnknownOutcomesAreResolvedBeforeTheAudit) {
   for (const char* workload : {"payments", "interactive"}) {
     // The floor between distant sites exceeds this timeout.

@@ -107,6 +107,7 @@ def check_certificates(cluster: LocalCluster) -> Iterator[str]:
             calls = [(services.TidelineStub(channel).Execute, api.Transaction(), data_status),
                      (admin.GetStatus, api.GetStatusRequest(), admin_status),
                      (admin.RequestDigest, api.RequestDigestRequest(), admin_status),
+                     (admin.RequestFlush, api.RequestFlushRequest(), admin_status),
                      (admin.MoveLeader, api.MoveLeaderRequest(node_name=node["name"]), admin_status)]
             for method, request, expected_status in calls:
                 status = get_call_status(lambda: method(request, timeout=PROGRESS_TIMEOUT_SECONDS))

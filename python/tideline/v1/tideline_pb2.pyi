@@ -326,6 +326,16 @@ class RequestDigestResponse(_message.Message):
     __slots__ = []
     def __init__(self) -> None: ...
 
+class RequestFlushRequest(_message.Message):
+    __slots__ = []
+    def __init__(self) -> None: ...
+
+class RequestFlushResponse(_message.Message):
+    __slots__ = ["write_buffer_bytes"]
+    WRITE_BUFFER_BYTES_FIELD_NUMBER: _ClassVar[int]
+    write_buffer_bytes: int
+    def __init__(self, write_buffer_bytes: _Optional[int] = ...) -> None: ...
+
 class Result(_message.Message):
     __slots__ = ["bytes_value", "entries", "integer_value", "is_scan", "operation_index"]
     BYTES_VALUE_FIELD_NUMBER: _ClassVar[int]

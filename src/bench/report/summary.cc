@@ -123,6 +123,9 @@ Json summarize_resources(const RunOutcome& outcome, uint64_t confirmed_count) {
                                                    outcome.plan.duration_ms))},
       {"bytes_written", has_written_bytes ? Json(*local->written_bytes) : Json()},
       {"bytes_written_per_transaction", has_written_bytes ? divide(*local->written_bytes) : Json()},
+      {"bytes_written_per_transaction_with_final_flush", local && local->written_bytes_with_final_flush
+                                                             ? divide(*local->written_bytes_with_final_flush)
+                                                             : Json()},
       {"wan_bytes", if_sampled(servers.wan_bytes)},
       {"wan_bytes_per_transaction", if_sampled(divide(servers.wan_bytes))},
       {"election_count", if_sampled(servers.election_count)},

@@ -5,6 +5,7 @@
 
 #include "bench/accounts/auditor.h"
 #include "bench/generator/measurements.h"
+#include "bench/local_usage.h"
 
 namespace tideline::bench {
 
@@ -18,13 +19,6 @@ constexpr double kMaxSustainedExcessMs = 500;
 
 // Elections and the clients' failover should be over this long after a fault's start.
 constexpr Duration kFailoverDuration = std::chrono::milliseconds(1500);
-
-// What only the machine of a local cluster can measure.
-struct LocalUsage {
-  Duration emulator_cpu_time{0};
-  uint64_t emulator_peak_memory_bytes = 0;
-  std::optional<uint64_t> written_bytes;
-};
 
 struct RunOutcome {
   RunPlan plan;

@@ -74,12 +74,13 @@ std::string format_resources(const Json& summary) {
   return fmt::format(
       "CPU          servers {}, emulator {}, clients {} us per transaction; busiest node {} cores\n"
       "Peak memory  servers {}, emulator {}, clients {} MB\n"
-      "Bytes        {} written to disk and {} sent over the WAN per transaction\n"
+      "Bytes        {} written to disk ({} with the final flush) and {} sent over the WAN per transaction\n"
       "Elections    {}\n",
       format_figure(cpu["servers"], 1), format_figure(cpu["emulator"], 1), format_figure(cpu["clients"], 1),
       format_figure(summary["busiest_node_cores"], 1), format_megabytes(memory["servers"]),
       format_megabytes(memory["emulator"]), format_megabytes(memory["clients"]),
       format_figure(summary["bytes_written_per_transaction"]),
+      format_figure(summary["bytes_written_per_transaction_with_final_flush"]),
       format_figure(summary["wan_bytes_per_transaction"]), format_figure(summary["election_count"]));
 }
 

@@ -46,6 +46,14 @@ grpc::Status AdminService::RequestDigest(grpc::ServerContext* context,
   return grpc::Status::OK;
 }
 
+grpc::Status AdminService::RequestFlush(grpc::ServerContext* context, const v1::RequestFlushRequest*,
+                                        v1::RequestFlushResponse* response) {
+  grpc::Status status = check_caller_role(runtime_.get_config(), *context, CertificateRole::kAdmin);
+  if (status.ok()) status = check_serving(runtime_);
+  if (status.ok()) response->set_write_buffer_bytes(runtime_.get_storage().request_checkpoints());
+  return status;
+}
+
 grpc::Status AdminService::check_shard_request(const grpc::ServerContext& context, uint32_t shard) const {
   grpc::Status permission = check_caller_role(runtime_.get_config(), context, CertificateRole::kAdmin);
   if (!permission.ok()) return permission;

@@ -16,6 +16,8 @@ class AdminService final : public v1::Admin::Service {
                           v1::MoveLeaderResponse* response) override;
   grpc::Status RequestDigest(grpc::ServerContext* context, const v1::RequestDigestRequest* request,
                              v1::RequestDigestResponse* response) override;
+  grpc::Status RequestFlush(grpc::ServerContext* context, const v1::RequestFlushRequest* request,
+                            v1::RequestFlushResponse* response) override;
 
  private:
   // Fails unless the caller is an admin, `shard` exists and the node is serving.

@@ -44,6 +44,7 @@ class NodeRuntime final : private WorkerOutputSink, private PeerListener {
   uint64_t get_start_count() const { return start_count_.load(); }
   Duration get_uptime() const { return read_monotonic_clock() - start_time_; }
   const NodeStorage& get_storage() const { return *storage_; }
+  NodeStorage& get_storage() { return *storage_; }
   const PeerExchange& get_peer_exchange() const { return *exchange_; }
   // The front-end threads share these pools, for ServerLimits::node_buffer_bytes and large_request_bytes.
   MemoryPool& get_buffer_pool() { return buffer_pool_; }

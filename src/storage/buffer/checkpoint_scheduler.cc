@@ -17,6 +17,13 @@ void CheckpointScheduler::add_memory(size_t bytes, Member* member) {
   while (request_largest_buffer()) continue;
 }
 
+void CheckpointScheduler::request_all_buffers() {
+  const std::lock_guard lock(mutex_);
+  for (Member& member : members_) {
+    if (member.open_buffer_bytes > 0 && !member.is_checkpoint_requested.exchange(true)) member.wake_worker();
+  }
+}
+
 void CheckpointScheduler::close_buffer(Member& member) {
   const std::lock_guard lock(mutex_);
   member.open_buffer_bytes = 0;

@@ -31,6 +31,8 @@ class CheckpointScheduler {
   // All memory enters here, and is reconsidered at once: either a checkpoint can free it, or a flush will.
   // `member` is null unless the memory belongs to its open buffer.
   void add_memory(size_t bytes, Member* member);
+  // Asks every member whose open buffer is not empty for a checkpoint.
+  void request_all_buffers();
   // The member's open buffer is being flushed or discarded.
   void close_buffer(Member& member);
   // Wakes all workers when the backlog ends.
