@@ -19,6 +19,8 @@ void Gateway::submit_transaction(ClientTag tag, ClientId client, ShardId origin,
   uint16_t operation_count = 0;
   if (!Decoder(transaction).read(request_id, send->age, operation_count) || send->age == 0)
     send->age = context_.wall_clock;
+  // An age from the future would lose every lock conflict, in each resend.
+  send->age = std::min(send->age, context_.wall_clock);
   context_.router.send_to_leader(origin, Submit{{context_.node, context_.worker_index, send->id},
                                                 send->age,
                                                 client,

@@ -34,5 +34,19 @@ TEST_F(Clocks, StartWithWrongClocksAtTwoSitesDoesNotMoveStamps) {
   expect_correct_stamps();
 }
 
+TEST_F(Clocks, AgeFromTheFutureIsReplacedByTheCurrentTime) {
+  // An isolated gateway aborts its sends, and the answer has the age for the resend.
+  isolate_node(kVirginia);
+  run_for(3s);
+  const Operations operations = {make_put(virginia_wallet_, 1)};
+  const Duration now = get_node(kVirginia).get_clock().get_true_wall_clock();
+  for (const auto& [age, expected_age] : {std::pair{now - 1h, now - 1h}, {now + 1h, now}}) {
+    const SendHandle send =
+        cluster_->submit_transaction(kVirginia, {"id", static_cast<uint64_t>(age.count()), operations});
+    ASSERT_THAT(await_answer(send), testing::StartsWith("aborted"));
+    EXPECT_LT(std::chrono::abs(Duration(send->final->answer.age) - expected_age), 1min);
+  }
+}
+
 }  // namespace
 }  // namespace tideline::sim
