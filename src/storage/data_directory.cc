@@ -252,7 +252,8 @@ void DataDirectory::complete_layout() {
     create_unsynced_directory(directory);
     File(file_system_, directory / kPlaceholderName, O_WRONLY | O_CREAT);
   }
-  for (const Path& directory : new_directories) sync_directory(file_system_, directory);
+  // An existing placeholder may be that of a process that stopped before this sync.
+  for (const ShardId shard : shards_) sync_directory(file_system_, get_store_directory(shard));
   sync_directory(file_system_, directory_ / "data");
   write_envelope_file(file_system_, directory_ / "data" / kIdentityName, encode(identity_));
 }

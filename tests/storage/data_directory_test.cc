@@ -31,6 +31,13 @@ class DataDirectoryTest : public ::testing::Test {
   const Path directory_ = node_.config.location.directory;
 };
 
+// A process may have stopped between creating a store's placeholder and syncing it. A power loss would then
+// leave an empty directory, which the next start refuses.
+TEST_F(DataDirectoryTest, StartSyncsTheDirectoriesOfStoresWithoutACheckpoint) {
+  node_.reopen();
+  EXPECT_THAT(node_.file_system.take_synced_paths(), testing::Contains(node_.get_store_directory()));
+}
+
 TEST_F(DataDirectoryTest, ReturnsTheLastSavedRecord) {
   node_.reopen();
   EXPECT_EQ(node_.storage->get_recovered_record(), TestNode::kInitialRecord);
