@@ -17,8 +17,10 @@ std::pair<std::string, uint64_t> DurabilityModel::make_record() {
 }
 
 void DurabilityModel::forget_all_data() {
-  cluster_.context.coverage.rebuilds += cluster_.histories.size();
   log_ = {};
+  for (ShardId shard = 0; shard < cluster_.histories.size(); ++shard) {
+    log_.reset_shard(shard, {.vote_state = {.recovered_start = VoteState::kDamaged}});
+  }
   synced_sequence_ = 0;
   checkpoint_indexes_.clear();
   saved_record_number_ = 0;
@@ -27,8 +29,18 @@ void DurabilityModel::forget_all_data() {
 void DurabilityModel::check_recovery(const NodeStorage& storage, const std::vector<StoredReplica>& replicas,
                                      bool has_damage) {
   check_record(storage.get_recovered_record(), has_damage);
+  // A lower sequence reports damage to the end of the log, because the node's witnesses compare it.
+  const bool has_lost_batches = storage.get_recovered_sequence() < synced_sequence_;
   check_sequence(storage.get_recovered_sequence(), has_damage);
-  for (const StoredReplica& replica : replicas) check_replica(replica, has_damage);
+  for (const StoredReplica& replica : replicas) {
+    check_consistency(replica);
+    if (has_damage && (has_lost_batches || replica.log.vote_state.is_damaged())) {
+      accept_loss(replica, has_lost_batches);
+    } else {
+      check_completeness(replica, has_damage);
+    }
+    checkpoint_indexes_[replica.shard] = replica.checkpoint.index;
+  }
 }
 
 void DurabilityModel::check_record(const std::optional<std::string>& record, bool has_damage) {
@@ -36,7 +48,8 @@ void DurabilityModel::check_record(const std::optional<std::string>& record, boo
   if (!record) {
     context.require_condition(has_damage || saved_record_number_ == 0,
                               "node {} has lost its record, although no file was damaged", node_);
-    return forget_all_data();
+    saved_record_number_ = 0;
+    return;
   }
   uint64_t number = 0;
   context.require_condition(
@@ -45,7 +58,6 @@ void DurabilityModel::check_record(const std::optional<std::string>& record, boo
   saved_record_number_ = number;
 }
 
-// After damage to the end of the log, the lower sequence is the report: the node's witnesses compare it.
 void DurabilityModel::check_sequence(LogSequence sequence, bool has_damage) {
   RunContext& context = cluster_.context;
   context.require_condition(
@@ -58,34 +70,62 @@ void DurabilityModel::check_sequence(LogSequence sequence, bool has_damage) {
   synced_sequence_ = sequence;
 }
 
-void DurabilityModel::check_replica(const StoredReplica& replica, bool has_damage) {
+std::string DurabilityModel::get_name(const StoredReplica& replica) const {
+  return fmt::format("node {} shard {}", node_, replica.shard);
+}
+
+void DurabilityModel::check_consistency(const StoredReplica& replica) const {
   RunContext& context = cluster_.context;
   const ShardHistory& history = cluster_.histories[replica.shard];
-  const std::string name = fmt::format("node {} shard {}", node_, replica.shard);
-  const EpochIndex index = replica.checkpoint.index;
-  const std::vector<Epoch>& epochs = replica.log.epochs;
-  context.record_event("{}: recovered a checkpoint at epoch {} and {} epochs", name, index, epochs.size());
+  EpochIndex index = replica.checkpoint.index;
+  context.record_event("{}: recovered a checkpoint at epoch {} and {} epochs, is_damaged {}",
+                       get_name(replica), index, replica.log.epochs.size(),
+                       replica.log.vote_state.is_damaged());
   context.require_condition(index <= history.get_last_index() &&
                                 replica.checkpoint.metadata == history.get_checkpoint_metadata(index),
-                            "{}: the recovered checkpoint at epoch {} was never written", name, index);
+                            "{}: the recovered checkpoint at epoch {} was never written", get_name(replica),
+                            index);
+  for (const Epoch& epoch : replica.log.epochs) {
+    context.require_condition(epoch.index == ++index && history.is_known(epoch),
+                              "{}: recovered epoch {} of term {}, which was never its epoch {}",
+                              get_name(replica), epoch.index, epoch.term, index);
+  }
+}
 
-  // Losing a checkpoint is harmless while the log has all of its epochs.
-  EpochIndex& durable_index = checkpoint_indexes_[replica.shard];
-  const auto first_uncommitted =
-      std::ranges::find_if(epochs, [&](const Epoch& epoch) { return !history.is_committed(epoch); });
+void DurabilityModel::accept_loss(const StoredReplica& replica, bool has_lost_batches) {
+  const VoteState& actual = replica.log.vote_state;
+  const VoteState expected = log_.replay_shard(replica.shard, 0).vote_state;
+  cluster_.context.require_condition(
+      has_lost_batches || (actual.term == expected.term && actual.voted_for == expected.voted_for),
+      "{}: the damaged replica has a vote of term {}, expected term {}", get_name(replica), actual.term,
+      expected.term);
+  cluster_.context.coverage.damaged_replicas += !expected.is_damaged();
+  log_.reset_shard(replica.shard, replica.log);
+}
+
+void DurabilityModel::check_completeness(const StoredReplica& replica, bool has_damage) {
+  RunContext& context = cluster_.context;
+  const EpochIndex index = replica.checkpoint.index;
+  const std::vector<Epoch>& epochs = replica.log.epochs;
+  // Losing a checkpoint to damage is harmless while the log has all of its epochs.
+  const auto first_uncommitted = std::ranges::find_if_not(
+      epochs, [&](const Epoch& epoch) { return cluster_.histories[replica.shard].is_committed(epoch); });
+  // A replica that has yet to recover may discard its store to make room for a snapshot.
+  const bool may_discard_store = replica.log.vote_state.is_damaged() && epochs.empty();
+  const EpochIndex durable_index = may_discard_store ? 0 : checkpoint_indexes_[replica.shard];
   context.require_condition(durable_index <= index + (has_damage ? first_uncommitted - epochs.begin() : 0),
-                            "{}: recovered a checkpoint at epoch {}, but one at epoch {} was durable", name,
-                            index, durable_index);
-  durable_index = index;
+                            "{}: recovered a checkpoint at epoch {}, but one at epoch {} was durable",
+                            get_name(replica), index, durable_index);
 
   const RecoveredLog expected = log_.replay_shard(replica.shard, index);
-  context.require_condition(encode(replica.log.vote_state) == encode(expected.vote_state),
-                            "{}: recovered a vote state of term {}, expected term {}", name,
-                            replica.log.vote_state.term, expected.vote_state.term);
-  context.require_condition(std::ranges::equal(epochs, expected.epochs, is_same_epoch) &&
-                                (epochs.empty() || epochs.front().index == index + 1),
-                            "{}: the {} recovered epochs are not the {} expected ones after epoch {}", name,
-                            epochs.size(), expected.epochs.size(), index);
+  context.require_condition(
+      encode(replica.log.vote_state) == encode(expected.vote_state),
+      "{}: recovered a vote state of term {} (is_damaged {}), expected term {} (is_damaged {})",
+      get_name(replica), replica.log.vote_state.term, replica.log.vote_state.is_damaged(),
+      expected.vote_state.term, expected.vote_state.is_damaged());
+  context.require_condition(std::ranges::equal(epochs, expected.epochs, is_same_epoch),
+                            "{}: the {} recovered epochs are not the {} expected ones after epoch {}",
+                            get_name(replica), epochs.size(), expected.epochs.size(), index);
 }
 
 }  // namespace tideline::storage_sim

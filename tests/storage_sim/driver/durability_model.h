@@ -26,7 +26,11 @@ class DurabilityModel {
  private:
   void check_record(const std::optional<std::string>& record, bool has_damage);
   void check_sequence(LogSequence sequence, bool has_damage);
-  void check_replica(const StoredReplica& replica, bool has_damage);
+  std::string get_name(const StoredReplica& replica) const;
+  // What a replica recovers must have been written, whatever it has lost.
+  void check_consistency(const StoredReplica& replica) const;
+  void accept_loss(const StoredReplica& replica, bool has_lost_batches);
+  void check_completeness(const StoredReplica& replica, bool has_damage);
 
   ClusterState& cluster_;
   const NodeId node_;

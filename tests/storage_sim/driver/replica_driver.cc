@@ -52,6 +52,7 @@ void ReplicaDriver::run_step() {
     for (int count = random.draw_integer(0, 6); count > 0; --count) checker_.start_random_read();
     if (random.draw_chance(50)) checker_.start_random_scan();
   }
+  if (random.draw_chance(10)) checker_.cancel_random_read();
   if (random.draw_chance(3)) log_driver_.start_random_read();
   // The port permits a checkpoint that is not due, also during the previous one.
   if (pause_ == Pause::kNone && state_.applied_index > 0 && !state_.store.is_backlogged() &&

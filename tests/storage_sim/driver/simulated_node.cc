@@ -86,10 +86,11 @@ void SimulatedNode::request_clean_stop() {
 
 void SimulatedNode::wipe_disk() {
   context_.record_event("node {}: gets an empty disk", node_);
-  if (is_running()) end_process();
   disk_.get_tree() = {};
   model_.forget_all_data();
+  is_wiped_ = true;
   checked_damage_count_ = damage_count_;
+  if (is_running()) end_process();
 }
 
 void SimulatedNode::damage_file() { damage_count_ += disk_.damage_random_file().has_value(); }
@@ -131,12 +132,26 @@ bool SimulatedNode::open_storage(Process& process) {
       .wake_worker = [&process](uint16_t index) { process.workers.at(index).wake_worker(); },
       .on_failure = [this, &process](const absl::Status& cause) { handle_failure(process, cause); },
   });
-  if (!storage.ok()) {
+  if (storage.ok()) {
+    process.storage = std::move(*storage);
+    is_wiped_ = false;
+  } else if (absl::IsFailedPrecondition(storage.status()) && (is_wiped_ || has_damage())) {
+    context_.record_event("node {}: reports {}", node_, storage.status().ToString());
+    declare_loss(process);
+  } else {
     handle_failure(process, storage.status());
-    return false;
   }
-  process.storage = std::move(*storage);
-  return true;
+  return storage.ok();
+}
+
+// Does what the manual tells an operator to do with a refused directory.
+void SimulatedNode::declare_loss(Process& process) {
+  const absl::Status status = NodeStorage::declare_loss(get_location());
+  // Damage has destroyed both copies of the identity.
+  if (absl::IsFailedPrecondition(status) && damage_count_ > checked_damage_count_ + 1) return wipe_disk();
+  if (!status.ok()) return handle_failure(process, status);
+  ++context_.coverage.declared_losses;
+  process.exit_time = context_.get_time();
 }
 
 void SimulatedNode::run_workers(Process& process, const std::vector<std::vector<StoredReplica>>& replicas) {

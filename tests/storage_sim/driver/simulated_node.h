@@ -46,6 +46,7 @@ class SimulatedNode {
   bool has_damage() const { return damage_count_ > checked_damage_count_; }
   void run_process(Process& process);
   bool open_storage(Process& process);
+  void declare_loss(Process& process);
   void run_workers(Process& process, const std::vector<std::vector<StoredReplica>>& replicas);
   void save_record(Process& process);
   void read_statistics(Process& process);
@@ -61,6 +62,8 @@ class SimulatedNode {
   std::deque<Process> processes_;
   Process* process_ = nullptr;
   Time restart_time_;
+  // No process has opened the storage since the disk was wiped.
+  bool is_wiped_ = false;
   uint64_t damage_count_ = 0;
   // The damage up to this count has been repaired, or has passed both a recovery and a scrub. It justifies no
   // later failure.

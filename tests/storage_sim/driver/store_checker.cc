@@ -34,6 +34,13 @@ void StoreChecker::start_digest() {
   replica_.store.start_digest(replica_.applied_index);
 }
 
+void StoreChecker::cancel_random_read() {
+  // The read may also have completed.
+  const ReadId id = last_read_id_ - replica_.random.draw_index(std::min<ReadId>(last_read_id_ + 1, 8));
+  replica_.context.coverage.cancelled_reads += reads_.erase(id);
+  replica_.store.cancel_read(id);
+}
+
 void StoreChecker::check_result(const ReadCompleted& result) {
   const auto entry = reads_.extract(result.id);
   replica_.require_condition(!entry.empty(), "read {} completed, but is not pending", result.id);

@@ -18,6 +18,7 @@ class StoreChecker {
   // Scans all partitions, reads a sample of the keys, and computes a digest.
   void start_full_check();
   void start_digest();
+  void cancel_random_read();
 
   void check_result(const ReadCompleted& result);
   void check_result(const DigestComputed& result);

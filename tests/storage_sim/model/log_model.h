@@ -22,6 +22,16 @@ class LogModel {
     batches_.erase(batches_.upper_bound(sequence), batches_.end());
   }
 
+  // Makes `log` the shard's state at the last batch.
+  void reset_shard(ShardId shard, const RecoveredLog& log) {
+    for (auto& [sequence, batch] : batches_) {
+      std::erase_if(batch, [&](const Record& record) { return record.shard == shard; });
+    }
+    Batch& batch = batches_[get_last_sequence()];
+    batch.push_back({shard, log.vote_state});
+    for (const Epoch& epoch : log.epochs) batch.push_back({shard, epoch});
+  }
+
   // Returns what a recovery must return if the store has a checkpoint at `checkpoint_index`.
   RecoveredLog replay_shard(ShardId shard, EpochIndex checkpoint_index) const {
     RecoveredLog log;

@@ -17,7 +17,8 @@
   X(full_disk_errors, "Operations that failed with ENOSPC")                                        \
   X(damaged_files, "Files with a flipped bit, truncated or removed")                               \
   X(corruption_reports, "Running nodes that reported corruption")                                  \
-  X(rebuilds, "Replicas that started empty after damage or a wiped disk")                          \
+  X(damaged_replicas, "Replicas that reported a loss at their start")                              \
+  X(declared_losses, "Refused directories that declare_loss accepted")                             \
   X(lost_batches, "Recoveries that dropped a submitted batch")                                     \
   X(kept_unsynced_batches, "Recoveries that kept a batch that was not reported as synced")         \
   X(replaced_epochs, "Appends that replaced epochs")                                               \
@@ -32,6 +33,7 @@
   X(identical_files, "Snapshots installed while a disk had two files with equal contents")         \
   X(cached_reads, "Reads answered from memory")                                                    \
   X(background_reads, "Reads answered by another thread")                                          \
+  X(cancelled_reads, "Pending reads and scans that were cancelled")                                \
   X(scans, "Scans")                                                                                \
   X(limited_scans, "Scans that stopped at max_entries or max_bytes")                               \
   X(equal_digests, "Digests compared with another of the same rows")                               \

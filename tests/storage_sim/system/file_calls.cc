@@ -4,6 +4,7 @@
 #include <dirent.h>
 #include <fcntl.h>
 #include <sys/file.h>
+#include <sys/statvfs.h>
 #include <unistd.h>
 
 #include <cstdarg>
@@ -167,6 +168,12 @@ int statx(int directory, const char* path, int flags, unsigned mask, struct stat
              .stx_ino = basic.st_ino,
              .stx_size = static_cast<uint64_t>(basic.st_size),
              .stx_mtime = {basic.st_mtime}};
+  return 0;
+}
+
+int statvfs(const char* path, struct statvfs* status) noexcept {
+  TIDELINE_FORWARD_UNLESS_SIMULATED(AT_FDCWD, statvfs, path, status);
+  *status = {.f_frsize = 1, .f_bavail = disk->get_available_bytes()};
   return 0;
 }
 
