@@ -4,6 +4,12 @@
 
 namespace tideline {
 
+absl::Status initialize_data_directory(const ClusterConfig& config, NodeId node) {
+  const Topology topology = config.make_topology();
+  return NodeStorage::create_storage(make_storage_location(config, topology, node),
+                                     PeerSessions::create_record(topology));
+}
+
 absl::Status declare_data_lost(const ClusterConfig& config, NodeId node) {
   const Topology topology = config.make_topology();
   return NodeStorage::declare_loss(make_storage_location(config, topology, node));

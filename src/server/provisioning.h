@@ -9,6 +9,9 @@
 
 namespace tideline {
 
+// Creates the data directory of `node` in a new cluster. Fails if the directory exists and is not empty.
+absl::Status initialize_data_directory(const ClusterConfig& config, NodeId node);
+
 // Accepts that the missing or empty parts of the directory are lost, so that the next start rebuilds them
 // from the other nodes. Fails if nothing is missing.
 absl::Status declare_data_lost(const ClusterConfig& config, NodeId node);

@@ -90,12 +90,6 @@ class NodeServer final : public Server {
 
 }  // namespace
 
-absl::Status initialize_data_directory(const ClusterConfig& config, NodeId node) {
-  const Topology topology = config.make_topology();
-  return NodeStorage::create_storage(make_storage_location(config, topology, node),
-                                     PeerSessions::create_record(topology));
-}
-
 absl::StatusOr<std::unique_ptr<Server>> start_server(const ClusterConfig& config, ServerOptions options) {
   if (absl::Status status = check_listen_addresses(config, options); !status.ok()) return status;
   // Debian builds Abseil with a deadlock detector, which records a stack trace for the locks that gRPC takes.

@@ -4,7 +4,6 @@
 #include <absl/status/statusor.h>
 
 #include <memory>
-#include <vector>
 
 #include "config/cluster_config.h"
 #include "model/ids.h"
@@ -17,14 +16,8 @@ struct ServerOptions {
   NodeId node = 0;
   // Allows listen addresses other than loopback without TLS.
   bool is_insecure = false;
-  // Sites that an operator declared lost, whose witnesses the node does not wait for.
-  std::vector<SiteId> waived_sites;
   ServerLimits limits;
 };
-
-// Creates the data directory of `node` in a new cluster. Fails if the directory exists and is not empty.
-// A node that starts without this step takes its disk for lost, and rebuilds it from the other nodes.
-absl::Status initialize_data_directory(const ClusterConfig& config, NodeId node);
 
 // A running node.
 class Server {

@@ -128,13 +128,39 @@ class DiskNodeStorage final : public NodeStorage {
       log = {.checkpoint_index = version->checkpoint->index, .snapshot_index = version->snapshot_index};
     }
     open_log(std::move(shard_logs), damage);
-    for (const ShardId shard : damage.shards) {
-      spdlog::error("shard {} has to recover: discarding the store in {}", shard,
-                    directory_.get_store_directory(shard).string());
-      directory_.discard_store(shard);
-      open_store(shard);
-    }
+    for (const ShardId shard : damage.shards) discard_store(shard, "it is damaged");
     directory_.clear_reported_damage();
+    discard_stores_without_space();
+  }
+
+  // A replica that has lost its epochs continues from its checkpoint if the leader's log reaches back to it.
+  // Otherwise it stores a snapshot beside that checkpoint, and so it keeps one only if the disk can hold
+  // both.
+  void discard_stores_without_space() {
+    uint64_t reserved_bytes = config_.options.log_retention_bytes;
+    for (const ShardId shard : directory_.get_shards()) {
+      if (!log_->has_lost_all_epochs(shard)) continue;
+      uint64_t store_bytes = 0;
+      stores_.at(shard).get_durable_version()->visit_tables(
+          [&](const auto& table) { store_bytes += table->get_info().size; });
+      if (store_bytes == 0) continue;
+      const Path path = directory_.get_store_directory(shard);
+      if (reserved_bytes + store_bytes <= context_.file_system.get_available_bytes(path)) {
+        reserved_bytes += store_bytes;
+      } else {
+        discard_store(shard, "the disk has no space for a snapshot beside it");
+      }
+    }
+  }
+
+  // The log must have marked the replica as damaged, and have none of its epochs.
+  void discard_store(ShardId shard, std::string_view reason) {
+    spdlog::error("shard {} has to recover: discarding the store in {}, because {}", shard,
+                  directory_.get_store_directory(shard).string(), reason);
+    stores_.erase(shard);
+    directory_.discard_store(shard);
+    log_->set_checkpoint(shard, 0, 0);
+    open_store(shard);
   }
 
   void open_store(ShardId shard) {

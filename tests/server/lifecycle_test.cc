@@ -2,6 +2,7 @@
 #include <thread>
 
 #include "grpc/health/v1/health.grpc.pb.h"
+#include "server/provisioning.h"
 #include "server/test_client.h"
 
 namespace tideline {

@@ -5,6 +5,7 @@
 
 #include "base/throw_on_error.h"
 #include "cluster/ports.h"
+#include "server/provisioning.h"
 
 namespace tideline {
 namespace {

@@ -170,6 +170,13 @@ TEST_F(DamageTest, AnOlderSegmentCostsOnlyTheEpochsOfTheShardsThatNeedIt) {
   EXPECT_EQ(node_.read_row(make_key("p", "a")), encode(Value::make_bytes(row_)));
 }
 
+TEST_F(DamageTest, AReplicaWithoutEpochsKeepsItsCheckpointOnlyIfASnapshotFitsBesideIt) {
+  flip_byte(get_segment(2), kPageBytes + 500);
+  node_.file_system.available_bytes =
+      node_.config.options.log_retention_bytes + get_file_size(get_table()) * 3 / 2;
+  expect_replicas_after_any_interruption({"8+0!", "0+0!", "8+2"});
+}
+
 TEST_F(DamageTest, DamageInTheLastSegmentMakesAllReplicasRecoverFromWhatPrecedesIt) {
   remove_path(get_segment(0));
   flip_byte(get_segment(0), 3 * kPageBytes + 500);

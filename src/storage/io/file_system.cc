@@ -3,6 +3,7 @@
 #include <fcntl.h>
 #include <sys/file.h>
 #include <sys/stat.h>
+#include <sys/statvfs.h>
 #include <sys/sysmacros.h>
 #include <unistd.h>
 
@@ -44,6 +45,12 @@ ssize_t FileSystem::write_bytes(const Path& /*path*/, int descriptor, std::strin
 int FileSystem::sync_file(const Path& /*path*/, int descriptor, bool is_directory) {
   // Only fsync is documented to make the entries of a directory durable.
   return is_directory ? fsync(descriptor) : fdatasync(descriptor);
+}
+
+uint64_t FileSystem::get_available_bytes(const Path& path) {
+  struct statvfs status {};
+  check_result(statvfs(path.c_str(), &status), "stat the file system of", path);
+  return uint64_t{status.f_bavail} * status.f_frsize;
 }
 
 char* AlignedBuffer::reserve_bytes(size_t size) {

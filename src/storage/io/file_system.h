@@ -22,7 +22,7 @@ constexpr size_t kPageBytes = 4096;
 
 constexpr size_t round_up_to_page(size_t size) { return (size + kPageBytes - 1) / kPageBytes * kPageBytes; }
 
-// The system calls that make data durable. Tests override them to inject faults.
+// The system calls that make data durable or measure the disk. Tests override them to inject faults.
 class FileSystem {
  public:
   virtual ~FileSystem() = default;
@@ -30,6 +30,8 @@ class FileSystem {
   // These follow pwrite and fdatasync: a failure returns -1 and sets errno.
   virtual ssize_t write_bytes(const Path& path, int descriptor, std::string_view bytes, uint64_t offset);
   virtual int sync_file(const Path& path, int descriptor, bool is_directory);
+  // The free space of the volume of `path`. Throws StorageError.
+  virtual uint64_t get_available_bytes(const Path& path);
 };
 
 // Page-aligned memory for O_DIRECT.

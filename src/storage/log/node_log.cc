@@ -68,6 +68,12 @@ void NodeLog::stop_threads() {
   retirement_pool_.stop_threads();
 }
 
+bool NodeLog::has_lost_all_epochs(ShardId shard) const {
+  const std::lock_guard lock(index_mutex_);
+  const ShardLog& log = index_.shards.at(shard);
+  return log.vote_state.is_damaged() && log.last_index == 0;
+}
+
 LogSequence NodeLog::submit_batch(LogBatch batch) {
   queued_bytes_ += batch.encoded_size;
   std::unique_lock lock(queue_mutex_);

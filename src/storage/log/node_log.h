@@ -55,6 +55,8 @@ class NodeLog {
   void stop_threads();
 
   RecoveredLog take_recovered_log(ShardId shard) { return std::move(recovered_logs_.at(shard)); }
+  // True if the shard's replica is damaged and has no epoch in the log.
+  bool has_lost_all_epochs(ShardId shard) const;
   LogSequence submit_batch(LogBatch batch);
   LogSequence get_synced_sequence() const { return synced_sequence_.load(std::memory_order_acquire); }
   // True while the unsynced batches exceed their memory budget.
