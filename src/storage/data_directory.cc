@@ -159,10 +159,11 @@ void DataDirectory::discard_store(ShardId shard) {
   const Path destination = get_discarded_store_directory(shard);
   create_directory(file_system_, destination);
   // Without this file, the directory might be empty after the rebuild's transfer is abandoned.
-  File(file_system_, directory / kPlaceholderName, O_WRONLY | O_CREAT);
+  const File placeholder(file_system_, directory / kPlaceholderName, O_WRONLY | O_CREAT);
   // The manifest goes last: until then, a restart finds the store damaged and continues here.
   std::vector<std::string> names = list_entries(directory);
-  std::ranges::stable_partition(names, [](const std::string& name) { return name != "manifest"; });
+  std::stable_partition(names.begin(), names.end(),
+                        [](const std::string& name) { return name != "manifest"; });
   for (const std::string& name : names) {
     if (name != kPlaceholderName && name != kIncomingName) rename_path(directory / name, destination / name);
   }
@@ -250,7 +251,7 @@ void DataDirectory::complete_layout() {
   create_directory(file_system_, directory_ / "data");
   for (const Path& directory : new_directories) {
     create_unsynced_directory(directory);
-    File(file_system_, directory / kPlaceholderName, O_WRONLY | O_CREAT);
+    const File placeholder(file_system_, directory / kPlaceholderName, O_WRONLY | O_CREAT);
   }
   // An existing placeholder may be that of a process that stopped before this sync.
   for (const ShardId shard : shards_) sync_directory(file_system_, get_store_directory(shard));

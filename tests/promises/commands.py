@@ -51,7 +51,7 @@ def check_fixed_settings(cluster: LocalCluster) -> Iterator[str]:
 
 
 def check_data_directories(cluster: LocalCluster) -> Iterator[str]:
-    """A node refuses a missing directory and a wrong cluster file, and leaves a foreign directory as it is."""
+    """A node refuses a missing directory or a wrong cluster file, and leaves foreign data as it is."""
     directory = cluster.directory / "refusals"
     shutil.copytree(cluster.tls_directory, directory / cluster.tls_directory.name)
     config_file, text = directory / "cluster.toml", (cluster.directory / "cluster.toml").read_text()
