@@ -45,7 +45,11 @@ const BufferedRow& WriteBuffer::append_row(const RowKey& key, const Value& value
   ++row_count_;
   if (tree == kRequestTree)
     max_request_prefix_ = std::max(max_request_prefix_, load_key_prefix(row->get_key()));
-  if (is_indexed_) index_row(tree, rows.extents.size() - 1, *row);
+  if (is_indexed_) {
+    // Reading the partition back from the new row would wait for its stores.
+    index_row(tree, rows.extents.size() - 1, *row,
+              tree == kItemTree ? hash_keyed(key.partition) : compute_chain_hash(tree, row->get_key()));
+  }
   return *row;
 }
 
@@ -77,7 +81,9 @@ void WriteBuffer::enable_index(const WriteBuffer* predecessor) {
     if (predecessor != nullptr)
       rows.expected_chain_count = predecessor->trees_[tree].chains.get_entry_count();
     for (size_t index = 0; index < rows.extents.size(); ++index) {
-      visit_rows(rows.extents[index], [&](const BufferedRow& row) { index_row(tree, index, row); });
+      visit_rows(rows.extents[index], [&](const BufferedRow& row) {
+        index_row(tree, index, row, compute_chain_hash(tree, row.get_key()));
+      });
     }
   }
 }
@@ -93,21 +99,21 @@ inline uint64_t WriteBuffer::TreeRows::get_reference(size_t extent_index, const 
   return (extent_index + 1) * BlockPool::kBlockBytes + offset;
 }
 
-void WriteBuffer::index_row(Tree tree, size_t extent_index, const BufferedRow& row) {
+void WriteBuffer::index_row(Tree tree, size_t extent_index, const BufferedRow& row, uint64_t chain_hash) {
   TreeRows& rows = trees_[tree];
   if (rows.pending_rows.size() == kMaxPendingRowCount) link_pending_rows(rows);
-  rows.pending_rows.push_back(
-      {compute_chain_hash(tree, row.get_key()), rows.get_reference(extent_index, row)});
+  rows.pending_rows.push_back({chain_hash, rows.get_reference(extent_index, row)});
 }
 
 void WriteBuffer::link_pending_rows(TreeRows& rows) {
+  const size_t initial_bytes = rows.chains.get_memory_bytes();
   for (const PendingRow& row : rows.pending_rows) rows.chains.prefetch_entry(row.hash);
   for (const auto& [hash, reference] : rows.pending_rows) {
     rows.get_row(reference)->previous =
         rows.get_row(rows.chains.exchange_reference(hash, reference, kMatchAnyChain));
   }
   rows.pending_rows.clear();
-  update_memory_bytes();
+  if (rows.chains.get_memory_bytes() != initial_bytes) update_memory_bytes();
 }
 
 const BufferedRow* WriteBuffer::find_chain(Tree tree, uint64_t chain_hash) {

@@ -7,6 +7,7 @@
 #include <memory>
 #include <vector>
 
+#include "base/check.h"
 #include "base/prefetch.h"
 #include "storage/buffer/block_pool.h"
 #include "storage/buffer/chain_index.h"
@@ -45,7 +46,10 @@ void visit_rows(const RowExtent& extent, auto visit) {
 // The index links the items of one partition into a chain, and gives each request a chain of its own. Chains
 // whose hashes collide are merged, so readers compare keys.
 inline uint64_t compute_chain_hash(Tree tree, std::string_view stored_key) {
-  return hash_keyed(tree == kRequestTree ? stored_key : get_partition_prefix(stored_key));
+  if (tree == kRequestTree) return hash_keyed(stored_key);
+  std::string_view partition;
+  TIDELINE_CHECK(Decoder(stored_key.substr(sizeof(uint32_t))).read(partition));
+  return hash_keyed(partition);
 }
 
 // Returns the newest row with `stored_key` in the chain that starts at `row`, or null.
@@ -120,7 +124,7 @@ class WriteBuffer {
   };
 
   void add_extent(TreeRows& rows, size_t row_size);
-  void index_row(Tree tree, size_t extent_index, const BufferedRow& row);
+  void index_row(Tree tree, size_t extent_index, const BufferedRow& row, uint64_t chain_hash);
   void link_pending_rows(TreeRows& rows);
   // Adds a bounded number of rows to `rows.keys`. Returns true if it then covers all rows.
   bool extend_key_index(TreeRows& rows);
