@@ -7,6 +7,9 @@
 
 namespace tideline {
 
+// `value` is an encoded Value.
+inline bool is_tombstone_value(std::string_view value) { return value.front() == 0; }
+
 // Iterates over the rows of one tree in key order, or in reverse order. Each key occurs once.
 class RowCursor {
  public:
@@ -18,7 +21,7 @@ class RowCursor {
   // These are valid until the next call of advance_row. The value is an encoded Value.
   std::string_view get_key() const { return key_; }
   std::string_view get_value() const { return value_; }
-  bool is_tombstone() const { return value_.front() == 0; }
+  bool is_tombstone() const { return is_tombstone_value(value_); }
   // An input of a MergeCursor may start with a bound: a key without a value, which none of its rows precedes.
   bool is_bound() const { return value_.empty(); }
 

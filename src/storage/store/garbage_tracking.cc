@@ -21,8 +21,8 @@ void erase_live_keys(Run& run, absl::FunctionRef<bool(const std::string&)> is_re
 
 }  // namespace
 
-SamplingCursor::SamplingCursor(RowCursor& source, std::span<const Run> older_runs, uint64_t seed)
-    : source_(source), older_runs_(older_runs), generator_(seed), mean_draw_distance_(kInitialDrawDistance) {
+RunSampler::RunSampler(std::span<const Run> older_runs, uint64_t seed)
+    : older_runs_(older_runs), generator_(seed), mean_draw_distance_(kInitialDrawDistance) {
   for (const Run& run : older_runs) {
     for (const std::string& key : run.sample->live_keys) watched_keys_.push_back({key});
   }
@@ -30,31 +30,26 @@ SamplingCursor::SamplingCursor(RowCursor& source, std::span<const Run> older_run
   advance_draw_offset();
 }
 
-bool SamplingCursor::advance_row() {
-  do {
-    if (!source_.advance_row()) return false;
-    key_ = source_.get_key();
-    value_ = source_.get_value();
-  } while (is_unneeded_tombstone());
-  while (next_watched_index_ < watched_keys_.size() &&
-         !is_key_less(key_, watched_keys_[next_watched_index_].key)) {
-    WatchedKey& watched_key = watched_keys_[next_watched_index_++];
-    watched_key.is_replaced = watched_key.key == key_;
-  }
-  offset_ += key_.size() + value_.size();
-  while (next_draw_offset_ <= offset_) draw_row();
-  return true;
+bool RunSampler::may_older_run_contain_key(std::string_view key) const {
+  const uint64_t hash = hash_bytes(key);
+  return std::ranges::any_of(older_runs_, [&](const Run& run) { return run.may_contain_key(key, hash); });
 }
 
-bool SamplingCursor::is_unneeded_tombstone() const {
-  if (!is_tombstone()) return false;
-  const uint64_t hash = hash_bytes(key_);
-  return std::ranges::none_of(older_runs_, [&](const Run& run) { return run.may_contain_key(key_, hash); });
+void RunSampler::pass_watched_keys(std::string_view key) {
+  for (; next_watched_index_ < watched_keys_.size(); ++next_watched_index_) {
+    WatchedKey& watched_key = watched_keys_[next_watched_index_];
+    if (is_key_less(key, watched_key.key)) {
+      next_watched_prefix_ = load_key_prefix(watched_key.key);
+      return;
+    }
+    watched_key.is_replaced = watched_key.key == key;
+  }
+  next_watched_prefix_ = UINT64_MAX;
 }
 
 // The run's size is not known in advance, so a full sample loses one row of each pair, and halves its rate.
-void SamplingCursor::draw_row() {
-  drawn_rows_.push_back({std::string(key_), is_tombstone()});
+void RunSampler::draw_row(std::string_view key, bool is_tombstone) {
+  drawn_rows_.push_back({std::string(key), is_tombstone});
   if (drawn_rows_.size() == kMaxSampleRowCount) {
     for (size_t index = 0; index < kMaxSampleRowCount / 2; ++index) {
       std::swap(drawn_rows_[index], drawn_rows_[2 * index + generator_() % 2]);
@@ -66,11 +61,9 @@ void SamplingCursor::draw_row() {
 }
 
 // A fixed distance could match a period of the rows.
-void SamplingCursor::advance_draw_offset() {
-  next_draw_offset_ += 1 + generator_() % (2 * mean_draw_distance_);
-}
+void RunSampler::advance_draw_offset() { next_draw_offset_ += 1 + generator_() % (2 * mean_draw_distance_); }
 
-RunSample SamplingCursor::make_sample() const {
+RunSample RunSampler::make_sample() const {
   RunSample sample{static_cast<uint32_t>(drawn_rows_.size()), {}};
   for (const DrawnRow& row : drawn_rows_) {
     if (!row.is_tombstone) sample.live_keys.push_back(row.key);
@@ -78,7 +71,7 @@ RunSample SamplingCursor::make_sample() const {
   return sample;
 }
 
-void SamplingCursor::update_sample(Run& older_run, const Run& new_run) const {
+void RunSampler::update_sample(Run& older_run, const Run& new_run) const {
   erase_live_keys(older_run, [&](std::string_view key) {
     const auto entry = std::ranges::lower_bound(watched_keys_, key, {}, &WatchedKey::key);
     return entry != watched_keys_.end() && entry->key == key ? entry->is_replaced

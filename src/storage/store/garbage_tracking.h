@@ -9,18 +9,28 @@
 
 namespace tideline {
 
-// Passes the rows of `source` on to a new run, without the tombstones that no run of `older_runs` can need,
-// and samples them. Both arguments must outlive the cursor.
-class SamplingCursor final : public RowCursor {
+// Samples the rows of a new run, and notices which samples of `older_runs` they replace.
+class RunSampler {
  public:
-  SamplingCursor(RowCursor& source, std::span<const Run> older_runs, uint64_t seed);
+  // `older_runs` must outlive the sampler.
+  RunSampler(std::span<const Run> older_runs, uint64_t seed);
 
-  bool advance_row() override;
+  // Takes the rows in key order. Returns false for a tombstone that no older run can need, which the new run
+  // omits.
+  bool accept_row(std::string_view key, std::string_view value) {
+    const bool is_tombstone = is_tombstone_value(value);
+    if (is_tombstone && !may_older_run_contain_key(key)) return false;
+    if (load_key_prefix(key) >= next_watched_prefix_) [[unlikely]]
+      pass_watched_keys(key);
+    offset_ += key.size() + value.size();
+    while (next_draw_offset_ <= offset_) [[unlikely]] draw_row(key, is_tombstone);
+    return true;
+  }
 
   // These two are for after the last row.
   RunSample make_sample() const;
-  // Updates the sample of `older_run` for `new_run`, which holds the cursor's rows. It uses the disk only if
-  // `older_run` has appeared since the cursor was created.
+  // Updates the sample of `older_run` for `new_run`, which holds the accepted rows. It uses the disk only if
+  // `older_run` has appeared since the sampler was created.
   void update_sample(Run& older_run, const Run& new_run) const;
 
  private:
@@ -33,15 +43,17 @@ class SamplingCursor final : public RowCursor {
     bool is_replaced = false;
   };
 
-  bool is_unneeded_tombstone() const;
-  void draw_row();
+  bool may_older_run_contain_key(std::string_view key) const;
+  void pass_watched_keys(std::string_view key);
+  void draw_row(std::string_view key, bool is_tombstone);
   void advance_draw_offset();
 
-  RowCursor& source_;
   const std::span<const Run> older_runs_;
   // The live keys of the samples of older_runs_, in ascending order.
   std::vector<WatchedKey> watched_keys_;
   size_t next_watched_index_ = 0;
+  // At most the load_key_prefix of that watched key.
+  uint64_t next_watched_prefix_ = 0;
   std::mt19937_64 generator_;
   std::vector<DrawnRow> drawn_rows_;
   uint64_t mean_draw_distance_;

@@ -52,7 +52,6 @@ VersionSet::VersionSet(StoreContext& context, Path directory, size_t jitter,
       directory_(std::move(directory)),
       min_compaction_run_count_(kMinCompactionRunCount + jitter % kCompactionJitterRunCount),
       on_published_(std::move(on_published)) {
-  check_table_formats(context_.file_system, directory_);
   const Path manifest_path = directory_ / kManifestName;
   Manifest manifest;
   if (const std::optional<std::string> bytes = read_envelope_file(context_.file_system, manifest_path)) {
@@ -100,20 +99,19 @@ void VersionSet::flush_buffer(const WriteBuffer& buffer, std::shared_ptr<const C
   std::array<Run, kTreeCount> new_runs;
   // Compactions add no key, so these runs cover the keys of those that will be behind the new one.
   const std::vector<Run> older_runs = get_version()->runs[kItemTree];
-  const std::unique_ptr<RowCursor> sorted_items =
-      make_sorted_cursor(buffer.get_extents(kItemTree), sort_memory);
-  SamplingCursor items(*sorted_items, older_runs, generate_unique_id());
-  new_runs[kItemTree] = write_item_run(items, nullptr);
-  new_runs[kRequestTree] = write_plain_run(*make_sorted_cursor(buffer.get_extents(kRequestTree), sort_memory),
-                                           kRequestTree, nullptr);
-  context_.counters.flushed_bytes += new_runs[kItemTree].get_size() + new_runs[kRequestTree].get_size();
+  RunSampler sampler(older_runs, generate_unique_id());
+  for (const Tree tree : kTrees) {
+    new_runs[tree] = make_run(*make_sorted_cursor(buffer.get_extents(tree), sort_memory),
+                              tree == kItemTree ? &sampler : nullptr, /*pacer=*/nullptr);
+    context_.counters.flushed_bytes += new_runs[tree].get_size();
+  }
   context_.recycle_sort_memory(std::move(sort_memory));
   before_commit();
   const std::lock_guard lock(commit_mutex_);
   Version version = *get_version();
   version.checkpoint = std::move(checkpoint);
   ++version.flushed_buffer_count;
-  for (Run& run : version.runs[kItemTree]) items.update_sample(run, new_runs[kItemTree]);
+  for (Run& run : version.runs[kItemTree]) sampler.update_sample(run, new_runs[kItemTree]);
   for (const Tree tree : kTrees) {
     if (!new_runs[tree].tables.empty()) version.runs[tree].insert(version.runs[tree].begin(), new_runs[tree]);
   }
@@ -150,17 +148,17 @@ void VersionSet::verify_files(absl::FunctionRef<void(size_t)> on_read) const {
   }
 }
 
-Run VersionSet::write_plain_run(RowCursor& rows, Tree tree, CompactionPacer* pacer) {
+Run VersionSet::make_run(RowCursor& rows, RunSampler* sampler, CompactionPacer* pacer) {
+  const auto accept_row = [sampler](std::string_view key, std::string_view value) {
+    return sampler->accept_row(key, value);
+  };
+  RunWriteOptions options{sampler != nullptr ? kItemTree : kRequestTree, is_serving_, pacer};
+  if (sampler != nullptr) options.accept_row.emplace(accept_row);
   Run run;
-  for (const TableInfo& info : write_run(context_, directory_, rows, {tree, is_serving_, pacer})) {
+  for (const TableInfo& info : write_run(context_, directory_, rows, options)) {
     run.append_table(std::make_shared<Table>(context_, directory_, info));
   }
-  return run;
-}
-
-Run VersionSet::write_item_run(SamplingCursor& rows, CompactionPacer* pacer) {
-  Run run = write_plain_run(rows, kItemTree, pacer);
-  run.sample = std::make_shared<const RunSample>(rows.make_sample());
+  if (sampler != nullptr) run.sample = std::make_shared<const RunSample>(sampler->make_sample());
   return run;
 }
 
@@ -246,9 +244,8 @@ Run VersionSet::merge_runs(Tree tree, std::span<const Run> inputs, std::span<con
   CursorList cursors;
   for (const Run& run : inputs) cursors.push_back(run.make_sequential_cursor());
   MergeCursor rows(std::move(cursors), /*is_reverse=*/false);
-  if (tree == kRequestTree) return write_plain_run(rows, tree, &context_.compaction_pacer);
-  SamplingCursor items(rows, older_runs, generate_unique_id());
-  return write_item_run(items, &context_.compaction_pacer);
+  RunSampler sampler(older_runs, generate_unique_id());
+  return make_run(rows, tree == kItemTree ? &sampler : nullptr, &context_.compaction_pacer);
 }
 
 void VersionSet::compact_tree(Tree tree) {

@@ -41,9 +41,8 @@ class VersionSet {
   void verify_files(absl::FunctionRef<void(size_t)> on_read) const;
 
  private:
-  // These two return a run without tables if there are no rows.
-  Run write_plain_run(RowCursor& rows, Tree tree, CompactionPacer* pacer);
-  Run write_item_run(SamplingCursor& rows, CompactionPacer* pacer);
+  // `sampler` is null for requests. The run has no tables if there are no rows.
+  Run make_run(RowCursor& rows, RunSampler* sampler, CompactionPacer* pacer);
   Run merge_runs(Tree tree, std::span<const Run> inputs, std::span<const Run> older_runs);
   RunWindow pick_window(const Version& version, Tree tree) const;
   GarbageSummary summarize_garbage(const Version& version) const;

@@ -225,6 +225,7 @@ std::vector<TableInfo> write_run(StoreContext& context, const Path& directory, R
   thread_local std::vector<uint64_t> hashes;
   std::optional<TableWriter> writer;
   while (cursor.advance_row()) {
+    if (options.accept_row && !(*options.accept_row)(cursor.get_key(), cursor.get_value())) continue;
     if (!writer) writer.emplace(context, directory, options, hashes);
     writer->add_row(cursor.get_key(), cursor.get_value());
     if (writer->is_full()) {

@@ -11,6 +11,8 @@ struct RunWriteOptions {
   bool is_serving = false;
   // Null for a run that is written at full speed.
   CompactionPacer* pacer = nullptr;
+  // If set, it sees every row, and those for which it returns false are omitted.
+  std::optional<absl::FunctionRef<bool(std::string_view key, std::string_view value)>> accept_row;
 };
 
 // Writes the rows of `cursor` to new, synced tables of bounded size in `directory`, and returns them in key
