@@ -8,6 +8,7 @@
 #include "storage/io/checksum.h"
 #include "storage/io/storage_error.h"
 #include "storage/log/log_recovery.h"
+#include "storage/table/table_file.h"
 
 namespace tideline {
 namespace {
@@ -240,6 +241,10 @@ std::optional<Path> DataDirectory::find_missing_directory() const {
 }
 
 void DataDirectory::complete_layout() {
+  // A directory of format version 2, which lacks this file, may still have tables of version 1.
+  if (!path_exists(directory_ / "data" / kIdentityName)) {
+    for (const ShardId shard : shards_) check_table_formats(file_system_, get_store_directory(shard));
+  }
   // With the current format version in it, an older program refuses the directory instead of discarding it.
   write_envelope_file(file_system_, directory_ / kIdentityName, encode(identity_));
   std::vector<Path> new_directories;

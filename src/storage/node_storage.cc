@@ -226,7 +226,7 @@ class DiskNodeStorage final : public NodeStorage {
   void run_timer(const std::stop_token& stop_token) {
     const std::chrono::milliseconds timeout = config_.options.snapshot_timeout;
     while (sleep_unless_stopped(stop_token, timeout / 4)) {
-      for (auto& [shard, store] : stores_) store.release_idle_snapshots(timeout);
+      for (auto& [shard, store] : stores_) store.run_maintenance(timeout);
       log_->start_retirement();
     }
   }

@@ -89,6 +89,22 @@ TEST_F(DataDirectoryTest, RefusesAnUnknownFormatVersionAndKeepsTheData) {
   EXPECT_TRUE(path_exists(directory_ / "record"));
 }
 
+TEST_F(DataDirectoryTest, RefusesFormatVersionOneAndChangesNothing) {
+  const std::string identity(unwrap_envelope(read_file(directory_ / "identity"), "identity"));
+  remove_path(directory_ / "data" / "identity");
+  // The footer of a RocksDB table, which a directory of version 2 may have kept.
+  const std::string table = std::string(8, '.') + "\xF7\xCF\xF4\x85\xB7\x41\xE2\x88";
+  std::ofstream(node_.get_store_directory() / "1.sst") << table;
+  for (const uint32_t version : {1, 2}) {
+    std::ofstream(directory_ / "identity") << wrap_in_envelope(identity, version);
+    EXPECT_THAT(get_open_error(),
+                HasSubstr(version == 1 ? "identity has format version 1" : "1.sst has format version 1"));
+    EXPECT_EQ(read_file(directory_ / "identity"), wrap_in_envelope(identity, version));
+    EXPECT_EQ(read_file(node_.get_store_directory() / "1.sst"), table);
+    EXPECT_FALSE(path_exists(directory_ / "data" / "identity"));
+  }
+}
+
 TEST_F(DataDirectoryTest, RefusesADirectoryWithUnrelatedFiles) {
   remove_path(directory_);
   std::filesystem::create_directories(directory_ / "photos");

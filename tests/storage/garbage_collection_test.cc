@@ -67,6 +67,18 @@ TEST_F(GarbageCollectionTest, AnIdleStoreFreesTheSpaceOfOverwrittenRowsAfterARes
   EXPECT_EQ(node_.compute_digest(), digest);
 }
 
+TEST_F(GarbageCollectionTest, ACompactionThatCouldFillTheDiskWaits) {
+  for (int pass = 0; pass < 3; ++pass) write_rows();
+  node_.file_system.available_bytes = kRowCount * kValueBytes;
+  restart_node(std::chrono::milliseconds(40));
+  const auto end_time = std::chrono::steady_clock::now() + std::chrono::milliseconds(500);
+  run_worker_until([&] { return std::chrono::steady_clock::now() > end_time; });
+  EXPECT_EQ(list_files(node_.get_store_directory(), ".sst").size(), 3U);
+  // Without live rows, it needs no space.
+  for (int index = 0; index < kRowCount; ++index) delete_row("p", std::to_string(index));
+  wait_for_table_bytes(0);
+}
+
 TEST_F(GarbageCollectionTest, AnIdleStoreFreesFewLargeRowsAmongManySmallOnes) {
   for (int index = 0; index < 20'000; ++index) node_.put_bytes("small", std::to_string(index), "value");
   write_rows();

@@ -3,7 +3,6 @@
 #include <map>
 #include <random>
 
-#include "storage/io/checksum.h"
 #include "storage/store/background_reads.h"
 #include "storage/table/table_cursor.h"
 #include "storage/table/table_writer.h"
@@ -204,16 +203,6 @@ TEST_F(ItemTableTest, DamageToTheItemSummaryIsCorruption) {
   flip_byte(table.get_path(), read_file(table.get_path()).rfind(item));
   EXPECT_THAT([&] { table.open_file(/*should_keep_open=*/false); },
               ::testing::Throws<StorageError>(::testing::Property(&StorageError::is_corruption, true)));
-}
-
-TEST_F(TableTest, AStoreWithATableOfFormatVersionOneIsRefused) {
-  write_table(10);
-  check_table_formats(node_.file_system, directory_);
-  // The magic number of RocksDB's tables.
-  overwrite_file(get_table_path(directory_, info_.file_id), info_.size - 8,
-                 "\xF7\xCF\xF4\x85\xB7\x41\xE2\x88");
-  EXPECT_THAT([&] { check_table_formats(node_.file_system, directory_); },
-              ::testing::Throws<StorageError>(::testing::Property(&StorageError::is_corruption, false)));
 }
 
 }  // namespace

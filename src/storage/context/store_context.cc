@@ -17,7 +17,7 @@ StoreContext::StoreContext(FileSystem& file_system, StopSignal& stop_signal, Mem
       long_scan_pool({"store-scan-long", budget.scan_thread_count / 2, 2}, stop_signal),
       unlimited_scan_pool({"store-scan-max", budget.scan_thread_count / 2, 5}, stop_signal),
       flush_pool({"store-flush", 4, 2}, stop_signal),
-      compaction_pool({"store-compact", 3, 5}, stop_signal),
+      compaction_pool({"store-compact", kCompactionThreadCount, 5}, stop_signal),
       digest_pool({"store-digest", 2, 10}, stop_signal),
       maintenance_pool({"store-maintain", 4, 5}, stop_signal),
       removal_pool({"store-remove", 1, 5}, stop_signal) {}

@@ -34,6 +34,8 @@ struct StoreCounters {
 
 // What the stores of one node share.
 struct StoreContext {
+  static constexpr size_t kCompactionThreadCount = 3;
+
   StoreContext(FileSystem& file_system, StopSignal& stop_signal, MemoryBudget budget);
 
   // Waits for the running tasks. The stores may be destroyed afterwards.

@@ -60,10 +60,11 @@ std::string_view unwrap_envelope(std::string_view envelope, std::string_view des
   if (header.checksum != compute_crc32c(envelope.substr(sizeof(header.checksum)))) {
     throw_corruption("checksum mismatch in {}", description);
   }
-  if (!is_supported_format_version(header.version)) {
-    throw StorageError(absl::StatusCode::kFailedPrecondition,
-                       fmt::format("{} has format version {}, but this program supports versions 1 to {}",
-                                   description, header.version, kStorageFormatVersion));
+  if (header.version < kMinStorageFormatVersion || header.version > kStorageFormatVersion) {
+    throw StorageError(
+        absl::StatusCode::kFailedPrecondition,
+        fmt::format("{} has format version {}, but this program supports versions {} to {}", description,
+                    header.version, kMinStorageFormatVersion, kStorageFormatVersion));
   }
   return envelope.substr(sizeof(header));
 }

@@ -12,10 +12,7 @@ namespace tideline {
 
 // The version of the formats in docs/formats.md. It describes how earlier versions differ.
 constexpr uint32_t kStorageFormatVersion = 3;
-
-constexpr bool is_supported_format_version(uint32_t version) {
-  return version >= 1 && version <= kStorageFormatVersion;
-}
+constexpr uint32_t kMinStorageFormatVersion = 2;
 
 uint32_t compute_crc32c(std::string_view bytes);
 // CRC-64/XZ. `checksum` is that of the preceding bytes, or 0.

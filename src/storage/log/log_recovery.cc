@@ -66,7 +66,7 @@ class LogRecovery {
     segment.bytes = file.read_into(segment.buffer.reserve_bytes(size), size, 0);
     const std::optional<Frame> frame = parse_frame(segment.bytes, 0, std::nullopt);
     if (!frame || !decode(frame->body, segment.header) || segment.header.number != number ||
-        !is_supported_format_version(segment.header.format_version)) {
+        segment.header.format_version > kStorageFormatVersion) {
       spdlog::error("corrupt data: invalid segment header in {}", path.string());
       return false;
     }

@@ -57,7 +57,7 @@ void DiskShardStore::request_checkpoint(EpochIndex index) {
   hooks_.wake_worker();
 }
 
-void DiskShardStore::release_idle_snapshots(std::chrono::milliseconds snapshot_timeout) {
+void DiskShardStore::run_maintenance(std::chrono::milliseconds snapshot_timeout) {
   post_to_worker([this] { inbox_.is_garbage_review_due = true; });
   sender_queue_.post_task([this, snapshot_timeout] { sender_.release_idle_snapshots(snapshot_timeout); });
   commit_queue_.post_task([this, snapshot_timeout] {

@@ -35,8 +35,8 @@ class DiskShardStore final : public ShardStore {
   std::shared_ptr<const Version> get_durable_version() const { return versions_.get_version(); }
   // Makes a checkpoint due, unless one that covers `index` has started.
   void request_checkpoint(EpochIndex index);
-  // The node calls this at a fixed interval. It also lets the worker review the store's garbage.
-  void release_idle_snapshots(std::chrono::milliseconds snapshot_timeout);
+  // The node calls this at a fixed interval. It releases idle snapshots, and has the worker review garbage.
+  void run_maintenance(std::chrono::milliseconds snapshot_timeout);
   // A Scrubber::Task.
   void verify_files(absl::FunctionRef<void(size_t)> on_read) const { versions_.verify_files(on_read); }
 

@@ -220,8 +220,14 @@ RunWindow VersionSet::pick_window(const Version& version, Tree tree) const {
     summaries.push_back({run.get_size(), run.get_first_key(), run.get_last_key()});
   }
   const RunWindow window = pick_compaction(summaries, min_compaction_run_count_);
-  if (window.run_count > 0 || tree != kItemTree || !is_full_compaction_due(summarize_garbage(version)))
-    return window;
+  if (window.run_count > 0 || tree != kItemTree) return window;
+  const GarbageSummary garbage = summarize_garbage(version);
+  if (!is_full_compaction_due(garbage)) return {};
+  // This compaction is optional, so it must not fill the disk, even beside the node's other compactions.
+  const uint64_t output_bytes = garbage.total_bytes - garbage.garbage_bytes;
+  if (output_bytes * StoreContext::kCompactionThreadCount >
+      context_.file_system.get_available_bytes(directory_))
+    return {};
   return {0, summaries.size()};
 }
 
