@@ -46,6 +46,7 @@ DataDirectory::DataDirectory(const StorageLocation& location, FileSystem& file_s
     if (if_missing == IfMissing::kRefuse) throw_missing(directory_);
     create_directory(file_system_, directory_);
   }
+  if (if_missing == IfMissing::kCreate) sync_ancestors(file_system_, directory_);
   lock_file_ = std::make_unique<File>(file_system_, directory_, O_RDONLY | O_DIRECTORY);
   if (!lock_file_->try_lock()) throw_refusal("is in use by another process");
 }

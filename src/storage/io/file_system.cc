@@ -31,6 +31,20 @@ Result check_result(Result result, std::string_view operation, const Path& path)
   return result;
 }
 
+// Like check_result, for a call on a file with the open(2) `flags`.
+template <typename Result>
+Result check_file_result(Result result, std::string_view operation, const Path& path, int flags) {
+  if (result < 0 && errno == EINVAL && (flags & O_DIRECT) != 0) {
+    // Buffered writes are no alternative: on larger blocks, a torn write would damage synced log frames.
+    throw StorageError(
+        absl::StatusCode::kFailedPrecondition,
+        fmt::format("cannot {} {}: the data directory needs a file system that supports O_DIRECT, "
+                    "on a disk whose logical block size is at most {} bytes",
+                    operation, path.string(), kPageBytes));
+  }
+  return check_result(result, operation, path);
+}
+
 FileId get_file_id(const struct statx& status) {
   return {makedev(status.stx_dev_major, status.stx_dev_minor), status.stx_ino};
 }
@@ -65,8 +79,9 @@ char* AlignedBuffer::reserve_bytes(size_t size) {
 File::File(FileSystem& file_system, Path path, int flags)
     : file_system_(file_system),
       path_(std::move(path)),
-      descriptor_(check_result(open(path_.c_str(), flags | O_CLOEXEC, S_IRUSR | S_IWUSR), "open", path_)),
-      is_directory_((flags & O_DIRECTORY) != 0) {}
+      descriptor_(
+          check_file_result(open(path_.c_str(), flags | O_CLOEXEC, S_IRUSR | S_IWUSR), "open", path_, flags)),
+      flags_(flags) {}
 
 File::~File() { close(descriptor_); }
 
@@ -83,8 +98,9 @@ std::string_view File::read_into(char* buffer, size_t size, uint64_t offset) con
   while (total_size < size) {
     const size_t requested_size = std::min(size - total_size, kMaxReadBytes);
     const auto position = static_cast<off_t>(offset + total_size);
-    const size_t read_size = check_result(
-        TEMP_FAILURE_RETRY(pread(descriptor_, buffer + total_size, requested_size, position)), "read", path_);
+    const size_t read_size = check_file_result(
+        TEMP_FAILURE_RETRY(pread(descriptor_, buffer + total_size, requested_size, position)), "read", path_,
+        flags_);
     total_size += read_size;
     if (read_size < requested_size) break;
   }
@@ -99,8 +115,8 @@ std::string File::read_string(size_t size, uint64_t offset) const {
 
 void File::write_bytes(std::string_view bytes, uint64_t offset) {
   while (!bytes.empty()) {
-    const size_t size =
-        check_result(file_system_.write_bytes(path_, descriptor_, bytes, offset), "write", path_);
+    const size_t size = check_file_result(file_system_.write_bytes(path_, descriptor_, bytes, offset),
+                                          "write", path_, flags_);
     bytes.remove_prefix(size);
     offset += size;
   }
@@ -111,7 +127,7 @@ void File::truncate_to(uint64_t size) {
 }
 
 void File::sync_data() {
-  check_result(file_system_.sync_file(path_, descriptor_, is_directory_), "sync", path_);
+  check_result(file_system_.sync_file(path_, descriptor_, (flags_ & O_DIRECTORY) != 0), "sync", path_);
 }
 
 void File::write_back(uint64_t offset, size_t size) {
@@ -207,6 +223,13 @@ void create_directory(FileSystem& file_system, const Path& directory) {
   if (!path_exists(parent)) create_directory(file_system, parent);
   create_unsynced_directory(directory);
   sync_directory(file_system, parent);
+}
+
+void sync_ancestors(FileSystem& file_system, const Path& path) {
+  for (Path ancestor = std::filesystem::absolute(path); ancestor.has_relative_path();) {
+    ancestor = ancestor.parent_path();
+    if (access(ancestor.c_str(), R_OK | W_OK) == 0) sync_directory(file_system, ancestor);
+  }
 }
 
 void rename_path(const Path& source, const Path& destination) {

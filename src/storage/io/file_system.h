@@ -91,9 +91,9 @@ class File {
   FileSystem& file_system_;
   Path path_;
   int descriptor_;
-  // From the flags. After an fstat, Linux 6.13 gives the next write a new timestamp, and the sync an inode
-  // write.
-  bool is_directory_;
+  // They also tell whether it is a directory. After an fstat, Linux 6.13 gives the next write a new
+  // timestamp, and the sync an inode write.
+  int flags_;
   // Set by the first check_path.
   std::optional<FileId> id_;
 };
@@ -116,6 +116,9 @@ void sync_directory(FileSystem& file_system, const Path& directory);
 void create_unsynced_directory(const Path& directory);
 // Creates `directory` and its missing ancestors, durably.
 void create_directory(FileSystem& file_system, const Path& directory);
+// Makes the name of `path` durable, also if another process of this user has created it or an ancestor. Skips
+// the ancestors that this user cannot read and write.
+void sync_ancestors(FileSystem& file_system, const Path& path);
 void rename_path(const Path& source, const Path& destination);
 // Renames `source` and syncs the directory of `destination`.
 void rename_durably(FileSystem& file_system, const Path& source, const Path& destination);
