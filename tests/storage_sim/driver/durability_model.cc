@@ -27,13 +27,14 @@ void DurabilityModel::forget_all_data() {
 }
 
 void DurabilityModel::check_recovery(const NodeStorage& storage, const std::vector<StoredReplica>& replicas,
-                                     bool has_damage) {
-  check_record(storage.get_recovered_record(), has_damage);
+                                     const DamageList& damage) {
+  check_record(storage.get_recovered_record(), damage.count_paths("/record") > 0);
   // A lower sequence reports damage to the end of the log, because the node's witnesses compare it.
   const bool has_lost_batches = storage.get_recovered_sequence() < synced_sequence_;
-  check_sequence(storage.get_recovered_sequence(), has_damage);
+  check_sequence(storage.get_recovered_sequence(), damage.count_paths("/log/") > 0);
   for (const StoredReplica& replica : replicas) {
     check_consistency(replica);
+    const bool has_damage = damage.may_affect_shard(replica.shard);
     if (has_damage && (has_lost_batches || replica.log.vote_state.is_damaged())) {
       accept_loss(replica, has_lost_batches);
     } else {
@@ -47,7 +48,7 @@ void DurabilityModel::check_record(const std::optional<std::string>& record, boo
   RunContext& context = cluster_.context;
   if (!record) {
     context.require_condition(has_damage || saved_record_number_ == 0,
-                              "node {} has lost its record, although no file was damaged", node_);
+                              "node {} has lost its record, although it was not damaged", node_);
     saved_record_number_ = 0;
     return;
   }

@@ -2,6 +2,7 @@
 #pragma once
 
 #include "storage_sim/driver/cluster_state.h"
+#include "storage_sim/model/damage_list.h"
 #include "storage_sim/model/log_model.h"
 
 namespace tideline::storage_sim {
@@ -19,9 +20,9 @@ class DurabilityModel {
   void forget_all_data();
 
   // Fails the run unless the storage has recovered everything that was promised and nothing that was never
-  // written. If `has_damage` is set, it may instead report a loss. Then adopts the recovered state.
+  // written. It may instead report a loss that `damage` explains. Then adopts the recovered state.
   void check_recovery(const NodeStorage& storage, const std::vector<StoredReplica>& replicas,
-                      bool has_damage);
+                      const DamageList& damage);
 
  private:
   void check_record(const std::optional<std::string>& record, bool has_damage);

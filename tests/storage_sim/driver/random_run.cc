@@ -28,8 +28,8 @@ class RandomRun {
     for (NodeId node = 0; node < kReplicaCount; ++node) nodes_.emplace_back(cluster_, node);
     for (int& weight : fault_weights_) weight = random_.draw_element({0, 1, 3});
     ++fault_weights_[static_cast<size_t>(Fault::kPowerLoss)];
-    // Damage excuses failures and losses, so most runs have none.
-    if (random_.draw_chance(50)) fault_weights_[static_cast<size_t>(Fault::kDamage)] = 0;
+    // Damage excuses failures and losses, so half of the runs have none.
+    fault_weights_[static_cast<size_t>(Fault::kDamage)] = random_.draw_element({0, 0, 2, 10});
   }
 
   void run_phases() {

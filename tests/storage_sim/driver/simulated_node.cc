@@ -36,12 +36,14 @@ SimulatedNode::SimulatedNode(ClusterState& cluster, NodeId node)
 
 bool SimulatedNode::is_settled() const {
   return is_running() && !process_->is_opening && !process_->should_stop && !process_->exit_time &&
-         !has_damage() && std::ranges::all_of(process_->workers, &WorkerDriver::is_settled);
+         !damage_.has_damage() && !process_->has_leaked_tables &&
+         std::ranges::all_of(process_->workers, &WorkerDriver::is_settled);
 }
 
 std::string SimulatedNode::describe_state() const {
-  return fmt::format("node {} (is_running {}, has_damage {}, last failure {:?})", node_, is_running(),
-                     has_damage(), last_failure_);
+  return fmt::format("node {} (is_running {}, has_damage {}, has_leaked_tables {}, last failure {:?})", node_,
+                     is_running(), damage_.has_damage(), is_running() && process_->has_leaked_tables,
+                     last_failure_);
 }
 
 void SimulatedNode::supervise_process() {
@@ -54,7 +56,7 @@ void SimulatedNode::supervise_process() {
   Process& process = *(process_ = &processes_.emplace_back());
   process.disk = &disk_;
   process.disk_error_count = disk_.get_error_count();
-  process.damage_count = damage_count_;
+  process.damage_count = damage_.get_total_count();
   for (uint16_t index = 0; index < cluster_.worker_count; ++index)
     process.workers.emplace_back(cluster_, node_, model_);
   std::thread([this, &process] {
@@ -89,11 +91,13 @@ void SimulatedNode::wipe_disk() {
   disk_.get_tree() = {};
   model_.forget_all_data();
   is_wiped_ = true;
-  checked_damage_count_ = damage_count_;
+  damage_.mark_checked(damage_.get_total_count());
   if (is_running()) end_process();
 }
 
-void SimulatedNode::damage_file() { damage_count_ += disk_.damage_random_file().has_value(); }
+void SimulatedNode::damage_file() {
+  if (const auto path = disk_.damage_random_file()) damage_.add_path(*path);
+}
 
 void SimulatedNode::wake_workers() {
   if (!is_running()) return;
@@ -112,7 +116,7 @@ void SimulatedNode::run_process(Process& process) {
     replicas_by_worker.push_back(process.storage->take_replicas(index));
     std::ranges::copy(replicas_by_worker.back(), std::back_inserter(replicas));
   }
-  model_.check_recovery(*process.storage, replicas, has_damage());
+  model_.check_recovery(*process.storage, replicas, damage_);
   process.is_opening = false;
   // Like a server, it saves its start before it uses its log.
   save_record(process);
@@ -135,7 +139,7 @@ bool SimulatedNode::open_storage(Process& process) {
   if (storage.ok()) {
     process.storage = std::move(*storage);
     is_wiped_ = false;
-  } else if (absl::IsFailedPrecondition(storage.status()) && (is_wiped_ || has_damage())) {
+  } else if (absl::IsFailedPrecondition(storage.status()) && (is_wiped_ || damage_.has_damage())) {
     context_.record_event("node {}: reports {}", node_, storage.status().ToString());
     declare_loss(process);
   } else {
@@ -148,7 +152,7 @@ bool SimulatedNode::open_storage(Process& process) {
 void SimulatedNode::declare_loss(Process& process) {
   const absl::Status status = NodeStorage::declare_loss(get_location());
   // Damage has destroyed both copies of the identity.
-  if (absl::IsFailedPrecondition(status) && damage_count_ > checked_damage_count_ + 1) return wipe_disk();
+  if (absl::IsFailedPrecondition(status) && damage_.count_paths("/identity") > 1) return wipe_disk();
   if (!status.ok()) return handle_failure(process, status);
   ++context_.coverage.declared_losses;
   process.exit_time = context_.get_time();
@@ -191,18 +195,32 @@ void SimulatedNode::read_statistics(Process& process) {
   };
   context_.coverage.checkpoints += read_increase("store_checkpoints_total");
   context_.coverage.compactions += read_increase("store_compactions_total");
+  // A table that is being written or removed counts as leaked only until that ends.
+  double table_bytes = get_statistic(*process.storage, "store_table_bytes");
+  for (const auto& [path, inode] : list_tables())
+    table_bytes -= static_cast<double>(inode->file.get_contents().size());
+  process.has_leaked_tables = table_bytes < 0;
   if (read_increase("storage_scrub_passes_total") == 0 || process.exit_time) return;
-  checked_damage_count_ = process.damage_count;
+  damage_.mark_checked(process.damage_count);
   // Some damage shows only at a start.
-  if (cluster_.is_settling && has_damage()) process.should_stop = true;
+  if (cluster_.is_settling && damage_.has_damage()) process.should_stop = true;
+}
+
+FileTree::FileList SimulatedNode::list_tables() {
+  FileTree::FileList files = disk_.get_tree().list_files();
+  std::erase_if(files, [](const auto& file) {
+    return file.first.extension() != ".sst" ||
+           !file.first.parent_path().filename().string().starts_with("shard-");
+  });
+  return files;
 }
 
 void SimulatedNode::count_snapshot() {
   ++context_.coverage.snapshots;
   std::set<std::pair<std::filesystem::path, std::string_view>> tables;
-  for (const auto& [path, inode] : disk_.get_tree().list_files()) {
-    context_.coverage.identical_files +=
-        path.extension() == ".sst" && !tables.emplace(path.parent_path(), inode->file.get_contents()).second;
+  for (const auto& [path, inode] : list_tables()) {
+    context_.coverage.identical_tables +=
+        !tables.emplace(path.parent_path(), inode->file.get_contents()).second;
   }
 }
 
@@ -211,7 +229,7 @@ void SimulatedNode::handle_failure(Process& process, const absl::Status& cause) 
   context_.record_event("node {}: reports {}", node_, last_failure_);
   const bool is_corruption = absl::IsDataLoss(cause);
   const bool has_disk_error = disk_.get_error_count() > process.disk_error_count;
-  context_.require_condition(has_damage() || (has_disk_error && !is_corruption),
+  context_.require_condition(damage_.has_damage() || (has_disk_error && !is_corruption),
                              "node {} reported a failure that no fault explains: {}", node_, last_failure_);
   context_.coverage.corruption_reports += is_corruption;
   // Until it exits, its workers go on using the failed storage.

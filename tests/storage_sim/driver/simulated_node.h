@@ -13,7 +13,8 @@ class SimulatedNode {
 
   SimulatedDisk& get_disk() { return disk_; }
   bool is_running() const { return process_ != nullptr; }
-  // True if every replica has caught up and checked its rows, and no damage can be undetected.
+  // True if every replica has caught up and checked its rows, no damage can be undetected, and no table file
+  // is leaked.
   bool is_settled() const;
   std::string describe_state() const;
 
@@ -39,17 +40,19 @@ class SimulatedNode {
     bool should_stop = false;
     // Set when it has reported a failure.
     std::optional<Time> exit_time;
+    bool has_leaked_tables = true;
     std::map<std::string, double, std::less<>> statistics;
   };
 
   StorageLocation get_location() const;
-  bool has_damage() const { return damage_count_ > checked_damage_count_; }
   void run_process(Process& process);
   bool open_storage(Process& process);
   void declare_loss(Process& process);
   void run_workers(Process& process, const std::vector<std::vector<StoredReplica>>& replicas);
   void save_record(Process& process);
   void read_statistics(Process& process);
+  // Returns the table files of all stores.
+  FileTree::FileList list_tables();
   void count_snapshot();
   void handle_failure(Process& process, const absl::Status& cause);
   void end_process();
@@ -64,10 +67,8 @@ class SimulatedNode {
   Time restart_time_;
   // No process has opened the storage since the disk was wiped.
   bool is_wiped_ = false;
-  uint64_t damage_count_ = 0;
-  // The damage up to this count has been repaired, or has passed both a recovery and a scrub. It justifies no
-  // later failure.
-  uint64_t checked_damage_count_ = 0;
+  // Damage counts as checked once it has passed both a start and a scrub.
+  DamageList damage_;
   std::string last_failure_;
 };
 

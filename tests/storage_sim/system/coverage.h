@@ -30,7 +30,7 @@
   X(compactions, "Completed compactions")                                                          \
   X(backlogs, "Iterations in which a backlogged store delayed an epoch")                           \
   X(snapshots, "Installed snapshots")                                                              \
-  X(identical_files, "Snapshots installed while a disk had two files with equal contents")         \
+  X(identical_tables, "Tables equal to another of their store when a snapshot was installed")      \
   X(cached_reads, "Reads answered from memory")                                                    \
   X(background_reads, "Reads answered by another thread")                                          \
   X(cancelled_reads, "Pending reads and scans that were cancelled")                                \

@@ -177,6 +177,11 @@ int statvfs(const char* path, struct statvfs* status) noexcept {
   return 0;
 }
 
+int access(const char* path, int mode) noexcept {
+  TIDELINE_FORWARD_UNLESS_SIMULATED(AT_FDCWD, access, path, mode);
+  return disk->get_tree().find_inode(path) ? 0 : convert_result(-ENOENT);
+}
+
 int mkdir(const char* path, mode_t mode) noexcept {
   TIDELINE_FORWARD_UNLESS_SIMULATED(AT_FDCWD, mkdir, path, mode);
   return convert_result(disk->create_directory(path));
