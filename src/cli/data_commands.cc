@@ -4,11 +4,13 @@
 #include <fmt/core.h>
 #include <unistd.h>
 
+#include <csignal>
 #include <limits>
 
 #include "admin/cluster_certificates.h"
 #include "cli/commands.h"
 #include "cli/connection_flags.h"
+#include "cli/shell_quoting.h"
 #include "tideline/client.h"
 
 namespace tideline {
@@ -36,11 +38,13 @@ struct Arguments {
   std::string recipient;
   bool is_integer = false;
   bool is_reverse = false;
+  bool creates_recipient = false;
   int64_t row_limit = std::numeric_limits<int64_t>::max();
 };
 
 [[noreturn]] void exit_with_message(ExitStatus status, const std::string& message) {
-  fmt::print(stderr, "tideline: {}\n", message);
+  // fmt::print would throw if the write failed, and so replace `status`.
+  static_cast<void>(std::fputs(fmt::format("tideline: {}\n", message).c_str(), stderr));
   throw CLI::RuntimeError(static_cast<int>(status));
 }
 
@@ -82,19 +86,40 @@ void require_commit(const Result& result) {
   if (!result.is_committed()) exit_with_failure(result);
 }
 
+// Makes a signal that ends the process report an unknown outcome, with `hint`. Otherwise the user would not
+// learn a generated id, and could only repeat the command under a new one.
+void install_interrupt_handler(const std::string& hint) {
+  // It is never destroyed, because a signal can arrive while the process exits.
+  static std::string& message = *new std::string;
+  message = fmt::format("tideline: unknown: the command was interrupted; {}\n", hint);
+  const auto handle_signal = [](int /*signal_number*/) {
+    [[maybe_unused]] const ssize_t written_bytes = write(STDERR_FILENO, message.data(), message.size());
+    _exit(static_cast<int>(ExitStatus::kUnknown));
+  };
+  for (const int signal_number : {SIGHUP, SIGINT, SIGTERM}) {
+    // A signal that the parent ignores, as nohup does, stays ignored.
+    if (std::signal(signal_number, handle_signal) == SIG_IGN)
+      static_cast<void>(std::signal(signal_number, SIG_IGN));
+  }
+  // The exit status must describe the outcome even if nothing reads the output.
+  static_cast<void>(std::signal(SIGPIPE, SIG_IGN));
+}
+
 // Returns only if the transaction committed or was rejected.
 Result execute_write(const Arguments& arguments, const client::Transaction& transaction) {
   // A generated id is text, so that the user can pass it to --id and to lookup.
   const bool is_generated = arguments.request_id.empty();
   const std::string request_id =
       is_generated ? client::format_uuid(client::generate_request_id()) : arguments.request_id;
+  const std::string hint =
+      fmt::format("repeat the command with --id {} to apply it at most once", quote_argument(request_id));
+  install_interrupt_handler(hint);
   Result result = make_client(arguments).execute(transaction, {.request_id = request_id});
   if (result.outcome == Outcome::kUnknown) {
     if (is_generated && result.counts.abort_count == result.counts.send_count) {
       result.outcome = Outcome::kAborted;
     } else {
-      result.message +=
-          fmt::format("; repeat the command with --id {} to apply it at most once", escape_bytes(request_id));
+      result.message += "; " + hint;
     }
   }
   if (result.outcome != Outcome::kRejected) require_commit(result);
@@ -103,18 +128,27 @@ Result execute_write(const Arguments& arguments, const client::Transaction& tran
 
 void print_commit(const Result& result) {
   require_commit(result);
-  fmt::print("committed{}\n", result.is_duplicate ? " (by an earlier request with this id)" : "");
+  // A failed write is ignored: a script would take an error status for a failed payment, and repeat it.
+  dprintf(STDOUT_FILENO, "committed%s\n", result.is_duplicate ? " (by an earlier request with this id)" : "");
+}
+
+std::string format_key(const std::string& partition, const std::string& item) {
+  return quote_argument(partition) + " " + quote_argument(item);
 }
 
 // `result` rejected an add to the key (partition, item).
 [[noreturn]] void exit_with_rejected_add(const Result& result, const std::string& partition,
                                          const std::string& item) {
-  const std::string key = escape_bytes(partition) + " " + escape_bytes(item);
+  const std::string key = format_key(partition, item);
   std::string cause = fmt::format("{}: {}", key, to_string(result.reject_reason));
   if (result.reject_reason == RejectReason::kBelowMin) cause = "insufficient funds in " + key;
+  if (result.reject_reason == RejectReason::kMissingKey) {
+    cause = key + " does not exist; to create it, repeat the transfer with --create and a new --id";
+  }
   if (result.reject_reason == RejectReason::kWrongType) {
     cause = fmt::format(
-        "{0} holds bytes, not an integer; store an integer with: tideline put --integer {0} VALUE", key);
+        "{0} holds bytes, not an integer; store an integer with: tideline put --integer {1}{0} VALUE", key,
+        partition.starts_with('-') || item.starts_with('-') ? "-- " : "");
   }
   if (result.is_duplicate) cause += " (the stored outcome of this id; a new attempt needs a new --id)";
   exit_with_message(ExitStatus::kRejected, "rejected: " + cause);
@@ -147,7 +181,7 @@ void run_transfer(const Arguments& arguments) {
   if (amount <= 0) throw std::runtime_error(fmt::format("AMOUNT is {}; it must be positive", amount));
   client::Transaction transaction;
   transaction.add(arguments.partition, kBalanceItem, -amount, {.min = 0});
-  transaction.add(arguments.recipient, kBalanceItem, amount);
+  transaction.add(arguments.recipient, kBalanceItem, amount, {.must_exist = !arguments.creates_recipient});
   const Result result = execute_write(arguments, transaction);
   if (!result.is_committed()) {
     exit_with_rejected_add(result, result.failed_operation == 0 ? arguments.partition : arguments.recipient,
@@ -162,12 +196,20 @@ void run_get(const Arguments& arguments) {
   require_commit(result);
   const client::Value& value = result.get_value(0);
   if (!value.is_present()) {
-    exit_with_message(
-        ExitStatus::kAbsent,
-        fmt::format("{} {} does not exist", escape_bytes(arguments.partition), escape_bytes(arguments.item)));
+    exit_with_message(ExitStatus::kAbsent,
+                      format_key(arguments.partition, arguments.item) + " does not exist");
   }
   const bool is_verbatim = value.kind == client::Value::Kind::kBytes && isatty(STDOUT_FILENO) == 0;
   fmt::print("{}\n", is_verbatim ? value.bytes : format_value(value));
+}
+
+void print_rows(const std::vector<client::Row>& rows) {
+  // An item on a terminal may be pasted into the next command.
+  const bool is_terminal = isatty(STDOUT_FILENO) != 0;
+  for (const client::Row& row : rows) {
+    fmt::print("{}\t{}\n", is_terminal ? quote_argument(row.item) : escape_bytes(row.item),
+               format_value(row.value));
+  }
 }
 
 void run_scan(const Arguments& arguments) {
@@ -185,8 +227,7 @@ void run_scan(const Arguments& arguments) {
     }
     require_commit(result);
     const std::vector<client::Row>& rows = result.get_rows(0);
-    for (const client::Row& row : rows)
-      fmt::print("{}\t{}\n", escape_bytes(row.item), format_value(row.value));
+    print_rows(rows);
     if (rows.size() < page_rows || (arguments.is_reverse && rows.back().item.empty())) return;
     if (arguments.is_reverse) {
       end = rows.back().item;
@@ -291,9 +332,11 @@ void add_data_commands(CLI::App& app) {
   builder
       .add_command("transfer", "Move an amount between the items \"balance\" of two partitions", run_transfer)
       .add_positional("FROM", arguments.partition, "Partition to debit; its balance may not become negative")
-      .add_positional("TO", arguments.recipient, "Partition to credit; an absent balance counts as 0")
+      .add_positional("TO", arguments.recipient, "Partition to credit; its balance must exist")
       .add_positional("AMOUNT", arguments.value, "A positive integer")
-      .add_id_option();
+      .add_id_option()
+      .get_command()
+      .add_flag("--create", arguments.creates_recipient, "Create the balance of TO if it is absent");
 
   builder.add_command("delete", "Remove a key", run_delete).add_key().add_id_option();
 

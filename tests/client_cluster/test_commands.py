@@ -1,21 +1,50 @@
 """The data commands of the tideline program."""
 
+import os
+import pty
+import re
+import signal
+import socket
+import subprocess
+from collections.abc import Iterator
+
 import pytest
-from local_cluster import LocalCluster
+from local_cluster import BUILD_DIRECTORY, LocalCluster
 
 from tideline import Client, Transaction
+
+PROGRAM = BUILD_DIRECTORY / "tideline"
+AWKWARD_ARGUMENTS = [
+    *(b"order 7", b"it's", b'"$(true)" `true` !! * ~ #', b"back\\x41slash", "facture-été-7".encode()),
+    *(b"\x1b[2J\t\r\xff\x01", b"line\n", b"-x", b"--", b"[a,b]", b"{}"),
+]
+
+
+@pytest.fixture
+def silent_listener() -> Iterator[socket.socket]:
+    with socket.create_server(("127.0.0.1", 0)) as listener:
+        yield listener
+
+
+def make_unanswered_command(listener: socket.socket) -> list[str]:
+    return [str(PROGRAM), "add", "p", "i", "1", "--endpoint", f"127.0.0.1:{listener.getsockname()[1]}"]
+
+
+def run_in_shell(shell: str, cluster: LocalCluster, command: str, arguments: str) -> str:
+    """Run tideline with `arguments` as a user would paste them, and return its standard output."""
+    script = f'"$0" {command} --dir "$1" {arguments}'
+    return subprocess.check_output([shell, "-c", script, PROGRAM, cluster.directory], text=True)
 
 
 def test_transfer_applies_once_and_cannot_overdraw(cluster: LocalCluster) -> None:
     cluster.run_command("add", "virginia/a", "balance", "0110")
     cluster.run_command("add", "virginia/a", "balance", "-10")
-    transfer = ("transfer", "virginia/a", "tokyo/b", "60", "--id")
+    transfer = ("transfer", "virginia/a", "tokyo/b", "60", "--create", "--id")
     assert cluster.run_command(*transfer, "t1") == "committed\n"
     assert "earlier request" in cluster.run_command(*transfer, "t1", "--site", "singapore")
     assert "insufficient funds in virginia/a" in cluster.run_command(*transfer, "t2", expected_status=2)
-    assert "id conflict" in cluster.run_command(
-        "transfer", "virginia/a", "tokyo/b", "1", "--id", "t1", expected_status=1
-    )
+    conflict = cluster.run_command("transfer", "virginia/a", "tokyo/b", "1", "--id", "t1", expected_status=1)
+    assert "id conflict" in conflict
     assert cluster.run_command("get", "virginia/a", "balance") == "40\n"
     assert cluster.run_command("get", "tokyo/b", "balance") == "60\n"
     assert cluster.run_command("lookup", "virginia/a", "t1") == "committed\n"
@@ -26,10 +55,76 @@ def test_transfer_applies_once_and_cannot_overdraw(cluster: LocalCluster) -> Non
 def test_transfer_from_bytes_names_fix(cluster: LocalCluster) -> None:
     cluster.run_command("put", "alice", "balance", "100")
     assert "put --integer alice balance" in cluster.run_command(
-        "transfer", "alice", "bob", "1", expected_status=2
+        "transfer", "alice", "bob", "1", "--create", expected_status=2
     )
     cluster.run_command("put", "--integer", "alice", "balance", "100")
-    cluster.run_command("transfer", "alice", "bob", "1")
+    cluster.run_command("transfer", "alice", "bob", "1", "--create")
+
+
+def test_transfer_to_absent_account_is_rejected(cluster: LocalCluster) -> None:
+    cluster.run_command("add", "virginia/payer", "balance", "100")
+    message = cluster.run_command("transfer", "virginia/payer", "tokio/bob", "30", expected_status=2)
+    assert "tokio/bob balance does not exist" in message and "--create" in message
+    assert cluster.run_command("get", "virginia/payer", "balance") == "100\n"
+
+
+@pytest.mark.parametrize("request_id", AWKWARD_ARGUMENTS)
+def test_id_hint_reads_back_as_same_id(
+    cluster: LocalCluster, client: Client, silent_listener: socket.socket, request_id: bytes
+) -> None:
+    client.execute(Transaction().add("hint", "n", 1), request_id=request_id).require_commit()
+    command = [*make_unanswered_command(silent_listener), "--timeout", "0.01", "--id", request_id]
+    process = subprocess.run(command, capture_output=True, encoding="ascii")
+    hint = re.search("with (--id .*) to apply", process.stderr, re.DOTALL)
+    assert process.returncode == 4 and hint, process.stderr
+    for shell in ("sh", "bash"):
+        assert "earlier request" in run_in_shell(shell, cluster, "add hint n 1", hint[1])
+
+
+def test_items_on_terminal_read_back_as_same_keys(cluster: LocalCluster, client: Client) -> None:
+    items = sorted(item for item in AWKWARD_ARGUMENTS if b"\n" not in item)
+    setup = Transaction().put("terminal", b"\xff\0", -1)
+    for index, item in enumerate(items):
+        setup.put("terminal", item, index)
+    client.execute(setup).require_commit()
+    controller, terminal = pty.openpty()
+    subprocess.run([PROGRAM, "scan", "terminal", "--dir", cluster.directory], stdout=terminal, check=True)
+    with open(controller, encoding="ascii") as output:
+        *rows, nul_row = [output.readline().split("\t") for _ in range(len(items) + 1)]
+    os.close(terminal)
+    for item, value in rows:
+        assert run_in_shell("bash", cluster, "get", f"-- terminal {item}") == value
+    with pytest.raises(subprocess.CalledProcessError):
+        run_in_shell("bash", cluster, "delete", f"-- terminal {nul_row[0]}")
+
+
+@pytest.mark.parametrize("signal_number", [signal.SIGINT, signal.SIGTERM])
+def test_interrupted_write_is_unknown_and_names_generated_id(
+    silent_listener: socket.socket, signal_number: signal.Signals
+) -> None:
+    with subprocess.Popen(
+        [*make_unanswered_command(silent_listener), "--timeout", "300"],
+        stderr=subprocess.PIPE,
+        text=True,
+        # A background job inherits an ignored SIGINT.
+        preexec_fn=lambda: signal.signal(signal_number, signal.SIG_DFL),
+    ) as process:
+        with silent_listener.accept()[0]:
+            process.send_signal(signal_number)
+            assert re.search("--id [0-9a-f-]{36} to apply", process.communicate()[1])
+    assert process.returncode == 4
+
+
+def test_failed_output_does_not_change_exit_status(
+    cluster: LocalCluster, silent_listener: socket.socket
+) -> None:
+    committing = [str(PROGRAM), "add", "p", "n", "1", "--dir", str(cluster.directory)]
+    unanswered = [*make_unanswered_command(silent_listener), "--timeout", "0.01", "--id", "id"]
+    read_end, write_end = os.pipe()
+    os.close(read_end)
+    with open(write_end, "wb") as output:
+        assert subprocess.run(committing, stdout=output).returncode == 0
+        assert subprocess.run(unanswered, stderr=output).returncode == 4
 
 
 def test_get_distinguishes_empty_from_absent(cluster: LocalCluster) -> None:

@@ -24,10 +24,10 @@ def check_command(cluster: LocalCluster, arguments: list[str], status: int, patt
 def check_exit_statuses(cluster: LocalCluster) -> Iterator[str]:
     cases = [
         ("put --integer cli/a balance 10", 0, "^committed"),
-        ("transfer cli/a cli/b 7 --id first", 0, "^committed"),
-        ("transfer cli/a cli/b 7 --id first", 0, "^committed"),
-        ("transfer cli/a cli/b 1 --id first", 1, "different operations"),
-        ("transfer cli/a cli/b 7 --id second", 2, "rejected"),
+        ("transfer cli/a cli/b 7 --create --id first", 0, "^committed"),
+        ("transfer cli/a cli/b 7 --create --id first", 0, "^committed"),
+        ("transfer cli/a cli/b 1 --create --id first", 1, "different operations"),
+        ("transfer cli/a cli/b 7 --create --id second", 2, "rejected"),
         ("lookup cli/a first", 0, "^committed"),
         ("lookup cli/a second", 2, "rejected"),
         ("lookup cli/a third", 4, "unknown"),
