@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include <cstdlib>
+#include <numeric>
 
 #include "storage/data_directory.h"
 #include "storage/log/worker_log.h"
@@ -76,6 +77,25 @@ class DiskNodeStorage final : public NodeStorage {
   size_t request_checkpoints() override {
     scheduler_.request_all_buffers();
     return scheduler_.get_memory_bytes();
+  }
+
+  uint64_t get_working_disk_bytes() const override {
+    std::vector<uint64_t> store_sizes;
+    for (const auto& [shard, store] : stores_) {
+      uint64_t& size = store_sizes.emplace_back();
+      const std::shared_ptr<const Version> version = store.get_durable_version();
+      for (const std::vector<Run>& runs : version->runs) {
+        for (const Run& run : runs) size += run.get_size();
+      }
+    }
+    // Each thread may rewrite a whole store before it removes the inputs.
+    std::ranges::sort(store_sizes, std::greater());
+    store_sizes.resize(StoreContext::kCompactionThreadCount);
+    const uint64_t retention_bytes = config_.options.log_retention_bytes;
+    const uint64_t log_growth_bytes =
+        retention_bytes - std::min<uint64_t>(retention_bytes, log_->get_statistics().retained_bytes);
+    return std::accumulate(store_sizes.begin(), store_sizes.end(),
+                           log_growth_bytes + scheduler_.get_memory_bytes());
   }
 
   std::vector<StorageStatistic> get_statistics() const override {

@@ -107,6 +107,8 @@ class NodeStorage {
   virtual LogSequence get_synced_sequence() const = 0;
   // Makes a checkpoint due in every store that has buffered rows. Returns the memory of all write buffers.
   virtual size_t request_checkpoints() = 0;
+  // Returns the disk space that the log, checkpoints and compactions may take without any new rows.
+  virtual uint64_t get_working_disk_bytes() const = 0;
   // Always returns the same names in the same order.
   virtual std::vector<StorageStatistic> get_statistics() const = 0;
 };

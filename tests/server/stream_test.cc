@@ -115,8 +115,10 @@ TEST(StreamTest, NodeLimitRefusesTheExcessWithARetryHint) {
   ASSERT_TRUE(stream.finish_call().ok());
   EXPECT_EQ(get_counter(cluster, "admission_refusals"), 92);
   EXPECT_THAT(stream.answers[99],
-              testing::ElementsAre(EqualsText(
-                  "tag: 99 outcome: ABORTED abort_reason: OVERLOADED age: 123 retry_after_ms: 50")));
+              testing::ElementsAre(
+                  EqualsText("tag: 99 outcome: ABORTED abort_reason: OVERLOADED age: 123 retry_after_ms: 50 "
+                             "cause: CAUSE_REQUEST_MEMORY")));
+  EXPECT_EQ(fetch_metric(cluster, 0, R"(aborted_sends_total{cause="request_memory"})"), 92);
   EXPECT_THAT(execute_transaction(channel, make_get("99")), EqualsText("outcome: COMMITTED results {}"));
 }
 
@@ -131,6 +133,34 @@ TEST(StreamTest, LargeRequestsForOneShardDoNotBlockOtherRequests) {
   ASSERT_TRUE(stream.finish_call().ok());
   EXPECT_EQ(stream.answers.at(1).back().abort_reason(), v1::OVERLOADED);
   EXPECT_EQ(get_counter(cluster, "admission_refusals"), 1);
+}
+
+TEST(StreamTest, EndOfACallCancelsItsReadsButNotItsWrites) {
+  TestCluster cluster({.limits = {.drain_timeout = Duration(0)}});
+  // No send starts, and none times out.
+  cluster.get_config().protocol.queue_limits = {
+      .cost_per_iteration = 0, .burst_delay = kTestTimeout, .timeout = kTestTimeout};
+  cluster.get_config().protocol.send_timeout = kTestTimeout;
+  cluster.start_all_nodes();
+  const auto channel = cluster.connect_to_node(0);
+  const auto count_cancellations = [&] {
+    return fetch_metric(cluster, 0, R"(aborted_sends_total{cause="cancelled"})");
+  };
+  TestStream stream(channel);
+  stream.write_batch(make_batch(
+      20, [](uint64_t tag) { return tag % 2 == 0 ? make_get("a/1", tag) : make_put("a/1", "value", tag); }));
+  ASSERT_TRUE(wait_until([&] { return get_counter(cluster, "sends") == 20; }));
+  stream.cancel_call();
+  ASSERT_TRUE(wait_until([&] { return count_cancellations() >= 10; }));
+
+  grpc::ClientContext context;
+  context.set_deadline(std::chrono::system_clock::now() + std::chrono::seconds(1));
+  v1::Answer answer;
+  EXPECT_EQ(v1::Tideline::NewStub(channel)->Execute(&context, make_get("a/1"), &answer).error_code(),
+            grpc::StatusCode::DEADLINE_EXCEEDED);
+  ASSERT_TRUE(wait_until([&] { return count_cancellations() >= 11; }));
+  EXPECT_EQ(count_cancellations(), 11);
+  EXPECT_EQ(cluster.get_status(0).pending_send_count(), 10);
 }
 
 TEST(StreamTest, RefusesStreamsPastTheLimit) {

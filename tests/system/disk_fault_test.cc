@@ -157,6 +157,26 @@ TEST_F(DiskFaultTest, TornLogTailIsDroppedWithoutRebuild) {
   }
 }
 
+TEST_F(DiskFaultTest, FollowerWithLittleSpaceGetsOnlyNewDataRefused) {
+  start_cluster();
+  const client::Transaction deposit = make_deposit("virginia/alice", 100);
+  ASSERT_THAT(execute_at(kVirginia, deposit, "stored-id"), is_committed());
+  inject_disk_fault(kOregon, DiskFault::kLowSpace);
+  wait_until("virginia refuses a write", [&] {
+    const client::Result result =
+        get_client(kVirginia).execute(make_deposit("virginia/bob", 1), {.allow_resend = false});
+    return result.retry_after == std::chrono::milliseconds(get_retry_after_ms(Cause::kDiskFull));
+  });
+  EXPECT_THAT(read_log(kOregon), HasSubstr("disk space is low"));
+  EXPECT_TRUE(execute_at(kVirginia, deposit, "stored-id").is_duplicate);
+  EXPECT_EQ(read_balance(kVirginia, "virginia/alice"), 100);
+  EXPECT_THAT(execute_at(kVirginia, client::Transaction().remove("virginia/alice", "balance")),
+              is_committed());
+
+  inject_disk_fault(kOregon, DiskFault::kNone);
+  EXPECT_THAT(execute_at(kVirginia, deposit), is_committed());
+}
+
 TEST_F(DiskFaultTest, LeaderWithFullDiskIsReplacedAndRejoins) {
   start_cluster();
   inject_disk_fault(kVirginia, DiskFault::kFull);

@@ -8,6 +8,26 @@ ABORTED: Outcome
 ABORT_REASON_UNSPECIFIED: AbortReason
 ABOVE_MAX: RejectReason
 BELOW_MIN: RejectReason
+CAUSE_CANCELLED: Cause
+CAUSE_DEPENDENCY_LOST: Cause
+CAUSE_DEPENDENCY_TIMEOUT: Cause
+CAUSE_DISK_FULL: Cause
+CAUSE_LEADER_CHANGED: Cause
+CAUSE_LOCK_CONFLICT: Cause
+CAUSE_LOCK_TIMEOUT: Cause
+CAUSE_LOG_SYNC_DELAY: Cause
+CAUSE_NODE_STOPPING: Cause
+CAUSE_NO_LEADER: Cause
+CAUSE_READ_TIMEOUT: Cause
+CAUSE_REQUEST_MEMORY: Cause
+CAUSE_RESULT_MEMORY: Cause
+CAUSE_SEND_TIMEOUT: Cause
+CAUSE_SHARD_BACKLOG: Cause
+CAUSE_STORE_BACKLOG: Cause
+CAUSE_UNSPECIFIED: Cause
+CAUSE_VOTE_TIMEOUT: Cause
+CAUSE_WORKER_QUEUE: Cause
+CAUSE_WRITE_MEMORY: Cause
 CHECK_FAILED: RejectReason
 COMMITTED: Outcome
 CONFLICT: AbortReason
@@ -29,9 +49,10 @@ VALUE_TOO_LARGE: RejectReason
 WRONG_TYPE: RejectReason
 
 class Answer(_message.Message):
-    __slots__ = ["abort_reason", "age", "duplicate", "error_message", "failed_operation", "outcome", "provisional", "reject_reason", "results", "retry_after_ms", "stamp", "stored_answer", "tag"]
+    __slots__ = ["abort_reason", "age", "cause", "duplicate", "error_message", "failed_operation", "outcome", "provisional", "reject_reason", "results", "retry_after_ms", "stamp", "stored_answer", "tag"]
     ABORT_REASON_FIELD_NUMBER: _ClassVar[int]
     AGE_FIELD_NUMBER: _ClassVar[int]
+    CAUSE_FIELD_NUMBER: _ClassVar[int]
     DUPLICATE_FIELD_NUMBER: _ClassVar[int]
     ERROR_MESSAGE_FIELD_NUMBER: _ClassVar[int]
     FAILED_OPERATION_FIELD_NUMBER: _ClassVar[int]
@@ -45,6 +66,7 @@ class Answer(_message.Message):
     TAG_FIELD_NUMBER: _ClassVar[int]
     abort_reason: AbortReason
     age: int
+    cause: Cause
     duplicate: bool
     error_message: str
     failed_operation: int
@@ -56,7 +78,7 @@ class Answer(_message.Message):
     stamp: bytes
     stored_answer: Answer
     tag: int
-    def __init__(self, tag: _Optional[int] = ..., outcome: _Optional[_Union[Outcome, str]] = ..., provisional: bool = ..., results: _Optional[_Iterable[_Union[Result, _Mapping]]] = ..., stamp: _Optional[bytes] = ..., duplicate: bool = ..., reject_reason: _Optional[_Union[RejectReason, str]] = ..., failed_operation: _Optional[int] = ..., abort_reason: _Optional[_Union[AbortReason, str]] = ..., age: _Optional[int] = ..., retry_after_ms: _Optional[int] = ..., error_message: _Optional[str] = ..., stored_answer: _Optional[_Union[Answer, _Mapping]] = ...) -> None: ...
+    def __init__(self, tag: _Optional[int] = ..., outcome: _Optional[_Union[Outcome, str]] = ..., provisional: bool = ..., results: _Optional[_Iterable[_Union[Result, _Mapping]]] = ..., stamp: _Optional[bytes] = ..., duplicate: bool = ..., reject_reason: _Optional[_Union[RejectReason, str]] = ..., failed_operation: _Optional[int] = ..., abort_reason: _Optional[_Union[AbortReason, str]] = ..., age: _Optional[int] = ..., retry_after_ms: _Optional[int] = ..., error_message: _Optional[str] = ..., stored_answer: _Optional[_Union[Answer, _Mapping]] = ..., cause: _Optional[_Union[Cause, str]] = ...) -> None: ...
 
 class AnswerBatch(_message.Message):
     __slots__ = ["answers"]
@@ -391,4 +413,7 @@ class RejectReason(int, metaclass=_enum_type_wrapper.EnumTypeWrapper):
     __slots__ = []
 
 class AbortReason(int, metaclass=_enum_type_wrapper.EnumTypeWrapper):
+    __slots__ = []
+
+class Cause(int, metaclass=_enum_type_wrapper.EnumTypeWrapper):
     __slots__ = []

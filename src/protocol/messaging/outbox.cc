@@ -1,14 +1,6 @@
 #include "protocol/messaging/outbox.h"
 
 namespace tideline {
-namespace {
-
-void append_message(ByteBuffer& packet, const Envelope& envelope, std::string_view fields) {
-  append_encoded(packet, get_encoded_size(envelope) + fields.size(), envelope);
-  packet.append_bytes(fields);
-}
-
-}  // namespace
 
 struct Outbox::LargePacket {
   LargePacket(const Outbox& outbox, NodeId receiver, Lane lane, ByteBuffer packet)
@@ -26,12 +18,23 @@ struct Outbox::LargePacket {
   MemoryCharge charge;
 };
 
-void Outbox::close_packet(NodeId receiver, Lane lane) {
-  ByteBuffer& packet = packets_[receiver][static_cast<size_t>(lane)];
+void Outbox::close_packet(ByteBuffer& packet, NodeId receiver, Lane lane) {
   // After a copy, `packet` keeps its capacity for the next iteration.
-  large_packets_.push_back(std::make_shared<LargePacket>(
-      *this, receiver, lane, packet.get_size() > max_open_bytes_ ? std::exchange(packet, {}) : packet));
+  auto closed = std::make_shared<LargePacket>(
+      *this, receiver, lane, packet.get_size() > max_open_bytes_ ? std::exchange(packet, {}) : packet);
   packet.clear();
+  if (&packet == &loopback_) {
+    closed_loopback_.push_back(std::move(closed));
+  } else {
+    large_packets_.push_back(std::move(closed));
+  }
+}
+
+void Outbox::append_message(ByteBuffer& packet, NodeId receiver, const Envelope& envelope,
+                            std::string_view fields) {
+  append_encoded(packet, get_encoded_size(envelope) + fields.size(), envelope);
+  packet.append_bytes(fields);
+  close_if_full(packet, receiver, Lane::kControl);
 }
 
 bool Outbox::has_capacity(NodeId receiver, Lane lane) const {
@@ -54,14 +57,14 @@ size_t Outbox::count_disconnected_bytes(const MemoryPool& pool) const {
 }
 
 void Outbox::send_encoded(NodeId receiver, const Envelope& envelope, std::string_view fields) {
-  append_message(get_packet(receiver, envelope, Lane::kControl), envelope, fields);
+  append_message(get_packet(receiver, envelope, Lane::kControl), receiver, envelope, fields);
 }
 
 void Outbox::send_to_all_workers(NodeId receiver, const Envelope& envelope, std::string_view fields) {
-  if (receiver == node_) append_message(loopback_, envelope, fields);
+  if (receiver == node_) append_message(loopback_, receiver, envelope, fields);
   // A link may work in this direction only, so it still gets the message.
-  if (needs_relay(receiver, envelope)) append_message(relayed_packets_[receiver], envelope, fields);
-  append_message(get_open_packet(receiver, Lane::kControl), envelope, fields);
+  if (needs_relay(receiver, envelope)) append_message(relayed_packets_[receiver], receiver, envelope, fields);
+  append_message(get_open_packet(receiver, Lane::kControl), receiver, envelope, fields);
 }
 
 void Outbox::send_report(const SendAddress& address, const Answer& answer,
@@ -70,9 +73,15 @@ void Outbox::send_report(const SendAddress& address, const Answer& answer,
     send_message(address.node, address.worker, Report{address.id, answer, dependencies});
 }
 
+size_t Outbox::get_loopback_bytes() const {
+  return (closed_loopback_.empty() ? loopback_ : closed_loopback_.front()->bytes).get_size();
+}
+
 void Outbox::take_loopback_messages(ByteBuffer& packet) {
   packet.clear();
-  packet.swap(loopback_);
+  if (closed_loopback_.empty()) return packet.swap(loopback_);
+  packet.swap(closed_loopback_.front()->bytes);
+  closed_loopback_.pop_front();
 }
 
 void Outbox::send_packets(WorkerHost& host) {
@@ -89,7 +98,7 @@ void Outbox::send_packets(WorkerHost& host) {
     for (size_t lane = 0; lane < kLaneCount; ++lane) {
       ByteBuffer& packet = packets_[receiver][lane];
       if (packet.get_size() > max_uncharged_bytes_) {
-        close_packet(static_cast<NodeId>(receiver), static_cast<Lane>(lane));
+        close_packet(packet, static_cast<NodeId>(receiver), static_cast<Lane>(lane));
       } else if (!packet.is_empty()) {
         host.send_packet(static_cast<NodeId>(receiver), static_cast<Lane>(lane),
                          std::string(packet.get_view()));

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <array>
+#include <deque>
 #include <memory>
 #include <string>
 #include <vector>
@@ -33,7 +34,9 @@ class Outbox {
   template <typename Message>
   void send_message(NodeId receiver, uint16_t target, const Message& message, Lane lane = Lane::kControl) {
     const Envelope envelope{get_message_type<Message>(), target};
-    append_delimited(get_packet(receiver, envelope, lane), envelope, message);
+    ByteBuffer& packet = get_packet(receiver, envelope, lane);
+    append_delimited(packet, envelope, message);
+    close_if_full(packet, receiver, lane);
   }
   // Sends a message whose fields are already encoded.
   void send_encoded(NodeId receiver, const Envelope& envelope, std::string_view fields);
@@ -63,9 +66,10 @@ class Outbox {
     if (is_for_gateway(envelope.type)) return envelope.target == worker_index_;
     return envelope.target < shard_workers_.size() && shard_workers_[envelope.target] == worker_index_;
   }
-  bool has_loopback_messages() const { return !loopback_.is_empty(); }
-  size_t get_loopback_bytes() const { return loopback_.get_size(); }
-  // Replaces `packet` with the messages that the worker has sent to itself.
+  bool has_loopback_messages() const { return !loopback_.is_empty() || !closed_loopback_.empty(); }
+  // Returns the size of the packet that take_loopback_messages would return.
+  size_t get_loopback_bytes() const;
+  // Replaces `packet` with the oldest packet of messages that the worker has sent to itself.
   void take_loopback_messages(ByteBuffer& packet);
   void send_packets(WorkerHost& host);
   // True if the node has the memory to queue a large message for `receiver`.
@@ -78,8 +82,16 @@ class Outbox {
     return lane == Lane::kControl ? memory_->control_packets : memory_->epoch_packets;
   }
   size_t count_disconnected_bytes(const MemoryPool& pool) const;
-  // Moves the open packet for `receiver` and `lane` to large_packets_.
-  void close_packet(NodeId receiver, Lane lane);
+  // Charges `packet`, which is the open one for `receiver` and `lane` or loopback_, and queues it for
+  // delivery.
+  void close_packet(ByteBuffer& packet, NodeId receiver, Lane lane);
+  // A full packet takes no further message, so it is never copied to grow, and other workers see its memory
+  // at once.
+  void close_if_full(ByteBuffer& packet, NodeId receiver, Lane lane) {
+    if (packet.get_size() > max_open_bytes_ && &packet != &relayed_packets_[receiver])
+      close_packet(packet, receiver, lane);
+  }
+  void append_message(ByteBuffer& packet, NodeId receiver, const Envelope& envelope, std::string_view fields);
   void send_large_packets(WorkerHost& host);
   bool needs_relay(NodeId receiver, const Envelope& envelope) const {
     return is_relayable(envelope.type) && directory_.get_relay(receiver) != kNoNode;
@@ -90,9 +102,7 @@ class Outbox {
     return get_open_packet(receiver, lane);
   }
   ByteBuffer& get_open_packet(NodeId receiver, Lane lane) {
-    ByteBuffer& packet = packets_[receiver][static_cast<size_t>(lane)];
-    if (packet.get_size() > max_open_bytes_) close_packet(receiver, lane);
-    return packet;
+    return packets_[receiver][static_cast<size_t>(lane)];
   }
   void send_to_all_workers(NodeId receiver, const Envelope& envelope, std::string_view fields);
 
@@ -106,6 +116,7 @@ class Outbox {
   std::vector<std::array<ByteBuffer, kLaneCount>> packets_;
   std::vector<std::shared_ptr<LargePacket>> large_packets_;
   std::vector<ByteBuffer> relayed_packets_;
+  std::deque<std::shared_ptr<LargePacket>> closed_loopback_;
   ByteBuffer loopback_;
 };
 

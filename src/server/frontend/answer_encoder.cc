@@ -10,6 +10,7 @@ namespace {
 // The enums of the API list their values in the order of the model's.
 static_assert(v1::ID_CONFLICT == static_cast<int>(Outcome::kLast) + 1);
 static_assert(v1::RESULT_TOO_LARGE == static_cast<int>(RejectReason::kLast));
+static_assert(v1::CAUSE_CANCELLED == static_cast<int>(Cause::kLast));
 static_assert(v1::UNAVAILABLE == static_cast<int>(AbortReason::kLast));
 
 // `Message` is v1::Result or v1::Entry.
@@ -74,6 +75,7 @@ void AnswerEncoder::put_fields(auto& fields) const {
     fields.put_nonzero(v1::Answer::kAgeFieldNumber, answer_->age);
     fields.put_nonzero(v1::Answer::kRetryAfterMsFieldNumber, answer_->retry_after_ms);
   }
+  fields.put_nonzero(v1::Answer::kCauseFieldNumber, static_cast<int>(verdict.cause));
 }
 
 void AnswerEncoder::set_answer(uint64_t tag, const Answer& answer) {

@@ -152,7 +152,10 @@ void Dispatcher::route_answer(uint32_t slot, const Answer& answer, Time now) {
   TIDELINE_CHECK(slot < sends_.get_slot_count() && sends_[slot].sink != nullptr);
   PendingSend& send = sends_[slot];
   SendWindow& window = send.sink->get_window();
-  if (send.has_results && answer.verdict.outcome != Outcome::kAborted) {
+  if (answer.verdict.cause == Cause::kResultMemory) {
+    // The size is not reported. Without an estimate, each refusal would admit the stream's next large read.
+    window.record_result_size(kMaxValueBytes);
+  } else if (send.has_results && answer.verdict.cause == Cause::kNone) {
     window.record_result_size(answer.verdict.results.size());
     window_.record_result_size(std::min(answer.verdict.results.size(), kSmallResultBytes));
   }

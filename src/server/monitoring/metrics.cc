@@ -212,6 +212,12 @@ void add_health_metrics(const NodeMonitor& monitor, MetricList& list) {
       [outage = monitor.get_outage()](v1::NodeStatus::Outage cause) { return cause == outage; }, list);
   list.add_value("dropped_log_lines_total", "Log lines that standard error did not accept",
                  get_dropped_log_line_count());
+  const DiskSpaceMonitor& disk = monitor.get_disk_monitor();
+  list.add_value("disk_reserve_bytes",
+                 "Free space below which the node's shards refuse writes except deletes",
+                 disk.get_reserve_bytes());
+  list.add_value("is_disk_space_low", "1 while the node's shards refuse writes for lack of space",
+                 disk.get_space() != DiskSpace::kAmple);
   if (const auto expiry = monitor.get_certificate_expiry()) {
     list.add_value("certificate_expiry_timestamp_seconds",
                    "Unix time at which the node's certificate or its authority's expires", expiry->count());

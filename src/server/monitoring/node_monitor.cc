@@ -43,6 +43,7 @@ absl::Status NodeMonitor::start_monitoring() {
       certificate_expiry_ = std::min(*expiry, certificate_expiry_.value_or(*expiry));
     }
   }
+  disk_monitor_ = std::make_unique<DiskSpaceMonitor>(runtime_);
   thread_ = start_named_thread("monitor", [this] { sample_workers(); });
   return absl::OkStatus();
 }

@@ -3,11 +3,13 @@
 
 #include <atomic>
 #include <future>
+#include <memory>
 #include <optional>
 #include <span>
 #include <thread>
 #include <vector>
 
+#include "server/monitoring/disk_space_monitor.h"
 #include "server/monitoring/frontend_statistics.h"
 #include "server/runtime/node_runtime.h"
 #include "tideline/v1/tideline.pb.h"
@@ -31,6 +33,8 @@ class NodeMonitor {
   std::span<const FrontendStatistics> get_frontends() const { return frontends_; }
   ConnectionStatistics& get_connections() { return connections_; }
   const ConnectionStatistics& get_connections() const { return connections_; }
+  // Requires start_monitoring.
+  const DiskSpaceMonitor& get_disk_monitor() const { return *disk_monitor_; }
   v1::NodeStatus::Outage get_outage() const { return outage_; }
   // The answer of the health check.
   bool is_serving() const {
@@ -47,6 +51,7 @@ class NodeMonitor {
   ConnectionStatistics connections_;
   std::optional<std::chrono::seconds> certificate_expiry_;
   std::atomic<v1::NodeStatus::Outage> outage_ = v1::NodeStatus::NO_OUTAGE;
+  std::unique_ptr<DiskSpaceMonitor> disk_monitor_;
   std::promise<void> stop_request_;
   std::thread thread_;
 };

@@ -41,6 +41,7 @@ std::vector<FaultInjector::FaultKind> FaultInjector::list_fault_kinds() {
           TIDELINE_FAULT_KIND(pause_node),
           TIDELINE_FAULT_KIND(stall_disk),
           TIDELINE_FAULT_KIND(backlog_stores),
+          TIDELINE_FAULT_KIND(fill_disk),
           TIDELINE_FAULT_KIND(skew_clocks),
           TIDELINE_FAULT_KIND(move_leader),
           TIDELINE_FAULT_KIND(wipe_disk),

@@ -67,6 +67,7 @@ class FaultInjector {
   void pause_node(NodeId target, Duration duration);
   void stall_disk(NodeId target, Duration duration);
   void backlog_stores(NodeId target, Duration duration);
+  void fill_disk(NodeId target, Duration duration);
   void skew_clocks(NodeId target, Duration duration);
   void move_leader(NodeId target, Duration duration);
   void wipe_disk(NodeId target, Duration duration);

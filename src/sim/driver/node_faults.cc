@@ -54,6 +54,11 @@ void FaultInjector::backlog_stores(NodeId target, Duration duration) {
   schedule_task(duration, [this, target] { cluster_.get_node(target).set_stores_backlogged(false); });
 }
 
+void FaultInjector::fill_disk(NodeId target, Duration duration) {
+  cluster_.set_disk_space(target, random_.draw_element({DiskSpace::kLow, DiskSpace::kExhausted}));
+  schedule_task(duration, [this, target] { cluster_.set_disk_space(target, DiskSpace::kAmple); });
+}
+
 void FaultInjector::skew_clocks(NodeId target, Duration duration) {
   NodeClock& clock = cluster_.get_node(target).get_clock();
   const Duration max_offset = random_.draw_element<Duration>({100ms, 10s, 1h});

@@ -1,5 +1,6 @@
 #include <dlfcn.h>
 #include <sys/stat.h>
+#include <sys/statvfs.h>
 #include <unistd.h>
 
 #include <cerrno>
@@ -20,16 +21,21 @@ Function* find_original(const char* name) {
   return reinterpret_cast<Function*>(dlsym(RTLD_NEXT, name));
 }
 
-DiskFault read_fault(int descriptor) {
+DiskFault read_process_fault() {
   const char* directory = std::getenv(kDiskFaultDirectoryVariable);
-  struct stat status {};
-  if (directory == nullptr || descriptor <= STDERR_FILENO || fstat(descriptor, &status) != 0 ||
-      !S_ISREG(status.st_mode)) {
-    return DiskFault::kNone;
-  }
   char fault = 0;
-  std::ifstream(std::filesystem::path(directory) / std::to_string(getpid())).get(fault);
+  if (directory != nullptr)
+    std::ifstream(std::filesystem::path(directory) / std::to_string(getpid())).get(fault);
   return static_cast<DiskFault>(fault);
+}
+
+// Returns the fault for a write to `descriptor`.
+DiskFault read_fault(int descriptor) {
+  struct stat status {};
+  if (descriptor <= STDERR_FILENO || fstat(descriptor, &status) != 0 || !S_ISREG(status.st_mode))
+    return DiskFault::kNone;
+  const DiskFault fault = read_process_fault();
+  return fault == DiskFault::kLowSpace ? DiskFault::kNone : fault;
 }
 
 std::filesystem::path get_path(int descriptor) {
@@ -58,6 +64,16 @@ ssize_t fail_with_full_disk() {
 }
 
 }  // namespace
+
+extern "C" int statvfs(const char* path, struct statvfs* status) noexcept {
+  static const auto original = find_original<int(const char*, struct statvfs*)>("statvfs");
+  const int result = original(path, status);
+  if (result == 0 && read_process_fault() == DiskFault::kLowSpace) {
+    status->f_blocks = (uint64_t{100} << 30) / status->f_frsize;
+    status->f_bfree = status->f_bavail = (uint64_t{256} << 20) / status->f_frsize;
+  }
+  return result;
+}
 
 extern "C" ssize_t write(int descriptor, const void* bytes, size_t size) {
   static const auto original = find_original<ssize_t(int, const void*, size_t)>("write");

@@ -1,0 +1,34 @@
+// Measures the free space of a node's data directory, and tells the cluster which writes it allows.
+#pragma once
+
+#include <atomic>
+#include <future>
+#include <thread>
+
+#include "admission/disk_space.h"
+#include "server/runtime/node_runtime.h"
+
+namespace tideline {
+
+// It has its own thread, because a failing file system can block the measurement.
+class DiskSpaceMonitor {
+ public:
+  // `runtime` has started its node.
+  explicit DiskSpaceMonitor(NodeRuntime& runtime);
+  ~DiskSpaceMonitor();
+
+  // These are thread-safe.
+  DiskSpace get_space() const { return space_; }
+  uint64_t get_reserve_bytes() const { return reserve_bytes_; }
+
+ private:
+  void measure_space();
+
+  NodeRuntime& runtime_;
+  std::atomic<DiskSpace> space_ = DiskSpace::kAmple;
+  std::atomic<uint64_t> reserve_bytes_ = 0;
+  std::promise<void> stop_request_;
+  std::thread thread_;
+};
+
+}  // namespace tideline
