@@ -49,13 +49,16 @@ class Client {
                       const RequestOptions& options = {});
 
   // Runs `body` on this thread, then commits its writes if all that it read is unchanged, and otherwise runs
-  // it again. What the body computed is valid only if the result is kCommitted. If the body throws, nothing
-  // is written, and the exception propagates once the reads are confirmed. Each attempt has a generated
-  // request id, so RequestOptions::request_id must be empty.
+  // it again. What the body computed is valid only if the result is kCommitted and not is_from_other_run. If
+  // the body throws, nothing is written, and the exception propagates once the reads are confirmed.
+  //
+  // All calls with one RequestOptions::request_id and id_partition have one outcome, whatever their bodies
+  // do, so at most one commits. An exception rejects the id. Throws std::invalid_argument if `options` has a
+  // request_id but no id_partition.
   Result transact(const TransactionBody& body, const RequestOptions& options = {});
   // The same for a coroutine, which runs on the client's thread after its first read. The callbacks describe
   // the commit. If the body throws, `on_exception` is called instead of on_final; if `on_exception` is empty,
-  // the final result is kAborted with the exception's message.
+  // the final result has the exception's message, and is kAborted, or kRejected with a request id.
   void transact_async(AsyncTransactionBody body, Callbacks callbacks, const RequestOptions& options = {},
                       std::function<void(std::exception_ptr)> on_exception = {});
 

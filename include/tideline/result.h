@@ -84,6 +84,9 @@ struct [[nodiscard]] Result {
   std::string stamp;
   // The outcome was stored by an earlier send of the request id.
   bool is_duplicate = false;
+  // Client::transact with a request id: the outcome was stored by a run of the body that read or wrote
+  // something else. What this call's body computed is void, and `failed_operation` is 0.
+  bool is_from_other_run = false;
 
   // kRejected: the index of the operation that failed, and why.
   uint32_t failed_operation = 0;

@@ -76,6 +76,8 @@ class AsyncClient:
         self,
         body: Callable[[AsyncInteractiveTransaction], Awaitable[T]],
         *,
+        request_id: Bytes | None = None,
+        id_partition: Bytes | None = None,
         timeout: float | None = None,
         allow_resend: bool = True,
         on_provisional: ProvisionalCallback | None = None,
@@ -84,9 +86,13 @@ class AsyncClient:
         """Run `body`, then commit its writes if all that it read is unchanged, and otherwise run it again.
 
         If the body raises an exception, nothing is written, and it propagates once the reads are confirmed.
+
+        `request_id` requires `id_partition`. All calls with the same two have one outcome, whatever their
+        bodies do, so at most one commits. An exception rejects the id.
         """
+        deadline = self._dispatcher.get_deadline(timeout)
         submission = Submission(
-            self._dispatcher.get_deadline(timeout), None, allow_resend, on_provisional, on_rollback
+            deadline, request_id, allow_resend, on_provisional, on_rollback, id_partition=id_partition
         )
         loop = AttemptLoop(
             self._execute_all, lambda attempt: body(AsyncInteractiveTransaction(attempt)), submission

@@ -1,8 +1,12 @@
 """Runs the attempts of an interactive transaction.
 
-An attempt is repeated, with a new request id, only when it is certain to have had no effect: after a final
-rejection, or if it sent no writes. Whatever derives from provisional reads (a return value, an exception, a
-rejected or invalid write) leaves the loop only after those reads have been confirmed.
+An attempt is repeated only after a final rejection, or if it sent no writes. Whatever derives from
+provisional reads (a return value, an exception, a rejected or invalid write) leaves the loop only after those
+reads have been confirmed.
+
+Without a request id of the caller's, each attempt has a generated one. With one, all attempts carry it and
+ask the node to discard their rejections, so the first that commits takes the id. A call that fails stores a
+rejection under the id before it reports that. journal/interactive-request-ids.md has the reasons.
 """
 
 import time
@@ -16,6 +20,8 @@ from ._result import (
     Aborted,
     AbortReason,
     Committed,
+    CommittedByOtherRun,
+    IdConflict,
     Invalid,
     OtherResult,
     Rejected,
@@ -25,6 +31,7 @@ from ._result import (
     Value,
 )
 from ._transaction import Transaction
+from ._wire import encode_text
 
 T = TypeVar("T")
 # Executes transactions concurrently, and returns their results in order.
@@ -40,6 +47,16 @@ class AttemptLoop(Generic[T]):
         self._execute_all = execute_all
         self._body = body
         self._submission = submission
+        # With the caller's request id, a key of id_partition that never exists.
+        self._guard_key: Key | None = None
+        if submission.request_id is not None:
+            if not submission.request_id or not submission.id_partition:
+                raise ValueError(
+                    "an interactive transaction with a request_id needs an id_partition, because each run of "
+                    "its body may use other partitions; neither may be empty"
+                )
+            guard_item = b"\xfftideline/request/" + encode_text(submission.request_id)
+            self._guard_key = encode_text(submission.id_partition), guard_item
         self._counts = RequestCounts(attempt_count=0)
         self._read_delay = 0.0
         # The key whose check failed in the last attempt, and the values that the next one does not read.
@@ -55,6 +72,18 @@ class AttemptLoop(Generic[T]):
                 )
                 break
             self._read_delay = draw_backoff(self._counts.attempt_count)
+        if self._guard_key is not None:
+            result.request_id = encode_text(self._submission.request_id or b"")
+            if isinstance(result, Aborted):
+                # Another call with the caller's request id may have committed.
+                result = Unknown(
+                    request_id=result.request_id,
+                    id_partition=self._guard_key[0],
+                    message=result.message,
+                    retry_after=result.retry_after,
+                )
+            elif isinstance(result, Rejected):
+                result.id_partition = self._guard_key[0]
         result.counts = self._counts
         return result
 
@@ -62,24 +91,41 @@ class AttemptLoop(Generic[T]):
         self._counts.attempt_count += 1
         attempt = Attempt(self._execute_reads, self._reused_values)
         self._reused_values = {}
+        if self._guard_key is not None:
+            # The first operation's partition stores the id too. Any other than id_partition could hold the
+            # same id of an unrelated request.
+            attempt.checks.check_absent(*self._guard_key)
         try:
             return_value = await self._body(attempt)
         except Exception:
             if attempt.failure is None:
                 validation = await self._validate_reads(attempt)
-                if isinstance(validation, Committed):
+                if not isinstance(validation, Committed):
+                    return await self._handle_validation_failure(validation)
+                if (other_result := await self._reject_request_id()) is None:
                     raise
-                return validation
+                return other_result
+        if isinstance(attempt.failure, (Rejected, Invalid)):
+            return await self._confirm_failure(attempt, attempt.failure)
         if attempt.failure is not None:
-            return await self._handle_failure(attempt, attempt.failure)
+            return self._make_aborted(attempt.failure)
         return await self._commit_attempt(attempt, return_value)
 
-    async def _commit_attempt(self, attempt: Attempt, return_value: T) -> Result[T] | None:
+    async def _commit_attempt(
+        self, attempt: Attempt, return_value: T, confirmed_rejection: Rejected | None = None
+    ) -> Result[T] | None:
+        """With `confirmed_rejection`, the commit has been rejected, and is sent again to store that."""
         commit = Transaction().extend(attempt.checks)
         check_count = len(commit)
         if len(commit.extend(attempt.writes)) == 0:
             return Committed(return_value=return_value)
         submission = self._submission
+        has_request_id = self._guard_key is not None
+        if self._guard_key is not None:
+            submission = replace(submission, discards_rejection=confirmed_rejection is None)
+            # A node checks and stores the id only of a transaction that writes.
+            if not commit.has_writes:
+                commit.delete(*self._guard_key)
         if submission.on_provisional or submission.on_rollback:
             submission = replace(
                 submission, on_provisional=self._report_provisional, on_rollback=self._report_rollback
@@ -90,22 +136,57 @@ class AttemptLoop(Generic[T]):
         self._counts.refusal_count += result.counts.refusal_count
         if isinstance(result, Committed):
             return replace(cast(Committed[T], result), return_value=return_value)
-        if isinstance(result, Rejected):
-            if result.failed_operation < check_count:
-                self._record_conflict(attempt, result.failed_operation)
-                return None
-            result.failed_operation -= check_count
-        elif commit.has_writes and not isinstance(result, Invalid):
+        if isinstance(result, IdConflict) and has_request_id:
+            return self._adopt_stored_result(result)
+        if isinstance(result, Invalid):
+            return await self._confirm_failure(attempt, result)
+        if not isinstance(result, Rejected):
+            return result if commit.has_writes else self._make_aborted(result)
+        if confirmed_rejection is not None:
+            return confirmed_rejection
+        is_stored = has_request_id and result.is_duplicate
+        if result.failed_operation < check_count and not is_stored:
+            self._record_conflict(attempt, result.failed_operation)
+            return None
+        result.failed_operation -= min(check_count, result.failed_operation)
+        if is_stored:
             return result
-        return await self._handle_failure(attempt, result)
-
-    async def _handle_failure(self, attempt: Attempt, failure: OtherResult) -> OtherResult | None:
-        """`failure` is the result of a request that wrote nothing."""
-        if not isinstance(failure, (Rejected, Invalid)):
-            return self._make_aborted(failure)
         # A rejection is ordered where its shard failed, so the checks on other shards may not have run.
         validation = await self._validate_reads(attempt)
-        return failure if isinstance(validation, Committed) else validation
+        if not isinstance(validation, Committed):
+            return await self._handle_validation_failure(validation)
+        # Sending the commit again stores its reason.
+        return await self._commit_attempt(attempt, return_value, result) if has_request_id else result
+
+    async def _confirm_failure(self, attempt: Attempt, failure: Rejected | Invalid) -> Result[T] | None:
+        """`failure` is the result of a request that stored nothing."""
+        validation = await self._validate_reads(attempt)
+        if not isinstance(validation, Committed):
+            return await self._handle_validation_failure(validation)
+        other_result = await self._reject_request_id()
+        return failure if other_result is None else other_result
+
+    async def _handle_validation_failure(self, validation: OtherResult | None) -> Result[T] | None:
+        other_result = await self._reject_request_id() if isinstance(validation, Invalid) else None
+        return validation if other_result is None else other_result
+
+    async def _reject_request_id(self) -> Result[T] | None:
+        """Store a rejection under the caller's id, if any. Return None, or the result that prevents it."""
+        if (key := self._guard_key) is None:
+            return None
+        contradiction = Transaction().check_exists(*key).check_absent(*key).delete(*key)
+        submission = replace(self._submission, on_provisional=None, on_rollback=None)
+        [result] = await self._execute_all([contradiction], submission)
+        if isinstance(result, IdConflict):
+            return self._adopt_stored_result(result)
+        return None if isinstance(result, Rejected) else cast(OtherResult, result)
+
+    def _adopt_stored_result(self, conflict: IdConflict) -> Result[T]:
+        if isinstance(conflict.stored_result, Committed):
+            return CommittedByOtherRun(conflict.stored_result)
+        if isinstance(conflict.stored_result, Rejected):
+            return replace(conflict.stored_result, failed_operation=0, is_from_other_run=True)
+        return conflict
 
     async def _validate_reads(self, attempt: Attempt) -> Result[None] | None:
         checks = attempt.checks

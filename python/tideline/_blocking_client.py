@@ -105,6 +105,8 @@ class Client:
         self,
         body: Callable[[InteractiveTransaction], T],
         *,
+        request_id: Bytes | None = None,
+        id_partition: Bytes | None = None,
         timeout: float | None = None,
         allow_resend: bool = True,
         on_provisional: ProvisionalCallback | None = None,
@@ -124,8 +126,9 @@ class Client:
                 raise TypeError("body is a coroutine function, which requires AsyncClient")
             return return_value
 
+        deadline = self._dispatcher.get_deadline(timeout)
         submission = Submission(
-            self._dispatcher.get_deadline(timeout), None, allow_resend, on_provisional, on_rollback
+            deadline, request_id, allow_resend, on_provisional, on_rollback, id_partition=id_partition
         )
         return run_without_loop(AttemptLoop(execute_all, run_body, submission).run_attempts())
 

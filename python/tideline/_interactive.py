@@ -58,8 +58,8 @@ class Attempt:
 
     def __init__(self, execute_reads: _ExecuteReads, reused_values: dict[Key, Value]) -> None:
         """The keys of `reused_values` are checked like any others, but not read."""
-        # One check for each read whose result the body has seen, in the order of the reads. So the commit
-        # executes first at the shard of the first read, and stores its request id there.
+        # One check for each read whose result the body has seen, in the order of the reads. The caller
+        # may add a check before the body runs. The commit executes first at the shard of the first check.
         self.checks = Transaction()
         self.writes = Transaction()
         self.buffered_writes: dict[Key, _BufferedWrite] = {}

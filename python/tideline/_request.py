@@ -36,6 +36,7 @@ _REQUEST_ID_KEY = make_bytes_key(proto.Transaction.REQUEST_ID_FIELD_NUMBER)
 _ID_PARTITION_KEY = make_bytes_key(proto.Transaction.ID_PARTITION_FIELD_NUMBER)
 _AGE_KEY = make_varint_key(proto.Transaction.AGE_FIELD_NUMBER)
 _TAG_KEY = make_varint_key(proto.Transaction.TAG_FIELD_NUMBER)
+_DISCARD_REJECTION_FIELD = proto.Transaction(discard_rejection=True).SerializeToString()
 _FINAL_ONLY_FIELD = proto.Transaction(final_only=True).SerializeToString()
 
 ProvisionalCallback = Callable[[Committed[None] | Rejected], object]
@@ -85,6 +86,8 @@ class Submission:
     # The minimum time before the first send.
     delay: float = 0.0
     id_partition: Bytes | None = None
+    # v1.Transaction.discard_rejection.
+    discards_rejection: bool = False
 
 
 def _decode_empty_value(message: proto.Result | proto.Entry) -> Value:
@@ -165,6 +168,8 @@ class Request:
             header += encode_field(_REQUEST_ID_KEY, self.request_id)
             if submission.id_partition is not None:
                 header += encode_field(_ID_PARTITION_KEY, self.id_partition)
+            if submission.discards_rejection:
+                header += _DISCARD_REJECTION_FIELD
         if self.age:
             header += _AGE_KEY + encode_varint(self.age)
         if not needs_provisional:

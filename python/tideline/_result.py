@@ -1,6 +1,6 @@
 """What the library reports about a request, over all of its sends. Each outcome is a class."""
 
-from dataclasses import dataclass, field
+from dataclasses import dataclass, field, fields
 from enum import Enum
 from typing import Generic, NamedTuple, NoReturn, TypeVar
 
@@ -77,10 +77,28 @@ class Committed(Generic[T]):
     stamp: bytes = b""
     # An earlier send of the request id stored this outcome.
     is_duplicate: bool = False
+    # transact with a request id: a run of the body that read or wrote something else stored this outcome.
+    # Reading return_value then raises AttributeError.
+    is_from_other_run: bool = False
 
     def require_commit(self) -> "Committed[T]":
         """Return this result. A failure raises NotCommittedError, and the others UnsettledError."""
         return self
+
+
+class CommittedByOtherRun(Committed[T]):
+    """The node does not store return values, and that of the present run would describe another state."""
+
+    def __init__(self, stored: Committed[None]) -> None:
+        for name in (member.name for member in fields(stored) if member.name != "return_value"):
+            setattr(self, name, getattr(stored, name))
+        self.is_from_other_run = True
+
+    def __getattr__(self, name: str) -> NoReturn:
+        raise AttributeError(f"the result has no {name}: another run of the body committed the request id")
+
+    def __repr__(self) -> str:
+        return f"Committed(request_id={self.request_id!r}, stamp={self.stamp!r}, is_from_other_run=True)"
 
 
 @dataclass(slots=True, kw_only=True)
@@ -122,6 +140,8 @@ class Rejected(_Failure):
     # The partition to pass to look_up with request_id.
     id_partition: bytes = b""
     is_duplicate: bool = False
+    # As in Committed. failed_operation is then 0.
+    is_from_other_run: bool = False
 
 
 @dataclass(slots=True, kw_only=True)

@@ -69,9 +69,9 @@ class Attempt {
   }
   Transaction& get_writes() { return writes_; }
 
-  // One check for each read whose result the body has seen, in the order of the reads. So the commit executes
-  // first at the shard of the first read, and stores its request id there.
-  const Transaction& get_checks() const { return checks_; }
+  // One check for each read whose result the body has seen, in the order of the reads. The caller may add a
+  // check before the body runs. The commit executes first at the shard of the first check.
+  Transaction& get_checks() { return checks_; }
   // Returns the key of a check, or nothing if it checks a scan.
   std::optional<Key> find_checked_key(size_t check_index) const;
   // Moves out the stored values that the body has seen.

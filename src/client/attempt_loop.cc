@@ -1,5 +1,6 @@
 #include "client/attempt_loop.h"
 
+#include <algorithm>
 #include <stdexcept>
 #include <utility>
 
@@ -15,12 +16,27 @@ bool is_rejected_or_invalid(const Result& result) {
 
 AttemptLoop::AttemptLoop(Dispatcher& dispatcher, const RequestOptions& options, Callbacks callbacks)
     : dispatcher_(dispatcher),
-      commit_submission_(dispatcher.make_submission(RequestKind::kInteractiveCommit, options)),
+      commit_submission_(
+          dispatcher.make_submission(RequestKind::kInteractiveCommit,
+                                     {.timeout = options.timeout, .allow_resend = options.allow_resend})),
+      request_id_(options.request_id),
+      id_partition_(options.id_partition),
       callbacks_(std::move(callbacks)) {
-  if (!options.request_id.empty()) {
+  if (has_request_id() && id_partition_.empty()) {
     throw std::invalid_argument(
-        "an interactive transaction takes no request_id: each attempt needs a new one");
+        "an interactive transaction with a request_id needs an id_partition, because each run of its body "
+        "may use other partitions");
   }
+}
+
+std::string AttemptLoop::get_guard_item() const { return "\xFFtideline/request/" + request_id_; }
+
+Submission AttemptLoop::make_write_submission(bool discards_rejection) const {
+  Submission submission = commit_submission_;
+  submission.request_id = request_id_;
+  submission.id_partition = id_partition_;
+  submission.discards_rejection = discards_rejection;
+  return submission;
 }
 
 InteractiveTransaction& AttemptLoop::begin_attempt() {
@@ -28,8 +44,11 @@ InteractiveTransaction& AttemptLoop::begin_attempt() {
   read_submission.kind = RequestKind::kProvisionalRead;
   if (counts_.attempt_count > 0) read_submission.delay = draw_backoff(counts_.attempt_count);
   ++counts_.attempt_count;
-  return transaction_.emplace(
-      attempt_.emplace(dispatcher_, read_submission, std::exchange(reused_values_, {})));
+  Attempt& attempt = attempt_.emplace(dispatcher_, read_submission, std::exchange(reused_values_, {}));
+  // The first operation's partition stores the id too. Any other than id_partition could hold the same id of
+  // an unrelated request.
+  if (has_request_id()) attempt.get_checks().check_absent(id_partition_, get_guard_item());
+  return transaction_.emplace(attempt);
 }
 
 void AttemptLoop::end_attempt(const std::exception_ptr& exception, std::function<void()> on_end) {
@@ -47,12 +66,15 @@ void AttemptLoop::end_attempt(const std::exception_ptr& exception, std::function
   }
 }
 
-void AttemptLoop::commit_attempt() {
+void AttemptLoop::commit_attempt(std::optional<Result> confirmed_rejection) {
   Transaction commit = attempt_->get_checks();
-  const size_t check_count = commit.get_operation_count();
   commit.extend(attempt_->get_writes());
-  Callbacks callbacks{
-      .on_final = [this, check_count](const Result& result) { handle_commit_result(result, check_count); }};
+  // A node checks and stores the id only of a transaction that writes.
+  if (has_request_id() && !commit.has_writes()) commit.remove(id_partition_, get_guard_item());
+  const Submission submission = make_write_submission(has_request_id() && !confirmed_rejection);
+  Callbacks callbacks{.on_final = [this, rejection = std::move(confirmed_rejection)](const Result& result) {
+    handle_commit_result(result, rejection);
+  }};
   if (callbacks_.on_provisional || callbacks_.on_rollback) {
     // A provisional rejection is not reported, because it usually leads to another attempt.
     callbacks.on_provisional = [this](const Result& result) {
@@ -65,16 +87,21 @@ void AttemptLoop::commit_attempt() {
       if (callbacks_.on_rollback) callbacks_.on_rollback();
     };
   }
-  dispatcher_.submit_request(commit, commit_submission_, std::move(callbacks));
+  dispatcher_.submit_request(commit, submission, std::move(callbacks));
 }
 
-void AttemptLoop::handle_commit_result(Result result, size_t check_count) {
+void AttemptLoop::handle_commit_result(Result result, const std::optional<Result>& confirmed_rejection) {
   counts_.send_count += result.counts.send_count;
   counts_.abort_count += result.counts.abort_count;
   counts_.refusal_count += result.counts.refusal_count;
+  if (has_request_id() && result.outcome == Outcome::kIdConflict) return end_with_stored_result(result);
   if (result.outcome == Outcome::kRejected) {
-    if (result.failed_operation < check_count) return handle_conflict(result.failed_operation);
-    result.failed_operation -= check_count;
+    if (confirmed_rejection) return end_loop(*confirmed_rejection);
+    const auto check_count = static_cast<uint32_t>(attempt_->get_checks().get_operation_count());
+    const bool is_stored = has_request_id() && result.is_duplicate;
+    if (result.failed_operation < check_count && !is_stored) return handle_conflict(result.failed_operation);
+    result.failed_operation -= std::min(check_count, result.failed_operation);
+    if (is_stored) return end_loop(std::move(result));
   }
   // A rejection is ordered where its shard failed, so the checks on other shards may not have run.
   if (is_rejected_or_invalid(result)) return validate_reads(std::move(result), nullptr);
@@ -85,13 +112,43 @@ void AttemptLoop::handle_commit_result(Result result, size_t check_count) {
 void AttemptLoop::validate_reads(Result result, const std::exception_ptr& exception) {
   auto handle_validation = [this, result = std::move(result), exception](const Result& validation) {
     if (validation.outcome == Outcome::kRejected) return handle_conflict(validation.failed_operation);
-    if (validation.outcome == Outcome::kInvalid) return end_loop(validation);
+    if (validation.outcome == Outcome::kInvalid) return end_with_failure(validation, nullptr);
     if (!validation.is_committed()) return end_without_effect(validation);
-    exception_ = exception;
-    end_loop(result);
+    // Sending the commit again stores its reason.
+    const bool is_rejected_commit = result.outcome == Outcome::kRejected && !attempt_->get_failure();
+    if (has_request_id() && is_rejected_commit) return commit_attempt(result);
+    end_with_failure(result, exception);
   };
   dispatcher_.submit_request(attempt_->get_checks(), commit_submission_,
                              {.on_final = std::move(handle_validation)});
+}
+
+void AttemptLoop::end_with_failure(Result result, const std::exception_ptr& exception) {
+  if (!has_request_id()) {
+    exception_ = exception;
+    return end_loop(std::move(result));
+  }
+  auto handle_rejection = [this, result = std::move(result), exception](const Result& rejection) {
+    if (rejection.outcome == Outcome::kIdConflict) return end_with_stored_result(rejection);
+    if (rejection.outcome != Outcome::kRejected) return end_loop(rejection);
+    exception_ = exception;
+    end_loop(exception ? rejection : result);
+  };
+  const std::string item = get_guard_item();
+  dispatcher_.submit_request(Transaction()
+                                 .check_exists(id_partition_, item)
+                                 .check_absent(id_partition_, item)
+                                 .remove(id_partition_, item),
+                             make_write_submission(/*discards_rejection=*/false),
+                             {.on_final = std::move(handle_rejection)});
+}
+
+void AttemptLoop::end_with_stored_result(const Result& conflict) {
+  if (!conflict.stored_result) return end_loop(conflict);
+  Result result = *conflict.stored_result;
+  result.is_from_other_run = true;
+  result.failed_operation = 0;
+  end_loop(std::move(result));
 }
 
 void AttemptLoop::handle_conflict(size_t check_index) {
@@ -110,7 +167,8 @@ void AttemptLoop::handle_conflict(size_t check_index) {
 
 void AttemptLoop::end_without_effect(const Result& cause) {
   const bool had_conflict = cause.abort_reason == AbortReason::kNone && counts_.attempt_count > 1;
-  end_loop({.outcome = Outcome::kAborted,
+  // Another call with the caller's request id may have committed.
+  end_loop({.outcome = has_request_id() ? Outcome::kUnknown : Outcome::kAborted,
             .abort_reason = had_conflict ? AbortReason::kConflict : cause.abort_reason,
             .message = cause.message,
             .retry_after = cause.retry_after});
@@ -118,6 +176,10 @@ void AttemptLoop::end_without_effect(const Result& cause) {
 
 void AttemptLoop::end_loop(Result result) {
   result.counts = counts_;
+  if (has_request_id()) {
+    result.request_id = request_id_;
+    result.id_partition = id_partition_;
+  }
   result_ = std::move(result);
   notify_end();
 }

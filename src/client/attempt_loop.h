@@ -1,14 +1,19 @@
 // Decides what follows each attempt of an interactive transaction. The blocking and the asynchronous call
 // differ only in how they run the body. Not thread-safe.
 //
-// An attempt is repeated, with a new request id, only when it is certain to have had no effect: after a final
-// rejection, or if it sent no writes. Whatever derives from provisional reads (an exception, a rejected or
-// invalid write) leaves the loop only after those reads have been confirmed.
+// An attempt is repeated only after a final rejection, or if it sent no writes. Whatever derives from
+// provisional reads (an exception, a rejected or invalid write) leaves the loop only after those reads have
+// been confirmed.
+//
+// Without a request id of the caller's, each attempt has a generated one. With one, all attempts carry it and
+// ask the node to discard their rejections, so the first that commits takes the id. A call that fails stores
+// a rejection under the id before it reports that. journal/interactive-request-ids.md has the reasons.
 #pragma once
 
 #include <exception>
 #include <functional>
 #include <optional>
+#include <string>
 
 #include "client/attempt.h"
 #include "tideline/interactive.h"
@@ -18,7 +23,7 @@ namespace tideline::client {
 class AttemptLoop {
  public:
   // Only on_provisional and on_rollback of `callbacks` are used. Throws std::invalid_argument if `options`
-  // has a request id.
+  // has a request_id but no id_partition.
   AttemptLoop(Dispatcher& dispatcher, const RequestOptions& options, Callbacks callbacks);
 
   // Returns the argument of the body.
@@ -32,17 +37,28 @@ class AttemptLoop {
   const std::exception_ptr& get_exception() const { return exception_; }
 
  private:
-  void commit_attempt();
-  void handle_commit_result(Result result, size_t check_count);
+  bool has_request_id() const { return !request_id_.empty(); }
+  // An item of `id_partition_` that never exists.
+  std::string get_guard_item() const;
+  Submission make_write_submission(bool discards_rejection) const;
+  // If `confirmed_rejection` is set, the commit has been rejected before, and is sent again to store that.
+  void commit_attempt(std::optional<Result> confirmed_rejection = {});
+  void handle_commit_result(Result result, const std::optional<Result>& confirmed_rejection);
   // Ends the loop with `result` and `exception` if the attempt's reads are confirmed.
   void validate_reads(Result result, const std::exception_ptr& exception);
+  // The same, if the caller's request id has no outcome yet. It then gets a rejection.
+  void end_with_failure(Result result, const std::exception_ptr& exception);
+  void end_with_stored_result(const Result& conflict);
   void handle_conflict(size_t check_index);
   void end_without_effect(const Result& cause);
   void end_loop(Result result);
   void notify_end();
 
   Dispatcher& dispatcher_;
+  // It has no request id.
   const Submission commit_submission_;
+  const std::string request_id_;
+  const std::string id_partition_;
   const Callbacks callbacks_;
   std::optional<Attempt> attempt_;
   std::optional<InteractiveTransaction> transaction_;

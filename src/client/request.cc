@@ -30,6 +30,7 @@ void Request::assign_submission(const Transaction& transaction, const Submission
   const std::string_view operations = transaction.get_encoded_operations();
   const std::string_view id_partition = has_writes ? submission.id_partition : std::string_view();
   has_id_partition = !id_partition.empty();
+  discards_rejection = submission.discards_rejection;
   request_id_size_ = request_id.size();
   operations_size_ = operations.size();
   id_partition_offset_ = static_cast<uint32_t>(request_id.size());
@@ -91,6 +92,7 @@ void Request::append_send(rpc::MessageBuffer& batch) const {
       fields.put_bytes(v1::Transaction::kIdPartitionFieldNumber,
                        {get_bytes() + id_partition_offset_, id_partition_size_});
     }
+    fields.put_nonzero(v1::Transaction::kDiscardRejectionFieldNumber, discards_rejection);
     fields.put_nonzero(v1::Transaction::kAgeFieldNumber, age);
     fields.put_unsigned(v1::Transaction::kTagFieldNumber, tag);
     if (!needs_provisional) fields.put_unsigned(v1::Transaction::kFinalOnlyFieldNumber, 1);

@@ -32,6 +32,8 @@ struct Submission {
   bool allow_resend = true;
   // RequestOptions::id_partition.
   std::string_view id_partition;
+  // v1::Transaction::discard_rejection.
+  bool discards_rejection = false;
   // The minimum time before the first send.
   Clock::duration delay{};
 };
@@ -60,6 +62,7 @@ class alignas(64) Request {
   RequestCounts counts;
   // The submission named an id_partition.
   bool has_id_partition = false;
+  bool discards_rejection = false;
   uint64_t age = 0;
   Clock::time_point deadline;
   // Until the first send, the earliest time for it.

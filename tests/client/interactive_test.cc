@@ -151,13 +151,73 @@ TEST(InteractiveTest, ChecksOnlyObservedKeys) {
   EXPECT_EQ(node.get_sends().at(1).operations_size(), 2);
 }
 
-TEST(InteractiveTest, EmptyBodyCommitsAndChosenIdIsRefused) {
+TEST(InteractiveTest, EmptyBodyCommitsAndChosenIdNeedsPartition) {
   FakeNode node;
   Client client(make_options({node.get_address()}));
   EXPECT_TRUE(client.transact([](InteractiveTransaction&) {}).is_committed());
   EXPECT_THROW(static_cast<void>(client.transact(double_balance, {.request_id = "id"})),
                std::invalid_argument);
   EXPECT_THAT(node.get_sends(), testing::IsEmpty());
+}
+
+const RequestOptions kChosenId{.request_id = "id", .id_partition = "orders"};
+
+Answers make_conflict(const v1::Answer& stored_answer) {
+  v1::Answer answer = make_answer(v1::ID_CONFLICT);
+  *answer.mutable_stored_answer() = stored_answer;
+  return {answer};
+}
+
+TEST(InteractiveTest, AttemptsShareChosenIdAndStoreOnlyConfirmedRejection) {
+  const Answers rejected_write = {make_rejection(2, v1::BELOW_MIN)};
+  // The last send finds that the balance has changed since its confirmation.
+  FakeNode node({make_read({1}),
+                 {make_rejection(1)},
+                 make_read({2}),
+                 rejected_write,
+                 {kCommitted},
+                 {make_rejection(1)}});
+  const Result result = Client(make_options({node.get_address()})).transact(double_balance, kChosenId);
+  EXPECT_EQ(result.to_string(), "rejected: operation 0: result below min");
+  std::vector<bool> discard_flags;
+  for (const v1::Transaction& send : node.get_sends()) {
+    if (send.request_id().empty()) continue;
+    EXPECT_EQ(send.request_id(), "id");
+    EXPECT_EQ(send.id_partition(), "orders");
+    EXPECT_EQ(send.operations(0).partition(), "orders");
+    discard_flags.push_back(send.discard_rejection());
+  }
+  EXPECT_THAT(discard_flags, ElementsAre(true, true, false));
+}
+
+TEST(InteractiveTest, EarlierCommitReplacesExceptionAndInvalidWrite) {
+  const Answers invalid = {make_answer(v1::INVALID)};
+  FakeNode node({make_read({1}),
+                 {kCommitted},
+                 make_conflict(kCommitted),  // throw_balance
+                 make_read({1}),
+                 invalid,
+                 {kCommitted},
+                 make_conflict(kCommitted)});
+  Client client(make_options({node.get_address()}));
+  for (const TransactionBody& body : {TransactionBody(throw_balance), TransactionBody(double_balance)}) {
+    const Result result = client.transact(body, kChosenId);
+    EXPECT_TRUE(result.is_committed() && result.is_duplicate && result.is_from_other_run);
+  }
+}
+
+TEST(InteractiveTest, ChosenIdIsUnknownUnlessItsOutcomeIsStored) {
+  const Answers last_abort = {make_abort(v1::OVERLOADED, 0, 3'600'000)};
+  // The read, the confirmation of the read, and the rejection of the id fail in turn.
+  const std::vector<Answers> scripts[] = {
+      {last_abort}, {make_read({1}), last_abort}, {make_read({1}), {kCommitted}, last_abort}};
+  for (const std::vector<Answers>& script : scripts) {
+    FakeNode node(script);
+    const Result result = Client(make_options({node.get_address()})).transact(throw_balance, kChosenId);
+    EXPECT_EQ(result.outcome, Outcome::kUnknown);
+    EXPECT_EQ(result.request_id, "id");
+    EXPECT_EQ(result.id_partition, "orders");
+  }
 }
 
 TEST(InteractiveTest, RunsThousandsOfCoroutines) {

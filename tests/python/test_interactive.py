@@ -99,6 +99,36 @@ def test_rejected_write_leaves_only_after_reads_are_confirmed() -> None:
     assert (result.failed_operation, result.counts.attempt_count) == (0, 2)
 
 
+def test_chosen_id_needs_partition() -> None:
+    with FakeNode() as node, Client(node.address, OPTIONS) as client:
+        with pytest.raises(ValueError, match="needs an id_partition"):
+            client.transact(double_balance, request_id="id")
+    assert not node.sends
+
+
+def test_attempts_share_chosen_id_and_store_only_confirmed_rejection() -> None:
+    conflict, rejection = [make_rejection(1)], [make_rejection(2, proto.BELOW_MIN)]
+    # The last send finds that the balance has changed since its confirmation.
+    with FakeNode(make_read(1), conflict, make_read(2), rejection, [COMMITTED], conflict) as node:
+        with Client(node.address, OPTIONS) as client:
+            result = client.transact(double_balance, request_id="id", id_partition="orders")
+    assert isinstance(result, Rejected)
+    assert (result.failed_operation, result.reason.name) == (0, "BELOW_MIN")
+    writes = [send for send in node.sends if send.request_id]
+    assert [send.discard_rejection for send in writes] == [True, True, False]
+    for send in writes:
+        assert send.request_id == b"id" and send.id_partition == send.operations[0].partition == b"orders"
+
+
+@pytest.mark.parametrize("script", [[], [make_read(1)], [make_read(1), [COMMITTED]]])
+def test_chosen_id_is_unknown_unless_its_outcome_is_stored(script: list[Answers]) -> None:
+    """The read, the confirmation of the read, and the rejection of the id fail in turn."""
+    with FakeNode(*script, [LAST_ABORT]) as node, Client(node.address, OPTIONS) as client:
+        result = client.transact(raise_balance, request_id="id", id_partition="orders")
+    assert isinstance(result, Unknown)
+    assert (result.request_id, result.id_partition) == (b"id", b"orders")
+
+
 def test_failed_read_prevents_commit_even_if_body_catches_it() -> None:
     def ignore_failure(transaction: InteractiveTransaction) -> None:
         with pytest.raises(NotCommittedError):
