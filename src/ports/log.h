@@ -46,7 +46,9 @@ struct RecoveredLog {
 struct LogRead {
   ShardId shard = 0;
   EpochIndex first_index = 0;
-  // Consecutive epochs from first_index. Empty if the log no longer has that epoch.
+  // Consecutive epochs from first_index. Empty if the log no longer has that epoch. If damage has cost the
+  // end of the log, those that a checkpoint covers may be replaced ones, so the reader must check their
+  // terms.
   std::vector<Epoch> epochs;
 };
 

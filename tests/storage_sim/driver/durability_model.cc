@@ -23,6 +23,7 @@ void DurabilityModel::forget_all_data() {
   }
   synced_sequence_ = 0;
   checkpoint_indexes_.clear();
+  unreliable_indexes_.clear();
   saved_record_number_ = 0;
 }
 
@@ -31,11 +32,15 @@ void DurabilityModel::check_recovery(const NodeStorage& storage, const std::vect
   check_record(storage.get_recovered_record(), damage.count_paths("/record") > 0);
   // A lower sequence reports damage to the end of the log, because the node's witnesses compare it.
   const bool has_lost_batches = storage.get_recovered_sequence() < synced_sequence_;
-  check_sequence(storage.get_recovered_sequence(), damage.count_paths("/log/") > 0);
+  const bool has_log_damage = damage.count_paths("/log/") > 0;
+  check_sequence(storage.get_recovered_sequence(), has_log_damage);
   for (const StoredReplica& replica : replicas) {
     check_consistency(replica);
     const bool has_damage = damage.may_affect_shard(replica.shard);
-    if (has_damage && (has_lost_batches || replica.log.vote_state.is_damaged())) {
+    // A recovery's mark belongs to no batch, so further damage can remove it without lowering the sequence.
+    const bool may_have_lost_mark =
+        has_log_damage && log_.replay_shard(replica.shard, 0).vote_state.is_damaged();
+    if (has_damage && (has_lost_batches || may_have_lost_mark || replica.log.vote_state.is_damaged())) {
       accept_loss(replica, has_lost_batches);
     } else {
       check_completeness(replica, has_damage);
@@ -102,6 +107,7 @@ void DurabilityModel::accept_loss(const StoredReplica& replica, bool has_lost_ba
       expected.term);
   cluster_.context.coverage.damaged_replicas += !expected.is_damaged();
   log_.reset_shard(replica.shard, replica.log);
+  if (has_lost_batches) unreliable_indexes_[replica.shard] = replica.checkpoint.index;
 }
 
 void DurabilityModel::check_completeness(const StoredReplica& replica, bool has_damage) {

@@ -18,6 +18,8 @@ class DurabilityModel {
   std::pair<std::string, uint64_t> make_record();
   void mark_record_saved(uint64_t number) { saved_record_number_ = number; }
   void forget_all_data();
+  // Damage has lost batches that may have replaced the shard's epochs up to this index.
+  EpochIndex get_unreliable_index(ShardId shard) { return unreliable_indexes_[shard]; }
 
   // Fails the run unless the storage has recovered everything that was promised and nothing that was never
   // written. It may instead report a loss that `damage` explains. Then adopts the recovered state.
@@ -38,6 +40,7 @@ class DurabilityModel {
   LogModel log_;
   LogSequence synced_sequence_ = 0;
   std::map<ShardId, EpochIndex> checkpoint_indexes_;
+  std::map<ShardId, EpochIndex> unreliable_indexes_;
   uint64_t last_record_number_ = 0;
   // 0 if the node need not have a record.
   uint64_t saved_record_number_ = 0;

@@ -67,7 +67,7 @@ void LogDriver::handle_installed_snapshot() {
   }
 }
 
-void LogDriver::check_read(const LogRead& read) {
+void LogDriver::check_read(const LogRead& read, EpochIndex unreliable_index) {
   const auto entry = reads_.extract(read.first_index);
   replica_.require_condition(!entry.empty(), "the log read at epoch {} is not pending", read.first_index);
   replica_.record_event("the log read at epoch {} returned {} epochs", read.first_index, read.epochs.size());
@@ -76,8 +76,9 @@ void LogDriver::check_read(const LogRead& read) {
   size_t total_size = 0;
   EpochIndex index = read.first_index;
   for (const Epoch& epoch : read.epochs) {
-    const bool is_valid = index <= entry.mapped().synced_index ? replica_.history.is_committed(epoch)
-                                                               : replica_.history.is_known(epoch);
+    const bool is_valid = index > unreliable_index && index <= entry.mapped().synced_index
+                              ? replica_.history.is_committed(epoch)
+                              : replica_.history.is_known(epoch);
     replica_.require_condition(is_valid && epoch.index == index,
                                "the log returned epoch {} of term {}, which is not its epoch {}", epoch.index,
                                epoch.term, index);

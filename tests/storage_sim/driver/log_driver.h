@@ -25,7 +25,8 @@ class LogDriver {
   void handle_submitted_batch(LogSequence sequence);
   void handle_synced_sequence(LogSequence sequence);
   void handle_installed_snapshot();
-  void check_read(const LogRead& read);
+  // The epochs up to `unreliable_index` need not be the committed ones.
+  void check_read(const LogRead& read, EpochIndex unreliable_index);
 
  private:
   struct PendingRead {

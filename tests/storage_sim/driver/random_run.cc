@@ -27,7 +27,11 @@ class RandomRun {
   explicit RandomRun(RunContext& context) : context_(context), random_(context.random), cluster_(context) {
     for (NodeId node = 0; node < kReplicaCount; ++node) nodes_.emplace_back(cluster_, node);
     for (int& weight : fault_weights_) weight = random_.draw_element({0, 1, 3});
-    ++fault_weights_[static_cast<size_t>(Fault::kPowerLoss)];
+    fault_weights_[static_cast<size_t>(Fault::kPowerLoss)] = random_.draw_element({1, 3, 20});
+    for (int& weight : operation_weights_) weight = random_.draw_element({1, 1, 10});
+    // The most is unsynced just before a sync.
+    operation_weights_[static_cast<size_t>(DiskOperation::kSyncDirectory)] *= 4;
+    operation_weights_[static_cast<size_t>(DiskOperation::kSyncFile)] *= 2;
     // Damage excuses failures and losses, so half of the runs have none.
     fault_weights_[static_cast<size_t>(Fault::kDamage)] = random_.draw_element({0, 0, 2, 10});
   }
@@ -106,7 +110,7 @@ class RandomRun {
   }
 
   DiskOperation draw_operation() {
-    return static_cast<DiskOperation>(random_.draw_integer(0, static_cast<int>(DiskOperation::kLast)));
+    return static_cast<DiskOperation>(random_.draw_weighted_index(operation_weights_));
   }
 
   RunContext& context_;
@@ -114,6 +118,7 @@ class RandomRun {
   ClusterState cluster_;
   std::deque<SimulatedNode> nodes_;
   std::array<int, static_cast<size_t>(Fault::kLast) + 1> fault_weights_{};
+  std::array<int, static_cast<size_t>(DiskOperation::kLast) + 1> operation_weights_{};
 };
 
 }  // namespace

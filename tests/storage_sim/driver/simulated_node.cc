@@ -151,8 +151,9 @@ bool SimulatedNode::open_storage(Process& process) {
 // Does what the manual tells an operator to do with a refused directory.
 void SimulatedNode::declare_loss(Process& process) {
   const absl::Status status = NodeStorage::declare_loss(get_location());
-  // Damage has destroyed both copies of the identity.
-  if (absl::IsFailedPrecondition(status) && damage_.count_paths("/identity") > 1) return wipe_disk();
+  // Damage has destroyed both copies of the identity, or the only one that a new directory had yet.
+  if (absl::IsFailedPrecondition(status) && damage_.count_paths("/identity") >= (is_wiped_ ? 1 : 2))
+    return wipe_disk();
   if (!status.ok()) return handle_failure(process, status);
   ++context_.coverage.declared_losses;
   process.exit_time = context_.get_time();

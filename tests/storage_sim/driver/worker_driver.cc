@@ -38,7 +38,7 @@ bool WorkerDriver::run_iteration(Log& log) {
     const auto replica = std::ranges::find(replicas_, read.shard, &ReplicaDriver::get_shard);
     context.require_condition(replica != replicas_.end(), "node {}: a log read reached the wrong worker",
                               node_);
-    replica->get_log_driver().check_read(read);
+    replica->get_log_driver().check_read(read, model_.get_unreliable_index(read.shard));
   }
   const bool is_step_due = context.get_time() >= step_time_;
   if (is_step_due)

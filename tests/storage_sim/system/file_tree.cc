@@ -84,16 +84,19 @@ void FileTree::sync_directory(const Inode& directory) {
 }
 
 void FileTree::lose_power(Random& random, Coverage& coverage) {
-  const int keep_percent = random.draw_element({0, 50, 90, 100});
+  const int keep_percent = random.draw_element({0, 50, 100, 100});
+  // Losing just one change is the likeliest way to keep a later one that needs it.
+  const Change* lost_change = unsynced_changes_.data() + random.draw_index(unsynced_changes_.size() + 1);
   NameSet lost_names;
-  for (const Change& change : std::exchange(unsynced_changes_, {})) {
-    if (!has_name_in(change, lost_names) && random.draw_chance(keep_percent)) {
+  for (const Change& change : unsynced_changes_) {
+    if (&change != lost_change && !has_name_in(change, lost_names) && random.draw_chance(keep_percent)) {
       apply_change(change, &Inode::durable_entries);
     } else {
       add_names(change, lost_names);
       ++coverage.dropped_directory_changes;
     }
   }
+  unsynced_changes_.clear();
   restore_entries(*root_);
   for (const auto& [path, inode] : list_files()) {
     coverage.torn_files += inode->file.lose_power(random, random.draw_element({0, 50, 95, 100}));

@@ -72,12 +72,13 @@ int SimulatedDisk::sync_file(int descriptor) {
   if (!begin_operation(inode.is_directory ? DiskOperation::kSyncDirectory : DiskOperation::kSyncFile,
                        file.path)) {
     inode.file.fail_sync(context_.random);
-    return context_.planted_bug == PlantedBug::kHideSyncError ? 0 : -EIO;
+    return -EIO;
   }
-  if (context_.planted_bug ==
-          (inode.is_directory ? PlantedBug::kSkipDirectorySync : PlantedBug::kSkipFileSync) &&
-      context_.random.draw_chance(5)) {
-    return 0;
+  if (context_.planted_bug != PlantedBug::kNone && context_.random.draw_chance(5)) {
+    if (context_.planted_bug == PlantedBug::kHideSyncError) inode.file.fail_sync(context_.random);
+    if (context_.planted_bug ==
+        (inode.is_directory ? PlantedBug::kSkipDirectorySync : PlantedBug::kSkipFileSync))
+      return 0;
   }
   inode.is_directory ? tree_.sync_directory(inode) : inode.file.sync_data();
   return 0;
