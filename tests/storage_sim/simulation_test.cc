@@ -59,11 +59,10 @@ TEST(StorageSimulation, AbortFailsTheRun) {
   EXPECT_THAT(run_in_child_process(1, false, [](RunContext&) { std::abort(); }).failure, HasSubstr("Abort"));
 }
 
-class PlantedDiskBug : public testing::TestWithParam<PlantedBug> {};
-
-TEST_P(PlantedDiskBug, FailsASeedThatPassesWithoutIt) {
-  const auto run_with_bug = [](RunContext& context) {
-    context.planted_bug = GetParam();
+// Expects that `bug` fails a seed that passes without it.
+void expect_detection(PlantedBug bug) {
+  const auto run_with_bug = [bug](RunContext& context) {
+    context.planted_bug = bug;
     run_random_simulation(context);
   };
   for (uint64_t seed = 1; seed <= 300; ++seed) {
@@ -74,9 +73,11 @@ TEST_P(PlantedDiskBug, FailsASeedThatPassesWithoutIt) {
   FAIL() << "no seed failed";
 }
 
-INSTANTIATE_TEST_SUITE_P(StorageSimulation, PlantedDiskBug,
-                         testing::Values(PlantedBug::kSkipFileSync, PlantedBug::kSkipDirectorySync,
-                                         PlantedBug::kHideSyncError));
+TEST(StorageSimulation, DetectsASkippedFileSync) { expect_detection(PlantedBug::kSkipFileSync); }
+
+TEST(StorageSimulation, DetectsASkippedDirectorySync) { expect_detection(PlantedBug::kSkipDirectorySync); }
+
+TEST(StorageSimulation, DetectsAHiddenSyncError) { expect_detection(PlantedBug::kHideSyncError); }
 
 }  // namespace
 }  // namespace tideline::storage_sim
