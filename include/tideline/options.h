@@ -41,6 +41,8 @@ struct ClientOptions {
   size_t resend_budget = 5'000;
   // Called for each aborted send, also if a resend then commits. The rules of Callbacks apply.
   std::function<void(AbortReason)> on_abort;
+  // Likewise for each send that a node answered as aborted or unknown.
+  std::function<void(Cause)> on_failed_send;
 };
 
 struct RequestOptions {

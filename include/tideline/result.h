@@ -45,6 +45,31 @@ enum class RejectReason : uint8_t {
 
 enum class AbortReason : uint8_t { kNone, kRolledBack, kConflict, kOverloaded, kUnavailable };
 
+// What exactly ended a send as aborted or unknown. docs/operations.md explains each. A later release of the
+// server may send other values.
+enum class Cause : uint8_t {
+  kNone,
+  kDependencyLost,
+  kLockConflict,
+  kLockTimeout,
+  kDependencyTimeout,
+  kReadTimeout,
+  kWorkerQueue,
+  kShardBacklog,
+  kStoreBacklog,
+  kLogSyncDelay,
+  kDiskFull,
+  kRequestMemory,
+  kWriteMemory,
+  kResultMemory,
+  kNoLeader,
+  kLeaderChanged,
+  kVoteTimeout,
+  kSendTimeout,
+  kNodeStopping,
+  kCancelled,
+};
+
 // The data that one get or scan returned.
 struct ReadResult {
   uint32_t operation_index = 0;
@@ -93,6 +118,8 @@ struct [[nodiscard]] Result {
   RejectReason reject_reason = RejectReason::kNone;
   // kAborted and kUnknown: why the last aborted send was aborted.
   AbortReason abort_reason = AbortReason::kNone;
+  // kAborted and kUnknown: the last cause that a node named.
+  Cause cause = Cause::kNone;
   // kAborted, kUnknown, kInvalid and kIdConflict: the cause, in English.
   std::string message;
 
@@ -118,5 +145,7 @@ struct [[nodiscard]] Result {
 std::string_view to_string(Outcome outcome);
 std::string_view to_string(RejectReason reason);
 std::string_view to_string(AbortReason reason);
+// Returns the label that the metrics use, such as "disk_full".
+std::string to_string(Cause cause);
 
 }  // namespace tideline::client

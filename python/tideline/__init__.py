@@ -8,6 +8,7 @@ from ._request import generate_request_id
 from ._result import (
     Aborted,
     AbortReason,
+    Cause,
     Committed,
     Failure,
     IdConflict,
@@ -29,6 +30,7 @@ __all__ = [
     "Aborted",
     "AsyncClient",
     "AsyncInteractiveTransaction",
+    "Cause",
     "Client",
     "ClientOptions",
     "Committed",

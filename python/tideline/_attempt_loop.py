@@ -81,6 +81,7 @@ class AttemptLoop(Generic[T]):
                     id_partition=self._guard_key[0],
                     message=result.message,
                     retry_after=result.retry_after,
+                    cause=result.cause,
                 )
             elif isinstance(result, Rejected):
                 result.id_partition = self._guard_key[0]
@@ -224,7 +225,9 @@ class AttemptLoop(Generic[T]):
         if reason is AbortReason.UNSPECIFIED and self._counts.attempt_count > 1:
             reason = AbortReason.CONFLICT
         if isinstance(cause, (Aborted, Unknown)):
-            return Aborted(reason=reason, message=cause.message, retry_after=cause.retry_after)
+            return Aborted(
+                reason=reason, message=cause.message, retry_after=cause.retry_after, cause=cause.cause
+            )
         return Aborted(reason=reason, message=repr(cause))
 
     def _report_provisional(self, result: Committed[None] | Rejected) -> None:

@@ -13,7 +13,7 @@ from ._budget import PendingBudget, ResendBudget
 from ._endpoints import Endpoint, EndpointSet
 from ._options import ClientOptions
 from ._request import Request, RequestKind, draw_backoff, run_callback
-from ._result import AbortReason, Invalid, Result
+from ._result import AbortReason, Cause, Invalid, Result
 from .v1 import tideline_pb2 as proto
 
 # A batch is larger only if it has a single request.
@@ -176,12 +176,14 @@ class Dispatcher:
         elif outcome == proto.ABORTED:
             self._handle_abort(request, answer)
         else:
+            request.cause = Cause(answer.cause)
             self._resend_or_end(request, 0)
 
     def _handle_abort(self, request: Request, answer: proto.Answer) -> None:
         counts = request.counts
         counts.abort_count += 1
         request.abort_reason = AbortReason(answer.abort_reason)
+        request.cause = Cause(answer.cause)
         request.age = answer.age or request.age
         request.retry_after = answer.retry_after_ms / 1000
         if request.abort_reason is AbortReason.OVERLOADED:
@@ -208,6 +210,8 @@ class Dispatcher:
 
     def _end_unsettled(self, request: Request, cause: str) -> None:
         details = [f"sends: {request.counts.send_count}", self._endpoints.current.describe_state()]
+        if request.cause is not Cause.UNSPECIFIED:
+            details.insert(1, f"cause: {request.cause.name.lower()}")
         if request.counts.abort_count > 0:
             details.insert(1, f"last abort: {request.abort_reason.name}")
         self._end_request(request, request.make_unsettled_result(f"{cause} ({'; '.join(details)})"))

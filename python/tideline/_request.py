@@ -11,6 +11,7 @@ from enum import Enum, auto
 from ._result import (
     Aborted,
     AbortReason,
+    Cause,
     Committed,
     IdConflict,
     Rejected,
@@ -136,6 +137,7 @@ class Request:
         self.age = 0
         self.retry_after = 0.0
         self.abort_reason = AbortReason.UNSPECIFIED
+        self.cause = Cause.UNSPECIFIED
         # The outcome of the provisional answer that has been reported and not withdrawn.
         self.provisional_outcome: int | None = None
         self.first_send_time = 0.0
@@ -233,6 +235,7 @@ class Request:
             id_partition=self.id_partition,
             message=message,
             retry_after=self.retry_after,
+            cause=self.cause,
         )
 
     def make_unsettled_result(self, message: str) -> Aborted | Unknown:
@@ -243,5 +246,6 @@ class Request:
                 reason=self.abort_reason,
                 message=message,
                 retry_after=self.retry_after,
+                cause=self.cause,
             )
         return self.make_unknown(message)

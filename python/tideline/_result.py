@@ -45,6 +45,35 @@ class AbortReason(Enum):
         return cls.UNSPECIFIED
 
 
+class Cause(Enum):
+    """What exactly ended a send as aborted or unknown. docs/operations.md explains each."""
+
+    UNSPECIFIED = proto.CAUSE_UNSPECIFIED
+    DEPENDENCY_LOST = proto.CAUSE_DEPENDENCY_LOST
+    LOCK_CONFLICT = proto.CAUSE_LOCK_CONFLICT
+    LOCK_TIMEOUT = proto.CAUSE_LOCK_TIMEOUT
+    DEPENDENCY_TIMEOUT = proto.CAUSE_DEPENDENCY_TIMEOUT
+    READ_TIMEOUT = proto.CAUSE_READ_TIMEOUT
+    WORKER_QUEUE = proto.CAUSE_WORKER_QUEUE
+    SHARD_BACKLOG = proto.CAUSE_SHARD_BACKLOG
+    STORE_BACKLOG = proto.CAUSE_STORE_BACKLOG
+    LOG_SYNC_DELAY = proto.CAUSE_LOG_SYNC_DELAY
+    DISK_FULL = proto.CAUSE_DISK_FULL
+    REQUEST_MEMORY = proto.CAUSE_REQUEST_MEMORY
+    WRITE_MEMORY = proto.CAUSE_WRITE_MEMORY
+    RESULT_MEMORY = proto.CAUSE_RESULT_MEMORY
+    NO_LEADER = proto.CAUSE_NO_LEADER
+    LEADER_CHANGED = proto.CAUSE_LEADER_CHANGED
+    VOTE_TIMEOUT = proto.CAUSE_VOTE_TIMEOUT
+    SEND_TIMEOUT = proto.CAUSE_SEND_TIMEOUT
+    NODE_STOPPING = proto.CAUSE_NODE_STOPPING
+    CANCELLED = proto.CAUSE_CANCELLED
+
+    @classmethod
+    def _missing_(cls, value: object) -> "Cause":
+        return cls.UNSPECIFIED
+
+
 @dataclass(slots=True)
 class RequestCounts:
     # How often the request was written to a connection.
@@ -153,6 +182,8 @@ class Aborted(_Failure):
     message: str
     # After a refusal, the minimum delay in seconds that the node asked for before another send.
     retry_after: float = 0.0
+    # The last cause that a node named.
+    cause: Cause = Cause.UNSPECIFIED
 
 
 @dataclass(slots=True, kw_only=True)
@@ -164,6 +195,8 @@ class Unknown(_Unsettled):
     message: str
     # After a refusal, the minimum delay in seconds that the node asked for before another send.
     retry_after: float = 0.0
+    # The last cause that a node named.
+    cause: Cause = Cause.UNSPECIFIED
 
 
 @dataclass(slots=True, kw_only=True)

@@ -58,6 +58,9 @@ bool AnswerBatch::parse_answer(std::string_view bytes) {
       case make_varint_key(v1::Answer::kAbortReasonFieldNumber):
         answer.abort_reason = static_cast<AbortReason>(number);
         break;
+      case make_varint_key(v1::Answer::kCauseFieldNumber):
+        answer.cause = static_cast<Cause>(number);
+        break;
       case make_varint_key(v1::Answer::kAgeFieldNumber):
         answer.age = number;
         break;

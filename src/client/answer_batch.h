@@ -35,6 +35,7 @@ struct AnswerView {
   v1::Outcome outcome = v1::OUTCOME_UNSPECIFIED;
   RejectReason reject_reason = RejectReason::kNone;
   AbortReason abort_reason = AbortReason::kNone;
+  Cause cause = Cause::kNone;
   bool is_provisional = false;
   bool is_duplicate = false;
 

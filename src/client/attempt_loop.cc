@@ -170,6 +170,7 @@ void AttemptLoop::end_without_effect(const Result& cause) {
   // Another call with the caller's request id may have committed.
   end_loop({.outcome = has_request_id() ? Outcome::kUnknown : Outcome::kAborted,
             .abort_reason = had_conflict ? AbortReason::kConflict : cause.abort_reason,
+            .cause = cause.cause,
             .message = cause.message,
             .retry_after = cause.retry_after});
 }

@@ -55,6 +55,7 @@ void Request::assign_submission(const Transaction& transaction, const Submission
       submission.delay > Clock::duration::zero() ? Clock::now() + submission.delay : Clock::time_point();
   provisional_outcome.reset();
   abort_reason = AbortReason::kNone;
+  cause = Cause::kNone;
   retry_after_ms = 0;
   counts = {};
   age = 0;
@@ -118,6 +119,7 @@ void Request::fill_result(Result& result, Outcome outcome, std::string_view mess
   result.failed_operation = 0;
   result.reject_reason = RejectReason::kNone;
   result.abort_reason = abort_reason;
+  result.cause = cause;
   result.retry_after = std::chrono::milliseconds(retry_after_ms);
   assign_bytes(result.message, message);
   copy_request_state(result);
@@ -131,6 +133,7 @@ void Request::fill_result(Result& result, const AnswerBatch& batch, const Answer
   result.failed_operation = answer.failed_operation;
   result.reject_reason = answer.reject_reason;
   result.abort_reason = AbortReason::kNone;
+  result.cause = Cause::kNone;
   result.retry_after = {};
   result.message.clear();
   copy_request_state(result);

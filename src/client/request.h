@@ -58,6 +58,7 @@ class alignas(64) Request {
   // The provisional answer that has been reported and not withdrawn.
   std::optional<Outcome> provisional_outcome;
   AbortReason abort_reason = AbortReason::kNone;
+  Cause cause = Cause::kNone;
   uint32_t retry_after_ms = 0;
   RequestCounts counts;
   // The submission named an id_partition.

@@ -161,6 +161,10 @@ void RequestTracker::handle_provisional_answer(Request& request, const AnswerBat
 
 void RequestTracker::handle_final_answer(Request& request, const AnswerBatch& batch, const AnswerView& answer,
                                          Clock::time_point now) {
+  if (answer.cause != Cause::kNone) {
+    request.cause = answer.cause;
+    if (on_failed_send_) on_failed_send_(answer.cause);
+  }
   switch (answer.outcome) {
     case v1::COMMITTED:
     case v1::REJECTED:
@@ -194,9 +198,9 @@ void RequestTracker::handle_abort(Request& request, const AnswerView& answer, Cl
     // A request that may have taken effect is always resent, because only that settles it.
     const bool has_no_effect = request.counts.abort_count == request.counts.send_count;
     if (has_no_effect && (!request.allow_resend || !resend_budget_.permit_resend(active_count_))) {
-      return end_request(request, request.get_unsettled_outcome(),
-                         request.allow_resend ? "the cluster is overloaded, and resend_budget is used up"
-                                              : "the cluster is overloaded, and resends are disabled");
+      return end_unsettled(request, request.allow_resend
+                                        ? "the cluster is overloaded, and resend_budget is used up"
+                                        : "the cluster is overloaded, and resends are disabled");
     }
   }
   resend_or_end(request, std::chrono::milliseconds(answer.retry_after_ms), now);
@@ -239,6 +243,7 @@ void RequestTracker::end_unsettled(Request& request, std::string_view cause) {
     message += "; last abort: ";
     message += to_string(request.abort_reason);
   }
+  if (request.cause != Cause::kNone) message += "; cause: " + to_string(request.cause);
   end_request(request, request.get_unsettled_outcome(), message + "; " + endpoints_.describe_current() + ")");
 }
 

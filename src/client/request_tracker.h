@@ -18,6 +18,7 @@ class RequestTracker final : public Stream::Listener {
       : alternative_delay_(
             2 * std::min<std::chrono::milliseconds>(options.failover_timeout, std::chrono::years(1))),
         on_abort_(options.on_abort),
+        on_failed_send_(options.on_failed_send),
         resend_budget_(options.resend_budget),
         endpoints_(options, queue, *this) {}
 
@@ -59,6 +60,7 @@ class RequestTracker final : public Stream::Listener {
   // After this long, every second resend goes to another node, in case only this one cannot reach a shard.
   const Clock::duration alternative_delay_;
   const std::function<void(AbortReason)> on_abort_;
+  const std::function<void(Cause)> on_failed_send_;
   ResendBudget resend_budget_;
   EndpointSet endpoints_;
   // Indexed by Request::get_index. An element is null unless its request is active.

@@ -1,7 +1,10 @@
 #include "tideline/result.h"
 
 #include <algorithm>
+#include <cctype>
 #include <stdexcept>
+
+#include "tideline/v1/tideline.pb.h"
 
 namespace tideline::client {
 namespace {
@@ -89,6 +92,14 @@ std::string_view to_string(AbortReason reason) {
     default:
       return "unspecified";
   }
+}
+
+std::string to_string(Cause cause) {
+  static_assert(static_cast<int>(Cause::kCancelled) == v1::Cause_MAX);
+  if (cause > Cause::kCancelled) return std::to_string(static_cast<int>(cause));
+  std::string name = v1::Cause_Name(static_cast<v1::Cause>(cause)).substr(std::string_view("CAUSE_").size());
+  for (char& letter : name) letter = static_cast<char>(std::tolower(letter));
+  return name;
 }
 
 }  // namespace tideline::client

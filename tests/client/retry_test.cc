@@ -90,6 +90,21 @@ TEST(RetryTest, ReportsTheReasonOfEveryAbortedSend) {
   EXPECT_THAT(reasons, ElementsAre(AbortReason::kOverloaded, AbortReason::kUnavailable));
 }
 
+TEST(RetryTest, ReportsTheCauseOfEveryFailedSend) {
+  v1::Answer timeout = kUnknown;
+  timeout.set_cause(v1::CAUSE_SEND_TIMEOUT);
+  v1::Answer refusal = make_abort(v1::OVERLOADED, 0, 3'600'000);
+  refusal.set_cause(v1::CAUSE_DISK_FULL);
+  FakeNode node({Answers{timeout}, Answers{refusal}});
+  std::vector<Cause> causes;
+  ClientOptions options = make_options({node.get_address()});
+  options.on_failed_send = [&](Cause cause) { causes.push_back(cause); };
+  const Result result = Client(options).execute(make_write());
+  EXPECT_THAT(causes, ElementsAre(Cause::kSendTimeout, Cause::kDiskFull));
+  EXPECT_EQ(result.cause, Cause::kDiskFull);
+  EXPECT_THAT(result.to_string(), testing::HasSubstr("cause: disk_full"));
+}
+
 TEST(RetryTest, ReportsAbortedOnlyForGeneratedIdWhoseSendsAllAborted) {
   // The retry hint exceeds the timeout, so the request ends with this answer.
   const v1::Answer last_abort = make_abort(v1::OVERLOADED, 0, 3'600'000);

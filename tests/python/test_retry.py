@@ -13,6 +13,7 @@ from fake_node import COMMITTED, LAST_ABORT, PROVISIONAL, UNAVAILABLE, UNKNOWN, 
 from tideline import (
     Aborted,
     AsyncClient,
+    Cause,
     Client,
     ClientOptions,
     Committed,
@@ -38,6 +39,20 @@ def wait_until(condition: Callable[[], object]) -> None:
     while not condition():
         assert time.monotonic() < deadline
         time.sleep(0.005)
+
+
+def test_reports_the_last_cause() -> None:
+    refusal = proto.Answer(
+        outcome=proto.ABORTED,
+        abort_reason=proto.OVERLOADED,
+        cause=proto.CAUSE_DISK_FULL,
+        retry_after_ms=3_600_000,
+    )
+    with FakeNode([refusal]) as node, Client(node.address, OPTIONS) as client:
+        result = client.execute(WRITE)
+    assert isinstance(result, Aborted) and result.cause is Cause.DISK_FULL
+    assert "cause: disk_full" in result.message
+    assert {cause.value for cause in Cause} == set(proto.Cause.values())
 
 
 def test_resends_same_id_with_age_after_retry_hint() -> None:

@@ -165,7 +165,7 @@ TEST_F(DiskFaultTest, FollowerWithLittleSpaceGetsOnlyNewDataRefused) {
   wait_until("virginia refuses a write", [&] {
     const client::Result result =
         get_client(kVirginia).execute(make_deposit("virginia/bob", 1), {.allow_resend = false});
-    return result.retry_after == std::chrono::milliseconds(get_retry_after_ms(Cause::kDiskFull));
+    return result.cause == client::Cause::kDiskFull;
   });
   EXPECT_THAT(read_log(kOregon), HasSubstr("disk space is low"));
   EXPECT_TRUE(execute_at(kVirginia, deposit, "stored-id").is_duplicate);
