@@ -151,6 +151,18 @@ TEST_F(FaultSummary, CountsByClientSiteAndGivesTheRevokedShare) {
   EXPECT_THAT(format_html_report(summary), testing::HasSubstr("by client site: virginia 1, oregon 0"));
 }
 
+TEST_F(FaultSummary, CountsTheFailedSendsOfTheMeasuredIntervalByCause) {
+  recorder.record_failed_send(client::Cause::kDiskFull, 1s);
+  recorder.record_failed_send(client::Cause::kLockConflict, 2s);
+  recorder.record_failed_send(client::Cause::kLockConflict, 26s);
+  Measurements merged;
+  const Measurements measurements = recorder.take_measurements();
+  for (int count = 0; count < 2; ++count) merged.merge_from(measurements);
+  const Json summary = summarize_run(config, {.plan = plan, .measurements = merged});
+  EXPECT_EQ(summary["failed_sends_by_cause"], (Json{{"lock_conflict", 2}, {"disk_full", 2}}));
+  EXPECT_THAT(format_html_report(summary), testing::HasSubstr("lock_conflict 2, disk_full 2"));
+}
+
 TEST_F(FaultSummary, UnconfirmedArrivalsHaveInfiniteLatency) {
   record_read(0, 24'900ms, 1ms, 0, Ending::kUnknown);
   const Json summary = summarize_records();

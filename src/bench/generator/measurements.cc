@@ -73,6 +73,9 @@ void Measurements::merge_from(const Measurements& other) {
   others_during_fault.merge_from(other.others_during_fault);
   confirmed_during_fault += other.confirmed_during_fault;
   refusal_latency.merge_from(other.refusal_latency);
+  failed_send_counts.resize(std::max(failed_send_counts.size(), other.failed_send_counts.size()));
+  for (size_t index = 0; index < other.failed_send_counts.size(); ++index)
+    failed_send_counts[index] += other.failed_send_counts[index];
   merge_elements(recoveries, other.recoveries);
   servers.merge_from(other.servers);
   client_cpu_us += other.client_cpu_us;

@@ -125,6 +125,8 @@ struct Measurements {
   uint64_t confirmed_during_fault = 0;
   // From the arrival to the moment when the client library reported a refusal as the result.
   Histogram refusal_latency;
+  // The sends that a node answered as aborted, refused or unknown, indexed by client::Cause.
+  std::vector<uint64_t> failed_send_counts;
   // Indexed by ShardId. Empty without a fault.
   std::vector<ShardRecovery> recoveries;
   ServerUsage servers;
@@ -134,8 +136,8 @@ struct Measurements {
   GroupStatistics get_total() const;
   void merge_from(const Measurements& other);
   TIDELINE_FIELDS(classes, routes, read_coverage, buckets, others_before_fault, others_during_fault,
-                  confirmed_during_fault, refusal_latency, recoveries, servers, client_cpu_us,
-                  client_peak_memory_bytes)
+                  confirmed_during_fault, refusal_latency, failed_send_counts, recoveries, servers,
+                  client_cpu_us, client_peak_memory_bytes)
 };
 
 // The transactions that ended in one second of a run.

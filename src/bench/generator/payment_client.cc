@@ -56,7 +56,14 @@ PaymentClient::PaymentClient(const RunPlan& plan, const Workload& workload, cons
       encoder_(workload, accounts, run_id_),
       sample_(plan, accounts),
       resolution_options_(make_resolution_options(options)),
-      client_(remove_pending_limits(std::move(options))) {}
+      client_(add_failure_callback(remove_pending_limits(std::move(options)))) {}
+
+client::ClientOptions PaymentClient::add_failure_callback(client::ClientOptions options) {
+  options.on_failed_send = [this](client::Cause cause) {
+    recorder_.record_failed_send(cause, get_elapsed_time());
+  };
+  return options;
+}
 
 void PaymentClient::check_connection(AccountId account) {
   const PartitionName partition = accounts_.get_partition(account);

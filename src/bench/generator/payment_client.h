@@ -47,6 +47,7 @@ class PaymentClient {
   };
 
   Duration get_elapsed_time() const { return read_monotonic_clock() - start_time_; }
+  client::ClientOptions add_failure_callback(client::ClientOptions options);
   void submit_request(Request& request);
   void handle_final_result(Request& request, const client::Result& result);
   void record_confirmed_result(const Request& request, const client::Result& result);

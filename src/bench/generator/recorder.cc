@@ -145,6 +145,14 @@ void Recorder::record_observation(const Payment& payment, const Observation& obs
   record_excess(payment, observation, excess);
 }
 
+void Recorder::record_failed_send(client::Cause cause, Duration time) {
+  if (!measured_interval_.contains_time(time)) return;
+  std::vector<uint64_t>& counts = measurements_.failed_send_counts;
+  const auto index = static_cast<size_t>(cause);
+  counts.resize(std::max(counts.size(), index + 1));
+  ++counts[index];
+}
+
 Progress Recorder::take_progress() { return std::exchange(progress_, {}); }
 
 Measurements Recorder::take_measurements() { return std::move(measurements_); }

@@ -39,6 +39,8 @@ class Recorder {
   Recorder(const RunPlan& plan, const Workload& workload, const AccountSpace& accounts, SiteId site);
 
   void record_observation(const Payment& payment, const Observation& observation);
+  // `time` is that of the answer, since the start of the run.
+  void record_failed_send(client::Cause cause, Duration time);
   // Returns what has ended since the last call.
   Progress take_progress();
   Measurements take_measurements();

@@ -75,6 +75,15 @@ Json summarize_client_sites(const std::vector<SiteConfig>& sites, const Measurem
   return groups;
 }
 
+Json summarize_failed_sends(const Measurements& measurements) {
+  Json counts = Json::object();
+  for (size_t index = 0; index < measurements.failed_send_counts.size(); ++index) {
+    if (const uint64_t count = measurements.failed_send_counts[index]; count > 0)
+      counts[to_string(static_cast<client::Cause>(index))] = count;
+  }
+  return counts;
+}
+
 Json summarize_time_series(const RunOutcome& outcome) {
   Json series = Json::array();
   Duration start{0};
@@ -253,6 +262,7 @@ Json summarize_run(const ClusterConfig& config, const RunOutcome& outcome) {
   summary["confirmed_per_second"] =
       make_ratio(static_cast<double>(confirmed_count) * 1000, outcome.plan.duration_ms);
   summary.update(summarize_group(measurements.get_total()));
+  summary["failed_sends_by_cause"] = summarize_failed_sends(measurements);
   summary["refused"] = {{"count", measurements.refusal_latency.get_count()},
                         {"latency_ms", summarize_histogram(measurements.refusal_latency)}};
   if (outcome.plan.fault.kind != FaultKind::kNone) summary.update(summarize_fault(config, outcome));

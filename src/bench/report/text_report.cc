@@ -53,6 +53,13 @@ std::string format_abandoned_counts(const Json& client_sites) {
   return fmt::format("Abandoned    by client site: {}\n", fmt::join(texts, ", "));
 }
 
+std::string format_failed_sends(const Json& counts) {
+  std::vector<std::string> texts;
+  for (const auto& [cause, count] : counts.items())
+    texts.push_back(fmt::format("{} {}", cause, format_figure(count)));
+  return texts.empty() ? "" : fmt::format("Failed sends {}\n", fmt::join(texts, ", "));
+}
+
 std::string format_counts(const Json& summary) {
   const Json& counts = summary["counts"];
   const auto format_count = [&](const char* name) { return format_figure(counts[name]); };
@@ -188,7 +195,7 @@ std::string format_summary(const Json& summary, Detail detail) {
                       summary["duration_s"].get<double>(), summary["seed"].get<uint64_t>());
   text += fmt::format("Throughput   {} confirmed transactions/s at an offered rate of {}/s\n",
                       format_figure(summary["confirmed_per_second"]), format_figure(summary["rate"]));
-  text += format_counts(summary);
+  text += format_counts(summary) + format_failed_sends(summary["failed_sends_by_cause"]);
   if (summary.contains("fault") || summary["counts"]["abandoned"] > 0)
     text += format_abandoned_counts(summary["client_sites"]);
   if (detail == Detail::kFull) text += format_resources(summary);
