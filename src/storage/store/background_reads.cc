@@ -34,17 +34,10 @@ RangeScan RangeScan::from_request(const ScanRequest& request) {
 std::optional<std::string> RangeScan::read_entries(const Version& version, ScanBudget& budget) const {
   if (range.end <= range.begin) return std::string();
   CursorList cursors;
-  cursors.reserve(chains.size() + version.runs[kItemTree].size());
   for (const BufferedRow* chain : chains)
     cursors.push_back(make_chain_cursor(chain, range, max_entries, budget));
   if (budget.is_exhausted()) return std::nullopt;
-  const uint64_t partition_hash = hash_bytes(get_partition_prefix());
-  version.prefetch_filters(kItemTree, range.begin, partition_hash);
-  for (const Run& run : version.runs[kItemTree]) {
-    TableList tables = run.select_tables(range, partition_hash);
-    if (!tables.empty())
-      cursors.push_back(make_deferred_cursor(std::move(tables), range, get_partition_prefix(), item_range));
-  }
+  version.append_scan_cursors(range, get_partition_prefix(), item_range, cursors);
   MergeCursor rows(std::move(cursors), range.is_reverse);
   std::string entries;
   for (size_t count = 0; count < max_entries && entries.size() <= max_bytes && rows.advance_row();) {
@@ -69,7 +62,7 @@ uint64_t compute_digest(const BufferExtents& extents, const Version& version, co
     for (const std::vector<RowExtent>& buffer : extents[tree]) {
       cursors.push_back(make_sorted_cursor(buffer, sort_memories.emplace_back()));
     }
-    for (const Run& run : version.runs[tree]) cursors.push_back(run.make_sequential_cursor());
+    version.append_sequential_cursors(tree, cursors);
     for (MergeCursor rows(std::move(cursors), /*is_reverse=*/false); rows.advance_row();) {
       stop_signal.throw_if_stopped();
       if (!rows.is_tombstone())

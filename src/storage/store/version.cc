@@ -108,4 +108,20 @@ std::string Version::read_value(Tree tree, std::string_view key, uint64_t hash) 
   return encode(Value{});
 }
 
+void Version::append_scan_cursors(const KeyRange& range, std::string_view partition_prefix,
+                                  const KeyRange& item_range, CursorList& cursors) const {
+  const uint64_t partition_hash = hash_bytes(partition_prefix);
+  prefetch_filters(kItemTree, range.begin, partition_hash);
+  cursors.reserve(cursors.size() + runs[kItemTree].size());
+  for (const Run& run : runs[kItemTree]) {
+    TableList tables = run.select_tables(range, partition_hash);
+    if (!tables.empty())
+      cursors.push_back(make_deferred_cursor(std::move(tables), range, partition_prefix, item_range));
+  }
+}
+
+void Version::append_sequential_cursors(Tree tree, CursorList& cursors) const {
+  for (const Run& run : runs[tree]) cursors.push_back(run.make_sequential_cursor());
+}
+
 }  // namespace tideline

@@ -57,6 +57,12 @@ struct Version {
   bool may_contain_key(Tree tree, std::string_view key, uint64_t hash) const;
   // Returns an encoded Value.
   std::string read_value(Tree tree, std::string_view key, uint64_t hash) const;
+
+  // These append inputs for a MergeCursor, newest first. The Version and the ranges must outlive them.
+  // `range` is within one partition, and `item_range` is that range without `partition_prefix`.
+  void append_scan_cursors(const KeyRange& range, std::string_view partition_prefix,
+                           const KeyRange& item_range, CursorList& cursors) const;
+  void append_sequential_cursors(Tree tree, CursorList& cursors) const;
 };
 
 }  // namespace tideline
