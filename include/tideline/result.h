@@ -45,7 +45,7 @@ enum class RejectReason : uint8_t {
 
 enum class AbortReason : uint8_t { kNone, kRolledBack, kConflict, kOverloaded, kUnavailable };
 
-// What exactly ended a send as aborted or unknown. docs/operations.md explains each. A later release of the
+// What exactly ended a send as aborted or unknown. docs/admission.md explains each. A later release of the
 // server may send other values.
 enum class Cause : uint8_t {
   kNone,

@@ -7,6 +7,8 @@
 #include <cstdint>
 #include <vector>
 
+#include "model/limits.h"
+
 namespace tideline {
 
 // A limit on the bytes of several holders, such as shards or peers. All methods are thread-safe.
@@ -23,6 +25,9 @@ class MemoryPool {
   bool has_capacity(size_t holder, size_t ignored_bytes = 0) const {
     return counted_bytes_ + held_bytes_[holder] < limit_bytes_ + static_cast<int64_t>(ignored_bytes);
   }
+  // False if an item of `byte_count` must wait although its holder has capacity. Otherwise two holders could
+  // each exceed a small pool by the largest transaction, at every stage.
+  bool allows_item(size_t byte_count) const { return byte_count <= kMaxTransactionBytes / 4 || !is_full(); }
   size_t get_counted_bytes(size_t holder) const { return limit_share(held_bytes_[holder]); }
   bool is_empty() const { return total_bytes_ == 0 && counted_bytes_ == 0; }
   // True if all holders together have reached the limit plus `margin_bytes`.

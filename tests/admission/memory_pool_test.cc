@@ -27,5 +27,13 @@ TEST(MemoryPoolTest, HolderOfAnItemPastTheLimitDoesNotBlockTheOthers) {
   EXPECT_FALSE(pool.is_full(401));
 }
 
+TEST(MemoryPoolTest, OnlyOneHolderExceedsASmallPoolByTheLargestTransaction) {
+  MemoryPool pool(kMaxTransactionBytes / 2, 2);
+  EXPECT_TRUE(pool.allows_item(kMaxTransactionBytes));
+  pool.add_bytes(0, kMaxTransactionBytes);
+  EXPECT_FALSE(pool.allows_item(kMaxTransactionBytes));
+  EXPECT_TRUE(pool.has_capacity(1) && pool.allows_item(kMaxValueBytes));
+}
+
 }  // namespace
 }  // namespace tideline

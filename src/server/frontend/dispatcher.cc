@@ -91,7 +91,8 @@ Cause Dispatcher::check_admission(ShardId origin, size_t request_bytes, AnswerSi
   // A draining node closes its calls, but still runs the sends that it has already read.
   const NodeState state = runtime_.get_state();
   if (state != NodeState::kServing && state != NodeState::kDraining) return Cause::kNodeStopping;
-  if (request_bytes > kMaxSmallRequestBytes && !large_request_pool_.has_capacity(origin))
+  if (request_bytes > kMaxSmallRequestBytes &&
+      !(large_request_pool_.has_capacity(origin) && large_request_pool_.allows_item(request_bytes)))
     return Cause::kRequestMemory;
   return window_.is_full() || sink.get_window().is_full() ? Cause::kRequestMemory : Cause::kNone;
 }

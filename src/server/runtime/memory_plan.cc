@@ -11,7 +11,7 @@ namespace {
 // Libraries, thread stacks and the allocator's free memory.
 constexpr uint64_t kFixedBytes = uint64_t{48} << 20;
 // Enough for the copies of the largest transactions, on a node that is their gateway, leader and follower.
-constexpr uint64_t kMinReservedBytes = uint64_t{208} << 20;
+constexpr uint64_t kMinReservedBytes = uint64_t{224} << 20;
 // Enough for a healthy node at full load.
 constexpr uint64_t kAmpleReservedBytes = uint64_t{768} << 20;
 // Each pool can exceed its limit by one transaction, and a thread copies the one that it works on.
@@ -42,9 +42,7 @@ uint64_t MemoryPlan::get_grpc_bytes() const {
   return std::clamp(budget_bytes_ / 8, kMinGrpcBytes, kMaxGrpcBytes);
 }
 
-uint64_t MemoryPlan::get_free_block_bytes() const {
-  return std::min(pooled_bytes_ / 4, in_flight_bytes_ / 8);
-}
+uint64_t MemoryPlan::get_free_block_bytes() const { return pooled_bytes_ / 8; }
 
 ProtocolOptions MemoryPlan::limit_options(ProtocolOptions options, size_t replica_count,
                                           size_t worker_count) const {
