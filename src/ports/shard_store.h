@@ -9,37 +9,10 @@
 
 #include "model/ids.h"
 #include "model/value.h"
+#include "ports/row_access.h"
+#include "ports/versioned_reader.h"
 
 namespace tideline {
-
-enum class RowKind : uint8_t {
-  kItem,
-  // An item that a stamped put created. It shares the key space of kItem, but is rarely read by key.
-  kStampedItem,
-  // A stored outcome. `item` is the request id, in a key space of its own. It is written once and never
-  // scanned or deleted. Almost every read finds it absent.
-  kRequest,
-  kLast = kRequest,
-};
-
-struct RowKey {
-  RowKind kind = RowKind::kItem;
-  std::string_view partition;
-  std::string_view item;
-  // hash_bytes(partition).
-  uint64_t partition_hash = 0;
-};
-
-struct ScanRequest {
-  std::string_view partition;
-  // The items in [begin_item, end_item). An empty end_item means no upper bound.
-  std::string_view begin_item;
-  std::string_view end_item;
-  bool is_reverse = false;
-  // The scan stops after max_entries, or after the entry that takes its encoding past max_bytes.
-  size_t max_entries = 0;
-  size_t max_bytes = 0;
-};
 
 // The state of the replica at one epoch index, apart from its rows.
 struct Checkpoint {
@@ -48,8 +21,6 @@ struct Checkpoint {
   // Opaque to the store.
   std::string metadata;
 };
-
-using ReadId = uint64_t;
 
 struct ReadCompleted {
   ReadId id = 0;
@@ -81,7 +52,7 @@ class ShardStore {
  public:
   virtual ~ShardStore() = default;
 
-  // Only a serving store (the leader's) is read, so the others need no cache or index.
+  // Only a serving store (the leader's) gets the five calls below.
   virtual void set_serving(bool is_serving) = 0;
   // A hint that `key` is about to be read.
   virtual void prefetch_row(const RowKey& key) = 0;
@@ -94,8 +65,13 @@ class ShardStore {
   // nothing if the event has been returned.
   virtual void cancel_read(ReadId id) = 0;
 
-  // Replaces a row without reading it. An absent value deletes it.
-  virtual void write_row(const RowKey& key, const Value& value) = 0;
+  // Reads the rows as of a clock, whether or not the store is serving.
+  virtual VersionedReader& get_versioned_reader() = 0;
+
+  // Replaces a row without reading it. An absent value deletes it. For a delta, `value` is the row's previous
+  // integer, or 0 if it was absent, plus the amount. Only deltas may follow a higher clock of their row, and
+  // only that of another delta.
+  virtual void write_row(const RowKey& key, const Value& value, const RowVersion& version = {}) = 0;
   // While true, the replica applies no more epochs, and a leader refuses new transactions.
   virtual bool is_backlogged() const = 0;
   // True if the store needs a checkpoint, to free memory, to truncate the log or to serve a snapshot.

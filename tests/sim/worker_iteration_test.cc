@@ -5,19 +5,23 @@
 #include "sim/cluster/cluster_spec.h"
 #include "sim/devices/replication_monitor.h"
 #include "sim/devices/simulated_log.h"
+#include "sim/devices/simulated_versioned_reader.h"
 
 namespace tideline::sim {
 namespace {
 
 class MockStore : public ShardStore {
  public:
+  explicit MockStore(VersionedReader& versioned_reader) : versioned_reader_(versioned_reader) {}
+
+  VersionedReader& get_versioned_reader() override { return versioned_reader_; }
   MOCK_METHOD(void, set_serving, (bool), (override));
   MOCK_METHOD(void, prefetch_row, (const RowKey&), (override));
   MOCK_METHOD(std::optional<Value>, read_cached, (const RowKey&), (override));
   MOCK_METHOD(void, start_read, (ReadId, const RowKey&), (override));
   MOCK_METHOD(void, start_scan, (ReadId, const ScanRequest&), (override));
   MOCK_METHOD(void, cancel_read, (ReadId), (override));
-  MOCK_METHOD(void, write_row, (const RowKey&, const Value&), (override));
+  MOCK_METHOD(void, write_row, (const RowKey&, const Value&, const RowVersion&), (override));
   MOCK_METHOD(bool, is_backlogged, (), (const, override));
   MOCK_METHOD(bool, is_checkpoint_due, (), (const, override));
   MOCK_METHOD(void, start_checkpoint, (Checkpoint), (override));
@@ -26,6 +30,9 @@ class MockStore : public ShardStore {
   MOCK_METHOD(void, serve_snapshot_request, (NodeId, EpochIndex, std::string_view), (override));
   MOCK_METHOD(void, store_snapshot_chunk, (EpochIndex, std::string_view), (override));
   MOCK_METHOD(void, poll_events, (std::vector<StoreEvent>&), (override));
+
+ private:
+  VersionedReader& versioned_reader_;
 };
 
 class MockHost : public WorkerHost {
@@ -45,7 +52,9 @@ class WorkerIteration : public ::testing::Test {
   StorageContext context_{environment_, monitor_, spec_.disk, disk_};
   NodeLog node_log_{context_};
   SimulatedLog log_{context_, node_log_, [] {}};
-  ::testing::NiceMock<MockStore> store_;
+  Rows rows_;
+  SimulatedVersionedReader versioned_reader_{context_, 0, rows_, [] {}};
+  ::testing::NiceMock<MockStore> store_{versioned_reader_};
   ::testing::NiceMock<MockHost> host_;
   const Time now_ = environment_.get_time();
   Worker worker_{{.topology = &spec_.topology}, host_, log_, {{.store = &store_}}, now_};

@@ -20,6 +20,11 @@ struct DiskProfile {
   Duration max_checkpoint_time = std::chrono::milliseconds(20);
   Duration checkpoint_interval = std::chrono::milliseconds(500);
   double cache_miss_rate = 0;
+  // How long the versions before a checkpoint stay readable.
+  Duration version_retention = std::chrono::seconds(2);
+  // The probability that a checkpoint drops all pins and older versions, as exceeding their memory budget
+  // does.
+  double version_eviction_rate = 0;
   // The probability that a completed checkpoint truncates the log.
   double truncation_rate = 1;
   // A truncation keeps this many epochs before the checkpoint, as the real log keeps a number of bytes.

@@ -50,6 +50,35 @@ std::string Rows::scan_rows(const ScanRequest& request) const {
   return entries;
 }
 
+Rows Rows::copy_partition(std::string_view partition) const {
+  Rows copy;
+  const std::string prefix = encode(partition, KeySpace::kItems);
+  for (auto row = rows_.lower_bound(prefix); row != rows_.end() && row->first.starts_with(prefix); ++row) {
+    copy.write_row(row->first, row->second);
+  }
+  return copy;
+}
+
+Page Rows::read_page(const PageRequest& request, size_t max_visit_count) const {
+  Page page;
+  auto row = rows_.lower_bound(std::string(request.cursor));
+  for (size_t count = 0; row != rows_.end() && count < max_visit_count && !page.is_full(request); ++count) {
+    const auto& [key, encoded_value] = *row++;
+    Decoder decoder(key);
+    PageRow page_row;
+    KeySpace key_space{};
+    TIDELINE_CHECK(decoder.read(page_row.partition, key_space) && decode(encoded_value, page_row.value));
+    page_row.item = decoder.get_remainder();
+    if (key_space != KeySpace::kItems || !request.matches_row(page_row.partition, page_row.item)) continue;
+    page.add_row(request.content, page_row);
+    if (request.content == PageContent::kPartitions) {
+      row = rows_.lower_bound(encode(page_row.partition, KeySpace::kRequests));
+    }
+  }
+  if (row != rows_.end()) page.next_cursor = row->first;
+  return page;
+}
+
 std::string Rows::encode_rows() const {
   std::string bytes;
   for (const auto& [key, value] : rows_) append_encoded(bytes, key, value);

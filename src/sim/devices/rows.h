@@ -22,6 +22,10 @@ class Rows {
   bool has_row(const std::string& key) const { return rows_.contains(key); }
   // Returns concatenated encoded Entries.
   std::string scan_rows(const ScanRequest& request) const;
+  // Returns the items of `partition`.
+  Rows copy_partition(std::string_view partition) const;
+  // Stops after `max_visit_count` rows, matching or not.
+  Page read_page(const PageRequest& request, size_t max_visit_count) const;
   uint64_t get_digest() const { return digest_; }
 
   std::string encode_rows() const;

@@ -14,6 +14,7 @@ SimulatedStore::SimulatedStore(const StorageContext& context, NodeLog& log, Shar
       wake_worker_(std::move(wake_worker)),
       disk_(context.disk.shards[shard]),
       rows_(disk_.rows),
+      versioned_reader_(context, shard, rows_, wake_worker_),
       next_checkpoint_time_(context.environment.get_time() +
                             context.draw_latency(context.profile.checkpoint_interval)) {}
 
@@ -46,7 +47,7 @@ void SimulatedStore::start_scan(ReadId id, const ScanRequest& request) {
   });
 }
 
-void SimulatedStore::write_row(const RowKey& key, const Value& value) {
+void SimulatedStore::write_row(const RowKey& key, const Value& value, const RowVersion& version) {
   check_contract(pending_chunk_count_ == 0, "write while a snapshot chunk is being stored");
   check_key(key);
   const auto& [row_key, row_value] =
@@ -54,6 +55,7 @@ void SimulatedStore::write_row(const RowKey& key, const Value& value) {
   if (key.kind == RowKind::kRequest && (!value.is_present() || rows_.has_row(row_key))) {
     check_contract(false, fmt::format("the outcome of request {} is replaced or deleted", key.item));
   }
+  versioned_reader_.record_write(key, value, version);
   rows_.write_row(row_key, row_value);
   invalidate_cached_value();
 }
@@ -67,6 +69,7 @@ bool SimulatedStore::is_checkpoint_due() const {
 void SimulatedStore::start_checkpoint(Checkpoint checkpoint) {
   check_contract(pending_chunk_count_ == 0, "start_checkpoint while a snapshot chunk is being stored");
   log_.record_applied(shard_, checkpoint.index);
+  versioned_reader_.record_checkpoint();
   context_.monitor.record_rows(context_.node, shard_, checkpoint.index, rows_.get_digest());
   next_checkpoint_time_ =
       context_.environment.get_time() + context_.draw_latency(context_.profile.checkpoint_interval);
@@ -92,6 +95,7 @@ void SimulatedStore::store_snapshot_chunk(EpochIndex min_index, std::string_view
   enqueue_disk_write(context_.profile.max_sync_time, [this, min_index, chunk = std::string(chunk)] {
     if (!persist_snapshot_chunk(disk_, min_index, chunk)) return push_event(SnapshotChunkStored{});
     rows_ = disk_.rows;
+    versioned_reader_.discard_versions();
     writes_since_checkpoint_.clear();
     push_event(SnapshotInstalled{disk_.checkpoint});
   });

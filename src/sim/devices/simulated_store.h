@@ -12,6 +12,7 @@
 #include "ports/shard_store.h"
 #include "sim/devices/disk.h"
 #include "sim/devices/simulated_log.h"
+#include "sim/devices/simulated_versioned_reader.h"
 #include "sim/devices/snapshot_transfer.h"
 
 namespace tideline::sim {
@@ -29,7 +30,8 @@ class SimulatedStore final : public ShardStore {
   void start_read(ReadId id, const RowKey& key) override;
   void start_scan(ReadId id, const ScanRequest& request) override;
   void cancel_read(ReadId id) override { pending_read_ids_.erase(id); }
-  void write_row(const RowKey& key, const Value& value) override;
+  VersionedReader& get_versioned_reader() override { return versioned_reader_; }
+  void write_row(const RowKey& key, const Value& value, const RowVersion& version = {}) override;
   bool is_backlogged() const override { return is_backlogged_; }
   bool is_checkpoint_due() const override;
   void start_checkpoint(Checkpoint checkpoint) override;
@@ -68,6 +70,7 @@ class SimulatedStore final : public ShardStore {
   ShardDisk& disk_;
 
   Rows rows_;
+  SimulatedVersionedReader versioned_reader_;
   WriteList writes_since_checkpoint_;
   std::string cached_value_;
   // The reads and scans that are neither cancelled nor polled.

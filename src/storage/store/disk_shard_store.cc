@@ -141,7 +141,7 @@ ChainList DiskShardStore::collect_chains(absl::FunctionRef<const BufferedRow*(Wr
   return chains;
 }
 
-void DiskShardStore::write_row(const RowKey& key, const Value& value) {
+void DiskShardStore::write_row(const RowKey& key, const Value& value, const RowVersion& /*version*/) {
   const BufferedRow& row = open_buffer_->append_row(key, value);
   has_recent_write_ = true;
   has_buffered_tombstone_ |= !value.is_present();

@@ -8,6 +8,7 @@
 #include <map>
 
 #include "storage/buffer/checkpoint_scheduler.h"
+#include "storage/store/disk_versioned_reader.h"
 #include "storage/store/item_cache.h"
 #include "storage/store/read_executor.h"
 #include "storage/store/snapshot_receiver.h"
@@ -46,7 +47,8 @@ class DiskShardStore final : public ShardStore {
   void start_read(ReadId id, const RowKey& key) override;
   void start_scan(ReadId id, const ScanRequest& request) override;
   void cancel_read(ReadId id) override { read_executor_.cancel_read(id); }
-  void write_row(const RowKey& key, const Value& value) override;
+  VersionedReader& get_versioned_reader() override { return versioned_reader_; }
+  void write_row(const RowKey& key, const Value& value, const RowVersion& version = {}) override;
   bool is_backlogged() const override;
   bool is_checkpoint_due() const override;
   void start_checkpoint(Checkpoint checkpoint) override;
@@ -109,6 +111,7 @@ class DiskShardStore final : public ShardStore {
   uint64_t last_fill_id_ = 0;
   KeyEncoder key_encoder_;
   ReadExecutor read_executor_;
+  DiskVersionedReader versioned_reader_;
   std::map<NodeId, SnapshotDemand> waiting_followers_;
   // Chunks whose events have not been polled.
   size_t pending_chunk_count_ = 0;
