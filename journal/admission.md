@@ -161,3 +161,54 @@ On `f7a59de`, six overloads from a base of 1,000,000/s were normal after 4.25, 6
 Three were sampled. Four seconds after the end, the busiest workers still used 77 to 97% of their cores, and flush threads waited for one 50 to 78% of the time. Refusals
 came and went, probably because the write buffers stayed full. From a base of 750,000/s, three runs confirmed about 1,300,000/s in the overload and were back
 at their earlier latency after 250 ms. One had a single peak of 95 ms at 5 s, like one before its overload. No other design was tried.
+
+## One queue for every resource
+
+By `496d624`, 17 conditions refused work, and no metric said which. The queue above was first come, first served, and counted only
+a node's own clients: forwarded sends arrived as peer packets, which had priority. So one client with 50 transactions of 20,000 puts
+got more of another's deposits refused than committed, with a p99 above 1 s. After 15 s of isolation, one site's backlog made a healthy site abandon up to 11,965 transfers.
+
+The queue moved from the front end into the worker, in front of the origin, where local and forwarded sends meet and where the simulator
+runs it. A shard that lacks memory, or whose store or log is late, no longer refuses: its sends stay in the queue. The delay rule then covers those
+four conditions too, and the resource goes to the client whose turn it is, not to the one that resends fastest.
+
+| Rejected by reasoning | Objection |
+|---|---|
+| A queue per shard | The shards of a worker share its CPU time. A small send would wait for one large transaction of each other shard. |
+| A flow per client, for all shards | One blocked shard would block the client's sends to the others. |
+| Equal shares for all clients, wherever they connect | A returning site with many clients would take nearly everything. |
+| Queue the pieces of begun transactions too | They hold locks elsewhere, and a handover relies on their order. |
+| Refuse the oldest send instead of the newest | A burst of large transactions on an idle node would be refused after 100 ms. |
+| Keep the front end's gate as a shortcut | It cannot tell clients apart, which is the fault. |
+
+The price is that a refusal passes through the worker. In one overload of the quarter-size cluster at a load average of 70 to 100 on 32 cores, refusals
+took 21 ms at the median, where the front end alone had needed under 2 ms on a quieter machine.
+
+| Measurement, on 32 cores at a load average of 40 to 75 | Result |
+|---|---|
+| 100 deposits/s beside the bulk loader, three runs | No refusal; p50 80 to 94 ms, p99 290 to 303 ms |
+| `site-rejoin` of the quarter-size cluster at 60,000/s, one run | The other sites abandoned nothing. The returning site had 133,000 sends refused within 2 s. |
+
+What remains of the deposits' latency was not profiled. A 20,000-put transaction is never interrupted, at the leader or at a follower, and a deposit needs several iterations of each.
+
+Fitting the causes showed one that had been wrong. If a participant refused its piece before the decider had the origin's request, the
+origin was told "unavailable". The decider now remembers why it fenced an attempt.
+
+## Disk space
+
+Only the origin decides, from a report that every node broadcasts with its heartbeats. A participant that tested its own disks would refuse after the
+provisional answer. The test follows the evaluation, so the resend of a stored id is answered.
+
+| Rejected by reasoning | Objection |
+|---|---|
+| A reserve of 5% of the volume | It refuses a small database on a large shared disk, and does not cover the compaction of a large shard. |
+| A follower with a full disk drops epochs, and the shard continues with two copies | Deletes would never reach it, and its later snapshot needs more space than the epochs. |
+| Always admit deletes | Each takes log space and stores an id. A second threshold stops them before the node exits. |
+
+One run had a follower on a tmpfs of 600 MiB, with `log_retention` at 64 MiB. Writes of 500 KB were refused at 287 MiB free. Deleting everything took the free space down to 192 MiB,
+through compactions. Writes resumed 14 s after the last delete, and no node exited.
+
+## Cancellation
+
+The gateway knows only a send's origin, so it broadcasts the ids of abandoned reads, at most every 50 ms per front-end thread. The shards abort what
+has not run, and the gateway waits for that answer as for any other. Had it answered at once, its limits would no longer count work that the shards still hold.
