@@ -17,10 +17,7 @@ from typing import Any
 
 PEAK = "--rate 250000"
 SITES = ("virginia", "oregon", "frankfurt", "tokyo", "singapore")
-DEPENDENCY_MODES = ("per-key", "per-shard", "global-watermark", "no-speculation")
-DESIGNS = {mode: f"--dependency-mode {mode}" for mode in DEPENDENCY_MODES} | {
-    "one-site": "--leader-site virginia"
-}
+DESIGNS = {"default": "", "one-site": "--leader-site virginia"}
 # The arguments of `tideline bench`. The durations of the fastest runs are those that fill 70 GB.
 CASES = {
     "long/peak": f"payments {PEAK} --duration 300",

@@ -35,6 +35,8 @@ concept Sequence = !Text<T> && requires(T sequence) {
 template <typename Sink>
 struct Encoder : Sink {
   void operator()(const auto&... values) { (encode_value(values), ...); }
+  // For an optional field at the very end of an encoding, which a later format version has added.
+  static bool has_trailing_field(bool is_set) { return is_set; }
 
   template <typename T>
   void encode_value(const T& value) {
@@ -153,6 +155,7 @@ class Decoder {
   std::string_view get_remainder() const { return {cursor_, static_cast<size_t>(end_ - cursor_)}; }
 
   void operator()(auto&... values) { (decode_value(values), ...); }
+  bool has_trailing_field(bool /*is_set*/) const { return !is_empty(); }
 
  private:
   template <typename T>

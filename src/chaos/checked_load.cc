@@ -108,7 +108,8 @@ std::vector<checker::OutgoingSend> CheckedLoad::take_sends(int new_request_count
 }
 
 void CheckedLoad::submit_send(const checker::OutgoingSend& send) {
-  const client::RequestOptions options{send.transaction.request_id, kCallTimeout, random_.draw_chance(25)};
+  client::RequestOptions options{send.transaction.request_id, kCallTimeout, random_.draw_chance(25)};
+  options.id_partition = send.transaction.id_partition;
   client::Client& client = options.allow_resend
                                ? *site_clients_[send.site]
                                : *node_clients_[random_.draw_element(config_.get_site_nodes(send.site))];

@@ -122,6 +122,12 @@ Answer convert_result(const client::Result& result, std::string& result_bytes) {
   if (result.is_duplicate && result.counts.send_count > result.counts.abort_count + 1) return {};
   Answer answer{.verdict = {convert_outcome(result)}, .is_duplicate = result.is_duplicate};
   encode_reads(result, result_bytes);
+  if (result.stored_result != nullptr) {
+    std::string stored_result_bytes;
+    client::Result stored_result = *result.stored_result;
+    stored_result.is_duplicate = false;
+    result_bytes = encode(convert_result(stored_result, stored_result_bytes).verdict);
+  }
   answer.verdict.results = result_bytes;
   answer.verdict.stamp = convert_stamp(result.stamp);
   answer.verdict.reject_reason = static_cast<RejectReason>(result.reject_reason);

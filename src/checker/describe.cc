@@ -53,6 +53,8 @@ class ViolationFormatter final : public OperationFormatter {
 std::string describe_answer(const Answer& answer, const Transaction& transaction) {
   const Verdict& verdict = answer.verdict;
   std::string text(get_name(verdict.outcome));
+  if (verdict.outcome == Outcome::kIdConflict)
+    return text + " with " + describe_answer({.verdict = get_stored_verdict(verdict)}, transaction);
   if (answer.is_duplicate) text += " duplicate";
   if (verdict.outcome == Outcome::kAborted) text += fmt::format(" {}", get_name(verdict.abort_reason));
   if (verdict.outcome == Outcome::kRejected) {

@@ -185,7 +185,7 @@ void Generator::add_random_scan(const Partition& partition) {
   const auto& bounds = partition.kind == Kind::kTable ? kTableItems : kLedgerBounds;
   if (random_.draw_chance(30)) scan.item = random_.draw_element(bounds);
   if (random_.draw_chance(30)) scan.end_item = std::max(scan.item, random_.draw_element(bounds));
-  if (random_.draw_chance(40)) scan.limit = random_.draw_integer(1, 3);
+  if (random_.draw_chance(40)) scan.limit = random_.draw_integer(0, 3);
   scan.is_reverse = random_.draw_chance(50);
 }
 

@@ -123,7 +123,7 @@ KeyHistories collect_observations(const PartitionHistory& partition) {
 
 bool is_covered(const Operation& operation, const std::vector<Entry>& entries, std::string_view item) {
   if (!is_in_range(operation, item)) return false;
-  if (entries.size() < operation.limit) return true;
+  if (operation.limit == 0 || entries.size() < operation.limit) return true;
   return operation.is_reverse ? item >= entries.back().item : item <= entries.back().item;
 }
 

@@ -5,6 +5,8 @@
 #include <algorithm>
 #include <optional>
 
+#include "model/anchor.h"
+
 namespace tideline::checker {
 namespace {
 
@@ -141,6 +143,9 @@ class SendGroup {
       }
     } else if (view.get_outcome() == Outcome::kIdConflict && has_executed_payload) {
       add_violation(Anomaly::kOutcomeChanged, "The stored payload of a request id got an id conflict.");
+    } else if (view.get_outcome() == Outcome::kIdConflict &&
+               !are_equal(get_stored_verdict(view.answer.verdict), first.answer.verdict)) {
+      add_violation(Anomaly::kOutcomeChanged, "An id conflict carries another verdict than the stored one.");
     } else if (view.get_outcome() == Outcome::kNotFound && view.send->invocation > first.send->response) {
       add_violation(Anomaly::kOutcomeChanged, "A look-up missed an outcome that was already confirmed.");
     }
@@ -171,7 +176,7 @@ class SendGroup {
 
 struct RequestClass {
   RequestKind kind = RequestKind::kRead;
-  // The first request that has the same id in the same partition.
+  // The first request that stores the same id in one of the same partitions.
   RequestIndex group = 0;
 };
 
@@ -187,7 +192,11 @@ std::vector<RequestClass> classify_requests(const History& history) {
     if (first.kind == OperationKind::kLookUp) {
       classes.push_back({RequestKind::kLookUp, find_group(first.item)});
     } else if (std::ranges::any_of(transaction.operations, &Operation::is_write)) {
+      const std::pair anchor_row(find_anchor_partition(transaction), transaction.request_id);
+      if (const auto anchor = groups.find(anchor_row); anchor != groups.end())
+        groups.try_emplace({first.partition, transaction.request_id}, RequestIndex{anchor->second});
       classes.push_back({RequestKind::kWrite, find_group(transaction.request_id)});
+      groups.try_emplace(anchor_row, classes.back().group);
     } else {
       classes.push_back({RequestKind::kRead, request});
     }

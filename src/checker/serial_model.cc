@@ -53,7 +53,8 @@ std::string PartitionState::read_entries(const Operation& operation) const {
   if (!operation.is_range()) return encode(Entry{{}, get_value(operation.item)});
   std::string entries;
   uint32_t entry_count = 0;
-  for (size_t index = 0; index < rows_.size() && entry_count < operation.limit; ++index) {
+  for (size_t index = 0; index < rows_.size() && (operation.limit == 0 || entry_count < operation.limit);
+       ++index) {
     const Row& row = rows_[operation.is_reverse ? rows_.size() - 1 - index : index];
     if (!is_in_range(operation, row.item)) continue;
     append_encoded(entries, Entry{row.item, row.get_value()});

@@ -8,6 +8,7 @@
 #include "base/check.h"
 #include "checker/describe.h"
 #include "checker/generator.h"
+#include "model/anchor.h"
 
 namespace tideline::checker {
 namespace {
@@ -43,7 +44,17 @@ struct PendingRequest {
 
 Transaction make_fence(const Transaction& original) {
   return {.request_id = original.request_id,
-          .operations = {{OperationKind::kDelete, original.operations.front().partition, "unused"}}};
+          .operations = {{OperationKind::kDelete, original.operations.front().partition, "unused"}},
+          .id_partition = find_anchor_partition(original)};
+}
+
+// Prepends a check, as a new release of a caller might. It moves the first operation to another partition if
+// the transaction has several, so that only the anchor can recognize the request id.
+Transaction make_reordered_payload(Transaction transaction, OperationKind check,
+                                   std::string_view absent_item) {
+  transaction.operations.insert(transaction.operations.begin(),
+                                {check, transaction.operations.back().partition, absent_item});
+  return transaction;
 }
 
 // Changes one field of the last operation, which the payload digest must notice.
@@ -79,6 +90,12 @@ class Workload::Implementation {
     if (!send.transaction.request_id.empty() && random_.draw_chance(4)) {
       pending_[request].awaited_send.reset();
       schedule_send(request, now + random_.draw_duration({}, milliseconds(40)));
+    } else if (!send.transaction.request_id.empty() && random_.draw_chance(4)) {
+      // Another payload under the same id races with the first. Either may take the id.
+      const RequestIndex rival = history_.add_request(
+          make_reordered_payload(send.transaction, OperationKind::kCheckAbsent, "rival"));
+      rival_ids_.insert(send.transaction.request_id);
+      schedule_send(rival, now + random_.draw_duration({}, milliseconds(200)));
     }
     return send;
   }
@@ -198,7 +215,7 @@ class Workload::Implementation {
     const int choice = random_.draw_integer(0, 99);
     if (transaction.request_id.empty()) {
       if (choice < 50) remove_request(request);
-    } else if (choice < 10) {
+    } else if (choice < 10 && !rival_ids_.contains(transaction.request_id)) {
       remove_request(request);
       const RequestIndex fence = history_.add_request(make_fence(transaction));
       pending_[fence] = {.purpose = Purpose::kFence, .fenced_request = request};
@@ -215,6 +232,10 @@ class Workload::Implementation {
     if (transaction.request_id.empty()) return;
     const int choice = random_.draw_integer(0, 9);
     if (choice < 3) request = add_look_up(request);
+    if (choice == 6 || choice == 7) {
+      const OperationKind check = choice == 6 ? OperationKind::kCheckExists : OperationKind::kCheckAbsent;
+      request = history_.add_request(make_reordered_payload(transaction, check, "unused"));
+    }
     if (choice > 7) request = history_.add_request(make_changed_payload(transaction));
     if (random_.draw_chance(25)) return deferred_requests_.push_back(request);
     add_verification(request,
@@ -237,9 +258,11 @@ class Workload::Implementation {
 
   RequestIndex add_look_up(RequestIndex request) {
     const Transaction original = history_.get_transaction(request);
-    return history_.add_request(
-        {.operations = {
-             {OperationKind::kLookUp, original.operations.front().partition, original.request_id}}});
+    // If a rival has taken the id, the first operation's partition need not have it.
+    const bool uses_anchor = rival_ids_.contains(original.request_id) || random_.draw_chance(50);
+    const std::string_view partition =
+        uses_anchor ? find_anchor_partition(original) : original.operations.front().partition;
+    return history_.add_request({.operations = {{OperationKind::kLookUp, partition, original.request_id}}});
   }
 
   Duration draw_backoff(const PendingRequest& pending) {
@@ -273,6 +296,8 @@ class Workload::Implementation {
   absl::btree_set<std::pair<Time, RequestIndex>> timers_;
   // Verifications that wait for the final phase.
   std::vector<RequestIndex> deferred_requests_;
+  // The request ids that two payloads compete for.
+  absl::btree_set<std::string_view> rival_ids_;
   bool is_final_phase_ = false;
   bool are_outcomes_known_ = false;
   bool are_final_reads_generated_ = false;

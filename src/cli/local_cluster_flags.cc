@@ -11,14 +11,6 @@ ProtocolOptions& get_protocol(LocalClusterOptions& options) {
 
 void add_protocol_options(CLI::App& command, LocalClusterOptions& options) {
   command
-      .add_option_function<std::string>(
-          "--dependency-mode",
-          [&options](const std::string& name) {
-            get_protocol(options).dependency_mode = get_dependency_mode_names().at(name);
-          },
-          "What a transaction depends on (default: per-key; the others are for comparison)")
-      ->check(CLI::IsMember(get_dependency_mode_names()));
-  command
       .add_option_function<std::vector<std::string>>(
           "--disable-rule",
           [&options](const std::vector<std::string>& names) {

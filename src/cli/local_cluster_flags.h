@@ -7,7 +7,7 @@
 namespace tideline {
 
 // Registers one flag for each of `options` (--shards, --nodes-per-site, --leader-site, --tls,
-// --dependency-mode, --disable-rule, --workers, --memory and so on). `options` must outlive the parsing.
+// --disable-rule, --workers, --memory and so on). `options` must outlive the parsing.
 void add_local_cluster_options(CLI::App& command, LocalClusterOptions& options);
 
 }  // namespace tideline

@@ -128,8 +128,6 @@ std::vector<SiteConfig> make_default_sites(double round_trip_scale = 1.0);
 // Returns 128 random bits in hexadecimal.
 std::string generate_cluster_id();
 
-// The names of the dependency modes ("per-key", "per-shard", "global-watermark", "no-speculation").
-const std::map<std::string, DependencyMode>& get_dependency_mode_names();
 // The names of the scheduling rules, which are those of the members.
 const std::map<std::string, bool SchedulingRules::*>& get_scheduling_rule_names();
 

@@ -56,18 +56,9 @@ SchedulingRules read_scheduling_table(const TableReader& protocol) {
 
 }  // namespace
 
-const std::map<std::string, DependencyMode>& get_dependency_mode_names() {
-  static const std::map<std::string, DependencyMode> kNames = {
-      {"per-key", DependencyMode::kPerKey},
-      {"per-shard", DependencyMode::kPerShard},
-      {"global-watermark", DependencyMode::kGlobalWatermark},
-      {"no-speculation", DependencyMode::kNoSpeculation},
-  };
-  return kNames;
-}
-
 const std::map<std::string, bool SchedulingRules::*>& get_scheduling_rule_names() {
   static const std::map<std::string, bool SchedulingRules::*> kNames = {
+      {"nearest_origin", &SchedulingRules::nearest_origin},
       {"hot_decider", &SchedulingRules::hot_decider},
       {"drain", &SchedulingRules::drain},
       {"early_provisional", &SchedulingRules::early_provisional},
@@ -80,8 +71,8 @@ const std::map<std::string, bool SchedulingRules::*>& get_scheduling_rule_names(
 ProtocolOptions read_protocol_table(const TableReader& root) {
   const TableReader table = root.get_table("protocol", get_protocol_keys());
   ProtocolOptions options;
-  options.dependency_mode =
-      table.get_choice("dependency_mode", get_dependency_mode_names(), options.dependency_mode);
+  // Version 1 of the cluster file has this key, of which only the default value remains.
+  table.get_choice<bool>("dependency_mode", {{"per-key", true}}, true);
   options.scheduling = read_scheduling_table(table);
   for (const auto& [key, member, min, max] : kDurationOptions) {
     options.*member = table.get_duration(key, min, max, options.*member);
@@ -109,10 +100,6 @@ void check_protocol_options(const ProtocolOptions& options) {
 std::string format_protocol_table(const ProtocolOptions& options) {
   const ProtocolOptions defaults;
   std::string lines;
-  for (const auto& [name, mode] : get_dependency_mode_names()) {
-    if (mode != options.dependency_mode || mode == defaults.dependency_mode) continue;
-    lines += fmt::format("dependency_mode = \"{}\"\n", name);
-  }
   for (const auto& [key, member, min, max] : kDurationOptions) {
     if (options.*member == defaults.*member) continue;
     lines += fmt::format("{} = \"{}\"\n", key, format_duration(options.*member));

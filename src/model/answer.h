@@ -117,6 +117,12 @@ struct Answer {
 // kIdConflict, and carries that verdict, encoded, as its results.
 Verdict get_stored_verdict(const Verdict& conflict);
 
+// `is_stored` is true if `verdict` comes from a row of the request id, or from its absence in a look-up.
+constexpr Answer make_final_answer(const Verdict& verdict, bool is_stored) {
+  const bool has_outcome = verdict.outcome == Outcome::kCommitted || verdict.outcome == Outcome::kRejected;
+  return {.is_final = true, .verdict = verdict, .is_duplicate = is_stored && has_outcome};
+}
+
 constexpr Answer make_abort_answer(Cause cause) {
   return {.is_final = true,
           .verdict = {.outcome = Outcome::kAborted, .abort_reason = get_abort_reason(cause), .cause = cause},

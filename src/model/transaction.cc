@@ -40,8 +40,8 @@ std::string find_operation_error(const Operation& operation) {
   if (operation.has_min && operation.has_max && operation.min > operation.max) {
     return fmt::format("min {} is greater than max {}", operation.min, operation.max);
   }
-  if (operation.is_range() && (operation.limit == 0 || operation.limit > kMaxScanLimit)) {
-    return fmt::format("limit is {}; it must be from 1 to {}", operation.limit, kMaxScanLimit);
+  if (operation.is_range() && operation.limit > kMaxScanLimit) {
+    return fmt::format("limit is {}; it must be at most {}", operation.limit, kMaxScanLimit);
   }
   if (!operation.end_item.empty() && operation.end_item < operation.item) {
     return "the end of the range is less than its start";

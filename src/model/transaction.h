@@ -49,6 +49,7 @@ struct Operation {
 
   // kScan and kCheckRange. `end_item` is the exclusive upper bound; empty means none.
   std::string_view end_item;
+  // 0 means the whole range, which is rejected if it has more than kMaxScanLimit entries.
   uint32_t limit = 0;
   bool is_reverse = false;
   std::string_view expected_entries;
@@ -80,8 +81,11 @@ struct Transaction {
   // The partition that stores `request_id` in addition to that of the first operation. If it is empty,
   // find_anchor_partition chooses one. It is not part of the request's digest.
   std::string_view id_partition;
+  // A rejection is not stored, so the request id stays free for other operations. It is not part of the
+  // digest.
+  bool discards_rejection = false;
 
-  TIDELINE_FIELDS(request_id, age, operations, id_partition)
+  TIDELINE_FIELDS(request_id, age, operations, id_partition, discards_rejection)
 };
 
 // Returns InvalidArgument, with the field, the value and the limit, if `transaction` is malformed.

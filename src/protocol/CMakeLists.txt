@@ -1,4 +1,5 @@
 find_package(Boost REQUIRED GLOBAL)
-add_component(protocol tideline_admission Boost::headers)
-add_component(protocol_with_bugs tideline_admission Boost::headers)
+pkg_check_modules(libsodium REQUIRED IMPORTED_TARGET GLOBAL libsodium)
+add_component(protocol tideline_admission Boost::headers PkgConfig::libsodium)
+add_component(protocol_with_bugs tideline_admission Boost::headers PkgConfig::libsodium)
 target_compile_definitions(tideline_protocol_with_bugs PUBLIC TIDELINE_WITH_PLANTED_BUGS)

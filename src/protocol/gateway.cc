@@ -4,36 +4,73 @@
 
 namespace tideline {
 
-Gateway::Gateway(Context& context)
-    : context_(context), first_id_(context.random() >> 9), result_pool_(context.memory->retained_results) {}
+namespace {
 
-void Gateway::submit_transaction(ClientTag tag, ClientId client, ShardId origin,
+// Leaders whose round trips differ by less are equally near.
+constexpr Duration kSameSiteRoundTrip = std::chrono::milliseconds(10);
+
+}  // namespace
+
+Gateway::Gateway(const CommitContext& context, WorkerHost& host, MemoryPool& result_pool,
+                 uint16_t worker_index, uint64_t random_bits)
+    : context_(context),
+      host_(host),
+      worker_index_(worker_index),
+      first_id_(random_bits >> 9),
+      result_pool_(result_pool) {}
+
+void Gateway::submit_transaction(ClientTag tag, ClientId client, ShardId first_shard,
                                  std::string_view transaction) {
   auto send = std::make_unique<Send>();
   send->gateway = this;
   send->id = first_id_ + sends_.size();
   send->tag = tag;
-  send->origin = origin;
-  send->deadline = context_.now + context_.options.send_timeout;
+  send->deadline = context_.clock.now + context_.options.send_timeout;
+  Decoder decoder(transaction);
   std::string_view request_id;
   uint16_t operation_count = 0;
-  if (!Decoder(transaction).read(request_id, send->age, operation_count) || send->age == 0)
-    send->age = context_.wall_clock;
-  // An age from the future would lose every lock conflict, in each resend.
-  send->age = std::min(send->age, context_.wall_clock);
-  context_.router.send_to_leader(origin, Submit{{context_.node, context_.worker_index, send->id},
-                                                send->age,
-                                                client,
-                                                estimate_cost(operation_count, transaction.size()),
-                                                transaction});
+  if (!decoder.read(request_id, send->start_timestamp, operation_count) || send->start_timestamp == 0)
+    send->start_timestamp = context_.clock.wall_clock;
+  // A timestamp from the future would lose every lock conflict, in each resend.
+  send->start_timestamp = std::min(send->start_timestamp, context_.clock.wall_clock);
+  send->origin = context_.options.scheduling.nearest_origin
+                     ? choose_origin(first_shard, operation_count, decoder)
+                     : first_shard;
+  context_.router.send_to_leader(send->origin, Submit{{context_.node, worker_index_, send->id},
+                                                      send->start_timestamp,
+                                                      client,
+                                                      estimate_cost(operation_count, transaction.size()),
+                                                      transaction});
   sends_.push_back(std::move(send));
   ++pending_count_;
   ++context_.counters.sends;
 }
 
+// The origin's replication overlaps the trip to the other shards only if the transaction starts at the
+// nearest one, whatever the order of its operations.
+ShardId Gateway::choose_origin(ShardId first_shard, uint16_t operation_count, Decoder operations) const {
+  const Directory& directory = context_.directory;
+  ShardId origin = first_shard;
+  Duration round_trip = directory.get_round_trip_to_leader(origin);
+  std::string_view partition;
+  for (uint16_t index = 0; index < operation_count && round_trip > kSameSiteRoundTrip; ++index) {
+    Operation operation;
+    if (!operations.read(operation)) break;
+    if (std::exchange(partition, operation.partition) == operation.partition) continue;
+    const ShardId shard = context_.topology.find_shard(partition);
+    const Duration shard_round_trip = directory.get_round_trip_to_leader(shard);
+    if (directory.is_available(shard, context_.clock.now) &&
+        shard_round_trip + kSameSiteRoundTrip < round_trip) {
+      origin = shard;
+      round_trip = shard_round_trip;
+    }
+  }
+  return origin;
+}
+
 void Gateway::cancel_reads(std::span<const uint64_t> requests) {
   const absl::flat_hash_set<uint64_t> request_set(requests.begin(), requests.end());
-  CancelledSends cancelled{context_.worker_index};
+  CancelledSends cancelled{worker_index_};
   for (size_t index = 0; index < sends_.size(); ++index) {
     const Send* send = sends_[index].get();
     if (send != nullptr && !send->is_decided && request_set.contains(send->tag.request))
@@ -43,7 +80,7 @@ void Gateway::cancel_reads(std::span<const uint64_t> requests) {
   if (!cancelled.ids.empty()) context_.outbox.broadcast_message(cancelled);
 }
 
-void Gateway::handle_input(const Report& report) {
+void Gateway::handle_report(const Report& report) {
   const uint64_t index = report.send_id - first_id_;
   if (index >= sends_.size() || sends_[index] == nullptr) return;
   Send& send = *sends_[index];
@@ -58,7 +95,7 @@ void Gateway::handle_input(const Report& report) {
   send.dependencies = report.dependencies;
   send_provisional_answer(send, report.answer);
   if (!report.answer.is_final) {
-    abort_if_vote_is_lost(send);
+    abort_if_prepare_is_lost(send);
     return;
   }
   send.is_decided = true;
@@ -77,7 +114,7 @@ void Gateway::send_provisional_answer(Send& send, Answer answer) {
   send.has_provisional_answer = true;
   answer.is_final = false;
   answer.verdict.stamp = {};
-  context_.host.send_answer(send.tag, answer);
+  host_.send_answer(send.tag, answer);
 }
 
 void Gateway::settle_send(Send& send, Durability durability) {
@@ -91,16 +128,16 @@ void Gateway::settle_send(Send& send, Durability durability) {
   }
 }
 
-void Gateway::abort_if_vote_is_lost(Send& send) {
+void Gateway::abort_if_prepare_is_lost(Send& send) {
   if (context_.tracker.prune_vector(send.dependencies) == Durability::kLost)
     finish_send(send, make_abort_answer(Cause::kDependencyLost));
 }
 
 void Gateway::finish_send(Send& send, Answer answer) {
   answer.is_final = true;
-  if (answer.verdict.outcome == Outcome::kAborted) answer.age = send.age;
+  if (answer.verdict.outcome == Outcome::kAborted) answer.age = send.start_timestamp;
   count_answer(answer.verdict);
-  context_.host.send_answer(send.tag, answer);
+  host_.send_answer(send.tag, answer);
   --pending_count_;
   if (send.results.size() > kSmallOutputBytes) result_pool_.remove_bytes(send.origin, send.results.size());
   sends_[send.id - first_id_].reset();
@@ -121,19 +158,23 @@ void Gateway::on_new_term(ShardId shard, bool follows_handover) {
   const Duration grace_period = 2 * context_.directory.get_max_normal_round_trip() +
                                 2 * context_.options.heartbeat_interval +
                                 (follows_handover ? context_.options.lock_timeout : Duration(0));
-  term_changes_.push_back({shard, first_id_ + sends_.size(), context_.now + grace_period});
+  term_changes_.push_back({shard, first_id_ + sends_.size(), context_.clock.now + grace_period});
 }
 
-void Gateway::run_timers() {
+Time Gateway::run_timers() {
   if (checked_table_count_ != context_.tracker.get_table_count()) {
     checked_table_count_ = context_.tracker.get_table_count();
     for (size_t index = 0; index < sends_.size(); ++index) {
       Send* send = sends_[index].get();
-      if (send != nullptr && !send->is_decided) abort_if_vote_is_lost(*send);
+      if (send != nullptr && !send->is_decided) abort_if_prepare_is_lost(*send);
     }
   }
+  Time next_deadline = Time::max();
   std::erase_if(term_changes_, [&](const TermChange& change) {
-    if (!context_.is_due(change.deadline)) return false;
+    if (change.deadline > context_.clock.now) {
+      next_deadline = std::min(next_deadline, change.deadline);
+      return false;
+    }
     for (uint64_t id = first_id_; id < change.end_id; ++id) {
       Send* send = sends_[id - first_id_].get();
       if (send != nullptr && !send->is_decided && send->origin == change.origin)
@@ -143,9 +184,10 @@ void Gateway::run_timers() {
   });
   for (; !sends_.empty(); sends_.pop_front(), ++first_id_) {
     if (sends_.front() == nullptr) continue;
-    if (sends_.front()->deadline > context_.now) break;
+    if (sends_.front()->deadline > context_.clock.now) break;
     finish_send(*sends_.front(), make_unknown_answer(Cause::kSendTimeout));
   }
+  return next_deadline;
 }
 
 }  // namespace tideline

@@ -9,27 +9,32 @@
 #include "base/object_memory.h"
 #include "base/prefetch.h"
 #include "base/ring_queue.h"
-#include "protocol/context.h"
+#include "model/transaction.h"
+#include "protocol/commit/context.h"
 
 namespace tideline {
 
 class Gateway {
  public:
-  explicit Gateway(Context& context);
+  // `result_pool` bounds the large results that wait for their confirmation.
+  Gateway(const CommitContext& context, WorkerHost& host, MemoryPool& result_pool, uint16_t worker_index,
+          uint64_t random_bits);
 
-  void submit_transaction(ClientTag tag, ClientId client, ShardId origin, std::string_view transaction);
+  // `first_shard` is the shard of the first operation.
+  void submit_transaction(ClientTag tag, ClientId client, ShardId first_shard, std::string_view transaction);
   // See Worker::cancel_reads.
   void cancel_reads(std::span<const uint64_t> requests);
-  void handle_input(const Report& report);
+  void handle_report(const Report& report);
   // The earlier leaders of `shard` may have lost the sends that they had received. One that hands over passes
   // them on, unless it fails meanwhile.
   void on_new_term(ShardId shard, bool follows_handover);
-  // Gives up on overdue sends, and aborts those whose origin's vote is lost.
-  void run_timers();
+  // Gives up on overdue sends, and aborts those whose origin's prepare is lost. Returns when to call it
+  // again.
+  Time run_timers();
   uint64_t get_pending_count() const { return pending_count_; }
 
  private:
-  // Until it is decided, `dependencies` is the origin's vote, and the tracker does not watch it.
+  // Until it is decided, `dependencies` has the origin's prepare, and the tracker does not watch it.
   struct Send final : DurabilityWaiter, ArenaAllocated<Gateway> {
     void on_settled(Durability durability) override { gateway->settle_send(*this, durability); }
 
@@ -39,7 +44,7 @@ class Gateway {
     ShardId origin = 0;
     bool has_provisional_answer = false;
     bool is_decided = false;
-    uint64_t age = 0;
+    uint64_t start_timestamp = 0;
     Time deadline;
     Answer answer;
     std::string results;
@@ -51,13 +56,17 @@ class Gateway {
     Time deadline;
   };
 
+  // Returns the shard that runs the transaction first. `operations` is positioned after their count.
+  ShardId choose_origin(ShardId first_shard, uint16_t operation_count, Decoder operations) const;
   void send_provisional_answer(Send& send, Answer answer);
   void settle_send(Send& send, Durability durability);
-  void abort_if_vote_is_lost(Send& send);
+  void abort_if_prepare_is_lost(Send& send);
   void finish_send(Send& send, Answer answer);
   void count_answer(const Verdict& verdict);
 
-  Context& context_;
+  const CommitContext& context_;
+  WorkerHost& host_;
+  const uint16_t worker_index_;
   // sends_[i] has the id first_id_ + i, or is null once it is answered. Ids start at a random value, so a
   // report for an earlier start of this node matches none.
   RingQueue<std::unique_ptr<Send>> sends_;

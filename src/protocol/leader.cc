@@ -1,54 +1,55 @@
 #include "protocol/leader.h"
 
+#include "base/check.h"
+
 namespace tideline {
 namespace {
 
-// Replication later than the slower follower's normal round trip by this much counts as lag.
-constexpr Duration kLagSlack = std::chrono::milliseconds(40);
-// Refusing work at this delay keeps saturated disks far from the delay that causes a handover.
-constexpr Duration kMaxSyncDelay = std::chrono::milliseconds(150);
 // A leader without followers is harmless, since nothing of it is confirmed. It waits this many election
 // timeouts before it steps down, so that it outlasts a sudden rise of the round trip.
 constexpr int kQuorumTimeoutFactor = 5;
 
-NodeId get_follower_node(const Replica& replica, int offset) {
-  const Topology& topology = replica.context.topology;
-  const int own_index = topology.find_replica_index(replica.shard, replica.context.node);
-  return topology.shards[replica.shard].replicas[offset < own_index ? offset : offset + 1];
-}
+// Evaluator reserves the salt 0.
+uint32_t draw_digest_salt(std::mt19937_64& random) { return static_cast<uint32_t>(random()) | 1; }
 
 }  // namespace
 
-Leader::Leader(Replica& replica, bool is_pinned)
+Leader::Leader(WorkerServices& services, ReplicaState& replica, bool is_pinned)
     : replica_(replica),
       context_(replica.context),
-      executor_(context_, replica.store,
-                {replica.shard, replica.election.get_term(), replica.log.get_last_index() + 1},
-                {.previous_term = replica.log.get_last_term(),
-                 .durable_index = replica.applier.get_applied_index()}),
-      admission_(executor_),
-      retained_commits_(executor_),
-      participant_(executor_, admission_),
-      decider_(executor_, admission_, retained_commits_),
-      origin_(executor_, admission_, participant_, decider_),
-      links_{FollowerLink(replica, get_follower_node(replica, 0)),
-             FollowerLink(replica, get_follower_node(replica, 1))},
+      router_(services.router),
+      builder_({replica.shard, replica.election.get_term(), replica.log.get_last_index() + 1},
+               {.previous_term = replica.log.get_last_term(),
+                .durable_index = replica.applier.get_applied_index()}),
+      lag_monitor_(replica),
+      executor_(services.options, services.clock, services.directory, services.tracker, services.counters,
+                replica.reader, builder_, draw_digest_salt(services.random)),
+      admission_(services.admission, replica.shard, replica.store, executor_, lag_monitor_),
+      open_attempts_(services.commit, replica.shard, get_term(), admission_),
+      retained_commits_(services.commit, builder_),
+      participant_(services.commit, builder_, lag_monitor_, executor_, admission_, open_attempts_),
+      decider_(services.commit, builder_, executor_, admission_, open_attempts_, retained_commits_),
+      origin_(services.commit, replica.shard, executor_, admission_, open_attempts_, participant_, decider_),
+      links_{FollowerLink(replica, replica.peers[0]), FollowerLink(replica, replica.peers[1])},
       handover_(replica, links_, is_pinned),
-      next_seal_(context_.now) {
+      next_seal_(context_.clock.now) {
   replica.store.set_serving(true);
   // The store may only take durable epochs, so the rest of the log goes into the overlay.
   LogState state = replica.applier.get_state();
-  for (EpochIndex index = replica.applier.get_applied_index() + 1; index < executor_.first_index; ++index) {
+  const EpochIndex last_index = replica.log.get_last_index();
+  for (EpochIndex index = replica.applier.get_applied_index() + 1; index <= last_index; ++index) {
     const auto restore_row = [&](const RowKey& key, const Value& value) {
-      executor_.write_sets.restore_resolved_row(key, value, index);
+      executor_.restore_resolved_row(key, value, index);
     };
-    TIDELINE_CHECK(state.apply_epoch(*replica.log.find_epoch(index), restore_row, [] {}));
+    const bool is_valid = state.apply_epoch(*replica.log.find_epoch(index), restore_row, [] {});
+    TIDELINE_CHECK(is_valid);
   }
-  executor_.builder.resume_from_state(state);
-  executor_.scan_loader.advance_eviction_index(replica.applier.get_applied_index());
-  TIDELINE_CHECK(state.visit_open_records(*this));
+  builder_.resume_from_state(state);
+  executor_.evict_writes(replica.applier.get_applied_index());
+  const bool are_records_valid = state.visit_open_records(*this);
+  TIDELINE_CHECK(are_records_valid);
   context_.outbox.broadcast_message(
-      CutAnnouncement{replica.shard, {executor_.term, replica.log.get_cuts(executor_.first_index - 1)}});
+      CutAnnouncement{replica.shard, {get_term(), replica.log.get_cuts(last_index)}});
   broadcast_status();
 }
 
@@ -61,79 +62,92 @@ FollowerLink* Leader::find_link(NodeId node) {
   return nullptr;
 }
 
-void Leader::handle_input(NodeId sender, const FollowerStatus& status) {
-  if (FollowerLink* link = find_link(sender)) link->handle_input(status, executor_.builder);
+void Leader::handle_follower_status(NodeId sender, const FollowerStatus& status) {
+  if (FollowerLink* link = find_link(sender)) link->handle_follower_status(status, builder_);
 }
 
-void Leader::handle_input(NodeId sender, const SnapshotRequest& request) {
-  if (FollowerLink* link = find_link(sender)) link->handle_input(request);
+void Leader::handle_snapshot_request(NodeId sender, const SnapshotRequest& request) {
+  if (FollowerLink* link = find_link(sender)) link->handle_snapshot_request(request);
 }
 
-void Leader::handle_input(const SnapshotChunkRead& event) {
-  if (FollowerLink* link = find_link(event.follower)) link->handle_input(event);
+void Leader::on_snapshot_chunk_read(const SnapshotChunkRead& event) {
+  if (FollowerLink* link = find_link(event.follower)) link->on_snapshot_chunk_read(event);
 }
 
-void Leader::handle_input(const LogRead& read) {
-  for (FollowerLink& link : links_) link.handle_input(read);
+void Leader::on_log_read(const LogRead& read) {
+  for (FollowerLink& link : links_) link.on_log_read(read);
+}
+
+void Leader::cancel_pieces(absl::FunctionRef<bool(const SendAddress&)> is_cancelled) {
+  executor_.remove_pieces([&](Piece& piece) {
+    if (!is_cancelled(piece.send)) return false;
+    piece.on_aborted({Cause::kCancelled});
+    return true;
+  });
+}
+
+void Leader::forward_pieces() {
+  origin_.start_retries();
+  executor_.remove_pieces([&](Piece& piece) {
+    if (piece.can_forward()) {
+      router_.forward_message(piece.get_envelope(), piece.get_fields());
+    } else {
+      piece.on_aborted({Cause::kLeaderChanged});
+    }
+    return true;
+  });
 }
 
 void Leader::run_timers() {
-  executor_.scheduler.run_timers();
+  executor_.run_timers();
   participant_.run_timers();
   decider_.run_timers();
   retained_commits_.run_timers();
 }
 
 void Leader::replicate_epochs() {
-  if (executor_.builder.is_needed() && context_.is_due(next_seal_)) seal_epoch();
+  if (builder_.is_needed() && context_.clock.is_due(next_seal_)) seal_epoch();
   for (FollowerLink& link : links_) link.send_epochs();
-  const Applier& applier = replica_.applier;
-  executor_.unapplied_bytes = applier.get_unapplied_bytes();
-  executor_.write_sets.evict_writes(
-      executor_.scan_loader.advance_eviction_index(applier.get_applied_index()));
+  executor_.evict_writes(replica_.applier.get_applied_index());
   admission_.update_charge();
-  update_lag();
+  // The next leader would not send the messages that a lagging leader withholds.
+  const bool may_lag = context_.options.scheduling.lag_isolation && !handover_.is_active();
+  if (lag_monitor_.update_lag(get_watermark(), may_lag)) broadcast_status();
   if (handover_.is_active()) continue_handover();
 }
 
 void Leader::seal_epoch() {
-  undurable_epochs_.push_back({executor_.builder.get_index(), context_.now});
-  replica_.log.append_epoch(executor_.builder.seal_epoch(replica_.applier.get_applied_index()));
-  next_seal_ = context_.now + context_.options.epoch_interval;
+  lag_monitor_.record_sealed_epoch(builder_.get_index());
+  replica_.log.append_epoch(builder_.seal_epoch(replica_.applier.get_applied_index()));
+  next_seal_ = context_.clock.now + context_.options.epoch_interval;
   ++context_.counters.epochs_sealed;
-}
-
-Duration Leader::get_replication_lag() const {
-  return undurable_epochs_.empty() ? Duration(0) : context_.now - undurable_epochs_.front().sealed_at;
-}
-
-void Leader::update_lag() {
-  const EpochIndex watermark = get_watermark();
-  while (!undurable_epochs_.empty() && undurable_epochs_.front().index <= watermark)
-    undurable_epochs_.pop_front();
-  const Duration normal_lag = std::max(context_.directory.get_normal_round_trip(links_[0].get_node()),
-                                       context_.directory.get_normal_round_trip(links_[1].get_node()));
-  executor_.is_disk_saturated = replica_.log.get_sync_delay(context_.now) > kMaxSyncDelay &&
-                                get_replication_lag() > normal_lag + kMaxSyncDelay;
-  // The next leader would not send the messages that a lagging leader withholds.
-  const bool is_lagging = context_.options.scheduling.lag_isolation && !handover_.is_active() &&
-                          get_replication_lag() > normal_lag + kLagSlack;
-  if (std::exchange(executor_.is_lagging, is_lagging) != is_lagging) broadcast_status();
 }
 
 void Leader::broadcast_status() {
   const LeaderStatus status{.shard = replica_.shard,
-                            .term = executor_.term,
+                            .term = get_term(),
                             .last_index = replica_.log.get_last_index(),
                             .durable_index = get_watermark(),
                             .is_handing_over = handover_.is_active(),
-                            .is_lagging = executor_.is_lagging};
+                            .is_lagging = lag_monitor_.is_lagging()};
   context_.outbox.broadcast_message(status);
+}
+
+Impairment Leader::find_impairment() const {
+  // Without a follower that could do better, the fault is not this replica's.
+  for (const FollowerLink& link : links_) {
+    if (!link.is_fit()) continue;
+    if (lag_monitor_.is_stalled()) return Impairment::kReplicationStalled;
+    if (HeartbeatDelay::is_much_slower(context_.heartbeat_delay.get_average(), link.get_heartbeat_delay()))
+      return Impairment::kWorkerLate;
+  }
+  return Impairment::kNone;
 }
 
 void Leader::on_heartbeat() {
   for (FollowerLink& link : links_) link.on_heartbeat();
-  executor_.hot_partitions.on_heartbeat(context_, replica_.shard);
+  if (const std::optional<HotPartitionList> list = executor_.take_hot_partitions())
+    context_.outbox.broadcast_message(*list);
   handover_.on_heartbeat();
   broadcast_status();
   check_quorum();
@@ -143,25 +157,20 @@ void Leader::check_quorum() {
   for (const FollowerLink& link : links_) {
     const Duration timeout = kQuorumTimeoutFactor * context_.options.election_timeout +
                              2 * context_.directory.get_round_trip(link.get_node());
-    if (context_.now - link.get_last_contact() < timeout) return;
+    if (context_.clock.now - link.get_last_contact() < timeout) return;
   }
   replica_.report_event("lost contact with both followers");
   replica_.election.step_down();
 }
 
-void Leader::handle_input(const MoveRequest& request) {
-  handover_.handle_input(request);
+void Leader::handle_move_request(const MoveRequest& request) {
+  handover_.handle_move_request(request);
   broadcast_status();
-}
-
-void Leader::on_handover_announced(const LeaderStatus& status) {
-  if (participant_.is_withholding_messages_for(status.shard)) return;
-  context_.router.send_to_leader(status.shard, HandoverConsent{status.term, replica_.shard});
 }
 
 void Leader::continue_handover() {
   if (handover_.advance_handover(decider_.is_idle() && !participant_.is_withholding_messages())) {
-    if (executor_.builder.is_needed()) seal_epoch();
+    if (builder_.is_needed()) seal_epoch();
     for (FollowerLink& link : links_) link.send_epochs();
     handover_.transfer_leadership();
   } else if (!handover_.is_active()) {
@@ -174,12 +183,12 @@ EpochIndex Leader::get_replicated_index() const {
 }
 
 void Leader::describe_state(ReplicaStatus& status) const {
-  status.replication_lag = get_replication_lag();
-  status.is_lagging = executor_.is_lagging;
-  status.unconfirmed_write_count = executor_.write_sets.get_unresolved_count();
+  status.replication_lag = lag_monitor_.get_lag();
+  status.is_lagging = lag_monitor_.is_lagging();
+  status.unconfirmed_write_count = executor_.get_unresolved_count();
   status.undecided_prepare_count = participant_.get_prepared_count();
   status.retained_commit_count = retained_commits_.get_count();
-  status.waiting_piece_count = executor_.scheduler.get_piece_count();
+  status.waiting_piece_count = executor_.get_piece_count();
 }
 
 }  // namespace tideline

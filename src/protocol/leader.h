@@ -3,109 +3,105 @@
 
 #include <array>
 
-#include "base/ring_queue.h"
 #include "protocol/commit/origin.h"
 #include "protocol/replication/handover.h"
+#include "protocol/worker_services.h"
 
 namespace tideline {
 
 class Leader : private OpenRecordVisitor {
  public:
   // Rebuilds the locks, unconfirmed writes and commits in the log. A pinned leader does not return home.
-  Leader(Replica& replica, bool is_pinned);
+  Leader(WorkerServices& services, ReplicaState& replica, bool is_pinned);
   ~Leader() override;
+
+  // Passes a message for the leader, whose encoding is `fields`, to its handler. Returns false if it is
+  // malformed.
+  template <typename Message>
+  bool route_message(const Message& message, std::string_view fields) {
+    if constexpr (std::is_same_v<Message, Submit>) return origin_.handle_submit(message, fields);
+    if constexpr (std::is_same_v<Message, PrepareRequest>)
+      return participant_.handle_prepare_request(message, fields);
+    if constexpr (std::is_same_v<Message, DecideRequest>)
+      return decider_.handle_decide_request(message, fields);
+    if constexpr (std::is_same_v<Message, PrepareReply>) decider_.handle_prepare_reply(message);
+    if constexpr (std::is_same_v<Message, DecisionQuery>) decider_.handle_query(message);
+    if constexpr (std::is_same_v<Message, Decision>) participant_.handle_decision(message);
+    if constexpr (std::is_same_v<Message, Acknowledgement>) retained_commits_.handle_acknowledgement(message);
+    if constexpr (std::is_same_v<Message, MoveRequest>) handle_move_request(message);
+    if constexpr (std::is_same_v<Message, DigestRequest>) builder_.append_record(DigestRecord());
+    if constexpr (std::is_same_v<Message, HandoverAcknowledgement>) handover_.handle_acknowledgement(message);
+    return true;
+  }
+  void handle_follower_status(NodeId sender, const FollowerStatus& status);
+  void handle_snapshot_request(NodeId sender, const SnapshotRequest& request);
+  void on_snapshot_chunk_read(const SnapshotChunkRead& event);
+  void on_log_read(const LogRead& read);
+  void on_read_completed(ReadCompleted& read) { executor_.finish_read(read); }
+  void on_new_term(ShardId shard, Term term) { participant_.on_new_term(shard, term); }
 
   // Returns what the shard lacks for a new transaction, or reserves its memory and returns Cause::kNone.
   Cause admit_transaction(size_t byte_count) { return admission_.admit_transaction(byte_count); }
-  void cancel_pieces(absl::FunctionRef<bool(const SendAddress&)> is_cancelled) {
-    executor_.scheduler.cancel_pieces(is_cancelled);
-  }
-
-  // `fields` is the encoding of the message. These return false if it is malformed.
-  bool handle_input(const Submit& submit, std::string_view fields) {
-    return origin_.handle_input(submit, fields);
-  }
-  bool handle_input(const PrepareRequest& request, std::string_view fields) {
-    return participant_.handle_input(request, fields);
-  }
-  bool handle_input(const DecideRequest& request, std::string_view fields) {
-    return decider_.handle_input(request, fields);
-  }
-  void handle_input(const Vote& vote) { decider_.handle_input(vote); }
-  void handle_input(const Inquiry& inquiry) { decider_.handle_input(inquiry); }
-  void handle_input(const Decision& decision) { participant_.handle_input(decision); }
-  void handle_input(const Acknowledgement& acknowledgement) {
-    retained_commits_.handle_input(acknowledgement);
-  }
-  void handle_input(const MoveRequest& request);
-  void handle_input(const DigestRequest& /*request*/) { executor_.builder.append_record(DigestRecord()); }
-  void handle_input(NodeId sender, const FollowerStatus& status);
-  void handle_input(NodeId sender, const SnapshotRequest& request);
-  void handle_input(const SnapshotChunkRead& event);
-  void handle_input(const LogRead& read);
-  void handle_input(ReadCompleted& read) { executor_.finish_read(read); }
-  void handle_input(const HandoverConsent& consent) { handover_.handle_input(consent); }
-  // The leader of another shard, or this one, has announced a handover.
-  void on_handover_announced(const LeaderStatus& status);
-  void on_new_term(ShardId shard, Term term) { participant_.on_new_term(shard, term); }
+  // Aborts the waiting pieces whose send `is_cancelled`.
+  void cancel_pieces(absl::FunctionRef<bool(const SendAddress&)> is_cancelled);
+  // True if every attempt of this leader that names `decider` has been sent.
+  bool has_sent_attempts(ShardId decider) const { return !participant_.is_withholding_messages_for(decider); }
 
   void run_timers();
   void run_pieces() {
-    executor_.write_sets.resolve_queued_sets();
-    executor_.scheduler.run_pieces();
+    origin_.start_retries();
+    executor_.run_pieces();
   }
-  bool has_work() const { return executor_.scheduler.has_work() || executor_.write_sets.has_queued_sets(); }
+  bool has_work() const { return executor_.has_work() || open_attempts_.has_retries(); }
   // Seals the open epoch if it is due, and sends epochs. The replica may step down.
   void replicate_epochs();
+  // Returns an impairment that only a leader can measure.
+  Impairment find_impairment() const;
   void on_heartbeat();
   // Passes the work that has not begun to the next leader, after the replica has stepped down.
-  void forward_pieces() { executor_.scheduler.forward_pieces(); }
+  void forward_pieces();
 
   // False if neither follower would take over, as when the whole cluster stops.
   bool has_successor() const { return links_[0].accepts_leadership() || links_[1].accepts_leadership(); }
-  Term get_term() const { return executor_.term; }
+  Term get_term() const { return builder_.get_term(); }
   // Returns the index up to which both followers have the log.
   EpochIndex get_replicated_index() const;
   void describe_state(ReplicaStatus& status) const;
 
  private:
-  struct SealedEpoch {
-    EpochIndex index = 0;
-    Time sealed_at;
-  };
-
   void visit_record(RecordId id, const PrepareRecord& record) override {
     participant_.restore_record(id, record);
   }
   void visit_record(RecordId id, const WritesRecord& record) override {
-    executor_.write_sets.restore_record(id, record);
+    executor_.restore_record(id, record);
   }
   void visit_record(RecordId id, const CommitRecord& record) override {
     retained_commits_.retain_commit(id, record);
   }
 
   FollowerLink* find_link(NodeId node);
-  EpochIndex get_watermark() const { return context_.tracker.get_watermark(replica_.shard, executor_.term); }
-  Duration get_replication_lag() const;
+  EpochIndex get_watermark() const { return context_.tracker.get_watermark(replica_.shard, get_term()); }
+  void handle_move_request(const MoveRequest& request);
   void seal_epoch();
-  void update_lag();
   void broadcast_status();
   void check_quorum();
   void continue_handover();
 
-  Replica& replica_;
-  Context& context_;
+  ReplicaState& replica_;
+  const ReplicationContext& context_;
+  LeaderRouter& router_;
+  EpochBuilder builder_;
+  LagMonitor lag_monitor_;
   Executor executor_;
   Admission admission_;
+  OpenAttempts open_attempts_;
   RetainedCommits retained_commits_;
   Participant participant_;
   Decider decider_;
   Origin origin_;
   std::array<FollowerLink, kReplicaCount - 1> links_;
   Handover handover_;
-
   Time next_seal_;
-  RingQueue<SealedEpoch> undurable_epochs_;
 };
 
 }  // namespace tideline

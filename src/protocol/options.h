@@ -9,24 +9,17 @@
 
 namespace tideline {
 
-// What a transaction depends on. The alternatives to kPerKey exist for comparison: they keep every guarantee,
-// gain nothing in production, and spread stalls and rollbacks (journal/scheduling.md).
-enum class DependencyMode : uint8_t {
-  // The unconfirmed writes that it observed.
-  kPerKey,
-  // Everything that its shards executed before it.
-  kPerShard,
-  // Everything that any shard executed before it.
-  kGlobalWatermark,
-  // Nothing unconfirmed: it waits until the writes that it would observe are durable.
-  kNoSpeculation,
-};
+// Effects and results up to this size are never refused after their request was admitted.
+constexpr size_t kSmallOutputBytes = 4096;
 
 // The scheduling rules, which affect speed only. Turning one off measures what it gains.
 struct SchedulingRules {
+  // A transaction starts at its shard that is nearest to the gateway, rather than at that of its first
+  // operation.
+  bool nearest_origin = true;
   // The shard whose partitions have the most exact accesses decides.
   bool hot_decider = true;
-  // A blocked exact access postpones new delta locks on its partition.
+  // A blocked piece is queued on its keys, and younger pieces that would lock them wait behind it.
   bool drain = true;
   // A postponed piece without results is answered provisionally at once.
   bool early_provisional = true;
@@ -38,7 +31,6 @@ struct SchedulingRules {
 
 // Every node of a cluster should have the same options.
 struct ProtocolOptions {
-  DependencyMode dependency_mode = DependencyMode::kPerKey;
   SchedulingRules scheduling;
 
   // The minimum time between two epochs of one shard.

@@ -6,25 +6,29 @@
 
 namespace tideline {
 
-#define TIDELINE_PLANTED_BUGS(X)                                                                     \
-  X(confirm_on_one_copy)       /* One publication makes a position durable. */                       \
-  X(publish_before_sync)       /* A replica publishes epochs that are not synced. */                 \
-  X(drop_dependency)           /* A read does not merge the vectors of the writes it observed. */    \
-  X(merge_across_terms)        /* Vector entries of one shard merge by maximum across terms. */      \
-  X(wiped_replica_votes)       /* A recovering replica votes and publishes. */                       \
-  X(ignore_stale_disk)         /* A starting node ignores its witnesses' records. */                 \
-  X(read_without_epoch)        /* A read takes no position of the open epoch. */                     \
-  X(ignore_request_id)         /* A resend executes again. */                                        \
-  X(skip_fence)                /* A decider answers "no commit" and still executes the attempt. */   \
-  X(forget_commit_early)       /* A decider forgets a commit before its acknowledgements. */         \
-  X(skip_read_locks)           /* A participant takes no read or range locks. */                     \
-  X(ignore_undecided_deltas)   /* An add is tested without the undecided deltas. */                  \
-  X(escrow_without_dependency) /* An add relies on unconfirmed deltas without depending on them. */  \
-  X(scan_ignores_deletes)      /* A scan does not observe the unconfirmed deletes that it covers. */ \
-  X(resolve_out_of_order)      /* A write reaches the store before earlier writes of its key. */     \
-  X(drop_deferred_keys)        /* A transaction does not see the sole user of its partition. */      \
-  X(resolve_foreign_writes)    /* Writes that depend on another shard are resolved at once. */       \
-  X(trust_wall_clock)          /* A node does not compare its wall clock with the cluster time. */   \
+#define TIDELINE_PLANTED_BUGS(X)                                                                            \
+  X(confirm_on_one_copy)       /* One publication makes a position durable. */                              \
+  X(publish_before_sync)       /* A replica publishes epochs that are not synced. */                        \
+  X(drop_dependency)           /* A read does not merge the vectors of the writes it observed. */           \
+  X(merge_across_terms)        /* Vector entries of one shard merge by maximum across terms. */             \
+  X(wiped_replica_votes)       /* A recovering replica votes and publishes. */                              \
+  X(ignore_stale_disk)         /* A starting node ignores its witnesses' records. */                        \
+  X(read_without_epoch)        /* A read takes no position of the open epoch. */                            \
+  X(ignore_request_id)         /* A resend executes again. */                                               \
+  X(skip_fence)                /* A decider answers "no commit" and still executes the attempt. */          \
+  X(forget_commit_early)       /* A decider forgets a commit before its acknowledgements. */                \
+  X(skip_read_locks)           /* A participant takes no read or range locks. */                            \
+  X(ignore_undecided_deltas)   /* An add is tested without the undecided deltas. */                         \
+  X(escrow_without_dependency) /* An add relies on unconfirmed deltas without depending on them. */         \
+  X(scan_ignores_deletes)      /* A scan does not observe the unconfirmed deletes that it covers. */        \
+  X(resolve_out_of_order)      /* A write reaches the store before earlier writes of its key. */            \
+  X(drop_deferred_keys)        /* A transaction does not see the sole user of its partition. */             \
+  X(resolve_foreign_writes)    /* Writes that depend on another shard are resolved at once. */              \
+  X(trust_wall_clock)          /* A node does not compare its wall clock with the cluster time. */          \
+  X(ignore_anchor)             /* A request id is stored only in the first operation's partition. */        \
+  X(reject_before_anchor)      /* An origin rejects without asking the anchor for the request id. */        \
+  X(retry_with_other_results)  /* An origin's retry commits with other than its provisional results. */     \
+  X(abort_on_lost_vote)        /* A gateway aborts a send for a dependency that its retry does not have. */ \
   X(vote_for_stale_log)        /* A replica votes for a candidate whose log is behind its own. */
 
 enum class PlantedBug : uint8_t {

@@ -1,7 +1,9 @@
 // What a worker reports for status pages, metrics and tests.
 #pragma once
 
+#include <array>
 #include <cstdint>
+#include <string_view>
 #include <vector>
 
 #include "base/time.h"
@@ -21,7 +23,8 @@ namespace tideline {
   X(undone_writes, "Sets of writes that a leader rolled back")                                     \
   X(cascaded_writes, "Sets of writes rolled back because of a shard that they did not touch")      \
   X(lock_waits, "Pieces that waited for a lock")                                                   \
-  X(postponed_pieces, "Pieces that a drain postponed")                                             \
+  X(postponed_pieces, "Pieces that waited behind an older piece in a lock queue")                  \
+  X(retried_attempts, "Attempts that an origin repeated after a lock conflict")                    \
   X(store_reads, "Reads and scans that missed the cache")                                          \
   X(inquiries, "Questions to a decider about an undecided attempt")                                \
   X(epochs_sealed, "Epochs sealed")                                                                \
@@ -41,6 +44,30 @@ struct Counters {
 
 enum class Role : uint8_t { kFollower, kCandidate, kLeader };
 
+// Why a replica that runs cannot do a leader's work well (see ReplicaHealth).
+enum class Impairment : uint8_t {
+  kNone,
+  // A write of the log has not been synced for two election timeouts.
+  kLogStalled,
+  // The store is far behind the durable epochs.
+  kStoreBacklogged,
+  // Reads of the store are pending, and none completes.
+  kReadsStalled,
+  // The round trips to both other replicas exceed their normal values by an election timeout.
+  kSlowLinks,
+  // The leader's epochs do not become durable, although a follower is fit.
+  kReplicationStalled,
+  // The leader's worker lacks CPU time, and that of a follower does not.
+  kWorkerLate,
+  kLast = kWorkerLate,
+};
+
+constexpr std::string_view get_name(Impairment impairment) {
+  constexpr std::array kNames{"none",       "log_stalled",         "store_backlogged", "reads_stalled",
+                              "slow_links", "replication_stalled", "worker_late"};
+  return kNames[static_cast<size_t>(impairment)];
+}
+
 // One replica on this worker.
 struct ReplicaStatus {
   ShardId shard = 0;
@@ -48,6 +75,7 @@ struct ReplicaStatus {
   Term term = 0;
   bool is_recovering = false;
   bool is_receiving_snapshot = false;
+  Impairment impairment = Impairment::kNone;
   EpochIndex last_index = 0;
   EpochIndex applied_index = 0;
   // The age of the oldest epoch that this leader sealed and that is not durable.

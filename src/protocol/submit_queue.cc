@@ -16,22 +16,22 @@ Submit decode_submit(std::string_view fields) {
 }  // namespace
 
 void SubmitQueue::receive_submit(ShardId origin, const Submit& submit, std::string_view fields) {
-  if (shards_by_id_[origin]->get_leader() == nullptr) {
+  if (replicas_by_shard_[origin]->get_leader() == nullptr) {
     context_.router.forward_message({get_message_type<Submit>(), origin}, fields);
   } else if (queue_.can_bypass() && try_start_submit(origin, submit, fields) == Cause::kNone) {
     queue_.record_bypass(submit.cost);
   } else {
-    queue_.push_send({submit.send.node, submit.client, origin}, submit.cost, fields, context_.now);
+    queue_.push_send({submit.send.node, submit.client, origin}, submit.cost, fields, context_.clock.now);
   }
 }
 
 Cause SubmitQueue::try_start_submit(ShardId origin, const Submit& submit, std::string_view fields) {
-  Shard& shard = *shards_by_id_[origin];
+  Replica& replica = *replicas_by_shard_[origin];
   // If the replica has stopped leading, it forwards the message.
-  if (Leader* leader = shard.get_leader()) {
+  if (Leader* leader = replica.get_leader()) {
     if (const Cause cause = leader->admit_transaction(fields.size()); cause != Cause::kNone) return cause;
   }
-  if (!shard.receive_message(submit.send.node, submit, fields)) ++context_.counters.malformed_messages;
+  if (!replica.receive_message(submit.send.node, submit, fields)) ++context_.counters.malformed_messages;
   return Cause::kNone;
 }
 
@@ -50,8 +50,9 @@ void SubmitQueue::cancel_sends(NodeId gateway, const CancelledSends& cancelled) 
   };
   queue_.cancel_sends(gateway,
                       [&](std::string_view message) { return is_cancelled(decode_submit(message).send); });
-  for (Shard* shard : shards_by_id_) {
-    if (shard != nullptr && shard->get_leader() != nullptr) shard->get_leader()->cancel_pieces(is_cancelled);
+  for (Replica* replica : replicas_by_shard_) {
+    if (replica != nullptr && replica->get_leader() != nullptr)
+      replica->get_leader()->cancel_pieces(is_cancelled);
   }
 }
 

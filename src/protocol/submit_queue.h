@@ -5,20 +5,23 @@
 #include <vector>
 
 #include "admission/fair_queue.h"
-#include "protocol/shard.h"
+#include "protocol/replica.h"
 
 namespace tideline {
 
 class SubmitQueue final : private SendConsumer {
  public:
-  // `shards_by_id` has the worker's replicas, and null for the other shards.
-  SubmitQueue(Context& context, const std::vector<Shard*>& shards_by_id)
-      : context_(context), shards_by_id_(shards_by_id), queue_(context.options.queue_limits, *this) {}
+  // `replicas_by_shard` has the worker's replicas, and null for the other shards.
+  SubmitQueue(const CommitContext& context, const std::vector<Replica*>& replicas_by_shard)
+      : context_(context),
+        replicas_by_shard_(replicas_by_shard),
+        queue_(context.options.queue_limits, *this) {}
 
   // `fields` is the encoding of `submit`.
   void receive_submit(ShardId origin, const Submit& submit, std::string_view fields);
   void start_sends() { queue_.start_sends(); }
-  void finish_iteration() { context_.request_wakeup(queue_.finish_iteration(context_.now)); }
+  // Returns when the queue needs the next iteration.
+  Time finish_iteration() { return queue_.finish_iteration(context_.clock.now); }
   // Aborts the cancelled sends that wait in the queue, or as pieces of a leader.
   void cancel_sends(NodeId gateway, const CancelledSends& cancelled);
   size_t get_send_count() const { return queue_.get_send_count(); }
@@ -28,8 +31,8 @@ class SubmitQueue final : private SendConsumer {
   Cause try_start_send(ShardId shard, std::string_view message) override;
   void refuse_send(std::string_view message, Cause cause) override;
 
-  Context& context_;
-  const std::vector<Shard*>& shards_by_id_;
+  const CommitContext& context_;
+  const std::vector<Replica*>& replicas_by_shard_;
   FairQueue queue_;
 };
 

@@ -1,7 +1,7 @@
 #include "protocol/worker.h"
 
 #include "protocol/gateway.h"
-#include "protocol/shard.h"
+#include "protocol/replica.h"
 #include "protocol/submit_queue.h"
 
 namespace tideline {
@@ -9,58 +9,63 @@ namespace tideline {
 class Worker::State {
  public:
   State(const WorkerConfig& config, WorkerHost& host, Log& log, std::vector<ReplicaDisk> disks, Time now)
-      : context(config, host, log, now),
-        gateway(context),
-        shards_by_id_(context.topology.shards.size()),
-        submit_queue_(context, shards_by_id_),
+      : services(config, host, log, now),
+        gateway(services.commit, host, services.memory->retained_results, config.worker_index,
+                services.random()),
+        host_(host),
+        log_(log),
+        worker_index_(config.worker_index),
+        replicas_by_shard_(services.topology.shards.size()),
+        submit_queue_(services.commit, replicas_by_shard_),
         next_heartbeat_(now) {
     for (ReplicaDisk& disk : disks) {
       const ShardId id = disk.shard;
-      shards_by_id_[id] = shards.emplace_back(std::make_unique<Shard>(context, std::move(disk))).get();
+      replicas_by_shard_[id] =
+          replicas.emplace_back(std::make_unique<Replica>(services, std::move(disk))).get();
     }
   }
 
   void receive_packet(NodeId sender, std::string_view packet) {
     for (Decoder messages(packet); !messages.is_empty();) {
       std::string_view bytes;
-      if (!messages.read(bytes) || !receive_message(sender, bytes)) ++context.counters.malformed_messages;
+      if (!messages.read(bytes) || !receive_message(sender, bytes)) ++services.counters.malformed_messages;
     }
   }
 
-  void submit_transaction(ClientTag tag, ClientId client, ShardId origin, std::string_view transaction) {
-    gateway.submit_transaction(tag, client, origin, transaction);
-    if (context.outbox.get_loopback_bytes() > kMaxLoopbackBytes) receive_loopback_messages();
+  void submit_transaction(ClientTag tag, ClientId client, ShardId first_shard, std::string_view transaction) {
+    gateway.submit_transaction(tag, client, first_shard, transaction);
+    if (services.outbox.get_loopback_bytes() > kMaxLoopbackBytes) receive_loopback_messages();
   }
 
   size_t get_queued_send_count() const { return submit_queue_.get_send_count(); }
 
   Time finish_iteration() {
-    context.next_wakeup = Time::max();
-    context.iteration_result_bytes = 0;
-    context.iteration_read_bytes = 0;
-    const bool is_heartbeat = context.now >= next_heartbeat_;
+    services.clock.next_wakeup = Time::max();
+    services.admission.iteration_result_bytes = 0;
+    iteration_read_bytes_ = 0;
+    const bool is_heartbeat = services.clock.now >= next_heartbeat_;
     poll_log();
     if (is_heartbeat) send_heartbeats();
     publish_positions(is_heartbeat);
-    for (const auto& shard : shards) {
-      if (Leader* leader = shard->get_leader()) leader->run_timers();
+    for (const auto& replica : replicas) {
+      if (Leader* leader = replica->get_leader()) leader->run_timers();
     }
     do {
       execute_transactions();
-      for (const auto& shard : shards) shard->advance_replica();
+      for (const auto& replica : replicas) replica->advance_replica();
     } while (has_work());
-    submit_queue_.finish_iteration();
-    if (context.outbox.has_loopback_messages()) context.request_wakeup(context.now);
-    gateway.run_timers();
+    services.clock.request_wakeup(submit_queue_.finish_iteration());
+    if (services.outbox.has_loopback_messages()) services.clock.request_wakeup(services.clock.now);
+    services.clock.request_wakeup(gateway.run_timers());
     submit_log_batch();
-    context.outbox.send_packets(context.host);
-    return std::min(context.next_wakeup, next_heartbeat_);
+    services.outbox.send_packets(host_);
+    return std::min(services.clock.next_wakeup, next_heartbeat_);
   }
 
-  Context context;
+  WorkerServices services;
   ClusterClock cluster_clock;
   Gateway gateway;
-  std::vector<std::unique_ptr<Shard>> shards;
+  std::vector<std::unique_ptr<Replica>> replicas;
   DiskSpace disk_space = DiskSpace::kAmple;
 
  private:
@@ -70,8 +75,8 @@ class Worker::State {
   static constexpr size_t kMaxLoopbackBytes = size_t{128} << 10;
 
   void receive_loopback_messages() {
-    context.outbox.take_loopback_messages(loopback_packet_);
-    receive_packet(context.node, loopback_packet_.get_view());
+    services.outbox.take_loopback_messages(loopback_packet_);
+    receive_packet(services.node, loopback_packet_.get_view());
     loopback_packet_.clear();
   }
 
@@ -80,146 +85,150 @@ class Worker::State {
     Envelope envelope;
     if (!decoder.read(envelope)) return false;
     if (is_relayed_ && !is_relayable(envelope.type)) return false;
-    if (!context.outbox.is_for_this_worker(envelope)) return true;
+    if (!services.outbox.is_for_this_worker(envelope)) return true;
     const std::string_view fields = decoder.get_remainder();
     return dispatch_message(envelope.type, fields, [&]<typename Message>(Message& message) {
       if constexpr (is_broadcast(get_message_type<Message>()) ||
                     is_for_gateway(get_message_type<Message>())) {
-        return handle_input(sender, message);
+        return route_message(sender, message);
       } else if constexpr (std::is_same_v<Message, Submit>) {
-        if (shards_by_id_[envelope.target] == nullptr) return false;
+        if (replicas_by_shard_[envelope.target] == nullptr) return false;
         submit_queue_.receive_submit(envelope.target, message, fields);
         return true;
       } else {
-        Shard* shard = shards_by_id_[envelope.target];
-        return shard != nullptr && names_valid_shards(message) &&
-               shard->receive_message(sender, message, fields);
+        Replica* replica = replicas_by_shard_[envelope.target];
+        return replica != nullptr && names_valid_shards(message) &&
+               replica->receive_message(sender, message, fields);
       }
     });
   }
 
-  bool is_shard(ShardId shard) const { return shard < shards_by_id_.size(); }
+  bool is_shard(ShardId shard) const { return shard < replicas_by_shard_.size(); }
   bool is_replica(ShardId shard, NodeId node) const {
-    return is_shard(shard) && context.topology.find_replica_index(shard, node) >= 0;
+    return is_shard(shard) && services.topology.find_replica_index(shard, node) >= 0;
   }
   bool names_valid_shards(const auto& message) const {
     bool is_valid = true;
     if constexpr (requires { message.attempt.decider; }) {
       is_valid = is_shard(message.attempt.decider) && is_shard(message.attempt.id.origin);
     }
-    if constexpr (requires { message.ballot; }) is_valid &= is_shard(message.ballot.shard);
+    if constexpr (requires { message.vote; }) is_valid &= is_shard(message.vote.shard);
     if constexpr (requires { message.participant; }) is_valid &= is_shard(message.participant);
     if constexpr (requires { message.decider; }) is_valid &= is_shard(message.decider);
     return is_valid;
   }
 
-  bool handle_input(NodeId sender, const Publications& publications) {
+  bool route_message(NodeId sender, const Publications& publications) {
     for (const Position& position : publications.positions) {
       const int replica_index =
-          is_shard(position.shard) ? context.topology.find_replica_index(position.shard, sender) : -1;
+          is_shard(position.shard) ? services.topology.find_replica_index(position.shard, sender) : -1;
       if (replica_index < 0) return false;
-      context.tracker.record_publication(replica_index, position);
+      services.tracker.record_publication(replica_index, position);
     }
     return true;
   }
 
-  bool handle_input(NodeId sender, const LeaderStatus& status) {
+  bool route_message(NodeId sender, const LeaderStatus& status) {
     if (!is_replica(status.shard, sender)) return false;
     if (status.durable_index > 0)
-      context.tracker.record_watermark({status.shard, status.term, status.durable_index});
-    Shard* own_replica = shards_by_id_[status.shard];
-    if (own_replica != nullptr && sender != context.node && !is_relayed_)
+      services.tracker.record_watermark({status.shard, status.term, status.durable_index});
+    Replica* own_replica = replicas_by_shard_[status.shard];
+    if (own_replica != nullptr && sender != services.node && !is_relayed_)
       own_replica->receive_message(sender, status, {});
-    const LeaderStatus& previous = context.directory.get_leader(status.shard).status;
+    const LeaderStatus& previous = services.directory.get_leader(status.shard).status;
     const bool follows_handover = previous.is_handing_over && previous.term + 1 == status.term;
-    const bool is_new_term = context.directory.record_leader(sender, status, context.now);
+    const bool is_new_term = services.directory.record_leader(sender, status, services.clock.now);
     if (is_new_term) gateway.on_new_term(status.shard, follows_handover);
     if (!is_new_term && !status.is_handing_over) return true;
-    for (const auto& shard : shards) {
-      Leader* leader = shard->get_leader();
-      if (leader != nullptr && is_new_term) leader->on_new_term(status.shard, status.term);
-      if (leader != nullptr && status.is_handing_over) leader->on_handover_announced(status);
+    HandoverAcknowledgement acknowledgement{status.term};
+    for (const auto& replica : replicas) {
+      Leader* leader = replica->get_leader();
+      if (leader == nullptr) continue;
+      if (is_new_term) leader->on_new_term(status.shard, status.term);
+      if (status.is_handing_over && leader->has_sent_attempts(status.shard))
+        acknowledgement.origins.push_back(replica->get_shard());
     }
+    if (!acknowledgement.origins.empty()) services.router.send_to_leader(status.shard, acknowledgement);
     return true;
   }
 
-  bool handle_input(NodeId sender, CutAnnouncement& announcement) {
+  bool route_message(NodeId sender, CutAnnouncement& announcement) {
     if (!is_replica(announcement.shard, sender)) return false;
-    context.tracker.record_cut_table(announcement.shard, std::move(announcement.table),
-                                     announcement.is_final);
+    services.tracker.record_cut_table(announcement.shard, std::move(announcement.table),
+                                      announcement.is_final);
     return true;
   }
 
-  bool handle_input(NodeId sender, const HotPartitionList& list) {
+  bool route_message(NodeId sender, const HotPartitionList& list) {
     if (!is_replica(list.shard, sender)) return false;
-    context.directory.record_hot_partitions(list);
+    services.directory.record_hot_partitions(list);
     return true;
   }
 
-  bool handle_input(NodeId sender, const DiskStatus& status) {
-    context.disk_space.record_report(sender, status.space, context.now);
+  bool route_message(NodeId sender, const DiskStatus& status) {
+    services.disk_space.record_report(sender, status.space, services.clock.now);
     return true;
   }
 
-  bool handle_input(NodeId sender, const CancelledSends& cancelled) {
+  bool route_message(NodeId sender, const CancelledSends& cancelled) {
     submit_queue_.cancel_sends(sender, cancelled);
     return true;
   }
 
-  bool handle_input(NodeId /*sender*/, const RelayedPacket& relayed) {
-    if (std::max(relayed.source, relayed.destination) >= context.topology.nodes.size()) return false;
-    if (relayed.destination == context.node) {
+  bool route_message(NodeId /*sender*/, const RelayedPacket& relayed) {
+    if (std::max(relayed.source, relayed.destination) >= services.topology.nodes.size()) return false;
+    if (relayed.destination == services.node) {
       is_relayed_ = true;
       receive_packet(relayed.source, relayed.packet);
       is_relayed_ = false;
-    } else if (context.worker_index == 0) {
-      context.outbox.send_message(relayed.destination, 0, relayed);
+    } else if (worker_index_ == 0) {
+      services.outbox.send_message(relayed.destination, 0, relayed);
     }
     return true;
   }
 
-  bool handle_input(NodeId /*sender*/, const Report& report) {
-    gateway.handle_input(report);
+  bool route_message(NodeId /*sender*/, const Report& report) {
+    gateway.handle_report(report);
     return true;
   }
 
   void poll_log() {
-    const LogSequence sequence = context.log.get_synced_sequence();
-    for (const auto& shard : shards) shard->on_log_synced(sequence);
-    for (const LogRead& read : context.log.take_completed_reads()) {
-      if (Leader* leader = shards_by_id_[read.shard]->get_leader()) leader->handle_input(read);
+    const LogSequence sequence = log_.get_synced_sequence();
+    for (const auto& replica : replicas) replica->on_log_synced(sequence);
+    for (const LogRead& read : log_.take_completed_reads()) {
+      if (Leader* leader = replicas_by_shard_[read.shard]->get_leader()) leader->on_log_read(read);
     }
   }
 
   void send_heartbeats() {
     // All workers of a node tick at the same times, so their packets share frames and wakeups.
-    const Duration interval = context.options.heartbeat_interval;
+    const Duration interval = services.options.heartbeat_interval;
     // The limit keeps one long pause from counting as a slow worker.
-    context.heartbeat_delay.add_sample(std::min(context.now - next_heartbeat_, interval));
-    next_heartbeat_ = context.now + interval - context.now.time_since_epoch() % interval;
-    for (const auto& shard : shards) shard->on_heartbeat();
-    if (context.worker_index == 0) context.outbox.broadcast_message(DiskStatus{disk_space});
+    services.heartbeat_delay.add_sample(std::min(services.clock.now - next_heartbeat_, interval));
+    next_heartbeat_ = services.clock.now + interval - services.clock.now.time_since_epoch() % interval;
+    for (const auto& replica : replicas) replica->on_heartbeat();
+    if (worker_index_ == 0) services.outbox.broadcast_message(DiskStatus{disk_space});
     for (ShardId shard = 0; is_shard(shard); ++shard) {
-      if (!context.tracker.is_missing_cut_table(shard)) continue;
-      for (const NodeId node : context.topology.shards[shard].replicas)
-        context.outbox.send_message(node, shard, CutRequest());
+      if (!services.tracker.is_missing_cut_table(shard)) continue;
+      for (const NodeId node : services.topology.shards[shard].replicas)
+        services.outbox.send_message(node, shard, CutRequest());
     }
   }
 
   void publish_positions(bool repeats) {
     publications_.positions.clear();
-    for (const auto& shard : shards) {
-      if (const std::optional<Position> position = shard->take_publication(repeats)) {
+    for (const auto& replica : replicas) {
+      if (const std::optional<Position> position = replica->take_publication(repeats)) {
         publications_.positions.push_back(*position);
       }
     }
-    if (!publications_.positions.empty()) context.outbox.broadcast_message(publications_);
+    if (!publications_.positions.empty()) services.outbox.broadcast_message(publications_);
   }
 
   bool has_work() const {
-    return context.outbox.has_loopback_messages() || context.tracker.has_notifications() ||
-           std::any_of(shards.begin(), shards.end(), [](const auto& shard) {
-             return shard->get_leader() != nullptr && shard->get_leader()->has_work();
+    return services.outbox.has_loopback_messages() || services.tracker.has_notifications() ||
+           std::any_of(replicas.begin(), replicas.end(), [](const auto& replica) {
+             return replica->get_leader() != nullptr && replica->get_leader()->has_work();
            });
   }
 
@@ -229,35 +238,41 @@ class Worker::State {
     while (has_store_events || has_work()) {
       receive_loopback_messages();
       submit_queue_.start_sends();
-      context.router.release_messages();
-      context.tracker.notify_waiters(context.now);
+      services.router.release_messages();
+      services.tracker.notify_waiters(services.clock.now);
       has_store_events = false;
-      const bool may_poll_stores = context.iteration_read_bytes < kMaxIterationReadBytes;
-      if (!may_poll_stores) context.request_wakeup(context.now);
-      for (const auto& shard : shards) {
-        if (Leader* leader = shard->get_leader()) leader->run_pieces();
-        if (!may_poll_stores || !shard->poll_store()) continue;
+      const bool may_poll_stores = iteration_read_bytes_ < kMaxIterationReadBytes;
+      if (!may_poll_stores) services.clock.request_wakeup(services.clock.now);
+      for (const auto& replica : replicas) {
+        if (Leader* leader = replica->get_leader()) leader->run_pieces();
+        if (!may_poll_stores || !replica->poll_store(iteration_read_bytes_)) continue;
         has_store_events = true;
         // This frees the rows that were read before the next shard takes its own.
-        if (Leader* leader = shard->get_leader()) leader->run_pieces();
+        if (Leader* leader = replica->get_leader()) leader->run_pieces();
       }
     }
   }
 
   void submit_log_batch() {
-    if (std::none_of(shards.begin(), shards.end(),
-                     [](const auto& shard) { return shard->get_log().has_unsubmitted_writes(); })) {
+    if (std::none_of(replicas.begin(), replicas.end(),
+                     [](const auto& replica) { return replica->get_log().has_unsubmitted_writes(); })) {
       return;
     }
-    const LogSequence sequence = context.log.submit_batch();
-    for (const auto& shard : shards) shard->get_log().on_batch_submitted(sequence, context.now);
+    const LogSequence sequence = log_.submit_batch();
+    for (const auto& replica : replicas) replica->get_log().on_batch_submitted(sequence, services.clock.now);
   }
 
-  std::vector<Shard*> shards_by_id_;
+  WorkerHost& host_;
+  Log& log_;
+  const uint16_t worker_index_;
+  // Null for the shards of other workers.
+  std::vector<Replica*> replicas_by_shard_;
   SubmitQueue submit_queue_;
   // The packet that is being received came through a relay.
   bool is_relayed_ = false;
   Time next_heartbeat_;
+  // The results of background reads that this iteration has taken from the stores.
+  size_t iteration_read_bytes_ = 0;
   Publications publications_;
   ByteBuffer loopback_packet_;
 };
@@ -269,13 +284,13 @@ Worker::Worker(const WorkerConfig& config, WorkerHost& host, Log& log, std::vect
 Worker::~Worker() = default;
 
 void Worker::set_time(Time now, uint64_t wall_clock) {
-  state_->context.now = now;
-  state_->context.wall_clock = state_->cluster_clock.correct_reading(now, wall_clock);
+  state_->services.clock.now = now;
+  state_->services.clock.wall_clock = state_->cluster_clock.correct_reading(now, wall_clock);
 }
 
-void Worker::submit_transaction(ClientTag tag, ClientId client, ShardId origin,
+void Worker::submit_transaction(ClientTag tag, ClientId client, ShardId first_shard,
                                 std::string_view transaction) {
-  state_->submit_transaction(tag, client, origin, transaction);
+  state_->submit_transaction(tag, client, first_shard, transaction);
 }
 
 void Worker::cancel_reads(std::span<const uint64_t> requests) { state_->gateway.cancel_reads(requests); }
@@ -287,37 +302,37 @@ void Worker::receive_packet(NodeId sender, std::string_view packet) {
 }
 
 void Worker::set_links(std::span<const LinkState> links, const ClusterClock& clock) {
-  state_->context.directory.set_links(links);
+  state_->services.directory.set_links(links);
   state_->cluster_clock = clock;
 }
 
 Time Worker::finish_iteration() { return state_->finish_iteration(); }
 
 void Worker::request_leader_move(ShardId shard, NodeId node) {
-  state_->context.router.send_to_leader(shard, MoveRequest{node});
+  state_->services.router.send_to_leader(shard, MoveRequest{node});
 }
 
-void Worker::request_digest(ShardId shard) { state_->context.router.send_to_leader(shard, DigestRequest()); }
+void Worker::request_digest(ShardId shard) { state_->services.router.send_to_leader(shard, DigestRequest()); }
 
-void Worker::begin_shutdown() { state_->context.is_stopping = true; }
+void Worker::begin_shutdown() { state_->services.is_stopping = true; }
 
 bool Worker::is_drained() const {
   return state_->gateway.get_pending_count() == 0 && state_->get_queued_send_count() == 0 &&
-         std::none_of(state_->shards.begin(), state_->shards.end(),
-                      [&](const auto& shard) { return shard->is_needed(); });
+         std::none_of(state_->replicas.begin(), state_->replicas.end(),
+                      [&](const auto& replica) { return replica->is_needed(); });
 }
 
 WorkerStatus Worker::get_status() const {
-  const Context& context = state_->context;
-  WorkerStatus status{.counters = context.counters,
+  const WorkerServices& services = state_->services;
+  WorkerStatus status{.counters = services.counters,
                       .pending_send_count = state_->gateway.get_pending_count()};
-  for (const auto& shard : state_->shards) status.replicas.push_back(shard->get_status());
-  for (ShardId shard = 0; shard < context.topology.shards.size(); ++shard) {
-    const Directory::Leader& leader = context.directory.get_leader(shard);
-    const bool is_available = context.directory.is_available(shard, context.now);
+  for (const auto& replica : state_->replicas) status.replicas.push_back(replica->get_status());
+  for (ShardId shard = 0; shard < services.topology.shards.size(); ++shard) {
+    const Directory::Leader& leader = services.directory.get_leader(shard);
+    const bool is_available = services.directory.is_available(shard, services.clock.now);
     ShardView& view =
         status.shards.emplace_back(ShardView{is_available ? leader.node : kNoNode, leader.status.term});
-    context.tracker.describe_shard(shard, context.now, view);
+    services.tracker.describe_shard(shard, services.clock.now, view);
   }
   return status;
 }

@@ -33,10 +33,10 @@ class Worker {
   // `wall_clock` is in microseconds since the Unix epoch. It may jump; only stamps and ages use it, after
   // the ClusterClock of set_links has corrected it.
   void set_time(Time now, uint64_t wall_clock);
-  // Starts one send. `transaction` is an encoded Transaction that passed validate_transaction, and `origin`
-  // is the shard of its first operation. Any worker accepts it; the one assigned to `origin` is fastest.
-  // Under overload, each `client` gets an equal share.
-  void submit_transaction(ClientTag tag, ClientId client, ShardId origin, std::string_view transaction);
+  // Starts one send. `transaction` is an encoded Transaction that passed validate_transaction, and
+  // `first_shard` is the shard of its first operation. Any worker accepts it; the one assigned to that shard
+  // is fastest. Under overload, each `client` gets an equal share.
+  void submit_transaction(ClientTag tag, ClientId client, ShardId first_shard, std::string_view transaction);
   // Asks the shards to abort the read-only sends with these values of ClientTag::request, unless they have
   // run. Each still gets its final answer.
   void cancel_reads(std::span<const uint64_t> requests);

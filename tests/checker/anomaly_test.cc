@@ -290,9 +290,18 @@ TEST_F(AnomalyTest, RejectionBecomesCommit) {
   EXPECT_THAT(find_anomalies(), Contains(Anomaly::kOutcomeChanged));
 }
 
-TEST_F(AnomalyTest, ChangedPayloadIsAccepted) {
+TEST_F(AnomalyTest, IdConflictCarriesAnotherVerdict) {
+  const std::string stored = encode(Verdict{Outcome::kRejected, RejectReason::kBelowMin});
   commit_send(start_request({make_add(1, 0)}, "id"));
-  answer_send(start_request({make_add(2, 0)}, "id"), {Outcome::kIdConflict});
+  answer_send(start_request({make_add(2, 0)}, "id"), {.outcome = Outcome::kIdConflict, .results = stored});
+  EXPECT_THAT(find_anomalies(), Contains(Anomaly::kOutcomeChanged));
+}
+
+TEST_F(AnomalyTest, ChangedPayloadIsAccepted) {
+  const Verdict commit = make_commit();
+  const std::string stored = encode(commit);
+  answer_send(start_request({make_add(1, 0)}, "id"), commit);
+  answer_send(start_request({make_add(2, 0)}, "id"), {.outcome = Outcome::kIdConflict, .results = stored});
   EXPECT_THAT(find_anomalies(), IsEmpty());
   answer_send(start_request({make_add(3, 0)}, "id"), make_commit(), true);
   EXPECT_THAT(find_anomalies(), Contains(Anomaly::kOutcomeChanged));

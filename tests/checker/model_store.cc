@@ -2,6 +2,8 @@
 
 #include <bit>
 
+#include "model/anchor.h"
+
 namespace tideline::checker {
 
 Answer ModelStore::execute_transaction(const Transaction& transaction) {
@@ -9,9 +11,14 @@ Answer ModelStore::execute_transaction(const Transaction& transaction) {
   const bool is_look_up = first.kind == OperationKind::kLookUp;
   const std::pair id(first.partition, is_look_up ? first.item : transaction.request_id);
   const std::string payload = encode(transaction.operations);
-  if (const auto stored = requests_.find(id);
-      stored != requests_.end() && !is_triggered(Defect::kIgnoreRequestId)) {
-    if (!is_look_up && stored->second.payload != payload) return {true, {Outcome::kIdConflict}};
+  const std::pair anchor_id(find_anchor_partition(transaction), transaction.request_id);
+  const auto stored = requests_.find(requests_.contains(id) ? id : anchor_id);
+  if (stored != requests_.end() && !is_triggered(Defect::kIgnoreRequestId)) {
+    if (!is_look_up && stored->second.payload != payload) {
+      return {
+          true,
+          {.outcome = Outcome::kIdConflict, .results = bytes_.emplace_back(encode(stored->second.verdict))}};
+    }
     return {.is_final = true, .verdict = stored->second.verdict, .is_duplicate = true};
   }
   if (is_look_up) return {true, {Outcome::kNotFound}};
@@ -24,7 +31,7 @@ Answer ModelStore::execute_transaction(const Transaction& transaction) {
   Verdict verdict = execute_operations(transaction.operations, states);
   if (is_read_only) return {true, verdict};
   if (verdict.outcome == Outcome::kCommitted) commit_states(transaction.operations, states, verdict);
-  requests_[id] = {payload, verdict};
+  requests_[id] = requests_[anchor_id] = {payload, verdict};
   return {true, is_triggered(Defect::kAbortAfterCommit) ? Verdict{Outcome::kAborted} : verdict};
 }
 

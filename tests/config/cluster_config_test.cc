@@ -120,7 +120,6 @@ TEST(ClusterConfigTest, ReadsBackWhatItWrites) {
   written.shard_placements[9] = {4, 0, 2};
   written.nodes[2].peer_overrides[1] = {"proxy", 9};
   written.nodes[2].resources.memory_budget_bytes = 1'000'000'001;
-  written.protocol.dependency_mode = DependencyMode::kPerShard;
   written.protocol.scheduling.drain = false;
   written.protocol.epoch_interval = 1500us;
 
@@ -135,7 +134,6 @@ TEST(ClusterConfigTest, ReadsBackWhatItWrites) {
   EXPECT_EQ(config.nodes[2].resources.memory_budget_bytes, 1'000'000'001);
   EXPECT_EQ(config.nodes[3].resources, NodeResources{});
   EXPECT_EQ(config.get_round_trip(4, 0), 220ms);
-  EXPECT_EQ(config.protocol.dependency_mode, DependencyMode::kPerShard);
   EXPECT_FALSE(config.protocol.scheduling.drain);
   EXPECT_TRUE(config.protocol.scheduling.hot_decider);
   EXPECT_EQ(config.protocol.epoch_interval, 1500us);

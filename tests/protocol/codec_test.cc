@@ -77,7 +77,8 @@ TEST(Codec, RecordsKeepTheBytesOfFormatVersion1) {
   EffectWriter effects;
   effects.append_effect(
       {.kind = EffectKind::kPut, .partition = "p", .item = "a", .value = Value::make_integer(-2)});
-  effects.append_effect({.kind = EffectKind::kRequest, .partition = "p", .item = "i", .digest = 300});
+  effects.append_effect(
+      {.kind = EffectKind::kUnsaltedRequest, .partition = "p", .item = "i", .digest = {300}});
   WritesRecord record{.verdict = {.outcome = Outcome::kCommitted, .stamp = {9, 8, 7}},
                       .effects = effects.get_list()};
   record.dependencies.add_position({8, 7, 6});

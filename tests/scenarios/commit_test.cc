@@ -7,6 +7,8 @@ namespace {
 
 class Commit : public Scenario {
  protected:
+  // Frankfurt is the origin also for a gateway that is nearer to Tokyo.
+  void configure_cluster(ClusterSpec& spec) override { spec.options.scheduling.nearest_origin = false; }
   std::string read_wallets() { return read_values({frankfurt_wallet_, tokyo_wallet_}); }
   void wait_for_prepare(ShardId shard) {
     wait_until([&] { return get_leader_status(shard).undecided_prepare_count == 1; });
@@ -77,7 +79,10 @@ TEST_F(Commit, AttemptDoesNotExecuteInALaterTermOfItsDecider) {
 
 class ShortExpiry : public Commit {
  protected:
-  void configure_cluster(ClusterSpec& spec) override { spec.options.attempt_expiry_epochs = 50; }
+  void configure_cluster(ClusterSpec& spec) override {
+    Commit::configure_cluster(spec);
+    spec.options.attempt_expiry_epochs = 50;
+  }
 };
 
 TEST_F(ShortExpiry, AttemptDoesNotExecuteAfterItsExpiryIndex) {

@@ -229,6 +229,10 @@ TEST_F(RetainedLog, ReplicaCatchesUpOverASlowLinkUnderSteadyWrites) {
 
 class Checkpointing : public SnapshotScenario {
  protected:
+  void configure_cluster(ClusterSpec& spec) override {
+    SnapshotScenario::configure_cluster(spec);
+    spec.options.scheduling.nearest_origin = false;
+  }
   // Commits other writes until every replica of `shard` has checkpointed past its current last epoch.
   void wait_for_checkpoints(ShardId shard) {
     const EpochIndex index = get_leader_status(shard).last_index;

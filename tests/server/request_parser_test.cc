@@ -30,7 +30,7 @@ TEST(RequestParserTest, NamesTheCauseOfAMalformedOperation) {
       {"kind: GET min: 0", "GET does not use the field min"},
       {"kind: DELETE end_item: 'z'", "DELETE does not use the field end_item"},
       {"kind: SCAN expected_entries {}", "SCAN does not use the field expected_entries"},
-      {"kind: SCAN limit: 10001", "limit is 10001; it must be from 1 to 10000"},
+      {"kind: SCAN limit: 10001", "limit is 10001; it must be at most 10000"},
       {"kind: CHECK_RANGE expected_entries {}",
        "each of expected_entries must set exactly one of bytes_value and integer_value"},
       {"kind: CHECK_RANGE limit: 1 expected_entries {} expected_entries {}",

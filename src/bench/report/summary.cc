@@ -221,9 +221,6 @@ Json summarize_parameters(const ClusterConfig& config, const RunPlan& plan) {
                   {"tls", !config.tls_directory.empty()},
                   {"leader_site", config.leader_site ? Json(config.sites[*config.leader_site].name) : Json()},
                   {"disabled_rules", Json::array()}};
-  for (const auto& [name, mode] : get_dependency_mode_names()) {
-    if (mode == config.protocol.dependency_mode) cluster["dependency_mode"] = name;
-  }
   for (const auto& [name, rule] : get_scheduling_rule_names()) {
     if (!(config.protocol.scheduling.*rule)) cluster["disabled_rules"].push_back(name);
   }

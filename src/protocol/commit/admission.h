@@ -1,10 +1,24 @@
 // Decides whether a leader has the memory for more work, by the limits of its shard and of its node.
 #pragma once
 
+#include "admission/disk_space.h"
 #include "model/limits.h"
 #include "protocol/execution/executor.h"
+#include "protocol/replication/lag_monitor.h"
 
 namespace tideline {
+
+// What the admission decisions of one worker's leaders share.
+struct AdmissionContext {
+  const Topology& topology;
+  const ProtocolOptions& options;
+  const WorkerClock& clock;
+  const ClusterDiskSpace& disk_space;
+  const Outbox& outbox;
+  NodeMemory& memory;
+  // The large results that this iteration has produced.
+  size_t iteration_result_bytes = 0;
+};
 
 class Admission {
  public:
@@ -23,18 +37,31 @@ class Admission {
     size_t byte_count_ = 0;
   };
 
-  explicit Admission(Executor& executor)
-      : executor_(executor),
-        max_backlog_bytes_(executor.context.options.max_unconfirmed_bytes),
-        guaranteed_bytes_(executor.context.options.memory_limits.guaranteed_replica_bytes),
-        pool_(executor.context.memory->leaders),
-        charge_(pool_, executor.shard) {}
+  Admission(AdmissionContext& context, ShardId shard, const ShardStore& store, const Executor& executor,
+            const LagMonitor& lag_monitor)
+      : context_(context),
+        shard_(shard),
+        store_(store),
+        executor_(executor),
+        lag_monitor_(lag_monitor),
+        max_backlog_bytes_(context.options.max_unconfirmed_bytes),
+        guaranteed_bytes_(context.options.memory_limits.guaranteed_replica_bytes),
+        pool_(context.memory.leaders),
+        charge_(pool_, shard) {}
+
+  // True if a disk of `shard` is too full for a write. If `adds_data` is false, the write only deletes.
+  bool lacks_disk_space(ShardId shard, bool adds_data) const {
+    const Time now = context_.clock.now;
+    return !context_.disk_space.is_ample(now) &&
+           context_.disk_space.get_shard_space(context_.topology.shards[shard], now) >=
+               (adds_data ? DiskSpace::kLow : DiskSpace::kExhausted);
+  }
 
   // Each admit method returns Cause::kNone if it admits the work.
   // Admits a new transaction of `byte_count` at its origin. One that is not admitted waits in the FairQueue.
   Cause admit_transaction(size_t byte_count) {
-    if (executor_.is_disk_saturated) return Cause::kLogSyncDelay;
-    if (executor_.store.is_backlogged()) return Cause::kStoreBacklog;
+    if (lag_monitor_.is_disk_saturated()) return Cause::kLogSyncDelay;
+    if (store_.is_backlogged()) return Cause::kStoreBacklog;
     if (get_backlog_bytes() > max_backlog_bytes_) return Cause::kShardBacklog;
     return reserve_bytes(byte_count, /*has_begun=*/false);
   }
@@ -48,14 +75,14 @@ class Admission {
   // Admits the effects and results of the origin's piece, which can be much larger than the piece.
   Cause admit_transaction_output(const Piece& piece, const Evaluation& evaluation, NodeId gateway) {
     const bool has_large_results = evaluation.verdict.results.size() > kSmallOutputBytes;
-    if (has_large_results && !executor_.context.outbox.has_capacity(gateway, Lane::kControl))
+    if (has_large_results && !context_.outbox.has_capacity(gateway, Lane::kControl))
       return Cause::kResultMemory;
     return admit_output(piece, evaluation);
   }
   // Admits the effects and results of another shard's piece.
   Cause admit_piece_output(const Piece& piece, const Evaluation& evaluation) {
     const bool has_large_results = evaluation.verdict.results.size() > kSmallOutputBytes;
-    if (has_large_results && executor_.context.memory->control_packets.is_full(kResultMarginBytes))
+    if (has_large_results && context_.memory.control_packets.is_full(kResultMarginBytes))
       return Cause::kResultMemory;
     return admit_output(piece, evaluation);
   }
@@ -71,20 +98,23 @@ class Admission {
   static constexpr size_t kResultMarginBytes = kMaxResultBytes;
   static constexpr size_t kMaxResultBytesPerIteration = size_t{32} << 20;
 
-  size_t get_backlog_bytes() const { return executor_.get_backlog_bytes() + undecided_bytes_; }
+  // Returns the memory of the work that has run on this leader, and that its store has not applied.
+  size_t get_executed_bytes() const {
+    return executor_.get_executed_bytes() + lag_monitor_.get_unapplied_bytes() + undecided_bytes_;
+  }
+  size_t get_backlog_bytes() const { return get_executed_bytes() + executor_.get_piece_bytes(); }
 
   Cause admit_output(const Piece& piece, const Evaluation& evaluation) {
     const size_t effect_bytes = evaluation.effects.bytes.size();
     const size_t result_bytes = evaluation.verdict.results.size();
-    if (effect_bytes > kSmallOutputBytes &&
-        executor_.get_executed_bytes() + undecided_bytes_ > 2 * max_backlog_bytes_)
+    if (effect_bytes > kSmallOutputBytes && get_executed_bytes() > 2 * max_backlog_bytes_)
       return Cause::kShardBacklog;
     if (result_bytes > kSmallOutputBytes) {
-      if (executor_.context.iteration_result_bytes > kMaxResultBytesPerIteration) return Cause::kResultMemory;
-      executor_.context.iteration_result_bytes += result_bytes;
+      if (context_.iteration_result_bytes > kMaxResultBytesPerIteration) return Cause::kResultMemory;
+      context_.iteration_result_bytes += result_bytes;
     }
     // A request id stores the results.
-    const size_t record_bytes = effect_bytes + (piece.request_id.empty() ? 0 : result_bytes);
+    const size_t record_bytes = effect_bytes + (piece.content.request_rows.empty() ? 0 : result_bytes);
     const bool is_reserved = record_bytes <= 2 * piece.get_fields().size() + kSmallOutputBytes;
     return is_reserved ? Cause::kNone : reserve_bytes(record_bytes, /*has_begun=*/true);
   }
@@ -92,13 +122,17 @@ class Admission {
   Cause reserve_bytes(size_t byte_count, bool has_begun) {
     const size_t backlog_bytes = get_backlog_bytes();
     if (backlog_bytes + byte_count <= guaranteed_bytes_) return Cause::kNone;
-    if (has_begun ? pool_.is_full(kPieceMarginBytes) : !pool_.has_capacity(executor_.shard))
+    if (has_begun ? pool_.is_full(kPieceMarginBytes) : !pool_.has_capacity(shard_))
       return Cause::kWriteMemory;
     charge_.set_bytes(backlog_bytes + kCopyCount * byte_count);
     return Cause::kNone;
   }
 
-  Executor& executor_;
+  AdmissionContext& context_;
+  const ShardId shard_;
+  const ShardStore& store_;
+  const Executor& executor_;
+  const LagMonitor& lag_monitor_;
   const size_t max_backlog_bytes_;
   const size_t guaranteed_bytes_;
   MemoryPool& pool_;

@@ -1,13 +1,13 @@
 #include "protocol/commit/decider.h"
 
+#include "base/check.h"
 #include "model/limits.h"
-#include "protocol/commit/timeouts.h"
 
 namespace tideline {
 namespace {
 
-// Participants repeat the inquiries that do not fit.
-constexpr size_t kMaxEarlyInquiryCount = 100'000;
+// Participants repeat the queries that do not fit.
+constexpr size_t kMaxEarlyQueryCount = 100'000;
 
 }  // namespace
 
@@ -16,11 +16,15 @@ struct Decider::DeciderPiece final : Piece, Recycled<DeciderPiece> {
   DeciderPiece(Decider& owner, const AttemptId& id) : owner(owner), id(id) {}
   void on_evaluated(Evaluation& evaluation) override {
     const Cause cause = owner.admission_.admit_piece_output(*this, evaluation);
-    if (cause != Cause::kNone) return on_aborted(cause);
-    if (PendingAttempt* pending = owner.attempts_.find_object(id)) owner.commit_attempt(*pending, evaluation);
+    if (cause != Cause::kNone) return on_aborted({cause});
+    if (PendingAttempt* pending = owner.attempts_.find_object(id))
+      owner.decide_attempt(*pending, *this, evaluation);
   }
-  void on_aborted(Cause cause) override {
-    if (PendingAttempt* pending = owner.attempts_.find_object(id)) owner.abort_attempt(*pending, cause);
+  void on_aborted(const PieceAbort& abort) override {
+    PendingAttempt* pending = owner.attempts_.find_object(id);
+    if (pending == nullptr) return;
+    owner.abort_attempt(*pending, abort.cause,
+                        get_retry_delay(owner.context_.directory, pending->attempt, abort));
   }
 
   Decider& owner;
@@ -29,41 +33,50 @@ struct Decider::DeciderPiece final : Piece, Recycled<DeciderPiece> {
 
 Decider::PendingAttempt* Decider::find_or_create_attempt(const Attempt& attempt) {
   if (PendingAttempt* pending = attempts_.find_object(attempt.id)) return pending;
-  if (attempt.decider_term != executor_.term || attempt.expiry_index < executor_.builder.get_index() ||
-      fenced_.contains(attempt.id)) {
+  if (attempt.decider_term != first_position_.term || attempt.expiry_index < builder_.get_index() ||
+      fences_.contains(attempt.id)) {
     return nullptr;
   }
   PendingAttempt& pending = attempts_.insert_object(std::make_unique<PendingAttempt>(*this, attempt));
-  pending.deadline = get_attempt_deadline(context_, attempt.id.origin);
+  pending.deadline = context_.get_attempt_deadline(attempt.id.origin);
   incomplete_.push_back(pending);
   return &pending;
 }
 
-bool Decider::handle_input(const DecideRequest& request, std::string_view fields, Reservation reservation) {
+void Decider::start_own_attempt(const Attempt& attempt, const PieceContent& content, bool discards_rejection,
+                                Reservation reservation) {
+  std::string operations;
+  for (const PieceOperation& operation : content.operations)
+    append_encoded(operations, operation.index, operation);
+  DecideRequest request{.attempt = attempt,
+                        .operations = operations,
+                        .claim = {content.request_id, content.digest_input},
+                        .discards_rejection = discards_rejection};
+  for (const RequestRow& row : content.request_rows)
+    request.claim.partitions.push_back(row.partition_name.name);
+  // The new piece needs its own copy of the bytes, and may be forwarded as this message.
+  const std::string fields = encode(request);
+  const bool is_valid = decode(fields, request) && add_piece(request, fields, std::move(reservation));
+  TIDELINE_CHECK(is_valid);
+}
+
+bool Decider::add_piece(const DecideRequest& request, std::string_view fields, Reservation reservation) {
   const Attempt& attempt = request.attempt;
-  const bool is_origin = attempt.id.origin == executor_.shard;
   auto piece = std::make_unique<DeciderPiece>(*this, attempt.id);
-  piece->keep_message({get_message_type<DecideRequest>(), executor_.shard}, fields);
-  if (!piece->decode_operations(piece->find_copy(request.operations, fields))) return false;
+  piece->keep_message({get_message_type<DecideRequest>(), get_shard()}, fields);
+  if (!piece->decode_content(request.operations, request.claim, fields)) return false;
   PendingAttempt* pending = find_or_create_attempt(attempt);
   if (pending == nullptr) {
     // The piece is delivered only once, so the attempt can never commit.
-    const Cause cause = get_undecidable_cause(attempt);
-    if (is_origin) {
-      context_.outbox.report_abort(attempt.send, cause);
-    } else {
-      send_abort(attempt.id, attempt.id.origin, cause, /*is_presumed=*/false);
-    }
+    send_abort(attempt, attempt.id.origin, Decision::Kind::kAbort);
     return true;
   }
-  piece->request_id = piece->find_copy(request.request_id, fields);
-  piece->digest = request.digest;
   piece->send = attempt.send;
-  piece->age = attempt.age;
-  piece->holds_locks_elsewhere = true;
+  piece->lock_plan = {.priority = {attempt.start_timestamp, attempt.id}, .holds_locks_elsewhere = true};
   piece->reservation = std::move(reservation);
   pending->piece = std::move(piece);
-  if (!is_origin) add_ballot(*pending, request.ballot);
+  pending->discards_rejection = request.discards_rejection;
+  if (!is_origin(attempt)) add_vote(*pending, request.vote);
   if (const Cause cause = admission_.admit_piece(fields.size()); cause != Cause::kNone) {
     abort_attempt(*pending, cause);
   } else {
@@ -72,39 +85,30 @@ bool Decider::handle_input(const DecideRequest& request, std::string_view fields
   return true;
 }
 
-void Decider::handle_input(const Vote& vote) {
-  const Ballot& ballot = vote.ballot;
-  PendingAttempt* pending = find_or_create_attempt(vote.attempt);
+void Decider::handle_prepare_reply(const PrepareReply& message) {
+  const Vote& vote = message.vote;
+  PendingAttempt* pending = find_or_create_attempt(message.attempt);
   if (pending == nullptr) {
-    if (ballot.verdict.outcome == Outcome::kCommitted) handle_input(Inquiry{vote.attempt, ballot.shard});
-  } else if (ballot.verdict.outcome == Outcome::kAborted) {
-    abort_attempt(*pending, ballot.verdict.cause);
+    if (vote.is_prepared) handle_query({message.attempt, vote.shard});
+  } else if (vote.verdict.outcome == Outcome::kAborted) {
+    abort_attempt(*pending, vote.verdict.cause, Duration(vote.retry_delay_us));
   } else {
-    add_ballot(*pending, ballot);
+    add_vote(*pending, vote);
     advance_attempt(*pending);
   }
 }
 
-void Decider::add_ballot(PendingAttempt& pending, const Ballot& ballot) {
-  ++pending.vote_count;
-  pending.dependencies.merge_vector(ballot.dependencies);
-  executor_.builder.advance_clock(ballot.clock);
-  if (ballot.verdict.outcome == Outcome::kRejected) {
-    pending.rejection = ballot.verdict;
-  } else {
-    pending.participants.push_back(ballot.shard);
-    pending.results += ballot.verdict.results;
-  }
+void Decider::add_vote(PendingAttempt& pending, const Vote& vote) {
+  pending.tally.add_vote(vote);
+  pending.dependencies.merge_vector(vote.dependencies);
+  builder_.advance_clock(vote.clock);
 }
 
 void Decider::advance_attempt(PendingAttempt& pending) {
-  pending.charge.set_bytes(pending.results.size() +
+  pending.charge.set_bytes(pending.tally.get_result_bytes() +
                            (pending.piece == nullptr ? 0 : pending.piece->get_fields().size()));
-  if (pending.piece == nullptr || pending.vote_count != pending.attempt.vote_count) return;
-  if (pending.results.size() > kMaxResultBytes) {
-    pending.rejection = {.outcome = Outcome::kRejected, .reject_reason = RejectReason::kResultTooLarge};
-  }
-  if (pending.rejection.outcome != Outcome::kRejected && is_chain(*pending.piece)) {
+  if (pending.piece == nullptr || pending.tally.get_vote_count() != pending.attempt.vote_count) return;
+  if (pending.tally.has_passed() && is_chain(*pending.piece)) {
     await_votes(pending);
   } else {
     submit_piece(pending);
@@ -112,13 +116,11 @@ void Decider::advance_attempt(PendingAttempt& pending) {
 }
 
 bool Decider::is_chain(const Piece& piece) const {
-  const auto& operations = piece.operations;
-  return context_.options.scheduling.durable_votes &&
-         std::any_of(operations.begin(), operations.end(),
-                     [](const auto& operation) { return operation.is_write(); }) &&
-         std::any_of(operations.begin(), operations.end(), [&](const PieceOperation& operation) {
+  return context_.options.scheduling.durable_votes && piece.content.has_writes() &&
+         std::ranges::any_of(piece.content.operations, [&](const PieceOperation& operation) {
            return operation.is_exact() && operation.reads_item() &&
-                  context_.directory.get_exact_access_rate(operation.partition_hash) >= kChainAccessRate;
+                  context_.directory.get_exact_access_rate(operation.partition_name.stored_hash) >=
+                      kChainAccessRate;
          });
 }
 
@@ -146,112 +148,113 @@ void Decider::on_votes_settled(PendingAttempt& pending, Durability durability) {
 
 void Decider::submit_piece(PendingAttempt& pending) {
   pending.ListHook<PendingAttempt>::unlink();
-  pending.piece->skips_operations = pending.rejection.outcome == Outcome::kRejected;
-  pending.piece->max_result_bytes = kMaxResultBytes - std::min(kMaxResultBytes, pending.results.size());
-  pending.charge.set_bytes(pending.results.size());
-  executor_.scheduler.submit_piece(std::move(pending.piece));
+  PieceContent& content = pending.piece->content;
+  if (pending.tally.has_passed()) {
+    content.max_result_bytes = kMaxResultBytes - pending.tally.get_result_bytes();
+  } else {
+    // Only the rows of the request id can still change the verdict.
+    content.operations.clear();
+  }
+  pending.charge.set_bytes(pending.tally.get_result_bytes());
+  executor_.submit_piece(std::move(pending.piece));
 }
 
-void Decider::commit_attempt(PendingAttempt& pending, Evaluation& evaluation) {
+void Decider::decide_attempt(PendingAttempt& pending, const Piece& piece, Evaluation& evaluation) {
   const Attempt& attempt = pending.attempt;
-  if (attempt.expiry_index < executor_.builder.get_index()) {
-    abort_attempt(pending, Cause::kVoteTimeout);
-    return;
-  }
-  if (evaluation.status == Evaluation::Status::kStored) {
-    // Another send of the request id committed first. The gateway ignores the abort, which follows the
-    // answer.
-    const Answer answer = executor_.commit_evaluation(evaluation, /*is_write=*/false,
-                                                      /*stores_outcome=*/false, /*touched_shards=*/0);
-    context_.outbox.send_report(attempt.send, answer, evaluation.dependencies);
-    abort_attempt(pending, Cause::kLockConflict);
-    return;
-  }
-  if (pending.rejection.outcome == Outcome::kRejected) {
-    evaluation.verdict = pending.rejection;
-  } else if (evaluation.verdict.outcome == Outcome::kCommitted) {
-    evaluation.verdict.results = pending.results.append(evaluation.verdict.results);
-  }
+  if (attempt.expiry_index < builder_.get_index()) return abort_attempt(pending, Cause::kVoteTimeout);
+  VoteTally& tally = pending.tally;
+  tally.add_verdict(evaluation.verdict, evaluation.status == Evaluation::Status::kStored);
+  evaluation.verdict = tally.get_verdict();
   evaluation.dependencies.merge_vector(pending.dependencies);
   evaluation.dependencies.merge_vector(pending.colocated_dependencies);
-  uint64_t touched_shards = get_shard_bit(executor_.shard);
-  for (const ShardId participant : pending.participants) touched_shards |= get_shard_bit(participant);
-  const bool is_origin = attempt.id.origin == executor_.shard;
-  const Answer answer =
-      executor_.commit_evaluation(evaluation, !attempt.is_read_only, is_origin, touched_shards);
 
-  const CommitRecord record{attempt.id, evaluation.dependencies, answer.verdict, pending.participants};
-  const bool is_retained = !attempt.is_read_only && !pending.participants.empty();
-  if (is_retained) retained_commits_.retain_commit(executor_.builder.open_record(record), record);
-  for (const ShardId participant : pending.participants) {
-    context_.router.send_to_leader(participant,
-                                   make_decision(record, executor_.shard, participant, is_retained));
+  const bool writes =
+      !attempt.is_read_only && !tally.is_stored() && (tally.has_passed() || !pending.discards_rejection);
+  if (writes) {
+    uint64_t touched_shards = get_shard_bit(get_shard());
+    for (const ShardId participant : tally.get_participants()) touched_shards |= get_shard_bit(participant);
+    executor_.commit_evaluation(evaluation, !piece.content.request_rows.empty(), touched_shards);
+  } else {
+    executor_.order_evaluation(evaluation);
   }
-  // The origin reports too, which suffices if the gateway is on its node.
-  if (is_origin || context_.directory.get_leader(attempt.id.origin).node != attempt.send.node) {
+  CommitRecord record{attempt.id, evaluation.dependencies, evaluation.verdict, tally.get_participants()};
+  if (!record.verdict.results.empty()) record.id_holders = tally.get_id_holders();
+  if (writes && !record.participants.empty())
+    retained_commits_.retain_commit(builder_.open_record(record), record);
+  const Decision::Kind kind = writes              ? Decision::Kind::kCommit
+                              : tally.is_stored() ? Decision::Kind::kStored
+                                                  : Decision::Kind::kNoWrites;
+  for (const ShardId participant : record.participants)
+    context_.router.send_to_leader(participant, make_decision(record, get_shard(), participant, kind));
+
+  const Answer answer = make_final_answer(evaluation.verdict, tally.is_stored());
+  if (is_origin(attempt)) {
+    open_attempts_.report_answer(attempt, answer, evaluation.dependencies);
+  } else if (context_.directory.get_leader(attempt.id.origin).node != attempt.send.node) {
+    // The origin reports too, but that would be a detour.
     context_.outbox.send_report(attempt.send, answer, evaluation.dependencies);
   }
   attempts_.erase_object(pending);
 }
 
-void Decider::abort_attempt(PendingAttempt& pending, Cause cause) {
+void Decider::abort_attempt(PendingAttempt& pending, Cause cause, Duration retry_delay) {
   const Attempt& attempt = pending.attempt;
-  for (const ShardId participant : pending.participants)
-    send_abort(attempt.id, participant, cause, /*is_presumed=*/false);
-  if (attempt.id.origin == executor_.shard) context_.outbox.report_abort(attempt.send, cause);
-  fence_attempt(attempt, cause);
+  fence_attempt(attempt, {cause, context_.clock.now + retry_delay});
+  for (const ShardId participant : pending.tally.get_participants())
+    send_abort(attempt, participant, Decision::Kind::kAbort);
+  if (is_origin(attempt)) send_abort(attempt, get_shard(), Decision::Kind::kAbort);
   attempts_.erase_object(pending);
 }
 
-void Decider::send_abort(const AttemptId& attempt, ShardId participant, Cause cause, bool is_presumed) {
-  context_.router.send_to_leader(participant, Decision{.attempt = attempt,
-                                                       .decider = executor_.shard,
-                                                       .verdict = make_abort_answer(cause).verdict,
-                                                       .is_presumed = is_presumed});
+void Decider::send_abort(const Attempt& attempt, ShardId participant, Decision::Kind kind) {
+  Fence fence{attempt.decider_term == first_position_.term ? Cause::kVoteTimeout : Cause::kLeaderChanged};
+  if (const auto entry = fences_.find(attempt.id); entry != fences_.end()) fence = entry->second;
+  const Duration retry_delay = std::max(fence.retry_time, context_.clock.now) - context_.clock.now;
+  if (participant == get_shard()) return open_attempts_.report_abort(attempt, {fence.cause, retry_delay});
+  context_.router.send_to_leader(participant,
+                                 Decision{.attempt = attempt.id,
+                                          .decider = get_shard(),
+                                          .kind = kind,
+                                          .verdict = make_abort_answer(fence.cause).verdict,
+                                          .retry_delay_us = static_cast<uint32_t>(retry_delay.count())});
 }
 
-void Decider::fence_attempt(const Attempt& attempt, Cause cause) {
-  if (fenced_.try_emplace(attempt.id, cause).second)
-    fence_expiries_.emplace_back(attempt.expiry_index, attempt.id);
-}
-
-Cause Decider::get_undecidable_cause(const Attempt& attempt) const {
-  if (attempt.decider_term != executor_.term) return Cause::kLeaderChanged;
-  const auto fence = fenced_.find(attempt.id);
-  return fence != fenced_.end() ? fence->second : Cause::kVoteTimeout;
+void Decider::fence_attempt(const Attempt& attempt, const Fence& fence) {
+  if (!fences_.try_emplace(attempt.id, fence).second) return;
+  fence_expiries_.emplace_back(attempt.expiry_index, attempt.id);
+  // Fences expire by epoch index, so they would accumulate on a decider that only aborts and seals nothing.
+  builder_.take_position();
 }
 
 bool Decider::is_cut_final() const {
-  return context_.tracker.classify_position({executor_.shard, executor_.term, executor_.first_index}) ==
-         Durability::kDurable;
+  return context_.tracker.classify_position(first_position_) == Durability::kDurable;
 }
 
-void Decider::handle_input(const Inquiry& inquiry) {
-  const Attempt& attempt = inquiry.attempt;
-  if (attempt.decider_term > executor_.term) return;
-  if (attempt.decider_term < executor_.term && !is_cut_final()) {
-    if (early_inquiries_.size() < kMaxEarlyInquiryCount) early_inquiries_.push_back(inquiry);
+void Decider::handle_query(const DecisionQuery& query) {
+  const Attempt& attempt = query.attempt;
+  if (attempt.decider_term > first_position_.term || query.participant == get_shard()) return;
+  if (attempt.decider_term < first_position_.term && !is_cut_final()) {
+    if (early_queries_.size() < kMaxEarlyQueryCount) early_queries_.push_back(query);
     return;
   }
-  if (retained_commits_.resend_decision(attempt.id, inquiry.participant)) return;
-  if (attempt.decider_term == executor_.term && !is_planted(PlantedBug::skip_fence)) {
+  if (retained_commits_.resend_decision(attempt.id, query.participant)) return;
+  if (attempt.decider_term == first_position_.term && !is_planted(PlantedBug::skip_fence)) {
     // An attempt in progress ends by itself, and may still commit: a participant's new leader asks at once.
     if (attempts_.find_object(attempt.id) != nullptr) return;
-    fence_attempt(attempt, Cause::kVoteTimeout);
+    fence_attempt(attempt, {Cause::kVoteTimeout});
   }
-  send_abort(attempt.id, inquiry.participant, get_undecidable_cause(attempt), /*is_presumed=*/true);
+  send_abort(attempt, query.participant, Decision::Kind::kPresumedAbort);
 }
 
 void Decider::run_timers() {
-  while (!incomplete_.empty() && incomplete_.front().deadline <= context_.now) {
+  while (!incomplete_.empty() && incomplete_.front().deadline <= context_.clock.now)
     abort_attempt(incomplete_.front(), Cause::kVoteTimeout);
-  }
-  while (!fence_expiries_.empty() && fence_expiries_.front().first < executor_.builder.get_index()) {
-    fenced_.erase(fence_expiries_.front().second);
+  while (!fence_expiries_.empty() && fence_expiries_.front().first < builder_.get_index()) {
+    fences_.erase(fence_expiries_.front().second);
     fence_expiries_.pop_front();
   }
-  if (!early_inquiries_.empty() && is_cut_final()) {
-    for (const Inquiry& inquiry : std::exchange(early_inquiries_, {})) handle_input(inquiry);
+  if (!early_queries_.empty() && is_cut_final()) {
+    for (const DecisionQuery& query : std::exchange(early_queries_, {})) handle_query(query);
   }
 }
 

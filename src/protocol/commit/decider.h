@@ -6,11 +6,11 @@
 
 #include <deque>
 #include <memory>
-#include <string>
 
-#include "protocol/commit/admission.h"
 #include "protocol/commit/attempt_table.h"
+#include "protocol/commit/open_attempts.h"
 #include "protocol/commit/retained_commits.h"
+#include "protocol/commit/vote_tally.h"
 #include "protocol/execution/executor.h"
 
 namespace tideline {
@@ -20,16 +20,26 @@ constexpr uint32_t kChainAccessRate = 100;
 
 class Decider {
  public:
-  Decider(Executor& executor, Admission& admission, RetainedCommits& retained_commits)
-      : executor_(executor),
+  // The open epoch of `builder` is the first of its term.
+  Decider(const CommitContext& context, EpochBuilder& builder, Executor& executor, Admission& admission,
+          OpenAttempts& open_attempts, RetainedCommits& retained_commits)
+      : context_(context),
+        first_position_(builder.take_position()),
+        builder_(builder),
+        executor_(executor),
         admission_(admission),
-        context_(executor.context),
+        open_attempts_(open_attempts),
         retained_commits_(retained_commits) {}
 
-  // Returns false if the message is malformed. `reservation` lasts until the piece has run.
-  bool handle_input(const DecideRequest& request, std::string_view fields, Reservation reservation = {});
-  void handle_input(const Vote& vote);
-  void handle_input(const Inquiry& inquiry);
+  // `fields` is the encoding of `request`. Returns false if the piece is malformed.
+  bool handle_decide_request(const DecideRequest& request, std::string_view fields) {
+    return add_piece(request, fields, {});
+  }
+  // This shard is also the origin, so `content` runs again after the votes. `reservation` lasts until then.
+  void start_own_attempt(const Attempt& attempt, const PieceContent& content, bool discards_rejection,
+                         Reservation reservation);
+  void handle_prepare_reply(const PrepareReply& message);
+  void handle_query(const DecisionQuery& query);
   void run_timers();
   bool is_idle() const { return attempts_.get_size() == 0; }
 
@@ -46,45 +56,52 @@ class Decider {
     Admission::AttemptCharge charge;
     Attempt attempt;
     Time deadline;
-    // From its arrival until the scheduler takes it.
+    // From its arrival until the executor takes it.
     std::unique_ptr<Piece> piece;
-    uint16_t vote_count = 0;
-    // The voters that have prepared, and their results.
-    absl::InlinedVector<ShardId, 4> participants;
-    std::string results;
-    Verdict rejection;
+    bool discards_rejection = false;
+    VoteTally tally;
     DependencyVector colocated_dependencies;
   };
+  // Why an attempt was aborted, and when its origin should repeat it.
+  struct Fence {
+    Cause cause = Cause::kNone;
+    Time retry_time;
+  };
 
+  ShardId get_shard() const { return first_position_.shard; }
+  bool is_origin(const Attempt& attempt) const { return attempt.id.origin == get_shard(); }
+  bool add_piece(const DecideRequest& request, std::string_view fields, Reservation reservation);
   // Returns null if the attempt cannot be decided here any more.
   PendingAttempt* find_or_create_attempt(const Attempt& attempt);
-  void add_ballot(PendingAttempt& pending, const Ballot& ballot);
+  void add_vote(PendingAttempt& pending, const Vote& vote);
   void advance_attempt(PendingAttempt& pending);
+  bool is_chain(const Piece& piece) const;
   void await_votes(PendingAttempt& pending);
   void on_votes_settled(PendingAttempt& pending, Durability durability);
   void submit_piece(PendingAttempt& pending);
-  bool is_chain(const Piece& piece) const;
-  void commit_attempt(PendingAttempt& pending, Evaluation& evaluation);
-  void abort_attempt(PendingAttempt& pending, Cause cause);
-  void send_abort(const AttemptId& attempt, ShardId participant, Cause cause, bool is_presumed);
-  void fence_attempt(const Attempt& attempt, Cause cause);
-  // Returns why `attempt`, which is neither pending nor committed, cannot be decided here.
-  Cause get_undecidable_cause(const Attempt& attempt) const;
+  void decide_attempt(PendingAttempt& pending, const Piece& piece, Evaluation& evaluation);
+  void abort_attempt(PendingAttempt& pending, Cause cause, Duration retry_delay = {});
+  // Tells `participant`, which may be this shard as the origin, that `attempt` is aborted.
+  void send_abort(const Attempt& attempt, ShardId participant, Decision::Kind kind);
+  void fence_attempt(const Attempt& attempt, const Fence& fence);
   bool is_cut_final() const;
 
+  const CommitContext& context_;
+  const Position first_position_;
+  EpochBuilder& builder_;
   Executor& executor_;
   Admission& admission_;
-  Context& context_;
+  OpenAttempts& open_attempts_;
   RetainedCommits& retained_commits_;
   AttemptTable<PendingAttempt> attempts_;
   // The attempts that lack their piece or a durable vote, in about the order of their deadlines.
   IntrusiveList<PendingAttempt, PendingAttempt> incomplete_;
-  // Attempts that must not execute although they have not expired, why they were aborted, and their expiry
-  // indexes.
-  absl::flat_hash_map<AttemptId, Cause> fenced_;
+  // Attempts that must not execute although they have not expired.
+  absl::flat_hash_map<AttemptId, Fence> fences_;
+  // Their expiry indexes, in about ascending order.
   std::deque<std::pair<EpochIndex, AttemptId>> fence_expiries_;
   // About earlier terms, whose commits are not known until this term's first epoch is durable.
-  std::vector<Inquiry> early_inquiries_;
+  std::vector<DecisionQuery> early_queries_;
 };
 
 }  // namespace tideline

@@ -1,241 +1,238 @@
 #include "protocol/commit/origin.h"
 
 #include "base/check.h"
-#include "base/hash.h"
-#include "model/limits.h"
 
 namespace tideline {
 namespace {
 
-constexpr size_t kTypicalPieceBytes = 200;
-
-struct RemotePiece {
-  ShardId shard = 0;
-  uint32_t exact_access_rate = 0;
-  std::string operations;
-};
-
-// True if the provisional answer can assume that `operation` passes and returns nothing.
-bool is_predictable(const Operation& operation) {
-  return operation.is_write() && !operation.has_min && !operation.has_max;
-}
+// How often a retry looks for the leaders that it lacks.
+constexpr Duration kLeaderPollInterval = std::chrono::milliseconds(20);
 
 }  // namespace
 
 struct Origin::OriginPiece final : Piece, Recycled<OriginPiece> {
   explicit OriginPiece(Origin& owner) : owner(owner) {}
   void on_evaluated(Evaluation& evaluation) override { owner.execute_piece(*this, evaluation); }
-  void on_aborted(Cause cause) override { owner.context_.outbox.report_abort(send, cause); }
+  void on_aborted(const PieceAbort& abort) override { owner.context_.outbox.report_abort(send, abort.cause); }
   void on_postponed(Evaluation& evaluation) override { owner.send_early_answer(*this, evaluation); }
+  // If the record that closes an earlier attempt is lost, the next leader reports that attempt as aborted,
+  // and so does the gateway if its prepare is lost. Both are true of the send only if all attempts are in one
+  // term.
+  bool can_forward() const override { return progress.attempt_count == 0; }
 
   Origin& owner;
-  bool is_write = false;
-  // It has a write other than a delete.
-  bool adds_data = false;
-  absl::InlinedVector<RemotePiece, 2> remote_pieces;
-  bool are_remote_pieces_predictable = true;
+  TransactionSplit split;
+  SendProgress progress;
   ShardId decider = 0;
-  bool has_provisional_answer = false;
 };
 
-bool Origin::handle_input(const Submit& submit, std::string_view fields) {
+bool Origin::handle_submit(const Submit& submit, std::string_view fields) {
+  const Time now = context_.clock.now;
+  return submit_piece(submit, fields, {.deadline = now + context_.options.lock_timeout}, now);
+}
+
+void Origin::start_retries() {
+  if (!open_attempts_.has_retries()) return;
+  for (OpenAttempts::Retry& retry : open_attempts_.take_retries()) {
+    Submit submit;
+    const std::string_view fields = retry.fields.get_view();
+    const bool is_valid =
+        decode(fields, submit) && submit_piece(submit, fields, std::move(retry.progress), retry.start_time);
+    TIDELINE_CHECK(is_valid);
+  }
+}
+
+bool Origin::submit_piece(const Submit& submit, std::string_view fields, SendProgress progress,
+                          Time start_time) {
   auto piece = std::make_unique<OriginPiece>(*this);
+  piece->keep_message({get_message_type<Submit>(), shard_}, fields);
   piece->send = submit.send;
-  piece->keep_message({get_message_type<Submit>(), executor_.shard}, fields);
-  piece->age = submit.age;
-  piece->max_result_bytes = kMaxResultBytes;
-  if (!split_transaction(piece->find_copy(submit.transaction, fields), *piece)) return false;
-  if (!piece->remote_pieces.empty()) choose_decider(*piece);
-  executor_.scheduler.submit_piece(std::move(piece));
+  piece->lock_plan.priority.start_timestamp = submit.start_timestamp;
+  piece->progress = std::move(progress);
+  if (!split_transaction(piece->find_copy(submit.transaction, fields), shard_, context_.topology,
+                         context_.directory, piece->content, piece->split)) {
+    return false;
+  }
+  // A decider evaluates its piece again, and could then return other results than the client has seen.
+  if (!piece->split.remote_pieces.empty())
+    choose_decider(*piece, /*may_decide=*/piece->progress.provisional_results.get_view().empty());
+  const Time deadline = piece->progress.deadline;
+  executor_.submit_piece(std::move(piece), start_time, deadline);
   return true;
 }
 
-bool Origin::split_transaction(std::string_view transaction, OriginPiece& piece) {
-  Decoder decoder(transaction);
-  std::string_view request_id;
-  uint64_t age = 0;
-  uint16_t operation_count = 0;
-  if (!decoder.read(request_id, age)) return false;
-  const std::string_view operation_bytes = decoder.get_remainder();
-  if (!decoder.read(operation_count) || operation_count == 0 || operation_count > kMaxOperationCount)
-    return false;
-
-  std::string_view partition;
-  uint64_t partition_hash = 0;
-  RemotePiece* remote = nullptr;
-  for (uint16_t index = 0; index < operation_count; ++index) {
-    // Decoding in place spares a local operation its copy.
-    PieceOperation& operation = piece.operations.emplace_back(index);
-    if (!decoder.read(operation) || !is_executable(operation, operation_count == 1)) return false;
-    piece.is_write |= operation.is_write();
-    piece.adds_data |= operation.is_write() && operation.kind != OperationKind::kDelete;
-    if (operation.partition != partition) {
-      partition = operation.partition;
-      partition_hash = hash_bytes(partition);
-      const ShardId shard =
-          index == 0 ? executor_.shard : context_.topology.find_shard(partition, partition_hash);
-      remote = nullptr;
-      if (shard != executor_.shard) {
-        remote = std::find_if(piece.remote_pieces.begin(), piece.remote_pieces.end(),
-                              [&](const RemotePiece& candidate) { return candidate.shard == shard; });
-        if (remote == piece.remote_pieces.end())
-          remote = &piece.remote_pieces.emplace_back(RemotePiece{shard});
-        remote->exact_access_rate =
-            std::max(remote->exact_access_rate, context_.directory.get_exact_access_rate(partition_hash));
-      }
-    }
-    if (remote == nullptr) {
-      operation.partition_hash = partition_hash;
-    } else {
-      if (remote->operations.empty()) remote->operations.reserve(kTypicalPieceBytes);
-      append_encoded(remote->operations, index, operation);
-      piece.are_remote_pieces_predictable &= is_predictable(operation);
-      piece.operations.pop_back();
-    }
-  }
-  const size_t operation_byte_count = operation_bytes.size() - decoder.get_remainder().size();
-  std::string_view id_partition;
-  if (!decoder.read(id_partition)) return false;
-  if (piece.operations[0].kind == OperationKind::kLookUp) {
-    piece.request_id = piece.operations[0].item;
-    piece.is_look_up = piece.skips_operations = true;
-  } else if (piece.is_write) {
-    piece.request_id = request_id;
-    piece.digest = hash_bytes(operation_bytes.substr(0, operation_byte_count));
-  }
-  return decoder.is_empty();
-}
-
-void Origin::choose_decider(OriginPiece& piece) const {
+void Origin::choose_decider(OriginPiece& piece, bool may_decide) const {
   const Directory& directory = context_.directory;
   // Only the decider takes no locks, so the hottest shard should decide. Among equals, the farthest one does:
   // its replication then overlaps the return of its decision.
-  const auto rank = [&](ShardId shard, uint32_t exact_access_rate) {
+  const auto get_rank = [&](ShardId shard, uint32_t exact_access_rate) {
     const bool is_lagging =
         directory.get_leader(shard).status.is_lagging && exact_access_rate < kChainAccessRate;
-    return std::tuple(directory.can_decide(shard, context_.now), !is_lagging,
-                      context_.options.scheduling.hot_decider ? exact_access_rate : 0,
-                      shard != executor_.shard, directory.get_round_trip_to_leader(shard));
+    return std::tuple(shard != shard_ || may_decide, directory.can_decide(shard, context_.clock.now),
+                      !is_lagging, context_.options.scheduling.hot_decider ? exact_access_rate : 0,
+                      shard != shard_, directory.get_round_trip_to_leader(shard));
   };
+  // An origin that decides replicates only after the votes have returned, which costs a second round trip.
+  // Delta locks delay just the occasional reader, so they justify that only where reads form a chain.
   uint32_t exact_access_rate = 0;
-  for (const PieceOperation& operation : piece.operations) {
-    exact_access_rate =
-        std::max(exact_access_rate, directory.get_exact_access_rate(operation.partition_hash));
+  for (const PieceOperation& operation : piece.content.operations) {
+    const uint32_t rate = directory.get_exact_access_rate(operation.partition_name.stored_hash);
+    if (operation.is_exact() || rate >= kChainAccessRate)
+      exact_access_rate = std::max(exact_access_rate, rate);
   }
-  piece.decider = executor_.shard;
-  auto best_rank = rank(executor_.shard, exact_access_rate);
-  for (const RemotePiece& remote : piece.remote_pieces) {
-    piece.lock_duration = std::max(piece.lock_duration, directory.get_round_trip_to_leader(remote.shard));
-    if (const auto remote_rank = rank(remote.shard, remote.exact_access_rate); remote_rank > best_rank) {
-      best_rank = remote_rank;
+  piece.decider = shard_;
+  auto best_rank = get_rank(shard_, exact_access_rate);
+  LockPlan& plan = piece.lock_plan;
+  for (const RemotePiece& remote : piece.split.remote_pieces) {
+    plan.lock_duration = std::max(plan.lock_duration, directory.get_round_trip_to_leader(remote.shard));
+    if (const auto rank = get_rank(remote.shard, remote.exact_access_rate); rank > best_rank) {
+      best_rank = rank;
       piece.decider = remote.shard;
     }
   }
-  piece.takes_locks = piece.decider != executor_.shard;
+  plan.takes_locks = piece.decider != shard_;
 }
 
 bool Origin::lacks_disk_space(const OriginPiece& piece) const {
-  if (!piece.is_write || context_.disk_space.is_ample(context_.now)) return false;
-  const auto lacks_space = [&](ShardId shard) {
-    return context_.disk_space.get_shard_space(context_.topology.shards[shard], context_.now) >=
-           (piece.adds_data ? DiskSpace::kLow : DiskSpace::kExhausted);
-  };
-  return lacks_space(executor_.shard) ||
-         std::ranges::any_of(piece.remote_pieces, lacks_space, &RemotePiece::shard);
+  const TransactionSplit& split = piece.split;
+  const auto lacks_space = [&](ShardId shard) { return admission_.lacks_disk_space(shard, split.adds_data); };
+  return split.is_write &&
+         (lacks_space(shard_) || std::ranges::any_of(split.remote_pieces, lacks_space, &RemotePiece::shard));
 }
 
 void Origin::execute_piece(OriginPiece& piece, Evaluation& evaluation) {
   // The resend of a stored request id writes nothing, so it gets its outcome even from a full disk.
   if (evaluation.status != Evaluation::Status::kStored && lacks_disk_space(piece))
-    return piece.on_aborted(Cause::kDiskFull);
+    return piece.on_aborted({Cause::kDiskFull});
   const Cause cause = admission_.admit_transaction_output(piece, evaluation, piece.send.node);
-  if (cause != Cause::kNone) return piece.on_aborted(cause);
-  const bool has_passed =
-      evaluation.status == Evaluation::Status::kExecuted && evaluation.verdict.outcome == Outcome::kCommitted;
-  if (has_passed && !piece.remote_pieces.empty()) {
-    if (!hold_if_unavailable(piece)) start_attempt(piece, evaluation);
-    return;
+  if (cause != Cause::kNone) return piece.on_aborted({cause});
+  if (piece.progress.has_provisional_answer && evaluation.verdict.outcome == Outcome::kCommitted &&
+      evaluation.verdict.results != piece.progress.provisional_results.get_view() &&
+      !is_planted(PlantedBug::retry_with_other_results)) {
+    return piece.on_aborted({Cause::kLockConflict});
   }
-  const Answer answer = executor_.commit_evaluation(evaluation, piece.is_write, /*stores_outcome=*/true,
-                                                    get_shard_bit(executor_.shard));
-  context_.outbox.send_report(piece.send, answer, evaluation.dependencies);
+  if (!evaluation.has_passed()) keep_request_claims(piece, evaluation);
+  if (piece.split.remote_pieces.empty()) return finish_locally(piece, evaluation);
+  if (!hold_if_unavailable(piece)) start_attempt(piece, evaluation);
+}
+
+// A failure here may be the effect of an earlier send, such as a debit that has already spent the funds. If
+// that send had other operations, only the other row of the request id can tell.
+void Origin::keep_request_claims(OriginPiece& piece, const Evaluation& evaluation) const {
+  auto& remote_pieces = piece.split.remote_pieces;
+  const bool is_conclusive =
+      evaluation.status == Evaluation::Status::kStored &&
+      (piece.split.has_first_partition || evaluation.verdict.outcome != Outcome::kIdConflict);
+  const auto is_unneeded = [&](const RemotePiece& remote) {
+    return is_conclusive || remote.claim.partitions.empty() || is_planted(PlantedBug::reject_before_anchor);
+  };
+  remote_pieces.erase(std::remove_if(remote_pieces.begin(), remote_pieces.end(), is_unneeded),
+                      remote_pieces.end());
+  for (RemotePiece& remote : remote_pieces) remote.operations.clear();
+  if (!remote_pieces.empty()) choose_decider(piece, /*may_decide=*/false);
+}
+
+void Origin::finish_locally(OriginPiece& piece, Evaluation& evaluation) {
+  const bool is_stored = evaluation.status == Evaluation::Status::kStored;
+  if (piece.split.is_write && !is_stored && (evaluation.has_passed() || !piece.split.discards_rejection)) {
+    executor_.commit_evaluation(evaluation, /*stores_results=*/true, get_shard_bit(shard_));
+  } else {
+    executor_.order_evaluation(evaluation);
+  }
+  context_.outbox.send_report(piece.send, make_final_answer(evaluation.verdict, is_stored),
+                              evaluation.dependencies);
 }
 
 bool Origin::hold_if_unavailable(OriginPiece& piece) {
   const Directory& directory = context_.directory;
-  bool has_candidate = directory.can_decide(executor_.shard, context_.now);
-  for (const RemotePiece& remote : piece.remote_pieces) {
-    has_candidate |= directory.can_decide(remote.shard, context_.now);
-    if (directory.is_available(remote.shard, context_.now)) continue;
-    context_.router.hold_message(remote.shard, piece.envelope, std::string(piece.get_fields()));
-    return true;
-  }
-  if (directory.can_decide(piece.decider, context_.now)) return false;
-  // The decider has announced a handover since it was chosen. Starting again chooses another.
-  if (has_candidate) {
-    context_.router.forward_message(piece.envelope, piece.get_fields());
+  const Time now = context_.clock.now;
+  const auto& remote_pieces = piece.split.remote_pieces;
+  const auto* unavailable = std::ranges::find_if(
+      remote_pieces, [&](const RemotePiece& remote) { return !directory.is_available(remote.shard, now); });
+  if (unavailable == remote_pieces.end() && directory.can_decide(piece.decider, now)) return false;
+  if (unavailable == remote_pieces.end() || !piece.can_forward()) {
+    // The decider has announced a handover since it was chosen, or the send must stay on this leader.
+    if (now + kLeaderPollInterval >= piece.progress.deadline) {
+      piece.on_aborted({Cause::kNoLeader});
+    } else {
+      open_attempts_.queue_retry({ArenaBytes<SendProgress>(piece.get_fields()), std::move(piece.progress),
+                                  now + kLeaderPollInterval});
+    }
   } else {
-    context_.router.hold_for_handover(piece.decider, piece.envelope, std::string(piece.get_fields()));
+    context_.router.hold_message(unavailable->shard, piece.get_envelope(), std::string(piece.get_fields()));
   }
   return true;
 }
 
+bool Origin::can_answer_provisionally(const OriginPiece& piece, const Evaluation& evaluation) const {
+  const TransactionSplit& split = piece.split;
+  // A request id that only a remote shard stores would answer with the results of an earlier send.
+  const bool are_results_final = evaluation.verdict.results.empty() || split.has_first_partition;
+  return evaluation.has_passed() && !split.remote_pieces.empty() && split.are_remote_pieces_predictable &&
+         are_results_final && (evaluation.fits_reservations || piece.progress.has_provisional_answer);
+}
+
 void Origin::send_early_answer(OriginPiece& piece, const Evaluation& evaluation) {
-  if (!context_.options.scheduling.early_provisional || piece.has_provisional_answer ||
-      !piece.are_remote_pieces_predictable || piece.remote_pieces.empty() ||
-      !evaluation.verdict.results.empty() || !evaluation.fits_reservations || lacks_disk_space(piece)) {
-    return;
+  if (!piece.progress.has_provisional_answer) {
+    if (!context_.options.scheduling.early_provisional || !evaluation.verdict.results.empty() ||
+        !can_answer_provisionally(piece, evaluation) || lacks_disk_space(piece)) {
+      return;
+    }
+    piece.progress.has_provisional_answer = true;
+    context_.outbox.send_report(piece.send, {.verdict = evaluation.verdict});
   }
-  piece.has_provisional_answer = true;
   piece.reservation = evaluation.reserve_amounts();
-  context_.outbox.send_report(piece.send, {.verdict = evaluation.verdict});
 }
 
 void Origin::start_attempt(OriginPiece& piece, Evaluation& evaluation) {
+  const TransactionSplit& split = piece.split;
+  const bool decides = piece.decider == shard_;
+  const bool answers_provisionally = !decides && can_answer_provisionally(piece, evaluation);
+  if (decides) send_early_answer(piece, evaluation);
+  if (answers_provisionally) {
+    piece.progress.has_provisional_answer = true;
+    piece.progress.provisional_results = ArenaBytes<SendProgress>(evaluation.verdict.results);
+  }
   const LeaderStatus& decider_status = context_.directory.get_leader(piece.decider).status;
   const EpochIndex decider_index =
       std::max(decider_status.last_index, context_.tracker.get_last_publication(piece.decider).index);
-  const Attempt attempt{.id = {executor_.shard, executor_.term, ++attempt_count_},
+  const Attempt attempt{.id = open_attempts_.open_attempt(piece.get_fields(), std::move(piece.progress)),
                         .decider = piece.decider,
                         .decider_term = decider_status.term,
                         .expiry_index = decider_index + context_.options.attempt_expiry_epochs,
-                        .vote_count = static_cast<uint16_t>(piece.remote_pieces.size()),
-                        .is_read_only = !piece.is_write,
-                        .age = piece.age,
+                        .vote_count = static_cast<uint16_t>(split.remote_pieces.size()),
+                        .is_read_only = !split.is_write,
+                        .start_timestamp = piece.lock_plan.priority.start_timestamp,
                         .send = piece.send};
-  const auto longest_round_trip_us = static_cast<uint32_t>(piece.lock_duration.count());
-  if (!piece.takes_locks) {
-    // The origin decides, so its piece runs again after the votes.
-    send_early_answer(piece, evaluation);
-    std::string operations;
-    for (const PieceOperation& operation : piece.operations) {
-      append_encoded(operations, operation.index, operation);
-    }
-    const std::string fields = encode(DecideRequest{attempt, operations, {}, piece.request_id, piece.digest});
-    DecideRequest request;
-    TIDELINE_CHECK(decode(fields, request) &&
-                   decider_.handle_input(request, fields, std::move(piece.reservation)));
-    for (const RemotePiece& remote : piece.remote_pieces) {
-      context_.router.send_to_leader(remote.shard,
-                                     PrepareRequest{attempt, remote.operations, longest_round_trip_us});
-    }
+  const auto make_prepare_request = [&](const RemotePiece& remote) {
+    return PrepareRequest{attempt, remote.operations, remote.claim,
+                          static_cast<uint32_t>(piece.lock_plan.lock_duration.count())};
+  };
+  if (decides) {
+    decider_.start_own_attempt(attempt, piece.content, split.discards_rejection,
+                               std::move(piece.reservation));
+    for (const RemotePiece& remote : split.remote_pieces)
+      context_.router.send_to_leader(remote.shard, make_prepare_request(remote));
     return;
   }
-  DecideRequest request{attempt};
-  Participant::Prepared& prepared =
-      participant_.prepare_piece(attempt, evaluation, piece.lock_duration, request.ballot);
-  for (const RemotePiece& remote : piece.remote_pieces) {
+  DecideRequest request{.attempt = attempt, .discards_rejection = split.discards_rejection};
+  Participant::Prepared& prepared = participant_.prepare_piece(attempt, piece, evaluation, request.vote);
+  for (const RemotePiece& remote : split.remote_pieces) {
     if (remote.shard == piece.decider) {
       request.operations = remote.operations;
+      request.claim = remote.claim;
     } else {
-      participant_.send_after_prepare(prepared, remote.shard,
-                                      PrepareRequest{attempt, remote.operations, longest_round_trip_us});
+      participant_.send_after_prepare(prepared, remote.shard, make_prepare_request(remote));
     }
   }
   participant_.send_after_prepare(prepared, piece.decider, request);
-  if (piece.are_remote_pieces_predictable && (evaluation.fits_reservations || piece.has_provisional_answer)) {
-    context_.outbox.send_report(piece.send, {.verdict = evaluation.verdict}, request.ballot.dependencies);
-  }
+  if (!answers_provisionally) return;
+  // If this position is lost, so is every later attempt of this leader. A retry may observe other writes, so
+  // the rest of the vote says nothing about the send.
+  DependencyVector prepare_position;
+  prepare_position.add_position(prepared.position);
+  if (is_planted(PlantedBug::abort_on_lost_vote)) prepare_position = request.vote.dependencies;
+  context_.outbox.send_report(piece.send, {.verdict = evaluation.verdict}, prepare_position);
 }
 
 }  // namespace tideline

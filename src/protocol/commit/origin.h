@@ -1,49 +1,58 @@
-// A shard's part in the transactions whose first operation it owns. It checks the request id, commits a
-// single-shard transaction, and otherwise splits it into pieces and names the decider.
+// A shard's part in the sends that gateways give it. It commits a single-shard transaction, and otherwise
+// splits it into pieces, names the decider and answers provisionally.
 #pragma once
 
-#include <vector>
-
-#include "protocol/commit/admission.h"
 #include "protocol/commit/decider.h"
 #include "protocol/commit/participant.h"
+#include "protocol/commit/transaction_split.h"
 
 namespace tideline {
 
 class Origin {
  public:
-  Origin(Executor& executor, Admission& admission, Participant& participant, Decider& decider)
-      : executor_(executor),
+  Origin(const CommitContext& context, ShardId shard, Executor& executor, Admission& admission,
+         OpenAttempts& open_attempts, Participant& participant, Decider& decider)
+      : context_(context),
+        shard_(shard),
+        executor_(executor),
         admission_(admission),
-        context_(executor.context),
+        open_attempts_(open_attempts),
         participant_(participant),
         decider_(decider) {}
 
-  // Returns false if the message is malformed.
-  bool handle_input(const Submit& submit, std::string_view fields);
+  // `fields` is the encoding of `submit`. Returns false if the transaction is malformed.
+  bool handle_submit(const Submit& submit, std::string_view fields);
+  // Submits the transactions that lost a lock conflict again.
+  void start_retries();
 
  private:
   struct OriginPiece;
 
-  // Distributes the operations of `transaction` over `piece` and its remote pieces.
-  bool split_transaction(std::string_view transaction, OriginPiece& piece);
-  void choose_decider(OriginPiece& piece) const;
-  // The origin tests the disks of all shards of the transaction, so that no piece is refused for that cause
-  // after the provisional answer.
-  bool lacks_disk_space(const OriginPiece& piece) const;
+  bool submit_piece(const Submit& submit, std::string_view fields, SendProgress progress, Time start_time);
+  // Sets the decider of `piece`, which is this shard only if `may_decide`, and the piece's lock plan.
+  void choose_decider(OriginPiece& piece, bool may_decide) const;
   void execute_piece(OriginPiece& piece, Evaluation& evaluation);
-  // Holds the transaction and returns true if one of its shards cannot take part now.
+  // Tests the disks of all shards of the transaction, so that no piece is refused after the provisional
+  // answer.
+  bool lacks_disk_space(const OriginPiece& piece) const;
+  // The piece has not passed. Keeps the remote pieces that must still check the request id, without their
+  // operations.
+  void keep_request_claims(OriginPiece& piece, const Evaluation& evaluation) const;
+  void finish_locally(OriginPiece& piece, Evaluation& evaluation);
+  // Arranges to run the transaction again, and returns true, if one of its shards cannot take part now.
   bool hold_if_unavailable(OriginPiece& piece);
   void start_attempt(OriginPiece& piece, Evaluation& evaluation);
+  bool can_answer_provisionally(const OriginPiece& piece, const Evaluation& evaluation) const;
   // Answers provisionally, if that is safe, for a piece that has passed but will run later.
   void send_early_answer(OriginPiece& piece, const Evaluation& evaluation);
 
+  const CommitContext& context_;
+  const ShardId shard_;
   Executor& executor_;
   Admission& admission_;
-  Context& context_;
+  OpenAttempts& open_attempts_;
   Participant& participant_;
   Decider& decider_;
-  uint64_t attempt_count_ = 0;
 };
 
 }  // namespace tideline

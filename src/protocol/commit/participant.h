@@ -2,15 +2,14 @@
 // piece's locks until it learns the decision.
 #pragma once
 
-#include <memory>
 #include <optional>
 #include <string>
 #include <vector>
 
-#include "protocol/commit/admission.h"
 #include "protocol/commit/attempt_table.h"
+#include "protocol/commit/open_attempts.h"
 #include "protocol/execution/executor.h"
-#include "protocol/execution/lock_set.h"
+#include "protocol/replication/lag_monitor.h"
 
 namespace tideline {
 
@@ -25,26 +24,35 @@ class Participant {
     Admission::AttemptCharge charge;
     Attempt attempt;
     RecordId record = 0;
+    // That of the record, if this leader logged it.
+    Position position;
     ArenaBytes<LockSet> effect_bytes;
     EffectList effects;
     std::optional<LockSet> locks;
-    Time inquiry_deadline;
+    Time query_deadline;
     // A lagging shard sends nothing about an attempt until its prepare is durable, so that its lag and its
     // rollbacks do not reach other shards' keys.
     bool withholds_messages = false;
     std::vector<std::pair<Envelope, std::string>> withheld_messages;
   };
 
-  Participant(Executor& executor, Admission& admission)
-      : executor_(executor), admission_(admission), context_(executor.context) {}
+  Participant(const CommitContext& context, EpochBuilder& builder, const LagMonitor& lag_monitor,
+              Executor& executor, Admission& admission, OpenAttempts& open_attempts)
+      : context_(context),
+        shard_(builder.get_shard()),
+        builder_(builder),
+        lag_monitor_(lag_monitor),
+        executor_(executor),
+        admission_(admission),
+        open_attempts_(open_attempts) {}
 
-  // Returns false if the message is malformed.
-  bool handle_input(const PrepareRequest& request, std::string_view fields);
-  void handle_input(const Decision& decision);
-  // Logs and locks a piece that has passed, and fills in its `ballot`.
-  Prepared& prepare_piece(const Attempt& attempt, const Evaluation& evaluation, Duration lock_duration,
-                          Ballot& ballot);
-  // Sends a message that carries the ballot of `prepared` or follows from it.
+  // `fields` is the encoding of `request`. Returns false if the piece is malformed.
+  bool handle_prepare_request(const PrepareRequest& request, std::string_view fields);
+  void handle_decision(const Decision& decision);
+  // Logs and locks the effects of `evaluation`, and fills in `vote`.
+  Prepared& prepare_piece(const Attempt& attempt, const Piece& piece, const Evaluation& evaluation,
+                          Vote& vote);
+  // Sends a message that carries the vote of `prepared` or follows from it.
   template <typename Message>
   void send_after_prepare(Prepared& prepared, ShardId shard, const Message& message) {
     if (prepared.withholds_messages) {
@@ -69,20 +77,27 @@ class Participant {
 
   Prepared& take_locks(RecordId id, const PrepareRecord& record, std::optional<SoleUse> sole_use,
                        Duration lock_duration);
-  void send_vote(const Attempt& attempt, Evaluation& evaluation, Duration lock_duration);
-  void vote_to_abort(const Attempt& attempt, Cause cause);
+  Vote make_vote(const Evaluation& evaluation) const;
+  void send_vote(const ParticipantPiece& piece, Evaluation& evaluation);
+  void vote_to_abort(const Attempt& attempt, const PieceAbort& abort);
   void release_messages(Prepared& prepared);
-  void send_inquiry(Prepared& prepared);
+  void send_query(Prepared& prepared);
   void apply_decision(const Prepared& prepared, const Decision& decision);
 
+  const CommitContext& context_;
+  const ShardId shard_;
+  EpochBuilder& builder_;
+  const LagMonitor& lag_monitor_;
   Executor& executor_;
   Admission& admission_;
-  Context& context_;
+  OpenAttempts& open_attempts_;
   AttemptTable<Prepared> prepared_;
-  // Each Prepared is in one of these. The last two are in about the order of their deadlines.
+  // Each Prepared is in one of these three lists. This one waits for its record to be durable.
   PreparedList withholding_;
+  // Has voted, in about the order of the deadlines.
   PreparedList waiting_;
-  PreparedList inquiring_;
+  // Has asked the decider, in about the order of the deadlines.
+  PreparedList querying_;
 };
 
 }  // namespace tideline

@@ -1,12 +1,12 @@
 #include "protocol/commit/retained_commits.h"
 
-#include "protocol/commit/timeouts.h"
-
 namespace tideline {
 
-Decision make_decision(const CommitRecord& record, ShardId decider, ShardId participant, bool is_retained) {
-  Decision decision{record.attempt, decider, record.verdict, record.dependencies, is_retained};
-  if (participant != record.attempt.origin) decision.verdict.results = {};
+Decision make_decision(const CommitRecord& record, ShardId decider, ShardId participant,
+                       Decision::Kind kind) {
+  Decision decision{record.attempt, decider, kind, record.verdict, record.dependencies};
+  if (participant != record.attempt.origin && std::ranges::count(record.id_holders, participant) == 0)
+    decision.verdict.results = {};
   return decision;
 }
 
@@ -28,12 +28,12 @@ void RetainedCommits::await_acknowledgements(Commit& commit) {
 }
 
 void RetainedCommits::schedule_resend(Commit& commit) {
-  commit.resend_deadline = get_resend_deadline(context_, commit.unacknowledged.front());
+  commit.resend_deadline = context_.get_resend_deadline(commit.unacknowledged.front());
   commit.ListHook<Commit>::unlink();
   unacknowledged_.push_back(commit);
 }
 
-void RetainedCommits::handle_input(const Acknowledgement& acknowledgement) {
+void RetainedCommits::handle_acknowledgement(const Acknowledgement& acknowledgement) {
   Commit* found_commit = commits_.find_object(acknowledgement.attempt);
   if (found_commit == nullptr) return;
   Commit& commit = *found_commit;
@@ -53,7 +53,7 @@ void RetainedCommits::settle_commit(Commit& commit, Durability durability) {
     await_acknowledgements(commit);
     return;
   }
-  executor_.builder.append_record(CloseRecord{commit.id});
+  builder_.append_record(CloseRecord{commit.id});
   commits_.erase_object(commit);
 }
 
@@ -62,15 +62,16 @@ bool RetainedCommits::resend_decision(const AttemptId& attempt, ShardId particip
   if (commit == nullptr) return false;
   const CommitRecord& record = commit->record;
   if (std::count(record.participants.begin(), record.participants.end(), participant) == 0) return false;
-  context_.router.send_to_leader(participant, make_decision(record, executor_.shard, participant, true));
+  context_.router.send_to_leader(
+      participant, make_decision(record, builder_.get_shard(), participant, Decision::Kind::kCommit));
   return true;
 }
 
 void RetainedCommits::run_timers() {
-  while (!unacknowledged_.empty() && unacknowledged_.front().resend_deadline <= context_.now) {
+  while (!unacknowledged_.empty() && unacknowledged_.front().resend_deadline <= context_.clock.now) {
     Commit& commit = unacknowledged_.front();
     for (const ShardId participant : commit.unacknowledged) {
-      if (context_.directory.is_available(participant, context_.now))
+      if (context_.directory.is_available(participant, context_.clock.now))
         resend_decision(commit.record.attempt, participant);
     }
     schedule_resend(commit);

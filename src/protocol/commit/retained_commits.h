@@ -5,20 +5,22 @@
 #include <string>
 
 #include "protocol/commit/attempt_table.h"
-#include "protocol/execution/executor.h"
+#include "protocol/commit/context.h"
+#include "protocol/records/epoch_builder.h"
 
 namespace tideline {
 
 // Returns the message that tells `participant` about `record`.
-Decision make_decision(const CommitRecord& record, ShardId decider, ShardId participant, bool is_retained);
+Decision make_decision(const CommitRecord& record, ShardId decider, ShardId participant, Decision::Kind kind);
 
 class RetainedCommits {
  public:
-  explicit RetainedCommits(Executor& executor) : executor_(executor), context_(executor.context) {}
+  RetainedCommits(const CommitContext& context, EpochBuilder& builder)
+      : context_(context), builder_(builder) {}
 
   // `record` is open in the log under `id`.
   void retain_commit(RecordId id, const CommitRecord& record);
-  void handle_input(const Acknowledgement& acknowledgement);
+  void handle_acknowledgement(const Acknowledgement& acknowledgement);
   // Sends the commit of `attempt` to `participant`. Returns false if there is none that names it.
   bool resend_decision(const AttemptId& attempt, ShardId participant);
   void run_timers();
@@ -35,7 +37,7 @@ class RetainedCommits {
     RecordId id = 0;
     CommitRecord record;
     std::string results;
-    absl::InlinedVector<ShardId, 4> unacknowledged;
+    ShardList unacknowledged;
     Time resend_deadline;
   };
 
@@ -43,8 +45,8 @@ class RetainedCommits {
   void schedule_resend(Commit& commit);
   void settle_commit(Commit& commit, Durability durability);
 
-  Executor& executor_;
-  Context& context_;
+  const CommitContext& context_;
+  EpochBuilder& builder_;
   AttemptTable<Commit> commits_;
   // The commits that lack an acknowledgement, in about the order of their deadlines.
   IntrusiveList<Commit, Commit> unacknowledged_;

@@ -42,6 +42,7 @@ void DurabilityTracker::record_watermark(const Position& position) {
 }
 
 void DurabilityTracker::release_buckets(ShardState& state, EpochIndex begin, EpochIndex end) {
+  if (state.used_buckets.none()) return;
   for (EpochIndex offset = 1; offset <= std::min<EpochIndex>(end - begin, kBucketCount); ++offset) {
     const size_t index = (begin + offset) % kBucketCount;
     if (!state.used_buckets[index]) continue;
@@ -71,8 +72,6 @@ void DurabilityTracker::apply_announced_table(ShardState& state) {
   if (state.announced_table.term != state.term || state.final_table.term == state.term) return;
   state.final_table = std::exchange(state.announced_table, {});
   ++table_count_;
-  // A waiter is filed under one entry, and any of its other entries may just have been lost.
-  for (ShardState& shard : shards_) release_buckets(shard);
 }
 
 Durability DurabilityTracker::classify_other_term(const ShardState& state, const Position& position) {
@@ -122,6 +121,11 @@ void DurabilityTracker::enqueue_waiter(DurabilityWaiter& waiter) {
 
 void DurabilityTracker::notify_waiters(Time now) {
   now_ = now;
+  if (std::exchange(notified_table_count_, table_count_) != table_count_) {
+    // A waiter is filed under one entry, and any of its other entries may just have been lost. When a node
+    // fails, the tables of all its shards arrive together, and one pass serves them all.
+    for (ShardState& shard : shards_) release_buckets(shard);
+  }
   while (!ready_.empty()) {
     DurabilityWaiter& waiter = ready_.front();
     ready_.pop_front();

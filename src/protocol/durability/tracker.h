@@ -57,7 +57,7 @@ class DurabilityTracker {
   // on_settled is called from notify_waiters, never from watch_dependencies.
   void watch_dependencies(DurabilityWaiter& waiter);
   void notify_waiters(Time now);
-  bool has_notifications() const { return !ready_.empty(); }
+  bool has_notifications() const { return !ready_.empty() || notified_table_count_ != table_count_; }
 
   // Returns the highest index of `term` that is known to be durable through its watermark, or 0.
   EpochIndex get_watermark(ShardId shard, Term term) const;
@@ -106,6 +106,8 @@ class DurabilityTracker {
   // Waiters that must be classified again.
   WaiterList ready_;
   uint64_t table_count_ = 0;
+  // The value of table_count_ when all waiters were last classified.
+  uint64_t notified_table_count_ = 0;
   Time now_;
 };
 

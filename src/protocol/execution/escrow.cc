@@ -3,22 +3,20 @@
 namespace tideline {
 namespace {
 
-Interval widen_interval(const Interval& values, const DeltaSums& sums) {
-  return {values.low + sums.negative, values.high + sums.positive};
-}
-
 // Over every outcome of the undecided deltas, if the unconfirmed ones survive.
 Interval get_expected_values(const Key& key) {
-  const Int128 value = key.get_value().integer;
-  if (key.lock_state == nullptr || is_planted(PlantedBug::ignore_undecided_deltas)) return {value, value};
-  return widen_interval({value, value}, key.lock_state->undecided);
+  const Int128 value = key.versions.get_value().integer;
+  const Interval values{value, value};
+  if (is_planted(PlantedBug::ignore_undecided_deltas)) return values;
+  return key.locks == nullptr ? values : values.widen_interval(key.locks->get_undecided_sums());
 }
 
 // Over every outcome of the undecided and the unconfirmed deltas.
 Interval get_possible_values(const Key& key) {
   if (is_planted(PlantedBug::escrow_without_dependency)) return get_expected_values(key);
-  return widen_interval(get_expected_values(key),
-                        {.positive = -key.deltas.negative, .negative = -key.deltas.positive});
+  const DeltaSums& unconfirmed = key.versions.get_trailing_sums();
+  return get_expected_values(key).widen_interval(
+      {.positive = -unconfirmed.negative, .negative = -unconfirmed.positive});
 }
 
 }  // namespace
@@ -45,33 +43,21 @@ EscrowResult test_bounds(const Key& key, const Operation& add, const Interval& a
 }
 
 EscrowResult test_existence(const Key& key) {
-  if (key.get_exact_value().is_present()) return {};
-  if (key.delta_count > 0) return {.depends_on_deltas = true};
+  if (key.versions.get_exact_value().is_present()) return {};
+  if (key.versions.has_trailing_deltas()) return {.depends_on_deltas = true};
   if (key.is_locked_against(LockMode::kRead)) return {.is_undecided = true};
   return {.reject_reason = RejectReason::kMissingKey};
 }
 
 EscrowResult test_holders(Key& key, int64_t amount) {
-  if (key.lock_state == nullptr || key.lock_state->holders.empty() || amount == 0) return {};
-  LockState& state = *key.lock_state;
-  const auto fits = [&](const Interval& values) {
-    return amount < 0 ? values.low + amount >= state.floor : values.high + amount <= state.ceiling;
-  };
-  if (fits(get_possible_values(key))) return {};
-  // The cached limits may be those of holders that have left.
-  state.floor = state.holders.front().floor;
-  state.ceiling = state.holders.front().ceiling;
-  for (const Lock& holder : state.holders) {
-    state.floor = std::max(state.floor, holder.floor);
-    state.ceiling = std::min(state.ceiling, holder.ceiling);
-  }
-  if (fits(get_possible_values(key))) return {};
-  return {.is_undecided = !fits(get_expected_values(key)), .depends_on_deltas = true};
+  if (key.locks == nullptr || key.locks->permits_amount(get_possible_values(key), amount)) return {};
+  return {.is_undecided = !key.locks->permits_amount(get_expected_values(key), amount),
+          .depends_on_deltas = true};
 }
 
 bool fits_reservations(const Key& key, const Interval& allowed) {
-  return key.lock_state == nullptr ||
-         allowed.contains_interval(widen_interval(get_expected_values(key), key.lock_state->reserved));
+  return key.locks == nullptr ||
+         allowed.contains_interval(get_expected_values(key).widen_interval(key.locks->get_reserved_sums()));
 }
 
 }  // namespace tideline

@@ -1,17 +1,11 @@
 // Tests adds against every value that a key can take, so that they neither wait for nor depend on each other.
 #pragma once
 
+#include "model/answer.h"
 #include "model/transaction.h"
 #include "protocol/execution/overlay.h"
 
 namespace tideline {
-
-struct Interval {
-  Int128 low = INT64_MIN;
-  Int128 high = INT64_MAX;
-
-  bool contains_interval(const Interval& other) const { return low <= other.low && other.high <= high; }
-};
 
 struct EscrowResult {
   // The result turns on undecided deltas, so the add must wait.

@@ -1,101 +1,62 @@
-// Runs a piece's operations in order against the overlay, without changing it.
+// Runs a piece's operations in order against the overlay. It creates and loads the keys that it needs, but
+// takes no lock and changes no value: the result is an Evaluation, which the caller commits or discards.
 #pragma once
 
 #include <deque>
 #include <string>
-#include <vector>
 
 #include "protocol/execution/escrow.h"
-#include "protocol/execution/piece.h"
-#include "protocol/execution/write_sets.h"
+#include "protocol/execution/piece_loader.h"
+#include "protocol/execution/range_reader.h"
 
 namespace tideline {
 
 class Evaluator {
  public:
-  Evaluator(Context& context, ShardId shard, Overlay& overlay, WriteSets& write_sets, ScanLoader& scan_loader)
-      : context_(context),
-        shard_(shard),
-        overlay_(overlay),
-        write_sets_(write_sets),
-        scan_loader_(scan_loader) {}
+  // `digest_salt` is a secret other than 0, with which new request rows store their digests.
+  Evaluator(PieceLoader& loader, KeyObserver& observer, uint32_t digest_salt)
+      : loader_(loader), observer_(observer), digest_salt_(digest_salt), range_reader_(observer, accesses_) {}
 
-  // The result is valid until the next call, and while `piece` exists.
-  Evaluation& evaluate_piece(Piece& piece);
+  // The result is valid until the next call, and while `content` exists.
+  Evaluation& evaluate_piece(PieceContent& content, const LockPlan& lock_plan);
   // Invalidates the last evaluation, and frees the buffers that a large piece has grown.
   void release_large_buffers();
 
  private:
-  // What the piece does with one key.
-  struct Access {
-    LockMode get_mode() const {
-      if (has_put || (has_add && has_exact_access)) return LockMode::kWrite;
-      return has_add ? LockMode::kDelta : LockMode::kRead;
-    }
-
-    Key* key = nullptr;
-    bool has_add = false;
-    bool has_put = false;
-    bool has_exact_access = false;
-    bool is_acquired = false;
-    // If has_value, the value as the piece sees it now.
-    bool has_value = false;
-    Value value;
-    std::string* appended_bytes = nullptr;
-    // In LockMode::kDelta: the number and the total of the adds so far, and the values that they allow.
-    uint32_t add_count = 0;
-    int64_t amount = 0;
-    Interval allowed;
-  };
-
-  // Returns true if the piece has one partition, which nothing else uses.
-  bool bind_keys();
-
   // Each of the following that returns bool returns false if it has ended the evaluation.
   bool run_piece();
-  bool check_request_id();
-  bool resume_loads();
-  bool plan_accesses(LoadProgress start = {});
-  bool run_operation(PieceOperation& operation);
+  bool check_request_rows();
+  bool run_operation(const PieceOperation& operation);
+  bool read_value(const PieceOperation& operation, Access& access);
   bool run_exact_operation(const PieceOperation& operation, Access& access);
+  bool run_append(const PieceOperation& append, Access& access);
   bool run_delta(const PieceOperation& add, Access& access);
   bool apply_escrow_result(Key& key, const EscrowResult& result, uint16_t operation_index);
-  bool finish_accesses();
   bool run_stamped_put(const PieceOperation& put);
-  bool run_scan(PieceOperation& scan);
-  bool load_scans();
-  bool read_scanned_key(Key& key, Value& value);
+  bool run_scan(const PieceOperation& scan);
   bool add_result(const PieceOperation& read, std::string_view entries);
+  bool load_value(const PieceOperation& operation);
+  bool finish_accesses();
 
-  bool check_lock(Key& key, LockMode mode);
-  bool check_range_locks(const Key& key);
-  bool observe_exact_write(Key& key);
-  bool observe_deltas(Key& key);
-  bool check_speculation(Key& key, const WriteSet& set);
-  void observe_shards();
-
-  bool block_piece(Evaluation::Status status, Key& key, LockMode mode = LockMode::kWrite);
-  bool reject_piece(RejectReason reason, uint16_t operation_index);
   void append_effect(const Key& key, Effect effect);
-  Access* find_access(const Key& key);
-  Access& get_access(Key& key);
 
-  Context& context_;
-  const ShardId shard_;
-  Overlay& overlay_;
-  WriteSets& write_sets_;
-  ScanLoader& scan_loader_;
+  PieceLoader& loader_;
+  KeyObserver& observer_;
+  const uint32_t digest_salt_;
+  AccessTable accesses_;
+  RangeReader range_reader_;
 
-  Piece* piece_ = nullptr;
-  Evaluation evaluation_;
-  std::vector<Access> accesses_;
+  // The state of the evaluation in progress.
+  PieceContent* content_ = nullptr;
+  bool takes_locks_ = false;
+  Evaluation* evaluation_ = nullptr;
   EffectWriter effects_;
   std::string results_;
-  std::string entries_;
+  std::string entry_;
   // The values that appends have built.
   std::deque<std::string> appended_values_;
   size_t appended_byte_count_ = 0;
-  bool has_checked_scans_ = false;
+  size_t read_byte_count_ = 0;
 };
 
 }  // namespace tideline

@@ -1,30 +1,57 @@
 #include "protocol/execution/executor.h"
 
+#include "base/check.h"
+
 namespace tideline {
 
-Answer Executor::commit_evaluation(Evaluation& evaluation, bool is_write, bool stores_outcome,
-                                   uint64_t touched_shards) {
-  // Even a transaction without a record takes a position, which proves that this was still the leader.
-  if (is_write || !is_planted(PlantedBug::read_without_epoch))
-    evaluation.dependencies.add_position(builder.take_position());
-  if (is_write && evaluation.status == Evaluation::Status::kExecuted) {
-    if (evaluation.verdict.outcome == Outcome::kCommitted)
-      evaluation.verdict.stamp = builder.create_stamp(context.wall_clock);
-    WritesRecord record{.dependencies = evaluation.dependencies,
-                        .verdict = evaluation.verdict,
-                        .effects = evaluation.effects};
-    if (!stores_outcome) record.verdict.results = {};
-    write_sets.install_writes(record, evaluation.sole_use.has_value() ? &*evaluation.sole_use : nullptr,
-                              touched_shards);
+Executor::Executor(const ProtocolOptions& options, WorkerClock& clock, const Directory& directory,
+                   DurabilityTracker& tracker, Counters& counters, StoreReader& reader, EpochBuilder& builder,
+                   uint32_t digest_salt)
+    : options_(options),
+      clock_(clock),
+      builder_(builder),
+      overlay_(reader),
+      write_sets_(clock, tracker, counters, overlay_, builder),
+      scan_loader_(reader),
+      piece_loader_(overlay_, reader, scan_loader_),
+      observer_(builder.get_shard(), options, clock, tracker, directory, overlay_),
+      evaluator_(piece_loader_, observer_, digest_salt),
+      scheduler_(options, clock, directory, counters, overlay_, evaluator_) {}
+
+void Executor::submit_piece(std::unique_ptr<Piece> piece, Time start_time, Time deadline) {
+  piece_loader_.prefetch_rows(piece->content);
+  uint64_t counted_hash = 0;
+  for (const PieceOperation& operation : piece->content.operations) {
+    if (!operation.is_exact() || operation.partition_name.stored_hash == counted_hash) continue;
+    counted_hash = operation.partition_name.stored_hash;
+    hot_partitions_.record_exact_access(counted_hash);
   }
-  return {.is_final = true, .verdict = evaluation.verdict, .is_duplicate = evaluation.is_duplicate};
+  scheduler_.submit_piece(std::move(piece), start_time, deadline);
+}
+
+void Executor::order_evaluation(Evaluation& evaluation) {
+  if (is_planted(PlantedBug::read_without_epoch)) return;
+  // The epoch of this position becomes durable only if this replica is still the leader.
+  evaluation.dependencies.add_position(builder_.take_position());
+}
+
+void Executor::commit_evaluation(Evaluation& evaluation, bool stores_results, uint64_t touched_shards) {
+  TIDELINE_CHECK(evaluation.status == Evaluation::Status::kExecuted);
+  evaluation.dependencies.add_position(builder_.take_position());
+  if (evaluation.verdict.outcome == Outcome::kCommitted)
+    evaluation.verdict.stamp = builder_.create_stamp(clock_.wall_clock);
+  WritesRecord record{
+      .dependencies = evaluation.dependencies, .verdict = evaluation.verdict, .effects = evaluation.effects};
+  if (!stores_results) record.verdict.results = {};
+  write_sets_.install_writes(record, evaluation.sole_use.has_value() ? &*evaluation.sole_use : nullptr,
+                             touched_shards);
 }
 
 void Executor::finish_read(ReadCompleted& read) {
-  if (const KeyRef key = overlay.finish_load(read); key.get() != nullptr) {
-    write_sets.on_key_loaded(*key);
-  } else {
-    scan_loader.finish_load(read);
+  if (const KeyRef key = overlay_.finish_load(read); key.get() != nullptr) {
+    write_sets_.on_key_loaded(*key);
+  } else if (Key* range_key = scan_loader_.finish_load(read)) {
+    overlay_.notify_waiters(*range_key);
   }
 }
 

@@ -1,55 +1,86 @@
-// The execution state of one shard's leader during one term.
+// Executes transactions at one shard's leader during one term. It owns the overlay, with all its locks and
+// unresolved writes, and the pieces that wait.
 #pragma once
 
-#include "protocol/execution/evaluator.h"
+#include "protocol/execution/hot_partitions.h"
+#include "protocol/execution/lock_set.h"
 #include "protocol/execution/scheduler.h"
+#include "protocol/execution/write_sets.h"
 
 namespace tideline {
 
-struct Executor {
-  // `position` and `header` are those of the term's first epoch.
-  Executor(Context& context, ShardStore& store, const Position& position, const EpochHeader& header)
-      : context(context),
-        store(store),
-        shard(position.shard),
-        term(position.term),
-        first_index(position.index),
-        builder(position, header),
-        overlay(context, store),
-        write_sets(context, overlay, builder),
-        scan_loader(context, store, overlay),
-        evaluator(context, shard, overlay, write_sets, scan_loader),
-        scheduler(context, overlay, evaluator, hot_partitions) {}
+class Executor {
+ public:
+  // Records go into the open epoch of `builder`. `digest_salt` is as in Evaluator.
+  Executor(const ProtocolOptions& options, WorkerClock& clock, const Directory& directory,
+           DurabilityTracker& tracker, Counters& counters, StoreReader& reader, EpochBuilder& builder,
+           uint32_t digest_salt);
 
-  // Orders a transaction here and now. If `is_write`, it stamps evaluation.verdict and installs the effects.
-  // Afterwards the verdict holds once evaluation.dependencies is durable.
-  Answer commit_evaluation(Evaluation& evaluation, bool is_write, bool stores_outcome,
-                           uint64_t touched_shards);
-  void finish_read(ReadCompleted& read);
-  // Return the work that this leader holds in memory, without and with the pieces that have not run.
-  size_t get_executed_bytes() const {
-    return unapplied_bytes + builder.get_size() + write_sets.get_memory_bytes();
+  // The piece is postponed until `start_time`, and aborted at `deadline`.
+  void submit_piece(std::unique_ptr<Piece> piece, Time start_time, Time deadline);
+  void submit_piece(std::unique_ptr<Piece> piece) {
+    submit_piece(std::move(piece), clock_.now, clock_.now + options_.lock_timeout);
   }
-  size_t get_backlog_bytes() const { return get_executed_bytes() + scheduler.get_piece_bytes(); }
+  // Destroys the waiting pieces for which `take_piece` returns true.
+  void remove_pieces(absl::FunctionRef<bool(Piece&)> take_piece) { scheduler_.remove_pieces(take_piece); }
 
-  Context& context;
-  ShardStore& store;
-  const ShardId shard;
-  const Term term;
-  const EpochIndex first_index;
-  // Replication is slower than the links explain.
-  bool is_lagging = false;
-  // The log has a standing queue, and the followers do not make up for it.
-  bool is_disk_saturated = false;
-  size_t unapplied_bytes = 0;
+  // Orders an evaluation that writes nothing here and now. Its verdict holds once its dependencies are
+  // durable.
+  void order_evaluation(Evaluation& evaluation);
+  // Like order_evaluation, but also stamps the verdict and installs the effects. `touched_shards` has
+  // get_shard_bit of each shard of the transaction.
+  void commit_evaluation(Evaluation& evaluation, bool stores_results, uint64_t touched_shards);
+  // Takes the locks of `effects`, whose bytes must outlive `locks`.
+  void take_locks(std::optional<LockSet>& locks, const EffectList& effects, std::optional<SoleUse> sole_use,
+                  const LockOwner& owner) {
+    locks.emplace(overlay_, effects, std::move(sole_use), owner);
+  }
+  // Installs the writes of a prepared piece, which still holds `locks`.
+  void install_writes(WritesRecord& record, const LockSet& locks, uint64_t touched_shards) {
+    write_sets_.install_writes(record, locks.get_sole_use(), touched_shards);
+  }
 
-  EpochBuilder builder;
-  Overlay overlay;
-  WriteSets write_sets;
-  ScanLoader scan_loader;
-  Evaluator evaluator;
-  HotPartitions hot_partitions;
-  Scheduler scheduler;
+  // For a new leader: installs an open record.
+  void restore_record(RecordId id, const WritesRecord& record) { write_sets_.restore_record(id, record); }
+  // For a new leader: installs a row that is resolved in the epoch `index`, which is not applied yet.
+  void restore_resolved_row(const RowKey& key, const Value& value, EpochIndex index) {
+    write_sets_.restore_resolved_row(key, value, index);
+  }
+
+  void finish_read(ReadCompleted& read);
+  // The store has applied the epochs up to `applied_index`, so their writes can leave the overlay.
+  void evict_writes(EpochIndex applied_index) {
+    write_sets_.evict_writes(scan_loader_.advance_eviction_index(applied_index));
+  }
+  void run_timers() { scheduler_.run_timers(); }
+  void run_pieces() {
+    write_sets_.resolve_queued_sets();
+    scheduler_.run_pieces();
+  }
+  bool has_work() const { return scheduler_.has_work() || write_sets_.has_queued_sets(); }
+  // Returns the list to publish, if one is due.
+  std::optional<HotPartitionList> take_hot_partitions() {
+    return hot_partitions_.take_list(builder_.get_shard(), clock_.now, options_.heartbeat_interval);
+  }
+
+  // Returns the memory of the open epoch and of the writes in the overlay.
+  size_t get_executed_bytes() const { return builder_.get_size() + write_sets_.get_memory_bytes(); }
+  size_t get_piece_bytes() const { return scheduler_.get_piece_bytes(); }
+  uint64_t get_piece_count() const { return scheduler_.get_piece_count(); }
+  uint64_t get_unresolved_count() const { return write_sets_.get_unresolved_count(); }
+
+ private:
+  const ProtocolOptions& options_;
+  const WorkerClock& clock_;
+  EpochBuilder& builder_;
+  Overlay overlay_;
+  WriteSets write_sets_;
+  ScanLoader scan_loader_;
+  PieceLoader piece_loader_;
+  KeyObserver observer_;
+  Evaluator evaluator_;
+  HotPartitions hot_partitions_;
+  Scheduler scheduler_;
 };
 
 }  // namespace tideline

@@ -13,9 +13,9 @@ constexpr size_t kMaxPublishedCount = 64;
 
 }  // namespace
 
-void HotPartitions::on_heartbeat(Context& context, ShardId shard) {
-  if (context.now < next_period_ || (!has_counts_ && !has_published_partitions_)) return;
-  next_period_ = context.now + kPeriod - context.options.heartbeat_interval / 2;
+std::optional<HotPartitionList> HotPartitions::take_list(ShardId shard, Time now, Duration call_interval) {
+  if (now < next_period_ || (!has_counts_ && !has_published_partitions_)) return std::nullopt;
+  next_period_ = now + kPeriod - call_interval / 2;
   HotPartitionList list{.shard = shard};
   has_counts_ = false;
   for (Slot& slot : slots_) {
@@ -29,8 +29,8 @@ void HotPartitions::on_heartbeat(Context& context, ShardId shard) {
     return left.exact_accesses_per_second > right.exact_accesses_per_second;
   });
   list.partitions.resize(std::min(list.partitions.size(), kMaxPublishedCount));
-  if (has_published_partitions_ || !list.partitions.empty()) context.outbox.broadcast_message(list);
-  has_published_partitions_ = !list.partitions.empty();
+  const bool had_partitions = std::exchange(has_published_partitions_, !list.partitions.empty());
+  return had_partitions || has_published_partitions_ ? std::optional(std::move(list)) : std::nullopt;
 }
 
 }  // namespace tideline

@@ -3,8 +3,9 @@
 
 #include <array>
 #include <bit>
+#include <optional>
 
-#include "protocol/context.h"
+#include "protocol/messaging/messages.h"
 
 namespace tideline {
 
@@ -17,8 +18,9 @@ class HotPartitions {
     slot.count += slot.partition_hash == partition_hash ? 1 : -1;
     has_counts_ = true;
   }
-  // Publishes the hot partitions and decays the counts, once per period.
-  void on_heartbeat(Context& context, ShardId shard);
+  // Called every `call_interval`. Once per period, it decays the counts and returns the list to publish,
+  // unless that is empty and so was the last one.
+  std::optional<HotPartitionList> take_list(ShardId shard, Time now, Duration call_interval);
 
  private:
   struct Slot {

@@ -21,6 +21,7 @@ std::pair<KeySpace, LockMode> get_lock_type(EffectKind kind) {
     case EffectKind::kStampedPut:
       return {KeySpace::kPrefix, LockMode::kDelta};
     case EffectKind::kRequest:
+    case EffectKind::kUnsaltedRequest:
       break;
   }
   return {KeySpace::kRequest, LockMode::kWrite};
@@ -28,15 +29,11 @@ std::pair<KeySpace, LockMode> get_lock_type(EffectKind kind) {
 
 }  // namespace
 
-LockSet::LockSet(Overlay& overlay, const EffectList& effects, std::optional<SoleUse> sole_use, uint64_t age,
-                 Time expected_release)
-    : overlay_(overlay),
-      effects_(effects),
-      sole_use_(std::move(sole_use)),
-      age_(age),
-      expected_release_(expected_release) {
+LockSet::LockSet(Overlay& overlay, const EffectList& effects, std::optional<SoleUse> sole_use,
+                 const LockOwner& owner)
+    : overlay_(overlay), effects_(effects), sole_use_(std::move(sole_use)), owner_(owner) {
   if (sole_use_.has_value()) {
-    overlay.defer_keys(*this, sole_use_->partition_hash);
+    overlay.defer_keys(*this, *sole_use_);
   } else {
     create_keys();
   }
@@ -44,37 +41,31 @@ LockSet::LockSet(Overlay& overlay, const EffectList& effects, std::optional<Sole
 
 void LockSet::create_keys() {
   locks_.reserve(effects_.count);
-  TIDELINE_CHECK(visit_effects(effects_, [&](const Effect& effect, uint64_t partition_hash) {
+  const bool is_valid = visit_effects(effects_, [&](const Effect& effect, uint64_t partition_hash) {
     const auto [space, mode] = get_lock_type(effect.kind);
     if (mode == LockMode::kRead && is_planted(PlantedBug::skip_read_locks)) return;
-    Lock& lock = locks_.emplace_back();
-    lock.key = Overlay::get_key(overlay_.get_partition(effect.partition, partition_hash), space,
-                                space == KeySpace::kRanges ? "" : effect.item);
-    lock.set = this;
-    lock.mode = mode;
-    lock.amount = effect.amount;
-    // The interval of the key includes this lock's own amount, which its bounds do not.
-    lock.floor = Int128{effect.min_before} + std::min<int64_t>(effect.amount, 0);
-    lock.ceiling = Int128{effect.max_before} + std::max<int64_t>(effect.amount, 0);
-    lock.begin_item = effect.item;
-    lock.end_item = effect.end_item;
-
-    LockState& state = lock.key->get_lock_state();
-    state.floor = state.holders.empty() ? lock.floor : std::max(state.floor, lock.floor);
-    state.ceiling = state.holders.empty() ? lock.ceiling : std::min(state.ceiling, lock.ceiling);
-    state.holders.push_back(lock);
-    ++state.counts[static_cast<size_t>(mode)];
-    state.undecided.add_amount(lock.amount);
-  }));
+    KeyRef key =
+        Overlay::find_or_create_key(overlay_.find_or_create_partition(effect.partition, partition_hash),
+                                    space, space == KeySpace::kRanges ? "" : effect.item);
+    KeyLocks& key_locks = key->find_or_create_locks();
+    // The key's possible values include this lock's own amount, which its bounds do not.
+    const Interval permitted_values{Int128{effect.min_before} + std::min<int64_t>(effect.amount, 0),
+                                    Int128{effect.max_before} + std::max<int64_t>(effect.amount, 0)};
+    locks_.push_back({std::move(key),
+                      {.owner = &owner_,
+                       .mode = mode,
+                       .amount = effect.amount,
+                       .permitted_values = permitted_values,
+                       .range = ItemRange::make_range(effect.item, effect.end_item)}});
+    key_locks.add_holder(locks_.back().lock);
+  });
+  TIDELINE_CHECK(is_valid);
 }
 
 LockSet::~LockSet() {
-  for (Lock& lock : locks_) {
-    LockState& state = *lock.key->lock_state;
-    lock.unlink();
-    --state.counts[static_cast<size_t>(lock.mode)];
-    state.undecided.remove_amount(lock.amount);
-    overlay_.notify_waiters(*lock.key);
+  for (auto& [key, lock] : locks_) {
+    key->locks->remove_holder(lock);
+    overlay_.notify_waiters(*key);
   }
 }
 

@@ -8,107 +8,84 @@ namespace {
 void link_write(KeyRef key, Write& write) {
   write.key = std::move(key);
   if (write.is_resolved) {
-    write.key->set_owned_base(write.value);
+    write.key->versions.set_base(write.value);
   } else {
-    write.key->writes.push_back(write);
-    write.key->count_write(write);
+    write.key->versions.append_write(write);
   }
 }
 
 }  // namespace
 
-void Key::count_write(const Write& write) {
-  if (write.is_delta) {
-    ++delta_count;
-    deltas.add_amount(write.value.integer);
-    return;
-  }
-  last_exact_write = &write;
-  delta_count = 0;
-  deltas = {};
-  delta_summary.reset();
-}
-
-void Key::set_owned_base(const Value& value) {
-  base = value;
-  base_write = nullptr;
-  is_loaded = true;
-  if (value.bytes.empty()) {
-    base.bytes = {};
-    return;
-  }
-  base_bytes = std::make_unique<std::string>(value.bytes);
-  base.bytes = *base_bytes;
-}
-
-void Overlay::prefetch_key(const RowKey& key, bool will_load) {
-  deferred_keys_.prefetch_entry(key.partition_hash);
-  if (will_load) store_.prefetch_row(key);
-}
-
-Partition& Overlay::get_partition(std::string_view name, uint64_t hash) {
-  if (last_partition_ != nullptr && last_partition_->hash == hash && last_partition_->get_name() == name)
+Partition& Overlay::find_or_create_partition(std::string_view name, uint64_t stored_hash) {
+  if (last_partition_ != nullptr && last_partition_->stored_hash == stored_hash &&
+      last_partition_->get_name() == name) {
     return *last_partition_;
-  last_partition_ =
-      partitions_.find_object(hash, [&](const Partition& other) { return other.get_name() == name; });
+  }
+  return find_or_create_partition(PartitionName(name, stored_hash));
+}
+
+Partition& Overlay::find_or_create_partition(const PartitionName& name) {
+  last_partition_ = partitions_.find_object(
+      name.table_hash, [&](const Partition& other) { return other.get_name() == name.name; });
   if (last_partition_ != nullptr) return *last_partition_;
   auto created = std::make_unique_for_overwrite<Partition>();
   Partition& partition = *created;
   partition.overlay = this;
-  partition.hash = hash;
-  partition.name.assign_bytes(name);
-  partitions_.insert_object(hash, std::move(created));
+  partition.stored_hash = name.stored_hash;
+  partition.table_hash = name.table_hash;
+  partition.name.assign_bytes(name.name);
+  partitions_.insert_object(name.table_hash, std::move(created));
   last_partition_ = &partition;
   // If the entry belongs to another partition with this hash, creating its keys does no harm.
-  DeferredKeys* keys = take_deferred_keys(hash);
-  if (keys != nullptr && !is_planted(PlantedBug::drop_deferred_keys)) keys->create_keys();
+  DeferredKeys* keys = take_deferred_keys(name.table_hash);
+  if (is_planted(PlantedBug::drop_deferred_keys)) return partition;
+  if (keys != nullptr) keys->create_keys();
   return partition;
 }
 
-DeferredKeys* Overlay::take_deferred_keys(uint64_t partition_hash) {
-  DeferredKeys* keys = deferred_keys_.find_object(partition_hash, [](const DeferredKeys&) { return true; });
-  if (keys != nullptr) deferred_keys_.extract_object(partition_hash, *keys)->overlay_ = nullptr;
+DeferredKeys* Overlay::take_deferred_keys(uint64_t table_hash) {
+  DeferredKeys* keys = deferred_keys_.find_object(table_hash, [](const DeferredKeys&) { return true; });
+  if (keys != nullptr) deferred_keys_.extract_object(table_hash, *keys)->overlay_ = nullptr;
   return keys;
 }
 
-void Overlay::defer_keys(DeferredKeys& keys, uint64_t partition_hash) {
-  take_deferred_keys(partition_hash);
-  deferred_keys_.insert_object(partition_hash, &keys);
+void Overlay::defer_keys(DeferredKeys& keys, const SoleUse& sole_use) {
+  take_deferred_keys(sole_use.table_hash);
+  deferred_keys_.insert_object(sole_use.table_hash, &keys);
   keys.overlay_ = this;
-  keys.partition_hash_ = partition_hash;
+  keys.table_hash_ = sole_use.table_hash;
 }
 
 void Overlay::add_write(const RowKey& key, Write& write) {
-  Partition& partition = get_partition(key.partition, key.partition_hash);
+  Partition& partition = find_or_create_partition(key.partition, key.partition_hash);
   if (key.kind == RowKind::kStampedItem &&
       partition.keys.find({KeySpace::kItem, key.item}) == partition.keys.end()) {
     const std::string_view prefix = key.item.substr(0, key.item.size() - kStampSuffixBytes);
     copy_bytes(write.stamp_suffix.data(), key.item.substr(prefix.size()));
     write.is_unindexed = true;
-    write.key = get_key(partition, KeySpace::kPrefix, prefix);
-    write.key->writes.push_back(write);
+    write.key = find_or_create_key(partition, KeySpace::kPrefix, prefix);
+    write.key->unindexed_rows.push_back(write);
   } else {
-    link_write(
-        get_key(partition, key.kind == RowKind::kRequest ? KeySpace::kRequest : KeySpace::kItem, key.item),
-        write);
+    const KeySpace space = key.kind == RowKind::kRequest ? KeySpace::kRequest : KeySpace::kItem;
+    link_write(find_or_create_key(partition, space, key.item), write);
   }
 }
 
 void Overlay::index_stamped_rows(Key& prefix_key) {
   const KeyRef reference(prefix_key);
-  IntrusiveList<Write, Write> writes;
-  writes.swap(prefix_key.writes);
-  while (!writes.empty()) {
-    Write& write = writes.front();
-    writes.pop_front();
+  VersionChain::VersionList rows;
+  rows.swap(prefix_key.unindexed_rows);
+  while (!rows.empty()) {
+    auto& write = static_cast<Write&>(rows.front());
+    rows.pop_front();
     write.is_unindexed = false;
     const std::string item =
         std::string(prefix_key.get_item()).append(write.stamp_suffix.data(), kStampSuffixBytes);
-    link_write(get_key(*prefix_key.partition, KeySpace::kItem, item), write);
+    link_write(find_or_create_key(*prefix_key.partition, KeySpace::kItem, item), write);
   }
 }
 
-KeyRef Overlay::get_key(Partition& partition, KeySpace space, std::string_view item) {
+KeyRef Overlay::find_or_create_key(Partition& partition, KeySpace space, std::string_view item) {
   if (space == KeySpace::kItem && item.size() >= kStampSuffixBytes) {
     const auto prefix_key =
         partition.keys.find({KeySpace::kPrefix, item.substr(0, item.size() - kStampSuffixBytes)});
@@ -135,21 +112,19 @@ void Overlay::erase_key(Key& key) {
   if (!partition.keys.empty()) return;
   Overlay& overlay = *partition.overlay;
   if (overlay.last_partition_ == &partition) overlay.last_partition_ = nullptr;
-  overlay.partitions_.extract_object(partition.hash, partition);
+  overlay.partitions_.extract_object(partition.table_hash, partition);
 }
 
 bool Overlay::load_key(Key& key) {
-  if (key.is_loaded || key.is_loading) return key.is_loaded;
+  if (key.versions.has_base() || key.is_loading) return key.versions.has_base();
   const RowKey row_key{key.space == KeySpace::kRequest ? RowKind::kRequest : RowKind::kItem,
-                       key.partition->get_name(), key.get_item(), key.partition->hash};
-  if (const std::optional<Value> value = store_.read_cached(row_key)) {
-    key.set_owned_base(*value);
+                       key.partition->get_name(), key.get_item(), key.partition->stored_hash};
+  if (const std::optional<Value> value = reader_.read_cached(row_key)) {
+    key.versions.set_base(*value);
     return true;
   }
   key.is_loading = true;
-  ++context_.counters.store_reads;
-  loads_.emplace(context_.next_read_id, KeyRef(key));
-  store_.start_read(context_.next_read_id++, row_key);
+  loads_.emplace(reader_.start_read(row_key), KeyRef(key));
   return false;
 }
 
@@ -160,23 +135,19 @@ KeyRef Overlay::finish_load(const ReadCompleted& read) {
   Value value;
   TIDELINE_CHECK(decode(read.bytes, value));
   // A write that resolved during the read is newer than its result.
-  if (!key.is_loaded) key.set_owned_base(value);
+  if (!key.versions.has_base()) key.versions.set_base(value);
   key.is_loading = false;
   notify_waiters(key);
   return std::move(entry.mapped());
 }
 
 void Overlay::notify_waiters(Key& key) {
-  LockState* state = key.lock_state.get();
-  if (state == nullptr || state->is_notified || (state->waiters.empty() && state->exact_waiters.empty()))
-    return;
-  state->is_notified = true;
-  notified_keys_.emplace_back(key);
+  if (key.locks != nullptr && key.locks->record_change()) notified_keys_.emplace_back(key);
 }
 
-std::vector<KeyRef> Overlay::take_notified_keys() {
-  for (const KeyRef& key : notified_keys_) key->lock_state->is_notified = false;
-  return std::exchange(notified_keys_, {});
+void Overlay::take_waiters(WaiterList& ready) {
+  for (const KeyRef& key : notified_keys_) key->locks->take_waiters(ready);
+  notified_keys_.clear();
 }
 
 }  // namespace tideline

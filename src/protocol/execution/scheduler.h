@@ -1,5 +1,13 @@
-// Decides when each piece runs. A blocked piece waits for its key, or aborts by wait-die if its transaction
-// holds locks elsewhere. While it waits it drains the partition, so that a stream of deltas cannot starve it.
+// Decides when each piece runs. The rules affect speed and fairness only; the evaluator tests the locks.
+//
+//  - A blocked piece waits for its key, and is queued on all its keys (lock_queue.h).
+//  - A piece that would take a lock first waits behind the oldest queued piece that it would delay, but only
+//    once. So readers and writers of a hot key alternate in batches.
+//  - Wait-die prevents deadlocks: a piece whose transaction holds locks elsewhere waits only for holders that
+//  it
+//    outranks, and behind a queued piece only for a limited time. Otherwise it aborts, and its origin
+//    retries.
+//  - A piece that waits for an overdue holder leaves the queues, so that a fault delays nobody else.
 #pragma once
 
 #include <absl/functional/function_ref.h>
@@ -8,55 +16,60 @@
 #include <vector>
 
 #include "protocol/execution/evaluator.h"
-#include "protocol/execution/hot_partitions.h"
+#include "protocol/execution/lock_queue.h"
 
 namespace tideline {
 
 class Scheduler {
  public:
-  Scheduler(Context& context, Overlay& overlay, Evaluator& evaluator, HotPartitions& hot_partitions)
-      : context_(context), overlay_(overlay), evaluator_(evaluator), hot_partitions_(hot_partitions) {}
+  Scheduler(const ProtocolOptions& options, WorkerClock& clock, const Directory& directory,
+            Counters& counters, Overlay& overlay, Evaluator& evaluator)
+      : options_(options),
+        clock_(clock),
+        directory_(directory),
+        counters_(counters),
+        overlay_(overlay),
+        evaluator_(evaluator) {}
   ~Scheduler();
 
-  // The piece is first evaluated by run_pieces, which gives its prefetches time to complete.
-  void submit_piece(std::unique_ptr<Piece> piece);
+  // The piece is first evaluated by run_pieces, which gives its prefetches time to complete. It is postponed
+  // until `start_time`, and aborted at `deadline`.
+  void submit_piece(std::unique_ptr<Piece> piece, Time start_time, Time deadline);
   void run_pieces();
   void run_timers();
-  // Aborts the waiting pieces whose send `is_cancelled`.
-  void cancel_pieces(absl::FunctionRef<bool(const SendAddress&)> is_cancelled);
-  // Sends the pieces that have not run to the shard's next leader.
-  void forward_pieces();
+  // Destroys the pieces for which `take_piece` returns true.
+  void remove_pieces(absl::FunctionRef<bool(Piece&)> take_piece);
 
-  bool has_work() const { return !ready_.empty() || overlay_.has_notified_keys(); }
+  bool has_work() const { return !arrived_.empty() || !woken_.empty() || overlay_.has_notified_keys(); }
   uint64_t get_piece_count() const { return piece_count_; }
   size_t get_piece_bytes() const { return piece_bytes_; }
 
  private:
-  void wake_waiters(Key& key, WaiterList& woken);
+  void run_woken_pieces();
   void run_piece(Piece& piece);
-  void wait_for_key(Piece& piece, const Evaluation& evaluation);
+  // Returns false if `piece`, which is not blocked, may run now.
   bool postpone_piece(Piece& piece, Evaluation& evaluation);
+  void wait_for_key(Piece& piece, const Evaluation& evaluation);
+  void wait_for_holders(Piece& piece, const Evaluation& evaluation);
+  WaitState& begin_wait(Piece& piece, Cause timeout_cause, Time wakeup_time);
+  void abort_on_conflict(Piece& piece, Time conflict_end);
   void destroy_piece(Piece& piece);
 
-  void join_drain(Piece& piece, Key& blocker);
-  void leave_drains(Piece& piece);
-  // Starts a drain for the holders of `key`, unless one is active or a holder is overdue.
-  void renew_drain(Key& key);
-  bool is_active(const Drain& drain) const;
-  void release_postponed_pieces(Drain& drain);
-
-  Context& context_;
+  const ProtocolOptions& options_;
+  WorkerClock& clock_;
+  const Directory& directory_;
+  Counters& counters_;
   Overlay& overlay_;
   Evaluator& evaluator_;
-  HotPartitions& hot_partitions_;
 
-  // Owns all pieces, in order of arrival.
+  // Owns all pieces.
   IntrusiveList<Piece, Piece> pieces_;
   uint64_t piece_count_ = 0;
   size_t piece_bytes_ = 0;
-  WaiterList ready_;
-  // One key of each partition with postponed pieces.
-  std::vector<KeyRef> postponing_keys_;
+  // The pieces to evaluate for the first time, and again.
+  WaiterList arrived_;
+  WaiterList woken_;
+  IntrusiveMultiset<WaitState> timers_;
 };
 
 }  // namespace tideline

@@ -5,9 +5,6 @@
 namespace tideline {
 namespace {
 
-// With fewer deltas, merging them on every read costs less than caching the result.
-constexpr uint32_t kMinSummarizedDeltaCount = 8;
-
 // The sets whose cache misses overlap in an eviction.
 constexpr size_t kEvictionBatchSize = 16;
 
@@ -15,46 +12,19 @@ void prefetch_writes(const WriteSet& set) {
   prefetch_bytes(set.writes.data(), std::min<size_t>(set.writes.size(), 4) * sizeof(Write));
 }
 
-bool follows_last_exact_write(const Write& write) {
-  const Write* exact_write = write.key->last_exact_write;
-  return exact_write == nullptr || exact_write->set->record < write.set->record;
-}
-
-void recount_writes(Key& key) {
-  key.last_exact_write = nullptr;
-  key.delta_count = 0;
-  key.deltas = {};
-  for (const Write& write : key.writes) key.count_write(write);
-}
-
-// A key's writes reach the store in log order. Only a delta may pass, and only other deltas.
-bool is_next_to_resolve(const Write& write) {
-  const Key& key = *write.key;
-  if (write.is_unindexed) return true;
-  if (!write.is_delta) return &key.writes.front() == &write || is_planted(PlantedBug::resolve_out_of_order);
-  if (key.last_exact_write == nullptr) return true;
-  if (follows_last_exact_write(write)) return false;
-  for (auto earlier = key.writes.begin(); &*earlier != &write; ++earlier) {
-    if (!earlier->is_delta) return false;
-  }
-  return true;
-}
-
 }  // namespace
 
 WriteSet::WriteSet(WriteSets& owner, RecordId record, size_t effect_bytes)
-    : owner(owner),
-      memory_bytes(static_cast<uint32_t>(sizeof(WriteSet) + effect_bytes)),
-      record(record),
-      installed_at(owner.context_.now) {
+    : owner(owner), memory_bytes(static_cast<uint32_t>(sizeof(WriteSet) + effect_bytes)) {
+  this->record = record;
+  installed_at = owner.clock_.now;
   owner.memory_bytes_ += memory_bytes;
 }
 
 WriteSet::~WriteSet() {
   owner.memory_bytes_ -= memory_bytes;
   for (Write& write : writes) {
-    Key& key = *write.key;
-    if (key.base_write == &write && key.reference_count > 1) key.set_owned_base(write.value);
+    if (write.key->reference_count > 1) write.key->versions.release_write(write);
     write.unlink();
   }
 }
@@ -62,7 +32,7 @@ WriteSet::~WriteSet() {
 void WriteSet::on_settled(Durability durability) { owner.settle_set(*this, durability); }
 
 void WriteSet::create_keys() {
-  const ArenaBytes<WriteSet> encoding = std::move(bytes);
+  const ArenaBytes<WriteSet> encoding = std::move(deferred_encoding);
   Verdict verdict;
   EffectList effects;
   TIDELINE_CHECK(decode(encoding.get_view(), verdict, effects));
@@ -77,14 +47,14 @@ WriteSets::~WriteSets() {
 void WriteSets::install_writes(WritesRecord& record, const SoleUse* sole_use, uint64_t touched_shards) {
   auto set = std::make_unique<WriteSet>(*this, builder_.get_next_record_id(), record.effects.bytes.size());
   set->touched_shards = touched_shards;
-  const bool is_lost = context_.tracker.prune_vector(record.dependencies) == Durability::kLost;
+  const bool is_lost = tracker_.prune_vector(record.dependencies) == Durability::kLost;
   if (!is_lost && sole_use != nullptr && record.verdict.outcome == Outcome::kCommitted) {
     buffer_.clear();
     append_encoded(buffer_, record.verdict, record.effects);
-    set->bytes = ArenaBytes<WriteSet>(buffer_.get_view());
+    set->deferred_encoding = ArenaBytes<WriteSet>(buffer_.get_view());
     buffer_.clear();
     set->delta_results = sole_use->delta_results;
-    overlay_.defer_keys(*set, sole_use->partition_hash);
+    overlay_.defer_keys(*set, *sole_use);
   } else if (!is_lost) {
     create_writes(*set, record.effects, record.verdict);
   }
@@ -102,8 +72,7 @@ void WriteSets::install_writes(WritesRecord& record, const SoleUse* sole_use, ui
 }
 
 bool WriteSets::is_confirmed_with_epoch(const WritesRecord& record) const {
-  return record.prepare == 0 && context_.options.dependency_mode != DependencyMode::kNoSpeculation &&
-         std::ranges::all_of(record.dependencies, [&](const Position& position) {
+  return record.prepare == 0 && std::ranges::all_of(record.dependencies, [&](const Position& position) {
            return builder_.is_covered(position) || is_planted(PlantedBug::resolve_foreign_writes);
          });
 }
@@ -114,16 +83,16 @@ void WriteSets::create_writes(WriteSet& set, const EffectList& effects, const Ve
   const int64_t* delta_result = set.delta_results.data();
   TIDELINE_CHECK(row_expander_.visit_rows(effects, verdict, [&](const Row& row) {
     Write& write = set.writes.emplace_back();
-    write.set = &set;
+    write.source = &set;
     write.value = set.is_resolved && row.is_delta ? Value::make_integer(*delta_result++) : row.value;
     write.is_delta = row.is_delta;
     write.is_resolved = set.is_resolved;
     overlay_.add_write(row.key, write);
     buffer_.append_bytes(row.value.bytes);
   }));
-  set.bytes = ArenaBytes<WriteSet>(buffer_.get_view());
+  set.value_bytes = ArenaBytes<WriteSet>(buffer_.get_view());
   buffer_.clear();
-  const char* bytes = set.bytes.get_view().data();
+  const char* bytes = set.value_bytes.get_view().data();
   for (Write& write : set.writes) {
     write.value.bytes = {bytes, write.value.bytes.size()};
     bytes += write.value.bytes.size();
@@ -132,11 +101,7 @@ void WriteSets::create_writes(WriteSet& set, const EffectList& effects, const Ve
 
 void WriteSets::await_durability(std::unique_ptr<WriteSet> set, const DependencyVector& dependencies) {
   set->dependencies = dependencies;
-  if (context_.options.dependency_mode == DependencyMode::kPerShard ||
-      context_.options.dependency_mode == DependencyMode::kGlobalWatermark) {
-    shard_dependencies_.merge_vector(dependencies);
-  }
-  context_.tracker.watch_dependencies(*set);
+  tracker_.watch_dependencies(*set);
   ++unresolved_count_;
   unresolved_.push_back(*set.release());
 }
@@ -149,9 +114,11 @@ void WriteSets::restore_record(RecordId id, const WritesRecord& record) {
 
 void WriteSets::restore_resolved_row(const RowKey& key, const Value& value, EpochIndex resolved_index) {
   auto set = std::make_unique<WriteSet>(*this, 0, value.bytes.size());
-  set->bytes = ArenaBytes<WriteSet>(value.bytes);
-  set->writes.push_back({.value = {value.kind, value.integer, set->bytes.get_view()}, .is_resolved = true});
-  overlay_.add_write(key, set->writes.back());
+  set->value_bytes = ArenaBytes<WriteSet>(value.bytes);
+  Write& write = set->writes.emplace_back();
+  write.value = {value.kind, value.integer, set->value_bytes.get_view()};
+  write.is_resolved = true;
+  overlay_.add_write(key, write);
   resolved_.push_back({resolved_index, std::move(set)});
 }
 
@@ -170,24 +137,17 @@ void WriteSets::roll_back(WriteSet& set) {
   const std::unique_ptr<WriteSet> owned_set(&set);
   builder_.append_record(CloseRecord{set.record});
   --unresolved_count_;
-  ++context_.counters.undone_writes;
+  ++counters_.undone_writes;
   const bool is_cascade =
       std::none_of(set.dependencies.begin(), set.dependencies.end(), [&](const Position& position) {
         return (set.touched_shards & get_shard_bit(position.shard)) != 0 &&
-               context_.tracker.classify_position(position) == Durability::kLost;
+               tracker_.classify_position(position) == Durability::kLost;
       });
-  if (is_cascade) ++context_.counters.cascaded_writes;
+  if (is_cascade) ++counters_.cascaded_writes;
   for (Write& write : set.writes) {
     if (write.is_unindexed) continue;
     Key& key = *write.key;
-    write.unlink();
-    key.delta_summary.reset();
-    if (write.is_delta && follows_last_exact_write(write)) {
-      --key.delta_count;
-      key.deltas.remove_amount(write.value.integer);
-    } else if (key.last_exact_write == &write) {
-      recount_writes(key);
-    }
+    key.versions.roll_back_write(write);
     queue_successors(key, !write.is_delta);
     overlay_.notify_waiters(key);
   }
@@ -195,7 +155,8 @@ void WriteSets::roll_back(WriteSet& set) {
 
 bool WriteSets::can_resolve(WriteSet& set) {
   return std::all_of(set.writes.begin(), set.writes.end(), [&](const Write& write) {
-    return is_next_to_resolve(write) && (!write.is_delta || overlay_.load_key(*write.key));
+    if (write.is_unindexed) return true;
+    return write.key->versions.can_resolve(write) && (!write.is_delta || overlay_.load_key(*write.key));
   });
 }
 
@@ -208,34 +169,20 @@ void WriteSets::resolve_set(WriteSet& set) {
     write.is_resolved = true;
     if (write.is_unindexed) continue;
     Key& key = *write.key;
-    write.unlink();
-    if (write.is_delta) {
-      key.set_owned_base(
-          Value::make_integer(static_cast<int64_t>(Int128{key.base.integer} + write.value.integer)));
-      set.delta_results.push_back(key.base.integer);
-      if (key.last_exact_write == nullptr) {
-        --key.delta_count;
-        key.deltas.remove_amount(write.value.integer);
-      }
-    } else {
-      key.base = write.value;
-      key.base_write = &write;
-      key.is_loaded = true;
-      if (key.last_exact_write == &write) key.last_exact_write = nullptr;
-      if (is_planted(PlantedBug::resolve_out_of_order)) recount_writes(key);
-    }
+    const Value& base = key.versions.resolve_write(write);
+    if (write.is_delta) set.delta_results.push_back(base.integer);
     queue_successors(key, !write.is_delta);
     overlay_.notify_waiters(key);
   }
 }
 
 void WriteSets::queue_successors(Key& key, bool include_all_deltas) {
-  if (!include_all_deltas && key.last_exact_write == nullptr) return;
-  for (Write& write : key.writes) {
+  if (!include_all_deltas && key.versions.get_last_exact_write() == nullptr) return;
+  for (const Version& write : key.versions.get_unresolved_writes()) {
     if (write.is_delta && !include_all_deltas) return;
-    if (write.set->is_confirmed) {
-      write.set->ListHook<WriteSet>::unlink();
-      queued_.push_back(*write.set);
+    if (auto& set = static_cast<WriteSet&>(*write.source); set.is_confirmed) {
+      set.ListHook<WriteSet>::unlink();
+      queued_.push_back(set);
     }
     if (!write.is_delta) return;
   }
@@ -270,29 +217,6 @@ void WriteSets::evict_writes(EpochIndex applied_index) {
     }
     for (; count > 0; --count) resolved_.pop_front();
   }
-}
-
-void WriteSets::observe_deltas(Key& key, DependencyVector& dependencies) {
-  if (key.delta_count >= kMinSummarizedDeltaCount && key.delta_summary == nullptr) {
-    key.delta_summary = std::make_unique<DeltaSummary>();
-  }
-  DeltaSummary* summary = key.delta_summary.get();
-  const RecordId last_record = summary != nullptr ? summary->last_record : 0;
-  for (auto write = key.writes.rbegin(); write != key.writes.rend(); ++write) {
-    if (!write->is_delta || write->set->record <= last_record) break;
-    (summary != nullptr ? summary->dependencies : dependencies).merge_vector(write->set->dependencies);
-  }
-  if (summary == nullptr || key.writes.empty()) return;
-  summary->last_record = key.writes.back().set->record;
-  context_.tracker.prune_vector(summary->dependencies);
-  dependencies.merge_vector(summary->dependencies);
-}
-
-void WriteSets::observe_all(DependencyVector& dependencies) {
-  shard_dependencies_.erase_if([&](const Position& position) {
-    return context_.tracker.classify_position(position) != Durability::kPending;
-  });
-  dependencies.merge_vector(shard_dependencies_);
 }
 
 }  // namespace tideline

@@ -18,7 +18,7 @@ namespace tideline {
 class WriteSets;
 
 // The writes of one transaction on one shard.
-struct WriteSet final : DurabilityWaiter, ListHook<WriteSet>, DeferredKeys, ArenaAllocated<WriteSet> {
+struct WriteSet final : WriteSource, ListHook<WriteSet>, DeferredKeys, ArenaAllocated<WriteSet> {
   WriteSet(WriteSets& owner, RecordId record, size_t effect_bytes);
   ~WriteSet() override;
   void on_settled(Durability durability) override;
@@ -27,16 +27,16 @@ struct WriteSet final : DurabilityWaiter, ListHook<WriteSet>, DeferredKeys, Aren
   WriteSets& owner;
   // Empty while the keys are deferred. Its capacity is reserved, so the writes do not move.
   ArenaVector<Write, WriteSet> writes;
-  // The bytes of the values or, while the keys are deferred, the encoded verdict and effects.
-  ArenaBytes<WriteSet> bytes;
+  // The bytes of the values of `writes`.
+  ArenaBytes<WriteSet> value_bytes;
+  // While the keys are deferred, the encoded verdict and effects from which create_keys makes `writes`.
+  ArenaBytes<WriteSet> deferred_encoding;
   // Set once it is resolved, and while the keys are deferred.
   DeltaResults delta_results;
   uint32_t memory_bytes;
   // It waits to be resolved.
   bool is_confirmed = false;
   bool is_resolved = false;
-  RecordId record;
-  Time installed_at;
   // The shards that the transaction touched, as a one-word Bloom filter. It only feeds a counter.
   uint64_t touched_shards = ~uint64_t{0};
 };
@@ -45,8 +45,9 @@ inline uint64_t get_shard_bit(ShardId shard) { return uint64_t{1} << (shard % 64
 
 class WriteSets {
  public:
-  WriteSets(Context& context, Overlay& overlay, EpochBuilder& builder)
-      : context_(context), overlay_(overlay), builder_(builder) {}
+  WriteSets(const WorkerClock& clock, DurabilityTracker& tracker, Counters& counters, Overlay& overlay,
+            EpochBuilder& builder)
+      : clock_(clock), tracker_(tracker), counters_(counters), overlay_(overlay), builder_(builder) {}
   ~WriteSets();
 
   // Logs and installs the rows of `record`, which always has its effects. If there are none or they are
@@ -65,11 +66,6 @@ class WriteSets {
   void evict_writes(EpochIndex applied_index);
   uint64_t get_unresolved_count() const { return unresolved_count_; }
   size_t get_memory_bytes() const { return memory_bytes_; }
-
-  // Merges the dependencies of the deltas that follow the key's last other write into `dependencies`.
-  void observe_deltas(Key& key, DependencyVector& dependencies);
-  // For DependencyMode::kPerShard: merges the dependencies of all unresolved writes into `dependencies`.
-  void observe_all(DependencyVector& dependencies);
 
  private:
   friend struct WriteSet;
@@ -91,18 +87,21 @@ class WriteSets {
   // Queues the confirmed sets that may have waited for a write of `key`.
   void queue_successors(Key& key, bool include_all_deltas);
 
-  Context& context_;
+  const WorkerClock& clock_;
+  DurabilityTracker& tracker_;
+  Counters& counters_;
   Overlay& overlay_;
   EpochBuilder& builder_;
   RowExpander row_expander_;
   ByteBuffer buffer_;
   size_t memory_bytes_ = 0;
-  // These three own the sets.
+  // Owns the sets that wait for their dependencies, or for an earlier write of one of their keys.
   IntrusiveList<WriteSet, WriteSet> unresolved_;
+  // Owns the confirmed sets that resolve_queued_sets will try.
   IntrusiveList<WriteSet, WriteSet> queued_;
+  // Owns the sets that the store has not applied yet.
   RingQueue<ResolvedSet> resolved_;
   uint64_t unresolved_count_ = 0;
-  DependencyVector shard_dependencies_;
 };
 
 }  // namespace tideline

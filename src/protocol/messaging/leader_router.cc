@@ -1,14 +1,6 @@
 #include "protocol/messaging/leader_router.h"
 
 namespace tideline {
-namespace {
-
-// Longer than a failover, so that a transaction waits for one instead of being aborted.
-constexpr Duration kHoldTimeout = std::chrono::seconds(2);
-// Longer than the slowest handover.
-constexpr Duration kHandoverHoldTimeout = std::chrono::seconds(6);
-
-}  // namespace
 
 void LeaderRouter::forward_message(const Envelope& envelope, std::string_view fields) {
   if (directory_.is_available(envelope.target, now_)) {
@@ -19,27 +11,18 @@ void LeaderRouter::forward_message(const Envelope& envelope, std::string_view fi
 }
 
 void LeaderRouter::hold_message(ShardId awaited_shard, const Envelope& envelope, std::string fields) {
-  enqueue_message(queues_[awaited_shard], {envelope, std::move(fields), now_ + kHoldTimeout});
-}
-
-void LeaderRouter::hold_for_handover(ShardId awaited_shard, const Envelope& envelope, std::string fields) {
-  enqueue_message(handover_queues_[awaited_shard],
-                  {envelope, std::move(fields), now_ + kHandoverHoldTimeout});
-}
-
-void LeaderRouter::enqueue_message(Queue& queue, HeldMessage message) {
+  HeldMessage message{envelope, std::move(fields), now_ + hold_timeout_};
   if (held_bytes_ > max_held_bytes_) {
     discard_message(message, Cause::kRequestMemory);
     return;
   }
   held_bytes_ += sizeof message + message.fields.size();
-  queue.push_back(std::move(message));
+  queues_[awaited_shard].push_back(std::move(message));
 }
 
 void LeaderRouter::release_messages() {
   for (ShardId shard = 0; held_bytes_ > 0 && shard < queues_.size(); ++shard) {
     release_queue(queues_[shard], directory_.is_available(shard, now_));
-    release_queue(handover_queues_[shard], directory_.can_decide(shard, now_));
   }
 }
 

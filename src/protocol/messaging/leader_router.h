@@ -8,6 +8,7 @@
 
 #include "protocol/messaging/directory.h"
 #include "protocol/messaging/outbox.h"
+#include "protocol/options.h"
 
 namespace tideline {
 
@@ -15,13 +16,14 @@ class LeaderRouter {
  public:
   // `now` is the worker's current time.
   LeaderRouter(size_t shard_count, const Directory& directory, Outbox& outbox, const Time& now,
-               size_t max_held_bytes)
+               const ProtocolOptions& options)
       : directory_(directory),
         outbox_(outbox),
         now_(now),
-        max_held_bytes_(max_held_bytes),
-        queues_(shard_count),
-        handover_queues_(shard_count) {}
+        max_held_bytes_(options.memory_limits.held_message_bytes),
+        // Longer than a failover, so that a transaction waits for one instead of being aborted.
+        hold_timeout_(2 * options.election_timeout + std::chrono::milliseconds(1100)),
+        queues_(shard_count) {}
 
   template <typename Message>
   void send_to_leader(ShardId shard, const Message& message) {
@@ -33,9 +35,8 @@ class LeaderRouter {
   }
   // Sends an encoded message to the leader of envelope.target.
   void forward_message(const Envelope& envelope, std::string_view fields);
-  // Forward an encoded message once `awaited_shard` is available, and once it can also decide attempts.
+  // Forwards an encoded message once `awaited_shard` is available.
   void hold_message(ShardId awaited_shard, const Envelope& envelope, std::string fields);
-  void hold_for_handover(ShardId awaited_shard, const Envelope& envelope, std::string fields);
   // Forwards the held messages that can proceed, and discards those that have expired.
   void release_messages();
 
@@ -48,7 +49,6 @@ class LeaderRouter {
 
   using Queue = std::deque<HeldMessage>;
 
-  void enqueue_message(Queue& queue, HeldMessage message);
   void release_queue(Queue& queue, bool can_proceed);
   // A discarded Submit is reported as aborted. The commit protocol recovers from the loss of other messages.
   void discard_message(const HeldMessage& message, Cause cause);
@@ -57,9 +57,9 @@ class LeaderRouter {
   Outbox& outbox_;
   const Time& now_;
   const size_t max_held_bytes_;
+  const Duration hold_timeout_;
   // Indexed by the awaited shard.
   std::vector<Queue> queues_;
-  std::vector<Queue> handover_queues_;
   size_t held_bytes_ = 0;
 };
 

@@ -123,10 +123,12 @@ struct FollowerStatus {
   uint64_t recovery_nonce = 0;
   bool is_congested = false;
   bool accepts_leadership = false;
-  // HeartbeatDelay::get_reported_delay.
+  // ReplicaHealth::is_fit.
+  bool is_fit = false;
+  // HeartbeatDelay::get_average.
   uint32_t heartbeat_delay_us = 0;
   TIDELINE_FIELDS(term, match_index, rejected_stream, conflict_index, conflict_term, recovery_nonce,
-                  is_congested, accepts_leadership, heartbeat_delay_us)
+                  is_congested, accepts_leadership, is_fit, heartbeat_delay_us)
 };
 
 // The leader sealed epoch `index` after it first saw recovery_nonce.
@@ -180,32 +182,60 @@ struct DigestRequest {
   void visit_fields(auto& /*visit*/) {}
 };
 
-// The leader of `origin` has seen the announced handover of `term`, and has already sent every attempt that
-// names that term as its decider.
-struct HandoverConsent {
+// The leaders of `origins` have seen the announced handover of `term`, and have already sent every attempt
+// that names that term as its decider.
+struct HandoverAcknowledgement {
   Term term = 0;
-  ShardId origin = 0;
-  TIDELINE_FIELDS(term, origin)
+  std::vector<ShardId> origins;
+  TIDELINE_FIELDS(term, origins)
 };
 
 // From a gateway to the origin.
 struct Submit {
   SendAddress send;
-  uint64_t age = 0;
+  // Priority::start_timestamp.
+  uint64_t start_timestamp = 0;
   ClientId client = 0;
   // From estimate_cost.
   uint32_t cost = 0;
   std::string_view transaction;
-  TIDELINE_FIELDS(send, age, client, cost, transaction)
+  TIDELINE_FIELDS(send, start_timestamp, client, cost, transaction)
 };
 
-// The result of a participant's piece. With Outcome::kCommitted, it has prepared.
-struct Ballot {
+// The rows of a request id that one shard must check, lock and store. It is empty for most remote pieces.
+struct RequestClaim {
+  std::string_view request_id;
+  // The encoded operations of the whole transaction. A stored digest can only be compared by computing it
+  // again with its own salt.
+  std::string_view digest_input;
+  // The first operation's partition, the anchor, or both in that order.
+  absl::InlinedVector<std::string_view, 2> partitions;
+
+  void visit_fields(auto& visit) {
+    visit(request_id);
+    if (!request_id.empty()) visit(digest_input, partitions);
+  }
+};
+
+// The result of a participant's piece.
+struct Vote {
   ShardId shard = 0;
   Verdict verdict;
   DependencyVector dependencies;
   uint64_t clock = 0;
-  TIDELINE_FIELDS(shard, verdict, dependencies, clock)
+  // The verdict comes from a row of the request id.
+  bool is_stored = false;
+  // The participant has logged a PrepareRecord, and needs the decision.
+  bool is_prepared = false;
+  bool has_request_rows = false;
+  // After a lock conflict: how long the origin should wait before it repeats the attempt.
+  uint32_t retry_delay_us = 0;
+
+  void visit_fields(auto& visit) {
+    visit(shard, verdict);
+    if (verdict.outcome == Outcome::kAborted) return visit(retry_delay_us);
+    visit(dependencies, clock, is_stored, is_prepared, has_request_rows);
+  }
 };
 
 // From the origin to a participant.
@@ -213,30 +243,33 @@ struct PrepareRequest {
   Attempt attempt;
   // Concatenated pairs of an operation index and an Operation.
   std::string_view operations;
+  RequestClaim claim;
   // The origin's longest round trip to a shard of the attempt, which the decision cannot precede.
   uint32_t longest_round_trip_us = 0;
-  TIDELINE_FIELDS(attempt, operations, longest_round_trip_us)
+  TIDELINE_FIELDS(attempt, operations, claim, longest_round_trip_us)
 };
 
-// From the origin to the decider. It has the origin's ballot, or the request id if the origin decides.
+// From the origin to the decider.
 struct DecideRequest {
   Attempt attempt;
   std::string_view operations;
-  Ballot ballot;
-  std::string_view request_id;
-  uint64_t digest = 0;
-  TIDELINE_FIELDS(attempt, operations, ballot, request_id, digest)
+  RequestClaim claim;
+  // Transaction::discards_rejection.
+  bool discards_rejection = false;
+  // The origin's, unless it is the decider.
+  Vote vote;
+  TIDELINE_FIELDS(attempt, operations, claim, discards_rejection, vote)
 };
 
 // From a participant other than the origin to the decider.
-struct Vote {
+struct PrepareReply {
   Attempt attempt;
-  Ballot ballot;
-  TIDELINE_FIELDS(attempt, ballot)
+  Vote vote;
+  TIDELINE_FIELDS(attempt, vote)
 };
 
 // From a participant without a decision to the decider.
-struct Inquiry {
+struct DecisionQuery {
   Attempt attempt;
   ShardId participant = 0;
   TIDELINE_FIELDS(attempt, participant)
@@ -244,15 +277,27 @@ struct Inquiry {
 
 // From the decider to a participant.
 struct Decision {
+  enum class Kind : uint8_t {
+    // The participant must install its writes. The decider keeps the commit until it is acknowledged.
+    kCommit,
+    // The attempt has a verdict but writes nothing: it only reads, or its rejection is discarded.
+    kNoWrites,
+    // The verdict comes from a row of the request id, and the attempt writes nothing.
+    kStored,
+    kAbort,
+    // The decider has no commit of the attempt, but may have forgotten one.
+    kPresumedAbort,
+    kLast = kPresumedAbort,
+  };
+
   AttemptId attempt;
   ShardId decider = 0;
+  Kind kind = Kind::kAbort;
   Verdict verdict;
   DependencyVector dependencies;
-  // The decider keeps the commit until it is acknowledged.
-  bool is_retained = false;
-  // The verdict is kAborted only because the decider has no commit, which it may have forgotten.
-  bool is_presumed = false;
-  TIDELINE_FIELDS(attempt, decider, verdict, dependencies, is_retained, is_presumed)
+  // As in Vote.
+  uint32_t retry_delay_us = 0;
+  TIDELINE_FIELDS(attempt, decider, kind, verdict, dependencies, retry_delay_us)
 };
 
 // The participant position.shard has logged the decision at or before `position`.
@@ -265,7 +310,7 @@ struct Acknowledgement {
 // To a gateway.
 
 // If answer.is_final, the answer holds once `dependencies` is durable. Otherwise it is provisional, and
-// `dependencies` is the origin's vote.
+// `dependencies` has the position of the origin's prepare, if it has logged one.
 struct Report {
   uint64_t send_id = 0;
   Answer answer;
@@ -278,8 +323,8 @@ using MessageTypes =
     std::tuple<Publications, LeaderStatus, CutAnnouncement, HotPartitionList, DiskStatus, CancelledSends,
                RelayedPacket, VoteRequest, VoteReply, Append, FollowerStatus, RecoveryPoint, TakeOver,
                SnapshotOffer, SnapshotRequest, SnapshotChunk, CutRequest, MoveRequest, DigestRequest,
-               HandoverConsent, Submit, PrepareRequest, DecideRequest, Vote, Inquiry, Decision,
-               Acknowledgement, Report>;
+               HandoverAcknowledgement, Submit, PrepareRequest, DecideRequest, PrepareReply, DecisionQuery,
+               Decision, Acknowledgement, Report>;
 
 template <typename Message, size_t kIndex = 0>
 constexpr uint8_t get_message_type() {

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <absl/container/inlined_vector.h>
+
 #include <compare>
 #include <utility>
 
@@ -7,6 +9,8 @@
 #include "model/ids.h"
 
 namespace tideline {
+
+using ShardList = absl::InlinedVector<ShardId, 4>;
 
 // Identifies one send at its gateway.
 struct SendAddress {
@@ -40,10 +44,11 @@ struct Attempt {
   // The number of shards other than the decider.
   uint16_t vote_count = 0;
   bool is_read_only = false;
-  uint64_t age = 0;
+  // Priority::start_timestamp.
+  uint64_t start_timestamp = 0;
   SendAddress send;
 
-  TIDELINE_FIELDS(id, decider, decider_term, expiry_index, vote_count, is_read_only, age, send)
+  TIDELINE_FIELDS(id, decider, decider_term, expiry_index, vote_count, is_read_only, start_timestamp, send)
 };
 
 }  // namespace tideline

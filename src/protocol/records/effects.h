@@ -8,6 +8,7 @@
 #include "base/hash.h"
 #include "model/answer.h"
 #include "ports/shard_store.h"
+#include "protocol/records/request_digest.h"
 
 namespace tideline {
 
@@ -21,10 +22,12 @@ enum class EffectKind : uint8_t {
   // A kAdd of format version 1, which has both bounds. Decoding replaces it.
   kVersion1Add,
   kStampedPut,
+  // A kRequest of format version 2, whose digest has no salt. Decoding replaces it.
+  kUnsaltedRequest,
+  kAdd,
   // Stores the verdict under the request id `item`.
   kRequest,
-  kAdd,
-  kLast = kAdd,
+  kLast = kRequest,
 };
 
 struct Effect {
@@ -38,8 +41,8 @@ struct Effect {
   int64_t min_before = INT64_MIN;
   int64_t max_before = INT64_MAX;
   uint16_t operation_index = 0;
-  // kRequest: the hash of the transaction's operations.
-  uint64_t digest = 0;
+  // kRequest.
+  RequestDigest digest;
 
   void visit_fields(auto& visit) {
     visit(kind, partition, item);
@@ -54,7 +57,8 @@ struct Effect {
       if (has_max) visit(max_before);
     }
     if (kind == EffectKind::kStampedPut) visit(value, operation_index);
-    if (kind == EffectKind::kRequest) visit(digest);
+    if (kind == EffectKind::kUnsaltedRequest) visit(digest.value);
+    if (kind == EffectKind::kRequest) visit(digest.salt, digest.value);
   }
 };
 
@@ -102,6 +106,7 @@ class EffectWriter {
     Effect effect;
     if (!decoder.read(effect)) return false;
     if (effect.kind == EffectKind::kVersion1Add) effect.kind = EffectKind::kAdd;
+    if (effect.kind == EffectKind::kUnsaltedRequest) effect.kind = EffectKind::kRequest;
     if (effect.partition.empty()) {
       effect.partition = partition;
     } else {
@@ -122,10 +127,13 @@ struct Row {
 
 // The value of a RowKind::kRequest row.
 struct StoredOutcome {
-  uint64_t digest = 0;
+  RequestDigest digest;
   Verdict verdict;
 
-  TIDELINE_FIELDS(digest, verdict)
+  void visit_fields(auto& visit) {
+    visit(digest.value, verdict);
+    if (visit.has_trailing_field(digest.salt != 0)) visit(digest.salt);
+  }
 };
 
 // Expands effects into rows, with reused buffers.

@@ -51,6 +51,8 @@ class EpochBuilder {
   }
 
   bool is_needed() const { return is_needed_; }
+  ShardId get_shard() const { return position_.shard; }
+  Term get_term() const { return position_.term; }
   EpochIndex get_index() const { return position_.index; }
   size_t get_size() const { return records_.get_size(); }
 

@@ -12,9 +12,10 @@
 namespace tideline {
 
 // The version of epoch payloads and checkpoint metadata.
-constexpr uint32_t kRecordFormatVersion = 2;
+constexpr uint32_t kRecordFormatVersion = 3;
 
-// Version 2 only adds compression and kinds of records and effects, so version 1 is read unchanged.
+// Each version only adds kinds of records and effects, and optional fields, so earlier ones are read
+// unchanged.
 constexpr bool is_known_record_format(uint32_t version) {
   return version >= 1 && version <= kRecordFormatVersion;
 }

@@ -55,9 +55,14 @@ struct CommitRecord {
   AttemptId attempt;
   DependencyVector dependencies;
   Verdict verdict;
-  absl::InlinedVector<ShardId, 4> participants;
+  ShardList participants;
+  // If the verdict has results: the participants that store them under the request id.
+  ShardList id_holders;
 
-  TIDELINE_FIELDS(attempt, dependencies, verdict, participants)
+  void visit_fields(auto& visit) {
+    visit(attempt, dependencies, verdict, participants);
+    if (visit.has_trailing_field(!id_holders.empty())) visit(id_holders);
+  }
 };
 
 using DeltaResults = absl::InlinedVector<int64_t, 4>;

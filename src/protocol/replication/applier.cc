@@ -20,8 +20,8 @@ std::optional<std::vector<Cut>> decode_checkpoint(const Checkpoint& checkpoint, 
   return std::move(metadata.cuts);
 }
 
-Applier::Applier(Context& context, ShardId shard, EpochLog& log, ShardStore& store, LogState state,
-                 EpochIndex applied_index)
+Applier::Applier(const ReplicationContext& context, ShardId shard, EpochLog& log, ShardStore& store,
+                 LogState state, EpochIndex applied_index)
     : context_(context),
       shard_(shard),
       log_(log),
@@ -49,7 +49,7 @@ void Applier::apply_epochs() {
   const uint64_t max_applied_bytes = state_.get_applied_bytes() + kMaxBytesPerIteration;
   while (applied_index_ < std::min(durable_index_, log_.get_synced_index()) && !store_.is_backlogged()) {
     if (state_.get_applied_bytes() > max_applied_bytes) {
-      context_.request_wakeup(context_.now);
+      context_.clock.request_wakeup(context_.clock.now);
       break;
     }
     const Epoch& epoch = *log_.find_epoch(++applied_index_);

@@ -3,8 +3,8 @@
 
 #include <optional>
 
-#include "protocol/context.h"
 #include "protocol/records/log_state.h"
+#include "protocol/replication/context.h"
 #include "protocol/replication/epoch_log.h"
 
 namespace tideline {
@@ -26,7 +26,7 @@ std::optional<std::vector<Cut>> decode_checkpoint(const Checkpoint& checkpoint, 
 class Applier {
  public:
   // `state` is that of the store's checkpoint, whose index is `applied_index`.
-  Applier(Context& context, ShardId shard, EpochLog& log, ShardStore& store, LogState state,
+  Applier(const ReplicationContext& context, ShardId shard, EpochLog& log, ShardStore& store, LogState state,
           EpochIndex applied_index);
 
   // Applies a bounded number of bytes, so that a backlog does not stall the worker's other shards.
@@ -43,7 +43,7 @@ class Applier {
  private:
   void advance_durable_index();
 
-  Context& context_;
+  const ReplicationContext& context_;
   const ShardId shard_;
   EpochLog& log_;
   ShardStore& store_;

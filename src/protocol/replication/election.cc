@@ -7,11 +7,11 @@ constexpr int kMaxBackoffExponent = 3;
 
 }  // namespace
 
-Election::Election(Context& context, ShardId shard, EpochLog& log)
+Election::Election(const ReplicationContext& context, ShardId shard, EpochLog& log)
     : context_(context), shard_(shard), log_(log) {
   // After a start of the whole cluster, the home replica asks first.
   const bool is_home = context.topology.shards[shard].replicas[0] == context.node;
-  deadline_ = is_home ? context.now : context.now + 3 * context.options.election_timeout;
+  deadline_ = is_home ? context.clock.now : context.clock.now + 3 * context.options.election_timeout;
 }
 
 void Election::set_vote(Term term, NodeId voted_for) {
@@ -22,7 +22,7 @@ void Election::reset_timer() {
   // A retransmission silences a link for longer than its round trip.
   const Duration timeout =
       std::max(context_.options.election_timeout, 2 * context_.directory.get_round_trip(leader_));
-  deadline_ = context_.now + timeout + Duration(context_.random() % (timeout.count() / 16 + 1));
+  deadline_ = context_.clock.now + timeout + Duration(context_.random() % (timeout.count() / 16 + 1));
 }
 
 void Election::extend_timer() {
@@ -32,7 +32,7 @@ void Election::extend_timer() {
   }
   const Duration timeout = (context_.options.election_timeout + 2 * round_trip) *
                            (1 << std::min(failed_election_count_, kMaxBackoffExponent));
-  deadline_ = context_.now + timeout + Duration(context_.random() % (timeout.count() / 2 + 1));
+  deadline_ = context_.clock.now + timeout + Duration(context_.random() % (timeout.count() / 2 + 1));
 }
 
 void Election::observe_term(Term term) {
@@ -56,7 +56,7 @@ bool Election::accept_leader(NodeId sender, Term term) {
   if (term < get_term() || role_ == Role::kLeader) return false;
   role_ = Role::kFollower;
   leader_ = sender;
-  last_leader_contact_ = context_.now;
+  last_leader_contact_ = context_.clock.now;
   failed_election_count_ = 0;
   is_pre_voting_ = false;
   has_yielded_ = false;
@@ -73,7 +73,7 @@ std::strong_ordering Election::compare_logs(const VoteRequest& request) const {
 bool Election::decide_pre_vote(NodeId sender, const VoteRequest& request) {
   const bool has_live_leader =
       role_ == Role::kLeader ||
-      last_leader_contact_ > context_.now - context_.options.election_timeout * 2 / 3;
+      last_leader_contact_ > context_.clock.now - context_.options.election_timeout * 2 / 3;
   if (!can_vote() || has_live_leader || request.term <= get_term() || compare_logs(request) < 0) return false;
   // Of two replicas that ask at once with equal logs, only the one nearer to the home continues, so the votes
   // do not split.
@@ -91,7 +91,7 @@ bool Election::decide_pre_vote(NodeId sender, const VoteRequest& request) {
   return true;
 }
 
-void Election::handle_input(NodeId sender, const VoteRequest& request) {
+void Election::handle_vote_request(NodeId sender, const VoteRequest& request) {
   if (request.is_pre_vote) {
     context_.outbox.send_message(sender, shard_,
                                  VoteReply{request.term, true, decide_pre_vote(sender, request), get_term()});
@@ -111,7 +111,7 @@ void Election::handle_input(NodeId sender, const VoteRequest& request) {
   extend_timer();
 }
 
-void Election::handle_input(NodeId /*sender*/, const VoteReply& reply) {
+void Election::handle_vote_reply(NodeId /*sender*/, const VoteReply& reply) {
   observe_term(reply.voter_term);
   if (!reply.is_granted) return;
   if (!reply.is_pre_vote) {
@@ -163,7 +163,7 @@ void Election::advance_election(bool can_campaign) {
   }
   if (!can_campaign || !can_vote()) {
     is_pre_voting_ = false;
-  } else if (role_ != Role::kLeader && !is_pre_voting_ && context_.is_due(deadline_)) {
+  } else if (role_ != Role::kLeader && !is_pre_voting_ && context_.clock.is_due(deadline_)) {
     ++context_.counters.pre_votes;
     is_pre_voting_ = true;
     has_yielded_ = false;

@@ -1,14 +1,14 @@
 // Raft's leader election with pre-vote, for one of three replicas. One vote besides its own elects a replica.
 #pragma once
 
-#include "protocol/context.h"
+#include "protocol/replication/context.h"
 #include "protocol/replication/epoch_log.h"
 
 namespace tideline {
 
 class Election {
  public:
-  Election(Context& context, ShardId shard, EpochLog& log);
+  Election(const ReplicationContext& context, ShardId shard, EpochLog& log);
 
   Role get_role() const { return role_; }
   Term get_term() const { return log_.get_vote_state().term; }
@@ -22,8 +22,8 @@ class Election {
   void observe_term(Term term);
   // Follows `sender` as the leader of `term`. Returns false if that term is over.
   bool accept_leader(NodeId sender, Term term);
-  void handle_input(NodeId sender, const VoteRequest& request);
-  void handle_input(NodeId sender, const VoteReply& reply);
+  void handle_vote_request(NodeId sender, const VoteRequest& request);
+  void handle_vote_reply(NodeId sender, const VoteReply& reply);
   // Takes the next term without a pre-vote.
   void start_election();
   void step_down();
@@ -45,7 +45,7 @@ class Election {
   // Allows for one round of messages between the replicas.
   void extend_timer();
 
-  Context& context_;
+  const ReplicationContext& context_;
   const ShardId shard_;
   EpochLog& log_;
 

@@ -9,11 +9,11 @@ constexpr int kMaxChunkBackoffExponent = 4;
 
 }  // namespace
 
-Follower::Follower(Replica& replica)
+Follower::Follower(ReplicaState& replica)
     : replica_(replica),
       context_(replica.context),
       recovery_nonce_(context_.random() | 1),
-      charge_(context_.memory->followers, replica.shard) {}
+      charge_(context_.memory.followers, replica.shard) {}
 
 void Follower::synchronize_term() {
   if (term_ == replica_.election.get_term()) return;
@@ -22,8 +22,8 @@ void Follower::synchronize_term() {
   rejected_stream_ = 0;
   offered_bytes_ = 0;
   recovery_index_ = 0;
-  offer_expiry_ = context_.now;
-  chunk_deadline_ = context_.now;
+  offer_expiry_ = context_.clock.now;
+  chunk_deadline_ = context_.clock.now;
   chunk_timeout_count_ = 0;
 }
 
@@ -31,10 +31,10 @@ bool Follower::is_congested() const {
   const size_t backlog_bytes = replica_.applier.get_backlog_bytes();
   return backlog_bytes > context_.options.max_unconfirmed_bytes ||
          (backlog_bytes + offered_bytes_ > context_.options.memory_limits.guaranteed_replica_bytes &&
-          !context_.memory->followers.has_capacity(replica_.shard));
+          !context_.memory.followers.has_capacity(replica_.shard));
 }
 
-void Follower::handle_input(const Append& append) {
+void Follower::handle_append(const Append& append) {
   synchronize_term();
   EpochLog& log = replica_.log;
   if (append.previous_index > log.get_last_index() ||
@@ -55,6 +55,7 @@ void Follower::handle_input(const Append& append) {
   if (is_congested()) return;
   offered_bytes_ = 0;
   if (log.get_term(index) != append.epoch_term) {
+    // No leader replaces an epoch that it has matched or that is durable.
     if (index <= std::max(match_index_, replica_.applier.get_applied_index())) return;
     log.append_epoch({index, append.epoch_term, std::make_shared<const std::string>(append.payload)});
   }
@@ -68,21 +69,21 @@ void Follower::send_status(NodeId leader) {
   synchronize_term();
   unreported_bytes_ = 0;
   const bool is_recovering = replica_.election.is_recovering();
-  context_.outbox.send_message(
-      leader, replica_.shard,
-      FollowerStatus{.term = term_,
-                     .match_index = match_index_,
-                     .rejected_stream = rejected_stream_,
-                     .conflict_index = conflict_index_,
-                     .conflict_term = replica_.log.get_term(conflict_index_),
-                     .recovery_nonce = is_recovering ? recovery_nonce_ : 0,
-                     .is_congested = is_congested(),
-                     .accepts_leadership = !is_recovering && can_campaign(),
-                     .heartbeat_delay_us = static_cast<uint32_t>(
-                         context_.heartbeat_delay.get_reported_delay(context_.now).count())});
+  context_.outbox.send_message(leader, replica_.shard,
+                               FollowerStatus{.term = term_,
+                                              .match_index = match_index_,
+                                              .rejected_stream = rejected_stream_,
+                                              .conflict_index = conflict_index_,
+                                              .conflict_term = replica_.log.get_term(conflict_index_),
+                                              .recovery_nonce = is_recovering ? recovery_nonce_ : 0,
+                                              .is_congested = is_congested(),
+                                              .accepts_leadership = !is_recovering && can_campaign(),
+                                              .is_fit = replica_.health.is_fit(context_.clock.now),
+                                              .heartbeat_delay_us = static_cast<uint32_t>(
+                                                  context_.heartbeat_delay.get_average().count())});
 }
 
-void Follower::handle_input(const RecoveryPoint& point) {
+void Follower::handle_recovery_point(const RecoveryPoint& point) {
   synchronize_term();
   if (point.recovery_nonce == recovery_nonce_) recovery_index_ = point.index;
 }
@@ -107,12 +108,12 @@ void Follower::on_heartbeat() {
   if (leader != kNoNode && leader != context_.node) send_status(leader);
 }
 
-void Follower::handle_input(const SnapshotOffer& offer) {
+void Follower::handle_snapshot_offer(const SnapshotOffer& offer) {
   synchronize_term();
   if (offer.missing_index <= match_index_) return;
   if (!is_receiving_snapshot()) replica_.report_event("started to receive a snapshot");
-  offer_expiry_ = context_.now + kOfferLifetime;
-  if (is_storing_chunk_ || context_.now < chunk_deadline_) return;
+  offer_expiry_ = context_.clock.now + kOfferLifetime;
+  if (is_storing_chunk_ || context_.clock.now < chunk_deadline_) return;
   request_chunk();
   ++chunk_timeout_count_;
 }
@@ -120,13 +121,13 @@ void Follower::handle_input(const SnapshotOffer& offer) {
 void Follower::request_chunk() {
   const NodeId leader = replica_.election.get_leader();
   if (leader == kNoNode || leader == context_.node) return;
-  chunk_deadline_ = context_.now + (kChunkTimeout + 2 * context_.directory.get_round_trip(leader)) *
-                                       (1 << std::min(chunk_timeout_count_, kMaxChunkBackoffExponent));
+  chunk_deadline_ = context_.clock.now + (kChunkTimeout + 2 * context_.directory.get_round_trip(leader)) *
+                                             (1 << std::min(chunk_timeout_count_, kMaxChunkBackoffExponent));
   const std::string request = replica_.store.get_snapshot_request();
   context_.outbox.send_message(leader, replica_.shard, SnapshotRequest{chunk_sequence_, request});
 }
 
-void Follower::handle_input(const SnapshotChunk& chunk) {
+void Follower::handle_snapshot_chunk(const SnapshotChunk& chunk) {
   synchronize_term();
   if (is_storing_chunk_ || !is_receiving_snapshot() || chunk.sequence != chunk_sequence_) return;
   is_storing_chunk_ = true;
@@ -135,16 +136,16 @@ void Follower::handle_input(const SnapshotChunk& chunk) {
   replica_.store.store_snapshot_chunk(replica_.applier.get_applied_index() + 1, chunk.chunk);
 }
 
-void Follower::handle_input(const SnapshotChunkStored& /*event*/) {
+void Follower::on_snapshot_chunk_stored(const SnapshotChunkStored& /*event*/) {
   is_storing_chunk_ = false;
   if (is_receiving_snapshot()) request_chunk();
 }
 
-void Follower::handle_input(const SnapshotInstalled& event) {
+void Follower::on_snapshot_installed(const SnapshotInstalled& event) {
   synchronize_term();
   is_storing_chunk_ = false;
-  offer_expiry_ = context_.now;
-  chunk_deadline_ = context_.now;
+  offer_expiry_ = context_.clock.now;
+  chunk_deadline_ = context_.clock.now;
   replica_.applier.restart_from_snapshot(event.checkpoint);
   match_index_ = std::max(match_index_, event.checkpoint.index);
   ++context_.counters.snapshots_installed;

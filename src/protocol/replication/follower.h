@@ -1,21 +1,21 @@
 // The receiving side of replication: epochs, snapshots, and recovery after the loss of a disk.
 #pragma once
 
-#include "protocol/replication/replica.h"
+#include "protocol/replication/replica_state.h"
 
 namespace tideline {
 
 // The handlers take messages whose sender Election::accept_leader has accepted.
 class Follower {
  public:
-  explicit Follower(Replica& replica);
+  explicit Follower(ReplicaState& replica);
 
-  void handle_input(const Append& append);
-  void handle_input(const RecoveryPoint& point);
-  void handle_input(const SnapshotOffer& offer);
-  void handle_input(const SnapshotChunk& chunk);
-  void handle_input(const SnapshotChunkStored& event);
-  void handle_input(const SnapshotInstalled& event);
+  void handle_append(const Append& append);
+  void handle_recovery_point(const RecoveryPoint& point);
+  void handle_snapshot_offer(const SnapshotOffer& offer);
+  void handle_snapshot_chunk(const SnapshotChunk& chunk);
+  void on_snapshot_chunk_stored(const SnapshotChunkStored& event);
+  void on_snapshot_installed(const SnapshotInstalled& event);
 
   void advance_recovery();
   void on_heartbeat();
@@ -27,8 +27,8 @@ class Follower {
 
   // While true, the store must not be written.
   bool is_storing_chunk() const { return is_storing_chunk_; }
-  bool is_receiving_snapshot() const { return is_storing_chunk_ || context_.now < offer_expiry_; }
-  bool can_campaign() const { return !context_.is_stopping && !is_storing_chunk_ && replica_.is_healthy(); }
+  bool is_receiving_snapshot() const { return is_storing_chunk_ || context_.clock.now < offer_expiry_; }
+  bool can_campaign() const { return !context_.is_stopping && !is_storing_chunk_ && replica_.can_lead(); }
 
  private:
   // Forgets what was learned from the leader of an earlier term.
@@ -36,8 +36,8 @@ class Follower {
   bool is_congested() const;
   void request_chunk();
 
-  Replica& replica_;
-  Context& context_;
+  ReplicaState& replica_;
+  const ReplicationContext& context_;
   const uint64_t recovery_nonce_;
   MemoryCharge charge_;
 

@@ -14,28 +14,28 @@ constexpr size_t kMinCatchUpWindowBytes = size_t{128} << 10;
 constexpr Duration kTargetQueueDelay = milliseconds(150);
 // With a higher target, the follower's own shards finish first. Their return home also unloads the link.
 constexpr Duration kHomeTargetQueueDelay = milliseconds(400);
-// The epochs of a drain leave in one burst, so it waits for a short queue, but tolerates more at each status.
+// The epochs of a flush leave in one burst, so it waits for a short queue, but tolerates more at each status.
 constexpr Duration kToleratedQueueDelayStep = milliseconds(25);
 constexpr Duration kMaxToleratedQueueDelay = milliseconds(1000);
-constexpr Duration kDrainSlack = milliseconds(15);
+constexpr Duration kFlushSlack = milliseconds(15);
 constexpr Duration kCapacityPollInterval = milliseconds(2);
 
 }  // namespace
 
-FollowerLink::FollowerLink(Replica& replica, NodeId node)
+FollowerLink::FollowerLink(ReplicaState& replica, NodeId node)
     : replica_(replica),
       context_(replica.context),
       node_(node),
       term_(replica.election.get_term()),
       next_index_(replica.log.get_last_index() + 1),
-      last_contact_(context_.now),
-      last_unhealthy_(context_.now) {
+      last_contact_(context_.clock.now),
+      last_unhealthy_(context_.clock.now) {
   status_.accepts_leadership = true;
 }
 
-void FollowerLink::handle_input(const FollowerStatus& status, EpochBuilder& builder) {
+void FollowerLink::handle_follower_status(const FollowerStatus& status, EpochBuilder& builder) {
   status_ = status;
-  last_contact_ = context_.now;
+  last_contact_ = context_.clock.now;
   match_index_ = std::min(status.match_index, replica_.log.get_last_index());
   const size_t previous_in_flight_bytes = in_flight_bytes_;
   for (; !in_flight_.empty() && in_flight_.front().index <= match_index_; in_flight_.pop_front()) {
@@ -74,7 +74,7 @@ void FollowerLink::start_catch_up() {
 }
 
 void FollowerLink::advance_catch_up(size_t acknowledged_bytes) {
-  const Time latest_acknowledged_time = context_.now - context_.directory.get_round_trip(node_);
+  const Time latest_acknowledged_time = context_.clock.now - context_.directory.get_round_trip(node_);
   const Duration queue_delay =
       in_flight_.empty() ? Duration(0)
                          : std::max(latest_acknowledged_time - in_flight_.front().send_time, Duration(0));
@@ -88,8 +88,8 @@ void FollowerLink::advance_catch_up(size_t acknowledged_bytes) {
   tolerated_queue_delay_ =
       std::min(tolerated_queue_delay_ + kToleratedQueueDelayStep, kMaxToleratedQueueDelay);
   if (queue_delay > tolerated_queue_delay_) return;
-  mode_ = in_flight_.empty() ? Mode::kLive : Mode::kDraining;
-  drain_end_time_ = context_.now + queue_delay + kDrainSlack;
+  mode_ = in_flight_.empty() ? Mode::kLive : Mode::kFlushing;
+  flush_end_time_ = context_.clock.now + queue_delay + kFlushSlack;
 }
 
 size_t FollowerLink::get_window_bytes() const {
@@ -106,7 +106,7 @@ bool FollowerLink::check_queue_capacity(size_t byte_count) {
       context_.outbox.has_capacity(node_, get_lane())) {
     return true;
   }
-  context_.request_wakeup(context_.now + kCapacityPollInterval);
+  context_.clock.request_wakeup(context_.clock.now + kCapacityPollInterval);
   return false;
 }
 
@@ -115,15 +115,15 @@ void FollowerLink::send_append(const Epoch* epoch) {
   if (epoch != nullptr) {
     append.epoch_term = epoch->term;
     append.payload = *epoch->payload;
-    in_flight_.push_back({next_index_++, append.payload.size(), context_.now});
+    in_flight_.push_back({next_index_++, append.payload.size(), context_.clock.now});
     in_flight_bytes_ += append.payload.size();
   }
   context_.outbox.send_message(node_, replica_.shard, append, get_lane());
 }
 
 void FollowerLink::send_epochs() {
-  if (mode_ == Mode::kDraining) {
-    if (!context_.is_due(drain_end_time_)) return;
+  if (mode_ == Mode::kFlushing) {
+    if (!context_.clock.is_due(flush_end_time_)) return;
     mode_ = Mode::kLive;
   } else if (mode_ == Mode::kLive && next_index_ <= context_.tracker.get_watermark(replica_.shard, term_)) {
     start_catch_up();
@@ -142,7 +142,7 @@ void FollowerLink::send_epochs() {
   }
 }
 
-void FollowerLink::handle_input(const LogRead& read) {
+void FollowerLink::on_log_read(const LogRead& read) {
   if (!is_reading_log_ || read.first_index != next_index_) return;
   is_reading_log_ = false;
   // The reads of several shards may have started while there was capacity for one.
@@ -156,7 +156,7 @@ void FollowerLink::handle_input(const LogRead& read) {
 }
 
 void FollowerLink::on_heartbeat() {
-  if (!can_lead()) last_unhealthy_ = context_.now;
+  if (!can_lead()) last_unhealthy_ = context_.clock.now;
   if (needs_snapshot_) {
     context_.outbox.send_message(node_, replica_.shard, SnapshotOffer{term_, next_index_});
   } else if (match_index_ + 1 < next_index_) {
@@ -165,13 +165,13 @@ void FollowerLink::on_heartbeat() {
   }
 }
 
-void FollowerLink::handle_input(const SnapshotRequest& request) {
+void FollowerLink::handle_snapshot_request(const SnapshotRequest& request) {
   if (!needs_snapshot_) return;
   chunk_sequence_ = request.sequence;
   replica_.store.serve_snapshot_request(node_, next_index_, request.request);
 }
 
-void FollowerLink::handle_input(const SnapshotChunkRead& event) {
+void FollowerLink::on_snapshot_chunk_read(const SnapshotChunkRead& event) {
   context_.outbox.send_message(node_, replica_.shard, SnapshotChunk{chunk_sequence_, event.chunk},
                                Lane::kBulk);
 }
@@ -179,7 +179,7 @@ void FollowerLink::handle_input(const SnapshotChunkRead& event) {
 bool FollowerLink::can_lead() const {
   return status_.accepts_leadership && mode_ == Mode::kLive && is_window_open() &&
          next_index_ > replica_.log.get_last_index() && replica_.log.get_term(match_index_) == term_ &&
-         context_.now - last_contact_ < context_.options.election_timeout;
+         context_.clock.now - last_contact_ < context_.options.election_timeout;
 }
 
 }  // namespace tideline

@@ -7,18 +7,18 @@
 #include <deque>
 
 #include "protocol/records/epoch_builder.h"
-#include "protocol/replication/replica.h"
+#include "protocol/replication/replica_state.h"
 
 namespace tideline {
 
 class FollowerLink {
  public:
-  FollowerLink(Replica& replica, NodeId node);
+  FollowerLink(ReplicaState& replica, NodeId node);
 
-  void handle_input(const FollowerStatus& status, EpochBuilder& builder);
-  void handle_input(const SnapshotRequest& request);
-  void handle_input(const SnapshotChunkRead& event);
-  void handle_input(const LogRead& read);
+  void handle_follower_status(const FollowerStatus& status, EpochBuilder& builder);
+  void handle_snapshot_request(const SnapshotRequest& request);
+  void on_snapshot_chunk_read(const SnapshotChunkRead& event);
+  void on_log_read(const LogRead& read);
 
   // Sends the epochs that flow control allows.
   void send_epochs();
@@ -31,12 +31,16 @@ class FollowerLink {
   bool can_lead() const;
   Duration get_heartbeat_delay() const { return Duration(status_.heartbeat_delay_us); }
   bool accepts_leadership() const { return status_.accepts_leadership; }
+  // True if the follower could take over, and has had no impairment for a while.
+  bool is_fit() const { return can_lead() && status_.is_fit; }
   // Returns how long can_lead has held at every heartbeat.
-  Duration get_healthy_duration() const { return can_lead() ? context_.now - last_unhealthy_ : Duration(0); }
+  Duration get_healthy_duration() const {
+    return can_lead() ? context_.clock.now - last_unhealthy_ : Duration(0);
+  }
 
  private:
-  // kDraining sends nothing until the epochs of kCatchingUp have left their queue, so that none is overtaken.
-  enum class Mode : uint8_t { kLive, kCatchingUp, kDraining };
+  // kFlushing sends nothing until the epochs of kCatchingUp have left their queue, so that none is overtaken.
+  enum class Mode : uint8_t { kLive, kCatchingUp, kFlushing };
   struct SentEpoch {
     EpochIndex index = 0;
     size_t byte_count = 0;
@@ -55,8 +59,8 @@ class FollowerLink {
   // Called when a status has acknowledged `acknowledged_bytes`.
   void advance_catch_up(size_t acknowledged_bytes);
 
-  Replica& replica_;
-  Context& context_;
+  ReplicaState& replica_;
+  const ReplicationContext& context_;
   NodeId node_;
   Term term_;
 
@@ -73,7 +77,7 @@ class FollowerLink {
   size_t catch_up_window_bytes_ = 0;
   // The longest queue delay with which kCatchingUp may end.
   Duration tolerated_queue_delay_{0};
-  Time drain_end_time_;
+  Time flush_end_time_;
 
   FollowerStatus status_;
   Time last_contact_;

@@ -11,13 +11,13 @@ namespace tideline {
 class Handover {
  public:
   // A pinned leader does not return home.
-  Handover(Replica& replica, std::span<FollowerLink> links, bool is_pinned)
+  Handover(ReplicaState& replica, std::span<FollowerLink> links, bool is_pinned)
       : replica_(replica), context_(replica.context), links_(links), is_pinned_(is_pinned) {}
 
   bool is_active() const { return target_ != nullptr; }
-  void handle_input(const MoveRequest& request);
-  void handle_input(const HandoverConsent& consent);
-  // Starts a handover if the leader is stopping, unhealthy or slow, or if the shard can return home.
+  void handle_move_request(const MoveRequest& request);
+  void handle_acknowledgement(const HandoverAcknowledgement& acknowledgement);
+  // Starts a handover if the leader is stopping or impaired, or if the shard can return home.
   void on_heartbeat();
   // Returns true if the leader must now send its last epochs and call transfer_leadership. Cancels the
   // handover if its target stays behind. `is_leader_idle` is true if no attempt needs this term any more.
@@ -27,10 +27,11 @@ class Handover {
 
  private:
   void start_handover(FollowerLink& target, bool pins_target);
-  bool has_all_consents() const;
+  FollowerLink* choose_target() const;
+  bool has_all_acknowledgements();
 
-  Replica& replica_;
-  Context& context_;
+  ReplicaState& replica_;
+  const ReplicationContext& context_;
   std::span<FollowerLink> links_;
   bool is_pinned_;
 
@@ -39,7 +40,9 @@ class Handover {
   bool pins_target_ = false;
   Time announced_at_;
   // Indexed by ShardId.
-  std::vector<bool> consents_;
+  std::vector<bool> acknowledgements_;
+  // The shards before this one have acknowledged the handover, or had no leader.
+  size_t first_awaited_shard_ = 0;
 };
 
 }  // namespace tideline

@@ -15,6 +15,7 @@ SendHandle SendTracker::start_send(NodeId gateway, const Transaction& transactio
                                   .gateway = gateway,
                                   .origin = monitor_.get_topology().find_shard(operations.front().partition),
                                   .request_id = std::string(is_write ? transaction.request_id : ""),
+                                  .discards_rejection = transaction.discards_rejection,
                                   .submission_time = environment_.get_time(),
                                   .on_update = std::move(on_update)});
   if (environment_.is_tracing) {
@@ -44,7 +45,8 @@ void SendTracker::record_answer(NodeId gateway, ClientTag tag, const Answer& ans
   (answer.is_final ? send->final : send->provisional) = std::move(received);
   if (answer.is_final) {
     pending_sends_.erase(entry);
-    if (is_decided && !send->request_id.empty())
+    const bool is_discarded = send->discards_rejection && answer.verdict.outcome == Outcome::kRejected;
+    if (is_decided && !is_discarded && !send->request_id.empty())
       monitor_.check_confirmed_request(send->origin, send->request_id);
   }
   if (send->on_update) send->on_update(*send);

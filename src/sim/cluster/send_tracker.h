@@ -31,6 +31,7 @@ struct Send {
   ShardId origin = 0;
   // Empty unless the transaction writes.
   std::string request_id;
+  bool discards_rejection = false;
   Time submission_time;
   std::optional<ReceivedAnswer> provisional;
   std::optional<ReceivedAnswer> final;

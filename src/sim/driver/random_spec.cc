@@ -30,13 +30,9 @@ FairQueueLimits draw_queue_limits(Random& random) {
 
 ProtocolOptions draw_options(Random& random) {
   ProtocolOptions options;
-  if (random.draw_bool(0.15)) {
-    options.dependency_mode = random.draw_element(
-        {DependencyMode::kPerShard, DependencyMode::kGlobalWatermark, DependencyMode::kNoSpeculation});
-  }
   SchedulingRules& rules = options.scheduling;
-  for (bool* rule : {&rules.hot_decider, &rules.drain, &rules.early_provisional, &rules.durable_votes,
-                     &rules.lag_isolation}) {
+  for (bool* rule : {&rules.nearest_origin, &rules.hot_decider, &rules.drain, &rules.early_provisional,
+                     &rules.durable_votes, &rules.lag_isolation}) {
     *rule = random.draw_bool(0.85);
   }
   if (random.draw_bool(0.3)) options.epoch_interval = random.draw_element<Duration>({200us, 5ms, 20ms});
@@ -93,9 +89,9 @@ std::string describe_cluster_spec(const ClusterSpec& spec) {
   for (const Topology::Shard& shard : spec.topology.shards)
     text += fmt::format(" [{}]", fmt::join(shard.replicas, " "));
   text += fmt::format(
-      "\ndependency_mode={} hot_decider={} drain={} early_provisional={} durable_votes={} lag_isolation={}\n",
-      static_cast<int>(options.dependency_mode), rules.hot_decider, rules.drain, rules.early_provisional,
-      rules.durable_votes, rules.lag_isolation);
+      "\nnearest_origin={} hot_decider={} drain={} early_provisional={} durable_votes={} lag_isolation={}\n",
+      rules.nearest_origin, rules.hot_decider, rules.drain, rules.early_provisional, rules.durable_votes,
+      rules.lag_isolation);
   text += fmt::format(
       "epoch_interval={}us lock_timeout={}us send_timeout={}us attempt_expiry_epochs={} "
       "max_unconfirmed_bytes={} "

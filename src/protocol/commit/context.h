@@ -1,0 +1,34 @@
+// The services of a worker that the commit protocol may use. It holds no state of its own.
+#pragma once
+
+#include "model/topology.h"
+#include "protocol/durability/tracker.h"
+#include "protocol/messaging/leader_router.h"
+#include "protocol/options.h"
+#include "protocol/worker_clock.h"
+
+namespace tideline {
+
+struct CommitContext {
+  // Returns when to stop waiting for a vote or a decision that involves `shard`. It is above the slowest
+  // replication lag that a transaction outlasts.
+  Time get_attempt_deadline(ShardId shard) const {
+    return clock.now + std::chrono::seconds(3) + 2 * directory.get_round_trip_to_leader(shard);
+  }
+  // Returns when to repeat a message to `shard` that got no answer.
+  Time get_resend_deadline(ShardId shard) const {
+    return clock.now + 4 * options.heartbeat_interval + 2 * directory.get_round_trip_to_leader(shard);
+  }
+
+  const Topology& topology;
+  const ProtocolOptions& options;
+  const NodeId node;
+  const WorkerClock& clock;
+  const Directory& directory;
+  DurabilityTracker& tracker;
+  LeaderRouter& router;
+  Outbox& outbox;
+  Counters& counters;
+};
+
+}  // namespace tideline

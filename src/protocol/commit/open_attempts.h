@@ -1,0 +1,71 @@
+// The cross-shard attempts that an origin has started and whose decisions it has not learned. It reports each
+// decision to the gateway, except that it repeats a transaction that lost a lock conflict.
+#pragma once
+
+#include <deque>
+#include <optional>
+#include <string>
+
+#include "base/object_memory.h"
+#include "base/ring_queue.h"
+#include "protocol/commit/admission.h"
+#include "protocol/commit/context.h"
+
+namespace tideline {
+
+// What the origin remembers about a send from one of its attempts to the next.
+struct SendProgress {
+  // When the send is aborted if it still waits for locks.
+  Time deadline;
+  uint16_t attempt_count = 0;
+  // If it has been answered provisionally, it may commit only with these results.
+  bool has_provisional_answer = false;
+  ArenaBytes<SendProgress> provisional_results;
+};
+
+// Returns how long the origin of `attempt` should wait after it learns of `abort`, so that its retry reaches
+// this shard when the conflict ends.
+inline Duration get_retry_delay(const Directory& directory, const Attempt& attempt, const PieceAbort& abort) {
+  return std::max(Duration(0),
+                  abort.conflict_duration - directory.get_round_trip_to_leader(attempt.id.origin));
+}
+
+class OpenAttempts {
+ public:
+  struct Retry {
+    // The encoded Submit.
+    ArenaBytes<SendProgress> fields;
+    SendProgress progress;
+    Time start_time;
+  };
+
+  OpenAttempts(const CommitContext& context, ShardId shard, Term term, Admission& admission)
+      : context_(context), shard_(shard), term_(term), charge_(admission) {}
+
+  // `fields` is the encoded Submit of the send.
+  AttemptId open_attempt(std::string_view fields, SendProgress progress);
+  // Reports `answer`, which holds once `dependencies` is durable. `attempt` may be of an earlier term.
+  void report_answer(const Attempt& attempt, const Answer& answer, const DependencyVector& dependencies);
+  // `attempt` can never commit.
+  void report_abort(const Attempt& attempt, const PieceAbort& abort);
+
+  void queue_retry(Retry retry) { retries_.push_back(std::move(retry)); }
+  bool has_retries() const { return !retries_.empty(); }
+  std::deque<Retry> take_retries() { return std::exchange(retries_, {}); }
+
+ private:
+  // Removes and returns the attempt `id`, if it is open.
+  std::optional<Retry> close_attempt(const AttemptId& id);
+
+  const CommitContext& context_;
+  const ShardId shard_;
+  const Term term_;
+  // attempts_[i] has the sequence first_sequence_ + i, or no fields once it is closed.
+  RingQueue<Retry> attempts_;
+  uint64_t first_sequence_ = 1;
+  size_t byte_count_ = 0;
+  Admission::AttemptCharge charge_;
+  std::deque<Retry> retries_;
+};
+
+}  // namespace tideline

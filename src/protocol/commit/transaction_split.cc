@@ -1,0 +1,127 @@
+#include "protocol/commit/transaction_split.h"
+
+#include "model/anchor.h"
+#include "model/limits.h"
+
+namespace tideline {
+namespace {
+
+constexpr size_t kTypicalPieceBytes = 200;
+
+class Splitter {
+ public:
+  Splitter(ShardId origin, const Topology& topology, const Directory& directory, PieceContent& content,
+           TransactionSplit& split)
+      : origin_(origin), topology_(topology), directory_(directory), content_(content), split_(split) {}
+
+  // Reads one operation, and adds it to the piece of its shard.
+  bool read_operation(Decoder& decoder, uint16_t index, bool allows_look_up) {
+    // Decoding in place spares a local operation its copy.
+    PieceOperation& operation = content_.operations.emplace_back(index);
+    if (!decoder.read(operation) || !is_executable(operation, allows_look_up)) return false;
+    split_.is_write |= operation.is_write();
+    split_.adds_data |= operation.is_write() && operation.kind != OperationKind::kDelete;
+    anchor_finder_.add_operation(operation);
+    select_partition(operation.partition);
+    if (index == 0) {
+      first_partition_ = partition_;
+      split_.has_first_partition = remote_ == nullptr;
+    }
+    if (remote_ == nullptr) {
+      operation.partition_name = partition_;
+      return true;
+    }
+    if (remote_->operations.empty()) remote_->operations.reserve(kTypicalPieceBytes);
+    append_encoded(remote_->operations, index, operation);
+    split_.are_remote_pieces_predictable &= operation.is_write() && !operation.has_min && !operation.has_max;
+    const bool is_misrouted_look_up = operation.kind == OperationKind::kLookUp;
+    content_.operations.pop_back();
+    return !is_misrouted_look_up;
+  }
+
+  // Adds the rows of the request id: in the first operation's partition, and then in the anchor.
+  void claim_request_id(std::string_view request_id, std::string_view id_partition,
+                        std::string_view digest_input) {
+    const auto claim_in_selected_partition = [&] {
+      if (remote_ != nullptr) {
+        remote_->claim.request_id = request_id;
+        remote_->claim.digest_input = digest_input;
+        remote_->claim.partitions.push_back(partition_.name);
+      } else {
+        content_.request_id = request_id;
+        content_.digest_input = digest_input;
+        content_.request_rows.push_back({partition_});
+      }
+    };
+    if (split_.has_first_partition) {
+      partition_ = first_partition_;
+      remote_ = nullptr;
+    } else {
+      select_partition(first_partition_.name);
+    }
+    claim_in_selected_partition();
+    const std::string_view anchor = id_partition.empty() ? anchor_finder_.get_anchor() : id_partition;
+    if (anchor == first_partition_.name || is_planted(PlantedBug::ignore_anchor)) return;
+    select_partition(anchor);
+    claim_in_selected_partition();
+  }
+
+ private:
+  // Sets partition_, and remote_ to the piece of its shard or to null.
+  void select_partition(std::string_view name) {
+    if (name == partition_.name) return;
+    partition_ = PartitionName(name);
+    const ShardId shard = topology_.find_shard(name, partition_.stored_hash);
+    remote_ = nullptr;
+    if (shard == origin_) return;
+    remote_ = std::ranges::find(split_.remote_pieces, shard, &RemotePiece::shard);
+    if (remote_ == split_.remote_pieces.end())
+      remote_ = &split_.remote_pieces.emplace_back(RemotePiece{shard});
+    remote_->exact_access_rate =
+        std::max(remote_->exact_access_rate, directory_.get_exact_access_rate(partition_.stored_hash));
+  }
+
+  const ShardId origin_;
+  const Topology& topology_;
+  const Directory& directory_;
+  PieceContent& content_;
+  TransactionSplit& split_;
+
+  AnchorFinder anchor_finder_;
+  PartitionName first_partition_;
+  PartitionName partition_;
+  RemotePiece* remote_ = nullptr;
+};
+
+}  // namespace
+
+bool split_transaction(std::string_view transaction, ShardId origin, const Topology& topology,
+                       const Directory& directory, PieceContent& content, TransactionSplit& split) {
+  Decoder decoder(transaction);
+  std::string_view request_id;
+  uint64_t age = 0;
+  if (!decoder.read(request_id, age)) return false;
+  std::string_view digest_input = decoder.get_remainder();
+  uint16_t operation_count = 0;
+  if (!decoder.read(operation_count) || operation_count == 0 || operation_count > kMaxOperationCount)
+    return false;
+  Splitter splitter(origin, topology, directory, content, split);
+  for (uint16_t index = 0; index < operation_count; ++index) {
+    if (!splitter.read_operation(decoder, index, /*allows_look_up=*/operation_count == 1)) return false;
+  }
+  digest_input.remove_suffix(decoder.get_remainder().size());
+  std::string_view id_partition;
+  if (!decoder.read_all(id_partition, split.discards_rejection)) return false;
+
+  if (split.is_write) {
+    if (request_id.empty()) return false;
+    splitter.claim_request_id(request_id, id_partition, digest_input);
+  } else if (!content.operations.empty() && content.operations[0].kind == OperationKind::kLookUp) {
+    content.request_id = content.operations[0].item;
+    content.request_rows.push_back({content.operations[0].partition_name});
+    content.operations.clear();
+  }
+  return true;
+}
+
+}  // namespace tideline

@@ -1,0 +1,41 @@
+// Splits a transaction into one piece per shard, and assigns the rows of its request id.
+#pragma once
+
+#include <string>
+
+#include "model/topology.h"
+#include "protocol/execution/piece.h"
+#include "protocol/messaging/directory.h"
+
+namespace tideline {
+
+struct RemotePiece {
+  ShardId shard = 0;
+  // That of its hottest partition, from Directory::get_exact_access_rate.
+  uint32_t exact_access_rate = 0;
+  // Concatenated pairs of an operation index and an Operation.
+  std::string operations;
+  // Empty unless the shard has the first operation's partition or the anchor.
+  RequestClaim claim;
+};
+
+// What the origin must know about the transaction, besides its own piece.
+struct TransactionSplit {
+  absl::InlinedVector<RemotePiece, 2> remote_pieces;
+  bool is_write = false;
+  // It has a write other than a delete.
+  bool adds_data = false;
+  bool discards_rejection = false;
+  // The origin has the first operation's partition.
+  bool has_first_partition = true;
+  // A provisional answer can assume that the remote pieces pass and return nothing.
+  bool are_remote_pieces_predictable = true;
+};
+
+// Fills `content` with the piece of `origin`, and `split` with the rest. Both point into `transaction`, an
+// encoded Transaction. Returns false if it is malformed.
+[[nodiscard]] bool split_transaction(std::string_view transaction, ShardId origin, const Topology& topology,
+                                     const Directory& directory, PieceContent& content,
+                                     TransactionSplit& split);
+
+}  // namespace tideline

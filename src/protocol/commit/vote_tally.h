@@ -1,0 +1,43 @@
+// Combines the votes of one attempt, and the decider's own evaluation, into its verdict.
+#pragma once
+
+#include <string>
+
+#include "protocol/messaging/messages.h"
+
+namespace tideline {
+
+class VoteTally {
+ public:
+  // `vote` is not an abort. The caller keeps its dependencies.
+  void add_vote(const Vote& vote);
+  // Adds the verdict of one piece. `is_stored` is true if it comes from a row of the request id.
+  void add_verdict(const Verdict& verdict, bool is_stored);
+
+  uint16_t get_vote_count() const { return vote_count_; }
+  // True while all pieces have passed.
+  bool has_passed() const { return standing_ == Standing::kPassed; }
+  // True if the request id already has an outcome, so that the attempt must write nothing.
+  bool is_stored() const { return standing_ >= Standing::kIdConflict; }
+  // It has no stamp unless is_stored(), and is valid until the next change.
+  Verdict get_verdict() const;
+  size_t get_result_bytes() const { return results_.size(); }
+  // The voters that hold locks.
+  const ShardList& get_participants() const { return participants_; }
+  // The participants that store the results under the request id.
+  const ShardList& get_id_holders() const { return id_holders_; }
+
+ private:
+  // A verdict replaces those of lower standing. A row with the same digest proves that this request has run.
+  // A row with another digest shows the id to be in use, which explains any rejection.
+  enum class Standing : uint8_t { kPassed, kRejected, kIdConflict, kDuplicate };
+
+  uint16_t vote_count_ = 0;
+  Standing standing_ = Standing::kPassed;
+  Verdict verdict_{.outcome = Outcome::kCommitted};
+  std::string results_;
+  ShardList participants_;
+  ShardList id_holders_;
+};
+
+}  // namespace tideline

@@ -1,0 +1,78 @@
+// What a piece does if it runs now.
+#pragma once
+
+#include <optional>
+#include <vector>
+
+#include "model/answer.h"
+#include "protocol/execution/overlay.h"
+#include "protocol/records/effects.h"
+
+namespace tideline {
+
+// An evaluator keeps buffers up to this size for its next evaluation.
+constexpr size_t kMaxRetainedBufferBytes = size_t{256} << 10;
+
+// Sets amounts aside for a piece that has a provisional answer but has not run (KeyLocks::reserve_amount).
+class Reservation {
+ public:
+  Reservation() = default;
+  Reservation(Reservation&&) = default;
+  Reservation& operator=(Reservation&& other) noexcept {
+    amounts_.swap(other.amounts_);
+    return *this;
+  }
+  ~Reservation() {
+    for (const auto& [key, amount] : amounts_) key->locks->release_amount(amount);
+  }
+
+  void reserve_amount(Key& key, int64_t amount) {
+    key.find_or_create_locks().reserve_amount(amount);
+    amounts_.emplace_back(KeyRef(key), amount);
+  }
+
+ private:
+  std::vector<std::pair<KeyRef, int64_t>> amounts_;
+};
+
+struct Evaluation {
+  enum class Status : uint8_t {
+    // `verdict` says whether the piece passed or was rejected.
+    kExecuted,
+    // `verdict` comes from the row of the request id, or from its absence in a look-up. There are no effects.
+    kStored,
+    // The piece must wait for a read of `blocker` from the store.
+    kLoading,
+    // The piece must wait for the holders of `blocker` that conflict with `blocked_mode`.
+    kLocked,
+    // The piece must wait until enough deltas of `blocker` are decided to determine a bound.
+    kUndecided,
+    // The piece must wait for a write of `blocker` that it should not build on.
+    kUnconfirmed,
+  };
+
+  bool is_blocked() const { return status != Status::kExecuted && status != Status::kStored; }
+  bool has_passed() const { return status == Status::kExecuted && verdict.outcome == Outcome::kCommitted; }
+  // Makes `amounts` count against later provisional answers.
+  Reservation reserve_amounts() const {
+    Reservation reservation;
+    for (const auto& [key, amount] : amounts) reservation.reserve_amount(*key, amount);
+    return reservation;
+  }
+
+  Status status = Status::kExecuted;
+  Key* blocker = nullptr;
+  LockMode blocked_mode = LockMode::kWrite;
+
+  Verdict verdict;
+  // Of the unconfirmed writes that the piece observed.
+  DependencyVector dependencies;
+  EffectList effects;
+  // The net delta of each key, and whether their bounds also hold after all reserved amounts.
+  std::vector<std::pair<Key*, int64_t>> amounts;
+  bool fits_reservations = true;
+  // Only for a piece that has passed.
+  std::optional<SoleUse> sole_use;
+};
+
+}  // namespace tideline

@@ -1,0 +1,73 @@
+#include "protocol/execution/key_observer.h"
+
+namespace tideline {
+
+using Status = Evaluation::Status;
+
+Evaluation& KeyObserver::begin_evaluation(const LockPlan& lock_plan) {
+  // A piece that waited with locks on other shards would spread the stall through those.
+  avoids_overdue_writes_ = options_.scheduling.lag_isolation && !lock_plan.holds_locks_elsewhere;
+  evaluation_.status = Status::kExecuted;
+  evaluation_.verdict = {.outcome = Outcome::kCommitted};
+  evaluation_.dependencies.clear();
+  evaluation_.amounts.clear();
+  evaluation_.fits_reservations = true;
+  evaluation_.sole_use.reset();
+  return evaluation_;
+}
+
+bool KeyObserver::check_range_locks(const Key& key) {
+  Key* range_key = key.partition->range_key;
+  if (range_key == nullptr || range_key->locks == nullptr) return true;
+  return std::ranges::none_of(range_key->locks->get_holders(LockMode::kRead),
+                              [&](const Lock& lock) { return can_affect_range(key, lock.range); }) ||
+         block_piece(Status::kLocked, *range_key);
+}
+
+bool KeyObserver::observe_exact_write(Key& key) {
+  const Version* write = key.versions.get_last_exact_write();
+  if (is_planted(PlantedBug::drop_dependency)) return true;
+  if (write == nullptr) return true;
+  evaluation_.dependencies.merge_vector(write->source->dependencies);
+  return check_punctuality(key, *write);
+}
+
+bool KeyObserver::observe_deltas(Key& key) {
+  const Version* oldest_delta = key.versions.get_first_trailing_delta();
+  if (is_planted(PlantedBug::drop_dependency)) return true;
+  if (oldest_delta == nullptr) return true;
+  if (!check_punctuality(key, *oldest_delta)) return false;
+  key.versions.merge_trailing_dependencies(tracker_, evaluation_.dependencies);
+  return true;
+}
+
+bool KeyObserver::check_earlier_writes(Key& key) {
+  const VersionChain::VersionList& writes = key.versions.get_unresolved_writes();
+  return writes.empty() || check_punctuality(key, writes.front());
+}
+
+bool KeyObserver::check_punctuality(Key& key, const Version& write) {
+  const Duration expected_delay = directory_.get_max_normal_round_trip() + options_.heartbeat_interval;
+  if (!avoids_overdue_writes_ || clock_.now - write.source->installed_at <= expected_delay) return true;
+  return std::ranges::none_of(write.source->dependencies,
+                              [&](const Position& position) {
+                                return position.shard != shard_ &&
+                                       tracker_.classify_position(position) != Durability::kDurable;
+                              }) ||
+         block_piece(Status::kUnconfirmed, key);
+}
+
+bool KeyObserver::block_piece(Status status, Key& key, LockMode mode) {
+  evaluation_.status = status;
+  evaluation_.blocker = &key;
+  evaluation_.blocked_mode = mode;
+  return false;
+}
+
+bool KeyObserver::reject_piece(RejectReason reason, uint16_t operation_index) {
+  evaluation_.verdict = {
+      .outcome = Outcome::kRejected, .reject_reason = reason, .failed_operation = operation_index};
+  return false;
+}
+
+}  // namespace tideline

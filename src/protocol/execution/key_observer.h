@@ -1,0 +1,70 @@
+// An evaluation's view of the overlay's keys. A value may affect a result, a rejection included, only after
+// its lock has been tested and its unconfirmed writes have been observed through this class.
+//
+// Each method that returns bool returns false if it has ended the evaluation.
+#pragma once
+
+#include "protocol/execution/piece.h"
+#include "protocol/messaging/directory.h"
+#include "protocol/options.h"
+
+namespace tideline {
+
+class KeyObserver {
+ public:
+  KeyObserver(ShardId shard, const ProtocolOptions& options, const WorkerClock& clock,
+              const DurabilityTracker& tracker, const Directory& directory, Overlay& overlay)
+      : shard_(shard),
+        options_(options),
+        clock_(clock),
+        tracker_(tracker),
+        directory_(directory),
+        overlay_(overlay) {}
+
+  Evaluation& begin_evaluation(const LockPlan& lock_plan);
+  // Drops the dependencies that are already durable.
+  void finish_evaluation() { tracker_.prune_vector(evaluation_.dependencies); }
+
+  bool check_lock(Key& key, LockMode mode) {
+    return !key.is_locked_against(mode) || block_piece(Evaluation::Status::kLocked, key, mode);
+  }
+  // Tests that no scan has locked a range with `key`, which the piece writes.
+  bool check_range_locks(const Key& key);
+  bool load_value(Key& key) {
+    return key.versions.has_value() || overlay_.load_key(key) ||
+           block_piece(Evaluation::Status::kLoading, key);
+  }
+  // Depends on the last write of `key` that is not a delta.
+  bool observe_exact_write(Key& key);
+  // Depends on the deltas that follow that write.
+  bool observe_deltas(Key& key);
+  bool observe_value(Key& key) { return observe_exact_write(key) && observe_deltas(key); }
+  // A blind write observes nothing, but it would stay in memory behind an overdue write.
+  bool check_earlier_writes(Key& key);
+
+  bool block_piece(Evaluation::Status status, Key& key, LockMode mode = LockMode::kWrite);
+  bool reject_piece(RejectReason reason, uint16_t operation_index);
+
+ private:
+  // Blocks the piece if another shard is late for `write`. Building on it would spread that shard's stall or
+  // rollback.
+  bool check_punctuality(Key& key, const Version& write);
+
+  const ShardId shard_;
+  const ProtocolOptions& options_;
+  const WorkerClock& clock_;
+  const DurabilityTracker& tracker_;
+  const Directory& directory_;
+  Overlay& overlay_;
+
+  bool avoids_overdue_writes_ = false;
+  Evaluation evaluation_;
+};
+
+// True if a write of `key`, an item or a prefix of stamped puts, can change a scan of `range`.
+inline bool can_affect_range(const Key& key, const ItemRange& range) {
+  return key.space == KeySpace::kPrefix ? range.overlaps_prefix(key.get_item())
+                                        : range.contains_item(key.get_item());
+}
+
+}  // namespace tideline

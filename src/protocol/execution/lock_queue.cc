@@ -1,0 +1,73 @@
+#include "protocol/execution/lock_queue.h"
+
+#include "protocol/execution/key_observer.h"
+
+namespace tideline {
+
+void QueueEntry::add_request(Key& key, LockMode mode, const ItemRange& range) {
+  Request& added = requests_.emplace_front(KeyRef(key), mode);
+  added.request.start_timestamp = piece_.lock_plan.priority.start_timestamp;
+  added.request.entry = this;
+  added.request.range = range;
+  key.find_or_create_locks().add_request(added.request, mode);
+}
+
+void QueueEntry::join_queues() {
+  if (std::exchange(is_queued_, true)) return;
+  for (const PieceOperation& operation : piece_.content.operations) {
+    add_request(*operation.key, operation.mode, operation.is_range() ? operation.get_range() : ItemRange());
+    if (operation.prefix_key.get() != nullptr) add_request(*operation.prefix_key, LockMode::kRead, {});
+  }
+}
+
+void QueueEntry::request_exclusion(Key& key) {
+  const bool is_requested = std::ranges::any_of(requests_, [&](const Request& request) {
+    return request.key.get() == &key && request.mode == LockMode::kWrite;
+  });
+  // On a range key, the empty range keeps other writers from waiting behind this request. Scans do wait.
+  if (!is_requested) add_request(key, LockMode::kWrite, {});
+}
+
+void QueueEntry::leave_queues(WaiterList& ready) {
+  requests_.clear();
+  is_queued_ = false;
+  ready.splice(ready.end(), followers_);
+}
+
+void QueueEntry::estimate_start(Time time) {
+  expected_start_ = time;
+  for (const Request& request : requests_)
+    expected_start_ = std::max(expected_start_, request.key->locks->get_last_expected_release(request.mode));
+}
+
+QueueEntry* find_older_request(const Piece& piece, Time now) {
+  const Time release_time = now + piece.lock_plan.lock_duration;
+  uint64_t oldest_timestamp = piece.lock_plan.priority.start_timestamp;
+  QueueEntry* oldest_entry = nullptr;
+  const auto search_queue = [&](const Key* key, LockMode mode, const auto& overlaps) {
+    if (key == nullptr || key->locks == nullptr) return;
+    for (const LockMode requested_mode : kLockModes) {
+      if (!are_conflicting(mode, requested_mode)) continue;
+      for (const LockRequest& request : key->locks->get_requests(requested_mode)) {
+        if (request.start_timestamp >= oldest_timestamp) break;
+        if (!overlaps(request)) continue;
+        // Later requests wait for the same holders, so the oldest one stands for all.
+        if (release_time <= request.entry->get_expected_start()) break;
+        oldest_timestamp = request.start_timestamp;
+        oldest_entry = request.entry;
+      }
+    }
+  };
+  const auto always = [](const LockRequest&) { return true; };
+  for (const PieceOperation& operation : piece.content.operations) {
+    const Key& key = *operation.key;
+    search_queue(&key, operation.mode, always);
+    search_queue(operation.prefix_key.get(), LockMode::kRead, always);
+    if (operation.mode == LockMode::kRead) continue;
+    search_queue(key.partition->range_key, LockMode::kWrite,
+                 [&](const LockRequest& request) { return can_affect_range(key, request.range); });
+  }
+  return oldest_entry;
+}
+
+}  // namespace tideline

@@ -1,0 +1,150 @@
+#include "protocol/execution/piece_loader.h"
+
+namespace tideline {
+namespace {
+
+// These bound how far the rows in memory can exceed kMaxReadBytes.
+constexpr int kMaxConcurrentScanLoads = 8;
+constexpr int kMaxConcurrentKeyLoads = 128;
+
+KeySpace get_key_space(const Operation& operation) {
+  if (operation.is_range()) return KeySpace::kRanges;
+  return operation.kind == OperationKind::kStampedPut ? KeySpace::kPrefix : KeySpace::kItem;
+}
+
+// Returns the lock that `operation` would need if it were the only one on its key.
+LockMode get_own_mode(const PieceOperation& operation) {
+  if (!operation.is_exact()) return LockMode::kDelta;
+  return operation.is_write() ? LockMode::kWrite : LockMode::kRead;
+}
+
+}  // namespace
+
+void PieceLoader::prefetch_rows(const PieceContent& content) {
+  for (const PieceOperation& operation : content.operations) {
+    overlay_.prefetch_partition(operation.partition_name);
+    if (!operation.reads_item()) continue;
+    reader_.prefetch_row(
+        {RowKind::kItem, operation.partition, operation.item, operation.partition_name.stored_hash});
+  }
+  for (const RequestRow& row : content.request_rows) {
+    reader_.prefetch_row(
+        {RowKind::kRequest, row.partition_name.name, content.request_id, row.partition_name.stored_hash});
+  }
+}
+
+const Partition* PieceLoader::bind_keys(PieceContent& content) {
+  content.is_bound = true;
+  Partition* partition = nullptr;
+  bool is_alone = false;
+  const auto find_partition = [&](const PartitionName& name) -> Partition& {
+    if (partition != nullptr && partition->table_hash == name.table_hash &&
+        partition->get_name() == name.name)
+      return *partition;
+    const bool is_first = partition == nullptr;
+    partition = &overlay_.find_or_create_partition(name);
+    is_alone = is_first && partition->keys.empty();
+    return *partition;
+  };
+  bool has_scans = false;
+  for (PieceOperation& operation : content.operations) {
+    const KeySpace space = get_key_space(operation);
+    operation.key = Overlay::find_or_create_key(find_partition(operation.partition_name), space,
+                                                space == KeySpace::kRanges ? "" : operation.item);
+    has_scans |= space == KeySpace::kRanges;
+    if (space == KeySpace::kItem && operation.item.size() >= kStampSuffixBytes) {
+      operation.prefix_key = Overlay::find_or_create_key(
+          *partition, KeySpace::kPrefix, operation.item.substr(0, operation.item.size() - kStampSuffixBytes));
+    }
+  }
+  for (RequestRow& row : content.request_rows) {
+    row.key = Overlay::find_or_create_key(find_partition(row.partition_name), KeySpace::kRequest,
+                                          content.request_id);
+  }
+  choose_lock_modes(content);
+  if (has_scans) create_scan_buffers(content);
+  return is_alone ? partition : nullptr;
+}
+
+void PieceLoader::choose_lock_modes(PieceContent& content) {
+  accesses_.clear();
+  for (const PieceOperation& operation : content.operations) {
+    const LockMode mode = get_own_mode(operation);
+    Access& access = accesses_.find_or_create_access(*operation.key, mode);
+    // Adds form one delta only if their total fits in one.
+    if (access.mode != mode || __builtin_add_overflow(access.amount, operation.amount, &access.amount))
+      access.mode = LockMode::kWrite;
+  }
+  for (PieceOperation& operation : content.operations) {
+    // A scan of the same partition may have to return the result of an add.
+    const Key* range_key = operation.key->partition->range_key;
+    const bool is_scanned_add = operation.kind == OperationKind::kAdd && range_key != nullptr &&
+                                accesses_.find_access(*range_key) != nullptr;
+    operation.mode = is_scanned_add ? LockMode::kWrite : accesses_.find_access(*operation.key)->mode;
+  }
+}
+
+void PieceLoader::create_scan_buffers(PieceContent& content) {
+  struct ScannedPartition {
+    ScanBuffer* buffer = nullptr;
+    size_t scan_count = 0;
+    size_t delete_count = 0;
+  };
+  absl::flat_hash_map<const Partition*, ScannedPartition> partitions;
+  for (PieceOperation& operation : content.operations) {
+    if (operation.kind == OperationKind::kDelete) ++partitions[operation.key->partition].delete_count;
+    if (!operation.is_range()) continue;
+    auto& [buffer, scan_count, delete_count] = partitions[operation.key->partition];
+    if (buffer == nullptr) buffer = &content.scan_buffers.emplace_front(scan_loader_, *operation.key);
+    operation.scan_buffer = buffer;
+    ++scan_count;
+    buffer->set_expected_hidden_count((delete_count + scan_count - 1) / scan_count);
+  }
+}
+
+Key* PieceLoader::load_rows(PieceContent& content) {
+  const size_t buffered_byte_count = count_buffered_bytes(content);
+  size_t byte_count = content.loaded_byte_count;
+  Key* loading_key = nullptr;
+  int key_load_count = 0;
+  int scan_load_count = 0;
+  for (size_t index = content.loaded_operation_count; index < content.operations.size(); ++index) {
+    if (byte_count + buffered_byte_count > kMaxReadBytes || key_load_count == kMaxConcurrentKeyLoads ||
+        scan_load_count == kMaxConcurrentScanLoads) {
+      break;
+    }
+    const PieceOperation& operation = content.operations[index];
+    Key& key = *operation.key;
+    if (ScanBuffer* buffer = operation.scan_buffer) {
+      const ItemRange range = operation.get_range();
+      if (!range.is_empty() && !buffer->get_loaded_ranges().find_leading_part(range, operation.is_reverse)) {
+        // A load of an earlier batch may cover the range.
+        if (scan_load_count == 0 && buffer->is_loading()) return &key;
+        buffer->start_load(range, operation.is_reverse, get_row_limit(operation));
+        loading_key = &key;
+        ++scan_load_count;
+      }
+    } else if (operation.reads_item()) {
+      if (key.versions.has_value() || overlay_.load_key(key)) {
+        byte_count += key.versions.get_exact_value().bytes.size();
+      } else {
+        loading_key = &key;
+        ++key_load_count;
+      }
+    }
+    // Resuming from the first operation after each batch would take quadratic time.
+    if (loading_key == nullptr) {
+      content.loaded_operation_count = static_cast<uint32_t>(index + 1);
+      content.loaded_byte_count = byte_count;
+    }
+  }
+  return loading_key;
+}
+
+size_t count_buffered_bytes(const PieceContent& content) {
+  size_t byte_count = 0;
+  for (const ScanBuffer& buffer : content.scan_buffers) byte_count += buffer.get_byte_count();
+  return byte_count;
+}
+
+}  // namespace tideline

@@ -1,0 +1,40 @@
+// Prepares a piece for its evaluation: creates its keys, chooses their lock modes, and reads their rows from
+// the store in batches. It looks at values before any lock is tested, so it never decides an outcome.
+#pragma once
+
+#include "protocol/execution/access_table.h"
+#include "protocol/execution/piece.h"
+
+namespace tideline {
+
+class PieceLoader {
+ public:
+  PieceLoader(Overlay& overlay, StoreReader& reader, ScanLoader& scan_loader)
+      : overlay_(overlay), reader_(reader), scan_loader_(scan_loader) {}
+
+  // Starts to fetch the memory that bind_keys and load_rows will touch.
+  void prefetch_rows(const PieceContent& content);
+  // Returns the piece's partition if it has only one, and nothing else uses that. Otherwise returns null.
+  const Partition* bind_keys(PieceContent& content);
+  // Starts the next batch of reads, and returns a key that waits for one. Returns null if all rows are in
+  // memory, or if they exceed kMaxReadBytes. The evaluation then rejects the piece, or loads what it lacks.
+  Key* load_rows(PieceContent& content);
+
+ private:
+  void choose_lock_modes(PieceContent& content);
+  void create_scan_buffers(PieceContent& content);
+
+  Overlay& overlay_;
+  StoreReader& reader_;
+  ScanLoader& scan_loader_;
+  AccessTable accesses_;
+};
+
+// Returns the bytes of the rows that the scans of `content` hold.
+size_t count_buffered_bytes(const PieceContent& content);
+// Returns how many rows `scan` must see. Without a limit, that is one more than it may return.
+inline size_t get_row_limit(const Operation& scan) {
+  return scan.limit == 0 ? kMaxScanLimit + 1 : scan.limit;
+}
+
+}  // namespace tideline

@@ -1,0 +1,149 @@
+#include "protocol/replica.h"
+
+namespace tideline {
+
+bool Replica::follow_leader(NodeId sender, Term term) {
+  if (sender == state_.context.node || !state_.election.accept_leader(sender, term)) return false;
+  synchronize_role();
+  return true;
+}
+
+void Replica::route_message(NodeId sender, const LeaderStatus& status) {
+  // The status tells a deposed leader the current term.
+  if (!follow_leader(sender, status.term) && status.term < state_.election.get_term())
+    follower_.send_status(sender);
+}
+
+void Replica::route_message(NodeId sender, const FollowerStatus& status) {
+  state_.election.observe_term(status.term);
+  synchronize_role();
+  if (leader_ != nullptr && status.term == leader_->get_term())
+    leader_->handle_follower_status(sender, status);
+}
+
+void Replica::route_message(NodeId sender, const TakeOver& take_over) {
+  if (!follow_leader(sender, take_over.term) || !state_.election.can_vote() || !follower_.can_campaign() ||
+      state_.log.get_term(take_over.last_index) != take_over.term) {
+    return;
+  }
+  state_.election.start_election();
+  if (take_over.is_pinned) pinned_term_ = state_.election.get_term();
+}
+
+void Replica::route_message(NodeId sender, const SnapshotRequest& request) {
+  if (leader_ != nullptr) leader_->handle_snapshot_request(sender, request);
+}
+
+void Replica::route_message(NodeId sender, const SnapshotChunk& chunk) {
+  if (leader_ == nullptr && sender == state_.election.get_leader()) follower_.handle_snapshot_chunk(chunk);
+}
+
+void Replica::route_message(NodeId sender, const CutRequest& /*request*/) {
+  const ReplicationContext& context = state_.context;
+  context.outbox.send_to_all_workers(
+      sender, CutAnnouncement{state_.shard, context.tracker.get_final_table(state_.shard), true});
+}
+
+void Replica::synchronize_role() {
+  const Election& election = state_.election;
+  const bool is_leader = election.get_role() == Role::kLeader;
+  if (leader_ != nullptr && (!is_leader || leader_->get_term() != election.get_term())) {
+    const ReplicationContext& context = state_.context;
+    forwarding_deadline_ = context.clock.now + 3 * context.directory.get_max_normal_round_trip() +
+                           context.options.heartbeat_interval;
+    services_.directory.forget_leader(state_.shard, leader_->get_term());
+    leader_->forward_pieces();
+    leader_.reset();
+    state_.report_event("stopped leading");
+  }
+  if (leader_ == nullptr && is_leader) {
+    leader_ = std::make_unique<Leader>(services_, state_, pinned_term_ == election.get_term());
+    state_.report_event("became leader");
+  }
+}
+
+void Replica::update_health() {
+  Impairment impairment = state_.find_impairment();
+  if (impairment == Impairment::kNone && leader_ != nullptr) impairment = leader_->find_impairment();
+  if (impairment != Impairment::kNone && impairment != state_.health.get_impairment())
+    state_.report_event("is impaired: " + std::string(get_name(impairment)));
+  state_.health.record_impairment(impairment, leader_ != nullptr, state_.context.clock.now);
+}
+
+void Replica::on_heartbeat() {
+  update_health();
+  state_.election.on_heartbeat();
+  follower_.on_heartbeat();
+  if (leader_ != nullptr) leader_->on_heartbeat();
+  synchronize_role();
+}
+
+void Replica::route_event(ReadCompleted& read) {
+  state_.reader.record_completion(read.id);
+  if (leader_ != nullptr) leader_->on_read_completed(read);
+}
+
+bool Replica::poll_store(size_t& read_byte_count) {
+  store_events_.clear();
+  state_.store.poll_events(store_events_);
+  for (StoreEvent& event : store_events_) {
+    if (const auto* read = std::get_if<ReadCompleted>(&event)) read_byte_count += read->bytes.size();
+    std::visit([&](auto& alternative) { route_event(alternative); }, event);
+  }
+  return !store_events_.empty();
+}
+
+void Replica::advance_replica() {
+  // A snapshot may be about to replace the store, which must not change under a leader.
+  if (!follower_.is_storing_chunk()) {
+    state_.election.advance_election(follower_.can_campaign());
+    synchronize_role();
+    state_.applier.apply_epochs();
+  }
+  follower_.advance_recovery();
+  if (leader_ != nullptr) leader_->replicate_epochs();
+  synchronize_role();
+  evict_epochs();
+  follower_.update_charge(leader_ != nullptr);
+}
+
+void Replica::evict_epochs() {
+  EpochLog& log = state_.log;
+  const EpochIndex applied_index = state_.applier.get_applied_index();
+  log.evict_epochs(leader_ == nullptr ? applied_index
+                                      : std::min(applied_index, leader_->get_replicated_index()));
+  const size_t max_bytes =
+      state_.applier.get_unapplied_bytes() + state_.context.options.max_cached_epoch_bytes;
+  while (log.get_bytes_after(0) > max_bytes) log.evict_epochs(log.get_first_cached_index());
+}
+
+std::optional<Position> Replica::take_publication(bool repeats) {
+  const EpochLog& log = state_.log;
+  const EpochIndex index =
+      is_planted(PlantedBug::publish_before_sync) ? log.get_last_index() : log.get_synced_index();
+  const Term term = state_.election.get_term();
+  if (index == publication_.index && term == publication_.term && !repeats) return std::nullopt;
+  // An epoch of an earlier term can be on a majority and still be replaced.
+  if (index == 0 || log.get_term(index) != term || !state_.election.can_vote()) return std::nullopt;
+  publication_ = {state_.shard, term, index};
+  return publication_;
+}
+
+ReplicaStatus Replica::get_status() const {
+  ReplicaStatus status{.shard = state_.shard,
+                       .role = state_.election.get_role(),
+                       .term = state_.election.get_term(),
+                       .is_recovering = state_.election.is_recovering(),
+                       .is_receiving_snapshot = follower_.is_receiving_snapshot(),
+                       .impairment = state_.health.get_impairment(),
+                       .last_index = state_.log.get_last_index(),
+                       .applied_index = state_.applier.get_applied_index(),
+                       .open_record_count = state_.applier.get_state().get_open_record_count(),
+                       .epoch_bytes = state_.log.get_bytes_after(0),
+                       .digest_index = digest_.index,
+                       .digest = digest_.digest};
+  if (leader_ != nullptr) leader_->describe_state(status);
+  return status;
+}
+
+}  // namespace tideline

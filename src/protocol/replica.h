@@ -1,0 +1,106 @@
+// One replica of one shard. It routes messages and disk events to the replica's current role.
+#pragma once
+
+#include <memory>
+#include <optional>
+#include <vector>
+
+#include "protocol/leader.h"
+#include "protocol/replication/follower.h"
+
+namespace tideline {
+
+class Replica {
+ public:
+  Replica(WorkerServices& services, ReplicaDisk disk)
+      : services_(services), state_(services.replication, std::move(disk)), follower_(state_) {}
+
+  // Handles a message to this replica. `fields` is its encoding. Returns false if it is malformed.
+  template <typename Message>
+  bool receive_message(NodeId sender, const Message& message, std::string_view fields) {
+    constexpr uint8_t kType = get_message_type<Message>();
+    if constexpr (!is_for_leader(kType)) {
+      const bool is_cut_request = std::is_same_v<Message, CutRequest>;
+      if (!is_cut_request && state_.context.topology.find_replica_index(state_.shard, sender) < 0)
+        return false;
+      route_message(sender, message);
+      synchronize_role();
+    } else if (leader_ == nullptr) {
+      services_.router.forward_message({kType, state_.shard}, fields);
+    } else {
+      return leader_->route_message(message, fields);
+    }
+    return true;
+  }
+
+  void on_log_synced(LogSequence sequence) { state_.log.on_log_synced(sequence); }
+  void on_heartbeat();
+  // Returns true if the store had events. Adds the size of the completed reads to `read_byte_count`.
+  bool poll_store(size_t& read_byte_count);
+  // Runs elections, applies epochs, and seals and sends new ones.
+  void advance_replica();
+  // Returns the position to publish, if it is new or `repeats`.
+  std::optional<Position> take_publication(bool repeats);
+
+  // True while a planned stop of this replica would lose work: it can hand over, or others may still address
+  // it as the leader, and it must forward their messages.
+  bool is_needed() const {
+    return leader_ != nullptr ? leader_->has_successor() : state_.context.clock.now < forwarding_deadline_;
+  }
+  ShardId get_shard() const { return state_.shard; }
+  EpochLog& get_log() { return state_.log; }
+  // Returns null unless this replica leads.
+  Leader* get_leader() const { return leader_.get(); }
+  ReplicaStatus get_status() const;
+
+ private:
+  void route_message(NodeId sender, const LeaderStatus& status);
+  void route_message(NodeId sender, const VoteRequest& request) {
+    state_.election.handle_vote_request(sender, request);
+  }
+  void route_message(NodeId sender, const VoteReply& reply) {
+    state_.election.handle_vote_reply(sender, reply);
+  }
+  void route_message(NodeId sender, const FollowerStatus& status);
+  void route_message(NodeId sender, const TakeOver& take_over);
+  void route_message(NodeId sender, const SnapshotRequest& request);
+  void route_message(NodeId sender, const SnapshotChunk& chunk);
+  void route_message(NodeId sender, const CutRequest& request);
+  void route_message(NodeId sender, const Append& append) {
+    if (follow_leader(sender, append.term)) follower_.handle_append(append);
+  }
+  void route_message(NodeId sender, const RecoveryPoint& point) {
+    if (follow_leader(sender, point.term)) follower_.handle_recovery_point(point);
+  }
+  void route_message(NodeId sender, const SnapshotOffer& offer) {
+    if (follow_leader(sender, offer.term)) follower_.handle_snapshot_offer(offer);
+  }
+  void route_event(ReadCompleted& read);
+  void route_event(const SnapshotChunkRead& event) {
+    if (leader_ != nullptr) leader_->on_snapshot_chunk_read(event);
+  }
+  void route_event(const SnapshotChunkStored& event) { follower_.on_snapshot_chunk_stored(event); }
+  void route_event(const SnapshotInstalled& event) { follower_.on_snapshot_installed(event); }
+  void route_event(const DigestComputed& event) {
+    if (event.index > digest_.index) digest_ = event;
+  }
+  void update_health();
+  // Returns false if `term` is over.
+  bool follow_leader(NodeId sender, Term term);
+  // Creates or destroys leader_ to match the election's role.
+  void synchronize_role();
+  void evict_epochs();
+
+  WorkerServices& services_;
+  ReplicaState state_;
+  Follower follower_;
+  std::unique_ptr<Leader> leader_;
+  // The term that an operator's handover gave to this replica.
+  Term pinned_term_ = 0;
+  Time forwarding_deadline_ = Time::min();
+  Position publication_;
+  DigestComputed digest_;
+  std::vector<StoreEvent> store_events_;
+};
+
+}  // namespace tideline

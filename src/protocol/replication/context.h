@@ -1,0 +1,36 @@
+// The services of a worker that replication may use. It holds no state of its own.
+#pragma once
+
+#include <random>
+
+#include "model/topology.h"
+#include "ports/log.h"
+#include "protocol/durability/tracker.h"
+#include "protocol/messaging/outbox.h"
+#include "protocol/options.h"
+#include "protocol/replication/heartbeat_delay.h"
+#include "protocol/session/node_start.h"
+#include "protocol/worker_clock.h"
+
+namespace tideline {
+
+struct ReplicationContext {
+  const Topology& topology;
+  const ProtocolOptions& options;
+  const NodeId node;
+  const NodeStart start;
+  const Directory& directory;
+  const DurabilityTracker& tracker;
+  const HeartbeatDelay& heartbeat_delay;
+  // The node has begun a planned stop.
+  const bool& is_stopping;
+  WorkerClock& clock;
+  std::mt19937_64& random;
+  Log& log;
+  Outbox& outbox;
+  WorkerHost& host;
+  NodeMemory& memory;
+  Counters& counters;
+};
+
+}  // namespace tideline

@@ -1,0 +1,34 @@
+#include "protocol/replication/lag_monitor.h"
+
+namespace tideline {
+namespace {
+
+// Replication later than the slower follower's normal round trip by this much counts as lag.
+constexpr Duration kLagSlack = std::chrono::milliseconds(40);
+// Refusing work at this delay keeps saturated disks far from the delay that causes a handover.
+constexpr Duration kMaxSyncDelay = std::chrono::milliseconds(150);
+
+}  // namespace
+
+bool LagMonitor::update_lag(EpochIndex watermark, bool may_lag) {
+  for (; !undurable_epochs_.empty() && undurable_epochs_.front().index <= watermark;
+       undurable_epochs_.pop_front())
+    last_progress_ = clock_.now;
+  const Directory& directory = replica_.context.directory;
+  const Duration normal_lag = std::max(directory.get_normal_round_trip(replica_.peers[0]),
+                                       directory.get_normal_round_trip(replica_.peers[1]));
+  is_disk_saturated_ =
+      replica_.log.get_sync_delay(clock_.now) > kMaxSyncDelay && get_lag() > normal_lag + kMaxSyncDelay;
+  const bool is_lagging = may_lag && get_lag() > normal_lag + kLagSlack;
+  return std::exchange(is_lagging_, is_lagging) != is_lagging;
+}
+
+bool LagMonitor::is_stalled() const {
+  const Directory& directory = replica_.context.directory;
+  const Duration round_trip =
+      std::max(directory.get_round_trip(replica_.peers[0]), directory.get_round_trip(replica_.peers[1]));
+  return !undurable_epochs_.empty() &&
+         clock_.now - last_progress_ > get_stall_timeout(replica_.context.options) + 2 * round_trip;
+}
+
+}  // namespace tideline

@@ -1,0 +1,38 @@
+// The one rule for a replica that runs but cannot do its work: while it has an impairment, it hands its shard
+// to a follower that is fit, and it is fit again only after it has had none for a while.
+#pragma once
+
+#include <algorithm>
+
+#include "base/time.h"
+#include "protocol/status.h"
+
+namespace tideline {
+
+class ReplicaHealth {
+ public:
+  // Called at every heartbeat.
+  void record_impairment(Impairment impairment, bool is_leader, Time now) {
+    if (impairment != Impairment::kNone && impairment_ == Impairment::kNone) {
+      // A replica may be well only because it does not lead. So it stays away for twice as long each time
+      // that it fails again soon after it got the shard back.
+      const bool is_relapse = is_leader && now < fit_time_ + kMaxProbation;
+      probation_ = is_relapse ? std::min(2 * probation_, kMaxProbation) : kMinProbation;
+    }
+    impairment_ = impairment;
+    if (impairment != Impairment::kNone) fit_time_ = std::max(fit_time_, now + probation_);
+  }
+
+  Impairment get_impairment() const { return impairment_; }
+  bool is_fit(Time now) const { return impairment_ == Impairment::kNone && now >= fit_time_; }
+
+ private:
+  static constexpr Duration kMinProbation = std::chrono::seconds(4);
+  static constexpr Duration kMaxProbation = std::chrono::seconds(64);
+
+  Impairment impairment_ = Impairment::kNone;
+  Duration probation_{0};
+  Time fit_time_ = Time::min();
+};
+
+}  // namespace tideline

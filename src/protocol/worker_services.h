@@ -1,0 +1,53 @@
+// Owns what the gateway and the replicas of one worker share. Each layer sees only its own context.
+#pragma once
+
+#include "protocol/commit/admission.h"
+#include "protocol/commit/context.h"
+#include "protocol/replication/context.h"
+#include "protocol/worker_config.h"
+
+namespace tideline {
+
+struct WorkerServices {
+  WorkerServices(const WorkerConfig& config, WorkerHost& host, Log& log, Time now)
+      : topology(*config.topology),
+        options(config.options),
+        node(config.node),
+        memory(config.memory != nullptr ? config.memory
+                                        : std::make_shared<NodeMemory>(options.memory_limits, topology)),
+        clock{.now = now},
+        random(config.random_seed),
+        disk_space(topology.nodes.size()),
+        tracker(topology.shards.size()),
+        directory(topology.nodes.size(), topology.shards.size(), options.election_timeout),
+        outbox(directory, memory, options.memory_limits, topology.nodes.size(), node, config.worker_index,
+               topology.assign_workers(node, config.worker_count)),
+        router(topology.shards.size(), directory, outbox, clock.now, options),
+        replication{topology, options, node, config.start, directory, tracker, heartbeat_delay, is_stopping,
+                    clock,    random,  log,  outbox,       host,      *memory, counters},
+        commit{topology, options, node, clock, directory, tracker, router, outbox, counters},
+        admission{topology, options, clock, disk_space, outbox, *memory} {}
+  WorkerServices(const WorkerServices&) = delete;
+  WorkerServices& operator=(const WorkerServices&) = delete;
+
+  const Topology& topology;
+  const ProtocolOptions options;
+  const NodeId node;
+  const std::shared_ptr<NodeMemory> memory;
+  WorkerClock clock;
+  bool is_stopping = false;
+  HeartbeatDelay heartbeat_delay;
+  std::mt19937_64 random;
+  Counters counters;
+  ClusterDiskSpace disk_space;
+  DurabilityTracker tracker;
+  Directory directory;
+  Outbox outbox;
+  LeaderRouter router;
+
+  const ReplicationContext replication;
+  const CommitContext commit;
+  AdmissionContext admission;
+};
+
+}  // namespace tideline
