@@ -48,6 +48,7 @@ restart preceded the deletion: it reuses one of the two objects and marks the ot
 |---|---|---|
 | A process stops between creating a store's placeholder file and syncing it. No later process synced it, and after a power loss the node refused its empty directory | First at 141 | Every start syncs the stores' directories |
 | An existing, empty data directory was never synced in its parent, so a power loss could take all of it. Journaling file systems order these changes, but POSIX does not | 2 of 2,500 | Creating a storage syncs the ancestors |
+| A missing manifest was taken for a store without a checkpoint, and its tables were deleted. Only a gap in the log revealed that, and there is none after a snapshot that no epoch has followed yet. The replica then lacked epochs without knowing it | 1 of 8,000 | A marker file says that the store has had a manifest. The model no longer excuses any silent loss of a checkpoint, unless both files are damaged |
 | After damage has cost the end of the log, a read below the checkpoint can return a replaced epoch | 1 of 3,000 | No fault: the leader compares each epoch's term with its cuts. The port now states that duty |
 | Damage removes the segment with a recovery's `kDamaged` mark before any batch follows it, so the witnesses see no lower sequence | 1 seed | Not changed. The next recovery finds a gap between checkpoint and log again, if there is one; in that seed the log was complete. The model accepts it |
 

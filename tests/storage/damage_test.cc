@@ -110,6 +110,12 @@ TEST_F(DamageTest, ADamagedManifestCostsOnlyItsShard) {
   expect_replicas_after_any_interruption({"0+0!", "8+2", "8+2"});
 }
 
+// The log has no gap, but it also has none behind a snapshot that no epoch has followed yet.
+TEST_F(DamageTest, AMissingManifestIsNotTakenForAnEmptyStore) {
+  remove_path(node_.get_store_directory() / "manifest");
+  expect_replicas_after_any_interruption({"0+0!", "8+2", "8+2"});
+}
+
 TEST_F(DamageTest, AMissingTableCostsOnlyItsShard) {
   remove_path(get_table());
   expect_replicas({"0+0!", "8+2", "8+2"});

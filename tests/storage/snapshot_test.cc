@@ -79,9 +79,10 @@ TEST_F(SnapshotTest, SyncsBothDirectoriesOfItsRenamedTablesBeforeTheManifest) {
   using ::testing::EndsWith;
   finish_transfer(leader_);
   const std::vector<std::string> paths = follower_.file_system.take_synced_paths();
-  EXPECT_THAT(std::vector(paths.end() - 4, paths.end()),
+  // The last sync is that of the marker which follows a first manifest.
+  EXPECT_THAT(std::vector(paths.end() - 5, paths.end()),
               ::testing::ElementsAre(EndsWith("incoming"), EndsWith("shard-0"), EndsWith("manifest.tmp"),
-                                     EndsWith("shard-0")));
+                                     EndsWith("shard-0"), EndsWith("shard-0")));
 }
 
 TEST_F(SnapshotTest, TransfersMetadataThatExceedsAChunk) {

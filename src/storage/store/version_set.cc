@@ -1,6 +1,7 @@
 #include "storage/store/version_set.h"
 
 #include <absl/container/flat_hash_map.h>
+#include <fcntl.h>
 
 #include <algorithm>
 
@@ -17,6 +18,9 @@ constexpr size_t kCompactionJitterRunCount = 7;
 constexpr size_t kBackloggedRunCount = 128;
 constexpr uint64_t kRequestFilterWeight = 32;
 constexpr std::string_view kManifestName = "manifest";
+// An empty file that distinguishes a store that has lost its manifest from one that never had one. The log
+// cannot tell, because it lacks the epochs that came in a snapshot.
+constexpr std::string_view kMarkerName = "checkpointed";
 
 Version make_version(const Manifest& manifest,
                      absl::FunctionRef<std::shared_ptr<Table>(const TableInfo&)> get_table) {
@@ -58,6 +62,9 @@ VersionSet::VersionSet(StoreContext& context, Path directory, size_t jitter,
     if (!decode_manifest(*bytes, manifest)) throw_corruption("{} is malformed", manifest_path.string());
     // The previous process may have stopped before this manifest was durable.
     write_envelope_file(context_.file_system, manifest_path, *bytes);
+    ensure_marker();
+  } else if (path_exists(directory_ / kMarkerName)) {
+    throw_corruption("{} is missing", manifest_path.string());
   }
   // A manifest may name a file twice. Its one Table then lives until no run needs it.
   absl::flat_hash_map<std::string, std::shared_ptr<Table>> tables_by_name;
@@ -162,11 +169,18 @@ Run VersionSet::make_run(RowCursor& rows, RunSampler* sampler, CompactionPacer* 
   return run;
 }
 
+void VersionSet::ensure_marker() {
+  if (std::exchange(has_marker_, true)) return;
+  const File marker(context_.file_system, directory_ / kMarkerName, O_WRONLY | O_CREAT);
+  sync_directory(context_.file_system, directory_);
+}
+
 void VersionSet::commit_version(Version version) {
   // The names of new tables must be durable before the manifest that refers to them.
   sync_directory(context_.file_system, directory_);
   write_envelope_file(context_.file_system, directory_ / kManifestName,
                       encode_manifest(version.make_manifest()));
+  ensure_marker();
   get_version()->visit_tables([](const auto& table) { table->set_obsolete(true); });
   version.visit_tables([](const auto& table) { table->set_obsolete(false); });
   publish_version(std::move(version));

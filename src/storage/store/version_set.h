@@ -48,6 +48,7 @@ class VersionSet {
   GarbageSummary summarize_garbage(const Version& version) const;
   void compact_tree(Tree tree);
   // These need commit_mutex_.
+  void ensure_marker();
   void commit_version(Version version);
   void publish_version(Version version);
   void assign_filters(Version& version) const;
@@ -63,6 +64,7 @@ class VersionSet {
 
   // Held from reading the current Version until its successor is published.
   std::mutex commit_mutex_;
+  bool has_marker_ = false;
   std::array<bool, kTreeCount> is_compacting_{};
   // The number of installed snapshots. Each invalidates the running compactions.
   uint64_t snapshot_count_ = 0;

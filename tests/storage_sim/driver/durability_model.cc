@@ -40,10 +40,14 @@ void DurabilityModel::check_recovery(const NodeStorage& storage, const std::vect
     // A recovery's mark belongs to no batch, so further damage can remove it without lowering the sequence.
     const bool may_have_lost_mark =
         has_log_damage && log_.replay_shard(replica.shard, 0).vote_state.is_damaged();
-    if (has_damage && (has_lost_batches || may_have_lost_mark || replica.log.vote_state.is_damaged())) {
+    // Without these two files, a store looks like one that never had a checkpoint.
+    const bool may_look_new = damage.count_paths(fmt::format("/shard-{}/manifest", replica.shard)) > 0 &&
+                              damage.count_paths(fmt::format("/shard-{}/checkpointed", replica.shard)) > 0;
+    if (has_damage &&
+        (has_lost_batches || may_have_lost_mark || may_look_new || replica.log.vote_state.is_damaged())) {
       accept_loss(replica, has_lost_batches);
     } else {
-      check_completeness(replica, has_damage);
+      check_completeness(replica);
     }
     checkpoint_indexes_[replica.shard] = replica.checkpoint.index;
   }
@@ -110,17 +114,14 @@ void DurabilityModel::accept_loss(const StoredReplica& replica, bool has_lost_ba
   if (has_lost_batches) unreliable_indexes_[replica.shard] = replica.checkpoint.index;
 }
 
-void DurabilityModel::check_completeness(const StoredReplica& replica, bool has_damage) {
+void DurabilityModel::check_completeness(const StoredReplica& replica) {
   RunContext& context = cluster_.context;
   const EpochIndex index = replica.checkpoint.index;
   const std::vector<Epoch>& epochs = replica.log.epochs;
-  // Losing a checkpoint to damage is harmless while the log has all of its epochs.
-  const auto first_uncommitted = std::ranges::find_if_not(
-      epochs, [&](const Epoch& epoch) { return cluster_.histories[replica.shard].is_committed(epoch); });
   // A replica that has yet to recover may discard its store to make room for a snapshot.
   const bool may_discard_store = replica.log.vote_state.is_damaged() && epochs.empty();
   const EpochIndex durable_index = may_discard_store ? 0 : checkpoint_indexes_[replica.shard];
-  context.require_condition(durable_index <= index + (has_damage ? first_uncommitted - epochs.begin() : 0),
+  context.require_condition(durable_index <= index,
                             "{}: recovered a checkpoint at epoch {}, but one at epoch {} was durable",
                             get_name(replica), index, durable_index);
 

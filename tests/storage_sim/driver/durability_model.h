@@ -33,7 +33,7 @@ class DurabilityModel {
   // What a replica recovers must have been written, whatever it has lost.
   void check_consistency(const StoredReplica& replica) const;
   void accept_loss(const StoredReplica& replica, bool has_lost_batches);
-  void check_completeness(const StoredReplica& replica, bool has_damage);
+  void check_completeness(const StoredReplica& replica);
 
   ClusterState& cluster_;
   const NodeId node_;
