@@ -5,6 +5,7 @@
 #include <set>
 
 #include "server/test_client.h"
+#include "support/http_request.h"
 
 namespace tideline {
 namespace {

@@ -6,6 +6,7 @@
 #include "server/frontend/client_listener.h"
 #include "server/tcp_listener.h"
 #include "server/test_client.h"
+#include "support/http_request.h"
 
 namespace tideline {
 namespace {

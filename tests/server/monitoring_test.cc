@@ -1,4 +1,5 @@
 // What a node reports about its health, its certificates and its disk.
+#include <absl/strings/ascii.h>
 #include <sys/fsuid.h>
 
 #include "grpc/health/v1/health.grpc.pb.h"
@@ -47,6 +48,25 @@ TEST_F(HealthRuleTest, IgnoresRepeatedFailoversOfAllShards) {
     EXPECT_EQ(evaluate_after(4s), v1::NodeStatus::NO_OUTAGE);
     set_leader(1, 2);
     EXPECT_EQ(evaluate_after(1s), v1::NodeStatus::NO_OUTAGE);
+  }
+}
+
+TEST_F(HealthRuleTest, ImpairmentCountsOnlyOnANodeThatLeadsNothing) {
+  workers_[0].replicas = {{.impairment = Impairment::kStoreBacklogged}};
+  workers_[1].replicas = {{.shard = 1, .role = Role::kLeader}};
+  EXPECT_EQ(evaluate_after(1s), v1::NodeStatus::NO_OUTAGE);
+  EXPECT_EQ(evaluate_after(1h), v1::NodeStatus::NO_OUTAGE);
+  workers_[1].replicas[0].role = Role::kFollower;
+  EXPECT_EQ(evaluate_after(1s), v1::NodeStatus::NO_OUTAGE);
+  EXPECT_EQ(evaluate_after(5s), v1::NodeStatus::IMPAIRED);
+  workers_[0].replicas[0].impairment = Impairment::kNone;
+  EXPECT_EQ(evaluate_after(1ms), v1::NodeStatus::NO_OUTAGE);
+}
+
+TEST(MonitoringTest, ImpairmentsHaveTheSameNumbersInTheApi) {
+  for (int number = 1; number <= static_cast<int>(Impairment::kLast); ++number) {
+    EXPECT_EQ(absl::AsciiStrToLower(v1::ReplicaStatus::Impairment_Name(number)),
+              get_name(static_cast<Impairment>(number)));
   }
 }
 

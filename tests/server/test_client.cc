@@ -1,6 +1,6 @@
 #include "server/test_client.h"
 
-#include <boost/asio/ip/tcp.hpp>
+#include "support/http_request.h"
 
 namespace tideline {
 
@@ -53,13 +53,6 @@ v1::Answer execute_transaction(const std::shared_ptr<grpc::Channel>& channel, v1
 grpc::Status try_execute(const std::shared_ptr<grpc::Channel>& channel, const v1::Transaction& transaction) {
   v1::Answer answer;
   return v1::Tideline::NewStub(channel)->Execute(make_context().get(), transaction, &answer);
-}
-
-std::string send_http_request(const Address& address, const std::string& request_line) {
-  boost::asio::ip::tcp::iostream connection(address.host, std::to_string(address.port));
-  connection.expires_after(kTestTimeout);
-  connection << request_line << "\r\n\r\n" << std::flush;
-  return (std::ostringstream() << connection.rdbuf()).str();
 }
 
 double fetch_metric(TestCluster& cluster, NodeId node, const std::string& name) {

@@ -53,8 +53,6 @@ v1::Answer execute_transaction(const std::shared_ptr<grpc::Channel>& channel, v1
 // Returns the status of one call of Execute.
 grpc::Status try_execute(const std::shared_ptr<grpc::Channel>& channel, const v1::Transaction& transaction);
 
-// Returns the whole response, which is empty if the node closes the connection without one.
-std::string send_http_request(const Address& address, const std::string& request_line);
 // `name` lacks the prefix "tideline_", and includes any labels. Throws if the node has no such sample.
 double fetch_metric(TestCluster& cluster, NodeId node, const std::string& name);
 

@@ -1,10 +1,13 @@
 // Signals, a blocked log and blocked reads in a real server process.
+#include <grpcpp/grpcpp.h>
 #include <sys/stat.h>
 
 #include <csignal>
 
 #include "base/file_descriptor.h"
 #include "config/files.h"
+#include "grpc/health/v1/health.grpc.pb.h"
+#include "support/http_request.h"
 #include "system/system_fixture.h"
 
 namespace tideline {
@@ -12,7 +15,27 @@ namespace {
 
 namespace fs = std::filesystem;
 
+using testing::HasSubstr;
 using NodeOperationTest = SystemTest;
+
+bool is_serving(const NodeConfig& node) {
+  namespace health = grpc::health::v1;
+  grpc::ChannelArguments arguments;
+  arguments.SetInt(GRPC_ARG_ENABLE_HTTP_PROXY, 0);
+  const auto stub = health::Health::NewStub(grpc::CreateCustomChannel(
+      node.client.advertised.to_string(), grpc::InsecureChannelCredentials(), arguments));
+  grpc::ClientContext context;
+  context.set_deadline(std::chrono::system_clock::now() + kTimeout);
+  context.set_wait_for_ready(true);
+  health::HealthCheckResponse response;
+  const grpc::Status status = stub->Check(&context, {}, &response);
+  if (!status.ok()) throw std::runtime_error("Health.Check failed: " + status.error_message());
+  return response.status() == health::HealthCheckResponse::SERVING;
+}
+
+std::string fetch_metrics(const NodeConfig& node) {
+  return send_http_request(node.metrics->listen, "GET /metrics HTTP/1.0");
+}
 
 TEST_F(NodeOperationTest, OrdinarySignalsDoNotStopANode) {
   start_cluster();
@@ -46,6 +69,34 @@ TEST_F(NodeOperationTest, NodeLeadsAndStopsWhileItsLogIsAFullPipe) {
   kill(cluster_->find_node_pid(kVirginia).value(), SIGTERM);
   wait_for_exit(kVirginia);
   heal_cluster();
+}
+
+TEST_F(NodeOperationTest, LeaderWithBlockedTableReadsHandsOverAndReportsIt) {
+  start_cluster();
+  ASSERT_THAT(execute_at(kVirginia, make_deposit("virginia/alice", 100)), is_committed());
+  // The bulk data moves the row to a table, and the restart empties the cache.
+  write_bulk_data(kVirginia, "virginia/bulk", 8 * kMinLogRetentionBytes);
+  cluster_->stop_node(kVirginia);
+  heal_cluster();
+  const NodeConfig& node = cluster_->get_config().nodes[kVirginia];
+  ASSERT_TRUE(is_serving(node));
+
+  inject_disk_fault(kVirginia, DiskFault::kBlockedTableReads);
+  EXPECT_EQ(read_balance(kVirginia, "virginia/alice"), 100);
+  wait_for_new_leader(find_shard("virginia/alice"), kVirginia);
+  wait_until("the health check of virginia fails", [&] { return !is_serving(node); });
+  EXPECT_THAT(admin_->collect_status().list_problems(),
+              testing::IsSupersetOf({"node virginia-1 is not serving: it is impaired and leads no shard",
+                                     "node virginia-1 is impaired (reads stalled) on shards 0"}));
+  EXPECT_THAT(fetch_metrics(node),
+              testing::AllOf(HasSubstr("\ntideline_impaired_replicas{cause=\"reads_stalled\"} 1\n"),
+                             HasSubstr("\ntideline_outage{cause=\"impaired\"} 1\n"),
+                             HasSubstr("\ntideline_is_serving 0\n")));
+  EXPECT_TRUE(is_serving(cluster_->get_config().nodes[kOregon]));
+
+  inject_disk_fault(kVirginia, DiskFault::kNone);
+  heal_cluster();
+  EXPECT_TRUE(is_serving(node));
 }
 
 }  // namespace

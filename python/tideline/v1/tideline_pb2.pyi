@@ -294,7 +294,6 @@ class ReplicaStatus(_message.Message):
     CANDIDATE: ReplicaStatus.Role
     DIGEST_FIELD_NUMBER: _ClassVar[int]
     DIGEST_INDEX_FIELD_NUMBER: _ClassVar[int]
-    DISK_STALLED: ReplicaStatus.Impairment
     EPOCH_BYTES_FIELD_NUMBER: _ClassVar[int]
     FOLLOWER: ReplicaStatus.Role
     IMPAIRMENT_FIELD_NUMBER: _ClassVar[int]
@@ -303,10 +302,12 @@ class ReplicaStatus(_message.Message):
     IS_RECOVERING_FIELD_NUMBER: _ClassVar[int]
     LAST_INDEX_FIELD_NUMBER: _ClassVar[int]
     LEADER: ReplicaStatus.Role
+    LOG_STALLED: ReplicaStatus.Impairment
     NO_IMPAIRMENT: ReplicaStatus.Impairment
     OPEN_RECORD_COUNT_FIELD_NUMBER: _ClassVar[int]
     READS_STALLED: ReplicaStatus.Impairment
     REPLICATION_LAG_US_FIELD_NUMBER: _ClassVar[int]
+    REPLICATION_STALLED: ReplicaStatus.Impairment
     RETAINED_COMMIT_COUNT_FIELD_NUMBER: _ClassVar[int]
     ROLE_FIELD_NUMBER: _ClassVar[int]
     ROLE_UNSPECIFIED: ReplicaStatus.Role

@@ -17,11 +17,24 @@ bool can_confirm(const std::vector<WorkerStatus>& workers, size_t shard) {
   return has_leader;
 }
 
+// Requiring that the node leads nothing keeps every leader's node serving when an overload impairs them all.
+bool is_impaired_without_leadership(const std::vector<WorkerStatus>& workers) {
+  bool is_impaired = false;
+  for (const WorkerStatus& worker : workers) {
+    for (const ReplicaStatus& replica : worker.replicas) {
+      if (replica.role == Role::kLeader) return false;
+      is_impaired |= replica.impairment != Impairment::kNone;
+    }
+  }
+  return is_impaired;
+}
+
 HealthRule::Outage find_outage(const std::vector<WorkerStatus>& workers) {
   if (workers.empty()) return v1::NodeStatus::NO_OUTAGE;
   // One shard suffices, because a shard that is down for all nodes is no reason to avoid this one.
   for (size_t shard = 0; shard < workers[0].shards.size(); ++shard) {
-    if (can_confirm(workers, shard)) return v1::NodeStatus::NO_OUTAGE;
+    if (!can_confirm(workers, shard)) continue;
+    return is_impaired_without_leadership(workers) ? v1::NodeStatus::IMPAIRED : v1::NodeStatus::NO_OUTAGE;
   }
   return v1::NodeStatus::NO_SHARD_AVAILABLE;
 }

@@ -18,11 +18,13 @@ v1::NodeStatus::State convert_state(NodeState state) {
 
 void convert_replica(const ReplicaStatus& source, v1::ReplicaStatus& target) {
   static_assert(v1::ReplicaStatus::LEADER == static_cast<int>(Role::kLeader) + 1);
+  static_assert(v1::ReplicaStatus::Impairment_MAX == static_cast<int>(Impairment::kLast));
   target.set_shard(source.shard);
   target.set_role(static_cast<v1::ReplicaStatus::Role>(static_cast<int>(source.role) + 1));
   target.set_term(source.term);
   target.set_is_recovering(source.is_recovering);
   target.set_is_receiving_snapshot(source.is_receiving_snapshot);
+  target.set_impairment(static_cast<v1::ReplicaStatus::Impairment>(source.impairment));
   target.set_last_index(source.last_index);
   target.set_applied_index(source.applied_index);
   target.set_replication_lag_us(source.replication_lag.count());
