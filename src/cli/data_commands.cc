@@ -11,6 +11,7 @@
 #include "cli/commands.h"
 #include "cli/connection_flags.h"
 #include "cli/shell_quoting.h"
+#include "model/limits.h"
 #include "tideline/client.h"
 
 namespace tideline {
@@ -38,6 +39,7 @@ struct Arguments {
   std::string recipient;
   bool is_integer = false;
   bool is_reverse = false;
+  bool is_paged = false;
   bool creates_recipient = false;
   int64_t row_limit = std::numeric_limits<int64_t>::max();
 };
@@ -212,7 +214,7 @@ void print_rows(const std::vector<client::Row>& rows) {
   }
 }
 
-void run_scan(const Arguments& arguments) {
+void scan_in_pages(const Arguments& arguments) {
   Client client = make_client(arguments);
   std::string start = arguments.item;
   std::string end = client::get_prefix_end(arguments.item);
@@ -237,6 +239,25 @@ void run_scan(const Arguments& arguments) {
     remaining_rows -= page_rows;
     page_rows = std::min(2 * page_rows, kScanPageRows);
   }
+}
+
+void run_scan(const Arguments& arguments) {
+  if (arguments.is_paged) return scan_in_pages(arguments);
+  const std::string end = client::get_prefix_end(arguments.item);
+  const uint32_t limit =
+      std::cmp_greater(arguments.row_limit, kMaxScanLimit) ? 0 : static_cast<uint32_t>(arguments.row_limit);
+  const Result result = make_client(arguments).execute(
+      client::Transaction().scan(arguments.partition, {arguments.item, end, limit, arguments.is_reverse}));
+  if (result.reject_reason == RejectReason::kResultTooLarge) {
+    exit_with_message(
+        ExitStatus::kRejected,
+        fmt::format("rejected: one transaction returns at most {} rows and {} MiB; narrow the scan with "
+                    "--prefix or --limit, or pass --paged to read it in several transactions, which may "
+                    "show part of a concurrent write",
+                    kMaxScanLimit, kMaxResultBytes >> 20));
+  }
+  require_commit(result);
+  print_rows(result.get_rows(0));
 }
 
 void run_look_up(const Arguments& arguments) {
@@ -323,6 +344,8 @@ void add_data_commands(CLI::App& app) {
   scan.add_option("--limit", arguments.row_limit, "Maximum number of rows (default: all)")
       ->check(CLI::PositiveNumber.description(""));
   scan.add_flag("--reverse", arguments.is_reverse, "Descending order");
+  scan.add_flag("--paged", arguments.is_paged,
+                "Read any number of rows in several transactions, which is no consistent snapshot");
 
   builder.add_command("add", "Add to the integer of a key; an absent key counts as 0", run_add)
       .add_key()

@@ -44,7 +44,7 @@ def test_transfer_applies_once_and_cannot_overdraw(cluster: LocalCluster) -> Non
     assert "earlier request" in cluster.run_command(*transfer, "t1", "--site", "singapore")
     assert "insufficient funds in virginia/a" in cluster.run_command(*transfer, "t2", expected_status=2)
     conflict = cluster.run_command("transfer", "virginia/a", "tokyo/b", "1", "--id", "t1", expected_status=1)
-    assert "id conflict" in conflict
+    assert "id conflict" in conflict and "the stored outcome is committed" in conflict
     assert cluster.run_command("get", "virginia/a", "balance") == "40\n"
     assert cluster.run_command("get", "tokyo/b", "balance") == "60\n"
     assert cluster.run_command("lookup", "virginia/a", "t1") == "committed\n"
@@ -151,21 +151,32 @@ def test_invalid_arguments_name_cause(
     assert expected_message in cluster.run_command(*arguments, expected_status=1)
 
 
-def test_scan_pages_and_escapes(cluster: LocalCluster, client: Client) -> None:
+@pytest.mark.parametrize("flags", [(), ("--paged",)])
+def test_scan_prints_all_rows_with_escapes(
+    cluster: LocalCluster, client: Client, flags: tuple[str, ...]
+) -> None:
     transaction = Transaction().put("many", b"\x00\t", b"\x1b[2J\n")
     for index in range(2500):
         transaction.put("many", f"row{index:04}", index)
     client.execute(transaction).require_commit()
     expected = ["\\x00\\t\t\\x1b[2J\\n"] + [f"row{index:04}\t{index}" for index in range(2500)]
-    assert cluster.run_command("scan", "many").splitlines() == expected
-    assert cluster.run_command("scan", "many", "--reverse").splitlines() == expected[::-1]
-    output = cluster.run_command("scan", "many", "--prefix", "row", "--limit", "1001")
+    assert cluster.run_command("scan", "many", *flags).splitlines() == expected
+    assert cluster.run_command("scan", "many", "--reverse", *flags).splitlines() == expected[::-1]
+    output = cluster.run_command("scan", "many", "--prefix", "row", "--limit", "1001", *flags)
     assert output.splitlines() == expected[1:1002]
 
 
-def test_scan_splits_pages_beyond_result_limit(cluster: LocalCluster, client: Client) -> None:
+def test_scan_beyond_one_transaction_requires_paged(cluster: LocalCluster, client: Client) -> None:
     for future in [
         client.submit(Transaction().put("large", str(index), b"x" * 2**20)) for index in range(9)
     ]:
         future.result().require_commit()
-    assert [len(line) for line in cluster.run_command("scan", "large").splitlines()] == [2 + 2**20] * 9
+    setup = Transaction()
+    for index in range(10_001):
+        setup.put("long", f"{index:05}", 1)
+    client.execute(setup).require_commit()
+    for partition, expected_lengths in (("large", [2 + 2**20] * 9), ("long", [7] * 10_001)):
+        (message,) = cluster.run_command("scan", partition, expected_status=2).splitlines()
+        assert "--paged" in message
+        lines = cluster.run_command("scan", partition, "--paged").splitlines()
+        assert [len(line) for line in lines] == expected_lengths

@@ -91,10 +91,9 @@ def test_interactive_reads_see_earlier_writes(client: Client) -> None:
                 case 2:
                     assert transaction.get("virginia/model", item) == model.get(item)
                 case _:
-                    limit, reverse = generator.randint(1, 4), generator.random() < 0.5
-                    expected = sorted((row for row in model.items() if row[0] >= item), reverse=reverse)[
-                        :limit
-                    ]
+                    limit, reverse = generator.randint(0, 4), generator.random() < 0.5
+                    rows = sorted((row for row in model.items() if row[0] >= item), reverse=reverse)
+                    expected = rows[: limit or None]
                     assert (
                         transaction.scan("virginia/model", ScanRange(item, b"", limit, reverse)) == expected
                     )
@@ -121,6 +120,25 @@ def test_interactive_scan_continues_past_deleted_rows_at_maximum_limit(client: C
         rows[:10_000],
         rows[::-1][:10_000],
     ]
+
+
+def test_scan_without_limit_returns_whole_range_or_is_rejected(client: Client) -> None:
+    rows = [Row(b"%05d" % index, index) for index in range(10_000)]
+    setup = Transaction()
+    for row in rows:
+        setup.put("virginia/whole", *row)
+    client.execute(setup).require_commit()
+    scan = Transaction().scan("virginia/whole")
+
+    def scan_rows(transaction: InteractiveTransaction) -> list[Row]:
+        return transaction.scan("virginia/whole", ScanRange.from_prefix(""))
+
+    assert client.execute(scan).require_commit().rows[0] == rows
+    assert client.transact(scan_rows).require_commit().return_value == rows
+    client.execute(Transaction().put("virginia/whole", "last", 0)).require_commit()
+    check = Transaction().check_range("virginia/whole", ScanRange(), rows)
+    for result in (client.execute(scan), client.transact(scan_rows), client.execute(check)):
+        assert isinstance(result, Rejected) and result.reason is RejectReason.RESULT_TOO_LARGE
 
 
 def test_tls_requires_client_certificate(tmp_path: Path) -> None:

@@ -1,0 +1,85 @@
+// All runs of an interactive transaction under one request id have one outcome.
+#include <future>
+
+#include "system/system_fixture.h"
+
+namespace tideline {
+namespace {
+
+using client::InteractiveTransaction;
+
+const client::RequestOptions kOrder{
+    .request_id = "order-1", .timeout = kTimeout, .id_partition = "virginia/orders"};
+
+class InteractiveIdTest : public SystemTest {
+ protected:
+  // Each change of the route makes the body write the other partition.
+  static void pay_order(InteractiveTransaction& transaction) {
+    const bool is_even = transaction.get("oregon/route", "balance").integer % 2 == 0;
+    transaction.add(is_even ? "tokyo/bob" : "frankfurt/carol", "balance", 1);
+  }
+  void change_route() { ASSERT_THAT(execute_at(kOregon, make_deposit("oregon/route", 1)), is_committed()); }
+  int64_t count_payments() {
+    return read_balance(kTokyo, "tokyo/bob") + read_balance(kTokyo, "frankfurt/carol");
+  }
+};
+
+TEST_F(InteractiveIdTest, RerunsAfterConflictAndCrashesPayOnce) {
+  start_cluster();
+  // This caller ends after its first attempt, which conflicts.
+  client::RequestOptions single_attempt = kOrder;
+  single_attempt.allow_resend = false;
+  const auto pay_with_conflict = [&](InteractiveTransaction& transaction) {
+    pay_order(transaction);
+    change_route();
+  };
+  EXPECT_THAT(get_client(kVirginia).transact(pay_with_conflict, single_attempt),
+              HasOutcome(client::Outcome::kUnknown));
+  cluster_->kill_node(kVirginia, InFlightData::kDrop);
+
+  auto concurrent_rerun = std::async(
+      std::launch::async, [&client = get_client(kSingapore)] { return client.transact(pay_order, kOrder); });
+  std::vector<client::Result> results = {get_client(kTokyo).transact(pay_order, kOrder),
+                                         concurrent_rerun.get()};
+  change_route();
+  cluster_->kill_nodes(cluster_->find_nodes("all"), InFlightData::kDrop);
+  heal_cluster();
+  const client::TransactionBody other_bodies[] = {
+      pay_order, [](InteractiveTransaction&) {},
+      [](InteractiveTransaction&) { throw std::range_error("the order is paid"); },
+      [](InteractiveTransaction& transaction) { transaction.add("tokyo/empty", "balance", -1, {.min = 0}); }};
+  for (const client::TransactionBody& body : other_bodies) {
+    results.push_back(get_client(kFrankfurt).transact(body, kOrder));
+    EXPECT_TRUE(results.back().is_from_other_run);
+  }
+  results.push_back(get_client(kTokyo).look_up(kOrder.id_partition, kOrder.request_id, kOrder));
+
+  for (const client::Result& result : results) {
+    EXPECT_THAT(result, is_committed());
+    EXPECT_EQ(result.stamp, results.front().stamp);
+  }
+  EXPECT_EQ(count_payments(), 1);
+}
+
+TEST_F(InteractiveIdTest, RejectionAndExceptionArePermanent) {
+  start_cluster();
+  client::Client& client = get_client(kVirginia);
+  const auto overdraw_account = [](InteractiveTransaction& transaction) {
+    pay_order(transaction);
+    transaction.add("tokyo/empty", "balance", -1, {.min = 0});
+  };
+  for (int run = 0; run < 2; ++run)
+    EXPECT_EQ(client.transact(overdraw_account, kOrder).to_string(),
+              "rejected: operation 1: result below min");
+  EXPECT_EQ(client.transact(pay_order, kOrder).reject_reason, client::RejectReason::kBelowMin);
+
+  client::RequestOptions second_order = kOrder;
+  second_order.request_id = "order-2";
+  const auto throw_error = [](InteractiveTransaction&) { throw std::range_error("the order is cancelled"); };
+  EXPECT_THROW(static_cast<void>(client.transact(throw_error, second_order)), std::range_error);
+  EXPECT_THAT(client.transact(pay_order, second_order), HasOutcome(client::Outcome::kRejected));
+  EXPECT_EQ(count_payments(), 0);
+}
+
+}  // namespace
+}  // namespace tideline
