@@ -13,7 +13,6 @@ namespace tideline {
 constexpr size_t kMaxRequestMessageBytes = size_t{16} << 20;
 constexpr size_t kMaxSmallRequestBytes = size_t{4} << 10;
 constexpr size_t kMaxBatchTransactionCount = 65'536;
-constexpr uint32_t kDefaultScanLimit = 1000;
 
 // A bound on the sends that await their final answer. Bytes are those of the requests and expected results.
 struct InFlightLimit {

@@ -147,8 +147,9 @@ TEST_F(OperationsTest, ResendAndLookUpReturnTheStoredOutcome) {
     EXPECT_EQ(answer.results(0).integer_value(), 3);
     EXPECT_EQ(answer.stamp(), first.stamp());
   }
-  EXPECT_THAT(execute_text(R"(request_id: "r" operations { kind: DELETE partition: "b/1" })").outcome(),
-              v1::ID_CONFLICT);
+  const v1::Answer conflict = execute_text(R"(request_id: "r" operations { kind: DELETE partition: "b/1" })");
+  EXPECT_EQ(conflict.outcome(), v1::ID_CONFLICT);
+  EXPECT_THAT(conflict.stored_answer(), EqualsText(first.DebugString()));
   EXPECT_THAT(look_up(R"(partition: "b/1")"),
               EqualsText(R"(outcome: INVALID error_message: "operation 0: request_id is empty")"));
 }
@@ -167,10 +168,10 @@ TEST_F(OperationsTest, AcceptsRequestsAtTheLimits) {
     many_puts.mutable_operations()->rbegin()->set_item(std::to_string(many_puts.operations_size()));
   }
   EXPECT_EQ(execute_transaction(channel_, many_puts).outcome(), v1::COMMITTED);
-  const v1::Answer scans = execute_text(R"(operations { kind: SCAN partition: "a/many" }
-                                           operations { kind: SCAN partition: "a/many" limit: 10000 })");
-  EXPECT_EQ(scans.results(0).entries_size(), kDefaultScanLimit);
-  EXPECT_EQ(scans.results(1).entries_size(), kMaxScanLimit);
+  const v1::Answer scan = execute_text(R"(operations { kind: SCAN partition: "a/many" limit: 10000 })");
+  EXPECT_EQ(scan.results(0).entries_size(), kMaxScanLimit);
+  EXPECT_THAT(execute_text(R"(operations { kind: SCAN partition: "a/many" })"),
+              EqualsText("outcome: REJECTED reject_reason: RESULT_TOO_LARGE"));
 }
 
 TEST_F(OperationsTest, RefusesRequestsPastTheLimits) {

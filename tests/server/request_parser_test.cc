@@ -56,6 +56,20 @@ TEST(RequestParserTest, RefusesAnUnknownFieldAtEveryDepth) {
   }
 }
 
+TEST(RequestParserTest, OptionsOfARequestIdDoNotOutliveTheirTransaction) {
+  const std::string write = "request_id: 'r' operations { kind: DELETE partition: 'p' }";
+  const std::string with_options =
+      parse_text<v1::Transaction>(write + " id_partition: 'q' discard_rejection: true").SerializeAsString();
+  const std::string without_options = parse_text<v1::Transaction>(write).SerializeAsString();
+  TransactionParser parser;
+  ASSERT_TRUE(parser.parse_transaction(with_options).ok());
+  EXPECT_EQ(parser.get_transaction().id_partition, "q");
+  EXPECT_TRUE(parser.get_transaction().discards_rejection);
+  ASSERT_TRUE(parser.parse_transaction(without_options).ok());
+  EXPECT_EQ(parser.get_transaction().id_partition, "");
+  EXPECT_FALSE(parser.get_transaction().discards_rejection);
+}
+
 TEST(RequestParserTest, FindsTheTagBehindAnUnparsableOperation) {
   EXPECT_EQ(get_parse_error("\x12\x01\xff\x20\x09"), "the bytes are not a serialized Transaction");
 }

@@ -179,7 +179,7 @@ absl::Status TransactionParser::parse_transaction(std::string_view bytes) {
 
 absl::Status TransactionParser::read_top_level_fields(std::string_view bytes) {
   tag_ = transaction_.age = 0;
-  is_final_only_ = false;
+  is_final_only_ = transaction_.discards_rejection = false;
   transaction_.request_id = transaction_.id_partition = {};
   serialized_operations_.clear();
   size_t operation_count = 0;
@@ -195,6 +195,9 @@ absl::Status TransactionParser::read_top_level_fields(std::string_view bytes) {
         break;
       case make_bytes_key(v1::Transaction::kIdPartitionFieldNumber):
         transaction_.id_partition = fields.get_bytes();
+        break;
+      case make_varint_key(v1::Transaction::kDiscardRejectionFieldNumber):
+        transaction_.discards_rejection = fields.get_unsigned() != 0;
         break;
       case make_varint_key(v1::Transaction::kAgeFieldNumber):
         transaction_.age = fields.get_unsigned();
@@ -241,7 +244,6 @@ absl::Status TransactionParser::parse_operation(std::string_view bytes, Operatio
   if ((outline.field_mask & kValueFieldMask) == kValueFieldMask) {
     return absl::InvalidArgumentError("both bytes_value and integer_value are set");
   }
-  if (operation.is_range() && operation.limit == 0) operation.limit = kDefaultScanLimit;
   return operation.kind == OperationKind::kCheckRange ? convert_expected_entries(bytes, operation)
                                                       : absl::OkStatus();
 }
@@ -252,9 +254,9 @@ absl::Status TransactionParser::convert_expected_entries(std::string_view operat
   size_t entry_count = 0;
   for (FieldReader fields(operation_bytes); fields.read_field();)
     entry_count += fields.get_key() == kEntryKey;
-  if (entry_count > operation.limit) {
+  if (const size_t limit = operation.limit == 0 ? kMaxScanLimit : operation.limit; entry_count > limit) {
     return absl::InvalidArgumentError(
-        fmt::format("expected_entries has {} entries, but limit is {}", entry_count, operation.limit));
+        fmt::format("expected_entries has {} entries, but limit is {}", entry_count, limit));
   }
   std::string& encoded = encoded_entries_.emplace_back();
   for (FieldReader fields(operation_bytes); fields.read_field();) {
