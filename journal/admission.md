@@ -189,7 +189,9 @@ took 21 ms at the median, where the front end alone had needed under 2 ms on a q
 | 100 deposits/s beside the bulk loader, three runs | No refusal; p50 80 to 94 ms, p99 290 to 303 ms |
 | `site-rejoin` of the quarter-size cluster at 60,000/s, one run | The other sites abandoned nothing. The returning site had 133,000 sends refused within 2 s. |
 
-What remains of the deposits' latency was not profiled. A 20,000-put transaction is never interrupted, at the leader or at a follower, and a deposit needs several iterations of each.
+A 20,000-put transaction is never interrupted, and a deposit needs several iterations. It used to share its first one with a large transaction, so its epoch
+left only after that had executed. Now a send that exceeds a whole iteration's budget is postponed once if others have started. In three simultaneous pairs of runs, the
+deposits' p50 fell from 73-82 to 45-47 ms, and their p99 from 147-168 to 115-127 ms. The loader's throughput was not measured.
 
 Fitting the causes showed one that had been wrong. If a participant refused its piece before the decider had the origin's request, the
 origin was told "unavailable". The decider now remembers why it fenced an attempt.

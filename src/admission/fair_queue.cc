@@ -57,6 +57,10 @@ void FairQueue::start_sends() {
     std::pop_heap(heap_begin, heap_end--, is_later);
     Flow& flow = **heap_end;
     const WaitingSend& send = flow.sends.front();
+    if (flow.delay_cause == Cause::kWorkerQueue && postpones_large_send(send.cost)) {
+      ++heap_end;
+      break;
+    }
     if (const Cause cause = consumer_.try_start_send(flow.id.shard, send.message); cause != Cause::kNone) {
       flow.delay_cause = cause;
       continue;
@@ -71,6 +75,14 @@ void FairQueue::start_sends() {
   }
   std::for_each(heap_begin, heap_end, [](Flow* flow) { flow->delay_cause = Cause::kWorkerQueue; });
   remove_empty_flows();
+}
+
+bool FairQueue::postpones_large_send(uint32_t cost) {
+  if (cost <= limits_.cost_per_iteration) return false;
+  // The next iteration does not postpone it again, or a steady flow of small sends would starve it.
+  has_postponed_send_ = !has_postponed_send_ && remaining_cost_ < limits_.cost_per_iteration;
+  if (has_postponed_send_) remaining_cost_ = 0;
+  return has_postponed_send_;
 }
 
 Time FairQueue::finish_iteration(Time now) {

@@ -102,6 +102,9 @@ class FairQueue {
 
   // Returns Cause::kNone if `flow` may add a send of `byte_count`.
   Cause admit_send(Flow& flow, size_t byte_count, Time now) const;
+  // Ends the iteration instead of adding a send of `cost` that exceeds a whole budget, so that the small
+  // sends that have started are logged and replicated while it executes.
+  bool postpones_large_send(uint32_t cost);
   void schedule_first_send(Flow& flow);
   // Removes the bytes of `send` from the counts.
   void release_send(Flow& flow, const WaitingSend& send);
@@ -111,6 +114,7 @@ class FairQueue {
   const FairQueueLimits limits_;
   SendConsumer& consumer_;
   int64_t remaining_cost_;
+  bool has_postponed_send_ = false;
   // Self-clocked fair queueing: the highest virtual_deadline that has been served.
   uint64_t virtual_time_ = 0;
   Time last_iteration_;

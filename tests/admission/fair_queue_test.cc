@@ -54,7 +54,11 @@ TEST_F(FairQueueTest, SmallSendPassesTheBacklogOfAnotherClient) {
   run_iteration();
   push_sends(1, {.client = 2}, 3, "small");
   run_iteration();
-  EXPECT_THAT(started_, ElementsAre("large", "small", "large"));
+  EXPECT_THAT(started_, ElementsAre("large", "small"));
+  // A large send is postponed only once.
+  push_sends(1, {.client = 2}, 3, "small");
+  run_iteration();
+  EXPECT_THAT(started_, ElementsAre("large", "small", "small", "large"));
 }
 
 TEST_F(FairQueueTest, ShareOfAGatewayDoesNotGrowWithItsClientsOrShards) {
