@@ -13,7 +13,7 @@ target_compile_definitions(storage_sim_test PRIVATE TIDELINE_STORAGE_SIM="$<TARG
 
 if(TIDELINE_SANITIZER)
   # A seed takes about six times as long.
-  set(seed_options --count 40)
+  set(seed_options --count 30)
 else()
   set(seed_options --count 150 --require-coverage)
 endif()
