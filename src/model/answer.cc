@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "model/snapshot_read.h"
+
 namespace tideline {
 namespace {
 
@@ -37,6 +39,14 @@ bool decode_results(std::string_view bytes, std::vector<OperationResult>& result
 }
 
 bool decode_entries(std::string_view bytes, std::vector<Entry>& entries) {
+  return decode_concatenation(bytes, entries);
+}
+
+bool decode_page_entries(std::string_view bytes, std::vector<SnapshotRow>& entries) {
+  return decode_concatenation(bytes, entries);
+}
+
+bool decode_page_entries(std::string_view bytes, std::vector<std::string_view>& entries) {
   return decode_concatenation(bytes, entries);
 }
 

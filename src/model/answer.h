@@ -27,7 +27,9 @@ enum class Outcome : uint8_t {
   kNotFound,
   // The request id is stored with different operations. This send had no effect.
   kIdConflict,
-  kLast = kIdConflict,
+  // A snapshot read has its results. One whose check fails is kRejected.
+  kSnapshot,
+  kLast = kSnapshot,
 };
 
 enum class RejectReason : uint8_t {
@@ -85,18 +87,30 @@ struct Verdict {
   AbortReason abort_reason = AbortReason::kNone;
   // kAborted and kUnknown.
   Cause cause = Cause::kNone;
-  // kCommitted. Only a final answer has a stamp.
+  // kCommitted, and kRejected if it is stored. Only a final answer has a stamp.
   Stamp stamp;
-  // kCommitted: concatenated OperationResults, in any order. kIdConflict: see get_stored_verdict.
+  // kCommitted and kSnapshot: concatenated OperationResults, in any order, or the PageAnswer of a PageQuery.
+  // kIdConflict: see get_stored_verdict.
   std::string_view results;
 
   void visit_fields(auto& visit) {
     visit(outcome);
     if (outcome == Outcome::kCommitted) visit(stamp, results);
-    if (outcome == Outcome::kIdConflict) visit(results);
-    if (outcome == Outcome::kRejected) visit(reject_reason, failed_operation);
+    if (outcome == Outcome::kIdConflict || outcome == Outcome::kSnapshot) visit(results);
+    if (outcome == Outcome::kRejected) visit_rejection(visit);
     if (outcome == Outcome::kAborted) visit(abort_reason);
     if (outcome == Outcome::kAborted || outcome == Outcome::kUnknown) visit(cause);
+  }
+  // Rejections of record format 2 have no stamp. RejectReason::kNone, which none of them has, introduces one.
+  void visit_rejection(auto& visit) {
+    RejectReason first_field = stamp.clock == 0 ? reject_reason : RejectReason::kNone;
+    visit(first_field);
+    if (first_field == RejectReason::kNone) {
+      visit(stamp, reject_reason);
+    } else if (first_field != reject_reason) {
+      reject_reason = first_field;
+    }
+    visit(failed_operation);
   }
 };
 
@@ -109,8 +123,11 @@ struct Answer {
   // kAborted: the value for Transaction::age of the resend, and the minimum delay before it.
   uint64_t age = 0;
   uint32_t retry_after_ms = 0;
+  // The clock of the answer's token, or 0. A snapshot at or above it contains all that the send wrote or saw.
+  // It is set in a final answer that is kCommitted, kRejected, kIdConflict or kSnapshot.
+  uint64_t clock = 0;
 
-  TIDELINE_FIELDS(is_final, verdict, is_duplicate, age, retry_after_ms)
+  TIDELINE_FIELDS(is_final, verdict, is_duplicate, age, retry_after_ms, clock)
 };
 
 // Returns the verdict (kCommitted or kRejected) of the request that owns the id. `conflict` has the outcome

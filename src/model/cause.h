@@ -42,13 +42,18 @@ enum class AbortReason : uint8_t {
   X(kVoteTimeout, "vote_timeout", kUnavailable)          \
   X(kSendTimeout, "send_timeout", kUnavailable)          \
   X(kNodeStopping, "node_stopping", kUnavailable)        \
-  X(kCancelled, "cancelled", kUnavailable)
+  X(kCancelled, "cancelled", kUnavailable)               \
+  X(kTooStale, "too_stale", kUnavailable)                \
+  X(kTokenTimeout, "token_timeout", kUnavailable)        \
+  X(kNoReplica, "no_replica", kUnavailable)              \
+  X(kSnapshotExpired, "snapshot_expired", kUnavailable)  \
+  X(kSnapshotMemory, "snapshot_memory", kOverloaded)
 
 enum class Cause : uint8_t {
 #define TIDELINE_DECLARE_CAUSE(enumerator, label, reason) enumerator,
   TIDELINE_CAUSES(TIDELINE_DECLARE_CAUSE)
 #undef TIDELINE_DECLARE_CAUSE
-      kLast = kCancelled,
+      kLast = kSnapshotMemory,
 };
 
 constexpr size_t kCauseCount = static_cast<size_t>(Cause::kLast) + 1;

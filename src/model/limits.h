@@ -2,6 +2,7 @@
 #pragma once
 
 #include <cstddef>
+#include <cstdint>
 
 namespace tideline {
 
@@ -23,5 +24,12 @@ constexpr size_t kMaxResultBytes = size_t{8} << 20;
 // produce. A transaction that exceeds either is rejected.
 constexpr size_t kMaxReadBytes = size_t{64} << 20;
 constexpr size_t kMaxAppendedBytes = size_t{16} << 20;
+
+constexpr uint32_t kDefaultMaxStalenessMs = 2000;
+// A pinned snapshot is released this long after its last read.
+constexpr uint32_t kPinLeaseMs = 15'000;
+// In the whole cluster.
+constexpr size_t kMaxPinCount = 128;
+constexpr size_t kMaxCursorBytes = 4096;
 
 }  // namespace tideline

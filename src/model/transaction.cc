@@ -49,11 +49,40 @@ std::string find_operation_error(const Operation& operation) {
   return {};
 }
 
+// Returns the reason why the read options of `transaction` are malformed, or an empty string.
+std::string find_read_options_error(const Transaction& transaction) {
+  const ReadOptions& options = transaction.read_options;
+  const PageQuery& page = options.page;
+  if (options.clock != 0 && !options.is_snapshot()) return "a token requires a snapshot read mode";
+  if (options.clock == 0 && options.mode == ReadMode::kPinned) return "a pinned read requires a token";
+  if (options.max_staleness_ms != 0 && options.mode != ReadMode::kLocal)
+    return "max_staleness requires the local read mode";
+  if (options.mode == ReadMode::kPinned && !transaction.operations.empty())
+    return "a pinned read must have no operations";
+  if (!options.has_page()) return {};
+  if (options.mode != ReadMode::kPinned) return "a page requires the pinned read mode";
+  if (page.partition_prefix.size() > kMaxPartitionBytes)
+    return describe_excess("partition_prefix", page.partition_prefix.size(), kMaxPartitionBytes);
+  if (page.item.size() > kMaxItemBytes) return describe_excess("item", page.item.size(), kMaxItemBytes);
+  if (page.cursor.size() > kMaxCursorBytes)
+    return describe_excess("cursor", page.cursor.size(), kMaxCursorBytes);
+  return {};
+}
+
 }  // namespace
+
+ShardId find_first_shard(const Topology& topology, const Transaction& transaction) {
+  if (!transaction.operations.empty()) return topology.find_shard(transaction.operations.front().partition);
+  return static_cast<ShardId>(transaction.read_options.page.shard % topology.shards.size());
+}
 
 absl::Status validate_transaction(const Transaction& transaction) {
   const std::vector<Operation>& operations = transaction.operations;
-  if (operations.empty() || operations.size() > kMaxOperationCount) {
+  if (const std::string error = find_read_options_error(transaction); !error.empty())
+    return absl::InvalidArgumentError(error);
+  const ReadMode mode = transaction.read_options.mode;
+  const bool requires_operations = mode == ReadMode::kStrict || mode == ReadMode::kLocal;
+  if ((operations.empty() && requires_operations) || operations.size() > kMaxOperationCount) {
     return absl::InvalidArgumentError(fmt::format("transaction has {} operations; it must have from 1 to {}",
                                                   operations.size(), kMaxOperationCount));
   }
@@ -74,6 +103,8 @@ absl::Status validate_transaction(const Transaction& transaction) {
     if (operation.kind == OperationKind::kLookUp && operations.size() > 1) {
       error = "a look-up must be the only operation";
     }
+    if (mode != ReadMode::kStrict && (operation.is_write() || operation.kind == OperationKind::kLookUp))
+      error = "a snapshot read may have only gets, scans and checks";
     if (operation.is_range() && ++range_operation_count > kMaxRangeOperationCount) {
       error =
           fmt::format("a transaction may have at most {} scans and range checks", kMaxRangeOperationCount);

@@ -8,6 +8,8 @@
 #include <vector>
 
 #include "base/codec.h"
+#include "model/snapshot_read.h"
+#include "model/topology.h"
 #include "model/value.h"
 
 namespace tideline {
@@ -84,9 +86,15 @@ struct Transaction {
   // A rejection is not stored, so the request id stays free for other operations. It is not part of the
   // digest.
   bool discards_rejection = false;
+  // A snapshot read has only gets, scans and checks. Some have no operations: see ReadMode.
+  ReadOptions read_options;
 
-  TIDELINE_FIELDS(request_id, age, operations, id_partition, discards_rejection)
+  // `read_options` comes first, so that a worker can route the encoding.
+  TIDELINE_FIELDS(read_options, request_id, age, operations, id_partition, discards_rejection)
 };
+
+// Returns the shard whose worker is the fastest gateway for the valid `transaction`.
+ShardId find_first_shard(const Topology& topology, const Transaction& transaction);
 
 // Returns InvalidArgument, with the field, the value and the limit, if `transaction` is malformed.
 absl::Status validate_transaction(const Transaction& transaction);

@@ -27,9 +27,11 @@ void Gateway::submit_transaction(ClientTag tag, ClientId client, ShardId first_s
   send->tag = tag;
   send->deadline = context_.clock.now + context_.options.send_timeout;
   Decoder decoder(transaction);
+  ReadMode read_mode{};
   std::string_view request_id;
   uint16_t operation_count = 0;
-  if (!decoder.read(request_id, send->start_timestamp, operation_count) || send->start_timestamp == 0)
+  if (!decoder.read(read_mode, request_id, send->start_timestamp, operation_count) ||
+      send->start_timestamp == 0)
     send->start_timestamp = context_.clock.wall_clock;
   // A timestamp from the future would lose every lock conflict, in each resend.
   send->start_timestamp = std::min(send->start_timestamp, context_.clock.wall_clock);

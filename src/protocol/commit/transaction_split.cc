@@ -98,9 +98,10 @@ class Splitter {
 bool split_transaction(std::string_view transaction, ShardId origin, const Topology& topology,
                        const Directory& directory, PieceContent& content, TransactionSplit& split) {
   Decoder decoder(transaction);
+  ReadMode read_mode{};
   std::string_view request_id;
   uint64_t age = 0;
-  if (!decoder.read(request_id, age)) return false;
+  if (!decoder.read(read_mode, request_id, age) || read_mode != ReadMode::kStrict) return false;
   std::string_view digest_input = decoder.get_remainder();
   uint16_t operation_count = 0;
   if (!decoder.read(operation_count) || operation_count == 0 || operation_count > kMaxOperationCount)

@@ -1,0 +1,30 @@
+// The form in which clients hold Answer::clock. A token names its cluster, because another one, even if it
+// was restored from this one, may lack what the token's holder has seen.
+#pragma once
+
+#include <absl/status/statusor.h>
+
+#include <array>
+#include <cstdint>
+#include <string_view>
+
+namespace tideline {
+
+// A format version, eight bytes that identify the cluster, and the big-endian clock. So the greater of two
+// tokens of one cluster, compared as bytes, covers the other.
+using Token = std::array<char, 17>;
+
+class TokenCodec {
+ public:
+  explicit TokenCodec(std::string_view cluster_id);
+
+  Token encode_token(uint64_t clock) const;
+  // Returns the clock, or InvalidArgument if `token` is malformed or from another cluster.
+  absl::StatusOr<uint64_t> decode_token(std::string_view token) const;
+
+ private:
+  // Its clock is 0.
+  Token template_{};
+};
+
+}  // namespace tideline
