@@ -8,9 +8,16 @@
 #include <random>
 
 #include "base/hash.h"
+#include "model/answer.h"
 #include "storage/node_storage.h"
 
 namespace tideline {
+
+struct LoadOptions {
+  uint64_t account_count = 625'000;
+  bool has_random_ids = false;
+  bool has_opaque_entries = false;
+};
 
 class ShardLoad {
  public:
@@ -25,36 +32,35 @@ class ShardLoad {
     std::vector<float> read_latencies_ms;
   };
 
-  ShardLoad(StoredReplica& replica, bool is_leader, uint64_t account_count, bool has_random_ids)
+  ShardLoad(StoredReplica& replica, bool is_leader, const LoadOptions& options)
       : shard_(replica.shard),
         store_(*replica.store),
         is_leader_(is_leader),
-        account_count_(account_count),
-        has_random_ids_(has_random_ids),
+        options_(options),
         random_(std::random_device()()) {
     store_.set_serving(is_leader);
   }
 
   // Generates the next accounts of the initial load. Returns false when there are none.
   bool generate_accounts(size_t count) {
-    for (; count > 0 && loaded_count_ < account_count_; --count) {
-      const std::string partition = get_partition(loaded_count_++);
+    for (; count > 0 && loaded_count_ < options_.account_count; --count) {
+      const std::string partition = get_partition(get_account_number(loaded_count_++));
       for (const char* item : {"balance", "savings"}) add_row(RowKind::kItem, partition, item, "");
     }
-    return loaded_count_ < account_count_;
+    return loaded_count_ < options_.account_count;
   }
 
   void generate_transactions(size_t count) {
     totals.transaction_count += count;
     for (; count > 0; --count) {
       const uint64_t choice = random_() % 100;
-      const std::string partition = pick_partition();
+      const uint32_t account = pick_account();
       if (choice < 2) {
-        scanned_partitions_.push_back(partition);
+        scanned_partitions_.push_back(get_partition(account));
       } else if (choice < 20) {
-        add_row(RowKind::kItem, partition, "balance", "").is_written = false;
+        add_row(RowKind::kItem, get_partition(account), "balance", "").is_written = false;
       } else {
-        generate_write(partition, choice);
+        generate_write(account, choice);
       }
     }
     payload_ = std::make_shared<const std::string>(log_bytes_, 'x');
@@ -81,9 +87,11 @@ class ShardLoad {
     return has_epoch;
   }
 
+  void start_checkpoint() { store_.start_checkpoint({epoch_index_, std::string(2000, 'm')}); }
+
   // Returns false while the store is backlogged.
   bool poll_store() {
-    if (store_.is_checkpoint_due()) store_.start_checkpoint({epoch_index_, std::string(20'000, 'm')});
+    if (store_.is_checkpoint_due()) start_checkpoint();
     store_.poll_events(events_);
     for (const StoreEvent& event : events_) {
       const auto latency = get_time_us() - std::get<ReadCompleted>(event).id;
@@ -96,7 +104,9 @@ class ShardLoad {
   Totals totals;
 
  private:
-  static constexpr size_t kLogBytesPerWrite = 250;
+  static constexpr size_t kLogBytesPerWrite = 70;
+  static constexpr size_t kEntryBytes = 50;
+  static constexpr uint64_t kSiteAccountCount = 8'000'000;
 
   // A range of bytes_.
   struct Span {
@@ -116,44 +126,68 @@ class ShardLoad {
   static uint64_t get_time_us() {
     return std::chrono::steady_clock::now().time_since_epoch() / std::chrono::microseconds(1);
   }
-  static std::string encode_big_endian(uint64_t value, size_t size) {
+  static std::string encode_big_endian(uint64_t value) {
     value = __builtin_bswap64(value);
-    return {reinterpret_cast<const char*>(&value) + sizeof(value) - size, size};
+    return {reinterpret_cast<const char*>(&value), sizeof(value)};
   }
 
-  std::string get_partition(uint64_t account) const {
-    return "virginia/" + fmt::format_int(10'000'000 + account * 64 + shard_).str();
+  // Fewer accounts are a sample of the same range of numbers.
+  uint32_t get_account_number(uint64_t index) const {
+    const uint64_t spacing = std::max<uint64_t>(kSiteAccountCount / options_.account_count, 1);
+    return index * spacing + (index * 0x9E3779B97F4A7C15 >> 32) % spacing;
   }
+  static std::string get_partition(uint32_t account) { return "virginia/" + fmt::format_int(account).str(); }
   // Zipf 0.6.
-  std::string pick_partition() {
+  uint32_t pick_account() {
     const double uniform = std::uniform_real_distribution<>()(random_);
-    return get_partition(static_cast<uint64_t>(uniform * uniform * std::sqrt(uniform) * account_count_));
+    const auto rank = static_cast<uint64_t>(uniform * uniform * std::sqrt(uniform) * options_.account_count);
+    return get_account_number(rank * 1'000'003 % options_.account_count);
   }
 
-  // 41% of the writes change a second account, half of them the shard's merchant, if it has one.
-  void generate_write(const std::string& partition, uint64_t choice) {
-    clock_ += 1 + random_() % 128;
-    const std::string stamp = encode_big_endian(clock_, 8) + encode_big_endian(shard_ * 0x100000000 + 1, 6);
-    const std::string id = (has_random_ids_ ? encode_big_endian(random_(), 8)
-                                            : encode_big_endian(get_time_us() / 1000 - random_() % 50, 6) +
-                                                  encode_big_endian(0x7000 | (random_() & 0xFFF), 2)) +
-                           encode_big_endian(random_(), 8);
-    add_row(RowKind::kRequest, partition, id,
-            encode_big_endian(random_(), 8) + encode_big_endian(random_(), 8) + stamp + std::string(5, '\0'));
-    // An amount, a counterparty and 8 random bytes.
-    std::string entry = get_partition(random_() % account_count_) + encode_big_endian(random_() % 10'000, 8) +
-                        encode_big_endian(random_(), 8);
-    entry.resize(50, ' ');
-    const std::string item = "h/" + stamp + encode_big_endian(choice % 4, 2);
-    for (int count = choice >= 67 ? 2 : 1; count > 0; --count) {
-      const bool is_merchant = choice >= 80 && shard_ % 3 == 0;
-      const std::string account = count == 1    ? partition
-                                  : is_merchant ? "virginia/merchant"
-                                                : pick_partition();
-      add_row(RowKind::kItem, account, choice % 8 == 0 ? "savings" : "balance", "");
-      add_row(RowKind::kStampedItem, account, item, entry);
-    }
+  // The rows have the layout that the `payments` workload gives them. 41% of the writes change a second
+  // account, half of them the shard's merchant, if it has one.
+  void generate_write(uint32_t account, uint64_t choice) {
+    // With fewer accounts, a run that has as many rows per account covers as much time.
+    clock_ += 1 + random_() % (160 * LoadOptions().account_count / options_.account_count + 1);
+    const bool is_transfer = choice >= 67;
+    const Stamp stamp{clock_, is_transfer ? static_cast<ShardId>(random_() % 64) : shard_, 1};
+    const uint64_t id_time_ms = clock_ / 1000 - random_() % (is_transfer ? 100 : 4);
+    const std::string id =
+        encode_big_endian(options_.has_random_ids ? random_() : id_time_ms << 16 | 0x7000 | random_() >> 52) +
+        encode_big_endian(uint64_t{2} << 62 | random_() >> 2);
+    add_row(RowKind::kRequest, get_partition(account), id,
+            encode(random_(), Verdict{.outcome = Outcome::kCommitted, .stamp = stamp}));
+    const bool is_move = choice >= 52 && !is_transfer;
+    const auto amount = static_cast<int64_t>(1 + random_() % 1000);
+    const auto add_leg = [&](uint32_t leg_account, int64_t leg_amount, uint32_t counterparty, uint16_t index) {
+      add_row(RowKind::kItem, get_partition(leg_account), "balance", "");
+      std::string item = "h/";
+      append_stamp_suffix(item, stamp, index);
+      add_row(RowKind::kStampedItem, get_partition(leg_account), item,
+              make_entry(id, leg_amount, leg_account * 5, counterparty, choice));
+    };
+    const auto pick_counterparty = [&] { return random_() % (5 * kSiteAccountCount); };
+    add_leg(account, choice < 37 ? amount : -amount, is_transfer ? pick_counterparty() : account * 5, 1);
+    if (is_move) add_row(RowKind::kItem, get_partition(account), "savings", "");
+    if (is_transfer) add_leg(choice >= 80 && shard_ % 3 == 0 ? 0 : pick_account(), amount, pick_counterparty(), 3);
     log_bytes_ += kLogBytesPerWrite;
+  }
+
+  std::string make_entry(std::string_view id, int64_t amount, uint32_t account, uint32_t counterparty,
+                         uint64_t choice) {
+    std::string entry = "a run id";
+    const auto append_fields = [&](const auto&... fields) {
+      (entry.append(reinterpret_cast<const char*>(&fields), sizeof(fields)), ...);
+    };
+    if (options_.has_opaque_entries) {
+      append_fields(random_(), random_(), random_(), random_(), random_(), random_());
+    } else {
+      entry += id;
+      append_fields(amount, account, counterparty, static_cast<uint32_t>(choice / 17),
+                    static_cast<uint8_t>(choice / 23));
+    }
+    entry.resize(kEntryBytes);
+    return entry;
   }
 
   Row& add_row(RowKind kind, std::string_view partition, std::string_view item, std::string_view value) {
@@ -187,11 +221,10 @@ class ShardLoad {
   const ShardId shard_;
   ShardStore& store_;
   const bool is_leader_;
-  const uint64_t account_count_;
-  const bool has_random_ids_;
+  const LoadOptions options_;
   std::mt19937_64 random_;
   uint64_t loaded_count_ = 0;
-  uint64_t clock_ = uint64_t{1} << 50;
+  uint64_t clock_ = 1'800'000'000'000'000;
   EpochIndex epoch_index_ = 0;
   size_t log_bytes_ = 0;
   std::shared_ptr<const std::string> payload_;

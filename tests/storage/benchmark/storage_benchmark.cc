@@ -22,11 +22,10 @@ constexpr uint16_t kWorkerCount = 4;
 struct Options {
   std::filesystem::path directory;
   size_t replica_count = 39;
-  uint64_t account_count = 625'000;
   size_t shard_rate = 15'625;
   int interval_seconds = 10;
   int interval_count = 3;
-  bool has_random_ids = false;
+  LoadOptions load;
   StorageOptions storage;
 };
 
@@ -58,7 +57,7 @@ class Benchmark {
     for (uint16_t worker = 0; worker < kWorkerCount; ++worker) {
       for (StoredReplica& replica : storage_->take_replicas(worker)) {
         loads_[worker].emplace_back(replica, topology_.find_replica_index(replica.shard, 0) == 0,
-                                    options.account_count, options.has_random_ids);
+                                    options.load);
       }
     }
   }
@@ -72,7 +71,20 @@ class Benchmark {
     const Clock::time_point start_time = Clock::now();
     run_workers([this](uint16_t worker) { load_accounts(worker); });
     fmt::print("load: {:.0f} rows/s on this node\n", read_totals()["rows"] / get_seconds_since(start_time));
+    flush_buffers();
+    Totals before = read_totals();
     for (int interval = 0; interval < options_.interval_count; ++interval) measure_interval();
+    flush_buffers();
+    Totals after = read_totals();
+    const auto get_ratio = [&](const char* name) { return (after[name] - before[name]) / after["transactions"]; };
+    fmt::print(
+        "whole run and final flush: {:.0f} checkpoints per replica; bytes per transaction: flush {:.1f} "
+        "compaction {:.1f} stored {:.1f}; us per transaction: worker {:.2f} flush {:.2f} compaction {:.2f} "
+        "scan {:.2f}\n",
+        after["store_checkpoints_total"] / static_cast<double>(options_.replica_count),
+        get_ratio("store_flushed_bytes_total"), get_ratio("store_compacted_bytes_total"),
+        get_ratio("store_table_bytes"), 1e6 * get_ratio("worker"), 1e6 * get_ratio("store-flush"),
+        1e6 * get_ratio("store-compact"), 1e6 * get_ratio("store-scan"));
     open_storage();
   }
 
@@ -105,6 +117,14 @@ class Benchmark {
       has_more = false;
       for (ShardLoad& load : loads_[worker]) has_more |= load.generate_accounts(500);
       apply_work(worker);
+    }
+  }
+
+  void flush_buffers() {
+    for (auto& loads : loads_) std::ranges::for_each(loads, &ShardLoad::start_checkpoint);
+    while (read_totals()["store_write_buffer_bytes"] > 0) {
+      std::this_thread::sleep_for(std::chrono::milliseconds(10));
+      for (auto& loads : loads_) std::ranges::for_each(loads, &ShardLoad::poll_store);
     }
   }
 
@@ -207,12 +227,13 @@ int main(int argument_count, char** arguments) {
       ->required()
       ->check(CLI::NonexistentPath);
   app.add_option("--replicas", options.replica_count)->check(CLI::Range(3, 192));
-  app.add_option("--accounts", options.account_count, "Per shard")->check(CLI::PositiveNumber);
+  app.add_option("--accounts", options.load.account_count, "Per shard")->check(CLI::PositiveNumber);
   app.add_option("--rate", options.shard_rate, "Transactions per second per shard")
       ->check(CLI::PositiveNumber);
   app.add_option("--interval", options.interval_seconds, "Seconds per report")->check(CLI::PositiveNumber);
   app.add_option("--intervals", options.interval_count);
-  app.add_flag("--random-ids", options.has_random_ids, "Instead of UUIDv7");
+  app.add_flag("--random-ids", options.load.has_random_ids, "Instead of UUIDv7");
+  app.add_flag("--opaque", options.load.has_opaque_entries, "42 random bytes in each history entry");
   app.add_option("--memory", options.storage.memory_budget_bytes)->transform(CLI::AsSizeValue(false));
   app.add_option("--log-retention", options.storage.log_retention_bytes)->transform(CLI::AsSizeValue(false));
   CLI11_PARSE(app, argument_count, arguments);
