@@ -113,10 +113,10 @@ TEST_F(GarbageCollectionTest, AnIdleStoreCompactsTheRunsOfFormatVersionTwo) {
   const Manifest manifest = read_manifest();
   write_envelope_file(node_.file_system, get_manifest_path(),
                       encode(manifest.index, manifest.snapshot_index, manifest.metadata,
-                             manifest.runs[kItemTree], manifest.runs[kRequestTree]));
+                             manifest.runs[kItemFamily], manifest.runs[kRequestFamily]));
   restart_node(std::chrono::milliseconds(40));
   wait_for_table_bytes(1.1 * kLiveBytes);
-  const RunSample sample = read_manifest().samples.at(0);
+  const RunSample sample = read_manifest().samples[kItemFamily].at(0);
   EXPECT_GE(sample.row_count, 32U);
   EXPECT_EQ(sample.live_keys.size(), sample.row_count);
 }
@@ -146,7 +146,7 @@ TEST_F(GarbageCollectionTest, ScansThatPassTombstonesCauseACompaction) {
     EXPECT_EQ(node_.scan_rows({"queue", "", "", false, 1, SIZE_MAX}), "");
     return node_.get_statistic("store_compactions_total") > 0;
   });
-  EXPECT_EQ(read_manifest().runs[kItemTree].size(), 1U);
+  EXPECT_EQ(read_manifest().runs[kItemFamily].size(), 1U);
 }
 
 TEST(FullCompactionPolicyTest, ABusyStoreToleratesMoreGarbageThanAnIdleOne) {

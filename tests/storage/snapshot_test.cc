@@ -281,7 +281,7 @@ TEST_F(SnapshotTest, IgnoresMalformedMessages) {
 TEST_F(SnapshotTest, RejectsAFileThatMatchesItsChecksumButIsNoTable) {
   const std::string file = make_random_bytes(5000, 1);
   Manifest manifest{.index = 1};
-  manifest.runs[kItemTree] = {{TableInfo{1, file.size(), extend_crc64(0, file), 32, "a", "b", 1}}};
+  manifest.runs[kItemFamily] = {{TableInfo{1, file.size(), extend_crc64(0, file), 32, "a", "b", 1}}};
   const std::string bytes = encode_manifest(manifest);
   const uint64_t checksum = extend_crc64(0, bytes);
   const FileChunk chunk{1, checksum, bytes.size(), {{kManifestId, 0, bytes}, {1, 0, file}}};

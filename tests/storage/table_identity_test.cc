@@ -74,12 +74,12 @@ TEST_F(TableIdentityTest, ACompactionKeepsAFileThatAManifestOfVersionTwoNamesTwi
   write_identical_tables(follower_);
   follower_.close();
   Manifest manifest = read_manifest(follower_);
-  auto& runs = manifest.runs[kItemTree];
+  auto& runs = manifest.runs[kItemFamily];
   ASSERT_EQ(runs.front().at(0).checksum, runs.back().at(0).checksum);
   runs.front() = runs.back();
-  write_envelope_file(
-      follower_.file_system, follower_.get_store_directory() / "manifest",
-      encode(manifest.index, manifest.snapshot_index, manifest.metadata, runs, manifest.runs[kRequestTree]));
+  write_envelope_file(follower_.file_system, follower_.get_store_directory() / "manifest",
+                      encode(manifest.index, manifest.snapshot_index, manifest.metadata, runs,
+                             manifest.runs[kRequestFamily]));
   follower_.reopen();
   check_compaction();
 }
@@ -91,7 +91,8 @@ TEST_F(TableIdentityTest, AFollowerDoesNotReuseAnotherTableWithTheSameChecksum) 
   leader_.save_checkpoint(2);
   follower_.close();
   Manifest manifest = read_manifest(follower_);
-  manifest.runs[kItemTree].at(0).at(0).checksum = read_manifest(leader_).runs[kItemTree].at(0).at(0).checksum;
+  manifest.runs[kItemFamily].at(0).at(0).checksum =
+      read_manifest(leader_).runs[kItemFamily].at(0).at(0).checksum;
   write_envelope_file(follower_.file_system, follower_.get_store_directory() / "manifest",
                       encode_manifest(manifest));
   follower_.reopen();

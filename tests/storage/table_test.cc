@@ -13,21 +13,6 @@ namespace {
 
 using Rows = std::vector<std::pair<std::string, std::string>>;
 
-class VectorCursor final : public RowCursor {
- public:
-  explicit VectorCursor(const Rows& rows) : rows_(rows) {}
-
-  bool advance_row() override {
-    if (next_index_ == rows_.size()) return false;
-    std::tie(key_, value_) = rows_[next_index_++];
-    return true;
-  }
-
- private:
-  const Rows& rows_;
-  size_t next_index_ = 0;
-};
-
 class TableTest : public ::testing::Test {
  protected:
   // Writes one table with the even keys below 2 * row_count. Its first half is compressible.
@@ -36,8 +21,13 @@ class TableTest : public ::testing::Test {
       const std::string bytes = index < row_count / 2 ? std::string(300, 'v') : make_random_bytes(300, index);
       rows_.emplace_back(format_key(2 * index), encode(Value::make_bytes(bytes)));
     }
-    VectorCursor cursor(rows_);
-    info_ = write_run(context_, directory_, cursor, {.tree = kRequestTree, .pacer = pacer}).at(0);
+    info_ = write_rows(rows_, {.family = kRequestFamily, .pacer = pacer});
+  }
+
+  TableInfo write_rows(const Rows& rows, const RunWriteOptions& options) {
+    RunWriter writer(context_, directory_, options);
+    for (const auto& [key, value] : rows) writer.add_row(key, value);
+    return writer.finish_run().at(0);
   }
 
   static std::string format_key(int number) { return fmt::format("key-{:06}", number); }
@@ -139,7 +129,7 @@ class ItemTableTest : public TableTest {
       }
     }
     std::ranges::sort(rows);
-    tideline::Run& run = *version_.runs[kItemTree].emplace(version_.runs[kItemTree].begin());
+    tideline::Run& run = *version_.runs[kItemFamily].emplace(version_.runs[kItemFamily].begin());
     Rows table_rows;
     for (const auto& row : rows) {
       table_rows.push_back(row);
@@ -149,11 +139,10 @@ class ItemTableTest : public TableTest {
 
   void append_table(tideline::Run& run, const Rows& rows) {
     // Like an item table of an earlier release, a request table has no item summary.
-    const Tree tree = generator_() % 4 == 0 ? kRequestTree : kItemTree;
-    VectorCursor cursor(rows);
-    const TableInfo info = write_run(context_, directory_, cursor, {.tree = tree}).at(0);
+    const Family family = generator_() % 4 == 0 ? kRequestFamily : kItemFamily;
+    const TableInfo info = write_rows(rows, {family});
     run.append_table(std::make_shared<Table>(context_, directory_, info));
-    if (tree == kItemTree && generator_() % 2 == 0)
+    if (family == kItemFamily && generator_() % 2 == 0)
       run.tables.back().filter = run.tables.back().table->read_filter();
   }
 
@@ -198,8 +187,7 @@ TEST_F(ItemTableTest, AScanReturnsTheNewestRowOfEachItem) {
 TEST_F(ItemTableTest, DamageToTheItemSummaryIsCorruption) {
   const std::string item = "the only item";
   rows_.emplace_back(KeyEncoder().encode_key(make_key("p", item)), encode(Value{}));
-  VectorCursor cursor(rows_);
-  const Table table(context_, directory_, write_run(context_, directory_, cursor, {}).at(0));
+  const Table table(context_, directory_, write_rows(rows_, {}));
   flip_byte(table.get_path(), read_file(table.get_path()).rfind(item));
   EXPECT_THAT([&] { table.open_file(/*should_keep_open=*/false); },
               ::testing::Throws<StorageError>(::testing::Property(&StorageError::is_corruption, true)));

@@ -22,7 +22,7 @@ class RowCursor {
   std::string_view get_key() const { return key_; }
   std::string_view get_value() const { return value_; }
   bool is_tombstone() const { return is_tombstone_value(value_); }
-  // An input of a MergeCursor may start with a bound: a key without a value, which none of its rows precedes.
+  // An input of a MergeCursor may yield bounds: keys without a value, which none of its later rows precedes.
   bool is_bound() const { return value_.empty(); }
 
  protected:

@@ -106,4 +106,6 @@ struct KeyRange {
   bool contains_key(std::string_view key) const { return !is_key_less(key, begin) && is_before_end(key); }
 };
 
+inline const KeyRange kAllKeys;
+
 }  // namespace tideline

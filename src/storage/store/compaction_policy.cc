@@ -5,11 +5,8 @@
 namespace tideline {
 namespace {
 
-constexpr uint64_t kMinGrowthFactor = 6;
 // Smaller runs count as this size, because the cost of their files exceeds that of their bytes.
 constexpr uint64_t kMinRunBytes = uint64_t{64} << 10;
-// A read touches few of a set of almost disjoint runs, so this many times more of them may accumulate.
-constexpr size_t kDisjointRunFactor = 6;
 // Less garbage than this is left to pick_compaction.
 constexpr uint64_t kMinIdleGarbageBytes = uint64_t{256} << 10;
 constexpr uint64_t kMinBusyGarbageBytes = uint64_t{16} << 20;
@@ -29,7 +26,16 @@ size_t get_overlap_depth(std::span<const RunSummary> runs) {
 
 }  // namespace
 
-RunWindow pick_compaction(std::span<const RunSummary> runs, size_t min_run_count) {
+TieringRule get_tiering_rule(Family family, size_t jitter) {
+  // Stamped rows are rarely replaced, so merging them frees no space.
+  if (family == kStampedFamily) return {48 + jitter % 23, 44, 84};
+  const size_t run_count = 8 + jitter % 7;
+  return {run_count, 6, 6 * run_count};
+}
+
+TieringRule get_serving_stamped_rule(size_t jitter) { return {16 + jitter % 7, 15, 84}; }
+
+RunWindow pick_compaction(std::span<const RunSummary> runs, const TieringRule& rule) {
   RunWindow window;
   for (size_t first_index = 0; first_index < runs.size(); ++first_index) {
     uint64_t total_size = 0;
@@ -38,14 +44,15 @@ RunWindow pick_compaction(std::span<const RunSummary> runs, size_t min_run_count
       const uint64_t size = std::max(runs[first_index + count - 1].size, kMinRunBytes);
       total_size += size;
       max_size = std::max(max_size, size);
-      if (count >= min_run_count && count > window.run_count && max_size * kMinGrowthFactor <= total_size) {
+      if (count >= rule.min_run_count && count > window.run_count &&
+          max_size * rule.min_growth_factor <= total_size) {
         window = {first_index, count};
       }
     }
   }
   const bool is_almost_disjoint =
-      get_overlap_depth(runs.subspan(window.first_index, window.run_count)) <= min_run_count / 2;
-  const size_t due_run_count = is_almost_disjoint ? min_run_count * kDisjointRunFactor : min_run_count;
+      get_overlap_depth(runs.subspan(window.first_index, window.run_count)) <= rule.min_run_count / 2;
+  const size_t due_run_count = is_almost_disjoint ? rule.min_disjoint_run_count : rule.min_run_count;
   if (window.run_count < due_run_count) return {};
   window.overdue_run_count = window.run_count - due_run_count;
   return window;

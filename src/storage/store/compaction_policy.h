@@ -4,6 +4,8 @@
 #include <span>
 #include <string_view>
 
+#include "storage/row/family.h"
+
 namespace tideline {
 
 struct RunSummary {
@@ -20,13 +22,27 @@ struct RunWindow {
   size_t overdue_run_count = 0;
 };
 
-// Lazy tiering: returns the longest window of `runs` that has at least `min_run_count` runs, none of which
-// dominates its size, or an empty window. Each merge thus multiplies the size of a row's run, and both the
-// number of runs and the rewrites of a row are logarithmic in the store's size.
-RunWindow pick_compaction(std::span<const RunSummary> runs, size_t min_run_count);
+struct TieringRule {
+  size_t min_run_count = 0;
+  // The least ratio of a window's size to that of its largest run.
+  uint64_t min_growth_factor = 0;
+  // A read touches few of a set of almost disjoint runs, so this many of them may accumulate.
+  size_t min_disjoint_run_count = 0;
+};
+
+// `jitter` staggers the compactions of stores. journal/history-tables.md has the costs of these rules.
+TieringRule get_tiering_rule(Family family, size_t jitter);
+// A scan reads a page of each run that has rows of its partition. So a serving store also merges stamped rows
+// by this earlier rule, as far as the pace of compactions permits.
+TieringRule get_serving_stamped_rule(size_t jitter);
+
+// Lazy tiering: returns the longest window of `runs` that satisfies `rule`, or an empty window. Each merge
+// thus multiplies the size of a row's run, and both the number of runs and the rewrites of a row are
+// logarithmic in the store's size.
+RunWindow pick_compaction(std::span<const RunSummary> runs, const TieringRule& rule);
 
 struct GarbageSummary {
-  // Of all runs of a tree.
+  // Of all runs of a family.
   uint64_t total_bytes = 0;
   // The estimated size of their tombstones and replaced rows.
   uint64_t garbage_bytes = 0;
@@ -37,8 +53,8 @@ struct GarbageSummary {
   bool is_idle = false;
 };
 
-// Returns true if merging all runs of a tree is worth its cost, which is then proportional to the space that
-// it frees, or to the work that scans have already wasted.
+// Returns true if merging all runs of a family is worth its cost, which is then proportional to the space
+// that it frees, or to the work that scans have already wasted.
 bool is_full_compaction_due(const GarbageSummary& summary);
 
 }  // namespace tideline

@@ -9,8 +9,10 @@ namespace {
 constexpr size_t kMaxSampleRowCount = 64;
 constexpr uint64_t kInitialDrawDistance = 4096;
 
+KeyProbe make_probe(std::string_view key) { return {kItemTree, key, hash_bytes(key)}; }
+
 bool contains_key(const Run& run, std::string_view key) {
-  return run.find_value(key, hash_bytes(key)).has_value();
+  return run.find_value(make_probe(key)).has_value();
 }
 
 void erase_live_keys(Run& run, absl::FunctionRef<bool(const std::string&)> is_replaced) {
@@ -31,8 +33,8 @@ RunSampler::RunSampler(std::span<const Run> older_runs, uint64_t seed)
 }
 
 bool RunSampler::may_older_run_contain_key(std::string_view key) const {
-  const uint64_t hash = hash_bytes(key);
-  return std::ranges::any_of(older_runs_, [&](const Run& run) { return run.may_contain_key(key, hash); });
+  const KeyProbe probe = make_probe(key);
+  return std::ranges::any_of(older_runs_, [&](const Run& run) { return run.may_contain_key(probe); });
 }
 
 void RunSampler::pass_watched_keys(std::string_view key) {

@@ -9,7 +9,8 @@
 
 namespace tideline {
 
-// Samples the rows of a new run, and notices which samples of `older_runs` they replace.
+// Samples the rows of a new run, and notices which samples of `older_runs` they replace. All these runs
+// belong to one family of items.
 class RunSampler {
  public:
   // `older_runs` must outlive the sampler.

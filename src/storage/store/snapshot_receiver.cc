@@ -10,8 +10,7 @@ namespace {
 constexpr uint64_t kMaxManifestBytes = uint64_t{1} << 30;
 
 bool has_ordered_rows(const Table& table) {
-  const KeyRange all_keys;
-  const std::unique_ptr<RowCursor> cursor = make_table_cursor({&table}, all_keys, /*is_sequential=*/true);
+  const std::unique_ptr<RowCursor> cursor = make_table_cursor({&table}, kAllKeys, /*is_sequential=*/true);
   if (!cursor->advance_row() || cursor->get_key() != table.get_info().first_key) return false;
   std::string previous_key(cursor->get_key());
   while (cursor->advance_row()) {

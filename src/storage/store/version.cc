@@ -15,10 +15,29 @@ auto find_first_table(const std::vector<RunTable>& tables, std::string_view key)
   });
 }
 
+void prefetch_run_filters(const std::vector<Run>& runs, std::string_view key, uint64_t hash) {
+  for (const Run& run : runs) {
+    const RunTable* entry = run.find_table(key);
+    if (entry != nullptr && entry->filter) entry->filter->prefetch_hash(hash);
+  }
+}
+
+void append_family_cursors(const Version& version, Family family, const KeyRange& range,
+                           CursorList& cursors) {
+  for (const Run& run : version.runs[family]) cursors.push_back(run.make_sequential_cursor(family, range));
+}
+
 }  // namespace
 
-void Run::append_table(std::shared_ptr<Table> table) {
-  tables.push_back({std::move(table), nullptr});
+KeyProbe::KeyProbe(Tree tree, std::string_view key, uint64_t hash)
+    : key(key),
+      family(get_family(tree, key)),
+      filter_hash(family == kStampedFamily ? hash_bytes(get_partition_prefix(key)) : hash) {}
+
+void Run::append_table(std::shared_ptr<Table> table, std::shared_ptr<const BloomFilter> filter) {
+  is_mixed |= table->get_info().is_mixed;
+  stamp_clocks.add_range(table->get_info().stamp_clocks);
+  tables.push_back({std::move(table), std::move(filter)});
   first_prefix = load_key_prefix(get_first_key());
   last_prefix = load_key_prefix(get_last_key());
 }
@@ -37,25 +56,28 @@ const RunTable* Run::find_table(std::string_view key) const {
   return entry != tables.end() && entry->table->get_info().first_key <= key ? &*entry : nullptr;
 }
 
-bool Run::may_contain_key(std::string_view key, uint64_t hash) const {
-  return may_contain_hash(find_table(key), hash);
+const Table* Run::find_candidate_table(const KeyProbe& probe) const {
+  if (probe.family == kStampedFamily && !stamp_clocks.contains_clock(load_stamp_clock(probe.key)))
+    return nullptr;
+  const RunTable* entry = find_table(probe.key);
+  return may_contain_hash(entry, probe.filter_hash) ? entry->table.get() : nullptr;
 }
 
-std::optional<std::string> Run::find_value(std::string_view key, uint64_t hash) const {
-  const RunTable* entry = find_table(key);
-  if (!may_contain_hash(entry, hash)) return std::nullopt;
-  const KeyRange range{std::string(key), std::string(key) + '\0', false};
-  const std::unique_ptr<RowCursor> cursor =
-      make_table_cursor({entry->table.get()}, range, /*is_sequential=*/false);
+std::optional<std::string> Run::find_value(const KeyProbe& probe) const {
+  const Table* table = find_candidate_table(probe);
+  if (table == nullptr) return std::nullopt;
+  const KeyRange range{std::string(probe.key), std::string(probe.key) + '\0', false};
+  const std::unique_ptr<RowCursor> cursor = make_table_cursor({table}, range, /*is_sequential=*/false);
   if (!cursor->advance_row()) return std::nullopt;
   return std::string(cursor->get_value());
 }
 
-std::unique_ptr<RowCursor> Run::make_sequential_cursor() const {
-  static const KeyRange kAllKeys;
-  TableList all_tables;
-  for (const RunTable& entry : tables) all_tables.push_back(entry.table.get());
-  return make_table_cursor(std::move(all_tables), kAllKeys, /*is_sequential=*/true);
+std::unique_ptr<RowCursor> Run::make_sequential_cursor(Family family, const KeyRange& range) const {
+  TableList selected_tables;
+  for (auto entry = find_first_table(tables, range.begin); entry != tables.end(); ++entry)
+    selected_tables.push_back(entry->table.get());
+  auto cursor = make_table_cursor(std::move(selected_tables), range, /*is_sequential=*/true);
+  return is_mixed ? make_family_cursor(std::move(cursor), family) : std::move(cursor);
 }
 
 TableList Run::select_tables(const KeyRange& range, uint64_t partition_hash) const {
@@ -71,39 +93,38 @@ TableList Run::select_tables(const KeyRange& range, uint64_t partition_hash) con
 
 Manifest Version::make_manifest() const {
   Manifest manifest{checkpoint->index, snapshot_index, checkpoint->metadata, {}};
-  for (const Tree tree : kTrees) {
-    for (const Run& run : runs[tree]) {
-      std::vector<TableInfo>& tables = manifest.runs[tree].emplace_back();
+  for (const Family family : kFamilies) {
+    for (const Run& run : runs[family]) {
+      std::vector<TableInfo>& tables = manifest.runs[family].emplace_back();
       for (const RunTable& entry : run.tables) tables.push_back(entry.table->get_info());
+      manifest.samples[family].push_back(*run.sample);
     }
   }
-  for (const Run& run : runs[kItemTree]) manifest.samples.push_back(*run.sample);
   return manifest;
 }
 
 void Version::visit_tables(absl::FunctionRef<void(const std::shared_ptr<Table>&)> visit) const {
-  for (const Tree tree : kTrees) {
-    for (const Run& run : runs[tree]) {
+  for (const Family family : kFamilies) {
+    for (const Run& run : runs[family]) {
       for (const RunTable& entry : run.tables) visit(entry.table);
     }
   }
 }
 
 void Version::prefetch_filters(Tree tree, std::string_view key, uint64_t hash) const {
-  for (const Run& run : runs[tree]) {
-    const RunTable* entry = run.find_table(key);
-    if (entry != nullptr && entry->filter) entry->filter->prefetch_hash(hash);
-  }
+  const KeyProbe probe(tree, key, hash);
+  prefetch_run_filters(runs[probe.family], key, probe.filter_hash);
 }
 
 bool Version::may_contain_key(Tree tree, std::string_view key, uint64_t hash) const {
-  return std::any_of(runs[tree].begin(), runs[tree].end(),
-                     [&](const Run& run) { return run.may_contain_key(key, hash); });
+  const KeyProbe probe(tree, key, hash);
+  return std::ranges::any_of(runs[probe.family], [&](const Run& run) { return run.may_contain_key(probe); });
 }
 
 std::string Version::read_value(Tree tree, std::string_view key, uint64_t hash) const {
-  for (const Run& run : runs[tree]) {
-    if (std::optional<std::string> value = run.find_value(key, hash)) return std::move(*value);
+  const KeyProbe probe(tree, key, hash);
+  for (const Run& run : runs[probe.family]) {
+    if (std::optional<std::string> value = run.find_value(probe)) return std::move(*value);
   }
   return encode(Value{});
 }
@@ -111,17 +132,32 @@ std::string Version::read_value(Tree tree, std::string_view key, uint64_t hash) 
 void Version::append_scan_cursors(const KeyRange& range, std::string_view partition_prefix,
                                   const KeyRange& item_range, CursorList& cursors) const {
   const uint64_t partition_hash = hash_bytes(partition_prefix);
-  prefetch_filters(kItemTree, range.begin, partition_hash);
-  cursors.reserve(cursors.size() + runs[kItemTree].size());
-  for (const Run& run : runs[kItemTree]) {
-    TableList tables = run.select_tables(range, partition_hash);
-    if (!tables.empty())
-      cursors.push_back(make_deferred_cursor(std::move(tables), range, partition_prefix, item_range));
+  for (const Family family : {kItemFamily, kStampedFamily})
+    prefetch_run_filters(runs[family], range.begin, partition_hash);
+  cursors.reserve(cursors.size() + runs[kItemFamily].size() + runs[kStampedFamily].size());
+  for (const Family family : {kItemFamily, kStampedFamily}) {
+    for (const Run& run : runs[family]) {
+      TableList tables = run.select_tables(range, partition_hash);
+      if (tables.empty()) continue;
+      auto cursor = make_deferred_cursor(std::move(tables), range, partition_prefix, item_range);
+      if (!cursor) continue;
+      cursors.push_back(run.is_mixed ? make_family_cursor(std::move(cursor), family) : std::move(cursor));
+    }
   }
 }
 
 void Version::append_sequential_cursors(Tree tree, CursorList& cursors) const {
-  for (const Run& run : runs[tree]) cursors.push_back(run.make_sequential_cursor());
+  for (const Family family : kFamilies) {
+    if (get_tree(family) == tree) append_family_cursors(*this, family, kAllKeys, cursors);
+  }
+}
+
+void Version::append_visit_cursors(const KeyRange& range, std::optional<std::string_view> item,
+                                   CursorList& cursors) const {
+  for (const Family family : {kItemFamily, kStampedFamily}) {
+    if (!item || has_stamp_suffix(*item) == (family == kStampedFamily))
+      append_family_cursors(*this, family, range, cursors);
+  }
 }
 
 }  // namespace tideline

@@ -8,6 +8,17 @@
 
 namespace tideline {
 
+// A stored key, and what the runs of its family test before they read it.
+struct KeyProbe {
+  // `hash` is hash_bytes(key).
+  KeyProbe(Tree tree, std::string_view key, uint64_t hash);
+
+  std::string_view key;
+  Family family;
+  // The filters of stamped rows hold only partitions, since their clocks tell the runs apart.
+  uint64_t filter_hash;
+};
+
 struct RunTable {
   std::shared_ptr<Table> table;
   // Null unless the store is serving and the filter fits the memory budget.
@@ -20,30 +31,37 @@ struct Run {
   // The load_key_prefix of the first and the last key, which exclude most keys without a cache miss.
   uint64_t first_prefix = 0;
   uint64_t last_prefix = 0;
+  // These two summarize the TableInfos.
+  bool is_mixed = false;
+  ClockRange stamp_clocks;
   // Empty in a run of requests, which are never replaced.
   std::shared_ptr<const RunSample> sample = std::make_shared<const RunSample>();
 
-  void append_table(std::shared_ptr<Table> table);
+  void append_table(std::shared_ptr<Table> table, std::shared_ptr<const BloomFilter> filter = nullptr);
   std::string_view get_first_key() const { return tables.front().table->get_info().first_key; }
   std::string_view get_last_key() const { return tables.back().table->get_info().last_key; }
   uint64_t get_size() const;
   // Returns the table whose range contains `key`, or null.
   const RunTable* find_table(std::string_view key) const;
-  // `hash` is hash_bytes(key) in these two. Only find_value uses the disk. It returns an encoded Value.
-  bool may_contain_key(std::string_view key, uint64_t hash) const;
-  std::optional<std::string> find_value(std::string_view key, uint64_t hash) const;
+  // Of these two, only find_value uses the disk. It returns an encoded Value.
+  bool may_contain_key(const KeyProbe& probe) const { return find_candidate_table(probe) != nullptr; }
+  std::optional<std::string> find_value(const KeyProbe& probe) const;
   // Returns the tables that may have rows of `range`, which is within the partition whose prefix has the hash
   // `partition_hash`.
   TableList select_tables(const KeyRange& range, uint64_t partition_hash) const;
-  // Yields all rows. The run must outlive the cursor.
-  std::unique_ptr<RowCursor> make_sequential_cursor() const;
+  // Returns an input for a MergeCursor, with the rows of `family` in the forward `range`. The run and `range`
+  // must outlive the cursor.
+  std::unique_ptr<RowCursor> make_sequential_cursor(Family family, const KeyRange& range) const;
+
+ private:
+  const Table* find_candidate_table(const KeyProbe& probe) const;
 };
 
 struct Version {
   std::shared_ptr<const Checkpoint> checkpoint = std::make_shared<const Checkpoint>();
   EpochIndex snapshot_index = 0;
-  // Newest first.
-  std::array<std::vector<Run>, kTreeCount> runs;
+  // Newest first. Only the first run of requests has a significant position.
+  std::array<std::vector<Run>, kFamilyCount> runs;
   // How many write buffers have been flushed since the store was opened.
   uint64_t flushed_buffer_count = 0;
   // Compaction has fallen so far behind that writes must wait.
@@ -63,6 +81,10 @@ struct Version {
   void append_scan_cursors(const KeyRange& range, std::string_view partition_prefix,
                            const KeyRange& item_range, CursorList& cursors) const;
   void append_sequential_cursors(Tree tree, CursorList& cursors) const;
+  // For a forward visit of the items of all partitions in `range`. If the visit needs only `item`, the
+  // cursors omit the family that cannot have it.
+  void append_visit_cursors(const KeyRange& range, std::optional<std::string_view> item,
+                            CursorList& cursors) const;
 };
 
 }  // namespace tideline

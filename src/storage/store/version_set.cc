@@ -12,11 +12,12 @@
 namespace tideline {
 namespace {
 
-constexpr size_t kMinCompactionRunCount = 8;
-constexpr size_t kCompactionJitterRunCount = 7;
 // Writes wait while a compaction of this many runs is due.
 constexpr size_t kBackloggedRunCount = 128;
 constexpr uint64_t kRequestFilterWeight = 32;
+// Runs of requests are concatenated only from this fraction of the memory budget, which a flush under load
+// exceeds. Smaller ones are merged first, so that a store does not collect tiny files.
+constexpr size_t kBudgetPerConcatenatedByte = 8192;
 constexpr std::string_view kManifestName = "manifest";
 // An empty file that distinguishes a store that has lost its manifest from one that never had one. The log
 // cannot tell, because it lacks the epochs that came in a snapshot.
@@ -26,35 +27,104 @@ Version make_version(const Manifest& manifest,
                      absl::FunctionRef<std::shared_ptr<Table>(const TableInfo&)> get_table) {
   Version version{std::make_shared<const Checkpoint>(Checkpoint{manifest.index, manifest.metadata}),
                   manifest.snapshot_index};
-  for (const Tree tree : kTrees) {
-    for (const std::vector<TableInfo>& tables : manifest.runs[tree]) {
-      Run& run = version.runs[tree].emplace_back();
-      for (const TableInfo& info : tables) run.append_table(get_table(info));
+  for (const Family family : kFamilies) {
+    for (size_t index = 0; index < manifest.runs[family].size(); ++index) {
+      Run& run = version.runs[family].emplace_back();
+      for (const TableInfo& info : manifest.runs[family][index]) run.append_table(get_table(info));
+      run.sample = std::make_shared<const RunSample>(manifest.samples[family][index]);
     }
-  }
-  for (size_t index = 0; index < manifest.samples.size(); ++index) {
-    version.runs[kItemTree][index].sample = std::make_shared<const RunSample>(manifest.samples[index]);
   }
   return version;
 }
 
-// Returns a measure of the filter bytes per read that they save. Every write tests the request runs whose
-// range contains its id, which is probably near the newest run. Time-ordered ids leave the other runs unread.
-uint64_t estimate_filter_cost(const Version& version, Tree tree, const Run& run) {
-  if (tree == kItemTree) return run.get_size();
-  const Run& newest_run = version.runs[kRequestTree].front();
+// Returns a measure of the filter bytes per read that they save. Every write tests the request tables whose
+// range contains its id, which is probably near the newest run. Time-ordered ids leave the others unread.
+uint64_t estimate_filter_cost(const Version& version, Family family, uint64_t run_size,
+                              const TableInfo& table) {
+  if (family != kRequestFamily) return run_size;
+  const Run& newest_run = version.runs[kRequestFamily].front();
   const bool is_tested =
-      run.get_first_key() <= newest_run.get_last_key() && newest_run.get_first_key() <= run.get_last_key();
-  return is_tested ? run.get_size() / kRequestFilterWeight : run.get_size() * kRequestFilterWeight;
+      table.first_key <= newest_run.get_last_key() && newest_run.get_first_key() <= table.last_key;
+  return is_tested ? run_size / kRequestFilterWeight : run_size * kRequestFilterWeight;
+}
+
+// Appends runs of requests to older runs that end before them, which rewrites nothing. Requests are never
+// replaced, so their order is free. Neighboring runs of time-ordered ids overlap a little, and so end up
+// in two runs. The newest run stays apart, for estimate_filter_cost.
+void concatenate_disjoint_runs(std::vector<Run>& runs, uint64_t min_run_bytes) {
+  for (size_t index = runs.size(); index-- > 1;) {
+    const auto source = runs.begin() + static_cast<ptrdiff_t>(index);
+    if (source->get_size() < min_run_bytes) continue;
+    const auto destination = std::find_if(source + 1, runs.end(), [&](const Run& run) {
+      return run.get_last_key() < source->get_first_key() && run.get_size() >= min_run_bytes;
+    });
+    if (destination == runs.end()) continue;
+    for (const RunTable& entry : source->tables) destination->append_table(entry.table, entry.filter);
+    runs.erase(source);
+  }
+}
+
+// Returns the first mixed runs of `family` that the other family of items has compacted. Their files are
+// removed only when this family has done so too.
+RunWindow find_released_mixed_runs(const Version& version, Family family) {
+  const std::vector<Run>& other_runs = version.runs[family == kItemFamily ? kStampedFamily : kItemFamily];
+  const auto is_released = [&](const Run& run) {
+    return run.is_mixed && std::ranges::none_of(other_runs, [&](const Run& other_run) {
+             return other_run.tables.front().table == run.tables.front().table;
+           });
+  };
+  const std::vector<Run>& runs = version.runs[family];
+  const auto begin = std::ranges::find_if(runs, is_released);
+  return {static_cast<size_t>(begin - runs.begin()),
+          static_cast<size_t>(std::find_if_not(begin, runs.end(), is_released) - begin)};
 }
 
 }  // namespace
+
+// Writes one new run, and samples it unless it holds requests.
+class VersionSet::RunBuilder {
+ public:
+  // `older_runs` are those of `family`, and must outlive the builder.
+  RunBuilder(VersionSet& versions, Family family, std::span<const Run> older_runs, CompactionPacer* pacer)
+      : versions_(versions),
+        writer_(versions.context_, versions.directory_, {family, versions.is_serving_, pacer}) {
+    if (family != kRequestFamily) sampler_.emplace(older_runs, generate_unique_id());
+  }
+
+  void add_row(const RowCursor& row) {
+    if (!sampler_ || sampler_->accept_row(row.get_key(), row.get_value()))
+      writer_.add_row(row.get_key(), row.get_value());
+  }
+
+  // The run has no tables if there are no rows.
+  const Run& finish_run() {
+    for (const TableInfo& info : writer_.finish_run())
+      run_.append_table(std::make_shared<Table>(versions_.context_, versions_.directory_, info));
+    if (sampler_) run_.sample = std::make_shared<const RunSample>(sampler_->make_sample());
+    return run_;
+  }
+
+  // Makes the finished run the newest of `runs`.
+  void prepend_run(std::vector<Run>& runs) const {
+    if (run_.tables.empty()) return;
+    if (sampler_) {
+      for (Run& older_run : runs) sampler_->update_sample(older_run, run_);
+    }
+    runs.insert(runs.begin(), run_);
+  }
+
+ private:
+  VersionSet& versions_;
+  RunWriter writer_;
+  std::optional<RunSampler> sampler_;
+  Run run_;
+};
 
 VersionSet::VersionSet(StoreContext& context, Path directory, size_t jitter,
                        std::function<void(const Version&)> on_published)
     : context_(context),
       directory_(std::move(directory)),
-      min_compaction_run_count_(kMinCompactionRunCount + jitter % kCompactionJitterRunCount),
+      jitter_(jitter),
       on_published_(std::move(on_published)) {
   const Path manifest_path = directory_ / kManifestName;
   Manifest manifest;
@@ -90,8 +160,12 @@ std::shared_ptr<const Version> VersionSet::get_version() const {
 
 bool VersionSet::record_usage(bool is_idle, uint64_t skipped_tombstone_count) {
   is_idle_ = is_idle;
-  skipped_tombstone_count_ += skipped_tombstone_count;
-  return is_full_compaction_due(summarize_garbage(*get_version()));
+  bool is_due = false;
+  for (const Family family : {kItemFamily, kStampedFamily}) {
+    skipped_tombstone_counts_[family] += skipped_tombstone_count;
+    is_due |= is_full_compaction_due(summarize_garbage(*get_version(), family));
+  }
+  return is_due;
 }
 
 void VersionSet::ensure_directory() {
@@ -103,25 +177,24 @@ void VersionSet::flush_buffer(const WriteBuffer& buffer, std::shared_ptr<const C
                               absl::FunctionRef<void()> before_commit) {
   ensure_directory();
   SortMemory sort_memory = context_.take_sort_memory();
-  std::array<Run, kTreeCount> new_runs;
-  // Compactions add no key, so these runs cover the keys of those that will be behind the new one.
-  const std::vector<Run> older_runs = get_version()->runs[kItemTree];
-  RunSampler sampler(older_runs, generate_unique_id());
+  // Compactions add no key, so these runs cover the keys of those that will be behind the new ones.
+  const std::shared_ptr<const Version> older_version = get_version();
+  std::array<std::optional<RunBuilder>, kFamilyCount> builders;
+  for (const Family family : kFamilies)
+    builders[family].emplace(*this, family, older_version->runs[family], /*pacer=*/nullptr);
   for (const Tree tree : kTrees) {
-    new_runs[tree] = make_run(*make_sorted_cursor(buffer.get_extents(tree), sort_memory),
-                              tree == kItemTree ? &sampler : nullptr, /*pacer=*/nullptr);
-    context_.counters.flushed_bytes += new_runs[tree].get_size();
+    for (const auto rows = make_sorted_cursor(buffer.get_extents(tree), sort_memory); rows->advance_row();)
+      builders[get_family(tree, rows->get_key())]->add_row(*rows);
   }
+  for (std::optional<RunBuilder>& builder : builders)
+    context_.counters.flushed_bytes += builder->finish_run().get_size();
   context_.recycle_sort_memory(std::move(sort_memory));
   before_commit();
   const std::lock_guard lock(commit_mutex_);
   Version version = *get_version();
   version.checkpoint = std::move(checkpoint);
   ++version.flushed_buffer_count;
-  for (Run& run : version.runs[kItemTree]) sampler.update_sample(run, new_runs[kItemTree]);
-  for (const Tree tree : kTrees) {
-    if (!new_runs[tree].tables.empty()) version.runs[tree].insert(version.runs[tree].begin(), new_runs[tree]);
-  }
+  for (const Family family : kFamilies) builders[family]->prepend_run(version.runs[family]);
   commit_version(std::move(version));
   ++context_.counters.checkpoint_count;
 }
@@ -155,20 +228,6 @@ void VersionSet::verify_files(absl::FunctionRef<void(size_t)> on_read) const {
   }
 }
 
-Run VersionSet::make_run(RowCursor& rows, RunSampler* sampler, CompactionPacer* pacer) {
-  const auto accept_row = [sampler](std::string_view key, std::string_view value) {
-    return sampler->accept_row(key, value);
-  };
-  RunWriteOptions options{sampler != nullptr ? kItemTree : kRequestTree, is_serving_, pacer};
-  if (sampler != nullptr) options.accept_row.emplace(accept_row);
-  Run run;
-  for (const TableInfo& info : write_run(context_, directory_, rows, options)) {
-    run.append_table(std::make_shared<Table>(context_, directory_, info));
-  }
-  if (sampler != nullptr) run.sample = std::make_shared<const RunSample>(sampler->make_sample());
-  return run;
-}
-
 void VersionSet::ensure_marker() {
   if (std::exchange(has_marker_, true)) return;
   const File marker(context_.file_system, directory_ / kMarkerName, O_WRONLY | O_CREAT);
@@ -176,6 +235,11 @@ void VersionSet::ensure_marker() {
 }
 
 void VersionSet::commit_version(Version version) {
+  // A running compaction finds its inputs by their positions.
+  if (!is_compacting_[kRequestFamily]) {
+    concatenate_disjoint_runs(version.runs[kRequestFamily],
+                              context_.budget.total / kBudgetPerConcatenatedByte);
+  }
   // The names of new tables must be durable before the manifest that refers to them.
   sync_directory(context_.file_system, directory_);
   write_envelope_file(context_.file_system, directory_ / kManifestName,
@@ -189,14 +253,14 @@ void VersionSet::commit_version(Version version) {
 void VersionSet::publish_version(Version version) {
   assign_filters(version);
   version.is_backlogged = false;
-  for (const Tree tree : kTrees) {
-    const RunWindow window = pick_window(version, tree);
+  for (const Family family : kFamilies) {
+    const RunWindow window = pick_window(version, family);
     const auto overdue_count = static_cast<ptrdiff_t>(window.overdue_run_count);
     context_.compaction_pacer.add_overdue_runs(overdue_count -
-                                               std::exchange(overdue_run_counts_[tree], overdue_count));
+                                               std::exchange(overdue_run_counts_[family], overdue_count));
     version.is_backlogged |= window.overdue_run_count > 0 && window.run_count >= kBackloggedRunCount;
-    if (window.run_count > 0 && !std::exchange(is_compacting_[tree], true)) {
-      context_.compaction_pool.post_task([this, tree] { compact_tree(tree); });
+    if (window.run_count > 0 && !std::exchange(is_compacting_[family], true)) {
+      context_.compaction_pool.post_task([this, family] { compact_family(family); });
     }
   }
   auto exchanged_version = std::make_shared<const Version>(std::move(version));
@@ -209,45 +273,58 @@ void VersionSet::publish_version(Version version) {
 
 void VersionSet::assign_filters(Version& version) const {
   size_t available_bytes = is_serving_ ? context_.get_serving_share(context_.budget.filters) : 0;
-  std::vector<std::pair<uint64_t, Run*>> runs_by_cost;
-  for (const Tree tree : kTrees) {
-    for (Run& run : version.runs[tree])
-      runs_by_cost.emplace_back(estimate_filter_cost(version, tree, run), &run);
-  }
-  std::ranges::stable_sort(runs_by_cost, {}, &std::pair<uint64_t, Run*>::first);
-  for (const auto& [cost, run] : runs_by_cost) {
-    for (RunTable& entry : run->tables) {
-      const size_t size = entry.table->get_info().filter_size;
-      if (size > available_bytes) {
-        entry.filter = nullptr;
-        continue;
+  std::vector<std::pair<uint64_t, RunTable*>> tables_by_cost;
+  for (const Family family : kFamilies) {
+    for (Run& run : version.runs[family]) {
+      const uint64_t run_size = run.get_size();
+      for (RunTable& entry : run.tables) {
+        tables_by_cost.emplace_back(estimate_filter_cost(version, family, run_size, entry.table->get_info()),
+                                    &entry);
       }
-      available_bytes -= size;
-      if (!entry.filter) entry.filter = entry.table->read_filter();
     }
   }
+  std::ranges::stable_sort(tables_by_cost, {}, &std::pair<uint64_t, RunTable*>::first);
+  for (const auto& [cost, entry] : tables_by_cost) {
+    const size_t size = entry->table->get_info().filter_size;
+    if (size > available_bytes) {
+      entry->filter = nullptr;
+      continue;
+    }
+    available_bytes -= size;
+    if (!entry->filter) entry->filter = entry->table->read_filter();
+  }
 }
 
-RunWindow VersionSet::pick_window(const Version& version, Tree tree) const {
+RunWindow VersionSet::pick_window(const Version& version, Family family) const {
   std::vector<RunSummary> summaries;
-  for (const Run& run : version.runs[tree]) {
+  for (const Run& run : version.runs[family]) {
     summaries.push_back({run.get_size(), run.get_first_key(), run.get_last_key()});
   }
-  const RunWindow window = pick_compaction(summaries, min_compaction_run_count_);
-  if (window.run_count > 0 || tree != kItemTree) return window;
-  const GarbageSummary garbage = summarize_garbage(version);
-  if (!is_full_compaction_due(garbage)) return {};
-  // This compaction is optional, so it must not fill the disk, even beside the node's other compactions.
-  const uint64_t output_bytes = garbage.total_bytes - garbage.garbage_bytes;
-  if (output_bytes * StoreContext::kCompactionThreadCount >
-      context_.file_system.get_available_bytes(directory_))
-    return {};
-  return {0, summaries.size()};
+  RunWindow window = pick_compaction(summaries, get_tiering_rule(family, jitter_));
+  if (window.run_count == 0 && family == kStampedFamily && is_serving_) {
+    window = pick_compaction(summaries, get_serving_stamped_rule(jitter_));
+    // A new leader has many such runs, and must not merge them at full speed.
+    window.overdue_run_count = 0;
+  }
+  if (window.run_count > 0 || family == kRequestFamily) return window;
+  // These compactions are optional, so they must not fill the disk, even beside the node's other ones.
+  const auto has_space = [this](uint64_t output_bytes) {
+    return output_bytes * StoreContext::kCompactionThreadCount <=
+           context_.file_system.get_available_bytes(directory_);
+  };
+  const GarbageSummary garbage = summarize_garbage(version, family);
+  if (is_full_compaction_due(garbage) && has_space(garbage.total_bytes - garbage.garbage_bytes))
+    return {0, summaries.size()};
+  window = find_released_mixed_runs(version, family);
+  uint64_t input_bytes = 0;
+  for (const RunSummary& run : std::span(summaries).subspan(window.first_index, window.run_count))
+    input_bytes += run.size;
+  return window.run_count > 0 && has_space(input_bytes) ? window : RunWindow();
 }
 
-GarbageSummary VersionSet::summarize_garbage(const Version& version) const {
-  GarbageSummary summary{.skipped_tombstone_count = skipped_tombstone_count_, .is_idle = is_idle_};
-  for (const Run& run : version.runs[kItemTree]) {
+GarbageSummary VersionSet::summarize_garbage(const Version& version, Family family) const {
+  GarbageSummary summary{.skipped_tombstone_count = skipped_tombstone_counts_[family], .is_idle = is_idle_};
+  for (const Run& run : version.runs[family]) {
     const uint64_t size = run.get_size();
     const uint64_t row_count = run.sample->row_count;
     summary.total_bytes += size;
@@ -260,28 +337,28 @@ GarbageSummary VersionSet::summarize_garbage(const Version& version) const {
   return summary;
 }
 
-Run VersionSet::merge_runs(Tree tree, std::span<const Run> inputs, std::span<const Run> older_runs) {
+Run VersionSet::merge_runs(Family family, std::span<const Run> inputs, std::span<const Run> older_runs) {
   CursorList cursors;
-  for (const Run& run : inputs) cursors.push_back(run.make_sequential_cursor());
-  MergeCursor rows(std::move(cursors), /*is_reverse=*/false);
-  RunSampler sampler(older_runs, generate_unique_id());
-  return make_run(rows, tree == kItemTree ? &sampler : nullptr, &context_.compaction_pacer);
+  for (const Run& run : inputs) cursors.push_back(run.make_sequential_cursor(family, kAllKeys));
+  RunBuilder builder(*this, family, older_runs, &context_.compaction_pacer);
+  for (MergeCursor rows(std::move(cursors), /*is_reverse=*/false); rows.advance_row();) builder.add_row(rows);
+  return builder.finish_run();
 }
 
-void VersionSet::compact_tree(Tree tree) {
+void VersionSet::compact_family(Family family) {
   std::unique_lock lock(commit_mutex_);
-  std::vector<Run> initial_runs = get_version()->runs[tree];
-  const RunWindow window = pick_window(*get_version(), tree);
+  std::vector<Run> initial_runs = get_version()->runs[family];
+  const RunWindow window = pick_window(*get_version(), family);
   const uint64_t initial_snapshot_count = snapshot_count_;
   lock.unlock();
   const auto inputs = std::span(initial_runs).subspan(window.first_index, window.run_count);
   const auto older_runs = std::span(initial_runs).subspan(window.first_index + window.run_count);
-  Run output = merge_runs(tree, inputs, older_runs);
+  Run output = merge_runs(family, inputs, older_runs);
   context_.counters.compacted_bytes += output.get_size();
 
   // Most reads for the sample precede the commit, so that they delay no checkpoint.
   lock.lock();
-  std::vector<Run> checked_runs = get_version()->runs[tree];
+  std::vector<Run> checked_runs = get_version()->runs[family];
   // Without a snapshot, runs have only been added at the front.
   checked_runs.resize(snapshot_count_ == initial_snapshot_count
                           ? checked_runs.size() - inputs.size() - older_runs.size()
@@ -290,18 +367,18 @@ void VersionSet::compact_tree(Tree tree) {
   update_sample_from_disk(output, checked_runs);
 
   lock.lock();
-  is_compacting_[tree] = false;
+  is_compacting_[family] = false;
   Version version = *get_version();
   if (inputs.empty() || snapshot_count_ != initial_snapshot_count) {
     for (const RunTable& entry : output.tables) entry.table->set_obsolete(true);
     return publish_version(std::move(version));
   }
-  std::vector<Run>& runs = version.runs[tree];
+  std::vector<Run>& runs = version.runs[family];
   const auto inputs_end = runs.end() - std::ssize(older_runs);
   const auto position = runs.erase(inputs_end - std::ssize(inputs), inputs_end);
   update_sample_from_disk(output, {runs.begin(), position - std::ssize(checked_runs)});
   if (!output.tables.empty()) runs.insert(position, output);
-  if (tree == kItemTree && inputs.size() == initial_runs.size()) skipped_tombstone_count_ = 0;
+  if (inputs.size() == initial_runs.size()) skipped_tombstone_counts_[family] = 0;
   commit_version(std::move(version));
   ++context_.counters.compaction_count;
 }

@@ -41,12 +41,12 @@ class VersionSet {
   void verify_files(absl::FunctionRef<void(size_t)> on_read) const;
 
  private:
-  // `sampler` is null for requests. The run has no tables if there are no rows.
-  Run make_run(RowCursor& rows, RunSampler* sampler, CompactionPacer* pacer);
-  Run merge_runs(Tree tree, std::span<const Run> inputs, std::span<const Run> older_runs);
-  RunWindow pick_window(const Version& version, Tree tree) const;
-  GarbageSummary summarize_garbage(const Version& version) const;
-  void compact_tree(Tree tree);
+  class RunBuilder;
+
+  Run merge_runs(Family family, std::span<const Run> inputs, std::span<const Run> older_runs);
+  RunWindow pick_window(const Version& version, Family family) const;
+  GarbageSummary summarize_garbage(const Version& version, Family family) const;
+  void compact_family(Family family);
   // These need commit_mutex_.
   void ensure_marker();
   void commit_version(Version version);
@@ -55,21 +55,22 @@ class VersionSet {
 
   StoreContext& context_;
   const Path directory_;
-  const size_t min_compaction_run_count_;
+  const size_t jitter_;
   const std::function<void(const Version&)> on_published_;
   std::atomic<bool> is_serving_ = false;
   std::atomic<bool> is_idle_ = false;
-  std::atomic<uint64_t> skipped_tombstone_count_ = 0;
+  // A scan does not know the family of a tombstone, so each counts for both families of items.
+  std::array<std::atomic<uint64_t>, kFamilyCount> skipped_tombstone_counts_{};
   bool has_directory_ = false;
 
   // Held from reading the current Version until its successor is published.
   std::mutex commit_mutex_;
   bool has_marker_ = false;
-  std::array<bool, kTreeCount> is_compacting_{};
+  std::array<bool, kFamilyCount> is_compacting_{};
   // The number of installed snapshots. Each invalidates the running compactions.
   uint64_t snapshot_count_ = 0;
   // As last reported to the pacer.
-  std::array<ptrdiff_t, kTreeCount> overdue_run_counts_{};
+  std::array<ptrdiff_t, kFamilyCount> overdue_run_counts_{};
   mutable std::mutex version_mutex_;
   std::shared_ptr<const Version> version_;
 };

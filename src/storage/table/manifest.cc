@@ -17,30 +17,56 @@ bool has_ordered_runs(const Manifest& manifest) {
   return true;
 }
 
+// Completes a manifest of format version 2, which has one list of runs for all items.
+void upgrade_manifest(Manifest& manifest) {
+  visit_table_infos(manifest, [](TableInfo& table) { table.table_id = table.file_id; });
+  for (std::vector<TableInfo>& run : manifest.runs[kItemFamily]) {
+    for (TableInfo& table : run) {
+      table.is_mixed = true;
+      table.stamp_clocks = {0, UINT64_MAX};
+    }
+  }
+  manifest.runs[kStampedFamily] = manifest.runs[kItemFamily];
+}
+
+bool decode_extension(Decoder& decoder, Manifest& manifest) {
+  bool is_valid = decoder.read(manifest.runs[kStampedFamily]);
+  visit_table_infos(manifest, [&](TableInfo& table) {
+    is_valid &= decoder.read(table.table_id, table.is_mixed, table.stamp_clocks);
+  });
+  for (std::vector<RunSample>& samples : manifest.samples) {
+    is_valid &= decoder.read(samples);
+    for (const RunSample& sample : samples) is_valid &= sample.live_keys.size() <= sample.row_count;
+  }
+  return is_valid && decoder.is_empty();
+}
+
 }  // namespace
 
 std::string encode_manifest(const Manifest& manifest) {
-  std::string bytes = encode(manifest.index, manifest.snapshot_index, manifest.metadata,
-                             manifest.runs[kItemTree], manifest.runs[kRequestTree]);
-  visit_table_infos(manifest, [&](const TableInfo& table) { append_encoded(bytes, table.table_id); });
-  append_encoded(bytes, manifest.samples);
+  std::string bytes = encode(manifest.index, manifest.snapshot_index, manifest.metadata);
+  for (const auto& runs : manifest.runs) append_encoded(bytes, runs);
+  visit_table_infos(manifest, [&](const TableInfo& table) {
+    append_encoded(bytes, table.table_id, table.is_mixed, table.stamp_clocks);
+  });
+  for (const std::vector<RunSample>& samples : manifest.samples) append_encoded(bytes, samples);
   return bytes;
 }
 
 bool decode_manifest(std::string_view bytes, Manifest& manifest) {
+  manifest = {};
   Decoder decoder(bytes);
-  bool is_valid = decoder.read(manifest.index, manifest.snapshot_index, manifest.metadata,
-                               manifest.runs[kItemTree], manifest.runs[kRequestTree]);
-  // A manifest of format version 2 ends here.
-  const bool has_extension = !decoder.is_empty();
-  visit_table_infos(manifest, [&](TableInfo& table) {
-    table.table_id = table.file_id;
-    is_valid = is_valid && (!has_extension || decoder.read(table.table_id));
-  });
-  is_valid = is_valid && (!has_extension || decoder.read(manifest.samples));
-  manifest.samples.resize(manifest.runs[kItemTree].size());
-  for (const RunSample& sample : manifest.samples) is_valid &= sample.live_keys.size() <= sample.row_count;
-  return is_valid && decoder.is_empty() && has_ordered_runs(manifest);
+  if (!decoder.read(manifest.index, manifest.snapshot_index, manifest.metadata, manifest.runs[kItemFamily],
+                    manifest.runs[kRequestFamily])) {
+    return false;
+  }
+  if (decoder.is_empty()) {
+    upgrade_manifest(manifest);
+  } else if (!decode_extension(decoder, manifest)) {
+    return false;
+  }
+  for (const Family family : kFamilies) manifest.samples[family].resize(manifest.runs[family].size());
+  return has_ordered_runs(manifest);
 }
 
 }  // namespace tideline

@@ -7,7 +7,7 @@
 #include <vector>
 
 #include "base/codec.h"
-#include "storage/row/stored_key.h"
+#include "storage/row/family.h"
 
 namespace tideline {
 
@@ -23,8 +23,12 @@ struct TableInfo {
   // Identifies the table across replicas. It is the random file_id under which the table was first written,
   // because users could choose rows for which a checksum collides.
   uint64_t table_id = 0;
+  // A table of format version 2 may have rows of both families of items. It is in the runs of both, until
+  // each has compacted it, and each ignores the rows of the other.
+  bool is_mixed = false;
+  ClockRange stamp_clocks;
 
-  // encode_manifest appends table_id separately.
+  // The fields of format version 2. encode_manifest appends the others separately.
   TIDELINE_FIELDS(file_id, size, checksum, filter_size, first_key, last_key)
 };
 
@@ -44,10 +48,10 @@ struct Manifest {
   // The index of the last snapshot that the store installed, or 0.
   EpochIndex snapshot_index = 0;
   std::string metadata;
-  // For each tree, its runs, newest first. A run is a list of tables with ascending, disjoint key ranges.
-  std::array<std::vector<std::vector<TableInfo>>, kTreeCount> runs;
-  // One for each run of items.
-  std::vector<RunSample> samples;
+  // For each family, its runs, newest first. A run is a list of tables with ascending, disjoint key ranges.
+  std::array<std::vector<std::vector<TableInfo>>, kFamilyCount> runs;
+  // One for each run.
+  std::array<std::vector<RunSample>, kFamilyCount> samples;
 };
 
 // `manifest` is a Manifest, which may be const.

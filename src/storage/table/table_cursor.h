@@ -15,9 +15,13 @@ std::unique_ptr<RowCursor> make_table_cursor(TableList tables, const KeyRange& r
 
 // Like make_table_cursor, for a `range` within one partition and at least one table. `item_range` is that
 // range without `partition_prefix`. The cursor is an input for a MergeCursor: it reads no page until that
-// needs one.
+// needs one. Returns null if the item summary shows that `range` has no row.
 std::unique_ptr<RowCursor> make_deferred_cursor(TableList tables, const KeyRange& range,
                                                 std::string_view partition_prefix,
                                                 const KeyRange& item_range);
+
+// Yields the rows of `family` in `rows`, and a bound for each other row. So a MergeCursor does not wait for
+// it to pass a long sequence of other rows.
+std::unique_ptr<RowCursor> make_family_cursor(std::unique_ptr<RowCursor> rows, Family family);
 
 }  // namespace tideline

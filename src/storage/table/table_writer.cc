@@ -20,8 +20,8 @@ constexpr size_t kTargetPageBytes = 4000;
 constexpr size_t kMaxTableRowBytes = size_t{256} << 20;
 // A log sync may queue behind one such write.
 constexpr size_t kWriteBytes = size_t{128} << 10;
-// A new request id is tested against every run, so that tree needs the lower false-positive rate.
-constexpr std::array<size_t, kTreeCount> kFilterBitsPerHash = {10, 16};
+// A new request id is tested against every run, so that family needs the lower false-positive rate.
+constexpr std::array<size_t, kFamilyCount> kFilterBitsPerHash = {10, 16, 10};
 static_assert(ItemSummary::kMaxIntervalCount * 2 * (kMaxItemBytes + kMaxVarintBytes) < kMaxItemSummaryBytes);
 
 // The file under a table. It computes the file's checksum, and writes at a steady pace.
@@ -117,17 +117,19 @@ class IndexBuilder {
   BlockEncoder encoder_;
 };
 
-class TableWriter {
+}  // namespace
+
+class RunWriter::TableWriter {
  public:
   // `hashes` is temporary memory.
   TableWriter(StoreContext& context, const Path& directory, const RunWriteOptions& options,
               std::vector<uint64_t>& hashes)
       : context_(context),
-        tree_(options.tree),
+        family_(options.family),
         info_{.file_id = generate_unique_id()},
         // Requests are not worth caching: their filters answer almost every read.
         output_(context.file_system, get_table_path(directory, info_.file_id),
-                options.is_serving && tree_ == kItemTree, options.pacer),
+                options.is_serving && family_ != kRequestFamily, options.pacer),
         hashes_(hashes) {
     hashes_.clear();
   }
@@ -142,18 +144,23 @@ class TableWriter {
     const size_t common_size = get_common_prefix_size(get_last_key(), key);
     const bool is_new_partition = hashes_.empty() || common_size < partition_prefix_size_;
     // A page ends between partitions if possible, so that a scan of a small partition reads one page.
-    if (page_size_ >= (is_new_partition || tree_ == kRequestTree ? 1 : 2) * kTargetPageBytes) {
+    if (page_size_ >= (is_new_partition || family_ == kRequestFamily ? 1 : 2) * kTargetPageBytes) {
       write_page();
       separator_ = key.substr(0, common_size + 1);
     }
     if (hashes_.empty()) info_.first_key = key;
-    if (tree_ == kItemTree && is_new_partition) {
+    if (family_ != kRequestFamily && is_new_partition) {
       const std::string_view prefix = get_partition_prefix(key);
       partition_prefix_size_ = prefix.size();
       hashes_.push_back(hash_bytes(prefix));
     }
-    hashes_.push_back(hash_bytes(key));
-    if (tree_ == kItemTree) item_summary_.add_item(key.substr(partition_prefix_size_));
+    if (family_ == kStampedFamily) {
+      const uint64_t clock = load_stamp_clock(key);
+      info_.stamp_clocks.add_range({clock, clock});
+    } else {
+      hashes_.push_back(hash_bytes(key));
+    }
+    if (family_ != kRequestFamily) item_summary_.add_item(key.substr(partition_prefix_size_));
 
     const size_t shared_size = page_size_ == 0 ? 0 : common_size;
     const size_t max_page_size =
@@ -173,7 +180,7 @@ class TableWriter {
 
   TableInfo finish_table() {
     write_page();
-    const BloomFilter filter(hashes_, kFilterBitsPerHash[tree_]);
+    const BloomFilter filter(hashes_, kFilterBitsPerHash[family_]);
     index_.write_metadata(filter, item_summary_, output_);
     output_.finish_file(info_);
     info_.filter_size = filter.get_bytes().size();
@@ -196,7 +203,7 @@ class TableWriter {
   }
 
   StoreContext& context_;
-  const Tree tree_;
+  const Family family_;
   TableInfo info_;
   TableOutput output_;
   BlockEncoder encoder_;
@@ -216,25 +223,29 @@ class TableWriter {
   std::vector<uint64_t>& hashes_;
 };
 
-}  // namespace
+RunWriter::RunWriter(StoreContext& context, Path directory, const RunWriteOptions& options)
+    : context_(context), directory_(std::move(directory)), options_(options) {}
 
-std::vector<TableInfo> write_run(StoreContext& context, const Path& directory, RowCursor& cursor,
-                                 const RunWriteOptions& options) {
-  std::vector<TableInfo> tables;
-  // Reused, because the first touch of memory costs more than filling it.
-  thread_local std::vector<uint64_t> hashes;
-  std::optional<TableWriter> writer;
-  while (cursor.advance_row()) {
-    if (options.accept_row && !(*options.accept_row)(cursor.get_key(), cursor.get_value())) continue;
-    if (!writer) writer.emplace(context, directory, options, hashes);
-    writer->add_row(cursor.get_key(), cursor.get_value());
-    if (writer->is_full()) {
-      tables.push_back(writer->finish_table());
-      writer.reset();
-    }
+RunWriter::~RunWriter() = default;
+
+void RunWriter::add_row(std::string_view key, std::string_view value) {
+  if (!table_writer_) {
+    // Reused, because the first touch of memory costs more than filling it.
+    thread_local std::array<std::vector<uint64_t>, kFamilyCount> hashes;
+    table_writer_ = std::make_unique<TableWriter>(context_, directory_, options_, hashes[options_.family]);
   }
-  if (writer) tables.push_back(writer->finish_table());
-  return tables;
+  table_writer_->add_row(key, value);
+  if (table_writer_->is_full()) finish_table();
+}
+
+std::vector<TableInfo> RunWriter::finish_run() {
+  if (table_writer_) finish_table();
+  return std::move(tables_);
+}
+
+void RunWriter::finish_table() {
+  tables_.push_back(table_writer_->finish_table());
+  table_writer_.reset();
 }
 
 }  // namespace tideline

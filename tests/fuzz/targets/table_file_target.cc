@@ -48,7 +48,8 @@ void read_table(const Table& table) {
       TIDELINE_CHECK(decode(cursor->get_value(), value));
     }
     CursorList cursors;
-    cursors.push_back(make_deferred_cursor({&table}, range, "1", {"-05", "", range.is_reverse}));
+    if (auto cursor = make_deferred_cursor({&table}, range, "1", {"-05", "", range.is_reverse}))
+      cursors.push_back(make_family_cursor(std::move(cursor), kItemFamily));
     for (MergeCursor rows(std::move(cursors), range.is_reverse); rows.advance_row();)
       TIDELINE_CHECK(!rows.is_bound());
   }

@@ -159,7 +159,8 @@ class ShardLoad {
             encode(random_(), Verdict{.outcome = Outcome::kCommitted, .stamp = stamp}));
     const bool is_move = choice >= 52 && !is_transfer;
     const auto amount = static_cast<int64_t>(1 + random_() % 1000);
-    const auto add_leg = [&](uint32_t leg_account, int64_t leg_amount, uint32_t counterparty, uint16_t index) {
+    const auto add_leg = [&](uint32_t leg_account, int64_t leg_amount, uint32_t counterparty,
+                             uint16_t index) {
       add_row(RowKind::kItem, get_partition(leg_account), "balance", "");
       std::string item = "h/";
       append_stamp_suffix(item, stamp, index);
@@ -169,7 +170,8 @@ class ShardLoad {
     const auto pick_counterparty = [&] { return random_() % (5 * kSiteAccountCount); };
     add_leg(account, choice < 37 ? amount : -amount, is_transfer ? pick_counterparty() : account * 5, 1);
     if (is_move) add_row(RowKind::kItem, get_partition(account), "savings", "");
-    if (is_transfer) add_leg(choice >= 80 && shard_ % 3 == 0 ? 0 : pick_account(), amount, pick_counterparty(), 3);
+    if (is_transfer)
+      add_leg(choice >= 80 && shard_ % 3 == 0 ? 0 : pick_account(), amount, pick_counterparty(), 3);
     log_bytes_ += kLogBytesPerWrite;
   }
 

@@ -76,7 +76,9 @@ class Benchmark {
     for (int interval = 0; interval < options_.interval_count; ++interval) measure_interval();
     flush_buffers();
     Totals after = read_totals();
-    const auto get_ratio = [&](const char* name) { return (after[name] - before[name]) / after["transactions"]; };
+    const auto get_ratio = [&](const char* name) {
+      return (after[name] - before[name]) / after["transactions"];
+    };
     fmt::print(
         "whole run and final flush: {:.0f} checkpoints per replica; bytes per transaction: flush {:.1f} "
         "compaction {:.1f} stored {:.1f}; us per transaction: worker {:.2f} flush {:.2f} compaction {:.2f} "

@@ -18,6 +18,12 @@ std::string encode_big_endian(uint64_t number) {
   return {reinterpret_cast<const char*>(&number), sizeof(number)};
 }
 
+// Most clocks are in the range that sends an item to the stamped family.
+std::string make_stamp(uint64_t number) {
+  const uint64_t clock = number + (number % 16 == 15 ? 0 : uint64_t{1} << 51);
+  return encode_big_endian(clock) + std::string(kStampSuffixBytes - sizeof(clock), '\0');
+}
+
 uint64_t hash_number(uint64_t number) { return hash_bytes(encode_big_endian(number)); }
 
 }  // namespace
@@ -64,6 +70,8 @@ std::string WriteGenerator::make_name(NameStyle style, uint64_t number, size_t m
       return encode_big_endian(number);
     case NameStyle::kHashed:
       return encode_big_endian(hash_number(number)) + std::to_string(number);
+    case NameStyle::kStamped:
+      return make_stamp(number);
     case NameStyle::kEdgeBytes: {
       // Names that are empty, that are prefixes of each other, and that have the least and the greatest byte.
       std::string name;
@@ -126,9 +134,7 @@ void WriteGenerator::generate_operation(const Pattern& pattern, const RowHistory
                   operation == Operation::kPut ? value : Value{});
     case Operation::kStampedPut: {
       const std::string prefix = make_name(pattern.item_style, item_number % 3, kMaxStampedPrefixBytes);
-      const std::string padding(kStampSuffixBytes - sizeof(last_stamp_), '\0');
-      return sink({RowKind::kStampedItem, partition, prefix + encode_big_endian(++last_stamp_) + padding},
-                  value);
+      return sink({RowKind::kStampedItem, partition, prefix + make_stamp(++last_stamp_)}, value);
     }
     case Operation::kRequest:
       // The number is new, because a request row is written once.

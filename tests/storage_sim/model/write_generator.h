@@ -31,7 +31,15 @@ class WriteGenerator {
   void generate_writes(const RowHistory& rows, const Sink& sink);
 
  private:
-  enum class NameStyle : uint8_t { kDecimal, kBigEndian, kHashed, kEdgeBytes, kLongest, kLast = kLongest };
+  enum class NameStyle : uint8_t {
+    kDecimal,
+    kBigEndian,
+    kHashed,
+    kStamped,
+    kEdgeBytes,
+    kLongest,
+    kLast = kLongest
+  };
   enum class Operation : uint8_t { kPut, kDelete, kStampedPut, kRequest, kOverwrite, kDeleteRange };
 
   struct Pattern {
