@@ -196,6 +196,19 @@ deposits' p50 fell from 73-82 to 45-47 ms, and their p99 from 147-168 to 115-127
 Fitting the causes showed one that had been wrong. If a participant refused its piece before the decider had the origin's request, the
 origin was told "unavailable". The decider now remembers why it fenced an attempt.
 
+### An overload that renewed itself
+
+The guess in "Recovery needs spare capacity" was full write buffers. With causes, a run that did not recover showed only `worker_queue`, about 15% of the
+arrivals, at a base rate of half the throughput of the overload. Each refusal extended the 5 ms limit by 50 ms, and on a machine busy with compactions and
+other programs a worker pauses for 5 ms more often than that. The front end's gate had the same rule. Now an overload also ends once no iteration has spent its budget for 5 ms.
+
+| `--accounts 10000000 --rate 600000 --fault overload`, 32 cores, one run each | Load average | Confirmed in the overload | Refused afterwards | Normal latency |
+|---|---|---|---|---|
+| Only the 50 ms hold | 29 to 34 | 1,223,000/s | Until the run ended | Not within 9 s |
+| **Spare time ends it too** | 44 to 52 | 1,123,000/s | None | After 100 ms |
+
+Other programs shared the machine, so the two runs did not have equal conditions.
+
 ## Disk space
 
 Only the origin decides, from a report that every node broadcasts with its heartbeats. A participant that tested its own disks would refuse after the

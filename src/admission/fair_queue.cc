@@ -34,10 +34,10 @@ Cause FairQueue::admit_send(Flow& flow, size_t byte_count, Time now) const {
   if (!flow.sends.empty()) {
     const Time arrival = flow.sends.front().arrival;
     // A pause of the worker since last_iteration_ is no evidence that the flow exceeds its share.
-    const bool is_late = now < flow.overload_end ? now - arrival > limits_.overload_delay
-                                                 : last_iteration_ - arrival > limits_.burst_delay;
+    const bool is_late = is_overloaded(flow, now) ? now - arrival > limits_.overload_delay
+                                                  : last_iteration_ - arrival > limits_.burst_delay;
     if (is_late) {
-      flow.overload_end = now + limits_.overload_hold_time;
+      flow.last_refusal = now;
       return flow.delay_cause;
     }
   }
@@ -88,10 +88,13 @@ bool FairQueue::postpones_large_send(uint32_t cost) {
 Time FairQueue::finish_iteration(Time now) {
   const bool is_budget_spent = std::exchange(remaining_cost_, limits_.cost_per_iteration) <= 0;
   last_iteration_ = now;
+  spare_time_start_ = is_budget_spent ? Time::max() : std::min(spare_time_start_, now);
+  // Otherwise each short pause of a worker with spare time would cause refusals, and so renew the overload.
+  if (!is_budget_spent && now - spare_time_start_ >= limits_.overload_delay) last_recovery_ = now;
   if (now >= next_cleanup_) {
     next_cleanup_ = now + kCleanupInterval;
     absl::erase_if(flows_, [&](const auto& entry) {
-      return entry.second.sends.empty() && entry.second.overload_end <= now;
+      return entry.second.sends.empty() && !is_overloaded(entry.second, now);
     });
   }
   for (Flow* flow : waiting_flows_) {

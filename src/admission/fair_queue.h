@@ -35,8 +35,8 @@ struct FairQueueLimits {
   // short, which matters because a transaction passes through several.
   uint32_t cost_per_iteration = 1200;
   // A flow's new sends are refused while its oldest one has waited longer than burst_delay. For
-  // overload_hold_time after each refusal, overload_delay applies instead. So a burst passes, but an overload
-  // leaves no long queue.
+  // overload_hold_time after each refusal, or until the worker has spare time, overload_delay applies
+  // instead. So a burst passes, but an overload leaves no long queue.
   Duration burst_delay = std::chrono::milliseconds(100);
   Duration overload_delay = std::chrono::milliseconds(5);
   Duration overload_hold_time = std::chrono::milliseconds(50);
@@ -97,9 +97,12 @@ class FairQueue {
     uint64_t virtual_deadline = 0;
     // Why its first send did not start at the last attempt.
     Cause delay_cause = Cause::kWorkerQueue;
-    Time overload_end;
+    Time last_refusal = Time::min();
   };
 
+  bool is_overloaded(const Flow& flow, Time now) const {
+    return flow.last_refusal > std::max(last_recovery_, now - limits_.overload_hold_time);
+  }
   // Returns Cause::kNone if `flow` may add a send of `byte_count`.
   Cause admit_send(Flow& flow, size_t byte_count, Time now) const;
   // Ends the iteration instead of adding a send of `cost` that exceeds a whole budget, so that the small
@@ -118,11 +121,14 @@ class FairQueue {
   // Self-clocked fair queueing: the highest virtual_deadline that has been served.
   uint64_t virtual_time_ = 0;
   Time last_iteration_;
+  // Since when no iteration has spent its budget, and when that had last been so for overload_delay.
+  Time spare_time_start_ = Time::max();
+  Time last_recovery_ = Time::min();
   Time next_cleanup_;
   size_t send_count_ = 0;
   size_t byte_count_ = 0;
 
-  // An empty flow remains until its overload_end has passed.
+  // An empty flow remains while it is overloaded.
   absl::node_hash_map<uint64_t, Flow> flows_;
   // The flows with sends, their number per client, and the number of such clients per gateway.
   std::vector<Flow*> waiting_flows_;
