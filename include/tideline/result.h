@@ -41,6 +41,7 @@ enum class RejectReason : uint8_t {
   kWrongType,
   kValueTooLarge,
   kResultTooLarge,
+  kDivisionByZero,
 };
 
 enum class AbortReason : uint8_t { kNone, kRolledBack, kConflict, kOverloaded, kUnavailable };

@@ -27,6 +27,7 @@ class RejectReason(Enum):
     WRONG_TYPE = proto.WRONG_TYPE
     VALUE_TOO_LARGE = proto.VALUE_TOO_LARGE
     RESULT_TOO_LARGE = proto.RESULT_TOO_LARGE
+    DIVISION_BY_ZERO = proto.DIVISION_BY_ZERO
 
     @classmethod
     def _missing_(cls, value: object) -> "RejectReason":

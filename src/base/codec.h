@@ -37,6 +37,12 @@ struct Encoder : Sink {
   void operator()(const auto&... values) { (encode_value(values), ...); }
   // For an optional field at the very end of an encoding, which a later format version has added.
   static bool has_trailing_field(bool is_set) { return is_set; }
+  // For an optional field that takes no space if it is not set. `marker` precedes it, is below 0x80, and
+  // differs from the first byte of whatever follows the field.
+  bool has_marker(uint8_t marker, bool is_set) {
+    if (is_set) this->put_varint(marker);
+    return is_set;
+  }
 
   template <typename T>
   void encode_value(const T& value) {
@@ -156,6 +162,11 @@ class Decoder {
 
   void operator()(auto&... values) { (decode_value(values), ...); }
   bool has_trailing_field(bool /*is_set*/) const { return !is_empty(); }
+  bool has_marker(uint8_t marker, bool /*is_set*/) {
+    if (is_empty() || static_cast<uint8_t>(*cursor_) != marker) return false;
+    ++cursor_;
+    return true;
+  }
 
  private:
   template <typename T>

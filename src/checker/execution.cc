@@ -1,6 +1,7 @@
 #include "checker/execution.h"
 
 #include "base/check.h"
+#include "model/computed_operation.h"
 
 namespace tideline::checker {
 
@@ -12,6 +13,24 @@ DecodedExecution::DecodedExecution(const History& history, const Execution& exec
   std::vector<OperationResult> results;
   TIDELINE_CHECK(decode_results(verdict.results, results));
   for (const OperationResult& result : results) entries.at(result.operation_index) = result.entries;
+  // A commit has returned the inputs of its expressions, so it is checked as if it had had their values as
+  // constants.
+  const auto read_result = [&](uint16_t index) {
+    Entry entry;
+    return decode(entries.at(index), entry) ? entry.value : Value();
+  };
+  for (Operation& operation : operations) {
+    if (operation.expressions.empty() || !is_committed()) continue;
+    const Resolution resolution = resolve_expressions(operation, read_result);
+    // A failed expression becomes a check that no state passes, and a skipped operation one that every state
+    // does.
+    if (resolution.failure != RejectReason::kNone) {
+      operation = {
+          OperationKind::kCheckEquals, operation.partition, {}, Value::make_bytes("failed expression")};
+    } else if (resolution.is_skipped) {
+      operation = {OperationKind::kCheckCondition, operation.partition};
+    }
+  }
 }
 
 }  // namespace tideline::checker

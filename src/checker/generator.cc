@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "checker/conventions.h"
+#include "model/expression.h"
 
 namespace tideline::checker {
 namespace {
@@ -20,7 +21,16 @@ constexpr int kMaxLateReadCount = 8;
 constexpr uint32_t kFullScanLimit = 100;
 static_assert(PartitionPool::kMaxAccessCount + kMaxLateReadCount + 1 <= kMaxPartitionSteps);
 
-enum class Shape : uint8_t { kMixed, kSingleWrite, kWideRead, kWalletTransfer, kBank, kLateRead, kRowMove };
+enum class Shape : uint8_t {
+  kMixed,
+  kSingleWrite,
+  kWideRead,
+  kWalletTransfer,
+  kBank,
+  kLateRead,
+  kRowMove,
+  kComputedWrite
+};
 
 // Most seeds omit some choices and emphasize others, which reaches states that a uniform mix does not.
 template <size_t Count>
@@ -43,6 +53,15 @@ void set_max(Operation& add, int64_t unit_count) {
   add.max = (unit_count + 1) * kUnit - 1;
 }
 
+// Returns the nodes of the remainder of the integer that the get `index` returned, divided by `divisor`. An
+// absent key counts as 0.
+decltype(Expression::nodes) make_remainder(int64_t index, int64_t divisor) {
+  using enum NodeKind;
+  return {{kExists, index},     {kValue, index},   {kValue, index},      {kConstant, 1},
+          {kConstant, divisor}, {kMultiplyDivide}, {kConstant, divisor}, {kConstant, 1},
+          {kMultiplyDivide},    {kSubtract},       {kConstant, 0},       {kSelect}};
+}
+
 }  // namespace
 
 Generator::Generator(const Topology& topology, const WorkloadOptions& options)
@@ -51,7 +70,7 @@ Generator::Generator(const Topology& topology, const WorkloadOptions& options)
       run_name_(options.run_name),
       accesses_stamped_rows_(options.seed % 3 == 0) {
   kind_weights_ = draw_weights<PartitionPool::kKindCount>({6, 3, 1, 4, 5, 2}, random_);
-  shape_weights_ = draw_weights<kShapeCount>({20, 4, 6, 8, 4, 1, 6}, random_);
+  shape_weights_ = draw_weights<kShapeCount>({20, 4, 6, 8, 4, 1, 6, 6}, random_);
   shape_weights_[static_cast<size_t>(Shape::kMixed)] += 4;
   probe_percent_ = random_.draw_element(std::array{10, 30, 60});
   max_width_ = random_.draw_integer(2, 5);
@@ -98,6 +117,9 @@ void Generator::add_shape() {
       break;
     case Shape::kRowMove:
       add_row_move();
+      break;
+    case Shape::kComputedWrite:
+      add_computed_write();
       break;
   }
 }
@@ -288,6 +310,32 @@ void Generator::add_access(Partition& partition) {
       add_write(partition);
     }
   }
+}
+
+// Writes a number of units that changes with any write to a wallet, which may be another partition. The check
+// computes the write from the returned get. A rejection returns no get, so the write is the last operation,
+// and cannot fail.
+void Generator::add_computed_write() {
+  const auto get_index = static_cast<int64_t>(operations_.size());
+  Partition& wallet = partitions_.draw_partition(Kind::kWallet);
+  add_operation(OperationKind::kGet, wallet.name, kValueItem);
+  if (random_.draw_chance(40)) add_write(wallet);
+  Partition& target = partitions_.draw_partition(random_.draw_chance(50) ? Kind::kWallet : Kind::kTable);
+  const bool is_add = target.kind == Kind::kWallet;
+  Expression units{is_add ? ExpressionRole::kAmount : ExpressionRole::kValue,
+                   make_remainder(get_index, is_add ? 3 : 1021)};
+  units.nodes.insert(units.nodes.end(), {{NodeKind::kConstant, kUnit},
+                                         {NodeKind::kConstant, 1},
+                                         {NodeKind::kMultiplyDivide},
+                                         {NodeKind::kConstant, make_tagged_integer(0, target.next_tag++)},
+                                         {NodeKind::kAdd}});
+  std::string& expressions = operation_bytes_.emplace_back();
+  if (random_.draw_chance(40))
+    append_encoded(expressions, Expression{ExpressionRole::kGuard, make_remainder(get_index, 5)});
+  append_encoded(expressions, units);
+  add_operation(is_add ? OperationKind::kAdd : OperationKind::kPut, target.name,
+                is_add ? kValueItem : random_.draw_element(kTableItems))
+      .expressions = expressions;
 }
 
 // The payer is often the wallet whose credit was answered last, so the payment relies on unconfirmed money.

@@ -36,7 +36,7 @@ class Generator {
   using Kind = PartitionPool::Kind;
   using Partition = PartitionPool::Partition;
 
-  static constexpr size_t kShapeCount = 7;
+  static constexpr size_t kShapeCount = 8;
 
   struct StampedRow {
     // It points into the history.
@@ -64,6 +64,7 @@ class Generator {
   void add_bank_transfer();
   void add_bank_audit();
   void add_row_move();
+  void add_computed_write();
   bool add_probe();
   bool add_stamped_row_access();
   void add_late_read();

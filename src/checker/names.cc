@@ -5,14 +5,24 @@
 namespace tideline::checker {
 namespace {
 
-constexpr std::array kOperationNames = {"get",          "scan",         "put",         "delete",
-                                        "append",       "add",          "stamped_put", "check_equals",
-                                        "check_exists", "check_absent", "check_range", "look_up"};
+constexpr std::array kOperationNames = {"get",
+                                        "scan",
+                                        "put",
+                                        "delete",
+                                        "append",
+                                        "add",
+                                        "stamped_put",
+                                        "check_equals",
+                                        "check_exists",
+                                        "check_absent",
+                                        "check_range",
+                                        "look_up",
+                                        "check_condition"};
 constexpr std::array kOutcomeNames = {"committed", "rejected",  "aborted",
                                       "unknown",   "not_found", "id_conflict"};
-constexpr std::array kRejectReasonNames = {"none",       "check_failed",    "below_min",
-                                           "above_max",  "overflow",        "missing_key",
-                                           "wrong_type", "value_too_large", "result_too_large"};
+constexpr std::array kRejectReasonNames = {
+    "none",        "check_failed", "below_min",       "above_max",        "overflow",
+    "missing_key", "wrong_type",   "value_too_large", "result_too_large", "division_by_zero"};
 constexpr std::array kAbortReasonNames = {"none", "rolled_back", "conflict", "overloaded", "unavailable"};
 
 }  // namespace

@@ -12,6 +12,7 @@ std::string OperationFormatter::format_operation(const Operation& operation,
                                                  std::string_view partition_label) const {
   std::string text =
       fmt::format("{}({} {}", get_name(operation.kind), partition_label, format_item(operation.item));
+  if (!operation.expressions.empty()) return text + " computed)";
   if (operation.has_value()) text += " " + format_value(operation.value);
   if (operation.kind == OperationKind::kAdd) text += " " + format_amount(operation.amount);
   if (operation.has_min) text += " min=" + format_bound(operation.min);

@@ -52,15 +52,20 @@ Transaction make_fence(const Transaction& original) {
 // the transaction has several, so that only the anchor can recognize the request id.
 Transaction make_reordered_payload(Transaction transaction, OperationKind check,
                                    std::string_view absent_item) {
-  transaction.operations.insert(transaction.operations.begin(),
-                                {check, transaction.operations.back().partition, absent_item});
+  // An expression refers to earlier operations by index, so those must not move.
+  const bool has_expressions = !transaction.operations.back().expressions.empty();
+  transaction.operations.insert(
+      has_expressions ? transaction.operations.end() - 1 : transaction.operations.begin(),
+      {check, transaction.operations.back().partition, absent_item});
   return transaction;
 }
 
 // Changes one field of the last operation, which the payload digest must notice.
 Transaction make_changed_payload(Transaction transaction) {
   Operation& operation = transaction.operations.back();
-  if (operation.kind == OperationKind::kAdd) {
+  if (!operation.expressions.empty()) {
+    operation.item = "changed";
+  } else if (operation.kind == OperationKind::kAdd) {
     operation.amount ^= 1;
   } else if (operation.has_value()) {
     operation.value = Value::make_bytes("changed");

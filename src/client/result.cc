@@ -74,6 +74,8 @@ std::string_view to_string(RejectReason reason) {
       return "value too large";
     case RejectReason::kResultTooLarge:
       return "results too large";
+    case RejectReason::kDivisionByZero:
+      return "division by zero";
     default:
       return "unspecified";
   }

@@ -44,7 +44,8 @@ enum class RejectReason : uint8_t {
   kWrongType,
   kValueTooLarge,
   kResultTooLarge,
-  kLast = kResultTooLarge,
+  kDivisionByZero,
+  kLast = kDivisionByZero,
 };
 
 // Identifies a commit, and orders the rows of stamped puts.

@@ -15,6 +15,8 @@ constexpr size_t kMaxValueBytes = size_t{1} << 20;
 constexpr size_t kMaxRequestIdBytes = 255;
 constexpr size_t kMaxOperationCount = 20'000;
 constexpr size_t kMaxTransactionBytes = size_t{8} << 20;
+// In all expressions of one operation.
+constexpr size_t kMaxExpressionNodeCount = 64;
 // Scans and range checks.
 constexpr size_t kMaxRangeOperationCount = 1000;
 constexpr size_t kMaxScanLimit = 10'000;

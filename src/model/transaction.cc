@@ -2,6 +2,7 @@
 
 #include <fmt/core.h>
 
+#include "model/computed_operation.h"
 #include "model/limits.h"
 
 namespace tideline {
@@ -30,7 +31,12 @@ std::string find_operation_error(const Operation& operation) {
   if (operation.end_item.size() > item_limit) {
     return describe_excess("end item", operation.end_item.size(), item_limit);
   }
-  if (operation.has_value() && !operation.value.is_present()) return "value is not set";
+  if (operation.expressions.empty()) {
+    if (operation.has_value() && !operation.value.is_present()) return "value is not set";
+    if (operation.kind == OperationKind::kCheckCondition) return "condition is not set";
+  }
+  if (operation.kind == OperationKind::kCheckCondition && !operation.item.empty())
+    return "a check of a condition has no item";
   if (operation.value.bytes.size() > kMaxValueBytes) {
     return describe_excess("value", operation.value.bytes.size(), kMaxValueBytes);
   }
@@ -96,9 +102,12 @@ absl::Status validate_transaction(const Transaction& transaction) {
   }
   size_t total_bytes = 0;
   size_t range_operation_count = 0;
+  std::string_view exporter;
   for (size_t index = 0; index < operations.size(); ++index) {
     const Operation& operation = operations[index];
     std::string error = find_operation_error(operation);
+    if (error.empty() && !operation.expressions.empty())
+      error = find_expression_error(operations, index, exporter);
     if (operation.is_write() && transaction.request_id.empty()) error = "a write requires a request_id";
     if (operation.kind == OperationKind::kLookUp && operations.size() > 1) {
       error = "a look-up must be the only operation";
@@ -111,7 +120,8 @@ absl::Status validate_transaction(const Transaction& transaction) {
     }
     if (!error.empty()) return absl::InvalidArgumentError(fmt::format("operation {}: {}", index, error));
     total_bytes += operation.partition.size() + operation.item.size() + operation.value.bytes.size() +
-                   operation.end_item.size() + operation.expected_entries.size();
+                   operation.end_item.size() + operation.expected_entries.size() +
+                   operation.expressions.size();
   }
   if (total_bytes > kMaxTransactionBytes) {
     return absl::InvalidArgumentError(describe_excess("transaction", total_bytes, kMaxTransactionBytes));

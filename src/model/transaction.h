@@ -30,10 +30,15 @@ enum class OperationKind : uint8_t {
   kCheckRange,
   // Returns the stored outcome of the request id `item`. It is the only operation of its transaction.
   kLookUp,
-  kLast = kLookUp,
+  // Passes unless its expression of ExpressionRole::kCondition is 0. It has a partition, but no item.
+  kCheckCondition,
+  kLast = kCheckCondition,
 };
 
 struct Operation {
+  // Precedes the expressions in the encoding. No OperationKind has this value.
+  static constexpr uint8_t kExpressionMarker = 0x7F;
+
   OperationKind kind = OperationKind::kGet;
   std::string_view partition;
   // For kScan and kCheckRange, the inclusive lower bound.
@@ -56,6 +61,13 @@ struct Operation {
   bool is_reverse = false;
   std::string_view expected_entries;
 
+  // Concatenated Expressions, which stand for the fields of their roles (see computed_operation.h).
+  std::string_view expressions;
+
+  bool is_check() const {
+    return (kind >= OperationKind::kCheckEquals && kind <= OperationKind::kCheckRange) ||
+           kind == OperationKind::kCheckCondition;
+  }
   bool is_range() const { return kind == OperationKind::kScan || kind == OperationKind::kCheckRange; }
   bool is_write() const { return kind >= OperationKind::kPut && kind <= OperationKind::kStampedPut; }
   bool has_value() const {
@@ -64,6 +76,8 @@ struct Operation {
   }
 
   void visit_fields(auto& visit) {
+    // Stored digests cover these bytes, so an operation without expressions must keep its encoding.
+    if (visit.has_marker(kExpressionMarker, !expressions.empty())) visit(expressions);
     visit(kind, partition, item);
     if (has_value()) visit(value);
     if (is_range()) visit(end_item, limit, is_reverse, expected_entries);

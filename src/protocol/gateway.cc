@@ -2,6 +2,8 @@
 
 #include <absl/container/flat_hash_set.h>
 
+#include "model/computed_operation.h"
+
 namespace tideline {
 
 namespace {
@@ -19,7 +21,7 @@ Gateway::Gateway(const CommitContext& context, WorkerHost& host, MemoryPool& res
       first_id_(random_bits >> 9),
       result_pool_(result_pool) {}
 
-void Gateway::submit_transaction(ClientTag tag, ClientId client, ShardId first_shard,
+void Gateway::submit_transaction(ClientTag tag, ClientId client, ShardId start_shard,
                                  std::string_view transaction) {
   auto send = std::make_unique<Send>();
   send->gateway = this;
@@ -36,8 +38,8 @@ void Gateway::submit_transaction(ClientTag tag, ClientId client, ShardId first_s
   // A timestamp from the future would lose every lock conflict, in each resend.
   send->start_timestamp = std::min(send->start_timestamp, context_.clock.wall_clock);
   send->origin = context_.options.scheduling.nearest_origin
-                     ? choose_origin(first_shard, operation_count, decoder)
-                     : first_shard;
+                     ? choose_origin(start_shard, operation_count, decoder)
+                     : start_shard;
   context_.router.send_to_leader(send->origin, Submit{{context_.node, worker_index_, send->id},
                                                       send->start_timestamp,
                                                       client,
@@ -50,14 +52,19 @@ void Gateway::submit_transaction(ClientTag tag, ClientId client, ShardId first_s
 
 // The origin's replication overlaps the trip to the other shards only if the transaction starts at the
 // nearest one, whatever the order of its operations.
-ShardId Gateway::choose_origin(ShardId first_shard, uint16_t operation_count, Decoder operations) const {
+ShardId Gateway::choose_origin(ShardId start_shard, uint16_t operation_count, Decoder decoder) const {
   const Directory& directory = context_.directory;
-  ShardId origin = first_shard;
+  ShardId origin = start_shard;
   Duration round_trip = directory.get_round_trip_to_leader(origin);
+  if (round_trip <= kSameSiteRoundTrip || operation_count < 2) return origin;
+  absl::InlinedVector<Operation, 6> operations(operation_count);
+  for (Operation& operation : operations) {
+    if (!decoder.read(operation)) return origin;
+  }
+  // The other pieces need the exporter's results.
+  if (!find_exporter(operations).empty()) return origin;
   std::string_view partition;
-  for (uint16_t index = 0; index < operation_count && round_trip > kSameSiteRoundTrip; ++index) {
-    Operation operation;
-    if (!operations.read(operation)) break;
+  for (const Operation& operation : operations) {
     if (std::exchange(partition, operation.partition) == operation.partition) continue;
     const ShardId shard = context_.topology.find_shard(partition);
     const Duration shard_round_trip = directory.get_round_trip_to_leader(shard);

@@ -20,8 +20,8 @@ class Gateway {
   Gateway(const CommitContext& context, WorkerHost& host, MemoryPool& result_pool, uint16_t worker_index,
           uint64_t random_bits);
 
-  // `first_shard` is the shard of the first operation.
-  void submit_transaction(ClientTag tag, ClientId client, ShardId first_shard, std::string_view transaction);
+  // `start_shard` is the shard of find_start_partition.
+  void submit_transaction(ClientTag tag, ClientId client, ShardId start_shard, std::string_view transaction);
   // See Worker::cancel_reads.
   void cancel_reads(std::span<const uint64_t> requests);
   void handle_report(const Report& report);
@@ -56,8 +56,8 @@ class Gateway {
     Time deadline;
   };
 
-  // Returns the shard that runs the transaction first. `operations` is positioned after their count.
-  ShardId choose_origin(ShardId first_shard, uint16_t operation_count, Decoder operations) const;
+  // Returns the shard that runs the transaction first. `decoder` is at its first operation.
+  ShardId choose_origin(ShardId start_shard, uint16_t operation_count, Decoder decoder) const;
   void send_provisional_answer(Send& send, Answer answer);
   void settle_send(Send& send, Durability durability);
   void abort_if_prepare_is_lost(Send& send);

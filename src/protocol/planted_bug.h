@@ -29,6 +29,8 @@ namespace tideline {
   X(reject_before_anchor)      /* An origin rejects without asking the anchor for the request id. */        \
   X(retry_with_other_results)  /* An origin's retry commits with other than its provisional results. */     \
   X(abort_on_lost_vote)        /* A gateway aborts a send for a dependency that its retry does not have. */ \
+  X(ignore_guard)              /* An operation runs although its guard is 0. */                             \
+  X(export_without_locks)      /* An origin exports results, and then decides with others. */               \
   X(vote_for_stale_log)        /* A replica votes for a candidate whose log is behind its own. */
 
 enum class PlantedBug : uint8_t {

@@ -32,8 +32,8 @@ class Worker::State {
     }
   }
 
-  void submit_transaction(ClientTag tag, ClientId client, ShardId first_shard, std::string_view transaction) {
-    gateway.submit_transaction(tag, client, first_shard, transaction);
+  void submit_transaction(ClientTag tag, ClientId client, ShardId start_shard, std::string_view transaction) {
+    gateway.submit_transaction(tag, client, start_shard, transaction);
     if (services.outbox.get_loopback_bytes() > kMaxLoopbackBytes) receive_loopback_messages();
   }
 
@@ -288,9 +288,9 @@ void Worker::set_time(Time now, uint64_t wall_clock) {
   state_->services.clock.wall_clock = state_->cluster_clock.correct_reading(now, wall_clock);
 }
 
-void Worker::submit_transaction(ClientTag tag, ClientId client, ShardId first_shard,
+void Worker::submit_transaction(ClientTag tag, ClientId client, ShardId start_shard,
                                 std::string_view transaction) {
-  state_->submit_transaction(tag, client, first_shard, transaction);
+  state_->submit_transaction(tag, client, start_shard, transaction);
 }
 
 void Worker::cancel_reads(std::span<const uint64_t> requests) { state_->gateway.cancel_reads(requests); }

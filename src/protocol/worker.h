@@ -34,9 +34,9 @@ class Worker {
   // the ClusterClock of set_links has corrected it.
   void set_time(Time now, uint64_t wall_clock);
   // Starts one send. `transaction` is an encoded Transaction that passed validate_transaction, and
-  // `first_shard` is the shard of its first operation. Any worker accepts it; the one assigned to that shard
+  // `start_shard` is the shard of find_start_partition. Any worker accepts it; the one assigned to that shard
   // is fastest. Under overload, each `client` gets an equal share.
-  void submit_transaction(ClientTag tag, ClientId client, ShardId first_shard, std::string_view transaction);
+  void submit_transaction(ClientTag tag, ClientId client, ShardId start_shard, std::string_view transaction);
   // Asks the shards to abort the read-only sends with these values of ClientTag::request, unless they have
   // run. Each still gets its final answer.
   void cancel_reads(std::span<const uint64_t> requests);

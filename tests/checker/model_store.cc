@@ -3,6 +3,7 @@
 #include <bit>
 
 #include "model/anchor.h"
+#include "model/computed_operation.h"
 
 namespace tideline::checker {
 
@@ -37,10 +38,18 @@ Answer ModelStore::execute_transaction(const Transaction& transaction) {
 
 Verdict ModelStore::execute_operations(const std::vector<Operation>& operations, States& states) {
   std::string results;
+  std::vector<Value> get_results(operations.size());
   for (size_t index = 0; index < operations.size(); ++index) {
     Operation operation = operations[index];
     const auto operation_index = static_cast<uint16_t>(index);
     PartitionState& state = states[operation.partition];
+    if (resolve_expressions(operation, [&](uint16_t get_index) { return get_results[get_index]; }).is_skipped)
+      continue;
+    if (operation.kind == OperationKind::kGet) {
+      Entry entry;
+      if (decode(state.read_entries(operation), entry))
+        get_results[index] = {entry.value.kind, entry.value.integer};
+    }
     if (is_triggered(Defect::kIgnoreBounds)) operation.has_min = false;
     if (operation.has_min && is_triggered(Defect::kSpuriousRejection)) {
       return {Outcome::kRejected, RejectReason::kBelowMin, operation_index};

@@ -32,6 +32,7 @@ CHECK_FAILED: RejectReason
 COMMITTED: Outcome
 CONFLICT: AbortReason
 DESCRIPTOR: _descriptor.FileDescriptor
+DIVISION_BY_ZERO: RejectReason
 ID_CONFLICT: Outcome
 INTEGER_OVERFLOW: RejectReason
 INVALID: Outcome

@@ -49,11 +49,10 @@ void Decider::start_own_attempt(const Attempt& attempt, const PieceContent& cont
   for (const PieceOperation& operation : content.operations)
     append_encoded(operations, operation.index, operation);
   DecideRequest request{.attempt = attempt,
-                        .operations = operations,
-                        .claim = {content.request_id, content.digest_input},
+                        .piece = {operations, {content.request_id, content.digest_input}},
                         .discards_rejection = discards_rejection};
   for (const RequestRow& row : content.request_rows)
-    request.claim.partitions.push_back(row.partition_name.name);
+    request.piece.claim.partitions.push_back(row.partition_name.name);
   // The new piece needs its own copy of the bytes, and may be forwarded as this message.
   const std::string fields = encode(request);
   const bool is_valid = decode(fields, request) && add_piece(request, fields, std::move(reservation));
@@ -64,7 +63,7 @@ bool Decider::add_piece(const DecideRequest& request, std::string_view fields, R
   const Attempt& attempt = request.attempt;
   auto piece = std::make_unique<DeciderPiece>(*this, attempt.id);
   piece->keep_message({get_message_type<DecideRequest>(), get_shard()}, fields);
-  if (!piece->decode_content(request.operations, request.claim, fields)) return false;
+  if (!piece->decode_content(request.piece, fields)) return false;
   PendingAttempt* pending = find_or_create_attempt(attempt);
   if (pending == nullptr) {
     // The piece is delivered only once, so the attempt can never commit.

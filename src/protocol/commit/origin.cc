@@ -53,9 +53,12 @@ bool Origin::submit_piece(const Submit& submit, std::string_view fields, SendPro
                          context_.directory, piece->content, piece->split)) {
     return false;
   }
-  // A decider evaluates its piece again, and could then return other results than the client has seen.
-  if (!piece->split.remote_pieces.empty())
-    choose_decider(*piece, /*may_decide=*/piece->progress.provisional_results.get_view().empty());
+  // A decider evaluates its piece again, and could then get other results than the client or another shard
+  // has seen.
+  const bool has_shared_results =
+      !piece->progress.provisional_results.get_view().empty() ||
+      (piece->split.exports_results && !is_planted(PlantedBug::export_without_locks));
+  if (!piece->split.remote_pieces.empty()) choose_decider(*piece, /*may_decide=*/!has_shared_results);
   const Time deadline = piece->progress.deadline;
   executor_.submit_piece(std::move(piece), start_time, deadline);
   return true;
@@ -185,6 +188,7 @@ void Origin::send_early_answer(OriginPiece& piece, const Evaluation& evaluation)
 }
 
 void Origin::start_attempt(OriginPiece& piece, Evaluation& evaluation) {
+  if (evaluation.has_passed()) export_results(evaluation.verdict.results, piece.split);
   const TransactionSplit& split = piece.split;
   const bool decides = piece.decider == shard_;
   const bool answers_provisionally = !decides && can_answer_provisionally(piece, evaluation);
@@ -205,7 +209,7 @@ void Origin::start_attempt(OriginPiece& piece, Evaluation& evaluation) {
                         .start_timestamp = piece.lock_plan.priority.start_timestamp,
                         .send = piece.send};
   const auto make_prepare_request = [&](const RemotePiece& remote) {
-    return PrepareRequest{attempt, remote.operations, remote.claim,
+    return PrepareRequest{attempt, remote.make_request(),
                           static_cast<uint32_t>(piece.lock_plan.lock_duration.count())};
   };
   if (decides) {
@@ -219,8 +223,7 @@ void Origin::start_attempt(OriginPiece& piece, Evaluation& evaluation) {
   Participant::Prepared& prepared = participant_.prepare_piece(attempt, piece, evaluation, request.vote);
   for (const RemotePiece& remote : split.remote_pieces) {
     if (remote.shard == piece.decider) {
-      request.operations = remote.operations;
-      request.claim = remote.claim;
+      request.piece = remote.make_request();
     } else {
       participant_.send_after_prepare(prepared, remote.shard, make_prepare_request(remote));
     }

@@ -25,7 +25,7 @@ bool Participant::handle_prepare_request(const PrepareRequest& request, std::str
   }
   auto piece = std::make_unique<ParticipantPiece>(*this, attempt);
   piece->keep_message({get_message_type<PrepareRequest>(), shard_}, fields);
-  if (!piece->decode_content(request.operations, request.claim, fields)) return false;
+  if (!piece->decode_content(request.piece, fields)) return false;
   piece->send = attempt.send;
   const Directory& directory = context_.directory;
   const Duration elapsed_time = directory.get_round_trip_to_leader(attempt.id.origin) / 2;

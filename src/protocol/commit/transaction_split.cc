@@ -1,12 +1,39 @@
 #include "protocol/commit/transaction_split.h"
 
+#include <absl/container/btree_set.h>
+
+#include "base/check.h"
 #include "model/anchor.h"
+#include "model/computed_operation.h"
 #include "model/limits.h"
 
 namespace tideline {
 namespace {
 
 constexpr size_t kTypicalPieceBytes = 200;
+
+// Calls `visit` with the index of each get that the expressions of `operation` read.
+void visit_result_references(const Operation& operation, const auto& visit) {
+  std::ignore = visit_expressions(operation.expressions, [&](const Expression& expression) {
+    for (const ExpressionNode& node : expression.nodes) {
+      if (node.reads_result()) visit(static_cast<uint16_t>(node.argument));
+    }
+    return true;
+  });
+}
+
+// Returns what each get among `results` returned, by operation index and without bytes.
+absl::flat_hash_map<uint16_t, Value> decode_get_results(std::string_view results) {
+  absl::flat_hash_map<uint16_t, Value> values;
+  for (Decoder decoder(results); !decoder.is_empty();) {
+    OperationResult result;
+    Entry entry;
+    const bool is_valid = decoder.read(result) && (result.is_scan || decode(result.entries, entry));
+    TIDELINE_CHECK(is_valid);
+    values[result.operation_index] = {entry.value.kind, entry.value.integer};
+  }
+  return values;
+}
 
 class Splitter {
  public:
@@ -34,6 +61,7 @@ class Splitter {
     if (remote_->operations.empty()) remote_->operations.reserve(kTypicalPieceBytes);
     append_encoded(remote_->operations, index, operation);
     split_.are_remote_pieces_predictable &= operation.is_write() && !operation.has_min && !operation.has_max;
+    if (!operation.expressions.empty()) record_remote_expressions(operation);
     const bool is_misrouted_look_up = operation.kind == OperationKind::kLookUp;
     content_.operations.pop_back();
     return !is_misrouted_look_up;
@@ -67,6 +95,16 @@ class Splitter {
   }
 
  private:
+  // `operation` is the last of content_.operations, and the others are the origin's.
+  void record_remote_expressions(const Operation& operation) {
+    remote_->has_expressions = true;
+    const std::span local_operations(content_.operations.data(), content_.operations.size() - 1);
+    visit_result_references(operation, [&](uint16_t index) {
+      split_.exports_results |=
+          std::ranges::binary_search(local_operations, index, {}, &PieceOperation::index);
+    });
+  }
+
   // Sets partition_, and remote_ to the piece of its shard or to null.
   void select_partition(std::string_view name) {
     if (name == partition_.name) return;
@@ -123,6 +161,32 @@ bool split_transaction(std::string_view transaction, ShardId origin, const Topol
     content.operations.clear();
   }
   return true;
+}
+
+void export_results(std::string_view results, TransactionSplit& split) {
+  if (std::ranges::none_of(split.remote_pieces, &RemotePiece::has_expressions)) return;
+  const absl::flat_hash_map<uint16_t, Value> values = decode_get_results(results);
+  const auto read_result = [&](uint16_t index) {
+    return values.contains(index) ? values.at(index) : Value();
+  };
+  for (RemotePiece& remote : split.remote_pieces) {
+    if (!remote.has_expressions) continue;
+    absl::btree_set<uint16_t> indexes;
+    for (Decoder decoder(remote.operations); !decoder.is_empty();) {
+      uint16_t operation_index = 0;
+      Operation operation;
+      const bool is_valid = decoder.read(operation_index, operation);
+      TIDELINE_CHECK(is_valid);
+      visit_result_references(operation, [&](uint16_t index) { indexes.insert(index); });
+      // If the expressions read a remote get, the piece is unpredictable already.
+      const Resolution resolution = resolve_expressions(operation, read_result);
+      split.are_remote_pieces_predictable &=
+          resolution.failure == RejectReason::kNone && !operation.has_min && !operation.has_max;
+    }
+    for (const uint16_t index : indexes) {
+      if (values.contains(index)) remote.imports.push_back({index, values.at(index)});
+    }
+  }
 }
 
 }  // namespace tideline

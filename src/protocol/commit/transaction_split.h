@@ -17,6 +17,11 @@ struct RemotePiece {
   std::string operations;
   // Empty unless the shard has the first operation's partition or the anchor.
   RequestClaim claim;
+  bool has_expressions = false;
+  // Set by export_results.
+  std::vector<ImportedResult> imports;
+
+  PieceRequest make_request() const { return {operations, claim, imports}; }
 };
 
 // What the origin must know about the transaction, besides its own piece.
@@ -28,6 +33,8 @@ struct TransactionSplit {
   bool discards_rejection = false;
   // The origin has the first operation's partition.
   bool has_first_partition = true;
+  // An expression of a remote piece reads a get of the origin.
+  bool exports_results = false;
   // A provisional answer can assume that the remote pieces pass and return nothing.
   bool are_remote_pieces_predictable = true;
 };
@@ -37,5 +44,9 @@ struct TransactionSplit {
 [[nodiscard]] bool split_transaction(std::string_view transaction, ShardId origin, const Topology& topology,
                                      const Directory& directory, PieceContent& content,
                                      TransactionSplit& split);
+
+// Gives each remote piece the results that its expressions read, from the `results` of the origin's piece.
+// The origin must keep the locks of those gets until the decision.
+void export_results(std::string_view results, TransactionSplit& split);
 
 }  // namespace tideline

@@ -19,6 +19,7 @@ struct Access {
   std::string* appended_bytes = nullptr;
   // In LockMode::kDelta: the number and the total of the adds so far, and the values that they allow.
   uint32_t add_count = 0;
+  bool has_computed_add = false;
   int64_t amount = 0;
   Interval allowed_values;
 };

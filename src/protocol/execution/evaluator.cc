@@ -1,6 +1,7 @@
 #include "protocol/execution/evaluator.h"
 
 #include "base/check.h"
+#include "model/computed_operation.h"
 #include "model/limits.h"
 
 namespace tideline {
@@ -49,8 +50,15 @@ bool Evaluator::run_piece() {
   Key* loading_key = loader_.load_rows(*content_);
   if (!check_request_rows()) return false;
   if (loading_key != nullptr) return observer_.block_piece(Status::kLoading, *loading_key);
-  for (const PieceOperation& operation : content_->operations) {
-    if (!run_operation(operation)) return false;
+  if (content_->has_expressions) {
+    get_results_.clear();
+    for (const auto& [index, value] : content_->imports) get_results_[index] = value;
+  }
+  for (operation_position_ = 0; operation_position_ < content_->operations.size(); ++operation_position_) {
+    const PieceOperation& operation = content_->operations[operation_position_];
+    const bool is_computed =
+        !operation.expressions.empty() || operation.kind == OperationKind::kCheckCondition;
+    if (!(is_computed ? run_computed_operation(operation) : run_operation(operation))) return false;
   }
   if (!finish_accesses()) return false;
   if (sole_partition != nullptr && content_->has_writes()) {
@@ -85,6 +93,23 @@ bool Evaluator::check_request_rows() {
   return true;
 }
 
+// The gets that an expression reads have been observed, and stay locked until the decision. So an operation
+// that its guard skips needs no lock of its own.
+bool Evaluator::run_computed_operation(const PieceOperation& operation) {
+  PieceOperation resolved(operation.index);
+  static_cast<Operation&>(resolved) = operation;
+  const Resolution resolution =
+      resolve_expressions(resolved, [&](uint16_t index) { return get_results_[index]; });
+  if (resolution.failure != RejectReason::kNone)
+    return observer_.reject_piece(resolution.failure, operation.index);
+  if (resolution.is_skipped && !is_planted(PlantedBug::ignore_guard)) return true;
+  resolved.mode = operation.mode;
+  resolved.key = KeyRef(*operation.key);
+  if (operation.prefix_key.get() != nullptr) resolved.prefix_key = KeyRef(*operation.prefix_key);
+  resolved.scan_buffer = operation.scan_buffer;
+  return run_operation(resolved);
+}
+
 bool Evaluator::run_operation(const PieceOperation& operation) {
   if (operation.kind == OperationKind::kStampedPut) return run_stamped_put(operation);
   if (operation.is_range()) return run_scan(operation);
@@ -106,9 +131,9 @@ bool Evaluator::run_operation(const PieceOperation& operation) {
 }
 
 // The loader has stopped early, or the write that hid the stored value has been rolled back.
-bool Evaluator::load_value(const PieceOperation& operation) {
-  if (observer_.load_value(*operation.key)) return true;
-  content_->loaded_operation_count = static_cast<uint32_t>(&operation - content_->operations.data());
+bool Evaluator::load_value(Key& key) {
+  if (observer_.load_value(key)) return true;
+  content_->loaded_operation_count = operation_position_;
   content_->loaded_byte_count = read_byte_count_;
   return false;
 }
@@ -117,7 +142,7 @@ bool Evaluator::read_value(const PieceOperation& operation, Access& access) {
   Key& key = *access.key;
   access.has_value = true;
   if (!operation.reads_item()) return observer_.check_earlier_writes(key);
-  if (!load_value(operation) || !observer_.observe_value(key)) return false;
+  if (!load_value(key) || !observer_.observe_value(key)) return false;
   access.value = key.versions.get_value();
   read_byte_count_ += access.value.bytes.size();
   return read_byte_count_ <= kMaxReadBytes ||
@@ -131,6 +156,7 @@ bool Evaluator::run_exact_operation(const PieceOperation& operation, Access& acc
   };
   switch (operation.kind) {
     case OperationKind::kGet:
+      if (content_->has_expressions) get_results_[operation.index] = {value.kind, value.integer};
       entry_.clear();
       append_encoded(entry_, Entry{.value = value});
       return add_result(operation, entry_);
@@ -178,7 +204,7 @@ bool Evaluator::run_append(const PieceOperation& append, Access& access) {
 bool Evaluator::run_delta(const PieceOperation& add, Access& access) {
   Key& key = *access.key;
   if (access.add_count++ == 0) {
-    if (!load_value(add) || !observer_.observe_exact_write(key)) return false;
+    if (!load_value(key) || !observer_.observe_exact_write(key)) return false;
     if (key.versions.get_exact_value().kind == ValueKind::kBytes)
       return observer_.reject_piece(RejectReason::kWrongType, add.index);
     if (add.must_exist && !apply_escrow_result(key, test_existence(key), add.index)) return false;

@@ -26,6 +26,7 @@ class Evaluator {
   // Each of the following that returns bool returns false if it has ended the evaluation.
   bool run_piece();
   bool check_request_rows();
+  bool run_computed_operation(const PieceOperation& operation);
   bool run_operation(const PieceOperation& operation);
   bool read_value(const PieceOperation& operation, Access& access);
   bool run_exact_operation(const PieceOperation& operation, Access& access);
@@ -35,7 +36,7 @@ class Evaluator {
   bool run_stamped_put(const PieceOperation& put);
   bool run_scan(const PieceOperation& scan);
   bool add_result(const PieceOperation& read, std::string_view entries);
-  bool load_value(const PieceOperation& operation);
+  bool load_value(Key& key);
   bool finish_accesses();
 
   void append_effect(const Key& key, Effect effect);
@@ -50,6 +51,10 @@ class Evaluator {
   PieceContent* content_ = nullptr;
   bool takes_locks_ = false;
   Evaluation* evaluation_ = nullptr;
+  // Where the running operation is in content_->operations.
+  uint32_t operation_position_ = 0;
+  // If the piece has expressions: what its gets have returned, and its imports, by operation index.
+  absl::flat_hash_map<uint16_t, Value> get_results_;
   EffectWriter effects_;
   std::string results_;
   std::string entry_;

@@ -31,6 +31,8 @@ enum class KeySpace : uint8_t {
   kRanges,
   kItem,
   kRequest,
+  // Holds no value and is never locked: the key of checks that only test an expression.
+  kConditions,
 };
 
 // Keeps a key in the overlay.

@@ -18,7 +18,9 @@ bool PieceContent::decode_operations(std::string_view bytes) {
 Piece::Piece() = default;
 Piece::~Piece() = default;
 
-bool Piece::decode_content(std::string_view operations, const RequestClaim& claim, std::string_view fields) {
+bool Piece::decode_content(const PieceRequest& request, std::string_view fields) {
+  const RequestClaim& claim = request.claim;
+  content.imports = request.imports;
   content.request_id = find_copy(claim.request_id, fields);
   content.digest_input = find_copy(claim.digest_input, fields);
   for (const std::string_view partition : claim.partitions) {
@@ -27,7 +29,7 @@ bool Piece::decode_content(std::string_view operations, const RequestClaim& clai
   }
   const bool has_equal_rows = claim.partitions.size() == 2 && claim.partitions[0] == claim.partitions[1];
   return claim.partitions.size() <= 2 && !has_equal_rows &&
-         content.decode_operations(find_copy(operations, fields));
+         content.decode_operations(find_copy(request.operations, fields));
 }
 
 }  // namespace tideline

@@ -15,8 +15,12 @@ struct PieceOperation : Operation {
   explicit PieceOperation(uint16_t index = 0) : index(index) {}
 
   // True for an operation that conflicts with deltas.
-  bool is_exact() const { return kind != OperationKind::kAdd && kind != OperationKind::kStampedPut; }
+  bool is_exact() const {
+    return kind != OperationKind::kAdd && kind != OperationKind::kStampedPut &&
+           kind != OperationKind::kCheckCondition;
+  }
   bool reads_item() const {
+    if (kind == OperationKind::kCheckCondition) return false;
     return !is_range() && (!is_write() || kind == OperationKind::kAdd || kind == OperationKind::kAppend);
   }
   ItemRange get_range() const { return ItemRange::make_range(item, end_item); }
@@ -57,10 +61,12 @@ struct PieceContent {
   // The encoded operations of the whole transaction, whose digest the request rows store. It is empty for a
   // look-up.
   std::string_view digest_input;
+  std::vector<ImportedResult> imports;
   size_t max_result_bytes = kMaxResultBytes;
 
   // PieceLoader maintains the rest.
   bool is_bound = false;
+  bool has_expressions = false;
   // The operations before this index have their rows in memory, and read about loaded_byte_count bytes.
   uint32_t loaded_operation_count = 0;
   size_t loaded_byte_count = 0;
@@ -111,10 +117,9 @@ class Piece : public Waiter, public ListHook<Piece> {
   std::string_view find_copy(std::string_view part, std::string_view fields) const {
     return part.empty() ? std::string_view() : get_fields().substr(part.data() - fields.data(), part.size());
   }
-  // Fills `content` from the operations and the claim of a message with `fields`, which keep_message has
-  // copied. Returns false if they are malformed.
-  [[nodiscard]] bool decode_content(std::string_view operations, const RequestClaim& claim,
-                                    std::string_view fields);
+  // Fills `content` from a part of the message with `fields`, which keep_message has copied. Returns false if
+  // it is malformed.
+  [[nodiscard]] bool decode_content(const PieceRequest& request, std::string_view fields);
 
   SendAddress send;
   PieceContent content;

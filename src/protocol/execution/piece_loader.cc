@@ -9,13 +9,14 @@ constexpr int kMaxConcurrentKeyLoads = 128;
 
 KeySpace get_key_space(const Operation& operation) {
   if (operation.is_range()) return KeySpace::kRanges;
+  if (operation.kind == OperationKind::kCheckCondition) return KeySpace::kConditions;
   return operation.kind == OperationKind::kStampedPut ? KeySpace::kPrefix : KeySpace::kItem;
 }
 
 // Returns the lock that `operation` would need if it were the only one on its key.
 LockMode get_own_mode(const PieceOperation& operation) {
-  if (!operation.is_exact()) return LockMode::kDelta;
-  return operation.is_write() ? LockMode::kWrite : LockMode::kRead;
+  if (!operation.is_write()) return LockMode::kRead;
+  return operation.is_exact() ? LockMode::kWrite : LockMode::kDelta;
 }
 
 }  // namespace
@@ -51,6 +52,7 @@ const Partition* PieceLoader::bind_keys(PieceContent& content) {
     const KeySpace space = get_key_space(operation);
     operation.key = Overlay::find_or_create_key(find_partition(operation.partition_name), space,
                                                 space == KeySpace::kRanges ? "" : operation.item);
+    content.has_expressions |= !operation.expressions.empty();
     has_scans |= space == KeySpace::kRanges;
     if (space == KeySpace::kItem && operation.item.size() >= kStampSuffixBytes) {
       operation.prefix_key = Overlay::find_or_create_key(
@@ -71,9 +73,14 @@ void PieceLoader::choose_lock_modes(PieceContent& content) {
   for (const PieceOperation& operation : content.operations) {
     const LockMode mode = get_own_mode(operation);
     Access& access = accesses_.find_or_create_access(*operation.key, mode);
-    // Adds form one delta only if their total fits in one.
-    if (access.mode != mode || __builtin_add_overflow(access.amount, operation.amount, &access.amount))
+    if (access.mode != mode) access.mode = LockMode::kWrite;
+    if (operation.kind != OperationKind::kAdd) continue;
+    // Adds form one delta only if their total is known to fit in one.
+    access.has_computed_add |= !operation.expressions.empty();
+    if ((++access.add_count > 1 && access.has_computed_add) ||
+        __builtin_add_overflow(access.amount, operation.amount, &access.amount)) {
       access.mode = LockMode::kWrite;
+    }
   }
   for (PieceOperation& operation : content.operations) {
     // A scan of the same partition may have to return the result of an add.

@@ -217,6 +217,23 @@ struct RequestClaim {
   }
 };
 
+// The result of a get on the origin, for the expressions of another shard. A bytes value comes without its
+// bytes.
+struct ImportedResult {
+  uint16_t operation_index = 0;
+  Value value;
+  TIDELINE_FIELDS(operation_index, value)
+};
+
+// What the origin asks of another shard.
+struct PieceRequest {
+  // Concatenated pairs of an operation index and an Operation.
+  std::string_view operations;
+  RequestClaim claim;
+  std::vector<ImportedResult> imports;
+  TIDELINE_FIELDS(operations, claim, imports)
+};
+
 // The result of a participant's piece.
 struct Vote {
   ShardId shard = 0;
@@ -241,24 +258,21 @@ struct Vote {
 // From the origin to a participant.
 struct PrepareRequest {
   Attempt attempt;
-  // Concatenated pairs of an operation index and an Operation.
-  std::string_view operations;
-  RequestClaim claim;
+  PieceRequest piece;
   // The origin's longest round trip to a shard of the attempt, which the decision cannot precede.
   uint32_t longest_round_trip_us = 0;
-  TIDELINE_FIELDS(attempt, operations, claim, longest_round_trip_us)
+  TIDELINE_FIELDS(attempt, piece, longest_round_trip_us)
 };
 
 // From the origin to the decider.
 struct DecideRequest {
   Attempt attempt;
-  std::string_view operations;
-  RequestClaim claim;
+  PieceRequest piece;
   // Transaction::discards_rejection.
   bool discards_rejection = false;
   // The origin's, unless it is the decider.
   Vote vote;
-  TIDELINE_FIELDS(attempt, operations, claim, discards_rejection, vote)
+  TIDELINE_FIELDS(attempt, piece, discards_rejection, vote)
 };
 
 // From a participant other than the origin to the decider.

@@ -9,7 +9,7 @@ namespace {
 
 // The enums of the API list their values in the order of the model's.
 static_assert(v1::ID_CONFLICT == static_cast<int>(Outcome::kIdConflict) + 1);
-static_assert(v1::RESULT_TOO_LARGE == static_cast<int>(RejectReason::kLast));
+static_assert(v1::DIVISION_BY_ZERO == static_cast<int>(RejectReason::kLast));
 static_assert(v1::CAUSE_CANCELLED == static_cast<int>(Cause::kCancelled));
 static_assert(v1::UNAVAILABLE == static_cast<int>(AbortReason::kLast));
 

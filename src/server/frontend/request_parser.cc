@@ -17,7 +17,7 @@ using rpc::make_varint_key;
 using Message = v1::Operation;
 
 static_assert(Message::GET == static_cast<int>(OperationKind::kGet) + 1 &&
-              Message::LOOK_UP == static_cast<int>(OperationKind::kLast) + 1);
+              Message::LOOK_UP == static_cast<int>(OperationKind::kLookUp) + 1);
 
 absl::Status make_malformed_error() {
   return absl::InvalidArgumentError("the bytes are not a serialized Transaction");

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "model/computed_operation.h"
 #include "sim/cluster/formatting.h"
 
 namespace tideline::sim {
@@ -10,14 +11,15 @@ SendHandle SendTracker::start_send(NodeId gateway, const Transaction& transactio
                                    std::function<void(const Send&)> on_update) {
   const auto& operations = transaction.operations;
   const bool is_write = std::any_of(operations.begin(), operations.end(), std::mem_fn(&Operation::is_write));
-  auto send =
-      std::make_shared<Send>(Send{.id = next_id_++,
-                                  .gateway = gateway,
-                                  .origin = monitor_.get_topology().find_shard(operations.front().partition),
-                                  .request_id = std::string(is_write ? transaction.request_id : ""),
-                                  .discards_rejection = transaction.discards_rejection,
-                                  .submission_time = environment_.get_time(),
-                                  .on_update = std::move(on_update)});
+  auto send = std::make_shared<Send>(
+      Send{.id = next_id_++,
+           .gateway = gateway,
+           .origin = monitor_.get_topology().find_shard(find_start_partition(transaction)),
+           .id_shard = monitor_.get_topology().find_shard(operations.front().partition),
+           .request_id = std::string(is_write ? transaction.request_id : ""),
+           .discards_rejection = transaction.discards_rejection,
+           .submission_time = environment_.get_time(),
+           .on_update = std::move(on_update)});
   if (environment_.is_tracing) {
     environment_.print_trace("node {} send {}: {}", gateway, send->id,
                              format_transaction(transaction, monitor_.get_topology()));
@@ -47,7 +49,7 @@ void SendTracker::record_answer(NodeId gateway, ClientTag tag, const Answer& ans
     pending_sends_.erase(entry);
     const bool is_discarded = send->discards_rejection && answer.verdict.outcome == Outcome::kRejected;
     if (is_decided && !is_discarded && !send->request_id.empty())
-      monitor_.check_confirmed_request(send->origin, send->request_id);
+      monitor_.check_confirmed_request(send->id_shard, send->request_id);
   }
   if (send->on_update) send->on_update(*send);
 }

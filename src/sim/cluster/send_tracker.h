@@ -30,6 +30,8 @@ struct Send {
   NodeId gateway = 0;
   ShardId origin = 0;
   // Empty unless the transaction writes.
+  // That of the first operation, which stores the request id.
+  ShardId id_shard = 0;
   std::string request_id;
   bool discards_rejection = false;
   Time submission_time;

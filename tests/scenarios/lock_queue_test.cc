@@ -1,0 +1,85 @@
+// Fairness and retries under lock conflicts.
+#include "scenarios/scenario.h"
+
+namespace tideline::sim {
+namespace {
+
+class LockQueue : public Scenario {
+ protected:
+  static Key make_account(int index) {
+    return make_key(index % kSiteCount, fmt::format("account-{}", index));
+  }
+  static void expect_no_withdrawal(const std::vector<SendHandle>& sends) {
+    for (const SendHandle& send : sends) {
+      EXPECT_THAT(get_final_answer(send), StartsWith("committed"));
+      EXPECT_EQ(get_provisional_answer(send), get_final_answer(send));
+    }
+  }
+};
+
+TEST_F(LockQueue, ReadOfManyBusyAccountsFinishesAndAbortsNoTransfer) {
+  constexpr int kAccountCount = 25;
+  Operations read;
+  for (int index = 0; index < kAccountCount; ++index) read.push_back(make_get(make_account(index)));
+  std::vector<SendHandle> reads;
+  const auto transfers = run_sends(4000, 2ms, [&](int index) {
+    if (index % 1000 == 500) reads.push_back(submit_transaction(index / 1000, read));
+    const int payer = environment_.random.draw_integer(0, kAccountCount - 1);
+    const int payee = (payer + environment_.random.draw_integer(1, kAccountCount - 1)) % kAccountCount;
+    return submit_transaction(payer % kSiteCount,
+                              {make_add(make_account(payer), -1), make_add(make_account(payee), 1)});
+  });
+  await_answers(transfers);
+  expect_no_withdrawal(transfers);
+  EXPECT_THAT(await_answers(reads), Each(StartsWith("committed")));
+  EXPECT_LT(get_max_latency(reads), 1500ms);
+  EXPECT_LT(get_max_latency(transfers), 2s);
+  EXPECT_GT(get_counters().retried_attempts, 0U);
+}
+
+TEST_F(LockQueue, OverlappingReadsOfTwoRegionsAbortNoCredit) {
+  std::vector<SendHandle> reads;
+  const auto credits = run_sends(3000, 1ms, [&](int index) {
+    if (index % 100 == 0)
+      reads.push_back(submit_transaction(kVirginia, {make_get(virginia_wallet_), make_get(tokyo_wallet_)}));
+    const Key payer = make_key(kOregon, fmt::format("payer-{}", index));
+    return submit_transaction(
+        kOregon, {make_add(payer, -1), make_add(index % 2 == 0 ? virginia_wallet_ : tokyo_wallet_, 1)});
+  });
+  await_answers(credits);
+  expect_no_withdrawal(credits);
+  EXPECT_THAT(await_answers(reads), Each(StartsWith("committed")));
+  EXPECT_LT(get_max_latency(credits), 1s);
+}
+
+TEST_F(LockQueue, ScanIsNotStarvedByStampedPuts) {
+  const Key history = virginia_wallet_.with_item("h/");
+  SendHandle scan;
+  const auto puts = run_sends(400, 5ms, [&](int index) {
+    if (index == 100) scan = submit_transaction(kVirginia, {make_scan(history, "h0", 1000)});
+    return submit_transaction(kVirginia, {make_stamped_put(history, index), make_add(tokyo_wallet_, 1)});
+  });
+  EXPECT_THAT(await_answer(scan), StartsWith("committed"));
+  EXPECT_LT(scan->final->latency, 400ms);
+  EXPECT_THAT(await_answers(puts), Each("committed"));
+}
+
+TEST_F(LockQueue, RetryWithOtherResultsWithdrawsItsProvisionalAnswer) {
+  // The reader is older, and holds Tokyo's wallet until its slow decision arrives.
+  const LinkFaultId fault = delay_link(kFrankfurt, kTokyo, 300ms);
+  const SendHandle reader =
+      submit_transaction(kTokyo, {make_get(tokyo_wallet_), make_get(frankfurt_wallet_)});
+  run_for(10ms);
+  const SendHandle payment =
+      submit_transaction(kVirginia, {make_get(virginia_wallet_), make_add(tokyo_wallet_, 1)});
+  ASSERT_EQ(await_provisional_answer(payment), "committed 100");
+  const SendHandle deposit = submit_transaction(kVirginia, {make_add(virginia_wallet_, 5)});
+  EXPECT_EQ(await_answer(payment), "aborted conflict");
+  EXPECT_EQ(await_answer(deposit), "committed");
+  EXPECT_EQ(await_answer(reader), "committed 100 100");
+  remove_link_fault(fault);
+  EXPECT_EQ(read_values({virginia_wallet_, tokyo_wallet_}), "105 100");
+}
+
+}  // namespace
+}  // namespace tideline::sim
