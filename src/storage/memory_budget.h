@@ -16,7 +16,11 @@ struct MemoryBudget {
   explicit MemoryBudget(size_t total_bytes) : total(total_bytes) {}
 
   size_t total;
-  size_t row_caches = total / 100 * 42;
+  size_t row_caches = total / 100 * 38;
+  // For reads at earlier clocks. What they need beyond the reserve, mostly for pins, they take from
+  // row_caches.
+  size_t reserved_versions = total / 100 * 4;
+  size_t max_versions = total / 100 * 26;
   size_t write_buffers = total / 100 * 26;
   size_t filters = total / 100 * 12;
   size_t open_tables = total / 100 * 5;

@@ -120,6 +120,8 @@ class DiskNodeStorage final : public NodeStorage {
     add("store_snapshots_installed_total", "Installed snapshots.", store.snapshot_install_count);
     add("store_table_bytes", "Size of the tables on disk.", store.table_bytes);
     add("store_write_buffer_bytes", "Memory of the write buffers.", scheduler_.get_memory_bytes());
+    add("store_retained_version_bytes", "Memory kept only for reads at earlier clocks.",
+        context_.retention.get_bytes());
     add("store_row_cache_bytes", "Memory of the row caches.", store.row_cache_bytes);
     add("store_filter_bytes", "Memory of the Bloom filters.", store.filter_bytes);
     add("store_open_table_bytes", "Estimated memory of the open tables.", store.open_table_bytes);

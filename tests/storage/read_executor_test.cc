@@ -59,12 +59,11 @@ TEST_F(ReadExecutorTest, ACheapScanOvertakesExpensiveOnes) {
   constexpr ReadId kExpensiveScanCount = 20;
   StopSignal stop_signal([](const StorageError& error) { ADD_FAILURE() << error.what(); });
   StoreContext context(node_.file_system, stop_signal, MemoryBudget(MemoryBudget::kMinTotalBytes));
-  // Each row refers to the previous one, as in a write buffer.
-  const std::vector<BufferedRow> rows = [] {
-    std::vector<BufferedRow> chain(kWideRowCount);
-    for (size_t index = 1; index < chain.size(); ++index) chain[index].previous = &chain[index - 1];
-    return chain;
-  }();
+  CheckpointScheduler scheduler(SIZE_MAX);
+  const auto buffer =
+      std::make_shared<WriteBuffer>(context.block_pool, scheduler, scheduler.add_member([] {}));
+  buffer->enable_index();
+  for (int index = 0; index < kWideRowCount; ++index) buffer->append_row(make_key("p", "a"), Value{});
   std::atomic<size_t> finished_count = 0;
   std::atomic<ReadId> last_id = 0;
   ReadExecutor executor(context, [&](const std::vector<QueuedRead>& reads) {
@@ -74,10 +73,10 @@ TEST_F(ReadExecutorTest, ACheapScanOvertakesExpensiveOnes) {
   // Occupies the only thread that may run the expensive scans.
   std::latch long_scan_latch(1);
   context.long_scan_pool.post_task([&] { long_scan_latch.wait(); });
-  const auto view = std::make_shared<const StoreView>(StoreView{{}, std::make_shared<const Version>()});
+  const auto view = std::make_shared<const StoreView>(StoreView{{buffer}, std::make_shared<const Version>()});
   for (ReadId id = 0; id <= kExpensiveScanCount; ++id) {
     RangeScan scan = RangeScan::from_request({"p", "", "", false, 1, SIZE_MAX});
-    if (id < kExpensiveScanCount) scan.chains = {&rows.back()};
+    if (id < kExpensiveScanCount) scan.chains = view->collect_item_chains(scan.range.begin);
     executor.queue_read({id, std::move(scan), view});
   }
   executor.submit_reads();

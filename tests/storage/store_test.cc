@@ -313,10 +313,13 @@ TEST_F(StoreTest, AScanOfManyBufferedRowsReturnsTheNewestValues) {
   }
 }
 
-TEST_F(StoreTest, RepeatedScansOfALargeBufferedPartitionMakeACheckpointDue) {
+TEST_F(StoreTest, RepeatedScansMakeACheckpointDueOnlyIfTheyPassManyBufferedTombstones) {
   for (int index = 0; index < 20'000; ++index) node_.put_bytes("p", std::to_string(index), "");
+  for (int count = 0; count < 200; ++count) node_.scan_rows({"p", "", "", true, 20, SIZE_MAX});
   EXPECT_FALSE(node_.get_store().is_checkpoint_due());
-  for (int count = 0; count < 100; ++count) node_.scan_rows({"p", "1", "10", false, 1, SIZE_MAX});
+  for (int index = 0; index < 20'000; ++index)
+    node_.get_store().write_row(make_key("p", std::to_string(index)), Value{});
+  for (int count = 0; count < 200; ++count) node_.scan_rows({"p", "", "", true, 20, SIZE_MAX});
   EXPECT_TRUE(node_.get_store().is_checkpoint_due());
 }
 

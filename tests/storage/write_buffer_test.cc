@@ -76,6 +76,24 @@ TEST_F(WriteBufferTest, SearchesOfAWidePartitionBecomeCompleteAndFindTheNewestRo
   EXPECT_EQ(find_item(*buffer, "p", "absent").row, nullptr);
 }
 
+TEST_F(WriteBufferTest, ALongChainOmitsLaterWritesThatAnotherReadHasIndexed) {
+  const auto buffer = make_buffer(member_);
+  const std::string key(KeyEncoder().encode_key(make_key("p", "a")));
+  std::vector<ItemChain> chains;
+  for (int value = 0; value < 200; ++value) {
+    buffer->append_row(make_key("p", "a"), Value::make_integer(value));
+    chains.push_back(buffer->find_item_chain(compute_chain_hash(kItemTree, key)));
+  }
+  const std::atomic<bool> is_cancelled = false;
+  ScanBudget budget{SIZE_MAX, is_cancelled};
+  const KeyRange range{key, key + 'z'};
+  for (int value = 199; value >= 0; --value) {
+    const std::unique_ptr<RowCursor> cursor = chains[value].make_cursor(range, kLatestClock, budget);
+    ASSERT_TRUE(cursor->advance_row());
+    EXPECT_EQ(cursor->get_value(), encode(Value::make_integer(value)));
+  }
+}
+
 // XXH3 without a secret multiplies the second word of a name by the first XOR this constant, here by zero.
 std::string make_colliding_name(uint64_t number) {
   constexpr uint64_t kPublicSecretWord = 0xBE4BA423396CFEB8;

@@ -69,37 +69,34 @@ EntrySpan get_first_group(EntrySpan entries, uint64_t mask) {
   return entries.first(size);
 }
 
-// Only a background sort yields the processor.
-enum class Priority : uint8_t { kForeground, kBackground };
-
 // Calls `visit` with each entry and its key.
-void visit_keys(EntrySpan entries, Priority priority, auto visit) {
+void visit_keys(EntrySpan entries, auto visit) {
   while (!entries.empty()) {
     const EntrySpan burst = get_first_entries(entries, kPrefetchBurstCount);
     prefetch_rows(burst);
     for (SortEntry& entry : burst) visit(entry, entry.row->get_key());
     entries = entries.subspan(burst.size());
-    if (!entries.empty() && priority == Priority::kBackground) yield_processor_periodically();
+    if (!entries.empty()) yield_processor_periodically();
   }
 }
 
 // Replaces the prefixes with the bytes after those that all keys share. Returns false if the keys are equal.
-bool load_distinguishing_prefixes(EntrySpan entries, Priority priority) {
+bool load_distinguishing_prefixes(EntrySpan entries) {
   std::string_view common_prefix = entries.front().row->get_key();
   size_t max_key_size = 0;
-  visit_keys(entries, priority, [&](const SortEntry&, std::string_view key) {
+  visit_keys(entries, [&](const SortEntry&, std::string_view key) {
     common_prefix = common_prefix.substr(0, get_common_prefix_size(common_prefix, key));
     max_key_size = std::max(max_key_size, key.size());
   });
   if (max_key_size == common_prefix.size()) return false;
-  visit_keys(entries, priority, [&](SortEntry& entry, std::string_view key) {
+  visit_keys(entries, [&](SortEntry& entry, std::string_view key) {
     entry.prefix = load_key_prefix(key.substr(common_prefix.size()));
   });
   return true;
 }
 
 // A stable sort by whole keys. Equal keys keep equal prefixes.
-void sort_entries(EntrySpan entries, SortEntry* scratch, Priority priority, int depth = 0) {
+void sort_entries(EntrySpan entries, SortEntry* scratch, int depth = 0) {
   constexpr size_t kMaxInsertionSortCount = 16;
   constexpr int kMaxDepth = 16;
   if (entries.size() <= kMaxInsertionSortCount) {
@@ -112,14 +109,14 @@ void sort_entries(EntrySpan entries, SortEntry* scratch, Priority priority, int 
   }
   uint64_t mask = sort_by_high_bits(entries, scratch);
   if (mask == 0) {
-    if (!load_distinguishing_prefixes(entries, priority)) return;
+    if (!load_distinguishing_prefixes(entries)) return;
     mask = sort_by_high_bits(entries, scratch);
   }
   // The prefixes are still equal if the keys differ only after zero bytes, which look like padding.
   if (mask == 0 || depth == kMaxDepth) return std::stable_sort(entries.begin(), entries.end(), is_before);
   while (!entries.empty()) {
     const EntrySpan group = get_first_group(entries, mask);
-    sort_entries(group, scratch, priority, depth + 1);
+    sort_entries(group, scratch, depth + 1);
     entries = entries.subspan(group.size());
   }
 }
@@ -155,7 +152,11 @@ class SortedCursor final : public RowCursor {
                        });
   }
 
+  // The rows of the current key, in the order of `extents`.
+  EntrySpan get_writes() const { return {entries_ + key_begin_, entries_ + next_index_}; }
+
   bool advance_row() override {
+    key_begin_ = next_index_;
     while (true) {
       if (next_index_ == group_end_ && !sort_next_group()) return false;
       prefetch_next_rows();
@@ -194,7 +195,7 @@ class SortedCursor final : public RowCursor {
   bool sort_next_group() {
     if (next_index_ == bucket_end_ && !sort_next_bucket()) return false;
     const EntrySpan group = get_first_group(get_rest_of_bucket(next_index_), sorted_bits_);
-    if (group.size() > 1) sort_entries(group, scratch_, Priority::kBackground);
+    if (group.size() > 1) sort_entries(group, scratch_);
     group_end_ += group.size();
     return true;
   }
@@ -206,73 +207,11 @@ class SortedCursor final : public RowCursor {
   // The mask of the bits by which the current bucket is sorted.
   uint64_t sorted_bits_ = 0;
   // Indexes of entries_.
+  size_t key_begin_ = 0;
   size_t next_index_ = 0;
   size_t group_end_ = 0;
   size_t prefetched_end_ = 0;
   size_t bucket_end_ = 0;
-};
-
-// A heap, because a scan usually takes few of a long chain's rows. A large scan that may take most of them
-// sorts them instead, which costs a third of emptying the heap.
-class ChainCursor final : public RowCursor {
- public:
-  ChainCursor(const BufferedRow* row, const KeyRange& range, size_t max_row_count, ScanBudget& budget)
-      : is_after_{range.is_reverse} {
-    for (; row != nullptr; row = row->previous) {
-      ++budget.buffered_row_count;
-      if (!budget.add_work(1)) {
-        entries_.clear();
-        return;
-      }
-      if (range.contains_key(row->get_key())) entries_.push_back({entries_.size(), row});
-    }
-    is_heap_ = std::min(entries_.size(), max_row_count) < kMinSortedCount ||
-               entries_.size() / kMaxSortedRatio > max_row_count;
-    if (is_heap_) {
-      std::make_heap(entries_.begin(), entries_.end(), is_after_);
-    } else {
-      sort_from_last_to_first();
-    }
-  }
-
-  bool advance_row() override {
-    while (!entries_.empty()) {
-      if (is_heap_) std::pop_heap(entries_.begin(), entries_.end(), is_after_);
-      const BufferedRow& row = *entries_.back().row;
-      entries_.pop_back();
-      if (row.get_key() == key_) continue;
-      key_ = row.get_key();
-      value_ = row.get_value();
-      return true;
-    }
-    return false;
-  }
-
- private:
-  static constexpr size_t kMinSortedCount = 256;
-  static constexpr size_t kMaxSortedRatio = 32;
-
-  // In the heap, an entry's prefix is its index in the chain, so the newest row of a key has the least.
-  struct IsAfter {
-    bool is_reverse;
-    bool operator()(const SortEntry& left, const SortEntry& right) const {
-      const int order = left.row->get_key().compare(right.row->get_key());
-      return order == 0 ? left.prefix > right.prefix : (order > 0) != is_reverse;
-    }
-  };
-
-  // The sort is stable, so in either direction a key's newest row ends up last.
-  void sort_from_last_to_first() {
-    for (SortEntry& entry : entries_) entry.prefix = 0;
-    std::vector<SortEntry> scratch(entries_.size());
-    if (is_after_.is_reverse) std::ranges::reverse(entries_);
-    sort_entries(entries_, scratch.data(), Priority::kForeground);
-    if (!is_after_.is_reverse) std::ranges::reverse(entries_);
-  }
-
-  const IsAfter is_after_;
-  bool is_heap_ = true;
-  std::vector<SortEntry> entries_;
 };
 
 }  // namespace
@@ -281,9 +220,15 @@ std::unique_ptr<RowCursor> make_sorted_cursor(const std::vector<RowExtent>& exte
   return std::make_unique<SortedCursor>(extents, memory);
 }
 
-std::unique_ptr<RowCursor> make_chain_cursor(const BufferedRow* newest_row, const KeyRange& range,
-                                             size_t max_row_count, ScanBudget& budget) {
-  return std::make_unique<ChainCursor>(newest_row, range, max_row_count, budget);
+bool visit_sorted_items(const std::vector<RowExtent>& extents, SortMemory& memory,
+                        absl::FunctionRef<bool(const ItemWrites&)> visit) {
+  ItemWrites writes;
+  for (SortedCursor cursor(extents, memory); cursor.advance_row();) {
+    writes.clear();
+    for (const SortEntry& entry : cursor.get_writes()) append_write(writes, *entry.row);
+    if (!visit(writes)) return false;
+  }
+  return true;
 }
 
 }  // namespace tideline

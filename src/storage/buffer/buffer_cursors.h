@@ -1,9 +1,10 @@
-// Cursors over the rows of a WriteBuffer, which must outlive them. Each yields the last write of each key.
+// Sorts the rows of write buffers, which must outlive the results.
 #pragma once
+
+#include <absl/functional/function_ref.h>
 
 #include "storage/buffer/write_buffer.h"
 #include "storage/row/row_cursor.h"
-#include "storage/row/scan_budget.h"
 
 namespace tideline {
 
@@ -21,12 +22,13 @@ struct SortMemory {
   size_t get_memory_bytes() const { return (entries.capacity() + scratch.capacity()) * sizeof(SortEntry); }
 };
 
-// Sorts all rows of `extents` in `memory`, which must outlive the cursor.
+// Sorts all rows of `extents` in `memory`, which must outlive the cursor. It yields the last write of each
+// key.
 std::unique_ptr<RowCursor> make_sorted_cursor(const std::vector<RowExtent>& extents, SortMemory& memory);
 
-// Yields the rows of `range` in the chain that starts at `newest_row`. It omits rows if it exhausts
-// `budget`. `max_row_count` estimates how many rows the caller takes, and affects only the speed.
-std::unique_ptr<RowCursor> make_chain_cursor(const BufferedRow* newest_row, const KeyRange& range,
-                                             size_t max_row_count, ScanBudget& budget);
+// Passes the writes of each item in `extents` to `visit`, in key order. Returns false as soon as `visit`
+// does.
+bool visit_sorted_items(const std::vector<RowExtent>& extents, SortMemory& memory,
+                        absl::FunctionRef<bool(const ItemWrites&)> visit);
 
 }  // namespace tideline

@@ -20,16 +20,20 @@ constexpr auto kMatchAnyChain = [](uint64_t /*reference*/) { return true; };
 
 WriteBuffer::~WriteBuffer() {
   for (char* block : blocks_) pool_.release_block(block);
-  scheduler_.release_memory(memory_bytes_);
+  retention_ != nullptr ? retention_->remove_bytes(memory_bytes_) : scheduler_.release_memory(memory_bytes_);
 }
 
-const BufferedRow& WriteBuffer::append_row(const RowKey& key, const Value& value) {
+const BufferedRow& WriteBuffer::append_row(const RowKey& key, const Value& value, const RowVersion& version) {
   const Tree tree = get_tree(key.kind);
   TreeRows& rows = trees_[tree];
   const size_t key_size = get_stored_key_size(key);
   const size_t value_size = get_encoded_size(value);
-  TIDELINE_CHECK(key_size <= UINT16_MAX && value_size <= UINT32_MAX);
-  const size_t row_size = sizeof(BufferedRow) + key_size + value_size;
+  TIDELINE_CHECK(key_size <= UINT16_MAX && value_size <= BufferedRow::kMaxValueSize);
+  const size_t version_size =
+      tree == kRequestTree
+          ? 0
+          : sizeof(version.clock) + (version.delta_amount ? get_encoded_size(*version.delta_amount) : 0);
+  const size_t row_size = sizeof(BufferedRow) + key_size + value_size + version_size;
   if (rows.extents.empty() || row_size > static_cast<size_t>(rows.limit - rows.extents.back().end)) {
     add_extent(rows, row_size);
   }
@@ -39,13 +43,19 @@ const BufferedRow& WriteBuffer::append_row(const RowKey& key, const Value& value
   prefetch_memory(position + kPrefetchDistance);
   prefetch_memory(position + kPrefetchDistance + 64);
   auto* row =
-      new (position) BufferedRow{nullptr, static_cast<uint32_t>(value_size), static_cast<uint16_t>(key_size)};
+      new (position) BufferedRow{nullptr, static_cast<uint32_t>(value_size),
+                                 static_cast<uint32_t>(version_size), static_cast<uint16_t>(key_size)};
   write_stored_key(key, position + sizeof(BufferedRow));
-  write_encoded(position + sizeof(BufferedRow) + key_size, value);
-  ++row_count_;
-  if (tree == kRequestTree)
+  char* version_position = write_encoded(position + sizeof(BufferedRow) + key_size, value);
+  ++rows.row_count;
+  if (tree == kRequestTree) {
     max_request_prefix_ = std::max(max_request_prefix_, load_key_prefix(row->get_key()));
-  if (is_indexed_) {
+  } else {
+    std::memcpy(version_position, &version.clock, sizeof(version.clock));
+    if (version.delta_amount) write_encoded(version_position + sizeof(version.clock), *version.delta_amount);
+    max_clock_ = std::max(max_clock_, version.clock);
+  }
+  if (rows.is_indexed) {
     // Reading the partition back from the new row would wait for its stores.
     index_row(tree, rows.extents.size() - 1, *row,
               tree == kItemTree ? hash_keyed(key.partition) : compute_chain_hash(tree, row->get_key()));
@@ -69,23 +79,48 @@ void WriteBuffer::add_extent(TreeRows& rows, size_t row_size) {
 void WriteBuffer::update_memory_bytes() {
   size_t bytes = blocks_.size() * BlockPool::kBlockBytes + large_row_bytes_;
   for (const TreeRows& rows : trees_) bytes += rows.chains.get_memory_bytes() + rows.keys.get_memory_bytes();
-  if (bytes != memory_bytes_) scheduler_.add_memory(bytes - std::exchange(memory_bytes_, bytes), member_);
+  // Whole blocks, because each report takes a lock.
+  bytes += sorted_chains_.get_memory_bytes() / BlockPool::kBlockBytes * BlockPool::kBlockBytes;
+  const size_t added_bytes = bytes - std::exchange(memory_bytes_, bytes);
+  if (added_bytes == 0) return;
+  retention_ != nullptr ? retention_->add_bytes(added_bytes) : scheduler_.add_memory(added_bytes, member_);
 }
 
 void WriteBuffer::close_buffer() { scheduler_.close_buffer(*std::exchange(member_, nullptr)); }
 
+bool WriteBuffer::move_to_budget(RetentionBudget& budget) {
+  if (!budget.try_add_bytes(memory_bytes_)) return false;
+  retention_ = &budget;
+  scheduler_.release_memory(memory_bytes_);
+  return true;
+}
+
 void WriteBuffer::enable_index(const WriteBuffer* predecessor) {
-  if (std::exchange(is_indexed_, true)) return;
-  for (const Tree tree : kTrees) {
-    TreeRows& rows = trees_[tree];
-    if (predecessor != nullptr)
-      rows.expected_chain_count = predecessor->trees_[tree].chains.get_entry_count();
-    for (size_t index = 0; index < rows.extents.size(); ++index) {
-      visit_rows(rows.extents[index], [&](const BufferedRow& row) {
-        index_row(tree, index, row, compute_chain_hash(tree, row.get_key()));
-      });
-    }
+  for (const Tree tree : kTrees) enable_index(tree, predecessor);
+}
+
+void WriteBuffer::enable_index(Tree tree, const WriteBuffer* predecessor) {
+  if (predecessor != nullptr) {
+    trees_[tree].expected_chain_count = predecessor->trees_[tree].chains.get_entry_count();
   }
+  size_t extent_count = SIZE_MAX;
+  extend_index(tree, extent_count);
+}
+
+bool WriteBuffer::extend_index(Tree tree, size_t& extent_count) {
+  TreeRows& rows = trees_[tree];
+  if (rows.is_indexed) return true;
+  // Growing a large index would take milliseconds. A payment writes two rows of a partition.
+  if (extent_count > 0) rows.chains.reserve_entries(rows.row_count / 2);
+  for (; extent_count > 0 && rows.indexed_extent_count < rows.extents.size(); --extent_count) {
+    const size_t index = rows.indexed_extent_count++;
+    visit_rows(rows.extents[index], [&](const BufferedRow& row) {
+      index_row(tree, index, row, compute_chain_hash(tree, row.get_key()));
+    });
+  }
+  update_memory_bytes();
+  rows.is_indexed = rows.indexed_extent_count == rows.extents.size();
+  return rows.is_indexed;
 }
 
 inline BufferedRow* WriteBuffer::TreeRows::get_row(uint64_t reference) const {
@@ -122,6 +157,12 @@ const BufferedRow* WriteBuffer::find_chain(Tree tree, uint64_t chain_hash) {
   return rows.get_row(rows.chains.find_reference(chain_hash, kMatchAnyChain));
 }
 
+ItemChain WriteBuffer::find_item_chain(uint64_t chain_hash) {
+  // Earlier reads may have extended sorted_chains_.
+  update_memory_bytes();
+  return {find_chain(kItemTree, chain_hash), &sorted_chains_, chain_hash, trees_[kItemTree].row_count};
+}
+
 RowSearch WriteBuffer::find_row(Tree tree, std::string_view stored_key, uint64_t chain_hash) {
   const BufferedRow* row = find_chain(tree, chain_hash);
   for (size_t length = 0; length < kMaxChainSearchLength; ++length, row = row->previous) {
@@ -146,7 +187,7 @@ bool WriteBuffer::extend_key_index(TreeRows& rows) {
       if (extent.begin + rows.keyed_offset != extent.end) {
         const auto& row = *reinterpret_cast<const BufferedRow*>(extent.begin + rows.keyed_offset);
         batch[row_count++] = {hash_keyed(row.get_key()), rows.get_reference(rows.keyed_extent_index, row)};
-        rows.keyed_offset = row.get_value().end() - extent.begin;
+        rows.keyed_offset = row.get_end() - extent.begin;
       } else if (rows.keyed_extent_index + 1 < rows.extents.size()) {
         ++rows.keyed_extent_index;
         rows.keyed_offset = 0;

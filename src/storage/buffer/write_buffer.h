@@ -8,40 +8,13 @@
 #include <vector>
 
 #include "base/check.h"
-#include "base/prefetch.h"
 #include "storage/buffer/block_pool.h"
 #include "storage/buffer/chain_index.h"
 #include "storage/buffer/checkpoint_scheduler.h"
-#include "storage/row/stored_key.h"
+#include "storage/buffer/item_chain.h"
+#include "storage/buffer/retention_budget.h"
 
 namespace tideline {
-
-// Followed by the stored key and the encoded Value.
-struct __attribute__((packed)) BufferedRow {
-  // The previous row of the same chain. It is set when the row is indexed.
-  const BufferedRow* previous;
-  uint32_t value_size;
-  uint16_t key_size;
-
-  std::string_view get_key() const { return {reinterpret_cast<const char*>(this + 1), key_size}; }
-  std::string_view get_value() const { return {get_key().end(), value_size}; }
-};
-
-// Contiguous BufferedRows.
-struct RowExtent {
-  char* begin = nullptr;
-  char* end = nullptr;
-};
-
-void visit_rows(const RowExtent& extent, auto visit) {
-  constexpr size_t kPrefetchDistance = 1024;
-  for (const char* position = extent.begin; position != extent.end;) {
-    prefetch_memory(position + kPrefetchDistance);
-    const auto& row = *reinterpret_cast<const BufferedRow*>(position);
-    position = row.get_value().end();
-    visit(row);
-  }
-}
 
 // The index links the items of one partition into a chain, and gives each request a chain of its own. Chains
 // whose hashes collide are merged, so readers compare keys.
@@ -76,22 +49,33 @@ class WriteBuffer {
   ~WriteBuffer();
 
   // Returns the new row.
-  const BufferedRow& append_row(const RowKey& key, const Value& value);
+  const BufferedRow& append_row(const RowKey& key, const Value& value, const RowVersion& version = {});
   const std::vector<RowExtent>& get_extents(Tree tree) const { return trees_[tree].extents; }
-  size_t get_row_count() const { return row_count_; }
+  size_t get_row_count() const { return trees_[kItemTree].row_count + trees_[kRequestTree].row_count; }
   // The largest load_key_prefix of a request, or 0.
   uint64_t get_max_request_prefix() const { return max_request_prefix_; }
+  // The highest clock of an item, or 0.
+  uint64_t get_max_clock() const { return max_clock_; }
   // No row follows.
   void close_buffer();
+  // Reports the memory of a closed buffer to `budget` instead of the scheduler. Returns false if it does not
+  // fit.
+  [[nodiscard]] bool move_to_budget(RetentionBudget& budget);
 
   // Indexes the existing rows and all later ones. `predecessor`, if not null, suggests the index's size.
   void enable_index(const WriteBuffer* predecessor = nullptr);
+  void enable_index(Tree tree, const WriteBuffer* predecessor);
+  // Like enable_index, but indexes at most `extent_count` extents, and subtracts their number. Returns true
+  // if the index is complete.
+  bool extend_index(Tree tree, size_t& extent_count);
   // These need the index.
   void prefetch_chain(Tree tree, uint64_t chain_hash) const {
     trees_[tree].chains.prefetch_entry(chain_hash);
   }
   // Returns the newest row of a chain, or null.
   const BufferedRow* find_chain(Tree tree, uint64_t chain_hash);
+  // Its older_clock is 0.
+  ItemChain find_item_chain(uint64_t chain_hash);
   // Does a bounded amount of work. Its amortized cost is independent of the length of the chain.
   RowSearch find_row(Tree tree, std::string_view stored_key, uint64_t chain_hash);
 
@@ -111,7 +95,11 @@ class WriteBuffer {
     std::vector<RowExtent> extents;
     // The end of the last extent's memory.
     char* limit = nullptr;
+    size_t row_count = 0;
     ChainIndex chains;
+    // Once `chains` covers all extents, it also gets each new row.
+    size_t indexed_extent_count = 0;
+    bool is_indexed = false;
     // Rows that are linked in a batch, so that their cache misses in `chains` overlap.
     std::vector<PendingRow> pending_rows;
     // The size for which `chains` is allocated with the first extent.
@@ -134,14 +122,16 @@ class WriteBuffer {
   CheckpointScheduler& scheduler_;
   // Null once the buffer is closed.
   CheckpointScheduler::Member* member_;
+  // Null until move_to_budget.
+  RetentionBudget* retention_ = nullptr;
   std::array<TreeRows, kTreeCount> trees_;
   std::vector<char*> blocks_;
   std::vector<std::unique_ptr<char[]>> large_rows_;
   size_t large_row_bytes_ = 0;
   size_t memory_bytes_ = 0;
-  size_t row_count_ = 0;
   uint64_t max_request_prefix_ = 0;
-  bool is_indexed_ = false;
+  uint64_t max_clock_ = 0;
+  SortedChainSet sorted_chains_;
 };
 
 }  // namespace tideline

@@ -14,6 +14,14 @@
 
 namespace tideline {
 
+// What a store is read for. A leader reads all rows, and a follower only items, at earlier clocks.
+enum class ReadMode : uint8_t { kNone, kItems, kAll };
+
+// Most of a leader's filters are those of requests.
+constexpr size_t get_filter_weight(ReadMode mode) {
+  return mode == ReadMode::kAll ? 4 : mode == ReadMode::kItems ? 1 : 0;
+}
+
 struct StoreCounters {
   std::atomic<uint64_t> checkpoint_count = 0;
   std::atomic<uint64_t> compaction_count = 0;
@@ -30,6 +38,8 @@ struct StoreCounters {
   std::atomic<size_t> row_cache_bytes = 0;
   std::atomic<size_t> filter_bytes = 0;
   std::atomic<size_t> serving_store_count = 0;
+  // The sum of get_filter_weight over the stores.
+  std::atomic<size_t> filter_weight = 0;
 };
 
 // What the stores of one node share.
@@ -40,9 +50,21 @@ struct StoreContext {
 
   // Waits for the running tasks. The stores may be destroyed afterwards.
   void stop_threads();
-  // The share of `total_bytes` for one serving store.
-  size_t get_serving_share(size_t total_bytes) const {
-    return total_bytes / std::max<size_t>(counters.serving_store_count.load(std::memory_order_relaxed), 1);
+  // The memory for the row cache of one serving store.
+  size_t get_row_cache_share() const {
+    const size_t shared_bytes = budget.row_caches + budget.reserved_versions;
+    const size_t version_bytes = std::clamp(retention.get_bytes(), budget.reserved_versions, shared_bytes);
+    return (shared_bytes - version_bytes) /
+           std::max<size_t>(counters.serving_store_count.load(std::memory_order_relaxed), 1);
+  }
+  // The memory for the filters of one store.
+  size_t get_filter_share(ReadMode mode) const {
+    return budget.filters / std::max({counters.filter_weight.load(), get_filter_weight(mode), size_t{1}}) *
+           get_filter_weight(mode);
+  }
+  // Freeing buffers and filters takes too long for a worker.
+  void release_in_background(std::shared_ptr<const void> object) {
+    maintenance_pool.post_task([object = std::move(object)] {});
   }
   // Flushes rarely overlap, so the node keeps the memory of one sort for the next.
   SortMemory take_sort_memory();
@@ -55,6 +77,7 @@ struct StoreContext {
   const size_t max_open_table_count;
   StoreCounters counters;
   BlockPool block_pool;
+  RetentionBudget retention{budget.max_versions};
   CompactionPacer compaction_pacer;
   CompletedReadLimiter completed_reads{budget.completed_reads};
 
@@ -68,6 +91,8 @@ struct StoreContext {
   ThreadPool flush_pool;
   ThreadPool compaction_pool;
   ThreadPool digest_pool;
+  // Visits of all items at a pinned clock.
+  ThreadPool page_pool;
   // Served snapshots, the loading of filters, and the release of memory.
   ThreadPool maintenance_pool;
   // Obsolete tables.

@@ -6,6 +6,20 @@
 
 namespace tideline {
 
+ItemChainList StoreView::collect_item_chains(std::string_view stored_key) const {
+  const uint64_t chain_hash = compute_chain_hash(kItemTree, stored_key);
+  ItemChainList chains;
+  for (const std::shared_ptr<WriteBuffer>& buffer : buffers) {
+    const ItemChain chain = buffer->find_item_chain(chain_hash);
+    if (chain.newest_row == nullptr) continue;
+    for (ItemChain& newer_chain : chains) {
+      newer_chain.older_clock = std::max(newer_chain.older_clock, buffer->get_max_clock());
+    }
+    chains.push_back(chain);
+  }
+  return chains;
+}
+
 std::string PointRead::read_value(const Version& version) const {
   for (const BufferedRow* chain : chains) {
     if (const BufferedRow* row = find_in_chain(chain, key)) return std::string(row->get_value());
@@ -13,7 +27,25 @@ std::string PointRead::read_value(const Version& version) const {
   return version.read_value(tree, key, hash_bytes(key));
 }
 
-RangeScan RangeScan::from_request(const ScanRequest& request) {
+std::optional<std::string> VersionedRead::read_value(const Version& version, ScanBudget& budget) const {
+  ValueResolver resolver(clock);
+  std::string storage;
+  for (const ItemChain& chain : chains) {
+    if (!chain.resolve_key(key, resolver, budget)) return std::nullopt;
+    if (resolver.is_complete()) return std::string(resolver.get_value(storage));
+  }
+  return std::string(resolver.add_amount(version.read_value(kItemTree, key, hash_bytes(key)), storage));
+}
+
+std::string get_partition_end(std::string_view partition_prefix) {
+  // The partition's length has a byte below 0x80.
+  std::string end(partition_prefix);
+  while (end.back() == '\xFF') end.pop_back();
+  end.back() = static_cast<char>(static_cast<uint8_t>(end.back()) + 1);
+  return end;
+}
+
+RangeScan RangeScan::from_request(const ScanRequest& request, uint64_t clock) {
   const std::string prefix(
       KeyEncoder().encode_key({RowKind::kItem, request.partition, "", hash_bytes(request.partition)}));
   RangeScan scan{
@@ -21,22 +53,18 @@ RangeScan RangeScan::from_request(const ScanRequest& request) {
       {std::string(request.begin_item), std::string(request.end_item), request.is_reverse},
       prefix.size(),
       request.max_entries,
-      request.max_bytes};
-  if (request.end_item.empty()) {
-    // The least string after all that start with the prefix. The partition's length has a byte below 0x80.
-    std::string& end = scan.range.end;
-    while (end.back() == '\xFF') end.pop_back();
-    end.back() = static_cast<char>(static_cast<uint8_t>(end.back()) + 1);
-  }
+      request.max_bytes,
+      clock};
+  if (request.end_item.empty()) scan.range.end = get_partition_end(prefix);
   return scan;
 }
 
 std::optional<std::string> RangeScan::read_entries(const Version& version, ScanBudget& budget) const {
   if (range.end <= range.begin) return std::string();
   CursorList cursors;
-  for (const BufferedRow* chain : chains)
-    cursors.push_back(make_chain_cursor(chain, range, max_entries, budget));
-  if (budget.is_exhausted()) return std::nullopt;
+  for (const ItemChain& chain : chains) {
+    if (!cursors.emplace_back(chain.make_cursor(range, clock, budget))) return std::nullopt;
+  }
   version.append_scan_cursors(range, get_partition_prefix(), item_range, cursors);
   MergeCursor rows(std::move(cursors), range.is_reverse);
   std::string entries;
@@ -48,7 +76,14 @@ std::optional<std::string> RangeScan::read_entries(const Version& version, ScanB
       continue;
     }
     append_encoded(entries, rows.get_key().substr(partition_prefix_size));
-    entries += rows.get_value();
+    if (rows.get_value() != kUnresolvedValue) {
+      entries += rows.get_value();
+    } else if (const auto value =
+                   VersionedRead{std::string(rows.get_key()), clock, chains}.read_value(version, budget)) {
+      entries += *value;
+    } else {
+      return std::nullopt;
+    }
     ++count;
   }
   return entries;

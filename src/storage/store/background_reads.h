@@ -10,11 +10,17 @@
 
 namespace tideline {
 
+// For the buffers of a StoreView that have the partition, newest first.
+using ItemChainList = absl::InlinedVector<ItemChain, 2>;
+
 // Keeps a store's rows alive.
 struct StoreView {
   // Newest first. The first is still appended to.
   std::vector<std::shared_ptr<WriteBuffer>> buffers;
   std::shared_ptr<const Version> version;
+
+  // For the worker. The items of the buffers must be indexed.
+  ItemChainList collect_item_chains(std::string_view stored_key) const;
 };
 
 // For the buffers of a StoreView, newest first: the row from which a read follows a chain.
@@ -29,6 +35,19 @@ struct PointRead {
   std::string read_value(const Version& version) const;
 };
 
+// A read of an item at a clock.
+struct VersionedRead {
+  std::string key;
+  uint64_t clock = 0;
+  ItemChainList chains;
+
+  // Returns an encoded Value. Returns none if it exhausts `budget`.
+  std::optional<std::string> read_value(const Version& version, ScanBudget& budget) const;
+};
+
+// Returns the least key after all that start with the result of get_partition_prefix.
+std::string get_partition_end(std::string_view partition_prefix);
+
 struct RangeScan {
   KeyRange range;
   // The same range without the partition's prefix.
@@ -36,10 +55,11 @@ struct RangeScan {
   size_t partition_prefix_size = 0;
   size_t max_entries = 0;
   size_t max_bytes = 0;
-  ChainList chains;
+  uint64_t clock = kLatestClock;
+  ItemChainList chains;
 
   // Sets everything but `chains`.
-  static RangeScan from_request(const ScanRequest& request);
+  static RangeScan from_request(const ScanRequest& request, uint64_t clock = kLatestClock);
   std::string_view get_partition_prefix() const {
     return std::string_view(range.begin).substr(0, partition_prefix_size);
   }

@@ -9,7 +9,7 @@ namespace {
 
 // Reached only while the previous flush is stalled. It keeps the buffer within the range of its index.
 constexpr size_t kMaxOpenBufferBytes = size_t{1} << 30;
-// A scan visits all buffered rows of its partition. Beyond this many visits per row, sorting them is cheaper.
+// Scans pass over buffered tombstones. Beyond this many visits per row, a checkpoint is cheaper.
 constexpr size_t kMaxScanVisitsPerRow = 32;
 constexpr size_t kMinScanVisitsForCheckpoint = 1'000'000;
 // Garbage is found only when the rows that replace it are flushed. So an idle store flushes a buffer that has
@@ -18,12 +18,6 @@ constexpr size_t kMinIdleFlushBytes = size_t{1} << 20;
 constexpr size_t kMaxTombstoneReviewCount = 40;
 // A receiver keeps its files longer than a sender, since a later transfer can reuse them.
 constexpr int kReceiverTimeoutFactor = 10;
-
-Value decode_value(std::string_view bytes) {
-  Value value;
-  TIDELINE_CHECK(decode(bytes, value));
-  return value;
-}
 
 }  // namespace
 
@@ -44,6 +38,7 @@ DiskShardStore::DiskShardStore(StoreContext& context, CheckpointScheduler& sched
                      [this](std::vector<QueuedRead>& reads) {
                        post_to_worker([&] { std::ranges::move(reads, std::back_inserter(inbox_.reads)); });
                      }),
+      versioned_reader_(context, view_, cache_, hooks_.wake_worker, [this] { update_read_mode(); }),
       commit_queue_(context.flush_pool),
       receiver_(context, versions_),
       sender_queue_(context.maintenance_pool),
@@ -58,7 +53,7 @@ void DiskShardStore::request_checkpoint(EpochIndex index) {
 }
 
 void DiskShardStore::run_maintenance(std::chrono::milliseconds snapshot_timeout) {
-  post_to_worker([this] { inbox_.is_garbage_review_due = true; });
+  post_to_worker([this] { inbox_.is_review_due = true; });
   sender_queue_.post_task([this, snapshot_timeout] { sender_.release_idle_snapshots(snapshot_timeout); });
   commit_queue_.post_task([this, snapshot_timeout] {
     if (!receiver_.discard_idle_transfer(snapshot_timeout * kReceiverTimeoutFactor)) return;
@@ -77,7 +72,17 @@ void DiskShardStore::set_serving(bool is_serving) {
     --context_.counters.serving_store_count;
     cache_.reset();
   }
-  versions_.set_serving(is_serving);
+  update_read_mode();
+}
+
+void DiskShardStore::update_read_mode() {
+  const ReadMode mode = cache_                          ? ReadMode::kAll
+                        : versioned_reader_.is_active() ? ReadMode::kItems
+                                                        : ReadMode::kNone;
+  if (mode == read_mode_) return;
+  context_.counters.filter_weight +=
+      get_filter_weight(mode) - get_filter_weight(std::exchange(read_mode_, mode));
+  versions_.set_read_mode(mode);
   context_.maintenance_pool.post_task([this] { versions_.refresh_version(); });
 }
 
@@ -118,8 +123,11 @@ std::optional<Value> DiskShardStore::read_cached(const RowKey& key) {
 void DiskShardStore::start_read(ReadId id, const RowKey& key) {
   PointRead read{get_tree(key.kind), std::string(key_encoder_.encode_key(key)), {}};
   const uint64_t chain_hash = compute_chain_hash(read.tree, read.key);
-  read.chains = collect_chains(
-      [&](WriteBuffer& buffer) { return buffer.find_row(read.tree, read.key, chain_hash).row; });
+  for (const auto& buffer : view_->buffers) {
+    buffer->enable_index();
+    if (const BufferedRow* row = buffer->find_row(read.tree, read.key, chain_hash).row)
+      read.chains.push_back(row);
+  }
   const uint64_t fill_id = cache_ && read.tree == kItemTree ? ++last_fill_id_ : 0;
   if (fill_id != 0) cache_->start_fill(fill_id, key, read.key);
   read_executor_.queue_read({id, std::move(read), view_, fill_id});
@@ -127,22 +135,13 @@ void DiskShardStore::start_read(ReadId id, const RowKey& key) {
 
 void DiskShardStore::start_scan(ReadId id, const ScanRequest& request) {
   RangeScan scan = RangeScan::from_request(request);
-  const uint64_t chain_hash = compute_chain_hash(kItemTree, scan.range.begin);
-  scan.chains = collect_chains([&](WriteBuffer& buffer) { return buffer.find_chain(kItemTree, chain_hash); });
+  for (const auto& buffer : view_->buffers) buffer->enable_index();
+  scan.chains = view_->collect_item_chains(scan.range.begin);
   read_executor_.queue_read({id, std::move(scan), view_});
 }
 
-ChainList DiskShardStore::collect_chains(absl::FunctionRef<const BufferedRow*(WriteBuffer&)> find_first_row) {
-  ChainList chains;
-  for (const auto& buffer : view_->buffers) {
-    buffer->enable_index();
-    if (const BufferedRow* row = find_first_row(*buffer)) chains.push_back(row);
-  }
-  return chains;
-}
-
-void DiskShardStore::write_row(const RowKey& key, const Value& value, const RowVersion& /*version*/) {
-  const BufferedRow& row = open_buffer_->append_row(key, value);
+void DiskShardStore::write_row(const RowKey& key, const Value& value, const RowVersion& version) {
+  const BufferedRow& row = open_buffer_->append_row(key, value, version);
   has_recent_write_ = true;
   has_buffered_tombstone_ |= !value.is_present();
   if (cache_ && key.kind != RowKind::kRequest) cache_->write_row(key, row);
@@ -180,6 +179,8 @@ void DiskShardStore::replace_open_buffer(std::vector<std::shared_ptr<WriteBuffer
   if (cache_) {
     cache_->apply_pending_writes();
     buffer->enable_index(open_buffer_);
+  } else if (versioned_reader_.is_active()) {
+    buffer->enable_index(kItemTree, open_buffer_);
   }
   open_buffer_ = buffer.get();
   older_buffers.insert(older_buffers.begin(), std::move(buffer));
@@ -200,7 +201,9 @@ std::shared_ptr<const StoreView> DiskShardStore::set_view(StoreView view) {
   for (const Run& run : view.version->runs[kRequestTree]) {
     max_older_request_prefix_ = std::max(max_older_request_prefix_, run.last_prefix);
   }
-  return std::exchange(view_, std::make_shared<const StoreView>(std::move(view)));
+  auto previous_view = std::exchange(view_, std::make_shared<const StoreView>(std::move(view)));
+  versioned_reader_.set_view(view_);
+  return previous_view;
 }
 
 void DiskShardStore::start_digest(EpochIndex index) {
@@ -253,6 +256,7 @@ void DiskShardStore::poll_events(std::vector<StoreEvent>& events) {
   read_executor_.submit_reads();
   if (has_updates_.load(std::memory_order_acquire)) drain_inbox(events);
   if (cache_) cache_->update_capacity();
+  versioned_reader_.release_expired_versions();
 }
 
 void DiskShardStore::post_to_worker(absl::FunctionRef<void()> update) {
@@ -280,6 +284,7 @@ void DiskShardStore::drain_inbox(std::vector<StoreEvent>& events) {
     if (const auto* installed = std::get_if<SnapshotInstalled>(&event)) {
       started_checkpoint_index_ = installed->checkpoint.index;
       if (cache_) cache_.emplace(context_);
+      versioned_reader_.discard_versions();
       replace_open_buffer({});
       adopt_durable_version();
     }
@@ -291,7 +296,9 @@ void DiskShardStore::drain_inbox(std::vector<StoreEvent>& events) {
   }
   // The tables of a snapshot must not appear before its event.
   if (pending_chunk_count_ == 0) adopt_durable_version();
-  if (inbox.is_garbage_review_due) review_garbage();
+  if (!inbox.is_review_due) return;
+  review_garbage();
+  versioned_reader_.review_activity();
 }
 
 void DiskShardStore::review_garbage() {
@@ -313,8 +320,7 @@ void DiskShardStore::adopt_durable_version() {
   const bool was_backlogged = is_compaction_backlogged_;
   StoreView view{view_->buffers, std::move(version)};
   view.buffers.resize(1 + started_checkpoint_count_ - view.version->flushed_buffer_count);
-  // Freeing buffers and filters takes too long for a worker.
-  context_.maintenance_pool.post_task([old_view = set_view(std::move(view))] {});
+  context_.release_in_background(set_view(std::move(view)));
   serve_waiting_followers();
   // The worker may have tested these conditions earlier in its iteration.
   if (was_backlogged || is_checkpoint_due()) hooks_.wake_worker();

@@ -67,12 +67,12 @@ class DiskShardStore final : public ShardStore {
   struct Inbox {
     std::vector<StoreEvent> events;
     std::vector<QueuedRead> reads;
-    bool is_garbage_review_due = false;
+    bool is_review_due = false;
   };
 
   // A new time-ordered request id is, so it is known to be absent without a cache miss.
   bool is_after_all_requests(std::string_view stored_key) const;
-  ChainList collect_chains(absl::FunctionRef<const BufferedRow*(WriteBuffer&)> find_first_row);
+  void update_read_mode();
   void serve_waiting_followers();
   // Calls `update` with the inbox and the snapshot request locked, then wakes the worker.
   void post_to_worker(absl::FunctionRef<void()> update);
@@ -112,6 +112,7 @@ class DiskShardStore final : public ShardStore {
   KeyEncoder key_encoder_;
   ReadExecutor read_executor_;
   DiskVersionedReader versioned_reader_;
+  ReadMode read_mode_ = ReadMode::kNone;
   std::map<NodeId, SnapshotDemand> waiting_followers_;
   // Chunks whose events have not been polled.
   size_t pending_chunk_count_ = 0;

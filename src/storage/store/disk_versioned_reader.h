@@ -1,38 +1,78 @@
-// The VersionedReader of a DiskShardStore. It retains no versions yet, so every clock is too old.
+// The VersionedReader of a DiskShardStore. journal/row-versions.md explains the design.
 #pragma once
 
-#include <algorithm>
-#include <iterator>
+#include <map>
 
-#include "ports/versioned_reader.h"
+#include "storage/store/item_cache.h"
+#include "storage/store/pinned_rows.h"
+#include "storage/store/read_executor.h"
+#include "storage/store/retained_views.h"
 
 namespace tideline {
 
 class DiskVersionedReader final : public VersionedReader {
  public:
-  void set_checkpoint_clock(uint64_t /*clock*/) override {}
-  uint64_t get_oldest_clock() const override { return kNoReadableClock; }
-  std::optional<Value> read_cached(const RowKey& /*key*/, uint64_t /*clock*/) override {
-    return std::nullopt;
+  // `cache` is the store's. `on_activity_changed` follows each change of is_active.
+  DiskVersionedReader(StoreContext& context, std::shared_ptr<const StoreView> view,
+                      std::optional<ItemCache>& cache, std::function<void()> wake_worker,
+                      std::function<void()> on_activity_changed);
+
+  // True if a read or a scan has arrived recently. The store must then index the items of each new buffer.
+  bool is_active() const { return is_active_; }
+  // The store calls this at a fixed interval.
+  void review_activity();
+  void set_view(std::shared_ptr<const StoreView> view);
+  // The next views hold the rows of a snapshot.
+  void discard_versions();
+  // The store calls this in every iteration.
+  void release_expired_versions() {
+    if (views_.has_earlier_view()) views_.release_views(get_min_unsealed_clock());
   }
-  void start_read(ReadId id, const RowKey& /*key*/, uint64_t /*clock*/) override { refuse_read(id); }
-  void start_scan(ReadId id, const ScanRequest& /*request*/, uint64_t /*clock*/) override { refuse_read(id); }
-  bool create_pin(PinId /*id*/, uint64_t /*min_clock*/) override { return false; }
-  bool seal_pin(PinId /*id*/, uint64_t /*clock*/) override { return false; }
-  void release_pin(PinId /*id*/) override {}
-  void start_page(ReadId id, PinId /*pin*/, const PageRequest& /*request*/) override { refuse_read(id); }
-  void cancel_read(ReadId id) override {
-    std::erase_if(results_, [id](const VersionedResult& result) { return result.id == id; });
-  }
-  void poll_results(std::vector<VersionedResult>& results) override {
-    std::ranges::move(results_, std::back_inserter(results));
-    results_.clear();
-  }
+
+  void set_checkpoint_clock(uint64_t clock) override { views_.reset_clock(clock); }
+  uint64_t get_oldest_clock() const override { return views_.get_oldest_clock(); }
+  std::optional<Value> read_cached(const RowKey& key, uint64_t clock) override;
+  void start_read(ReadId id, const RowKey& key, uint64_t clock) override;
+  void start_scan(ReadId id, const ScanRequest& request, uint64_t clock) override;
+  bool create_pin(PinId id, uint64_t min_clock) override;
+  bool seal_pin(PinId id, uint64_t clock) override;
+  void release_pin(PinId id) override;
+  void start_page(ReadId id, PinId pin, const PageRequest& request) override;
+  void cancel_read(ReadId id) override;
+  void poll_results(std::vector<VersionedResult>& results) override;
 
  private:
-  void refuse_read(ReadId id) { results_.push_back({.id = id, .is_too_old = true}); }
+  uint64_t get_min_unsealed_clock() const;
+  // Records a read. Returns true if the items of all buffers are indexed.
+  bool activate_indexes();
+  // Does a bounded amount of work.
+  void extend_indexes();
+  // Needs the indexes. `read` is a VersionedRead or a RangeScan, without its chains and its view.
+  void queue_read(QueuedRead read);
+  void take_finished_reads(std::vector<VersionedResult>& results);
 
-  std::vector<VersionedResult> results_;
+  StoreContext& context_;
+  std::optional<ItemCache>& cache_;
+  const std::function<void()> wake_worker_;
+  const std::function<void()> on_activity_changed_;
+  RetainedViews views_;
+  // The min_clock of each pin that is not sealed.
+  std::map<PinId, uint64_t> unsealed_pins_;
+  std::map<PinId, std::shared_ptr<PinnedRows>> sealed_pins_;
+
+  bool is_active_ = false;
+  bool has_indexes_ = false;
+  size_t idle_review_count_ = 0;
+  // These wait for the indexes.
+  std::vector<QueuedRead> waiting_reads_;
+  std::vector<ReadId> too_old_read_ids_;
+  KeyEncoder key_encoder_;
+  std::string value_storage_;
+  ReadExecutor read_executor_;
+
+  std::atomic<bool> has_finished_reads_ = false;
+  std::mutex finished_reads_mutex_;
+  std::vector<QueuedRead> finished_reads_;
 };
 
 }  // namespace tideline

@@ -40,7 +40,7 @@ void ItemCache::finish_fill(uint64_t fill_id, std::string_view stored_key,
 }
 
 void ItemCache::update_capacity() {
-  cache_.set_capacity(context_.get_serving_share(context_.budget.row_caches));
+  cache_.set_capacity(context_.get_row_cache_share());
   if (const size_t bytes = cache_.get_memory_bytes(); bytes != reported_bytes_) {
     context_.counters.row_cache_bytes += bytes - std::exchange(reported_bytes_, bytes);
   }

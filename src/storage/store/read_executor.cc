@@ -1,5 +1,7 @@
 #include "storage/store/read_executor.h"
 
+#include "storage/store/pinned_rows.h"
+
 namespace tideline {
 namespace {
 
@@ -10,13 +12,15 @@ constexpr size_t kMaxBatchResultBytes = size_t{1} << 20;
 void ReadExecutor::queue_read(QueuedRead read) {
   read.is_cancelled = std::make_shared<std::atomic<bool>>(false);
   cancellation_flags_[read.id] = read.is_cancelled;
-  (std::holds_alternative<RangeScan>(read.operation) ? queued_scans_ : queued_reads_)
-      .push_back(std::move(read));
+  if (std::holds_alternative<RangeScan>(read.operation)) return queued_scans_.push_back(std::move(read));
+  const bool is_page = std::holds_alternative<std::shared_ptr<PageRead>>(read.operation);
+  (is_page ? queued_pages_ : queued_reads_).push_back(std::move(read));
 }
 
 void ReadExecutor::submit_reads() {
   if (!queued_reads_.empty()) post_batches(queued_reads_, kPointReadTierIndex);
   if (!queued_scans_.empty()) post_batches(queued_scans_, kFirstScanTierIndex);
+  if (!queued_pages_.empty()) post_batches(queued_pages_, kPageTierIndex);
 }
 
 void ReadExecutor::cancel_read(ReadId id) {
@@ -67,6 +71,14 @@ void ReadExecutor::run_batch(std::vector<QueuedRead>& reads, size_t tier_index) 
 }
 
 bool ReadExecutor::run_read(QueuedRead& read, size_t max_scan_work) {
+  if (const auto* page_read = std::get_if<std::shared_ptr<PageRead>>(&read.operation)) {
+    // The worker must not be the last owner of the rows.
+    const std::shared_ptr<PinnedRows> rows = std::move((*page_read)->rows);
+    std::optional<Page>& page = (*page_read)->page;
+    if (!*read.is_cancelled) page = rows->read_page((*page_read)->request);
+    if (page) read.result = std::move(page->entries);
+    return true;
+  }
   if (*read.is_cancelled) return true;
   const Version& version = *read.view->version;
   if (const auto* point_read = std::get_if<PointRead>(&read.operation)) {
@@ -75,6 +87,13 @@ bool ReadExecutor::run_read(QueuedRead& read, size_t max_scan_work) {
     return true;
   }
   ScanBudget budget{max_scan_work, *read.is_cancelled};
+  if (const auto* versioned_read = std::get_if<VersionedRead>(&read.operation)) {
+    std::optional<std::string> value = versioned_read->read_value(version, budget);
+    if (!value) return *read.is_cancelled;
+    read.result = std::move(*value);
+    ++context_.counters.background_read_count;
+    return true;
+  }
   std::optional<std::string> entries = std::get<RangeScan>(read.operation).read_entries(version, budget);
   buffered_visit_count_ += budget.buffered_row_count;
   if (budget.tombstone_count > budget.buffered_row_count)

@@ -7,15 +7,17 @@
 
 namespace tideline {
 
+struct PageRead;
+
 struct QueuedRead {
   ReadId id = 0;
-  std::variant<PointRead, RangeScan> operation;
-  // The view at the time of the call.
+  std::variant<PointRead, VersionedRead, RangeScan, std::shared_ptr<PageRead>> operation;
+  // The view at the time of the call. A page has none.
   std::shared_ptr<const StoreView> view;
   // Nonzero if the result may fill the cache.
   uint64_t fill_id = 0;
   std::shared_ptr<std::atomic<bool>> is_cancelled;
-  // Incomplete if the read was cancelled.
+  // Incomplete if the read was cancelled. For a page, its entries.
   std::string result;
 };
 
@@ -48,6 +50,7 @@ class ReadExecutor {
   };
   static constexpr size_t kPointReadTierIndex = 0;
   static constexpr size_t kFirstScanTierIndex = 1;
+  static constexpr size_t kPageTierIndex = 4;
 
   // Empties `reads`.
   void post_batches(std::vector<QueuedRead>& reads, size_t tier_index);
@@ -57,12 +60,14 @@ class ReadExecutor {
 
   StoreContext& context_;
   const std::function<void(std::vector<QueuedRead>&)> on_finished_;
-  const std::array<Tier, 4> tiers_ = {{{context_.read_pool, 16, 0},
+  const std::array<Tier, 5> tiers_ = {{{context_.read_pool, 16, size_t{1} << 12},
                                        {context_.scan_pool, 16, size_t{1} << 15},
                                        {context_.long_scan_pool, 1, size_t{1} << 19},
-                                       {context_.unlimited_scan_pool, 1, SIZE_MAX}}};
+                                       {context_.unlimited_scan_pool, 1, SIZE_MAX},
+                                       {context_.page_pool, 1, SIZE_MAX}}};
   std::vector<QueuedRead> queued_reads_;
   std::vector<QueuedRead> queued_scans_;
+  std::vector<QueuedRead> queued_pages_;
   // The flags of the reads that are neither cancelled nor acknowledged.
   absl::flat_hash_map<ReadId, std::shared_ptr<std::atomic<bool>>> cancellation_flags_;
   std::atomic<size_t> buffered_visit_count_ = 0;

@@ -103,6 +103,16 @@ Manifest Version::make_manifest() const {
   return manifest;
 }
 
+Version Version::copy_without_filters() const {
+  Version copy = *this;
+  for (std::vector<Run>& family_runs : copy.runs) {
+    for (Run& run : family_runs) {
+      for (RunTable& entry : run.tables) entry.filter = nullptr;
+    }
+  }
+  return copy;
+}
+
 void Version::visit_tables(absl::FunctionRef<void(const std::shared_ptr<Table>&)> visit) const {
   for (const Family family : kFamilies) {
     for (const Run& run : runs[family]) {

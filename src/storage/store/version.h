@@ -21,7 +21,7 @@ struct KeyProbe {
 
 struct RunTable {
   std::shared_ptr<Table> table;
-  // Null unless the store is serving and the filter fits the memory budget.
+  // Null unless the store's ReadMode needs it and the filter fits the memory budget.
   std::shared_ptr<const BloomFilter> filter;
 };
 
@@ -68,6 +68,8 @@ struct Version {
   bool is_backlogged = false;
 
   Manifest make_manifest() const;
+  // A reader that keeps the copy for long then keeps no memory that the node has budgeted for newer tables.
+  Version copy_without_filters() const;
   void visit_tables(absl::FunctionRef<void(const std::shared_ptr<Table>&)> visit) const;
 
   // `hash` is hash_bytes(key) in these three. Only read_value uses the disk.

@@ -87,7 +87,8 @@ class VersionSet::RunBuilder {
   // `older_runs` are those of `family`, and must outlive the builder.
   RunBuilder(VersionSet& versions, Family family, std::span<const Run> older_runs, CompactionPacer* pacer)
       : versions_(versions),
-        writer_(versions.context_, versions.directory_, {family, versions.is_serving_, pacer}) {
+        writer_(versions.context_, versions.directory_,
+                {family, versions.read_mode_ != ReadMode::kNone, pacer}) {
     if (family != kRequestFamily) sampler_.emplace(older_runs, generate_unique_id());
   }
 
@@ -272,12 +273,17 @@ void VersionSet::publish_version(Version version) {
 }
 
 void VersionSet::assign_filters(Version& version) const {
-  size_t available_bytes = is_serving_ ? context_.get_serving_share(context_.budget.filters) : 0;
+  const ReadMode mode = read_mode_;
+  size_t available_bytes = context_.get_filter_share(mode);
   std::vector<std::pair<uint64_t, RunTable*>> tables_by_cost;
   for (const Family family : kFamilies) {
     for (Run& run : version.runs[family]) {
       const uint64_t run_size = run.get_size();
       for (RunTable& entry : run.tables) {
+        if (family == kRequestFamily && mode != ReadMode::kAll) {
+          entry.filter = nullptr;
+          continue;
+        }
         tables_by_cost.emplace_back(estimate_filter_cost(version, family, run_size, entry.table->get_info()),
                                     &entry);
       }
@@ -301,7 +307,7 @@ RunWindow VersionSet::pick_window(const Version& version, Family family) const {
     summaries.push_back({run.get_size(), run.get_first_key(), run.get_last_key()});
   }
   RunWindow window = pick_compaction(summaries, get_tiering_rule(family, jitter_));
-  if (window.run_count == 0 && family == kStampedFamily && is_serving_) {
+  if (window.run_count == 0 && family == kStampedFamily && read_mode_ != ReadMode::kNone) {
     window = pick_compaction(summaries, get_serving_stamped_rule(jitter_));
     // A new leader has many such runs, and must not merge them at full speed.
     window.overdue_run_count = 0;

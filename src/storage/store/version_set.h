@@ -22,7 +22,7 @@ class VersionSet {
 
   // These four do not block.
   std::shared_ptr<const Version> get_version() const;
-  void set_serving(bool is_serving) { is_serving_ = is_serving; }
+  void set_read_mode(ReadMode mode) { read_mode_ = mode; }
   // Reports the use of the store since the last call. Returns true if refresh_version should follow.
   bool record_usage(bool is_idle, uint64_t skipped_tombstone_count);
   const Path& get_directory() const { return directory_; }
@@ -35,7 +35,7 @@ class VersionSet {
   // Replaces everything. `get_table` returns a synced table in the directory for each entry of `manifest`.
   void install_snapshot(const Manifest& manifest,
                         absl::FunctionRef<std::shared_ptr<Table>(const TableInfo&)> get_table);
-  // Loads or releases filters after set_serving, and starts the compactions that are due.
+  // Loads or releases filters after set_read_mode, and starts the compactions that are due.
   void refresh_version();
   // Reads the manifest and the tables from the disk. Passes the size of each read of a table to `on_read`.
   void verify_files(absl::FunctionRef<void(size_t)> on_read) const;
@@ -57,7 +57,7 @@ class VersionSet {
   const Path directory_;
   const size_t jitter_;
   const std::function<void(const Version&)> on_published_;
-  std::atomic<bool> is_serving_ = false;
+  std::atomic<ReadMode> read_mode_ = ReadMode::kNone;
   std::atomic<bool> is_idle_ = false;
   // A scan does not know the family of a tombstone, so each counts for both families of items.
   std::array<std::atomic<uint64_t>, kFamilyCount> skipped_tombstone_counts_{};

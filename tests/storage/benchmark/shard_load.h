@@ -5,6 +5,7 @@
 
 #include <chrono>
 #include <cmath>
+#include <deque>
 #include <random>
 
 #include "base/hash.h"
@@ -17,6 +18,8 @@ struct LoadOptions {
   uint64_t account_count = 625'000;
   bool has_random_ids = false;
   bool has_opaque_entries = false;
+  // Every replica serves a third of the reads and statements, at an earlier clock.
+  bool has_local_reads = false;
 };
 
 class ShardLoad {
@@ -30,6 +33,7 @@ class ShardLoad {
     uint64_t backlogged_count = 0;
     // From start_read or start_scan to the poll that returned the result.
     std::vector<float> read_latencies_ms;
+    uint64_t summed_row_count = 0;
   };
 
   ShardLoad(StoredReplica& replica, bool is_leader, const LoadOptions& options)
@@ -39,6 +43,7 @@ class ShardLoad {
         options_(options),
         random_(std::random_device()()) {
     store_.set_serving(is_leader);
+    reader_.set_checkpoint_clock(0);
   }
 
   // Generates the next accounts of the initial load. Returns false when there are none.
@@ -55,7 +60,11 @@ class ShardLoad {
     for (; count > 0; --count) {
       const uint64_t choice = random_() % 100;
       const uint32_t account = pick_account();
-      if (choice < 2) {
+      if (choice < 20 && options_.has_local_reads) {
+        // A tenth of them read the account that may be a merchant.
+        if (random_() % kReplicaCount == 0)
+          local_reads_.emplace_back(get_partition(random_() % 10 == 0 ? 0 : account), choice < 2);
+      } else if (choice < 2) {
         scanned_partitions_.push_back(get_partition(account));
       } else if (choice < 20) {
         add_row(RowKind::kItem, get_partition(account), "balance", "").is_written = false;
@@ -72,12 +81,16 @@ class ShardLoad {
     if (is_leader_) read_rows();
     for (const Row& row : rows_) {
       if (!row.is_written) continue;
-      store_.write_row(get_key(row), row.kind == RowKind::kItem ? Value::make_integer(row.integer)
-                                                                : Value::make_bytes(get_bytes(row.value)));
+      if (row.kind == RowKind::kItem) {
+        store_.write_row(get_key(row), Value::make_integer(row.integer), {row.clock, row.integer % 1000});
+      } else {
+        store_.write_row(get_key(row), Value::make_bytes(get_bytes(row.value)), {row.clock});
+      }
       ++totals.row_count;
       totals.row_bytes +=
           row.partition.size + row.item.size + (row.kind == RowKind::kItem ? 8 : row.value.size);
     }
+    read_locally();
     const bool has_epoch = std::exchange(log_bytes_, 0) > 0;
     if (has_epoch) log.append_epoch(shard_, {++epoch_index_, 1, std::move(payload_)});
     rows_.clear();
@@ -89,15 +102,25 @@ class ShardLoad {
 
   void start_checkpoint() { store_.start_checkpoint({epoch_index_, std::string(2000, 'm')}); }
 
+  // A leader pins the present clock, and sums all balances page by page.
+  void start_sum() {
+    is_summing_ = is_leader_ && reader_.create_pin(kSumId, clock_) && reader_.seal_pin(kSumId, clock_);
+    if (is_summing_) start_sum_page("");
+  }
+  bool is_summing() const { return is_summing_; }
+
   // Returns false while the store is backlogged.
   bool poll_store() {
     if (store_.is_checkpoint_due()) start_checkpoint();
     store_.poll_events(events_);
-    for (const StoreEvent& event : events_) {
-      const auto latency = get_time_us() - std::get<ReadCompleted>(event).id;
-      totals.read_latencies_ms.push_back(static_cast<float>(latency) / 1000);
-    }
+    for (const StoreEvent& event : events_) record_latency(std::get<ReadCompleted>(event).id);
     events_.clear();
+    reader_.poll_results(results_);
+    for (const VersionedResult& result : results_) {
+      if (result.is_too_old) throw std::runtime_error("a clock or a pin is too old");
+      result.id == kSumId ? continue_sum(result.page) : record_latency(result.id);
+    }
+    results_.clear();
     return !store_.is_backlogged();
   }
 
@@ -105,6 +128,9 @@ class ShardLoad {
 
  private:
   static constexpr size_t kLogBytesPerWrite = 70;
+  static constexpr ReadId kSumId = 1;
+  // The age of the clock of a local read, in calls of apply_work.
+  static constexpr size_t kStalenessTickCount = 300;
   static constexpr size_t kEntryBytes = 50;
   static constexpr uint64_t kSiteAccountCount = 8'000'000;
 
@@ -120,6 +146,7 @@ class ShardLoad {
     Span value;
     uint64_t partition_hash;
     int64_t integer;
+    uint64_t clock;
     bool is_written = true;
   };
 
@@ -198,11 +225,46 @@ class ShardLoad {
       return Span{bytes_.size() - bytes.size(), bytes.size()};
     };
     return rows_.emplace_back(Row{kind, add_bytes(partition), add_bytes(item), add_bytes(value),
-                                  hash_bytes(partition), static_cast<int64_t>(random_() % 1'000'000)});
+                                  hash_bytes(partition), static_cast<int64_t>(random_() % 1'000'000),
+                                  clock_});
   }
   std::string_view get_bytes(Span span) const { return {bytes_.data() + span.offset, span.size}; }
   RowKey get_key(const Row& row) const {
     return {row.kind, get_bytes(row.partition), get_bytes(row.item), row.partition_hash};
+  }
+
+  // The id of a read is its start time, and a serial number.
+  ReadId make_read_id() { return get_time_us() << 12 | (++serial_number_ & 0xFFF); }
+  void record_latency(ReadId id) {
+    totals.read_latencies_ms.push_back(static_cast<float>(get_time_us() - (id >> 12)) / 1000);
+  }
+
+  void start_sum_page(std::string_view cursor) {
+    reader_.start_page(kSumId, kSumId, {.content = PageContent::kSum, .cursor = cursor, .item = "balance"});
+  }
+  void continue_sum(const Page& page) {
+    totals.summed_row_count += page.integer_count;
+    is_summing_ = !page.next_cursor.empty();
+    is_summing_ ? start_sum_page(page.next_cursor) : reader_.release_pin(kSumId);
+  }
+
+  void read_locally() {
+    recent_clocks_.push_back(clock_);
+    if (recent_clocks_.size() > kStalenessTickCount) recent_clocks_.pop_front();
+    const uint64_t clock = recent_clocks_.front();
+    for (const auto& [partition, is_scan] : std::exchange(local_reads_, {})) {
+      const RowKey key{RowKind::kItem, partition, "balance", hash_bytes(partition)};
+      totals.read_count += is_scan ? 0 : 1;
+      if (is_scan) {
+        reader_.start_scan(make_read_id(), make_statement(partition), clock);
+      } else if (!reader_.read_cached(key, clock)) {
+        reader_.start_read(make_read_id(), key, clock);
+      }
+    }
+  }
+
+  static ScanRequest make_statement(std::string_view partition) {
+    return {partition, "h/", "h0", true, 20, size_t{1} << 20};
   }
 
   void read_rows() {
@@ -213,15 +275,16 @@ class ShardLoad {
     for (const Row& row : rows_) {
       if (row.kind == RowKind::kStampedItem) continue;
       ++totals.read_count;
-      if (!store_.read_cached(get_key(row))) store_.start_read(get_time_us(), get_key(row));
+      if (!store_.read_cached(get_key(row))) store_.start_read(make_read_id(), get_key(row));
     }
     for (const std::string& partition : scanned_partitions_) {
-      store_.start_scan(get_time_us(), {partition, "h/", "h0", true, 20, size_t{1} << 20});
+      store_.start_scan(make_read_id(), make_statement(partition));
     }
   }
 
   const ShardId shard_;
   ShardStore& store_;
+  VersionedReader& reader_ = store_.get_versioned_reader();
   const bool is_leader_;
   const LoadOptions options_;
   std::mt19937_64 random_;
@@ -233,7 +296,13 @@ class ShardLoad {
   std::string bytes_;
   std::vector<Row> rows_;
   std::vector<std::string> scanned_partitions_;
+  // Partitions, and whether the read is a statement.
+  std::vector<std::pair<std::string, bool>> local_reads_;
+  std::deque<uint64_t> recent_clocks_;
+  uint64_t serial_number_ = 0;
+  bool is_summing_ = false;
   std::vector<StoreEvent> events_;
+  std::vector<VersionedResult> results_;
 };
 
 }  // namespace tideline

@@ -25,6 +25,7 @@ struct Options {
   size_t shard_rate = 15'625;
   int interval_seconds = 10;
   int interval_count = 3;
+  bool has_sum = false;
   LoadOptions load;
   StorageOptions storage;
 };
@@ -73,7 +74,9 @@ class Benchmark {
     fmt::print("load: {:.0f} rows/s on this node\n", read_totals()["rows"] / get_seconds_since(start_time));
     flush_buffers();
     Totals before = read_totals();
-    for (int interval = 0; interval < options_.interval_count; ++interval) measure_interval();
+    for (int interval = 0; interval < options_.interval_count; ++interval) {
+      measure_interval(options_.has_sum && interval + 1 == options_.interval_count);
+    }
     flush_buffers();
     Totals after = read_totals();
     const auto get_ratio = [&](const char* name) {
@@ -131,13 +134,16 @@ class Benchmark {
   }
 
   // One iteration per millisecond of offered load.
-  void run_transactions(uint16_t worker) {
+  void run_transactions(uint16_t worker, bool has_sum) {
     const Clock::time_point start_time = Clock::now();
+    if (has_sum) std::ranges::for_each(loads_[worker], &ShardLoad::start_sum);
     for (size_t tick = 0; tick < size_t{1000} * options_.interval_seconds; ++tick) {
       std::this_thread::sleep_until(start_time + std::chrono::milliseconds(tick));
       const size_t count = options_.shard_rate * (tick + 1) / 1000 - options_.shard_rate * tick / 1000;
       for (ShardLoad& load : loads_[worker]) load.generate_transactions(count);
       apply_work(worker);
+      if (std::ranges::any_of(loads_[worker], &ShardLoad::is_summing))
+        sum_seconds_[worker] = get_seconds_since(start_time);
     }
   }
 
@@ -158,6 +164,7 @@ class Benchmark {
         totals["transactions"] += static_cast<double>(load.totals.transaction_count) / kReplicaCount;
         totals["rows"] += static_cast<double>(load.totals.row_count);
         totals["row_bytes"] += static_cast<double>(load.totals.row_bytes);
+        totals["summed_rows"] += static_cast<double>(load.totals.summed_row_count);
         totals["reads"] += static_cast<double>(load.totals.read_count);
         totals["backlogged"] += static_cast<double>(load.totals.backlogged_count);
       }
@@ -177,10 +184,10 @@ class Benchmark {
                        latencies[latencies.size() * 99 / 100]);
   }
 
-  void measure_interval() {
+  void measure_interval(bool has_sum) {
     Totals before = read_totals();
     const Clock::time_point start_time = Clock::now();
-    run_workers([this](uint16_t worker) { run_transactions(worker); });
+    run_workers([&](uint16_t worker) { run_transactions(worker, has_sum); });
     Totals after = read_totals();
     const auto get_change = [&](const char* name) { return after[name] - before[name]; };
     const auto get_ratio = [&](const char* name) { return get_change(name) / get_change("transactions"); };
@@ -201,10 +208,15 @@ class Benchmark {
         1e3 * get_change("log_sync_seconds_total") / get_change("log_syncs_total"),
         100 * get_change("store_background_reads_total") / get_change("reads"), take_read_latencies(),
         get_change("backlogged"));
+    if (has_sum) {
+      fmt::print("  sum: {:.0f} rows in {:.2f} s, with {:.2f} s of CPU\n", get_change("summed_rows"),
+                 std::ranges::max(sum_seconds_), get_change("store-page"));
+    }
     rusage usage{};
     getrusage(RUSAGE_SELF, &usage);
     fmt::print("  MiB: peak RSS {}", usage.ru_maxrss >> 10);
-    for (const char* name : {"write_buffer", "row_cache", "filter", "open_table", "table"}) {
+    for (const char* name :
+         {"write_buffer", "retained_version", "row_cache", "filter", "open_table", "table"}) {
       fmt::print(" {} {:.0f}", name, after[fmt::format("store_{}_bytes", name)] / (1 << 20));
     }
     fmt::print("\n");
@@ -216,6 +228,7 @@ class Benchmark {
   std::unique_ptr<NodeStorage> storage_;
   std::array<std::deque<ShardLoad>, kWorkerCount> loads_;
   std::array<double, kWorkerCount> worker_cpu_seconds_{};
+  std::array<double, kWorkerCount> sum_seconds_{};
 };
 
 }  // namespace
@@ -236,6 +249,8 @@ int main(int argument_count, char** arguments) {
   app.add_option("--intervals", options.interval_count);
   app.add_flag("--random-ids", options.load.has_random_ids, "Instead of UUIDv7");
   app.add_flag("--opaque", options.load.has_opaque_entries, "42 random bytes in each history entry");
+  app.add_flag("--local-reads", options.load.has_local_reads, "Read at earlier clocks, on all replicas");
+  app.add_flag("--sum", options.has_sum, "Sum the balances of the leaders during the last interval");
   app.add_option("--memory", options.storage.memory_budget_bytes)->transform(CLI::AsSizeValue(false));
   app.add_option("--log-retention", options.storage.log_retention_bytes)->transform(CLI::AsSizeValue(false));
   CLI11_PARSE(app, argument_count, arguments);

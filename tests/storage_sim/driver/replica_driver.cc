@@ -21,6 +21,7 @@ ReplicaDriver::ReplicaDriver(ClusterState& cluster, NodeId node, const StoredRep
       hooks_(std::move(hooks)),
       log_driver_(state_, log, open_batch, stored.log),
       checker_(state_),
+      version_checker_(state_, checker_),
       snapshot_peer_(state_),
       is_checking_recovery_(state_.random.draw_chance(20)) {
   if (!is_checking_recovery_) return;
@@ -32,6 +33,7 @@ void ReplicaDriver::run_step() {
   Random& random = state_.random;
   const WorkloadSettings& workload = state_.cluster.workload;
   if (is_checking_recovery_) return;
+  version_checker_.run_step();
   if (snapshot_peer_.is_receiving()) {
     if (random.draw_chance(1)) snapshot_peer_.abandon_transfer();
     return;
@@ -111,7 +113,8 @@ bool ReplicaDriver::run_iteration() {
   std::vector<StoreEvent> events;
   state_.store.poll_events(events);
   for (StoreEvent& event : events) handle_event(std::move(event));
-  return !events.empty();
+  const bool has_versioned_result = version_checker_.check_results();
+  return has_versioned_result || !events.empty();
 }
 
 void ReplicaDriver::set_serving(bool is_serving) {
@@ -128,7 +131,7 @@ void ReplicaDriver::apply_epochs() {
       return;
     }
     const CommittedEpoch& committed = state_.history.get_epoch(state_.applied_index + 1);
-    for (const auto& [key, value] : committed.writes) state_.store.write_row(key, value);
+    for (const auto& [key, value, version] : committed.writes) state_.store.write_row(key, value, version);
     ++state_.applied_index;
     state_.record_event("applies epoch {} with {} rows", state_.applied_index, committed.writes.size());
     if (committed.has_digest) checker_.start_digest();
@@ -167,6 +170,7 @@ void ReplicaDriver::handle_event(StoreEvent event) {
       "the snapshot at epoch {} is too old or has wrong metadata", index);
   state_.applied_index = state_.checkpoint_index = index;
   log_driver_.handle_installed_snapshot();
+  version_checker_.handle_new_checkpoint();
   hooks_.on_snapshot_installed(state_.shard, index);
 }
 

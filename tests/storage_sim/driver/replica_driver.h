@@ -4,6 +4,7 @@
 #include "storage_sim/driver/log_driver.h"
 #include "storage_sim/driver/snapshot_peer.h"
 #include "storage_sim/driver/store_checker.h"
+#include "storage_sim/driver/version_checker.h"
 
 namespace tideline::storage_sim {
 
@@ -24,7 +25,10 @@ class ReplicaDriver {
   // The latest time for the next iteration, apart from steps.
   Time get_deadline() const { return snapshot_peer_.get_deadline(); }
   // True if it has applied the whole history, and has checked its rows since.
-  bool is_settled() const { return has_started_final_check_ && checker_.get_pending_count() == 0; }
+  bool is_settled() const {
+    return has_started_final_check_ &&
+           checker_.get_pending_count() + version_checker_.get_pending_count() == 0;
+  }
 
   // Takes random actions.
   void run_step();
@@ -46,6 +50,7 @@ class ReplicaDriver {
   const ReplicaHooks hooks_;
   LogDriver log_driver_;
   StoreChecker checker_;
+  VersionChecker version_checker_;
   SnapshotPeer snapshot_peer_;
   bool is_serving_ = false;
   // The recovered rows are checked before any epoch overwrites them.

@@ -6,16 +6,20 @@ namespace tideline::storage_sim {
 
 void StoreChecker::start_random_read() { start_read(draw_key()); }
 
-void StoreChecker::start_random_scan() {
+void StoreChecker::start_random_scan() { start_scan(draw_scan()); }
+
+ScanRequest StoreChecker::draw_scan() {
   Random& random = replica_.random;
   const RowKey key = draw_key();
   const std::vector<std::string_view> items =
       replica_.history.get_rows().list_items(key, random.draw_element<size_t>({2, 10, 500}));
   const std::string_view end_item = items.empty() ? key.item : items.back();
-  start_scan({key.partition, random.draw_chance(30) ? "" : key.item,
-              random.draw_chance(40) ? "" : draw_neighbor(end_item), random.draw_chance(50),
-              random.draw_element<size_t>({1, 2, 20, kMaxScanLimit}),
-              random.draw_element<size_t>({0, 100, 50'000, kMaxResultBytes})});
+  return {key.partition,
+          random.draw_chance(30) ? "" : key.item,
+          random.draw_chance(40) ? "" : draw_neighbor(end_item),
+          random.draw_chance(50),
+          random.draw_element<size_t>({1, 2, 20, kMaxScanLimit}),
+          random.draw_element<size_t>({0, 100, 50'000, kMaxResultBytes})};
 }
 
 void StoreChecker::start_full_check() {

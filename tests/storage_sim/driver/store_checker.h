@@ -20,6 +20,10 @@ class StoreChecker {
   void start_digest();
   void cancel_random_read();
 
+  // Returns a key that has been written, or one near it.
+  RowKey draw_key();
+  ScanRequest draw_scan();
+
   void check_result(const ReadCompleted& result);
   void check_result(const DigestComputed& result);
   size_t get_pending_count() const { return reads_.size() + digest_indexes_.size(); }
@@ -30,8 +34,6 @@ class StoreChecker {
     std::variant<RowKey, ScanRequest> request;
   };
 
-  // Returns a key that has been written, or one near it.
-  RowKey draw_key();
   std::string_view draw_neighbor(std::string_view name);
   void start_read(const RowKey& key);
   void start_scan(const ScanRequest& request);

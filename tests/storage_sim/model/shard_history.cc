@@ -23,7 +23,8 @@ void ShardHistory::commit_epoch() {
   const EpochIndex index = epochs_.size();
   CommittedEpoch& committed = epochs_.emplace_back(CommittedEpoch{make_epoch(index)});
   generator_.generate_writes(rows_, [&](const RowKey& key, const Value& value) {
-    committed.writes.emplace_back(rows_.add_write(index, key, value), value);
+    const RowKey owned_key = rows_.add_write(index, key, value);
+    committed.writes.push_back({owned_key, value, clocks_.add_write(index, owned_key, value)});
   });
   committed.rows_hash = rows_.get_rows_hash();
   committed.has_digest = random_.draw_chance(1);

@@ -5,13 +5,20 @@
 #include <deque>
 
 #include "ports/log.h"
+#include "storage_sim/model/clock_history.h"
 #include "storage_sim/model/write_generator.h"
 
 namespace tideline::storage_sim {
 
+struct CommittedWrite {
+  RowKey key;
+  Value value;
+  RowVersion version;
+};
+
 struct CommittedEpoch {
   Epoch epoch;
-  std::vector<std::pair<RowKey, Value>> writes;
+  std::vector<CommittedWrite> writes;
   // RowHistory::get_rows_hash after the writes.
   uint64_t rows_hash = 0;
   // Every replica computes a digest after it.
@@ -26,6 +33,7 @@ class ShardHistory {
   // Index 0 is the empty shard.
   const CommittedEpoch& get_epoch(EpochIndex index) const { return epochs_.at(index); }
   const RowHistory& get_rows() const { return rows_; }
+  const ClockHistory& get_clocks() const { return clocks_; }
   std::string get_checkpoint_metadata(EpochIndex index) const;
 
   void commit_epoch();
@@ -47,6 +55,7 @@ class ShardHistory {
   const size_t max_payload_bytes_;
   WriteGenerator generator_;
   RowHistory rows_;
+  ClockHistory clocks_{random_};
   std::deque<CommittedEpoch> epochs_{1};
   // Every epoch has a term of its own.
   std::map<Term, Epoch> epochs_by_term_;

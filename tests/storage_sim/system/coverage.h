@@ -36,6 +36,13 @@
   X(cancelled_reads, "Pending reads and scans that were cancelled")                                \
   X(scans, "Scans")                                                                                \
   X(limited_scans, "Scans that stopped at max_entries or max_bytes")                               \
+  X(cached_clock_reads, "Reads at a clock answered from memory")                                   \
+  X(background_clock_reads, "Reads at a clock answered by another thread")                         \
+  X(unlogged_values, "Reads of a total of deltas that the log does not have")                      \
+  X(clock_scans, "Scans at a clock")                                                               \
+  X(too_old_reads, "Reads and scans at a clock that was no longer retained")                       \
+  X(continued_pages, "Pages with entries that started at a cursor")                                \
+  X(pages_after_snapshot, "Pages of a pin that preceded an installed snapshot")                    \
   X(equal_digests, "Digests compared with another of the same rows")                               \
   X(largest_values, "Values of kMaxValueBytes that were read back")                                \
   X(largest_keys, "Rows with kMaxPartitionBytes and kMaxItemBytes that were read back")
