@@ -188,6 +188,8 @@ took 21 ms at the median, where the front end alone had needed under 2 ms on a q
 |---|---|
 | 100 deposits/s beside the bulk loader, three runs | No refusal; p50 80 to 94 ms, p99 290 to 303 ms |
 | `site-rejoin` of the quarter-size cluster at 60,000/s, one run | The other sites abandoned nothing. The returning site had 133,000 sends refused within 2 s. |
+| The full cluster at 250,000/s, one run at a load average of 29 to 35 | The same, with 1,404 sends refused and resent at one other site, and 611,000 at the returning one. |
+| The same at 60 to 79, before the next section's change | Every site had refusals even before the fault, and the others abandoned 7,000 to 30,000 each. |
 
 A 20,000-put transaction is never interrupted, and a deposit needs several iterations. It used to share its first one with a large transaction, so its epoch
 left only after that had executed. Now a send that exceeds a whole iteration's budget is postponed once if others have started. In three simultaneous pairs of runs, the

@@ -113,3 +113,34 @@ alternating runs of `tideline bench operations --workers 2 --shards 10`:
 The profile of a remote put is flat. All user-space copies are 16%, socket calls 12%, context switches and wakeups 12%, page
 faults 7%, checksums and the digest 7%, the log's system calls 6% and XOR parity 5%. The transport's thread has 43%, for about 2,300
 datagrams that it sends and receives. Of a get, copies are 10%, and the TCP send is 8%.
+
+## Closer to 256 MiB
+
+The guess was that prepared writes caused the rest. Charging them, and the pieces and results that a decider holds, left the peak of
+`SustainedLoadMemoryTest` with `run_load(20, 20)` (40 writes and 160 reads of 8 MiB) at 294 MiB. A temporary record of the call stack of each large block showed no single cause:
+
+| At the peak of one node | MiB of capacity |
+|---|---|
+| Results in packets. A packet was charged only when the next message followed it, and the loopback buffer doubled. | 31 to 54 |
+| Values that pieces had loaded, and completed reads | 28 to 50 |
+| Open records, and their copies in the metadata of checkpoints | Up to 38 |
+| Two largest items in each of the other stages | 15 each |
+
+The last line is the pool's rule: a holder counts with at most half of the limit, so two holders can each exceed a pool of 4 MiB by 8 MiB.
+
+| Change, each on top of the last | Highest node in each run, in MiB | Load average |
+|---|---|---|
+| Prepared writes are charged | 294, 292, 292, 308 | 45 to 62 |
+| A large packet is charged when it is written | 286, 289, 280, 292 | 63 to 76 |
+| Storage gets 32 instead of 48 MiB, and the heap keeps 2 MiB | 248, 272 | 91 |
+| No holder adds anything to a full pool (not kept) | 215, 237 | 91 |
+| **Instead, no holder adds an item over 2 MiB to a full pool; the heap keeps 4 MiB** | 233, 239, 227, 218 | 72 |
+| The same on a quieter machine, with the rule left out for retained results | 217, 258, 256, 294 | 29 |
+
+The stricter rule would let one stalled shard block all requests over 4 KiB. The kept one blocks only those over 2 MiB, and only at budgets whose pools one
+transaction fills. It costs throughput at 256 MiB: 20 to 43 writes and 18 to 26 reads committed per run, against 26 to 86 and 28 to 62 before.
+
+A limit on the bytes in the heap of large blocks would see every copy. It was not built, because a checkpoint's metadata stays in that heap until
+the shard's next checkpoint, and could block large transactions for good. That metadata and the loaded values are still in no pool, and the mixed load still
+exceeds the budget on the node that leads the reads. A busy machine hid that at first, because its clients offered less. The next step is to
+charge loaded values to the leaders' pool, and to start no further load while it is full.

@@ -46,15 +46,19 @@ class MemoryBudgetTest : public testing::Test {
   void SetUp() override {
     if (TIDELINE_HAS_SANITIZER) GTEST_SKIP() << "a sanitizer's memory is not part of the budget";
     cluster_ = LocalCluster::start_temporary({.program = TIDELINE_PROGRAM,
-                                              .shard_count = 10,
+                                              .shard_count = get_shard_count(),
                                               .worker_threads = 2,
                                               .frontend_threads = 1,
                                               .memory_budget_bytes = kBudgetBytes});
   }
 
+  virtual int get_shard_count() const { return 10; }
+
   void TearDown() override {
     for (NodeId node = 0; cluster_ != nullptr && node < kNodeCount; ++node) {
       const auto usage = bench::read_process_usage(cluster_->find_node_pid(node).value());
+      RecordProperty(fmt::format("peak_mebibytes_{}", node),
+                     static_cast<int>(usage.value().peak_memory_bytes >> 20));
       EXPECT_LE(usage.value().peak_memory_bytes >> 20, kBudgetBytes >> 20) << "MiB on node " << node;
     }
   }
@@ -130,6 +134,56 @@ TEST_F(MemoryBudgetTest, RequestLargerThanTheBudgetIsRefused) {
   EXPECT_EQ(status.error_code(), grpc::StatusCode::RESOURCE_EXHAUSTED) << status.error_message();
   commit_transaction(0, make_put("virginia/1", "value"));
 }
+
+// Clients resend without pause for some seconds, so that the pools stay full.
+class SustainedLoadMemoryTest : public MemoryBudgetTest {
+ protected:
+  int get_shard_count() const override { return 64; }
+
+  // Runs `writer_count` streams with two cross-shard writes each, and `reader_count` streams with eight reads
+  // each.
+  void run_load(int writer_count, int reader_count) {
+    for (int reader = 0; reader < std::min(reader_count, kRowCount); ++reader)
+      commit_transaction(0, make_largest_write(fmt::format("virginia/read-{}", reader)));
+    const auto deadline = std::chrono::steady_clock::now() + std::chrono::seconds(5);
+    run_clients(writer_count + reader_count, [&](int client) {
+      v1::ExecuteBatch batch;
+      const bool is_writer = client < writer_count;
+      for (int index = 0; index < (is_writer ? 1 : 8); ++index) {
+        v1::Transaction& transaction = *batch.add_transactions() =
+            is_writer ? make_largest_write(fmt::format("write-{}", client))
+                      : make_largest_read(fmt::format("virginia/read-{}", index));
+        transaction.set_tag(index);
+        for (int row = 0; is_writer && row < kRowCount; ++row)
+          transaction.mutable_operations(row)->set_partition(fmt::format("write-{}-{}", client, row));
+      }
+      const auto channel = connect_to_node(client % kNodeCount);
+      std::mt19937 random(client);
+      for (int round = 0; std::chrono::steady_clock::now() < deadline; ++round) {
+        TestStream stream(channel);
+        for (int index = 0; index < (is_writer ? 2 : 1); ++index) {
+          batch.mutable_transactions(0)->set_request_id(fmt::format("{}-{}", round, index));
+          batch.mutable_transactions(0)->set_tag(index);
+          stream.write_batch(batch);
+        }
+        stream.finish_call();
+        for (const auto& [tag, answers] : stream.answers)
+          (is_writer ? write_count_ : read_count_) += answers.back().outcome() == v1::COMMITTED;
+        std::this_thread::sleep_for(std::chrono::milliseconds(50 + random() % 150));
+      }
+    });
+    RecordProperty("write_count", write_count_);
+    RecordProperty("read_count", read_count_);
+    EXPECT_GT(write_count_ + read_count_, 0);
+  }
+
+ private:
+  std::atomic<int> write_count_ = 0;
+  std::atomic<int> read_count_ = 0;
+};
+
+TEST_F(SustainedLoadMemoryTest, CrossShardWrites) { run_load(20, 0); }
+TEST_F(SustainedLoadMemoryTest, Reads) { run_load(0, 20); }
 
 }  // namespace
 }  // namespace tideline

@@ -75,7 +75,9 @@ class Admission {
   // Admits the effects and results of the origin's piece, which can be much larger than the piece.
   Cause admit_transaction_output(const Piece& piece, const Evaluation& evaluation, NodeId gateway) {
     const bool has_large_results = evaluation.verdict.results.size() > kSmallOutputBytes;
-    if (has_large_results && !context_.outbox.has_capacity(gateway, Lane::kControl))
+    if (has_large_results &&
+        !(context_.outbox.has_capacity(gateway, Lane::kControl) &&
+          context_.memory.control_packets.allows_item(evaluation.verdict.results.size())))
       return Cause::kResultMemory;
     return admit_output(piece, evaluation);
   }
@@ -122,7 +124,8 @@ class Admission {
   Cause reserve_bytes(size_t byte_count, bool has_begun) {
     const size_t backlog_bytes = get_backlog_bytes();
     if (backlog_bytes + byte_count <= guaranteed_bytes_) return Cause::kNone;
-    if (has_begun ? pool_.is_full(kPieceMarginBytes) : !pool_.has_capacity(shard_))
+    if (has_begun ? pool_.is_full(kPieceMarginBytes)
+                  : !(pool_.has_capacity(shard_) && pool_.allows_item(byte_count)))
       return Cause::kWriteMemory;
     charge_.set_bytes(backlog_bytes + kCopyCount * byte_count);
     return Cause::kNone;
