@@ -8,6 +8,7 @@
 #include "tideline/interactive.h"
 #include "tideline/options.h"
 #include "tideline/result.h"
+#include "tideline/snapshot.h"
 #include "tideline/transaction.h"
 
 namespace tideline::client {
@@ -61,6 +62,11 @@ class Client {
   // the final result has the exception's message, and is kAborted, or kRejected with a request id.
   void transact_async(AsyncTransactionBody body, Callbacks callbacks, const RequestOptions& options = {},
                       std::function<void(std::exception_ptr)> on_exception = {});
+
+  // Pins a snapshot of all shards that has everything confirmed before the call. `timeout` applies to this
+  // call and to each page that the snapshot reads. Throws SnapshotError. The snapshot must not outlive the
+  // client.
+  Snapshot pin_snapshot(std::optional<std::chrono::milliseconds> timeout = {});
 
   // Runs `task` on the client's thread at `time`, or under load up to ClientOptions::batch_interval later.
   // The rules of callbacks apply to it. What it submits is sent at once, without a switch of threads. A task

@@ -45,6 +45,17 @@ struct ClientOptions {
   std::function<void(Cause)> on_failed_send;
 };
 
+// A snapshot read sees the confirmed transactions up to one point of the serial order. It may have only gets,
+// scans and checks, takes no locks, and succeeds as Outcome::kSnapshot.
+enum class ReadMode : uint8_t {
+  // Strictly serializable. It is not a snapshot read.
+  kStrict,
+  // A snapshot of the nearest copies, which may lack recent commits.
+  kLocal,
+  // A snapshot with everything that was confirmed before the request.
+  kFresh,
+};
+
 struct RequestOptions {
   // At most 255 bytes, copied by the call. Empty means that the library generates one. Choose an id that
   // survives a crash of the application if the application repeats the request after a crash.
@@ -57,6 +68,12 @@ struct RequestOptions {
   // Empty means the lowest partition with a negative add, or else the lowest written one. Set it if a retry
   // may debit another partition.
   std::string_view id_partition;
+  // This and the following apply only to Client::execute, submit and try_submit.
+  ReadMode read_mode = ReadMode::kStrict;
+  // A Result::token, copied by the call. The snapshot then has all that the token's request wrote or saw.
+  std::string_view token;
+  // ReadMode::kLocal: the snapshot is at most this much older than the request. The default is 2 s.
+  std::optional<std::chrono::milliseconds> max_staleness;
 };
 
 // Callbacks run on the client's thread, one at a time. They may submit requests, but must not block, throw

@@ -27,6 +27,8 @@ enum class Outcome : uint8_t {
   // The request id is stored with different operations. This request had no effect, but the one that owns the
   // id may have committed: see Result::stored_result.
   kIdConflict,
+  // A snapshot read has its results, which may lack recent commits.
+  kSnapshot,
 };
 
 enum class RejectReason : uint8_t {
@@ -35,9 +37,9 @@ enum class RejectReason : uint8_t {
   kBelowMin,
   kAboveMax,
   kOverflow,
-  // An add with must_exist found no value.
+  // An add with must_exist or an expression found no value.
   kMissingKey,
-  // An add found bytes, or an append found an integer.
+  // An add or an expression found bytes, or an append found an integer.
   kWrongType,
   kValueTooLarge,
   kResultTooLarge,
@@ -69,6 +71,11 @@ enum class Cause : uint8_t {
   kSendTimeout,
   kNodeStopping,
   kCancelled,
+  kTooStale,
+  kTokenTimeout,
+  kNoReplica,
+  kSnapshotExpired,
+  kSnapshotMemory,
 };
 
 // The data that one get or scan returned.
@@ -103,7 +110,7 @@ struct [[nodiscard]] Result {
   // A partition that stores `request_id`, for Client::look_up. It is empty if `request_id` is.
   std::string id_partition;
 
-  // kCommitted: one element for each get and scan, sorted by operation index.
+  // kCommitted and kSnapshot: one element for each get and scan, sorted by operation index.
   std::vector<ReadResult> reads;
   // kCommitted, final answers of writing transactions: the 14 bytes that put_stamped appended to its prefix,
   // before the operation index (2 bytes, big-endian).
@@ -129,14 +136,20 @@ struct [[nodiscard]] Result {
   std::chrono::milliseconds retry_after{0};
   // kIdConflict: the result (kCommitted or kRejected) of the request that owns the id.
   std::shared_ptr<const Result> stored_result;
+  // Final results that are kCommitted, kRejected, kIdConflict or kSnapshot: a value for
+  // RequestOptions::token. The greater of two tokens covers the other.
+  std::string token;
+  // Only class Snapshot requests this: the serialized tideline.v1.Page.
+  std::string encoded_page;
 
-  // Both are false for kUnknown and kIdConflict, so neither is the negation of the other.
+  // Both are false for kUnknown, kIdConflict and kSnapshot, so neither is the negation of the other.
   bool is_committed() const { return outcome == Outcome::kCommitted; }
   bool is_failed() const {
     return outcome == Outcome::kRejected || outcome == Outcome::kAborted || outcome == Outcome::kInvalid;
   }
+  bool is_snapshot() const { return outcome == Outcome::kSnapshot; }
   // Return the data of the get, or of the scan, at `operation_index`. They throw std::out_of_range if the
-  // operation is of another kind or the transaction did not commit.
+  // operation is of another kind or the outcome is neither kCommitted nor kSnapshot.
   const Value& get_value(size_t operation_index) const;
   const std::vector<Row>& get_rows(size_t operation_index) const;
   // Returns one line such as "rejected: operation 0: result below min".

@@ -7,6 +7,7 @@
 #include <string>
 #include <string_view>
 
+#include "tideline/expression.h"
 #include "tideline/value.h"
 
 namespace tideline::client {
@@ -16,6 +17,13 @@ struct AddOptions {
   std::optional<int64_t> min;
   std::optional<int64_t> max;
   // Rejects the transaction if the key is absent. Otherwise an absent key counts as 0.
+  bool must_exist = false;
+};
+
+// AddOptions for an add with expressions.
+struct ComputedAddOptions {
+  std::optional<Expression> min;
+  std::optional<Expression> max;
   bool must_exist = false;
 };
 
@@ -59,7 +67,23 @@ class Transaction {
   Transaction& check_range(std::string_view partition, const ScanRange& range,
                            std::span<const Row> expected_rows);
 
-  // Appends all operations of `other`, which must be another object.
+  // Like get, but returns a handle for the expressions of later operations. An operation may use the gets of
+  // its own partition, and those of one other partition, which is the same for the whole transaction.
+  ReadHandle read(std::string_view partition, std::string_view item);
+  Transaction& put_integer(std::string_view partition, std::string_view item, const Expression& integer);
+  Transaction& put_stamped_integer(std::string_view partition, std::string_view item_prefix,
+                                   const Expression& integer);
+  Transaction& add(std::string_view partition, std::string_view item, const Expression& amount,
+                   const ComputedAddOptions& options = {});
+  Transaction& check_equals(std::string_view partition, std::string_view item, const Expression& expected);
+  // Rejects the transaction if `condition` is 0. It is evaluated in `partition`.
+  Transaction& check(std::string_view partition, const Expression& condition);
+  // Skips the last operation, a write or a check without a guard, if `guard` is 0. Throws std::logic_error if
+  // there is no operation.
+  Transaction& only_if(const Expression& guard);
+
+  // Appends all operations of `other`, which must be another object. Their expressions keep referring to its
+  // gets.
   Transaction& extend(const Transaction& other);
   // Removes all operations and keeps the capacity.
   void clear();
@@ -76,9 +100,11 @@ class Transaction {
 
   std::string encoded_operations_;
   size_t operation_count_ = 0;
+  size_t last_operation_offset_ = 0;
   size_t id_partition_offset_ = 0;
   size_t id_partition_size_ = 0;
   bool has_writes_ = false;
+  bool has_expressions_ = false;
 };
 
 }  // namespace tideline::client

@@ -24,9 +24,12 @@ struct AnswerView {
   uint64_t tag = 0;
   uint64_t age = 0;
   std::string_view stamp;
+  std::string_view token;
   std::string_view error_message;
   // A serialized v1::Answer.
   std::string_view stored_answer;
+  // A serialized v1::Page.
+  std::string_view page;
   // The range of this answer's results in its AnswerBatch.
   uint32_t first_result = 0;
   uint32_t result_count = 0;
@@ -40,6 +43,11 @@ struct AnswerView {
   bool is_duplicate = false;
 
   bool is_executed() const { return outcome == v1::COMMITTED || outcome == v1::REJECTED; }
+  // The outcome must be COMMITTED, REJECTED or SNAPSHOT.
+  Outcome get_result_outcome() const {
+    if (outcome == v1::COMMITTED) return Outcome::kCommitted;
+    return outcome == v1::SNAPSHOT ? Outcome::kSnapshot : Outcome::kRejected;
+  }
 };
 
 // Reuses its memory from one batch to the next.

@@ -4,6 +4,7 @@
 #include "client/completion_flag.h"
 #include "client/dispatcher.h"
 #include "client/operation_encoder.h"
+#include "client/snapshot_pin.h"
 
 namespace tideline::client {
 namespace {
@@ -94,6 +95,11 @@ void Client::submit_look_up(std::string_view partition, std::string_view request
   Submission submission = dispatcher_->make_submission(RequestKind::kLookUp, options);
   submission.request_id = request_id;
   dispatcher_->submit_request(make_look_up(partition, request_id), submission, std::move(callbacks));
+}
+
+Snapshot Client::pin_snapshot(std::optional<std::chrono::milliseconds> timeout) {
+  const Result pin = execute({}, {.timeout = timeout, .read_mode = ReadMode::kFresh});
+  return Snapshot(SnapshotPin::hold_pin(*dispatcher_, pin, timeout));
 }
 
 void Client::schedule_task(std::chrono::steady_clock::time_point time, std::function<void()> task) {

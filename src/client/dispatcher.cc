@@ -54,8 +54,17 @@ void Dispatcher::stop_thread() {
 }
 
 Submission Dispatcher::make_submission(RequestKind kind, const RequestOptions& options) const {
-  return {kind, options.request_id, get_deadline(options.timeout.value_or(default_timeout_)),
-          options.allow_resend, options.id_partition};
+  Submission submission{kind, options.request_id, get_deadline(options.timeout.value_or(default_timeout_)),
+                        options.allow_resend, options.id_partition};
+  if (kind != RequestKind::kTransaction) return submission;
+  static_assert(static_cast<int>(ReadMode::kFresh) == v1::ReadOptions::FRESH);
+  submission.read_mode = static_cast<v1::ReadOptions::Mode>(options.read_mode);
+  submission.token = options.token;
+  // On the wire, 0 selects the default.
+  if (options.max_staleness)
+    submission.max_staleness_ms =
+        static_cast<uint32_t>(std::clamp<int64_t>(options.max_staleness->count(), 1, UINT32_MAX));
+  return submission;
 }
 
 bool Dispatcher::submit_request(const Transaction& transaction, const Submission& submission,

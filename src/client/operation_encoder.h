@@ -19,6 +19,7 @@ class OperationEncoder {
       fields.put_unsigned(v1::Operation::kKindFieldNumber, kind);
       fields.put_length(v1::Operation::kPartitionFieldNumber, partition.size());
     };
+    transaction.last_operation_offset_ = transaction.encoded_operations_.size();
     const size_t size = rpc::append_message(transaction.encoded_operations_,
                                             v1::Transaction::kOperationsFieldNumber, [&](auto& fields) {
                                               put_prefix(fields);
@@ -38,6 +39,29 @@ class OperationEncoder {
   static Transaction& append_operation(Transaction& transaction, v1::Operation::Kind kind,
                                        std::string_view partition, std::string_view item) {
     return append_operation(transaction, kind, partition, item, [](auto& /*fields*/) {});
+  }
+
+  // For an operation whose only argument is `expression`.
+  static Transaction& append_computed(Transaction& transaction, v1::Operation::Kind kind,
+                                      std::string_view partition, std::string_view item, int field_number,
+                                      const Expression& expression) {
+    transaction.has_expressions_ = true;
+    return append_operation(transaction, kind, partition, item, [&](auto& fields) {
+      fields.put_bytes(field_number, expression.get_encoded_message());
+    });
+  }
+
+  static Transaction& append_message(Transaction& transaction, v1::Operation operation) {
+    const v1::Operation::Kind kind = operation.kind();
+    const std::string partition = operation.partition();
+    const std::string item = operation.item();
+    operation.clear_kind();
+    operation.clear_partition();
+    operation.clear_item();
+    const std::string arguments = operation.SerializeAsString();
+    transaction.has_expressions_ = true;
+    return append_operation(transaction, kind, partition, item,
+                            [&](auto& fields) { fields.put_raw(arguments); });
   }
 };
 

@@ -12,6 +12,17 @@ constexpr size_t kMaxEncodedBytes = (size_t{16} << 20) - 2048;
 // Smaller operations are copied into the batch, which costs less than another slice.
 constexpr size_t kMinSharedBytes = size_t{8} << 10;
 
+void put_read_options(auto& transaction_fields, const Submission& submission) {
+  if (!submission.has_read_options()) return;
+  transaction_fields.put_message(v1::Transaction::kReadOptionsFieldNumber, [&](auto& fields) {
+    fields.put_nonzero(v1::ReadOptions::kModeFieldNumber, submission.read_mode);
+    fields.put_nonzero(v1::ReadOptions::kMaxStalenessMsFieldNumber, submission.max_staleness_ms);
+    if (!submission.token.empty()) fields.put_bytes(v1::ReadOptions::kTokenFieldNumber, submission.token);
+    if (!submission.page_query.empty())
+      fields.put_bytes(v1::ReadOptions::kPageFieldNumber, submission.page_query);
+  });
+}
+
 }  // namespace
 
 void Request::assign_submission(const Transaction& transaction, const Submission& submission,
@@ -32,7 +43,8 @@ void Request::assign_submission(const Transaction& transaction, const Submission
   has_id_partition = !id_partition.empty();
   discards_rejection = submission.discards_rejection;
   request_id_size_ = request_id.size();
-  operations_size_ = operations.size();
+  operations_size_ =
+      operations.size() + rpc::get_message_size([&](auto& fields) { put_read_options(fields, submission); });
   id_partition_offset_ = static_cast<uint32_t>(request_id.size());
   id_partition_size_ = static_cast<uint32_t>(id_partition.size());
   if (!has_id_partition && !request_id.empty()) {
@@ -40,13 +52,15 @@ void Request::assign_submission(const Transaction& transaction, const Submission
     id_partition_offset_ += static_cast<uint32_t>(first_partition.data() - operations.data());
     id_partition_size_ = static_cast<uint32_t>(first_partition.size());
   }
-  if (const size_t size = request_id.size() + id_partition.size() + operations.size();
+  if (const size_t size = request_id.size() + id_partition.size() + operations_size_;
       size > inline_bytes_.size()) {
     heap_bytes_ = std::make_unique<grpc::Slice>(size);
   }
   char* bytes = const_cast<char*>(get_bytes());
   for (const std::string_view part : {request_id, id_partition, operations})
     bytes = std::copy(part.begin(), part.end(), bytes);
+  rpc::FieldWriter writer{{reinterpret_cast<uint8_t*>(bytes)}};
+  put_read_options(writer, submission);
 
   callbacks = std::move(new_callbacks);
   allow_resend = submission.allow_resend;
@@ -115,6 +129,8 @@ void Request::fill_result(Result& result, Outcome outcome, std::string_view mess
   result.outcome = outcome;
   result.reads.clear();
   result.stamp.clear();
+  result.token.clear();
+  result.encoded_page.clear();
   result.is_duplicate = false;
   result.failed_operation = 0;
   result.reject_reason = RejectReason::kNone;
@@ -126,9 +142,11 @@ void Request::fill_result(Result& result, Outcome outcome, std::string_view mess
 }
 
 void Request::fill_result(Result& result, const AnswerBatch& batch, const AnswerView& answer) const {
-  result.outcome = answer.outcome == v1::COMMITTED ? Outcome::kCommitted : Outcome::kRejected;
+  result.outcome = answer.get_result_outcome();
   batch.copy_reads(answer, result.reads);
   assign_bytes(result.stamp, answer.stamp);
+  assign_bytes(result.token, answer.token);
+  assign_bytes(result.encoded_page, answer.page);
   result.is_duplicate = answer.is_duplicate;
   result.failed_operation = answer.failed_operation;
   result.reject_reason = answer.reject_reason;
@@ -145,6 +163,7 @@ std::shared_ptr<const Result> Request::decode_stored_result(const AnswerView& co
   auto result = std::make_shared<Result>();
   fill_result(*result, batch, batch.get_answers()[0]);
   result->is_duplicate = true;
+  result->token = conflict.token;
   return result;
 }
 

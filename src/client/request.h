@@ -23,6 +23,8 @@ enum class RequestKind : uint8_t {
   kProvisionalRead,
   // A transaction that commits without a send if it has no operations.
   kInteractiveCommit,
+  // A read of a pinned snapshot, which is not resent once that has expired.
+  kPinnedRead,
 };
 
 struct Submission {
@@ -36,6 +38,15 @@ struct Submission {
   bool discards_rejection = false;
   // The minimum time before the first send.
   Clock::duration delay{};
+  // The fields of v1::ReadOptions. `page_query` is serialized.
+  v1::ReadOptions::Mode read_mode = v1::ReadOptions::STRICT;
+  uint32_t max_staleness_ms = 0;
+  std::string_view token;
+  std::string_view page_query;
+
+  bool has_read_options() const {
+    return read_mode != v1::ReadOptions::STRICT || max_staleness_ms != 0 || !token.empty();
+  }
 };
 
 // Objects are reused, and a typical request allocates nothing. An answer touches only the first
@@ -75,7 +86,7 @@ class alignas(64) Request {
   void release_memory() { heap_bytes_.reset(); }
   uint32_t get_index() const { return static_cast<uint32_t>(tag); }
   void advance_tag() { tag += uint64_t{1} << 32; }
-  // The size of the encoded operations.
+  // The size of the encoded operations and read options.
   size_t get_size() const { return operations_size_; }
   bool exceeds_size_limit() const;
   // Returns why the request cannot be sent without breaking the stream. It must exceed a size limit.
@@ -87,13 +98,13 @@ class alignas(64) Request {
   void append_send(rpc::MessageBuffer& batch) const;
   // These overwrite every field of `result`.
   void fill_result(Result& result, Outcome outcome, std::string_view message) const;
-  // `answer` is COMMITTED or REJECTED.
+  // `answer` is COMMITTED, REJECTED or SNAPSHOT.
   void fill_result(Result& result, const AnswerBatch& batch, const AnswerView& answer) const;
   // Returns the result in the stored_answer of an ID_CONFLICT, or null if it has none.
   std::shared_ptr<const Result> decode_stored_result(const AnswerView& conflict) const;
 
  private:
-  // The request id, the submission's id_partition, and then the encoded operations.
+  // The request id, the submission's id_partition, and then the encoded operations and read options.
   const char* get_bytes() const {
     return heap_bytes_ ? rpc::view_slice(*heap_bytes_).data() : inline_bytes_.data();
   }

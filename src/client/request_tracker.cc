@@ -15,6 +15,7 @@ constexpr size_t kPrefetchCount = 32;
 constexpr size_t kMaxBatchRequestCount = 65'536;
 constexpr auto kMinExpiryInterval = std::chrono::milliseconds(10);
 
+// A snapshot is none, because a node that is cut off from the other sites can still serve local reads.
 bool is_confirmation(const AnswerView& answer) {
   return !answer.is_provisional && (answer.is_executed() || answer.outcome == v1::NOT_FOUND);
 }
@@ -168,6 +169,7 @@ void RequestTracker::handle_final_answer(Request& request, const AnswerBatch& ba
   switch (answer.outcome) {
     case v1::COMMITTED:
     case v1::REJECTED:
+    case v1::SNAPSHOT:
       resend_budget_.record_confirmation();
       return end_request(request, batch, answer);
     case v1::NOT_FOUND:
@@ -177,6 +179,7 @@ void RequestTracker::handle_final_answer(Request& request, const AnswerBatch& ba
       request.fill_result(result_, Outcome::kIdConflict,
                           "the request id is stored with different operations");
       result_.stored_result = request.decode_stored_result(answer);
+      result_.token = answer.token;
       return deliver_result(request);
     case v1::INVALID:
       return end_request(request, Outcome::kInvalid, answer.error_message);
@@ -193,6 +196,8 @@ void RequestTracker::handle_abort(Request& request, const AnswerView& answer, Cl
   request.retry_after_ms = answer.retry_after_ms;
   if (answer.age != 0) request.age = answer.age;
   if (on_abort_) on_abort_(answer.abort_reason);
+  if (answer.cause == Cause::kSnapshotExpired && request.kind == RequestKind::kPinnedRead)
+    return end_unsettled(request, "the pinned snapshot has expired");
   if (answer.abort_reason == AbortReason::kOverloaded) {
     ++request.counts.refusal_count;
     // A request that may have taken effect is always resent, because only that settles it.
@@ -254,8 +259,7 @@ void RequestTracker::end_request(Request& request, Outcome outcome, std::string_
 }
 
 void RequestTracker::end_request(Request& request, const AnswerBatch& batch, const AnswerView& answer) {
-  const Outcome outcome = answer.outcome == v1::COMMITTED ? Outcome::kCommitted : Outcome::kRejected;
-  if (request.provisional_outcome != outcome) withdraw_provisional_answer(request);
+  if (request.provisional_outcome != answer.get_result_outcome()) withdraw_provisional_answer(request);
   request.fill_result(result_, batch, answer);
   deliver_result(request);
 }

@@ -51,6 +51,8 @@ std::string_view to_string(Outcome outcome) {
       return "invalid";
     case Outcome::kIdConflict:
       return "id conflict";
+    case Outcome::kSnapshot:
+      return "snapshot";
     default:
       return "unknown";
   }
@@ -97,8 +99,8 @@ std::string_view to_string(AbortReason reason) {
 }
 
 std::string to_string(Cause cause) {
-  static_assert(static_cast<int>(Cause::kCancelled) == v1::Cause_MAX);
-  if (cause > Cause::kCancelled) return std::to_string(static_cast<int>(cause));
+  static_assert(static_cast<int>(Cause::kSnapshotMemory) == v1::Cause_MAX);
+  if (cause > Cause::kSnapshotMemory) return std::to_string(static_cast<int>(cause));
   std::string name = v1::Cause_Name(static_cast<v1::Cause>(cause)).substr(std::string_view("CAUSE_").size());
   for (char& letter : name) letter = static_cast<char>(std::tolower(letter));
   return name;

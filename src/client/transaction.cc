@@ -1,6 +1,9 @@
 #include "tideline/transaction.h"
 
+#include <stdexcept>
+
 #include "client/operation_encoder.h"
+#include "rpc/field_reader.h"
 
 namespace tideline::client {
 namespace {
@@ -41,6 +44,37 @@ Transaction& append_with_range(Transaction& transaction, Operation::Kind kind, s
                          [&](auto& entry_fields) { put_entry(entry_fields, row); });
     }
   });
+}
+
+// A constant uses the plain field. So the overload of Transaction::add changes neither the request's digest
+// nor its anchor.
+void put_integer_argument(auto& fields, int constant_field, int expression_field,
+                          const Expression& expression) {
+  rpc::FieldReader root(expression.get_encoded_message());
+  if (root.read_field() && root.get_field_number() == v1::Expression::kConstantFieldNumber)
+    return fields.put_signed(constant_field, root.get_signed());
+  fields.put_bytes(expression_field, expression.get_encoded_message());
+}
+
+// Adds `offset` to the get indices of all expressions in `message`.
+// NOLINTNEXTLINE(misc-no-recursion): an Expression has at most 64 nodes.
+void shift_references(google::protobuf::Message& message, uint32_t offset) {
+  if (auto* expression = google::protobuf::DynamicCastToGenerated<v1::Expression>(&message)) {
+    if (expression->has_value_of()) expression->set_value_of(expression->value_of() + offset);
+    if (expression->has_exists()) expression->set_exists(expression->exists() + offset);
+  }
+  const google::protobuf::Reflection& reflection = *message.GetReflection();
+  std::vector<const google::protobuf::FieldDescriptor*> fields;
+  reflection.ListFields(message, &fields);
+  for (const google::protobuf::FieldDescriptor* field : fields) {
+    if (field->message_type() == nullptr) continue;
+    if (!field->is_repeated()) {
+      shift_references(*reflection.MutableMessage(&message, field), offset);
+      continue;
+    }
+    for (int index = 0; index < reflection.FieldSize(message, field); ++index)
+      shift_references(*reflection.MutableRepeatedMessage(&message, field, index), offset);
+  }
 }
 
 }  // namespace
@@ -116,8 +150,79 @@ Transaction& Transaction::check_range(std::string_view partition, const ScanRang
   return append_with_range(*this, Operation::CHECK_RANGE, partition, range, expected_rows);
 }
 
+ReadHandle Transaction::read(std::string_view partition, std::string_view item) {
+  return ReadHandle(static_cast<uint32_t>(get(partition, item).operation_count_ - 1));
+}
+
+Transaction& Transaction::put_integer(std::string_view partition, std::string_view item,
+                                      const Expression& integer) {
+  return OperationEncoder::append_computed(*this, Operation::PUT, partition, item,
+                                           Operation::kValueExpressionFieldNumber, integer);
+}
+
+Transaction& Transaction::put_stamped_integer(std::string_view partition, std::string_view item_prefix,
+                                              const Expression& integer) {
+  return OperationEncoder::append_computed(*this, Operation::STAMPED_PUT, partition, item_prefix,
+                                           Operation::kValueExpressionFieldNumber, integer);
+}
+
+Transaction& Transaction::add(std::string_view partition, std::string_view item, const Expression& amount,
+                              const ComputedAddOptions& options) {
+  has_expressions_ = true;
+  return OperationEncoder::append_operation(*this, Operation::ADD, partition, item, [&](auto& fields) {
+    put_integer_argument(fields, Operation::kAmountFieldNumber, Operation::kAmountExpressionFieldNumber,
+                         amount);
+    if (options.min)
+      put_integer_argument(fields, Operation::kMinFieldNumber, Operation::kMinExpressionFieldNumber,
+                           *options.min);
+    if (options.max)
+      put_integer_argument(fields, Operation::kMaxFieldNumber, Operation::kMaxExpressionFieldNumber,
+                           *options.max);
+    if (options.must_exist) fields.put_unsigned(Operation::kMustExistFieldNumber, 1);
+  });
+}
+
+Transaction& Transaction::check_equals(std::string_view partition, std::string_view item,
+                                       const Expression& expected) {
+  return OperationEncoder::append_computed(*this, Operation::CHECK_EQUALS, partition, item,
+                                           Operation::kValueExpressionFieldNumber, expected);
+}
+
+Transaction& Transaction::check(std::string_view partition, const Expression& condition) {
+  return OperationEncoder::append_computed(*this, Operation::CHECK_CONDITION, partition, {},
+                                           Operation::kConditionFieldNumber, condition);
+}
+
+Transaction& Transaction::only_if(const Expression& guard) {
+  if (operation_count_ == 0) throw std::logic_error("only_if must follow the operation that it guards");
+  rpc::FieldReader last_operation(get_encoded_operations().substr(last_operation_offset_));
+  last_operation.read_field();
+  const std::string operation(last_operation.get_bytes());
+  const size_t old_start = encoded_operations_.size() - operation.size();
+  encoded_operations_.resize(last_operation_offset_);
+  const size_t size =
+      rpc::append_message(encoded_operations_, v1::Transaction::kOperationsFieldNumber, [&](auto& fields) {
+        fields.put_raw(operation);
+        fields.put_bytes(Operation::kGuardFieldNumber, guard.get_encoded_message());
+      });
+  // The length before the operation may have grown.
+  if (operation_count_ == 1) id_partition_offset_ += encoded_operations_.size() - size - old_start;
+  has_expressions_ = true;
+  return *this;
+}
+
 Transaction& Transaction::extend(const Transaction& other) {
   if (operation_count_ == 0) return *this = other;
+  if (other.has_expressions_) {
+    v1::Transaction message;
+    message.ParseFromString(other.encoded_operations_);
+    shift_references(message, static_cast<uint32_t>(operation_count_));
+    for (const Operation& operation : message.operations())
+      OperationEncoder::append_message(*this, operation);
+    return *this;
+  }
+  if (other.operation_count_ > 0)
+    last_operation_offset_ = encoded_operations_.size() + other.last_operation_offset_;
   encoded_operations_ += other.encoded_operations_;
   operation_count_ += other.operation_count_;
   has_writes_ |= other.has_writes_;
@@ -127,7 +232,7 @@ Transaction& Transaction::extend(const Transaction& other) {
 void Transaction::clear() {
   encoded_operations_.clear();
   operation_count_ = id_partition_offset_ = id_partition_size_ = 0;
-  has_writes_ = false;
+  has_writes_ = has_expressions_ = false;
 }
 
 std::string_view Transaction::get_id_partition() const {

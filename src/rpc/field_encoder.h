@@ -1,5 +1,5 @@
 // Writes protobuf fields straight into memory, which costs a fraction of building generated messages.
-// Field numbers come from the generated code, and must be less than 16.
+// Field numbers come from the generated code.
 #pragma once
 
 #include <google/protobuf/io/coded_stream.h>
@@ -37,7 +37,7 @@ template <typename Sink>
 class FieldEncoder : public Sink {
  public:
   void put_unsigned(int field_number, uint64_t value) {
-    this->put_byte(static_cast<uint8_t>(field_number << 3 | Format::WIRETYPE_VARINT));
+    put_key(field_number << 3 | Format::WIRETYPE_VARINT);
     this->put_varint(value);
   }
   // For a field without presence, whose default is 0.
@@ -53,7 +53,7 @@ class FieldEncoder : public Sink {
   }
   // Starts a nested message or a string of `size` bytes.
   void put_length(int field_number, size_t size) {
-    this->put_byte(static_cast<uint8_t>(field_number << 3 | Format::WIRETYPE_LENGTH_DELIMITED));
+    put_key(field_number << 3 | Format::WIRETYPE_LENGTH_DELIMITED);
     this->put_varint(size);
   }
   void put_message(int field_number, const auto& put_fields) {
@@ -73,6 +73,12 @@ class FieldEncoder : public Sink {
 
  private:
   using Format = google::protobuf::internal::WireFormatLite;
+
+  // Keys are constants, so the test costs nothing.
+  [[gnu::always_inline]] void put_key(int key) {
+    if (key < 0x80) return this->put_byte(static_cast<uint8_t>(key));
+    this->put_varint(key);
+  }
 };
 
 using FieldSizer = FieldEncoder<SizeSink>;
@@ -89,6 +95,12 @@ inline uint8_t* append_bytes(std::string& output, size_t size) {
   return reinterpret_cast<uint8_t*>(output.data() + output.size() - size);
 }
 uint8_t* append_bytes(auto& output, size_t size) { return output.append_bytes(size); }
+
+// Appends the fields that `put_fields` puts to a std::string or a MessageBuffer.
+void append_fields(auto& output, const auto& put_fields) {
+  FieldWriter writer{{append_bytes(output, get_message_size(put_fields))}};
+  put_fields(writer);
+}
 
 // Appends field `field_number` to a std::string or a MessageBuffer, and returns where the caller must write
 // its `size` bytes. The field also covers the next `tail_size` bytes that the caller appends.

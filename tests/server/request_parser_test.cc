@@ -8,8 +8,12 @@ namespace {
 
 using testing::HasSubstr;
 
+constexpr size_t kShardCount = 8;
+
+TransactionParser make_parser() { return {TokenCodec("cluster"), kShardCount}; }
+
 std::string get_parse_error(const std::string& bytes) {
-  TransactionParser parser;
+  TransactionParser parser = make_parser();
   const absl::Status status = parser.parse_transaction(bytes);
   EXPECT_EQ(parser.get_tag(), 9) << status;
   return std::string(status.message());
@@ -61,7 +65,7 @@ TEST(RequestParserTest, OptionsOfARequestIdDoNotOutliveTheirTransaction) {
   const std::string with_options =
       parse_text<v1::Transaction>(write + " id_partition: 'q' discard_rejection: true").SerializeAsString();
   const std::string without_options = parse_text<v1::Transaction>(write).SerializeAsString();
-  TransactionParser parser;
+  TransactionParser parser = make_parser();
   ASSERT_TRUE(parser.parse_transaction(with_options).ok());
   EXPECT_EQ(parser.get_transaction().id_partition, "q");
   EXPECT_TRUE(parser.get_transaction().discards_rejection);
@@ -85,7 +89,7 @@ TEST(RequestParserTest, KeepsNothingOfTheLastTransaction) {
   auto first = parse_text<v1::Transaction>(
       "request_id: 'r' age: 5 final_only: true operations { kind: ADD partition: 'p' amount: 1 min: 0 }");
   add_unknown_field(*first.mutable_operations(0));
-  TransactionParser parser;
+  TransactionParser parser = make_parser();
   EXPECT_FALSE(parser.parse_transaction(first.SerializeAsString()).ok());
   const std::string second = make_get("q").SerializeAsString();
   ASSERT_TRUE(parser.parse_transaction(second).ok());
@@ -102,8 +106,8 @@ TEST(RequestParserTest, AgreesWithTheGeneratedParserOnMutatedBytes) {
                    expected_entries { item: 'e' integer_value: 1 } })")
                                 .SerializeAsString();
   size_t accepted_count = 0;
-  TransactionParser parser;
-  TransactionParser canonical_parser;
+  TransactionParser parser = make_parser();
+  TransactionParser canonical_parser = make_parser();
   for (size_t mutation = 0; mutation < valid.size() * 256; ++mutation) {
     std::string bytes = valid;
     bytes[mutation / 256] = static_cast<char>(mutation % 256);

@@ -18,12 +18,17 @@ CAUSE_LOCK_TIMEOUT: Cause
 CAUSE_LOG_SYNC_DELAY: Cause
 CAUSE_NODE_STOPPING: Cause
 CAUSE_NO_LEADER: Cause
+CAUSE_NO_REPLICA: Cause
 CAUSE_READ_TIMEOUT: Cause
 CAUSE_REQUEST_MEMORY: Cause
 CAUSE_RESULT_MEMORY: Cause
 CAUSE_SEND_TIMEOUT: Cause
 CAUSE_SHARD_BACKLOG: Cause
+CAUSE_SNAPSHOT_EXPIRED: Cause
+CAUSE_SNAPSHOT_MEMORY: Cause
 CAUSE_STORE_BACKLOG: Cause
+CAUSE_TOKEN_TIMEOUT: Cause
+CAUSE_TOO_STALE: Cause
 CAUSE_UNSPECIFIED: Cause
 CAUSE_VOTE_TIMEOUT: Cause
 CAUSE_WORKER_QUEUE: Cause
@@ -44,13 +49,14 @@ REJECTED: Outcome
 REJECT_REASON_UNSPECIFIED: RejectReason
 RESULT_TOO_LARGE: RejectReason
 ROLLED_BACK: AbortReason
+SNAPSHOT: Outcome
 UNAVAILABLE: AbortReason
 UNKNOWN: Outcome
 VALUE_TOO_LARGE: RejectReason
 WRONG_TYPE: RejectReason
 
 class Answer(_message.Message):
-    __slots__ = ["abort_reason", "age", "cause", "duplicate", "error_message", "failed_operation", "outcome", "provisional", "reject_reason", "results", "retry_after_ms", "stamp", "stored_answer", "tag"]
+    __slots__ = ["abort_reason", "age", "cause", "duplicate", "error_message", "failed_operation", "outcome", "page", "provisional", "reject_reason", "results", "retry_after_ms", "stamp", "stored_answer", "tag", "token"]
     ABORT_REASON_FIELD_NUMBER: _ClassVar[int]
     AGE_FIELD_NUMBER: _ClassVar[int]
     CAUSE_FIELD_NUMBER: _ClassVar[int]
@@ -58,6 +64,7 @@ class Answer(_message.Message):
     ERROR_MESSAGE_FIELD_NUMBER: _ClassVar[int]
     FAILED_OPERATION_FIELD_NUMBER: _ClassVar[int]
     OUTCOME_FIELD_NUMBER: _ClassVar[int]
+    PAGE_FIELD_NUMBER: _ClassVar[int]
     PROVISIONAL_FIELD_NUMBER: _ClassVar[int]
     REJECT_REASON_FIELD_NUMBER: _ClassVar[int]
     RESULTS_FIELD_NUMBER: _ClassVar[int]
@@ -65,6 +72,7 @@ class Answer(_message.Message):
     STAMP_FIELD_NUMBER: _ClassVar[int]
     STORED_ANSWER_FIELD_NUMBER: _ClassVar[int]
     TAG_FIELD_NUMBER: _ClassVar[int]
+    TOKEN_FIELD_NUMBER: _ClassVar[int]
     abort_reason: AbortReason
     age: int
     cause: Cause
@@ -72,6 +80,7 @@ class Answer(_message.Message):
     error_message: str
     failed_operation: int
     outcome: Outcome
+    page: Page
     provisional: bool
     reject_reason: RejectReason
     results: _containers.RepeatedCompositeFieldContainer[Result]
@@ -79,7 +88,8 @@ class Answer(_message.Message):
     stamp: bytes
     stored_answer: Answer
     tag: int
-    def __init__(self, tag: _Optional[int] = ..., outcome: _Optional[_Union[Outcome, str]] = ..., provisional: bool = ..., results: _Optional[_Iterable[_Union[Result, _Mapping]]] = ..., stamp: _Optional[bytes] = ..., duplicate: bool = ..., reject_reason: _Optional[_Union[RejectReason, str]] = ..., failed_operation: _Optional[int] = ..., abort_reason: _Optional[_Union[AbortReason, str]] = ..., age: _Optional[int] = ..., retry_after_ms: _Optional[int] = ..., error_message: _Optional[str] = ..., stored_answer: _Optional[_Union[Answer, _Mapping]] = ..., cause: _Optional[_Union[Cause, str]] = ...) -> None: ...
+    token: bytes
+    def __init__(self, tag: _Optional[int] = ..., outcome: _Optional[_Union[Outcome, str]] = ..., provisional: bool = ..., results: _Optional[_Iterable[_Union[Result, _Mapping]]] = ..., stamp: _Optional[bytes] = ..., duplicate: bool = ..., reject_reason: _Optional[_Union[RejectReason, str]] = ..., failed_operation: _Optional[int] = ..., abort_reason: _Optional[_Union[AbortReason, str]] = ..., age: _Optional[int] = ..., retry_after_ms: _Optional[int] = ..., error_message: _Optional[str] = ..., stored_answer: _Optional[_Union[Answer, _Mapping]] = ..., cause: _Optional[_Union[Cause, str]] = ..., token: _Optional[bytes] = ..., page: _Optional[_Union[Page, _Mapping]] = ...) -> None: ...
 
 class AnswerBatch(_message.Message):
     __slots__ = ["answers"]
@@ -136,6 +146,36 @@ class ExecuteBatch(_message.Message):
     TRANSACTIONS_FIELD_NUMBER: _ClassVar[int]
     transactions: _containers.RepeatedCompositeFieldContainer[Transaction]
     def __init__(self, transactions: _Optional[_Iterable[_Union[Transaction, _Mapping]]] = ...) -> None: ...
+
+class Expression(_message.Message):
+    __slots__ = ["add", "constant", "equal", "exists", "less", "less_or_equal", "max", "min", "multiply_divide", "not_equal", "select", "subtract", "value_of"]
+    ADD_FIELD_NUMBER: _ClassVar[int]
+    CONSTANT_FIELD_NUMBER: _ClassVar[int]
+    EQUAL_FIELD_NUMBER: _ClassVar[int]
+    EXISTS_FIELD_NUMBER: _ClassVar[int]
+    LESS_FIELD_NUMBER: _ClassVar[int]
+    LESS_OR_EQUAL_FIELD_NUMBER: _ClassVar[int]
+    MAX_FIELD_NUMBER: _ClassVar[int]
+    MIN_FIELD_NUMBER: _ClassVar[int]
+    MULTIPLY_DIVIDE_FIELD_NUMBER: _ClassVar[int]
+    NOT_EQUAL_FIELD_NUMBER: _ClassVar[int]
+    SELECT_FIELD_NUMBER: _ClassVar[int]
+    SUBTRACT_FIELD_NUMBER: _ClassVar[int]
+    VALUE_OF_FIELD_NUMBER: _ClassVar[int]
+    add: _containers.RepeatedCompositeFieldContainer[Expression]
+    constant: int
+    equal: _containers.RepeatedCompositeFieldContainer[Expression]
+    exists: int
+    less: _containers.RepeatedCompositeFieldContainer[Expression]
+    less_or_equal: _containers.RepeatedCompositeFieldContainer[Expression]
+    max: _containers.RepeatedCompositeFieldContainer[Expression]
+    min: _containers.RepeatedCompositeFieldContainer[Expression]
+    multiply_divide: _containers.RepeatedCompositeFieldContainer[Expression]
+    not_equal: _containers.RepeatedCompositeFieldContainer[Expression]
+    select: _containers.RepeatedCompositeFieldContainer[Expression]
+    subtract: _containers.RepeatedCompositeFieldContainer[Expression]
+    value_of: int
+    def __init__(self, constant: _Optional[int] = ..., value_of: _Optional[int] = ..., exists: _Optional[int] = ..., add: _Optional[_Iterable[_Union[Expression, _Mapping]]] = ..., subtract: _Optional[_Iterable[_Union[Expression, _Mapping]]] = ..., min: _Optional[_Iterable[_Union[Expression, _Mapping]]] = ..., max: _Optional[_Iterable[_Union[Expression, _Mapping]]] = ..., equal: _Optional[_Iterable[_Union[Expression, _Mapping]]] = ..., not_equal: _Optional[_Iterable[_Union[Expression, _Mapping]]] = ..., less: _Optional[_Iterable[_Union[Expression, _Mapping]]] = ..., less_or_equal: _Optional[_Iterable[_Union[Expression, _Mapping]]] = ..., multiply_divide: _Optional[_Iterable[_Union[Expression, _Mapping]]] = ..., select: _Optional[_Iterable[_Union[Expression, _Mapping]]] = ...) -> None: ...
 
 class GetStatusRequest(_message.Message):
     __slots__ = []
@@ -241,28 +281,34 @@ class NodeStatus(_message.Message):
     def __init__(self, cluster_id: _Optional[str] = ..., node_name: _Optional[str] = ..., site: _Optional[str] = ..., version: _Optional[str] = ..., state: _Optional[_Union[NodeStatus.State, str]] = ..., missing_witness_sites: _Optional[_Iterable[str]] = ..., start_count: _Optional[int] = ..., uptime_us: _Optional[int] = ..., worker_count: _Optional[int] = ..., counters: _Optional[_Mapping[str, int]] = ..., pending_send_count: _Optional[int] = ..., replicas: _Optional[_Iterable[_Union[ReplicaStatus, _Mapping]]] = ..., shards: _Optional[_Iterable[_Union[ShardView, _Mapping]]] = ..., links: _Optional[_Iterable[_Union[LinkStatus, _Mapping]]] = ..., resident_memory_bytes: _Optional[int] = ..., disk_used_bytes: _Optional[int] = ..., disk_available_bytes: _Optional[int] = ..., cpu_time_us: _Optional[int] = ..., clock_error_us: _Optional[int] = ..., is_clock_wrong: bool = ..., outage: _Optional[_Union[NodeStatus.Outage, str]] = ..., certificate_remaining_seconds: _Optional[int] = ...) -> None: ...
 
 class Operation(_message.Message):
-    __slots__ = ["amount", "bytes_value", "end_item", "expected_entries", "integer_value", "item", "kind", "limit", "max", "min", "must_exist", "partition", "reverse"]
+    __slots__ = ["amount", "amount_expression", "bytes_value", "condition", "end_item", "expected_entries", "guard", "integer_value", "item", "kind", "limit", "max", "max_expression", "min", "min_expression", "must_exist", "partition", "reverse", "value_expression"]
     class Kind(int, metaclass=_enum_type_wrapper.EnumTypeWrapper):
         __slots__ = []
     ADD: Operation.Kind
+    AMOUNT_EXPRESSION_FIELD_NUMBER: _ClassVar[int]
     AMOUNT_FIELD_NUMBER: _ClassVar[int]
     APPEND: Operation.Kind
     BYTES_VALUE_FIELD_NUMBER: _ClassVar[int]
     CHECK_ABSENT: Operation.Kind
+    CHECK_CONDITION: Operation.Kind
     CHECK_EQUALS: Operation.Kind
     CHECK_EXISTS: Operation.Kind
     CHECK_RANGE: Operation.Kind
+    CONDITION_FIELD_NUMBER: _ClassVar[int]
     DELETE: Operation.Kind
     END_ITEM_FIELD_NUMBER: _ClassVar[int]
     EXPECTED_ENTRIES_FIELD_NUMBER: _ClassVar[int]
     GET: Operation.Kind
+    GUARD_FIELD_NUMBER: _ClassVar[int]
     INTEGER_VALUE_FIELD_NUMBER: _ClassVar[int]
     ITEM_FIELD_NUMBER: _ClassVar[int]
     KIND_FIELD_NUMBER: _ClassVar[int]
     KIND_UNSPECIFIED: Operation.Kind
     LIMIT_FIELD_NUMBER: _ClassVar[int]
     LOOK_UP: Operation.Kind
+    MAX_EXPRESSION_FIELD_NUMBER: _ClassVar[int]
     MAX_FIELD_NUMBER: _ClassVar[int]
+    MIN_EXPRESSION_FIELD_NUMBER: _ClassVar[int]
     MIN_FIELD_NUMBER: _ClassVar[int]
     MUST_EXIST_FIELD_NUMBER: _ClassVar[int]
     PARTITION_FIELD_NUMBER: _ClassVar[int]
@@ -270,20 +316,96 @@ class Operation(_message.Message):
     REVERSE_FIELD_NUMBER: _ClassVar[int]
     SCAN: Operation.Kind
     STAMPED_PUT: Operation.Kind
+    VALUE_EXPRESSION_FIELD_NUMBER: _ClassVar[int]
     amount: int
+    amount_expression: Expression
     bytes_value: bytes
+    condition: Expression
     end_item: bytes
     expected_entries: _containers.RepeatedCompositeFieldContainer[Entry]
+    guard: Expression
     integer_value: int
     item: bytes
     kind: Operation.Kind
     limit: int
     max: int
+    max_expression: Expression
     min: int
+    min_expression: Expression
     must_exist: bool
     partition: bytes
     reverse: bool
-    def __init__(self, kind: _Optional[_Union[Operation.Kind, str]] = ..., partition: _Optional[bytes] = ..., item: _Optional[bytes] = ..., bytes_value: _Optional[bytes] = ..., integer_value: _Optional[int] = ..., amount: _Optional[int] = ..., min: _Optional[int] = ..., max: _Optional[int] = ..., must_exist: bool = ..., end_item: _Optional[bytes] = ..., limit: _Optional[int] = ..., reverse: bool = ..., expected_entries: _Optional[_Iterable[_Union[Entry, _Mapping]]] = ...) -> None: ...
+    value_expression: Expression
+    def __init__(self, kind: _Optional[_Union[Operation.Kind, str]] = ..., partition: _Optional[bytes] = ..., item: _Optional[bytes] = ..., bytes_value: _Optional[bytes] = ..., integer_value: _Optional[int] = ..., amount: _Optional[int] = ..., min: _Optional[int] = ..., max: _Optional[int] = ..., must_exist: bool = ..., end_item: _Optional[bytes] = ..., limit: _Optional[int] = ..., reverse: bool = ..., expected_entries: _Optional[_Iterable[_Union[Entry, _Mapping]]] = ..., guard: _Optional[_Union[Expression, _Mapping]] = ..., condition: _Optional[_Union[Expression, _Mapping]] = ..., amount_expression: _Optional[_Union[Expression, _Mapping]] = ..., min_expression: _Optional[_Union[Expression, _Mapping]] = ..., max_expression: _Optional[_Union[Expression, _Mapping]] = ..., value_expression: _Optional[_Union[Expression, _Mapping]] = ...) -> None: ...
+
+class Page(_message.Message):
+    __slots__ = ["bytes_count", "integer_count", "next_cursor", "partitions", "rows", "shard_count", "sum_high", "sum_low"]
+    class Row(_message.Message):
+        __slots__ = ["bytes_value", "integer_value", "item", "partition"]
+        BYTES_VALUE_FIELD_NUMBER: _ClassVar[int]
+        INTEGER_VALUE_FIELD_NUMBER: _ClassVar[int]
+        ITEM_FIELD_NUMBER: _ClassVar[int]
+        PARTITION_FIELD_NUMBER: _ClassVar[int]
+        bytes_value: bytes
+        integer_value: int
+        item: bytes
+        partition: bytes
+        def __init__(self, partition: _Optional[bytes] = ..., item: _Optional[bytes] = ..., bytes_value: _Optional[bytes] = ..., integer_value: _Optional[int] = ...) -> None: ...
+    BYTES_COUNT_FIELD_NUMBER: _ClassVar[int]
+    INTEGER_COUNT_FIELD_NUMBER: _ClassVar[int]
+    NEXT_CURSOR_FIELD_NUMBER: _ClassVar[int]
+    PARTITIONS_FIELD_NUMBER: _ClassVar[int]
+    ROWS_FIELD_NUMBER: _ClassVar[int]
+    SHARD_COUNT_FIELD_NUMBER: _ClassVar[int]
+    SUM_HIGH_FIELD_NUMBER: _ClassVar[int]
+    SUM_LOW_FIELD_NUMBER: _ClassVar[int]
+    bytes_count: int
+    integer_count: int
+    next_cursor: bytes
+    partitions: _containers.RepeatedScalarFieldContainer[bytes]
+    rows: _containers.RepeatedCompositeFieldContainer[Page.Row]
+    shard_count: int
+    sum_high: int
+    sum_low: int
+    def __init__(self, shard_count: _Optional[int] = ..., next_cursor: _Optional[bytes] = ..., rows: _Optional[_Iterable[_Union[Page.Row, _Mapping]]] = ..., partitions: _Optional[_Iterable[bytes]] = ..., sum_high: _Optional[int] = ..., sum_low: _Optional[int] = ..., integer_count: _Optional[int] = ..., bytes_count: _Optional[int] = ...) -> None: ...
+
+class PageQuery(_message.Message):
+    __slots__ = ["cursor", "item", "kind", "partition_prefix", "shard"]
+    class Kind(int, metaclass=_enum_type_wrapper.EnumTypeWrapper):
+        __slots__ = []
+    CURSOR_FIELD_NUMBER: _ClassVar[int]
+    ITEM_FIELD_NUMBER: _ClassVar[int]
+    KIND_FIELD_NUMBER: _ClassVar[int]
+    KIND_UNSPECIFIED: PageQuery.Kind
+    PARTITIONS: PageQuery.Kind
+    PARTITION_PREFIX_FIELD_NUMBER: _ClassVar[int]
+    ROWS: PageQuery.Kind
+    SHARD_FIELD_NUMBER: _ClassVar[int]
+    SUM: PageQuery.Kind
+    cursor: bytes
+    item: bytes
+    kind: PageQuery.Kind
+    partition_prefix: bytes
+    shard: int
+    def __init__(self, kind: _Optional[_Union[PageQuery.Kind, str]] = ..., shard: _Optional[int] = ..., partition_prefix: _Optional[bytes] = ..., item: _Optional[bytes] = ..., cursor: _Optional[bytes] = ...) -> None: ...
+
+class ReadOptions(_message.Message):
+    __slots__ = ["max_staleness_ms", "mode", "page", "token"]
+    class Mode(int, metaclass=_enum_type_wrapper.EnumTypeWrapper):
+        __slots__ = []
+    FRESH: ReadOptions.Mode
+    LOCAL: ReadOptions.Mode
+    MAX_STALENESS_MS_FIELD_NUMBER: _ClassVar[int]
+    MODE_FIELD_NUMBER: _ClassVar[int]
+    PAGE_FIELD_NUMBER: _ClassVar[int]
+    PINNED: ReadOptions.Mode
+    STRICT: ReadOptions.Mode
+    TOKEN_FIELD_NUMBER: _ClassVar[int]
+    max_staleness_ms: int
+    mode: ReadOptions.Mode
+    page: PageQuery
+    token: bytes
+    def __init__(self, mode: _Optional[_Union[ReadOptions.Mode, str]] = ..., token: _Optional[bytes] = ..., max_staleness_ms: _Optional[int] = ..., page: _Optional[_Union[PageQuery, _Mapping]] = ...) -> None: ...
 
 class ReplicaStatus(_message.Message):
     __slots__ = ["applied_index", "digest", "digest_index", "epoch_bytes", "impairment", "is_lagging", "is_receiving_snapshot", "is_recovering", "last_index", "open_record_count", "replication_lag_us", "retained_commit_count", "role", "shard", "term", "unconfirmed_write_count", "undecided_prepare_count", "waiting_piece_count"]
@@ -391,12 +513,13 @@ class ShardView(_message.Message):
     def __init__(self, shard: _Optional[int] = ..., leader: _Optional[str] = ..., term: _Optional[int] = ..., durable_index: _Optional[int] = ..., waiter_count: _Optional[int] = ..., stalled_for_us: _Optional[int] = ...) -> None: ...
 
 class Transaction(_message.Message):
-    __slots__ = ["age", "discard_rejection", "final_only", "id_partition", "operations", "request_id", "tag"]
+    __slots__ = ["age", "discard_rejection", "final_only", "id_partition", "operations", "read_options", "request_id", "tag"]
     AGE_FIELD_NUMBER: _ClassVar[int]
     DISCARD_REJECTION_FIELD_NUMBER: _ClassVar[int]
     FINAL_ONLY_FIELD_NUMBER: _ClassVar[int]
     ID_PARTITION_FIELD_NUMBER: _ClassVar[int]
     OPERATIONS_FIELD_NUMBER: _ClassVar[int]
+    READ_OPTIONS_FIELD_NUMBER: _ClassVar[int]
     REQUEST_ID_FIELD_NUMBER: _ClassVar[int]
     TAG_FIELD_NUMBER: _ClassVar[int]
     age: int
@@ -404,9 +527,10 @@ class Transaction(_message.Message):
     final_only: bool
     id_partition: bytes
     operations: _containers.RepeatedCompositeFieldContainer[Operation]
+    read_options: ReadOptions
     request_id: bytes
     tag: int
-    def __init__(self, request_id: _Optional[bytes] = ..., operations: _Optional[_Iterable[_Union[Operation, _Mapping]]] = ..., age: _Optional[int] = ..., tag: _Optional[int] = ..., final_only: bool = ..., id_partition: _Optional[bytes] = ..., discard_rejection: bool = ...) -> None: ...
+    def __init__(self, request_id: _Optional[bytes] = ..., operations: _Optional[_Iterable[_Union[Operation, _Mapping]]] = ..., age: _Optional[int] = ..., tag: _Optional[int] = ..., final_only: bool = ..., id_partition: _Optional[bytes] = ..., discard_rejection: bool = ..., read_options: _Optional[_Union[ReadOptions, _Mapping]] = ...) -> None: ...
 
 class Outcome(int, metaclass=_enum_type_wrapper.EnumTypeWrapper):
     __slots__ = []

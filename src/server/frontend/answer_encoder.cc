@@ -7,13 +7,14 @@
 namespace tideline {
 namespace {
 
-// The enums of the API list their values in the order of the model's.
+// The enums of the API list their values in the order of the model's, which lacks INVALID.
 static_assert(v1::ID_CONFLICT == static_cast<int>(Outcome::kIdConflict) + 1);
+static_assert(v1::SNAPSHOT == static_cast<int>(Outcome::kLast) + 2);
 static_assert(v1::DIVISION_BY_ZERO == static_cast<int>(RejectReason::kLast));
-static_assert(v1::CAUSE_CANCELLED == static_cast<int>(Cause::kCancelled));
+static_assert(v1::Cause_MAX == static_cast<int>(Cause::kLast));
 static_assert(v1::UNAVAILABLE == static_cast<int>(AbortReason::kLast));
 
-// `Message` is v1::Result or v1::Entry.
+// `Message` is v1::Result, v1::Entry or v1::Page::Row.
 template <typename Message>
 void put_value(auto& fields, const Value& value) {
   if (value.kind == ValueKind::kBytes) fields.put_bytes(Message::kBytesValueFieldNumber, value.bytes);
@@ -36,7 +37,9 @@ void put_result(auto& fields, const OperationResult& result) {
 }
 
 void put_outcome(auto& fields, const Verdict& verdict) {
-  fields.put_unsigned(v1::Answer::kOutcomeFieldNumber, static_cast<int>(verdict.outcome) + 1);
+  fields.put_unsigned(v1::Answer::kOutcomeFieldNumber, verdict.outcome == Outcome::kSnapshot
+                                                           ? v1::SNAPSHOT
+                                                           : static_cast<int>(verdict.outcome) + 1);
   if (verdict.outcome != Outcome::kRejected) return;
   fields.put_nonzero(v1::Answer::kRejectReasonFieldNumber, static_cast<int>(verdict.reject_reason));
   fields.put_nonzero(v1::Answer::kFailedOperationFieldNumber, verdict.failed_operation);
@@ -52,6 +55,29 @@ void AnswerEncoder::put_commit(auto& fields) const {
   if (!stamp_.empty()) fields.put_bytes(v1::Answer::kStampFieldNumber, stamp_);
 }
 
+void AnswerEncoder::put_page(auto& fields) const {
+  fields.put_unsigned(v1::Page::kShardCountFieldNumber, shard_count_);
+  if (!page_.next_cursor.empty()) fields.put_bytes(v1::Page::kNextCursorFieldNumber, page_.next_cursor);
+  if (page_.sum_high != 0) fields.put_signed(v1::Page::kSumHighFieldNumber, page_.sum_high);
+  fields.put_nonzero(v1::Page::kSumLowFieldNumber, page_.sum_low);
+  fields.put_nonzero(v1::Page::kIntegerCountFieldNumber, page_.integer_count);
+  fields.put_nonzero(v1::Page::kBytesCountFieldNumber, page_.bytes_count);
+  for (Decoder decoder(page_.entries); !decoder.is_empty();) {
+    SnapshotRow row;
+    if (page_kind_ == PageKind::kPartitions) {
+      TIDELINE_CHECK(decoder.read(row.partition));
+      fields.put_bytes(v1::Page::kPartitionsFieldNumber, row.partition);
+      continue;
+    }
+    TIDELINE_CHECK(decoder.read(row));
+    fields.put_message(v1::Page::kRowsFieldNumber, [&](auto& row_fields) {
+      row_fields.put_bytes(v1::Page::Row::kPartitionFieldNumber, row.partition);
+      row_fields.put_bytes(v1::Page::Row::kItemFieldNumber, row.item);
+      put_value<v1::Page::Row>(row_fields, row.value);
+    });
+  }
+}
+
 void AnswerEncoder::put_fields(auto& fields) const {
   fields.put_nonzero(v1::Answer::kTagFieldNumber, tag_);
   if (answer_ == nullptr) {
@@ -63,7 +89,10 @@ void AnswerEncoder::put_fields(auto& fields) const {
   put_outcome(fields, verdict);
   fields.put_nonzero(v1::Answer::kProvisionalFieldNumber, !answer_->is_final);
   fields.put_nonzero(v1::Answer::kDuplicateFieldNumber, answer_->is_duplicate);
-  if (verdict.outcome == Outcome::kCommitted) {
+  if (page_kind_) {
+    fields.put_sized_message(v1::Answer::kPageFieldNumber, page_size_,
+                             [&](auto& page_fields) { put_page(page_fields); });
+  } else if (verdict.outcome == Outcome::kCommitted || verdict.outcome == Outcome::kSnapshot) {
     put_commit(fields);
   } else if (verdict.outcome == Outcome::kIdConflict) {
     fields.put_message(v1::Answer::kStoredAnswerFieldNumber, [&](auto& stored_fields) {
@@ -76,9 +105,10 @@ void AnswerEncoder::put_fields(auto& fields) const {
     fields.put_nonzero(v1::Answer::kRetryAfterMsFieldNumber, answer_->retry_after_ms);
   }
   fields.put_nonzero(v1::Answer::kCauseFieldNumber, static_cast<int>(verdict.cause));
+  if (answer_->clock != 0) fields.put_bytes(v1::Answer::kTokenFieldNumber, {token_.data(), token_.size()});
 }
 
-void AnswerEncoder::set_answer(uint64_t tag, const Answer& answer) {
+void AnswerEncoder::set_answer(uint64_t tag, const Answer& answer, std::optional<PageKind> page_kind) {
   tag_ = tag;
   answer_ = &answer;
   results_.clear();
@@ -86,7 +116,13 @@ void AnswerEncoder::set_answer(uint64_t tag, const Answer& answer) {
   stamp_.clear();
   const bool is_conflict = answer.verdict.outcome == Outcome::kIdConflict;
   const Verdict verdict = is_conflict ? get_stored_verdict(answer.verdict) : answer.verdict;
-  if (verdict.outcome == Outcome::kCommitted) {
+  if (answer.clock != 0) token_ = token_codec_.encode_token(answer.clock);
+  page_kind_ = verdict.outcome == Outcome::kSnapshot ? page_kind : std::nullopt;
+  if (page_kind_) {
+    page_ = {};
+    if (page_kind_ != PageKind::kNone) TIDELINE_CHECK(Decoder(verdict.results).read(page_));
+    page_size_ = rpc::get_message_size([&](auto& fields) { put_page(fields); });
+  } else if (verdict.outcome == Outcome::kCommitted || verdict.outcome == Outcome::kSnapshot) {
     if (answer.is_final && verdict.stamp.clock != 0) append_stamp(stamp_, verdict.stamp);
     if (!verdict.results.empty()) TIDELINE_CHECK(decode_results(verdict.results, results_));
   }

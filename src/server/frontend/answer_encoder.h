@@ -3,18 +3,25 @@
 
 #include <absl/status/status.h>
 
+#include <optional>
 #include <string>
 #include <string_view>
 #include <vector>
 
 #include "model/answer.h"
+#include "model/snapshot_read.h"
+#include "model/token.h"
 
 namespace tideline {
 
 // Holds one answer at a time. The argument of a setter must stay valid until the last write_message.
 class AnswerEncoder {
  public:
-  void set_answer(uint64_t tag, const Answer& answer);
+  AnswerEncoder(const TokenCodec& token_codec, size_t shard_count)
+      : token_codec_(token_codec), shard_count_(shard_count) {}
+
+  // `page_kind` is set if the transaction had no operations, so that a snapshot is answered with a v1::Page.
+  void set_answer(uint64_t tag, const Answer& answer, std::optional<PageKind> page_kind = {});
   void set_invalid_answer(uint64_t tag, const absl::Status& cause);
 
   bool is_final() const { return answer_ == nullptr || answer_->is_final; }
@@ -25,7 +32,10 @@ class AnswerEncoder {
  private:
   void put_fields(auto& fields) const;
   void put_commit(auto& fields) const;
+  void put_page(auto& fields) const;
 
+  const TokenCodec token_codec_;
+  const size_t shard_count_;
   uint64_t tag_ = 0;
   // Null if the transaction is invalid.
   const Answer* answer_ = nullptr;
@@ -34,6 +44,11 @@ class AnswerEncoder {
   // The size of the v1::Result of each element of `results_`.
   std::vector<size_t> result_sizes_;
   std::string stamp_;
+  Token token_{};
+  // Set if the answer has a page.
+  std::optional<PageKind> page_kind_;
+  PageAnswer page_;
+  size_t page_size_ = 0;
   size_t size_ = 0;
 };
 

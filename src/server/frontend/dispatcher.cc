@@ -42,6 +42,9 @@ Dispatcher::Dispatcher(NodeRuntime& runtime, uint16_t frontend_index, FrontendSt
       buffer_charge_(runtime.get_buffer_pool()),
       large_request_pool_(runtime.get_large_request_pool()),
       window_(get_frontend_share(runtime, limits_.node_in_flight)),
+      token_codec_(runtime.get_config().cluster_id),
+      parser_(token_codec_, runtime.get_topology().shards.size()),
+      encoder_(token_codec_, runtime.get_topology().shards.size()),
       open_batches_(runtime.get_worker_count()) {}
 
 void Dispatcher::dispatch_transaction(std::string_view bytes, AnswerSink& sink, Time now) {
@@ -67,7 +70,10 @@ void Dispatcher::dispatch_transaction(std::string_view bytes, AnswerSink& sink, 
           .origin = origin,
           .is_final_only = parser_.is_final_only() || !sink.accepts_provisional_answers(),
           .has_write = std::ranges::any_of(transaction.operations, &Operation::is_write),
-          .has_results = std::ranges::any_of(transaction.operations, has_result)};
+          .has_results =
+              std::ranges::any_of(transaction.operations, has_result) || transaction.read_options.has_page(),
+          .has_operations = !transaction.operations.empty(),
+          .page_kind = transaction.read_options.page.kind};
   sink.get_window().add_send(send.request_bytes, send.has_results);
   window_.add_send(send.is_large() ? 0 : send.request_bytes, send.has_results);
   if (send.is_large()) large_request_pool_.add_bytes(origin, send.request_bytes);
@@ -182,17 +188,19 @@ void Dispatcher::write_bounded_answer(const PendingSend& send, const Answer& ans
   const bool fits = result_bytes <= kSmallResultBytes ||
                     (send.sink->get_unsent_bytes() + required_bytes <= limits_.stream_buffer_bytes &&
                      !is_short_of_buffers());
-  if (fits) return write_answer(send.tag, answer, *send.sink);
+  const auto page_kind = send.has_operations ? std::nullopt : std::optional(send.page_kind);
+  if (fits) return write_answer(send.tag, answer, *send.sink, page_kind);
   statistics_.dropped_results.add_amount(1);
   if (answer.is_final) write_answer(send.tag, make_dropped_result_answer(answer.verdict), *send.sink);
 }
 
-void Dispatcher::write_answer(uint64_t tag, const Answer& answer, AnswerSink& sink) {
+void Dispatcher::write_answer(uint64_t tag, const Answer& answer, AnswerSink& sink,
+                              std::optional<PageKind> page_kind) {
   if (const Verdict& verdict = answer.verdict; verdict.cause != Cause::kNone) {
     auto& counts = verdict.outcome == Outcome::kAborted ? statistics_.aborts : statistics_.unknown_outcomes;
     counts[static_cast<size_t>(verdict.cause)].add_amount(1);
   }
-  encoder_.set_answer(tag, answer);
+  encoder_.set_answer(tag, answer, page_kind);
   sink.write_answer(encoder_);
 }
 

@@ -68,6 +68,8 @@ class Dispatcher {
     bool has_write : 1 = false;
     bool has_results : 1 = false;
     bool is_cancelled : 1 = false;
+    bool has_operations : 1 = false;
+    PageKind page_kind = PageKind::kNone;
 
     bool is_large() const { return request_bytes > kMaxSmallRequestBytes; }
   };
@@ -79,7 +81,8 @@ class Dispatcher {
   void route_batch(const AnswerBatch& batch, Time now);
   void route_answer(uint32_t slot, const Answer& answer, Time now);
   void write_bounded_answer(const PendingSend& send, const Answer& answer);
-  void write_answer(uint64_t tag, const Answer& answer, AnswerSink& sink);
+  void write_answer(uint64_t tag, const Answer& answer, AnswerSink& sink,
+                    std::optional<PageKind> page_kind = {});
 
   NodeRuntime& runtime_;
   const ServerLimits& limits_;
@@ -91,6 +94,7 @@ class Dispatcher {
   // results, so that one client's large ones do not get the others refused.
   SendWindow window_;
 
+  const TokenCodec token_codec_;
   TransactionParser parser_;
   AnswerEncoder encoder_;
   // Indexed by SendHeader::slot.

@@ -6,6 +6,9 @@
 
 #include "model/limits.h"
 #include "rpc/field_reader.h"
+#include "server/frontend/expression_parser.h"
+#include "server/frontend/parse_errors.h"
+#include "server/frontend/read_options_parser.h"
 #include "server/server_limits.h"
 
 namespace tideline {
@@ -17,15 +20,7 @@ using rpc::make_varint_key;
 using Message = v1::Operation;
 
 static_assert(Message::GET == static_cast<int>(OperationKind::kGet) + 1 &&
-              Message::LOOK_UP == static_cast<int>(OperationKind::kLookUp) + 1);
-
-absl::Status make_malformed_error() {
-  return absl::InvalidArgumentError("the bytes are not a serialized Transaction");
-}
-
-absl::Status make_unknown_field_error(std::string_view message_name, int field_number) {
-  return absl::InvalidArgumentError(fmt::format("{} has the unknown field {}", message_name, field_number));
-}
+              Message::Kind_MAX == static_cast<int>(OperationKind::kLast) + 1);
 
 // A field mask has one bit for each field number of v1::Operation.
 constexpr uint32_t make_field_mask(int field_number, bool is_set = true) {
@@ -52,6 +47,7 @@ struct OperationOutline {
   int kind = Message::KIND_UNSPECIFIED;
   // The value and expected_entries fields that occur.
   uint32_t field_mask = 0;
+  bool has_expressions = false;
 };
 
 uint32_t get_optional_field_mask(const Operation& operation, const OperationOutline& outline) {
@@ -110,6 +106,14 @@ bool store_operation_field(const FieldReader& fields, Operation& operation, Oper
     case make_bytes_key(Message::kExpectedEntriesFieldNumber):
       outline.field_mask |= make_field_mask(Message::kExpectedEntriesFieldNumber);
       return true;
+    case make_bytes_key(Message::kGuardFieldNumber):
+    case make_bytes_key(Message::kConditionFieldNumber):
+    case make_bytes_key(Message::kAmountExpressionFieldNumber):
+    case make_bytes_key(Message::kMinExpressionFieldNumber):
+    case make_bytes_key(Message::kMaxExpressionFieldNumber):
+    case make_bytes_key(Message::kValueExpressionFieldNumber):
+      outline.has_expressions = true;
+      return true;
     default:
       return false;
   }
@@ -166,7 +170,7 @@ absl::Status split_batch(std::string_view batch, std::vector<std::string_view>& 
 absl::Status TransactionParser::parse_transaction(std::string_view bytes) {
   if (absl::Status status = read_top_level_fields(bytes); !status.ok()) return status;
   transaction_.operations.clear();
-  if (!encoded_entries_.empty()) encoded_entries_.clear();
+  if (!converted_fields_.empty()) converted_fields_.clear();
   for (const std::string_view operation_bytes : serialized_operations_) {
     absl::Status status = parse_operation(operation_bytes, transaction_.operations.emplace_back());
     if (status.ok()) continue;
@@ -181,7 +185,9 @@ absl::Status TransactionParser::read_top_level_fields(std::string_view bytes) {
   tag_ = transaction_.age = 0;
   is_final_only_ = transaction_.discards_rejection = false;
   transaction_.request_id = transaction_.id_partition = {};
+  transaction_.read_options = {};
   serialized_operations_.clear();
+  absl::Status options_status;
   size_t operation_count = 0;
   int unknown_field_number = 0;
   FieldReader fields(bytes);
@@ -208,6 +214,10 @@ absl::Status TransactionParser::read_top_level_fields(std::string_view bytes) {
       case make_varint_key(v1::Transaction::kFinalOnlyFieldNumber):
         is_final_only_ = fields.get_unsigned() != 0;
         break;
+      case make_bytes_key(v1::Transaction::kReadOptionsFieldNumber):
+        options_status.Update(
+            parse_read_options(fields.get_bytes(), token_codec_, shard_count_, transaction_.read_options));
+        break;
       default:
         // The tag may still follow.
         unknown_field_number = fields.get_field_number();
@@ -215,7 +225,7 @@ absl::Status TransactionParser::read_top_level_fields(std::string_view bytes) {
   }
   if (fields.is_malformed()) return make_malformed_error();
   if (unknown_field_number != 0) return make_unknown_field_error("Transaction", unknown_field_number);
-  if (operation_count <= kMaxOperationCount) return absl::OkStatus();
+  if (operation_count <= kMaxOperationCount) return options_status;
   return absl::InvalidArgumentError(
       fmt::format("transaction has {} operations; the limit is {}", operation_count, kMaxOperationCount));
 }
@@ -244,6 +254,11 @@ absl::Status TransactionParser::parse_operation(std::string_view bytes, Operatio
   if ((outline.field_mask & kValueFieldMask) == kValueFieldMask) {
     return absl::InvalidArgumentError("both bytes_value and integer_value are set");
   }
+  if (outline.has_expressions) {
+    std::string& expressions = converted_fields_.emplace_back();
+    if (absl::Status status = convert_expressions(bytes, expressions); !status.ok()) return status;
+    operation.expressions = expressions;
+  }
   return operation.kind == OperationKind::kCheckRange ? convert_expected_entries(bytes, operation)
                                                       : absl::OkStatus();
 }
@@ -258,7 +273,7 @@ absl::Status TransactionParser::convert_expected_entries(std::string_view operat
     return absl::InvalidArgumentError(
         fmt::format("expected_entries has {} entries, but limit is {}", entry_count, limit));
   }
-  std::string& encoded = encoded_entries_.emplace_back();
+  std::string& encoded = converted_fields_.emplace_back();
   for (FieldReader fields(operation_bytes); fields.read_field();) {
     if (fields.get_key() != kEntryKey) continue;
     if (absl::Status status = convert_entry(fields.get_bytes(), encoded); !status.ok()) return status;

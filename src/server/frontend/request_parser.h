@@ -8,6 +8,7 @@
 #include <string_view>
 #include <vector>
 
+#include "model/token.h"
 #include "model/transaction.h"
 #include "tideline/v1/tideline.pb.h"
 
@@ -21,6 +22,9 @@ absl::Status split_batch(std::string_view batch, std::vector<std::string_view>& 
 // valid until the next call.
 class TransactionParser {
  public:
+  TransactionParser(const TokenCodec& token_codec, size_t shard_count)
+      : token_codec_(token_codec), shard_count_(shard_count) {}
+
   // Returns InvalidArgument with the cause unless `bytes` is a serialized v1::Transaction that is valid.
   absl::Status parse_transaction(std::string_view bytes);
 
@@ -34,11 +38,14 @@ class TransactionParser {
   absl::Status parse_operation(std::string_view bytes, Operation& operation);
   absl::Status convert_expected_entries(std::string_view operation_bytes, Operation& operation);
 
+  const TokenCodec token_codec_;
+  const size_t shard_count_;
   uint64_t tag_ = 0;
   bool is_final_only_ = false;
   Transaction transaction_;
   std::vector<std::string_view> serialized_operations_;
-  std::deque<std::string> encoded_entries_;
+  // The expected entries and the expressions, which the model encodes differently.
+  std::deque<std::string> converted_fields_;
 };
 
 // Returns the serialized v1::Transaction that is equivalent to a serialized LookUpRequest.
