@@ -2,6 +2,7 @@
 
 from ._async_client import AsyncClient
 from ._blocking_client import Client
+from ._expression import Expression, ReadHandle, maximum, minimum, multiply_divide, select
 from ._interactive import AsyncInteractiveTransaction, InteractiveTransaction
 from ._options import ClientOptions, TlsOptions
 from ._request import generate_request_id
@@ -19,10 +20,14 @@ from ._result import (
     RequestCounts,
     Result,
     Row,
+    SnapshotError,
+    SnapshotRead,
+    SnapshotResult,
     Unknown,
     UnsettledError,
     Value,
 )
+from ._snapshot import AsyncPinnedSnapshot, ItemSum, PinnedSnapshot, SnapshotRow
 from ._transaction import ScanRange, Transaction
 
 __all__ = [
@@ -30,25 +35,38 @@ __all__ = [
     "Aborted",
     "AsyncClient",
     "AsyncInteractiveTransaction",
+    "AsyncPinnedSnapshot",
     "Cause",
     "Client",
     "ClientOptions",
     "Committed",
+    "Expression",
     "Failure",
     "IdConflict",
     "InteractiveTransaction",
     "Invalid",
+    "ItemSum",
     "NotCommittedError",
+    "PinnedSnapshot",
+    "ReadHandle",
     "RejectReason",
     "Rejected",
     "RequestCounts",
     "Result",
     "Row",
     "ScanRange",
+    "SnapshotError",
+    "SnapshotRead",
+    "SnapshotResult",
+    "SnapshotRow",
     "TlsOptions",
     "Transaction",
     "Unknown",
     "UnsettledError",
     "Value",
     "generate_request_id",
+    "maximum",
+    "minimum",
+    "multiply_divide",
+    "select",
 ]

@@ -3,14 +3,15 @@
 import asyncio
 import time
 from collections.abc import Awaitable, Callable, Sequence
-from typing import TypeVar
+from typing import Any, TypeVar
 
 from ._attempt_loop import AttemptLoop
 from ._dispatcher import Dispatcher
 from ._interactive import AsyncInteractiveTransaction
 from ._options import ClientOptions
 from ._request import ProvisionalCallback, Request, RequestKind, RollbackCallback, Submission
-from ._result import Result
+from ._result import Result, SnapshotResult
+from ._snapshot import AsyncPinnedSnapshot, make_snapshot_submission
 from ._transaction import Bytes, Transaction, make_look_up
 
 T = TypeVar("T")
@@ -60,7 +61,36 @@ class AsyncClient:
         submission = Submission(
             deadline, request_id, allow_resend, on_provisional, on_rollback, id_partition=id_partition
         )
-        return await (await self._start_request(transaction, submission))
+        future: asyncio.Future[Result[None]] = await self._start_request(transaction, submission)
+        return await future
+
+    async def read_snapshot(
+        self,
+        transaction: Transaction,
+        *,
+        fresh: bool = False,
+        token: bytes = b"",
+        max_staleness: float | None = None,
+        timeout: float | None = None,
+    ) -> SnapshotResult:
+        """Execute the gets, scans and checks of `transaction` on a snapshot, which takes no locks.
+
+        By default it reads the nearest copies, which are at most `max_staleness` seconds old (2 if None) and
+        have all that the request behind `token` wrote or saw. A `fresh` snapshot has everything that was
+        confirmed before the call.
+        """
+        deadline = self._dispatcher.get_deadline(timeout)
+        submission = make_snapshot_submission(deadline, fresh, token, max_staleness)
+        return await self._read_snapshot(transaction, submission)
+
+    async def pin_snapshot(self, *, timeout: float | None = None) -> AsyncPinnedSnapshot:
+        """Pin a fresh snapshot of all shards, or raise SnapshotError. `timeout` also applies to each page."""
+        return AsyncPinnedSnapshot(
+            await self.read_snapshot(Transaction(), fresh=True, timeout=timeout),
+            asyncio.get_running_loop(),
+            lambda: self._dispatcher.get_deadline(timeout),
+            lambda submission: asyncio.create_task(self._read_snapshot(Transaction(), submission)),
+        )
 
     async def look_up(
         self, partition: Bytes, request_id: Bytes, *, timeout: float | None = None
@@ -70,7 +100,7 @@ class AsyncClient:
         `partition` is one that stores the id, such as the id_partition of a result.
         """
         submission = Submission(self._dispatcher.get_deadline(timeout), request_id, kind=RequestKind.LOOK_UP)
-        return await (await self._start_request(make_look_up(partition, request_id), submission))
+        return (await self._execute_all([make_look_up(partition, request_id)], submission))[0]
 
     async def transact(
         self,
@@ -99,19 +129,21 @@ class AsyncClient:
         )
         return await loop.run_attempts()
 
+    async def _read_snapshot(self, transaction: Transaction, submission: Submission) -> SnapshotResult:
+        future: asyncio.Future[SnapshotResult] = await self._start_request(transaction, submission)
+        return await future
+
     async def _execute_all(
         self, transactions: list[Transaction], submission: Submission
     ) -> list[Result[None]]:
         futures = [await self._start_request(transaction, submission) for transaction in transactions]
         return [await future for future in futures]
 
-    async def _start_request(
-        self, transaction: Transaction, submission: Submission
-    ) -> asyncio.Future[Result[None]]:
+    async def _start_request(self, transaction: Transaction, submission: Submission) -> asyncio.Future[Any]:
         """Wait until the bounds on pending requests admit the request, and return its future."""
-        future: asyncio.Future[Result[None]] = asyncio.get_running_loop().create_future()
+        future: asyncio.Future[Any] = asyncio.get_running_loop().create_future()
 
-        def set_result(result: Result[None]) -> None:
+        def set_result(result: object) -> None:
             if not future.cancelled():
                 future.set_result(result)
 

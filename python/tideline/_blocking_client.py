@@ -14,7 +14,8 @@ from ._dispatcher import Dispatcher
 from ._interactive import Attempt, InteractiveTransaction, run_without_loop
 from ._options import ClientOptions
 from ._request import ProvisionalCallback, Request, RequestKind, RollbackCallback, Submission
-from ._result import Result
+from ._result import Result, SnapshotResult
+from ._snapshot import PinnedSnapshot, make_snapshot_submission
 from ._transaction import Bytes, Transaction, make_look_up
 
 T = TypeVar("T")
@@ -96,6 +97,44 @@ class Client:
         )
         return self._start_request(transaction, submission)
 
+    def read_snapshot(
+        self,
+        transaction: Transaction,
+        *,
+        fresh: bool = False,
+        token: bytes = b"",
+        max_staleness: float | None = None,
+        timeout: float | None = None,
+    ) -> SnapshotResult:
+        """Execute the read-only `transaction` on a snapshot. See AsyncClient.read_snapshot."""
+        self._check_may_block()
+        return self.submit_snapshot_read(
+            transaction, fresh=fresh, token=token, max_staleness=max_staleness, timeout=timeout
+        ).result()
+
+    def submit_snapshot_read(
+        self,
+        transaction: Transaction,
+        *,
+        fresh: bool = False,
+        token: bytes = b"",
+        max_staleness: float | None = None,
+        timeout: float | None = None,
+    ) -> Future[SnapshotResult]:
+        """Start read_snapshot, as submit starts execute."""
+        deadline = self._dispatcher.get_deadline(timeout)
+        submission = make_snapshot_submission(deadline, fresh, token, max_staleness)
+        return self._start_request(transaction, submission)
+
+    def pin_snapshot(self, *, timeout: float | None = None) -> PinnedSnapshot:
+        """Pin a fresh snapshot of all shards, or raise SnapshotError. `timeout` also applies to each page."""
+        return PinnedSnapshot(
+            self.read_snapshot(Transaction(), fresh=True, timeout=timeout),
+            self._loop,
+            lambda: self._dispatcher.get_deadline(timeout),
+            lambda submission: self._start_request(Transaction(), submission),
+        )
+
     def look_up(self, partition: Bytes, request_id: Bytes, *, timeout: float | None = None) -> Result[None]:
         """Return the stored result of `request_id`, or Unknown if there is none yet."""
         submission = Submission(self._dispatcher.get_deadline(timeout), request_id, kind=RequestKind.LOOK_UP)
@@ -138,12 +177,13 @@ class Client:
 
     def _wait_for_result(self, transaction: Transaction, submission: Submission) -> Result[None]:
         self._check_may_block()
-        return self._start_request(transaction, submission).result()
+        future: Future[Result[None]] = self._start_request(transaction, submission)
+        return future.result()
 
-    def _start_request(self, transaction: Transaction, submission: Submission) -> Future[Result[None]]:
+    def _start_request(self, transaction: Transaction, submission: Submission) -> Future[Any]:
         if os.getpid() != self._process_id:
             raise RuntimeError("the client was created before a fork; create one in each process")
-        future: Future[Result[None]] = Future()
+        future: Future[Any] = Future()
         # A transaction cannot be cancelled, so neither can its future.
         future.set_running_or_notify_cancel()
         request = Request(transaction, submission, future.set_result)

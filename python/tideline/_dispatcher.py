@@ -13,7 +13,7 @@ from ._budget import PendingBudget, ResendBudget
 from ._endpoints import Endpoint, EndpointSet
 from ._options import ClientOptions
 from ._request import Request, RequestKind, draw_backoff, run_callback
-from ._result import AbortReason, Cause, Invalid, Result
+from ._result import AbortReason, Cause, Invalid, Result, SnapshotRead
 from .v1 import tideline_pb2 as proto
 
 # A batch is larger only if it has a single request.
@@ -95,6 +95,7 @@ class Dispatcher:
                 if request is not None and outcome in _EXECUTED_OUTCOMES:
                     self._handle_provisional_answer(request, answer)
                 continue
+            # A snapshot is none: a node that is cut off from the other sites can still serve local reads.
             has_confirmation = has_confirmation or outcome in (*_EXECUTED_OUTCOMES, proto.NOT_FOUND)
             if request is not None:
                 self._handle_final_answer(request, answer)
@@ -167,6 +168,9 @@ class Dispatcher:
             if outcome == request.provisional_outcome:
                 request.provisional_outcome = None
             self._end_request(request, request.decode_answer(answer))
+        elif outcome == proto.SNAPSHOT:
+            self._resend_budget.record_confirmation()
+            self._end_request(request, request.decode_snapshot(answer))
         elif outcome == proto.NOT_FOUND:
             self._end_request(request, request.make_unknown("no outcome is stored under the request id"))
         elif outcome == proto.ID_CONFLICT:
@@ -186,6 +190,8 @@ class Dispatcher:
         request.cause = Cause(answer.cause)
         request.age = answer.age or request.age
         request.retry_after = answer.retry_after_ms / 1000
+        if request.cause is Cause.SNAPSHOT_EXPIRED and request.submission.kind is RequestKind.PINNED_READ:
+            return self._end_unsettled(request, "the pinned snapshot has expired")
         if request.abort_reason is AbortReason.OVERLOADED:
             counts.refusal_count += 1
             # A request that may have taken effect is always resent, because only that settles it.
@@ -216,7 +222,7 @@ class Dispatcher:
             details.insert(1, f"last abort: {request.abort_reason.name}")
         self._end_request(request, request.make_unsettled_result(f"{cause} ({'; '.join(details)})"))
 
-    def _end_request(self, request: Request, result: Result[None]) -> None:
+    def _end_request(self, request: Request, result: Result[None] | SnapshotRead) -> None:
         request.end_send()
         self._active_requests.remove(request)
         self._queued_requests.pop(request, None)

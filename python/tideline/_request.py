@@ -7,6 +7,7 @@ import time
 from collections.abc import Callable
 from dataclasses import dataclass
 from enum import Enum, auto
+from typing import Any
 
 from ._result import (
     Aborted,
@@ -17,8 +18,8 @@ from ._result import (
     Rejected,
     RejectReason,
     RequestCounts,
-    Result,
     Row,
+    SnapshotRead,
     Unknown,
     Value,
 )
@@ -73,6 +74,8 @@ class RequestKind(Enum):
     LOOK_UP = auto()
     # A read of an interactive transaction, which ends with its first answer, provisional or final.
     PROVISIONAL_READ = auto()
+    # A read of a pinned snapshot, which is not resent once that has expired.
+    PINNED_READ = auto()
 
 
 @dataclass(slots=True)
@@ -89,9 +92,11 @@ class Submission:
     id_partition: Bytes | None = None
     # v1.Transaction.discard_rejection.
     discards_rejection: bool = False
+    # The encoded field v1.Transaction.read_options. With it, the result is a SnapshotResult.
+    read_options: bytes = b""
 
 
-def _decode_empty_value(message: proto.Result | proto.Entry) -> Value:
+def decode_empty_value(message: proto.Result | proto.Entry | proto.Page.Row) -> Value:
     """Only for empty bytes and 0 does it take HasField, which is slow, to tell the type."""
     if message.HasField("integer_value"):
         return 0
@@ -102,20 +107,29 @@ def _decode_rows(read: proto.Result) -> list[Row]:
     # The constructor of Row would be a Python call for each row.
     make_tuple = tuple.__new__
     return [
-        make_tuple(Row, (entry.item, entry.bytes_value or entry.integer_value or _decode_empty_value(entry)))
+        make_tuple(Row, (entry.item, entry.bytes_value or entry.integer_value or decode_empty_value(entry)))
         for entry in read.entries
     ]
+
+
+def _decode_reads(answer: proto.Answer, result: Committed[None] | SnapshotRead) -> None:
+    for read in answer.results:
+        if read.is_scan:
+            result.rows[read.operation_index] = _decode_rows(read)
+        else:
+            value = read.bytes_value or read.integer_value or decode_empty_value(read)
+            result.values[read.operation_index] = value
 
 
 class Request:
     """Holds a copy of the operations, so the caller may reuse the Transaction."""
 
     def __init__(
-        self, transaction: Transaction, submission: Submission, on_final: Callable[[Result[None]], object]
+        self, transaction: Transaction, submission: Submission, on_final: Callable[[Any], object]
     ) -> None:
         self.submission = submission
         self.on_final = on_final
-        self.encoded_operations = transaction.encode_operations()
+        self.encoded_operations = transaction.encode_operations() + submission.read_options
         self.has_writes = transaction.has_writes
         self.request_id = b""
         # No other client can send this request id.
@@ -204,6 +218,7 @@ class Request:
                 failed_operation=answer.failed_operation,
                 reason=RejectReason(answer.reject_reason),
                 is_duplicate=answer.duplicate,
+                token=answer.token,
             )
         result = Committed(
             return_value=None,
@@ -212,20 +227,24 @@ class Request:
             counts=counts,
             stamp=answer.stamp,
             is_duplicate=answer.duplicate,
+            token=answer.token,
         )
-        for read in answer.results:
-            if read.is_scan:
-                result.rows[read.operation_index] = _decode_rows(read)
-            else:
-                value = read.bytes_value or read.integer_value or _decode_empty_value(read)
-                result.values[read.operation_index] = value
+        _decode_reads(answer, result)
+        return result
+
+    def decode_snapshot(self, answer: proto.Answer) -> SnapshotRead:
+        result = SnapshotRead(counts=self.counts, token=answer.token)
+        if answer.HasField("page"):
+            result.page = answer.page
+        _decode_reads(answer, result)
         return result
 
     def decode_conflict(self, answer: proto.Answer) -> IdConflict:
-        conflict = IdConflict(request_id=self.request_id, counts=self.counts)
+        conflict = IdConflict(request_id=self.request_id, counts=self.counts, token=answer.token)
         if answer.stored_answer.outcome in (proto.COMMITTED, proto.REJECTED):
             conflict.stored_result = self.decode_answer(answer.stored_answer)
             conflict.stored_result.is_duplicate = True
+            conflict.stored_result.token = answer.token
         return conflict
 
     def make_unknown(self, message: str) -> Unknown:

@@ -69,6 +69,11 @@ class Cause(Enum):
     SEND_TIMEOUT = proto.CAUSE_SEND_TIMEOUT
     NODE_STOPPING = proto.CAUSE_NODE_STOPPING
     CANCELLED = proto.CAUSE_CANCELLED
+    TOO_STALE = proto.CAUSE_TOO_STALE
+    TOKEN_TIMEOUT = proto.CAUSE_TOKEN_TIMEOUT
+    NO_REPLICA = proto.CAUSE_NO_REPLICA
+    SNAPSHOT_EXPIRED = proto.CAUSE_SNAPSHOT_EXPIRED
+    SNAPSHOT_MEMORY = proto.CAUSE_SNAPSHOT_MEMORY
 
     @classmethod
     def _missing_(cls, value: object) -> "Cause":
@@ -110,6 +115,8 @@ class Committed(Generic[T]):
     # transact with a request id: a run of the body that read or wrote something else stored this outcome.
     # Reading return_value then raises AttributeError.
     is_from_other_run: bool = False
+    # Final answers: a token for read_snapshot. The greater of two tokens covers the other.
+    token: bytes = field(default=b"", compare=False, repr=False)
 
     def require_commit(self) -> "Committed[T]":
         """Return this result. A failure raises NotCommittedError, and the others UnsettledError."""
@@ -132,9 +139,29 @@ class CommittedByOtherRun(Committed[T]):
 
 
 @dataclass(slots=True, kw_only=True)
+class SnapshotRead:
+    """The results of read_snapshot, which may lack recent commits. The fields are those of Committed."""
+
+    counts: RequestCounts = field(default_factory=RequestCounts)
+    values: dict[int, Value] = field(default_factory=dict)
+    rows: dict[int, list[Row]] = field(default_factory=dict)
+    token: bytes = field(default=b"", compare=False, repr=False)
+    # Only PinnedSnapshot requests a page.
+    page: proto.Page | None = field(default=None, repr=False)
+
+    def require_snapshot(self) -> "SnapshotRead":
+        """Return this result. Any other raises SnapshotError."""
+        return self
+
+
+@dataclass(slots=True, kw_only=True)
 class _OtherResult:
     request_id: bytes = b""
     counts: RequestCounts = field(default_factory=RequestCounts)
+
+    def require_snapshot(self) -> NoReturn:
+        assert isinstance(self, (Rejected, Aborted, Invalid, Unknown, IdConflict))
+        raise SnapshotError(self)
 
 
 @dataclass(slots=True, kw_only=True)
@@ -172,6 +199,8 @@ class Rejected(_Failure):
     is_duplicate: bool = False
     # As in Committed. failed_operation is then 0.
     is_from_other_run: bool = False
+    # As in Committed.
+    token: bytes = field(default=b"", compare=False, repr=False)
 
 
 @dataclass(slots=True, kw_only=True)
@@ -213,11 +242,22 @@ class IdConflict(_Unsettled):
 
     # The result of the request that owns the id. It is None only if the node is too old to report it.
     stored_result: Committed[None] | Rejected | None = None
+    # As in Committed.
+    token: bytes = field(default=b"", compare=False, repr=False)
 
 
 Failure = Rejected | Aborted | Invalid
 OtherResult = Failure | Unknown | IdConflict
 Result = Committed[T] | OtherResult
+SnapshotResult = SnapshotRead | OtherResult
+
+
+class SnapshotError(Exception):
+    """Raised by require_snapshot, by pin_snapshot, and by a pass over a snapshot that is incomplete."""
+
+    def __init__(self, result: OtherResult) -> None:
+        super().__init__(result)
+        self.result = result
 
 
 class NotCommittedError(Exception):

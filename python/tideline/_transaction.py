@@ -3,6 +3,7 @@
 from collections.abc import Iterable
 from dataclasses import dataclass
 
+from ._expression import Expression, Operand, ReadHandle, encode_operand, shift_references
 from ._result import Row
 from ._wire import Bytes as Bytes
 from ._wire import encode_sint64, encode_text, encode_varint, make_bytes_key, make_varint_key
@@ -26,20 +27,16 @@ _AMOUNT_KEY = make_varint_key(_Operation.AMOUNT_FIELD_NUMBER)
 _MIN_KEY = make_varint_key(_Operation.MIN_FIELD_NUMBER)
 _MAX_KEY = make_varint_key(_Operation.MAX_FIELD_NUMBER)
 _MUST_EXIST_FIELD = _Operation(must_exist=True).SerializeToString()
+_GUARD_KEY = make_bytes_key(_Operation.GUARD_FIELD_NUMBER)
+_CONDITION_KEY = make_bytes_key(_Operation.CONDITION_FIELD_NUMBER)
+_AMOUNT_EXPRESSION_KEY = make_bytes_key(_Operation.AMOUNT_EXPRESSION_FIELD_NUMBER)
+_MIN_EXPRESSION_KEY = make_bytes_key(_Operation.MIN_EXPRESSION_FIELD_NUMBER)
+_MAX_EXPRESSION_KEY = make_bytes_key(_Operation.MAX_EXPRESSION_FIELD_NUMBER)
+_VALUE_EXPRESSION_KEY = make_bytes_key(_Operation.VALUE_EXPRESSION_FIELD_NUMBER)
 _ENTRY_KEY = make_bytes_key(_Operation.EXPECTED_ENTRIES_FIELD_NUMBER)
 _ENTRY_ITEM_KEY = make_bytes_key(proto.Entry.ITEM_FIELD_NUMBER)
 _ENTRY_BYTES_KEY = make_bytes_key(proto.Entry.BYTES_VALUE_FIELD_NUMBER)
 _ENTRY_INTEGER_KEY = make_varint_key(proto.Entry.INTEGER_VALUE_FIELD_NUMBER)
-
-
-def _encode_value(value: Bytes | int) -> tuple[bytes, bytes]:
-    """Return the field in two parts, so that a large value is not copied."""
-    if isinstance(value, int):
-        return _INTEGER_VALUE_KEY + encode_sint64(value), b""
-    if value is None:
-        raise TypeError("value is None; expected bytes, str or int")
-    value = encode_text(value)
-    return _BYTES_VALUE_KEY + encode_varint(len(value)), value
 
 
 def _encode_entry(item: Bytes, value: Bytes | int) -> bytes:
@@ -75,14 +72,15 @@ class ScanRange:
 class Transaction:
     """Operations on keys (partition, item) that execute in order and atomically.
 
-    Operations are indexed from 0 in the order of the calls. Each method returns the transaction.
+    Operations are indexed from 0 in the order of the calls. Each method but `read` returns the transaction.
     """
 
     def __init__(self) -> None:
-        # Their concatenation is a v1.Transaction.
+        # Their concatenation is a v1.Transaction. Each operation has four: a key, a size, a head and a tail.
         self._encoded_parts: list[bytes] = []
         self._operation_count = 0
         self._id_partition = b""
+        self._has_expressions = False
         self.has_writes = False
 
     def __len__(self) -> int:
@@ -91,50 +89,59 @@ class Transaction:
     def get(self, partition: Bytes, item: Bytes) -> "Transaction":
         return self._add_operation(_Operation.GET, partition, item)
 
+    def read(self, partition: Bytes, item: Bytes) -> ReadHandle:
+        """Like get, but return a handle for the expressions of later operations.
+
+        An operation may use the gets of its own partition, and those of one other partition, which is the
+        same for the whole transaction.
+        """
+        return ReadHandle(len(self.get(partition, item)) - 1)
+
     def scan(self, partition: Bytes, scan_range: ScanRange = ScanRange()) -> "Transaction":
         return self._add_range_operation(_Operation.SCAN, partition, scan_range, ())
 
-    def put(self, partition: Bytes, item: Bytes, value: Bytes | int) -> "Transaction":
-        return self._add_operation(_Operation.PUT, partition, item, *_encode_value(value))
+    def put(self, partition: Bytes, item: Bytes, value: Bytes | Operand) -> "Transaction":
+        return self._add_operation(_Operation.PUT, partition, item, *self._encode_value(value))
 
-    def put_stamped(self, partition: Bytes, item_prefix: Bytes, value: Bytes | int) -> "Transaction":
+    def put_stamped(self, partition: Bytes, item_prefix: Bytes, value: Bytes | Operand) -> "Transaction":
         """Write under `item_prefix` + the commit's stamp + the operation index, so rows sort by commit."""
-        return self._add_operation(_Operation.STAMPED_PUT, partition, item_prefix, *_encode_value(value))
+        return self._add_operation(_Operation.STAMPED_PUT, partition, item_prefix, *self._encode_value(value))
 
     def delete(self, partition: Bytes, item: Bytes) -> "Transaction":
         return self._add_operation(_Operation.DELETE, partition, item)
 
     def append(self, partition: Bytes, item: Bytes, value: Bytes) -> "Transaction":
-        return self._add_operation(_Operation.APPEND, partition, item, *_encode_value(encode_text(value)))
+        arguments = self._encode_value(encode_text(value))
+        return self._add_operation(_Operation.APPEND, partition, item, *arguments)
 
     def add(
         self,
         partition: Bytes,
         item: Bytes,
-        amount: int,
+        amount: Operand,
         *,
-        min: int | None = None,
-        max: int | None = None,
+        min: Operand | None = None,
+        max: Operand | None = None,
         must_exist: bool = False,
     ) -> "Transaction":
         """Add to an integer, and reject the transaction unless the result is within [min, max].
 
         An absent key counts as 0, unless `must_exist` is set.
         """
-        arguments = _AMOUNT_KEY + encode_sint64(amount)
+        arguments = self._encode_integer(_AMOUNT_KEY, _AMOUNT_EXPRESSION_KEY, amount)
         if min is not None:
-            arguments += _MIN_KEY + encode_sint64(min)
+            arguments += self._encode_integer(_MIN_KEY, _MIN_EXPRESSION_KEY, min)
         if max is not None:
-            arguments += _MAX_KEY + encode_sint64(max)
+            arguments += self._encode_integer(_MAX_KEY, _MAX_EXPRESSION_KEY, max)
         if must_exist:
             arguments += _MUST_EXIST_FIELD
         return self._add_operation(_Operation.ADD, partition, item, arguments)
 
-    def check_equals(self, partition: Bytes, item: Bytes, expected: Bytes | int | None) -> "Transaction":
+    def check_equals(self, partition: Bytes, item: Bytes, expected: Bytes | Operand | None) -> "Transaction":
         """Reject the transaction unless the key has the value `expected`. None means absent."""
         if expected is None:
             return self.check_absent(partition, item)
-        return self._add_operation(_Operation.CHECK_EQUALS, partition, item, *_encode_value(expected))
+        return self._add_operation(_Operation.CHECK_EQUALS, partition, item, *self._encode_value(expected))
 
     def check_exists(self, partition: Bytes, item: Bytes) -> "Transaction":
         return self._add_operation(_Operation.CHECK_EXISTS, partition, item)
@@ -148,11 +155,34 @@ class Transaction:
         """Reject the transaction unless scan(partition, scan_range) returns exactly `expected_rows`."""
         return self._add_range_operation(_Operation.CHECK_RANGE, partition, scan_range, expected_rows)
 
+    def check(self, partition: Bytes, condition: Operand) -> "Transaction":
+        """Reject the transaction if `condition` is 0. It is evaluated in `partition`."""
+        self._has_expressions = True
+        arguments = encode_operand(_CONDITION_KEY, condition)
+        return self._add_operation(_Operation.CHECK_CONDITION, partition, b"", arguments)
+
+    def only_if(self, guard: Operand) -> "Transaction":
+        """Skip the last operation, a write or a check without a guard, if `guard` is 0."""
+        if self._operation_count == 0:
+            raise ValueError("only_if must follow the operation that it guards")
+        head, tail = self._encoded_parts[-2:]
+        tail += encode_operand(_GUARD_KEY, guard)
+        self._encoded_parts[-3:] = (encode_varint(len(head) + len(tail)), head, tail)
+        self._has_expressions = True
+        return self
+
     def extend(self, other: "Transaction") -> "Transaction":
-        """Append all operations of `other`."""
+        """Append all operations of `other`. Their expressions keep referring to its gets."""
         if self._operation_count == 0:
             self._id_partition = other._id_partition
-        self._encoded_parts += other._encoded_parts
+        if other._has_expressions and self._operation_count > 0:
+            for operation in proto.Transaction.FromString(other.encode_operations()).operations:
+                shift_references(operation, self._operation_count)
+                head = operation.SerializeToString()
+                self._encoded_parts += (_OPERATION_KEY, encode_varint(len(head)), head, b"")
+        else:
+            self._encoded_parts += other._encoded_parts
+        self._has_expressions |= other._has_expressions
         self._operation_count += other._operation_count
         self.has_writes |= other.has_writes
         return self
@@ -164,6 +194,21 @@ class Transaction:
     def encode_operations(self) -> bytes:
         """Return the message tideline.v1.Transaction with only its operations."""
         return b"".join(self._encoded_parts)
+
+    def _encode_integer(self, constant_key: bytes, expression_key: bytes, integer: Operand) -> bytes:
+        if not isinstance(integer, Expression):
+            return constant_key + encode_sint64(integer)
+        self._has_expressions = True
+        return encode_operand(expression_key, integer)
+
+    def _encode_value(self, value: Bytes | Operand) -> tuple[bytes, bytes]:
+        """Return the field in two parts, so that a large value is not copied."""
+        if isinstance(value, (int, Expression)):
+            return self._encode_integer(_INTEGER_VALUE_KEY, _VALUE_EXPRESSION_KEY, value), b""
+        if value is None:
+            raise TypeError("value is None; expected bytes, str or int")
+        value = encode_text(value)
+        return _BYTES_VALUE_KEY + encode_varint(len(value)), value
 
     def _add_operation(
         self,

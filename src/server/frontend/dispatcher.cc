@@ -52,7 +52,9 @@ void Dispatcher::dispatch_transaction(std::string_view bytes, AnswerSink& sink, 
     return answer_invalid(parser_.get_tag(), status, sink);
   }
   const Transaction& transaction = parser_.get_transaction();
-  const ShardId origin = runtime_.get_topology().find_shard(find_start_partition(transaction));
+  const ShardId origin = transaction.read_options.is_snapshot()
+                             ? find_first_shard(runtime_.get_topology(), transaction)
+                             : runtime_.get_topology().find_shard(find_start_partition(transaction));
   const uint16_t worker_index = runtime_.get_worker_index(origin);
   if (const Cause cause = check_admission(origin, bytes.size(), sink); cause != Cause::kNone) {
     statistics_.admission_refusals.add_amount(get_abort_reason(cause) == AbortReason::kOverloaded);
