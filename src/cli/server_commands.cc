@@ -1,6 +1,8 @@
 // `tideline server`, `init`, `rebuild`, `waive-site` and `sample-config`.
 #include <fmt/core.h>
 
+#include <future>
+
 #include "base/throw_on_error.h"
 #include "cli/commands.h"
 #include "config/sample_config.h"
@@ -53,9 +55,14 @@ void update_data_directories(const ServerFlags& flags, std::string_view action,
   ClusterConfig config = read_cluster_config(flags.config_file);
   std::vector<NodeId> nodes;
   for (const std::string& name : flags.node_names) nodes.push_back(config.get_node_id(name));
-  for (const NodeId node : nodes) {
-    apply_overrides(flags, config, node);
-    throw_on_error(update(config, node));
+  for (const NodeId node : nodes) apply_overrides(flags, config, node);
+  // Each directory takes one sync per replica, and concurrent syncs share the disk's flushes.
+  std::vector<std::future<absl::Status>> updates;
+  for (const NodeId node : nodes)
+    updates.push_back(std::async(std::launch::async, update, std::cref(config), node));
+  for (size_t index = 0; index < nodes.size(); ++index) {
+    const NodeId node = nodes[index];
+    throw_on_error(updates[index].get());
     fmt::print("{} {} in {}\n", action, config.nodes[node].name, config.nodes[node].data_directory.string());
   }
 }

@@ -71,7 +71,9 @@ bool Decider::add_piece(const DecideRequest& request, std::string_view fields, R
     return true;
   }
   piece->send = attempt.send;
-  piece->lock_plan = {.priority = {attempt.start_timestamp, attempt.id}, .holds_locks_elsewhere = true};
+  piece->lock_plan = {.priority = {attempt.start_timestamp, attempt.id},
+                      .holds_locks_elsewhere = true,
+                      .is_cross_shard_read = attempt.is_read_only};
   piece->reservation = std::move(reservation);
   pending->piece = std::move(piece);
   pending->discards_rejection = request.discards_rejection;

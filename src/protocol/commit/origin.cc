@@ -14,7 +14,7 @@ struct Origin::OriginPiece final : Piece, Recycled<OriginPiece> {
   explicit OriginPiece(Origin& owner) : owner(owner) {}
   void on_evaluated(Evaluation& evaluation) override { owner.execute_piece(*this, evaluation); }
   void on_aborted(const PieceAbort& abort) override { owner.context_.outbox.report_abort(send, abort.cause); }
-  void on_postponed(Evaluation& evaluation) override { owner.send_early_answer(*this, evaluation); }
+  void on_postponed(const Evaluation& evaluation) override { owner.send_early_answer(*this, evaluation); }
   // If the record that closes an earlier attempt is lost, the next leader reports that attempt as aborted,
   // and so does the gateway if its prepare is lost. Both are true of the send only if all attempts are in one
   // term.
@@ -59,6 +59,13 @@ bool Origin::submit_piece(const Submit& submit, std::string_view fields, SendPro
       !piece->progress.provisional_results.get_view().empty() ||
       (piece->split.exports_results && !is_planted(PlantedBug::export_without_locks));
   if (!piece->split.remote_pieces.empty()) choose_decider(*piece, /*may_decide=*/!has_shared_results);
+  // A wide read would find an older holder on some shard in almost every attempt, and each abort wastes the
+  // locks that it has on the others. So it counts as older than the transactions that are in flight when it
+  // starts.
+  if (piece->split.remote_pieces.size() > 1 && piece->split.has_remote_exact_access) {
+    uint64_t& timestamp = piece->lock_plan.priority.start_timestamp;
+    timestamp -= std::min<uint64_t>(timestamp, 3 * context_.directory.get_max_normal_round_trip().count());
+  }
   const Time deadline = piece->progress.deadline;
   executor_.submit_piece(std::move(piece), start_time, deadline);
   return true;
@@ -76,12 +83,14 @@ void Origin::choose_decider(OriginPiece& piece, bool may_decide) const {
                       shard != shard_, directory.get_round_trip_to_leader(shard));
   };
   // An origin that decides replicates only after the votes have returned, which costs a second round trip.
-  // Delta locks delay just the occasional reader, so they justify that only where reads form a chain.
+  // Delta locks delay just the occasional reader, so they justify that only where reads form a chain, or hold
+  // locks elsewhere while they wait.
   uint32_t exact_access_rate = 0;
   for (const PieceOperation& operation : piece.content.operations) {
-    const uint32_t rate = directory.get_exact_access_rate(operation.partition_name.stored_hash);
-    if (operation.is_exact() || rate >= kChainAccessRate)
-      exact_access_rate = std::max(exact_access_rate, rate);
+    const HotPartition hot = directory.get_hot_partition(operation.partition_name.stored_hash);
+    if (operation.is_exact() || hot.has_cross_shard_reads ||
+        hot.exact_accesses_per_second >= kChainAccessRate)
+      exact_access_rate = std::max(exact_access_rate, hot.exact_accesses_per_second);
   }
   piece.decider = shard_;
   auto best_rank = get_rank(shard_, exact_access_rate);
@@ -94,6 +103,7 @@ void Origin::choose_decider(OriginPiece& piece, bool may_decide) const {
     }
   }
   plan.takes_locks = piece.decider != shard_;
+  plan.is_cross_shard_read = !piece.split.is_write;
 }
 
 bool Origin::lacks_disk_space(const OriginPiece& piece) const {
@@ -171,8 +181,9 @@ bool Origin::can_answer_provisionally(const OriginPiece& piece, const Evaluation
   const TransactionSplit& split = piece.split;
   // A request id that only a remote shard stores would answer with the results of an earlier send.
   const bool are_results_final = evaluation.verdict.results.empty() || split.has_first_partition;
-  return evaluation.has_passed() && !split.remote_pieces.empty() && split.are_remote_pieces_predictable &&
-         are_results_final && (evaluation.fits_reservations || piece.progress.has_provisional_answer);
+  const bool passes = evaluation.has_passed() || evaluation.waits_only_for_readers;
+  return passes && split.are_remote_pieces_predictable && are_results_final &&
+         (evaluation.fits_reservations || piece.progress.has_provisional_answer);
 }
 
 void Origin::send_early_answer(OriginPiece& piece, const Evaluation& evaluation) {

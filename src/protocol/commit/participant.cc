@@ -33,7 +33,8 @@ bool Participant::handle_prepare_request(const PrepareRequest& request, std::str
                       .takes_locks = true,
                       .lock_duration = std::max(directory.get_round_trip_to_leader(attempt.decider),
                                                 Duration(request.longest_round_trip_us) - elapsed_time),
-                      .holds_locks_elsewhere = attempt.vote_count > 1};
+                      .holds_locks_elsewhere = attempt.vote_count > 1,
+                      .is_cross_shard_read = attempt.is_read_only};
   executor_.submit_piece(std::move(piece));
   return true;
 }

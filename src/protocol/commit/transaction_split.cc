@@ -61,6 +61,7 @@ class Splitter {
     if (remote_->operations.empty()) remote_->operations.reserve(kTypicalPieceBytes);
     append_encoded(remote_->operations, index, operation);
     split_.are_remote_pieces_predictable &= operation.is_write() && !operation.has_min && !operation.has_max;
+    split_.has_remote_exact_access |= operation.is_exact();
     if (!operation.expressions.empty()) record_remote_expressions(operation);
     const bool is_misrouted_look_up = operation.kind == OperationKind::kLookUp;
     content_.operations.pop_back();

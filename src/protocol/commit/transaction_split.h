@@ -30,6 +30,8 @@ struct TransactionSplit {
   bool is_write = false;
   // It has a write other than a delete.
   bool adds_data = false;
+  // It has an operation that conflicts with deltas on a remote shard.
+  bool has_remote_exact_access = false;
   bool discards_rejection = false;
   // The origin has the first operation's partition.
   bool has_first_partition = true;

@@ -63,6 +63,8 @@ struct Evaluation {
   Status status = Status::kExecuted;
   Key* blocker = nullptr;
   LockMode blocked_mode = LockMode::kWrite;
+  // With kLocked: the piece would pass but for read locks, and its results and amounts are set.
+  bool waits_only_for_readers = false;
 
   Verdict verdict;
   // Of the unconfirmed writes that the piece observed.

@@ -29,11 +29,7 @@ Evaluation& Evaluator::evaluate_piece(PieceContent& content, const LockPlan& loc
   appended_byte_count_ = 0;
   read_byte_count_ = 0;
 
-  if (run_piece()) {
-    evaluation_->verdict.results = results_;
-  } else {
-    effects_.clear();
-  }
+  if (!run_piece()) effects_.clear();
   if (evaluation_->status == Status::kExecuted && !content.request_rows.empty()) {
     const RequestDigest digest = compute_request_digest(content.digest_input, digest_salt_);
     for (const RequestRow& row : content.request_rows)
@@ -61,6 +57,8 @@ bool Evaluator::run_piece() {
     if (!(is_computed ? run_computed_operation(operation) : run_operation(operation))) return false;
   }
   if (!finish_accesses()) return false;
+  evaluation_->verdict.results = results_;
+  if (!observer_.check_readers()) return false;
   if (sole_partition != nullptr && content_->has_writes()) {
     SoleUse& sole_use = evaluation_->sole_use.emplace(SoleUse{sole_partition->table_hash});
     for (const auto& [key, amount] : evaluation_->amounts)

@@ -24,7 +24,7 @@ void Executor::submit_piece(std::unique_ptr<Piece> piece, Time start_time, Time 
   for (const PieceOperation& operation : piece->content.operations) {
     if (!operation.is_exact() || operation.partition_name.stored_hash == counted_hash) continue;
     counted_hash = operation.partition_name.stored_hash;
-    hot_partitions_.record_exact_access(counted_hash);
+    hot_partitions_.record_exact_access(counted_hash, piece->lock_plan.is_cross_shard_read);
   }
   scheduler_.submit_piece(std::move(piece), start_time, deadline);
 }

@@ -9,9 +9,28 @@ namespace {
 constexpr Duration kPeriod = std::chrono::milliseconds(500);
 constexpr int32_t kCountPerRate = 2;
 constexpr int32_t kMinHotCount = 6;
+// While a cross-shard read waits, it blocks the writers of all its other partitions, so one a second is
+// enough to make a partition hot.
+constexpr int32_t kCrossShardReadWeight = 16;
+// A partition keeps the mark for about three seconds after one such read.
+constexpr int32_t kMinCrossShardCount = 2;
 constexpr size_t kMaxPublishedCount = 64;
 
 }  // namespace
+
+void HotPartitions::record_exact_access(uint64_t partition_hash, bool is_cross_shard_read) {
+  // Partitions that share a slot cancel each other's counts, so only a frequent one keeps it.
+  Slot& slot = slots_[std::rotr(partition_hash, 32) % slots_.size()];
+  const int32_t weight = is_cross_shard_read ? kCrossShardReadWeight : 1;
+  has_counts_ = true;
+  if (slot.partition_hash != partition_hash) {
+    slot.count -= weight;
+    if (slot.count >= 0) return;
+    slot = {partition_hash};
+  }
+  slot.count += weight;
+  if (is_cross_shard_read) slot.cross_shard_count += weight;
+}
 
 std::optional<HotPartitionList> HotPartitions::take_list(ShardId shard, Time now, Duration call_interval) {
   if (now < next_period_ || (!has_counts_ && !has_published_partitions_)) return std::nullopt;
@@ -20,13 +39,19 @@ std::optional<HotPartitionList> HotPartitions::take_list(ShardId shard, Time now
   has_counts_ = false;
   for (Slot& slot : slots_) {
     if (slot.count >= kMinHotCount) {
-      list.partitions.push_back({slot.partition_hash, static_cast<uint32_t>(slot.count / kCountPerRate)});
+      const int32_t access_count =
+          slot.count - slot.cross_shard_count + slot.cross_shard_count / kCrossShardReadWeight;
+      list.partitions.push_back({slot.partition_hash,
+                                 static_cast<uint32_t>(std::max(access_count / kCountPerRate, 1)),
+                                 slot.cross_shard_count >= kMinCrossShardCount});
     }
     slot.count = slot.count * 3 / 4;
+    slot.cross_shard_count = slot.cross_shard_count * 3 / 4;
     has_counts_ |= slot.count > 0;
   }
   std::stable_sort(list.partitions.begin(), list.partitions.end(), [](const auto& left, const auto& right) {
-    return left.exact_accesses_per_second > right.exact_accesses_per_second;
+    return std::pair(left.has_cross_shard_reads, left.exact_accesses_per_second) >
+           std::pair(right.has_cross_shard_reads, right.exact_accesses_per_second);
   });
   list.partitions.resize(std::min(list.partitions.size(), kMaxPublishedCount));
   const bool had_partitions = std::exchange(has_published_partitions_, !list.partitions.empty());

@@ -11,13 +11,8 @@ namespace tideline {
 
 class HotPartitions {
  public:
-  void record_exact_access(uint64_t partition_hash) {
-    // Partitions that share a slot cancel each other's counts, so only a frequent one keeps it.
-    Slot& slot = slots_[std::rotr(partition_hash, 32) % slots_.size()];
-    if (slot.count == 0) slot.partition_hash = partition_hash;
-    slot.count += slot.partition_hash == partition_hash ? 1 : -1;
-    has_counts_ = true;
-  }
+  // `is_cross_shard_read` is true if the access is part of a read-only transaction with other shards.
+  void record_exact_access(uint64_t partition_hash, bool is_cross_shard_read);
   // Called every `call_interval`. Once per period, it decays the counts and returns the list to publish,
   // unless that is empty and so was the last one.
   std::optional<HotPartitionList> take_list(ShardId shard, Time now, Duration call_interval);
@@ -26,6 +21,8 @@ class HotPartitions {
   struct Slot {
     uint64_t partition_hash = 0;
     int32_t count = 0;
+    // The part of `count` that cross-shard reads have added.
+    int32_t cross_shard_count = 0;
   };
 
   std::array<Slot, 2048> slots_;

@@ -13,6 +13,8 @@ Evaluation& KeyObserver::begin_evaluation(const LockPlan& lock_plan) {
   evaluation_.amounts.clear();
   evaluation_.fits_reservations = true;
   evaluation_.sole_use.reset();
+  evaluation_.waits_only_for_readers = false;
+  read_locked_key_ = nullptr;
   return evaluation_;
 }
 
@@ -21,7 +23,18 @@ bool KeyObserver::check_range_locks(const Key& key) {
   if (range_key == nullptr || range_key->locks == nullptr) return true;
   return std::ranges::none_of(range_key->locks->get_holders(LockMode::kRead),
                               [&](const Lock& lock) { return can_affect_range(key, lock.range); }) ||
-         block_piece(Status::kLocked, *range_key);
+         record_readers(*range_key, LockMode::kWrite);
+}
+
+bool KeyObserver::record_readers(Key& key, LockMode mode) {
+  if (read_locked_key_ == nullptr) std::tie(read_locked_key_, read_locked_mode_) = std::pair(&key, mode);
+  return true;
+}
+
+bool KeyObserver::check_readers() {
+  if (read_locked_key_ == nullptr) return true;
+  evaluation_.waits_only_for_readers = true;
+  return block_piece(Status::kLocked, *read_locked_key_, read_locked_mode_);
 }
 
 bool KeyObserver::observe_exact_write(Key& key) {

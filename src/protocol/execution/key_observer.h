@@ -25,9 +25,15 @@ class KeyObserver {
   // Drops the dependencies that are already durable.
   void finish_evaluation() { tracker_.prune_vector(evaluation_.dependencies); }
 
+  // Readers change no value, so the evaluation continues past their locks, and check_readers ends it. The
+  // piece can then be rejected at once, or answered provisionally while it waits.
   bool check_lock(Key& key, LockMode mode) {
-    return !key.is_locked_against(mode) || block_piece(Evaluation::Status::kLocked, key, mode);
+    if (!key.is_locked_against(mode)) return true;
+    return key.is_locked_against(LockMode::kRead) ? block_piece(Evaluation::Status::kLocked, key, mode)
+                                                  : record_readers(key, mode);
   }
+  // Blocks a piece that has otherwise passed, if it writes a key that is locked for reading.
+  bool check_readers();
   // Tests that no scan has locked a range with `key`, which the piece writes.
   bool check_range_locks(const Key& key);
   bool load_value(Key& key) {
@@ -46,6 +52,7 @@ class KeyObserver {
   bool reject_piece(RejectReason reason, uint16_t operation_index);
 
  private:
+  bool record_readers(Key& key, LockMode mode);
   // Blocks the piece if another shard is late for `write`. Building on it would spread that shard's stall or
   // rollback.
   bool check_punctuality(Key& key, const Version& write);
@@ -58,6 +65,9 @@ class KeyObserver {
   Overlay& overlay_;
 
   bool avoids_overdue_writes_ = false;
+  // The first key whose read locks conflict with the piece, and the mode that the piece needs there.
+  Key* read_locked_key_ = nullptr;
+  LockMode read_locked_mode_ = LockMode::kWrite;
   Evaluation evaluation_;
 };
 

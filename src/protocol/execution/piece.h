@@ -81,6 +81,8 @@ struct LockPlan {
   Duration lock_duration{0};
   // Other pieces of the transaction may hold locks, so its waits can deadlock.
   bool holds_locks_elsewhere = false;
+  // The transaction has other pieces, and none writes.
+  bool is_cross_shard_read = false;
 };
 
 // Why the scheduler gave up on a piece.
@@ -100,9 +102,9 @@ class Piece : public Waiter, public ListHook<Piece> {
   // The scheduler calls one of these two, and then destroys the piece.
   virtual void on_evaluated(Evaluation& evaluation) = 0;
   virtual void on_aborted(const PieceAbort& abort) = 0;
-  // The piece is not blocked, but must wait for its start time or for an older piece, and will be evaluated
-  // again.
-  virtual void on_postponed(Evaluation& /*evaluation*/) {}
+  // The piece has a verdict, but must wait for its start time, an older piece or readers. It is evaluated
+  // again later.
+  virtual void on_postponed(const Evaluation& /*evaluation*/) {}
   // False if the shard's next leader cannot take over the piece, which is then aborted.
   virtual bool can_forward() const { return true; }
 

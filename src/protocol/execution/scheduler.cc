@@ -125,6 +125,7 @@ void Scheduler::wait_for_holders(Piece& piece, const Evaluation& evaluation) {
 
   WaitState& state =
       begin_wait(piece, Cause::kLockTimeout, is_overdue ? clock_.now + kDecisionSlack : overdue_time);
+  if (evaluation.waits_only_for_readers) piece.on_postponed(evaluation);
   if (!std::exchange(state.has_waited_for_holders, true)) ++counters_.lock_waits;
   state.blocker = KeyRef(key);
   // A bound or a range can become free while other holders remain. Wait-die must test a piece again after

@@ -7,7 +7,8 @@
 namespace tideline {
 namespace {
 
-constexpr Duration kMaxNormalIncreasePerUpdate{200};
+// The links are updated ten times a second, so a normal round trip rises by 2 ms a second at most.
+constexpr Duration kMaxNormalIncreasePerUpdate = std::chrono::microseconds(200);
 
 }  // namespace
 
@@ -35,11 +36,11 @@ void Directory::forget_leader(ShardId shard, Term term) {
 
 void Directory::record_hot_partitions(const HotPartitionList& list) {
   for (const HotPartition& partition : hot_partitions_[list.shard]) {
-    exact_access_rates_.erase(partition.partition_hash);
+    hot_partitions_by_hash_.erase(partition.partition_hash);
   }
   hot_partitions_[list.shard] = list.partitions;
   for (const HotPartition& partition : list.partitions) {
-    exact_access_rates_[partition.partition_hash] = partition.exact_accesses_per_second;
+    hot_partitions_by_hash_[partition.partition_hash] = partition;
   }
 }
 

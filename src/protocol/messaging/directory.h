@@ -38,10 +38,13 @@ class Directory {
   }
 
   void record_hot_partitions(const HotPartitionList& list);
-  // Returns exact accesses per second, or 0 if the partition is not hot.
+  // The result has no accesses if the partition is not hot.
+  HotPartition get_hot_partition(uint64_t partition_hash) const {
+    const auto entry = hot_partitions_by_hash_.find(partition_hash);
+    return entry == hot_partitions_by_hash_.end() ? HotPartition{partition_hash} : entry->second;
+  }
   uint32_t get_exact_access_rate(uint64_t partition_hash) const {
-    const auto entry = exact_access_rates_.find(partition_hash);
-    return entry == exact_access_rates_.end() ? 0 : entry->second;
+    return get_hot_partition(partition_hash).exact_accesses_per_second;
   }
 
   void set_links(std::span<const LinkState> links);
@@ -59,7 +62,7 @@ class Directory {
   Duration silence_timeout_;
   std::vector<Leader> leaders_;
   std::vector<std::vector<HotPartition>> hot_partitions_;
-  absl::flat_hash_map<uint64_t, uint32_t> exact_access_rates_;
+  absl::flat_hash_map<uint64_t, HotPartition> hot_partitions_by_hash_;
   std::vector<LinkState> links_;
   std::vector<Duration> normal_round_trips_;
   Duration max_normal_round_trip_{0};

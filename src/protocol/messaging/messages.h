@@ -45,7 +45,8 @@ struct CutAnnouncement {
 struct HotPartition {
   uint64_t partition_hash = 0;
   uint32_t exact_accesses_per_second = 0;
-  TIDELINE_FIELDS(partition_hash, exact_accesses_per_second)
+  bool has_cross_shard_reads = false;
+  TIDELINE_FIELDS(partition_hash, exact_accesses_per_second, has_cross_shard_reads)
 };
 
 // Replaces the shard's earlier list.
