@@ -23,30 +23,43 @@ constexpr Tree kTrees[kTreeCount] = {kItemTree, kRequestTree};
 
 constexpr Tree get_tree(RowKind kind) { return kind == RowKind::kRequest ? kRequestTree : kItemTree; }
 
+// The first bytes of an item's stored key.
+using PartitionTag = uint32_t;
+
+// All bits contribute, because the partitions of one shard may agree in some of them.
+constexpr PartitionTag make_partition_tag(uint64_t partition_hash) {
+  return (partition_hash * 0x9E3779B97F4A7C15) >> 32;
+}
+
 inline size_t get_stored_key_size(const RowKey& key) {
-  return key.kind == RowKind::kRequest ? get_encoded_size(key.item) + key.partition.size()
-                                       : sizeof(uint32_t) + get_encoded_size(key.partition) + key.item.size();
+  return key.kind == RowKind::kRequest
+             ? get_encoded_size(key.item) + key.partition.size()
+             : sizeof(PartitionTag) + get_encoded_size(key.partition) + key.item.size();
 }
 
 // Writes get_stored_key_size(key) bytes to `output`.
 inline void write_stored_key(const RowKey& key, char* output) {
   const bool is_request = key.kind == RowKind::kRequest;
   if (!is_request) {
-    // All bits contribute, because the partitions of one shard may agree in some of them.
-    const auto mixed_hash = static_cast<uint32_t>((key.partition_hash * 0x9E3779B97F4A7C15) >> 32);
-    std::memcpy(output, &mixed_hash, sizeof(mixed_hash));
-    output += sizeof(mixed_hash);
+    const PartitionTag tag = make_partition_tag(key.partition_hash);
+    std::memcpy(output, &tag, sizeof(tag));
+    output += sizeof(tag);
   }
   const std::string_view suffix = is_request ? key.partition : key.item;
   std::copy(suffix.begin(), suffix.end(), write_encoded(output, is_request ? key.item : key.partition));
 }
 
+// Returns the bytes of `stored_key` up to the end of the string at `offset`, or all if there is none.
+inline std::string_view get_key_head(std::string_view stored_key, size_t offset) {
+  Decoder decoder(stored_key.substr(std::min(offset, stored_key.size())));
+  std::string_view name;
+  return decoder.read(name) ? stored_key.substr(0, stored_key.size() - decoder.get_remainder().size())
+                            : stored_key;
+}
+
 // Returns the bytes of an item's stored key that precede the item.
 inline std::string_view get_partition_prefix(std::string_view stored_key) {
-  Decoder decoder(stored_key.substr(std::min(sizeof(uint32_t), stored_key.size())));
-  std::string_view partition;
-  return decoder.read(partition) ? stored_key.substr(0, stored_key.size() - decoder.get_remainder().size())
-                                 : stored_key;
+  return get_key_head(stored_key, sizeof(PartitionTag));
 }
 
 // Encodes stored keys into reused memory.

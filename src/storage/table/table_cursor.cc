@@ -1,10 +1,11 @@
 #include "storage/table/table_cursor.h"
 
+#include "storage/table/column_page.h"
+
 namespace tideline {
 namespace {
 
-// Moves through the pages of tables in the direction of a range, and decodes the rows of the current page in
-// ascending order.
+// Moves through the pages of tables in the direction of a range, and decodes the rows of the current page.
 class PageReader {
  public:
   PageReader(TableList tables, const KeyRange& range, bool is_sequential)
@@ -22,9 +23,8 @@ class PageReader {
   bool load_next_page() {
     while (!tables_.empty()) {
       if (!pages_) pages_.emplace(open_file(), range_, is_sequential_);
-      if (const std::optional<std::string_view> rows = pages_->read_next_page()) {
-        rows_ = Decoder(*rows);
-        key_size_ = 0;
+      if (const std::optional<TablePage> page = pages_->read_next_page()) {
+        open_page(*page);
         return true;
       }
       pages_.reset();
@@ -34,8 +34,18 @@ class PageReader {
     return false;
   }
 
-  // Returns false at the end of the page. `key` is valid until the next call, and `value` until the next
-  // page.
+  // Returns null if the page is a sequence of rows.
+  ColumnPageReader* get_columns() const { return has_columns_ ? columns_.get() : nullptr; }
+
+  // The result is valid until the next call.
+  std::string_view read_column_value(size_t index) {
+    const std::string_view value = columns_->read_value(index);
+    if (Value parsed_value; !decode(value, parsed_value)) throw_invalid_page();
+    return value;
+  }
+
+  // Reads a sequence of rows in ascending order, and returns false at its end. `key` is valid until the next
+  // call, and `value` until the next page.
   bool read_row(std::string_view& key, std::string_view& value) {
     if (rows_.is_empty()) return false;
     uint16_t shared_size = 0;
@@ -58,6 +68,15 @@ class PageReader {
  private:
   static constexpr size_t kInlineKeyBytes = 96;
 
+  void open_page(const TablePage& page) {
+    has_columns_ = page.has_columns;
+    rows_ = Decoder(has_columns_ ? "" : page.bytes);
+    key_size_ = 0;
+    if (!has_columns_) return;
+    if (!columns_) columns_ = std::make_unique_for_overwrite<ColumnPageReader>();
+    if (!columns_->open_page(page.bytes)) throw_invalid_page();
+  }
+
   [[noreturn]] void throw_invalid_page() const {
     throw_corruption("invalid page in {}", tables_.back()->get_path().string());
   }
@@ -68,6 +87,8 @@ class PageReader {
   const bool is_sequential_;
   std::shared_ptr<const TableFile> file_;
   std::optional<PageSource> pages_;
+  bool has_columns_ = false;
+  std::unique_ptr<ColumnPageReader> columns_;
   Decoder rows_{""};
   absl::InlinedVector<char, kInlineKeyBytes> key_buffer_ = decltype(key_buffer_)(kInlineKeyBytes);
   size_t key_size_ = 0;
@@ -91,8 +112,8 @@ class ForwardCursor final : public TableCursor {
 
   bool advance_row() override {
     do {
-      while (!pages_.read_row(key_, value_)) {
-        if (!pages_.load_next_page()) return false;
+      while (!read_row()) {
+        if (!load_next_page()) return false;
       }
     } while (!is_in_range_ && is_key_less(key_, range_.begin));
     is_in_range_ = true;
@@ -100,18 +121,45 @@ class ForwardCursor final : public TableCursor {
   }
 
  private:
+  bool read_row() {
+    if (begin_index_ == end_index_) return pages_.read_row(key_, value_);
+    key_ = pages_.get_columns()->read_key(begin_index_);
+    value_ = pages_.read_column_value(begin_index_++);
+    return true;
+  }
+
+  bool load_next_page() {
+    if (!pages_.load_next_page()) return false;
+    if (ColumnPageReader* columns = pages_.get_columns()) {
+      begin_index_ = is_in_range_ ? 0 : columns->find_lower_bound(range_.begin);
+      end_index_ = columns->get_row_count();
+    }
+    return true;
+  }
+
   bool is_in_range_ = false;
+  // The remaining rows of a column page.
+  size_t begin_index_ = 0;
+  size_t end_index_ = 0;
 };
 
-// Collects the rows of the range from one page at a time, because a page can only be decoded forwards.
 class ReverseCursor final : public TableCursor {
  public:
   using TableCursor::TableCursor;
 
   bool advance_row() override {
-    while (rows_.empty()) {
+    while (rows_.empty() && end_index_ == 0) {
       if (!pages_.load_next_page()) return false;
-      collect_rows();
+      if (ColumnPageReader* columns = pages_.get_columns()) {
+        end_index_ = range_.end.empty() ? columns->get_row_count() : columns->find_lower_bound(range_.end);
+      } else {
+        collect_rows();
+      }
+    }
+    if (end_index_ > 0) {
+      key_ = pages_.get_columns()->read_key(--end_index_);
+      value_ = pages_.read_column_value(end_index_);
+      return !is_key_less(key_, range_.begin);
     }
     key_ = std::string_view(keys_).substr(rows_.back().key_offset, rows_.back().key_size);
     value_ = rows_.back().value;
@@ -127,6 +175,7 @@ class ReverseCursor final : public TableCursor {
     std::string_view value;
   };
 
+  // A sequence of rows can only be decoded forwards.
   void collect_rows() {
     keys_.clear();
     for (std::string_view key, value; pages_.read_row(key, value);) {
@@ -137,6 +186,8 @@ class ReverseCursor final : public TableCursor {
     }
   }
 
+  // The number of remaining rows of a column page.
+  size_t end_index_ = 0;
   std::string keys_;
   absl::InlinedVector<Row, 4> rows_;
 };

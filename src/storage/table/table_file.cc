@@ -45,7 +45,8 @@ TableFile::TableFile(StoreContext& context, Path path, size_t max_index_bytes)
 void TableFile::read_root() {
   const uint64_t file_size = file_.get_size();
   const TableFooter footer = read_footer(file_, file_size);
-  if (footer.magic != TableFooter::kMagic) throw_corruption("invalid footer in {}", path_.string());
+  if (footer.magic != TableFooter::kMagic && footer.magic != TableFooter::kVersionTwoMagic)
+    throw_corruption("invalid footer in {}", path_.string());
   const uint64_t root_end = file_size - sizeof(footer);
   if (footer.root_size > std::min<uint64_t>(root_end, UINT32_MAX)) throw_invalid_index();
   root_offset_ = root_end - footer.root_size;
@@ -75,18 +76,16 @@ void TableFile::check_extent(const BlockExtent& extent) const {
   if (extent.size > root_offset_ || extent.offset > root_offset_ - extent.size) throw_invalid_index();
 }
 
-void TableFile::read_block(const BlockExtent& extent, DirectReader* direct_reader,
-                           std::string& content) const {
+BlockCodec TableFile::read_block(const BlockExtent& extent, DirectReader* direct_reader,
+                                 std::string& content) const {
   constexpr size_t kMaxReusedBytes = size_t{16} << 10;
   check_extent(extent);
-  if (direct_reader != nullptr) {
-    decode_block(direct_reader->read_bytes(extent.offset, extent.size), path_, content);
-  } else if (extent.size <= kMaxReusedBytes) {
-    std::array<char, kMaxReusedBytes> buffer;
-    decode_block(file_.read_into(buffer.data(), extent.size, extent.offset), path_, content);
-  } else {
-    decode_block(file_.read_string(extent.size, extent.offset), path_, content);
-  }
+  if (direct_reader != nullptr)
+    return decode_block(direct_reader->read_bytes(extent.offset, extent.size), path_, content);
+  if (extent.size > kMaxReusedBytes)
+    return decode_block(file_.read_string(extent.size, extent.offset), path_, content);
+  std::array<char, kMaxReusedBytes> buffer;
+  return decode_block(file_.read_into(buffer.data(), extent.size, extent.offset), path_, content);
 }
 
 void TableFile::read_item_summary() {
@@ -100,7 +99,10 @@ void TableFile::read_item_summary() {
 }
 
 void TableFile::read_index_block(const BlockExtent& extent, std::string& content) const {
-  if (index_.empty()) return read_block({root_.index.offset + extent.offset, extent.size}, nullptr, content);
+  if (index_.empty()) {
+    read_block({root_.index.offset + extent.offset, extent.size}, nullptr, content);
+    return;
+  }
   if (extent.offset > index_.size()) throw_invalid_index();
   decode_block(std::string_view(index_).substr(extent.offset, extent.size), path_, content);
 }
@@ -114,12 +116,13 @@ PageSource::PageSource(const TableFile& file, const KeyRange& range, bool is_seq
   page_index_ = find_first_index(pages_, range);
 }
 
-std::optional<std::string_view> PageSource::read_next_page() {
+std::optional<TablePage> PageSource::read_next_page() {
   if (std::exchange(is_started_, true) && !(range_.is_reverse ? move_backward() : move_forward())) {
     return std::nullopt;
   }
-  file_.read_block(pages_[page_index_].extent, direct_reader_ ? &*direct_reader_ : nullptr, rows_);
-  return rows_;
+  const BlockCodec codec =
+      file_.read_block(pages_[page_index_].extent, direct_reader_ ? &*direct_reader_ : nullptr, rows_);
+  return TablePage{rows_, codec == BlockCodec::kColumns};
 }
 
 void PageSource::load_index_block(size_t block_index) {

@@ -31,7 +31,7 @@ class TableFile {
   [[noreturn]] void throw_invalid_index() const;
   void check_extent(const BlockExtent& extent) const;
   // Reads through `direct_reader`, or through the page cache if it is null.
-  void read_block(const BlockExtent& extent, DirectReader* direct_reader, std::string& content) const;
+  BlockCodec read_block(const BlockExtent& extent, DirectReader* direct_reader, std::string& content) const;
   void read_root();
   void read_item_summary();
   void read_index_block(const BlockExtent& extent, std::string& content) const;
@@ -48,14 +48,19 @@ class TableFile {
   ItemSummary item_summary_;
 };
 
+struct TablePage {
+  std::string_view bytes;
+  bool has_columns = false;
+};
+
 // Yields the pages that may hold the rows of a KeyRange, in its direction.
 class PageSource {
  public:
   // `file` and `range` must outlive it. `is_sequential` suits a reader of most of the file.
   PageSource(const TableFile& file, const KeyRange& range, bool is_sequential);
 
-  // Returns the encoded rows of the next page, which are valid until the next call, or none at the end.
-  std::optional<std::string_view> read_next_page();
+  // Returns the next page, which is valid until the next call, or none at the end.
+  std::optional<TablePage> read_next_page();
 
  private:
   struct Page {

@@ -2,7 +2,6 @@
 // filter, the item summary, the root and the footer. Everything before the footer is a block with a checksum.
 #pragma once
 
-#include <span>
 #include <string>
 #include <string_view>
 #include <vector>
@@ -15,7 +14,14 @@ namespace tideline {
 constexpr size_t kMaxIndexBlockPageCount = 64;
 constexpr size_t kMaxItemSummaryBytes = size_t{128} << 10;
 
-enum class BlockCodec : uint8_t { kPlain, kRowDelta, kLz4 };
+enum class BlockCodec : uint8_t {
+  kPlain,
+  // Only in tables of format version 2.
+  kRowDelta,
+  kLz4,
+  // The content is stored as it is, and is a column page instead of a sequence of rows.
+  kColumns,
+};
 
 struct __attribute__((packed)) BlockHeader {
   // Covers the rest of the block.
@@ -61,39 +67,28 @@ struct TableRoot {
 
 // The last bytes of the file. The root precedes them.
 struct TableFooter {
-  // "TIDETBL2", whose last character is the format version.
-  static constexpr uint64_t kMagic = 0x324C425445444954;
+  // "TIDETBL3", whose last character is the format version.
+  static constexpr uint64_t kMagic = 0x334C425445444954;
+  static constexpr uint64_t kVersionTwoMagic = 0x324C425445444954;
 
   uint64_t root_size = 0;
   uint64_t magic = kMagic;
 };
 
-// The rows of a page that is being written.
-struct PageRows {
-  // Followed by kRowDeltaPaddingBytes.
-  std::string_view bytes;
-  // Empty if a size exceeds the type.
-  std::span<const uint8_t> row_sizes;
-};
-
-// Encodes blocks into reused memory. The results are valid until the next call.
+// Encodes blocks into reused memory.
 class BlockEncoder {
  public:
-  std::string_view encode_plain(std::string_view content);
-  // Tries all codecs on some pages. The following ones get the cheapest codec that is not much worse.
-  std::string_view encode_page(const PageRows& page);
+  // `codec` is not kRowDelta. The result is valid until the next call.
+  std::string_view encode_block(std::string_view content, BlockCodec codec = BlockCodec::kPlain);
 
  private:
-  BlockCodec choose_codec(const PageRows& page);
-  std::string_view encode_block(const PageRows& page, BlockCodec codec);
   char* reserve_payload(size_t size);
 
   std::string block_;
-  size_t page_count_ = 0;
-  BlockCodec codec_ = BlockCodec::kPlain;
 };
 
-// Replaces `content` with that of `block`. Throws corruption, naming `path`, if the block is invalid.
-void decode_block(std::string_view block, const Path& path, std::string& content);
+// Replaces `content` with that of `block`, and returns its codec. Throws corruption, naming `path`, if the
+// block is invalid.
+BlockCodec decode_block(std::string_view block, const Path& path, std::string& content);
 
 }  // namespace tideline

@@ -10,13 +10,11 @@
 #include "model/limits.h"
 #include "storage/io/checksum.h"
 #include "storage/io/processor_yield.h"
-#include "storage/table/row_delta.h"
-#include "storage/table/table_format.h"
+#include "storage/table/page_builder.h"
 
 namespace tideline {
 namespace {
 
-constexpr size_t kTargetPageBytes = 4000;
 constexpr size_t kMaxTableRowBytes = size_t{256} << 20;
 // A log sync may queue behind one such write.
 constexpr size_t kWriteBytes = size_t{128} << 10;
@@ -93,16 +91,16 @@ class IndexBuilder {
   void write_metadata(const BloomFilter& filter, const ItemSummary& item_summary, TableOutput& output) {
     finish_block();
     root_.index = output.append_bytes(blocks_);
-    root_.filter = output.append_bytes(encoder_.encode_plain(filter.get_bytes()));
-    if (!item_summary.intervals.empty()) output.append_bytes(encoder_.encode_plain(encode(item_summary)));
-    const TableFooter footer{.root_size = output.append_bytes(encoder_.encode_plain(encode(root_))).size};
+    root_.filter = output.append_bytes(encoder_.encode_block(filter.get_bytes()));
+    if (!item_summary.intervals.empty()) output.append_bytes(encoder_.encode_block(encode(item_summary)));
+    const TableFooter footer{.root_size = output.append_bytes(encoder_.encode_block(encode(root_))).size};
     output.append_bytes({reinterpret_cast<const char*>(&footer), sizeof(footer)});
   }
 
  private:
   void finish_block() {
     if (open_block_.empty()) return;
-    const std::string_view block = encoder_.encode_plain(open_block_);
+    const std::string_view block = encoder_.encode_block(open_block_);
     root_.index_blocks.back().extent = {blocks_.size(), static_cast<uint32_t>(block.size())};
     blocks_ += block;
     open_block_.clear();
@@ -141,10 +139,9 @@ class RunWriter::TableWriter {
   }
 
   void add_row(std::string_view key, std::string_view value) {
-    const size_t common_size = get_common_prefix_size(get_last_key(), key);
+    const size_t common_size = get_common_prefix_size(page_.get_last_key(), key);
     const bool is_new_partition = hashes_.empty() || common_size < partition_prefix_size_;
-    // A page ends between partitions if possible, so that a scan of a small partition reads one page.
-    if (page_size_ >= (is_new_partition || family_ == kRequestFamily ? 1 : 2) * kTargetPageBytes) {
+    if (page_.is_full(/*is_within_partition=*/!is_new_partition && family_ != kRequestFamily)) {
       write_page();
       separator_ = key.substr(0, common_size + 1);
     }
@@ -160,22 +157,9 @@ class RunWriter::TableWriter {
     } else {
       hashes_.push_back(hash_bytes(key));
     }
-    if (family_ != kRequestFamily) item_summary_.add_item(key.substr(partition_prefix_size_));
-
-    const size_t shared_size = page_size_ == 0 ? 0 : common_size;
-    const size_t max_page_size =
-        page_size_ + 2 * kMaxVarintBytes + key.size() + value.size() + kRowDeltaPaddingBytes;
-    if (max_page_size > page_.size()) page_.resize(2 * max_page_size);
-    char* row = page_.data() + page_size_;
-    const char* end =
-        std::copy(value.begin(), value.end(), write_encoded(row, shared_size, key.substr(shared_size)));
-    page_size_ += end - row;
-    row_sizes_.push_back(static_cast<uint8_t>(end - row));
-    has_large_row_ |= end - row > UINT8_MAX;
-
-    if (key.size() > last_key_.size()) last_key_.resize(2 * key.size());
-    std::memcpy(last_key_.data(), key.data(), key.size());
-    last_key_size_ = key.size();
+    if (family_ == kRequestFamily) return page_.add_row(key, value, get_key_head(key, 0).size(), common_size);
+    item_summary_.add_item(key.substr(partition_prefix_size_));
+    page_.add_row(key, value, partition_prefix_size_, common_size);
   }
 
   TableInfo finish_table() {
@@ -184,40 +168,28 @@ class RunWriter::TableWriter {
     index_.write_metadata(filter, item_summary_, output_);
     output_.finish_file(info_);
     info_.filter_size = filter.get_bytes().size();
-    info_.last_key = get_last_key();
+    info_.last_key = page_.get_last_key();
     info_.table_id = info_.file_id;
     return info_;
   }
 
  private:
-  std::string_view get_last_key() const { return {last_key_.data(), last_key_size_}; }
-
   void write_page() {
     context_.stop_signal.throw_if_stopped();
     yield_processor_periodically();
-    if (std::exchange(has_large_row_, false)) row_sizes_.clear();
-    index_.add_page(separator_,
-                    output_.append_bytes(encoder_.encode_page({{page_.data(), page_size_}, row_sizes_})));
-    row_sizes_.clear();
-    row_bytes_ += std::exchange(page_size_, 0);
+    row_bytes_ += page_.get_plain_size();
+    index_.add_page(separator_, output_.append_bytes(page_.finish_page()));
   }
 
   StoreContext& context_;
   const Family family_;
   TableInfo info_;
   TableOutput output_;
-  BlockEncoder encoder_;
+  PageBuilder page_;
   IndexBuilder index_;
   ItemSummary item_summary_;
-  // These three describe the open page.
+  // That of the open page.
   std::string separator_;
-  std::vector<uint8_t> row_sizes_;
-  bool has_large_row_ = false;
-  // These two only grow.
-  std::string page_;
-  std::string last_key_;
-  size_t page_size_ = 0;
-  size_t last_key_size_ = 0;
   size_t partition_prefix_size_ = 0;
   size_t row_bytes_ = 0;
   std::vector<uint64_t>& hashes_;

@@ -9,7 +9,7 @@
 #include "fuzz/targets/fuzz_target.h"
 #include "storage/io/checksum.h"
 #include "storage/io/storage_error.h"
-#include "storage/table/row_delta.h"
+#include "storage/table/page_builder.h"
 #include "storage/table/table_cursor.h"
 #include "storage/table/table_format.h"
 
@@ -76,25 +76,29 @@ bool run_table_file(std::string_view bytes) {
   return is_accepted;
 }
 
+// The row ("0-00", 1) as row deltas, which only format version 2 wrote.
+std::string make_row_delta_block() {
+  constexpr std::string_view kPayload(
+      "\x08\xFE\x04"
+      "0-00\x02\x02\0\0\0\0\0\0\0\0",
+      17);
+  const BlockHeader header{0, 8, BlockCodec::kRowDelta};
+  return std::string(reinterpret_cast<const char*>(&header), sizeof(header)).append(kPayload);
+}
+
 // Page 0 has one row, page 1 has similar small rows, and page 2 has repetitive values, so each gets another
 // codec.
 std::string encode_page(int page_index, int row_count) {
-  std::string rows;
-  std::vector<uint8_t> row_sizes;
+  if (page_index == 0 && row_count % 4 != 0) return make_row_delta_block();
+  PageBuilder page;
   for (int index = 0; index < (page_index == 0 ? 1 : row_count); ++index) {
     const std::string key = fmt::format("{}-{:02}", page_index, index);
-    const std::string bytes =
-        page_index == 1 ? fmt::format("{0}ab{0}cd{0}ef{0}gh", index % 10) : std::string(200 + index, 'v');
-    const size_t shared_size = index == 0 ? 0 : 2;
-    const std::string row =
-        encode(shared_size, key.substr(shared_size),
-               page_index == 0 ? Value::make_integer(row_count) : Value::make_bytes(bytes));
-    rows += row;
-    row_sizes.push_back(static_cast<uint8_t>(row.size()));
+    const std::string bytes = page_index == 1 ? fmt::format("{0}ab{0}cd{0}ef{0}gh{1}", index % 10, index)
+                                              : std::string(300 + index, 'v');
+    page.add_row(key, encode(page_index == 0 ? Value::make_integer(row_count) : Value::make_bytes(bytes)),
+                 /*head_size=*/3, get_common_prefix_size(page.get_last_key(), key));
   }
-  const size_t size = rows.size();
-  rows.resize(size + kRowDeltaPaddingBytes);
-  return std::string(BlockEncoder().encode_page({std::string_view(rows).substr(0, size), row_sizes}));
+  return std::string(page.finish_page());
 }
 
 // Returns a table of three pages. The first index block has `first_page_count` of them.
@@ -117,21 +121,21 @@ Blocks make_table(int row_count, size_t first_page_count) {
     std::string entries;
     for (size_t index = first; index < end; ++index)
       append_encoded(entries, PageEntry{separators[index], pages[index].size});
-    const uint32_t size = append_block(encoder.encode_plain(entries)).size;
+    const uint32_t size = append_block(encoder.encode_block(entries)).size;
     root.index_blocks.push_back({separators[first], pages[first].offset, {root.index.size, size}});
     root.index.size += size;
   }
-  root.filter = append_block(encoder.encode_plain(BloomFilter({}, 0).get_bytes()));
+  root.filter = append_block(encoder.encode_block(BloomFilter({}, 0).get_bytes()));
   if (first_page_count == 1)
-    append_block(encoder.encode_plain(encode(ItemSummary{{{"-00", "-04"}, {"-05", "-11"}}})));
-  append_block(encoder.encode_plain(encode(root)));
+    append_block(encoder.encode_block(encode(ItemSummary{{{"-00", "-04"}, {"-05", "-11"}}})));
+  append_block(encoder.encode_block(encode(root)));
   return blocks;
 }
 
 Corpus make_tables() {
   Corpus corpus;
   std::set<char> codecs;
-  for (const int row_count : {2, 4, 12}) {
+  for (const int row_count : {2, 4, 24}) {
     for (const size_t first_page_count : {1, 2}) {
       const Blocks blocks = make_table(row_count, first_page_count);
       for (const std::string& block : blocks)
@@ -140,7 +144,7 @@ Corpus make_tables() {
       TIDELINE_CHECK(run_table_file(corpus.back()));
     }
   }
-  TIDELINE_CHECK(std::ssize(codecs) == static_cast<int>(BlockCodec::kLz4) + 1);
+  TIDELINE_CHECK(std::ssize(codecs) == static_cast<int>(BlockCodec::kColumns) + 1);
   return corpus;
 }
 
