@@ -18,6 +18,8 @@ struct NodeMemoryLimits {
   size_t control_packet_bytes = MemoryPool::kUnlimitedBytes;
   // Large results that the gateways keep until they are confirmed.
   size_t retained_result_bytes = size_t{128} << 20;
+  // Snapshot reads that wait or run, with their results so far.
+  size_t snapshot_read_bytes = size_t{128} << 20;
   // Per worker: messages that wait for a shard to have a leader.
   size_t held_message_bytes = size_t{64} << 20;
   // Only a larger packet counts against a pool.
@@ -31,6 +33,7 @@ struct NodeMemory {
       : leaders(limits.leader_bytes, topology.shards.size()),
         followers(limits.follower_bytes, topology.shards.size()),
         retained_results(limits.retained_result_bytes, topology.shards.size()),
+        snapshot_reads(limits.snapshot_read_bytes, topology.shards.size()),
         epoch_packets(limits.epoch_packet_bytes, topology.nodes.size()),
         control_packets(limits.control_packet_bytes, topology.nodes.size()) {}
 
@@ -38,6 +41,7 @@ struct NodeMemory {
   MemoryPool leaders;
   MemoryPool followers;
   MemoryPool retained_results;
+  MemoryPool snapshot_reads;
   // The holders are the receiving nodes.
   MemoryPool epoch_packets;
   MemoryPool control_packets;

@@ -20,7 +20,8 @@ checker::WorkloadOptions make_workload_options(const LoadOptions& options) {
   // The number of requests in flight grows with the rate, and each partition should see a few at a time.
   return {.seed = options.seed,
           .run_name = fmt::format("chaos{}", generate_cluster_id().substr(0, 6)),
-          .active_partition_count = std::max(4, options.rate / 25)};
+          .active_partition_count = std::max(4, options.rate / 25),
+          .sends_snapshot_reads = false};
 }
 
 }  // namespace

@@ -12,6 +12,7 @@
 #include "checker/outcomes.h"
 #include "checker/report.h"
 #include "checker/serial_search.h"
+#include "checker/snapshot_check.h"
 
 namespace tideline::checker {
 namespace {
@@ -70,24 +71,27 @@ CheckResult check_history(const History& history) {
   Report report(history);
   const std::vector<Execution> executions = resolve_outcomes(history, report);
   if (report.result.is_valid()) check_data(history, executions, report);
+  if (report.result.is_valid()) check_snapshots(history, executions, report);
   return std::move(report.result);
 }
 
 std::string format_statistics(const CheckStatistics& statistics) {
   return fmt::format(
       "{} committed, {} rejected; {} sends: {} aborted ({} rolled back), {} unknown, {} duplicates, "
-      "{} id conflicts, {} look-ups; {} partitions ({} with an inconclusive search)",
+      "{} id conflicts, {} look-ups; {} partitions ({} with an inconclusive search); {} snapshot reads, {} "
+      "passes",
       statistics.committed_count, statistics.rejected_count, statistics.send_count, statistics.aborted_count,
       statistics.rolled_back_count, statistics.unknown_count, statistics.duplicate_count,
       statistics.id_conflict_count, statistics.look_up_count, statistics.partition_count,
-      statistics.inconclusive_partition_count);
+      statistics.inconclusive_partition_count, statistics.snapshot_read_count, statistics.pass_count);
 }
 
 std::string format_violations(const CheckResult& result) {
-  constexpr std::array kAnomalyNames = {"malformed answer", "unresolved request",   "executed twice",
-                                        "outcome changed",  "aborted but executed", "provisional mismatch",
-                                        "uncommitted read", "dependency cycle",     "no serial order",
-                                        "stamp order",      "counter out of range", "bank total"};
+  constexpr std::array kAnomalyNames = {"malformed answer",   "unresolved request",   "executed twice",
+                                        "outcome changed",    "aborted but executed", "provisional mismatch",
+                                        "uncommitted read",   "dependency cycle",     "no serial order",
+                                        "stamp order",        "counter out of range", "bank total",
+                                        "not in stamp order", "stale snapshot"};
   std::string text;
   for (const auto& [anomaly, explanation] : result.violations) {
     text += fmt::format("{}: {}", kAnomalyNames.at(static_cast<size_t>(anomaly)), explanation);

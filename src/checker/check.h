@@ -1,5 +1,5 @@
 // Verifies a history against the store's guarantees: strict serializability, atomicity, exactly-once
-// execution, definite aborts and justified rejections.
+// execution, definite aborts, justified rejections and consistent snapshots.
 #pragma once
 
 #include <cstdint>
@@ -30,6 +30,10 @@ enum class Anomaly : uint8_t {
   // A read or a rejection of a long-lived counter contradicts the committed adds, or breaks a bound.
   kCounterOutOfRange,
   kBankTotal,
+  // The committed writes up to the clock of a stamp or a token do not give that answer.
+  kNotInStampOrder,
+  // A snapshot does not cover its token or, if it is fresh, an earlier confirmed transaction.
+  kStaleSnapshot,
 };
 
 struct Violation {
@@ -53,6 +57,9 @@ struct CheckStatistics {
   // Partitions, and those for which the search for a serial order reached its state limit.
   uint64_t partition_count = 0;
   uint64_t inconclusive_partition_count = 0;
+  // Answered snapshot reads, and complete passes over a shard of a pinned snapshot.
+  uint64_t snapshot_read_count = 0;
+  uint64_t pass_count = 0;
 };
 
 struct CheckResult {

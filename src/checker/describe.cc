@@ -63,6 +63,8 @@ std::string describe_answer(const Answer& answer, const Transaction& transaction
   if (const Stamp& stamp = verdict.stamp; stamp.clock != 0) {
     text += fmt::format(" stamp={:x}/shard{}/term{}", stamp.clock, stamp.decider, stamp.term);
   }
+  if (answer.clock != 0) text += fmt::format(" token={:x}", answer.clock);
+  if (transaction.read_options.has_page()) return text;
   std::vector<OperationResult> results;
   if (!decode_results(verdict.results, results)) return text + " with malformed results";
   for (const auto& [index, is_scan, entries] : results) {
@@ -89,6 +91,7 @@ std::string describe_send(const History::Send& send, SendIndex index, const Tran
 std::string describe_request(RequestIndex request, const Transaction& transaction) {
   std::string text = fmt::format("  T{}", request);
   if (!transaction.request_id.empty()) text += fmt::format(" id={}", transaction.request_id);
+  text += format_read_options(transaction.read_options);
   for (const Operation& operation : transaction.operations) {
     text += " " + ViolationFormatter(operation.partition).format_operation(operation, operation.partition);
   }

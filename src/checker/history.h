@@ -39,12 +39,16 @@ class History {
     std::string_view final_answer;
   };
 
+  // `topology` is needed only to check the pages of snapshots.
+  explicit History(Topology topology = {}) : topology_(std::move(topology)) {}
+
   // Copies `transaction`, which must be valid.
   RequestIndex add_request(const Transaction& transaction);
   SendIndex record_send(RequestIndex request, Time now);
   // Copies `answer`.
   void record_answer(SendIndex send, const Answer& answer, Time now);
 
+  const Topology& get_topology() const { return topology_; }
   size_t get_request_count() const { return requests_.size(); }
   // The result points into this history, and stays valid for its lifetime.
   Transaction get_transaction(RequestIndex request) const;
@@ -53,6 +57,7 @@ class History {
  private:
   std::string_view store_bytes(std::string_view bytes);
 
+  Topology topology_;
   std::deque<std::string> blocks_;
   std::deque<std::string_view> requests_;
   std::deque<Send> sends_;

@@ -10,7 +10,7 @@
 namespace tideline::checker {
 namespace {
 
-enum class RequestKind : uint8_t { kRead, kWrite, kLookUp };
+enum class RequestKind : uint8_t { kRead, kWrite, kLookUp, kSnapshotRead };
 
 // One send, with its final answer decoded.
 struct SendView {
@@ -185,6 +185,10 @@ std::vector<RequestClass> classify_requests(const History& history) {
   absl::flat_hash_map<std::pair<std::string_view, std::string_view>, RequestIndex> groups;
   for (RequestIndex request = 0; request < history.get_request_count(); ++request) {
     const Transaction transaction = history.get_transaction(request);
+    if (transaction.read_options.is_snapshot()) {
+      classes.push_back({RequestKind::kSnapshotRead, request});
+      continue;
+    }
     const Operation& first = transaction.operations.front();
     const auto find_group = [&](std::string_view id) {
       return groups.try_emplace({first.partition, id}, request).first->second;
@@ -219,8 +223,12 @@ void count_send(const SendView& view, CheckStatistics& statistics) {
 std::vector<Execution> resolve_outcomes(const History& history, Report& report) {
   const std::vector<RequestClass> classes = classify_requests(history);
   std::vector<std::pair<RequestIndex, SendIndex>> grouped_sends;
+  SendIndex next_send = 0;
   for (const History::Send& send : history.get_sends()) {
-    grouped_sends.emplace_back(classes[send.request].group, grouped_sends.size());
+    // check_snapshots takes the others.
+    if (classes[send.request].kind != RequestKind::kSnapshotRead)
+      grouped_sends.emplace_back(classes[send.request].group, next_send);
+    ++next_send;
   }
   std::ranges::sort(grouped_sends);
 

@@ -8,6 +8,7 @@
 #include "base/check.h"
 #include "checker/describe.h"
 #include "checker/generator.h"
+#include "checker/snapshot_generator.h"
 #include "model/anchor.h"
 
 namespace tideline::checker {
@@ -26,6 +27,8 @@ enum class Purpose : uint8_t {
   kFence,
   // A resend, a look-up, a reused id or a final read. It is sent until it gets a definite answer.
   kVerification,
+  // It is sent once.
+  kSnapshotRead,
 };
 
 struct PendingRequest {
@@ -85,12 +88,15 @@ class Workload::Implementation {
       : topology_(topology),
         send_timeout_(options.send_timeout),
         random_(~options.seed),
-        generator_(topology, options) {}
+        generator_(topology, options),
+        snapshot_generator_(topology_, options),
+        history_(topology) {}
 
   OutgoingSend start_request(Time now) {
     TIDELINE_CHECK(!is_final_phase_);
     const RequestIndex request = history_.add_request(generator_.generate_transaction());
     OutgoingSend send = send_request(request, now);
+    add_snapshot_reads(snapshot_generator_.observe_request(send.transaction), now);
     // A second send through another site races with the first.
     if (!send.transaction.request_id.empty() && random_.draw_chance(4)) {
       pending_[request].awaited_send.reset();
@@ -132,6 +138,11 @@ class Workload::Implementation {
     if (outcome == Outcome::kAborted) return handle_abort(request, send, answer, now);
 
     const PendingRequest finished = remove_request(request);
+    if (finished.purpose == Purpose::kOriginal || finished.purpose == Purpose::kSnapshotRead) {
+      const Answer stored_answer = decode_answer(history_.get_sends()[send].final_answer);
+      add_snapshot_reads(snapshot_generator_.observe_answer(history_.get_transaction(request), stored_answer),
+                         now);
+    }
     if (finished.purpose == Purpose::kFence && outcome == Outcome::kIdConflict) {
       add_verification(finished.fenced_request, now);
     } else if (finished.purpose == Purpose::kOriginal) {
@@ -154,7 +165,7 @@ class Workload::Implementation {
   }
 
   bool is_finished() const { return are_final_reads_generated_ && pending_.empty(); }
-  size_t get_pending_count() const { return pending_.size(); }
+  size_t get_pending_count() const { return pending_.size() - snapshot_read_count_; }
   const History& get_history() const { return history_; }
 
   std::string describe_pending_requests() const {
@@ -183,7 +194,7 @@ class Workload::Implementation {
       pending.site =
           static_cast<SiteId>((pending.site + 1 + random_.draw_index(site_count - 1)) % site_count);
     } else if (random_.draw_chance(50)) {
-      const ShardId origin = topology_.find_shard(transaction.operations.front().partition);
+      const ShardId origin = find_first_shard(topology_, transaction);
       pending.site = topology_.nodes[topology_.shards[origin].replicas.front()].site;
     } else {
       pending.site = static_cast<SiteId>(random_.draw_index(site_count));
@@ -195,6 +206,10 @@ class Workload::Implementation {
 
   void handle_abort(RequestIndex request, SendIndex send, const Answer& answer, Time now) {
     PendingRequest& pending = pending_[request];
+    if (pending.purpose == Purpose::kSnapshotRead) {
+      remove_request(request);
+      return;
+    }
     ++pending.aborted_count;
     if (answer.age != 0) pending.age = answer.age;
     if (pending.awaited_send != send) return;
@@ -215,6 +230,10 @@ class Workload::Implementation {
     PendingRequest& pending = pending_[request];
     pending.awaited_send.reset();
     schedule_send(request, now + draw_backoff(pending));
+    if (pending.purpose == Purpose::kSnapshotRead) {
+      remove_request(request);
+      return;
+    }
     if (pending.purpose != Purpose::kOriginal) return;
     const Transaction transaction = history_.get_transaction(request);
     const int choice = random_.draw_integer(0, 99);
@@ -257,7 +276,19 @@ class Workload::Implementation {
     while (are_outcomes_known_ && !are_final_reads_generated_ && pending_.size() < kFinalPhaseWindow) {
       const std::optional<Transaction> read = generator_.generate_final_read();
       are_final_reads_generated_ = !read;
-      if (read) add_verification(history_.add_request(*read), now);
+      for (const Transaction& transaction :
+           read ? std::vector{*read} : snapshot_generator_.generate_final_reads())
+        add_verification(history_.add_request(transaction), now);
+    }
+  }
+
+  void add_snapshot_reads(const std::vector<Transaction>& reads, Time now) {
+    for (const Transaction& read : reads) {
+      const RequestIndex request = history_.add_request(read);
+      pending_[request].purpose = Purpose::kSnapshotRead;
+      ++snapshot_read_count_;
+      const bool is_delayed = random_.draw_chance(30);
+      schedule_send(request, now + random_.draw_duration({}, milliseconds(is_delayed ? 500 : 0)));
     }
   }
 
@@ -287,6 +318,7 @@ class Workload::Implementation {
   PendingRequest remove_request(RequestIndex request) {
     const PendingRequest pending = pending_.extract(request).mapped();
     timers_.erase({pending.due_time, request});
+    if (pending.purpose == Purpose::kSnapshotRead) --snapshot_read_count_;
     return pending;
   }
 
@@ -294,9 +326,12 @@ class Workload::Implementation {
   Duration send_timeout_;
   Random random_;
   Generator generator_;
+  SnapshotGenerator snapshot_generator_;
   History history_;
 
   absl::btree_map<RequestIndex, PendingRequest> pending_;
+  // The entries of pending_ with Purpose::kSnapshotRead.
+  size_t snapshot_read_count_ = 0;
   // One entry for each pending request: its next send, or the timeout of its awaited send.
   absl::btree_set<std::pair<Time, RequestIndex>> timers_;
   // Verifications that wait for the final phase.

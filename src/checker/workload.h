@@ -30,6 +30,8 @@ struct WorkloadOptions {
   int active_partition_count = 0;
   // A send without a final answer is resent after this time. A later answer is still recorded.
   Duration send_timeout = std::chrono::seconds(3);
+  // Local, fresh and pinned reads accompany the other requests.
+  bool sends_snapshot_reads = true;
 };
 
 struct OutgoingSend {
@@ -61,7 +63,8 @@ class Workload {
   void begin_final_phase(Time now);
   bool is_finished() const;
 
-  // The number of requests that still need a send or an answer. Drivers use it to limit concurrency.
+  // The number of requests, other than snapshot reads, that still need a send or an answer. Drivers use it to
+  // limit concurrency.
   size_t get_pending_count() const;
   // Lists a few pending requests with their sends, to explain a lack of progress.
   std::string describe_pending_requests() const;

@@ -125,7 +125,7 @@ struct Answer {
   uint64_t age = 0;
   uint32_t retry_after_ms = 0;
   // The clock of the answer's token, or 0. A snapshot at or above it contains all that the send wrote or saw.
-  // It is set in a final answer that is kCommitted, kRejected, kIdConflict or kSnapshot.
+  // It is set in every final answer but kAborted and kUnknown.
   uint64_t clock = 0;
 
   TIDELINE_FIELDS(is_final, verdict, is_duplicate, age, retry_after_ms, clock)
@@ -136,9 +136,10 @@ struct Answer {
 Verdict get_stored_verdict(const Verdict& conflict);
 
 // `is_stored` is true if `verdict` comes from a row of the request id, or from its absence in a look-up.
-constexpr Answer make_final_answer(const Verdict& verdict, bool is_stored) {
+// `clock` is the decider's.
+constexpr Answer make_final_answer(const Verdict& verdict, bool is_stored, uint64_t clock) {
   const bool has_outcome = verdict.outcome == Outcome::kCommitted || verdict.outcome == Outcome::kRejected;
-  return {.is_final = true, .verdict = verdict, .is_duplicate = is_stored && has_outcome};
+  return {.is_final = true, .verdict = verdict, .is_duplicate = is_stored && has_outcome, .clock = clock};
 }
 
 constexpr Answer make_abort_answer(Cause cause) {

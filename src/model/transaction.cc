@@ -78,7 +78,7 @@ std::string find_read_options_error(const Transaction& transaction) {
 }  // namespace
 
 ShardId find_first_shard(const Topology& topology, const Transaction& transaction) {
-  if (!transaction.operations.empty()) return topology.find_shard(transaction.operations.front().partition);
+  if (!transaction.operations.empty()) return topology.find_shard(find_start_partition(transaction));
   return static_cast<ShardId>(transaction.read_options.page.shard % topology.shards.size());
 }
 
@@ -112,8 +112,8 @@ absl::Status validate_transaction(const Transaction& transaction) {
     if (operation.kind == OperationKind::kLookUp && operations.size() > 1) {
       error = "a look-up must be the only operation";
     }
-    if (mode != ReadMode::kStrict && (operation.is_write() || operation.kind == OperationKind::kLookUp))
-      error = "a snapshot read may have only gets, scans and checks";
+    if (mode != ReadMode::kStrict && !operation.is_plain_read())
+      error = "a snapshot read may have only gets, scans and checks, without expressions";
     if (operation.is_range() && ++range_operation_count > kMaxRangeOperationCount) {
       error =
           fmt::format("a transaction may have at most {} scans and range checks", kMaxRangeOperationCount);

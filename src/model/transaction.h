@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "base/codec.h"
+#include "model/limits.h"
 #include "model/snapshot_read.h"
 #include "model/topology.h"
 #include "model/value.h"
@@ -70,9 +71,21 @@ struct Operation {
   }
   bool is_range() const { return kind == OperationKind::kScan || kind == OperationKind::kCheckRange; }
   bool is_write() const { return kind >= OperationKind::kPut && kind <= OperationKind::kStampedPut; }
+  // True if a snapshot read may have it.
+  bool is_plain_read() const {
+    return !is_write() && kind <= OperationKind::kCheckRange && expressions.empty();
+  }
   bool has_value() const {
     return kind == OperationKind::kPut || kind == OperationKind::kAppend ||
            kind == OperationKind::kStampedPut || kind == OperationKind::kCheckEquals;
+  }
+  // Returns how many rows a scan or a range check must see. Without a limit, that is one more than it may
+  // return.
+  size_t get_row_limit() const { return limit == 0 ? kMaxScanLimit + 1 : limit; }
+  // For kCheckEquals, kCheckExists and kCheckAbsent.
+  bool accepts_value(const Value& actual) const {
+    if (kind == OperationKind::kCheckEquals) return actual == value;
+    return actual.is_present() == (kind == OperationKind::kCheckExists);
   }
 
   void visit_fields(auto& visit) {

@@ -123,6 +123,7 @@ void Gateway::send_provisional_answer(Send& send, Answer answer) {
   send.has_provisional_answer = true;
   answer.is_final = false;
   answer.verdict.stamp = {};
+  answer.clock = 0;
   host_.send_answer(send.tag, answer);
 }
 
@@ -145,21 +146,11 @@ void Gateway::abort_if_prepare_is_lost(Send& send) {
 void Gateway::finish_send(Send& send, Answer answer) {
   answer.is_final = true;
   if (answer.verdict.outcome == Outcome::kAborted) answer.age = send.start_timestamp;
-  count_answer(answer.verdict);
+  context_.counters.count_answer(answer.verdict);
   host_.send_answer(send.tag, answer);
   --pending_count_;
   if (send.results.size() > kSmallOutputBytes) result_pool_.remove_bytes(send.origin, send.results.size());
   sends_[send.id - first_id_].reset();
-}
-
-void Gateway::count_answer(const Verdict& verdict) {
-  Counters& counters = context_.counters;
-  counters.commits += verdict.outcome == Outcome::kCommitted ? 1 : 0;
-  counters.rejections += verdict.outcome == Outcome::kRejected ? 1 : 0;
-  counters.unknown_outcomes += verdict.outcome == Outcome::kUnknown ? 1 : 0;
-  counters.aborts += verdict.outcome == Outcome::kAborted ? 1 : 0;
-  counters.rollbacks += verdict.abort_reason == AbortReason::kRolledBack ? 1 : 0;
-  counters.refusals += verdict.abort_reason == AbortReason::kOverloaded ? 1 : 0;
 }
 
 void Gateway::on_new_term(ShardId shard, bool follows_handover) {

@@ -62,7 +62,6 @@ class Gateway {
   void settle_send(Send& send, Durability durability);
   void abort_if_prepare_is_lost(Send& send);
   void finish_send(Send& send, Answer answer);
-  void count_answer(const Verdict& verdict);
 
   const CommitContext& context_;
   WorkerHost& host_;

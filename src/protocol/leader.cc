@@ -38,7 +38,7 @@ Leader::Leader(WorkerServices& services, ReplicaState& replica, bool is_pinned)
   LogState state = replica.applier.get_state();
   const EpochIndex last_index = replica.log.get_last_index();
   for (EpochIndex index = replica.applier.get_applied_index() + 1; index <= last_index; ++index) {
-    const auto restore_row = [&](const RowKey& key, const Value& value) {
+    const auto restore_row = [&](const RowKey& key, const Value& value, const RowVersion& /*version*/) {
       executor_.restore_resolved_row(key, value, index);
     };
     const bool is_valid = state.apply_epoch(*replica.log.find_epoch(index), restore_row, [] {});
@@ -116,7 +116,19 @@ void Leader::replicate_epochs() {
   if (handover_.is_active()) continue_handover();
 }
 
+void Leader::advance_clock() {
+  builder_.advance_clock(context_.clock.wall_clock);
+  if (!is_planted(PlantedBug::ignore_heard_clock))
+    builder_.advance_clock(context_.directory.get_highest_clock());
+}
+
+LeaderClock Leader::take_clock() {
+  advance_clock();
+  return {builder_.take_position(), builder_.get_clock()};
+}
+
 void Leader::seal_epoch() {
+  advance_clock();
   lag_monitor_.record_sealed_epoch(builder_.get_index());
   replica_.log.append_epoch(builder_.seal_epoch(replica_.applier.get_applied_index()));
   next_seal_ = context_.clock.now + context_.options.epoch_interval;
@@ -129,7 +141,8 @@ void Leader::broadcast_status() {
                             .last_index = replica_.log.get_last_index(),
                             .durable_index = get_watermark(),
                             .is_handing_over = handover_.is_active(),
-                            .is_lagging = lag_monitor_.is_lagging()};
+                            .is_lagging = lag_monitor_.is_lagging(),
+                            .clock = builder_.get_clock()};
   context_.outbox.broadcast_message(status);
 }
 
@@ -149,6 +162,9 @@ void Leader::on_heartbeat() {
   if (const std::optional<HotPartitionList> list = executor_.take_hot_partitions())
     context_.outbox.broadcast_message(*list);
   handover_.on_heartbeat();
+  // The resolved clock of the replicas advances only with the log.
+  advance_clock();
+  if (builder_.has_unlogged_clock() && !is_planted(PlantedBug::skip_idle_epochs)) builder_.take_position();
   broadcast_status();
   check_quorum();
 }

@@ -46,6 +46,8 @@ class Leader : private OpenRecordVisitor {
   void cancel_pieces(absl::FunctionRef<bool(const SendAddress&)> is_cancelled);
   // True if every attempt of this leader that names `decider` has been sent.
   bool has_sent_attempts(ShardId decider) const { return !participant_.is_withholding_messages_for(decider); }
+  // Answers a ClockRequest.
+  LeaderClock take_clock();
 
   void run_timers();
   void run_pieces() {
@@ -82,6 +84,8 @@ class Leader : private OpenRecordVisitor {
   FollowerLink* find_link(NodeId node);
   EpochIndex get_watermark() const { return context_.tracker.get_watermark(replica_.shard, get_term()); }
   void handle_move_request(const MoveRequest& request);
+  // Advances the clock to the time of day, and to the clocks of the other leaders.
+  void advance_clock();
   void seal_epoch();
   void broadcast_status();
   void check_quorum();

@@ -31,7 +31,19 @@ namespace tideline {
   X(abort_on_lost_vote)        /* A gateway aborts a send for a dependency that its retry does not have. */ \
   X(ignore_guard)              /* An operation runs although its guard is 0. */                             \
   X(export_without_locks)      /* An origin exports results, and then decides with others. */               \
-  X(vote_for_stale_log)        /* A replica votes for a candidate whose log is behind its own. */
+  X(resolve_from_heartbeat)    /* The resolved clock follows the leader's clock, not the durable one. */    \
+  X(prepare_clock_after_epoch) /* A prepare holds back the clock that its own epoch logged. */              \
+  X(checkpoint_drops_prepare_clock) /* A restored prepare holds back the checkpoint's clock. */             \
+  X(resolve_open_stamp)             /* The resolved clock includes the stamp of unresolved writes. */       \
+  X(skip_idle_epochs)               /* An idle leader does not log its clock. */                            \
+  X(ignore_heard_clock)             /* A leader does not advance to the clocks of other leaders. */         \
+  X(decision_without_clock)         /* Only a commit advances a participant's clock. */                     \
+  X(read_below_checkpoint)          /* A store reads at a clock below that of its checkpoint. */            \
+  X(version_delta_by_result)        /* A snapshot takes the result of a delta instead of its amount. */     \
+  X(ignore_token)                   /* A local read does not wait for its token. */                         \
+  X(fresh_from_one_shard)           /* A fresh snapshot has the clock of only one leader. */                \
+  X(fresh_without_epoch)            /* A fresh snapshot takes the clock of a deposed leader. */             \
+  X(vote_for_stale_log)             /* A replica votes for a candidate whose log is behind its own. */
 
 enum class PlantedBug : uint8_t {
   kNone,

@@ -48,6 +48,7 @@ class Replica {
     return leader_ != nullptr ? leader_->has_successor() : state_.context.clock.now < forwarding_deadline_;
   }
   ShardId get_shard() const { return state_.shard; }
+  const LogState& get_applied_state() const { return state_.applier.get_state(); }
   EpochLog& get_log() { return state_.log; }
   // Returns null unless this replica leads.
   Leader* get_leader() const { return leader_.get(); }

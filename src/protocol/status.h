@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "base/time.h"
+#include "model/answer.h"
 #include "model/ids.h"
 
 namespace tideline {
@@ -20,6 +21,8 @@ namespace tideline {
   X(rollbacks, "Sends answered as aborted because they were rolled back")                          \
   X(refusals, "Sends answered as aborted because a shard was overloaded")                          \
   X(unknown_outcomes, "Sends answered as unknown")                                                 \
+  X(snapshot_reads, "Sends answered from a snapshot")                                              \
+  X(snapshot_failovers, "Snapshot reads of a shard that were passed to another copy")              \
   X(undone_writes, "Sets of writes that a leader rolled back")                                     \
   X(cascaded_writes, "Sets of writes rolled back because of a shard that they did not touch")      \
   X(lock_waits, "Pieces that waited for a lock")                                                   \
@@ -40,6 +43,17 @@ struct Counters {
 #define TIDELINE_DECLARE_COUNTER(name, description) uint64_t name = 0;
   TIDELINE_COUNTERS(TIDELINE_DECLARE_COUNTER)
 #undef TIDELINE_DECLARE_COUNTER
+
+  // Counts a final answer of a gateway.
+  void count_answer(const Verdict& verdict) {
+    commits += verdict.outcome == Outcome::kCommitted ? 1 : 0;
+    rejections += verdict.outcome == Outcome::kRejected ? 1 : 0;
+    snapshot_reads += verdict.outcome == Outcome::kSnapshot ? 1 : 0;
+    unknown_outcomes += verdict.outcome == Outcome::kUnknown ? 1 : 0;
+    aborts += verdict.outcome == Outcome::kAborted ? 1 : 0;
+    rollbacks += verdict.abort_reason == AbortReason::kRolledBack ? 1 : 0;
+    refusals += verdict.abort_reason == AbortReason::kOverloaded ? 1 : 0;
+  }
 };
 
 enum class Role : uint8_t { kFollower, kCandidate, kLeader };
@@ -108,6 +122,9 @@ struct ShardView {
 struct WorkerStatus {
   Counters counters;
   uint64_t pending_send_count = 0;
+  // The snapshot reads that this worker's replicas hold, and the snapshots that they have pinned.
+  uint64_t snapshot_read_count = 0;
+  uint64_t pin_count = 0;
   std::vector<ReplicaStatus> replicas;
   // Indexed by ShardId.
   std::vector<ShardView> shards;

@@ -1,7 +1,5 @@
 #include "protocol/submit_queue.h"
 
-#include <algorithm>
-
 #include "base/check.h"
 
 namespace tideline {
@@ -44,10 +42,7 @@ void SubmitQueue::refuse_send(std::string_view message, Cause cause) {
 }
 
 void SubmitQueue::cancel_sends(NodeId gateway, const CancelledSends& cancelled) {
-  const auto is_cancelled = [&](const SendAddress& send) {
-    return send.node == gateway && send.worker == cancelled.worker &&
-           std::ranges::binary_search(cancelled.ids, send.id);
-  };
+  const auto is_cancelled = [&](const SendAddress& send) { return cancelled.contains_send(gateway, send); };
   queue_.cancel_sends(gateway,
                       [&](std::string_view message) { return is_cancelled(decode_submit(message).send); });
   for (Replica* replica : replicas_by_shard_) {

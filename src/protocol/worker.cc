@@ -2,6 +2,8 @@
 
 #include "protocol/gateway.h"
 #include "protocol/replica.h"
+#include "protocol/snapshot/read_server.h"
+#include "protocol/snapshot/snapshot_gateway.h"
 #include "protocol/submit_queue.h"
 
 namespace tideline {
@@ -12,6 +14,9 @@ class Worker::State {
       : services(config, host, log, now),
         gateway(services.commit, host, services.memory->retained_results, config.worker_index,
                 services.random()),
+        read_server(services.commit, services.memory->snapshot_reads),
+        snapshot_gateway(services.commit, host, services.memory->snapshot_reads, read_server.get_pins(),
+                         config.worker_index, services.random()),
         host_(host),
         log_(log),
         worker_index_(config.worker_index),
@@ -20,8 +25,10 @@ class Worker::State {
         next_heartbeat_(now) {
     for (ReplicaDisk& disk : disks) {
       const ShardId id = disk.shard;
+      VersionedReader& reader = disk.store->get_versioned_reader();
       replicas_by_shard_[id] =
           replicas.emplace_back(std::make_unique<Replica>(services, std::move(disk))).get();
+      read_server.add_replica(id, replicas.back()->get_applied_state(), reader);
     }
   }
 
@@ -33,16 +40,24 @@ class Worker::State {
   }
 
   void submit_transaction(ClientTag tag, ClientId client, ShardId start_shard, std::string_view transaction) {
-    gateway.submit_transaction(tag, client, start_shard, transaction);
+    if (ReadMode mode{}; Decoder(transaction).read(mode) && mode != ReadMode::kStrict) {
+      snapshot_gateway.submit_read(tag, transaction);
+    } else {
+      gateway.submit_transaction(tag, client, start_shard, transaction);
+    }
     if (services.outbox.get_loopback_bytes() > kMaxLoopbackBytes) receive_loopback_messages();
   }
 
+  size_t get_pending_send_count() const {
+    return gateway.get_pending_count() + snapshot_gateway.get_pending_count();
+  }
   size_t get_queued_send_count() const { return submit_queue_.get_send_count(); }
 
   Time finish_iteration() {
     services.clock.next_wakeup = Time::max();
     services.admission.iteration_result_bytes = 0;
     iteration_read_bytes_ = 0;
+    read_server.begin_iteration();
     const bool is_heartbeat = services.clock.now >= next_heartbeat_;
     poll_log();
     if (is_heartbeat) send_heartbeats();
@@ -53,9 +68,12 @@ class Worker::State {
     do {
       execute_transactions();
       for (const auto& replica : replicas) replica->advance_replica();
+      read_server.wake_reads();
     } while (has_work());
     services.clock.request_wakeup(submit_queue_.finish_iteration());
-    if (services.outbox.has_loopback_messages()) services.clock.request_wakeup(services.clock.now);
+    services.clock.request_wakeup(snapshot_gateway.run_timers());
+    if (services.outbox.has_loopback_messages() || read_server.has_ready_reads())
+      services.clock.request_wakeup(services.clock.now);
     services.clock.request_wakeup(gateway.run_timers());
     submit_log_batch();
     services.outbox.send_packets(host_);
@@ -66,6 +84,8 @@ class Worker::State {
   ClusterClock cluster_clock;
   Gateway gateway;
   std::vector<std::unique_ptr<Replica>> replicas;
+  ReadServer read_server;
+  SnapshotGateway snapshot_gateway;
   DiskSpace disk_space = DiskSpace::kAmple;
 
  private:
@@ -91,6 +111,8 @@ class Worker::State {
       if constexpr (is_broadcast(get_message_type<Message>()) ||
                     is_for_gateway(get_message_type<Message>())) {
         return route_message(sender, message);
+      } else if constexpr (std::is_same_v<Message, ReplicaRead>) {
+        return read_server.handle_request(envelope.target, message);
       } else if constexpr (std::is_same_v<Message, Submit>) {
         if (replicas_by_shard_[envelope.target] == nullptr) return false;
         submit_queue_.receive_submit(envelope.target, message, fields);
@@ -172,7 +194,29 @@ class Worker::State {
 
   bool route_message(NodeId sender, const CancelledSends& cancelled) {
     submit_queue_.cancel_sends(sender, cancelled);
+    read_server.cancel_reads(sender, cancelled);
     return true;
+  }
+
+  bool route_message(NodeId sender, const ClockRequest& request) {
+    ClockReply reply{request.round};
+    for (const auto& replica : replicas) {
+      if (Leader* leader = replica->get_leader()) reply.leaders.push_back(leader->take_clock());
+    }
+    if (!reply.leaders.empty()) services.outbox.send_message(sender, request.worker, reply);
+    return true;
+  }
+
+  bool route_message(NodeId /*sender*/, const PinLease& lease) {
+    read_server.handle_lease(lease.clock);
+    return true;
+  }
+
+  bool route_message(NodeId sender, const ReplicaReadReply& reply) {
+    return snapshot_gateway.handle_reply(sender, reply);
+  }
+  bool route_message(NodeId /*sender*/, const ClockReply& reply) {
+    return snapshot_gateway.handle_clock_reply(reply);
   }
 
   bool route_message(NodeId /*sender*/, const RelayedPacket& relayed) {
@@ -206,7 +250,9 @@ class Worker::State {
     // The limit keeps one long pause from counting as a slow worker.
     services.heartbeat_delay.add_sample(std::min(services.clock.now - next_heartbeat_, interval));
     next_heartbeat_ = services.clock.now + interval - services.clock.now.time_since_epoch() % interval;
+    services.directory.recompute_highest_clock();
     for (const auto& replica : replicas) replica->on_heartbeat();
+    read_server.on_heartbeat();
     if (worker_index_ == 0) services.outbox.broadcast_message(DiskStatus{disk_space});
     for (ShardId shard = 0; is_shard(shard); ++shard) {
       if (!services.tracker.is_missing_cut_table(shard)) continue;
@@ -227,7 +273,7 @@ class Worker::State {
 
   bool has_work() const {
     return services.outbox.has_loopback_messages() || services.tracker.has_notifications() ||
-           std::any_of(replicas.begin(), replicas.end(), [](const auto& replica) {
+           read_server.has_work() || std::any_of(replicas.begin(), replicas.end(), [](const auto& replica) {
              return replica->get_leader() != nullptr && replica->get_leader()->has_work();
            });
   }
@@ -250,6 +296,7 @@ class Worker::State {
         // This frees the rows that were read before the next shard takes its own.
         if (Leader* leader = replica->get_leader()) leader->run_pieces();
       }
+      read_server.run_reads();
     }
   }
 
@@ -293,7 +340,10 @@ void Worker::submit_transaction(ClientTag tag, ClientId client, ShardId start_sh
   state_->submit_transaction(tag, client, start_shard, transaction);
 }
 
-void Worker::cancel_reads(std::span<const uint64_t> requests) { state_->gateway.cancel_reads(requests); }
+void Worker::cancel_reads(std::span<const uint64_t> requests) {
+  state_->gateway.cancel_reads(requests);
+  state_->snapshot_gateway.cancel_reads(requests);
+}
 
 void Worker::set_disk_space(DiskSpace space) { state_->disk_space = space; }
 
@@ -317,7 +367,7 @@ void Worker::request_digest(ShardId shard) { state_->services.router.send_to_lea
 void Worker::begin_shutdown() { state_->services.is_stopping = true; }
 
 bool Worker::is_drained() const {
-  return state_->gateway.get_pending_count() == 0 && state_->get_queued_send_count() == 0 &&
+  return state_->get_pending_send_count() == 0 && state_->get_queued_send_count() == 0 &&
          std::none_of(state_->replicas.begin(), state_->replicas.end(),
                       [&](const auto& replica) { return replica->is_needed(); });
 }
@@ -325,7 +375,9 @@ bool Worker::is_drained() const {
 WorkerStatus Worker::get_status() const {
   const WorkerServices& services = state_->services;
   WorkerStatus status{.counters = services.counters,
-                      .pending_send_count = state_->gateway.get_pending_count()};
+                      .pending_send_count = state_->get_pending_send_count(),
+                      .snapshot_read_count = state_->read_server.get_read_count(),
+                      .pin_count = state_->read_server.get_pins().get_count()};
   for (const auto& replica : state_->replicas) status.replicas.push_back(replica->get_status());
   for (ShardId shard = 0; shard < services.topology.shards.size(); ++shard) {
     const Directory::Leader& leader = services.directory.get_leader(shard);

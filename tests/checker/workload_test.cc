@@ -24,7 +24,7 @@ class ModelRun {
  public:
   ModelRun(uint64_t seed, Defect defect)
       : random_(seed),
-        workload_(make_topology(), {.seed = seed}),
+        workload_(make_topology(), {.seed = seed, .sends_snapshot_reads = false}),
         store_(seed, defect),
         max_delay_(milliseconds(1 << random_.draw_integer(0, 6))) {}
 

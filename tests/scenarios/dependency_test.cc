@@ -9,7 +9,9 @@ namespace {
 
 using Epochs = Scenario;
 
-TEST_F(Epochs, IdleShardSealsAnEpochOnlyForAPositionThatItHandedOut) {
+TEST_F(Epochs, IdleShardWithoutANewClockSealsAnEpochOnlyForAPositionThatItHandedOut) {
+  const ClockPause pause(*cluster_);
+  run_for(1s);
   const EpochIndex last_index = get_leader_status(kVirginia).last_index;
   run_for(5s);
   EXPECT_EQ(get_leader_status(kVirginia).last_index, last_index);
@@ -84,6 +86,8 @@ TEST_F(Epochs, PositionOfATermThatLeftNoEpochIsLost) {
 }
 
 TEST_F(Epochs, ReplicaAppliesOnlyDurableEpochs) {
+  const ClockPause pause(*cluster_);
+  run_for(1s);
   const EpochIndex applied_index = get_leader_status(kVirginia).applied_index;
   const LinkFaultId fault = block_replication(kVirginia);
   const SendHandle write = submit_transaction(kVirginia, {make_put(virginia_wallet_, 1)});

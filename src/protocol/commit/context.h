@@ -19,6 +19,8 @@ struct CommitContext {
   Time get_resend_deadline(ShardId shard) const {
     return clock.now + 4 * options.heartbeat_interval + 2 * directory.get_round_trip_to_leader(shard);
   }
+  // Returns the clock that the stamps of all shards have about reached.
+  uint64_t get_cluster_clock() const { return std::max(clock.wall_clock, directory.get_highest_clock()); }
 
   const Topology& topology;
   const ProtocolOptions& options;

@@ -186,9 +186,9 @@ void Decider::decide_attempt(PendingAttempt& pending, const Piece& piece, Evalua
                               : tally.is_stored() ? Decision::Kind::kStored
                                                   : Decision::Kind::kNoWrites;
   for (const ShardId participant : record.participants)
-    context_.router.send_to_leader(participant, make_decision(record, get_shard(), participant, kind));
+    context_.router.send_to_leader(participant, make_decision(record, builder_, participant, kind));
 
-  const Answer answer = make_final_answer(evaluation.verdict, tally.is_stored());
+  const Answer answer = make_final_answer(evaluation.verdict, tally.is_stored(), builder_.get_clock());
   if (is_origin(attempt)) {
     open_attempts_.report_answer(attempt, answer, evaluation.dependencies);
   } else if (context_.directory.get_leader(attempt.id.origin).node != attempt.send.node) {
@@ -216,6 +216,7 @@ void Decider::send_abort(const Attempt& attempt, ShardId participant, Decision::
                                  Decision{.attempt = attempt.id,
                                           .decider = get_shard(),
                                           .kind = kind,
+                                          .clock = builder_.get_clock(),
                                           .verdict = make_abort_answer(fence.cause).verdict,
                                           .retry_delay_us = static_cast<uint32_t>(retry_delay.count())});
 }

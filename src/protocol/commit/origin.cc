@@ -152,7 +152,8 @@ void Origin::finish_locally(OriginPiece& piece, Evaluation& evaluation) {
   } else {
     executor_.order_evaluation(evaluation);
   }
-  context_.outbox.send_report(piece.send, make_final_answer(evaluation.verdict, is_stored),
+  context_.outbox.send_report(piece.send,
+                              make_final_answer(evaluation.verdict, is_stored, executor_.get_clock()),
                               evaluation.dependencies);
 }
 

@@ -137,8 +137,10 @@ void Participant::handle_decision(const Decision& decision) {
 }
 
 void Participant::apply_decision(const Prepared& prepared, const Decision& decision) {
+  // Whatever waited for the locks, even those of a read, must follow the attempt in stamp order.
+  builder_.advance_clock(is_planted(PlantedBug::decision_without_clock) ? decision.verdict.stamp.clock
+                                                                        : decision.clock);
   if (decision.kind == Decision::Kind::kCommit) {
-    builder_.advance_clock(decision.verdict.stamp.clock);
     WritesRecord record{prepared.record, decision.dependencies, decision.verdict, prepared.effects};
     executor_.install_writes(
         record, *prepared.locks,
@@ -158,7 +160,8 @@ void Participant::apply_decision(const Prepared& prepared, const Decision& decis
     open_attempts_.report_answer(prepared.attempt, make_abort_answer(decision.verdict.cause), abort_position);
   } else {
     open_attempts_.report_answer(
-        prepared.attempt, make_final_answer(decision.verdict, decision.kind == Decision::Kind::kStored),
+        prepared.attempt,
+        make_final_answer(decision.verdict, decision.kind == Decision::Kind::kStored, decision.clock),
         decision.dependencies);
   }
 }

@@ -2,9 +2,10 @@
 
 namespace tideline {
 
-Decision make_decision(const CommitRecord& record, ShardId decider, ShardId participant,
+Decision make_decision(const CommitRecord& record, const EpochBuilder& decider, ShardId participant,
                        Decision::Kind kind) {
-  Decision decision{record.attempt, decider, kind, record.verdict, record.dependencies};
+  Decision decision{record.attempt,      decider.get_shard(), kind,
+                    decider.get_clock(), record.verdict,      record.dependencies};
   if (participant != record.attempt.origin && std::ranges::count(record.id_holders, participant) == 0)
     decision.verdict.results = {};
   return decision;
@@ -62,8 +63,8 @@ bool RetainedCommits::resend_decision(const AttemptId& attempt, ShardId particip
   if (commit == nullptr) return false;
   const CommitRecord& record = commit->record;
   if (std::count(record.participants.begin(), record.participants.end(), participant) == 0) return false;
-  context_.router.send_to_leader(
-      participant, make_decision(record, builder_.get_shard(), participant, Decision::Kind::kCommit));
+  context_.router.send_to_leader(participant,
+                                 make_decision(record, builder_, participant, Decision::Kind::kCommit));
   return true;
 }
 

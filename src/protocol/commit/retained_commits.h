@@ -11,7 +11,8 @@
 namespace tideline {
 
 // Returns the message that tells `participant` about `record`.
-Decision make_decision(const CommitRecord& record, ShardId decider, ShardId participant, Decision::Kind kind);
+Decision make_decision(const CommitRecord& record, const EpochBuilder& decider, ShardId participant,
+                       Decision::Kind kind);
 
 class RetainedCommits {
  public:

@@ -159,11 +159,9 @@ bool Evaluator::run_exact_operation(const PieceOperation& operation, Access& acc
       append_encoded(entry_, Entry{.value = value});
       return add_result(operation, entry_);
     case OperationKind::kCheckEquals:
-      return require(value == operation.value);
     case OperationKind::kCheckExists:
-      return require(value.is_present());
     case OperationKind::kCheckAbsent:
-      return require(!value.is_present());
+      return require(operation.accepts_value(value));
     case OperationKind::kAppend:
       return run_append(operation, access);
     case OperationKind::kAdd: {

@@ -38,8 +38,7 @@ void Executor::order_evaluation(Evaluation& evaluation) {
 void Executor::commit_evaluation(Evaluation& evaluation, bool stores_results, uint64_t touched_shards) {
   TIDELINE_CHECK(evaluation.status == Evaluation::Status::kExecuted);
   evaluation.dependencies.add_position(builder_.take_position());
-  if (evaluation.verdict.outcome == Outcome::kCommitted)
-    evaluation.verdict.stamp = builder_.create_stamp(clock_.wall_clock);
+  evaluation.verdict.stamp = builder_.create_stamp(clock_.wall_clock);
   WritesRecord record{
       .dependencies = evaluation.dependencies, .verdict = evaluation.verdict, .effects = evaluation.effects};
   if (!stores_results) record.verdict.results = {};

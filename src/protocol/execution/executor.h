@@ -63,6 +63,7 @@ class Executor {
     return hot_partitions_.take_list(builder_.get_shard(), clock_.now, options_.heartbeat_interval);
   }
 
+  uint64_t get_clock() const { return builder_.get_clock(); }
   // Returns the memory of the open epoch and of the writes in the overlay.
   size_t get_executed_bytes() const { return builder_.get_size() + write_sets_.get_memory_bytes(); }
   size_t get_piece_bytes() const { return scheduler_.get_piece_bytes(); }

@@ -127,7 +127,7 @@ Key* PieceLoader::load_rows(PieceContent& content) {
       if (!range.is_empty() && !buffer->get_loaded_ranges().find_leading_part(range, operation.is_reverse)) {
         // A load of an earlier batch may cover the range.
         if (scan_load_count == 0 && buffer->is_loading()) return &key;
-        buffer->start_load(range, operation.is_reverse, get_row_limit(operation));
+        buffer->start_load(range, operation.is_reverse, operation.get_row_limit());
         loading_key = &key;
         ++scan_load_count;
       }

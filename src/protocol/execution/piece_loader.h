@@ -32,9 +32,5 @@ class PieceLoader {
 
 // Returns the bytes of the rows that the scans of `content` hold.
 size_t count_buffered_bytes(const PieceContent& content);
-// Returns how many rows `scan` must see. Without a limit, that is one more than it may return.
-inline size_t get_row_limit(const Operation& scan) {
-  return scan.limit == 0 ? kMaxScanLimit + 1 : scan.limit;
-}
 
 }  // namespace tideline

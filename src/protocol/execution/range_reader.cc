@@ -48,7 +48,7 @@ bool RangeReader::read_range(const PieceOperation& scan) {
 }
 
 bool RangeReader::is_full(const Operation& scan) const {
-  return result_.entry_count == get_row_limit(scan) || result_.entries.size() > kMaxResultBytes;
+  return result_.entry_count == scan.get_row_limit() || result_.entries.size() > kMaxResultBytes;
 }
 
 bool RangeReader::check_stamped_puts(Partition& partition, const ItemRange& range) {
@@ -129,7 +129,7 @@ bool RangeReader::read_overlay_value(Key& key, std::optional<Value>& value) {
 bool RangeReader::load_remaining_range(const PieceOperation& scan, PartitionState& state) {
   ScanBuffer& buffer = *scan.scan_buffer;
   if (!buffer.is_loading()) {
-    buffer.continue_load(remaining_range_, scan.is_reverse, get_row_limit(scan) - result_.entry_count);
+    buffer.continue_load(remaining_range_, scan.is_reverse, scan.get_row_limit() - result_.entry_count);
     // Rows that the overlay hides count against no limit of the transaction, so they must not accumulate.
     if (count_buffered_bytes(*content_) > kMaxReadBytes) {
       state.visited_ranges.push_back(get_visited_part(scan, remaining_range_));

@@ -22,9 +22,16 @@ Directory::Directory(size_t node_count, size_t shard_count, Duration silence_tim
 bool Directory::record_leader(NodeId sender, const LeaderStatus& status, Time now) {
   Leader& leader = leaders_[status.shard];
   const bool is_new_term = status.term > leader.status.term;
-  if (is_new_term || (status.term == leader.status.term && leader.node == sender))
+  if (is_new_term || (status.term == leader.status.term && leader.node == sender)) {
     leader = {sender, status, now};
+    highest_clock_ = std::max(highest_clock_, status.clock);
+  }
   return is_new_term;
+}
+
+void Directory::recompute_highest_clock() {
+  highest_clock_ = 0;
+  for (const Leader& leader : leaders_) highest_clock_ = std::max(highest_clock_, leader.status.clock);
 }
 
 void Directory::forget_leader(ShardId shard, Term term) {

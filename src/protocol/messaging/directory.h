@@ -36,6 +36,10 @@ class Directory {
   bool can_decide(ShardId shard, Time now) const {
     return is_available(shard, now) && !leaders_[shard].status.is_handing_over;
   }
+  // Returns the highest clock in the leaders' statuses.
+  uint64_t get_highest_clock() const { return highest_clock_; }
+  // Forgets the clocks of replaced leaders, which no shard may ever reach.
+  void recompute_highest_clock();
 
   void record_hot_partitions(const HotPartitionList& list);
   // The result has no accesses if the partition is not hot.
@@ -61,6 +65,7 @@ class Directory {
  private:
   Duration silence_timeout_;
   std::vector<Leader> leaders_;
+  uint64_t highest_clock_ = 0;
   std::vector<std::vector<HotPartition>> hot_partitions_;
   absl::flat_hash_map<uint64_t, HotPartition> hot_partitions_by_hash_;
   std::vector<LinkState> links_;

@@ -2,6 +2,7 @@
 // Envelope followed by the message's fields. These structs do not own their bytes.
 #pragma once
 
+#include <algorithm>
 #include <string_view>
 #include <tuple>
 #include <vector>
@@ -32,7 +33,8 @@ struct LeaderStatus {
   EpochIndex durable_index = 0;
   bool is_handing_over = false;
   bool is_lagging = false;
-  TIDELINE_FIELDS(shard, term, last_index, durable_index, is_handing_over, is_lagging)
+  uint64_t clock = 0;
+  TIDELINE_FIELDS(shard, term, last_index, durable_index, is_handing_over, is_lagging, clock)
 };
 
 struct CutAnnouncement {
@@ -68,7 +70,24 @@ struct CancelledSends {
   uint16_t worker = 0;
   // Ascending values of SendAddress::id.
   std::vector<uint64_t> ids;
+
+  bool contains_send(NodeId sender, const SendAddress& send) const {
+    return send.node == sender && send.worker == worker && std::ranges::binary_search(ids, send.id);
+  }
   TIDELINE_FIELDS(worker, ids)
+};
+
+// Asks every leader for a ClockReply to the sender's gateway `worker`.
+struct ClockRequest {
+  uint16_t worker = 0;
+  uint64_t round = 0;
+  TIDELINE_FIELDS(worker, round)
+};
+
+// Every replica pins the snapshot at `clock`, or extends the lease of that pin.
+struct PinLease {
+  uint64_t clock = 0;
+  TIDELINE_FIELDS(clock)
 };
 
 // Messages between two nodes without a link, on their way to the relay and from it. Each link delivers a
@@ -170,6 +189,29 @@ struct SnapshotChunk {
 
 struct CutRequest {
   void visit_fields(auto& /*visit*/) {}
+};
+
+// From a gateway: one shard's part of a snapshot read.
+struct ReplicaRead {
+  enum class Kind : uint8_t {
+    // Asks for the resolved clock of the operations' partitions, once it is at least `clock`.
+    kProbe,
+    // Also runs the operations at that resolved clock.
+    kNewest,
+    // Runs the operations at `clock`.
+    kExact,
+    // Reads a page of the pin at `clock`.
+    kPage,
+    kLast = kPage,
+  };
+
+  SendAddress send;
+  uint16_t part_index = 0;
+  Kind kind = Kind::kExact;
+  uint64_t clock = 0;
+  // An encoded PageQuery, or concatenated pairs of an operation index and an Operation.
+  std::string_view body;
+  TIDELINE_FIELDS(send, part_index, kind, clock, body)
 };
 
 // To the leader of a shard. A replica that does not lead forwards these.
@@ -308,11 +350,13 @@ struct Decision {
   AttemptId attempt;
   ShardId decider = 0;
   Kind kind = Kind::kAbort;
+  // The decider's.
+  uint64_t clock = 0;
   Verdict verdict;
   DependencyVector dependencies;
   // As in Vote.
   uint32_t retry_delay_us = 0;
-  TIDELINE_FIELDS(attempt, decider, kind, verdict, dependencies, retry_delay_us)
+  TIDELINE_FIELDS(attempt, decider, kind, clock, verdict, dependencies, retry_delay_us)
 };
 
 // The participant position.shard has logged the decision at or before `position`.
@@ -333,13 +377,42 @@ struct Report {
   TIDELINE_FIELDS(send_id, answer, dependencies)
 };
 
+struct ReplicaReadReply {
+  uint64_t send_id = 0;
+  uint16_t part_index = 0;
+  ReplicaRead::Kind kind = ReplicaRead::Kind::kExact;
+  // kUnknown means that the replica is far behind, but keeps the read.
+  Verdict verdict;
+  // The snapshot's clock, or the resolved clock for a probe.
+  uint64_t clock = 0;
+  // For a probe: the lowest clock that the replica can read.
+  uint64_t oldest_clock = 0;
+  TIDELINE_FIELDS(send_id, part_index, kind, verdict, clock, oldest_clock)
+};
+
+// If `position` becomes durable, `clock` covers every stamp of its shard that was confirmed before the
+// ClockRequest was sent.
+struct LeaderClock {
+  Position position;
+  uint64_t clock = 0;
+  TIDELINE_FIELDS(position, clock)
+};
+
+// From a worker, for all its leaders.
+struct ClockReply {
+  uint64_t round = 0;
+  std::vector<LeaderClock> leaders;
+  TIDELINE_FIELDS(round, leaders)
+};
+
 // A message's index in this list is its type on the wire.
 using MessageTypes =
     std::tuple<Publications, LeaderStatus, CutAnnouncement, HotPartitionList, DiskStatus, CancelledSends,
-               RelayedPacket, VoteRequest, VoteReply, Append, FollowerStatus, RecoveryPoint, TakeOver,
-               SnapshotOffer, SnapshotRequest, SnapshotChunk, CutRequest, MoveRequest, DigestRequest,
-               HandoverAcknowledgement, Submit, PrepareRequest, DecideRequest, PrepareReply, DecisionQuery,
-               Decision, Acknowledgement, Report>;
+               ClockRequest, PinLease, RelayedPacket, VoteRequest, VoteReply, Append, FollowerStatus,
+               RecoveryPoint, TakeOver, SnapshotOffer, SnapshotRequest, SnapshotChunk, CutRequest,
+               ReplicaRead, MoveRequest, DigestRequest, HandoverAcknowledgement, Submit, PrepareRequest,
+               DecideRequest, PrepareReply, DecisionQuery, Decision, Acknowledgement, Report,
+               ReplicaReadReply, ClockReply>;
 
 template <typename Message, size_t kIndex = 0>
 constexpr uint8_t get_message_type() {
@@ -351,7 +424,7 @@ constexpr uint8_t get_message_type() {
 }
 
 constexpr bool is_broadcast(uint8_t type) { return type < get_message_type<VoteRequest>(); }
-constexpr bool is_for_gateway(uint8_t type) { return type == get_message_type<Report>(); }
+constexpr bool is_for_gateway(uint8_t type) { return type >= get_message_type<Report>(); }
 constexpr bool is_for_leader(uint8_t type) {
   return type >= get_message_type<MoveRequest>() && !is_for_gateway(type);
 }
@@ -361,7 +434,9 @@ constexpr bool is_for_leader(uint8_t type) {
 constexpr bool is_relayable(uint8_t type) {
   return is_for_leader(type) || is_for_gateway(type) || type == get_message_type<LeaderStatus>() ||
          type == get_message_type<CutAnnouncement>() || type == get_message_type<CutRequest>() ||
-         type == get_message_type<DiskStatus>() || type == get_message_type<CancelledSends>();
+         type == get_message_type<DiskStatus>() || type == get_message_type<CancelledSends>() ||
+         type == get_message_type<ClockRequest>() || type == get_message_type<PinLease>() ||
+         type == get_message_type<ReplicaRead>();
 }
 
 struct Envelope {

@@ -44,6 +44,7 @@ class EpochBuilder {
 
   uint64_t get_clock() const { return clock_; }
   void advance_clock(uint64_t clock) { clock_ = std::max(clock_, clock); }
+  bool has_unlogged_clock() const { return clock_ != logged_clock_; }
   // Ticks the clock to at least `wall_clock`, and returns the stamp of a new commit.
   Stamp create_stamp(uint64_t wall_clock) {
     clock_ = std::max(clock_ + 1, wall_clock);
@@ -58,7 +59,7 @@ class EpochBuilder {
 
   // Returns the open epoch, and opens the next one.
   Epoch seal_epoch(EpochIndex durable_index) {
-    if (clock_ != logged_clock_) append_record(ClockRecord{clock_});
+    if (has_unlogged_clock()) append_record(ClockRecord{clock_});
     logged_clock_ = clock_;
     Epoch epoch{position_.index++, position_.term,
                 std::make_shared<const std::string>(encode_epoch(header_, records_.get_view()))};

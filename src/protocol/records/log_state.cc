@@ -1,11 +1,14 @@
 #include "protocol/records/log_state.h"
 
 #include "base/prefetch.h"
+#include "protocol/planted_bug.h"
 
 namespace tideline {
 namespace {
 
 constexpr size_t kMaxPrefetchBytes = 8192;
+// The first version whose checkpoints keep OpenRecord::preceding_clock.
+constexpr uint32_t kPrecedingClockVersion = 3;
 
 template <typename Record>
 bool decode_record(std::string_view bytes, Record& record) {
@@ -23,6 +26,7 @@ bool LogState::apply_epoch(const Epoch& epoch, RowWriter write_row, absl::Functi
   applied_bytes_ += record_bytes->size();
   Decoder records(*record_bytes);
   prefetch_resolved_records(records);
+  const RecordId first_id = next_record_id_;
   while (!records.is_empty()) {
     std::string_view bytes;
     RecordKind kind{};
@@ -31,6 +35,10 @@ bool LogState::apply_epoch(const Epoch& epoch, RowWriter write_row, absl::Functi
     if (!fields.read(kind)) return false;
     switch (kind) {
       case RecordKind::kPrepare:
+        // The epoch's own ClockRecord is its last record.
+        open_records_.insert_record(next_record_id_++,
+                                    {.record = RecordBytes(bytes), .preceding_clock = clock_});
+        break;
       case RecordKind::kCommit:
         open_records_.insert_record(next_record_id_++, {.record = RecordBytes(bytes)});
         break;
@@ -52,12 +60,21 @@ bool LogState::apply_epoch(const Epoch& epoch, RowWriter write_row, absl::Functi
           return false;
         break;
       case RecordKind::kClock:
-        if (!fields.read_all(clock_)) return false;
+        if (!apply_clock(fields, first_id)) return false;
         break;
       case RecordKind::kDigest:
         start_digest();
         break;
     }
+  }
+  return true;
+}
+
+bool LogState::apply_clock(Decoder& fields, RecordId first_id) {
+  if (!fields.read_all(clock_)) return false;
+  for (RecordId id = first_id; is_planted(PlantedBug::prepare_clock_after_epoch) && id < next_record_id_;
+       ++id) {
+    if (OpenRecord* record = open_records_.find_record(id)) record->preceding_clock = clock_;
   }
   return true;
 }
@@ -97,10 +114,13 @@ bool LogState::write_rows(const EffectList& effects, const Verdict& verdict,
                           const DeltaResults& delta_results, RowWriter write_row) {
   size_t delta_count = 0;
   const bool is_valid = row_expander_.visit_rows(effects, verdict, [&](const Row& row) {
+    RowVersion version{verdict.stamp.clock};
     if (!row.is_delta) {
-      write_row(row.key, row.value);
+      write_row(row.key, row.value, version);
     } else if (delta_count++ < delta_results.size()) {
-      write_row(row.key, Value::make_integer(delta_results[delta_count - 1]));
+      // Deltas resolve out of stamp order, so a snapshot needs their amounts.
+      if (!is_planted(PlantedBug::version_delta_by_result)) version.delta_amount = row.value.integer;
+      write_row(row.key, Value::make_integer(delta_results[delta_count - 1]), version);
     }
   });
   return is_valid && delta_count == delta_results.size();
@@ -143,15 +163,30 @@ bool LogState::visit_open_records(OpenRecordVisitor& visitor) const {
   return is_valid;
 }
 
+void LogState::visit_pending_writes(RecordId min_id,
+                                    absl::FunctionRef<void(const PendingWrites&)> visit) const {
+  const auto visit_record = [&](RecordId id, const OpenRecord& open_record) {
+    if (PrepareRecord prepare; decode_record(open_record.record.get_view(), prepare)) {
+      if (!prepare.attempt.is_read_only) visit({id, open_record.preceding_clock, prepare.effects});
+    } else if (WritesRecord writes; decode_writes(open_record, writes)) {
+      // A rejection of format version 2 has no stamp.
+      const uint64_t clock = std::max<uint64_t>(writes.verdict.stamp.clock, 1);
+      visit({id, is_planted(PlantedBug::resolve_open_stamp) ? clock : clock - 1, writes.effects});
+    }
+  };
+  open_records_.visit_all(visit_record, min_id);
+}
+
 std::string LogState::encode_state() const {
   std::string bytes = encode(next_record_id_, clock_);
   open_records_.visit_all([&](RecordId id, const OpenRecord& open_record) {
-    append_encoded(bytes, id, open_record.record.get_view(), open_record.prepare.get_view());
+    append_encoded(bytes, id, open_record.record.get_view(), open_record.prepare.get_view(),
+                   open_record.preceding_clock);
   });
   return bytes;
 }
 
-bool LogState::decode_state(std::string_view bytes) {
+bool LogState::decode_state(std::string_view bytes, uint32_t format_version) {
   Decoder decoder(bytes);
   open_records_ = {};
   if (!decoder.read(next_record_id_, clock_)) return false;
@@ -159,7 +194,11 @@ bool LogState::decode_state(std::string_view bytes) {
     std::string_view record;
     std::string_view prepare;
     if (!decoder.read(id, record, prepare) || id <= previous_id || id >= next_record_id_) return false;
-    open_records_.insert_record(id, {RecordBytes(record), RecordBytes(prepare)});
+    // A prepare without this clock resolves nothing of its partitions until it is decided.
+    uint64_t preceding_clock = 0;
+    if (format_version >= kPrecedingClockVersion && !decoder.read(preceding_clock)) return false;
+    if (is_planted(PlantedBug::checkpoint_drops_prepare_clock)) preceding_clock = clock_;
+    open_records_.insert_record(id, {RecordBytes(record), RecordBytes(prepare), preceding_clock});
   }
   return true;
 }

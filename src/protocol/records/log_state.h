@@ -26,20 +26,32 @@ class OpenRecordVisitor {
   virtual void visit_record(RecordId id, const CommitRecord& record) = 0;
 };
 
+// An open record whose rows may still reach the store.
+struct PendingWrites {
+  RecordId record = 0;
+  // The clock of their stamp is, or will be, higher than this.
+  uint64_t preceding_clock = 0;
+  EffectList effects;
+};
+
 class LogState {
  public:
-  using RowWriter = absl::FunctionRef<void(const RowKey&, const Value&)>;
+  using RowWriter = absl::FunctionRef<void(const RowKey&, const Value&, const RowVersion&)>;
 
   // Returns false if the payload is malformed; the state is then unusable.
   [[nodiscard]] bool apply_epoch(const Epoch& epoch, RowWriter write_row,
                                  absl::FunctionRef<void()> start_digest);
   // Visits the open records in log order. Returns false if one is malformed.
   [[nodiscard]] bool visit_open_records(OpenRecordVisitor& visitor) const;
+  // Visits those from `min_id` on.
+  void visit_pending_writes(RecordId min_id, absl::FunctionRef<void(const PendingWrites&)> visit) const;
+  bool is_open(RecordId id) const { return open_records_.find_record(id) != nullptr; }
 
   std::string encode_state() const;
-  [[nodiscard]] bool decode_state(std::string_view bytes);
+  [[nodiscard]] bool decode_state(std::string_view bytes, uint32_t format_version);
 
   RecordId get_next_record_id() const { return next_record_id_; }
+  // Returns the logged clock. No applied row has a higher one, and every later stamp of this shard does.
   uint64_t get_clock() const { return clock_; }
   // Returns the size of the records that this object has applied.
   uint64_t get_applied_bytes() const { return applied_bytes_; }
@@ -54,8 +66,11 @@ class LogState {
     RecordBytes record;
     // The PrepareRecord that a WritesRecord closed, if any.
     RecordBytes prepare;
+    // For a PrepareRecord: the clock that was logged before its epoch, which its vote has at least.
+    uint64_t preceding_clock = 0;
   };
 
+  bool apply_clock(Decoder& fields, RecordId first_id);
   bool open_writes(std::string_view bytes, Decoder& fields);
   bool write_rows(const EffectList& effects, const Verdict& verdict, const DeltaResults& delta_results,
                   RowWriter write_row);

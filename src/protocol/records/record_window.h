@@ -3,8 +3,10 @@
 
 #include <absl/container/btree_map.h>
 
+#include <algorithm>
 #include <cstdint>
 #include <optional>
+#include <utility>
 
 #include "base/prefetch.h"
 #include "base/ring_queue.h"
@@ -23,7 +25,8 @@ class RecordWindow {
     // A few long-lived values must not keep the window from moving.
     while (window_.size() > kMinRetiringSize + 8 * (size_ - stragglers_.size())) retire_first();
   }
-  T* find_record(uint64_t id) {
+  T* find_record(uint64_t id) { return const_cast<T*>(std::as_const(*this).find_record(id)); }
+  const T* find_record(uint64_t id) const {
     if (id >= first_id_)
       return id - first_id_ < window_.size() && window_[id - first_id_] ? &*window_[id - first_id_] : nullptr;
     const auto entry = stragglers_.find(id);
@@ -41,10 +44,11 @@ class RecordWindow {
   void prefetch_record(uint64_t id) const {
     if (id - first_id_ < window_.size()) prefetch_object(&window_[id - first_id_]);
   }
-  // Calls `visit` with each id and value, in order.
-  void visit_all(const auto& visit) const {
-    for (const auto& [id, value] : stragglers_) visit(id, value);
-    for (size_t offset = 0; offset < window_.size(); ++offset) {
+  // Calls `visit` with each id from `min_id` on and its value, in order.
+  void visit_all(const auto& visit, uint64_t min_id = 0) const {
+    for (auto entry = stragglers_.lower_bound(min_id); entry != stragglers_.end(); ++entry)
+      visit(entry->first, entry->second);
+    for (size_t offset = std::max(min_id, first_id_) - first_id_; offset < window_.size(); ++offset) {
       if (const std::optional<T>& value = window_[offset]) visit(first_id_ + offset, *value);
     }
   }

@@ -1,6 +1,7 @@
 #include "protocol/replication/applier.h"
 
 #include "base/check.h"
+#include "protocol/planted_bug.h"
 
 namespace tideline {
 namespace {
@@ -14,7 +15,7 @@ std::optional<std::vector<Cut>> decode_checkpoint(const Checkpoint& checkpoint, 
   if (checkpoint.index == 0) return metadata.cuts;
   if (!decode(checkpoint.metadata, metadata) || !is_known_record_format(metadata.format_version) ||
       metadata.cuts.empty() || metadata.cuts.back().last_index != checkpoint.index ||
-      !state.decode_state(metadata.log_state)) {
+      !state.decode_state(metadata.log_state, metadata.format_version)) {
     return std::nullopt;
   }
   return std::move(metadata.cuts);
@@ -29,11 +30,17 @@ Applier::Applier(const ReplicationContext& context, ShardId shard, EpochLog& log
       state_(std::move(state)),
       applied_index_(applied_index),
       durable_index_(applied_index) {
+  report_checkpoint_clock();
   EpochHeader header;
   const Epoch* last_epoch = log.find_epoch(log.get_last_index());
   if (last_epoch != nullptr && Decoder(*last_epoch->payload).read(header)) {
     durable_index_ = std::max(durable_index_, header.durable_index);
   }
+}
+
+void Applier::report_checkpoint_clock() {
+  store_.get_versioned_reader().set_checkpoint_clock(
+      is_planted(PlantedBug::read_below_checkpoint) ? 0 : state_.get_clock());
 }
 
 void Applier::advance_durable_index() {
@@ -54,7 +61,10 @@ void Applier::apply_epochs() {
     }
     const Epoch& epoch = *log_.find_epoch(++applied_index_);
     TIDELINE_CHECK(state_.apply_epoch(
-        epoch, [&](const RowKey& key, const Value& value) { store_.write_row(key, value); },
+        epoch,
+        [&](const RowKey& key, const Value& value, const RowVersion& version) {
+          store_.write_row(key, value, version);
+        },
         [&] { store_.start_digest(epoch.index); }));
   }
   if (applied_index_ > 0 && store_.is_checkpoint_due()) {
@@ -68,6 +78,7 @@ void Applier::restart_from_snapshot(const Checkpoint& checkpoint) {
   std::optional<std::vector<Cut>> cuts = decode_checkpoint(checkpoint, state_);
   TIDELINE_CHECK(cuts.has_value() && checkpoint.index > applied_index_);
   log_.restart_from_snapshot(std::move(cuts).value_or(std::vector<Cut>()));
+  report_checkpoint_clock();
   applied_index_ = checkpoint.index;
   durable_index_ = std::max(durable_index_, applied_index_);
 }

@@ -14,7 +14,7 @@ struct CheckpointMetadata {
   uint32_t format_version = kRecordFormatVersion;
   // The last cut ends at the checkpoint's index.
   std::vector<Cut> cuts;
-  // LogState::serialize.
+  // LogState::encode_state.
   std::string_view log_state;
 
   TIDELINE_FIELDS(format_version, cuts, log_state)
@@ -41,6 +41,8 @@ class Applier {
   size_t get_backlog_bytes() const { return get_unapplied_bytes() - log_.get_bytes_after(durable_index_); }
 
  private:
+  // Tells the store the clock of the checkpoint that state_ was decoded from.
+  void report_checkpoint_clock();
   void advance_durable_index();
 
   const ReplicationContext& context_;

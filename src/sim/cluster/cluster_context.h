@@ -29,6 +29,7 @@ struct ClusterContext {
   SimulatedNetwork& network;
   SendTracker& sends;
   ClusterObservers observers;
+  bool are_clocks_paused = false;
 };
 
 }  // namespace tideline::sim

@@ -54,7 +54,8 @@ std::string format_results(std::string_view results) {
 }
 
 std::string format_transaction(const Transaction& transaction, const Topology& topology) {
-  std::string text = "id=" + escape_bytes(transaction.request_id);
+  std::string text =
+      "id=" + escape_bytes(transaction.request_id) + checker::format_read_options(transaction.read_options);
   for (const Operation& operation : transaction.operations) {
     const std::string partition_label = fmt::format("shard {} {}", topology.find_shard(operation.partition),
                                                     escape_bytes(operation.partition));
@@ -67,7 +68,8 @@ std::string format_answer(const Answer& answer) {
   const Verdict& verdict = answer.verdict;
   std::string text = answer.is_final ? "" : "provisional ";
   text += get_name(verdict.outcome);
-  if (verdict.outcome == Outcome::kCommitted && !verdict.results.empty())
+  if ((verdict.outcome == Outcome::kCommitted || verdict.outcome == Outcome::kSnapshot) &&
+      !verdict.results.empty())
     text += " " + format_results(verdict.results);
   if (verdict.outcome == Outcome::kRejected) {
     text += fmt::format(" {} at {}", get_name(verdict.reject_reason), verdict.failed_operation);

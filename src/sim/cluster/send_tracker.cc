@@ -2,7 +2,6 @@
 
 #include <algorithm>
 
-#include "model/computed_operation.h"
 #include "sim/cluster/formatting.h"
 
 namespace tideline::sim {
@@ -11,15 +10,15 @@ SendHandle SendTracker::start_send(NodeId gateway, const Transaction& transactio
                                    std::function<void(const Send&)> on_update) {
   const auto& operations = transaction.operations;
   const bool is_write = std::any_of(operations.begin(), operations.end(), std::mem_fn(&Operation::is_write));
-  auto send = std::make_shared<Send>(
-      Send{.id = next_id_++,
-           .gateway = gateway,
-           .origin = monitor_.get_topology().find_shard(find_start_partition(transaction)),
-           .id_shard = monitor_.get_topology().find_shard(operations.front().partition),
-           .request_id = std::string(is_write ? transaction.request_id : ""),
-           .discards_rejection = transaction.discards_rejection,
-           .submission_time = environment_.get_time(),
-           .on_update = std::move(on_update)});
+  auto send = std::make_shared<Send>(Send{
+      .id = next_id_++,
+      .gateway = gateway,
+      .origin = find_first_shard(monitor_.get_topology(), transaction),
+      .id_shard = is_write ? monitor_.get_topology().find_shard(operations.front().partition) : ShardId{0},
+      .request_id = std::string(is_write ? transaction.request_id : ""),
+      .discards_rejection = transaction.discards_rejection,
+      .submission_time = environment_.get_time(),
+      .on_update = std::move(on_update)});
   if (environment_.is_tracing) {
     environment_.print_trace("node {} send {}: {}", gateway, send->id,
                              format_transaction(transaction, monitor_.get_topology()));
@@ -40,6 +39,10 @@ void SendTracker::record_answer(NodeId gateway, ClientTag tag, const Answer& ans
   require_condition(answer.is_final || (is_decided && !send->provisional),
                     "send {} got a second provisional answer, or one that is neither committed nor rejected",
                     send->id);
+
+  const Outcome outcome = answer.verdict.outcome;
+  const bool needs_token = answer.is_final && outcome != Outcome::kAborted && outcome != Outcome::kUnknown;
+  require_condition((answer.clock != 0) == needs_token, "send {} has the token {}", send->id, answer.clock);
 
   ReceivedAnswer received{answer, environment_.get_time() - send->submission_time,
                           std::make_shared<std::string>(answer.verdict.results)};

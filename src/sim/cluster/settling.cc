@@ -25,7 +25,7 @@ const char* find_replica_problem(const ReplicaStatus& replica, const ReplicaStat
 // Ignores the control packets, among which there are always heartbeats.
 bool has_charges(const NodeMemory& memory) {
   return !memory.leaders.is_empty() || !memory.followers.is_empty() || !memory.retained_results.is_empty() ||
-         !memory.epoch_packets.is_empty();
+         !memory.snapshot_reads.is_empty() || !memory.epoch_packets.is_empty();
 }
 
 // Returns what keeps the cluster from being settled, or an empty string.
@@ -37,6 +37,7 @@ std::string find_problem(const SimulatedCluster& cluster) {
   for (const SimulatedNode& node : cluster.get_nodes()) {
     for (const WorkerStatus& status : node.get_worker_statuses()) {
       if (status.pending_send_count != 0) return fmt::format("node {} reports pending sends", node.get_id());
+      if (status.snapshot_read_count != 0) return fmt::format("node {} holds snapshot reads", node.get_id());
       for (const ReplicaStatus& replica : status.replicas) {
         const SimulatedNode& home =
             cluster.get_node(cluster.get_topology().shards[replica.shard].replicas[0]);
@@ -69,12 +70,14 @@ bool compare_digests(const SimulatedCluster& cluster, ShardId shard, EpochIndex 
 }  // namespace
 
 void wait_until_settled(SimulatedCluster& cluster, Duration timeout) {
+  const ClockPause pause(cluster);
   if (cluster.run_until([&] { return find_problem(cluster).empty(); }, timeout, 50ms)) return;
   throw Violation(fmt::format("the cluster did not settle within {} s: {}\n{}", convert_to_seconds(timeout),
                               find_problem(cluster), cluster.describe_replicas()));
 }
 
 void check_replica_digests(SimulatedCluster& cluster) {
+  const ClockPause pause(cluster);
   std::map<ShardId, EpochIndex> min_indexes;
   for (const Topology::Shard& shard : cluster.get_topology().shards) {
     const auto id = static_cast<ShardId>(min_indexes.size());

@@ -55,6 +55,13 @@ void SimulatedCluster::cancel_read(const SendHandle& send) {
     worker.post_input([id = send->id](Worker& target) { target.cancel_reads({&id, 1}); });
 }
 
+void SimulatedCluster::set_clocks_paused(bool are_paused) {
+  context_.are_clocks_paused = are_paused;
+  for (SimulatedNode& node : nodes_) {
+    if (node.has_workers()) node.get_process()->post_links();
+  }
+}
+
 void SimulatedCluster::set_disk_space(NodeId node, DiskSpace space) {
   if (!get_node(node).has_workers()) return;
   get_node(node).get_process()->get_workers().front().post_input(

@@ -39,6 +39,8 @@ class SimulatedCluster {
   void cancel_read(const SendHandle& send);
   // Sets the free space that `node` reports until it restarts.
   void set_disk_space(NodeId node, DiskSpace space);
+  // See ClockPause.
+  void set_clocks_paused(bool are_paused);
   // These are sent once, to the leader of `shard` if there is one, and may be lost.
   void request_leader_move(ShardId shard, NodeId node);
   void request_digest(ShardId shard);

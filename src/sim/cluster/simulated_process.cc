@@ -94,10 +94,17 @@ void SimulatedProcess::start_workers(const NodeStart& start) {
 }
 
 void SimulatedProcess::update_links(std::span<const LinkState> links, const ClusterClock& clock) {
-  std::vector copy(links.begin(), links.end());
-  for (LinkState& link : copy) link.relay = cluster_.spec.has_relays ? link.relay : kNoNode;
+  links_.assign(links.begin(), links.end());
+  for (LinkState& link : links_) link.relay = cluster_.spec.has_relays ? link.relay : kNoNode;
+  cluster_clock_ = clock;
+  post_links();
+}
+
+void SimulatedProcess::post_links() {
+  if (links_.empty()) return;
+  const ClusterClock clock = cluster_.are_clocks_paused ? ClusterClock() : cluster_clock_;
   for (SimulatedWorker& worker : workers_)
-    worker.post_input([copy, clock](Worker& target) { target.set_links(copy, clock); });
+    worker.post_input([links = links_, clock](Worker& target) { target.set_links(links, clock); });
 }
 
 void SimulatedProcess::process_frame(NodeId sender, std::string_view frame) {

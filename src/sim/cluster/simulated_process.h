@@ -31,6 +31,8 @@ class SimulatedProcess final : private SessionHost {
   SimulatedWorker& get_worker(ShardId shard) { return workers_.at(worker_indexes_[shard]); }
   std::deque<SimulatedWorker>& get_workers() { return workers_; }
   const std::deque<SimulatedWorker>& get_workers() const { return workers_; }
+  // Passes the latest links and cluster clock to the workers.
+  void post_links();
 
  private:
   void send_frame(NodeId receiver, std::string frame) override;
@@ -57,6 +59,8 @@ class SimulatedProcess final : private SessionHost {
   std::shared_ptr<NodeMemory> memory_;
   std::deque<SimulatedWorker> workers_;
   std::unique_ptr<PeerSessions> sessions_;
+  std::vector<LinkState> links_;
+  ClusterClock cluster_clock_;
 };
 
 }  // namespace tideline::sim

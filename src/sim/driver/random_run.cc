@@ -13,6 +13,8 @@ using namespace std::chrono_literals;
 constexpr uint64_t kRollbackRunInterval = 7;
 
 void move_leaders_home(SimulatedCluster& cluster, const std::set<ShardId>& shards) {
+  // With the most eager truncation, a follower catches up only with a log that stands still.
+  const ClockPause pause(cluster);
   // A shard that is led from its home may be in the middle of a move away from it.
   for (const ShardId shard : shards)
     cluster.request_leader_move(shard, cluster.get_topology().shards[shard].replicas[0]);
@@ -38,6 +40,7 @@ void RunStatistics::add_statistics(const RunStatistics& other) {
   fault_count += other.fault_count;
   waiver_count += other.waiver_count;
   duplicate_count += other.duplicate_count;
+  pass_count += other.pass_count;
   partition_count += other.partition_count;
   inconclusive_partition_count += other.inconclusive_partition_count;
   simulated_time += other.simulated_time;
@@ -72,6 +75,7 @@ RunStatistics run_random_simulation(Environment& environment) {
           injector.get_fault_count(),
           injector.get_waiver_count(),
           history.duplicate_count,
+          history.pass_count,
           history.partition_count,
           history.inconclusive_partition_count,
           environment.get_time().time_since_epoch()};

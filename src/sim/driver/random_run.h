@@ -15,6 +15,7 @@ struct RunStatistics {
   uint64_t fault_count = 0;
   uint64_t waiver_count = 0;
   uint64_t duplicate_count = 0;
+  uint64_t pass_count = 0;
   uint64_t partition_count = 0;
   uint64_t inconclusive_partition_count = 0;
   Duration simulated_time{0};

@@ -15,6 +15,7 @@ NodeMemoryLimits draw_memory_limits(Random& random) {
           .epoch_packet_bytes = random.draw_element<size_t>({2048, 16384}),
           .control_packet_bytes = random.draw_element<size_t>({2048, 16384}),
           .retained_result_bytes = 8192,
+          .snapshot_read_bytes = random.draw_element<size_t>({4096, 4 << 20}),
           .held_message_bytes = random.draw_element<size_t>({1024, 65536}),
           .uncharged_packet_bytes = random.draw_element<size_t>({0, 64}),
           .open_packet_bytes = random.draw_element<size_t>({64, 256})};
@@ -72,6 +73,8 @@ ClusterSpec draw_cluster_spec(Random& random) {
   for (uint16_t& worker_count : spec.worker_counts) worker_count = random.draw_element({1, 1, 2, 3});
   spec.options = draw_options(random);
   spec.disk = draw_disk_profile(random);
+  spec.disk.version_retention = random.draw_element<Duration>({0ms, 300ms, 2s, 2s});
+  spec.disk.version_eviction_rate = random.draw_element({0.0, 0.0, 0.0, 0.05});
   spec.max_jitter = random.draw_element<Duration>({50us, 2ms, 10ms});
   spec.max_wake_delay = random.draw_element<Duration>({20us, 500us, 4ms});
   return spec;
@@ -106,12 +109,13 @@ std::string describe_cluster_spec(const ClusterSpec& spec) {
       limits.guaranteed_replica_bytes, limits.leader_bytes, limits.follower_bytes, limits.epoch_packet_bytes,
       limits.control_packet_bytes, limits.retained_result_bytes, limits.held_message_bytes,
       limits.uncharged_packet_bytes, limits.open_packet_bytes);
-  return text + fmt::format(
-                    "sync={}us read={}us checkpoint={}us checkpoint_interval={}us cache_miss_rate={} "
-                    "truncation_rate={} snapshot_chunk_bytes={}",
-                    disk.max_sync_time.count(), disk.max_read_time.count(), disk.max_checkpoint_time.count(),
-                    disk.checkpoint_interval.count(), disk.cache_miss_rate, disk.truncation_rate,
-                    disk.snapshot_chunk_bytes);
+  return text +
+         fmt::format(
+             "sync={}us read={}us checkpoint={}us checkpoint_interval={}us cache_miss_rate={} "
+             "truncation_rate={} snapshot_chunk_bytes={} version_retention={}us version_eviction_rate={}",
+             disk.max_sync_time.count(), disk.max_read_time.count(), disk.max_checkpoint_time.count(),
+             disk.checkpoint_interval.count(), disk.cache_miss_rate, disk.truncation_rate,
+             disk.snapshot_chunk_bytes, disk.version_retention.count(), disk.version_eviction_rate);
 }
 
 }  // namespace tideline::sim

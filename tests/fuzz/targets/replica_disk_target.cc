@@ -36,7 +36,7 @@ bool run_replica_disk(std::string_view bytes) {
   LogState state;
   if (!decode(bytes, input) || !decode_checkpoint(input.checkpoint, state)) return false;
   sim::Rows rows;
-  const auto write_row = [&](const RowKey& key, const Value& value) {
+  const auto write_row = [&](const RowKey& key, const Value& value, const RowVersion& /*version*/) {
     rows.write_row(sim::Rows::encode_row_key(key), encode(value));
   };
   for (const std::string& payload : input.payloads) {

@@ -1,0 +1,48 @@
+// The snapshots that are pinned on one worker's replicas, and their leases. A pin is named by its clock
+// alone, so a lease may be lost or repeated, and any replica that has the pin can continue a pass.
+#pragma once
+
+#include <absl/container/btree_map.h>
+
+#include <vector>
+
+#include "base/time.h"
+#include "model/limits.h"
+#include "protocol/snapshot/replica_source.h"
+
+namespace tideline {
+
+class PinTable {
+ public:
+  enum class State : uint8_t { kAbsent, kUnresolved, kSealed };
+
+  PinTable() = default;
+  PinTable(const PinTable&) = delete;
+  PinTable& operator=(const PinTable&) = delete;
+
+  // `source` must outlive the table.
+  void add_source(ReplicaSource& source) { sources_.push_back(&source); }
+  // Extends the lease of `clock`. If there is none and the table is not full, pins the clock on every replica
+  // that can still read it.
+  void renew_lease(uint64_t clock, Time now);
+  // Seals the pin if `source` has resolved its clock, and returns its state.
+  State advance_pin(uint64_t clock, ReplicaSource& source);
+  // Advances all pins, and releases those whose leases have expired.
+  void run_timers(Time now);
+
+  bool is_full() const { return leases_.size() >= kMaxPinCount; }
+  size_t get_count() const { return leases_.size(); }
+
+ private:
+  struct Lease {
+    Time expiry;
+    // The replicas that have the pin.
+    absl::btree_map<ShardId, State> states;
+  };
+
+  std::vector<ReplicaSource*> sources_;
+  // By clock, which is also the PinId.
+  absl::btree_map<uint64_t, Lease> leases_;
+};
+
+}  // namespace tideline

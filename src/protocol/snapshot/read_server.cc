@@ -1,0 +1,319 @@
+#include "protocol/snapshot/read_server.h"
+
+#include "protocol/planted_bug.h"
+
+namespace tideline {
+namespace {
+
+using Kind = ReplicaRead::Kind;
+
+// In operations. A longer read takes turns with the others.
+constexpr ptrdiff_t kCostPerIteration = 512;
+constexpr size_t kCostPerTurn = 64;
+constexpr size_t kPageBytes = size_t{1} << 20;
+// A replica whose log is further than this behind a read's clock is probably catching up.
+constexpr uint64_t kMaxNormalLagUs = 700'000;
+// No leader's clock is this far ahead of what a worker has heard.
+constexpr uint64_t kMaxPinLeadUs = 3'000'000;
+
+PageContent get_page_content(PageKind kind) {
+  if (kind == PageKind::kSum) return PageContent::kSum;
+  return kind == PageKind::kPartitions ? PageContent::kPartitions : PageContent::kRows;
+}
+
+}  // namespace
+
+struct ReadServer::Shard : ReplicaSource {
+  using ReplicaSource::ReplicaSource;
+
+  // Changes whenever the resolved clock may have.
+  std::pair<uint64_t, uint64_t> get_progress() const {
+    return {state.get_clock(), state.get_applied_bytes()};
+  }
+
+  std::vector<uint64_t> waiting_ids;
+  // get_progress when the waiting reads were last examined.
+  std::pair<uint64_t, uint64_t> examined_progress;
+  // The reads that have begun to use the store.
+  size_t started_count = 0;
+  bool is_polled = false;
+};
+
+struct ReadServer::Read {
+  Read(uint64_t id, Shard& shard, const ReplicaRead& request, Time deadline)
+      : id(id),
+        shard(shard),
+        body(request.body),
+        request(request),
+        deadline(deadline),
+        evaluation(shard.reader, get_first_store_id()) {
+    this->request.body = body;
+  }
+  ReadId get_first_store_id() const { return id * SnapshotEvaluation::kReadIdCount; }
+  size_t get_byte_count() const {
+    const bool has_entries = page.kind == PageKind::kRows || page.kind == PageKind::kPartitions;
+    return sizeof(Read) + body.size() + evaluation.get_byte_count() + (has_entries ? kPageBytes : 0);
+  }
+
+  const uint64_t id;
+  Shard& shard;
+  const std::string body;
+  // Once it has started, request.clock is the snapshot's clock.
+  ReplicaRead request;
+  PageQuery page;
+  const Time deadline;
+  SnapshotEvaluation evaluation;
+  // The leading operations whose partitions have resolved request.clock.
+  size_t resolved_count = 0;
+  bool is_queued = false;
+  bool has_started = false;
+  size_t charged_bytes = 0;
+};
+
+ReadServer::ReadServer(const CommitContext& context, MemoryPool& pool)
+    : context_(context), pool_(pool), shards_(context.topology.shards.size()) {}
+
+ReadServer::~ReadServer() {
+  for (const auto& [id, read] : reads_) pool_.remove_bytes(read->shard.shard, read->charged_bytes);
+}
+
+void ReadServer::add_replica(ShardId shard, const LogState& state, VersionedReader& reader) {
+  shards_[shard] = std::make_unique<Shard>(shard, state, reader);
+  pins_.add_source(*shards_[shard]);
+}
+
+ReadServer::Read* ReadServer::find_read(uint64_t id) {
+  const auto entry = reads_.find(id);
+  return entry == reads_.end() ? nullptr : entry->second.get();
+}
+
+bool ReadServer::handle_request(ShardId shard_id, const ReplicaRead& request) {
+  if (shards_[shard_id] == nullptr || request.send.node >= context_.topology.nodes.size()) return false;
+  Shard& shard = *shards_[shard_id];
+  auto new_read = std::make_unique<Read>(++last_id_, shard, request, context_.clock.now + kResolutionTimeout);
+  Read& read = *new_read;
+  if (request.kind == Kind::kPage ? !decode(read.body, read.page) || read.page.kind == PageKind::kNone
+                                  : !read.evaluation.decode_operations(read.body)) {
+    return false;
+  }
+  reads_.emplace(read.id, std::move(new_read));
+  if (!pool_.has_capacity(shard_id)) {
+    refuse_read(read, Cause::kSnapshotMemory);
+    return true;
+  }
+  update_charge(read);
+  // The request may have overtaken the lease.
+  if (request.kind == Kind::kPage) handle_lease(request.clock);
+  if (is_resolved(read)) {
+    queue_read(read);
+    return true;
+  }
+  shard.waiting_ids.push_back(read.id);
+  waiting_shards_.insert(shard_id);
+  if (const uint64_t min_clock = get_min_clock(read), logged_clock = shard.state.get_clock();
+      min_clock > logged_clock && min_clock - logged_clock > kMaxNormalLagUs) {
+    send_reply(read, make_unknown_answer(Cause::kTooStale).verdict);
+  }
+  return true;
+}
+
+void ReadServer::handle_lease(uint64_t clock) {
+  // The pin of a clock that never comes would retain every write.
+  if (clock <= context_.get_cluster_clock() + kMaxPinLeadUs) pins_.renew_lease(clock, context_.clock.now);
+}
+
+uint64_t ReadServer::get_min_clock(const Read& read) {
+  const ReplicaRead& request = read.request;
+  if (request.kind == Kind::kExact || request.kind == Kind::kPage) return request.clock;
+  return std::max(request.clock, read.shard.reader.get_oldest_clock());
+}
+
+uint64_t ReadServer::compute_partition_clock(Shard& shard, uint64_t partition_hash) const {
+  const uint64_t clock = shard.resolved_clock.compute_partition_clock(partition_hash);
+  if (is_planted(PlantedBug::resolve_from_heartbeat) && clock == shard.state.get_clock())
+    return std::max(clock, context_.directory.get_leader(shard.shard).status.clock);
+  return clock;
+}
+
+bool ReadServer::is_resolved(Read& read) {
+  if (read.request.kind == Kind::kPage)
+    return pins_.advance_pin(read.request.clock, read.shard) != PinTable::State::kUnresolved;
+  const uint64_t min_clock = get_min_clock(read);
+  const SnapshotEvaluation::Operations& operations = read.evaluation.get_operations();
+  for (; read.resolved_count < operations.size(); ++read.resolved_count) {
+    if (compute_partition_clock(read.shard, operations[read.resolved_count].partition_hash) < min_clock)
+      return false;
+  }
+  return true;
+}
+
+void ReadServer::queue_read(Read& read) {
+  if (!std::exchange(read.is_queued, true)) ready_ids_.push_back(read.id);
+}
+
+void ReadServer::begin_iteration() { remaining_cost_ = kCostPerIteration; }
+
+void ReadServer::wake_reads() {
+  absl::erase_if(waiting_shards_, [&](ShardId shard_id) {
+    Shard& shard = *shards_[shard_id];
+    if (std::exchange(shard.examined_progress, shard.get_progress()) == shard.get_progress()) return false;
+    std::erase_if(shard.waiting_ids, [&](uint64_t id) {
+      Read* read = find_read(id);
+      if (read != nullptr && !is_resolved(*read)) return false;
+      if (read != nullptr) queue_read(*read);
+      return true;
+    });
+    return shard.waiting_ids.empty();
+  });
+}
+
+void ReadServer::run_reads() {
+  for (; has_work(); ready_ids_.pop_front()) {
+    Read* read = find_read(ready_ids_.front());
+    if (read == nullptr) continue;
+    read->is_queued = false;
+    --remaining_cost_;
+    advance_read(*read);
+  }
+  std::erase_if(polled_shards_, [&](Shard* shard) {
+    shard->reader.poll_results(results_);
+    for (const VersionedResult& result : results_) finish_store_read(result);
+    results_.clear();
+    shard->is_polled = shard->started_count > 0;
+    return !shard->is_polled;
+  });
+}
+
+void ReadServer::choose_clock(Read& read) {
+  uint64_t clock = UINT64_MAX;
+  for (const SnapshotEvaluation::IndexedOperation& operation : read.evaluation.get_operations())
+    clock = std::min(clock, compute_partition_clock(read.shard, operation.partition_hash));
+  read.request.clock = std::max(read.request.clock, clock);
+}
+
+void ReadServer::advance_read(Read& read) {
+  Shard& shard = read.shard;
+  const Kind kind = read.request.kind;
+  if (!std::exchange(read.has_started, true)) {
+    ++shard.started_count;
+    if (kind == Kind::kProbe || kind == Kind::kNewest) choose_clock(read);
+    if (kind == Kind::kProbe) return finish_read(read, {.outcome = Outcome::kSnapshot});
+  }
+  if (!std::exchange(shard.is_polled, true)) polled_shards_.push_back(&shard);
+  if (kind == Kind::kPage) return start_page(read);
+  SnapshotEvaluation& evaluation = read.evaluation;
+  remaining_cost_ -= static_cast<ptrdiff_t>(evaluation.start_operations(read.request.clock, kCostPerTurn));
+  continue_evaluation(read);
+}
+
+void ReadServer::continue_evaluation(Read& read) {
+  const SnapshotEvaluation& evaluation = read.evaluation;
+  if (!evaluation.can_start_operation() && !evaluation.has_pending_reads())
+    return finish_read(read, evaluation.get_verdict());
+  if (read.get_byte_count() > read.charged_bytes && !pool_.has_capacity(read.shard.shard))
+    return refuse_read(read, Cause::kSnapshotMemory);
+  update_charge(read);
+  if (evaluation.can_start_operation()) queue_read(read);
+}
+
+void ReadServer::update_charge(Read& read) {
+  const size_t added_bytes = read.get_byte_count() - read.charged_bytes;
+  if (added_bytes > 0) pool_.add_bytes(read.shard.shard, added_bytes);
+  read.charged_bytes += added_bytes;
+}
+
+void ReadServer::start_page(Read& read) {
+  switch (pins_.advance_pin(read.request.clock, read.shard)) {
+    case PinTable::State::kSealed:
+      break;
+    case PinTable::State::kAbsent:
+      return refuse_read(read, Cause::kSnapshotExpired);
+    case PinTable::State::kUnresolved:
+      return refuse_read(read, Cause::kTooStale);
+  }
+  const PageQuery& page = read.page;
+  read.shard.reader.start_page(read.get_first_store_id(), read.request.clock,
+                               {.content = get_page_content(page.kind),
+                                .cursor = page.cursor,
+                                .partition_prefix = page.partition_prefix,
+                                .item = page.has_item ? std::optional(page.item) : std::nullopt,
+                                .max_bytes = kPageBytes});
+}
+
+void ReadServer::finish_store_read(const VersionedResult& result) {
+  Read* read = find_read(result.id / SnapshotEvaluation::kReadIdCount);
+  if (read == nullptr) return;
+  if (read->request.kind == Kind::kPage) return finish_page(*read, result);
+  read->evaluation.finish_read(result);
+  continue_evaluation(*read);
+}
+
+void ReadServer::finish_page(Read& read, const VersionedResult& result) {
+  if (result.is_too_old) return refuse_read(read, Cause::kSnapshotExpired);
+  const Page& page = result.page;
+  PageAnswer answer{.next_cursor = page.next_cursor,
+                    .entries = page.entries,
+                    .integer_count = page.integer_count,
+                    .bytes_count = page.non_integer_count};
+  answer.set_sum(page.sum);
+  const std::string results = encode(answer);
+  finish_read(read, {.outcome = Outcome::kSnapshot, .results = results});
+}
+
+void ReadServer::send_reply(const Read& read, const Verdict& verdict) {
+  const ReplicaRead& request = read.request;
+  // Large results must not delay votes and publications.
+  const Lane lane = verdict.results.size() > kSmallOutputBytes ? Lane::kBulk : Lane::kControl;
+  const bool fits = lane == Lane::kControl || context_.outbox.has_capacity(request.send.node, lane);
+  context_.outbox.send_message(
+      request.send.node, request.send.worker,
+      ReplicaReadReply{
+          .send_id = request.send.id,
+          .part_index = request.part_index,
+          .kind = request.kind,
+          .verdict = fits ? verdict : make_abort_answer(Cause::kResultMemory).verdict,
+          .clock = request.clock,
+          .oldest_clock = request.kind == Kind::kProbe ? read.shard.reader.get_oldest_clock() : 0},
+      fits ? lane : Lane::kControl);
+}
+
+void ReadServer::finish_read(Read& read, const Verdict& verdict) {
+  send_reply(read, verdict);
+  destroy_read(read);
+}
+
+void ReadServer::destroy_read(Read& read) {
+  if (read.has_started) {
+    --read.shard.started_count;
+    read.evaluation.cancel_reads();
+    if (read.request.kind == Kind::kPage) read.shard.reader.cancel_read(read.get_first_store_id());
+  }
+  pool_.remove_bytes(read.shard.shard, read.charged_bytes);
+  reads_.erase(uint64_t{read.id});
+}
+
+void ReadServer::cancel_reads(NodeId gateway, const CancelledSends& cancelled) {
+  std::vector<Read*> cancelled_reads;
+  for (const auto& [id, read] : reads_) {
+    if (cancelled.contains_send(gateway, read->request.send)) cancelled_reads.push_back(read.get());
+  }
+  for (Read* read : cancelled_reads) destroy_read(*read);
+}
+
+void ReadServer::on_heartbeat() {
+  const Time now = context_.clock.now;
+  pins_.run_timers(now);
+  std::vector<Read*> expired_reads;
+  for (const auto& [id, read] : reads_) {
+    if (read->deadline > now) break;
+    // Its gateway has given up by then, but may have failed before it could cancel the read.
+    if (!read->has_started || read->deadline + context_.options.send_timeout <= now)
+      expired_reads.push_back(read.get());
+  }
+  for (Read* read : expired_reads)
+    refuse_read(*read, read->has_started || read->is_queued ? Cause::kReadTimeout : Cause::kTooStale);
+  for (const ShardId shard : waiting_shards_)
+    std::erase_if(shards_[shard]->waiting_ids, [&](uint64_t id) { return !reads_.contains(id); });
+}
+
+}  // namespace tideline

@@ -1,0 +1,88 @@
+// Serves snapshot reads and pages from one worker's replicas, leaders and followers alike. A read waits until
+// its clock is resolved, and touches nothing that a writer uses.
+#pragma once
+
+#include <absl/container/btree_map.h>
+#include <absl/container/btree_set.h>
+
+#include <deque>
+#include <memory>
+#include <vector>
+
+#include "protocol/commit/context.h"
+#include "protocol/snapshot/pin_table.h"
+#include "protocol/snapshot/snapshot_evaluation.h"
+
+namespace tideline {
+
+// A replica refuses a read whose clock it has not resolved within this time.
+constexpr Duration kResolutionTimeout = std::chrono::seconds(3);
+
+class ReadServer {
+ public:
+  // `pool` bounds the reads that wait or run.
+  ReadServer(const CommitContext& context, MemoryPool& pool);
+  ~ReadServer();
+
+  // `state` and `reader` must outlive the server.
+  void add_replica(ShardId shard, const LogState& state, VersionedReader& reader);
+
+  // Returns false if `request` is malformed.
+  bool handle_request(ShardId shard, const ReplicaRead& request);
+  void handle_lease(uint64_t clock);
+  void cancel_reads(NodeId gateway, const CancelledSends& cancelled);
+
+  // Renews the number of operations that run_reads may start, which keeps an iteration short.
+  void begin_iteration();
+  // Makes the reads ready whose clocks the replicas have resolved since the last call.
+  void wake_reads();
+  // Starts operations of the ready reads, and takes the results of the stores.
+  void run_reads();
+  bool has_work() const { return has_ready_reads() && remaining_cost_ > 0; }
+  bool has_ready_reads() const { return !ready_ids_.empty(); }
+  // Ends the reads and the leases that have expired.
+  void on_heartbeat();
+
+  const PinTable& get_pins() const { return pins_; }
+  size_t get_read_count() const { return reads_.size(); }
+
+ private:
+  struct Read;
+  struct Shard;
+
+  Read* find_read(uint64_t id);
+  // Returns the lowest clock that `read` can use.
+  static uint64_t get_min_clock(const Read& read);
+  uint64_t compute_partition_clock(Shard& shard, uint64_t partition_hash) const;
+  // False while `read` must wait for more epochs.
+  bool is_resolved(Read& read);
+  void queue_read(Read& read);
+  void choose_clock(Read& read);
+  void advance_read(Read& read);
+  void continue_evaluation(Read& read);
+  void update_charge(Read& read);
+  void start_page(Read& read);
+  void finish_store_read(const VersionedResult& result);
+  void finish_page(Read& read, const VersionedResult& result);
+  void send_reply(const Read& read, const Verdict& verdict);
+  void finish_read(Read& read, const Verdict& verdict);
+  void refuse_read(Read& read, Cause cause) { finish_read(read, make_abort_answer(cause).verdict); }
+  void destroy_read(Read& read);
+
+  const CommitContext& context_;
+  MemoryPool& pool_;
+  // Null for the shards of other workers.
+  std::vector<std::unique_ptr<Shard>> shards_;
+  PinTable pins_;
+  // The lists of ids here and in the shards may name reads that have ended.
+  absl::btree_map<uint64_t, std::unique_ptr<Read>> reads_;
+  uint64_t last_id_ = 0;
+  std::deque<uint64_t> ready_ids_;
+  absl::btree_set<ShardId> waiting_shards_;
+  // Those whose stores may have pending reads.
+  std::vector<Shard*> polled_shards_;
+  std::vector<VersionedResult> results_;
+  ptrdiff_t remaining_cost_ = 0;
+};
+
+}  // namespace tideline

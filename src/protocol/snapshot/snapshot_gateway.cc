@@ -1,0 +1,302 @@
+#include "protocol/snapshot/snapshot_gateway.h"
+
+#include "base/check.h"
+#include "protocol/planted_bug.h"
+#include "protocol/snapshot/copy_selector.h"
+#include "protocol/snapshot/read_server.h"
+
+namespace tideline {
+namespace {
+
+using namespace std::chrono_literals;
+using Kind = ReplicaRead::Kind;
+
+// How long a copy has, beyond its round trip, before the next one is asked too. The first is above the normal
+// wait for a token, and the second above the normal time for a page.
+constexpr Duration kReadFailoverDelay = 500ms;
+constexpr Duration kPageFailoverDelay = 2s;
+// How long all copies have after the last one was asked.
+constexpr Duration kReplyTimeout = kResolutionTimeout + 2s;
+constexpr Duration kCheckInterval = 50ms;
+constexpr Duration kLeasePeriod = 1s;
+
+}  // namespace
+
+// The work of one shard.
+struct SnapshotGateway::Part {
+  ShardId shard = 0;
+  CopySelector copies;
+  // As in ReplicaRead.
+  std::string body;
+  uint16_t first_operation = 0;
+  bool is_finished = false;
+  Cause cause = Cause::kNoReplica;
+  Time last_request_time;
+  Time failover_time;
+};
+
+struct SnapshotGateway::Send {
+  uint64_t id = 0;
+  ClientTag tag;
+  // As in ReplicaRead.
+  Kind kind = Kind::kExact;
+  uint64_t clock = 0;
+  // What Cause::kTooStale from a replica means to the client.
+  Cause lag_cause = Cause::kTooStale;
+  absl::InlinedVector<Part, 1> parts;
+  size_t pending_part_count = 0;
+  // Over the replies to the probes.
+  uint64_t lowest_resolved_clock = UINT64_MAX;
+  uint64_t highest_oldest_clock = 0;
+  // A replica may still work for a part that another has answered.
+  bool has_failed_over = false;
+  Verdict verdict{.outcome = Outcome::kSnapshot};
+  std::string results;
+  std::optional<MemoryCharge> charge;
+};
+
+SnapshotGateway::SnapshotGateway(const CommitContext& context, WorkerHost& host, MemoryPool& pool,
+                                 const PinTable& pins, uint16_t worker_index, uint64_t random_bits)
+    : context_(context),
+      host_(host),
+      pool_(pool),
+      pins_(pins),
+      worker_index_(worker_index),
+      next_id_(random_bits >> 9),
+      poller_(context, worker_index, next_id_),
+      part_numbers_(context.topology.shards.size()) {}
+
+SnapshotGateway::~SnapshotGateway() = default;
+
+void SnapshotGateway::submit_read(ClientTag tag, std::string_view transaction) {
+  TIDELINE_CHECK(decode(transaction, transaction_));
+  const ReadOptions options = std::exchange(transaction_.read_options, {});
+  Send& send = *(sends_[next_id_] = std::make_unique<Send>());
+  send.id = next_id_++;
+  send.tag = tag;
+  ++context_.counters.sends;
+  split_operations(send);
+  if (options.mode == ReadMode::kLocal) return start_local_read(send, options);
+  if (options.mode == ReadMode::kPinned) return start_pinned_read(send, options);
+  poller_.add_request(send.id);
+}
+
+void SnapshotGateway::add_part(Send& send, ShardId shard) const {
+  send.parts.push_back({shard, {context_.topology.shards[shard], context_.directory, context_.node}});
+}
+
+void SnapshotGateway::split_operations(Send& send) {
+  uint16_t index = 0;
+  for (const Operation& operation : transaction_.operations) {
+    const ShardId shard = context_.topology.find_shard(operation.partition);
+    if (part_numbers_[shard] == 0) {
+      add_part(send, shard);
+      send.parts.back().first_operation = index;
+      part_numbers_[shard] = send.parts.size();
+    }
+    append_encoded(send.parts[part_numbers_[shard] - 1].body, index++, operation);
+  }
+  for (const Part& part : send.parts) part_numbers_[part.shard] = 0;
+}
+
+void SnapshotGateway::start_local_read(Send& send, const ReadOptions& options) {
+  // Without the time, no copy is known to be recent enough.
+  if (context_.clock.wall_clock == 0) return abort_send(send, Cause::kTooStale);
+  const uint64_t max_staleness_us =
+      uint64_t{1000} * (options.max_staleness_ms == 0 ? kDefaultMaxStalenessMs : options.max_staleness_ms);
+  send.clock = std::max(context_.get_cluster_clock(), max_staleness_us + 1) - max_staleness_us;
+  if (options.clock > send.clock && !is_planted(PlantedBug::ignore_token)) {
+    send.clock = options.clock;
+    send.lag_cause = Cause::kTokenTimeout;
+  }
+  send.kind = send.parts.size() == 1 ? Kind::kNewest : Kind::kProbe;
+  ask_all_shards(send);
+}
+
+void SnapshotGateway::start_fresh_read(Send& send, uint64_t clock) {
+  if (clock == 0) return abort_send(send, Cause::kNoLeader);
+  send.clock = clock;
+  if (!send.parts.empty()) return ask_all_shards(send);
+  if (pins_.is_full()) return abort_send(send, Cause::kSnapshotMemory);
+  broadcast_lease(clock);
+  finish_send(send, send.verdict);
+}
+
+void SnapshotGateway::start_pinned_read(Send& send, const ReadOptions& options) {
+  send.clock = options.clock;
+  broadcast_lease(options.clock);
+  if (!options.has_page()) return finish_send(send, send.verdict);
+  if (options.page.shard >= context_.topology.shards.size()) return abort_send(send, Cause::kNoReplica);
+  send.kind = Kind::kPage;
+  add_part(send, options.page.shard);
+  send.parts.back().body = encode(options.page);
+  ask_all_shards(send);
+}
+
+void SnapshotGateway::broadcast_lease(uint64_t clock) {
+  if (lease_period_end_ <= context_.clock.now) {
+    lease_period_end_ = context_.clock.now + kLeasePeriod;
+    leased_clocks_.clear();
+  }
+  if (leased_clocks_.size() < 2 * kMaxPinCount && leased_clocks_.insert(clock).second)
+    context_.outbox.broadcast_message(PinLease{clock});
+}
+
+bool SnapshotGateway::is_reachable(NodeId node) const {
+  const Directory& directory = context_.directory;
+  return node == context_.node || directory.is_connected(node) || directory.get_relay(node) != kNoNode;
+}
+
+void SnapshotGateway::ask_all_shards(Send& send) {
+  send.pending_part_count = send.parts.size();
+  for (Part& part : send.parts) {
+    part.is_finished = false;
+    if (!ask_next_copy(send, part)) return;
+  }
+}
+
+bool SnapshotGateway::ask_next_copy(Send& send, Part& part) {
+  const bool is_failover = part.copies.get_last_copy() != kNoNode;
+  for (NodeId node = part.copies.take_next_copy(); node != kNoNode; node = part.copies.take_next_copy()) {
+    if (!is_reachable(node)) {
+      part.copies.record_refusal(node);
+      continue;
+    }
+    const auto part_index = static_cast<uint16_t>(&part - send.parts.data());
+    context_.outbox.send_message(
+        node, part.shard,
+        ReplicaRead{{context_.node, worker_index_, send.id}, part_index, send.kind, send.clock, part.body});
+    part.last_request_time = context_.clock.now;
+    part.failover_time = context_.clock.now + context_.directory.get_round_trip(node) +
+                         (send.kind == Kind::kPage ? kPageFailoverDelay : kReadFailoverDelay);
+    send.has_failed_over |= is_failover;
+    context_.counters.snapshot_failovers += is_failover ? 1 : 0;
+    return true;
+  }
+  part.failover_time = Time::max();
+  if (part.copies.count_pending_copies() > 0) return true;
+  abort_send(send, part.cause);
+  return false;
+}
+
+bool SnapshotGateway::handle_reply(NodeId sender, const ReplicaReadReply& reply) {
+  const auto entry = sends_.find(reply.send_id);
+  if (entry == sends_.end()) return true;
+  Send& send = *entry->second;
+  if (reply.part_index >= send.parts.size()) return false;
+  Part& part = send.parts[reply.part_index];
+  if (reply.kind != send.kind || part.is_finished || send.pending_part_count == 0) return true;
+  const Verdict& verdict = reply.verdict;
+  if (verdict.outcome == Outcome::kSnapshot || verdict.outcome == Outcome::kRejected) {
+    part.copies.restart_selection(sender);
+    finish_part(send, part, reply);
+    return true;
+  }
+  if (verdict.outcome == Outcome::kAborted) part.copies.record_refusal(sender);
+  // A client gives up on an expired snapshot, so any other cause takes precedence.
+  if (verdict.cause != Cause::kSnapshotExpired || part.cause == Cause::kNoReplica)
+    part.cause = verdict.cause == Cause::kTooStale ? send.lag_cause : verdict.cause;
+  if (sender == part.copies.get_last_copy() || part.copies.count_pending_copies() == 0)
+    ask_next_copy(send, part);
+  return true;
+}
+
+void SnapshotGateway::finish_part(Send& send, Part& part, const ReplicaReadReply& reply) {
+  part.is_finished = true;
+  const bool is_last = --send.pending_part_count == 0;
+  if (send.kind == Kind::kProbe) {
+    send.lowest_resolved_clock = std::min(send.lowest_resolved_clock, reply.clock);
+    send.highest_oldest_clock = std::max(send.highest_oldest_clock, reply.oldest_clock);
+    if (!is_last) return;
+    send.kind = Kind::kExact;
+    send.clock = std::max(send.lowest_resolved_clock, send.highest_oldest_clock);
+    return ask_all_shards(send);
+  }
+  if (send.parts.size() == 1) {
+    send.clock = reply.clock;
+    return finish_send(send, reply.verdict);
+  }
+  if (reply.verdict.outcome == Outcome::kRejected) merge_rejection(reply.verdict, send.verdict);
+  if (!add_results(send, part, reply.verdict.results) || !is_last) return;
+  if (send.verdict.outcome == Outcome::kSnapshot) send.verdict.results = send.results;
+  finish_send(send, send.verdict);
+}
+
+bool SnapshotGateway::add_results(Send& send, const Part& part, std::string_view results) {
+  if (send.verdict.outcome != Outcome::kSnapshot) return true;
+  const size_t byte_count = send.results.size() + results.size();
+  if (byte_count > kMaxResultBytes) {
+    send.verdict = {.outcome = Outcome::kRejected,
+                    .reject_reason = RejectReason::kResultTooLarge,
+                    .failed_operation = part.first_operation};
+    return true;
+  }
+  if (byte_count > kSmallOutputBytes && send.pending_part_count > 0) {
+    const ShardId holder = send.parts.front().shard;
+    if (!pool_.has_capacity(holder)) {
+      abort_send(send, Cause::kSnapshotMemory);
+      return false;
+    }
+    send.charge.emplace(pool_, holder, byte_count);
+  }
+  send.results += results;
+  return true;
+}
+
+void SnapshotGateway::fail_over_late_parts(Send& send) {
+  const Time now = context_.clock.now;
+  for (Part& part : send.parts) {
+    if (part.is_finished) continue;
+    const Duration timeout = send.kind == Kind::kPage ? context_.options.send_timeout : kReplyTimeout;
+    if (part.last_request_time + timeout <= now)
+      return abort_send(send, part.cause == Cause::kSnapshotExpired ? Cause::kNoReplica : part.cause);
+    const bool is_late = part.failover_time <= now || !is_reachable(part.copies.get_last_copy());
+    if (is_late && !ask_next_copy(send, part)) return;
+  }
+}
+
+void SnapshotGateway::finish_send(Send& send, const Verdict& verdict) {
+  context_.counters.count_answer(verdict);
+  host_.send_answer(send.tag, {.is_final = true, .verdict = verdict, .clock = send.clock});
+  if (send.has_failed_over) abandoned_ids_.push_back(send.id);
+  sends_.erase(uint64_t{send.id});
+}
+
+void SnapshotGateway::abort_send(Send& send, Cause cause) {
+  const Answer answer = make_abort_answer(cause);
+  context_.counters.count_answer(answer.verdict);
+  host_.send_answer(send.tag, answer);
+  if (send.pending_part_count > 0) abandoned_ids_.push_back(send.id);
+  sends_.erase(uint64_t{send.id});
+}
+
+void SnapshotGateway::cancel_reads(std::span<const uint64_t> requests) {
+  if (sends_.empty()) return;
+  const absl::flat_hash_set<uint64_t> request_set(requests.begin(), requests.end());
+  std::vector<Send*> cancelled_sends;
+  for (const auto& [id, send] : sends_) {
+    if (request_set.contains(send->tag.request)) cancelled_sends.push_back(send.get());
+  }
+  for (Send* send : cancelled_sends) abort_send(*send, Cause::kCancelled);
+}
+
+Time SnapshotGateway::run_timers() {
+  const Time now = context_.clock.now;
+  const Time next_round = poller_.advance_rounds([&](uint64_t id, uint64_t clock) {
+    if (const auto entry = sends_.find(id); entry != sends_.end()) start_fresh_read(*entry->second, clock);
+  });
+  if (next_check_ <= now) {
+    next_check_ = now + kCheckInterval;
+    std::vector<Send*> asking_sends;
+    for (const auto& [id, send] : sends_) {
+      if (send->pending_part_count > 0) asking_sends.push_back(send.get());
+    }
+    for (Send* send : asking_sends) fail_over_late_parts(*send);
+    std::ranges::sort(abandoned_ids_);
+    if (!abandoned_ids_.empty())
+      context_.outbox.broadcast_message(CancelledSends{worker_index_, std::exchange(abandoned_ids_, {})});
+  }
+  return sends_.empty() && abandoned_ids_.empty() ? next_round : std::min(next_round, next_check_);
+}
+
+}  // namespace tideline
