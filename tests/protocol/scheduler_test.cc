@@ -1,0 +1,89 @@
+#include "protocol/test_executor.h"
+
+namespace tideline {
+namespace {
+
+using std::chrono::milliseconds;
+
+class SchedulerTest : public testing::Test, protected TestExecutor {
+ protected:
+  PieceState& prepare_piece(const Operations& operations, uint64_t start_timestamp) {
+    return run_piece(operations, {.takes_locks = true, .start_timestamp = start_timestamp});
+  }
+};
+
+TEST_F(SchedulerTest, PieceWithLocksElsewhereWaitsOnlyForYoungerHolders) {
+  PieceState& holder = prepare_piece({make_put("a", 1)}, 50);
+  const PieceState& younger =
+      run_piece({make_get("a")}, {.holds_locks_elsewhere = true, .start_timestamp = 51});
+  const PieceState& older =
+      run_piece({make_get("a")}, {.holds_locks_elsewhere = true, .start_timestamp = 49});
+  const PieceState& lockless = run_piece({make_get("a")}, {.start_timestamp = 52});
+  EXPECT_EQ(younger.abort_cause, Cause::kLockConflict);
+  commit_piece(holder);
+  EXPECT_EQ(older.summary, "passed 0:1");
+  EXPECT_EQ(lockless.summary, "passed 0:1");
+}
+
+TEST_F(SchedulerTest, BlockedReaderKeepsYoungerHoldersOffAllItsKeys) {
+  PieceState& holder = prepare_piece({make_add("a", 1)}, 10);
+  const PieceState& reader = run_piece({make_get("a"), make_get("b")}, {.start_timestamp = 20});
+  worker.advance_time(milliseconds(1));
+  const PieceState& younger = prepare_piece({make_add("b", 1)}, 30);
+  EXPECT_EQ(younger.summary, "waiting");
+  EXPECT_EQ(prepare_piece({make_add("c", 1)}, 31).summary, "passed");
+  // A piece that takes no lock delays nobody.
+  EXPECT_EQ(run_piece({make_add("b", 10)}, {.start_timestamp = 32}).summary, "passed");
+  commit_piece(holder);
+  EXPECT_EQ(reader.summary, "passed 0:1 1:10");
+  EXPECT_EQ(younger.summary, "passed");
+}
+
+TEST_F(SchedulerTest, ReaderOfManyKeysRunsWithinOneLockDurationUnderAStreamOfHolders) {
+  const std::array<std::string_view, 4> items{"a", "b", "c", "d"};
+  // Each piece, and when it took its locks.
+  std::list<std::pair<PieceState*, Time>> writers;
+  const PieceState* reader = nullptr;
+  for (uint64_t step = 0; step <= 170; ++step) {
+    worker.advance_time(milliseconds(1));
+    for (auto& [writer, lock_time] : writers) {
+      if (!writer->locks.has_value()) lock_time = services.clock.now;
+      if (services.clock.now - lock_time >= TestWorker::kRoundTrip) commit_piece(*writer);
+    }
+    writers.emplace_back(&prepare_piece({make_add(items[step % 4], 1)}, step), services.clock.now);
+    if (step != 100) continue;
+    reader =
+        &run_piece({make_get("a"), make_get("b"), make_get("c"), make_get("d")}, {.start_timestamp = step});
+  }
+  EXPECT_EQ(reader->summary, "passed 0:26 1:25 2:25 3:25");
+}
+
+TEST_F(SchedulerTest, PieceThatWaitsForAnOverdueHolderReleasesItsFollowersAndTimesOut) {
+  prepare_piece({make_add("a", 1)}, 10);
+  const PieceState& reader = run_piece({make_get("a"), make_get("b")}, {.start_timestamp = 20});
+  worker.advance_time(milliseconds(1));
+  const PieceState& follower = prepare_piece({make_add("b", 1)}, 30);
+  worker.advance_time(milliseconds(400));
+  run_until_idle();
+  EXPECT_EQ(follower.summary, "passed");
+  EXPECT_EQ(reader.summary, "waiting");
+  worker.advance_time(services.options.lock_timeout);
+  run_until_idle();
+  EXPECT_EQ(reader.abort_cause, Cause::kLockTimeout);
+  EXPECT_EQ(executor.get_piece_count(), 0);
+}
+
+TEST_F(SchedulerTest, DebitThatTurnsOnUndecidedDeltasRunsOnceEnoughAreDecided) {
+  store_integer("a", 0);
+  PieceState& first_credit = prepare_piece({make_add("a", 10)}, 1);
+  prepare_piece({make_add("a", 10)}, 2);
+  const PieceState& small_debit = run_piece({make_debit("a", 10)});
+  const PieceState& large_debit = run_piece({make_debit("a", 15)});
+  EXPECT_EQ(small_debit.summary, "waiting");
+  commit_piece(first_credit);
+  EXPECT_EQ(small_debit.summary, "passed");
+  EXPECT_EQ(large_debit.summary, "rejected at 0");
+}
+
+}  // namespace
+}  // namespace tideline
