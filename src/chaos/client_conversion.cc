@@ -1,6 +1,9 @@
 #include "chaos/client_conversion.h"
 
+#include <array>
+
 #include "base/check.h"
+#include "model/expression.h"
 
 namespace tideline::chaos {
 namespace {
@@ -30,7 +33,84 @@ std::vector<client::Row> convert_entries(std::string_view encoded_entries) {
   return rows;
 }
 
-client::Transaction& append_operation(const Operation& operation, client::Transaction& output) {
+client::Expression convert_node(const ExpressionNode& node, std::span<const client::Expression> operands) {
+  switch (node.kind) {
+    case NodeKind::kConstant:
+      return node.argument;
+    case NodeKind::kValue:
+      return client::ReadHandle(static_cast<uint32_t>(node.argument));
+    case NodeKind::kExists:
+      return client::ReadHandle(static_cast<uint32_t>(node.argument)).exists();
+    case NodeKind::kAdd:
+      return operands[0] + operands[1];
+    case NodeKind::kSubtract:
+      return operands[0] - operands[1];
+    case NodeKind::kMin:
+      return min(operands[0], operands[1]);
+    case NodeKind::kMax:
+      return max(operands[0], operands[1]);
+    case NodeKind::kEqual:
+      return operands[0] == operands[1];
+    case NodeKind::kNotEqual:
+      return operands[0] != operands[1];
+    case NodeKind::kLess:
+      return operands[0] < operands[1];
+    case NodeKind::kLessOrEqual:
+      return operands[0] <= operands[1];
+    case NodeKind::kMultiplyDivide:
+      return multiply_divide(operands[0], operands[1], operands[2]);
+    default:
+      return select(operands[0], operands[1], operands[2]);
+  }
+}
+
+// The expressions of one operation.
+class ExpressionSet {
+ public:
+  explicit ExpressionSet(const Operation& operation) {
+    TIDELINE_CHECK(visit_expressions(operation.expressions, [&](const Expression& expression) {
+      std::vector<client::Expression> stack;
+      for (const ExpressionNode& node : expression.nodes) {
+        const auto first_operand = stack.end() - node.get_operand_count();
+        client::Expression result = convert_node(node, {first_operand, stack.end()});
+        stack.erase(first_operand, stack.end());
+        stack.push_back(std::move(result));
+      }
+      // The library would send a constant amount as a plain one, which can change the anchor.
+      const bool is_constant_amount =
+          expression.role == ExpressionRole::kAmount && expression.nodes.back().kind == NodeKind::kConstant;
+      by_role_[static_cast<size_t>(expression.role)] = is_constant_amount ? stack.front() + 0 : stack.front();
+      return true;
+    }));
+  }
+
+  // Returns the expression of `role`, or else `constant`.
+  std::optional<client::Expression> find_expression(ExpressionRole role,
+                                                    std::optional<int64_t> constant = {}) const {
+    const std::optional<client::Expression>& expression = by_role_[static_cast<size_t>(role)];
+    return expression || !constant ? expression : client::Expression(*constant);
+  }
+
+ private:
+  std::array<std::optional<client::Expression>, static_cast<size_t>(ExpressionRole::kLast) + 1> by_role_;
+};
+
+client::Transaction& append_computed_value(const Operation& operation, const client::Expression& value,
+                                           client::Transaction& output) {
+  if (operation.kind == OperationKind::kPut)
+    return output.put_integer(operation.partition, operation.item, value);
+  if (operation.kind == OperationKind::kStampedPut)
+    return output.put_stamped_integer(operation.partition, operation.item, value);
+  return output.check_equals(operation.partition, operation.item, value);
+}
+
+// It omits the guard.
+client::Transaction& append_operation(const Operation& operation, const ExpressionSet& expressions,
+                                      client::Transaction& output) {
+  if (const auto computed_value = expressions.find_expression(ExpressionRole::kValue))
+    return append_computed_value(operation, *computed_value, output);
+  if (const auto condition = expressions.find_expression(ExpressionRole::kCondition))
+    return output.check(operation.partition, *condition);
   const std::string_view partition = operation.partition;
   const std::string_view item = operation.item;
   const Value& value = operation.value;
@@ -50,9 +130,12 @@ client::Transaction& append_operation(const Operation& operation, client::Transa
       return output.append(partition, item, value.bytes);
     case OperationKind::kAdd:
       return output.add(
-          partition, item, operation.amount,
-          {operation.has_min ? std::optional(operation.min) : std::nullopt,
-           operation.has_max ? std::optional(operation.max) : std::nullopt, operation.must_exist});
+          partition, item, expressions.find_expression(ExpressionRole::kAmount).value_or(operation.amount),
+          {expressions.find_expression(ExpressionRole::kMin,
+                                       operation.has_min ? std::optional(operation.min) : std::nullopt),
+           expressions.find_expression(ExpressionRole::kMax,
+                                       operation.has_max ? std::optional(operation.max) : std::nullopt),
+           operation.must_exist});
     case OperationKind::kStampedPut:
       return is_integer ? output.put_stamped_integer(partition, item, value.integer)
                         : output.put_stamped(partition, item, value.bytes);
@@ -103,6 +186,8 @@ Outcome convert_outcome(const client::Result& result) {
       return Outcome::kRejected;
     case client::Outcome::kIdConflict:
       return Outcome::kIdConflict;
+    case client::Outcome::kSnapshot:
+      return Outcome::kSnapshot;
     default:
       if (result.message.starts_with(kNotFoundMessage)) return Outcome::kNotFound;
       return counts.abort_count == counts.send_count ? Outcome::kAborted : Outcome::kUnknown;
@@ -113,7 +198,11 @@ Outcome convert_outcome(const client::Result& result) {
 
 client::Transaction convert_transaction(const Transaction& transaction) {
   client::Transaction output;
-  for (const Operation& operation : transaction.operations) append_operation(operation, output);
+  for (const Operation& operation : transaction.operations) {
+    const ExpressionSet expressions(operation);
+    append_operation(operation, expressions, output);
+    if (const auto guard = expressions.find_expression(ExpressionRole::kGuard)) output.only_if(*guard);
+  }
   return output;
 }
 
@@ -128,6 +217,10 @@ Answer convert_result(const client::Result& result, std::string& result_bytes) {
     stored_result.is_duplicate = false;
     result_bytes = encode(convert_result(stored_result, stored_result_bytes).verdict);
   }
+  // A token ends with its clock.
+  if (!result.token.empty())
+    answer.clock =
+        read_big_endian(std::string_view(result.token).substr(result.token.size() - sizeof(uint64_t)));
   answer.verdict.results = result_bytes;
   answer.verdict.stamp = convert_stamp(result.stamp);
   answer.verdict.reject_reason = static_cast<RejectReason>(result.reject_reason);

@@ -16,6 +16,10 @@ void add_cluster_commands(CLI::App& app);
 void add_admin_commands(CLI::App& app);
 // put, get, scan, add, transfer and the other single transactions
 void add_data_commands(CLI::App& app);
+// execute
+void add_execute_command(CLI::App& app);
+// export, sum
+void add_snapshot_commands(CLI::App& app);
 // bench, demo
 void add_bench_command(CLI::App& app);
 // chaos

@@ -39,6 +39,8 @@ int run_program(int argc, char** argv) {
   add_server_commands(app);
   add_cluster_commands(app);
   add_data_commands(app);
+  add_execute_command(app);
+  add_snapshot_commands(app);
   add_admin_commands(app);
   add_bench_command(app);
   add_chaos_command(app);

@@ -1,0 +1,179 @@
+#include "cli/data_command.h"
+
+#include <absl/strings/escaping.h>
+#include <fmt/core.h>
+#include <unistd.h>
+
+#include <csignal>
+
+#include "admin/cluster_certificates.h"
+#include "cli/shell_quoting.h"
+#include "cli/unit_flags.h"
+
+namespace tideline {
+namespace {
+
+using client::Client;
+using client::Outcome;
+using client::Result;
+
+// Makes a signal that ends the process report an unknown outcome, with `hint`. Otherwise the user would not
+// learn a generated id, and could only repeat the command under a new one.
+void install_interrupt_handler(const std::string& hint) {
+  // It is never destroyed, because a signal can arrive while the process exits.
+  static std::string& message = *new std::string;
+  message = fmt::format("tideline: unknown: the command was interrupted; {}\n", hint);
+  const auto handle_signal = [](int /*signal_number*/) {
+    [[maybe_unused]] const ssize_t written_bytes = write(STDERR_FILENO, message.data(), message.size());
+    _exit(static_cast<int>(ExitStatus::kUnknown));
+  };
+  for (const int signal_number : {SIGHUP, SIGINT, SIGTERM}) {
+    // A signal that the parent ignores, as nohup does, stays ignored.
+    if (std::signal(signal_number, handle_signal) == SIG_IGN)
+      static_cast<void>(std::signal(signal_number, SIG_IGN));
+  }
+  // The exit status must describe the outcome even if nothing reads the output.
+  static_cast<void>(std::signal(SIGPIPE, SIG_IGN));
+}
+
+std::string parse_token(const std::string& text) {
+  // An empty token, such as an unset shell variable, must not silently allow a stale read.
+  if (text.empty() || text.size() % 2 != 0 || text.find_first_not_of("0123456789abcdef") != std::string::npos)
+    throw CLI::ValidationError("--token", "expected the hexadecimal digits that --print-token printed");
+  return absl::HexStringToBytes(text);
+}
+
+}  // namespace
+
+void exit_with_message(ExitStatus status, const std::string& message) {
+  // fmt::print would throw if the write failed, and so replace `status`.
+  static_cast<void>(std::fputs(fmt::format("tideline: {}\n", message).c_str(), stderr));
+  throw CLI::RuntimeError(static_cast<int>(status));
+}
+
+Client make_client(const DataArguments& arguments) {
+  const ConnectionTarget target = arguments.connection.resolve_target();
+  client::ClientOptions options{.endpoints = target.endpoints,
+                                .tls = find_client_tls_options(target.tls_directory)};
+  options.timeout =
+      std::chrono::ceil<std::chrono::milliseconds>(std::chrono::duration<double>(arguments.timeout_seconds));
+  return Client(std::move(options));
+}
+
+void exit_with_failure(Result result) {
+  if (result.outcome == Outcome::kRejected) exit_with_message(ExitStatus::kRejected, result.to_string());
+  if (result.counts.send_count == 0 && result.outcome != Outcome::kInvalid) {
+    result.message +=
+        "; check that the cluster runs and, if it uses TLS, that --tls-dir has its certificates";
+  }
+  if (result.outcome == Outcome::kAborted) exit_with_message(ExitStatus::kAborted, result.to_string());
+  if (result.outcome == Outcome::kUnknown) exit_with_message(ExitStatus::kUnknown, result.to_string());
+  throw std::runtime_error(result.to_string());
+}
+
+void require_success(const Result& result) {
+  if (!result.is_committed() && !result.is_snapshot()) exit_with_failure(result);
+}
+
+client::RequestOptions get_read_options(const DataArguments& arguments) {
+  return {.read_mode = arguments.is_local ? client::ReadMode::kLocal : client::ReadMode::kStrict,
+          .token = arguments.token,
+          .max_staleness = arguments.max_staleness};
+}
+
+Result execute_write(const DataArguments& arguments, const client::Transaction& transaction,
+                     client::RequestOptions options) {
+  // A generated id is text, so that the user can pass it to --id and to lookup.
+  const bool is_generated = arguments.request_id.empty();
+  const std::string request_id =
+      is_generated ? client::format_uuid(client::generate_request_id()) : arguments.request_id;
+  const std::string hint =
+      fmt::format("repeat the command with --id {} to apply it at most once", quote_argument(request_id));
+  install_interrupt_handler(hint);
+  options.request_id = request_id;
+  Result result = make_client(arguments).execute(transaction, options);
+  if (result.outcome == Outcome::kUnknown) {
+    if (is_generated && result.counts.abort_count == result.counts.send_count) {
+      result.outcome = Outcome::kAborted;
+    } else {
+      result.message += "; " + hint;
+    }
+  }
+  if (result.outcome != Outcome::kRejected) require_success(result);
+  return result;
+}
+
+std::string format_success(const DataArguments& arguments, const Result& result) {
+  if (arguments.prints_token) return absl::BytesToHexString(result.token) + "\n";
+  return result.to_string() + (result.is_duplicate ? " (by an earlier request with this id)\n" : "\n");
+}
+
+void print_commit(const DataArguments& arguments, const Result& result) {
+  require_success(result);
+  // A failed write is ignored: a script would take an error status for a failed payment, and repeat it.
+  dprintf(STDOUT_FILENO, "%s", format_success(arguments, result).c_str());
+}
+
+CommandBuilder& CommandBuilder::add_command(const std::string& name, const std::string& description,
+                                            void (*run)(const DataArguments&)) {
+  command_ = app_.add_subcommand(name, description);
+  command_->callback([arguments = arguments_, run] {
+    run(*arguments);
+    if (std::fflush(stdout) != 0) throw std::system_error(errno, std::generic_category(), "standard output");
+  });
+  command_->footer(
+      "Exit status: 0 success, 1 error, 2 rejected, 3 aborted, 4 unknown outcome, 5 absent key (get).\n"
+      "Put -- before arguments that start with a dash.");
+  arguments_->connection.add_options(*command_);
+  command_
+      ->add_option(
+          "--timeout", arguments_->timeout_seconds,
+          fmt::format("Seconds for all sends of a request (default: {})", arguments_->timeout_seconds))
+      ->check(make_range_check(0.001, 86'400))
+      ->type_name("SECONDS");
+  return *this;
+}
+
+CommandBuilder& CommandBuilder::add_positional(const std::string& name, std::string& value,
+                                               const std::string& description) {
+  command_->add_option(name, value, description)->required();
+  return *this;
+}
+
+CommandBuilder& CommandBuilder::add_key() {
+  return add_positional("PARTITION", arguments_->partition, "Partition of the key, such as an account")
+      .add_positional("ITEM", arguments_->item, "Item within the partition");
+}
+
+CommandBuilder& CommandBuilder::add_write_options() {
+  // An empty id, such as an unset shell variable, must not silently disable deduplication.
+  command_
+      ->add_option("--id", arguments_->request_id, "Request id, applied at most once (default: a new UUID)")
+      ->type_name("ID")
+      ->check([](const std::string& id) { return id.empty() ? "the request id is empty" : ""; });
+  command_->add_flag("--print-token", arguments_->prints_token,
+                     "Print a value for --token instead of the outcome");
+  return *this;
+}
+
+CommandBuilder& CommandBuilder::add_read_options() {
+  DataArguments& arguments = *arguments_;
+  CLI::Option* const local_flag = command_->add_flag(
+      "--local", arguments.is_local, "Read a snapshot of the nearest copy, which may lack recent commits");
+  command_
+      ->add_option_function<std::string>(
+          "--token", [&arguments](const std::string& text) { arguments.token = parse_token(text); },
+          "Wait until the snapshot has the write that printed this token")
+      ->type_name("TOKEN")
+      ->needs(local_flag);
+  add_duration_option(
+      *command_, "--max-staleness",
+      [&arguments](Duration value) {
+        arguments.max_staleness = std::chrono::ceil<std::chrono::milliseconds>(value);
+      },
+      "Maximum age of the snapshot (default: 2s)")
+      ->needs(local_flag);
+  return *this;
+}
+
+}  // namespace tideline

@@ -1,0 +1,134 @@
+// The command execute, which runs a transaction that is written in protobuf's text format.
+#include <absl/strings/escaping.h>
+#include <fmt/core.h>
+#include <google/protobuf/io/tokenizer.h>
+#include <google/protobuf/text_format.h>
+#include <unistd.h>
+
+#include <fstream>
+#include <iostream>
+
+#include "cli/commands.h"
+#include "cli/data_command.h"
+#include "client/operation_encoder.h"
+
+namespace tideline {
+namespace {
+
+// The largest transaction, with every byte escaped, takes a little over 32 MiB.
+constexpr size_t kMaxInputBytes = size_t{48} << 20;
+// An expression of 64 nodes is at most 32 messages deep.
+constexpr int kMaxMessageDepth = 100;
+
+class FirstErrorCollector final : public google::protobuf::io::ErrorCollector {
+ public:
+  void AddError(int line, int column, const std::string& message) override {
+    if (error_.empty())
+      error_ = fmt::format("line {}, column {}: {}", line + 1, column + 1, absl::CHexEscape(message));
+  }
+  const std::string& get_error() const { return error_; }
+
+ private:
+  std::string error_;
+};
+
+std::string read_input(const std::string& path) {
+  std::ifstream file;
+  if (path != "-") file.open(path, std::ios::binary);
+  std::istream& input = path == "-" ? std::cin : file;
+  std::string text;
+  for (std::string block(size_t{64} << 10, '\0'); input && text.size() <= kMaxInputBytes;)
+    text.append(block.data(), input.read(block.data(), std::ssize(block)).gcount());
+  if (text.size() > kMaxInputBytes)
+    throw std::runtime_error(fmt::format("FILE has more than {} MiB", kMaxInputBytes >> 20));
+  if (!input.eof() || std::ferror(stdin) != 0) throw std::system_error(errno, std::generic_category(), path);
+  return text;
+}
+
+v1::Transaction parse_message(const std::string& text) {
+  FirstErrorCollector errors;
+  google::protobuf::TextFormat::Parser parser;
+  parser.RecordErrorsTo(&errors);
+  parser.SetRecursionLimit(kMaxMessageDepth);
+  v1::Transaction message;
+  if (!parser.ParseFromString(text, &message)) throw std::runtime_error("FILE: " + errors.get_error());
+  if (message.operations().empty()) throw std::runtime_error("FILE has no operations");
+  const v1::ReadOptions& options = message.read_options();
+  if (message.age() != 0 || message.tag() != 0 || message.final_only() || message.discard_rejection() ||
+      options.has_page() || options.mode() < v1::ReadOptions::STRICT ||
+      options.mode() > v1::ReadOptions::FRESH) {
+    throw std::runtime_error(
+        "FILE may set only operations, request_id, id_partition, and read_options of the mode LOCAL or "
+        "FRESH");
+  }
+  return message;
+}
+
+// It points into both arguments.
+client::RequestOptions get_request_options(const DataArguments& arguments, const v1::Transaction& message) {
+  client::RequestOptions options = get_read_options(arguments);
+  options.id_partition = message.id_partition();
+  if (!message.has_read_options()) return options;
+  if (arguments.is_local) throw std::runtime_error("--local excludes read_options in FILE");
+  const v1::ReadOptions& read_options = message.read_options();
+  options.read_mode = static_cast<client::ReadMode>(read_options.mode());
+  options.token = read_options.token();
+  if (read_options.max_staleness_ms() != 0)
+    options.max_staleness = std::chrono::milliseconds(read_options.max_staleness_ms());
+  return options;
+}
+
+std::string quote_bytes(const std::string& bytes) { return '"' + absl::CHexEscape(bytes) + '"'; }
+
+std::string format_literal(const client::Value& value) {
+  if (!value.is_present()) return "absent";
+  return value.kind == client::Value::Kind::kInteger ? std::to_string(value.integer)
+                                                     : quote_bytes(value.bytes);
+}
+
+std::string format_reads(const client::Result& result) {
+  std::string text;
+  for (const client::ReadResult& read : result.reads) {
+    if (!read.is_scan) text += fmt::format("{}\t{}\n", read.operation_index, format_literal(read.value));
+    for (const client::Row& row : read.rows)
+      text +=
+          fmt::format("{}\t{}\t{}\n", read.operation_index, quote_bytes(row.item), format_literal(row.value));
+  }
+  return text;
+}
+
+void run_execute(const DataArguments& command_arguments) {
+  const v1::Transaction message = parse_message(read_input(command_arguments.value));
+  DataArguments arguments = command_arguments;
+  if (!message.request_id().empty()) {
+    if (!arguments.request_id.empty() && arguments.request_id != message.request_id())
+      throw std::runtime_error("--id differs from request_id in FILE");
+    arguments.request_id = message.request_id();
+  }
+  client::Transaction transaction;
+  for (const v1::Operation& operation : message.operations())
+    client::OperationEncoder::append_message(transaction, operation);
+  const client::RequestOptions options = get_request_options(arguments, message);
+  if (transaction.has_writes()) {
+    const client::Result result = execute_write(arguments, transaction, options);
+    print_commit(arguments, result);
+    dprintf(STDOUT_FILENO, "%s", format_reads(result).c_str());
+    return;
+  }
+  const client::Result result = make_client(arguments).execute(transaction, options);
+  require_success(result);
+  fmt::print("{}{}", format_success(arguments, result), format_reads(result));
+}
+
+}  // namespace
+
+void add_execute_command(CLI::App& app) {
+  CommandBuilder builder(app);
+  builder.add_command("execute", "Execute a transaction of several operations, with expressions", run_execute)
+      .add_positional("FILE", builder.get_arguments().value,
+                      "A tideline.v1.Transaction in protobuf's text format, or - for standard input")
+      .add_write_options()
+      .add_read_options();
+}
+
+}  // namespace tideline

@@ -1,0 +1,63 @@
+// The commands that pass over one snapshot of the whole cluster: export and sum.
+#include <fmt/core.h>
+
+#include "cli/commands.h"
+#include "cli/data_command.h"
+#include "cli/export_writer.h"
+#include "cli/shell_quoting.h"
+
+namespace tideline {
+namespace {
+
+// It covers a failover, and the expiry of other pins if the cluster has its limit of them.
+constexpr double kDefaultTimeoutSeconds = 30;
+
+void use_snapshot(const DataArguments& arguments, const std::function<void(const client::Snapshot&)>& use) {
+  client::Client client = make_client(arguments);
+  try {
+    use(client.pin_snapshot());
+  } catch (const client::SnapshotError& error) {
+    client::Result result = error.get_result();
+    result.message = "the snapshot was not read to its end: " + result.message;
+    exit_with_failure(std::move(result));
+  }
+}
+
+void run_export(const DataArguments& arguments) {
+  use_snapshot(arguments, [&](const client::Snapshot& snapshot) {
+    ExportWriter writer(stdout, arguments.partition);
+    snapshot.visit_rows({arguments.partition}, [&](const client::RowView& row) { writer.write_row(row); });
+    writer.finish_export();
+  });
+}
+
+void run_sum(const DataArguments& arguments) {
+  use_snapshot(arguments, [&](const client::Snapshot& snapshot) {
+    const client::ItemSum sum = snapshot.sum_item(arguments.item, arguments.partition);
+    if (sum.bytes_count > 0) {
+      throw std::runtime_error(
+          fmt::format("{} holds bytes in {} of {} partitions; the integers of the others add up to {}",
+                      quote_argument(arguments.item), sum.bytes_count, sum.bytes_count + sum.integer_count,
+                      sum.format_total()));
+    }
+    fmt::print("{}\n", sum.format_total());
+  });
+}
+
+}  // namespace
+
+void add_snapshot_commands(CLI::App& app) {
+  CommandBuilder builder(app);
+  DataArguments& arguments = builder.get_arguments();
+  arguments.timeout_seconds = kDefaultTimeoutSeconds;
+  const auto add_prefix_option = [&](CommandBuilder& command) {
+    command.get_command().add_option("--prefix", arguments.partition, "Only partitions that start with this");
+  };
+  add_prefix_option(
+      builder.add_command("export", "Print one snapshot of all rows as JSON Lines", run_export));
+  add_prefix_option(
+      builder.add_command("sum", "Print the sum of an item over all partitions, in one snapshot", run_sum)
+          .add_positional("ITEM", arguments.item, "Item to add up, such as balance"));
+}
+
+}  // namespace tideline
