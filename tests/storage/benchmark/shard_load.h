@@ -198,7 +198,8 @@ class ShardLoad {
     add_leg(account, choice < 37 ? amount : -amount, is_transfer ? pick_counterparty() : account * 5, 1);
     if (is_move) add_row(RowKind::kItem, get_partition(account), "savings", "");
     if (is_transfer)
-      add_leg(choice >= 80 && shard_ % 3 == 0 ? 0 : pick_account(), amount, pick_counterparty(), 3);
+      add_leg(choice >= 80 && shard_ % 3 == 0 ? kSiteAccountCount : pick_account(), amount,
+              pick_counterparty(), 3);
     log_bytes_ += kLogBytesPerWrite;
   }
 

@@ -85,11 +85,12 @@ class Benchmark {
     fmt::print(
         "whole run and final flush: {:.0f} checkpoints per replica; bytes per transaction: flush {:.1f} "
         "compaction {:.1f} stored {:.1f}; us per transaction: worker {:.2f} flush {:.2f} compaction {:.2f} "
-        "scan {:.2f}\n",
+        "scan {:.2f}; file reads per statement {:.1f}\n",
         after["store_checkpoints_total"] / static_cast<double>(options_.replica_count),
         get_ratio("store_flushed_bytes_total"), get_ratio("store_compacted_bytes_total"),
         get_ratio("store_table_bytes"), 1e6 * get_ratio("worker"), 1e6 * get_ratio("store-flush"),
-        1e6 * get_ratio("store-compact"), 1e6 * get_ratio("store-scan"));
+        1e6 * get_ratio("store-compact"), 1e6 * get_ratio("store-scan"),
+        get_ratio("scan_file_reads") / get_ratio("store_scans_total"));
     open_storage();
   }
 
@@ -157,6 +158,10 @@ class Benchmark {
       std::ifstream(task.path() / "comm") >> name;
       std::ifstream(task.path() / "schedstat") >> cpu_nanoseconds;
       totals[name] += cpu_nanoseconds * 1e-9;
+      std::ifstream io_counters(task.path() / "io");
+      std::string counter_name;
+      for (double count = 0; name == "store-scan" && io_counters >> counter_name >> count;)
+        totals["scan_file_reads"] += counter_name == "syscr:" ? count : 0;
     }
     for (uint16_t worker = 0; worker < kWorkerCount; ++worker) {
       totals["worker"] += worker_cpu_seconds_[worker];
