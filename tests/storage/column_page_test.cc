@@ -151,7 +151,7 @@ BlockCodec get_chosen_codec(const std::function<std::string(std::mt19937_64&)>& 
                  get_common_prefix_size(page.get_last_key(), key));
   }
   std::string content;
-  return decode_block(page.finish_page(), "page", content);
+  return decode_block(page.finish_page(), "page", content).codec;
 }
 
 TEST(PageBuilderTest, ChoosesColumnsForRecordsLz4ForTextAndNothingForRandomBytes) {

@@ -199,25 +199,9 @@ bool ColumnDecoder::read_shape(std::string_view& input, Shape& shape) {
   return true;
 }
 
-bool ColumnDecoder::open_column(std::string_view& input, size_t string_count) {
-  if (input.size() < 2) return false;
-  const size_t shape_count = static_cast<uint8_t>(input[0]);
-  const bool has_repeats = input[1] != 0;
-  input.remove_prefix(2);
-  if (shape_count == 0 || shape_count > kMaxShapeCount) return false;
-  words_.erase(words_.begin(), words_.end());
-  // A selector beyond the shapes repeats a string, and takes no bits.
-  shapes_.fill({});
-  for (Shape& shape : std::span(shapes_).first(shape_count)) {
-    if (!read_shape(input, shape)) return false;
-  }
-
-  const size_t selector_bit_count = get_selector_bit_count(shape_count, has_repeats);
-  uint32_t bit_offset = string_count * selector_bit_count;
-  if (bit_offset > 8 * input.size()) return false;
-  stream_ = input.data();
+size_t ColumnDecoder::locate_strings(size_t string_count, size_t shape_count, size_t selector_bit_count) {
   const uint64_t selector_mask = (1U << selector_bit_count) - 1;
-  if ((load_word(stream_) & selector_mask) >= shape_count) return false;
+  uint32_t bit_offset = string_count * selector_bit_count;
   // One read has the selectors of this many strings.
   constexpr size_t kGroupSize = 8;
   uint32_t location = 0;
@@ -233,7 +217,31 @@ bool ColumnDecoder::open_column(std::string_view& input, size_t string_count) {
       bit_offset += shapes_[selector].stored_bit_count;
     }
   }
-  const size_t stream_size = (bit_offset + 7) / 8;
+  return bit_offset;
+}
+
+bool ColumnDecoder::open_column(std::string_view& input, size_t string_count) {
+  if (input.size() < 2) return false;
+  const size_t shape_count = static_cast<uint8_t>(input[0]);
+  const bool has_repeats = input[1] != 0;
+  input.remove_prefix(2);
+  if (shape_count == 0 || shape_count > kMaxShapeCount) return false;
+  words_.erase(words_.begin(), words_.end());
+  // A selector beyond the shapes repeats a string, and takes no bits.
+  shapes_.fill({});
+  for (Shape& shape : std::span(shapes_).first(shape_count)) {
+    if (!read_shape(input, shape)) return false;
+  }
+
+  const size_t selector_bit_count = get_selector_bit_count(shape_count, has_repeats);
+  if (string_count * selector_bit_count > 8 * input.size()) return false;
+  stream_ = input.data();
+  has_selectors_ = selector_bit_count > 0;
+  // The first string has nothing to repeat.
+  if (load_word(stream_) % (1U << selector_bit_count) >= shape_count) return false;
+  const size_t bit_count = has_selectors_ ? locate_strings(string_count, shape_count, selector_bit_count)
+                                          : string_count * shapes_[0].stored_bit_count;
+  const size_t stream_size = (bit_count + 7) / 8;
   if (stream_size > input.size()) return false;
   input.remove_prefix(stream_size);
   return true;

@@ -64,21 +64,27 @@ class ColumnDecoder {
   [[nodiscard]] bool open_column(std::string_view& input, size_t string_count);
 
   // Equal results for two indexes imply equal strings.
-  uint32_t get_location(size_t index) const { return locations_[index]; }
+  uint32_t get_location(size_t index) const {
+    return has_selectors_ ? locations_[index] : index * shapes_[0].stored_bit_count * kLocationShapeFactor;
+  }
 
   // Writes up to kOutputBytes, and returns the size of the string.
   size_t read_string(size_t index, char* output) const {
-    const Shape shape = shapes_[locations_[index] % kLocationShapeFactor];
-    size_t bit_offset = locations_[index] / kLocationShapeFactor;
+    const uint32_t location = get_location(index);
+    const Shape shape = shapes_[location % kLocationShapeFactor];
+    size_t bit_offset = location / kLocationShapeFactor;
     const char* stream = stream_;
     for (const WordLayout& layout :
          std::span(words_.data() + shape.first_word_index, get_word_count(shape.size))) {
-      const uint64_t word = deposit_bits(read_bits(stream, bit_offset), layout.stored_bits);
-      // The carry clears each group of copied bits that follows a set bit.
-      const uint64_t copies = layout.copied_bits & ~(layout.copied_bits + (word << 1 & layout.copied_bits));
-      store_word(output, layout.constant_bits | word | copies);
+      uint64_t word = 0;
+      if (layout.stored_bits != 0) {
+        word = deposit_bits(read_bits(stream, bit_offset), layout.stored_bits);
+        // The carry clears each group of copied bits that follows a set bit.
+        word |= layout.copied_bits & ~(layout.copied_bits + (word << 1 & layout.copied_bits));
+        bit_offset += layout.stored_bit_count;
+      }
+      store_word(output, layout.constant_bits | word);
       output += kWordBytes;
-      bit_offset += layout.stored_bit_count;
     }
     return shape.size;
   }
@@ -93,11 +99,15 @@ class ColumnDecoder {
   };
 
   bool read_shape(std::string_view& input, Shape& shape);
+  // Fills locations_, and returns the number of bits in the stream.
+  size_t locate_strings(size_t string_count, size_t shape_count, size_t selector_bit_count);
 
   std::array<Shape, kLocationShapeFactor> shapes_;
   absl::InlinedVector<WordLayout, 16> words_;
   const char* stream_ = nullptr;
-  // For each string, its offset in the stream times kLocationShapeFactor, plus the index of its shape.
+  bool has_selectors_ = false;
+  // If it has selectors: for each string, its offset in the stream times kLocationShapeFactor, plus the index
+  // of its shape.
   std::array<uint32_t, kMaxColumnStringCount> locations_;
 };
 

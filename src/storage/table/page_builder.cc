@@ -6,11 +6,13 @@ namespace {
 constexpr size_t kPagesPerCodecTrial = 32;
 // LZ4 is several times slower than the other codecs, and has to be decoded as a whole.
 constexpr size_t kMinLz4SavedPercent = 15;
+// Columns of mostly random bytes are not worth their slower scans.
+constexpr size_t kMinColumnSavedPercent = 10;
 // Bounds a page that turns out not to suit columns.
 constexpr size_t kMaxTargetFactor = 4;
 
-bool is_lz4_better(size_t lz4_size, size_t other_size) {
-  return lz4_size * 100 <= other_size * (100 - kMinLz4SavedPercent);
+bool is_smaller_by(size_t percent, size_t size, size_t other_size) {
+  return size * 100 <= other_size * (100 - percent);
 }
 
 }  // namespace
@@ -33,9 +35,10 @@ std::string_view PageBuilder::finish_page() {
 
 void PageBuilder::choose_codecs() {
   const size_t lz4_size = encode_rows(BlockCodec::kLz4).size();
-  row_codec_ = is_lz4_better(lz4_size, plain_size_) ? BlockCodec::kLz4 : BlockCodec::kPlain;
+  row_codec_ =
+      is_smaller_by(kMinLz4SavedPercent, lz4_size, plain_size_) ? BlockCodec::kLz4 : BlockCodec::kPlain;
   const size_t column_size = encode_columns().size();
-  prefers_columns_ = column_size > 0 && !is_lz4_better(lz4_size, column_size);
+  prefers_columns_ = column_size > 0 && !is_smaller_by(kMinLz4SavedPercent, lz4_size, column_size);
 }
 
 std::string_view PageBuilder::encode_rows(BlockCodec codec) {
@@ -55,7 +58,7 @@ std::string_view PageBuilder::encode_columns() {
   const PendingPage page{{bytes_.data(), size_}, rows_};
   if (get_max_column_page_size(page) > content_.size()) content_.resize(get_max_column_page_size(page));
   const size_t size = encode_column_page(page, content_.data());
-  if (size == 0 || size > plain_size_) return {};
+  if (size == 0 || !is_smaller_by(kMinColumnSavedPercent, size, plain_size_)) return {};
   return encoder_.encode_block({content_.data(), size}, BlockCodec::kColumns);
 }
 

@@ -23,7 +23,7 @@ class PageReader {
   bool load_next_page() {
     while (!tables_.empty()) {
       if (!pages_) pages_.emplace(open_file(), range_, is_sequential_);
-      if (const std::optional<TablePage> page = pages_->read_next_page()) {
+      if (const std::optional<BlockContent> page = pages_->read_next_page()) {
         open_page(*page);
         return true;
       }
@@ -68,8 +68,8 @@ class PageReader {
  private:
   static constexpr size_t kInlineKeyBytes = 96;
 
-  void open_page(const TablePage& page) {
-    has_columns_ = page.has_columns;
+  void open_page(const BlockContent& page) {
+    has_columns_ = page.codec == BlockCodec::kColumns;
     rows_ = Decoder(has_columns_ ? "" : page.bytes);
     key_size_ = 0;
     if (!has_columns_) return;

@@ -50,7 +50,8 @@ void TableFile::read_root() {
   const uint64_t root_end = file_size - sizeof(footer);
   if (footer.root_size > std::min<uint64_t>(root_end, UINT32_MAX)) throw_invalid_index();
   root_offset_ = root_end - footer.root_size;
-  decode_block(file_.read_string(footer.root_size, root_offset_), path_, root_bytes_);
+  std::string buffer;
+  root_bytes_ = decode_block(file_.read_string(footer.root_size, root_offset_), path_, buffer).bytes;
   if (!decode(root_bytes_, root_) || root_.index_blocks.empty()) throw_invalid_index();
   root_.index_blocks.shrink_to_fit();
 }
@@ -58,12 +59,9 @@ void TableFile::read_root() {
 void TableFile::throw_invalid_index() const { throw_corruption("invalid index in {}", path_.string()); }
 
 std::string TableFile::read_filter_bytes() const {
-  check_extent(root_.filter);
-  std::string bytes;
-  decode_block(
-      DirectReader(context_.file_system, path_, 0).read_bytes(root_.filter.offset, root_.filter.size), path_,
-      bytes);
-  return bytes;
+  DirectReader reader(context_.file_system, path_, 0);
+  BlockBuffer buffer;
+  return std::string(read_block(root_.filter, &reader, buffer).bytes);
 }
 
 size_t TableFile::get_memory_bytes() const {
@@ -76,16 +74,14 @@ void TableFile::check_extent(const BlockExtent& extent) const {
   if (extent.size > root_offset_ || extent.offset > root_offset_ - extent.size) throw_invalid_index();
 }
 
-BlockCodec TableFile::read_block(const BlockExtent& extent, DirectReader* direct_reader,
-                                 std::string& content) const {
-  constexpr size_t kMaxReusedBytes = size_t{16} << 10;
+BlockContent TableFile::read_block(const BlockExtent& extent, DirectReader* direct_reader,
+                                   BlockBuffer& buffer) const {
   check_extent(extent);
-  if (direct_reader != nullptr)
-    return decode_block(direct_reader->read_bytes(extent.offset, extent.size), path_, content);
-  if (extent.size > kMaxReusedBytes)
-    return decode_block(file_.read_string(extent.size, extent.offset), path_, content);
-  std::array<char, kMaxReusedBytes> buffer;
-  return decode_block(file_.read_into(buffer.data(), extent.size, extent.offset), path_, content);
+  const std::string_view block =
+      direct_reader != nullptr
+          ? direct_reader->read_bytes(extent.offset, extent.size)
+          : file_.read_into(buffer.stored_bytes.reserve_tail(extent.size), extent.size, extent.offset);
+  return decode_block(block, path_, buffer.decompressed_bytes);
 }
 
 void TableFile::read_item_summary() {
@@ -93,18 +89,19 @@ void TableFile::read_item_summary() {
   const uint64_t offset = root_.filter.offset + root_.filter.size;
   if (offset == root_offset_) return;
   if (root_offset_ - offset > kMaxItemSummaryBytes) throw_invalid_index();
-  std::string bytes;
-  read_block({offset, static_cast<uint32_t>(root_offset_ - offset)}, nullptr, bytes);
+  BlockBuffer buffer;
+  const std::string_view bytes =
+      read_block({offset, static_cast<uint32_t>(root_offset_ - offset)}, nullptr, buffer).bytes;
   if (bytes.size() > kMaxItemSummaryBytes || !decode(bytes, item_summary_)) throw_invalid_index();
 }
 
-void TableFile::read_index_block(const BlockExtent& extent, std::string& content) const {
-  if (index_.empty()) {
-    read_block({root_.index.offset + extent.offset, extent.size}, nullptr, content);
-    return;
-  }
+std::string_view TableFile::read_index_block(const BlockExtent& extent, BlockBuffer& buffer) const {
+  if (index_.empty())
+    return read_block({root_.index.offset + extent.offset, extent.size}, nullptr, buffer).bytes;
   if (extent.offset > index_.size()) throw_invalid_index();
-  decode_block(std::string_view(index_).substr(extent.offset, extent.size), path_, content);
+  return decode_block(std::string_view(index_).substr(extent.offset, extent.size), path_,
+                      buffer.decompressed_bytes)
+      .bytes;
 }
 
 PageSource::PageSource(const TableFile& file, const KeyRange& range, bool is_sequential)
@@ -116,23 +113,21 @@ PageSource::PageSource(const TableFile& file, const KeyRange& range, bool is_seq
   page_index_ = find_first_index(pages_, range);
 }
 
-std::optional<TablePage> PageSource::read_next_page() {
+std::optional<BlockContent> PageSource::read_next_page() {
   if (std::exchange(is_started_, true) && !(range_.is_reverse ? move_backward() : move_forward())) {
     return std::nullopt;
   }
-  const BlockCodec codec =
-      file_.read_block(pages_[page_index_].extent, direct_reader_ ? &*direct_reader_ : nullptr, rows_);
-  return TablePage{rows_, codec == BlockCodec::kColumns};
+  return file_.read_block(pages_[page_index_].extent, direct_reader_ ? &*direct_reader_ : nullptr,
+                          page_buffer_);
 }
 
 void PageSource::load_index_block(size_t block_index) {
   block_index_ = block_index;
   const IndexBlockEntry& block = file_.root_.index_blocks[block_index];
-  file_.read_index_block(block.extent, index_block_);
   pages_.clear();
   pages_.reserve(kMaxIndexBlockPageCount);
   uint64_t offset = block.first_page_offset;
-  Decoder decoder(index_block_);
+  Decoder decoder(file_.read_index_block(block.extent, index_buffer_));
   do {
     PageEntry entry;
     if (!decoder.read(entry)) file_.throw_invalid_index();

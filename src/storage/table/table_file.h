@@ -12,6 +12,12 @@
 
 namespace tideline {
 
+// The memory of one block at a time.
+struct BlockBuffer {
+  ByteBuffer stored_bytes;
+  std::string decompressed_bytes;
+};
+
 // Thread-safe. Methods throw StorageError.
 class TableFile {
  public:
@@ -30,11 +36,12 @@ class TableFile {
 
   [[noreturn]] void throw_invalid_index() const;
   void check_extent(const BlockExtent& extent) const;
-  // Reads through `direct_reader`, or through the page cache if it is null.
-  BlockCodec read_block(const BlockExtent& extent, DirectReader* direct_reader, std::string& content) const;
+  // Reads through `direct_reader`, or through the page cache if it is null. The result is valid until the
+  // next use of that reader or of `buffer`.
+  BlockContent read_block(const BlockExtent& extent, DirectReader* direct_reader, BlockBuffer& buffer) const;
   void read_root();
   void read_item_summary();
-  void read_index_block(const BlockExtent& extent, std::string& content) const;
+  std::string_view read_index_block(const BlockExtent& extent, BlockBuffer& buffer) const;
 
   StoreContext& context_;
   const Path path_;
@@ -48,11 +55,6 @@ class TableFile {
   ItemSummary item_summary_;
 };
 
-struct TablePage {
-  std::string_view bytes;
-  bool has_columns = false;
-};
-
 // Yields the pages that may hold the rows of a KeyRange, in its direction.
 class PageSource {
  public:
@@ -60,7 +62,7 @@ class PageSource {
   PageSource(const TableFile& file, const KeyRange& range, bool is_sequential);
 
   // Returns the next page, which is valid until the next call, or none at the end.
-  std::optional<TablePage> read_next_page();
+  std::optional<BlockContent> read_next_page();
 
  private:
   struct Page {
@@ -77,12 +79,12 @@ class PageSource {
   const KeyRange& range_;
   std::optional<DirectReader> direct_reader_;
   size_t block_index_ = 0;
-  std::string index_block_;
-  // The entries of index_block_.
+  BlockBuffer index_buffer_;
+  // The entries of the current index block.
   std::vector<Page> pages_;
   size_t page_index_ = 0;
   bool is_started_ = false;
-  std::string rows_;
+  BlockBuffer page_buffer_;
 };
 
 // Throws an error that is no corruption if `directory`, which may be missing, has a table of format

@@ -11,23 +11,23 @@
 namespace tideline {
 namespace {
 
-bool decode_payload(const BlockHeader& header, std::string_view payload, std::string& content) {
+std::optional<std::string_view> decode_payload(const BlockHeader& header, std::string_view payload,
+                                               std::string& buffer) {
   switch (header.codec) {
     case BlockCodec::kPlain:
     case BlockCodec::kColumns:
-      content = payload;
-      return content.size() == header.content_size;
+      if (payload.size() == header.content_size) return payload;
+      break;
     case BlockCodec::kRowDelta:
-      return decode_row_deltas(payload, header.content_size, content);
+      if (decode_row_deltas(payload, header.content_size, buffer)) return buffer;
+      break;
     case BlockCodec::kLz4:
-      return decompress_lz4_block(payload, header.content_size,
-                                  [&](size_t size) {
-                                    content.resize(size);
-                                    return content.data();
-                                  })
-          .has_value();
+      return decompress_lz4_block(payload, header.content_size, [&](size_t size) {
+        buffer.resize(size);
+        return buffer.data();
+      });
   }
-  return false;
+  return std::nullopt;
 }
 
 }  // namespace
@@ -51,7 +51,7 @@ char* BlockEncoder::reserve_payload(size_t size) {
   return block_.data() + sizeof(BlockHeader);
 }
 
-BlockCodec decode_block(std::string_view block, const Path& path, std::string& content) {
+BlockContent decode_block(std::string_view block, const Path& path, std::string& buffer) {
   BlockHeader header;
   if (block.size() < sizeof(header) || block.size() > kMaxLz4InputBytes) {
     throw_corruption("a block of {} has an invalid size of {} bytes", path.string(), block.size());
@@ -60,10 +60,10 @@ BlockCodec decode_block(std::string_view block, const Path& path, std::string& c
   if (header.checksum != compute_crc32c(block.substr(sizeof(header.checksum)))) {
     throw_corruption("checksum mismatch in a block of {}", path.string());
   }
-  if (!decode_payload(header, block.substr(sizeof(header)), content)) {
-    throw_corruption("a block of {} cannot be decoded", path.string());
-  }
-  return header.codec;
+  const std::optional<std::string_view> content =
+      decode_payload(header, block.substr(sizeof(header)), buffer);
+  if (!content) throw_corruption("a block of {} cannot be decoded", path.string());
+  return {*content, header.codec};
 }
 
 }  // namespace tideline

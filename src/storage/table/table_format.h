@@ -87,8 +87,13 @@ class BlockEncoder {
   std::string block_;
 };
 
-// Replaces `content` with that of `block`, and returns its codec. Throws corruption, naming `path`, if the
-// block is invalid.
-BlockCodec decode_block(std::string_view block, const Path& path, std::string& content);
+struct BlockContent {
+  std::string_view bytes;
+  BlockCodec codec = BlockCodec::kPlain;
+};
+
+// The result points into `block`, or into `buffer` if the block is compressed. Throws corruption, naming
+// `path`, if the block is invalid.
+BlockContent decode_block(std::string_view block, const Path& path, std::string& buffer);
 
 }  // namespace tideline
