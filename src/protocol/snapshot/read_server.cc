@@ -34,8 +34,6 @@ struct ReadServer::Shard : ReplicaSource {
   std::vector<uint64_t> waiting_ids;
   // get_progress when the waiting reads were last examined.
   std::pair<uint64_t, uint64_t> examined_progress;
-  // The reads that have begun to use the store.
-  size_t started_count = 0;
   bool is_polled = false;
 };
 
@@ -175,13 +173,11 @@ void ReadServer::run_reads() {
     --remaining_cost_;
     advance_read(*read);
   }
-  std::erase_if(polled_shards_, [&](Shard* shard) {
+  for (Shard* shard : polled_shards_) {
     shard->reader.poll_results(results_);
     for (const VersionedResult& result : results_) finish_store_read(result);
     results_.clear();
-    shard->is_polled = shard->started_count > 0;
-    return !shard->is_polled;
-  });
+  }
 }
 
 void ReadServer::choose_clock(Read& read) {
@@ -195,7 +191,6 @@ void ReadServer::advance_read(Read& read) {
   Shard& shard = read.shard;
   const Kind kind = read.request.kind;
   if (!std::exchange(read.has_started, true)) {
-    ++shard.started_count;
     if (kind == Kind::kProbe || kind == Kind::kNewest) choose_clock(read);
     if (kind == Kind::kProbe) return finish_read(read, {.outcome = Outcome::kSnapshot});
   }
@@ -284,7 +279,6 @@ void ReadServer::finish_read(Read& read, const Verdict& verdict) {
 
 void ReadServer::destroy_read(Read& read) {
   if (read.has_started) {
-    --read.shard.started_count;
     read.evaluation.cancel_reads();
     if (read.request.kind == Kind::kPage) read.shard.reader.cancel_read(read.get_first_store_id());
   }

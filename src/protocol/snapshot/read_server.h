@@ -79,7 +79,7 @@ class ReadServer {
   uint64_t last_id_ = 0;
   std::deque<uint64_t> ready_ids_;
   absl::btree_set<ShardId> waiting_shards_;
-  // Those whose stores may have pending reads.
+  // Those whose stores have been read.
   std::vector<Shard*> polled_shards_;
   std::vector<VersionedResult> results_;
   ptrdiff_t remaining_cost_ = 0;

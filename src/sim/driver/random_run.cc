@@ -2,6 +2,7 @@
 
 #include "sim/cluster/settling.h"
 #include "sim/driver/fault_injector.h"
+#include "sim/driver/idle_read_check.h"
 #include "sim/driver/random_spec.h"
 #include "sim/driver/workload_driver.h"
 
@@ -67,6 +68,7 @@ RunStatistics run_random_simulation(Environment& environment) {
   move_leaders_home(cluster, injector.get_moved_shards());
   wait_until_settled(cluster);
   check_replica_digests(cluster);
+  check_idle_reads(cluster);
 
   const Counters counters = cluster.get_counters();
   require_condition(counters.malformed_messages == 0, "{} messages could not be decoded",
