@@ -46,7 +46,7 @@ struct ClientOptions {
 };
 
 // A snapshot read sees the confirmed transactions up to one point of the serial order. It may have only gets,
-// scans and checks, takes no locks, and succeeds as Outcome::kSnapshot.
+// scans and checks without expressions, takes no locks, and succeeds as Outcome::kSnapshot.
 enum class ReadMode : uint8_t {
   // Strictly serializable. It is not a snapshot read.
   kStrict,

@@ -1,23 +1,16 @@
-"""Runs the named code blocks of docs/api.md and docs/clients.md, and the wallet example."""
+"""Runs the named code blocks of the pages about the API, and the wallet example."""
 
 import os
-import re
 import shlex
 import shutil
 import subprocess
 import sys
 from pathlib import Path
 
+import pytest
+from documentation import BLOCKS
 from local_cluster import BUILD_DIRECTORY, SOURCE_DIRECTORY, LocalCluster
 from reflection_client import call_method
-
-BLOCKS: dict[str, str] = {
-    name: text
-    for page in ("api.md", "clients.md")
-    for name, text in re.findall(
-        r"^```\w+ name=(\S+)\n(.*?)^```", (SOURCE_DIRECTORY / "docs" / page).read_text(), re.M | re.S
-    )
-}
 
 
 def run_program(*command: str | Path, directory: Path = SOURCE_DIRECTORY, **variables: str | Path) -> str:
@@ -30,11 +23,10 @@ def run_program(*command: str | Path, directory: Path = SOURCE_DIRECTORY, **vari
     return process.stdout
 
 
-def test_commands(cluster: LocalCluster) -> None:
-    output = run_program(
-        "sh", "-ec", BLOCKS["commands"], DIR=cluster.directory, ENDPOINT=cluster.endpoints[0]
-    )
-    assert output == BLOCKS["commands-output"]
+@pytest.mark.parametrize("name", ["commands", "execute-command", "snapshot-commands"])
+def test_commands(cluster: LocalCluster, name: str) -> None:
+    output = run_program("sh", "-ec", BLOCKS[name], DIR=cluster.directory, ENDPOINT=cluster.endpoints[0])
+    assert output == BLOCKS[name + "-output"]
 
 
 def test_generated_stubs(cluster: LocalCluster, tmp_path: Path) -> None:
@@ -58,14 +50,23 @@ def test_grpcurl_request_through_reflection(cluster: LocalCluster) -> None:
 
 
 def test_installed_cmake_package(cluster: LocalCluster, tmp_path: Path) -> None:
-    for name in ("CMakeLists.txt", "payments.cc"):
-        (tmp_path / name).write_text(BLOCKS[name])
+    programs = ("payments", "capture", "report")
+    for name in programs:
+        (tmp_path / f"{name}.cc").write_text(BLOCKS[f"{name}.cc"])
+    (tmp_path / "CMakeLists.txt").write_text(
+        BLOCKS["CMakeLists.txt"]
+        + "".join(
+            f"add_executable({name} {name}.cc)\ntarget_link_libraries({name} PRIVATE Tideline::client)\n"
+            for name in programs[1:]
+        )
+    )
     run_program("cmake", "--install", BUILD_DIRECTORY / "src/client", "--prefix", tmp_path / "prefix")
     run_program(
         "cmake", "-B", "build", "-G", "Ninja", f"-DCMAKE_PREFIX_PATH={tmp_path}/prefix", directory=tmp_path
     )
     run_program("cmake", "--build", tmp_path / "build")
-    assert run_program(tmp_path / "build/payments", *cluster.endpoints) == BLOCKS["payments.cc-output"]
+    for name in programs:
+        assert run_program(tmp_path / "build" / name, *cluster.endpoints) == BLOCKS[f"{name}.cc-output"]
 
 
 def test_installed_python_package(cluster: LocalCluster, tmp_path: Path) -> None:
@@ -73,12 +74,13 @@ def test_installed_python_package(cluster: LocalCluster, tmp_path: Path) -> None
     shutil.copytree(SOURCE_DIRECTORY / "python", tmp_path / "python")
     run_program("sh", "-ec", BLOCKS["install-python"], directory=tmp_path, VENV=tmp_path / "venv")
     python = tmp_path / "venv/bin/python"
-    (tmp_path / "payments.py").write_text(BLOCKS["payments.py"])
-    assert (
-        run_program(python, "payments.py", *cluster.endpoints, directory=tmp_path)
-        == BLOCKS["payments.py-output"]
-    )
-    run_program(python, "-m", "mypy", "--strict", "payments.py", directory=tmp_path)
+    names = ("payments.py", "report.py", "recipes.py")
+    for name in names:
+        (tmp_path / name).write_text(BLOCKS[name])
+    # test_expressions.py runs the recipes.
+    for name in names[:2]:
+        assert run_program(python, name, *cluster.endpoints, directory=tmp_path) == BLOCKS[name + "-output"]
+    run_program(python, "-m", "mypy", "--strict", *names, directory=tmp_path)
 
 
 def test_wallet_example(cluster: LocalCluster) -> None:

@@ -1,7 +1,7 @@
 file(GLOB target_sources CONFIGURE_DEPENDS targets/*.cc)
 add_library(tideline_fuzz_targets STATIC ${target_sources})
 target_include_directories(tideline_fuzz_targets PUBLIC ${PROJECT_SOURCE_DIR}/tests)
-target_link_libraries(tideline_fuzz_targets PUBLIC tideline_sim tideline_protocol tideline_net tideline_storage)
+target_link_libraries(tideline_fuzz_targets PUBLIC tideline_sim tideline_protocol tideline_net tideline_server tideline_storage)
 
 add_component_test(fuzz tideline_fuzz_targets)
 

@@ -1,6 +1,8 @@
 #include "server/frontend/request_parser.h"
 
+#include "model/expression.h"
 #include "model/limits.h"
+#include "rpc/field_encoder.h"
 #include "server/test_client.h"
 
 namespace tideline {
@@ -45,6 +47,131 @@ TEST(RequestParserTest, NamesTheCauseOfAMalformedOperation) {
         parse_text<v1::Transaction>("tag: 9 request_id: 'r' operations { partition: 'p' " + fields + " }");
     EXPECT_EQ(get_parse_error(transaction.SerializeAsString()), "operation 0: " + error);
   }
+}
+
+TEST(RequestParserTest, NamesTheCauseOfAMalformedExpression) {
+  const std::pair<std::string, std::string> cases[] = {
+      {"kind: CHECK_CONDITION", "condition is not set"},
+      {"kind: CHECK_CONDITION condition {}", "an Expression sets no field"},
+      {"kind: CHECK_CONDITION condition { constant: 1 exists: 0 }", "an Expression sets more than one field"},
+      {"kind: CHECK_CONDITION condition { add { constant: 1 } }", "add takes 2 operands, but has 1"},
+      {"kind: CHECK_CONDITION condition { value_of: 1 }",
+       "refers to operation 1, which is not an earlier get"},
+      {"kind: CHECK_CONDITION condition { exists: 65536 }", "refers to operation 65536"},
+      {"kind: GET guard { constant: 1 }", "the guard expression does not apply"},
+      {"kind: ADD amount: 1 amount_expression { constant: 1 }", "is also given as a constant"},
+      {"kind: DELETE value_expression { constant: 1 }", "the value expression does not apply"},
+  };
+  for (const auto& [fields, error] : cases) {
+    const auto transaction = parse_text<v1::Transaction>(
+        "tag: 9 request_id: 'r' operations { kind: GET partition: 'p' } operations { partition: 'p' " +
+        fields + " }");
+    EXPECT_THAT(get_parse_error(transaction.SerializeAsString()),
+                testing::AllOf(testing::StartsWith("operation 1: "), HasSubstr(error)));
+  }
+}
+
+TEST(RequestParserTest, ConvertsExpressionTreesToPostfixOrder) {
+  const std::string bytes = parse_text<v1::Transaction>(R"(request_id: 'r'
+      operations { kind: GET partition: 'p' }
+      operations { kind: ADD partition: 'q' guard { exists: 0 }
+                   max_expression { subtract: [{ constant: -7 }, { value_of: 0 }] } })")
+                                .SerializeAsString();
+  TransactionParser parser = make_parser();
+  ASSERT_TRUE(parser.parse_transaction(bytes).ok());
+  EXPECT_EQ(
+      parser.get_transaction().operations[1].expressions,
+      encode(Expression{ExpressionRole::kGuard, {{NodeKind::kExists, 0}}}) +
+          encode(Expression{ExpressionRole::kMax,
+                            {{NodeKind::kConstant, -7}, {NodeKind::kValue, 0}, {NodeKind::kSubtract}}}));
+}
+
+TEST(RequestParserTest, LimitsTheNodesOfAllExpressionsOfAnOperation) {
+  auto transaction = parse_text<v1::Transaction>(
+      "tag: 9 request_id: 'r' operations { kind: ADD partition: 'p' guard { constant: 1 } }");
+  v1::Operation& operation = *transaction.mutable_operations(0);
+  v1::Expression* leaf = operation.mutable_amount_expression();
+  for (size_t node_count = 2; node_count < kMaxExpressionNodeCount; node_count += 2) {
+    leaf->add_add()->set_constant(1);
+    leaf = leaf->add_add();
+  }
+  leaf->set_constant(1);
+  EXPECT_EQ(get_parse_error(transaction.SerializeAsString()), "");
+  operation.mutable_min_expression()->set_constant(0);
+  EXPECT_EQ(get_parse_error(transaction.SerializeAsString()),
+            "operation 0: the expressions have more than 64 nodes");
+}
+
+TEST(RequestParserTest, RefusesADeeplyNestedExpressionWithoutExhaustingTheStack) {
+  // The prefixes of the nested messages are computed from the innermost one outwards.
+  std::vector<std::string> prefixes;
+  size_t size = 0;
+  const auto add_prefix = [&](int field_number) {
+    rpc::append_fields(prefixes.emplace_back(), [&](auto& fields) { fields.put_length(field_number, size); });
+    size += prefixes.back().size();
+  };
+  for (int depth = 0; depth < 500'000; ++depth) add_prefix(v1::Expression::kAddFieldNumber);
+  add_prefix(v1::Operation::kGuardFieldNumber);
+  prefixes.push_back(parse_text<v1::Operation>("kind: DELETE partition: 'p'").SerializeAsString());
+  size += prefixes.back().size();
+  add_prefix(v1::Transaction::kOperationsFieldNumber);
+  std::string bytes = "\x20\x09";
+  for (auto prefix = prefixes.rbegin(); prefix != prefixes.rend(); ++prefix) bytes += *prefix;
+  EXPECT_THAT(get_parse_error(bytes), HasSubstr("more than 64 nodes"));
+}
+
+v1::Transaction make_read(const std::string& text, std::string_view cluster_id = "cluster") {
+  auto transaction = parse_text<v1::Transaction>("tag: 9 " + text);
+  const Token token = TokenCodec(cluster_id).encode_token(77);
+  if (transaction.read_options().token() == "valid")
+    transaction.mutable_read_options()->set_token(token.data(), token.size());
+  return transaction;
+}
+
+TEST(RequestParserTest, NamesTheCauseOfMalformedReadOptions) {
+  const std::string get = "operations { kind: GET partition: 'p' } ";
+  const std::pair<std::string, std::string> cases[] = {
+      {get + "read_options { mode: 4 }", "read_options.mode 4 is unknown"},
+      {get + "read_options { mode: LOCAL token: 'x' }", "token is malformed"},
+      {get + "read_options { token: 'valid' }", "a token requires a snapshot read mode"},
+      {"read_options { mode: LOCAL }", "transaction has 0 operations"},
+      {"read_options { mode: PINNED token: 'valid' page {} }", "page.kind is not set"},
+      {"read_options { mode: PINNED token: 'valid' page { kind: 9 } }", "page.kind 9 is unknown"},
+      {"read_options { mode: PINNED token: 'valid' page { kind: SUM shard: 8 } }",
+       "page.shard is 8, but the cluster has 8 shards"},
+      {"request_id: 'r' operations { kind: DELETE partition: 'p' } read_options { mode: LOCAL }",
+       "a snapshot read may have only"},
+  };
+  for (const auto& [text, error] : cases)
+    EXPECT_THAT(get_parse_error(make_read(text).SerializeAsString()), HasSubstr(error));
+  EXPECT_EQ(get_parse_error(
+                make_read(get + "read_options { mode: LOCAL token: 'valid' }", "other").SerializeAsString()),
+            "token was issued by another cluster");
+}
+
+TEST(RequestParserTest, ReadOptionsDoNotOutliveTheirTransaction) {
+  const std::string page = make_read(R"(read_options { mode: PINNED token: 'valid'
+      page { kind: ROWS shard: 7 partition_prefix: 'a' item: '' cursor: 'c' } })")
+                               .SerializeAsString();
+  TransactionParser parser = make_parser();
+  ASSERT_TRUE(parser.parse_transaction(page).ok());
+  EXPECT_EQ(encode(parser.get_transaction().read_options),
+            encode(ReadOptions{ReadMode::kPinned, 77, 0, {PageKind::kRows, 7, "a", true, "", "c"}}));
+  const std::string get = make_get("q").SerializeAsString();
+  ASSERT_TRUE(parser.parse_transaction(get).ok());
+  EXPECT_FALSE(parser.get_transaction().read_options.is_snapshot());
+}
+
+TEST(RequestParserTest, RefusesAnUnknownFieldInExpressionsAndReadOptions) {
+  const v1::Transaction check =
+      make_read("operations { kind: CHECK_CONDITION partition: 'p' condition { constant: 1 } }");
+  const v1::Transaction page = make_read("read_options { mode: PINNED token: 'valid' page { kind: SUM } }");
+  std::array transactions = {check, page, page};
+  add_unknown_field(*transactions[0].mutable_operations(0)->mutable_condition());
+  add_unknown_field(*transactions[1].mutable_read_options());
+  add_unknown_field(*transactions[2].mutable_read_options()->mutable_page());
+  for (const v1::Transaction& transaction : transactions)
+    EXPECT_THAT(get_parse_error(transaction.SerializeAsString()), HasSubstr("has the unknown field 99"));
 }
 
 TEST(RequestParserTest, RefusesAnUnknownFieldAtEveryDepth) {

@@ -22,6 +22,7 @@ extern const FuzzTarget kWorkerPacketTarget;
 extern const FuzzTarget kSessionFrameTarget;
 extern const FuzzTarget kNodeRecordTarget;
 extern const FuzzTarget kTransactionTarget;
+extern const FuzzTarget kApiRequestTarget;
 extern const FuzzTarget kReplicaDiskTarget;
 extern const FuzzTarget kLogSegmentTarget;
 extern const FuzzTarget kTableFileTarget;
@@ -29,9 +30,9 @@ extern const FuzzTarget kHandshakeDatagramTarget;
 extern const FuzzTarget kSessionDatagramTarget;
 
 inline std::vector<FuzzTarget> list_fuzz_targets() {
-  return {kWorkerPacketTarget, kSessionFrameTarget,      kNodeRecordTarget,
-          kTransactionTarget,  kReplicaDiskTarget,       kLogSegmentTarget,
-          kTableFileTarget,    kHandshakeDatagramTarget, kSessionDatagramTarget};
+  return {kWorkerPacketTarget,      kSessionFrameTarget,   kNodeRecordTarget, kTransactionTarget,
+          kApiRequestTarget,        kReplicaDiskTarget,    kLogSegmentTarget, kTableFileTarget,
+          kHandshakeDatagramTarget, kSessionDatagramTarget};
 }
 
 }  // namespace tideline::fuzz

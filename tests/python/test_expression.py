@@ -1,0 +1,50 @@
+"""Building expressions. tests/client_cluster checks their values."""
+
+import pytest
+
+from tideline import ReadHandle, Transaction
+from tideline.v1 import tideline_pb2 as proto
+
+
+def test_truth_test_raises() -> None:
+    read = ReadHandle(0)
+    for misuse in (lambda: bool(read), lambda: 0 < read < 9, lambda: min(read, 5), lambda: read in [1, 2]):
+        with pytest.raises(TypeError, match="no truth value"):
+            misuse()
+
+
+def test_operands_must_be_64_bit_integers() -> None:
+    read = ReadHandle(0)
+    for misuse in (lambda: read * 0.5, lambda: read == b"text", lambda: read // 2, lambda: read + None):
+        with pytest.raises(TypeError):
+            misuse()
+    with pytest.raises(ValueError, match="64-bit"):
+        read + (1 << 63)
+
+
+def test_node_limit_stops_exponential_growth() -> None:
+    total = ReadHandle(0) + 1
+    for _ in range(4):
+        total += total
+    with pytest.raises(ValueError, match="65 nodes; the limit is 64"):
+        total + 1
+
+
+def append_guarded_put(transaction: Transaction) -> Transaction:
+    read = transaction.read("p", "i")
+    return transaction.put("p", "j", read + 1).only_if(read.exists())
+
+
+def test_extend_shifts_references() -> None:
+    middle = Transaction().get("q", "").extend(append_guarded_put(Transaction()))
+    extended = Transaction().get("r", "").extend(middle).delete("s", "").only_if(0)
+    expected = append_guarded_put(Transaction().get("r", "").get("q", "")).delete("s", "").only_if(0)
+    decode = proto.Transaction.FromString
+    assert decode(extended.encode_operations()) == decode(expected.encode_operations())
+    assert decode(extended.encode_operations()).operations[3].guard.exists == 2
+    assert len(extended) == 5
+
+
+def test_guard_needs_an_operation() -> None:
+    with pytest.raises(ValueError, match="must follow"):
+        Transaction().only_if(1)
