@@ -72,9 +72,11 @@ RowMap generate_rows() {
   };
   const uint64_t hash_error = *rc::gen::element(0, 0, 1);
   RowMap rows;
-  std::string partition = draw_string(253);
+  // A head also has two bytes of length, and a tag that cannot be derived.
+  const size_t max_partition_size = hash_error == 0 ? 253 : 249;
+  std::string partition = draw_string(max_partition_size);
   for (size_t count = *rc::gen::element<size_t>(1, 2, 9, 64, kMaxColumnStringCount); count > 0; --count) {
-    if (generator() % 3 != 0) partition = draw_string(hash_error == 0 ? 253 : 249);
+    if (generator() % 3 != 0) partition = draw_string(max_partition_size);
     rows[encode_item_key(partition, draw_string(255), hash_error)] = draw_string(255);
   }
   return rows;
@@ -139,6 +141,20 @@ TEST(ColumnPageTest, ASmallSignedIntegerTakesOnlyItsSignificantBits) {
   }
   // One bit for the head's selector, and eight each for the item and the value.
   EXPECT_LT(encode_rows(rows).size(), rows.size() * 17 / 8 + 64);
+}
+
+TEST(ColumnPageTest, OneOfFewItemNamesTakesOnlyItsSelector) {
+  const auto encode_items = [](std::string_view second_item) {
+    RowMap rows;
+    for (int index = 0; index < 200; ++index)
+      rows[encode_item_key(std::to_string(100 + index), index % 2 == 0 ? "balance" : second_item)] = "v";
+    const std::string encoding = encode_rows(rows);
+    ColumnPageReader reader;
+    EXPECT_TRUE(reader.open_page(encoding));
+    for (size_t index = 0; const auto& row : rows) EXPECT_EQ(reader.read_key(index++), row.first);
+    return encoding.size();
+  };
+  EXPECT_LT(encode_items("savings"), encode_items("balance") + 200 / 8 + 16);
 }
 
 // Returns the codec of a page of the values that `make_value` returns.

@@ -29,6 +29,27 @@ bool has_partition_tags(const PendingPage& page) {
   });
 }
 
+ColumnString make_column_string(const char* data, size_t size, bool is_repeated = false) {
+  return {data, static_cast<uint8_t>(size), /*shape_key=*/static_cast<uint8_t>(size), is_repeated};
+}
+
+// If `strings` have few values, as the item names of small partitions do, each value gets a shape of its own.
+// A string then stores nothing but its selector.
+void separate_few_values(std::span<ColumnString> strings) {
+  constexpr size_t kMaxValueCount = 8;
+  absl::InlinedVector<std::string_view, kMaxValueCount> values;
+  std::array<uint8_t, kMaxColumnStringCount> value_indexes;
+  for (size_t index = 0; index < strings.size(); ++index) {
+    const std::string_view bytes(strings[index].data, strings[index].size);
+    value_indexes[index] = std::ranges::find(values, bytes) - values.begin();
+    if (value_indexes[index] < values.size()) continue;
+    // A shape costs as much as several strings.
+    if (values.size() >= std::min(kMaxValueCount, strings.size() / kMaxValueCount)) return;
+    values.push_back(bytes);
+  }
+  for (size_t index = 0; index < strings.size(); ++index) strings[index].shape_key = value_indexes[index];
+}
+
 }  // namespace
 
 size_t encode_column_page(const PendingPage& page, char* output) {
@@ -40,10 +61,11 @@ size_t encode_column_page(const PendingPage& page, char* output) {
     const size_t head_size = row.head_size - tag_size;
     const size_t tail_size = row.key_size - row.head_size;
     if ((head_size | tail_size | row.value_size) > kMaxColumnStringBytes) return 0;
-    columns[0][index] = {key + tag_size, static_cast<uint8_t>(head_size), has_repeated_head(row)};
-    columns[1][index] = {key + row.head_size, static_cast<uint8_t>(tail_size), false};
-    columns[2][index] = {key + row.key_size, static_cast<uint8_t>(row.value_size), false};
+    columns[0][index] = make_column_string(key + tag_size, head_size, has_repeated_head(row));
+    columns[1][index] = make_column_string(key + row.head_size, tail_size);
+    columns[2][index] = make_column_string(key + row.key_size, row.value_size);
   }
+  separate_few_values(std::span(columns[1]).first(page.rows.size()));
   output[0] = static_cast<char>(page.rows.size() - 1);
   output[1] = static_cast<char>(tag_size != 0);
   char* end = output + kHeaderBytes;

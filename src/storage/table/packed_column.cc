@@ -59,7 +59,7 @@ class ColumnEncoder {
     bool has_repeats = false;
     for (size_t index = 0; index < strings_.size(); ++index) {
       const ColumnString& string = strings_[index];
-      if (shape_numbers_[string.size] == 0 && !add_shape(string.size)) [[unlikely]]
+      if (shape_numbers_[string.shape_key] == 0 && !add_shape(string)) [[unlikely]]
         return false;
       has_repeats |= string.is_repeated;
       previous_indexes_[index] = std::exchange(shapes_[get_shape_index(string)].last_index, index);
@@ -112,12 +112,12 @@ class ColumnEncoder {
     uint32_t offset;
   };
 
-  size_t get_shape_index(const ColumnString& string) const { return shape_numbers_[string.size] - 1; }
+  size_t get_shape_index(const ColumnString& string) const { return shape_numbers_[string.shape_key] - 1; }
 
-  bool add_shape(uint8_t size) {
+  bool add_shape(const ColumnString& string) {
     if (shape_count_ == kMaxShapeCount) return false;
-    shapes_[shape_count_] = {size, kNoIndex};
-    shape_numbers_[size] = ++shape_count_;
+    shapes_[shape_count_] = {string.size, kNoIndex};
+    shape_numbers_[string.shape_key] = ++shape_count_;
     return true;
   }
 
@@ -171,8 +171,8 @@ class ColumnEncoder {
   const std::span<const ColumnString> strings_;
   size_t shape_count_ = 0;
   bool has_repeats_ = false;
-  // For each size, the index of its shape plus 1, or 0.
-  std::array<uint8_t, kMaxColumnStringBytes + 1> shape_numbers_{};
+  // For each shape key, the index of its shape plus 1, or 0.
+  std::array<uint8_t, UINT8_MAX + 1> shape_numbers_{};
   std::array<Shape, kMaxShapeCount> shapes_;
   // For each string, the previous one of its shape.
   std::array<uint16_t, kMaxColumnStringCount> previous_indexes_;

@@ -1,5 +1,5 @@
-// A column is a short list of short byte strings. Its strings of one size share a shape, which records the
-// bits in which all of them agree. So each string stores only its other bits, and is decoded without its
+// A column is a short list of short byte strings. Similar strings of one size share a shape, which records
+// the bits in which all of them agree. So each string stores only its other bits, and is decoded without its
 // neighbors. docs/formats.md has the format, and journal/column-pages.md the alternatives.
 #pragma once
 
@@ -40,6 +40,8 @@ constexpr size_t kColumnStringPaddingBytes = 32;
 struct ColumnString {
   const char* data;
   uint8_t size;
+  // Strings with equal keys share a shape, and must have one size.
+  uint8_t shape_key;
   // It equals the previous string, which exists.
   bool is_repeated;
 };
@@ -51,7 +53,7 @@ constexpr size_t get_max_column_size(size_t byte_count) {
 }
 
 // Takes 1 to kMaxColumnStringCount strings. Returns the end of the encoding, or null if they have more than
-// kMaxShapeCount sizes.
+// kMaxShapeCount shape keys.
 char* encode_column(std::span<const ColumnString> strings, char* output);
 
 class ColumnDecoder {
