@@ -47,3 +47,16 @@ machine, without the client library). Without building the transaction it took 0
   now sends them, with no budget and at most 4,000 in flight. Then 56 of 56 runs passed, with 3.6 million commits and 2.6 million unknown
   outcomes: the five that had failed, 37 new draws, and 14 at 20,000/s for 15 s on six cores. Reading the interactive path found no way to
   lose or repeat an outcome. The lost run was of a commit after `3335a0c`, which had this bug, so that is its likely cause.
+
+## Auditing limits, holds and snapshot reads
+
+The balance audit compares only totals, so it would pass a running balance or a snapshot that is wrong in between. Stamp order is a
+serial order, so the audit now sorts each sampled account's commits by stamp, and derives its balance at every stamp backwards from the final one.
+That one timeline checks both the running balances and the snapshot reads. A capture never sends its amount, so the payee's balance checks the expression.
+
+- A limit that accounts reach would change the mix during a run. `limits` has a high one, and 1% of its debits ask for more than all of it.
+  The tests use a low limit, where the audit also proves each rejection from the final total.
+- A client cannot see whether a copy has reached its token. A token that is older than `max_staleness` adds nothing to the bound, so only younger ones
+  count as pending. That is 5% of the reads of `local-reads` at 20,000/s on a million accounts; their p50 was 6 ms and their p99 174 ms.
+- The audit of `interactive` expected each request id in exactly one of the two accounts, and failed 9,890 times in its first run with anchors, which
+  store it in both. It now requires at least one row, and the expected outcome in all.

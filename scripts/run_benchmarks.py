@@ -2,6 +2,7 @@
 """Runs the benchmarks of docs/benchmarks.md, writes their JSON results, and prints one line for each."""
 
 import argparse
+import concurrent.futures
 import contextlib
 import fnmatch
 import json
@@ -13,7 +14,7 @@ import threading
 import time
 from collections.abc import Iterator
 from pathlib import Path
-from typing import Any
+from typing import Any, NamedTuple
 
 PEAK = "--rate 250000"
 SITES = ("virginia", "oregon", "frankfurt", "tokyo", "singapore")
@@ -29,6 +30,10 @@ CASES = {
     **{
         f"workload/{name}": f"{name} {PEAK} --duration 15"
         for name in ("chain", "fees", "zipf", "transfers", "opaque", "reports")
+    },
+    **{
+        f"workload/{name}": f"{name} {PEAK} --duration 15"
+        for name in ("limits", "local-reads", "zipf-local-reads")
     },
     **{f"workload/{name}": name for name in ("hot-group", "hot-pair")},
     "workload/interactive": "interactive --rate 20000 --duration 15",
@@ -60,6 +65,16 @@ CASES = {
 }
 HISTORY_BUDGET_BYTES = 1 << 30
 IDLE_SECONDS = 20
+SUM_TRAFFIC = f"transfers {PEAK} --accounts 40000000 --duration 30"
+# The arguments of `tideline bench` while `tideline sum` runs. The first site, whose copies serve the sums,
+# leads the shard that crashes.
+SUM_CASES = {
+    "sum/healthy": SUM_TRAFFIC,
+    "sum/leader-crash": f"{SUM_TRAFFIC} --fault leader-crash --fault-shard 0",
+}
+# The load also creates the fee and merchant accounts.
+SPECIAL_ACCOUNT_COUNT = 110
+INITIAL_BALANCE = 1_000_000_000
 
 
 def format_quantiles(quantiles: dict[str, Any]) -> str:
@@ -77,6 +92,18 @@ def format_result(result: dict[str, Any]) -> str:
         f"bytes written {result['bytes_written_per_transaction_with_final_flush']}",
         f"elections {result['election_count']}",
     ]
+    if "snapshot_reads" in result:
+        local_reads = result["snapshot_reads"]["local"]
+        fields += [
+            f"local reads {format_quantiles(local_reads['confirmation_ms'])}",
+            f"staleness {format_quantiles(local_reads.get('staleness_ms', {}))}",
+            f"write excess {format_quantiles(result['writes']['excess_ms'])}",
+        ]
+    for name, group in result.get("hot_accounts", {}).items():
+        fields.append(
+            f"{name} {format_quantiles(group['confirmation_ms'])} with at most {group['max_attempts']} "
+            f"attempts and {group['counts']['abandoned']} abandoned"
+        )
     if result.get("fault"):
         others = result["others"]
         abandoned_counts = [str(site["counts"]["abandoned"]) for site in result["client_sites"].values()]
@@ -112,6 +139,11 @@ def list_process_directories(cluster_directory: Path, pattern: str) -> list[Path
     return [Path("/proc", path.read_text().split()[0]) for path in (cluster_directory / "run").glob(pattern)]
 
 
+class SumRun(NamedTuple):
+    total: int
+    seconds: float
+
+
 class Runner:
     def __init__(self, program: Path, output_directory: Path) -> None:
         self.program = program
@@ -121,10 +153,14 @@ class Runner:
         with (self.output_directory / "output.log").open("a") as log:
             subprocess.run([self.program, *arguments.split(), *paths], stdout=log, stderr=log, check=True)
 
-    def run_case(self, name: str, arguments: str) -> None:
-        path = self.output_directory / f"{name.replace('/', '-')}.json"
-        self.run_command(f"bench {arguments} --json", path)
-        print(f"{name}: {format_result(json.loads(path.read_text()))}", flush=True)
+    def get_result_path(self, name: str) -> Path:
+        return self.output_directory / f"{name.replace('/', '-')}.json"
+
+    def run_case(self, name: str, arguments: str) -> dict[str, Any]:
+        self.run_command(f"bench {arguments} --json", self.get_result_path(name))
+        result: dict[str, Any] = json.loads(self.get_result_path(name).read_text())
+        print(f"{name}: {format_result(result)}", flush=True)
+        return result
 
     @contextlib.contextmanager
     def start_cluster(self, options: str = "") -> Iterator[Path]:
@@ -146,6 +182,50 @@ class Runner:
             start_seconds = read_cpu_seconds()
             time.sleep(IDLE_SECONDS)
             print(f"idle: {(read_cpu_seconds() - start_seconds) / IDLE_SECONDS:.2f} cores", flush=True)
+
+    def run_sums(self, directory: Path, log_offset: int, run: concurrent.futures.Future[Any]) -> list[SumRun]:
+        """Runs one sum after another during the traffic of `run`, whose output begins at log_offset."""
+        sums = []
+        while not run.done():
+            output = (self.output_directory / "output.log").read_bytes()[log_offset:]
+            if b"\nFlushing " in output:
+                break
+            if b"\nRunning " not in output:
+                time.sleep(0.1)
+                continue
+            start_time = time.monotonic()
+            total = subprocess.check_output([self.program, "sum", "balance", "--dir", directory])
+            sums.append(SumRun(int(total), round(time.monotonic() - start_time, 2)))
+        return sums
+
+    def measure_sum(self, name: str) -> None:
+        """Runs a case without sums and then with them, on one cluster, and checks every total."""
+        has_fault = "--fault" in SUM_CASES[name]
+        with self.start_cluster("--isolated-shard 0" if has_fault else "") as directory:
+            arguments = f"{SUM_CASES[name]} --dir {directory}"
+            baseline = self.run_case(f"{name}-baseline", arguments)
+            log_offset = (self.output_directory / "output.log").stat().st_size
+            with concurrent.futures.ThreadPoolExecutor() as executor:
+                run = executor.submit(self.run_case, f"{name}-transfers", arguments)
+                sums = self.run_sums(directory, log_offset, run)
+        result = run.result()
+        expected_total = (result["accounts"] + SPECIAL_ACCOUNT_COUNT) * INITIAL_BALANCE
+        # The crash itself delays the transfers of its shard.
+        without_sums, with_sums = ((each["others"] if has_fault else each) for each in (baseline, result))
+        summary = {
+            "expected_total": expected_total,
+            "totals": [each.total for each in sums],
+            "seconds": [each.seconds for each in sums],
+            "excess_p99_ms_without_sums": without_sums["excess_ms"]["p99"],
+            "excess_p99_ms_with_sums": with_sums["excess_ms"]["p99"],
+        }
+        self.get_result_path(name).write_text(json.dumps(summary, indent=2) + "\n")
+        if set(summary["totals"]) != {expected_total}:
+            raise SystemExit(f"{name}: expected the total {expected_total}, found {summary['totals']}")
+        print(
+            f"{name}: {len(sums)} exact sums in at most {max(summary['seconds'])} s each, p99 excess "
+            f"{summary['excess_p99_ms_without_sums']}>{summary['excess_p99_ms_with_sums']}"
+        )
 
     def measure_history(self) -> None:
         with self.start_cluster(f"--memory {HISTORY_BUDGET_BYTES // 2**20}MiB") as directory:
@@ -182,7 +262,7 @@ class Runner:
 
 
 def main() -> None:
-    names = [*CASES, "history", "idle"]
+    names = [*CASES, *SUM_CASES, "history", "idle"]
     parser = argparse.ArgumentParser(description=__doc__, epilog=f"The cases are {', '.join(names)}.")
     parser.add_argument("patterns", nargs="+", help="cases to run, such as 'fault/*'")
     parser.add_argument("--program", type=Path, default=Path("build/tideline"))
@@ -197,7 +277,12 @@ def main() -> None:
     for pattern in options.patterns:
         for name in fnmatch.filter(names, pattern):
             try:
-                procedures[name]() if name in procedures else runner.run_case(name, CASES[name])
+                if name in CASES:
+                    runner.run_case(name, CASES[name])
+                elif name in SUM_CASES:
+                    runner.measure_sum(name)
+                else:
+                    procedures[name]()
             except subprocess.CalledProcessError as error:
                 raise SystemExit(f"{name}: {error} See {options.output_directory / 'output.log'}.") from error
 

@@ -95,9 +95,10 @@ TEST(BenchCommand, EveryWorkloadPassesItsAuditOnOneCluster) {
   const std::string options =
       fmt::format("{} --duration 1 --seed 5 --dir {}", kSmallRun, cluster->get_directory().string());
   EXPECT_THAT(run_program("bench payments --skip-load " + options).output, HasSubstr("is not loaded"));
-  for (const char* workload : {"interactive", "payments", "payments --skip-load",
-                               "transfers --request-ids random", "merchant --skip-load", "chain",
-                               "fees --generators-per-site 2", "zipf", "opaque", "reports", "hot-pair"}) {
+  for (const char* workload :
+       {"interactive", "payments", "payments --skip-load", "transfers --request-ids random",
+        "merchant --skip-load", "chain", "fees --generators-per-site 2", "zipf", "opaque", "reports",
+        "hot-pair", "limits", "limits --skip-load", "local-reads", "zipf-local-reads --skip-load"}) {
     SCOPED_TRACE(workload);
     expect_audited_result(run_for_json(fmt::format("bench {} {}", workload, options)));
   }

@@ -51,6 +51,17 @@ TEST(FloorTable, FollowsTheLeaderAndTheLiveFollowers) {
   EXPECT_EQ(floors.get_floor(std::array{home}), 152500us);
 }
 
+TEST(FloorTable, ASnapshotReadNeedsOnlyTheNearestCopyOfEachShard) {
+  const ClusterConfig config = make_test_config();
+  const AccountSpace accounts(config, 1000);
+  const FloorTable floors(config, kVirginia);
+  const ShardId oregon_shard = accounts.find_shard(accounts.get_fee_account(kOregon));
+  const ShardId tokyo_shard = accounts.find_shard(accounts.get_fee_account(kTokyo));
+  // Oregon's shards have a copy in Virginia, and Tokyo's one in Oregon.
+  EXPECT_EQ(floors.get_snapshot_floor(std::array{oregon_shard}), 0ms);
+  EXPECT_EQ(floors.get_snapshot_floor(std::array{oregon_shard, tokyo_shard}), 70ms);
+}
+
 TEST(FloorTable, AClientWithoutALocalNodeUsesTheBestOtherGateway) {
   const ClusterConfig config = make_test_config();
   const AccountSpace accounts(config, 1000);
@@ -198,6 +209,45 @@ TEST(Summary, SeparatesMultiAccountReadsAndTheTransactionsThatTheyCover) {
   EXPECT_EQ(coverage["multi_account_reads"]["confirmation_ms"]["max"], "infinite");
   EXPECT_NEAR(coverage["covered"]["excess_ms"]["max"], 500, 8);
   EXPECT_NEAR(coverage["uncovered"]["excess_ms"]["max"], 10, 0.2);
+}
+
+TEST(Summary, SeparatesHotAccountsAndGivesTheMostAttempts) {
+  const ClusterConfig config = make_test_config();
+  const RunPlan plan = make_test_plan("interactive");
+  const AccountSpace accounts(config, plan.account_count);
+  Recorder recorder(plan, plan.make_workload(), accounts, kVirginia);
+  for (const uint32_t attempt_count : {9, 4}) {
+    recorder.record_observation({.touches_hot_account = true, .shards = {0}},
+                                {.ending = Ending::kAbandoned, .counts = {.attempt_count = attempt_count}});
+  }
+  recorder.record_observation({.shards = {0}}, {.end_time = 10ms, .ending = Ending::kCommitted});
+  const Json groups =
+      summarize_run(config, {.plan = plan, .measurements = recorder.take_measurements()})["hot_accounts"];
+  EXPECT_EQ(groups["hot_account"]["max_attempts"], 9);
+  EXPECT_EQ(groups["hot_account"]["counts"]["abandoned"], 2);
+  EXPECT_EQ(groups["no_hot_account"]["max_attempts"], 1);
+  EXPECT_NEAR(groups["no_hot_account"]["confirmation_ms"]["max"], 10, 0.2);
+}
+
+TEST(Summary, SeparatesSnapshotReadsByWhatTheyWaitForAndFromTheWrites) {
+  const ClusterConfig config = make_test_config();
+  const RunPlan plan = make_test_plan("zipf-local-reads");
+  const AccountSpace accounts(config, plan.account_count);
+  Recorder recorder(plan, plan.make_workload(), accounts, kVirginia);
+  const auto record_read = [&](SnapshotReadKind kind, Duration latency, Duration staleness) {
+    recorder.record_observation(
+        {.class_index = 1, .shards = {0}},
+        {.end_time = latency, .ending = Ending::kCommitted, .snapshot_kind = kind, .staleness = staleness});
+  };
+  record_read(SnapshotReadKind::kLocal, 2ms, 300ms);
+  record_read(SnapshotReadKind::kPendingToken, 200ms, 400ms);
+  recorder.record_observation({.shards = {0}}, {.end_time = 10ms, .ending = Ending::kCommitted});
+  const Json summary = summarize_run(config, {.plan = plan, .measurements = recorder.take_measurements()});
+  const Json& local_reads = summary["snapshot_reads"]["local"];
+  EXPECT_NEAR(local_reads["confirmation_ms"]["max"], 2, 0.1);
+  EXPECT_NEAR(local_reads["staleness_ms"]["max"], 300, 5);
+  EXPECT_NEAR(summary["staleness_ms"]["max"], 400, 7);
+  EXPECT_NEAR(summary["writes"]["excess_ms"]["max"], 10, 0.2);
 }
 
 TEST(Summary, AFailedAuditLeavesNoFigures) {

@@ -49,7 +49,7 @@ TEST_P(UnknownOutcomes, AreResolvedAfterTheResendBudgetIsUsedUp) {
   Recorder recorder(plan, workload, accounts, kVirginia);
   const client::FakeNode node{OverloadedNodeScript(workload)};
   PaymentClient payment_client(
-      plan, workload, accounts, floors, recorder,
+      config, plan, workload, accounts, floors, recorder,
       {.endpoints = {node.get_address()}, .timeout = std::chrono::minutes(1), .resend_budget = 0});
 
   std::promise<void> submission_end;

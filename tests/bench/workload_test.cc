@@ -15,8 +15,9 @@ constexpr char kReadClass[] = "[[classes]]\nkind = \"read\"\nshare = 1\n";
 TEST(WorkloadFile, AllBuiltinsParse) {
   std::vector<std::string> names;
   for (const auto& builtin : get_builtin_workloads()) names.push_back(read_workload(builtin.first).name);
-  EXPECT_THAT(names, testing::ElementsAre("chain", "fees", "hot-group", "hot-pair", "interactive", "merchant",
-                                          "opaque", "payments", "reports", "transfers", "zipf"));
+  EXPECT_THAT(names, testing::ElementsAre("chain", "fees", "hot-group", "hot-pair", "interactive", "limits",
+                                          "local-reads", "merchant", "opaque", "payments", "reports",
+                                          "transfers", "zipf", "zipf-local-reads"));
 }
 
 TEST(WorkloadFile, ByteOrderMarkAndCarriageReturnsAreAccepted) {
@@ -41,6 +42,11 @@ TEST(WorkloadFile, MistakesAreNamed) {
        "\"one\"\npayee = \"one\"",
        "at least 2"},
       {"[accounts]\nhistory_random_bytes = 43\n" + read_class, "42"},
+      {"max_staleness = \"1s\"\n" + read_class, "requires reads = \"local\""},
+      {"capture_delay = \"1s\"\n" + read_class, "requires a positive hold_share"},
+      {"hold_share = 0.1\n" + read_class + "name = \"capture\"", "another class"},
+      {"hold_share = 0.1\n[accounts]\nmin_value_bytes = 8\n" + read_class, "requires integer balances"},
+      {"[accounts]\nover_limit_share = 0.1\n" + read_class, "requires accounts.debit_limit"},
       {"[accounts]\nzipf = nan\n" + read_class, "zipf"},
       {"[accounts]\nmin_value_bytes = 100\n" + read_class, "max_value_bytes"},
       {"[[classes]]\nkind = \"interactive\"\nshare = 1", "min_value_bytes"},
@@ -149,6 +155,49 @@ TEST(Traffic, PaymentsOfASeedNeverChange) {
     digest = hash_bytes(payment.get_request_id(), digest);
   }
   EXPECT_EQ(digest, 14963827661878497093U);
+}
+
+TEST(Traffic, ATenthOfTheDebitsOfLimitsAreHoldsWhoseCapturesHaveTheCredits) {
+  const Workload workload = read_workload("limits");
+  const AccountSpace accounts(make_test_config(), 1'000'000);
+  double debit_count = 0;
+  double hold_count = 0;
+  double over_limit_count = 0;
+  for (const Payment& payment : draw_traffic(workload, accounts, 100'000)) {
+    if (!payment.has_debit()) continue;
+    ++debit_count;
+    const int64_t amount = -payment.legs[0].amount;
+    over_limit_count += amount > workload.debit_limit && amount <= workload.initial_balance ? 1 : 0;
+    if (payment.capture == nullptr) continue;
+    ++hold_count;
+    const Payment& capture = *payment.capture;
+    ASSERT_EQ(payment.legs.size(), 1);
+    ASSERT_EQ(workload.classes[capture.class_index].name, "capture");
+    ASSERT_EQ(capture.hold->request_id, payment.request_id);
+    ASSERT_NE(capture.request_id, payment.request_id);
+    int64_t credit = 0;
+    for (const Leg& leg : capture.legs) credit += leg.amount;
+    ASSERT_EQ(credit, payment.kind == PaymentKind::kWithdrawal ? 0 : amount);
+  }
+  EXPECT_NEAR(hold_count / debit_count, 0.1, 0.005);
+  EXPECT_NEAR(over_limit_count / debit_count, 0.0095, 0.002);
+}
+
+TEST(Traffic, HotAccountsAreTheMostPopularOnes) {
+  const Workload workload =
+      parse_workload(std::string("[accounts]\nzipf = 1.5\nhot_count = 7\n") + kReadClass, "file");
+  const AccountSpace accounts(make_test_config(), 1003);
+  std::map<AccountId, int> read_counts;
+  std::set<AccountId> hot_accounts;
+  for (const Payment& payment : draw_traffic(workload, accounts, 100'000)) {
+    ++read_counts[payment.account];
+    if (payment.touches_hot_account) hot_accounts.insert(payment.account);
+  }
+  ASSERT_EQ(hot_accounts.size(), 7);
+  for (const auto& [account, count] : read_counts) {
+    for (const AccountId hot_account : hot_accounts)
+      EXPECT_TRUE(hot_accounts.contains(account) || count < read_counts[hot_account]);
+  }
 }
 
 std::set<AccountId> list_read_accounts(const Payment& payment) {

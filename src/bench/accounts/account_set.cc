@@ -17,6 +17,14 @@ constexpr size_t kMaxBatchBytes = size_t{1} << 20;
 constexpr size_t kPendingBatchesPerSite = 128;
 constexpr auto kBatchTimeout = std::chrono::seconds(60);
 
+// Most ranges fit in a short first page, so many accounts share a transaction. The rest get long pages.
+struct PageSize {
+  uint32_t row_count;
+  size_t accounts_per_batch;
+};
+constexpr PageSize kFirstPage = {100, 100};
+constexpr PageSize kLaterPage = {10'000, 4};
+
 // Submits the batches of one BatchJob, and keeps the first failure.
 class BatchSubmitter {
  public:
@@ -91,6 +99,30 @@ void AccountSet::run_batches(const BatchJob& job) const {
     for (std::vector<AccountId>& batch : batches) submitter.submit_batch(std::move(batch), client, pending);
   });
   submitter.throw_if_failed();
+}
+
+void AccountSet::scan_rows(const std::string& description, std::string_view prefix,
+                           absl::flat_hash_map<AccountId, std::string> start_items,
+                           const std::function<void(AccountId, const client::Row&)>& visit) const {
+  const std::string end_item = client::get_prefix_end(prefix);
+  for (PageSize page = kFirstPage; !start_items.empty(); page = kLaterPage) {
+    absl::flat_hash_map<AccountId, std::string> next_items;
+    const auto add_scan = [&](AccountId account, std::string_view partition,
+                              client::Transaction& transaction) {
+      transaction.scan(partition,
+                       {.start = start_items.at(account), .end = end_item, .limit = page.row_count});
+    };
+    const auto visit_rows = [&](std::span<const AccountId> batch, const client::Result& result) {
+      for (size_t index = 0; index < batch.size(); ++index) {
+        const std::vector<client::Row>& rows = result.get_rows(index);
+        for (const client::Row& row : rows) visit(batch[index], row);
+        if (rows.size() == page.row_count) next_items[batch[index]] = rows.back().item + '\0';
+      }
+    };
+    run_batches({description, page.accounts_per_batch,
+                 [&](AccountId account) { return start_items.contains(account); }, add_scan, visit_rows});
+    start_items = std::move(next_items);
+  }
 }
 
 void AccountSet::run_at_sites(size_t max_pending_requests, const SiteTask& task) const {

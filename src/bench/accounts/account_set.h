@@ -1,6 +1,8 @@
 // Bulk access to the accounts through the public API, in single-shard batches from each account's own site.
 #pragma once
 
+#include <absl/container/flat_hash_map.h>
+
 #include <functional>
 #include <span>
 
@@ -42,7 +44,6 @@ class AccountSet {
   const Workload& get_workload() const { return workload_; }
   const AccountSpace& get_space() const { return space_; }
   const AccountSlice& get_slice() const { return slice_; }
-  size_t get_balance_count() const { return workload_.has_byte_values() ? 1 : kBalanceItems.size(); }
   // How many accounts' balances one transaction reads or writes.
   size_t get_balance_batch_size() const;
 
@@ -50,6 +51,11 @@ class AccountSet {
   client::ClientOptions make_site_options(SiteId site) const;
   // Throws std::runtime_error if a batch does not commit.
   void run_batches(const BatchJob& job) const;
+  // Reads the rows with `prefix` of each account in `start_items`, from that item on, in ascending order. One
+  // thread at a time calls `visit`.
+  void scan_rows(const std::string& description, std::string_view prefix,
+                 absl::flat_hash_map<AccountId, std::string> start_items,
+                 const std::function<void(AccountId, const client::Row&)>& visit) const;
   // Runs `task` on one thread for each site, then waits for the requests that it counted.
   void run_at_sites(size_t max_pending_requests, const SiteTask& task) const;
 

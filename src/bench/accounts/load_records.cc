@@ -102,6 +102,7 @@ void check_unrecorded_accounts_empty(const AccountSet& accounts, const LoadRecor
 
 void load_accounts(const AccountSet& accounts, OverwritePolicy policy) {
   const Workload& workload = accounts.get_workload();
+  const std::vector<int64_t> balances = get_initial_balances(workload);
   const bool is_guarded = policy == OverwritePolicy::kRefuse;
   LoadRecords records(accounts);
   if (is_guarded) {
@@ -112,16 +113,16 @@ void load_accounts(const AccountSet& accounts, OverwritePolicy policy) {
                                 client::Transaction& transaction) {
     // A user may have created the account since it was found empty.
     if (is_guarded && !records.contains_account(account)) {
-      for (const std::string_view item : kBalanceItems) transaction.check_absent(partition, item);
+      for (size_t index = 0; index < balances.size(); ++index)
+        transaction.check_absent(partition, kBalanceItems[index]);
     }
     if (workload.has_byte_values()) {
       transaction.put(partition, kBalanceItems[0],
                       encode_byte_value(workload, account, workload.initial_balance));
       return;
     }
-    for (const std::string_view item : kBalanceItems) {
-      transaction.put_integer(partition, item, workload.initial_balance);
-    }
+    for (size_t index = 0; index < balances.size(); ++index)
+      transaction.put_integer(partition, kBalanceItems[index], balances[index]);
   };
   accounts.run_batches({.description = "loading the accounts",
                         .accounts_per_batch = accounts.get_balance_batch_size(),

@@ -21,6 +21,20 @@ void FloorTable::set_leader(ShardId shard, NodeId leader, std::span<const NodeId
   }
 }
 
+Duration FloorTable::get_snapshot_floor(std::span<const ShardId> shards) const {
+  Duration floor{0};
+  for (const ShardId shard : shards) {
+    Duration nearest = Duration::max();
+    for (const NodeId node : topology_.shards[shard].replicas) {
+      const SiteId site = topology_.nodes[node].site;
+      nearest =
+          std::min(nearest, site == client_site_ ? Duration(0) : config_.get_round_trip(client_site_, site));
+    }
+    floor = std::max(floor, nearest);
+  }
+  return floor;
+}
+
 Duration FloorTable::find_remote_floor(std::span<const ShardId> shards) const {
   Duration floor = Duration::max();
   for (SiteId site = 0; site < config_.sites.size(); ++site) {

@@ -28,6 +28,10 @@ class FloorTable {
                                                               : find_remote_floor(shards);
   }
 
+  // Returns the longest round trip to the nearest copy of any of `shards`. It is 0 if the client's site has a
+  // copy of each.
+  Duration get_snapshot_floor(std::span<const ShardId> shards) const;
+
  private:
   Duration get_site_floor(SiteId site, std::span<const ShardId> shards) const {
     Duration floor{0};

@@ -60,7 +60,7 @@ GeneratorResult run_generator(const ClusterConfig& config, const RunPlan& plan, 
     // The link emulator does not cut client connections, so these clients could fail over to another site.
     client_options.endpoints.resize(std::max<size_t>(count_gateways(config, site), 1));
   }
-  PaymentClient client(plan, workload, accounts, floors, recorder, std::move(client_options));
+  PaymentClient client(config, plan, workload, accounts, floors, recorder, std::move(client_options));
   client.check_connection(accounts.get_ordinary(site, accounts.get_ordinary_count(site) - 1));
 
   const auto start_task = [](auto task) { return std::async(std::launch::async, task); };

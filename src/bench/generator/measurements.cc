@@ -23,6 +23,8 @@ void GroupStatistics::merge_from(const GroupStatistics& other) {
   counts.merge_from(other.counts);
   provisional.merge_from(other.provisional);
   confirmation.merge_from(other.confirmation);
+  staleness.merge_from(other.staleness);
+  max_attempt_count = std::max(max_attempt_count, other.max_attempt_count);
   excess.merge_from(other.excess);
 }
 
@@ -68,6 +70,8 @@ void Measurements::merge_from(const Measurements& other) {
   merge_elements(classes, other.classes);
   merge_elements(routes, other.routes);
   merge_elements(read_coverage, other.read_coverage);
+  merge_elements(hot_accounts, other.hot_accounts);
+  merge_elements(snapshot_reads, other.snapshot_reads);
   merge_elements(buckets, other.buckets);
   others_before_fault.merge_from(other.others_before_fault);
   others_during_fault.merge_from(other.others_during_fault);

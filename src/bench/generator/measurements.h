@@ -45,9 +45,13 @@ struct GroupStatistics {
   Histogram provisional;
   Histogram confirmation;
   Histogram excess;
+  // Of the snapshot reads: the age of the snapshot when the answer arrived.
+  Histogram staleness;
+  // The most sends, or runs of an interactive body, that one transaction needed.
+  uint32_t max_attempt_count = 0;
 
   void merge_from(const GroupStatistics& other);
-  TIDELINE_FIELDS(counts, provisional, confirmation, excess)
+  TIDELINE_FIELDS(counts, provisional, confirmation, excess, staleness, max_attempt_count)
 };
 
 // A set of transactions, and the provisional answers among them that were rolled back.
@@ -110,6 +114,13 @@ inline size_t get_route_index(size_t site_count, size_t client_site, std::option
 enum class ReadCoverage : uint8_t { kMultiAccountRead, kCovered, kUncovered };
 inline constexpr std::array kReadCoverageNames = {"multi_account_reads", "covered", "uncovered"};
 
+// Indexed by Payment::touches_hot_account.
+inline constexpr std::array kHotAccountNames = {"no_hot_account", "hot_account"};
+
+// What a snapshot read may have to wait for: nothing, a copy that lacks its token, or another site.
+enum class SnapshotReadKind : uint8_t { kLocal, kPendingToken, kRemote };
+inline constexpr std::array kSnapshotReadNames = {"local", "pending_token", "remote"};
+
 // The measured interval of a run, without the warm-up.
 struct Measurements {
   std::vector<GroupStatistics> classes;
@@ -117,6 +128,10 @@ struct Measurements {
   std::vector<GroupStatistics> routes;
   // Indexed by ReadCoverage. Empty unless the workload has reads of several accounts.
   std::vector<GroupStatistics> read_coverage;
+  // Empty unless the workload has a hot_account_count.
+  std::vector<GroupStatistics> hot_accounts;
+  // Indexed by SnapshotReadKind. Empty unless the workload has snapshot reads.
+  std::vector<GroupStatistics> snapshot_reads;
   std::vector<TimeBucket> buckets;
   // Transactions that touch no faulty shard: those that ended before the fault, and those in flight during
   // it.
@@ -135,9 +150,9 @@ struct Measurements {
 
   GroupStatistics get_total() const;
   void merge_from(const Measurements& other);
-  TIDELINE_FIELDS(classes, routes, read_coverage, buckets, others_before_fault, others_during_fault,
-                  confirmed_during_fault, refusal_latency, failed_send_counts, recoveries, servers,
-                  client_cpu_us, client_peak_memory_bytes)
+  TIDELINE_FIELDS(classes, routes, read_coverage, hot_accounts, snapshot_reads, buckets, others_before_fault,
+                  others_during_fault, confirmed_during_fault, refusal_latency, failed_send_counts,
+                  recoveries, servers, client_cpu_us, client_peak_memory_bytes)
 };
 
 // The transactions that ended in one second of a run.

@@ -5,6 +5,8 @@
 
 #include <future>
 
+#include "bench/generator/result_check.h"
+
 namespace tideline::bench {
 namespace {
 
@@ -32,11 +34,12 @@ client::ClientOptions make_resolution_options(client::ClientOptions options) {
 }
 
 bool is_confirmed(const client::Result& result) {
-  return result.outcome == Outcome::kCommitted || result.outcome == Outcome::kRejected;
+  return result.outcome == Outcome::kCommitted || result.outcome == Outcome::kRejected ||
+         result.is_snapshot();
 }
 
 Ending get_ending(const PaymentClient::Request& request, const client::Result& result) {
-  if (result.is_committed() && request.has_funds) return Ending::kCommitted;
+  if ((result.is_committed() && request.has_funds) || result.is_snapshot()) return Ending::kCommitted;
   if (is_confirmed(result)) return Ending::kRejected;
   const client::RequestCounts& counts = request.observation.counts;
   const bool may_have_effect = result.outcome == Outcome::kUnknown && counts.abort_count < counts.send_count;
@@ -45,17 +48,20 @@ Ending get_ending(const PaymentClient::Request& request, const client::Result& r
 
 }  // namespace
 
-PaymentClient::PaymentClient(const RunPlan& plan, const Workload& workload, const AccountSpace& accounts,
-                             const FloorTable& floors, Recorder& recorder, client::ClientOptions options)
+PaymentClient::PaymentClient(const ClusterConfig& config, const RunPlan& plan, const Workload& workload,
+                             const AccountSpace& accounts, const FloorTable& floors, Recorder& recorder,
+                             client::ClientOptions options)
     : workload_(workload),
       accounts_(accounts),
       floors_(floors),
       recorder_(recorder),
       run_id_(plan.get_run_id()),
       start_time_(plan.get_start_time()),
+      start_unix_time_(std::chrono::milliseconds(plan.start_unix_ms)),
       encoder_(workload, accounts, run_id_),
-      sample_(plan, accounts),
       resolution_options_(make_resolution_options(options)),
+      ledger_(plan, workload, accounts),
+      tokens_(config.cluster_id, workload.has_snapshot_reads() ? accounts.get_id_count() : 0),
       client_(add_failure_callback(remove_pending_limits(std::move(options)))) {}
 
 client::ClientOptions PaymentClient::add_failure_callback(client::ClientOptions options) {
@@ -83,15 +89,41 @@ PaymentClient::Request& PaymentClient::create_request(Duration arrival_time) {
   return *new (&request) Request{.observation = {.arrival_time = arrival_time}, .slot = slot};
 }
 
+void PaymentClient::prepare_snapshot_read(Request& request) const {
+  Observation& observation = request.observation;
+  observation.floor = floors_.get_snapshot_floor(request.payment.shards);
+  request.token_clock = tokens_.find_clock(request.payment);
+  // A snapshot that is within max_staleness covers every older token.
+  const Duration token_age = start_unix_time_ + observation.arrival_time - Duration(request.token_clock);
+  observation.snapshot_kind = observation.floor > Duration(0)       ? SnapshotReadKind::kRemote
+                              : token_age < workload_.max_staleness ? SnapshotReadKind::kPendingToken
+                                                                    : SnapshotReadKind::kLocal;
+}
+
 void PaymentClient::send_request(Request& request) {
+  if (workload_.has_snapshot_reads() && request.payment.legs.empty()) {
+    prepare_snapshot_read(request);
+  } else {
+    request.observation.floor = floors_.get_floor(request.payment.shards);
+  }
   if (pending_.get_count() >= kMaxPendingRequests) {
     request.observation.ending = Ending::kDropped;
     request.observation.end_time = request.observation.arrival_time;
     recorder_.record_observation(request.payment, request.observation);
     return requests_.release_slot(request.slot);
   }
-  request.observation.floor = floors_.get_floor(request.payment.shards);
   submit_request(request);
+}
+
+void PaymentClient::schedule_capture(std::shared_ptr<const Payment> capture) {
+  const Duration arrival_time = get_elapsed_time() + workload_.capture_delay;
+  pending_.add_request();
+  client_.schedule_task(start_time_ + arrival_time, [this, arrival_time, capture = std::move(capture)] {
+    Request& request = create_request(arrival_time);
+    request.payment = *capture;
+    send_request(request);
+    pending_.remove_request();
+  });
 }
 
 Progress PaymentClient::take_progress() {
@@ -125,7 +157,15 @@ void PaymentClient::submit_request(Request& request) {
     return;
   }
   encoder_.build_transaction(request.payment, transaction_);
-  client_.submit(transaction_, std::move(callbacks), {.request_id = request.payment.get_request_id()});
+  client::RequestOptions options{.request_id = request.payment.get_request_id()};
+  Token token{};
+  if (request.observation.snapshot_kind) {
+    options.read_mode = client::ReadMode::kLocal;
+    options.max_staleness = workload_.max_staleness;
+    token = tokens_.encode_token(request.token_clock);
+    if (request.token_clock != 0) options.token = {token.data(), token.size()};
+  }
+  client_.submit(transaction_, std::move(callbacks), options);
 }
 
 void PaymentClient::handle_final_result(Request& request, const client::Result& result) {
@@ -139,8 +179,10 @@ void PaymentClient::handle_final_result(Request& request, const client::Result& 
   if (result.outcome == Outcome::kInvalid || result.outcome == Outcome::kIdConflict) {
     report_error(payment, result.to_string());
   }
-  if (result.outcome == Outcome::kRejected && result.failed_operation == 0) {
-    // The payer's shard rejects alone.
+  if (result.is_snapshot()) {
+    observation.staleness =
+        start_unix_time_ + observation.end_time - Duration(tokens_.decode_clock(result.token));
+  } else if (is_debit_rejected(workload_, payment, result)) {
     observation.floor = floors_.get_floor({payment.shards.data(), 1});
   } else {
     observation.floor = std::max(observation.floor, floors_.get_floor(payment.shards));
@@ -149,6 +191,7 @@ void PaymentClient::handle_final_result(Request& request, const client::Result& 
 
   if (is_confirmed(result)) {
     record_confirmed_result(request, result);
+    if (payment.capture != nullptr && result.is_committed()) schedule_capture(payment.capture);
     if (payment.is_resent) resend_confirmed_payment(payment, result);
   } else if (observation.ending == Ending::kUnknown && !payment.legs.empty() && request.has_funds) {
     unknown_requests_.push_back({request, result.id_partition, result.request_id});
@@ -157,28 +200,25 @@ void PaymentClient::handle_final_result(Request& request, const client::Result& 
 
 void PaymentClient::record_confirmed_result(const Request& request, const client::Result& result) {
   const Payment& payment = request.payment;
-  if (result.is_committed()) {
-    check_reads(payment, result);
-  } else if (result.reject_reason != client::RejectReason::kBelowMin || result.failed_operation != 0) {
-    report_error(payment, "only the debit may fail, but the result is " + result.to_string());
+  if (const std::string error = find_result_error(workload_, payment, result); !error.empty()) {
+    report_error(payment, error);
+  } else if (result.is_snapshot()) {
+    record_snapshot_read(request, result);
   }
-  if (!payment.legs.empty() && request.has_funds) ledger_.record_payment(payment, result, sample_, run_id_);
+  if (payment.legs.empty() || !request.has_funds) return;
+  ledger_.record_payment(payment, result);
+  if (workload_.has_snapshot_reads() && result.is_committed()) tokens_.record_write(payment, result.token);
 }
 
-void PaymentClient::check_reads(const Payment& payment, const client::Result& result) {
-  if (payment.kind == PaymentKind::kStatement) {
-    if (result.reads.size() != 1 || result.reads[0].rows.size() > kStatementEntryCount) {
-      report_error(payment, "the statement is missing or exceeds its limit");
-    }
-  } else if (payment.kind == PaymentKind::kRead || payment.reads_payee_balance) {
-    const auto is_valid = [&](const client::ReadResult& read) {
-      return decode_balance(workload_, read.value).value_or(-1) >= 0;
-    };
-    if (result.reads.size() != 1 + payment.other_read_accounts.size() ||
-        !std::ranges::all_of(result.reads, is_valid)) {
-      report_error(payment, "a balance that it read is missing or negative");
-    }
+void PaymentClient::record_snapshot_read(const Request& request, const client::Result& result) {
+  const uint64_t clock = tokens_.decode_clock(result.token);
+  if (clock == 0 || clock < request.token_clock) {
+    report_error(request.payment,
+                 fmt::format("its snapshot has the clock {}, which does not cover its token's {}", clock,
+                             request.token_clock));
   }
+  // An earlier snapshot may precede the load, or the last writes of an earlier run.
+  if (Duration(clock) >= start_unix_time_) ledger_.record_snapshot_read(request.payment, result, clock);
 }
 
 void PaymentClient::resend_confirmed_payment(const Payment& payment, const client::Result& first_result) {
@@ -234,14 +274,14 @@ Ledger PaymentClient::finish_requests() {
   client::Client resolver(resolution_options_);
   for (const UnknownRequest& unknown : unknown_requests_) resolve_outcome(unknown, resolver);
   pending_.wait_until_zero();
-  return std::move(ledger_);
+  return ledger_.take_ledger();
 }
 
 void PaymentClient::report_error(const Payment& payment, std::string_view problem) {
-  ledger_.errors.add_message(
-      fmt::format("{} of {} with request id \"{}\": {}", workload_.classes[payment.class_index].name,
-                  std::string_view(accounts_.get_partition(payment.account)),
-                  absl::BytesToHexString(std::string(payment.get_request_id())), problem));
+  ledger_.add_error(fmt::format("{} of {} with request id \"{}\": {}",
+                                workload_.classes[payment.class_index].name,
+                                std::string_view(accounts_.get_partition(payment.account)),
+                                absl::BytesToHexString(std::string(payment.get_request_id())), problem));
 }
 
 }  // namespace tideline::bench

@@ -6,6 +6,7 @@
 #include "bench/accounts/ledger.h"
 #include "bench/generator/floor_table.h"
 #include "bench/generator/recorder.h"
+#include "bench/generator/token_table.h"
 #include "bench/pending_counter.h"
 #include "rpc/slot_ring.h"
 #include "tideline/client.h"
@@ -21,11 +22,14 @@ class PaymentClient {
     uint32_t slot = 0;
     // Interactive payments: the result of the last attempt.
     bool has_funds = true;
+    // Snapshot reads: the clock of the token, or 0.
+    uint64_t token_clock = 0;
   };
 
   // All references must outlive this object.
-  PaymentClient(const RunPlan& plan, const Workload& workload, const AccountSpace& accounts,
-                const FloorTable& floors, Recorder& recorder, client::ClientOptions options);
+  PaymentClient(const ClusterConfig& config, const RunPlan& plan, const Workload& workload,
+                const AccountSpace& accounts, const FloorTable& floors, Recorder& recorder,
+                client::ClientOptions options);
 
   // Returns once the cluster has answered a read of `account`. Throws if it does not, or is not loaded.
   void check_connection(AccountId account);
@@ -49,9 +53,12 @@ class PaymentClient {
   Duration get_elapsed_time() const { return read_monotonic_clock() - start_time_; }
   client::ClientOptions add_failure_callback(client::ClientOptions options);
   void submit_request(Request& request);
+  // Sets the floor, the kind and the token of a snapshot read.
+  void prepare_snapshot_read(Request& request) const;
+  void schedule_capture(std::shared_ptr<const Payment> capture);
   void handle_final_result(Request& request, const client::Result& result);
   void record_confirmed_result(const Request& request, const client::Result& result);
-  void check_reads(const Payment& payment, const client::Result& result);
+  void record_snapshot_read(const Request& request, const client::Result& result);
   void resend_confirmed_payment(const Payment& payment, const client::Result& first_result);
   void resolve_outcome(const UnknownRequest& unknown, client::Client& resolver);
   void record_resolved_outcome(const Request& request, const client::Result& result);
@@ -63,14 +70,16 @@ class PaymentClient {
   Recorder& recorder_;
   uint64_t run_id_;
   Time start_time_;
+  Duration start_unix_time_;
   PaymentEncoder encoder_;
-  AuditSample sample_;
   client::ClientOptions resolution_options_;
   PendingCounter pending_;
 
   // While requests are pending, only the client library's thread uses these and the recorder.
   rpc::SlotRing<Request> requests_;
-  Ledger ledger_;
+  LedgerBuilder ledger_;
+  // It has no accounts unless the workload has snapshot reads.
+  TokenTable tokens_;
   std::vector<UnknownRequest> unknown_requests_;
   client::Transaction transaction_;
   // Last, because its destructor runs callbacks.

@@ -22,12 +22,16 @@ uint64_t& select_count(Counts& counts, const Payment& payment, Ending ending) {
   return counts.unknown_outcomes;
 }
 
+uint32_t count_attempts(const client::RequestCounts& request) {
+  return std::max({request.send_count, request.attempt_count, 1U});
+}
+
 void add_counts(Counts& counts, const Payment& payment, const Observation& observation, bool is_confirmed) {
   const client::RequestCounts& request = observation.counts;
   ++counts.arrivals;
   ++select_count(counts, payment, observation.ending);
   counts.resends += is_confirmed && payment.is_resent ? 1 : 0;
-  counts.retries += std::max({request.send_count, request.attempt_count, 1U}) - 1;
+  counts.retries += count_attempts(request) - 1;
   counts.aborts += request.abort_count - request.refusal_count;
   counts.refusals += request.refusal_count;
   counts.provisionals += observation.provisional_count;
@@ -55,6 +59,8 @@ Recorder::Recorder(const RunPlan& plan, const Workload& workload, const AccountS
   const Duration length = measured_interval_.end - measured_interval_.start;
   measurements_.classes.resize(workload.classes.size());
   if (workload.has_multi_account_reads()) measurements_.read_coverage.resize(kReadCoverageNames.size());
+  if (workload.hot_account_count > 0) measurements_.hot_accounts.resize(kHotAccountNames.size());
+  if (workload.has_snapshot_reads()) measurements_.snapshot_reads.resize(kSnapshotReadNames.size());
   measurements_.routes.resize(site_count * (site_count + 1));
   measurements_.buckets.resize((length + kBucketLength - Duration(1)) / kBucketLength);
   if (plan.fault.kind != FaultKind::kNone) measurements_.recoveries.resize(is_shard_faulty_.size());
@@ -86,6 +92,8 @@ void Recorder::record_confirmation(const Payment& payment, const Observation& ob
 
   // A rejection may have reached only the first of its shards.
   if (measurements_.recoveries.empty() || observation.ending != Ending::kCommitted) return;
+  // A snapshot read needs no leader.
+  if (observation.snapshot_kind) return;
   if (observation.arrival_time < fault_interval_.start) return;
   const size_t step =
       std::min<size_t>((observation.arrival_time - fault_interval_.start) / ShardRecovery::kStep,
@@ -135,11 +143,17 @@ void Recorder::record_observation(const Payment& payment, const Observation& obs
     group.provisional.record_value(provisional);
     group.confirmation.record_value(confirmation);
     group.excess.record_value(excess);
+    if (observation.staleness) group.staleness.record_value(*observation.staleness);
+    group.max_attempt_count = std::max(group.max_attempt_count, count_attempts(observation.counts));
   };
   record_in(measurements_.classes[payment.class_index]);
   record_in(measurements_.routes[find_route(payment)]);
   if (!measurements_.read_coverage.empty())
     record_in(measurements_.read_coverage[static_cast<size_t>(get_read_coverage(payment))]);
+  if (!measurements_.hot_accounts.empty())
+    record_in(measurements_.hot_accounts[payment.touches_hot_account ? 1 : 0]);
+  if (observation.snapshot_kind)
+    record_in(measurements_.snapshot_reads[static_cast<size_t>(*observation.snapshot_kind)]);
   if (observation.is_refused)
     measurements_.refusal_latency.record_value(observation.end_time - observation.arrival_time);
   record_excess(payment, observation, excess);

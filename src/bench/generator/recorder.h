@@ -30,6 +30,10 @@ struct Observation {
   bool is_refused = false;
   uint32_t provisional_count = 0;
   client::RequestCounts counts;
+  // Set for a snapshot read.
+  std::optional<SnapshotReadKind> snapshot_kind;
+  // Set once a snapshot read has succeeded.
+  std::optional<Duration> staleness;
 };
 
 // Not thread-safe.

@@ -33,12 +33,33 @@ Json summarize_group(const GroupStatistics& group) {
 #define TIDELINE_STORE_COUNT(name) counts[#name] = group.counts.name;
   TIDELINE_BENCH_COUNTS(TIDELINE_STORE_COUNT)
 #undef TIDELINE_STORE_COUNT
-  return {{"provisional_ms", summarize_histogram(group.provisional)},
-          {"confirmation_ms", summarize_histogram(group.confirmation)},
-          {"excess_ms", summarize_histogram(group.excess)},
-          {"admitted_excess_ms", summarize_histogram(group.excess.copy_finite_values())},
-          {"revoked_provisional_share", compute_revoked_share(group.counts)},
-          {"counts", counts}};
+  Json summary = {{"provisional_ms", summarize_histogram(group.provisional)},
+                  {"confirmation_ms", summarize_histogram(group.confirmation)},
+                  {"excess_ms", summarize_histogram(group.excess)},
+                  {"admitted_excess_ms", summarize_histogram(group.excess.copy_finite_values())},
+                  {"revoked_provisional_share", compute_revoked_share(group.counts)},
+                  {"max_attempts", group.max_attempt_count},
+                  {"counts", counts}};
+  if (group.staleness.get_count() > 0) summary["staleness_ms"] = summarize_histogram(group.staleness);
+  return summary;
+}
+
+// Adds the groups that split all transactions, or all snapshot reads, by another property than their class.
+void add_breakdowns(const Workload& workload, const Measurements& measurements, Json& summary) {
+  GroupStatistics reads;
+  GroupStatistics writes;
+  for (size_t index = 0; index < workload.classes.size(); ++index)
+    (workload.classes[index].is_read() ? reads : writes).merge_from(measurements.classes.at(index));
+  summary["reads"] = summarize_group(reads);
+  summary["writes"] = summarize_group(writes);
+  const auto add_groups = [&](const char* field, const std::vector<GroupStatistics>& groups,
+                              const auto& names) {
+    for (size_t index = 0; index < groups.size(); ++index)
+      summary[field][names.at(index)] = summarize_group(groups[index]);
+  };
+  add_groups("read_coverage", measurements.read_coverage, kReadCoverageNames);
+  add_groups("hot_accounts", measurements.hot_accounts, kHotAccountNames);
+  add_groups("snapshot_reads", measurements.snapshot_reads, kSnapshotReadNames);
 }
 
 Json summarize_classes(const Workload& workload, const Measurements& measurements) {
@@ -238,10 +259,18 @@ Json summarize_parameters(const ClusterConfig& config, const RunPlan& plan) {
 
 Json summarize_audit(const RunOutcome& outcome) {
   const AuditReport& audit = outcome.audit;
-  return {{"accounts", audit.account_count},    {"expected_total", audit.expected_total},
-          {"actual_total", audit.actual_total}, {"history_entries", audit.entry_count},
-          {"request_ids", audit.request_count}, {"seconds", make_figure(outcome.audit_seconds)},
-          {"error_count", audit.errors.count},  {"errors", audit.errors.messages}};
+  return {{"accounts", audit.account_count},
+          {"expected_total", audit.expected_total},
+          {"actual_total", audit.actual_total},
+          {"history_entries", audit.entry_count},
+          {"request_ids", audit.request_count},
+          {"running_balances", audit.running_balance_count},
+          {"open_holds", audit.open_hold_count},
+          {"snapshot_reads", audit.snapshot_read_count},
+          {"limit_rejections", audit.limit_rejection_count},
+          {"seconds", make_figure(outcome.audit_seconds)},
+          {"error_count", audit.errors.count},
+          {"errors", audit.errors.messages}};
 }
 
 }  // namespace
@@ -264,10 +293,9 @@ Json summarize_run(const ClusterConfig& config, const RunOutcome& outcome) {
                         {"latency_ms", summarize_histogram(measurements.refusal_latency)}};
   if (outcome.plan.fault.kind != FaultKind::kNone) summary.update(summarize_fault(config, outcome));
   summary.update(summarize_resources(outcome, confirmed_count));
-  summary["classes"] = summarize_classes(outcome.plan.make_workload(), measurements);
-  for (size_t index = 0; index < measurements.read_coverage.size(); ++index)
-    summary["read_coverage"][kReadCoverageNames.at(index)] =
-        summarize_group(measurements.read_coverage[index]);
+  const Workload workload = outcome.plan.make_workload();
+  summary["classes"] = summarize_classes(workload, measurements);
+  add_breakdowns(workload, measurements, summary);
   summary["client_sites"] = summarize_client_sites(config.sites, measurements);
   summary["routes"] = summarize_routes(config.sites, measurements);
   summary["time_series"] = summarize_time_series(outcome);

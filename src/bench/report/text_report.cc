@@ -41,7 +41,10 @@ std::string format_latencies(const Json& summary, Detail detail) {
                                  "confirmation", "excess over the floor");
   text += fmt::format("{0:>36}{1:>12} {2} {2}{3:>8} {2}\n", "arrivals", "unconfirmed", quantiles, "max");
   text += format_row("all", summary) + format_rows(summary["classes"]);
-  if (summary.contains("read_coverage")) text += "\n" + format_rows(summary["read_coverage"]);
+  for (const char* field : {"read_coverage", "hot_accounts", "snapshot_reads"}) {
+    if (summary.contains(field)) text += "\n" + format_rows(summary[field]);
+  }
+  if (summary.contains("snapshot_reads")) text += format_row("writes", summary["writes"]);
   if (detail == Detail::kBrief) return text;
   return text + "\n" + format_rows(summary["client_sites"]) + "\n" + format_rows(summary["routes"]);
 }
@@ -66,13 +69,20 @@ std::string format_counts(const Json& summary) {
   return fmt::format(
       "Confirmed    {} commits, {} rejections, {} reads\n"
       "Unconfirmed  {} abandoned, {} unknown outcomes, {} dropped by the generators\n"
-      "Sends        {} resends, {} retries, {} aborts, {} refusals\n"
+      "Sends        {} resends, {} retries, {} aborts, {} refusals; at most {} attempts for one transaction\n"
       "Provisional  {} answers, of which {} were revoked ({}%)\n",
       format_count("commits"), format_count("rejections"), format_count("reads"), format_count("abandoned"),
       format_count("unknown_outcomes"), format_count("dropped"), format_count("resends"),
-      format_count("retries"), format_count("aborts"), format_count("refusals"), format_count("provisionals"),
+      format_count("retries"), format_count("aborts"), format_count("refusals"),
+      format_figure(summary["max_attempts"]), format_count("provisionals"),
       format_count("revoked_provisionals"),
       format_number(get_figure(summary["revoked_provisional_share"]) * 100, 4));
+}
+
+std::string format_staleness(const Json& quantiles) {
+  return fmt::format("Staleness    {} ms (p50), {} ms (p99) and {} ms at most\n",
+                     format_figure(quantiles["p50"]), format_figure(quantiles["p99"]),
+                     format_figure(quantiles["max"]));
 }
 
 std::string format_resources(const Json& summary) {
@@ -130,9 +140,14 @@ std::string format_fault(const Json& summary) {
 
 std::string format_audit(const Json& audit) {
   if (audit["error_count"] == 0) {
+    std::string other_checks;
+    for (const auto& [field, name] :
+         {std::pair("running_balances", "running balances"), {"snapshot_reads", "snapshot reads"}}) {
+      if (audit[field] > 0) other_checks += fmt::format(", {} {}", format_figure(audit[field]), name);
+    }
     return fmt::format(
-        "Audit        passed: the balances of {} accounts, {} history entries and {} request ids\n",
-        format_figure(audit["accounts"]), format_figure(audit["history_entries"]),
+        "Audit        passed: the balances of {} accounts, {} history entries{} and {} request ids\n",
+        format_figure(audit["accounts"]), format_figure(audit["history_entries"]), other_checks,
         format_figure(audit["request_ids"]));
   }
   std::string text = fmt::format("Audit        FAILED with {} errors, so the run has no result\n",
@@ -196,6 +211,7 @@ std::string format_summary(const Json& summary, Detail detail) {
   text += fmt::format("Throughput   {} confirmed transactions/s at an offered rate of {}/s\n",
                       format_figure(summary["confirmed_per_second"]), format_figure(summary["rate"]));
   text += format_counts(summary) + format_failed_sends(summary["failed_sends_by_cause"]);
+  if (summary.contains("staleness_ms")) text += format_staleness(summary["staleness_ms"]);
   if (summary.contains("fault") || summary["counts"]["abandoned"] > 0)
     text += format_abandoned_counts(summary["client_sites"]);
   if (detail == Detail::kFull) text += format_resources(summary);

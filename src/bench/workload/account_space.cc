@@ -48,6 +48,13 @@ SiteId AccountSpace::get_site_id(std::string_view name) const {
   return site - site_names_.begin();
 }
 
+std::vector<int64_t> get_initial_balances(const Workload& workload) {
+  const int64_t balance = workload.initial_balance;
+  if (workload.has_byte_values()) return {balance};
+  if (workload.debit_limit == 0) return {balance, balance};
+  return {balance, balance, 0, workload.debit_limit};
+}
+
 std::string_view get_filler(size_t size, uint64_t variant) {
   constexpr size_t kVariantCount = size_t{8} << 20;
   static const std::string pool = [] {

@@ -16,10 +16,14 @@ namespace tideline::bench {
 // ordinary accounts. So an id means the same account in every workload.
 using AccountId = uint32_t;
 
-// An account has two integer balances, or one balance inside a byte value.
-constexpr std::array<std::string_view, 2> kBalanceItems = {"balance", "savings"};
+// An account has two integer balances, or one balance inside a byte value. With a debit limit, it also has
+// the total of its debits and the limit on that.
+constexpr std::array<std::string_view, 4> kBalanceItems = {"balance", "savings", "spent", "limit"};
+constexpr uint8_t kSpentIndex = 2;
+constexpr uint8_t kLimitIndex = 3;
 constexpr std::string_view kHistoryPrefix = "h/";
 constexpr std::string_view kHistoryEnd = "h0";
+constexpr std::string_view kRunningBalancePrefix = "r/";
 
 // "PREFIX~NUMBER", where PREFIX is the first one of the account's site.
 class PartitionName {
@@ -52,6 +56,8 @@ class AccountSpace {
     return first_ordinary_ + index * site_count_ + site;
   }
   bool is_ordinary(AccountId account) const { return account >= first_ordinary_; }
+  // Returns the `index` for which get_ordinary returns `account`.
+  uint32_t get_ordinary_index(AccountId account) const { return (account - first_ordinary_) / site_count_; }
 
   // Throws ConfigError if there is no such site.
   SiteId get_site_id(std::string_view name) const;
@@ -70,6 +76,9 @@ class AccountSpace {
   AccountId first_ordinary_;
   uint32_t ordinary_count_;
 };
+
+// Returns what a load stores in each of the kBalanceItems that the accounts of `workload` have.
+std::vector<int64_t> get_initial_balances(const Workload& workload);
 
 // Returns `size` incompressible bytes, at most the largest value. `variant` selects among many such strings.
 std::string_view get_filler(size_t size, uint64_t variant);

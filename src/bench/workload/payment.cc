@@ -1,5 +1,7 @@
 #include "bench/workload/payment.h"
 
+#include <fmt/format.h>
+
 #include <cstring>
 
 #include "bench/workload/random.h"
@@ -39,10 +41,49 @@ bool is_entry_of_run(std::string_view entry, uint64_t run_id) {
   return entry.size() >= sizeof(run_id) && std::memcmp(entry.data(), &run_id, sizeof(run_id)) == 0;
 }
 
+std::string make_hold_prefix(uint64_t run_id) { return fmt::format("hold/{:016x}/", run_id); }
+
+std::string make_hold_item(uint64_t run_id, const Hold& hold) {
+  return make_hold_prefix(run_id).append(hold.request_id.data(), hold.request_id.size());
+}
+
+bool has_running_balance(const Workload& workload, const AccountSpace& accounts, const Payment& payment,
+                         AccountId account) {
+  return workload.has_running_balances && accounts.is_ordinary(account) &&
+         std::ranges::any_of(payment.legs,
+                             [&](const Leg& leg) { return leg.account == account && leg.amount != 0; });
+}
+
 void PaymentEncoder::put_history_entry(const Payment& payment, const Leg& leg, std::string_view partition,
                                        auto& transaction) const {
   const HistoryEntry entry = make_history_entry(run_id_, payment, leg);
   transaction.put_stamped(partition, kHistoryPrefix, {entry.data(), entry.size()});
+}
+
+void PaymentEncoder::add_leg(const Payment& payment, const Leg& leg, client::Transaction& transaction) const {
+  const PartitionName partition = accounts_.get_partition(leg.account);
+  const std::string_view item = kBalanceItems[leg.balance_index];
+  if (leg.amount < 0) {
+    transaction.add(partition, item, leg.amount, client::AddOptions{.min = 0});
+    if (workload_.debit_limit > 0) {
+      const client::ReadHandle limit = transaction.read(partition, kBalanceItems[kLimitIndex]);
+      transaction.add(partition, kBalanceItems[kSpentIndex], -leg.amount,
+                      client::ComputedAddOptions{.max = limit});
+    }
+    if (payment.capture != nullptr)
+      transaction.put_integer(partition, make_hold_item(run_id_, *payment.capture->hold), -leg.amount);
+  } else if (leg.amount == 0) {
+    const std::string hold_item = make_hold_item(run_id_, *payment.hold);
+    transaction.get(partition, hold_item).check_exists(partition, hold_item).remove(partition, hold_item);
+  } else if (payment.hold != nullptr && &leg == &payment.legs[1]) {
+    // The payee gets the stored amount, less the fee. The request does not contain that amount.
+    const int64_t fee = payment.hold->amount - leg.amount;
+    transaction.add(partition, item, client::ReadHandle(0) - fee,
+                    client::ComputedAddOptions{.must_exist = true});
+  } else {
+    transaction.add(partition, item, leg.amount, client::AddOptions{.must_exist = true});
+  }
+  if (leg.has_history_entry) put_history_entry(payment, leg, partition, transaction);
 }
 
 void PaymentEncoder::build_transaction(const Payment& payment, client::Transaction& transaction) const {
@@ -56,11 +97,12 @@ void PaymentEncoder::build_transaction(const Payment& payment, client::Transacti
         accounts_.get_partition(payment.account),
         {.start = kHistoryPrefix, .end = kHistoryEnd, .limit = kStatementEntryCount, .is_reverse = true});
   }
+  for (const Leg& leg : payment.legs) add_leg(payment, leg, transaction);
   for (const Leg& leg : payment.legs) {
+    if (!leg.has_history_entry || !has_running_balance(workload_, accounts_, payment, leg.account)) continue;
     const PartitionName partition = accounts_.get_partition(leg.account);
-    transaction.add(partition, kBalanceItems[leg.balance_index], leg.amount,
-                    leg.amount < 0 ? client::AddOptions{.min = 0} : client::AddOptions{.must_exist = true});
-    if (leg.has_history_entry) put_history_entry(payment, leg, partition, transaction);
+    const client::ReadHandle balance = transaction.read(partition, kBalanceItems[0]);
+    transaction.put_stamped_integer(partition, kRunningBalancePrefix, balance);
   }
   if (payment.reads_payee_balance) {
     transaction.get(accounts_.get_partition(payment.legs[1].account), kBalanceItems[0]);

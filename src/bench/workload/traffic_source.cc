@@ -134,6 +134,7 @@ AccountId TrafficSource::draw_payee(const TrafficClass& traffic, SiteId site) {
 
 int64_t TrafficSource::draw_amount(bool is_debit) {
   if (is_debit && draw_event(random_, workload_.unfunded_share)) return kUnfundedAmount;
+  if (is_debit && draw_event(random_, workload_.over_limit_share)) return workload_.debit_limit + 1;
   return 1 + static_cast<int64_t>(draw_below(random_, workload_.max_amount));
 }
 
@@ -191,15 +192,43 @@ void TrafficSource::draw_payment(Duration unix_time, Payment& payment) {
   payment.account = draw_first_account(traffic);
   payment.shards.push_back(accounts_.find_shard(payment.account));
   if (traffic.account_count > 1) draw_other_read_accounts(traffic, payment);
-  if (traffic.kind != PaymentKind::kRead && traffic.kind != PaymentKind::kStatement)
-    draw_write(traffic, unix_time, payment);
-  payment.touches_covered_account = !covered_accounts_.empty() && touches_covered_account(payment);
+  if (!traffic.is_read()) draw_write(traffic, unix_time, payment);
+  if (payment.has_debit() && draw_event(random_, workload_.hold_share)) split_hold(unix_time, payment);
+  classify_accounts(payment);
 }
 
-bool TrafficSource::touches_covered_account(const Payment& payment) const {
-  return covered_accounts_.contains(payment.account) ||
-         std::ranges::any_of(payment.legs,
-                             [&](const Leg& leg) { return covered_accounts_.contains(leg.account); });
+void TrafficSource::split_hold(Duration unix_time, Payment& payment) {
+  const auto capture = std::make_shared<Payment>(payment);
+  capture->kind = PaymentKind::kCapture;
+  capture->class_index = workload_.classes.size() - 1;
+  capture->hold = std::make_shared<Hold>(Hold{payment.account, payment.request_id, -payment.legs[0].amount});
+  capture->legs[0].amount = 0;
+  draw_request_id(unix_time + workload_.capture_delay, *capture);
+  classify_accounts(*capture);
+  payment.capture = capture;
+  payment.legs.resize(1);
+  payment.shards.resize(1);
+  payment.reads_payee_balance = false;
+}
+
+bool TrafficSource::is_hot_account(AccountId account) const {
+  if (!accounts_.is_ordinary(account)) return false;
+  const SiteId site = accounts_.get_site(account);
+  const uint64_t count = accounts_.get_ordinary_count(site);
+  const uint64_t site_rank = (accounts_.get_ordinary_index(account) + count - rank_offset_ % count) % count;
+  return site_rank * accounts_.get_site_count() + site < workload_.hot_account_count;
+}
+
+void TrafficSource::classify_accounts(Payment& payment) const {
+  const auto touches_any = [&](const auto& is_member) {
+    return is_member(payment.account) || std::ranges::any_of(payment.legs, is_member, &Leg::account) ||
+           std::ranges::any_of(payment.other_read_accounts, is_member);
+  };
+  payment.touches_covered_account = !covered_accounts_.empty() && touches_any([&](AccountId account) {
+    return covered_accounts_.contains(account);
+  });
+  payment.touches_hot_account = workload_.hot_account_count > 0 &&
+                                touches_any([&](AccountId account) { return is_hot_account(account); });
 }
 
 void TrafficSource::draw_write(const TrafficClass& traffic, Duration unix_time, Payment& payment) {

@@ -55,7 +55,11 @@ class TrafficSource {
   int64_t draw_amount(bool is_debit);
   void draw_transfer(const TrafficClass& traffic, Payment& payment);
   void draw_write(const TrafficClass& traffic, Duration unix_time, Payment& payment);
-  bool touches_covered_account(const Payment& payment) const;
+  // Makes `payment` a hold, and moves its credits to a capture.
+  void split_hold(Duration unix_time, Payment& payment);
+  bool is_hot_account(AccountId account) const;
+  // Sets the fields of `payment` by which the report groups it.
+  void classify_accounts(Payment& payment) const;
   void draw_request_id(Duration unix_time, Payment& payment);
 
   const Workload& workload_;

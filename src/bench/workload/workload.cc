@@ -22,14 +22,24 @@ const std::map<std::string, PaymentKind> kKindNames = {
     {"statement", PaymentKind::kStatement},
     {"interactive", PaymentKind::kInteractive},
 };
+constexpr char kCaptureClassName[] = "capture";
+constexpr char kIntegerRequirement[] =
+    "requires integer balances, so accounts.max_value_bytes must be absent";
 constexpr uint32_t kMaxGroupAccountCount = 10'000;
 // The other bytes of a history entry identify the run.
 constexpr size_t kMaxHistoryRandomBytes = kHistoryEntryBytes - sizeof(uint64_t);
 
+void reject_keys(const TableReader& table, const TableReader::Names& keys, std::string_view cause) {
+  for (const std::string& key : keys) {
+    if (table.has_key(key)) table.report_error(key, cause);
+  }
+}
+
 void read_accounts(const TableReader& root, Workload& workload) {
   const TableReader table = root.get_table(
       "accounts", {"count", "zipf", "hot_spot_period", "history_random_bytes", "merchant_count",
-                   "initial_balance", "max_amount", "unfunded_share", "min_value_bytes", "max_value_bytes"});
+                   "initial_balance", "max_amount", "unfunded_share", "min_value_bytes", "max_value_bytes",
+                   "hot_count", "debit_limit", "over_limit_share", "running_balances"});
   if (table.has_key("count"))
     workload.default_account_count = table.get_integer("count", 1, kMaxAccountCount);
   workload.history_random_bytes = table.get_integer("history_random_bytes", 0, kMaxHistoryRandomBytes, 0);
@@ -40,7 +50,14 @@ void read_accounts(const TableReader& root, Workload& workload) {
   workload.initial_balance = table.get_integer("initial_balance", 0, kMaxInitialBalance, 1'000'000'000);
   workload.max_amount = table.get_integer("max_amount", 1, 1'000'000, 1000);
   workload.unfunded_share = table.get_number("unfunded_share", 0, 1, 0);
+  workload.hot_account_count = table.get_integer("hot_count", 1, kMaxAccountCount, 0);
+  workload.debit_limit = table.get_integer("debit_limit", 1, kMaxInitialBalance, 0);
+  if (workload.debit_limit == 0) reject_keys(table, {"over_limit_share"}, "requires accounts.debit_limit");
+  workload.over_limit_share = table.get_number("over_limit_share", 0, 1, 0);
+  workload.has_running_balances = table.get_boolean("running_balances", false);
   if (!table.has_key("min_value_bytes") && !table.has_key("max_value_bytes")) return;
+  reject_keys(table, {"debit_limit", "running_balances"}, kIntegerRequirement);
+  reject_keys(root, {"hold_share"}, kIntegerRequirement);
   workload.min_value_bytes = table.get_byte_count("min_value_bytes", sizeof(int64_t), kMaxValueBytes);
   workload.max_value_bytes =
       table.get_byte_count("max_value_bytes", workload.min_value_bytes, kMaxValueBytes);
@@ -68,12 +85,6 @@ GroupIndex read_group_index(const TableReader& table, std::string_view key, cons
     table.report_error(key, "\"merchant\" requires a positive accounts.merchant_count");
   }
   return group;
-}
-
-void reject_keys(const TableReader& table, const TableReader::Names& keys, std::string_view cause) {
-  for (const std::string& key : keys) {
-    if (table.has_key(key)) table.report_error(key, cause);
-  }
 }
 
 void read_payee(const TableReader& table, const Workload& workload, TrafficClass& traffic) {
@@ -112,8 +123,7 @@ TrafficClass read_class(const TableReader& table, const Workload& workload) {
   traffic.kind = table.get_choice("kind", kKindNames);
   traffic.name = table.get_string("name", table.get_string("kind"));
   const bool needs_byte_values = traffic.kind == PaymentKind::kInteractive;
-  const bool is_read = traffic.kind == PaymentKind::kRead || traffic.kind == PaymentKind::kStatement;
-  if (!is_read && needs_byte_values != workload.has_byte_values()) {
+  if (!traffic.is_read() && needs_byte_values != workload.has_byte_values()) {
     table.report_error(
         "kind", needs_byte_values ? "\"interactive\" requires accounts.min_value_bytes and max_value_bytes"
                                   : "this kind adds to integers, so accounts.max_value_bytes must be absent");
@@ -141,6 +151,7 @@ TrafficClass read_class(const TableReader& table, const Workload& workload) {
 
 void read_classes(const TableReader& root, Workload& workload) {
   std::set<std::string> names;
+  if (workload.hold_share > 0) names.insert(kCaptureClassName);
   double share_sum = 0;
   for (const TableReader& table :
        root.get_tables("classes", {"name", "kind", "share", "rate", "rate_per_account", "account",
@@ -155,18 +166,35 @@ void read_classes(const TableReader& root, Workload& workload) {
   if (std::abs(share_sum - 1) > 1e-3) {
     root.report_error("classes", fmt::format("the shares must add up to 1, but add up to {:g}", share_sum));
   }
+  if (workload.hold_share > 0) workload.classes.push_back({kCaptureClassName, PaymentKind::kCapture});
+}
+
+void read_request_options(const TableReader& root, Workload& workload) {
+  using std::chrono::milliseconds;
+  workload.resend_share = root.get_number("resend_share", 0, 1, 0);
+  workload.hold_share = root.get_number("hold_share", 0, 1, 0);
+  if (workload.hold_share == 0) reject_keys(root, {"capture_delay"}, "requires a positive hold_share");
+  workload.capture_delay =
+      root.get_duration("capture_delay", milliseconds(0), std::chrono::minutes(1), std::chrono::seconds(1));
+  if (root.get_choice<bool>("reads", {{"strict", false}, {"local", true}}, false)) {
+    workload.max_staleness = std::chrono::floor<milliseconds>(root.get_duration(
+        "max_staleness", milliseconds(1), std::chrono::minutes(1), std::chrono::seconds(2)));
+  } else {
+    reject_keys(root, {"max_staleness"}, "requires reads = \"local\"");
+  }
 }
 
 }  // namespace
 
 Workload parse_workload(const std::string& source, const std::string& name) {
   const toml::table document = parse_toml_text(source, name);
-  const TableReader root(document, {"description", "request_ids", "resend_share", "rate", "reference_rate",
-                                    "accounts", "groups", "classes"});
+  const TableReader root(
+      document, {"description", "request_ids", "resend_share", "rate", "reference_rate", "hold_share",
+                 "capture_delay", "reads", "max_staleness", "accounts", "groups", "classes"});
   Workload workload{.name = name, .source = source, .description = root.get_string("description", "")};
   workload.has_random_request_ids =
       root.get_choice<bool>("request_ids", {{"uuidv7", false}, {"random", true}}, false);
-  workload.resend_share = root.get_number("resend_share", 0, 1, 0);
+  read_request_options(root, workload);
   workload.reference_rate = root.get_number("reference_rate", 1, 1e9, 1);
   if (root.has_key("rate")) workload.default_rate = root.get_integer("rate", 1, kMaxRate);
   read_accounts(root, workload);

@@ -12,7 +12,16 @@
 
 namespace tideline::bench {
 
-enum class PaymentKind : uint8_t { kTransfer, kDeposit, kWithdrawal, kMove, kRead, kStatement, kInteractive };
+enum class PaymentKind : uint8_t {
+  kTransfer,
+  kDeposit,
+  kWithdrawal,
+  kMove,
+  kRead,
+  kStatement,
+  kInteractive,
+  kCapture
+};
 
 constexpr uint32_t kMaxAccountCount = 2'000'000'000;
 constexpr uint32_t kMaxRate = 100'000'000;
@@ -58,6 +67,7 @@ struct TrafficClass {
   double fee_share = 0;
   bool reads_payee_balance = false;
 
+  bool is_read() const { return kind == PaymentKind::kRead || kind == PaymentKind::kStatement; }
   bool has_payee() const { return kind == PaymentKind::kTransfer || kind == PaymentKind::kInteractive; }
 };
 
@@ -75,15 +85,29 @@ struct Workload {
   std::optional<uint32_t> default_account_count;
   // How many bytes at the end of each history entry are random.
   uint8_t history_random_bytes = 0;
+  // If set, all reads and statements are local snapshot reads with this bound.
+  std::optional<std::chrono::milliseconds> max_staleness;
+  // The share of debits that only hold their amount. The last class is then that of their captures, each of
+  // which arrives capture_delay after its hold has committed.
+  double hold_share = 0;
+  Duration capture_delay{0};
 
   double zipf_exponent = 0;
   // The popularity ranks move to other accounts at this interval. Zero means never.
   Duration hot_spot_period{0};
+  // The report separates the transactions that touch one of this many most popular accounts.
+  uint32_t hot_account_count = 0;
   uint32_t merchant_count = 0;
   int64_t initial_balance = 0;
   int64_t max_amount = 0;
   // The share of debits that ask for more than any account holds.
   double unfunded_share = 0;
+  // If positive, each account stores this limit on the total of its debits.
+  int64_t debit_limit = 0;
+  // The share of funded debits that ask for more than debit_limit.
+  double over_limit_share = 0;
+  // A write also stores the resulting balance of each ordinary account in a stamped row.
+  bool has_running_balances = false;
   // If positive, a balance is stored at the start of a byte value whose size is in this range.
   uint32_t min_value_bytes = 0;
   uint32_t max_value_bytes = 0;
@@ -92,6 +116,7 @@ struct Workload {
   std::vector<TrafficClass> classes;
 
   bool has_byte_values() const { return max_value_bytes > 0; }
+  bool has_snapshot_reads() const { return max_staleness.has_value(); }
   bool has_multi_account_reads() const {
     return std::ranges::any_of(classes,
                                [](const TrafficClass& traffic) { return traffic.account_count > 1; });
