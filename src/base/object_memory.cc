@@ -3,6 +3,8 @@
 #include <new>
 #include <utility>
 
+#include "base/check.h"
+
 namespace tideline {
 namespace {
 
@@ -38,6 +40,17 @@ void ChunkArena::free_chunk(Chunk* chunk) {
   }
   chunk->next_free = std::exchange(free_chunks_, chunk);
   ++free_chunk_count_;
+}
+
+ArenaSet& ArenaScope::get_thread_arenas() {
+  static thread_local ArenaSet arenas;
+  return arenas;
+}
+
+size_t allocate_arena_index() {
+  static size_t arena_count = 0;
+  TIDELINE_CHECK(arena_count < std::tuple_size_v<ArenaSet>);
+  return arena_count++;
 }
 
 }  // namespace tideline

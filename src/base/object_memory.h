@@ -1,11 +1,13 @@
-// Arenas for the objects of transactions. Each object is created and deleted by one thread. Under
+// Arenas for the objects of transactions. Each object is created and deleted with one ArenaSet. Under
 // AddressSanitizer they use the ordinary heap, so that misuse is detected.
 #pragma once
 
 #include <absl/base/config.h>
 
+#include <array>
 #include <cstddef>
 #include <cstdint>
+#include <utility>
 #include <vector>
 
 #include "base/byte_buffer.h"
@@ -65,13 +67,40 @@ constexpr size_t kMaxArenaObjectBytes = 0;
 constexpr size_t kMaxArenaObjectBytes = ChunkArena::kChunkBytes / 8;
 #endif
 
+// One arena for each group of objects.
+using ArenaSet = std::array<ChunkArena, 16>;
+
+// Makes the calling thread use `arenas` instead of its own set. The objects of an owner that has its own set
+// can move between threads with it.
+class ArenaScope {
+ public:
+  explicit ArenaScope(ArenaSet& arenas) : previous_arenas_(std::exchange(current_arenas, &arenas)) {}
+  ArenaScope(const ArenaScope&) = delete;
+  ArenaScope& operator=(const ArenaScope&) = delete;
+  ~ArenaScope() { current_arenas = previous_arenas_; }
+
+  static ArenaSet& get_current_arenas() {
+    return current_arenas != nullptr ? *current_arenas : get_thread_arenas();
+  }
+
+ private:
+  static ArenaSet& get_thread_arenas();
+
+  static inline thread_local ArenaSet* current_arenas = nullptr;
+  ArenaSet* previous_arenas_;
+};
+
+size_t allocate_arena_index();
+// Set before main starts, so no static initializer may use an arena.
+template <typename Group>
+inline const size_t kArenaIndex = allocate_arena_index();
+
 template <typename Group>
 ChunkArena& get_arena() {
-  static thread_local ChunkArena arena;
-  return arena;
+  return ArenaScope::get_current_arenas()[kArenaIndex<Group>];
 }
 
-// Allocates from the calling thread's arena for `Group`. Objects that are created together then share pages
+// Allocates from the current arena for `Group`. Objects that are created together then share pages
 // and cache lines. That matters most for those that are touched again, in the same order, a round trip later,
 // when the processor has forgotten both.
 template <typename T, typename Group>

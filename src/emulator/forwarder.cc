@@ -12,7 +12,7 @@ namespace {
 
 // Under load, the loop runs once in this period instead of waking for each arrival and delivery. The kernel's
 // arrival timestamps keep that out of the delay, so only a delivery can be late, by half a period on average.
-constexpr Duration kBatchPeriod{500};
+constexpr Duration kBatchPeriod{200};
 // The longest that arrivals wait in a socket while the loop sleeps until a delivery.
 constexpr Duration kMaxUnpolledDuration{1500};
 // Bounds the effect of a step of the system clock on arrival timestamps.
@@ -76,7 +76,9 @@ void Forwarder::run_loop(const std::stop_token& stop) {
     lock.unlock();
     if (!needs_polling) {
       std::this_thread::sleep_until(std::max(next_delivery_time, period_end_time));
-    } else if (!poller_.sleep_if_busy(has_arrivals)) {
+    } else if (has_arrivals && poller_.is_busy()) {
+      std::this_thread::sleep_until(period_end_time);
+    } else {
       poller_.wait_until(next_delivery_time);
     }
   }

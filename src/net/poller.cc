@@ -3,7 +3,6 @@
 #include <sys/eventfd.h>
 
 #include <algorithm>
-#include <thread>
 
 #include "base/check.h"
 
@@ -17,20 +16,12 @@ Poller::Poller(Duration batch_period)
 
 void Poller::add_descriptor(int descriptor) { entries_.push_back({.fd = descriptor, .events = POLLIN}); }
 
-bool Poller::sleep_if_busy(bool had_events) {
-  if (!is_busy_ || !had_events) return false;
-  std::this_thread::sleep_until(last_return_time_ + batch_period_);
-  last_return_time_ = read_monotonic_clock();
-  return true;
-}
-
 void Poller::wait_until(Time deadline) {
   const Time now = read_monotonic_clock();
   const int64_t timeout_us = (std::max(deadline, now) - now).count();
   const timespec timeout{.tv_sec = timeout_us / 1'000'000, .tv_nsec = timeout_us % 1'000'000 * 1000};
   ppoll(entries_.data(), entries_.size(), deadline == Time::max() ? nullptr : &timeout, nullptr);
-  last_return_time_ = read_monotonic_clock();
-  is_busy_ = last_return_time_ - now < batch_period_;
+  is_busy_ = read_monotonic_clock() - now < batch_period_;
   eventfd_t wake_count = 0;
   if (entries_[0].revents != 0) eventfd_read(event_.get_descriptor(), &wake_count);
 }

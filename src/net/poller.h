@@ -17,10 +17,9 @@ class Poller {
   explicit Poller(Duration batch_period = Duration::zero());
 
   void add_descriptor(int descriptor);
-  // Called after each iteration, in which the thread may have handled events. If the thread is busy, this
-  // sleeps for the rest of the period and returns true; the thread then reads its descriptors without
-  // wait_until.
-  bool sleep_if_busy(bool had_events);
+  // True if the last wait_until was shorter than `batch_period`. While it finds events, the thread should
+  // then sleep on a timer, and read its descriptors without wait_until.
+  bool is_busy() const { return is_busy_; }
   // Returns at `deadline`, when a descriptor is readable, or after a call of wake_thread.
   void wait_until(Time deadline);
   // Thread-safe.
@@ -30,7 +29,6 @@ class Poller {
   FileDescriptor event_;
   std::vector<pollfd> entries_;
   Duration batch_period_;
-  Time last_return_time_;
   bool is_busy_ = false;
 };
 

@@ -18,7 +18,6 @@ namespace tideline::net {
 namespace {
 
 constexpr size_t kMinReceiveBufferBytes = 4 << 20;
-constexpr Duration kBatchPeriod{500};
 constexpr Duration kSynchronizationInterval = std::chrono::milliseconds(2);
 constexpr auto kResolutionInterval = std::chrono::seconds(2);
 
@@ -105,6 +104,12 @@ class UdpTransport final : public Transport {
     if (thread_state_.exchange(ThreadState::kSignaled) == ThreadState::kWaiting) poller_.wake_thread();
   }
 
+  void flush_frames() override {
+    const std::unique_lock lock(socket_mutex_, std::try_to_lock);
+    // The next poll is soon, so the thread need not learn of the deadline.
+    if (lock.owns_lock()) send_frames();
+  }
+
   std::vector<PeerStatistics> get_statistics() const override {
     const std::lock_guard lock(mutex_);
     return statistics_;
@@ -116,22 +121,33 @@ class UdpTransport final : public Transport {
   PeerLink* find_link(NodeId peer) const { return peer < links_.size() ? links_[peer].get() : nullptr; }
 
   void run_socket_loop() {
+    std::unique_lock lock(socket_mutex_);
     for (Time synchronization_time;;) {
+      const Time start = read_monotonic_clock();
       bool had_events = receive_datagrams();
       had_events |= thread_state_.exchange(ThreadState::kRunning) == ThreadState::kSignaled;
-      const Time collection_time = collect_frames_(collected_frames_);
+      const Time deadline = send_frames();
       const Time now = read_monotonic_clock();
-      const Time deadline = std::min(collection_time, write_datagrams(now));
-      const bool has_slept = poller_.sleep_if_busy(had_events || deadline < now + kBatchPeriod);
-      if (!has_slept || now >= synchronization_time) {
+      const bool is_busy = poller_.is_busy() && (had_events || deadline < now + kTransportBatchPeriod);
+      if (!is_busy || now >= synchronization_time) {
         if (!synchronize_state()) return;
         synchronization_time = now + kSynchronizationInterval;
       }
-      if (has_slept) continue;
       ThreadState expected = ThreadState::kRunning;
-      if (thread_state_.compare_exchange_strong(expected, ThreadState::kWaiting))
+      if (is_busy) {
+        lock.unlock();
+        std::this_thread::sleep_until(options_.get_next_poll_time(start));
+        lock.lock();
+      } else if (thread_state_.compare_exchange_strong(expected, ThreadState::kWaiting)) {
         poller_.wait_until(deadline);
+      }
     }
+  }
+
+  // Returns when there is next something to send.
+  Time send_frames() {
+    const Time collection_time = collect_frames_(collected_frames_);
+    return std::min(collection_time, write_datagrams(read_monotonic_clock()));
   }
 
   // Publishes the statistics and adopts the resolver's addresses. Returns false if the transport is stopping.
@@ -214,10 +230,12 @@ class UdpTransport final : public Transport {
   const FrameHandler handle_frames_;
   const FrameSource collect_frames_;
   KeyExchangeFactory make_key_exchange_;
-  Poller poller_{kBatchPeriod};
+  Poller poller_{kTransportBatchPeriod};
   std::atomic<ThreadState> thread_state_ = ThreadState::kRunning;
 
-  // State of the socket thread. links_ is indexed by NodeId, and null for this node.
+  // Guards the members up to the next blank line. The socket thread releases it only while it sleeps until a
+  // poll. links_ is indexed by NodeId, and null for this node.
+  std::mutex socket_mutex_;
   UdpSocket socket_;
   TrainWriter writer_{socket_,
                       [this](const SocketAddress& address, int error) { record_send_error(address, error); }};

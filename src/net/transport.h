@@ -28,6 +28,9 @@ struct TransportNode {
   std::string address;
 };
 
+// The transport's thread counts as busy while its events are less than this far apart.
+constexpr Duration kTransportBatchPeriod{500};
+
 struct TransportOptions {
   NodeId node = 0;
   // Every node of the cluster, this one included, indexed by NodeId.
@@ -47,6 +50,8 @@ struct TransportOptions {
   Duration peer_timeout = std::chrono::seconds(3);
   // Sends parity on links that lose datagrams. Without it, each loss stalls a lane for a round trip.
   bool use_error_correction = true;
+  // Returns when the transport's thread next reads its socket and sends, while it is busy.
+  std::function<Time(Time now)> get_next_poll_time = [](Time now) { return now + kTransportBatchPeriod; };
 };
 
 // The receiver gets the concatenation of `header` and the body. Either may be empty.
@@ -97,15 +102,16 @@ struct PeerStatistics {
   size_t datagram_bytes = 0;
 };
 
-// All methods are thread-safe, and may be called from the transport's thread. The destructor stops the
-// transport's thread, so neither function of create_transport is called after it returns.
+// All methods are thread-safe, and all but flush_frames may be called from the callbacks. The destructor
+// stops the transport's thread, so neither function of create_transport is called after it returns.
 class Transport {
  public:
   // Runs on the transport's only thread and must not block. It may move from the frames.
   using FrameHandler = std::function<void(std::vector<IncomingFrame>& frames)>;
 
-  // Runs on the transport's thread before it sends, and must not block. It puts frames for other nodes into
-  // the empty `frames`, and returns the time of its next call, unless wake_thread is called first.
+  // Runs before the transport sends, on its thread or in flush_frames, but never together with another call
+  // of either function. It must not block. It puts frames for other nodes into the empty `frames`, and
+  // returns the time of its next call, unless wake_thread is called first.
   using FrameSource = std::function<Time(std::vector<OutgoingFrame>& frames)>;
 
   // Binds the socket and starts the thread. Both functions may be called before this returns.
@@ -116,6 +122,9 @@ class Transport {
 
   // Causes a call of the FrameSource. It makes a system call only if the thread is idle.
   virtual void wake_thread() = 0;
+  // If the busy thread is sleeping until its next poll, calls the FrameSource and sends the frames on the
+  // calling thread. It never waits for the transport's thread, and does not replace wake_thread.
+  virtual void flush_frames() = 0;
   // Indexed by NodeId.
   virtual std::vector<PeerStatistics> get_statistics() const = 0;
 };

@@ -23,13 +23,11 @@ struct InFlightLimit {
 };
 
 struct ServerLimits {
-  // A busy thread starts an iteration this often, instead of being woken for each input. A transaction passes
-  // through the workers many times but through the front end only twice, so a loaded front end doubles its
-  // period.
-  Duration iteration_period = std::chrono::microseconds(500);
-  Duration frontend_period = std::chrono::microseconds(500);
-  // See FrameScheduler. At five sites, a busy node sends to a peer at another site every 0.5 ms among 5
-  // nodes, and every 7.5 ms among 40.
+  // A busy thread starts an iteration at most this often, instead of being woken for each input. See
+  // TickClock.
+  Duration min_tick_period = std::chrono::microseconds(600);
+  // See FrameScheduler. At five sites, a busy node sends to a peer at another site at every tick among 5
+  // nodes, and every 7.25 ms among 40.
   Duration frame_spacing = std::chrono::microseconds(250);
   // A planned stop waits this long for handovers and answers.
   Duration drain_timeout = std::chrono::seconds(8);

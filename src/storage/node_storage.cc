@@ -56,6 +56,9 @@ class DiskNodeStorage final : public NodeStorage {
   const std::vector<SiteId>& get_waived_sites() const override { return waived_sites_; }
   Log& get_log(uint16_t worker_index) override { return worker_logs_.at(worker_index); }
   LogSequence get_synced_sequence() const override { return log_->get_synced_sequence(); }
+  void request_log_sync(std::chrono::steady_clock::time_point next_deadline) override {
+    log_->request_sync(next_deadline);
+  }
 
   std::vector<StoredReplica> take_replicas(uint16_t worker_index) override {
     std::vector<StoredReplica> replicas;

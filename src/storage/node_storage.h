@@ -105,6 +105,8 @@ class NodeStorage {
   // Starts to replace the node record atomically and durably, then calls `on_saved` from a storage thread.
   virtual void save_record(std::string record, std::function<void()> on_saved) = 0;
   virtual LogSequence get_synced_sequence() const = 0;
+  // See NodeLog::request_sync.
+  virtual void request_log_sync(std::chrono::steady_clock::time_point next_deadline) = 0;
   // Makes a checkpoint due in every store that has buffered rows. Returns the memory of all write buffers.
   virtual size_t request_checkpoints() = 0;
   // Returns the disk space that the log, checkpoints and compactions may take without any new rows.

@@ -27,6 +27,7 @@ class QueuedTransport {
     frames.clear();
     transport_->wake_thread();
   }
+  void flush_frames() { transport_->flush_frames(); }
   std::vector<PeerStatistics> get_statistics() const { return transport_->get_statistics(); }
 
  private:

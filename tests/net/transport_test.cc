@@ -106,6 +106,32 @@ TEST_F(TransportTest, DeliversFramesOfAllSizesInEachLane) {
   EXPECT_GT(transports_[0]->get_statistics()[1].received_bytes, 60'000'000);
 }
 
+TEST_F(TransportTest, FlushSendsFramesWhileTheBusyThreadSleeps) {
+  configure_nodes(2);
+  start_node(1);
+  // Once armed, node 0's thread stays between two polls until the test releases it.
+  std::atomic<bool> is_armed = false;
+  std::atomic<bool> is_sleeping = false;
+  options_.get_next_poll_time = [&](Time now) {
+    while (is_armed) {
+      is_sleeping = true;
+      std::this_thread::sleep_for(1ms);
+    }
+    return now;
+  };
+  start_node(0);
+  exchange_frames(Lane::kControl, {10});
+  is_armed = true;
+  std::vector<OutgoingFrame> frames;
+  while (!is_sleeping) transports_[0]->send_frames(frames);
+  frames.push_back({.receiver = 1, .body = "flushed"});
+  transports_[0]->send_frames(frames);
+  transports_[0]->flush_frames();
+  expect_frames(0, 1, Lane::kControl, {"flushed"});
+  is_armed = false;
+  transports_[0].reset();
+}
+
 TEST_F(TransportTest, DeliversLargestDatagrams) {
   options_.max_datagram_bytes = kMaxTrainBytes;
   configure_nodes(2);

@@ -6,6 +6,7 @@
 
 #include "server/test_client.h"
 #include "storage/io/thread_pool.h"
+#include "support/wait_until.h"
 
 namespace tideline {
 namespace {
@@ -28,13 +29,12 @@ std::vector<int> get_cores_of_thread(const std::string& thread_name) {
   return {};
 }
 
-TEST(AffinityTest, TwoWorkersDivideTheCoresOfTheirNode) {
+// WorkerPoolTest covers the cores of busy workers.
+TEST(AffinityTest, IdleNodeBindsNoRunningThread) {
   const std::vector<int> cores = get_allowed_cores();
-  if (cores.size() < 2) GTEST_SKIP() << "the test needs 2 cores";
   TestCluster cluster;
   cluster.start_all_nodes();
-  EXPECT_EQ(get_cores_of_thread("worker-0"), select_core_subset(cores, 0, 2));
-  EXPECT_EQ(get_cores_of_thread("worker-1"), select_core_subset(cores, 1, 2));
+  EXPECT_TRUE(wait_until([&] { return get_cores_of_thread("worker-0") == cores; }));
   EXPECT_EQ(get_cores_of_thread("frontend-0"), cores);
 }
 

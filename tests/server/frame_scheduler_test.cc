@@ -55,8 +55,8 @@ TEST_F(FrameSchedulerTest, SharesOneFrameRateAmongLocalPeersAndAnotherAmongRemot
   for (Time now = kStartTime; now < kStartTime + 1s; now += 500us) {
     send_packets(now, {{.receiver = kLocalPeer, .body = "p"}, {.receiver = kRemotePeer, .body = "p"}});
   }
-  EXPECT_NEAR(std::ranges::count(frames_, kLocalPeer, &OutgoingFrame::receiver), 1s / 1250us, 10);
-  EXPECT_NEAR(std::ranges::count(frames_, kRemotePeer, &OutgoingFrame::receiver), 1s / 7500us, 10);
+  EXPECT_NEAR(std::ranges::count(frames_, kLocalPeer, &OutgoingFrame::receiver), 1s / 1000us, 10);
+  EXPECT_NEAR(std::ranges::count(frames_, kRemotePeer, &OutgoingFrame::receiver), 1s / 7250us, 10);
   send_packets(kStartTime + 1s + FrameScheduler::kMaxFrameInterval, {});
   size_t byte_count = 0;
   for (const OutgoingFrame& frame : frames_) byte_count += frame.body.size();
@@ -65,7 +65,7 @@ TEST_F(FrameSchedulerTest, SharesOneFrameRateAmongLocalPeersAndAnotherAmongRemot
 
 TEST_F(FrameSchedulerTest, SendsAHeldPacketAtItsDueTime) {
   const Time due_time = exhaust_burst();
-  ASSERT_EQ(due_time, kStartTime + 7500us);
+  ASSERT_EQ(due_time, kStartTime + 7250us);
   EXPECT_EQ(send_packets(due_time - 1us, {}), due_time);
   EXPECT_TRUE(frames_.empty());
   EXPECT_EQ(send_packets(due_time, {}), Time::max());

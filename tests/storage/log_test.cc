@@ -68,6 +68,38 @@ class LogTest : public ::testing::Test {
   std::array<EpochIndex, TestNode::kShardCount> applied_indexes_{};
 };
 
+TEST_F(LogTest, HeldBatchesShareTheNextRequestedSync) {
+  const auto far_deadline = std::chrono::steady_clock::now() + std::chrono::hours(1);
+  node_.append_epoch(0, 1, 1, "a");
+  const LogSequence first_sequence = node_.sync_log();
+  node_.storage->request_log_sync(far_deadline);
+  for (const EpochIndex index : {2, 3}) {
+    node_.append_epoch(0, index, 1, "held");
+    node_.get_log().submit_batch();
+    std::this_thread::sleep_for(std::chrono::milliseconds(20));
+  }
+  EXPECT_EQ(node_.get_log().get_synced_sequence(), first_sequence);
+  node_.storage->request_log_sync(far_deadline);
+  wait_until([&] { return node_.get_log().get_synced_sequence() > first_sequence; });
+  EXPECT_EQ(node_.get_log().get_synced_sequence(), first_sequence + 2);
+
+  // Closing the log writes a held batch.
+  node_.append_epoch(0, 4, 1, "last");
+  node_.get_log().submit_batch();
+  node_.reopen();
+  EXPECT_THAT(get_recovered_epochs(), ElementsAre("1/1/a", "2/1/held", "3/1/held", "4/1/last"));
+}
+
+TEST_F(LogTest, HeldBatchIsSyncedAtTheDeadlineWithoutARequest) {
+  node_.append_epoch(0, 1, 1, "a");
+  node_.sync_log();
+  const auto deadline = std::chrono::steady_clock::now() + std::chrono::milliseconds(50);
+  node_.storage->request_log_sync(deadline);
+  node_.append_epoch(0, 2, 1, "held");
+  node_.sync_log();
+  EXPECT_GE(std::chrono::steady_clock::now(), deadline);
+}
+
 TEST_F(LogTest, RecoversEpochsVotesAndTheSequence) {
   node_.append_epoch(0, 1, 1, "a");
   node_.append_epoch(1, 1, 4, "");

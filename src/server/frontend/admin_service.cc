@@ -65,7 +65,7 @@ grpc::Status AdminService::check_shard_request(const grpc::ServerContext& contex
   return check_serving(runtime_);
 }
 
-void AdminService::post_shard_task(ShardId shard, WorkerThread::Task task) {
+void AdminService::post_shard_task(ShardId shard, WorkerDriver::Task task) {
   runtime_.get_worker(runtime_.get_worker_index(shard)).post_task(std::move(task));
 }
 

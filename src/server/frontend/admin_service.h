@@ -22,7 +22,7 @@ class AdminService final : public v1::Admin::Service {
  private:
   // Fails unless the caller is an admin, `shard` exists and the node is serving.
   grpc::Status check_shard_request(const grpc::ServerContext& context, uint32_t shard) const;
-  void post_shard_task(ShardId shard, WorkerThread::Task task);
+  void post_shard_task(ShardId shard, WorkerDriver::Task task);
 
   NodeRuntime& runtime_;
   const NodeMonitor& monitor_;

@@ -43,11 +43,17 @@ FrontendThread::~FrontendThread() {
 }
 
 void FrontendThread::run_loop() {
-  IterationPacer pacer(environment_.limits.frontend_period);
+  TickClock& tick_clock = environment_.runtime.get_tick_clock();
+  IterationPacer pacer;
   while (!should_stop_ || !environment_.calls.empty() || is_alarm_pending_) {
     const bool has_backlog = !environment_.active_calls.empty();
-    const bool has_slept = !has_backlog && pacer.sleep_until_next_iteration();
-    if (!has_backlog && !has_slept) wait_for_input();
+    const Time now = read_monotonic_clock();
+    const bool is_paced = !has_backlog && now < pacer.get_next_start();
+    if (is_paced) {
+      std::this_thread::sleep_until(tick_clock.get_next_input_time(now));
+    } else if (!has_backlog) {
+      wait_for_input();
+    }
     const Time start = environment_.now = read_monotonic_clock();
     const bool has_events = poll_events();
     // Sends go first, so that the workers can start on them while this thread writes answers.
@@ -55,10 +61,7 @@ void FrontendThread::run_loop() {
     const bool has_answers = environment_.dispatcher.deliver_answers(environment_.now);
     flush_calls();
     environment_.dispatcher.submit_batches();
-    if (has_events || has_answers || !has_slept) pacer.record_iteration(start);
-    // A long iteration costs two tokens, because CPU is then scarcer than latency.
-    if (read_monotonic_clock() - start > environment_.limits.frontend_period / 4)
-      pacer.record_iteration(start);
+    if (has_events || has_answers || !is_paced) pacer.record_iteration(start, tick_clock.get_period());
   }
 }
 
@@ -76,7 +79,7 @@ void FrontendThread::wait_for_input() {
 }
 
 bool FrontendThread::poll_events() {
-  const Time deadline = environment_.now + 2 * environment_.limits.frontend_period;
+  const Time deadline = environment_.now + 2 * environment_.limits.min_tick_period;
   bool has_events = false;
   for (int empty_poll_count = 0; empty_poll_count < kMaxEmptyPollCount;) {
     void* tag = nullptr;

@@ -8,8 +8,8 @@ namespace {
 
 // Beyond this size, copying a packet costs more than a frame of its own.
 constexpr size_t kMaxConcatenatedBytes = size_t{64} << 10;
-// With this discount, the pace of a cluster of five nodes is that of the workers' iterations.
-constexpr int kUnpacedPeerCount = 2;
+// With this discount, a cluster of five nodes never holds the frames of a tick.
+constexpr int kUnpacedPeerCount = 3;
 
 // Moves the leading packets that fit one frame from `packets` to the result.
 OutgoingFrame concatenate_packets(std::span<OutgoingFrame>& packets) {
@@ -35,7 +35,7 @@ FrameScheduler::FrameScheduler(const Topology& topology, NodeId node, Duration f
     const auto group_size =
         peer.site == site ? site_node_count - 1 : std::ssize(topology.nodes) - site_node_count;
     const Duration interval = (group_size - kUnpacedPeerCount) * frame_spacing;
-    peers_.push_back({IterationPacer(std::clamp(interval, Duration::zero(), kMaxFrameInterval))});
+    peers_.push_back({.frame_interval = std::clamp(interval, Duration::zero(), kMaxFrameInterval)});
   }
 }
 
@@ -53,7 +53,7 @@ Time FrameScheduler::take_due_frames(Time now, std::vector<OutgoingFrame>& frame
   for (Peer& peer : peers_) {
     if (peer.held_bytes == 0) continue;
     if (now >= peer.pacer.get_next_start()) {
-      peer.pacer.record_iteration(now);
+      peer.pacer.record_iteration(now, peer.frame_interval);
       peer.take_frames(frames);
     } else if (peer.held_bytes >= kMaxHeldBytes) {
       peer.take_frames(frames);

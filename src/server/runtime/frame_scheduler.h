@@ -31,6 +31,7 @@ class FrameScheduler {
 
  private:
   struct Peer {
+    Duration frame_interval{0};
     IterationPacer pacer;
     std::array<std::vector<OutgoingFrame>, kLaneCount> lanes;
     size_t held_bytes = 0;

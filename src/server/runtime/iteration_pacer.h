@@ -2,9 +2,8 @@
 #pragma once
 
 #include <algorithm>
-#include <thread>
 
-#include "base/clock.h"
+#include "base/time.h"
 
 namespace tideline {
 
@@ -12,27 +11,17 @@ namespace tideline {
 // busy one has none, and sleeps on a timer, which spares its producers the cost of waking it.
 class IterationPacer {
  public:
-  explicit IterationPacer(Duration period) : period_(period) {}
-
-  void record_iteration(Time start) {
-    next_start_ = std::max(next_start_, start - kBurst * period_) + period_;
+  void record_iteration(Time start, Duration period) {
+    next_start_ = std::clamp(next_start_, start - kBurst * period, start + period) + period;
   }
 
   // Returns when the next token is available.
   Time get_next_start() const { return next_start_; }
 
-  // Returns false if a token was available without sleeping.
-  bool sleep_until_next_iteration() const {
-    if (read_monotonic_clock() >= next_start_) return false;
-    std::this_thread::sleep_until(next_start_);
-    return true;
-  }
-
  private:
   // Enough for the iterations that one transaction causes in quick succession.
   static constexpr int kBurst = 6;
 
-  Duration period_;
   Time next_start_;
 };
 

@@ -43,15 +43,15 @@ ServerOptions limit_server_options(const ClusterConfig& config, ServerOptions op
   return options;
 }
 
-// Runs `query` on each worker's thread, and returns the results that are ready by `deadline`.
+// Runs `query` in an iteration of each worker, and returns the results that are ready by `deadline`.
 template <typename Result>
-std::vector<Result> query_workers(std::span<const std::unique_ptr<WorkerThread>> workers, Time deadline,
+std::vector<Result> query_workers(std::span<const std::unique_ptr<WorkerDriver>> workers, Time deadline,
                                   const std::function<Result(const Worker&)>& query) {
   std::vector<std::future<Result>> futures;
-  for (const auto& thread : workers) {
+  for (const auto& driver : workers) {
     auto promise = std::make_shared<std::promise<Result>>();
     futures.push_back(promise->get_future());
-    thread->post_task([promise, query](Worker& worker) { promise->set_value(query(worker)); });
+    driver->post_task([promise, query](Worker& worker) { promise->set_value(query(worker)); });
   }
   std::vector<Result> results;
   for (std::future<Result>& future : futures) {
@@ -78,10 +78,13 @@ NodeRuntime::NodeRuntime(ClusterConfig config, ServerOptions options)
       shard_workers_(topology_.assign_workers(options_.node, get_node_config().resources.worker_threads)),
       buffer_pool_(options_.limits.node_buffer_bytes),
       large_request_pool_(options_.limits.large_request_bytes, topology_.shards.size()),
-      answer_queues_(get_node_config().resources.frontend_threads) {
+      tick_clock_(options_.limits.min_tick_period, get_node_config().resources.worker_threads),
+      answer_queues_(get_node_config().resources.frontend_threads),
+      worker_pool_(get_node_config().resources.worker_threads, tick_clock_, *this) {
   WorkerOutputSink& sink = *this;
   for (int index = 0; index < get_node_config().resources.worker_threads; ++index) {
-    workers_.push_back(std::make_unique<WorkerThread>(options_.limits, answer_queues_.size(), sink));
+    workers_.push_back(std::make_unique<WorkerDriver>(answer_queues_.size(), sink,
+                                                      [this, index] { worker_pool_.wake_worker(index); }));
   }
 }
 
@@ -98,7 +101,7 @@ absl::Status NodeRuntime::start_node() {
       .options = {.memory_budget_bytes = MemoryPlan(resources.memory_budget_bytes).get_storage_bytes(),
                   .log_retention_bytes = resources.log_retention_bytes},
       .worker_count = static_cast<uint16_t>(workers_.size()),
-      .wake_worker = [this](uint16_t worker_index) { workers_[worker_index]->wake_thread(); },
+      .wake_worker = [this](uint16_t worker_index) { worker_pool_.wake_worker(worker_index); },
   });
   if (!storage.ok()) return storage.status();
   storage_ = *std::move(storage);
@@ -111,7 +114,9 @@ absl::Status NodeRuntime::start_node() {
                                      .log_sequence = storage_->get_recovered_sequence(),
                                      .waived_sites = storage_->get_waived_sites(),
                                      .random_seed = generate_random_seed()};
-  return exchange_->start_exchange(session_config, make_transport_options(config_, topology_, options_));
+  TransportOptions transport_options = make_transport_options(config_, topology_, options_);
+  transport_options.get_next_poll_time = [this](Time now) { return tick_clock_.get_next_input_time(now); };
+  return exchange_->start_exchange(session_config, std::move(transport_options));
 }
 
 void NodeRuntime::drain_and_stop_workers() {
@@ -119,12 +124,13 @@ void NodeRuntime::drain_and_stop_workers() {
   const bool was_serving = state_.exchange(NodeState::kDraining) == NodeState::kServing;
   wake_frontends();
   if (was_serving) {
-    for (const auto& thread : workers_) thread->post_task([](Worker& worker) { worker.begin_shutdown(); });
+    for (const auto& driver : workers_) driver->post_task([](Worker& worker) { worker.begin_shutdown(); });
     const bool is_drained = wait_until_drained(read_monotonic_clock() + options_.limits.drain_timeout);
     log_event(is_drained ? "drained" : "drain timed out");
   }
   exchange_->stop_receiving();
-  for (const auto& thread : workers_) thread->stop_thread();
+  worker_pool_.stop_threads();
+  for (const auto& driver : workers_) driver->destroy_worker();
   state_ = NodeState::kStopped;
   wake_frontends();
 }
@@ -180,8 +186,9 @@ void NodeRuntime::start_workers(const NodeStart& start) {
                                      .start = start,
                                      .random_seed = generate_random_seed(),
                                      .memory = memory};
-    workers_[index]->start_thread(worker_config, *storage_);
+    workers_[index]->configure_worker(worker_config, *storage_);
   }
+  worker_pool_.start_threads();
   start_count_ = start.start_count;
   NodeState expected = NodeState::kStarting;
   if (!state_.compare_exchange_strong(expected, NodeState::kServing)) return;
@@ -190,15 +197,15 @@ void NodeRuntime::start_workers(const NodeStart& start) {
 }
 
 void NodeRuntime::update_links(std::span<const LinkState> links, const ClusterClock& clock) {
-  for (const auto& thread : workers_) {
-    thread->post_task([links = std::vector(links.begin(), links.end()), clock](Worker& worker) {
+  for (const auto& driver : workers_) {
+    driver->post_task([links = std::vector(links.begin(), links.end()), clock](Worker& worker) {
       worker.set_links(links, clock);
     });
   }
 }
 
 void NodeRuntime::deliver_packets(const SharedPacketBatch& batch) {
-  for (const auto& thread : workers_) thread->post_packets(batch);
+  for (const auto& driver : workers_) driver->post_packets(batch);
 }
 
 }  // namespace tideline

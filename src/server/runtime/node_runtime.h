@@ -10,7 +10,8 @@
 #include "config/cluster_config.h"
 #include "server/runtime/answer_queue.h"
 #include "server/runtime/peer_exchange.h"
-#include "server/runtime/worker_thread.h"
+#include "server/runtime/worker_driver.h"
+#include "server/runtime/worker_pool.h"
 #include "server/server.h"
 
 namespace tideline {
@@ -26,7 +27,7 @@ enum class NodeState : uint8_t {
 };
 
 // All methods are thread-safe, except that only the owner calls `start_node` and `drain_and_stop_workers`.
-class NodeRuntime final : private WorkerOutputSink, private PeerListener {
+class NodeRuntime final : private WorkerOutputSink, private PeerListener, private PooledWorkers {
  public:
   NodeRuntime(ClusterConfig config, ServerOptions options);
   ~NodeRuntime() override;
@@ -50,9 +51,10 @@ class NodeRuntime final : private WorkerOutputSink, private PeerListener {
   MemoryPool& get_buffer_pool() { return buffer_pool_; }
   MemoryPool& get_large_request_pool() { return large_request_pool_; }
 
+  TickClock& get_tick_clock() { return tick_clock_; }
   size_t get_worker_count() const { return workers_.size(); }
   uint16_t get_worker_index(ShardId shard) const { return shard_workers_[shard]; }
-  WorkerThread& get_worker(size_t worker_index) { return *workers_[worker_index]; }
+  WorkerDriver& get_worker(size_t worker_index) { return *workers_[worker_index]; }
   AnswerQueue& get_answer_queue(size_t frontend_index) { return answer_queues_[frontend_index]; }
   // Returns the status of each worker, or none if the workers are not running. Fails if one is unresponsive.
   absl::StatusOr<std::vector<WorkerStatus>> collect_worker_statuses();
@@ -68,6 +70,9 @@ class NodeRuntime final : private WorkerOutputSink, private PeerListener {
   void start_workers(const NodeStart& start) override;
   void update_links(std::span<const LinkState> links, const ClusterClock& clock) override;
   void deliver_packets(const SharedPacketBatch& batch) override;
+  Time run_iteration(size_t worker_index) override { return workers_[worker_index]->run_iteration(); }
+  void flush_log(Time next_deadline) override { storage_->request_log_sync(next_deadline); }
+  void flush_packets() override { exchange_->flush_packets(); }
 
   const ClusterConfig config_;
   const ServerOptions options_;
@@ -77,10 +82,12 @@ class NodeRuntime final : private WorkerOutputSink, private PeerListener {
   const std::vector<uint16_t> shard_workers_;
   MemoryPool buffer_pool_;
   MemoryPool large_request_pool_;
+  TickClock tick_clock_;
   std::atomic<NodeState> state_ = NodeState::kStarting;
   std::atomic<uint64_t> start_count_ = 0;
   std::vector<AnswerQueue> answer_queues_;
-  std::vector<std::unique_ptr<WorkerThread>> workers_;
+  std::vector<std::unique_ptr<WorkerDriver>> workers_;
+  WorkerPool worker_pool_;
   std::unique_ptr<PeerExchange> exchange_;
   // Destroyed first, because its threads call the workers and the exchange.
   std::unique_ptr<NodeStorage> storage_;

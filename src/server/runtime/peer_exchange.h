@@ -21,7 +21,7 @@
 
 namespace tideline {
 
-// Called one at a time, from the transport's thread. The methods must not call back into it.
+// Called one at a time, from the transport's callbacks. The methods must not call back into it.
 class PeerListener {
  public:
   virtual ~PeerListener() = default;
@@ -46,6 +46,8 @@ class PeerExchange final : private SessionHost {
 
   // Takes the bodies of `packets`, and clears the vector.
   void send_packets(std::vector<OutgoingFrame>& packets);
+  // See Transport::flush_frames.
+  void flush_packets() { transport_->flush_frames(); }
   std::vector<SiteId> get_missing_witness_sites() const;
   // Returns how far the wall clock was ahead of the cluster time at the last comparison, or behind it if
   // negative.
@@ -77,7 +79,7 @@ class PeerExchange final : private SessionHost {
   PeerListener& listener_;
   const ServerLimits limits_;
 
-  // Used only by the transport's thread.
+  // Used only by the transport's callbacks, which run one at a time.
   std::optional<FrameScheduler> scheduler_;
   Inputs inputs_;
 

@@ -27,12 +27,6 @@ constexpr size_t kPacingStepsPerPeriod = 512;
 // The log may grow to this multiple of its retention for a follower that catches up.
 constexpr size_t kCatchUpRetentionFactor = 4;
 
-// A sync costs about 100 us of CPU whatever its size, so a busy log limits their rate. Large frames show that
-// CPU is scarcer than latency (journal/log.md).
-std::chrono::microseconds get_sync_interval(size_t body_size) {
-  return std::chrono::microseconds(body_size < 24 << 10 ? 500 : body_size < 96 << 10 ? 1000 : 2000);
-}
-
 }  // namespace
 
 NodeLog::NodeLog(NodeLogConfig config, std::map<ShardId, ShardLog> shards, FileSystem& file_system,
@@ -79,33 +73,46 @@ LogSequence NodeLog::submit_batch(LogBatch batch) {
   std::unique_lock lock(queue_mutex_);
   const LogSequence sequence = batch.sequence = ++submitted_sequence_;
   queue_.push_back(std::move(batch));
+  const bool is_writer_holding = is_writer_holding_;
   lock.unlock();
-  has_batch_.notify_one();
+  if (!is_writer_holding) has_batch_.notify_one();
   return sequence;
 }
 
+void NodeLog::request_sync(Clock::time_point next_deadline) {
+  {
+    const std::lock_guard lock(queue_mutex_);
+    if (std::exchange(requested_sequence_, submitted_sequence_) == submitted_sequence_) return;
+    hold_deadline_ = next_deadline;
+  }
+  has_batch_.notify_one();
+}
+
 void NodeLog::run_writer() {
-  bool needs_idle_frame = false;
+  std::optional<Clock::time_point> idle_deadline;
   while (true) {
-    std::unique_lock lock(queue_mutex_);
-    const auto has_work = [this] { return is_closing_ || !queue_.empty(); };
-    needs_idle_frame ? void(has_batch_.wait_for(lock, kIdleFrameDelay, has_work))
-                     : has_batch_.wait(lock, has_work);
-    const std::vector<LogBatch> batches = take_batches();
-    const bool has_backlog = !queue_.empty();
-    lock.unlock();
-    if (batches.empty() && !needs_idle_frame) return;
-    const Clock::time_point start_time = Clock::now();
-    const size_t body_size = write_batches(batches);
-    needs_idle_frame = !batches.empty();
+    const std::vector<LogBatch> batches = take_batches(idle_deadline);
+    if (batches.empty() && !idle_deadline) return;
+    write_batches(batches);
+    idle_deadline = batches.empty() ? std::nullopt : std::optional(Clock::now() + kIdleFrameDelay);
     if (unpaced_bytes_ >= checkpoint_period_bytes_ / kPacingStepsPerPeriod) pace_checkpoints();
     if (writer_.get_end_offset() >= segment_bytes_) roll_segment();
-    if (has_backlog) continue;
-    std::this_thread::sleep_until(start_time + get_sync_interval(body_size));
   }
 }
 
-std::vector<LogBatch> NodeLog::take_batches() {
+std::vector<LogBatch> NodeLog::take_batches(std::optional<Clock::time_point> idle_deadline) {
+  std::unique_lock lock(queue_mutex_);
+  while (!is_closing_ && (queue_.empty() || queue_.front().sequence > requested_sequence_)) {
+    const Clock::time_point now = Clock::now();
+    is_writer_holding_ = now < hold_deadline_;
+    if (is_writer_holding_) {
+      has_batch_.wait_until(lock, hold_deadline_);
+    } else if (!queue_.empty() || (idle_deadline && now >= *idle_deadline)) {
+      break;
+    } else {
+      idle_deadline ? void(has_batch_.wait_until(lock, *idle_deadline)) : has_batch_.wait(lock);
+    }
+  }
   std::vector<LogBatch> batches;
   for (size_t size = 0; !queue_.empty() && size < std::min(kMaxGroupBytes, segment_bytes_);) {
     size += queue_.front().encoded_size;
@@ -115,7 +122,7 @@ std::vector<LogBatch> NodeLog::take_batches() {
   return batches;
 }
 
-size_t NodeLog::write_batches(const std::vector<LogBatch>& batches) {
+void NodeLog::write_batches(const std::vector<LogBatch>& batches) {
   size_t body_size = 0;
   for (const LogBatch& batch : batches) body_size += batch.encoded_size;
   char* body = writer_.reserve_body(body_size);
@@ -130,7 +137,6 @@ size_t NodeLog::write_batches(const std::vector<LogBatch>& batches) {
   for (uint16_t index = 0; index < config_.worker_count; ++index) {
     if (has_batch[index] || was_backlogged) config_.wake_worker(index);
   }
-  return body_size;
 }
 
 void NodeLog::write_frame(LogSequence sequence, bool is_relocation) {

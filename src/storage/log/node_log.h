@@ -6,6 +6,7 @@
 #include <condition_variable>
 #include <functional>
 #include <mutex>
+#include <optional>
 #include <thread>
 
 #include "storage/io/thread_pool.h"
@@ -58,6 +59,9 @@ class NodeLog {
   // True if the shard's replica is damaged and has no epoch in the log.
   bool has_lost_all_epochs(ShardId shard) const;
   LogSequence submit_batch(LogBatch batch);
+  // Starts to write the submitted batches, if there are any. Later ones then wait for the next call, but not
+  // beyond `next_deadline`. A sync costs about 100 us of CPU whatever its size, so busy workers share one.
+  void request_sync(std::chrono::steady_clock::time_point next_deadline);
   LogSequence get_synced_sequence() const { return synced_sequence_.load(std::memory_order_acquire); }
   // True while the unsynced batches exceed their memory budget.
   bool is_backlogged() const {
@@ -84,9 +88,9 @@ class NodeLog {
 
  private:
   void run_writer();
-  std::vector<LogBatch> take_batches();
-  // Returns the size of the frame's body.
-  size_t write_batches(const std::vector<LogBatch>& batches);
+  // Waits until batches are due, until the log closes, or until `idle_deadline`.
+  std::vector<LogBatch> take_batches(std::optional<std::chrono::steady_clock::time_point> idle_deadline);
+  void write_batches(const std::vector<LogBatch>& batches);
   void write_frame(LogSequence sequence, bool is_relocation = false);
   void roll_segment();
   void pace_checkpoints();
@@ -113,6 +117,11 @@ class NodeLog {
   std::condition_variable has_batch_;
   std::deque<LogBatch> queue_;
   LogSequence submitted_sequence_ = 0;
+  // Batches after requested_sequence_ are held until hold_deadline_.
+  LogSequence requested_sequence_ = 0;
+  std::chrono::steady_clock::time_point hold_deadline_;
+  // The writer wakes at hold_deadline_ at the latest, so submit_batch need not notify it.
+  bool is_writer_holding_ = false;
   std::atomic<bool> is_closing_ = false;
 
   // Held while segments are read, so that none is retired. It is locked before index_mutex_.

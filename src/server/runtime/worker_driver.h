@@ -1,23 +1,22 @@
-// The thread that runs one protocol Worker: it feeds the worker batches of inputs, and passes on its outputs.
+// Hosts one protocol Worker: it feeds the worker batches of inputs, and passes on its outputs.
 #pragma once
 
 #include <functional>
+#include <mutex>
 #include <optional>
 #include <string>
-#include <thread>
 #include <vector>
 
+#include "base/object_memory.h"
 #include "protocol/worker.h"
 #include "server/runtime/answer_queue.h"
-#include "server/runtime/mailbox.h"
 #include "server/runtime/packet_batch.h"
 #include "server/runtime/send_batch.h"
-#include "server/server_limits.h"
 #include "storage/node_storage.h"
 
 namespace tideline {
 
-// Receives the outputs of each iteration, on the worker's thread.
+// Receives the outputs of each iteration, on the thread that runs it.
 class WorkerOutputSink {
  public:
   virtual ~WorkerOutputSink() = default;
@@ -28,34 +27,36 @@ class WorkerOutputSink {
   virtual void send_to_frontend(uint16_t frontend_index, AnswerBatch batch) = 0;
 };
 
-// The public methods are thread-safe. Inputs that are posted before `start_thread` wait for it.
-class WorkerThread final : private WorkerHost {
+// The post methods are thread-safe. Any thread may call the others, one at a time.
+class WorkerDriver final : private WorkerHost {
  public:
   using Task = std::function<void(Worker&)>;
 
-  WorkerThread(const ServerLimits& limits, size_t frontend_count, WorkerOutputSink& sink);
-  ~WorkerThread() override { stop_thread(); }
+  // `wake_worker` is called after each post, and must cause a run_iteration.
+  WorkerDriver(size_t frontend_count, WorkerOutputSink& sink, std::function<void()> wake_worker);
+  ~WorkerDriver() override { destroy_worker(); }
 
-  // Starts the thread, which constructs the Worker from `storage`.
-  void start_thread(const WorkerConfig& config, NodeStorage& storage);
-  // Joins the thread, if it was started. Later inputs are ignored.
-  void stop_thread();
+  // The first run_iteration constructs the Worker from these. Earlier inputs wait for it.
+  void configure_worker(const WorkerConfig& config, NodeStorage& storage);
+  // Applies the posted inputs. Returns the deadline of the next iteration.
+  Time run_iteration();
+  // Must precede the destruction of the storage. Later inputs are ignored.
+  void destroy_worker();
 
   void post_packets(SharedPacketBatch batch);
   void post_sends(SendBatch batch);
   void post_task(Task task);
-  void wake_thread() { mailbox_.wake_consumer(); }
 
  private:
   struct Inputs {
     std::vector<Task> tasks;
     std::vector<SharedPacketBatch> packet_batches;
     std::vector<SendBatch> send_batches;
-    bool should_stop = false;
   };
 
-  void run_loop(NodeStorage& storage);
-  void apply_inputs(Worker& worker, Inputs& inputs);
+  // Calls `add_input` with the pending Inputs.
+  void post_input(const auto& add_input);
+  void apply_inputs(Worker& worker);
   void publish_outputs();
   void queue_packet(OutgoingFrame packet);
 
@@ -65,18 +66,20 @@ class WorkerThread final : private WorkerHost {
   void send_answer(ClientTag tag, const Answer& answer) override;
   void report_event(ShardId shard, Term term, std::string_view event) override;
 
-  const ServerLimits& limits_;
   WorkerOutputSink& sink_;
-  Mailbox<Inputs> mailbox_;
+  const std::function<void()> wake_worker_;
+  std::mutex inputs_mutex_;
+  Inputs pending_inputs_;
 
-  // Used only by the thread.
   WorkerConfig config_;
+  NodeStorage* storage_ = nullptr;
+  Inputs inputs_;
   std::vector<OutgoingFrame> peer_packets_;
   std::vector<OutgoingFrame> local_packets_;
   // Indexed by front-end thread.
   std::vector<AnswerBatch> answer_batches_;
-
-  std::thread thread_;
+  ArenaSet arenas_;
+  std::optional<Worker> worker_;
 };
 
 }  // namespace tideline

@@ -1,11 +1,8 @@
-#include "server/runtime/worker_thread.h"
+#include "server/runtime/worker_driver.h"
 
-#include <fmt/core.h>
-
-#include "base/affinity.h"
 #include "base/check.h"
+#include "base/clock.h"
 #include "server/logging.h"
-#include "server/runtime/named_thread.h"
 
 namespace tideline {
 namespace {
@@ -43,67 +40,72 @@ std::vector<ReplicaDisk> take_disks(NodeStorage& storage, uint16_t worker_index)
 
 }  // namespace
 
-WorkerThread::WorkerThread(const ServerLimits& limits, size_t frontend_count, WorkerOutputSink& sink)
-    : limits_(limits), sink_(sink), answer_batches_(frontend_count) {}
+WorkerDriver::WorkerDriver(size_t frontend_count, WorkerOutputSink& sink, std::function<void()> wake_worker)
+    : sink_(sink), wake_worker_(std::move(wake_worker)), answer_batches_(frontend_count) {}
 
-void WorkerThread::start_thread(const WorkerConfig& config, NodeStorage& storage) {
+void WorkerDriver::configure_worker(const WorkerConfig& config, NodeStorage& storage) {
   config_ = config;
-  thread_ = start_named_thread(fmt::format("worker-{}", config.worker_index),
-                               [this, &storage] { run_loop(storage); });
+  storage_ = &storage;
 }
 
-void WorkerThread::stop_thread() {
-  if (!thread_.joinable()) return;
-  mailbox_.post_input([](Inputs& inputs) { inputs.should_stop = true; });
-  thread_.join();
+void WorkerDriver::destroy_worker() {
+  const ArenaScope arena_scope(arenas_);
+  worker_.reset();
 }
 
-void WorkerThread::post_packets(SharedPacketBatch batch) {
-  mailbox_.post_input([&](Inputs& inputs) { inputs.packet_batches.push_back(std::move(batch)); });
-}
-
-void WorkerThread::post_sends(SendBatch batch) {
-  mailbox_.post_input([&](Inputs& inputs) { inputs.send_batches.push_back(std::move(batch)); });
-}
-
-void WorkerThread::post_task(Task task) {
-  mailbox_.post_input([&](Inputs& inputs) { inputs.tasks.push_back(std::move(task)); });
-}
-
-void WorkerThread::run_loop(NodeStorage& storage) {
-  const uint16_t index = config_.worker_index;
-  Worker worker(config_, *this, storage.get_log(index), take_disks(storage, index), read_monotonic_clock());
-  // Otherwise the kernel may queue two busy workers on one core while another is idle (journal/threading.md).
-  set_allowed_cores(select_core_subset(get_allowed_cores(), index, config_.worker_count));
-  IterationPacer pacer(limits_.iteration_period);
-  Inputs inputs;
-  Time deadline;
-  while (!inputs.should_stop) {
-    mailbox_.wait_and_swap(deadline, inputs);
-    const Time now = read_monotonic_clock();
-    worker.set_time(now, read_wall_clock().count());
-    apply_inputs(worker, inputs);
-    deadline = worker.finish_iteration();
-    publish_outputs();
-    pacer.record_iteration(now);
-    pacer.sleep_until_next_iteration();
+void WorkerDriver::post_input(const auto& add_input) {
+  {
+    const std::lock_guard lock(inputs_mutex_);
+    add_input(pending_inputs_);
   }
+  wake_worker_();
 }
 
-void WorkerThread::apply_inputs(Worker& worker, Inputs& inputs) {
-  for (const SharedPacketBatch& batch : inputs.packet_batches) {
+void WorkerDriver::post_packets(SharedPacketBatch batch) {
+  post_input([&](Inputs& inputs) { inputs.packet_batches.push_back(std::move(batch)); });
+}
+
+void WorkerDriver::post_sends(SendBatch batch) {
+  post_input([&](Inputs& inputs) { inputs.send_batches.push_back(std::move(batch)); });
+}
+
+void WorkerDriver::post_task(Task task) {
+  post_input([&](Inputs& inputs) { inputs.tasks.push_back(std::move(task)); });
+}
+
+Time WorkerDriver::run_iteration() {
+  const ArenaScope arena_scope(arenas_);
+  if (!worker_) {
+    WorkerHost& host = *this;
+    const uint16_t index = config_.worker_index;
+    worker_.emplace(config_, host, storage_->get_log(index), take_disks(*storage_, index),
+                    read_monotonic_clock());
+  }
+  {
+    const std::lock_guard lock(inputs_mutex_);
+    std::swap(inputs_, pending_inputs_);
+  }
+  worker_->set_time(read_monotonic_clock(), read_wall_clock().count());
+  apply_inputs(*worker_);
+  const Time deadline = worker_->finish_iteration();
+  publish_outputs();
+  return deadline;
+}
+
+void WorkerDriver::apply_inputs(Worker& worker) {
+  for (const SharedPacketBatch& batch : inputs_.packet_batches) {
     for (const PacketBatch::Packet& packet : batch->packets)
       worker.receive_packet(packet.sender, packet.bytes);
   }
-  inputs.packet_batches.clear();
-  for (SendBatch& batch : inputs.send_batches) submit_sends(worker, std::exchange(batch, {}));
-  inputs.send_batches.clear();
+  inputs_.packet_batches.clear();
+  for (SendBatch& batch : inputs_.send_batches) submit_sends(worker, std::exchange(batch, {}));
+  inputs_.send_batches.clear();
   // A task sees the effects of all inputs that were posted before it.
-  for (const Task& task : inputs.tasks) task(worker);
-  inputs.tasks.clear();
+  for (const Task& task : inputs_.tasks) task(worker);
+  inputs_.tasks.clear();
 }
 
-void WorkerThread::publish_outputs() {
+void WorkerDriver::publish_outputs() {
   if (!peer_packets_.empty()) sink_.send_to_peers(peer_packets_);
   if (!local_packets_.empty()) {
     auto batch = std::make_shared<PacketBatch>();
@@ -123,21 +125,21 @@ void WorkerThread::publish_outputs() {
   }
 }
 
-void WorkerThread::queue_packet(OutgoingFrame packet) {
+void WorkerDriver::queue_packet(OutgoingFrame packet) {
   std::vector<OutgoingFrame>& packets = packet.receiver == config_.node ? local_packets_ : peer_packets_;
   packets.push_back(std::move(packet));
 }
 
-void WorkerThread::send_packet(NodeId receiver, Lane lane, std::string packet) {
+void WorkerDriver::send_packet(NodeId receiver, Lane lane, std::string packet) {
   queue_packet({.receiver = receiver, .lane = lane, .body = std::move(packet)});
 }
 
-void WorkerThread::send_large_packet(NodeId receiver, Lane lane,
+void WorkerDriver::send_large_packet(NodeId receiver, Lane lane,
                                      const std::shared_ptr<const ByteBuffer>& packet) {
   queue_packet({.receiver = receiver, .lane = lane, .shared_body = packet});
 }
 
-void WorkerThread::send_answer(ClientTag tag, const Answer& answer) {
+void WorkerDriver::send_answer(ClientTag tag, const Answer& answer) {
   const auto frontend_index = static_cast<uint16_t>(tag.request >> 32);
   AnswerBatch& batch = answer_batches_[frontend_index];
   batch.slots.push_back(static_cast<uint32_t>(tag.request));
@@ -147,7 +149,7 @@ void WorkerThread::send_answer(ClientTag tag, const Answer& answer) {
     sink_.send_to_frontend(frontend_index, std::exchange(batch, {}));
 }
 
-void WorkerThread::report_event(ShardId shard, Term term, std::string_view event) {
+void WorkerDriver::report_event(ShardId shard, Term term, std::string_view event) {
   log_event(event, {{"shard", shard}, {"term", term}});
 }
 

@@ -1,0 +1,76 @@
+#include "server/runtime/tick_clock.h"
+
+#include <algorithm>
+#include <utility>
+
+namespace tideline {
+namespace {
+
+// The utilization of the workers above which the period grows, with its square.
+constexpr double kMaxUtilizationAtMinPeriod = 0.4;
+// The part of a period before a tick in which the front end and the transport read their sockets.
+constexpr double kInputLead = 1.0 / 3;
+
+Duration scale_duration(Duration duration, double factor) {
+  return std::chrono::duration_cast<Duration>(duration * factor);
+}
+
+}  // namespace
+
+TickClock::TickClock(Duration min_period, size_t worker_count)
+    : min_period_(min_period), worker_count_(worker_count), period_(min_period) {}
+
+Duration TickClock::get_period() const {
+  const std::lock_guard lock(mutex_);
+  return period_;
+}
+
+Time TickClock::get_next_input_time(Time now) {
+  const std::lock_guard lock(mutex_);
+  advance_to(now);
+  const Time input_time = next_tick_ - scale_duration(period_, kInputLead);
+  return input_time > now ? input_time : input_time + period_;
+}
+
+Time TickClock::join_next_tick(Time now) {
+  const std::lock_guard lock(mutex_);
+  advance_to(now);
+  ++waiting_count_;
+  return next_tick_;
+}
+
+TickClock::Flush TickClock::finish_iteration(std::optional<Time> tick, Time start, Time end) {
+  const std::lock_guard lock(mutex_);
+  window_busy_time_ += end - start;
+  advance_to(end);
+  const bool is_in_tick = tick == current_tick_;
+  if (is_in_tick ? --running_count_ > 0 : end < flush_pacer_.get_next_start()) return {};
+  flush_pacer_.record_iteration(end, period_);
+  const bool is_busy = is_in_tick || end < flush_pacer_.get_next_start();
+  return {.is_due = true, .next_deadline = is_busy ? end + period_ * 3 / 2 : Time()};
+}
+
+void TickClock::advance_to(Time now) {
+  if (now < next_tick_) return;
+  update_period(now);
+  // After a pause the ticks start anew, so the nodes of one machine do not share a phase.
+  const bool has_missed_tick = now >= next_tick_ + period_;
+  current_tick_ = has_missed_tick ? now : next_tick_;
+  next_tick_ = current_tick_ + period_;
+  running_count_ = std::exchange(waiting_count_, 0);
+}
+
+void TickClock::update_period(Time now) {
+  const Duration window = now - window_start_;
+  if (window < kUtilizationWindow) return;
+  const double utilization = window_busy_time_ / std::chrono::duration<double, std::micro>(window) /
+                             static_cast<double>(worker_count_);
+  const double load = utilization / kMaxUtilizationAtMinPeriod;
+  // The mean with the previous period damps the feedback: a longer period lowers the utilization.
+  const Duration period = scale_duration(min_period_, std::clamp<double>(load * load, 1, kMaxPeriodFactor));
+  period_ = (period_ + period) / 2;
+  window_start_ = now;
+  window_busy_time_ = {};
+}
+
+}  // namespace tideline

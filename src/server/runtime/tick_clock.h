@@ -1,0 +1,67 @@
+// The ticks at which the busy threads of one node iterate.
+//
+// A transaction crosses threads about ten times. With a timer of its own, each thread would add half a period
+// at each crossing. On a common clock, the front end and the transport read their sockets shortly before a
+// tick, the workers run at the tick, and the last of them flushes the frames and the log of all. No thread
+// has to wake another, except the log's. journal/threading.md has the measurements.
+#pragma once
+
+#include <mutex>
+#include <optional>
+
+#include "base/time.h"
+#include "server/runtime/iteration_pacer.h"
+
+namespace tideline {
+
+// All methods are thread-safe. None reads a clock.
+class TickClock {
+ public:
+  // The period is `min_period` up to about 40% utilization of the workers, and this many times as long from
+  // about 80%. An iteration has a fixed cost, which matters more than its delay when CPU time is scarce.
+  static constexpr int kMaxPeriodFactor = 4;
+  // The utilization is measured over at least this long.
+  static constexpr Duration kUtilizationWindow = std::chrono::milliseconds(20);
+
+  // What a worker thread has to do after an iteration.
+  struct Flush {
+    // The thread starts the log's sync and sends the frames, for all workers.
+    bool is_due = false;
+    // Another flush is expected by this time, so later log batches should wait for it. It is in the past if
+    // the node is lightly loaded.
+    Time next_deadline;
+  };
+
+  TickClock(Duration min_period, size_t worker_count);
+
+  Duration get_period() const;
+  // Returns the next time after `now` at which a thread should read its sockets for the workers.
+  Time get_next_input_time(Time now);
+  // Returns the next tick after `now`. The calling worker thread must iterate then, and pass the tick to
+  // finish_iteration.
+  Time join_next_tick(Time now);
+  // Reports a worker thread's iteration from `start` to `end`. `tick` is absent unless it started at a joined
+  // tick.
+  Flush finish_iteration(std::optional<Time> tick, Time start, Time end);
+
+ private:
+  void advance_to(Time now);
+  void update_period(Time now);
+
+  const Duration min_period_;
+  const size_t worker_count_;
+
+  mutable std::mutex mutex_;
+  Duration period_;
+  Time current_tick_;
+  Time next_tick_;
+  // The threads that have joined current_tick_ and not finished, and those that have joined next_tick_.
+  size_t running_count_ = 0;
+  size_t waiting_count_ = 0;
+  // Limits the flushes of iterations outside the ticks.
+  IterationPacer flush_pacer_;
+  Time window_start_;
+  Duration window_busy_time_{0};
+};
+
+}  // namespace tideline

@@ -1,0 +1,139 @@
+#include "server/runtime/worker_pool.h"
+
+#include <fmt/core.h>
+
+#include <algorithm>
+#include <utility>
+
+#include "base/affinity.h"
+#include "base/clock.h"
+#include "server/runtime/named_thread.h"
+
+namespace tideline {
+namespace {
+
+// Every wake_worker checks for a long iteration on a shared thread. In case none comes, a thread without
+// workers checks this often.
+constexpr Duration kStallCheckInterval = std::chrono::milliseconds(20);
+// Time::max() would overflow the clock's nanoseconds.
+constexpr Duration kMaxWait = std::chrono::seconds(1);
+
+}  // namespace
+
+WorkerPool::WorkerPool(size_t worker_count, TickClock& tick_clock, PooledWorkers& workers)
+    : tick_clock_(tick_clock),
+      workers_(workers),
+      cores_(get_allowed_cores()),
+      assignment_(worker_count, read_monotonic_clock()),
+      worker_states_(worker_count),
+      threads_(worker_count) {}
+
+void WorkerPool::start_threads() {
+  for (size_t index = 0; index < threads_.size(); ++index)
+    threads_[index].thread =
+        start_named_thread(fmt::format("worker-{}", index), [=, this] { run_loop(index); });
+}
+
+void WorkerPool::stop_threads() {
+  Lock lock(mutex_);
+  should_stop_ = true;
+  for (size_t index = 0; index < threads_.size(); ++index) signal_thread(index);
+  lock.unlock();
+  for (ThreadState& state : threads_) {
+    if (state.thread.joinable()) state.thread.join();
+  }
+}
+
+void WorkerPool::wake_worker(size_t worker_index) {
+  Lock lock(mutex_);
+  update_assignment(read_monotonic_clock());
+  worker_states_[worker_index].has_input = true;
+  ThreadState& thread = threads_[assignment_.get_thread(worker_index)];
+  if (std::exchange(thread.is_signaled, true)) return;
+  lock.unlock();
+  thread.condition.notify_one();
+}
+
+void WorkerPool::run_loop(size_t thread_index) {
+  IterationPacer pacer;
+  size_t bound_thread_count = 0;
+  for (bool is_last_round = false; !is_last_round;) {
+    std::optional<Time> tick;
+    if (const Time now = read_monotonic_clock(); now < pacer.get_next_start()) {
+      tick = tick_clock_.join_next_tick(now);
+      std::this_thread::sleep_until(*tick);
+    }
+    Lock lock(mutex_);
+    if (!tick) wait_for_input(thread_index, lock);
+    const Time start = read_monotonic_clock();
+    update_assignment(start);
+    threads_[thread_index].is_signaled = false;
+    is_last_round = should_stop_;
+    if (const size_t thread_count = assignment_.get_thread_count();
+        thread_index < thread_count && std::exchange(bound_thread_count, thread_count) != thread_count) {
+      lock.unlock();
+      // Otherwise the kernel may queue two busy threads on one core while another is idle.
+      const std::vector<int> subset = select_core_subset(cores_, thread_index, thread_count);
+      set_allowed_cores(subset.empty() ? cores_ : subset);
+      lock.lock();
+    }
+    const bool has_run = run_workers(thread_index, lock);
+    lock.unlock();
+    if (has_run || tick) flush_outputs(tick, start);
+    if (has_run) pacer.record_iteration(start, tick_clock_.get_period());
+  }
+}
+
+void WorkerPool::wait_for_input(size_t thread_index, Lock& lock) {
+  const bool checks_stalls = thread_index == assignment_.get_thread_count();
+  const Time now = read_monotonic_clock();
+  Time deadline = now + (checks_stalls ? kStallCheckInterval : kMaxWait);
+  for (size_t index = 0; index < worker_states_.size(); ++index) {
+    if (assignment_.get_thread(index) == thread_index && !assignment_.is_running(index))
+      deadline = std::min(deadline, worker_states_[index].deadline);
+  }
+  ThreadState& thread = threads_[thread_index];
+  if (deadline > now) thread.condition.wait_until(lock, deadline, [&] { return thread.is_signaled; });
+}
+
+bool WorkerPool::run_workers(size_t thread_index, Lock& lock) {
+  bool has_run = false;
+  for (size_t index = 0; index < worker_states_.size(); ++index) {
+    if (assignment_.get_thread(index) != thread_index || assignment_.is_running(index)) continue;
+    WorkerState& state = worker_states_[index];
+    const Time start = read_monotonic_clock();
+    if (!std::exchange(state.has_input, false) && start < state.deadline) continue;
+    started_worker_count_ += !std::exchange(state.has_started, true);
+    assignment_.begin_iteration(index, start);
+    lock.unlock();
+    const Time deadline = workers_.run_iteration(index);
+    lock.lock();
+    state.deadline = deadline;
+    assignment_.end_iteration(index, read_monotonic_clock());
+    // The worker's new thread has skipped it meanwhile.
+    if (assignment_.get_thread(index) != thread_index) signal_thread(assignment_.get_thread(index));
+    has_run = true;
+  }
+  return has_run;
+}
+
+void WorkerPool::update_assignment(Time now) {
+  if (started_worker_count_ < worker_states_.size() || !assignment_.update_assignment(now)) return;
+  for (size_t index = 0; index < threads_.size(); ++index) signal_thread(index);
+}
+
+void WorkerPool::signal_thread(size_t thread_index) {
+  threads_[thread_index].is_signaled = true;
+  threads_[thread_index].condition.notify_one();
+}
+
+void WorkerPool::flush_outputs(std::optional<Time> tick, Time start) {
+  const Time end = read_monotonic_clock();
+  const TickClock::Flush flush = tick_clock_.finish_iteration(tick, start, end);
+  if (!flush.is_due) return;
+  workers_.flush_log(flush.next_deadline);
+  // A thread without spare time leaves the sending to the transport's thread.
+  if (end - start < tick_clock_.get_period() * 3 / 4) workers_.flush_packets();
+}
+
+}  // namespace tideline

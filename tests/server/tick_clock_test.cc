@@ -1,0 +1,81 @@
+#include "server/runtime/tick_clock.h"
+
+#include <gmock/gmock.h>
+
+namespace tideline {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr Time kStartTime(1h);
+constexpr Duration kPeriod = 600us;
+
+class TickClockTest : public testing::Test {
+ protected:
+  // Runs both workers at every tick for a second, for `percent` of each period.
+  void run_ticks(int percent) {
+    for (const Time end = now_ + 1s; now_ < end;) {
+      const Time tick = clock_.join_next_tick(now_);
+      ASSERT_EQ(clock_.join_next_tick(now_), tick);
+      now_ = tick + clock_.get_period() * percent / 100;
+      for (int worker = 0; worker < 2; ++worker) clock_.finish_iteration(tick, tick, now_);
+    }
+  }
+
+  TickClock clock_{kPeriod, 2};
+  Time now_ = kStartTime;
+};
+
+TEST_F(TickClockTest, InputsAreReadShortlyBeforeEachTick) {
+  const Time tick = clock_.join_next_tick(kStartTime);
+  const Time input_time = clock_.get_next_input_time(kStartTime + 1us);
+  EXPECT_GT(input_time, tick - kPeriod / 2);
+  EXPECT_LT(input_time, tick);
+  EXPECT_EQ(clock_.get_next_input_time(input_time), input_time + kPeriod);
+  // A late wake-up does not move the ticks.
+  EXPECT_EQ(clock_.join_next_tick(tick + 100us), tick + kPeriod);
+}
+
+TEST_F(TickClockTest, OnlyTheLastThreadOfATickFlushes) {
+  const Time tick = clock_.join_next_tick(kStartTime);
+  ASSERT_EQ(clock_.join_next_tick(kStartTime + 100us), tick);
+  EXPECT_FALSE(clock_.finish_iteration(tick, tick, tick + 100us).is_due);
+  const TickClock::Flush flush = clock_.finish_iteration(tick, tick, tick + 200us);
+  EXPECT_TRUE(flush.is_due);
+  EXPECT_GT(flush.next_deadline, tick + 200us + kPeriod);
+  EXPECT_LE(flush.next_deadline, tick + 200us + 2 * kPeriod);
+}
+
+TEST_F(TickClockTest, LaterTicksDoNotWaitForASlowThread) {
+  const Time first_tick = clock_.join_next_tick(kStartTime);
+  clock_.join_next_tick(kStartTime);
+  EXPECT_FALSE(clock_.finish_iteration(first_tick, first_tick, first_tick + 100us).is_due);
+  const Time second_tick = clock_.join_next_tick(first_tick + 100us);
+  EXPECT_TRUE(clock_.finish_iteration(second_tick, second_tick, second_tick + 100us).is_due);
+}
+
+TEST_F(TickClockTest, IterationsOutsideTheTicksFlushAtOnceUntilTheyAreFrequent) {
+  const TickClock::Flush flush = clock_.finish_iteration(std::nullopt, kStartTime, kStartTime);
+  EXPECT_TRUE(flush.is_due);
+  EXPECT_LE(flush.next_deadline, kStartTime);
+  int flush_count = 0;
+  for (Time now = kStartTime; now < kStartTime + 100 * kPeriod; now += 50us)
+    flush_count += clock_.finish_iteration(std::nullopt, now, now).is_due;
+  EXPECT_NEAR(flush_count, 100, 10);
+}
+
+TEST_F(TickClockTest, PeriodFollowsTheUtilization) {
+  run_ticks(30);
+  EXPECT_EQ(clock_.get_period(), kPeriod);
+  run_ticks(60);
+  EXPECT_GT(clock_.get_period(), kPeriod * 3 / 2);
+  EXPECT_LT(clock_.get_period(), kPeriod * 3);
+  run_ticks(95);
+  EXPECT_GT(clock_.get_period(), kPeriod * 3);
+  EXPECT_LE(clock_.get_period(), kPeriod * TickClock::kMaxPeriodFactor);
+  run_ticks(10);
+  EXPECT_EQ(clock_.get_period(), kPeriod);
+}
+
+}  // namespace
+}  // namespace tideline
