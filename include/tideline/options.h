@@ -29,8 +29,8 @@ struct ClientOptions {
   std::chrono::milliseconds timeout{10'000};
   // Requests move to another endpoint if the current one confirms nothing for this long.
   std::chrono::milliseconds failover_timeout{1'000};
-  // While requests arrive faster than this, they are sent in batches at this interval. A request that finds
-  // the client idle is sent at once.
+  // While requests arrive faster than this, they are sent in batches, at this interval or down to half of it.
+  // A request that finds the client idle is sent at once.
   std::chrono::microseconds batch_interval{400};
   // Bounds on unfinished requests. See Client::submit.
   size_t max_pending_requests = 250'000;

@@ -2,6 +2,7 @@
 
 #include <pthread.h>
 
+#include <algorithm>
 #include <stdexcept>
 
 #include "base/prefetch.h"
@@ -85,6 +86,7 @@ void Dispatcher::check_may_block(std::string_view name) const {
 
 void Dispatcher::run_loop() {
   Clock::time_point last_send_time;
+  Clock::time_point wake_time;
   while (true) {
     tasks_.run_due_tasks(Clock::now());
     if (!admit_new_requests()) return;
@@ -98,10 +100,14 @@ void Dispatcher::run_loop() {
         request_count > 1 || (request_count == 1 && now - last_send_time < batch_interval_);
     if (request_count > 0) last_send_time = now;
     if (is_loaded && !tracker_.has_queued_requests()) {
-      std::this_thread::sleep_for(batch_interval_);
+      // A thread with little work can afford shorter pauses.
+      std::this_thread::sleep_for(
+          std::min(std::max(2 * (Clock::now() - wake_time), batch_interval_ / 2), batch_interval_));
+      wake_time = Clock::now();
       handle_events(now);
     } else {
       wait_for_work(std::min(update_time, tracker_.get_next_timer()));
+      wake_time = Clock::now();
     }
     // The slots are still cached.
     pool_.release_requests(tracker_.get_ended_requests());
