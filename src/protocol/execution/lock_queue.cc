@@ -5,7 +5,7 @@
 namespace tideline {
 
 void QueueEntry::add_request(Key& key, LockMode mode, const ItemRange& range) {
-  Request& added = requests_.emplace_front(KeyRef(key), mode);
+  Request& added = requests_.emplace_front(Request{KeyRef(key), mode});
   added.request.start_timestamp = piece_.lock_plan.priority.start_timestamp;
   added.request.entry = this;
   added.request.range = range;
