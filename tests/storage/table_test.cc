@@ -92,6 +92,21 @@ TEST_F(TableTest, RangesStartAndEndAtEveryPageAndIndexBlockBoundary) {
   }
 }
 
+TEST_F(TableTest, CursorsOfTablesThatAreNotKeptOpenHoldNoDescriptor) {
+  write_table(2000);
+  const Table table(context_, directory_, info_);
+  context_.counters.open_table_count = context_.max_open_table_count;
+  const size_t initial_count = list_directory("/proc/self/fd").size();
+  for (const bool is_sequential : {false, true}) {
+    const auto cursor = make_table_cursor({&table}, kAllKeys, is_sequential);
+    for (const auto& [key, value] : rows_) {
+      ASSERT_TRUE(cursor->advance_row());
+      ASSERT_EQ(cursor->get_key(), key);
+      ASSERT_EQ(list_directory("/proc/self/fd").size(), initial_count);
+    }
+  }
+}
+
 TEST_F(TableTest, DamageToAnyByteIsCorruption) {
   write_table(30);
   const Path path = get_table_path(directory_, info_.file_id);

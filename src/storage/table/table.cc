@@ -33,13 +33,15 @@ std::shared_ptr<const TableFile> Table::open_file(bool should_keep_open) const {
   should_keep_open = should_keep_open && counters.open_table_count < context_.max_open_table_count;
   // Resident indexes may take half of the budget. Each saves one of the two reads of a look-up.
   const size_t index_budget = should_keep_open ? context_.budget.open_tables / 2 : 0;
-  auto file = std::make_shared<const TableFile>(
+  auto file = std::make_shared<TableFile>(
       context_, path_, index_budget - std::min(counters.open_table_bytes.load(), index_budget));
   if (should_keep_open &&
       counters.open_table_bytes + file->get_memory_bytes() <= context_.budget.open_tables) {
     counters.open_table_bytes += file->get_memory_bytes();
     ++counters.open_table_count;
     file_ = file;
+  } else {
+    file->close_descriptor();
   }
   return file;
 }

@@ -34,24 +34,29 @@ size_t find_first_index(const auto& entries, const KeyRange& range) {
 }  // namespace
 
 TableFile::TableFile(StoreContext& context, Path path, size_t max_index_bytes)
-    : context_(context), path_(std::move(path)), file_(context.file_system, require_file(path_), O_RDONLY) {
-  file_.advise_access(POSIX_FADV_RANDOM);
+    : context_(context), path_(std::move(path)) {
+  open_descriptor(file_);
   read_root();
   check_extent(root_.index);
-  if (root_.index.size <= max_index_bytes) index_ = file_.read_string(root_.index.size, root_.index.offset);
+  if (root_.index.size <= max_index_bytes) index_ = file_->read_string(root_.index.size, root_.index.offset);
   read_item_summary();
 }
 
+const File& TableFile::open_descriptor(std::optional<File>& file) const {
+  file.emplace(context_.file_system, require_file(path_), O_RDONLY).advise_access(POSIX_FADV_RANDOM);
+  return *file;
+}
+
 void TableFile::read_root() {
-  const uint64_t file_size = file_.get_size();
-  const TableFooter footer = read_footer(file_, file_size);
+  const uint64_t file_size = file_->get_size();
+  const TableFooter footer = read_footer(*file_, file_size);
   if (footer.magic != TableFooter::kMagic && footer.magic != TableFooter::kVersionTwoMagic)
     throw_corruption("invalid footer in {}", path_.string());
   const uint64_t root_end = file_size - sizeof(footer);
   if (footer.root_size > std::min<uint64_t>(root_end, UINT32_MAX)) throw_invalid_index();
   root_offset_ = root_end - footer.root_size;
   std::string buffer;
-  root_bytes_ = decode_block(file_.read_string(footer.root_size, root_offset_), path_, buffer).bytes;
+  root_bytes_ = decode_block(file_->read_string(footer.root_size, root_offset_), path_, buffer).bytes;
   if (!decode(root_bytes_, root_) || root_.index_blocks.empty()) throw_invalid_index();
   root_.index_blocks.shrink_to_fit();
 }
@@ -77,10 +82,15 @@ void TableFile::check_extent(const BlockExtent& extent) const {
 BlockContent TableFile::read_block(const BlockExtent& extent, DirectReader* direct_reader,
                                    BlockBuffer& buffer) const {
   check_extent(extent);
-  const std::string_view block =
-      direct_reader != nullptr
-          ? direct_reader->read_bytes(extent.offset, extent.size)
-          : file_.read_into(buffer.stored_bytes.reserve_tail(extent.size), extent.size, extent.offset);
+  std::string_view block;
+  if (direct_reader != nullptr) {
+    block = direct_reader->read_bytes(extent.offset, extent.size);
+    direct_reader->close_file();
+  } else {
+    std::optional<File> temporary_file;
+    const File& file = file_ ? *file_ : open_descriptor(temporary_file);
+    block = file.read_into(buffer.stored_bytes.reserve_tail(extent.size), extent.size, extent.offset);
+  }
   return decode_block(block, path_, buffer.decompressed_bytes);
 }
 

@@ -24,6 +24,10 @@ class TableFile {
   // Keeps the index in memory if that takes at most `max_index_bytes`.
   TableFile(StoreContext& context, Path path, size_t max_index_bytes);
 
+  // Each later read then opens the file for itself, so that a merge of many tables holds few descriptors. No
+  // other thread may use the object yet.
+  void close_descriptor() { file_.reset(); }
+
   std::string read_filter_bytes() const;
   // Returns null if the table has none.
   const ItemSummary* get_item_summary() const {
@@ -34,6 +38,7 @@ class TableFile {
  private:
   friend class PageSource;
 
+  const File& open_descriptor(std::optional<File>& file) const;
   [[noreturn]] void throw_invalid_index() const;
   void check_extent(const BlockExtent& extent) const;
   // Reads through `direct_reader`, or through the page cache if it is null. The result is valid until the
@@ -45,7 +50,7 @@ class TableFile {
 
   StoreContext& context_;
   const Path path_;
-  const File file_;
+  std::optional<File> file_;
   uint64_t root_offset_ = 0;
   std::string root_bytes_;
   // Points into root_bytes_.
