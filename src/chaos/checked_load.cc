@@ -6,6 +6,7 @@
 
 #include "admin/cluster_certificates.h"
 #include "chaos/client_conversion.h"
+#include "model/token.h"
 
 namespace tideline::chaos {
 namespace {
@@ -21,7 +22,7 @@ checker::WorkloadOptions make_workload_options(const LoadOptions& options) {
   return {.seed = options.seed,
           .run_name = fmt::format("chaos{}", generate_cluster_id().substr(0, 6)),
           .active_partition_count = std::max(4, options.rate / 25),
-          .sends_snapshot_reads = false};
+          .sends_pages = false};
 }
 
 }  // namespace
@@ -111,6 +112,12 @@ std::vector<checker::OutgoingSend> CheckedLoad::take_sends(int new_request_count
 void CheckedLoad::submit_send(const checker::OutgoingSend& send) {
   client::RequestOptions options{send.transaction.request_id, kCallTimeout, random_.draw_chance(25)};
   options.id_partition = send.transaction.id_partition;
+  const ReadOptions& read_options = send.transaction.read_options;
+  const Token token = TokenCodec(config_.cluster_id).encode_token(read_options.clock);
+  if (read_options.mode == ReadMode::kLocal) options.read_mode = client::ReadMode::kLocal;
+  if (read_options.mode == ReadMode::kFresh) options.read_mode = client::ReadMode::kFresh;
+  if (read_options.clock != 0) options.token = {token.data(), token.size()};
+  if (read_options.max_staleness_ms != 0) options.max_staleness = milliseconds(read_options.max_staleness_ms);
   client::Client& client = options.allow_resend
                                ? *site_clients_[send.site]
                                : *node_clients_[random_.draw_element(config_.get_site_nodes(send.site))];

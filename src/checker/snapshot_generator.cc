@@ -31,6 +31,7 @@ SnapshotGenerator::SnapshotGenerator(const Topology& topology, const WorkloadOpt
       random_(options.seed + 1),
       run_prefix_(options.run_name + "-"),
       read_percent_(options.sends_snapshot_reads ? random_.draw_element(std::array{5, 20, 50}) : 0),
+      sends_pages_(options.sends_pages),
       partitions_by_shard_(topology.shards.size()) {}
 
 Transaction SnapshotGenerator::make_recent_read(const ReadOptions& options) {
@@ -56,7 +57,7 @@ std::vector<Transaction> SnapshotGenerator::observe_request(const Transaction& t
   }
   if (!random_.draw_chance(read_percent_)) return {};
   const int choice = random_.draw_integer(0, 99);
-  if (choice < 3) return {{.read_options = {.mode = ReadMode::kFresh}}};
+  if (choice < 3 && sends_pages_) return {{.read_options = {.mode = ReadMode::kFresh}}};
   if (choice < 13) return {make_recent_read({.mode = ReadMode::kFresh})};
   // No clock may move towards a forged token, which the stamps would show.
   if (choice < 14) return {make_recent_read({.mode = ReadMode::kLocal, .clock = UINT64_MAX - 1})};

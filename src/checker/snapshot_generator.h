@@ -34,6 +34,7 @@ class SnapshotGenerator {
   const std::string run_prefix_;
   // How often a request or an answer is followed by a read.
   const int read_percent_;
+  const bool sends_pages_;
   std::vector<Operation> recent_operations_;
   // The bank accounts, and one partition of each shard, that the run has used so far.
   std::vector<std::string_view> bank_accounts_;

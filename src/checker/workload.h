@@ -30,8 +30,10 @@ struct WorkloadOptions {
   int active_partition_count = 0;
   // A send without a final answer is resent after this time. A later answer is still recorded.
   Duration send_timeout = std::chrono::seconds(3);
-  // Local, fresh and pinned reads accompany the other requests.
+  // Local and fresh reads accompany the other requests.
   bool sends_snapshot_reads = true;
+  // So do pins and their single pages, which no client library exposes.
+  bool sends_pages = true;
 };
 
 struct OutgoingSend {
