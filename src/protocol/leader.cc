@@ -32,6 +32,7 @@ Leader::Leader(WorkerServices& services, ReplicaState& replica, bool is_pinned)
       origin_(services.commit, replica.shard, executor_, admission_, open_attempts_, participant_, decider_),
       links_{FollowerLink(replica, replica.peers[0]), FollowerLink(replica, replica.peers[1])},
       handover_(replica, links_, is_pinned),
+      idle_schedule_(services.topology.shards.size(), services.options.heartbeat_interval),
       next_seal_(context_.clock.now) {
   replica.store.set_serving(true);
   // The store may only take durable epochs, so the rest of the log goes into the overlay.
@@ -123,6 +124,7 @@ void Leader::advance_clock() {
 }
 
 LeaderClock Leader::take_clock() {
+  idle_schedule_.record_demand(context_.clock.now);
   advance_clock();
   return {builder_.take_position(), builder_.get_clock()};
 }
@@ -162,9 +164,10 @@ void Leader::on_heartbeat() {
   if (const std::optional<HotPartitionList> list = executor_.take_hot_partitions())
     context_.outbox.broadcast_message(*list);
   handover_.on_heartbeat();
-  // The resolved clock of the replicas advances only with the log.
   advance_clock();
-  if (builder_.has_unlogged_clock() && !is_planted(PlantedBug::skip_idle_epochs)) builder_.take_position();
+  if (idle_schedule_.advance_schedule(context_.clock.now) && builder_.has_unlogged_clock() &&
+      !is_planted(PlantedBug::skip_idle_epochs))
+    builder_.take_position();
   broadcast_status();
   check_quorum();
 }

@@ -5,6 +5,7 @@
 
 #include "protocol/commit/origin.h"
 #include "protocol/replication/handover.h"
+#include "protocol/snapshot/idle_schedule.h"
 #include "protocol/worker_services.h"
 
 namespace tideline {
@@ -30,6 +31,7 @@ class Leader : private OpenRecordVisitor {
     if constexpr (std::is_same_v<Message, Acknowledgement>) retained_commits_.handle_acknowledgement(message);
     if constexpr (std::is_same_v<Message, MoveRequest>) handle_move_request(message);
     if constexpr (std::is_same_v<Message, DigestRequest>) builder_.append_record(DigestRecord());
+    if constexpr (std::is_same_v<Message, ClockDemand>) handle_clock_demand();
     if constexpr (std::is_same_v<Message, HandoverAcknowledgement>) handover_.handle_acknowledgement(message);
     return true;
   }
@@ -83,6 +85,7 @@ class Leader : private OpenRecordVisitor {
 
   FollowerLink* find_link(NodeId node);
   EpochIndex get_watermark() const { return context_.tracker.get_watermark(replica_.shard, get_term()); }
+  void handle_clock_demand() { idle_schedule_.record_demand(context_.clock.now); }
   void handle_move_request(const MoveRequest& request);
   // Advances the clock to the time of day, and to the clocks of the other leaders.
   void advance_clock();
@@ -105,6 +108,7 @@ class Leader : private OpenRecordVisitor {
   Origin origin_;
   std::array<FollowerLink, kReplicaCount - 1> links_;
   Handover handover_;
+  IdleSchedule idle_schedule_;
   Time next_seal_;
 };
 

@@ -221,6 +221,29 @@ TEST_F(SmallReadPool, WaitingReadsAreBoundedAndBlockNeitherWritesNorOtherShards)
   commit_write(kVirginia, {make_put(virginia_wallet_, 1)});
 }
 
+class ManyShards : public SnapshotReads {
+ protected:
+  static constexpr int kShardCount = 1280;
+
+  void configure_cluster(ClusterSpec& spec) override { spec = make_cluster_spec(kSiteCount, 1, kShardCount); }
+};
+
+TEST_F(ManyShards, IdleShardsLogTheirClocksRarelyUnlessTheyAreRead) {
+  const uint64_t epoch_count = get_counters().epochs_sealed;
+  run_for(2s);
+  EXPECT_NEAR(get_counters().epochs_sealed - epoch_count, 2 * kShardCount, 130);
+
+  const auto submit_recent_read = [&](int /*index*/) {
+    return submit_read(kOregon, {.mode = ReadMode::kLocal, .max_staleness_ms = 300},
+                       {make_get(virginia_wallet_)});
+  };
+  EXPECT_EQ(await_read(submit_recent_read(0)), "snapshot 100");
+  run_for(300ms);
+  const std::vector<SendHandle> sends = run_sends(20, 200ms, submit_recent_read);
+  EXPECT_THAT(await_answers(sends), Each("snapshot 100"));
+  EXPECT_LT(get_max_latency(sends), 5ms);
+}
+
 class FreshSnapshots : public SnapshotReads {
  protected:
   uint64_t pin_snapshot(NodeId gateway) {

@@ -225,6 +225,11 @@ struct DigestRequest {
   void visit_fields(auto& /*visit*/) {}
 };
 
+// A replica serves snapshot reads, so the leader should log its clock at every heartbeat.
+struct ClockDemand {
+  void visit_fields(auto& /*visit*/) {}
+};
+
 // The leaders of `origins` have seen the announced handover of `term`, and have already sent every attempt
 // that names that term as its decider.
 struct HandoverAcknowledgement {
@@ -410,8 +415,8 @@ using MessageTypes =
     std::tuple<Publications, LeaderStatus, CutAnnouncement, HotPartitionList, DiskStatus, CancelledSends,
                ClockRequest, PinLease, RelayedPacket, VoteRequest, VoteReply, Append, FollowerStatus,
                RecoveryPoint, TakeOver, SnapshotOffer, SnapshotRequest, SnapshotChunk, CutRequest,
-               ReplicaRead, MoveRequest, DigestRequest, HandoverAcknowledgement, Submit, PrepareRequest,
-               DecideRequest, PrepareReply, DecisionQuery, Decision, Acknowledgement, Report,
+               ReplicaRead, MoveRequest, DigestRequest, ClockDemand, HandoverAcknowledgement, Submit,
+               PrepareRequest, DecideRequest, PrepareReply, DecisionQuery, Decision, Acknowledgement, Report,
                ReplicaReadReply, ClockReply>;
 
 template <typename Message, size_t kIndex = 0>

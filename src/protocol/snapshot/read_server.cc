@@ -1,6 +1,7 @@
 #include "protocol/snapshot/read_server.h"
 
 #include "protocol/planted_bug.h"
+#include "protocol/snapshot/idle_schedule.h"
 
 namespace tideline {
 namespace {
@@ -35,6 +36,7 @@ struct ReadServer::Shard : ReplicaSource {
   // get_progress when the waiting reads were last examined.
   std::pair<uint64_t, uint64_t> examined_progress;
   bool is_polled = false;
+  Time next_demand;
 };
 
 struct ReadServer::Read {
@@ -100,6 +102,7 @@ bool ReadServer::handle_request(ShardId shard_id, const ReplicaRead& request) {
     return true;
   }
   update_charge(read);
+  demand_clock(shard);
   // The request may have overtaken the lease.
   if (request.kind == Kind::kPage) handle_lease(request.clock);
   if (is_resolved(read)) {
@@ -113,6 +116,13 @@ bool ReadServer::handle_request(ShardId shard_id, const ReplicaRead& request) {
     send_reply(read, make_unknown_answer(Cause::kTooStale).verdict);
   }
   return true;
+}
+
+void ReadServer::demand_clock(Shard& shard) {
+  const Time now = context_.clock.now;
+  if (now < shard.next_demand || !context_.directory.is_available(shard.shard, now)) return;
+  shard.next_demand = now + kClockDemandInterval;
+  context_.router.send_to_leader(shard.shard, ClockDemand());
 }
 
 void ReadServer::handle_lease(uint64_t clock) {
@@ -306,8 +316,11 @@ void ReadServer::on_heartbeat() {
   }
   for (Read* read : expired_reads)
     refuse_read(*read, read->has_started || read->is_queued ? Cause::kReadTimeout : Cause::kTooStale);
-  for (const ShardId shard : waiting_shards_)
-    std::erase_if(shards_[shard]->waiting_ids, [&](uint64_t id) { return !reads_.contains(id); });
+  for (const ShardId shard_id : waiting_shards_) {
+    Shard& shard = *shards_[shard_id];
+    std::erase_if(shard.waiting_ids, [&](uint64_t id) { return !reads_.contains(id); });
+    if (!shard.waiting_ids.empty()) demand_clock(shard);
+  }
 }
 
 }  // namespace tideline

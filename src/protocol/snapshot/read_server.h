@@ -51,6 +51,7 @@ class ReadServer {
   struct Shard;
 
   Read* find_read(uint64_t id);
+  void demand_clock(Shard& shard);
   // Returns the lowest clock that `read` can use.
   static uint64_t get_min_clock(const Read& read);
   uint64_t compute_partition_clock(Shard& shard, uint64_t partition_hash) const;
