@@ -40,7 +40,10 @@ std::string_view BytePool::get_slice(size_t size, uint64_t selector) const {
 }
 
 WriteGenerator::WriteGenerator(Random& random, const BytePool& pool, size_t byte_budget)
-    : random_(random), pool_(pool), byte_budget_(byte_budget) {
+    : random_(random),
+      pool_(pool),
+      byte_budget_(byte_budget),
+      max_counter_write_count_(random.draw_element({0, 0, 2, 12})) {
   for (int count = random.draw_integer(2, 5); count > 0; --count) patterns_.push_back(draw_pattern());
 }
 
@@ -98,6 +101,10 @@ Value WriteGenerator::draw_value(const Pattern& pattern) {
 }
 
 void WriteGenerator::generate_writes(const RowHistory& rows, const Sink& sink) {
+  for (int count = random_.draw_integer(0, max_counter_write_count_); count > 0; --count) {
+    sink({RowKind::kItem, "counters", random_.draw_chance(80) ? "a" : "b"},
+         Value::make_integer(static_cast<int64_t>(random_.draw_bits())));
+  }
   if (remaining_epoch_count_-- == 0) {
     pattern_index_ = random_.draw_index(patterns_.size());
     remaining_epoch_count_ = random_.draw_integer(0, random_.draw_element({3, 20, 100}));

@@ -64,6 +64,8 @@ class WriteGenerator {
   Random& random_;
   const BytePool& pool_;
   const size_t byte_budget_;
+  // Each epoch also changes two integers up to this many times, as the payments to a merchant do.
+  const int max_counter_write_count_;
   size_t written_bytes_ = 0;
   std::vector<Pattern> patterns_;
   size_t pattern_index_ = 0;
