@@ -16,16 +16,14 @@ struct MemoryBudget {
   explicit MemoryBudget(size_t total_bytes) : total(total_bytes) {}
 
   size_t total;
-  size_t row_caches = total / 100 * 38;
-  // For reads at earlier clocks. What they need beyond the reserve, mostly for pins, they take from
-  // row_caches.
-  size_t reserved_versions = total / 100 * 4;
-  size_t max_versions = total / 100 * 26;
+  size_t row_caches = total / 100 * 42;
   size_t write_buffers = total / 100 * 26;
   size_t filters = total / 100 * 12;
   size_t open_tables = total / 100 * 5;
   size_t log_queue = total / 100 * 3;
   size_t log_index = total / 100 * 2;
+  // The rows of pins. They take what write_buffers leaves, and then from row_caches.
+  size_t max_pinned_rows = total / 100 * 16;
   // What the node may keep between sorts.
   size_t retained_sort_memory = total / 20;
   // Store threads wait while the results that no worker has taken exceed this.

@@ -30,7 +30,6 @@ class DiskNodeStorage final : public NodeStorage {
         stop_signal_([this](const StorageError& error) { report_failure(error); }),
         context_(get_file_system(config.file_system), stop_signal_,
                  MemoryBudget(config.options.memory_budget_bytes)),
-        scheduler_(context_.budget.write_buffers),
         record_pool_({.thread_name = "node-record"}, stop_signal_) {
     recover_replicas();
     recovered_sequence_ = log_->get_synced_sequence();
@@ -189,7 +188,7 @@ class DiskNodeStorage final : public NodeStorage {
   }
 
   void open_store(ShardId shard) {
-    stores_.try_emplace(shard, context_, scheduler_, directory_.get_store_directory(shard),
+    stores_.try_emplace(shard, context_, directory_.get_store_directory(shard),
                         shard + 3 * config_.location.node, make_store_hooks(shard));
   }
 
@@ -305,7 +304,7 @@ class DiskNodeStorage final : public NodeStorage {
   std::atomic<bool> is_closing_ = false;
   StopSignal stop_signal_;
   StoreContext context_;
-  CheckpointScheduler scheduler_;
+  CheckpointScheduler& scheduler_ = context_.checkpoint_scheduler;
   std::map<ShardId, DiskShardStore> stores_;
   std::unique_ptr<NodeLog> log_;
   std::deque<WorkerLog> worker_logs_;

@@ -160,6 +160,12 @@ TEST_F(DamageTest, ADiscardedStoreStaysUntilASnapshotArrivesAndLeavesBeforeItsTa
 TEST_F(DamageTest, ADiscardedStoreLeavesAtTheFirstCheckpoint) {
   flip_byte(node_.get_store_directory() / "manifest", 12);
   node_.reopen();
+  // Loading filters publishes a version, and wakes the worker. A removal here would race with a snapshot's.
+  node_.poll_store();
+  const size_t wake_count = node_.wake_count;
+  node_.get_store().set_serving(true);
+  wait_until([&] { return node_.wake_count > wake_count; });
+  EXPECT_TRUE(path_exists(node_.get_store_directory() / "incoming/damaged"));
   append_epochs(0, 1, 1);
   node_.save_checkpoint(1);
   EXPECT_FALSE(path_exists(node_.get_store_directory() / "incoming/damaged"));

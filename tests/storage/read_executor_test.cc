@@ -59,7 +59,7 @@ TEST_F(ReadExecutorTest, ACheapScanOvertakesExpensiveOnes) {
   constexpr ReadId kExpensiveScanCount = 20;
   StopSignal stop_signal([](const StorageError& error) { ADD_FAILURE() << error.what(); });
   StoreContext context(node_.file_system, stop_signal, MemoryBudget(MemoryBudget::kMinTotalBytes));
-  CheckpointScheduler scheduler(SIZE_MAX);
+  CheckpointScheduler& scheduler = context.checkpoint_scheduler;
   const auto buffer =
       std::make_shared<WriteBuffer>(context.block_pool, scheduler, scheduler.add_member([] {}));
   buffer->enable_index();

@@ -264,7 +264,8 @@ TEST_F(VersionedReadTest, PinsBeyondTheirBudgetFailAndNeverDelayAWrite) {
     // This also waits until no retained buffer counts against the budget of writes.
     save_checkpoint();
     ASSERT_FALSE(node_.get_store().is_backlogged());
-    ASSERT_LE(node_.get_statistic("store_retained_version_bytes"), budget.max_versions);
+    ASSERT_LE(node_.get_statistic("store_retained_version_bytes"),
+              budget.write_buffers + budget.max_pinned_rows);
   }
   EXPECT_FALSE(get_reader().seal_pin(0, 1));
   size_t dropped_count = 0;
@@ -276,6 +277,31 @@ TEST_F(VersionedReadTest, PinsBeyondTheirBudgetFailAndNeverDelayAWrite) {
   EXPECT_GT(dropped_count, 0U);
   EXPECT_LT(dropped_count, kLastClock);
   EXPECT_EQ(read_balance(kLastClock), encode_integer(kLastClock));
+}
+
+TEST_F(VersionedReadTest, RetainedBuffersYieldToWritesAndDisplaceNoCachedRow) {
+  node_.config.options.memory_budget_bytes = MemoryBudget::kMinTotalBytes;
+  restart_node(0);
+  const MemoryBudget budget(MemoryBudget::kMinTotalBytes);
+  node_.get_store().set_serving(true);
+  for (int index = 0; index < 200'000; ++index) {
+    put_value(std::to_string(index), "a", Value::make_integer(index), 1);
+    if (index % 10'000 == 0) save_checkpoint();
+  }
+  const double cache_bytes = node_.get_statistic("store_row_cache_bytes");
+  ASSERT_GT(cache_bytes, 0.9 * static_cast<double>(budget.row_caches));
+  ASSERT_TRUE(get_reader().create_pin(1, 1));
+  for (uint64_t clock = 2; clock < 100; ++clock) {
+    node_.get_store().write_row(make_key("p", "stamped", RowKind::kStampedItem),
+                                Value::make_bytes(make_random_bytes(200'000, clock)), {clock});
+    save_checkpoint();
+    wait_until([&] {
+      node_.poll_store();
+      return node_.get_statistic("store_retained_version_bytes") <= static_cast<double>(budget.write_buffers);
+    });
+  }
+  EXPECT_FALSE(get_reader().seal_pin(1, 1));
+  EXPECT_GE(node_.get_statistic("store_row_cache_bytes"), cache_bytes);
 }
 
 }  // namespace

@@ -1,7 +1,6 @@
 #include "storage/buffer/sorted_chain.h"
 
 #include <algorithm>
-#include <ranges>
 #include <vector>
 
 namespace tideline {
@@ -30,7 +29,8 @@ std::optional<SortedChainPrefix> SortedChainSet::update_chain(uint64_t chain_has
     if (!budget.add_work(kWorkPerIndexedRow)) return std::nullopt;
     new_rows.push_back(row);
   }
-  for (const BufferedRow* row : std::views::reverse(new_rows)) {
+  std::ranges::reverse(new_rows);
+  for (const BufferedRow* row : new_rows) {
     // Stamped rows ascend, so the hint is usually right.
     append_write(chain.writes_by_key.try_emplace(chain.writes_by_key.end(), row->get_key())->second, *row,
                  chain.length++);

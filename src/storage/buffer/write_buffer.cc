@@ -88,7 +88,7 @@ void WriteBuffer::update_memory_bytes() {
 
 void WriteBuffer::close_buffer() { scheduler_.close_buffer(*std::exchange(member_, nullptr)); }
 
-bool WriteBuffer::move_to_budget(RetentionBudget& budget) {
+bool WriteBuffer::move_to_budget(RetentionBudget::Account& budget) {
   if (!budget.try_add_bytes(memory_bytes_)) return false;
   retention_ = &budget;
   scheduler_.release_memory(memory_bytes_);

@@ -60,7 +60,7 @@ class WriteBuffer {
   void close_buffer();
   // Reports the memory of a closed buffer to `budget` instead of the scheduler. Returns false if it does not
   // fit.
-  [[nodiscard]] bool move_to_budget(RetentionBudget& budget);
+  [[nodiscard]] bool move_to_budget(RetentionBudget::Account& budget);
 
   // Indexes the existing rows and all later ones. `predecessor`, if not null, suggests the index's size.
   void enable_index(const WriteBuffer* predecessor = nullptr);
@@ -123,7 +123,7 @@ class WriteBuffer {
   // Null once the buffer is closed.
   CheckpointScheduler::Member* member_;
   // Null until move_to_budget.
-  RetentionBudget* retention_ = nullptr;
+  RetentionBudget::Account* retention_ = nullptr;
   std::array<TreeRows, kTreeCount> trees_;
   std::vector<char*> blocks_;
   std::vector<std::unique_ptr<char[]>> large_rows_;

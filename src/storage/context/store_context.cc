@@ -9,7 +9,7 @@ StoreContext::StoreContext(FileSystem& file_system, StopSignal& stop_signal, Mem
       stop_signal(stop_signal),
       budget(budget),
       max_open_table_count(sysconf(_SC_OPEN_MAX) / 4),
-      block_pool(budget.row_caches + budget.reserved_versions + budget.write_buffers),
+      block_pool(budget.row_caches + budget.write_buffers),
       read_pool({"store-read", 8, 0, std::chrono::microseconds(250)}, stop_signal),
       scan_pool({"store-scan", budget.scan_thread_count, 0, std::chrono::milliseconds(2),
                  std::chrono::milliseconds(1)},
@@ -19,7 +19,7 @@ StoreContext::StoreContext(FileSystem& file_system, StopSignal& stop_signal, Mem
       flush_pool({"store-flush", 4, 2}, stop_signal),
       compaction_pool({"store-compact", kCompactionThreadCount, 5}, stop_signal),
       digest_pool({"store-digest", 2, 10}, stop_signal),
-      page_pool({"store-page", 2, 10}, stop_signal),
+      page_pool({"store-page", 2, 5}, stop_signal),
       maintenance_pool({"store-maintain", 4, 5}, stop_signal),
       removal_pool({"store-remove", 1, 5}, stop_signal) {}
 

@@ -52,9 +52,7 @@ struct StoreContext {
   void stop_threads();
   // The memory for the row cache of one serving store.
   size_t get_row_cache_share() const {
-    const size_t shared_bytes = budget.row_caches + budget.reserved_versions;
-    const size_t version_bytes = std::clamp(retention.get_bytes(), budget.reserved_versions, shared_bytes);
-    return (shared_bytes - version_bytes) /
+    return (budget.row_caches - std::min(retention.get_bytes_taken_from_caches(), budget.row_caches)) /
            std::max<size_t>(counters.serving_store_count.load(std::memory_order_relaxed), 1);
   }
   // The memory for the filters of one store.
@@ -77,7 +75,8 @@ struct StoreContext {
   const size_t max_open_table_count;
   StoreCounters counters;
   BlockPool block_pool;
-  RetentionBudget retention{budget.max_versions};
+  CheckpointScheduler checkpoint_scheduler{budget.write_buffers};
+  RetentionBudget retention{checkpoint_scheduler, budget.write_buffers, budget.max_pinned_rows};
   CompactionPacer compaction_pacer;
   CompletedReadLimiter completed_reads{budget.completed_reads};
 

@@ -21,15 +21,16 @@ constexpr int kReceiverTimeoutFactor = 10;
 
 }  // namespace
 
-DiskShardStore::DiskShardStore(StoreContext& context, CheckpointScheduler& scheduler, const Path& directory,
-                               size_t jitter, StoreHooks hooks)
+DiskShardStore::DiskShardStore(StoreContext& context, const Path& directory, size_t jitter, StoreHooks hooks)
     : context_(context),
-      scheduler_(scheduler),
+      scheduler_(context.checkpoint_scheduler),
       hooks_(std::move(hooks)),
-      scheduler_member_(scheduler.add_member(hooks_.wake_worker)),
+      scheduler_member_(scheduler_.add_member(hooks_.wake_worker)),
       versions_(context, directory, jitter,
                 [this](const Version& version) {
-                  hooks_.on_durable_version(version);
+                  if (std::exchange(durable_checkpoint_, version.checkpoint) != version.checkpoint) {
+                    hooks_.on_durable_version(version);
+                  }
                   post_to_worker([] {});
                 }),
       view_(std::make_shared<const StoreView>(StoreView{{}, versions_.get_version()})),

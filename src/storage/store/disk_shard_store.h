@@ -22,6 +22,7 @@ struct StoreHooks {
   std::function<bool()> is_log_backlogged;
   // Returns a function that blocks until the log records that the shard has appended so far are synced.
   std::function<std::function<void()>()> make_log_barrier;
+  // Follows each flush and each installed snapshot, and never overlaps the storing of a snapshot's chunk.
   std::function<void(const Version&)> on_durable_version;
   // A follower will need the shard's epochs from `first_index` on.
   std::function<void(EpochIndex first_index)> retain_epochs;
@@ -29,8 +30,7 @@ struct StoreHooks {
 
 class DiskShardStore final : public ShardStore {
  public:
-  DiskShardStore(StoreContext& context, CheckpointScheduler& scheduler, const Path& directory, size_t jitter,
-                 StoreHooks hooks);
+  DiskShardStore(StoreContext& context, const Path& directory, size_t jitter, StoreHooks hooks);
 
   // These four are thread-safe.
   std::shared_ptr<const Version> get_durable_version() const { return versions_.get_version(); }
@@ -89,6 +89,8 @@ class DiskShardStore final : public ShardStore {
   const StoreHooks hooks_;
   CheckpointScheduler::Member& scheduler_member_;
   VersionSet versions_;
+  // The checkpoint of the last published Version. versions_ serializes its uses.
+  std::shared_ptr<const Checkpoint> durable_checkpoint_ = versions_.get_version()->checkpoint;
 
   // These belong to the worker.
   std::shared_ptr<const StoreView> view_;

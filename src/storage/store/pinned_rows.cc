@@ -1,7 +1,6 @@
 #include "storage/store/pinned_rows.h"
 
 #include <algorithm>
-#include <ranges>
 
 #include "storage/buffer/buffer_cursors.h"
 #include "storage/io/processor_yield.h"
@@ -80,7 +79,8 @@ PinnedRows::PinnedRows(StoreContext& context, const StoreView& view, uint64_t cl
       clock_(clock),
       version_(view.version->copy_without_filters()),
       buffers_(view.buffers) {
-  for (const std::shared_ptr<WriteBuffer>& buffer : std::views::reverse(buffers_)) {
+  std::ranges::reverse(buffers_);
+  for (const std::shared_ptr<WriteBuffer>& buffer : buffers_) {
     std::ranges::copy(buffer->get_extents(kItemTree), std::back_inserter(extents_));
   }
 }
@@ -119,7 +119,7 @@ bool PinnedRows::append_row(std::string_view previous_key, std::string_view key,
                              chunks_.back().capacity) {
     shared_size = 0;
     const size_t capacity = std::max(BlockPool::kBlockBytes, get_encoded_size(shared_size, key, value));
-    if (!context_.retention.try_add_bytes(capacity)) return false;
+    if (!context_.retention.pinned_rows.try_add_bytes(capacity)) return false;
     Chunk& chunk = chunks_.emplace_back(Chunk{.first_key = std::string(key), .capacity = capacity});
     if (capacity > BlockPool::kBlockBytes) chunk.large_row = std::make_unique_for_overwrite<char[]>(capacity);
     chunk.bytes = chunk.large_row ? chunk.large_row.get() : context_.block_pool.allocate_block();
@@ -133,7 +133,7 @@ bool PinnedRows::append_row(std::string_view previous_key, std::string_view key,
 void PinnedRows::release_chunks() {
   for (const Chunk& chunk : std::exchange(chunks_, {})) {
     if (!chunk.large_row) context_.block_pool.release_block(chunk.bytes);
-    context_.retention.remove_bytes(chunk.capacity);
+    context_.retention.pinned_rows.remove_bytes(chunk.capacity);
   }
 }
 

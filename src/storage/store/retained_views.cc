@@ -1,13 +1,14 @@
 #include "storage/store/retained_views.h"
 
 #include <algorithm>
-#include <ranges>
 
 namespace tideline {
 namespace {
 
 // Several times the age of a resolved clock.
 constexpr auto kRetentionTime = std::chrono::seconds(2);
+// When memory is short, the views that a read is least likely to need go first.
+constexpr auto kShortRetentionTime = std::chrono::milliseconds(600);
 
 }  // namespace
 
@@ -26,13 +27,14 @@ RetainedViews::Change RetainedViews::set_view(std::shared_ptr<const StoreView> v
     if (std::ranges::find(view->buffers, buffer) != view->buffers.end()) continue;
     table_clock = std::max(table_clock, buffer->get_max_clock());
     if (change == Change::kBudgetExceeded) continue;
-    change = buffer->move_to_budget(context_.retention) ? Change::kBuffersRetained : Change::kBudgetExceeded;
+    change = buffer->move_to_budget(context_.retention.retired_buffers) ? Change::kBuffersRetained
+                                                                        : Change::kBudgetExceeded;
   }
   if (table_clock == views_.back().table_clock) {
     // The new view can read every clock that the previous one can.
     views_.back().view = std::move(view);
   } else {
-    views_.back().expiry_time = std::chrono::steady_clock::now() + kRetentionTime;
+    views_.back().retirement_time = std::chrono::steady_clock::now();
     views_.push_back({std::move(view), table_clock});
   }
   if (change == Change::kBudgetExceeded) reset_clock(table_clock);
@@ -45,17 +47,19 @@ void RetainedViews::reset_clock(uint64_t table_clock) {
 }
 
 void RetainedViews::release_views(uint64_t min_pinned_clock) {
-  const auto now = std::chrono::steady_clock::now();
+  const auto max_retirement_time =
+      std::chrono::steady_clock::now() -
+      (context_.retention.is_nearly_full() ? kShortRetentionTime : kRetentionTime);
   while (has_earlier_view() &&
-         (context_.retention.is_exceeded() ||
-          (views_.front().expiry_time <= now && views_[1].table_clock <= min_pinned_clock))) {
+         (context_.retention.is_exceeded() || (views_.front().retirement_time <= max_retirement_time &&
+                                               views_[1].table_clock <= min_pinned_clock))) {
     drop_oldest_view();
   }
 }
 
 const std::shared_ptr<const StoreView>* RetainedViews::find_view(uint64_t clock) const {
-  for (const Entry& entry : std::views::reverse(views_)) {
-    if (entry.table_clock <= clock && entry.table_clock != kNoReadableClock) return &entry.view;
+  for (auto entry = views_.rbegin(); entry != views_.rend(); ++entry) {
+    if (entry->table_clock <= clock && entry->table_clock != kNoReadableClock) return &entry->view;
   }
   return nullptr;
 }

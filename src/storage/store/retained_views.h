@@ -39,7 +39,7 @@ class RetainedViews {
     std::shared_ptr<const StoreView> view;
     // No row of the view's tables has a higher clock.
     uint64_t table_clock = kNoReadableClock;
-    std::chrono::steady_clock::time_point expiry_time;
+    std::chrono::steady_clock::time_point retirement_time;
   };
 
   void drop_oldest_view();

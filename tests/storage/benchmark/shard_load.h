@@ -33,6 +33,7 @@ class ShardLoad {
     uint64_t backlogged_count = 0;
     // From start_read or start_scan to the poll that returned the result.
     std::vector<float> read_latencies_ms;
+    uint64_t too_old_count = 0;
     uint64_t summed_row_count = 0;
   };
 
@@ -117,7 +118,7 @@ class ShardLoad {
     events_.clear();
     reader_.poll_results(results_);
     for (const VersionedResult& result : results_) {
-      if (result.is_too_old) throw std::runtime_error("a clock or a pin is too old");
+      totals.too_old_count += result.is_too_old ? 1 : 0;
       result.id == kSumId ? continue_sum(result.page) : record_latency(result.id);
     }
     results_.clear();

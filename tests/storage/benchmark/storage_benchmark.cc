@@ -170,6 +170,7 @@ class Benchmark {
         totals["rows"] += static_cast<double>(load.totals.row_count);
         totals["row_bytes"] += static_cast<double>(load.totals.row_bytes);
         totals["summed_rows"] += static_cast<double>(load.totals.summed_row_count);
+        totals["too_old"] += static_cast<double>(load.totals.too_old_count);
         totals["reads"] += static_cast<double>(load.totals.read_count);
         totals["backlogged"] += static_cast<double>(load.totals.backlogged_count);
       }
@@ -207,12 +208,12 @@ class Benchmark {
     fmt::print(" = {:.2f}, log {:.2f}\n", store_cpu, (get_ratio("log-write") + get_ratio("log-read")) * 1e6);
     fmt::print(
         "  bytes per transaction: rows {:.0f} log {:.0f} flush {:.0f} compaction {:.0f}; log sync {:.2f} ms; "
-        "misses {:.2f}%; read ms {}; backlogged {}\n",
+        "misses {:.2f}%; read ms {}; backlogged {}; too old {}\n",
         get_ratio("row_bytes"), get_ratio("log_written_bytes_total"), get_ratio("store_flushed_bytes_total"),
         get_ratio("store_compacted_bytes_total"),
         1e3 * get_change("log_sync_seconds_total") / get_change("log_syncs_total"),
         100 * get_change("store_background_reads_total") / get_change("reads"), take_read_latencies(),
-        get_change("backlogged"));
+        get_change("backlogged"), get_change("too_old"));
     if (has_sum) {
       fmt::print("  sum: {:.0f} rows in {:.2f} s, with {:.2f} s of CPU\n", get_change("summed_rows"),
                  std::ranges::max(sum_seconds_), get_change("store-page"));
