@@ -183,6 +183,15 @@ TEST_F(LocalReads, ReadFailsOverWhenItsCopyCrashes) {
   EXPECT_EQ(get_counters().snapshot_failovers, 1U);
 }
 
+TEST_F(LocalReads, FullDiskGetsClockEpochsOnlyWhileItsShardIsRead) {
+  cluster_->set_disk_space(kOregon, DiskSpace::kExhausted);
+  run_for(1s);
+  const EpochIndex last_index = get_leader_status(kVirginia).last_index;
+  run_for(5s);
+  EXPECT_EQ(get_leader_status(kVirginia).last_index, last_index);
+  EXPECT_EQ(read_snapshot(kOregon, kLocal, {make_get(virginia_wallet_)}), "snapshot 100");
+}
+
 TEST_F(LocalReads, CancelledReadLeavesItsReplica) {
   const SendHandle send = submit_read(kTokyo, {ReadMode::kLocal, UINT64_MAX}, {make_get(virginia_wallet_)});
   run_for(500ms);

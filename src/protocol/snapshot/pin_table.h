@@ -25,19 +25,22 @@ class PinTable {
   // Extends the lease of `clock`. If there is none and the table is not full, pins the clock on every replica
   // that can still read it.
   void renew_lease(uint64_t clock, Time now);
-  // Seals the pin if `source` has resolved its clock, and returns its state.
-  State advance_pin(uint64_t clock, ReplicaSource& source);
-  // Advances all pins, and releases those whose leases have expired.
+  State get_state(uint64_t clock, ShardId shard) const;
+  // Seals the pins whose clocks are resolved, and releases those whose leases have expired.
   void run_timers(Time now);
 
   bool is_full() const { return leases_.size() >= kMaxPinCount; }
   size_t get_count() const { return leases_.size(); }
 
  private:
+  struct Pin {
+    ReplicaSource* source = nullptr;
+    State state = State::kUnresolved;
+  };
   struct Lease {
     Time expiry;
     // The replicas that have the pin.
-    absl::btree_map<ShardId, State> states;
+    absl::btree_map<ShardId, Pin> pins;
   };
 
   std::vector<ReplicaSource*> sources_;

@@ -145,7 +145,7 @@ uint64_t ReadServer::compute_partition_clock(Shard& shard, uint64_t partition_ha
 
 bool ReadServer::is_resolved(Read& read) {
   if (read.request.kind == Kind::kPage)
-    return pins_.advance_pin(read.request.clock, read.shard) != PinTable::State::kUnresolved;
+    return pins_.get_state(read.request.clock, read.shard.shard) != PinTable::State::kUnresolved;
   const uint64_t min_clock = get_min_clock(read);
   const SnapshotEvaluation::Operations& operations = read.evaluation.get_operations();
   for (; read.resolved_count < operations.size(); ++read.resolved_count) {
@@ -228,14 +228,8 @@ void ReadServer::update_charge(Read& read) {
 }
 
 void ReadServer::start_page(Read& read) {
-  switch (pins_.advance_pin(read.request.clock, read.shard)) {
-    case PinTable::State::kSealed:
-      break;
-    case PinTable::State::kAbsent:
-      return refuse_read(read, Cause::kSnapshotExpired);
-    case PinTable::State::kUnresolved:
-      return refuse_read(read, Cause::kTooStale);
-  }
+  if (pins_.get_state(read.request.clock, read.shard.shard) != PinTable::State::kSealed)
+    return refuse_read(read, Cause::kSnapshotExpired);
   const PageQuery& page = read.page;
   read.shard.reader.start_page(read.get_first_store_id(), read.request.clock,
                                {.content = get_page_content(page.kind),
@@ -320,6 +314,8 @@ void ReadServer::on_heartbeat() {
     Shard& shard = *shards_[shard_id];
     std::erase_if(shard.waiting_ids, [&](uint64_t id) { return !reads_.contains(id); });
     if (!shard.waiting_ids.empty()) demand_clock(shard);
+    // A pin may have been sealed.
+    shard.examined_progress = {};
   }
 }
 

@@ -15,7 +15,6 @@ class ResolvedClock {
   // `state` reflects only durable epochs. It may advance by any number of them between calls.
   explicit ResolvedClock(const LogState& state) : state_(state) {}
 
-  uint64_t get_logged_clock() const { return state_.get_clock(); }
   // Covers the items of the partition, but not its request ids.
   uint64_t compute_partition_clock(uint64_t partition_hash);
   // Covers all rows. It visits every open record.
