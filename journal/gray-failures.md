@@ -1,0 +1,26 @@
+# Replicas that run but cannot work
+
+## Problems
+
+A leader handed over for three separate reasons, each with its own test, and only a late worker had a backoff. Nothing noticed blocked
+reads: a leader confirmed no uncached read for 41 s. A site whose links were delayed by 600 ms lost its shards by election, got them back
+a second later, and lost them again: 13 terms in 45 s.
+
+## One rule
+
+Each replica names at most one impairment per heartbeat. An impaired leader hands over to a fit follower, and a replica is fit after 4 s
+without one, doubling to 64 s if it relapses as a leader. The delayed site now costs one election, and keeps no shard while it is slow.
+
+| Choice | Alternative, and why not |
+|---|---|
+| The state of pending reads lives in the replica, not the leader | After a handover the replica has no new reads, so it would look well. A blocked point read stays pending, and keeps it away. |
+| Links are slow relative to their own normal round trip | Comparing with a follower's round trips would move a shard away from a home that is simply remote. A lasting delay becomes normal at 2 ms a second, and the shard then returns. |
+| The threshold is a whole election timeout | With half of one, five equally starved nodes inflated each other's round trips and made six handovers. |
+| Stalled replication and a late worker count only beside a fit follower | Otherwise every node of an overloaded cluster would report itself. |
+
+## Elections with 4,096 shards
+
+Each cut table made the tracker visit 256 buckets of every shard, and each announced handover drew one message from every leader. Both
+were quadratic in the shard count. Tables that arrive together now share one pass over the shards that have waiters, and a worker
+acknowledges for all its leaders in one message. The p99 of unaffected deposits after a crash fell from about 500 ms to 99 ms, with one
+election per shard. Most of the remaining start time was the directory syncs of `init`, which now run for all nodes at once.
