@@ -1,0 +1,51 @@
+// Leaders that run but cannot do their work.
+#include "scenarios/scenario.h"
+
+namespace tideline::sim {
+namespace {
+
+class ImpairedLeader : public Scenario {
+ protected:
+  // Deposits to Virginia's shard through Oregon for `duration`.
+  std::vector<SendHandle> run_deposits(Duration duration) {
+    return run_sends(static_cast<int>(duration / 50ms), 50ms,
+                     [&](int) { return submit_transaction(kOregon, {make_add(virginia_wallet_, 1)}); });
+  }
+};
+
+TEST_F(ImpairedLeader, SlowLinksCostOneTermUntilTheyHeal) {
+  const Term term = get_leader_status(kVirginia).term;
+  const LinkFaultId fault =
+      add_link_fault({.senders = {kVirginia}, .is_bidirectional = true, .delay = 600ms});
+  run_deposits(5s);
+  EXPECT_THAT(await_answers(run_deposits(40s)), Each("committed"));
+  EXPECT_EQ(get_status(kVirginia, kVirginia).impairment, Impairment::kSlowLinks);
+  EXPECT_EQ(get_leader_status(kVirginia).term, term + 1);
+  remove_link_fault(fault);
+  run_for(3s);
+  EXPECT_NE(cluster_->find_leader(kVirginia), kVirginia);
+  wait_until([&] { return cluster_->find_leader(kVirginia) == kVirginia; });
+}
+
+TEST_F(ImpairedLeader, StalledReplicationEndsInAHandover) {
+  block_replication(kVirginia);
+  run_deposits(3s);
+  EXPECT_EQ(get_status(kVirginia, kVirginia).impairment, Impairment::kReplicationStalled);
+  run_deposits(6s);
+  EXPECT_NE(cluster_->find_leader(kVirginia), kVirginia);
+  EXPECT_THAT(await_answers(run_deposits(500ms)), Each("committed"));
+}
+
+TEST_F(ImpairedLeader, NoLeaderMovesIfAllCopiesAreSlow) {
+  const std::vector<NodeId> nodes = {kVirginia, kOregon, kFrankfurt};
+  for (int step = 0; step < 10; ++step) {
+    add_link_fault({.senders = nodes, .receivers = nodes, .delay = 50ms});
+    run_deposits(300ms);
+  }
+  const Term term = get_leader_status(kVirginia).term;
+  EXPECT_THAT(await_answers(run_deposits(20s)), Each("committed"));
+  EXPECT_EQ(get_leader_status(kVirginia).term, term);
+}
+
+}  // namespace
+}  // namespace tideline::sim
