@@ -86,6 +86,7 @@ Transaction Generator::generate_transaction() {
   if (random_.draw_chance(probe_percent_) && add_probe()) return {.operations = operations_};
   if (!add_stamped_row_access()) add_shape();
   Transaction transaction{.operations = operations_};
+  transaction.intends_to_write = random_.draw_chance(1);
   if (std::ranges::any_of(operations_, &Operation::is_write)) {
     transaction.request_id =
         operation_bytes_.emplace_back(fmt::format("{}{}", run_name_, next_request_number_++));

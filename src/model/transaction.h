@@ -115,9 +115,13 @@ struct Transaction {
   bool discards_rejection = false;
   // A snapshot read has only gets, scans and checks. Some have no operations: see ReadMode.
   ReadOptions read_options;
+  // For a strict read: the caller will write what it reads, with the same `age`. Younger writers of those
+  // keys wait for that, for at most two round trips.
+  bool intends_to_write = false;
 
   // `read_options` comes first, so that a worker can route the encoding.
-  TIDELINE_FIELDS(read_options, request_id, age, operations, id_partition, discards_rejection)
+  TIDELINE_FIELDS(read_options, request_id, age, operations, id_partition, discards_rejection,
+                  intends_to_write)
 };
 
 // Returns the shard whose worker is the fastest gateway for the valid `transaction`.

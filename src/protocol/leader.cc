@@ -8,6 +8,9 @@ namespace {
 // A leader without followers is harmless, since nothing of it is confirmed. It waits this many election
 // timeouts before it steps down, so that it outlasts a sudden rise of the round trip.
 constexpr int kQuorumTimeoutFactor = 5;
+// Stepping down discards the epochs that have not arrived, so a leader first allows this many stall timeouts
+// for the largest one to cross a slow link.
+constexpr int kCutOffStallFactor = 8;
 
 // Evaluator reserves the salt 0.
 uint32_t draw_digest_salt(std::mt19937_64& random) { return static_cast<uint32_t>(random()) | 1; }
@@ -148,11 +151,19 @@ void Leader::broadcast_status() {
   context_.outbox.broadcast_message(status);
 }
 
+// Its heartbeats prevent an election, and a handover needs a follower with its log.
+bool Leader::is_cut_off() const {
+  return lag_monitor_.get_stall_duration() > kCutOffStallFactor * get_stall_timeout(context_.options) &&
+         std::ranges::any_of(links_, &FollowerLink::awaits_epochs);
+}
+
 Impairment Leader::find_impairment() const {
+  if (is_cut_off()) return Impairment::kReplicationStalled;
   // Without a follower that could do better, the fault is not this replica's.
   for (const FollowerLink& link : links_) {
     if (!link.is_fit()) continue;
-    if (lag_monitor_.is_stalled()) return Impairment::kReplicationStalled;
+    if (lag_monitor_.get_stall_duration() > get_stall_timeout(context_.options))
+      return Impairment::kReplicationStalled;
     if (HeartbeatDelay::is_much_slower(context_.heartbeat_delay.get_average(), link.get_heartbeat_delay()))
       return Impairment::kWorkerLate;
   }
@@ -174,12 +185,14 @@ void Leader::on_heartbeat() {
 }
 
 void Leader::check_quorum() {
-  for (const FollowerLink& link : links_) {
-    const Duration timeout = kQuorumTimeoutFactor * context_.options.election_timeout +
-                             2 * context_.directory.get_round_trip(link.get_node());
-    if (context_.clock.now - link.get_last_contact() < timeout) return;
-  }
-  replica_.report_event("lost contact with both followers");
+  const bool has_contact = std::ranges::any_of(links_, [&](const FollowerLink& link) {
+    return context_.clock.now - link.get_last_contact() <
+           kQuorumTimeoutFactor * context_.options.election_timeout +
+               2 * context_.directory.get_round_trip(link.get_node());
+  });
+  if (has_contact && !is_cut_off()) return;
+  replica_.report_event(has_contact ? "cannot replicate to either follower"
+                                    : "lost contact with both followers");
   replica_.election.step_down();
 }
 

@@ -91,6 +91,8 @@ class Leader : private OpenRecordVisitor {
   void advance_clock();
   void seal_epoch();
   void broadcast_status();
+  // True if heartbeats reach the followers, but epochs have long failed to.
+  bool is_cut_off() const;
   void check_quorum();
   void continue_handover();
 

@@ -96,7 +96,12 @@ bool Replica::poll_store(size_t& read_byte_count) {
 void Replica::advance_replica() {
   // A snapshot may be about to replace the store, which must not change under a leader.
   if (!follower_.is_storing_chunk()) {
-    state_.election.advance_election(follower_.can_campaign());
+    // A leader that has left because of an impairment often has the longest log, and would win the shard
+    // back.
+    const bool was_impaired_leader = state_.health.has_failed_as_leader(state_.context.clock.now);
+    state_.election.advance_election(follower_.can_campaign(), was_impaired_leader
+                                                                   ? get_stall_timeout(state_.context.options)
+                                                                   : Duration(0));
     synchronize_role();
     state_.applier.apply_epochs();
   }

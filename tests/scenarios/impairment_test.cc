@@ -29,11 +29,20 @@ TEST_F(ImpairedLeader, SlowLinksCostOneTermUntilTheyHeal) {
 
 TEST_F(ImpairedLeader, StalledReplicationEndsInAHandover) {
   block_replication(kVirginia);
+  wait_until([&] { return get_status(kVirginia, kVirginia).impairment == Impairment::kReplicationStalled; },
+             3s);
   run_deposits(3s);
-  EXPECT_EQ(get_status(kVirginia, kVirginia).impairment, Impairment::kReplicationStalled);
-  run_deposits(6s);
   EXPECT_NE(cluster_->find_leader(kVirginia), kVirginia);
   EXPECT_THAT(await_answers(run_deposits(500ms)), Each("committed"));
+}
+
+TEST_F(ImpairedLeader, NewLeaderThatCannotReplicateStepsDown) {
+  block_replication(kOregon);
+  get_node(kVirginia).crash_process();
+  ASSERT_EQ(wait_for_new_leader(kVirginia, kVirginia), kOregon);
+  get_node(kVirginia).start_process();
+  wait_for_new_leader(kVirginia, kOregon);
+  EXPECT_EQ(execute_request(kVirginia, {make_add(virginia_wallet_, 1)}), "committed");
 }
 
 TEST_F(ImpairedLeader, NoLeaderMovesIfAllCopiesAreSlow) {

@@ -64,6 +64,40 @@ TEST_F(LockQueue, ScanIsNotStarvedByStampedPuts) {
   EXPECT_THAT(await_answers(puts), Each("committed"));
 }
 
+TEST_F(LockQueue, IntentLetsARemoteReadModifyWriteCommitOnAHotKey) {
+  constexpr uint64_t kAge = 1;
+  std::vector<SendHandle> deposits;
+  const auto deposit_until = [&](const std::function<bool()>& condition) {
+    for (int count = 0; count < 1000 && !condition(); ++count, run_for(5ms))
+      deposits.push_back(submit_transaction(kTokyo, {make_add(tokyo_wallet_, 1)}));
+  };
+  for (const bool intends_to_write : {false, true}) {
+    const SendHandle read = cluster_->submit_transaction(
+        kVirginia,
+        {.age = kAge, .operations = {make_get(tokyo_wallet_)}, .intends_to_write = intends_to_write});
+    deposit_until([&] { return read->provisional.has_value(); });
+    const int64_t balance = std::stoll(get_provisional_answer(read).substr(std::strlen("committed ")));
+    const SendHandle write = cluster_->submit_transaction(
+        kVirginia, {intends_to_write ? "second" : "first",
+                    kAge,
+                    {make_check_equals(tokyo_wallet_, balance), make_put(tokyo_wallet_, 2 * balance)}});
+    deposit_until([&] { return write->is_finished(); });
+    EXPECT_EQ(get_final_answer(write), intends_to_write ? "committed" : "rejected check_failed at 0");
+  }
+  EXPECT_THAT(await_answers(deposits), Each("committed"));
+  EXPECT_LT(get_max_latency(deposits), 250ms);
+}
+
+TEST_F(LockQueue, AbandonedIntentExpires) {
+  cluster_->submit_transaction(kTokyo,
+                               {.age = 1, .operations = {make_get(tokyo_wallet_)}, .intends_to_write = true});
+  run_for(5ms);
+  const SendHandle deposit = submit_transaction(kTokyo, {make_add(tokyo_wallet_, 1)});
+  EXPECT_EQ(await_answer(deposit), "committed");
+  EXPECT_GT(deposit->final->latency, 500ms);
+  EXPECT_LT(deposit->final->latency, 800ms);
+}
+
 TEST_F(LockQueue, RetryWithOtherResultsWithdrawsItsProvisionalAnswer) {
   // The reader is older, and holds Tokyo's wallet until its slow decision arrives.
   const LinkFaultId fault = delay_link(kFrankfurt, kTokyo, 300ms);

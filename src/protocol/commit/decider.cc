@@ -43,14 +43,16 @@ Decider::PendingAttempt* Decider::find_or_create_attempt(const Attempt& attempt)
   return &pending;
 }
 
-void Decider::start_own_attempt(const Attempt& attempt, const PieceContent& content, bool discards_rejection,
+void Decider::start_own_attempt(const Attempt& attempt, const Piece& piece, bool discards_rejection,
                                 Reservation reservation) {
+  const PieceContent& content = piece.content;
   std::string operations;
   for (const PieceOperation& operation : content.operations)
     append_encoded(operations, operation.index, operation);
-  DecideRequest request{.attempt = attempt,
-                        .piece = {operations, {content.request_id, content.digest_input}},
-                        .discards_rejection = discards_rejection};
+  DecideRequest request{
+      .attempt = attempt,
+      .piece = {operations, {content.request_id, content.digest_input}, {}, piece.lock_plan.intends_to_write},
+      .discards_rejection = discards_rejection};
   for (const RequestRow& row : content.request_rows)
     request.piece.claim.partitions.push_back(row.partition_name.name);
   // The new piece needs its own copy of the bytes, and may be forwarded as this message.
@@ -73,7 +75,8 @@ bool Decider::add_piece(const DecideRequest& request, std::string_view fields, R
   piece->send = attempt.send;
   piece->lock_plan = {.priority = {attempt.start_timestamp, attempt.id},
                       .holds_locks_elsewhere = true,
-                      .is_cross_shard_read = attempt.is_read_only};
+                      .is_cross_shard_read = attempt.is_read_only,
+                      .intends_to_write = request.piece.intends_to_write};
   piece->reservation = std::move(reservation);
   pending->piece = std::move(piece);
   pending->discards_rejection = request.discards_rejection;
@@ -164,6 +167,9 @@ void Decider::decide_attempt(PendingAttempt& pending, const Piece& piece, Evalua
   const Attempt& attempt = pending.attempt;
   if (attempt.expiry_index < builder_.get_index()) return abort_attempt(pending, Cause::kVoteTimeout);
   VoteTally& tally = pending.tally;
+  // An attempt has one decision, which needs every vote.
+  TIDELINE_CHECK(!fences_.contains(attempt.id) && attempt.decider_term == first_position_.term &&
+                 tally.get_vote_count() >= attempt.vote_count);
   tally.add_verdict(evaluation.verdict, evaluation.status == Evaluation::Status::kStored);
   evaluation.verdict = tally.get_verdict();
   evaluation.dependencies.merge_vector(pending.dependencies);

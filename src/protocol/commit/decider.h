@@ -35,8 +35,8 @@ class Decider {
   bool handle_decide_request(const DecideRequest& request, std::string_view fields) {
     return add_piece(request, fields, {});
   }
-  // This shard is also the origin, so `content` runs again after the votes. `reservation` lasts until then.
-  void start_own_attempt(const Attempt& attempt, const PieceContent& content, bool discards_rejection,
+  // This shard is also the origin, so `piece` runs again after the votes. `reservation` lasts until then.
+  void start_own_attempt(const Attempt& attempt, const Piece& piece, bool discards_rejection,
                          Reservation reservation);
   void handle_prepare_reply(const PrepareReply& message);
   void handle_query(const DecisionQuery& query);

@@ -53,6 +53,7 @@ bool Origin::submit_piece(const Submit& submit, std::string_view fields, SendPro
                          context_.directory, piece->content, piece->split)) {
     return false;
   }
+  piece->lock_plan.intends_to_write = piece->split.intends_to_write;
   // A decider evaluates its piece again, and could then get other results than the client or another shard
   // has seen.
   const bool has_shared_results =
@@ -62,7 +63,9 @@ bool Origin::submit_piece(const Submit& submit, std::string_view fields, SendPro
   // A wide read would find an older holder on some shard in almost every attempt, and each abort wastes the
   // locks that it has on the others. So it counts as older than the transactions that are in flight when it
   // starts.
-  if (piece->split.remote_pieces.size() > 1 && piece->split.has_remote_exact_access) {
+  // An intent must not outrank the commit that follows it.
+  if (piece->split.remote_pieces.size() > 1 && piece->split.has_remote_exact_access &&
+      !piece->split.intends_to_write) {
     uint64_t& timestamp = piece->lock_plan.priority.start_timestamp;
     timestamp -= std::min<uint64_t>(timestamp, 3 * context_.directory.get_max_normal_round_trip().count());
   }
@@ -221,12 +224,11 @@ void Origin::start_attempt(OriginPiece& piece, Evaluation& evaluation) {
                         .start_timestamp = piece.lock_plan.priority.start_timestamp,
                         .send = piece.send};
   const auto make_prepare_request = [&](const RemotePiece& remote) {
-    return PrepareRequest{attempt, remote.make_request(),
+    return PrepareRequest{attempt, remote.make_request(split.intends_to_write),
                           static_cast<uint32_t>(piece.lock_plan.lock_duration.count())};
   };
   if (decides) {
-    decider_.start_own_attempt(attempt, piece.content, split.discards_rejection,
-                               std::move(piece.reservation));
+    decider_.start_own_attempt(attempt, piece, split.discards_rejection, std::move(piece.reservation));
     for (const RemotePiece& remote : split.remote_pieces)
       context_.router.send_to_leader(remote.shard, make_prepare_request(remote));
     return;
@@ -235,7 +237,7 @@ void Origin::start_attempt(OriginPiece& piece, Evaluation& evaluation) {
   Participant::Prepared& prepared = participant_.prepare_piece(attempt, piece, evaluation, request.vote);
   for (const RemotePiece& remote : split.remote_pieces) {
     if (remote.shard == piece.decider) {
-      request.piece = remote.make_request();
+      request.piece = remote.make_request(split.intends_to_write);
     } else {
       participant_.send_after_prepare(prepared, remote.shard, make_prepare_request(remote));
     }

@@ -1,7 +1,5 @@
 #include "protocol/commit/participant.h"
 
-#include "base/check.h"
-
 namespace tideline {
 
 struct Participant::ParticipantPiece final : Piece, Recycled<ParticipantPiece> {
@@ -34,7 +32,8 @@ bool Participant::handle_prepare_request(const PrepareRequest& request, std::str
                       .lock_duration = std::max(directory.get_round_trip_to_leader(attempt.decider),
                                                 Duration(request.longest_round_trip_us) - elapsed_time),
                       .holds_locks_elsewhere = attempt.vote_count > 1,
-                      .is_cross_shard_read = attempt.is_read_only};
+                      .is_cross_shard_read = attempt.is_read_only,
+                      .intends_to_write = request.piece.intends_to_write};
   executor_.submit_piece(std::move(piece));
   return true;
 }

@@ -151,7 +151,8 @@ bool split_transaction(std::string_view transaction, ShardId origin, const Topol
   }
   digest_input.remove_suffix(decoder.get_remainder().size());
   std::string_view id_partition;
-  if (!decoder.read_all(id_partition, split.discards_rejection)) return false;
+  if (!decoder.read_all(id_partition, split.discards_rejection, split.intends_to_write)) return false;
+  split.intends_to_write &= !split.is_write;
 
   if (split.is_write) {
     if (request_id.empty()) return false;

@@ -21,7 +21,9 @@ struct RemotePiece {
   // Set by export_results.
   std::vector<ImportedResult> imports;
 
-  PieceRequest make_request() const { return {operations, claim, imports}; }
+  PieceRequest make_request(bool intends_to_write) const {
+    return {operations, claim, imports, intends_to_write};
+  }
 };
 
 // What the origin must know about the transaction, besides its own piece.
@@ -33,6 +35,7 @@ struct TransactionSplit {
   // It has an operation that conflicts with deltas on a remote shard.
   bool has_remote_exact_access = false;
   bool discards_rejection = false;
+  bool intends_to_write = false;
   // The origin has the first operation's partition.
   bool has_first_partition = true;
   // An expression of a remote piece reads a get of the origin.

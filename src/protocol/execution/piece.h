@@ -83,6 +83,8 @@ struct LockPlan {
   bool holds_locks_elsewhere = false;
   // The transaction has other pieces, and none writes.
   bool is_cross_shard_read = false;
+  // Transaction::intends_to_write.
+  bool intends_to_write = false;
 };
 
 // Why the scheduler gave up on a piece.

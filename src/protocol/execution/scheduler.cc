@@ -64,6 +64,7 @@ void Scheduler::run_piece(Piece& piece) {
   Evaluation& evaluation = evaluator_.evaluate_piece(piece.content, piece.lock_plan);
   if (evaluation.is_blocked()) return wait_for_key(piece, evaluation);
   if (postpone_piece(piece, evaluation)) return;
+  intents_.record_piece(piece, clock_.now + get_grace_period());
   piece.on_evaluated(evaluation);
   destroy_piece(piece);
 }
@@ -74,10 +75,13 @@ bool Scheduler::postpone_piece(Piece& piece, Evaluation& evaluation) {
     piece.on_postponed(evaluation);
     return true;
   }
+  if (!evaluation.has_passed()) return false;
+  if (const WriteIntents::Intent* intent = intents_.find_older_intent(piece)) {
+    wait_for_intent(piece, evaluation, *intent);
+    return true;
+  }
   const LockPlan& plan = piece.lock_plan;
-  if (!evaluation.has_passed() || !plan.takes_locks ||
-      (piece.wait_state_ != nullptr && piece.wait_state_->has_followed))
-    return false;
+  if (!plan.takes_locks || (piece.wait_state_ != nullptr && piece.wait_state_->has_followed)) return false;
   QueueEntry* predecessor = find_older_request(piece, clock_.now);
   if (predecessor == nullptr) return false;
 
@@ -101,6 +105,22 @@ bool Scheduler::postpone_piece(Piece& piece, Evaluation& evaluation) {
   return true;
 }
 
+Duration Scheduler::get_grace_period() const {
+  return 2 * directory_.get_max_normal_round_trip() + kDecisionSlack;
+}
+
+void Scheduler::wait_for_intent(Piece& piece, const Evaluation& evaluation,
+                                const WriteIntents::Intent& intent) {
+  // The older transaction may need the locks that this one holds elsewhere.
+  if (piece.lock_plan.holds_locks_elsewhere) return abort_on_conflict(piece, clock_.now);
+  WaitState& state =
+      begin_wait(piece, Cause::kLockTimeout, std::max(intent.expiry, clock_.now + kDecisionSlack));
+  state.queue_entry.leave_queues(woken_);
+  state.blocker = KeyRef(*intent.key);
+  state.blocker->find_or_create_locks().wait_for_change(piece);
+  piece.on_postponed(evaluation);
+}
+
 void Scheduler::wait_for_key(Piece& piece, const Evaluation& evaluation) {
   const Status status = evaluation.status;
   if (status == Status::kLocked || status == Status::kUndecided) return wait_for_holders(piece, evaluation);
@@ -116,9 +136,7 @@ void Scheduler::wait_for_holders(Piece& piece, const Evaluation& evaluation) {
   KeyLocks& locks = *key.locks;
   const LockMode mode = evaluation.blocked_mode;
   const LockPlan& plan = piece.lock_plan;
-  // A holder may itself have to wait for a batch of other holders before it is decided.
-  const Time overdue_time =
-      locks.get_first_expected_release(mode) + 2 * directory_.get_max_normal_round_trip() + kDecisionSlack;
+  const Time overdue_time = locks.get_first_expected_release(mode) + get_grace_period();
   const bool is_overdue = overdue_time <= clock_.now;
   if (plan.holds_locks_elsewhere && (is_overdue || !locks.outranks_holders(plan.priority, mode)))
     return abort_on_conflict(piece, locks.get_last_expected_release(mode));
@@ -162,6 +180,7 @@ void Scheduler::abort_on_conflict(Piece& piece, Time conflict_end) {
 }
 
 void Scheduler::run_timers() {
+  intents_.remove_expired_intents(clock_.now);
   while (!timers_.empty() && timers_.begin()->wakeup_time <= clock_.now) {
     WaitState& state = *timers_.begin();
     Piece& piece = state.piece;

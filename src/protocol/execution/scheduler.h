@@ -7,6 +7,7 @@
 //  it
 //    outranks, and behind a queued piece only for a limited time. Otherwise it aborts, and its origin
 //    retries.
+//  - A write waits for an older interactive transaction that has read its key (write_intents.h).
 //  - A piece that waits for an overdue holder leaves the queues, so that a fault delays nobody else.
 #pragma once
 
@@ -17,6 +18,7 @@
 
 #include "protocol/execution/evaluator.h"
 #include "protocol/execution/lock_queue.h"
+#include "protocol/execution/write_intents.h"
 
 namespace tideline {
 
@@ -29,7 +31,8 @@ class Scheduler {
         directory_(directory),
         counters_(counters),
         overlay_(overlay),
-        evaluator_(evaluator) {}
+        evaluator_(evaluator),
+        intents_(overlay) {}
   ~Scheduler();
 
   // The piece is first evaluated by run_pieces, which gives its prefetches time to complete. It is postponed
@@ -49,6 +52,10 @@ class Scheduler {
   void run_piece(Piece& piece);
   // Returns false if `piece`, which is not blocked, may run now.
   bool postpone_piece(Piece& piece, Evaluation& evaluation);
+  void wait_for_intent(Piece& piece, const Evaluation& evaluation, const WriteIntents::Intent& intent);
+  // Returns the time for a holder to wait for a batch of other holders, or for a remote client to read and
+  // then write.
+  Duration get_grace_period() const;
   void wait_for_key(Piece& piece, const Evaluation& evaluation);
   void wait_for_holders(Piece& piece, const Evaluation& evaluation);
   WaitState& begin_wait(Piece& piece, Cause timeout_cause, Time wakeup_time);
@@ -61,6 +68,7 @@ class Scheduler {
   Counters& counters_;
   Overlay& overlay_;
   Evaluator& evaluator_;
+  WriteIntents intents_;
 
   // Owns all pieces.
   IntrusiveList<Piece, Piece> pieces_;

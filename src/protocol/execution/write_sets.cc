@@ -134,6 +134,7 @@ void WriteSets::settle_set(WriteSet& set, Durability durability) {
 }
 
 void WriteSets::roll_back(WriteSet& set) {
+  TIDELINE_CHECK(!set.is_confirmed && !set.is_resolved);
   const std::unique_ptr<WriteSet> owned_set(&set);
   builder_.append_record(CloseRecord{set.record});
   --unresolved_count_;
@@ -161,6 +162,7 @@ bool WriteSets::can_resolve(WriteSet& set) {
 }
 
 void WriteSets::resolve_set(WriteSet& set) {
+  TIDELINE_CHECK(!set.is_resolved);
   // Its own later writes must not queue it again.
   set.is_confirmed = false;
   set.is_resolved = true;

@@ -279,7 +279,9 @@ struct PieceRequest {
   std::string_view operations;
   RequestClaim claim;
   std::vector<ImportedResult> imports;
-  TIDELINE_FIELDS(operations, claim, imports)
+  // Transaction::intends_to_write.
+  bool intends_to_write = false;
+  TIDELINE_FIELDS(operations, claim, imports, intends_to_write)
 };
 
 // The result of a participant's piece.

@@ -1,5 +1,7 @@
 #include "protocol/replication/election.h"
 
+#include "base/check.h"
+
 namespace tideline {
 namespace {
 
@@ -148,12 +150,13 @@ void Election::finish_recovery() {
       {get_term(), voted_for != kNoNode ? voted_for : leader_, context_.start.recovery_start});
 }
 
-void Election::advance_election(bool can_campaign) {
+void Election::advance_election(bool can_campaign, Duration campaign_delay) {
   if (log_.is_vote_synced() && pending_grant_ != kNoNode) {
     context_.outbox.send_message(std::exchange(pending_grant_, kNoNode), shard_,
                                  VoteReply{get_term(), false, true, get_term()});
   }
   if (log_.is_vote_synced() && role_ == Role::kCandidate && has_peer_vote_) {
+    TIDELINE_CHECK(can_vote() && log_.get_vote_state().voted_for == context_.node);
     role_ = Role::kLeader;
     leader_ = context_.node;
     is_pre_voting_ = false;
@@ -163,7 +166,7 @@ void Election::advance_election(bool can_campaign) {
   }
   if (!can_campaign || !can_vote()) {
     is_pre_voting_ = false;
-  } else if (role_ != Role::kLeader && !is_pre_voting_ && context_.clock.is_due(deadline_)) {
+  } else if (role_ != Role::kLeader && !is_pre_voting_ && context_.clock.is_due(deadline_ + campaign_delay)) {
     ++context_.counters.pre_votes;
     is_pre_voting_ = true;
     has_yielded_ = false;

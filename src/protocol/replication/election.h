@@ -30,8 +30,8 @@ class Election {
   // Ends the recovery. The replica casts no vote in the current term.
   void finish_recovery();
 
-  // Sends what waited for a sync, and starts a pre-vote after a timeout if `can_campaign`.
-  void advance_election(bool can_campaign);
+  // Sends what waited for a sync. If `can_campaign`, it starts a pre-vote `campaign_delay` after its timeout.
+  void advance_election(bool can_campaign, Duration campaign_delay = {});
   // Repeats unanswered requests.
   void on_heartbeat();
 

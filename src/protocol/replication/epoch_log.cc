@@ -55,6 +55,8 @@ size_t EpochLog::get_bytes_after(EpochIndex index) const {
 }
 
 void EpochLog::append_epoch(Epoch epoch) {
+  // Epochs leave memory only once they are applied, and an applied epoch is never replaced.
+  TIDELINE_CHECK(epoch.index >= get_first_cached_index());
   if (epoch.index <= get_last_index()) truncate_log(epoch.index - 1);
   TIDELINE_CHECK(epoch.index == get_last_index() + 1 && epoch.term >= get_last_term());
   log_.append_epoch(shard_, epoch);
@@ -96,6 +98,10 @@ void EpochLog::restart_from_snapshot(std::vector<Cut> cuts) {
 }
 
 void EpochLog::set_vote_state(const VoteState& vote_state) {
+  // A term never decreases, and has at most one vote.
+  TIDELINE_CHECK(vote_state.term > vote_state_.term ||
+                 (vote_state.term == vote_state_.term &&
+                  (vote_state_.voted_for == kNoNode || vote_state.voted_for == vote_state_.voted_for)));
   vote_state_ = vote_state;
   ++vote_version_;
   log_.append_vote_state(shard_, vote_state);

@@ -33,6 +33,11 @@ class FollowerLink {
   bool accepts_leadership() const { return status_.accepts_leadership; }
   // True if the follower could take over, and has had no impairment for a while.
   bool is_fit() const { return can_lead() && status_.is_fit; }
+  // True if the follower is well and has been sent all that it can take, whether or not that has arrived.
+  bool awaits_epochs() const {
+    return status_.accepts_leadership && status_.is_fit && !status_.is_congested && !needs_snapshot_ &&
+           mode_ == Mode::kLive && context_.clock.now - last_contact_ < context_.options.election_timeout;
+  }
   // Returns how long can_lead has held at every heartbeat.
   Duration get_healthy_duration() const {
     return can_lead() ? context_.clock.now - last_unhealthy_ : Duration(0);

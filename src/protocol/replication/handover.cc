@@ -41,18 +41,22 @@ FollowerLink* Handover::choose_target() const {
   const Impairment impairment = replica_.health.get_impairment();
   // An operator's choice holds as long as the leader is merely slow.
   const bool is_slow = impairment == Impairment::kWorkerLate || impairment == Impairment::kSlowLinks;
-  const bool must_leave =
-      context_.is_stopping || (impairment != Impairment::kNone && !(is_slow && is_pinned_));
+  const bool must_leave = impairment != Impairment::kNone && !(is_slow && is_pinned_);
   const NodeId home = context_.topology.shards[replica_.shard].replicas[0];
   const Duration delay = context_.heartbeat_delay.get_average();
   for (FollowerLink& link : links_) {
     if (!link.is_fit()) continue;
-    const bool is_useless = impairment == Impairment::kWorkerLate && !context_.is_stopping &&
+    // A fault that all copies share shows in the follower's status only a round trip later.
+    const bool is_status_current =
+        replica_.health.get_impaired_duration(context_.clock.now) >=
+        context_.directory.get_round_trip(link.get_node()) + 2 * context_.options.heartbeat_interval;
+    const bool is_useless = impairment == Impairment::kWorkerLate &&
                             !HeartbeatDelay::is_much_slower(delay, link.get_heartbeat_delay());
     const bool returns_home =
         link.get_node() == home && !is_pinned_ && link.get_healthy_duration() >= kMinHealthyDuration &&
         !HeartbeatDelay::is_much_slower(link.get_heartbeat_delay(), delay, HeartbeatDelay::kSlowDelay / 4);
-    if (returns_home || (must_leave && !is_useless)) return &link;
+    if (returns_home || context_.is_stopping || (must_leave && is_status_current && !is_useless))
+      return &link;
   }
   // Any follower that can lead is better than a leader that is about to exit or cannot write.
   if (!context_.is_stopping && replica_.can_lead()) return nullptr;

@@ -23,12 +23,11 @@ bool LagMonitor::update_lag(EpochIndex watermark, bool may_lag) {
   return std::exchange(is_lagging_, is_lagging) != is_lagging;
 }
 
-bool LagMonitor::is_stalled() const {
+Duration LagMonitor::get_stall_duration() const {
   const Directory& directory = replica_.context.directory;
   const Duration round_trip =
       std::max(directory.get_round_trip(replica_.peers[0]), directory.get_round_trip(replica_.peers[1]));
-  return !undurable_epochs_.empty() &&
-         clock_.now - last_progress_ > get_stall_timeout(replica_.context.options) + 2 * round_trip;
+  return undurable_epochs_.empty() ? Duration(0) : clock_.now - last_progress_ - 2 * round_trip;
 }
 
 }  // namespace tideline

@@ -26,8 +26,8 @@ class LagMonitor {
   bool is_lagging() const { return is_lagging_; }
   // The log has a standing queue, and the followers do not make up for it.
   bool is_disk_saturated() const { return is_disk_saturated_; }
-  // No epoch has become durable for far longer than the links' present round trips explain.
-  bool is_stalled() const;
+  // Returns how much longer than the links' present round trips explain no epoch has become durable.
+  Duration get_stall_duration() const;
   size_t get_unapplied_bytes() const { return replica_.applier.get_unapplied_bytes(); }
 
  private:

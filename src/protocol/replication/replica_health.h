@@ -18,19 +18,28 @@ class ReplicaHealth {
       // that it fails again soon after it got the shard back.
       const bool is_relapse = is_leader && now < fit_time_ + kMaxProbation;
       probation_ = is_relapse ? std::min(2 * probation_, kMaxProbation) : kMinProbation;
+      impaired_since_ = now;
+      was_leader_ = is_leader;
     }
     impairment_ = impairment;
     if (impairment != Impairment::kNone) fit_time_ = std::max(fit_time_, now + probation_);
   }
 
   Impairment get_impairment() const { return impairment_; }
+  Duration get_impaired_duration(Time now) const {
+    return impairment_ == Impairment::kNone ? Duration(0) : now - impaired_since_;
+  }
   bool is_fit(Time now) const { return impairment_ == Impairment::kNone && now >= fit_time_; }
+  // True until it is fit again, if its last impairment began while it led.
+  bool has_failed_as_leader(Time now) const { return was_leader_ && !is_fit(now); }
 
  private:
   static constexpr Duration kMinProbation = std::chrono::seconds(4);
   static constexpr Duration kMaxProbation = std::chrono::seconds(64);
 
   Impairment impairment_ = Impairment::kNone;
+  Time impaired_since_;
+  bool was_leader_ = false;
   Duration probation_{0};
   Time fit_time_ = Time::min();
 };
