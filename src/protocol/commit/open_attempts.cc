@@ -10,19 +10,17 @@ constexpr int kMaxBackoffExponent = 7;
 
 AttemptId OpenAttempts::open_attempt(std::string_view fields, SendProgress progress) {
   ++progress.attempt_count;
-  attempts_.push_back({ArenaBytes<SendProgress>(fields), std::move(progress)});
+  attempts_.insert_record(++last_sequence_, {ArenaBytes<SendProgress>(fields), std::move(progress)});
   charge_.set_bytes(byte_count_ += fields.size());
-  return {shard_, term_, first_sequence_ + attempts_.size() - 1};
+  return {shard_, term_, last_sequence_};
 }
 
 std::optional<OpenAttempts::Retry> OpenAttempts::close_attempt(const AttemptId& id) {
-  const uint64_t index = id.sequence - first_sequence_;
-  if (id.origin_term != term_ || index >= attempts_.size() || attempts_[index].fields.get_view().empty())
-    return std::nullopt;
-  Retry attempt = std::move(attempts_[index]);
+  Retry* open_attempt = id.origin_term == term_ ? attempts_.find_record(id.sequence) : nullptr;
+  if (open_attempt == nullptr) return std::nullopt;
+  Retry attempt = std::move(*open_attempt);
+  attempts_.erase_record(id.sequence);
   charge_.set_bytes(byte_count_ -= attempt.fields.get_view().size());
-  for (; !attempts_.empty() && attempts_.front().fields.get_view().empty(); ++first_sequence_)
-    attempts_.pop_front();
   return attempt;
 }
 

@@ -7,9 +7,9 @@
 #include <string>
 
 #include "base/object_memory.h"
-#include "base/ring_queue.h"
 #include "protocol/commit/admission.h"
 #include "protocol/commit/context.h"
+#include "protocol/records/record_window.h"
 
 namespace tideline {
 
@@ -60,9 +60,9 @@ class OpenAttempts {
   const CommitContext& context_;
   const ShardId shard_;
   const Term term_;
-  // attempts_[i] has the sequence first_sequence_ + i, or no fields once it is closed.
-  RingQueue<Retry> attempts_;
-  uint64_t first_sequence_ = 1;
+  // By AttemptId::sequence.
+  RecordWindow<Retry> attempts_;
+  uint64_t last_sequence_ = 0;
   size_t byte_count_ = 0;
   Admission::AttemptCharge charge_;
   std::deque<Retry> retries_;

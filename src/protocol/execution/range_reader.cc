@@ -52,13 +52,26 @@ bool RangeReader::is_full(const Operation& scan) const {
 }
 
 bool RangeReader::check_stamped_puts(Partition& partition, const ItemRange& range) {
-  // The partition's range key follows its prefix keys.
-  for (auto key = partition.keys.begin(); key->space == KeySpace::kPrefix;) {
-    // Indexing its rows may erase the prefix's key.
-    Key& prefix_key = *key++;
-    if (!range.overlaps_prefix(prefix_key.get_item())) continue;
+  const auto check_prefix = [&](Key& prefix_key) {
+    if (!range.overlaps_prefix(prefix_key.get_item())) return true;
     if (!observer_.check_lock(prefix_key, LockMode::kRead)) return false;
     Overlay::index_stamped_rows(prefix_key);
+    return true;
+  };
+  Partition::KeySet& keys = partition.keys;
+  // Of the keys before the range, only the prefixes of its begin can overlap it. None lies between a key and
+  // the prefix that it shares with the begin, so each step skips to that.
+  for (std::string_view bound = range.begin; !bound.empty();) {
+    const auto next = keys.lower_bound({KeySpace::kPrefix, bound});
+    if (next == keys.begin()) break;
+    bound = bound.substr(0, std::ranges::mismatch(std::prev(next)->get_item(), bound).in2 - bound.begin());
+    const auto common_key = keys.find({KeySpace::kPrefix, bound});
+    if (common_key != keys.end() && !check_prefix(*common_key)) return false;
+  }
+  // The partition's range key follows its prefix keys. Indexing its rows may erase a prefix key.
+  for (auto key = keys.lower_bound({KeySpace::kPrefix, range.begin});
+       key->space == KeySpace::kPrefix && key->get_item() < range.end;) {
+    if (!check_prefix(*key++)) return false;
   }
   return true;
 }

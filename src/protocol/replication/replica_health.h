@@ -17,9 +17,10 @@ class ReplicaHealth {
       // A replica may be well only because it does not lead. So it stays away for twice as long each time
       // that it fails again soon after it got the shard back.
       const bool is_relapse = is_leader && now < fit_time_ + kMaxProbation;
-      probation_ = is_relapse ? std::min(2 * probation_, kMaxProbation) : kMinProbation;
+      // An impairment that returns before the replica is fit is still the same one.
+      if (now >= fit_time_) probation_ = is_relapse ? std::min(2 * probation_, kMaxProbation) : kMinProbation;
       impaired_since_ = now;
-      was_leader_ = is_leader;
+      was_leader_ = is_leader || has_failed_as_leader(now);
     }
     impairment_ = impairment;
     if (impairment != Impairment::kNone) fit_time_ = std::max(fit_time_, now + probation_);
