@@ -41,7 +41,10 @@ us per transaction for three copies, in the second interval of three alternation
 | With versions, none read | 1.88, 1.51, 1.46 | 1.77, 1.49, 1.48 | 0.07, 0.05, 0.05 | 0.95, 0.70, 0.67 |
 | All reads and statements local | 2.78, 2.06, 2.49 | 1.60, 1.41, 1.67 | 2.51, 2.01, 2.22 | 0.88, 0.71, 0.84 |
 
-So each of the two followers pays at most 0.5 us on its worker while it is read, the reads included. The first read of a follower with 600,000 buffered rows
+Where the write buffers limit the interval of checkpoints, the larger rows and the B-trees shorten it. With `--replicas 6 --rate 156250 --memory 1100MB
+--log-retention 170MB`, two pairs of runs had 41 and 40 checkpoints instead of 33 and 30, and their compactions took 0.69 and 0.63 us instead of 0.61 and 0.58.
+
+Each of the two followers pays at most 0.5 us on its worker while it is read, the reads included. The first read of a follower with 600,000 buffered rows
 took 0.5-0.7 ms of the worker, and 374 further steps took at most 0.27 ms each, 16-27 ms in total.
 
 One account with 5,000 deltas and 5,000 stamped rows a second was read 3,000 times a second, 1,750 writes back. The figures are the process's CPU per read in
