@@ -27,6 +27,7 @@ from tideline import (
     Row,
     ScanRange,
     Transaction,
+    multiply_divide,
 )
 
 MAX_BYTES_IN_FLIGHT = 8 << 20
@@ -110,6 +111,18 @@ def make_payout_case(name: str, payee_count: int, payee_site: str = "virginia") 
     return Case(name, build_payout, operation_count=payee_count + 1)
 
 
+def make_sweep_case(name: str, payee_count: int) -> Case:
+    def build_sweep(partition: str) -> Transaction:
+        transaction = Transaction()
+        share = multiply_divide(transaction.read(partition, "balance").value_or(0), 1, payee_count)
+        transaction.add(partition, "balance", -share * payee_count)
+        for index in range(payee_count):
+            transaction.add(f"virginia/{partition}-{index}", "balance", share)
+        return transaction
+
+    return Case(name, build_sweep, operation_count=payee_count + 2)
+
+
 def make_cases() -> Iterator[Case]:
     yield make_payout_case("add", 0)
     yield Case(
@@ -125,6 +138,8 @@ def make_cases() -> Iterator[Case]:
     yield make_payout_case("transfer, two regions", 1, "oregon")
     yield make_payout_case("payout, 100 accounts", 100)
     yield make_payout_case("payout, 5000 accounts", 5000)
+    yield make_sweep_case("sweep, 1 account", 1)
+    yield make_sweep_case("sweep, 5000 accounts", 5000)
 
 
 def run_blocking_request(client: Client, case: Case, lane: Lane) -> None:

@@ -6,7 +6,8 @@ import weakref
 from collections import deque
 from collections.abc import AsyncIterator, Callable, Iterator
 from concurrent.futures import Future
-from dataclasses import dataclass
+from dataclasses import dataclass, field
+from itertools import islice
 from typing import Generic, NamedTuple, TypeVar
 
 from ._request import RequestKind, Submission, decode_empty_value
@@ -23,6 +24,7 @@ _Query = proto.PageQuery
 # The lease of a pin lasts 15 s, so it survives two lost renewals and a failover.
 _RENEWAL_INTERVAL = 3.75
 _MAX_OPEN_SHARD_COUNT = 16
+_MAX_BUFFERED_BYTES = 256 << 10
 _OPTIONS_KEY = make_bytes_key(proto.Transaction.READ_OPTIONS_FIELD_NUMBER)
 _LOCAL_FIELD = _Options(mode=_Options.LOCAL).SerializeToString()
 _FRESH_FIELD = _Options(mode=_Options.FRESH).SerializeToString()
@@ -118,40 +120,76 @@ class _Pin(Generic[F]):
 
     def _start_read(self, query: _Query | None) -> F:
         options = _Options(mode=_Options.PINNED, token=self.token, page=query)
-        field = encode_field(_OPTIONS_KEY, options.SerializeToString())
-        submission = Submission(self._get_deadline(), kind=RequestKind.PINNED_READ, read_options=field)
+        encoded = encode_field(_OPTIONS_KEY, options.SerializeToString())
+        submission = Submission(self._get_deadline(), kind=RequestKind.PINNED_READ, read_options=encoded)
         return self._start_request(submission)
 
 
+@dataclass
+class _ShardProgress:
+    shard: int
+    # That of the next request, or None after the last page.
+    cursor: bytes | None = b""
+    is_fetching: bool = False
+    # The pages that wait for the end of the earlier shards.
+    pages: list[proto.Page] = field(default_factory=list)
+    page_bytes: int = 0
+
+
 class _Pass(Generic[F]):
-    """The page requests of one pass. The caller waits for each result, so both clients share this logic."""
+    """The page requests of one pass. The caller waits for each result, so both clients share this logic.
+
+    Rows are released shard by shard, which keeps each partition consecutive. Later shards run ahead up to a
+    bound on their bytes, because a pass that selects few rows has many small pages.
+    """
 
     def __init__(self, pin: _Pin[F], query: _Query) -> None:
         self._pin = pin
         self._query = query
         self._unopened_shards = iter(range(pin._shard_count))
-        self._requests: deque[tuple[int, F]] = deque()
+        self._open_shards: deque[_ShardProgress] = deque()
+        self._requests: deque[tuple[_ShardProgress, F]] = deque()
+        self._start_requests()
 
     def get_next_future(self) -> F | None:
         """Return the request whose result accept_result takes next, or None at the end of the pass."""
-        while len(self._requests) < _MAX_OPEN_SHARD_COUNT:
-            if (shard := next(self._unopened_shards, None)) is None:
-                break
-            self._requests.append(self._start_page(shard, b""))
         return self._requests[0][1] if self._requests else None
 
-    def accept_result(self, result: SnapshotResult) -> proto.Page:
+    def accept_result(self, result: SnapshotResult) -> list[proto.Page]:
+        """Return the pages that are now due."""
         page = _require_page(result)
-        shard, _ = self._requests.popleft()
-        if page.next_cursor:
-            # Rows finish one shard first, which keeps each partition consecutive. A sum has no order.
-            index = 0 if self._query.kind == _Query.ROWS else len(self._requests)
-            self._requests.insert(index, self._start_page(shard, page.next_cursor))
-        return page
+        progress, _ = self._requests.popleft()
+        progress.is_fetching, progress.cursor = False, page.next_cursor or None
+        due_pages = []
+        if self._query.kind == _Query.ROWS:
+            progress.pages.append(page)
+            progress.page_bytes += page.ByteSize()
+        else:
+            due_pages.append(page)
+        while self._open_shards:
+            first = self._open_shards[0]
+            due_pages += first.pages
+            first.pages, first.page_bytes = [], 0
+            if first.cursor is not None:
+                break
+            self._open_shards.popleft()
+        self._start_requests()
+        return due_pages
 
-    def _start_page(self, shard: int, cursor: bytes) -> tuple[int, F]:
-        self._query.shard, self._query.cursor = shard, cursor
-        return shard, self._pin._start_read(self._query)
+    def _start_requests(self) -> None:
+        # A complete shard with few bytes must not keep the next one from starting.
+        busy_count = sum(
+            progress.cursor is not None or progress.page_bytes >= _MAX_BUFFERED_BYTES
+            for progress in self._open_shards
+        )
+        new_shards = islice(self._unopened_shards, _MAX_OPEN_SHARD_COUNT - busy_count)
+        self._open_shards.extend(map(_ShardProgress, new_shards))
+        for progress in self._open_shards:
+            if progress.is_fetching or progress.cursor is None or progress.page_bytes >= _MAX_BUFFERED_BYTES:
+                continue
+            progress.is_fetching = True
+            self._query.shard, self._query.cursor = progress.shard, progress.cursor
+            self._requests.append((progress, self._pin._start_read(self._query)))
 
 
 class PinnedSnapshot(_Pin[Future[SnapshotResult]]):
@@ -183,7 +221,7 @@ class PinnedSnapshot(_Pin[Future[SnapshotResult]]):
             raise RuntimeError("a callback must not call a method that blocks")
         page_pass = _Pass(self, query)
         while (future := page_pass.get_next_future()) is not None:
-            yield page_pass.accept_result(future.result())
+            yield from page_pass.accept_result(future.result())
 
 
 class AsyncPinnedSnapshot(_Pin[asyncio.Future[SnapshotResult]]):
@@ -214,4 +252,5 @@ class AsyncPinnedSnapshot(_Pin[asyncio.Future[SnapshotResult]]):
         while (future := page_pass.get_next_future()) is not None:
             # Awaiting a completed future would not let the event loop send requests and renew the lease.
             await asyncio.sleep(0)
-            yield page_pass.accept_result(await future)
+            for page in page_pass.accept_result(await future):
+                yield page

@@ -9,7 +9,7 @@
 namespace tideline {
 namespace {
 
-// It covers a failover, and the expiry of other pins if the cluster has its limit of them.
+// It covers a failover, and the expiry of another pin if the cluster has its limit of them.
 constexpr double kDefaultTimeoutSeconds = 30;
 
 void use_snapshot(const DataArguments& arguments, const std::function<void(const client::Snapshot&)>& use) {

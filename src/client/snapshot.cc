@@ -13,7 +13,7 @@ using rpc::make_bytes_key;
 using rpc::make_varint_key;
 
 // A shard that is being read holds up to three pages.
-constexpr size_t kMaxOpenShardCount = 16;
+constexpr size_t kMaxOpenShardCount = 32;
 // The open shards take turns of at least this many entries. Turns that ended with pages would make the order
 // depend on timing, and reading one shard to its end would leave the others idle.
 constexpr size_t kTurnEntryCount = 256;

@@ -43,6 +43,20 @@ def test_sum_follows_cursors_through_an_empty_page() -> None:
     assert node.sends[1].read_options.page.HasField("item")
 
 
+def test_later_shard_runs_ahead_but_its_rows_follow() -> None:
+    def make_rows(partition: bytes, value: int, cursor: bytes) -> list[proto.Answer]:
+        return make_page(rows=[proto.Page.Row(partition=partition, integer_value=value)], next_cursor=cursor)
+
+    pages = [
+        *(make_rows(b"a", 0, b"1"), make_rows(b"b", 3, b"1")),
+        *(make_rows(b"a", 1, b"2"), make_rows(b"b", 4, b"")),
+        make_rows(b"a", 2, b""),
+    ]
+    with FakeNode(make_page(shard_count=2), *pages) as node, Client(node.address, OPTIONS) as client:
+        assert [row.value for row in client.pin_snapshot().iterate_rows()] == [0, 1, 2, 3, 4]
+    assert [send.read_options.page.shard for send in node.sends[1:]] == [0, 1, 0, 1, 0]
+
+
 def test_expired_pin_ends_the_pass_with_an_error() -> None:
     first_page = make_page(partitions=[b"p"], next_cursor=b"a")
     with FakeNode([PIN], first_page, [EXPIRED]) as node, Client(node.address, OPTIONS) as client:
