@@ -1,5 +1,6 @@
 // Every operation and outcome of the API, through the unary calls.
 #include "model/limits.h"
+#include "server/answer_token.h"
 #include "server/test_client.h"
 
 namespace tideline {
@@ -14,7 +15,7 @@ class OperationsTest : public testing::Test {
     auto transaction = parse_text<v1::Transaction>(text);
     if (transaction.request_id().empty())
       transaction.set_request_id("id-" + std::to_string(++request_count_));
-    v1::Answer answer = execute_transaction(channel_, transaction);
+    v1::Answer answer = strip_token(execute_transaction(channel_, transaction));
     last_stamp_ = answer.stamp();
     answer.clear_stamp();
     answer.clear_duplicate();
@@ -29,7 +30,7 @@ class OperationsTest : public testing::Test {
              answer.outcome() != v1::ABORTED && answer.outcome() != v1::UNKNOWN;
     }));
     answer.clear_duplicate();
-    return answer;
+    return strip_token(answer);
   }
 
   TestCluster cluster_;
@@ -149,7 +150,7 @@ TEST_F(OperationsTest, ResendAndLookUpReturnTheStoredOutcome) {
   }
   const v1::Answer conflict = execute_text(R"(request_id: "r" operations { kind: DELETE partition: "b/1" })");
   EXPECT_EQ(conflict.outcome(), v1::ID_CONFLICT);
-  EXPECT_THAT(conflict.stored_answer(), EqualsText(first.DebugString()));
+  EXPECT_THAT(conflict.stored_answer(), EqualsText(strip_token(first).DebugString()));
   EXPECT_THAT(look_up(R"(partition: "b/1")"),
               EqualsText(R"(outcome: INVALID error_message: "operation 0: request_id is empty")"));
 }
@@ -182,7 +183,8 @@ TEST_F(OperationsTest, RefusesRequestsPastTheLimits) {
   EXPECT_EQ(try_execute(channel_, make_put("a/1", std::string(kMaxRequestMessageBytes, 'v'))).error_code(),
             grpc::StatusCode::RESOURCE_EXHAUSTED);
   EXPECT_EQ(execute_transaction(channel_, {}).outcome(), v1::INVALID);
-  EXPECT_THAT(execute_transaction(channel_, make_get("a/1")), EqualsText("outcome: COMMITTED results {}"));
+  EXPECT_THAT(strip_token(execute_transaction(channel_, make_get("a/1"))),
+              EqualsText("outcome: COMMITTED results {}"));
 }
 
 }  // namespace
