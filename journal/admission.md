@@ -130,6 +130,13 @@ The test asks for 10 GiB in one batch and never reads; fewer than 100 of its 10,
 These layers bound what the front end holds. Results that the workers hold until confirmation are bounded only
 through the average of layer 1, which unary calls share and start at zero.
 
+### Refusals that kept a stream running
+
+That test once counted 307 sends on a loaded machine. With six copies on one core it counted 17 to 46, of which at most 5 committed and the others were
+refused with `result_memory`. Two unconfirmed results fill a shard's share of a small pool, but the window admits four. Each refusal freed its slot at once, so the
+stream had reads executed and refused for as long as the confirmation was late. Now a refusal pauses a stream that has large unconfirmed results, until one of
+them is final. A stream without any is not paused, because its other sends may wait for a stalled shard. With both followers stopped, a test counted 1,378 refusals without the pause, and requires fewer than 100.
+
 ## Saturated disks
 
 One quiet machine's disk slowed to 465 MB/s after a minute at 1,000,000/s. Nothing refused work until a shard held 64 MB, so the logs

@@ -9,12 +9,6 @@ namespace {
 
 using testing::HasSubstr;
 
-v1::ExecuteBatch make_batch(int count, const std::function<v1::Transaction(uint64_t tag)>& make_transaction) {
-  v1::ExecuteBatch batch;
-  for (int tag = 0; tag < count; ++tag) *batch.add_transactions() = make_transaction(tag);
-  return batch;
-}
-
 v1::ExecuteBatch make_put_batch(int count) {
   return make_batch(count, [](uint64_t tag) { return make_put(std::to_string(tag), "value", tag); });
 }
@@ -187,6 +181,26 @@ TEST(StreamTest, ClientThatDoesNotReadIsPausedAndThenCancelled) {
   EXPECT_LT(get_counter(cluster, "sends"), 100);
   EXPECT_EQ(stream.read_until_end().error_code(), grpc::StatusCode::CANCELLED);
   EXPECT_EQ(execute_transaction(cluster.connect_to_node(0), make_get("a/large")).outcome(), v1::COMMITTED);
+}
+
+TEST(StreamTest, StreamIsPausedWhileItsUnconfirmedResultsFillThePool) {
+  TestCluster cluster;
+  cluster.start_all_nodes();
+  execute_transaction(cluster.connect_to_node(0), make_put("a/large", std::string(kMaxValueBytes, 'v')));
+  TestStream stream(cluster.connect_to_node(0));
+  stream.wait_until_accepted();
+  // Without followers, the leader executes reads but confirms none.
+  cluster.stop_node(1);
+  cluster.stop_node(2);
+  stream.write_batch(make_batch(10'000, [](uint64_t tag) { return make_get("a/large", tag); }));
+  const std::jthread reader([&] { stream.read_until_end(); });
+  const auto count_refusals = [&] {
+    return fetch_metric(cluster, 0, R"(aborted_sends_total{cause="result_memory"})");
+  };
+  EXPECT_TRUE(wait_until([&] { return count_refusals() > 0; }));
+  std::this_thread::sleep_for(std::chrono::milliseconds(500));
+  EXPECT_LT(count_refusals(), 100);
+  stream.cancel_call();
 }
 
 TEST(StreamTest, ResultsPastTheBufferLimitAreReplacedByARequestToResend) {

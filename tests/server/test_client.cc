@@ -22,6 +22,12 @@ v1::Transaction make_put(const std::string& partition, const std::string& value,
   return transaction;
 }
 
+v1::ExecuteBatch make_batch(int count, const std::function<v1::Transaction(uint64_t tag)>& make_transaction) {
+  v1::ExecuteBatch batch;
+  for (int tag = 0; tag < count; ++tag) *batch.add_transactions() = make_transaction(tag);
+  return batch;
+}
+
 TestStream::TestStream(const std::shared_ptr<grpc::Channel>& channel)
     : stream_(v1::Tideline::NewStub(channel)->ExecuteStream(context_.get())) {}
 

@@ -26,6 +26,7 @@ MATCHER_P(EqualsText, text, "") {
 
 v1::Transaction make_put(const std::string& partition, const std::string& value, uint64_t tag = 0);
 v1::Transaction make_get(const std::string& partition, uint64_t tag = 0);
+v1::ExecuteBatch make_batch(int count, const std::function<v1::Transaction(uint64_t tag)>& make_transaction);
 
 // One call of ExecuteStream.
 class TestStream {

@@ -163,18 +163,22 @@ void Dispatcher::route_answer(uint32_t slot, const Answer& answer, Time now) {
   PendingSend& send = sends_[slot];
   SendWindow& window = send.sink->get_window();
   if (answer.verdict.cause == Cause::kResultMemory) {
-    // The size is not reported. Without an estimate, each refusal would admit the stream's next large read.
-    window.record_result_size(kMaxValueBytes);
+    window.record_result_refusal();
   } else if (send.has_results && answer.verdict.cause == Cause::kNone) {
     window.record_result_size(answer.verdict.results.size());
     window_.record_result_size(std::min(answer.verdict.results.size(), kSmallResultBytes));
   }
   if (!answer.is_final) {
     statistics_.provisional_latency.record_latency(now - send.arrival);
+    if (answer.verdict.results.size() > kSmallResultBytes && !send.has_retained_results) {
+      send.has_retained_results = true;
+      window.add_retained_result();
+    }
     if (!send.is_final_only) write_bounded_answer(send, answer);
     return;
   }
   statistics_.final_latency.record_latency(now - send.arrival);
+  if (send.has_retained_results) window.remove_retained_result();
   window.remove_send(send.request_bytes, send.has_results);
   window_.remove_send(send.is_large() ? 0 : send.request_bytes, send.has_results);
   if (send.is_large()) large_request_pool_.remove_bytes(send.origin, send.request_bytes);

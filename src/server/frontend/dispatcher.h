@@ -69,6 +69,8 @@ class Dispatcher {
     bool has_results : 1 = false;
     bool is_cancelled : 1 = false;
     bool has_operations : 1 = false;
+    // Its provisional answer had large results, which the node keeps until the final answer.
+    bool has_retained_results : 1 = false;
     PageKind page_kind = PageKind::kNone;
 
     bool is_large() const { return request_bytes > kMaxSmallRequestBytes; }

@@ -3,6 +3,7 @@
 
 #include <cstddef>
 
+#include "model/limits.h"
 #include "server/server_limits.h"
 
 namespace tideline {
@@ -28,7 +29,21 @@ class SendWindow {
     mean_result_bytes_ = (mean_result_bytes_ * (kAverageLength - 1) + result_bytes) / kAverageLength;
     assumed_result_bytes_ = assumed_result_bytes_ * (kAverageLength - 1) / kAverageLength;
   }
+  // The node had no memory for the results of a send, whose size it does not report.
+  void record_result_refusal() {
+    record_result_size(kMaxValueBytes);
+    is_awaiting_memory_ = retained_result_count_ > 0;
+  }
+  // These count the large results that the node keeps until they are confirmed.
+  void add_retained_result() { ++retained_result_count_; }
+  void remove_retained_result() {
+    --retained_result_count_;
+    is_awaiting_memory_ = false;
+  }
 
+  // True from a refusal until one of the client's own results is released. A refusal frees its slot at once,
+  // so a stream would otherwise have its whole batch executed and refused while one confirmation is late.
+  bool is_awaiting_memory() const { return is_awaiting_memory_; }
   // A window that is not full admits one more send of any size.
   bool is_full() const {
     return send_count_ >= limit_.send_count ||
@@ -44,6 +59,8 @@ class SendWindow {
   size_t send_count_ = 0;
   size_t request_bytes_ = 0;
   size_t result_send_count_ = 0;
+  size_t retained_result_count_ = 0;
+  bool is_awaiting_memory_ = false;
   size_t mean_result_bytes_ = 0;
   // The part of `initial_result_bytes` that observed results have not yet replaced in the average.
   size_t assumed_result_bytes_;

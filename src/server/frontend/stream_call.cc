@@ -134,7 +134,8 @@ class StreamCall final : public Call, private AnswerSink {
   }
 
   bool should_pause() const {
-    return window_.is_full() || get_unsent_bytes() >= environment_.limits.stream_pause_bytes;
+    return window_.is_full() || window_.is_awaiting_memory() ||
+           get_unsent_bytes() >= environment_.limits.stream_pause_bytes;
   }
 
   // Dispatches transactions of the current batch, and reads the next batch when none is left.
