@@ -1,5 +1,7 @@
 #include <fmt/format.h>
 
+#include <thread>
+
 #include "storage/store/snapshot_format.h"
 #include "storage/table/manifest.h"
 #include "storage/test_node.h"
@@ -90,6 +92,21 @@ TEST_F(SnapshotTest, TransfersMetadataThatExceedsAChunk) {
   leader_.save_checkpoint(2, metadata);
   finish_transfer(leader_);
   EXPECT_TRUE(checkpoint_.metadata == metadata);
+}
+
+TEST_F(SnapshotTest, CompactionPreservesMetadataThatIsOnlyOnDisk) {
+  const std::string metadata = make_random_bytes(1 << 20, 1);
+  for (EpochIndex index = 2; leader_.get_statistic("store_compactions_total") == 0; ++index) {
+    ASSERT_LT(index, 500U);
+    for (const char* item : {"-", "z"}) leader_.put_bytes("p", item, "value");
+    leader_.save_checkpoint(index, metadata);
+    // Lets a compaction that is due write the last manifest.
+    std::this_thread::sleep_for(std::chrono::milliseconds(50));
+  }
+  finish_transfer(leader_);
+  EXPECT_TRUE(checkpoint_.metadata == metadata);
+  leader_.reopen();
+  EXPECT_TRUE(leader_.replicas[0].checkpoint.metadata == metadata);
 }
 
 TEST_F(SnapshotTest, ARequestBeyondTheCheckpointMakesOneDue) {

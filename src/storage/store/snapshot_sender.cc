@@ -39,8 +39,8 @@ void SnapshotSender::release_idle_snapshots(std::chrono::milliseconds timeout) {
 }
 
 SnapshotSender::PinnedSnapshot SnapshotSender::pin_current_version() const {
-  const std::shared_ptr<const Version> version = versions_.get_version();
-  PinnedSnapshot snapshot{version->checkpoint->index, encode_manifest(version->make_manifest())};
+  auto [version, manifest] = versions_.read_manifest();
+  PinnedSnapshot snapshot{version->checkpoint->index, std::move(manifest)};
   snapshot.manifest_checksum = extend_crc64(0, snapshot.manifest);
   version->visit_tables([&](const auto& table) { snapshot.tables[table->get_info().table_id] = table; });
   return snapshot;

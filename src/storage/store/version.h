@@ -59,6 +59,8 @@ struct Run {
 
 struct Version {
   std::shared_ptr<const Checkpoint> checkpoint = std::make_shared<const Checkpoint>();
+  // `checkpoint` lacks its metadata, which only the manifest file has. Never true of a store's first Version.
+  bool is_metadata_on_disk = false;
   EpochIndex snapshot_index = 0;
   // Newest first. Only the first run of requests has a significant position.
   std::array<std::vector<Run>, kFamilyCount> runs;

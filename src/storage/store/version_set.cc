@@ -18,6 +18,9 @@ constexpr uint64_t kRequestFilterWeight = 32;
 // Runs of requests are concatenated only from this fraction of the memory budget, which a flush under load
 // exceeds. Smaller ones are merged first, so that a store does not collect tiny files.
 constexpr size_t kBudgetPerConcatenatedByte = 8192;
+// Metadata has the open records of a shard, which can be as large as their transactions. It is needed only to
+// rewrite or send the manifest, so a larger one is read from the file then.
+constexpr size_t kMaxCachedMetadataBytes = size_t{256} << 10;
 constexpr std::string_view kManifestName = "manifest";
 // An empty file that distinguishes a store that has lost its manifest from one that never had one. The log
 // cannot tell, because it lacks the epochs that came in a snapshot.
@@ -194,6 +197,7 @@ void VersionSet::flush_buffer(const WriteBuffer& buffer, std::shared_ptr<const C
   const std::lock_guard lock(commit_mutex_);
   Version version = *get_version();
   version.checkpoint = std::move(checkpoint);
+  version.is_metadata_on_disk = false;
   ++version.flushed_buffer_count;
   for (const Family family : kFamilies) builders[family]->prepend_run(version.runs[family]);
   commit_version(std::move(version));
@@ -235,6 +239,28 @@ void VersionSet::ensure_marker() {
   sync_directory(context_.file_system, directory_);
 }
 
+Manifest VersionSet::make_complete_manifest(const Version& version) const {
+  Manifest manifest = version.make_manifest();
+  if (!version.is_metadata_on_disk) return manifest;
+  const Path path = directory_ / kManifestName;
+  const std::optional<std::string> bytes = read_envelope_file(context_.file_system, path);
+  Manifest stored_manifest;
+  if (!bytes || !decode_manifest(*bytes, stored_manifest) || stored_manifest.index != manifest.index)
+    throw_corruption("{} is missing, malformed or not at index {}", path.string(), manifest.index);
+  manifest.metadata = std::move(stored_manifest.metadata);
+  return manifest;
+}
+
+std::pair<std::shared_ptr<const Version>, std::string> VersionSet::read_manifest() const {
+  std::shared_ptr<const Version> version = get_version();
+  std::unique_lock lock(commit_mutex_, std::defer_lock);
+  if (version->is_metadata_on_disk) {
+    lock.lock();
+    version = get_version();
+  }
+  return {version, encode_manifest(make_complete_manifest(*version))};
+}
+
 void VersionSet::commit_version(Version version) {
   // A running compaction finds its inputs by their positions.
   if (!is_compacting_[kRequestFamily]) {
@@ -244,7 +270,14 @@ void VersionSet::commit_version(Version version) {
   // The names of new tables must be durable before the manifest that refers to them.
   sync_directory(context_.file_system, directory_);
   write_envelope_file(context_.file_system, directory_ / kManifestName,
-                      encode_manifest(version.make_manifest()));
+                      encode_manifest(make_complete_manifest(version)));
+  // The checkpoint with which the store was opened stays in memory, because its replica may not have read it
+  // yet.
+  const bool is_new_checkpoint = version.flushed_buffer_count > 0 || snapshot_count_ > 0;
+  if (is_new_checkpoint && version.checkpoint->metadata.size() > kMaxCachedMetadataBytes) {
+    version.checkpoint = std::make_shared<const Checkpoint>(Checkpoint{.index = version.checkpoint->index});
+    version.is_metadata_on_disk = true;
+  }
   ensure_marker();
   get_version()->visit_tables([](const auto& table) { table->set_obsolete(true); });
   version.visit_tables([](const auto& table) { table->set_obsolete(false); });

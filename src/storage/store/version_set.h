@@ -27,6 +27,9 @@ class VersionSet {
   bool record_usage(bool is_idle, uint64_t skipped_tombstone_count);
   const Path& get_directory() const { return directory_; }
 
+  // Returns the current Version with its encoded manifest.
+  std::pair<std::shared_ptr<const Version>, std::string> read_manifest() const;
+
   void ensure_directory();
   // Adds the rows of `buffer`, and commits them with `checkpoint` after `before_commit` has returned. One
   // thread at a time may call this or install_snapshot.
@@ -49,6 +52,7 @@ class VersionSet {
   void compact_family(Family family);
   // These need commit_mutex_.
   void ensure_marker();
+  Manifest make_complete_manifest(const Version& version) const;
   void commit_version(Version version);
   void publish_version(Version version);
   void assign_filters(Version& version) const;
@@ -64,7 +68,7 @@ class VersionSet {
   bool has_directory_ = false;
 
   // Held from reading the current Version until its successor is published.
-  std::mutex commit_mutex_;
+  mutable std::mutex commit_mutex_;
   bool has_marker_ = false;
   std::array<bool, kFamilyCount> is_compacting_{};
   // The number of installed snapshots. Each invalidates the running compactions.
