@@ -135,7 +135,8 @@ through the average of layer 1, which unary calls share and start at zero.
 That test once counted 307 sends on a loaded machine. With six copies on one core it counted 17 to 46, of which at most 5 committed and the others were
 refused with `result_memory`. Two unconfirmed results fill a shard's share of a small pool, but the window admits four. Each refusal freed its slot at once, so the
 stream had reads executed and refused for as long as the confirmation was late. Now a refusal pauses a stream that has large unconfirmed results, until one of
-them is final. A stream without any is not paused, because its other sends may wait for a stalled shard. With both followers stopped, a test counted 1,378 refusals without the pause, and requires fewer than 100.
+them is final. A stream without any is not paused, because its other sends may wait for a stalled shard. With both followers stopped, a stream had 1,378 refusals
+in half a second without the pause. With it, the 254 that remain are the sends of its initial window.
 
 ## Saturated disks
 

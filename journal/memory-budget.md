@@ -144,3 +144,34 @@ A limit on the bytes in the heap of large blocks would see every copy. It was no
 the shard's next checkpoint, and could block large transactions for good. That metadata and the loaded values are still in no pool, and the mixed load still
 exceeds the budget on the node that leads the reads. A busy machine hid that at first, because its clients offered less. The next step is to
 charge loaded values to the leaders' pool, and to start no further load while it is full.
+
+## Loaded values and checkpoint metadata
+
+The step above was not built as planned. In the leaders' pool, a piece that has loaded 64 MiB would get its own output, and the other pieces of its
+transaction, refused on an idle node. So loaded values have their own pool. A key is charged for as long as it exists, because locks and writes keep it
+after its piece has run.
+
+The size of a value is known only after the read. A result that does not fit is discarded, and its piece waits for a node-wide permit to exceed the pool.
+
+| Rejected by reasoning | Objection |
+|---|---|
+| Reserve the maximum size before each read | A small budget would allow four concurrent reads of any size. |
+| Start no load while the pool is full | Two pieces that have each loaded a part wait for each other, and reads in progress are unbounded. |
+| Abort a piece whose values do not fit | Two large pieces of one transaction on one node would abort it at every resend. |
+| Keep the permit, or its values, while holding or awaiting a lock | The lock's holder may need the permit for another piece. |
+
+A store kept the metadata of its last checkpoint, with every open record, only to rewrite or send its manifest. It now reads metadata over 256 KiB from
+the manifest file instead. The two changes were measured apart only once: the mixed load peaked at 230 MiB with the first alone.
+
+The highest node in each run of `SustainedLoadMemoryTest`, in MiB, on 32 cores. The load average was 83 to 103 before and 94 to 173 after. A busy machine lowers
+the peaks: the mixed load had reached 294 MiB at a load average of 29, so its figures here do not prove the bound.
+
+| Load | 256 MiB, before | After | 512 MiB, after | 1 GiB, before | After |
+|---|---|---|---|---|---|
+| 40 writes and 160 reads of 8 MiB | 231 | 213, 204, 220, 232 | 292 | 527 | 492 |
+| 80 transactions that each check 64 MiB, of four partitions | **316** | 130, 135 | 209 | 396 | 299 |
+| 320 scans of 8 MiB | 139 | 134 | 201 | 397 | 433 |
+| 500,000 writes of 1 KB to an isolated node | | 109 | 169 | | 245 |
+
+The cost is the throughput of pieces that exceed the pool, since they run one at a time and no longer share values. The checks committed 560 and 720 times before, and
+34 to 103 times after. A check of existence that keeps only the value's kind would need no permit, and was not tried.

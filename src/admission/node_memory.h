@@ -2,6 +2,7 @@
 #pragma once
 
 #include "admission/memory_pool.h"
+#include "admission/overdraft_queue.h"
 #include "model/topology.h"
 
 namespace tideline {
@@ -20,6 +21,10 @@ struct NodeMemoryLimits {
   size_t retained_result_bytes = size_t{128} << 20;
   // Snapshot reads that wait or run, with their results so far.
   size_t snapshot_read_bytes = size_t{128} << 20;
+  // The values and scanned rows that leaders have loaded from their stores.
+  size_t loaded_value_bytes = MemoryPool::kUnlimitedBytes;
+  // A piece may always load results that have about this size together.
+  size_t guaranteed_load_bytes = size_t{4} << 10;
   // Per worker: messages that wait for a shard to have a leader.
   size_t held_message_bytes = size_t{64} << 20;
   // Only a larger packet counts against a pool.
@@ -34,6 +39,7 @@ struct NodeMemory {
         followers(limits.follower_bytes, topology.shards.size()),
         retained_results(limits.retained_result_bytes, topology.shards.size()),
         snapshot_reads(limits.snapshot_read_bytes, topology.shards.size()),
+        loaded_values(limits.loaded_value_bytes, topology.shards.size()),
         epoch_packets(limits.epoch_packet_bytes, topology.nodes.size()),
         control_packets(limits.control_packet_bytes, topology.nodes.size()) {}
 
@@ -42,6 +48,8 @@ struct NodeMemory {
   MemoryPool followers;
   MemoryPool retained_results;
   MemoryPool snapshot_reads;
+  MemoryPool loaded_values;
+  OverdraftQueue load_overdrafts;
   // The holders are the receiving nodes.
   MemoryPool epoch_packets;
   MemoryPool control_packets;

@@ -26,7 +26,7 @@ Leader::Leader(WorkerServices& services, ReplicaState& replica, bool is_pinned)
                 .durable_index = replica.applier.get_applied_index()}),
       lag_monitor_(replica),
       executor_(services.options, services.clock, services.directory, services.tracker, services.counters,
-                replica.reader, builder_, draw_digest_salt(services.random)),
+                replica.reader, builder_, *services.memory, draw_digest_salt(services.random)),
       admission_(services.admission, replica.shard, replica.store, executor_, lag_monitor_),
       open_attempts_(services.commit, replica.shard, get_term(), admission_),
       retained_commits_(services.commit, builder_),

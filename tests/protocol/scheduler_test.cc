@@ -85,5 +85,61 @@ TEST_F(SchedulerTest, DebitThatTurnsOnUndecidedDeltasRunsOnceEnoughAreDecided) {
   EXPECT_EQ(large_debit.summary, "rejected at 0");
 }
 
+// The pool of loaded values is full, so a large value needs the overdraft permit.
+class OverdraftTest : public SchedulerTest {
+ protected:
+  static constexpr ShardId kOtherShard = 1;
+
+  OverdraftTest() {
+    run_piece({make_operation(OperationKind::kPut, "large", Value::make_bytes(std::string(100'000, 'v')))});
+    apply_epoch();
+    pool_.add_bytes(0, pool_.get_limit_bytes());
+  }
+  bool is_charge_released() {
+    pool_.remove_bytes(0, pool_.get_limit_bytes());
+    return pool_.is_empty();
+  }
+
+  const Operation check_ = make_operation(OperationKind::kCheckExists, "large");
+  MemoryPool& pool_ = services.memory->loaded_values;
+  OverdraftQueue& queue_ = services.memory->load_overdrafts;
+};
+
+TEST_F(OverdraftTest, OnlyLargeLoadsWaitForThePermit) {
+  store_integer("small", 1);
+  queue_.add_request(kOtherShard);
+  const PieceState& check = run_piece({check_});
+  const PieceState& scan = run_piece({make_scan("large", "m")});
+  EXPECT_EQ(run_piece({make_get("small")}).summary, "passed 0:1");
+  EXPECT_EQ(check.summary, "waiting");
+  EXPECT_EQ(scan.summary, "waiting");
+  queue_.remove_request(kOtherShard);
+  run_until_idle();
+  EXPECT_EQ(check.summary, "passed");
+  EXPECT_THAT(scan.summary, testing::StartsWith("passed 0:[large='vvv"));
+  EXPECT_TRUE(is_charge_released());
+}
+
+TEST_F(OverdraftTest, TimeoutNamesTheCauseAndLeavesTheQueue) {
+  queue_.add_request(kOtherShard);
+  const PieceState& check = run_piece({check_});
+  worker.advance_time(services.options.lock_timeout);
+  run_until_idle();
+  EXPECT_EQ(check.abort_cause, Cause::kResultMemory);
+  queue_.remove_request(kOtherShard);
+  EXPECT_FALSE(queue_.has_permit(0));
+}
+
+TEST_F(OverdraftTest, LockHoldersAndLockWaitersKeepNeitherThePermitNorTheirValues) {
+  PieceState& holder = prepare_piece({check_, make_put("a", 1)}, 10);
+  const PieceState& waiter = run_piece({check_, make_get("a")});
+  EXPECT_EQ(holder.summary, "passed");
+  EXPECT_EQ(waiter.summary, "waiting");
+  EXPECT_FALSE(queue_.has_permit(0));
+  EXPECT_TRUE(is_charge_released());
+  commit_piece(holder);
+  EXPECT_EQ(waiter.summary, "passed 1:1");
+}
+
 }  // namespace
 }  // namespace tideline

@@ -70,7 +70,7 @@ class TestExecutor {
   ReplicaState replica{services.replication, {.store = &store}};
   EpochBuilder builder{{0, 1, 1}, {}};
   Executor executor{services.options, services.clock, services.directory, services.tracker, services.counters,
-                    replica.reader,   builder,        /*digest_salt=*/1};
+                    replica.reader,   builder,        *services.memory,   /*digest_salt=*/1};
 
  private:
   struct TestPiece;

@@ -16,7 +16,8 @@ class SmallNodeMemory : public Scenario {
                                   .follower_bytes = kValueBytes,
                                   .epoch_packet_bytes = kValueBytes,
                                   .control_packet_bytes = kValueBytes,
-                                  .retained_result_bytes = kValueBytes};
+                                  .retained_result_bytes = kValueBytes,
+                                  .loaded_value_bytes = kValueBytes};
   }
 
   Operations make_large_put() {
@@ -42,6 +43,20 @@ TEST_F(SmallNodeMemory, GatewayRetainsOneResultPastItsLimit) {
   const auto sends = run_sends(2, 5ms, [&](int) { return submit_transaction(kOregon, {make_get(key_)}); });
   EXPECT_THAT(await_answer(sends[0]).substr(0, 32), StartsWith("committed"));
   EXPECT_THAT(await_answer(sends[1]).substr(0, 32), StartsWith("aborted overloaded"));
+}
+
+TEST_F(SmallNodeMemory, ConcurrentLoadsPastTheLimitAllCommit) {
+  constexpr int kTransactionCount = 4;
+  std::vector<Operations> transactions(kTransactionCount);
+  for (int index = 0; index < 4 * kTransactionCount; ++index) {
+    const Key key = make_key(index % 2 == 0 ? kOregon : kTokyo, "large-" + std::to_string(index));
+    ASSERT_EQ(execute_request(kOregon, {make_put(key, std::string(kValueBytes, 'v'))}), "committed");
+    transactions[index / 4].push_back(make_operation(OperationKind::kCheckExists, key));
+  }
+  run_for(1s);
+  const auto sends = run_sends(kTransactionCount, 0ms,
+                               [&](int index) { return submit_transaction(kOregon, transactions[index]); });
+  EXPECT_THAT(await_answers(sends), Each("committed"));
 }
 
 TEST_F(SmallNodeMemory, FollowerWithABackloggedStoreStopsReceivingAndThenCatchesUp) {

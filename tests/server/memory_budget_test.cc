@@ -3,6 +3,7 @@
 
 #include <deque>
 #include <random>
+#include <set>
 #include <thread>
 
 #include "bench/process_usage.h"
@@ -16,6 +17,8 @@ namespace {
 constexpr uint64_t kBudgetBytes = uint64_t{256} << 20;
 constexpr int kNodeCount = 5;
 constexpr int kRowCount = 8;
+// These rows have nearly kMaxReadBytes.
+constexpr int kCheckedRowCount = 64;
 constexpr size_t kRowBytes = kMaxValueBytes - 1024;
 
 // Writes nearly kMaxTransactionBytes of incompressible values.
@@ -38,6 +41,28 @@ v1::Transaction make_largest_read(const std::string& partition) {
     v1::Operation& get = *transaction.add_operations() = make_get(partition).operations(0);
     get.set_item(std::to_string(row));
   }
+  return transaction;
+}
+
+// Returns a transaction that checks that the first `row_count` rows of each of `partitions` exist.
+v1::Transaction make_existence_check(const std::vector<std::string>& partitions, int row_count) {
+  v1::Transaction transaction;
+  for (const std::string& partition : partitions) {
+    for (int row = 0; row < row_count; ++row) {
+      v1::Operation& check = *transaction.add_operations() = make_get(partition).operations(0);
+      check.set_kind(v1::Operation::CHECK_EXISTS);
+      check.set_item(std::to_string(row));
+    }
+  }
+  return transaction;
+}
+
+v1::Transaction make_largest_scan(const std::string& partition) {
+  v1::Transaction transaction;
+  v1::Operation& scan = *transaction.add_operations();
+  scan.set_kind(v1::Operation::SCAN);
+  scan.set_partition(partition);
+  scan.set_limit(kRowCount);
   return transaction;
 }
 
@@ -79,6 +104,17 @@ class MemoryBudgetTest : public testing::Test {
       return false;
     }));
     return answer;
+  }
+
+  // Writes kCheckedRowCount rows of kRowBytes.
+  void fill_partition(const std::string& partition) const {
+    v1::Transaction write = make_largest_write(partition);
+    for (int first_row = 0; first_row < kCheckedRowCount; first_row += kRowCount) {
+      write.set_request_id(fmt::format("fill-{}", first_row));
+      for (int row = 0; row < kRowCount; ++row)
+        write.mutable_operations(row)->set_item(std::to_string(first_row + row));
+      commit_transaction(0, write);
+    }
   }
 
   static void run_clients(int client_count, const std::function<void(int)>& run_client) {
@@ -140,6 +176,26 @@ class SustainedLoadMemoryTest : public MemoryBudgetTest {
  protected:
   int get_shard_count() const override { return 64; }
 
+  // Each of 20 clients sends `batch` repeatedly, on a new stream each time.
+  void repeat_batch(const v1::ExecuteBatch& batch) {
+    const auto deadline = std::chrono::steady_clock::now() + std::chrono::seconds(5);
+    run_clients(20, [&](int client) {
+      const auto channel = connect_to_node(client % kNodeCount);
+      while (std::chrono::steady_clock::now() < deadline) {
+        TestStream stream(channel);
+        stream.write_batch(batch);
+        stream.finish_call();
+        for (const auto& [tag, answers] : stream.answers) {
+          EXPECT_NE(answers.back().outcome(), v1::REJECTED);
+          read_count_ += answers.back().outcome() == v1::COMMITTED;
+        }
+        std::this_thread::sleep_for(std::chrono::milliseconds(50));
+      }
+    });
+    RecordProperty("read_count", read_count_);
+    EXPECT_GT(read_count_, 0);
+  }
+
   // Runs `writer_count` streams with two cross-shard writes each, and `reader_count` streams with eight reads
   // each.
   void run_load(int writer_count, int reader_count) {
@@ -184,6 +240,60 @@ class SustainedLoadMemoryTest : public MemoryBudgetTest {
 
 TEST_F(SustainedLoadMemoryTest, CrossShardWrites) { run_load(20, 0); }
 TEST_F(SustainedLoadMemoryTest, Reads) { run_load(0, 20); }
+TEST_F(SustainedLoadMemoryTest, WritesAndReads) { run_load(20, 20); }
+
+// The leader of the writes has no follower, so it confirms none of them.
+TEST_F(SustainedLoadMemoryTest, SmallWritesToAStalledShard) {
+  cluster_->isolate_nodes({0});
+  std::atomic<int> batch_count = 0;
+  const auto deadline = std::chrono::steady_clock::now() + std::chrono::seconds(5);
+  run_clients(10, [&](int client) {
+    TestStream stream(connect_to_node(0));
+    const std::jthread reader([&] { stream.read_until_end(); });
+    for (int round = 0; round < 50 && std::chrono::steady_clock::now() < deadline; ++round) {
+      batch_count += stream.write_batch(make_batch(1000, [&](uint64_t tag) {
+        v1::Transaction put = make_put("virginia/stalled", std::string(1000, 'v'), round * 1000 + tag);
+        put.set_request_id(fmt::format("{}-{}", client, put.tag()));
+        return put;
+      }));
+    }
+    stream.cancel_call();
+  });
+  RecordProperty("batch_count", batch_count);
+  EXPECT_GT(batch_count, 0);
+}
+
+TEST_F(SustainedLoadMemoryTest, Scans) {
+  constexpr int kPartitionCount = 16;
+  const auto get_partition = [](uint64_t index) { return fmt::format("virginia/scan-{}", index); };
+  for (int index = 0; index < kPartitionCount; ++index)
+    commit_transaction(0, make_largest_write(get_partition(index)));
+  repeat_batch(make_batch(kPartitionCount, [&](uint64_t tag) {
+    v1::Transaction scan = make_largest_scan(get_partition(tag));
+    scan.set_tag(tag);
+    return scan;
+  }));
+}
+
+TEST_F(SustainedLoadMemoryTest, ChecksOfTheReadLimit) {
+  // kMaxReadBytes applies to each shard.
+  std::vector<std::string> partitions;
+  std::set<ShardId> shards;
+  for (int index = 0; partitions.size() < 4; ++index) {
+    const std::string partition = fmt::format("virginia/{}", index);
+    if (shards.insert(cluster_->get_topology().find_shard(partition)).second) partitions.push_back(partition);
+  }
+  for (const std::string& partition : partitions) fill_partition(partition);
+  // Its pieces on one node must neither deadlock on memory nor keep their values with their locks.
+  const v1::Answer answer =
+      execute_transaction(connect_to_node(0), make_existence_check(partitions, kCheckedRowCount));
+  EXPECT_EQ(answer.outcome(), v1::COMMITTED) << answer.ShortDebugString();
+  repeat_batch(make_batch(partitions.size(), [&](uint64_t tag) {
+    v1::Transaction check = make_existence_check({partitions[tag]}, kCheckedRowCount);
+    check.set_tag(tag);
+    return check;
+  }));
+}
 
 }  // namespace
 }  // namespace tideline

@@ -184,7 +184,8 @@ TEST(StreamTest, ClientThatDoesNotReadIsPausedAndThenCancelled) {
 }
 
 TEST(StreamTest, StreamIsPausedWhileItsUnconfirmedResultsFillThePool) {
-  TestCluster cluster;
+  // This window admits 16 reads before the first answer.
+  TestCluster cluster({.limits = {.stream_in_flight = {1000, 4 << 20}}});
   cluster.start_all_nodes();
   execute_transaction(cluster.connect_to_node(0), make_put("a/large", std::string(kMaxValueBytes, 'v')));
   TestStream stream(cluster.connect_to_node(0));

@@ -6,17 +6,18 @@ namespace tideline {
 
 Executor::Executor(const ProtocolOptions& options, WorkerClock& clock, const Directory& directory,
                    DurabilityTracker& tracker, Counters& counters, StoreReader& reader, EpochBuilder& builder,
-                   uint32_t digest_salt)
+                   NodeMemory& memory, uint32_t digest_salt)
     : options_(options),
       clock_(clock),
       builder_(builder),
-      overlay_(reader),
+      load_budget_(memory, options.memory_limits, builder.get_shard()),
+      overlay_(reader, load_budget_),
       write_sets_(clock, tracker, counters, overlay_, builder),
-      scan_loader_(reader),
-      piece_loader_(overlay_, reader, scan_loader_),
+      scan_loader_(reader, load_budget_),
+      piece_loader_(overlay_, reader, scan_loader_, load_budget_),
       observer_(builder.get_shard(), options, clock, tracker, directory, overlay_),
       evaluator_(piece_loader_, observer_, digest_salt),
-      scheduler_(options, clock, directory, counters, overlay_, evaluator_) {}
+      scheduler_(options, clock, directory, counters, overlay_, evaluator_, piece_loader_, load_budget_) {}
 
 void Executor::submit_piece(std::unique_ptr<Piece> piece, Time start_time, Time deadline) {
   piece_loader_.prefetch_rows(piece->content);

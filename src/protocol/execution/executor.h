@@ -14,7 +14,7 @@ class Executor {
   // Records go into the open epoch of `builder`. `digest_salt` is as in Evaluator.
   Executor(const ProtocolOptions& options, WorkerClock& clock, const Directory& directory,
            DurabilityTracker& tracker, Counters& counters, StoreReader& reader, EpochBuilder& builder,
-           uint32_t digest_salt);
+           NodeMemory& memory, uint32_t digest_salt);
 
   // The piece is postponed until `start_time`, and aborted at `deadline`.
   void submit_piece(std::unique_ptr<Piece> piece, Time start_time, Time deadline);
@@ -74,6 +74,7 @@ class Executor {
   const ProtocolOptions& options_;
   const WorkerClock& clock_;
   EpochBuilder& builder_;
+  LoadBudget load_budget_;
   Overlay overlay_;
   WriteSets write_sets_;
   ScanLoader scan_loader_;

@@ -107,6 +107,7 @@ KeyRef Overlay::find_or_create_key(Partition& partition, KeySpace space, std::st
 
 void Overlay::erase_key(Key& key) {
   Partition& partition = *key.partition;
+  if (key.is_charged) partition.overlay->budget_.remove_bytes(key.stored_byte_count);
   if (partition.range_key == &key) partition.range_key = nullptr;
   partition.keys.erase_and_dispose(partition.keys.iterator_to(key), std::default_delete<Key>());
   if (!partition.keys.empty()) return;
@@ -117,28 +118,53 @@ void Overlay::erase_key(Key& key) {
 
 bool Overlay::load_key(Key& key) {
   if (key.versions.has_base() || key.is_loading) return key.versions.has_base();
+  if (!budget_.admit_load(key.stored_byte_count)) return false;
+  if (budget_.has_overdraft() && !std::exchange(key.is_overdraft, true)) overdraft_keys_.emplace_back(key);
   const RowKey row_key{key.space == KeySpace::kRequest ? RowKind::kRequest : RowKind::kItem,
                        key.partition->get_name(), key.get_item(), key.partition->stored_hash};
   if (const std::optional<Value> value = reader_.read_cached(row_key)) {
-    key.versions.set_base(*value);
-    return true;
+    store_loaded_value(key, *value, budget_.admit_load(value->bytes.size()));
+    return key.versions.has_base();
   }
   key.is_loading = true;
-  loads_.emplace(reader_.start_read(row_key), KeyRef(key));
+  loads_.emplace(reader_.start_read(row_key),
+                 Load{KeyRef(key), budget_.has_overdraft() ? 0 : budget_.get_guaranteed_bytes()});
   return false;
+}
+
+void Overlay::store_loaded_value(Key& key, const Value& value, bool is_admitted) {
+  key.stored_byte_count = static_cast<uint32_t>(value.bytes.size());
+  if (!is_admitted) return;
+  key.versions.load_base(value);
+  key.is_charged = !value.bytes.empty();
+  if (key.is_charged) budget_.add_bytes(key.stored_byte_count);
+}
+
+void Overlay::release_overdraft() {
+  for (const KeyRef& key : overdraft_keys_) {
+    key->is_overdraft = false;
+    if (!key->is_charged || !key->versions.unload_base()) continue;
+    key->is_charged = false;
+    budget_.remove_bytes(key->stored_byte_count);
+  }
+  overdraft_keys_.clear();
 }
 
 KeyRef Overlay::finish_load(const ReadCompleted& read) {
   auto entry = loads_.extract(read.id);
   if (entry.empty()) return {};
-  Key& key = *entry.mapped();
+  Key& key = *entry.mapped().key;
   Value value;
   TIDELINE_CHECK(decode(read.bytes, value));
   // A write that resolved during the read is newer than its result.
-  if (!key.versions.has_base()) key.versions.set_base(value);
+  if (!key.versions.has_base()) {
+    store_loaded_value(
+        key, value,
+        key.is_overdraft || budget_.can_keep_result(value.bytes.size(), entry.mapped().guaranteed_bytes));
+  }
   key.is_loading = false;
   notify_waiters(key);
-  return std::move(entry.mapped());
+  return std::move(entry.mapped().key);
 }
 
 void Overlay::notify_waiters(Key& key) {

@@ -15,6 +15,7 @@
 #include "base/pointer_table.h"
 #include "base/small_bytes.h"
 #include "protocol/execution/key_locks.h"
+#include "protocol/execution/load_budget.h"
 #include "protocol/execution/version_chain.h"
 #include "protocol/store_reader.h"
 
@@ -79,12 +80,18 @@ struct Key final
   Partition* partition = nullptr;
   KeySpace space = KeySpace::kItem;
   bool is_loading = false;
+  // The piece with the overdraft permit has loaded the key, or is loading it.
+  bool is_overdraft = false;
+  // stored_byte_count counts in the LoadBudget.
+  bool is_charged = false;
   uint32_t reference_count = 0;
   SmallBytes<28> item;
   VersionChain::VersionList unindexed_rows;
 
   // Where AccessTable last put this key.
   uint32_t access_index = 0;
+  // The size of the value that was last read from the store.
+  uint32_t stored_byte_count = 0;
   VersionChain versions;
   // Null until a cross-shard or a blocked piece needs it.
   std::unique_ptr<KeyLocks> locks;
@@ -156,7 +163,7 @@ struct SoleUse {
 
 class Overlay {
  public:
-  explicit Overlay(StoreReader& reader) : reader_(reader) {}
+  Overlay(StoreReader& reader, LoadBudget& budget) : reader_(reader), budget_(budget) {}
   Overlay(const Overlay&) = delete;
   Overlay& operator=(const Overlay&) = delete;
 
@@ -175,10 +182,12 @@ class Overlay {
   // if any, must be released before it is used again.
   void defer_keys(DeferredKeys& keys, const SoleUse& sole_use);
 
-  // Returns true if the key has its base, and otherwise makes sure that a read is in progress.
+  // Returns true if the key has its base. Otherwise a read is in progress, or the LoadBudget has refused it.
   bool load_key(Key& key);
   // Returns the key that `read` has loaded, or an empty reference if the read is not one of these.
   KeyRef finish_load(const ReadCompleted& read);
+  // Frees the bytes values that were loaded with the overdraft permit.
+  void release_overdraft();
 
   // Records that the locks or the value of `key` have changed.
   void notify_waiters(Key& key);
@@ -191,16 +200,25 @@ class Overlay {
  private:
   friend class DeferredKeys;
 
+  struct Load {
+    KeyRef key;
+    size_t guaranteed_bytes = 0;
+  };
+
+  // Makes `value` the base of `key` if `is_admitted`, and records its size in any case.
+  void store_loaded_value(Key& key, const Value& value, bool is_admitted);
   // Returns the entry of deferred_keys_ with `table_hash`, after removing it, or null.
   DeferredKeys* take_deferred_keys(uint64_t table_hash);
 
   StoreReader& reader_;
+  LoadBudget& budget_;
   PointerTable<std::unique_ptr<Partition>> partitions_;
   // By the table hash of a partition that is not in partitions_.
   PointerTable<DeferredKeys*> deferred_keys_;
   // Consecutive look-ups mostly name one partition.
   Partition* last_partition_ = nullptr;
-  absl::flat_hash_map<ReadId, KeyRef> loads_;
+  absl::flat_hash_map<ReadId, Load> loads_;
+  std::vector<KeyRef> overdraft_keys_;
   std::vector<KeyRef> notified_keys_;
 };
 

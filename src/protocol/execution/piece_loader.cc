@@ -6,6 +6,7 @@ namespace {
 // These bound how far the rows in memory can exceed kMaxReadBytes.
 constexpr int kMaxConcurrentScanLoads = 8;
 constexpr int kMaxConcurrentKeyLoads = 128;
+constexpr size_t kMaxOverdraftBytes = kMaxReadBytes + 4 * kMaxValueBytes;
 
 KeySpace get_key_space(const Operation& operation) {
   if (operation.is_range()) return KeySpace::kRanges;
@@ -120,6 +121,13 @@ Key* PieceLoader::load_rows(PieceContent& content) {
         scan_load_count == kMaxConcurrentScanLoads) {
       break;
     }
+    if (loading_key != nullptr) {
+      if (budget_.has_refused_load()) break;
+      // No result of an overdraft is discarded, so each load counts with its maximum size.
+      const size_t pending_bytes = key_load_count * kMaxValueBytes + scan_load_count * kMaxScanPageBytes;
+      if (budget_.has_overdraft() && byte_count + buffered_byte_count + pending_bytes >= kMaxOverdraftBytes)
+        break;
+    }
     const PieceOperation& operation = content.operations[index];
     Key& key = *operation.key;
     if (ScanBuffer* buffer = operation.scan_buffer) {
@@ -146,6 +154,13 @@ Key* PieceLoader::load_rows(PieceContent& content) {
     }
   }
   return loading_key;
+}
+
+void PieceLoader::release_overdraft(PieceContent& content) {
+  overlay_.release_overdraft();
+  for (ScanBuffer& buffer : content.scan_buffers) buffer.release_rows();
+  content.loaded_operation_count = 0;
+  content.loaded_byte_count = 0;
 }
 
 size_t count_buffered_bytes(const PieceContent& content) {

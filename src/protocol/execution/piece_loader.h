@@ -9,8 +9,8 @@ namespace tideline {
 
 class PieceLoader {
  public:
-  PieceLoader(Overlay& overlay, StoreReader& reader, ScanLoader& scan_loader)
-      : overlay_(overlay), reader_(reader), scan_loader_(scan_loader) {}
+  PieceLoader(Overlay& overlay, StoreReader& reader, ScanLoader& scan_loader, LoadBudget& budget)
+      : overlay_(overlay), reader_(reader), scan_loader_(scan_loader), budget_(budget) {}
 
   // Starts to fetch the memory that bind_keys and load_rows will touch.
   void prefetch_rows(const PieceContent& content);
@@ -19,6 +19,8 @@ class PieceLoader {
   // Starts the next batch of reads, and returns a key that waits for one. Returns null if all rows are in
   // memory, or if they exceed kMaxReadBytes. The evaluation then rejects the piece, or loads what it lacks.
   Key* load_rows(PieceContent& content);
+  // Frees what `content` has loaded with the overdraft permit. Its next evaluation loads that again.
+  void release_overdraft(PieceContent& content);
 
  private:
   void choose_lock_modes(PieceContent& content);
@@ -27,6 +29,7 @@ class PieceLoader {
   Overlay& overlay_;
   StoreReader& reader_;
   ScanLoader& scan_loader_;
+  const LoadBudget& budget_;
   AccessTable accesses_;
 };
 

@@ -5,7 +5,6 @@
 namespace tideline {
 namespace {
 
-constexpr size_t kMaxPageBytes = kMaxResultBytes;
 constexpr size_t kMaxHiddenRowMargin = size_t{1} << 16;
 
 }  // namespace
@@ -16,18 +15,35 @@ ScanBuffer::ScanBuffer(ScanLoader& loader, Key& range_key)
 }
 
 ScanBuffer::~ScanBuffer() {
+  cancel_loads();
+  set_byte_count(0);
+}
+
+void ScanBuffer::set_byte_count(size_t byte_count) {
+  loader_.budget_.remove_bytes(std::exchange(byte_count_, byte_count));
+  loader_.budget_.add_bytes(byte_count);
+}
+
+void ScanBuffer::release_rows() {
+  cancel_loads();
+  trim_rows({});
+}
+
+void ScanBuffer::cancel_loads() {
   for (const Load& load : loads_) {
     loader_.loading_buffers_.erase(load.id);
     loader_.reader_.cancel_read(load.id);
   }
+  loads_.clear();
 }
 
 void ScanBuffer::start_load(const ItemRange& range, bool is_reverse, size_t row_count) {
+  if (!loader_.budget_.admit_load(refused_byte_count_)) return;
   const size_t max_entries = row_count + hidden_row_margin_;
   const ReadId id =
       loader_.reader_.start_scan({range_key_->partition->get_name(), range.begin, range.get_end_item(),
-                                  is_reverse, max_entries, kMaxPageBytes});
-  loads_.push_back({id, range, is_reverse, max_entries});
+                                  is_reverse, max_entries, kMaxScanPageBytes});
+  loads_.push_back({id, range, is_reverse, max_entries, loader_.budget_.get_guaranteed_bytes()});
   loader_.loading_buffers_.emplace(id, this);
 }
 
@@ -40,7 +56,13 @@ void ScanBuffer::finish_load(ReadId id, std::string page) {
   const auto* position = std::ranges::find(loads_, id, &Load::id);
   const Load load = *position;
   loads_.erase(position);
-  byte_count_ += page.size();
+  // The guarantee covers all pages together, because a scan can need any number of them.
+  const size_t guaranteed_bytes = load.guaranteed_bytes - std::min(load.guaranteed_bytes, byte_count_);
+  if (!loader_.budget_.can_keep_result(page.size(), guaranteed_bytes)) {
+    refused_byte_count_ = byte_count_ + page.size();
+    return;
+  }
+  set_byte_count(byte_count_ + page.size());
   const std::string_view bytes = pages_.emplace_front(std::move(page));
   size_t entry_count = 0;
   std::string_view last_item;
@@ -54,7 +76,7 @@ void ScanBuffer::finish_load(ReadId id, std::string page) {
     last_item = entry.item;
   }
   ItemRange loaded_range = load.range;
-  if (entry_count >= load.max_entries || bytes.size() > kMaxPageBytes) {
+  if (entry_count >= load.max_entries || bytes.size() > kMaxScanPageBytes) {
     // The store stopped at a limit, so it may have more rows.
     if (load.is_reverse) {
       loaded_range.begin = store_bound(last_item);
@@ -71,15 +93,16 @@ void ScanBuffer::trim_rows(std::span<const ItemRange> kept_ranges) {
     loaded_ranges.insert_range({store_bound(range.begin), store_bound(range.end)});
   std::forward_list<std::string> pages;
   Rows rows;
-  byte_count_ = 0;
+  size_t byte_count = 0;
   for (auto [item, row] : rows_) {
     if (!loaded_ranges.find_range(item).has_value()) continue;
     if (!row.is_used) row.value = {};
     const std::string_view bytes = pages.emplace_front(item).append(row.value.bytes);
     row.value.bytes = bytes.substr(item.size());
     rows.emplace_hint(rows.end(), bytes.substr(0, item.size()), row);
-    byte_count_ += bytes.size();
+    byte_count += bytes.size();
   }
+  set_byte_count(byte_count);
   loaded_ranges_ = std::move(loaded_ranges);
   rows_ = std::move(rows);
   pages_ = std::move(pages);

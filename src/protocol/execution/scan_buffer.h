@@ -15,6 +15,9 @@ namespace tideline {
 
 class ScanLoader;
 
+// A page ends with the row that takes it past this size.
+constexpr size_t kMaxScanPageBytes = kMaxResultBytes;
+
 class ScanBuffer final : public ListHook<ScanBuffer> {
  public:
   struct Row {
@@ -33,7 +36,7 @@ class ScanBuffer final : public ListHook<ScanBuffer> {
   ~ScanBuffer();
 
   // Starts to read the first `row_count` rows of `range` in scan order, and as many more as the overlay is
-  // expected to hide. The bounds of `range` must outlive the buffer.
+  // expected to hide, unless the LoadBudget refuses that. The bounds of `range` must outlive the buffer.
   void start_load(const ItemRange& range, bool is_reverse, size_t row_count);
   // Like start_load, for a scan that has run out of rows. Each call doubles the margin for hidden rows, so
   // that a piece needs few of them.
@@ -44,6 +47,8 @@ class ScanBuffer final : public ListHook<ScanBuffer> {
 
   // Frees all rows outside `kept_ranges`, and the values of the others that no scan has used.
   void trim_rows(std::span<const ItemRange> kept_ranges);
+  // Cancels the loads in progress, and frees all rows.
+  void release_rows();
 
   Key& get_range_key() const { return *range_key_; }
   // Every row that the store has in these ranges is in get_rows().
@@ -58,8 +63,11 @@ class ScanBuffer final : public ListHook<ScanBuffer> {
     ItemRange range;
     bool is_reverse = false;
     size_t max_entries = 0;
+    size_t guaranteed_bytes = 0;
   };
 
+  void cancel_loads();
+  void set_byte_count(size_t byte_count);
   // Returns a copy of `bytes` that lives as long as the buffer.
   std::string_view store_bound(std::string_view bytes);
 
@@ -69,6 +77,8 @@ class ScanBuffer final : public ListHook<ScanBuffer> {
   const EpochIndex applied_index_;
   absl::InlinedVector<Load, 1> loads_;
   size_t hidden_row_margin_ = 0;
+  // The size that the buffer would have had with the last page that the LoadBudget refused, or 0.
+  size_t refused_byte_count_ = 0;
 
   // These own the bytes of rows_ and of the bounds of loaded_ranges_.
   std::forward_list<std::string> pages_;
@@ -81,7 +91,7 @@ class ScanBuffer final : public ListHook<ScanBuffer> {
 // Routes the store's results to the scan buffers of one leader, and keeps their writes in the overlay.
 class ScanLoader {
  public:
-  explicit ScanLoader(StoreReader& reader) : reader_(reader) {}
+  ScanLoader(StoreReader& reader, LoadBudget& budget) : reader_(reader), budget_(budget) {}
 
   // Returns the range key of the buffer that `read` belongs to, or null if that buffer no longer exists.
   Key* finish_load(ReadCompleted& read);
@@ -92,6 +102,7 @@ class ScanLoader {
   friend class ScanBuffer;
 
   StoreReader& reader_;
+  LoadBudget& budget_;
   EpochIndex applied_index_ = 0;
   // In order of creation, and so of their applied indexes.
   IntrusiveList<ScanBuffer, ScanBuffer> buffers_;

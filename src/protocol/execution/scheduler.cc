@@ -7,6 +7,8 @@ using Status = Evaluation::Status;
 
 // How much later than expected a decision arrives without any fault or lock wait.
 constexpr Duration kDecisionSlack = std::chrono::milliseconds(100);
+// Another worker may release the overdraft permit, and does not wake this one.
+constexpr Duration kPermitPollInterval = std::chrono::milliseconds(1);
 
 }  // namespace
 
@@ -36,6 +38,7 @@ void Scheduler::run_pieces() {
       run_piece(piece);
     }
   }
+  grant_overdraft();
   evaluator_.release_large_buffers();
   if (!timers_.empty()) clock_.request_wakeup(timers_.begin()->wakeup_time);
 }
@@ -61,12 +64,38 @@ void Scheduler::run_woken_pieces() {
 }
 
 void Scheduler::run_piece(Piece& piece) {
+  const bool has_permit = &piece == overdraft_piece_;
+  load_budget_.begin_evaluation(piece.content.operations.size(), has_permit);
   Evaluation& evaluation = evaluator_.evaluate_piece(piece.content, piece.lock_plan);
-  if (evaluation.is_blocked()) return wait_for_key(piece, evaluation);
-  if (postpone_piece(piece, evaluation)) return;
-  intents_.record_piece(piece, clock_.now + get_grace_period());
-  piece.on_evaluated(evaluation);
-  destroy_piece(piece);
+  load_budget_.end_evaluation();
+  const bool is_loading = evaluation.status == Status::kLoading;
+  if (is_loading && load_budget_.has_refused_load()) {
+    begin_wait(piece, Cause::kResultMemory, Time::max());
+    overdraft_waiters_.push_back(piece);
+  } else if (evaluation.is_blocked()) {
+    wait_for_key(piece, evaluation);
+  } else if (!postpone_piece(piece, evaluation)) {
+    intents_.record_piece(piece, clock_.now + get_grace_period());
+    piece.on_evaluated(evaluation);
+    destroy_piece(piece);
+  }
+  // The holder of a lock may need the permit before it releases that lock.
+  if (has_permit && !is_loading) release_overdraft();
+}
+
+void Scheduler::grant_overdraft() {
+  if (overdraft_piece_ != nullptr) return;
+  if (overdraft_waiters_.empty()) return load_budget_.release_permit();
+  if (!load_budget_.poll_permit()) return clock_.request_wakeup(clock_.now + kPermitPollInterval);
+  overdraft_piece_ = &static_cast<Piece&>(overdraft_waiters_.front());
+  overdraft_waiters_.pop_front();
+  woken_.push_back(*overdraft_piece_);
+}
+
+void Scheduler::release_overdraft() {
+  if (overdraft_piece_ == nullptr) return;
+  loader_.release_overdraft(std::exchange(overdraft_piece_, nullptr)->content);
+  load_budget_.release_permit();
 }
 
 bool Scheduler::postpone_piece(Piece& piece, Evaluation& evaluation) {
@@ -198,6 +227,7 @@ void Scheduler::run_timers() {
 }
 
 void Scheduler::destroy_piece(Piece& piece) {
+  if (&piece == overdraft_piece_) release_overdraft();
   piece.Waiter::unlink();
   if (piece.wait_state_ != nullptr) piece.wait_state_->queue_entry.leave_queues(woken_);
   --piece_count_;

@@ -8,6 +8,7 @@
 //    outranks, and behind a queued piece only for a limited time. Otherwise it aborts, and its origin
 //    retries.
 //  - A write waits for an older interactive transaction that has read its key (write_intents.h).
+//  - A piece that lacks memory for its loads waits for the overdraft permit (load_budget.h).
 //  - A piece that waits for an overdue holder leaves the queues, so that a fault delays nobody else.
 #pragma once
 
@@ -25,14 +26,17 @@ namespace tideline {
 class Scheduler {
  public:
   Scheduler(const ProtocolOptions& options, WorkerClock& clock, const Directory& directory,
-            Counters& counters, Overlay& overlay, Evaluator& evaluator)
+            Counters& counters, Overlay& overlay, Evaluator& evaluator, PieceLoader& loader,
+            LoadBudget& load_budget)
       : options_(options),
         clock_(clock),
         directory_(directory),
         counters_(counters),
         overlay_(overlay),
         evaluator_(evaluator),
-        intents_(overlay) {}
+        intents_(overlay),
+        loader_(loader),
+        load_budget_(load_budget) {}
   ~Scheduler();
 
   // The piece is first evaluated by run_pieces, which gives its prefetches time to complete. It is postponed
@@ -56,6 +60,9 @@ class Scheduler {
   // Returns the time for a holder to wait for a batch of other holders, or for a remote client to read and
   // then write.
   Duration get_grace_period() const;
+  // Wakes the first piece that waits for the overdraft permit, if this shard has it.
+  void grant_overdraft();
+  void release_overdraft();
   void wait_for_key(Piece& piece, const Evaluation& evaluation);
   void wait_for_holders(Piece& piece, const Evaluation& evaluation);
   WaitState& begin_wait(Piece& piece, Cause timeout_cause, Time wakeup_time);
@@ -69,6 +76,8 @@ class Scheduler {
   Overlay& overlay_;
   Evaluator& evaluator_;
   WriteIntents intents_;
+  PieceLoader& loader_;
+  LoadBudget& load_budget_;
 
   // Owns all pieces.
   IntrusiveList<Piece, Piece> pieces_;
@@ -77,6 +86,9 @@ class Scheduler {
   // The pieces to evaluate for the first time, and again.
   WaiterList arrived_;
   WaiterList woken_;
+  // The pieces that wait for the overdraft permit, and the one that has it.
+  WaiterList overdraft_waiters_;
+  Piece* overdraft_piece_ = nullptr;
   IntrusiveMultiset<WaitState> timers_;
 };
 

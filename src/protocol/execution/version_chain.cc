@@ -37,12 +37,21 @@ void VersionChain::set_base(const Value& value) {
   base_ = value;
   base_write_ = nullptr;
   has_base_ = true;
+  is_base_loaded_ = false;
   if (value.bytes.empty()) {
     base_.bytes = {};
     return;
   }
   base_bytes_ = std::make_unique<std::string>(value.bytes);
   base_.bytes = *base_bytes_;
+}
+
+bool VersionChain::unload_base() {
+  if (!is_base_loaded_) return false;
+  base_ = {};
+  base_bytes_.reset();
+  has_base_ = is_base_loaded_ = false;
+  return true;
 }
 
 void VersionChain::append_write(Version& write) {
@@ -93,6 +102,7 @@ const Value& VersionChain::resolve_write(Version& write) {
   base_ = write.value;
   base_write_ = &write;
   has_base_ = true;
+  is_base_loaded_ = false;
   if (last_exact_write_ == &write) last_exact_write_ = nullptr;
   if (is_planted(PlantedBug::resolve_out_of_order)) recount_writes();
   return base_;

@@ -55,6 +55,13 @@ class VersionChain {
 
   // Copies `value`.
   void set_base(const Value& value);
+  // Like set_base, for the value that the store has.
+  void load_base(const Value& value) {
+    set_base(value);
+    is_base_loaded_ = true;
+  }
+  // Frees the base, unless a write has replaced it since load_base. Returns true if it did.
+  bool unload_base();
   void append_write(Version& write);
   // A key's writes reach the store in log order. Only a delta may pass, and only other deltas.
   bool can_resolve(const Version& write) const;
@@ -88,6 +95,7 @@ class VersionChain {
   const Version* last_exact_write_ = nullptr;
   uint32_t delta_count_ = 0;
   bool has_base_ = false;
+  bool is_base_loaded_ = false;
   DeltaSums deltas_;
   std::unique_ptr<DeltaSummary> delta_summary_;
   std::unique_ptr<std::string> base_bytes_;

@@ -16,6 +16,8 @@ NodeMemoryLimits draw_memory_limits(Random& random) {
           .control_packet_bytes = random.draw_element<size_t>({2048, 16384}),
           .retained_result_bytes = 8192,
           .snapshot_read_bytes = random.draw_element<size_t>({4096, 4 << 20}),
+          .loaded_value_bytes = random.draw_element<size_t>({0, 256}),
+          .guaranteed_load_bytes = random.draw_element<size_t>({0, 64}),
           .held_message_bytes = random.draw_element<size_t>({1024, 65536}),
           .uncharged_packet_bytes = random.draw_element<size_t>({0, 64}),
           .open_packet_bytes = random.draw_element<size_t>({64, 256})};
@@ -105,10 +107,12 @@ std::string describe_cluster_spec(const ClusterSpec& spec) {
   const NodeMemoryLimits& limits = options.memory_limits;
   text += fmt::format(
       "memory limits: guaranteed_replica={} leader={} follower={} epoch_packet={} control_packet={} "
-      "retained_result={} held_message={} uncharged_packet={} open_packet={}\n",
+      "retained_result={} loaded_value={} guaranteed_load={} "
+      "held_message={} uncharged_packet={} open_packet={}\n",
       limits.guaranteed_replica_bytes, limits.leader_bytes, limits.follower_bytes, limits.epoch_packet_bytes,
-      limits.control_packet_bytes, limits.retained_result_bytes, limits.held_message_bytes,
-      limits.uncharged_packet_bytes, limits.open_packet_bytes);
+      limits.control_packet_bytes, limits.retained_result_bytes, limits.loaded_value_bytes,
+      limits.guaranteed_load_bytes, limits.held_message_bytes, limits.uncharged_packet_bytes,
+      limits.open_packet_bytes);
   return text +
          fmt::format(
              "sync={}us read={}us checkpoint={}us checkpoint_interval={}us cache_miss_rate={} "
