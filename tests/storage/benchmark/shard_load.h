@@ -18,6 +18,8 @@ struct LoadOptions {
   uint64_t account_count = 625'000;
   bool has_random_ids = false;
   bool has_opaque_entries = false;
+  // If it is not 0, a replica also checkpoints after this many transactions, however busy the machine is.
+  uint64_t checkpoint_transaction_count = 0;
   // Every replica serves a third of the reads and statements, at an earlier clock.
   bool has_local_reads = false;
 };
@@ -97,6 +99,11 @@ class ShardLoad {
     rows_.clear();
     bytes_.clear();
     scanned_partitions_.clear();
+    if (const uint64_t period = options_.checkpoint_transaction_count;
+        period > 0 && totals.transaction_count >= (forced_checkpoint_count_ + 1) * period) {
+      ++forced_checkpoint_count_;
+      start_checkpoint();
+    }
     poll_store();
     return has_epoch;
   }
@@ -291,6 +298,7 @@ class ShardLoad {
   const LoadOptions options_;
   std::mt19937_64 random_;
   uint64_t loaded_count_ = 0;
+  uint64_t forced_checkpoint_count_ = 0;
   uint64_t clock_ = 1'800'000'000'000'000;
   EpochIndex epoch_index_ = 0;
   size_t log_bytes_ = 0;

@@ -257,6 +257,8 @@ int main(int argument_count, char** arguments) {
   app.add_flag("--opaque", options.load.has_opaque_entries, "42 random bytes in each history entry");
   app.add_flag("--local-reads", options.load.has_local_reads, "Read at earlier clocks, on all replicas");
   app.add_flag("--sum", options.has_sum, "Sum the balances of the leaders during the last interval");
+  app.add_option("--checkpoint-transactions", options.load.checkpoint_transaction_count,
+                 "Per shard and checkpoint; 0 leaves the checkpoints to the memory and the log");
   app.add_option("--memory", options.storage.memory_budget_bytes)->transform(CLI::AsSizeValue(false));
   app.add_option("--log-retention", options.storage.log_retention_bytes)->transform(CLI::AsSizeValue(false));
   CLI11_PARSE(app, argument_count, arguments);
