@@ -2,6 +2,7 @@
 #include <thread>
 
 #include "model/limits.h"
+#include "server/answer_token.h"
 #include "server/test_client.h"
 
 namespace tideline {
@@ -67,7 +68,7 @@ TEST(StreamTest, MalformedTransactionDoesNotAffectTheOthers) {
   EXPECT_THAT(stream.answers[1],
               testing::ElementsAre(EqualsText(
                   R"(tag: 1 outcome: INVALID error_message: "operation 0: a write requires a request_id")")));
-  EXPECT_THAT(stream.answers.at(2).back(),
+  EXPECT_THAT(strip_token(stream.answers.at(2).back()),
               EqualsText(R"(tag: 2 outcome: COMMITTED results { bytes_value: "value" })"));
   EXPECT_EQ(stream.answers.at(3).back().outcome(), v1::COMMITTED);
   EXPECT_EQ(get_counter(cluster, "invalid_requests"), 1);
@@ -113,7 +114,8 @@ TEST(StreamTest, NodeLimitRefusesTheExcessWithARetryHint) {
                   EqualsText("tag: 99 outcome: ABORTED abort_reason: OVERLOADED age: 123 retry_after_ms: 50 "
                              "cause: CAUSE_REQUEST_MEMORY")));
   EXPECT_EQ(fetch_metric(cluster, 0, R"(aborted_sends_total{cause="request_memory"})"), 92);
-  EXPECT_THAT(execute_transaction(channel, make_get("99")), EqualsText("outcome: COMMITTED results {}"));
+  EXPECT_THAT(strip_token(execute_transaction(channel, make_get("99"))),
+              EqualsText("outcome: COMMITTED results {}"));
 }
 
 TEST(StreamTest, LargeRequestsForOneShardDoNotBlockOtherRequests) {
