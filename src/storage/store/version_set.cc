@@ -28,8 +28,9 @@ constexpr std::string_view kMarkerName = "checkpointed";
 
 Version make_version(const Manifest& manifest,
                      absl::FunctionRef<std::shared_ptr<Table>(const TableInfo&)> get_table) {
-  Version version{std::make_shared<const Checkpoint>(Checkpoint{manifest.index, manifest.metadata}),
-                  manifest.snapshot_index};
+  Version version{
+      .checkpoint = std::make_shared<const Checkpoint>(Checkpoint{manifest.index, manifest.metadata}),
+      .snapshot_index = manifest.snapshot_index};
   for (const Family family : kFamilies) {
     for (size_t index = 0; index < manifest.runs[family].size(); ++index) {
       Run& run = version.runs[family].emplace_back();
