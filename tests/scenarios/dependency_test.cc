@@ -9,7 +9,7 @@ namespace {
 
 using Epochs = Scenario;
 
-TEST_F(Epochs, IdleShardWithoutANewClockSealsAnEpochOnlyForAPositionThatItHandedOut) {
+TEST_F(Epochs, IdleShardSealsAnEpochOnlyForAPositionThatItHandedOut) {
   const ClockPause pause(*cluster_);
   run_for(1s);
   const EpochIndex last_index = get_leader_status(kVirginia).last_index;
