@@ -40,7 +40,26 @@ varied from 11 to 22 ms between those runs, so smaller differences mean nothing.
 
 ## Alternatives
 
-[The comparison](../docs/benchmarks.md#alternatives) has the figures and plots. `chain` was compared only on `f79bdfd`. The p99 excess
+The product no longer has the three dependency modes. [comparison-modes.patch](comparison-modes.patch) restores them, selected by the
+variable `TIDELINE_DEPENDENCY_MODE`.
+
+On `496d624` and a contended host: 10 million accounts, 5 s when healthy, and 12 s with a fault of 6 s. Latencies are the p99 excess. It is infinite when over
+1% were abandoned after refusals.
+
+| Design | Healthy | Others in `slow-shard` | Others in `leader-crash` | Others rolled back by it |
+|---|---|---|---|---|
+| Default: one vector per key | 15 | 16 | 15 | 5 |
+| `--dependency-mode per-shard` | 22 | 950 | infinite | 255,881 |
+| `--dependency-mode global-watermark` | 16 | 1,262 | infinite | 256,957 |
+| `--dependency-mode no-speculation` | 186 | 315 | 248 | 0 |
+| `--leader-site virginia` | 141 | 84 | 41 | 28 |
+
+One leader site loads one node, and also moves the floor: the provisional p50 is 100 ms instead of 2.
+
+![Each design in slow-shard](alternatives-slow-shard.svg)
+![Each design in leader-crash](alternatives-leader-crash.svg)
+
+`chain` was compared only on `f79bdfd`. The p99 excess
 of its merchant credits was 103 ms by default, 105 with `per-shard`, 109 with `global-watermark` and 133 with one leader site.
 With `no-speculation` it collapsed, and was stopped after 80 s.
 

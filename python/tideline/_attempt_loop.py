@@ -33,6 +33,9 @@ from ._result import (
 from ._transaction import Transaction
 from ._wire import encode_text
 
+# Most conflicts are accidents that a second attempt escapes, so it delays no other writer.
+_ATTEMPTS_WITHOUT_INTENTS = 2
+
 T = TypeVar("T")
 # Executes transactions concurrently, and returns their results in order.
 ExecuteAll = Callable[[list[Transaction], Submission], Awaitable[list[Result[None]]]]
@@ -58,6 +61,7 @@ class AttemptLoop(Generic[T]):
             guard_item = b"\xfftideline/request/" + encode_text(submission.request_id)
             self._guard_key = encode_text(submission.id_partition), guard_item
         self._counts = RequestCounts(attempt_count=0)
+        self._start_microseconds = time.time_ns() // 1000
         self._read_delay = 0.0
         # The key whose check failed in the last attempt, and the values that the next one does not read.
         self._conflict_key: Key | None = None
@@ -89,6 +93,8 @@ class AttemptLoop(Generic[T]):
         return result
 
     async def _run_attempt(self) -> Result[T] | None:
+        if self._counts.attempt_count == _ATTEMPTS_WITHOUT_INTENTS:
+            self._submission = replace(self._submission, age=self._start_microseconds)
         self._counts.attempt_count += 1
         attempt = Attempt(self._execute_reads, self._reused_values)
         self._reused_values = {}
@@ -193,9 +199,7 @@ class AttemptLoop(Generic[T]):
         checks = attempt.checks
         if len(checks) == 0:
             return Committed(return_value=None)
-        [result] = await self._execute_all(
-            [checks], Submission(self._submission.deadline, allow_resend=self._submission.allow_resend)
-        )
+        [result] = await self._execute_all([checks], self._make_read_submission())
         if isinstance(result, (Aborted, Unknown)):
             return self._make_aborted(result)
         if isinstance(result, Rejected):
@@ -213,12 +217,15 @@ class AttemptLoop(Generic[T]):
         self._conflict_key = key
 
     async def _execute_reads(self, reads: list[Transaction]) -> list[Result[None]]:
-        delay, self._read_delay = self._read_delay, 0.0
-        deadline, allow_resend = self._submission.deadline, self._submission.allow_resend
-        return await self._execute_all(
-            reads,
-            Submission(deadline, allow_resend=allow_resend, kind=RequestKind.PROVISIONAL_READ, delay=delay),
-        )
+        submission = self._make_read_submission()
+        submission.kind = RequestKind.PROVISIONAL_READ
+        submission.intends_to_write = self._counts.attempt_count > _ATTEMPTS_WITHOUT_INTENTS
+        submission.delay, self._read_delay = self._read_delay, 0.0
+        return await self._execute_all(reads, submission)
+
+    def _make_read_submission(self) -> Submission:
+        submission = self._submission
+        return Submission(submission.deadline, allow_resend=submission.allow_resend, age=submission.age)
 
     def _make_aborted(self, cause: OtherResult) -> Aborted:
         reason = cause.reason if isinstance(cause, Aborted) else AbortReason.UNSPECIFIED

@@ -39,6 +39,7 @@ _ID_PARTITION_KEY = make_bytes_key(proto.Transaction.ID_PARTITION_FIELD_NUMBER)
 _AGE_KEY = make_varint_key(proto.Transaction.AGE_FIELD_NUMBER)
 _TAG_KEY = make_varint_key(proto.Transaction.TAG_FIELD_NUMBER)
 _DISCARD_REJECTION_FIELD = proto.Transaction(discard_rejection=True).SerializeToString()
+_INTENDS_TO_WRITE_FIELD = proto.Transaction(intends_to_write=True).SerializeToString()
 _FINAL_ONLY_FIELD = proto.Transaction(final_only=True).SerializeToString()
 
 ProvisionalCallback = Callable[[Committed[None] | Rejected], object]
@@ -92,6 +93,9 @@ class Submission:
     id_partition: Bytes | None = None
     # v1.Transaction.discard_rejection.
     discards_rejection: bool = False
+    # v1.Transaction.age of the first send, and v1.Transaction.intends_to_write.
+    age: int = 0
+    intends_to_write: bool = False
     # The encoded field v1.Transaction.read_options. With it, the result is a SnapshotResult.
     read_options: bytes = b""
 
@@ -148,7 +152,7 @@ class Request:
             if not self.id_partition:
                 raise ValueError("id_partition is empty")
         self.counts = RequestCounts()
-        self.age = 0
+        self.age = submission.age
         self.retry_after = 0.0
         self.abort_reason = AbortReason.UNSPECIFIED
         self.cause = Cause.UNSPECIFIED
@@ -186,6 +190,8 @@ class Request:
                 header += encode_field(_ID_PARTITION_KEY, self.id_partition)
             if submission.discards_rejection:
                 header += _DISCARD_REJECTION_FIELD
+        elif submission.intends_to_write:
+            header += _INTENDS_TO_WRITE_FIELD
         if self.age:
             header += _AGE_KEY + encode_varint(self.age)
         if not needs_provisional:

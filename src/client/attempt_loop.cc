@@ -7,6 +7,9 @@
 namespace tideline::client {
 namespace {
 
+// Most conflicts are accidents that a second attempt escapes, so it delays no other writer.
+constexpr uint32_t kAttemptsWithoutIntents = 2;
+
 // Whether the request failed because of its contents, which may derive from inconsistent reads.
 bool is_rejected_or_invalid(const Result& result) {
   return result.outcome == Outcome::kRejected || result.outcome == Outcome::kInvalid;
@@ -40,7 +43,11 @@ Submission AttemptLoop::make_write_submission(bool discards_rejection) const {
 }
 
 InteractiveTransaction& AttemptLoop::begin_attempt() {
+  const bool intends_to_write = counts_.attempt_count >= kAttemptsWithoutIntents;
+  if (intends_to_write)
+    commit_submission_.age = start_time_.time_since_epoch() / std::chrono::microseconds(1);
   Submission read_submission = commit_submission_;
+  read_submission.intends_to_write = intends_to_write;
   read_submission.kind = RequestKind::kProvisionalRead;
   if (counts_.attempt_count > 0) read_submission.delay = draw_backoff(counts_.attempt_count);
   ++counts_.attempt_count;

@@ -10,6 +10,7 @@
 // a rejection under the id before it reports that. journal/interactive-request-ids.md has the reasons.
 #pragma once
 
+#include <chrono>
 #include <exception>
 #include <functional>
 #include <optional>
@@ -56,7 +57,8 @@ class AttemptLoop {
 
   Dispatcher& dispatcher_;
   // It has no request id.
-  const Submission commit_submission_;
+  Submission commit_submission_;
+  const std::chrono::system_clock::time_point start_time_ = std::chrono::system_clock::now();
   const std::string request_id_;
   const std::string id_partition_;
   const Callbacks callbacks_;

@@ -42,6 +42,7 @@ void Request::assign_submission(const Transaction& transaction, const Submission
   const std::string_view id_partition = has_writes ? submission.id_partition : std::string_view();
   has_id_partition = !id_partition.empty();
   discards_rejection = submission.discards_rejection;
+  intends_to_write = submission.intends_to_write;
   request_id_size_ = request_id.size();
   operations_size_ =
       operations.size() + rpc::get_message_size([&](auto& fields) { put_read_options(fields, submission); });
@@ -72,7 +73,7 @@ void Request::assign_submission(const Transaction& transaction, const Submission
   cause = Cause::kNone;
   retry_after_ms = 0;
   counts = {};
-  age = 0;
+  age = submission.age;
 }
 
 bool Request::exceeds_size_limit() const {
@@ -108,6 +109,7 @@ void Request::append_send(rpc::MessageBuffer& batch) const {
                        {get_bytes() + id_partition_offset_, id_partition_size_});
     }
     fields.put_nonzero(v1::Transaction::kDiscardRejectionFieldNumber, discards_rejection);
+    fields.put_nonzero(v1::Transaction::kIntendsToWriteFieldNumber, intends_to_write);
     fields.put_nonzero(v1::Transaction::kAgeFieldNumber, age);
     fields.put_unsigned(v1::Transaction::kTagFieldNumber, tag);
     if (!needs_provisional) fields.put_unsigned(v1::Transaction::kFinalOnlyFieldNumber, 1);

@@ -36,6 +36,9 @@ struct Submission {
   std::string_view id_partition;
   // v1::Transaction::discard_rejection.
   bool discards_rejection = false;
+  // v1::Transaction::age of the first send, and v1::Transaction::intends_to_write.
+  uint64_t age = 0;
+  bool intends_to_write = false;
   // The minimum time before the first send.
   Clock::duration delay{};
   // The fields of v1::ReadOptions. `page_query` is serialized.
@@ -75,6 +78,7 @@ class alignas(64) Request {
   // The submission named an id_partition.
   bool has_id_partition = false;
   bool discards_rejection = false;
+  bool intends_to_write = false;
   uint64_t age = 0;
   Clock::time_point deadline;
   // Until the first send, the earliest time for it.

@@ -190,6 +190,20 @@ TEST(InteractiveTest, AttemptsShareChosenIdAndStoreOnlyConfirmedRejection) {
   EXPECT_THAT(discard_flags, ElementsAre(true, true, false));
 }
 
+TEST(InteractiveTest, ThirdAttemptReadsWithIntentAndCommitsWithSameAge) {
+  const Answers conflict = {make_rejection(0)};
+  FakeNode node({make_read({1}), conflict, make_read({2}), conflict, make_read({3}), {kCommitted}});
+  EXPECT_TRUE(Client(make_options({node.get_address()})).transact(double_balance).is_committed());
+  std::vector<bool> intent_flags;
+  std::vector<uint64_t> ages;
+  for (const v1::Transaction& send : node.get_sends()) {
+    intent_flags.push_back(send.intends_to_write());
+    ages.push_back(send.age());
+  }
+  EXPECT_THAT(intent_flags, ElementsAre(false, false, false, false, true, false));
+  EXPECT_THAT(ages, ElementsAre(0, 0, 0, 0, testing::Gt(0), ages.at(4)));
+}
+
 TEST(InteractiveTest, EarlierCommitReplacesExceptionAndInvalidWrite) {
   const Answers invalid = {make_answer(v1::INVALID)};
   FakeNode node({make_read({1}),

@@ -106,6 +106,16 @@ def test_chosen_id_needs_partition() -> None:
     assert not node.sends
 
 
+def test_third_attempt_reads_with_intent_and_commits_with_same_age() -> None:
+    conflict = [make_rejection(0)]
+    with FakeNode(make_read(1), conflict, make_read(2), conflict, make_read(3), [COMMITTED]) as node:
+        with Client(node.address, OPTIONS) as client:
+            assert client.transact(double_balance).counts.attempt_count == 3
+    assert [send.intends_to_write for send in node.sends] == [False] * 4 + [True, False]
+    assert [send.age for send in node.sends[:4]] == [0] * 4
+    assert node.sends[4].age == node.sends[5].age > 0
+
+
 def test_attempts_share_chosen_id_and_store_only_confirmed_rejection() -> None:
     conflict, rejection = [make_rejection(1)], [make_rejection(2, proto.BELOW_MIN)]
     # The last send finds that the balance has changed since its confirmation.

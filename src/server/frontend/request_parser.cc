@@ -183,7 +183,7 @@ absl::Status TransactionParser::parse_transaction(std::string_view bytes) {
 
 absl::Status TransactionParser::read_top_level_fields(std::string_view bytes) {
   tag_ = transaction_.age = 0;
-  is_final_only_ = transaction_.discards_rejection = false;
+  is_final_only_ = transaction_.discards_rejection = transaction_.intends_to_write = false;
   transaction_.request_id = transaction_.id_partition = {};
   transaction_.read_options = {};
   serialized_operations_.clear();
@@ -204,6 +204,9 @@ absl::Status TransactionParser::read_top_level_fields(std::string_view bytes) {
         break;
       case make_varint_key(v1::Transaction::kDiscardRejectionFieldNumber):
         transaction_.discards_rejection = fields.get_unsigned() != 0;
+        break;
+      case make_varint_key(v1::Transaction::kIntendsToWriteFieldNumber):
+        transaction_.intends_to_write = fields.get_unsigned() != 0;
         break;
       case make_varint_key(v1::Transaction::kAgeFieldNumber):
         transaction_.age = fields.get_unsigned();

@@ -1,0 +1,46 @@
+# Lock queues, retries at the origin, and the choice of origin and decider
+
+## Problem
+
+A read of several busy accounts needs all of them free at one moment. Under wait-die it aborted itself or the payments, and each abort
+withdrew a provisional answer and cost a round trip to the client. [The architecture](../docs/architecture.md#lock-queues-and-retries)
+has the rules that replaced this.
+
+## Steps
+
+Each row adds to the one above it. The figures are single runs on a machine that was busy with builds, in ms.
+`hot-pair` credits one account in each of two regions and reads both. `hot-group` transfers among 25 accounts and reads all of them.
+
+| Step | `hot-pair` | `hot-group` | `reports` |
+|---|---|---|---|
+| Before | 37,803 aborts in 15,860 transfers | Transfers p50 1,704; 42% withdrawn | At 5,000/s: 22% withdrawn; covered p99 excess 918 |
+| Queues on all keys, and retries at the origin | No abort; p99 excess 430; provisional p99 117 | Reads p50 1,393, max 1,835; provisional p99 520 | |
+| Provisional answers behind readers, and priority for wide reads | p99 excess 377; provisional p99 12 | Reads p50 655, max 1,524; provisional p99 10 | At 100,000/s: covered p99 excess 1,098 |
+| Cross-shard reads make a key hot | | Reads max 926 | At 15,000/s: covered p99 excess 479; reads max 623; none withdrawn |
+
+A read that spans many shards loses to any older writer on any of them, so it starts with the priority of a transaction that is three
+round trips older. A payment to an account that such reads cover is decided at that account, where it takes no lock.
+
+## Considered, and not built
+
+- **A bounded wait in place of dying.** It replaces deadlock prevention by timeouts, and a cycle then stalls every key in it for the whole bound.
+- **Wound-wait.** A prepared holder has voted, so only its decider can abort it. That takes the round trip that the waiter would wait anyway.
+- **Strict arrival order on each key.** Readers and writers then alternate one by one, with a round trip each, and the queue grows without bound.
+  A piece therefore waits behind an older request once, and then runs with all others of its batch.
+- **Signatures of key sets,** to detect overlap before locking. They only move the wait to the origin, which knows less than the participant.
+
+## What the simulator found
+
+- A retry must stay within the origin's term. One that was forwarded to a new leader could commit after the client had been told `ABORTED`.
+- A retry's start time must hold for a failed evaluation too. Otherwise a rejection whose decider was unavailable was queued and
+  evaluated again within one iteration of the loop, for ever.
+
+## Expressions
+
+If one partition exports a result to others, its shard runs first, as the origin. That needs no declared range and no second round, and a
+write that its condition skips takes no lock. It costs a remote exporter one more round trip (60 to 70 ms for a remote hold), and it
+locks a hot exporter for one round trip.
+
+## Left alone
+
+A check of range locks costs the piece's writes times the partition's range holders.
