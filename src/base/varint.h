@@ -15,6 +15,20 @@ constexpr uint64_t kVarintContinuationBits = 0x8080'8080'8080'8080;
 
 constexpr size_t get_varint_size(uint64_t value) { return (70 - std::countl_zero(value | 1)) / 7; }
 
+// Moves the low eight groups of 7 bits of `value` into one byte each.
+constexpr uint64_t spread_varint_groups(uint64_t value) {
+  value = (value & 0x0FFF'FFFF) | (value << 4 & 0x0FFF'FFFF'0000'0000);
+  value = (value & 0x0000'3FFF'0000'3FFF) | (value << 2 & 0x3FFF'0000'3FFF'0000);
+  return (value & 0x007F'007F'007F'007F) | (value << 1 & 0x7F00'7F00'7F00'7F00);
+}
+
+// The inverse of spread_varint_groups. It ignores the continuation bits.
+constexpr uint64_t compact_varint_groups(uint64_t word) {
+  word = (word & 0x007F'007F'007F'007F) | (word >> 1 & 0x3F80'3F80'3F80'3F80);
+  word = (word & 0x0000'3FFF'0000'3FFF) | (word >> 2 & 0x0FFF'C000'0FFF'C000);
+  return (word & 0x0FFF'FFFF) | (word >> 4 & 0x00FF'FFFF'F000'0000);
+}
+
 // Writes exactly the bytes of `value`, and returns their end.
 inline char* write_varint(char* cursor, uint64_t value) {
   for (; value >= 0x80; value >>= 7) *cursor++ = static_cast<char>(value | 0x80);
@@ -29,9 +43,7 @@ inline char* write_varint(char* cursor, uint64_t value) {
     cursor[1] = static_cast<char>(value >> 7);
     return cursor + 2;
   }
-  uint64_t word = (value & 0x0FFF'FFFF) | (value << 4 & 0x0FFF'FFFF'0000'0000);
-  word = (word & 0x0000'3FFF'0000'3FFF) | (word << 2 & 0x3FFF'0000'3FFF'0000);
-  word = (word & 0x007F'007F'007F'007F) | (word << 1 & 0x7F00'7F00'7F00'7F00);
+  uint64_t word = spread_varint_groups(value);
   if (value >> 56 != 0) {
     word |= kVarintContinuationBits;
     std::memcpy(cursor, &word, sizeof word);
@@ -56,10 +68,7 @@ struct ParsedVarint {
     std::memcpy(&value, cursor, sizeof value);
     if ((value & 0x8080) == 0x80) return {(value & 0x7F) | (value >> 1 & 0x3F80), cursor + 2};
     const uint64_t last_bits = ~value & kVarintContinuationBits;
-    value &= (last_bits ^ (last_bits - 1)) & ~kVarintContinuationBits;
-    value = (value & 0x007F'007F'007F'007F) | (value >> 1 & 0x3F80'3F80'3F80'3F80);
-    value = (value & 0x0000'3FFF'0000'3FFF) | (value >> 2 & 0x0FFF'C000'0FFF'C000);
-    value = (value & 0x0FFF'FFFF) | (value >> 4 & 0x00FF'FFFF'F000'0000);
+    value = compact_varint_groups(value & (last_bits ^ (last_bits - 1)));
     if (last_bits != 0) return {value, cursor + std::countr_zero(last_bits) / 8 + 1};
     cursor += 8;
     shift = 56;

@@ -9,6 +9,7 @@
 #include "storage/io/storage_error.h"
 #include "storage/log/log_recovery.h"
 #include "storage/table/table_file.h"
+#include "storage/version_one_check.h"
 
 namespace tideline {
 namespace {
@@ -242,9 +243,14 @@ std::optional<Path> DataDirectory::find_missing_directory() const {
 }
 
 void DataDirectory::complete_layout() {
-  // A directory of format version 2, which lacks this file, may still have tables of version 1.
+  // A directory of format version 2, which lacks this file, may still have data of version 1.
   if (!path_exists(directory_ / "data" / kIdentityName)) {
-    for (const ShardId shard : shards_) check_table_formats(file_system_, get_store_directory(shard));
+    for (const ShardId shard : shards_) {
+      check_table_formats(file_system_, get_store_directory(shard));
+      const Path path = get_store_directory(shard) / "manifest";
+      check_checkpoint_format(read_intact_file(path).value_or(""), path);
+    }
+    check_epoch_formats(file_system_, get_log_directory());
   }
   // With the current format version in it, an older program refuses the directory instead of discarding it.
   write_envelope_file(file_system_, directory_ / kIdentityName, encode(identity_));

@@ -1,7 +1,7 @@
 // The simulated log and store lose what a crash may lose, and their checks can fail.
 #include <gtest/gtest.h>
 
-#include "protocol/records/epoch_format.h"
+#include "protocol/records/epoch_encoder.h"
 #include "sim/cluster/cluster_spec.h"
 #include "sim/devices/replication_monitor.h"
 #include "sim/devices/simulated_store.h"
@@ -58,8 +58,14 @@ TEST_F(SimulatedDisk, RefusesCallsThatBreakAContract) {
 }
 
 TEST_F(SimulatedDisk, MonitorDetectsDivergenceAndEarlyConfirmation) {
-  sync_on_majority(make_epoch(1, 1, encode_epoch({}, encode(std::string("durable-id")))));
-  monitor_.record_synced_epoch(0, 0, make_epoch(2, 1, encode_epoch({}, encode(std::string("local-id")))));
+  EpochEncoder encoder;
+  const auto encode_id = [&](std::string_view request_id) {
+    ByteBuffer records;
+    append_encoded(records, request_id);
+    return encoder.encode_epoch({}, records);
+  };
+  sync_on_majority(make_epoch(1, 1, encode_id("durable-id")));
+  monitor_.record_synced_epoch(0, 0, make_epoch(2, 1, encode_id("local-id")));
   monitor_.record_applied_epoch(0, 0, make_epoch(1, 1));
   monitor_.record_rows(0, 0, 1, 7);
   monitor_.check_confirmed_request(0, "durable-id");

@@ -3,6 +3,8 @@
 #include <fstream>
 
 #include "storage/io/checksum.h"
+#include "storage/log/segment_writer.h"
+#include "storage/table/manifest.h"
 #include "storage/test_node.h"
 
 namespace tideline {
@@ -103,6 +105,32 @@ TEST_F(DataDirectoryTest, RefusesFormatVersionOneAndChangesNothing) {
     EXPECT_EQ(read_file(node_.get_store_directory() / "1.sst"), table);
     EXPECT_FALSE(path_exists(directory_ / "data" / "identity"));
   }
+}
+
+TEST_F(DataDirectoryTest, RefusesEpochsAndCheckpointsOfVersionOneAndChangesNothing) {
+  const std::string identity =
+      wrap_in_envelope(unwrap_envelope(read_file(directory_ / "identity"), "identity"), 2);
+  remove_path(directory_ / "data" / "identity");
+  std::ofstream(directory_ / "identity") << identity;
+  const Path log_directory = directory_ / "data" / "log";
+  const uint64_t number = list_segments(log_directory).at(0);
+  SegmentWriter writer(node_.file_system, log_directory);
+  writer.start_segment({.format_version = 2, .number = number}, 0);
+  writer.write_frame(encode(LogRecord{.index = 1, .term = 1, .payload = "\2 epoch"}), 1);
+  writer.write_frame(encode(LogRecord{.index = 2, .term = 1, .payload = "\1 epoch"}), 2);
+  writer.publish_segment();
+  const std::string segment = read_file(get_segment_path(log_directory, number));
+  EXPECT_THAT(get_open_error(), HasSubstr(".log has an epoch of format version 1"));
+
+  const std::string manifest = wrap_in_envelope(encode_manifest({.index = 1, .metadata = "\1 state"}), 2);
+  std::ofstream(node_.get_store_directory() / "manifest") << manifest;
+  EXPECT_THAT(get_open_error(), HasSubstr("manifest has a checkpoint of format version 1"));
+
+  EXPECT_EQ(read_file(directory_ / "identity"), identity);
+  EXPECT_FALSE(path_exists(directory_ / "data" / "identity"));
+  EXPECT_EQ(read_file(node_.get_store_directory() / "manifest"), manifest);
+  EXPECT_EQ(list_segments(log_directory), std::vector{number});
+  EXPECT_EQ(read_file(get_segment_path(log_directory, number)), segment);
 }
 
 TEST_F(DataDirectoryTest, RefusesADirectoryWithUnrelatedFiles) {

@@ -16,7 +16,6 @@ std::pair<KeySpace, LockMode> get_lock_type(EffectKind kind) {
     case EffectKind::kPut:
       return {KeySpace::kItem, LockMode::kWrite};
     case EffectKind::kAdd:
-    case EffectKind::kVersion1Add:
       return {KeySpace::kItem, LockMode::kDelta};
     case EffectKind::kStampedPut:
       return {KeySpace::kPrefix, LockMode::kDelta};

@@ -19,9 +19,7 @@ enum class EffectKind : uint8_t {
   kReadRange,
   // Writes `value`, or deletes if it is absent.
   kPut,
-  // A kAdd of format version 1, which has both bounds. Decoding replaces it.
-  kVersion1Add,
-  kStampedPut,
+  kStampedPut = 5,
   // A kRequest of format version 2, whose digest has no salt. Decoding replaces it.
   kUnsaltedRequest,
   kAdd,
@@ -29,6 +27,11 @@ enum class EffectKind : uint8_t {
   kRequest,
   kLast = kRequest,
 };
+
+// No supported format version has the kind 4.
+constexpr bool is_unassigned(EffectKind kind) {
+  return kind > EffectKind::kPut && kind < EffectKind::kStampedPut;
+}
 
 struct Effect {
   EffectKind kind = EffectKind::kRead;
@@ -48,7 +51,6 @@ struct Effect {
     visit(kind, partition, item);
     if (kind == EffectKind::kReadRange) visit(end_item);
     if (kind == EffectKind::kPut) visit(value);
-    if (kind == EffectKind::kVersion1Add) visit(amount, min_before, max_before);
     if (kind == EffectKind::kAdd) {
       bool has_min = min_before != INT64_MIN;
       bool has_max = max_before != INT64_MAX;
@@ -104,8 +106,7 @@ class EffectWriter {
   uint64_t partition_hash = 0;
   for (uint32_t index = 0; index < effects.count; ++index) {
     Effect effect;
-    if (!decoder.read(effect)) return false;
-    if (effect.kind == EffectKind::kVersion1Add) effect.kind = EffectKind::kAdd;
+    if (!decoder.read(effect) || is_unassigned(effect.kind)) return false;
     if (effect.kind == EffectKind::kUnsaltedRequest) effect.kind = EffectKind::kRequest;
     if (effect.partition.empty()) {
       effect.partition = partition;

@@ -5,6 +5,7 @@
 #include <string>
 
 #include "ports/log.h"
+#include "protocol/records/epoch_encoder.h"
 #include "protocol/records/log_state.h"
 #include "protocol/records/records.h"
 
@@ -57,12 +58,12 @@ class EpochBuilder {
   EpochIndex get_index() const { return position_.index; }
   size_t get_size() const { return records_.get_size(); }
 
-  // Returns the open epoch, and opens the next one.
+  // Returns the open epoch, which the caller must append to its log, and opens the next one.
   Epoch seal_epoch(EpochIndex durable_index) {
     if (has_unlogged_clock()) append_record(ClockRecord{clock_});
     logged_clock_ = clock_;
     Epoch epoch{position_.index++, position_.term,
-                std::make_shared<const std::string>(encode_epoch(header_, records_.get_view()))};
+                std::make_shared<const std::string>(encoder_.encode_epoch(header_, records_))};
     records_.clear();
     header_ = {.previous_term = position_.term, .durable_index = durable_index};
     is_needed_ = false;
@@ -73,6 +74,7 @@ class EpochBuilder {
   Position position_;
   EpochHeader header_;
   ByteBuffer records_;
+  EpochEncoder encoder_;
   bool is_needed_ = true;
   RecordId next_record_id_ = 0;
   uint64_t clock_ = 0;

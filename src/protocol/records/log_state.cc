@@ -21,7 +21,7 @@ bool decode_record(std::string_view bytes, Record& record) {
 
 bool LogState::apply_epoch(const Epoch& epoch, RowWriter write_row, absl::FunctionRef<void()> start_digest) {
   prefetch_bytes(epoch.payload->data(), std::min(epoch.payload->size(), kMaxPrefetchBytes));
-  const std::optional<std::string_view> record_bytes = decode_epoch(*epoch.payload);
+  const std::optional<std::string_view> record_bytes = epoch_decoder_.decode_epoch(*epoch.payload);
   if (!record_bytes.has_value()) return false;
   applied_bytes_ += record_bytes->size();
   Decoder records(*record_bytes);
@@ -178,7 +178,7 @@ void LogState::visit_pending_writes(RecordId min_id,
 }
 
 std::string LogState::encode_state() const {
-  std::string bytes = encode(next_record_id_, clock_);
+  std::string bytes = encode(next_record_id_, clock_, epoch_decoder_.encode_state());
   open_records_.visit_all([&](RecordId id, const OpenRecord& open_record) {
     append_encoded(bytes, id, open_record.record.get_view(), open_record.prepare.get_view(),
                    open_record.preceding_clock);
@@ -189,7 +189,12 @@ std::string LogState::encode_state() const {
 bool LogState::decode_state(std::string_view bytes, uint32_t format_version) {
   Decoder decoder(bytes);
   open_records_ = {};
-  if (!decoder.read(next_record_id_, clock_)) return false;
+  std::string_view epoch_decoder_state;
+  if (!decoder.read(next_record_id_, clock_) ||
+      (format_version >= kPackingVersion && !decoder.read(epoch_decoder_state)) ||
+      !epoch_decoder_.decode_state(epoch_decoder_state)) {
+    return false;
+  }
   for (RecordId previous_id = 0, id = 0; !decoder.is_empty(); previous_id = id) {
     std::string_view record;
     std::string_view prepare;

@@ -11,6 +11,7 @@
 
 #include "base/object_memory.h"
 #include "ports/log.h"
+#include "protocol/records/epoch_decoder.h"
 #include "protocol/records/record_window.h"
 #include "protocol/records/records.h"
 
@@ -79,6 +80,7 @@ class LogState {
   // Starts to load the open records that `records` will resolve.
   void prefetch_resolved_records(Decoder records);
 
+  EpochDecoder epoch_decoder_;
   RecordWindow<OpenRecord> open_records_;
   std::vector<RecordId> resolved_ids_;
   RecordId next_record_id_ = 1;

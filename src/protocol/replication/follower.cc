@@ -50,7 +50,8 @@ void Follower::handle_append(const Append& append) {
   const EpochIndex index = append.previous_index + 1;
   const bool is_valid =
       append.epoch_term >= std::max<Term>(append.previous_term, 1) && append.epoch_term <= term_;
-  if (append.payload.empty() || !is_valid) return;
+  // A heartbeat has no payload. An epoch of an unknown format would stop this node whenever it is applied.
+  if (!is_valid || !has_readable_header(append.payload)) return;
   offered_bytes_ = append.payload.size();
   if (is_congested()) return;
   offered_bytes_ = 0;

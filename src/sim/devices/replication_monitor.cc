@@ -3,7 +3,6 @@
 #include <algorithm>
 #include <bit>
 
-#include "protocol/records/epoch_format.h"
 #include "sim/runtime/environment.h"
 
 namespace tideline::sim {
@@ -17,7 +16,7 @@ void ReplicationMonitor::record_synced_epoch(NodeId node, ShardId shard, const E
   SyncedEpoch& synced = shards_[shard].synced_epochs[{epoch.index, epoch.term}];
   if (synced.payload == nullptr) {
     synced.payload = epoch.payload;
-    synced.records = decode_epoch(*epoch.payload).value_or("");
+    synced.records = shards_[shard].decoders[epoch.term].decode_epoch(*epoch.payload).value_or("");
   }
   require_condition(*synced.payload == *epoch.payload,
                     "node {} synced a second payload for shard {} term {} index {}", node, shard, epoch.term,

@@ -1,5 +1,5 @@
-// Checks the invariants that no client can observe, from what all nodes write to their disks. It does not
-// decode epochs. Each method throws Violation.
+// Checks the invariants that no client can observe, from what all nodes write to their disks. Each method
+// throws Violation.
 #pragma once
 
 #include <map>
@@ -11,6 +11,7 @@
 
 #include "model/topology.h"
 #include "ports/log.h"
+#include "protocol/records/epoch_decoder.h"
 
 namespace tideline::sim {
 
@@ -30,17 +31,25 @@ class ReplicationMonitor {
   void record_rows(NodeId node, ShardId shard, EpochIndex index, uint64_t digest);
   // A majority of the origin's replicas has synced an epoch that contains the confirmed `request_id`.
   void check_confirmed_request(ShardId origin, std::string_view request_id) const;
+  // Calls `visit` with the decoded records of each synced epoch, by shard and index.
+  void visit_synced_records(const auto& visit) const {
+    for (const ShardRecord& shard : shards_) {
+      for (const auto& [position, epoch] : shard.synced_epochs) visit(epoch.records);
+    }
+  }
 
  private:
   struct SyncedEpoch {
     std::shared_ptr<const std::string> payload;
-    // The payload after decompression.
+    // The payload after decoding.
     std::string records;
     // One bit per replica index.
     unsigned replica_mask = 0;
   };
   struct ShardRecord {
     std::map<std::pair<EpochIndex, Term>, SyncedEpoch> synced_epochs;
+    // The epochs of one term are first synced in order, and depend on no other term.
+    std::map<Term, EpochDecoder> decoders;
     // By term, voter and VoteState::recovered_start: a recovery ends with a stored vote that is never sent.
     std::map<std::tuple<Term, NodeId, uint64_t>, NodeId> votes;
     std::map<EpochIndex, Term> applied_terms;

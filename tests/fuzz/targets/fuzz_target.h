@@ -24,15 +24,17 @@ extern const FuzzTarget kNodeRecordTarget;
 extern const FuzzTarget kTransactionTarget;
 extern const FuzzTarget kApiRequestTarget;
 extern const FuzzTarget kReplicaDiskTarget;
+extern const FuzzTarget kEpochRecordsTarget;
+extern const FuzzTarget kEpochPayloadsTarget;
 extern const FuzzTarget kLogSegmentTarget;
 extern const FuzzTarget kTableFileTarget;
 extern const FuzzTarget kHandshakeDatagramTarget;
 extern const FuzzTarget kSessionDatagramTarget;
 
 inline std::vector<FuzzTarget> list_fuzz_targets() {
-  return {kWorkerPacketTarget,      kSessionFrameTarget,   kNodeRecordTarget, kTransactionTarget,
-          kApiRequestTarget,        kReplicaDiskTarget,    kLogSegmentTarget, kTableFileTarget,
-          kHandshakeDatagramTarget, kSessionDatagramTarget};
+  return {kWorkerPacketTarget, kSessionFrameTarget, kNodeRecordTarget,        kTransactionTarget,
+          kApiRequestTarget,   kReplicaDiskTarget,  kEpochRecordsTarget,      kEpochPayloadsTarget,
+          kLogSegmentTarget,   kTableFileTarget,    kHandshakeDatagramTarget, kSessionDatagramTarget};
 }
 
 }  // namespace tideline::fuzz

@@ -47,16 +47,20 @@ bool run_replica_disk(std::string_view bytes) {
   return state.visit_open_records(reader) && reader.is_valid;
 }
 
-bool is_compressed(std::string_view payload) {
-  EpochHeader header;
-  return Decoder(payload).read(header) && header.expanded_size > 0;
-}
-
 Corpus record_replica_disks() {
   Corpus corpus;
   bool has_compressed_epoch = false;
+  bool has_continued_packing = false;
   BusyCluster busy;
   for (int sample = 0; sample < 40; ++sample) {
+    // Packing leaves nothing to compress in small rows.
+    const std::string request_id = "compressible-" + std::to_string(sample);
+    const std::string value(1000, 'x');
+    const Operation put{.kind = OperationKind::kPut,
+                        .partition = request_id,
+                        .item = "item",
+                        .value = Value::make_bytes(value)};
+    busy.cluster.submit_transaction(0, {request_id, 0, {put}});
     busy.cluster.run_for(std::chrono::milliseconds(35));
     for (const auto& [shard, disk] : busy.cluster.get_node(0).get_disk().shards) {
       ReplicaInput input{disk.checkpoint};
@@ -64,12 +68,16 @@ Corpus record_replica_disks() {
         const Epoch* epoch = disk.epochs.find_epoch(disk.checkpoint.index + 1 + input.payloads.size());
         if (epoch == nullptr) break;
         input.payloads.push_back(*epoch->payload);
-        has_compressed_epoch |= is_compressed(*epoch->payload);
+        EpochHeader header;
+        sim::require_condition(Decoder(*epoch->payload).read(header), "an epoch has no header");
+        has_compressed_epoch |= header.expanded_size > 0;
+        has_continued_packing |= input.payloads.size() == 1 && header.packing_number > kFirstPackingNumber;
       }
       corpus.push_back(encode(input));
     }
   }
   sim::require_condition(has_compressed_epoch, "the corpus has no compressed epoch");
+  sim::require_condition(has_continued_packing, "no epoch of the corpus needs its checkpoint's templates");
   return corpus;
 }
 

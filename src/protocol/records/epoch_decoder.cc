@@ -1,0 +1,114 @@
+#include "protocol/records/epoch_decoder.h"
+
+#include "base/lz4_block.h"
+
+namespace tideline {
+namespace {
+
+// All replicas of a worker share these, so they stay cached.
+thread_local ByteBuffer expanded_body;
+thread_local ByteBuffer unpacked_records;
+
+char* get_expansion_memory(size_t size) { return expanded_body.reserve_tail(size + kInputPaddingBytes); }
+
+}  // namespace
+
+std::optional<std::string_view> EpochDecoder::decode_epoch(std::string_view payload) {
+  Decoder decoder(payload);
+  EpochHeader header;
+  if (!decoder.read(header) || !is_known_record_format(header.format_version)) return std::nullopt;
+  expanded_body.clear();
+  std::optional<std::string_view> body = decoder.get_remainder();
+  if (header.expanded_size != 0)
+    body = decompress_lz4_block(*body, header.expanded_size, get_expansion_memory);
+  if (!body.has_value() || header.packing_number == 0) return body;
+
+  if (header.packing_number == kFirstPackingNumber) {
+    counters_.assign(kCounterCount, 0);
+    templates_.assign(kMaxTemplateCount, std::nullopt);
+  } else if (header.packing_number != get_next_packing_number(packing_number_)) {
+    return std::nullopt;
+  }
+  packing_number_ = header.packing_number;
+  if (header.expanded_size == 0) {
+    char* padded_body = get_expansion_memory(body->size());
+    body = {padded_body, copy_bytes(padded_body, *body)};
+  }
+  unpacked_records.clear();
+  if (!unpack_records(*body, unpacked_records)) return std::nullopt;
+  return unpacked_records.get_view();
+}
+
+bool EpochDecoder::unpack_records(std::string_view body, ByteBuffer& records) {
+  PackingContext context{counters_.data()};
+  while (!body.empty()) {
+    if (const auto code = static_cast<uint8_t>(body.front()); code < kMaxTemplateCount) {
+      const std::optional<RecordTemplate>& record_template = templates_[code];
+      body.remove_prefix(1);
+      if (!record_template.has_value() || !record_template->unpack_record(body, context, records))
+        return false;
+    } else if (!read_unpacked_entry(body, records)) {
+      return false;
+    }
+    if (records.get_size() > kMaxPackedEpochBytes) return false;
+  }
+  return true;
+}
+
+bool EpochDecoder::read_unpacked_entry(std::string_view& body, ByteBuffer& records) {
+  Decoder decoder(body);
+  size_t code = 0;
+  if (!decoder.read(code) || code < kMaxTemplateCount) return false;
+  if (code < kFirstPlainCode) {
+    const bool is_valid = read_template(decoder, code - kMaxTemplateCount);
+    body = decoder.get_remainder();
+    return is_valid;
+  }
+  body = decoder.get_remainder();
+  const size_t size = code - kFirstPlainCode;
+  if (size > std::min(body.size(), kMaxPackedEpochBytes)) return false;
+  append_encoded(records, body.substr(0, size));
+  body.remove_prefix(size);
+  return true;
+}
+
+bool EpochDecoder::read_template(Decoder& decoder, size_t index) {
+  // The count of steps is checked before they are allocated.
+  size_t step_count = 0;
+  std::vector<TemplateStep> steps;
+  if (!Decoder(decoder).read(step_count) || step_count > kMaxTemplateSteps || !decoder.read(steps))
+    return false;
+  templates_[index] = RecordTemplate::compile_steps(steps);
+  return templates_[index].has_value();
+}
+
+std::string EpochDecoder::encode_state() const {
+  if (packing_number_ == 0) return {};
+  std::string bytes = encode(packing_number_);
+  for (const uint64_t counter : counters_) append_encoded(bytes, compact_varint_groups(counter));
+  for (size_t index = 0; index < templates_.size(); ++index) {
+    if (const auto& record_template = templates_[index])
+      bytes += encode(index) + record_template->get_definition();
+  }
+  return bytes;
+}
+
+bool EpochDecoder::decode_state(std::string_view bytes) {
+  *this = {};
+  if (bytes.empty()) return true;
+  Decoder decoder(bytes);
+  if (!decoder.read(packing_number_) || packing_number_ == 0) return false;
+  counters_.resize(kCounterCount);
+  templates_.resize(kMaxTemplateCount);
+  for (uint64_t& counter : counters_) {
+    if (!decoder.read(counter)) return false;
+    counter = spread_varint_groups(counter);
+  }
+  while (!decoder.is_empty()) {
+    size_t index = 0;
+    if (!decoder.read(index) || index >= kMaxTemplateCount || !read_template(decoder, index)) return false;
+  }
+  return true;
+}
+
+}  // namespace tideline
