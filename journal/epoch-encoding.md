@@ -71,7 +71,19 @@ than templates 1 to 4%. Large values and transactions of 20,000 operations stay 
 | **Counters by XOR; bounds checked once per record** | **186** | **105** | **503** | **1.06** |
 
 Other runs of the last version had 1.06 to 1.17 for `payments` and 1.24 to 1.32 for `opaque`, where LZ4 skips the random bytes.
-INSITU
+
+In the running cluster, `perf` gave these times for the codec's functions on all three copies, in us per transaction of `payments`:
+
+| | 33 per epoch | About 7 per epoch |
+|---|---|---|
+| LZ4 | 0.73, 0.85, 0.73 | 0.90, 0.93 |
+| Templates | 1.52, 1.40 | |
+| **Templates, prefetched if the last epoch used them** | **0.83, 0.86** | **1.39, 1.48** |
+
+So **the CPU goal is nearly met for large epochs, and missed by 0.5 us for small ones.** The workers' total was 17 to 25 us, and varied by more than that between runs. What the smaller payloads save
+in the log and the transport was not measured.
+
+- The loop over recorded epochs hid the largest cost. In a node, a shard's templates leave the cache between two epochs, and 42% of the unpacking waited for their steps.
 - Wrong guess: that mispredicted branches limit the decoder. Converting varints without branches gained nothing there. A transaction has about 28 steps, and their
   instructions count: a subtraction needs two conversions of a varint, but an XOR works on its bytes as they are. It costs 0.2 bytes.
 - Trying recent templates first has a trap. A `Commit` template that copies nothing matches every `Commit`, and would take them all. It is never remembered as a candidate.

@@ -40,6 +40,7 @@ std::string EpochEncoder::encode_epoch(EpochHeader header, ByteBuffer& records) 
 
 void EpochEncoder::restart_learning() {
   shapes_.clear();
+  usage_ = {};
   shape_indexes_.clear();
   for (auto& candidates : candidates_) candidates.fill(kNoTemplate);
   counters_.assign(kCounterCount, 0);
@@ -49,6 +50,10 @@ void EpochEncoder::restart_learning() {
 
 bool EpochEncoder::pack_records(std::string_view records, ByteBuffer& body) {
   PackingContext context{counters_.data()};
+  prefetch_bytes(candidates_.data(), sizeof candidates_);
+  usage_.take_templates([&](size_t index) {
+    if (const auto& record_template = shapes_[index].record_template) record_template->prefetch_steps();
+  });
   for (Decoder decoder(records); !decoder.is_empty();) {
     const char* start = decoder.get_remainder().data();
     std::string_view fields;
@@ -95,6 +100,7 @@ bool EpochEncoder::pack_records(std::string_view records, ByteBuffer& body) {
                                                               PackingContext& context, ByteBuffer& body) {
   const std::optional<RecordTemplate>& record_template = shapes_[index].record_template;
   if (!record_template.has_value()) return false;
+  usage_.add_template(index);
   char* output = body.reserve_tail(1 + kRecordBufferBytes);
   *output = static_cast<char>(index);
   output = record_template->pack_record(records, record, context, output + 1);

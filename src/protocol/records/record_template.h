@@ -10,6 +10,7 @@
 #include <vector>
 
 #include "base/codec.h"
+#include "base/prefetch.h"
 
 namespace tideline {
 
@@ -73,12 +74,31 @@ struct PackingContext {
   std::array<uint32_t, kMarkCount> marks{};
 };
 
+// The templates that one epoch has used, which the next is likely to use.
+class TemplateUsage {
+ public:
+  // `index` is below 64.
+  void add_template(size_t index) { mask_ |= uint64_t{1} << index; }
+  // Calls `visit` with the index of each template, and clears them.
+  void take_templates(const auto& visit) {
+    for (; mask_ != 0; mask_ &= mask_ - 1) visit(std::countr_zero(mask_));
+  }
+
+ private:
+  uint64_t mask_ = 0;
+};
+
 class RecordTemplate {
  public:
   // Returns none if `steps` exceed a limit or their kBegin and kEnd do not match.
   static std::optional<RecordTemplate> compile_steps(const std::vector<TemplateStep>& steps);
   // Returns the encoded steps.
   const std::string& get_definition() const { return definition_; }
+  // A shard's templates leave the cache between its epochs, and loading them step by step would stall at
+  // every cache line.
+  void prefetch_steps() const {
+    prefetch_bytes(instructions_.data(), instructions_.size() * sizeof(Instruction));
+  }
 
   // Packs `record`, which has its size prefix and at most kMaxPackedRecordBytes, and lies in the records that
   // start at `records`, into kRecordBufferBytes at `output`. Returns the end, or null with `context`
