@@ -22,10 +22,14 @@ from checks import CHECKS
 from client import Client
 from commands import COMMAND_CHECKS
 from description import check_placement, check_standard_services
+from expressions import has_expressions
 from faults import FaultSchedule
 from history import History
+from hot_accounts import run_hot_groups
 from limits import LIMIT_CHECKS, check_stream_limit
 from local_cluster import LocalCluster
+from passes import run_passes
+from payments import run_payment_groups
 from recovery import check_two_lost_disks, check_witnesses
 from relays import check_relays
 from scans import check_scans_across_checkpoints
@@ -35,13 +39,19 @@ from workload import Workload
 
 # A run in which one of these never occurred did not test the corresponding promise, and fails.
 REQUIRED_EVENTS = ["COMMITTED", "REJECTED", "ABORTED", "UNKNOWN", "ID_CONFLICT", "NOT_FOUND", "duplicate",
-                   "provisional, then COMMITTED", "sent to an isolated site"]
+                   "provisional, then COMMITTED", "sent to an isolated site", "LOCAL snapshot",
+                   "LOCAL snapshot with a token", "FRESH snapshot", "snapshot read sent to an isolated site",
+                   "COMMITTED with expressions", "REJECTED with expressions", "ID_CONFLICT with id_partition",
+                   "discarded rejection", "read of hot accounts", "sum", "export"]
 DEFAULT_CLUSTER_FLAGS = "--shards 10 --workers 2 --frontends 1 --memory 256MiB --round-trip-scale 0.1"
 
 
 def run_faults(cluster: LocalCluster, workload: Workload, round_count: int) -> None:
-    with ThreadPoolExecutor(len(cluster.nodes)) as pool:
+    with ThreadPoolExecutor(2 * len(cluster.nodes) + 2) as pool:
         runners = [pool.submit(workload.run_groups, node) for node in cluster.nodes]
+        runners += [pool.submit(run_payment_groups, workload, node) for node in workload.client.nodes[::2]]
+        runners += [pool.submit(run_hot_groups, workload, workload.client.nodes[1]),
+                    pool.submit(run_passes, cluster, workload)]
         try:
             schedule = FaultSchedule(cluster, workload)
             for _ in range(round_count):
@@ -66,6 +76,7 @@ def read_final_state(workload: Workload) -> None:
 
 def count_events(history: History) -> Counter[str]:
     counts: Counter[str] = Counter(faults=len(history.faults), sends=len(history.sends))
+    counts.update("sum" if record.item else "export" for record in history.passes)
     for send in history.sends:
         answer = send.final
         outcome = api.Outcome.Name(answer.outcome)
@@ -80,7 +91,18 @@ def count_events(history: History) -> Counter[str]:
         if send.answers and send.answers[0].provisional:
             kind = "provisional" if send.answers[0].outcome == api.COMMITTED else "provisional rejection"
             counts[f"{kind}, then {outcome}"] += 1
-        counts["sent to an isolated site"] += any(
+        if send.has_snapshot:
+            options = send.transaction.read_options
+            suffix = " with a token" if options.token else ""
+            counts[f"{api.ReadOptions.Mode.Name(options.mode)} snapshot{suffix}"] += 1
+        if any(map(has_expressions, send.transaction.operations)):
+            counts[f"{outcome} with expressions"] += 1
+        if send.transaction.id_partition:
+            counts[f"{outcome} with id_partition"] += 1
+        counts["discarded rejection"] += send.is_discarded
+        counts["read of hot accounts"] += send.is_hot_read and send.is_confirmed
+        counts["unconfirmed send of a read of hot accounts"] += send.is_hot_read and not send.is_confirmed
+        counts[("snapshot read " if send.is_snapshot_read else "") + "sent to an isolated site"] += any(
             fault.name == "isolate" and fault.target == send.node
             and fault.start_time < send.start_time < fault.end_time for fault in history.faults)
     return counts
@@ -100,8 +122,9 @@ def check_cluster(cluster: LocalCluster, client: Client, seed: int, round_count:
     run_faults(cluster, workload, round_count)
     read_final_state(workload)
     counts = count_events(client.history)
-    print(*(f"{count:8} {event}" for event, count in sorted(counts.items())), sep="\n")
     requests = client.history.collect_requests()
+    counts["strict requests"] = len(requests)
+    print(*(f"{count:8} {event}" for event, count in sorted(counts.items())), sep="\n")
     checks = {check.__name__: check(client.history, requests) for check in CHECKS}
     checks["coverage"] = (f"no event `{event}`" for event in REQUIRED_EVENTS if not counts[event])
     violation_count = sum(report_violations(name, violations) for name, violations in checks.items())

@@ -3,13 +3,24 @@
 from collections import Counter
 from collections.abc import Callable, Iterator
 
-from history import History, Request, group_confirmed_requests
+from history import HOT_GROUP_PREFIX, History, Request, group_confirmed_requests
 from model import get_results
 from serializability import find_order_violations
+from snapshot_checks import SNAPSHOT_CHECKS
 from stubs import Message, Operation, api
 from workload import BALANCE, INITIAL_BALANCE, LEDGER, PARTITION_COUNT
 
 STAMP_SIZE = 14
+# The causes that tideline.proto lists for each abort reason. The key 0 stands for the outcome UNKNOWN.
+CAUSES_BY_ABORT_REASON = {
+    api.ROLLED_BACK: "DEPENDENCY_LOST",
+    api.CONFLICT: "LOCK_CONFLICT LOCK_TIMEOUT DEPENDENCY_TIMEOUT",
+    api.OVERLOADED: """READ_TIMEOUT WORKER_QUEUE SHARD_BACKLOG STORE_BACKLOG LOG_SYNC_DELAY DISK_FULL
+        REQUEST_MEMORY WRITE_MEMORY RESULT_MEMORY SNAPSHOT_MEMORY""",
+    api.UNAVAILABLE: """NO_LEADER LEADER_CHANGED VOTE_TIMEOUT NODE_STOPPING TOO_STALE TOKEN_TIMEOUT NO_REPLICA
+        SNAPSHOT_EXPIRED""",
+    0: "RESULT_MEMORY LEADER_CHANGED SEND_TIMEOUT NODE_STOPPING",
+}
 
 
 def summarize_answer(request: Request, answer: Message) -> tuple[object, ...]:
@@ -28,7 +39,8 @@ def check_answer_sequences(history: History, requests: list[Request]) -> Iterato
     """A send gets at most one provisional answer, and then one final answer unless its call fails."""
     for send in history.sends:
         sequence = [answer.provisional for answer in send.answers]
-        allowed = [[False]] if send.is_unary or send.transaction.final_only else [[False], [True, False]]
+        is_final_only = send.is_unary or send.transaction.final_only or send.is_snapshot_read
+        allowed = [[False]] if is_final_only else [[False], [True, False]]
         if send.status != "OK":
             allowed += [complete[:-1] for complete in allowed]
         if sequence not in allowed:
@@ -36,6 +48,8 @@ def check_answer_sequences(history: History, requests: list[Request]) -> Iterato
         for answer in send.answers:
             if answer.outcome in (api.OUTCOME_UNSPECIFIED, api.INVALID):
                 yield f"{send}: outcome {answer.outcome} for a valid transaction: {answer.error_message}"
+            if answer.outcome == (api.COMMITTED if send.is_snapshot_read else api.SNAPSHOT):
+                yield f"{send}: outcome {answer.outcome} in read mode {send.transaction.read_options.mode}"
             if answer.provisional and answer.outcome not in (api.COMMITTED, api.REJECTED):
                 yield f"{send}: provisional outcome {answer.outcome}"
             if answer.outcome == api.REJECTED and answer.results:
@@ -52,6 +66,32 @@ def check_provisional_results(history: History, requests: list[Request]) -> Iter
         if send.final.outcome == api.COMMITTED and send.answers[0].provisional:
             if send.answers[0].outcome != api.COMMITTED or send.answers[0].results != send.final.results:
                 yield f"{send}: the final COMMITTED differs from the provisional answer"
+
+
+def check_withdrawals(history: History, requests: list[Request]) -> Iterator[str]:
+    """A provisional answer is confirmed, aborted, left unknown, or overruled by another shard."""
+    for send in history.sends:
+        if not (send.answers and send.answers[0].provisional):
+            continue
+        transaction, provisional = send.transaction, send.answers[0]
+        partitions = {operation.partition for operation in transaction.operations}
+        allowed = [provisional.outcome, api.ABORTED, api.UNKNOWN]
+        if len(partitions | {transaction.id_partition} - {b""}) > 1:
+            allowed += [api.REJECTED, api.ID_CONFLICT]
+        if send.final.outcome not in allowed:
+            yield (f"{send}: {api.Outcome.Name(send.final.outcome)} after a provisional "
+                   f"{api.Outcome.Name(provisional.outcome)}")
+
+
+def check_causes(history: History, requests: list[Request]) -> Iterator[str]:
+    """Every ABORTED or UNKNOWN answer names a cause that belongs to its abort reason."""
+    for send in history.sends:
+        for answer in send.answers:
+            if answer.outcome in (api.ABORTED, api.UNKNOWN):
+                cause = api.Cause.Name(answer.cause).removeprefix("CAUSE_")
+                if cause not in CAUSES_BY_ABORT_REASON[answer.abort_reason].split():
+                    yield (f"{send}: {api.Outcome.Name(answer.outcome)} with "
+                           f"{api.AbortReason.Name(answer.abort_reason)} has the cause {cause}")
 
 
 def check_stable_outcomes(history: History, requests: list[Request]) -> Iterator[str]:
@@ -73,11 +113,14 @@ def check_stable_outcomes(history: History, requests: list[Request]) -> Iterator
 
 
 def check_id_conflicts(history: History, requests: list[Request]) -> Iterator[str]:
-    """A stored id with other operations is never executed."""
+    """A stored id with other operations is never executed, and is answered with the stored outcome."""
     for request in requests:
         for send in request.conflicting_sends:
             if send.final.outcome not in (api.ID_CONFLICT, api.ABORTED, api.UNKNOWN):
                 yield f"{send}: outcome {send.final.outcome}, expected ID_CONFLICT"
+            if send.final.outcome == api.ID_CONFLICT and not (request.confirmations and summarize_answer(
+                    request, send.final.stored_answer) == summarize_answer(request, request.answer)):
+                yield f"{send}: stored_answer is not the outcome of {request}"
 
 
 def check_definite_aborts(history: History, requests: list[Request]) -> Iterator[str]:
@@ -90,8 +133,9 @@ def check_definite_aborts(history: History, requests: list[Request]) -> Iterator
 
 def check_strict_serializability(history: History, requests: list[Request]) -> Iterator[str]:
     """Confirmed transactions fit one serial order in real time, and no other transaction has an effect."""
-    for group in group_confirmed_requests(requests).values():
-        yield from find_order_violations(group)
+    for name, group in group_confirmed_requests(requests).items():
+        if not name.startswith(HOT_GROUP_PREFIX):
+            yield from find_order_violations(group)
 
 
 def check_balances(history: History, requests: list[Request]) -> Iterator[str]:
@@ -110,8 +154,7 @@ def check_balances(history: History, requests: list[Request]) -> Iterator[str]:
 
 def check_stamps(history: History, requests: list[Request]) -> Iterator[str]:
     """A stamp identifies one commit, and a stamped row follows every row that a scan has returned."""
-    stamps = [request.answer.stamp for request in requests if request.confirmations
-              and request.sends[0].is_write and request.answer.outcome == api.COMMITTED]
+    stamps = [request.answer.stamp for request in requests if request.is_committed_write]
     for stamp, commit_count in Counter(stamps).items():
         if len(stamp) != STAMP_SIZE or commit_count > 1:
             yield f"stamp {stamp.hex()} has {len(stamp)} bytes and {commit_count} commits"
@@ -131,7 +174,7 @@ def check_isolated_sites(history: History, requests: list[Request]) -> Iterator[
     """A site that is cut off confirms nothing that was sent after the cut."""
     for fault in history.faults:
         for send in history.sends if fault.name == "isolate" else []:
-            if send.node == fault.target and fault.contains(send) and send.is_confirmed:
+            if send.node == fault.target and fault.contains(send) and send.is_settled:
                 yield f"{send}: confirmed {send.start_time - fault.start_time:.3f} s after the cut"
 
 
@@ -140,8 +183,10 @@ def check_lost_majorities(history: History, requests: list[Request]) -> Iterator
     for fault in history.faults:
         for send in history.sends if fault.name == "lose-majority" else []:
             # A stored outcome or a rejection needs no shard but that of the first operation.
-            site = send.transaction.operations[0].partition.split(b"/")[0].decode()
-            if site == fault.target and send.is_confirmed and fault.contains(send):
+            is_new_commit = send.final.outcome == api.COMMITTED and not send.final.duplicate
+            sites = {operation.partition.split(b"/")[0].decode()
+                     for operation in send.transaction.operations[: None if is_new_commit else 1]}
+            if fault.target in sites and send.is_confirmed and fault.contains(send):
                 yield f"{send}: confirmed while both followers of its shard were down"
 
 
@@ -162,5 +207,5 @@ Check = Callable[[History, list[Request]], Iterator[str]]
 CHECKS: list[Check] = [
     check_answer_sequences, check_provisional_results, check_stable_outcomes, check_id_conflicts,
     check_definite_aborts, check_strict_serializability, check_balances, check_stamps, check_isolated_sites,
-    check_lost_majorities, check_durability,
+    check_lost_majorities, check_durability, check_withdrawals, check_causes, *SNAPSHOT_CHECKS,
 ]

@@ -124,12 +124,13 @@ class Client:
             node = generator.choice([other for other in self.nodes if other != node])
         return answer
 
-    def execute_all(self, transactions: list[Message], generator: random.Random) -> list[Message]:
+    def execute_all(self, transactions: list[Message], generator: random.Random,
+                    timeout: float = 60) -> list[Message]:
         """Like execute for each of `transactions`, but the first sends share batches."""
         answers = []
         for offset in range(0, len(transactions), MAX_BATCH_SIZE):
             batch = transactions[offset : offset + MAX_BATCH_SIZE]
-            for send in self.send_batch(generator.choice(self.nodes), batch, timeout=60):
+            for send in self.send_batch(generator.choice(self.nodes), batch, timeout):
                 is_settled = send.final.outcome not in (api.ABORTED, api.UNKNOWN)
                 answers.append(send.final if is_settled else self.execute(send.transaction, generator))
         return answers

@@ -63,7 +63,14 @@ class FaultSchedule:
         transactions = [creation, make_look_up(creation)] + [
             api.Transaction(operations=[make_operation(kind, partition, BALANCE)])
             for partition in group.partitions for kind in (Operation.GET, Operation.CHECK_ABSENT)]
-        self._client.send_batch(node, transactions, timeout)
+        self._client.send_batch(node, transactions + group.make_snapshot_audits(), timeout)
+
+    def _poll_snapshots(self, node: str, group: KeyGroup) -> None:
+        """Sends `node` snapshot reads until the default staleness bound of 2 s has passed."""
+        for _ in range(12):
+            next_time = time.monotonic() + 0.2
+            self._client.send_batch(node, group.make_snapshot_audits(), 0.2)
+            time.sleep(max(0, next_time - time.monotonic()))
 
     def _kill_node(self, node: str, group: KeyGroup) -> None:
         with self._hold_fault(["kill", node, "--drop-in-flight"], ["start", node]):
@@ -91,9 +98,11 @@ class FaultSchedule:
         with self._hold_fault(["isolate", node], ["heal"]), ThreadPoolExecutor(2) as pool:
             # The first probe arrives while the node still acts as the leader.
             probe = pool.submit(self._probe_node, node, group, 2)
+            poll = pool.submit(self._poll_snapshots, node, group)
             self._require_progress(node, group)
             self._probe_node(node, group, 0.5)
             probe.result()
+            poll.result()
 
     def _list_home_shards(self, node: str) -> dict[int, list[str]]:
         """Returns the replicas of each shard whose home is `node`. They share their followers."""

@@ -12,6 +12,12 @@ from stubs import Message, Operation, api
 
 WRITE_KINDS = (Operation.PUT, Operation.DELETE, Operation.APPEND, Operation.ADD, Operation.STAMPED_PUT)
 CONFIRMED_OUTCOMES = (api.COMMITTED, api.REJECTED)
+# The key groups with this prefix have too many concurrent requests for the search of a serial order.
+HOT_GROUP_PREFIX = b"hot"
+
+
+def convert_to_json(value: Message | bytes) -> object:
+    return value.decode() if isinstance(value, bytes) else MessageToDict(value)
 
 
 @dataclass
@@ -35,7 +41,35 @@ class Send:
 
     @property
     def is_confirmed(self) -> bool:
-        return self.final.outcome in CONFIRMED_OUTCOMES
+        return self.final.outcome in CONFIRMED_OUTCOMES and not self.is_snapshot_read
+
+    @property
+    def is_settled(self) -> bool:
+        """An id conflict reports a stored outcome, and so promises as much as a confirmation."""
+        return self.is_confirmed or self.final.outcome == api.ID_CONFLICT
+
+    @property
+    def is_discarded(self) -> bool:
+        is_new_rejection = self.final.outcome == api.REJECTED and not self.final.duplicate
+        return bool(self.transaction.discard_rejection and is_new_rejection)
+
+    @property
+    def is_snapshot_read(self) -> bool:
+        return bool(self.transaction.read_options.mode != api.ReadOptions.STRICT)
+
+    @property
+    def has_snapshot(self) -> bool:
+        return self.is_snapshot_read and self.final.outcome in (api.SNAPSHOT, api.REJECTED)
+
+    @property
+    def is_hot_read(self) -> bool:
+        has_id = bool(self.transaction.request_id)
+        return has_id and self.group_name.startswith(HOT_GROUP_PREFIX) and not self.is_write
+
+    @property
+    def group_name(self) -> bytes:
+        """A partition is named SITE/GROUP/INDEX, and a transaction stays in one key group."""
+        return bytes(self.transaction.operations[0].partition.split(b"/")[1])
 
     @property
     def is_look_up(self) -> bool:
@@ -52,11 +86,11 @@ class Send:
 
 @dataclass
 class Request:
-    """The sends of one request id, or the single send of a read-only transaction."""
+    """The sends of one request id, or one send that stores nothing: a read or a discarded rejection."""
 
     sends: list[Send]
     look_ups: list[Send] = field(default_factory=list)
-    # Later sends of the request id with other operations.
+    # The sends of the request id with other operations than those that were confirmed first.
     conflicting_sends: list[Send] = field(default_factory=list)
 
     @cached_property
@@ -67,6 +101,14 @@ class Request:
     def confirmations(self) -> list[Send]:
         confirmed = [send for send in self.sends + self.look_ups if send.is_confirmed]
         return sorted(confirmed, key=lambda send: send.end_time)
+
+    @cached_property
+    def settling_sends(self) -> list[Send]:
+        return self.confirmations + [send for send in self.conflicting_sends if send.is_settled]
+
+    @cached_property
+    def is_committed_write(self) -> bool:
+        return bool(self.confirmations and self.sends[0].is_write and self.answer.outcome == api.COMMITTED)
 
     @cached_property
     def answer(self) -> Message:
@@ -84,7 +126,7 @@ class Request:
 
     @cached_property
     def end_time(self) -> float:
-        return self.confirmations[0].end_time
+        return min(send.end_time for send in self.settling_sends)
 
     def __str__(self) -> str:
         return str(self.sends[0])
@@ -105,39 +147,56 @@ class Fault:
 
 
 @dataclass
+class Pass:
+    """A successful `tideline sum` of `item`, or with None an export. See model.compute_row_weight."""
+
+    item: bytes | None
+    total: int
+    start_time: float
+    end_time: float
+
+
+def build_request(sends: list[Send]) -> Request:
+    """`sends` are all sends and look-ups of one id, by start time. The first confirmed form owns the id."""
+    writes = [send for send in sends if not send.is_look_up]
+    owner = min((send for send in writes if send.is_confirmed), key=lambda send: send.end_time,
+                default=writes[0])
+    request = Request([], [send for send in sends if send.is_look_up])
+    for send in writes:
+        is_same_form = send.transaction.operations == owner.transaction.operations
+        (request.sends if is_same_form else request.conflicting_sends).append(send)
+    return request
+
+
+@dataclass
 class History:
     sends: list[Send] = field(default_factory=list)
     faults: list[Fault] = field(default_factory=list)
+    passes: list[Pass] = field(default_factory=list)
 
     def collect_requests(self) -> list[Request]:
-        requests: dict[tuple[bytes, bytes], Request] = {}
+        """Omits snapshot reads. The workloads use an id for one request of a key group."""
+        sends_by_id = defaultdict(list)
         reads = []
         for send in sorted(self.sends, key=lambda send: send.start_time):
-            first = send.transaction.operations[0]
-            key = (first.partition, first.item if send.is_look_up else send.transaction.request_id)
             if send.is_look_up:
-                requests[key].look_ups.append(send)
-            elif not send.is_write:
+                sends_by_id[send.group_name, send.transaction.operations[0].item].append(send)
+            elif send.is_write and not send.is_discarded:
+                sends_by_id[send.group_name, send.transaction.request_id].append(send)
+            elif not send.is_snapshot_read:
                 reads.append(Request([send]))
-            elif key not in requests:
-                requests[key] = Request([send])
-            elif list(send.transaction.operations) == requests[key].operations:
-                requests[key].sends.append(send)
-            else:
-                requests[key].conflicting_sends.append(send)
-        return [*requests.values(), *reads]
+        return [*map(build_request, sends_by_id.values()), *reads]
 
     def save(self, path: Path) -> None:
         """Writes one JSON object per line."""
         with path.open("w") as output:
-            for record in [*self.faults, *self.sends]:
-                print(json.dumps(vars(record), default=MessageToDict), file=output)
+            for record in [*self.faults, *self.passes, *self.sends]:
+                print(json.dumps(vars(record), default=convert_to_json), file=output)
 
 
 def group_confirmed_requests(requests: list[Request]) -> dict[bytes, list[Request]]:
-    """Splits by key group. A partition is named SITE/GROUP/INDEX, and a transaction stays in one group."""
     groups = defaultdict(list)
     for request in requests:
         if request.confirmations:
-            groups[request.operations[0].partition.split(b"/")[1]].append(request)
+            groups[request.sends[0].group_name].append(request)
     return groups

@@ -107,10 +107,13 @@ def check_size_limits(client: Client) -> Iterator[str]:
 
 def check_result_limits(client: Client) -> Iterator[str]:
     """Reads the rows that check_size_limits wrote."""
-    for limit, row_count in ((0, 1000), (10_000, 10_000)):
-        entries = execute_transaction(client, make_scan(limit=limit)).results[0].entries
+    for limit, end_item in ((0, b"10000"), (10_000, b"")):
+        entries = execute_transaction(client, make_scan(limit=limit, end_item=end_item)).results[0].entries
         yield from compare_values(f"scan with limit {limit}", [entry.item for entry in entries],
-                                  [b"%05d" % index for index in range(row_count)])
+                                  [b"%05d" % index for index in range(10_000)])
+    answer = execute_transaction(client, make_scan(end_item=b"10001"))
+    yield from compare_values("scan of 10,001 rows without a limit", (answer.outcome, answer.reject_reason),
+                              (api.REJECTED, api.RESULT_TOO_LARGE))
     get_large = make_operation(Operation.GET, PARTITION, b"large")
     last_size = MIB - 8 * RESULT_OVERHEAD
     answer = execute_transaction(client, make_transaction(

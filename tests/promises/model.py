@@ -1,7 +1,9 @@
 """A sequential reference model of the operations, written from tideline.proto."""
 
+import hashlib
 from dataclasses import dataclass, field
 
+from expressions import ExpressionError, resolve_operation
 from stubs import Message, Operation, api
 
 Value = bytes | int | None
@@ -10,7 +12,6 @@ State = dict[tuple[bytes, bytes], Value]
 Results = dict[int, Value | Rows]
 
 MAX_VALUE_SIZE = 1 << 20
-DEFAULT_SCAN_LIMIT = 1000
 
 
 def get_value(message: Message) -> Value:
@@ -30,11 +31,18 @@ def get_results(operations: list[Message], answer: Message) -> Results:
             for result in answer.results}
 
 
+def compute_row_weight(item: bytes | None, key: tuple[bytes, bytes], value: Value) -> int:
+    """Returns the row's term in the sum of `item`, or for None in a checksum that ignores the row order."""
+    if item is None:
+        return int.from_bytes(hashlib.sha256(repr((key, value)).encode()).digest()[:16], "big")
+    return value if key[1] == item and isinstance(value, int) else 0
+
+
 def scan_state(state: State, operation: Message) -> Rows:
     partition, begin, end = operation.partition, operation.item, operation.end_item
     items = [key[1] for key in state if key[0] == partition and begin <= key[1] and (not end or key[1] < end)]
     items.sort(reverse=operation.reverse)
-    return [(item, state[partition, item]) for item in items[: operation.limit or DEFAULT_SCAN_LIMIT]]
+    return [(item, state[partition, item]) for item in items[: operation.limit or None]]
 
 
 def find_add_failures(value: Value, operation: Message) -> list[int]:
@@ -60,7 +68,6 @@ def find_failures(state: State, operation: Message) -> list[int]:
             return [api.WRONG_TYPE]
         case Operation.APPEND if isinstance(value, bytes):
             return [api.VALUE_TOO_LARGE] if len(value + operation.bytes_value) > MAX_VALUE_SIZE else []
-            return [api.VALUE_TOO_LARGE]
         case Operation.CHECK_EQUALS if value != get_value(operation):
             return [api.CHECK_FAILED]
         case Operation.CHECK_EXISTS if value is None:
@@ -85,6 +92,13 @@ def evaluate_operations(state: State, operations: list[Message], stamp: bytes) -
     stamped_rows: State = {}
     for index, operation in enumerate(operations):
         key = (operation.partition, operation.item)
+        try:
+            operation = resolve_operation(operation, evaluation.results)
+        except ExpressionError as error:
+            evaluation.failures.append((index, error.reject_reason))
+            continue
+        if operation is None:
+            continue
         if reasons := find_failures(state, operation):
             evaluation.failures += [(index, reason) for reason in reasons]
             continue

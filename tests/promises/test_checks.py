@@ -1,27 +1,37 @@
 """Shows with minimal histories that each check accepts a correct record and reports an incorrect one."""
 
 import itertools
+from collections.abc import Sequence
 from typing import Any
 
 import pytest
 
 import checks
-from history import Fault, History, Send
+import payments
+import snapshot_checks
+from history import Fault, History, Pass, Send
+from model import compute_row_weight
 from stubs import Message, Operation, api, make_look_up, make_operation
-from workload import BALANCE, INITIAL_BALANCE, LEDGER, LIST, PARTITION_COUNT
+from workload import BALANCE, COUNTER, INITIAL_BALANCE, LEDGER, LIST, PARTITION_COUNT
 
 PARTITIONS = [b"site/group/%d" % index for index in range(PARTITION_COUNT)]
 FIRST, SECOND = PARTITIONS[:2]
 
 
 def make_stamp(number: int) -> bytes:
-    return number.to_bytes(checks.STAMP_SIZE, "big")
+    """`number` is the clock."""
+    return number.to_bytes(8, "big").ljust(checks.STAMP_SIZE, b"\0")
+
+
+def make_token(number: int) -> bytes:
+    return number.to_bytes(snapshot_checks.TOKEN_SIZE, "big")
 
 
 def make_send(start_time: float, end_time: float, operations: list[Message], request_id: bytes = b"",
               outcome: int = api.COMMITTED, provisional: Message = None, **fields: Any) -> Send:
     if request_id and outcome == api.COMMITTED:
         fields.setdefault("stamp", make_stamp(request_id[0]))
+    fields.setdefault("token", make_token(request_id[0] if request_id else 1))
     answers = [*([provisional] if provisional else []), api.Answer(outcome=outcome, **fields)]
     transaction = api.Transaction(request_id=request_id, operations=operations)
     return Send("node", transaction, start_time, answers=answers, end_time=end_time)
@@ -85,19 +95,109 @@ def replace_answers(send: Send, *provisional_flags: bool) -> Send:
     return send
 
 
+def make_snapshot(start_time: float, *values: bytes | None, mode: int = api.ReadOptions.LOCAL,
+                  read_token: bytes = b"", **fields: Any) -> Send:
+    """Lasts 0.5 s, and has the default staleness bound of 2 s."""
+    send = make_read(start_time, start_time + 0.5, *values, **{"outcome": api.SNAPSHOT, **fields})
+    send.transaction.read_options.CopyFrom(api.ReadOptions(mode=mode, token=read_token))
+    return send
+
+
+def make_conflict(**stored_fields: Any) -> Send:
+    """Sends the id of APPEND with operations that start in another partition."""
+    return make_append(2, 3, partitions=(SECOND, FIRST), outcome=api.ID_CONFLICT,
+                       stored_answer=api.Answer(**stored_fields))
+
+
+def make_discarded_rejection() -> Send:
+    send = make_append(0, 1, outcome=api.REJECTED)
+    send.transaction.discard_rejection = True
+    return send
+
+
+def make_recipe_history(operations: list[Message], balances: tuple[int, int],
+                        results: dict[int, int] | None = None, **fields: Any) -> list[Send]:
+    """Runs `operations` on balances of 40, a hold of 10 and a limit of 5, and then reads `balances`."""
+    rows = [(FIRST, BALANCE, 40), (SECOND, BALANCE, 40), (FIRST, payments.HOLD, 10),
+            (FIRST, payments.LIMIT, 5)]
+    puts = [make_operation(Operation.PUT, partition, item, integer_value=value)
+            for partition, item, value in rows]
+    gets = [make_operation(Operation.GET, partition, BALANCE) for partition in (FIRST, SECOND)]
+    return [make_send(0, 1, puts, b"a"),
+            make_send(2, 3, operations, b"b", results=make_integer_results(results or {}), **fields),
+            make_send(4, 5, gets, results=make_integer_results(dict(enumerate(balances))))]
+
+
+def make_integer_results(values: dict[int, int]) -> list[Message]:
+    return [api.Result(operation_index=index, integer_value=value) for index, value in values.items()]
+
+
+def make_running_balance_history(row_value: int) -> list[Send]:
+    rows = [api.Entry(item=LEDGER + make_stamp(ord("b")) + b"\0\4", integer_value=row_value)]
+    return [*make_recipe_history(payments.make_running_balances(FIRST, SECOND, 3), (37, 43), {2: 37, 3: 43}),
+            make_send(4, 5, [make_operation(Operation.SCAN, FIRST, LEDGER, limit=1)],
+                      results=[api.Result(entries=rows)])]
+
+
+def make_hot_history(start_time: float, *values: int, outcome: int = api.COMMITTED) -> list[Send]:
+    """Returns two transfers that end at time 1, and a read that starts at `start_time`."""
+    partitions = [b"site/hot.0/0", b"site/hot.0/1"]
+    transfer = [make_operation(Operation.ADD, partition, COUNTER, amount=amount)
+                for partition, amount in zip(partitions, (-1, 1))]
+    read = [make_operation(Operation.GET, partition, COUNTER) for partition in partitions]
+    return [make_send(0, 1, transfer, b"a"), make_send(0, 1, transfer, b"b"),
+            make_send(start_time, 3, read, b"r", outcome=api.ABORTED),
+            make_send(start_time, 3, read, b"r", outcome,
+                      results=make_integer_results(dict(enumerate(values))))]
+
+
+def make_export(value: bytes) -> Pass:
+    return Pass(None, compute_row_weight(None, (FIRST, LIST), value), 2, 3)
+
+
 APPEND = make_append(0, 1)
 BOTH_APPENDS = make_append(0, 9, partitions=(FIRST, SECOND))
 ABORTED_APPEND = make_append(0, 1, outcome=api.ABORTED, abort_reason=api.ROLLED_BACK)
 UNKNOWN_APPEND = make_append(0, 1, outcome=api.UNKNOWN)
 DUPLICATE_APPEND = make_append(4, 5, duplicate=True)
 CREDIT = make_add(0, 1, b"c", 10)
+CONFLICT = make_conflict(outcome=api.COMMITTED, stamp=APPEND.final.stamp)
+SECOND_APPEND = make_append(0, 9, b"b", (SECOND,))
+SLOW_APPEND = make_append(0, 9)
+PROVISIONAL = make_provisional(b"a")
+FRESH = api.ReadOptions.FRESH
+# The first credit is in another key group than the second, and has the lower stamp.
+CREDITS = [make_send(0, 9, [make_operation(Operation.ADD, b"site/other/0", BALANCE, amount=1)], b"a"),
+           make_add(0, 9, b"c", 10)]
+TRANSFER = make_send(0, 9, [make_operation(Operation.ADD, partition, BALANCE, amount=amount)
+                            for partition, amount in ((FIRST, -5), (SECOND, 5))], b"t")
+LIMITED_PAYMENT = payments.make_limited_payment(FIRST, SECOND, 6)
+CAPTURE = payments.make_capture(FIRST, SECOND, 20)
+UNCOVERED_CAPTURE = payments.make_capture(FIRST, SECOND, 22)
 
 # Each anomaly has a correct list of sends and an incorrect one. The faults last from time 10 to 20.
-CASES: dict[checks.Check, dict[str, tuple[list[Send], list[Send]]]] = {
+CASES: dict[checks.Check, dict[str, tuple[Sequence[Send | Pass], Sequence[Send | Pass]]]] = {
     checks.check_answer_sequences: {
         f"flags {flags}": ([replace_answers(make_append(0, 1), True, False)],
                            [replace_answers(make_append(0, 1), *flags)])
-        for flags in [(), (True,), (False, True), (False, False), (True, True, False)]},
+        for flags in [(), (True,), (False, True), (False, False), (True, True, False)]} | {
+        "committed snapshot": ([make_snapshot(0, None)], [make_snapshot(0, None, outcome=api.COMMITTED)]),
+        "provisional snapshot": ([make_snapshot(0, b"a")],
+                                 [make_snapshot(0, b"a", provisional=PROVISIONAL)])},
+    checks.check_withdrawals: {
+        "rejected by its only shard": (
+            [make_read(0, 1, b"a", b"a", provisional=PROVISIONAL, outcome=api.REJECTED)],
+            [make_read(0, 1, b"a", provisional=PROVISIONAL, outcome=api.REJECTED)]),
+        "id conflict on its only shard": (
+            [make_append(0, 1, partitions=(FIRST, SECOND), provisional=PROVISIONAL, outcome=api.ID_CONFLICT)],
+            [make_append(0, 1, provisional=PROVISIONAL, outcome=api.ID_CONFLICT)]),
+        "undocumented outcome": ([make_append(0, 1, provisional=PROVISIONAL, outcome=api.ABORTED)],
+                                 [make_append(0, 1, provisional=PROVISIONAL, outcome=api.INVALID)])},
+    checks.check_causes: {
+        name: ([make_append(0, 1, outcome=api.ABORTED, abort_reason=api.CONFLICT,
+                            cause=api.CAUSE_LOCK_TIMEOUT)],
+               [make_append(0, 1, outcome=api.ABORTED, abort_reason=api.CONFLICT, cause=cause)])
+        for name, cause in {"no cause": 0, "cause of another reason": api.CAUSE_NO_LEADER}.items()},
     checks.check_provisional_results: {
         "changed result": ([make_read(0, 1, b"a", provisional=make_provisional(b"a"))],
                            [make_read(0, 1, b"a", provisional=make_provisional(b"b"))])},
@@ -110,10 +210,18 @@ CASES: dict[checks.Check, dict[str, tuple[list[Send], list[Send]]]] = {
         "lost id": ([APPEND, make_append_look_up(0.5, api.NOT_FOUND)],
                     [APPEND, make_append_look_up(2, api.NOT_FOUND)])},
     checks.check_id_conflicts: {
-        "other operations": ([APPEND, make_append(2, 3, partitions=(FIRST, SECOND), outcome=api.ID_CONFLICT)],
-                             [APPEND, make_append(2, 3, partitions=(FIRST, SECOND), duplicate=True)])},
+        "other operations": ([APPEND, CONFLICT],
+                             [APPEND, make_append(2, 3, partitions=(FIRST, SECOND), duplicate=True)]),
+        "reordered retry commits": ([APPEND, CONFLICT],
+                                    [APPEND, make_append(2, 3, partitions=(SECOND, FIRST))]),
+        "no stored outcome": ([APPEND, CONFLICT], [APPEND, make_conflict()]),
+        "other stored stamp": ([APPEND, CONFLICT],
+                               [APPEND, make_conflict(outcome=api.COMMITTED, stamp=make_stamp(1))])},
     checks.check_definite_aborts: {
         "resend is a duplicate": ([UNKNOWN_APPEND, DUPLICATE_APPEND], [ABORTED_APPEND, DUPLICATE_APPEND]),
+        "discarded rejection is stored": (
+            [make_discarded_rejection(), make_append(2, 3)],
+            [make_discarded_rejection(), make_append(2, 3, outcome=api.REJECTED, duplicate=True)]),
         "look-up finds it": ([ABORTED_APPEND, make_append_look_up(2, api.NOT_FOUND)],
                              [ABORTED_APPEND, make_append_look_up(2, api.COMMITTED)])},
     checks.check_strict_serializability: {
@@ -129,6 +237,24 @@ CASES: dict[checks.Check, dict[str, tuple[list[Send], list[Send]]]] = {
                           [UNKNOWN_APPEND, DUPLICATE_APPEND, make_read(6, 7, b"aa")]),
         "writes out of real-time order": ([APPEND, make_append(0, 3, b"b"), make_read(4, 5, b"ba")],
                                           [APPEND, make_append(2, 3, b"b"), make_read(4, 5, b"ba")]),
+        "effect of an id conflict": ([APPEND, CONFLICT, make_read(4, 5, b"a", None)],
+                                     [APPEND, CONFLICT, make_read(4, 5, b"a", b"a")]),
+        "stale read after an id conflict": ([SLOW_APPEND, CONFLICT, make_read(2, 5, None)],
+                                            [SLOW_APPEND, CONFLICT, make_read(4, 5, None)]),
+        "ignored limit": (make_recipe_history(LIMITED_PAYMENT, (40, 40), outcome=api.REJECTED,
+                                              reject_reason=api.ABOVE_MAX, failed_operation=1),
+                          make_recipe_history(LIMITED_PAYMENT, (34, 46), {0: 5})),
+        "quotient rounded down": (make_recipe_history(CAPTURE, (33, 47), {0: 10}),
+                                  make_recipe_history(CAPTURE, (34, 46), {0: 10})),
+        "ignored condition": (make_recipe_history(UNCOVERED_CAPTURE, (40, 40), outcome=api.REJECTED,
+                                                  reject_reason=api.CHECK_FAILED, failed_operation=1),
+                              make_recipe_history(UNCOVERED_CAPTURE, (33, 47), {0: 10})),
+        "sweep without its credit": (
+            make_recipe_history(payments.make_sweep(FIRST, SECOND, 30), (30, 50), {0: 40}),
+            make_recipe_history(payments.make_sweep(FIRST, SECOND, 30), (30, 40), {0: 40})),
+        "ignored guard": (make_recipe_history(payments.make_sweep(FIRST, SECOND, 45), (40, 40), {0: 40}),
+                          make_recipe_history(payments.make_sweep(FIRST, SECOND, 45), (45, 35), {0: 40})),
+        "stale running balance": (make_running_balance_history(37), make_running_balance_history(40)),
         "write skew": (make_write_skew(api.REJECTED, api.CHECK_FAILED), make_write_skew(api.COMMITTED, 0)),
         "stale rejection": ([CREDIT, make_add(0, 3, b"d", -10, is_rejected=True)],
                             [CREDIT, make_add(2, 3, b"d", -10, is_rejected=True)]),
@@ -144,16 +270,59 @@ CASES: dict[checks.Check, dict[str, tuple[list[Send], list[Send]]]] = {
         "shared stamp": ([APPEND, make_append(2, 3, b"b")],
                          [APPEND, make_append(2, 3, b"b", stamp=APPEND.final.stamp)])},
     checks.check_isolated_sites: {
-        "confirmed read": ([make_read(9, 12, None), make_read(11, 21, None)], [make_read(11, 12, None)])},
+        "confirmed read": ([make_read(9, 12, None), make_read(11, 21, None)], [make_read(11, 12, None)]),
+        "id conflict": ([make_append(9, 12, outcome=api.ID_CONFLICT)],
+                        [make_append(11, 12, outcome=api.ID_CONFLICT)])},
     checks.check_lost_majorities: {
-        "confirmed write": ([make_append(11, 21)], [make_append(11, 12)])},
+        "confirmed write": ([make_append(11, 21)], [make_append(11, 12)]),
+        "second shard": ([make_append(11, 12, partitions=(b"other/group/0",))],
+                         [make_append(11, 12, partitions=(b"other/group/0", FIRST))])},
     checks.check_durability: {
         "lost write": ([APPEND, make_read(2, 3, b"a")], [APPEND, make_read(2, 3, None)])},
+    snapshot_checks.check_stamp_order: {
+        "debit before its credit": ([CREDIT, make_add(2, 3, b"d", -10)],
+                                    [CREDIT, make_add(2, 3, b"b", -10)])},
+    snapshot_checks.check_snapshot_prefixes: {
+        "partial commit": ([BOTH_APPENDS, make_snapshot(1, b"a", b"a")],
+                           [BOTH_APPENDS, make_snapshot(1, b"a", None)]),
+        "gap": ([APPEND, SECOND_APPEND, make_snapshot(1, b"a", None)],
+                [APPEND, SECOND_APPEND, make_snapshot(1, None, b"b")]),
+        "rolled-back write": ([ABORTED_APPEND, SECOND_APPEND, make_snapshot(1, None)],
+                              [ABORTED_APPEND, SECOND_APPEND, make_snapshot(1, b"a")]),
+        "later write": ([make_append(2, 3), make_snapshot(2, b"a")],
+                        [make_append(2, 3), make_snapshot(1, b"a")])},
+    snapshot_checks.check_snapshot_staleness: {
+        "local": ([APPEND, make_snapshot(2.9, None)], [APPEND, make_snapshot(3.1, None)]),
+        "fresh": ([APPEND, make_snapshot(0.9, None, mode=FRESH)],
+                  [APPEND, make_snapshot(1.1, None, mode=FRESH)])},
+    snapshot_checks.check_snapshot_tokens: {
+        "no token": ([APPEND], [make_append(0, 1, token=b"")]),
+        **{name: ([*sends, make_snapshot(4, None, read_token=make_token(4))],
+                  [*sends, make_snapshot(4, None, read_token=make_token(read_token))])
+           for name, sends, read_token in [
+               ("token of a write", [APPEND], ord("a")),
+               ("greater token", [APPEND], ord("z")),
+               ("token of a strict read", [SLOW_APPEND, make_read(1, 2, b"a", token=make_token(5))], 5),
+               ("token of a snapshot", [SLOW_APPEND, make_snapshot(1, b"a", token=make_token(5))], 5)]}},
+    snapshot_checks.check_isolated_snapshots: {
+        "local": ([make_snapshot(11.9, None)], [make_snapshot(12.1, None)]),
+        "fresh": ([make_snapshot(9.9, None, mode=FRESH)], [make_snapshot(10.1, None, mode=FRESH)])},
+    snapshot_checks.check_passes: {
+        "partial transfer": ([TRANSFER, Pass(BALANCE, 0, 2, 3)], [TRANSFER, Pass(BALANCE, -5, 2, 3)]),
+        "stale sum": ([CREDIT, Pass(BALANCE, 0, 0.5, 3)], [CREDIT, Pass(BALANCE, 0, 2, 3)]),
+        "gap across groups": ([*CREDITS, Pass(BALANCE, 1, 2, 3)], [*CREDITS, Pass(BALANCE, 10, 2, 3)]),
+        "wrong row": ([APPEND, make_export(b"a")], [APPEND, make_export(b"b")])},
+    snapshot_checks.check_hot_reads: {
+        "starved read": (make_hot_history(2, -2, 2), make_hot_history(2, outcome=api.ABORTED)),
+        "partial transfer": (make_hot_history(0, -1, 1), make_hot_history(0, -1, 2)),
+        "stale read": (make_hot_history(0, -1, 1), make_hot_history(2, -1, 1))},
 }
 
 
-def run_check(check: checks.Check, sends: list[Send]) -> list[str]:
-    history = History(sends, [Fault("isolate", "node", 10, 20), Fault("lose-majority", "site", 10, 20)])
+def run_check(check: checks.Check, records: Sequence[Send | Pass]) -> list[str]:
+    history = History([record for record in records if isinstance(record, Send)],
+                      [Fault("isolate", "node", 10, 20), Fault("lose-majority", "site", 10, 20)],
+                      [record for record in records if isinstance(record, Pass)])
     return list(check(history, history.collect_requests()))
 
 

@@ -1,7 +1,8 @@
 """Random transactions of every operation kind, on short-lived groups of contended partitions."""
 
+import itertools
 import random
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
 from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass
 
@@ -37,6 +38,13 @@ class KeyGroup:
                 *(make_operation(Operation.GET, partition, item) for item in (BALANCE, COUNTER, LIST)),
                 make_operation(Operation.SCAN, partition, LEDGER, end_item=LEDGER_END),
                 make_operation(Operation.SCAN, partition, ROWS, end_item=ROWS_END)]])
+
+    def make_snapshot_audits(self) -> list[Message]:
+        """Returns a fresh read of the group, and local reads with several staleness bounds."""
+        options = [api.ReadOptions(mode=api.ReadOptions.FRESH), *(
+            api.ReadOptions(mode=api.ReadOptions.LOCAL, max_staleness_ms=bound) for bound in (100, 700, 0))]
+        return [api.Transaction(operations=self.make_audit().operations, read_options=option)
+                for option in options]
 
 
 class Worker:
@@ -161,13 +169,15 @@ class Workload:
         self.groups.append(group)
         return group
 
+    def iterate_groups(self, prefix: str, node: str) -> Iterator[KeyGroup]:
+        """Creates one group after another, until is_stopping is set."""
+        for index in itertools.takewhile(lambda _: not self.is_stopping, itertools.count()):
+            yield self.create_group(f"{prefix}.{index}", node, is_local=index % 3 == 2)
+
     def run_groups(self, node: str) -> None:
-        """Runs one group after another, mostly through `node`, until is_stopping is set."""
-        group_index = 0
-        while not self.is_stopping:
-            group = self.create_group(f"{node}.{group_index}", node, is_local=group_index % 3 == 2)
+        """Sends mostly through `node`."""
+        for group in self.iterate_groups(node, node):
             workers = [Worker(self.client, group, str(index), self.seed)
                        for index in range(WORKERS_PER_GROUP)]
             with ThreadPoolExecutor(len(workers)) as pool:
                 list(pool.map(lambda worker: worker.run_steps(STEPS_PER_WORKER), workers))
-            group_index += 1
