@@ -29,7 +29,8 @@ class WorkerPoolTest : public testing::Test, private PooledWorkers {
     std::atomic<size_t> iteration_count = 0;
   };
 
-  WorkerPoolTest() { pool_.start_threads(); }
+  void SetUp() override { pool_.start_threads(); }
+  void TearDown() override { pool_.stop_threads(); }
 
   template <typename Task>
   auto post_task(size_t worker_index, Task task) {
@@ -105,6 +106,7 @@ TEST_F(WorkerPoolTest, TwoBusyWorkersDivideTheCoresAndOneThreadHasAll) {
   ASSERT_TRUE(wait_until([&] { return post_task(1, get_cores).get() == cores; }));
   // One of the workers is always blocked, so they stay on two threads.
   std::promise<void> block = block_worker(0);
+  std::this_thread::sleep_for(2 * WorkerAssignment::kMaxSharedIteration);
   const std::vector<int> second_cores = post_task(1, get_cores).get();
   const std::promise<void> second_block = block_worker(1);
   std::this_thread::sleep_for(2 * WorkerAssignment::kMaxSharedIteration);
