@@ -15,7 +15,7 @@ torn tail from corruption, and must never trust a sync that failed.
   file is only about 0.05 ms slower, and a new node opens in 10-15 ms and uses a few pages of disk.
 - **At most one sync per 0.5 ms**, or per 1 or 2 ms after a frame of 24 or 96 KiB, unless there is a backlog. A sync costs 43-147 us of CPU whatever its size, so
   five unpaced writers would take about two cores. The price is 0.5 ms of confirmation latency on average. The unpaced
-  variant was estimated, not run.
+  variant was estimated, not run. [The node's ticks](threading.md#common-ticks-and-shared-threads) have since replaced these pauses.
 - **One page-aligned frame per sync.** Only the last frame can be torn, so any valid later frame proves corruption.
   Padding adds 1-2% at the benchmark's rate (604-612 bytes written for 600). Packing frames into a shared last page
   would save that, but a torn write could then destroy synced bytes.

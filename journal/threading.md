@@ -5,7 +5,9 @@
 Waking a thread on another core costs 30 to 80 µs on the test machine, and a transaction may cost about 25 µs in
 all. A transaction crosses threads at least six times: front end, worker, exchange, transport, and back.
 
-## Design
+## The first design
+
+[Common ticks and shared threads](#common-ticks-and-shared-threads) have since replaced its separate timers and its thread per worker.
 
 | Thread | Count | Job |
 |---|---|---|
@@ -99,3 +101,69 @@ peaks are neither a collision nor a slow recovery. On a contended host, an inter
 
 A later run had a third kind of peak, of 29 and 37 ms, with a fast disk and no steal time: one thread of the link emulator used 167 and 204 ms of CPU time per
 interval instead of about 90. It had used 109 in the twelfth run. Why was not isolated.
+
+## Common ticks and shared threads
+
+At 250,000/s, 20 of 36 µs were the fixed cost of iterations, and 5.3 of 6.5 ms of median excess were some 14 waits for unaligned timers.
+The goals were 22 µs and 3.5 ms. **Neither is reached.**
+
+- **`TickClock`.** The front end and the transport poll a third of a period before a node-wide tick, the workers run at it, and the last to finish
+  sends all frames itself and starts the log's sync. One period, which grows with the square of the workers' utilization, replaces the front end's
+  doubled period and the log's three pauses. A slow worker delays nobody for long: the transport also sends at its poll, and the log holds a batch for 1.5 periods at most.
+- **`WorkerPool` and `WorkerAssignment`.** Workers share the fewest threads that stay below 80%. Each worker has its own `ArenaSet`, which moves with it.
+  An iteration of over 3 ms spreads them again, so one large transaction does not stop the other workers' heartbeats.
+- The emulator batches for 0.2 ms instead of 0.5, and a client with little work for 0.2 instead of 0.4. These shorten a local benchmark's delay
+  and raise its emulator's CPU by a fifth and its clients' by a tenth.
+
+Two set-ups were used, on virtual machines of 8 cores with up to 2 cores of steal time, whose speed differed by 25%. The machine of 32 cores was **not** measured.
+
+**Five machines**, a node of four workers on five cores of each, 64 shards, 5 million accounts, round trips of 100 ms through tunnels, 7 s. Means of the five nodes:
+
+| | Before | After |
+|---|---|---|
+| 250,000/s, three alternations: server CPU, µs | 42.5 (36.6-46.7) | 39.9 (34.7-44.1) |
+| Of that: workers, front end, transport, log | 23.7, 4.5, 4.7, 6.0 | 21.4, 4.9, 3.7, 6.2 |
+| Context switches of the workers, per node and second | 7,100-8,500 | 1,700-3,000 |
+| Provisional p50, ms | 2.3 | 1.9 |
+| Excess p50; p99, ms (the histogram's step is 0.5) | | 0.7; 1.6 less |
+| 800,000/s, one pair, with `epoch_interval` at 500 µs and the earlier client: CPU | 22.3 | 20.7 |
+| The same: provisional p99 of the best and the worst node | 12, infinite | 9.7, 61 |
+
+**Five sites on one machine**, one worker each, 15 shards, 40,000/s, data in tmpfs unless stated. The first group is one run of each cumulative step, with ticks of 0.5 ms.
+
+| Variant | Provisional p50 | Excess p50 | Server CPU, µs |
+|---|---|---|---|
+| Before | 2.0 | 6.3 | 94 |
+| Common ticks | 1.8 | 4.9 | 100 |
+| and `epoch_interval` of 250 µs | 1.8 | 4.7 | 103 |
+| and client and emulator at 0.2 ms | 1.5 | 4.0 | 100 |
+| Three alternations: before | 1.9-2.1 | 5.8-6.5 | 92-101 |
+| **As built**, with ticks of 0.6 ms | 1.6-1.8 | 4.6-5.1 | 92-101 |
+| and `epoch_interval` of 500 µs | 1.5-1.7 | 4.1-4.7 | 92-100 |
+| On the disk, three alternations: before; as built | 2.0-2.1; 2.0 | 7.4-7.6; 7.0-7.1 | 103-105; 104-106 |
+
+With four workers and 64 shards, sharing threads by itself took the workers from 116 to 85 µs at 25,000/s (one run). The whole change took 1,000/s from
+3.0-3.5 to 2.8-3.0 cores, and an idle cluster from 0.48-0.99 to 0.34-0.57. At 20,000/s on the disk, with all eight cores nearly busy, it saved 10 to 15%, but the
+excess was 7.9-9.9 ms against 6.7-14.2, so no gain in delay is shown there.
+
+### What failed
+
+- **Ticks of 0.5 ms cost 5% more CPU than before.** The old timers drifted, so their threads ran only 1,500 to 1,700 times a second. Hence 0.6 ms.
+- **A longer period saves much less than its share.** 0.65 instead of 0.5 ms saved 12% at 15,000/s, and 0.75 instead of 0.6 about 5% at 40,000/s. Each iteration got dearer, probably from colder caches.
+- Leaving the sending to the transport's thread saved 4% and cost 0.25 ms. A longer period saved three times as much for the same delay.
+- An input lead of 15% of the period was 0.1 to 0.2 ms slower than 25%, and 40% was 0.1 ms faster in the provisional answer.
+- The first assignment shrank only after 100 ms in which every 20 ms was below 55% and no iteration was long. At 250,000/s three of five nodes then hardly shared, and the CPU rose by 3 to 7%.
+
+### What remains
+
+| Step | Expected gain at 250,000/s | Cost |
+|---|---|---|
+| `epoch_interval` of 500 µs, so that every tick seals | 0.2 to 0.5 ms of excess (measured) | Up to 10% more bytes with LZ4. `attempt_expiry_epochs` must double |
+| Write a new segment once before its use | 0.4 ms and a fifth of the log's CPU, until the log is recycled. A sync of a growing file makes three context switches, and is the longest wait left | Writes the retention twice |
+| Submit the log's write through io_uring from the flushing thread | 2 to 3 µs | The storage simulation replaces libc's calls, and would need a model of the ring |
+| Poll the socket on the worker thread that starts a tick | 1 to 2 µs, 0.4 ms | The transport's thread must take over when the workers idle or stall |
+| Run the front end on that thread too, and answer within the tick | 1 to 2 µs, 0.4 ms of provisional latency | gRPC's calls are bound to their thread's queue |
+| Visit only the replicas that have work | Unknown. With 64 shards, the workers of a node use 0.4 core at only 25,000/s | In the protocol |
+| Profile-guided optimization | 10% of the workers | `make` would have to run a cluster and build twice |
+
+The gains other than the first are estimates.
