@@ -102,9 +102,17 @@ class Benchmark {
     fmt::print("open: {:.3f} s\n", get_seconds_since(start_time));
   }
 
-  static void run_workers(const std::function<void(uint16_t)>& run_worker) {
+  void run_workers(const std::function<void(uint16_t)>& run_worker) {
+    std::atomic<size_t> running_count = kWorkerCount;
     std::vector<std::jthread> threads;
-    for (uint16_t worker = 0; worker < kWorkerCount; ++worker) threads.emplace_back(run_worker, worker);
+    for (uint16_t worker = 0; worker < kWorkerCount; ++worker) {
+      threads.emplace_back([&, worker] {
+        run_worker(worker);
+        // Only a poll releases flushed buffers, for whose memory another worker may be waiting.
+        for (--running_count; running_count > 0; std::this_thread::sleep_for(std::chrono::milliseconds(1)))
+          std::ranges::for_each(loads_[worker], &ShardLoad::poll_store);
+      });
+    }
   }
 
   void apply_work(uint16_t worker) {
