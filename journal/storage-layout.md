@@ -1,7 +1,7 @@
 # The layout of the store
 
 The sections up to [The second design](#the-second-design) describe format version 1, whose table files were RocksDB's.
-The tree above the files is unchanged.
+[History tables](history-tables.md) and [column pages](column-pages.md) later changed the runs and the pages.
 
 ## Problem
 
