@@ -76,11 +76,13 @@ In the running cluster, `perf` gave these times for the codec's functions on all
 
 | | 33 per epoch | About 7 per epoch |
 |---|---|---|
-| LZ4 | 0.73, 0.85, 0.73 | 0.90, 0.93 |
+| LZ4 | 0.73, 0.85, 0.73 | 0.90, 0.93, 1.01 |
 | Templates | 1.52, 1.40 | |
-| **Templates, prefetched if the last epoch used them** | **0.83, 0.86** | **1.39, 1.48** |
+| Templates, prefetched if the last epoch used them | 0.83, 0.86 | 1.39, 1.48, 2.05 |
+| **If one of the last three did, and counters too** | **0.92** | **1.59, 1.36** |
 
-So **the CPU goal is nearly met for large epochs, and missed by 0.5 us for small ones.** The workers' total was 17 to 25 us, and varied by more than that between runs. What the smaller payloads save
+So **the CPU goal is missed, by about 0.15 us for large epochs and 0.5 us for small ones.** The workers' total was 17 to 31 us. It varied with the machine's load, and the
+build with LZ4 was an earlier commit. As a share of it, small epochs took 4.3 to 4.5% with LZ4, 5.8 to 6.8% in the third row and 4.7 to 5.0% in the last. What the smaller payloads save
 in the log and the transport was not measured.
 
 - The loop over recorded epochs hid the largest cost. In a node, a shard's templates leave the cache between two epochs, and 42% of the unpacking waited for their steps.

@@ -41,13 +41,14 @@ std::optional<std::string_view> EpochDecoder::decode_epoch(std::string_view payl
 
 bool EpochDecoder::unpack_records(std::string_view body, ByteBuffer& records) {
   PackingContext context{counters_.data()};
-  usage_.take_templates([&](size_t index) {
+  context.prefetch_counters();
+  usage_.visit_and_advance([&](size_t index) {
     if (const auto& record_template = templates_[index]) record_template->prefetch_steps();
   });
   while (!body.empty()) {
     if (const auto code = static_cast<uint8_t>(body.front()); code < kMaxTemplateCount) {
       const std::optional<RecordTemplate>& record_template = templates_[code];
-      usage_.add_template(code);
+      usage_.add_index(code);
       body.remove_prefix(1);
       if (!record_template.has_value() || !record_template->unpack_record(body, context, records))
         return false;

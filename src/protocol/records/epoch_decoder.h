@@ -29,7 +29,7 @@ class EpochDecoder {
 
   // That of the last packed epoch, or 0.
   uint8_t packing_number_ = 0;
-  TemplateUsage usage_;
+  RecentUsage usage_;
   std::vector<uint64_t> counters_;
   std::vector<std::optional<RecordTemplate>> templates_;
 };

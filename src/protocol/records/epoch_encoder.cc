@@ -50,8 +50,9 @@ void EpochEncoder::restart_learning() {
 
 bool EpochEncoder::pack_records(std::string_view records, ByteBuffer& body) {
   PackingContext context{counters_.data()};
+  context.prefetch_counters();
   prefetch_bytes(candidates_.data(), sizeof candidates_);
-  usage_.take_templates([&](size_t index) {
+  usage_.visit_and_advance([&](size_t index) {
     if (const auto& record_template = shapes_[index].record_template) record_template->prefetch_steps();
   });
   for (Decoder decoder(records); !decoder.is_empty();) {
@@ -100,7 +101,7 @@ bool EpochEncoder::pack_records(std::string_view records, ByteBuffer& body) {
                                                               PackingContext& context, ByteBuffer& body) {
   const std::optional<RecordTemplate>& record_template = shapes_[index].record_template;
   if (!record_template.has_value()) return false;
-  usage_.add_template(index);
+  usage_.add_index(index);
   char* output = body.reserve_tail(1 + kRecordBufferBytes);
   *output = static_cast<char>(index);
   output = record_template->pack_record(records, record, context, output + 1);

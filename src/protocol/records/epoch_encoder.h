@@ -45,7 +45,7 @@ class EpochEncoder {
   // kind are tried first. Each entry holds their indexes.
   std::array<std::array<uint8_t, 4>, 256> candidates_{};
   std::vector<uint64_t> counters_;
-  TemplateUsage usage_;
+  RecentUsage usage_;
   uint8_t packing_number_ = 0;
   size_t bytes_since_restart_ = kRestartBytes;
   // The bytes of bodies to pass before LZ4 is tried again.

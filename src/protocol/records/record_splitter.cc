@@ -13,8 +13,6 @@ constexpr uint16_t kRequestIdMark = 1;
 // The weight of a structure's second selector, such as the worker after a node.
 constexpr uint16_t kSecondSelectorWeight = 16;
 
-// Each structure has its own counters, one for each of its 64-bit fields and each value of its selectors.
-constexpr uint16_t kCountersPerField = 128;
 // A participant's stamps come from other shards, and would disturb the counter of its own.
 constexpr uint16_t kRemoteStampCounter = 1;
 

@@ -20,6 +20,8 @@ constexpr size_t kMaxTemplateSteps = 256;
 // The maximum size of a kBytes or a kCopy.
 constexpr size_t kMaxRunBytes = 128;
 constexpr size_t kCounterCount = 1024;
+// The encoder gives each 64-bit field of a structure its own counters, one for each value of its selectors.
+constexpr uint16_t kCountersPerField = 128;
 constexpr size_t kMarkCount = 2;
 // Packing or unpacking a record may read this many bytes past the end of its input, but its result does not
 // depend on them.
@@ -68,24 +70,33 @@ struct TemplateStep {
 
 // What packing and unpacking carry from one record to the next.
 struct PackingContext {
+  // Loads the counters with the lowest selectors.
+  void prefetch_counters() const {
+    constexpr size_t kUsedFieldCount = 6;
+    for (size_t index = 0; index < kUsedFieldCount * kCountersPerField; index += kCountersPerField)
+      prefetch_bytes(counters + index, 3 * kCacheLineBytes);
+  }
+
   // kCounterCount values as spread_varint_groups returns them, which outlive the epoch.
   uint64_t* counters = nullptr;
   // Offsets in the epoch's records.
   std::array<uint32_t, kMarkCount> marks{};
 };
 
-// The templates that one epoch has used, which the next is likely to use.
-class TemplateUsage {
+// A set of indexes below 64, which recent epochs have used and the next is likely to use.
+class RecentUsage {
  public:
-  // `index` is below 64.
-  void add_template(size_t index) { mask_ |= uint64_t{1} << index; }
-  // Calls `visit` with the index of each template, and clears them.
-  void take_templates(const auto& visit) {
-    for (; mask_ != 0; mask_ &= mask_ - 1) visit(std::countr_zero(mask_));
+  void add_index(size_t index) { masks_[0] |= uint64_t{1} << index; }
+  // Calls `visit` with each index, at the start of an epoch.
+  void visit_and_advance(const auto& visit) {
+    for (uint64_t mask = masks_[0] | masks_[1] | masks_[2]; mask != 0; mask &= mask - 1)
+      visit(std::countr_zero(mask));
+    masks_ = {0, masks_[0], masks_[1]};
   }
 
  private:
-  uint64_t mask_ = 0;
+  // One for each epoch, the latest first.
+  std::array<uint64_t, 3> masks_{};
 };
 
 class RecordTemplate {
