@@ -45,7 +45,7 @@ ConnectionTarget ConnectionFlags::resolve_target() const {
     const ClusterConfig& config = target.config.emplace(
         read_cluster_config(config_file.empty() ? LocalCluster::find_config_file(cluster_directory)
                                                 : std::filesystem::path(config_file)));
-    target.endpoints = config.get_client_endpoints(site.empty() ? 0 : config.get_site_id(site));
+    target.endpoints = config.get_client_endpoints(site.empty() ? SiteId{0} : config.get_site_id(site));
     target.tls_directory = config.tls_directory;
   }
   if (!tls_directory.empty()) target.tls_directory = tls_directory;

@@ -2,12 +2,14 @@
 
 #include <cstdint>
 
+#include "base/distinct_id.h"
+
 namespace tideline {
 
 // Indexes into the vectors of a Topology.
-using SiteId = uint16_t;
-using NodeId = uint16_t;
-using ShardId = uint16_t;
+using SiteId = DistinctId<struct SiteIdTag, uint16_t>;
+using NodeId = DistinctId<struct NodeIdTag, uint16_t>;
+using ShardId = DistinctId<struct ShardIdTag, uint16_t>;
 
 // A shard's leadership generation. The first term is 1.
 using Term = uint32_t;

@@ -81,7 +81,7 @@ class AdminClientTest : public testing::Test {
         status.add_replicas();
         status.add_shards();
       });
-      set_leader(site, "a", 1);
+      set_leader(int{site}, "a", 1);
     }
   }
 

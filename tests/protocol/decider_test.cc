@@ -14,8 +14,7 @@ class DeciderTest : public testing::Test, protected TestExecutor {
   DeciderTest() { record_leaders(); }
 
   void record_leaders() {
-    for (const ShardId shard : {0, 1, 2})
-      services.directory.record_leader(shard, {shard, 1}, services.clock.now);
+    for (const int index : {0, 1, 2}) services.directory.record_leader(index, {index, 1}, services.clock.now);
   }
   static Vote make_vote(ShardId shard, Outcome outcome = Outcome::kCommitted) {
     return {.shard = shard,

@@ -64,16 +64,16 @@ TEST_F(Availability, TwoRegionTransferConfirmsInOneRoundTrip) {
   }
 }
 
-class Failover : public Availability, public ::testing::WithParamInterface<NodeId> {};
+class Failover : public Availability, public ::testing::WithParamInterface<Site> {};
 
 TEST_P(Failover, ShardConfirmsAgainWithinOneAndAHalfSecondsOfItsLeadersCrash) {
-  const NodeId leader = GetParam();
+  const Site leader = GetParam();
   get_node(leader).crash_process();
   EXPECT_LE(measure_outage(leader, cluster_->get_topology().shards[leader].replicas[1]), 1500ms);
 }
 
 TEST_P(Failover, LeaderReturnsHomeWithoutAnyAbort) {
-  const NodeId home = GetParam();
+  const Site home = GetParam();
   get_node(home).crash_process();
   run_for(3s);
   std::vector<NodeId> gateways = all_nodes_;

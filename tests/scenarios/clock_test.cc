@@ -7,7 +7,7 @@ class Clocks : public Scenario {
  protected:
   // Commits a write on each shard, and expects that its stamp has the true time.
   void expect_correct_stamps() {
-    for (NodeId site = 0; site < kSiteCount; ++site) {
+    for (int site = 0; site < kSiteCount; ++site) {
       const SendHandle send = submit_transaction(site, {make_stamped_put(make_key(site, "log/"), 1)});
       ASSERT_EQ(await_answer(send), "committed");
       const Duration error = Duration(send->final->answer.verdict.stamp.clock) -

@@ -42,8 +42,8 @@ void Scenario::SetUp() {
   cluster_.emplace(environment_, std::move(spec));
   wait_until_settled(*cluster_);
   run_for(2s);
-  for (ShardId shard = 0; shard < kSiteCount; ++shard) {
-    ASSERT_EQ(execute_request(shard, {make_put(make_key(shard, "wallet"), 100)}), "committed");
+  for (int site = 0; site < kSiteCount; ++site) {
+    ASSERT_EQ(execute_request(site, {make_put(make_key(site, "wallet"), 100)}), "committed");
   }
   heal_and_settle();
 }
@@ -112,7 +112,7 @@ std::string Scenario::read_values(const std::vector<Key>& keys) {
   Operations operations;
   for (const Key& key : keys) operations.push_back(make_get(key));
   NodeId gateway = kSingapore;
-  while (gateway > 0 && !get_node(gateway).is_accepting_sends()) --gateway;
+  while (gateway > 0 && !get_node(gateway).is_accepting_sends()) gateway = gateway - 1;
   const std::string answer = execute_request(gateway, operations);
   constexpr std::string_view kPrefix = "committed ";
   return answer.starts_with(kPrefix) ? answer.substr(kPrefix.size()) : answer;
@@ -187,7 +187,7 @@ void SnapshotScenario::configure_cluster(ClusterSpec& spec) {
   spec.disk.checkpoint_interval = 100ms;
 }
 
-void SnapshotScenario::write_and_truncate(ShardId shard, int kibibyte_count) {
+void SnapshotScenario::write_and_truncate(Site shard, int kibibyte_count) {
   const Key archive = make_key(shard, "archive");
   Operations operations;
   for (int index = 0; index < kibibyte_count; ++index) {

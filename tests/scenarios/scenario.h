@@ -122,7 +122,7 @@ class SnapshotScenario : public Scenario {
   void configure_cluster(ClusterSpec& spec) override;
   // Writes `kibibyte_count` KiB to `shard`, and waits until the checkpoints have truncated them from the
   // logs.
-  void write_and_truncate(ShardId shard, int kibibyte_count);
+  void write_and_truncate(Site shard, int kibibyte_count);
 };
 
 }  // namespace tideline::sim

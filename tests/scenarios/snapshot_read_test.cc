@@ -329,7 +329,7 @@ TEST_F(FreshSnapshots, SumIsExactBeyond64BitsThroughWritesAndACrash) {
 
 TEST_F(FreshSnapshots, PinLastsWhileItIsRenewed) {
   const uint64_t pin = pin_snapshot(kTokyo);
-  for (ShardId shard = 0; shard < kSiteCount; ++shard) {
+  for (int shard = 0; shard < kSiteCount; ++shard) {
     commit_write(shard, {make_add(make_key(shard, "wallet"), 1)});
     run_for(kPinLease / 2);
     EXPECT_EQ(read_snapshot(shard, {ReadMode::kPinned, pin}), "snapshot");

@@ -234,7 +234,7 @@ class Checkpointing : public SnapshotScenario {
     spec.options.scheduling.nearest_origin = false;
   }
   // Commits other writes until every replica of `shard` has checkpointed past its current last epoch.
-  void wait_for_checkpoints(ShardId shard) {
+  void wait_for_checkpoints(Site shard) {
     const EpochIndex index = get_leader_status(shard).last_index;
     for (const NodeId node : cluster_->get_topology().shards[shard].replicas) {
       while (get_node(node).get_disk().shards.at(shard).checkpoint.index < index) {

@@ -83,7 +83,9 @@ client::ClientOptions AccountSet::make_site_options(SiteId site) const {
   return options;
 }
 
-uint32_t AccountSet::get_site_step() const { return std::gcd(slice_.count, space_.get_site_count()); }
+uint32_t AccountSet::get_site_step() const {
+  return std::gcd(slice_.count, uint32_t{space_.get_site_count()});
+}
 
 void AccountSet::run_batches(const BatchJob& job) const {
   BatchSubmitter submitter(job, space_);
@@ -128,7 +130,7 @@ void AccountSet::scan_rows(const std::string& description, std::string_view pref
 void AccountSet::run_at_sites(size_t max_pending_requests, const SiteTask& task) const {
   const uint32_t site_step = get_site_step();
   std::vector<std::future<void>> tasks;
-  for (SiteId site = slice_.index % site_step; site < space_.get_site_count(); site += site_step) {
+  for (SiteId site = slice_.index % site_step; site < space_.get_site_count(); site = site + site_step) {
     tasks.push_back(std::async(std::launch::async, [&, site] {
       client::ClientOptions options = make_site_options(site);
       options.max_pending_requests = max_pending_requests;

@@ -10,7 +10,7 @@ namespace {
 
 std::vector<AccountId> list_popular_accounts(const AccountGroup& group, const AccountSpace& accounts,
                                              uint32_t rank_offset) {
-  std::vector<SiteId> sites(group.sites.empty() ? accounts.get_site_count() : 0);
+  std::vector<SiteId> sites(group.sites.empty() ? size_t{accounts.get_site_count()} : 0);
   std::iota(sites.begin(), sites.end(), 0);
   for (const std::string& name : group.sites) sites.push_back(accounts.get_site_id(name));
   std::vector<AccountId> members;

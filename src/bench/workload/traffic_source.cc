@@ -32,9 +32,9 @@ TrafficSource::TrafficSource(const Workload& workload, const AccountSpace& accou
                            accounts.get_site_count());
     weights.push_back(samplers_.back().get_total_weight());
   }
-  any_site_ = absl::discrete_distribution<SiteId>(weights.begin(), weights.end());
+  any_site_ = absl::discrete_distribution<uint16_t>(weights.begin(), weights.end());
   weights[options.site] = 0;
-  other_site_ = absl::discrete_distribution<SiteId>(weights.begin(), weights.end());
+  other_site_ = absl::discrete_distribution<uint16_t>(weights.begin(), weights.end());
   move_hot_spots(0);
   const std::vector<double> rates = compute_class_rates(options.total_rate);
   site_rate_ = std::accumulate(rates.begin(), rates.end(), 0.0);

@@ -69,8 +69,8 @@ class TrafficSource {
   Random id_random_;
   // Indexed by SiteId.
   std::vector<ZipfSampler> samplers_;
-  absl::discrete_distribution<SiteId> any_site_;
-  absl::discrete_distribution<SiteId> other_site_;
+  absl::discrete_distribution<uint16_t> any_site_;
+  absl::discrete_distribution<uint16_t> other_site_;
   absl::discrete_distribution<uint32_t> classes_;
   // Indexed by GroupIndex.
   std::vector<GroupMembers> groups_;

@@ -28,7 +28,7 @@ grpc::Status AdminService::MoveLeader(grpc::ServerContext* context, const v1::Mo
     replica_names.push_back(topology.nodes[node].name);
     if (replica_names.back() != request->node_name()) continue;
     log_event("leader move requested",
-              {{"shard", shard}, {"target", request->node_name()}, {"client", context->peer()}});
+              {{"shard", int{shard}}, {"target", request->node_name()}, {"client", context->peer()}});
     post_shard_task(shard, [shard, node](Worker& worker) { worker.request_leader_move(shard, node); });
     return grpc::Status::OK;
   }

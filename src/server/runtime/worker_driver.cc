@@ -150,7 +150,7 @@ void WorkerDriver::send_answer(ClientTag tag, const Answer& answer) {
 }
 
 void WorkerDriver::report_event(ShardId shard, Term term, std::string_view event) {
-  log_event(event, {{"shard", shard}, {"term", term}});
+  log_event(event, {{"shard", int{shard}}, {"term", term}});
 }
 
 }  // namespace tideline

@@ -10,7 +10,7 @@
 namespace tideline::sim {
 
 // The sites of a simulated cluster, in SiteId order. A three-site cluster has the first three.
-enum Site : SiteId { kVirginia, kOregon, kFrankfurt, kTokyo, kSingapore };
+enum Site : uint16_t { kVirginia, kOregon, kFrankfurt, kTokyo, kSingapore };
 
 struct ClusterSpec {
   Topology topology;

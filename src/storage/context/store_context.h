@@ -15,11 +15,11 @@
 namespace tideline {
 
 // What a store is read for. A leader reads all rows, and a follower only items, at earlier clocks.
-enum class ReadMode : uint8_t { kNone, kItems, kAll };
+enum class StoreReadMode : uint8_t { kNone, kItems, kAll };
 
 // Most of a leader's filters are those of requests.
-constexpr size_t get_filter_weight(ReadMode mode) {
-  return mode == ReadMode::kAll ? 4 : mode == ReadMode::kItems ? 1 : 0;
+constexpr size_t get_filter_weight(StoreReadMode mode) {
+  return mode == StoreReadMode::kAll ? 4 : mode == StoreReadMode::kItems ? 1 : 0;
 }
 
 struct StoreCounters {
@@ -56,7 +56,7 @@ struct StoreContext {
            std::max<size_t>(counters.serving_store_count.load(std::memory_order_relaxed), 1);
   }
   // The memory for the filters of one store.
-  size_t get_filter_share(ReadMode mode) const {
+  size_t get_filter_share(StoreReadMode mode) const {
     return budget.filters / std::max({counters.filter_weight.load(), get_filter_weight(mode), size_t{1}}) *
            get_filter_weight(mode);
   }

@@ -77,9 +77,9 @@ void DiskShardStore::set_serving(bool is_serving) {
 }
 
 void DiskShardStore::update_read_mode() {
-  const ReadMode mode = cache_                          ? ReadMode::kAll
-                        : versioned_reader_.is_active() ? ReadMode::kItems
-                                                        : ReadMode::kNone;
+  const StoreReadMode mode = cache_                          ? StoreReadMode::kAll
+                             : versioned_reader_.is_active() ? StoreReadMode::kItems
+                                                             : StoreReadMode::kNone;
   if (mode == read_mode_) return;
   context_.counters.filter_weight +=
       get_filter_weight(mode) - get_filter_weight(std::exchange(read_mode_, mode));

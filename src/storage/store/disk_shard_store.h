@@ -114,7 +114,7 @@ class DiskShardStore final : public ShardStore {
   KeyEncoder key_encoder_;
   ReadExecutor read_executor_;
   DiskVersionedReader versioned_reader_;
-  ReadMode read_mode_ = ReadMode::kNone;
+  StoreReadMode read_mode_ = StoreReadMode::kNone;
   std::map<NodeId, SnapshotDemand> waiting_followers_;
   // Chunks whose events have not been polled.
   size_t pending_chunk_count_ = 0;

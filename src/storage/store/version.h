@@ -21,7 +21,7 @@ struct KeyProbe {
 
 struct RunTable {
   std::shared_ptr<Table> table;
-  // Null unless the store's ReadMode needs it and the filter fits the memory budget.
+  // Null unless the store's StoreReadMode needs it and the filter fits the memory budget.
   std::shared_ptr<const BloomFilter> filter;
 };
 

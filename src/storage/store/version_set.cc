@@ -92,7 +92,7 @@ class VersionSet::RunBuilder {
   RunBuilder(VersionSet& versions, Family family, std::span<const Run> older_runs, CompactionPacer* pacer)
       : versions_(versions),
         writer_(versions.context_, versions.directory_,
-                {family, versions.read_mode_ != ReadMode::kNone, pacer}) {
+                {family, versions.read_mode_ != StoreReadMode::kNone, pacer}) {
     if (family != kRequestFamily) sampler_.emplace(older_runs, generate_unique_id());
   }
 
@@ -307,14 +307,14 @@ void VersionSet::publish_version(Version version) {
 }
 
 void VersionSet::assign_filters(Version& version) const {
-  const ReadMode mode = read_mode_;
+  const StoreReadMode mode = read_mode_;
   size_t available_bytes = context_.get_filter_share(mode);
   std::vector<std::pair<uint64_t, RunTable*>> tables_by_cost;
   for (const Family family : kFamilies) {
     for (Run& run : version.runs[family]) {
       const uint64_t run_size = run.get_size();
       for (RunTable& entry : run.tables) {
-        if (family == kRequestFamily && mode != ReadMode::kAll) {
+        if (family == kRequestFamily && mode != StoreReadMode::kAll) {
           entry.filter = nullptr;
           continue;
         }
@@ -341,7 +341,7 @@ RunWindow VersionSet::pick_window(const Version& version, Family family) const {
     summaries.push_back({run.get_size(), run.get_first_key(), run.get_last_key()});
   }
   RunWindow window = pick_compaction(summaries, get_tiering_rule(family, jitter_));
-  if (window.run_count == 0 && family == kStampedFamily && read_mode_ != ReadMode::kNone) {
+  if (window.run_count == 0 && family == kStampedFamily && read_mode_ != StoreReadMode::kNone) {
     window = pick_compaction(summaries, get_serving_stamped_rule(jitter_));
     // A new leader has many such runs, and must not merge them at full speed.
     window.overdue_run_count = 0;

@@ -22,7 +22,7 @@ class VersionSet {
 
   // These four do not block.
   std::shared_ptr<const Version> get_version() const;
-  void set_read_mode(ReadMode mode) { read_mode_ = mode; }
+  void set_read_mode(StoreReadMode mode) { read_mode_ = mode; }
   // Reports the use of the store since the last call. Returns true if refresh_version should follow.
   bool record_usage(bool is_idle, uint64_t skipped_tombstone_count);
   const Path& get_directory() const { return directory_; }
@@ -61,7 +61,7 @@ class VersionSet {
   const Path directory_;
   const size_t jitter_;
   const std::function<void(const Version&)> on_published_;
-  std::atomic<ReadMode> read_mode_ = ReadMode::kNone;
+  std::atomic<StoreReadMode> read_mode_ = StoreReadMode::kNone;
   std::atomic<bool> is_idle_ = false;
   // A scan does not know the family of a tombstone, so each counts for both families of items.
   std::array<std::atomic<uint64_t>, kFamilyCount> skipped_tombstone_counts_{};

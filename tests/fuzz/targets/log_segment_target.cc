@@ -70,7 +70,8 @@ Corpus record_segments() {
     std::string& body = input.frame_bodies.emplace_back();
     for (ShardId shard = 0; shard < kShardCount; ++shard) {
       append_encoded(
-          body, LogRecord{.kind = LogRecordKind::kVoteState, .shard = shard, .vote_state = {1, shard, 0}},
+          body,
+          LogRecord{.kind = LogRecordKind::kVoteState, .shard = shard, .vote_state = {1, int{shard}, 0}},
           LogRecord{.shard = shard, .index = index, .term = 1, .payload = "payload"});
     }
     corpus.push_back(encode(input));
