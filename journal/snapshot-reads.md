@@ -51,7 +51,8 @@ what happens while a disk is short of space.
 - The random runs did not catch a leader that ignores the clocks it hears, or that logs none while idle: the final reads of the
   workload moved the clocks themselves. Each run now ends with a read of the idle cluster, often with all wall clocks set back.
 - Nor did the history show a fresh snapshot that trusts a deposed leader. That takes a gateway that hears every other leader but
-  not the new one, and skew beyond a confirmation's latency. `FreshSnapshots.DeposedLeaderDoesNotChooseTheClock` builds that case.
+  not the new one, and skew beyond a confirmation's latency. `FreshSnapshots.DeposedLeaderDoesNotChooseTheClock` builds that case,
+  and the random runs check the mechanism: every shard has a newly durable epoch between the request and the answer.
 - With idle epochs, a simulated follower could receive checkpoints forever: that profile truncates the log every 50 ms and keeps
   nothing for followers. A real log is kept during a transfer. The simulator now hides the time of day while it compares replicas.
 

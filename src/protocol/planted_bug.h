@@ -42,6 +42,7 @@ namespace tideline {
   X(version_delta_by_result)        /* A snapshot takes the result of a delta instead of its amount. */     \
   X(ignore_token)                   /* A local read does not wait for its token. */                         \
   X(fresh_from_one_shard)           /* A fresh snapshot has the clock of only one leader. */                \
+  X(fresh_without_epoch)            /* A fresh snapshot takes the clock of a leader that may be deposed. */ \
   X(vote_for_stale_log)             /* A replica votes for a candidate whose log is behind its own. */
 
 enum class PlantedBug : uint8_t {

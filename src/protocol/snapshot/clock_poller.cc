@@ -30,7 +30,8 @@ uint64_t ClockPoller::try_finish_round(Round& round) const {
   const size_t required_count = is_planted(PlantedBug::fresh_from_one_shard) ? 1 : round.answers.size();
   for (; round.durable_count < required_count; ++round.durable_count) {
     const Position& position = round.answers[round.durable_count].position;
-    if (position.term == 0 || context_.tracker.classify_position(position) != Durability::kDurable) return 0;
+    const bool is_durable = context_.tracker.classify_position(position) == Durability::kDurable;
+    if (position.term == 0 || !(is_durable || is_planted(PlantedBug::fresh_without_epoch))) return 0;
   }
   uint64_t clock = std::max(context_.directory.get_highest_clock(), kMaxClockAgeUs + 1) - kMaxClockAgeUs;
   for (size_t shard = 0; shard < required_count; ++shard) clock = std::max(clock, round.answers[shard].clock);

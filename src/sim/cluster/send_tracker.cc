@@ -19,6 +19,8 @@ SendHandle SendTracker::start_send(NodeId gateway, const Transaction& transactio
       .discards_rejection = transaction.discards_rejection,
       .submission_time = environment_.get_time(),
       .on_update = std::move(on_update)});
+  if (transaction.read_options.mode == ReadMode::kFresh)
+    send->durable_epoch_counts = monitor_.count_durable_epochs();
   if (environment_.is_tracing) {
     environment_.print_trace("node {} send {}: {}", gateway, send->id,
                              format_transaction(transaction, monitor_.get_topology()));
@@ -43,6 +45,11 @@ void SendTracker::record_answer(NodeId gateway, ClientTag tag, const Answer& ans
   const Outcome outcome = answer.verdict.outcome;
   const bool needs_token = answer.is_final && outcome != Outcome::kAborted && outcome != Outcome::kUnknown;
   require_condition((answer.clock != 0) == needs_token, "send {} has the token {}", send->id, answer.clock);
+  if (needs_token && !send->durable_epoch_counts.empty()) {
+    require_condition(
+        std::ranges::equal(send->durable_epoch_counts, monitor_.count_durable_epochs(), std::less()),
+        "fresh send {} was answered before every leader had proved its leadership", send->id);
+  }
 
   ReceivedAnswer received{answer, environment_.get_time() - send->submission_time,
                           std::make_shared<std::string>(answer.verdict.results)};

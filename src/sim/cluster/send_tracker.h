@@ -6,6 +6,7 @@
 #include <memory>
 #include <optional>
 #include <string>
+#include <vector>
 
 #include "model/answer.h"
 #include "model/transaction.h"
@@ -35,6 +36,8 @@ struct Send {
   std::string request_id;
   bool discards_rejection = false;
   Time submission_time;
+  // For a fresh snapshot: ReplicationMonitor::count_durable_epochs at the submission.
+  std::vector<size_t> durable_epoch_counts;
   std::optional<ReceivedAnswer> provisional;
   std::optional<ReceivedAnswer> final;
   // The gateway was down, or stopped before its final answer. The outcome is unknown.

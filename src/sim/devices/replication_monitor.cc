@@ -63,4 +63,13 @@ void ReplicationMonitor::check_confirmed_request(ShardId origin, std::string_vie
                     request_id, origin);
 }
 
+std::vector<size_t> ReplicationMonitor::count_durable_epochs() const {
+  std::vector<size_t> counts;
+  for (const ShardRecord& shard : shards_) {
+    counts.push_back(std::ranges::count_if(
+        shard.synced_epochs, [](const auto& entry) { return is_majority(entry.second.replica_mask); }));
+  }
+  return counts;
+}
+
 }  // namespace tideline::sim

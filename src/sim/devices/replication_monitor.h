@@ -37,6 +37,8 @@ class ReplicationMonitor {
       for (const auto& [position, epoch] : shard.synced_epochs) visit(epoch.records);
     }
   }
+  // Returns, for each shard, how many epochs a majority has synced.
+  std::vector<size_t> count_durable_epochs() const;
 
  private:
   struct SyncedEpoch {
