@@ -96,7 +96,8 @@ TEST_P(Failover, PlannedStopAbortsNothing) {
   EXPECT_EQ(get_counters().elections, election_count);
 }
 
-INSTANTIATE_TEST_SUITE_P(EverySite, Failover, ::testing::Range<NodeId>(0, kSiteCount));
+INSTANTIATE_TEST_SUITE_P(EverySite, Failover,
+                         ::testing::Values(kVirginia, kOregon, kFrankfurt, kTokyo, kSingapore));
 
 TEST_F(Availability, MovedLeaderStaysUntilItIsMovedAgain) {
   cluster_->request_leader_move(kVirginia, kFrankfurt);

@@ -28,7 +28,7 @@ struct TestClusterOptions {
 
 class TestCluster {
  public:
-  static constexpr NodeId kNodeCount = 3;
+  static constexpr int kNodeCount = 3;
   static constexpr int kShardCount = 6;
 
   // Creates the data directories, and starts no node.

@@ -20,11 +20,11 @@ constexpr std::chrono::seconds kTimeout{90};
 constexpr std::chrono::seconds kObservationTime{3};
 
 // The first shard of each site is led by its only node, and virginia's followers are oregon and frankfurt.
-constexpr NodeId kVirginia = 0;
-constexpr NodeId kOregon = 1;
-constexpr NodeId kFrankfurt = 2;
-constexpr NodeId kTokyo = 3;
-constexpr NodeId kSingapore = 4;
+constexpr int kVirginia = 0;
+constexpr int kOregon = 1;
+constexpr int kFrankfurt = 2;
+constexpr int kTokyo = 3;
+constexpr int kSingapore = 4;
 
 MATCHER_P(HasOutcome, outcome, "") {
   *result_listener << arg.to_string();
