@@ -26,8 +26,9 @@ def get_rows(entries: list[Message]) -> Rows:
 
 def get_results(operations: list[Message], answer: Message) -> Results:
     """Maps each operation index to its result. A look-up may set both fields, so the kind selects one."""
+    scan_indexes = {index for index, operation in enumerate(operations) if operation.kind == Operation.SCAN}
     return {result.operation_index: get_rows(result.entries)
-            if operations[result.operation_index].kind == Operation.SCAN else get_value(result)
+            if result.operation_index in scan_indexes else get_value(result)
             for result in answer.results}
 
 

@@ -215,6 +215,8 @@ CASES: dict[checks.Check, dict[str, tuple[Sequence[Send | Pass], Sequence[Send |
         "reordered retry commits": ([APPEND, CONFLICT],
                                     [APPEND, make_append(2, 3, partitions=(SECOND, FIRST))]),
         "no stored outcome": ([APPEND, CONFLICT], [APPEND, make_conflict()]),
+        "results of other operations": ([APPEND, CONFLICT], [APPEND, make_conflict(
+            outcome=api.COMMITTED, stamp=APPEND.final.stamp, results=make_integer_results({3: 1}))]),
         "other stored stamp": ([APPEND, CONFLICT],
                                [APPEND, make_conflict(outcome=api.COMMITTED, stamp=make_stamp(1))])},
     checks.check_definite_aborts: {
