@@ -15,7 +15,13 @@ the implementation or its other tests.
 | A confirmation needs two copies | `check_lost_majorities` |
 | A cut-off site confirms nothing | `check_isolated_sites` |
 | Resends and look-ups return the stored outcome, results and stamp | `check_stable_outcomes` |
-| An id with other operations has no effect | `check_id_conflicts` |
+| An id with other operations has no effect and gets the stored outcome, also if the retry is reordered, shares only `id_partition`, or follows a discarded rejection | `check_id_conflicts`, and the serial order |
+| Stored limits, captures, sweeps and running balances compute what the manual says | the serial order, with `expressions.py` as the model |
+| A provisional answer is withdrawn only as documented; an abort names a cause of its reason | `check_withdrawals`, `check_causes` |
+| Strict reads of hot accounts finish and are current | `check_hot_reads` |
+| A snapshot is a prefix of the order of the stamps, within its staleness bound, and covers its token | `check_stamp_order`, `check_snapshot_prefixes`, `check_snapshot_staleness`, `check_snapshot_tokens` |
+| `sum` and `export` equal one prefix of the whole cluster, with all that was confirmed before | `check_passes` |
+| A cut-off site serves no snapshot beyond its bound | `check_isolated_snapshots` |
 | An aborted send has no effect | `check_definite_aborts`, and the serial order |
 | At most one provisional answer, then one final one, with the same results on commit | `check_answer_sequences`, `check_provisional_results` |
 | Transfers conserve money and respect bounds | `check_balances`, and the serial order |
@@ -33,7 +39,7 @@ the implementation or its other tests.
 
 Not checked here: latency, clock skew, failed syncs, the loss of unsynced pages (SIGKILL keeps the page cache), the
 limits on sends in flight, the cancellation of a client that does not read, the refusal to listen beyond
-loopback without TLS, and the client libraries. "A handover aborts nothing"
+loopback without TLS, the expiry and the limit of pins, that snapshots delay no writer, and the client libraries. "A handover aborts nothing"
 is counted but not asserted, since a busy machine also causes elections.
 
 ## Options for the serializability check
@@ -82,6 +88,37 @@ The server, both libraries and the admin client were read against the headers of
 59 variants of the sample cluster file and of `payments.toml` (encodings, line ends, quoting, spelling) were read alike or refused
 with their line and cause. The flags did worse: CLI11 read `move-leader 010` as shard 8 and `--seed -1` as 2^64 - 1, and its range
 check passed `--timeout nan`. `src/cli/number_flags.h` now parses every integer flag.
+
+## Retries, expressions and snapshots
+
+These run on key groups of their own, beside the first workload. A snapshot needs no search: the stamps give its serial order,
+so the check replays the writes and compares each prefix. Tokens stay opaque, and are only compared bytewise. The hot groups have
+12 transfers in flight, too many for the search, so their reads are also compared with prefixes.
+
+Each check fails on a doctored record in `test_checks.py`. To see whether the load is sensitive too, three runs of one round
+changed the requests on the wire but not in the record:
+
+| Change | Violations |
+|---|---|
+| The token is dropped | 29 of `check_snapshot_tokens` |
+| Every snapshot read is local, with a bound of 60 s | 53 of `check_snapshot_staleness`, 77 of `check_isolated_snapshots` |
+| `id_partition` is dropped | 74 of `check_id_conflicts`, 14 of `check_strict_serializability`, 16 of `check_passes`, and others |
+
+`check_hot_reads` detects only a read that takes 300 s, and `496d624` passes it. With unscaled round trips, the slowest read took
+1.7 s there and 1.0 s on 9340e10. With 96 transfers in flight it took 10.3 s and 2.3 s (one run of 15 s each).
+
+| Finding | Cause | Change |
+|---|---|---|
+| 27 provisional commits of one round ended as `ID_CONFLICT` | The anchor's shard checks the id after the provisional answer. The manual omitted this. | The manual, and then `check_withdrawals`, allow it for a send with several partitions. |
+| `tideline sum` printed its total, and ended with SIGSEGV | OpenSSL's exit handler freed locks while a gRPC thread was connecting. | The program disables that handler. With one node down, 7 of 783 runs crashed before and 0 of 795 after. A signal now fails the test. |
+| The probe of a scan without a limit expected 1,000 rows | The documented behavior had changed. | It requires 10,000 rows, and a rejection of 10,001. |
+| `check_lost_majorities` reported a resend on seed 6 | See below. | The check follows the two partitions of an id. |
+
+That resend started in a partition whose followers were down, and its anchor's site returned the stored rejection. The first send had
+begun 137 ms before the fault. The check assumed that only the first operation's shard stores an outcome, which is no longer true. Now an
+outcome that may precede the fault needs one of the two partitions. A request that is first sent during the fault needs both, and all
+partitions of a commit, where the check had required only the first. The record could not show whether that rejection was on two disks
+of the first shard, so the fault now sends such requests to both sites after the followers are dead. None may be confirmed.
 
 ## Wrong guesses
 

@@ -1,9 +1,10 @@
 """One function per promise. Each yields a message for every violation in a recorded history."""
 
+import itertools
 from collections import Counter
 from collections.abc import Callable, Iterator
 
-from history import HOT_GROUP_PREFIX, History, Request, group_confirmed_requests
+from history import HOT_GROUP_PREFIX, History, Request, group_confirmed_requests, list_id_partitions
 from model import get_results
 from serializability import find_order_violations
 from snapshot_checks import SNAPSHOT_CHECKS
@@ -178,15 +179,30 @@ def check_isolated_sites(history: History, requests: list[Request]) -> Iterator[
                 yield f"{send}: confirmed {send.start_time - fault.start_time:.3f} s after the cut"
 
 
+def get_site(partition: bytes) -> str:
+    return partition.split(b"/")[0].decode()
+
+
+def list_involved_partitions(request: Request) -> list[bytes]:
+    """Returns the partitions without which the outcome of a confirmed request cannot come about."""
+    send, is_rejected = request.sends[0], request.answer.outcome == api.REJECTED
+    operations = [request.operations[request.answer.failed_operation]] if is_rejected else request.operations
+    id_partitions = list_id_partitions(send.transaction) if send.is_write and not send.is_discarded else []
+    return [operation.partition for operation in operations] + id_partitions
+
+
 def check_lost_majorities(history: History, requests: list[Request]) -> Iterator[str]:
     """A shard with one running replica confirms nothing. The target is the site that is its home."""
-    for fault in history.faults:
-        for send in history.sends if fault.name == "lose-majority" else []:
-            # A stored outcome or a rejection needs no shard but that of the first operation.
-            is_new_commit = send.final.outcome == api.COMMITTED and not send.final.duplicate
-            sites = {operation.partition.split(b"/")[0].decode()
-                     for operation in send.transaction.operations[: None if is_new_commit else 1]}
-            if fault.target in sites and send.is_confirmed and fault.contains(send):
+    for fault, request in itertools.product(history.faults, requests):
+        for send in filter(fault.contains, request.confirmations if fault.name == "lose-majority" else []):
+            if request.start_time > fault.start_time:
+                needs_target = fault.target in map(get_site, list_involved_partitions(request))
+            else:
+                # The outcome may precede the fault, and then any one partition that stores it can answer.
+                partitions = ([send.transaction.operations[0].partition] if send.is_look_up
+                              else list_id_partitions(send.transaction))
+                needs_target = set(map(get_site, partitions)) == {fault.target}
+            if needs_target:
                 yield f"{send}: confirmed while both followers of its shard were down"
 
 

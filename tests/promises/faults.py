@@ -1,5 +1,6 @@
 """The fault schedule. It stays inside the fault model: the cluster is healthy again before each fault."""
 
+import itertools
 import random
 import time
 from collections.abc import Iterator
@@ -10,8 +11,21 @@ from pathlib import Path
 from client import iterate_attempts
 from history import Fault
 from local_cluster import LocalCluster
-from stubs import Operation, api, make_look_up, make_operation
-from workload import BALANCE, LIST, KeyGroup, Worker, Workload
+from stubs import Message, Operation, api, make_look_up, make_operation
+from workload import BALANCE, LIST, ROWS, KeyGroup, Worker, Workload
+
+
+def make_two_site_writes(group: KeyGroup, other_site: str) -> list[Message]:
+    """Returns writes that `other_site` commits or rejects, and whose ids both sites store."""
+    remote_partition = f"{other_site}/{group.name}/remote".encode()
+    cases = itertools.product(itertools.permutations([group.partitions[0], remote_partition]), (False, True))
+    writes = []
+    for index, ((first_partition, id_partition), must_exist) in enumerate(cases):
+        name = b"two-sites.%d" % index
+        writes.append(api.Transaction(request_id=name, id_partition=id_partition, operations=[
+            make_operation(Operation.GET, first_partition, BALANCE),
+            make_operation(Operation.ADD, remote_partition, ROWS + name, amount=1, must_exist=must_exist)]))
+    return writes
 
 
 class FaultSchedule:
@@ -123,14 +137,22 @@ class FaultSchedule:
         other_home = next(shard.replicas[0] for shard in self._client.describe_cluster(node).shards
                           if not {first, second} <= set(shard.replicas)
                           and shard.replicas[0] not in (first, second))
+        writes = make_two_site_writes(group, self._cluster.nodes[other_home]["site"])
         with self._hold_fault(["kill", first], ["start", "all"]):
             self._cluster.inject_fault("kill", second)
             start_time = time.monotonic()
-            self._probe_node(node, group, 1.5)
+            with ThreadPoolExecutor(2) as pool:
+                # Both gateways get the same ids while `node` still acts as the leader.
+                probes = [pool.submit(self._client.send_batch, gateway, writes, 1.5)
+                          for gateway in (node, other_home)]
+                self._probe_node(node, group, 1.5)
+            for probe in probes:
+                probe.result()
             site = self._cluster.nodes[node]["site"]
             self._client.history.faults.append(Fault("lose-majority", site, start_time, time.monotonic()))
             self._workload.create_group(f"{group.name}.unaffected", other_home, is_local=True,
                                         first_node=other_home)
+        self._client.execute_all(writes, self._retry_generator)
 
     def _move_leaders(self, node: str, group: KeyGroup) -> None:
         start_time = time.monotonic()

@@ -16,6 +16,14 @@ CONFIRMED_OUTCOMES = (api.COMMITTED, api.REJECTED)
 HOT_GROUP_PREFIX = b"hot"
 
 
+def list_id_partitions(transaction: Message) -> list[bytes]:
+    """Returns the two partitions that store the id of a write, by the rule of docs/api.md."""
+    writes = [operation for operation in transaction.operations if operation.kind in WRITE_KINDS]
+    debits = [operation for operation in writes if operation.amount < 0]
+    anchor = min(operation.partition for operation in debits or writes)
+    return [transaction.operations[0].partition, transaction.id_partition or anchor]
+
+
 def convert_to_json(value: Message | bytes) -> object:
     return value.decode() if isinstance(value, bytes) else MessageToDict(value)
 

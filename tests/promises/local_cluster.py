@@ -37,9 +37,12 @@ class LocalCluster:
             return connection.getresponse().read().decode()
 
     def run_program(self, *arguments: str) -> subprocess.CompletedProcess[str]:
-        """The result's stdout includes the standard error."""
-        return subprocess.run([str(self.program), *arguments], text=True, stdout=subprocess.PIPE,
-                              stderr=subprocess.STDOUT, timeout=2 * PROGRESS_TIMEOUT_SECONDS)
+        """The result's stdout includes the standard error. Raises if a signal ended the program."""
+        process = subprocess.run([str(self.program), *arguments], text=True, stdout=subprocess.PIPE,
+                                 stderr=subprocess.STDOUT, timeout=2 * PROGRESS_TIMEOUT_SECONDS)
+        if process.returncode < 0:
+            process.check_returncode()
+        return process
 
     def run_command(self, *arguments: str, expected_status: int = 0) -> str:
         process = self.run_program(*arguments, "--dir", str(self.directory))

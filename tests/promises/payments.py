@@ -5,6 +5,7 @@ from concurrent.futures import ThreadPoolExecutor
 
 from client import Client
 from expressions import make_expression, make_reference
+from history import list_id_partitions
 from stubs import Message, Operation, api, make_look_up, make_operation
 from workload import BALANCE, COUNTER, LEDGER, ROWS, STEPS_PER_WORKER, KeyGroup, Workload
 
@@ -137,8 +138,7 @@ class PaymentWorker:
         for form, answer in zip(forms, answers):
             if len(forms) > 1 and answer.outcome != api.ID_CONFLICT:
                 look_up = make_look_up(form)
-                look_up.operations[0].partition = form.id_partition or next(
-                    operation.partition for operation in form.operations if operation.amount < 0)
+                look_up.operations[0].partition = list_id_partitions(form)[1]
                 self._client.execute(look_up, generator)
         return bytes(generator.choice(answers).token)
 

@@ -51,7 +51,8 @@ class StampOrder:
         self.requests = group
         self.steps = replay_writes(group)
         self.writes = [step.write for step in self.steps]
-        self._states_by_clock = {0: {}} | {get_clock(step.write): step.state for step in self.steps}
+        self._states_by_clock: dict[int, State] = {0: {}}
+        self._states_by_clock |= {get_clock(step.write): step.state for step in self.steps}
 
     def list_matching_clocks(self, operations: list[Message], answer: Message) -> list[int]:
         """Returns the prefixes in which a read or a rejected transaction gets `answer`."""

@@ -115,6 +115,14 @@ def make_discarded_rejection() -> Send:
     return send
 
 
+def make_remote_rejection(start_time: float) -> list[Send]:
+    """Returns a send at `start_time` that starts in FIRST, and a resend that another site rejects."""
+    operations = [make_operation(Operation.GET, FIRST, BALANCE),
+                  make_operation(Operation.ADD, b"other/group/0", BALANCE, must_exist=True)]
+    return [make_send(start_time, 12, operations, b"a", api.UNKNOWN),
+            make_send(12, 13, operations, b"a", api.REJECTED, failed_operation=1, duplicate=True)]
+
+
 def make_recipe_history(operations: list[Message], balances: tuple[int, int],
                         results: dict[int, int] | None = None, **fields: Any) -> list[Send]:
     """Runs `operations` on balances of 40, a hold of 10 and a limit of 5, and then reads `balances`."""
@@ -277,6 +285,12 @@ CASES: dict[checks.Check, dict[str, tuple[Sequence[Send | Pass], Sequence[Send |
                         [make_append(11, 12, outcome=api.ID_CONFLICT)])},
     checks.check_lost_majorities: {
         "confirmed write": ([make_append(11, 21)], [make_append(11, 12)]),
+        "confirmed read": ([make_read(9, 12, None)], [make_read(11, 12, None)]),
+        "stored outcome": ([UNKNOWN_APPEND, make_append(11, 21, duplicate=True)],
+                           [UNKNOWN_APPEND, make_append(11, 12, duplicate=True)]),
+        "look-up": ([APPEND, make_append_look_up(21, api.COMMITTED)],
+                    [APPEND, make_append_look_up(11, api.COMMITTED)]),
+        "rejection that only its anchor stores": (make_remote_rejection(9), make_remote_rejection(11)),
         "second shard": ([make_append(11, 12, partitions=(b"other/group/0",))],
                          [make_append(11, 12, partitions=(b"other/group/0", FIRST))])},
     checks.check_durability: {
