@@ -103,7 +103,11 @@ void Replica::advance_replica() {
                                                                    ? get_stall_timeout(state_.context.options)
                                                                    : Duration(0));
     synchronize_role();
-    state_.applier.apply_epochs();
+    if (leader_ != nullptr) {
+      state_.applier.apply_epochs();
+    } else {
+      state_.applier.apply_epoch_batch();
+    }
   }
   follower_.advance_recovery();
   if (leader_ != nullptr) leader_->replicate_epochs();

@@ -10,15 +10,16 @@ namespace {
 // A DurabilityWaiter and the first members of its subclass.
 constexpr size_t kWaiterPrefetchBytes = 4 * kCacheLineBytes;
 
-bool is_earlier(const Position& left, const Position& right) {
-  return std::pair(left.term, left.index) < std::pair(right.term, right.index);
-}
+// A function object, so that the algorithms inline it.
+constexpr auto kIsEarlier = [](const Position& left, const Position& right) {
+  return left.term != right.term ? left.term < right.term : left.index < right.index;
+};
 
 }  // namespace
 
 void DurabilityTracker::record_publication(int replica_index, const Position& position) {
   auto& publications = shards_[position.shard].publications;
-  if (!is_earlier(publications[replica_index], position)) return;
+  if (!kIsEarlier(publications[replica_index], position)) return;
   publications[replica_index] = position;
   if (is_planted(PlantedBug::confirm_on_one_copy)) record_watermark(position);
   for (int other = 0; other < kReplicaCount; ++other) {
@@ -29,7 +30,7 @@ void DurabilityTracker::record_publication(int replica_index, const Position& po
 
 void DurabilityTracker::record_watermark(const Position& position) {
   ShardState& state = shards_[position.shard];
-  if (!is_earlier({position.shard, state.term, state.watermark}, position)) return;
+  if (!kIsEarlier({position.shard, state.term, state.watermark}, position)) return;
   if (position.term == state.term) {
     release_buckets(state, state.watermark, position.index);
   } else {
@@ -109,9 +110,9 @@ void DurabilityTracker::enqueue_waiter(DurabilityWaiter& waiter) {
   };
   const Position& position = *std::ranges::max_element(waiter.dependencies, {}, get_distance);
   ShardState& state = shards_[position.shard];
-  if (!is_earlier({position.shard, state.term, state.watermark}, state.last_awaited))
+  if (!kIsEarlier({position.shard, state.term, state.watermark}, state.last_awaited))
     state.last_progress = now_;
-  state.last_awaited = std::max(state.last_awaited, position, is_earlier);
+  state.last_awaited = std::max(state.last_awaited, position, kIsEarlier);
   if (state.buckets.empty()) state.buckets = std::vector<Bucket>(kBucketCount);
   state.used_buckets[position.index % kBucketCount] = true;
   Bucket& bucket = state.buckets[position.index % kBucketCount];
@@ -144,7 +145,7 @@ EpochIndex DurabilityTracker::get_watermark(ShardId shard, Term term) const {
 
 Position DurabilityTracker::get_last_publication(ShardId shard) const {
   const auto& publications = shards_[shard].publications;
-  return *std::max_element(publications.begin(), publications.end(), is_earlier);
+  return *std::max_element(publications.begin(), publications.end(), kIsEarlier);
 }
 
 bool DurabilityTracker::is_missing_cut_table(ShardId shard) const {

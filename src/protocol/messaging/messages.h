@@ -2,6 +2,8 @@
 // Envelope followed by the message's fields. These structs do not own their bytes.
 #pragma once
 
+#include <absl/container/inlined_vector.h>
+
 #include <algorithm>
 #include <string_view>
 #include <tuple>
@@ -20,7 +22,7 @@ namespace tideline {
 
 // The sender has synced these positions, each in its replica's current term.
 struct Publications {
-  std::vector<Position> positions;
+  absl::InlinedVector<Position, 32> positions;
   TIDELINE_FIELDS(positions)
 };
 

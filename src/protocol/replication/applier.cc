@@ -7,6 +7,9 @@ namespace tideline {
 namespace {
 
 constexpr size_t kMaxBytesPerIteration = size_t{128} << 10;
+constexpr Duration kBatchPeriod = std::chrono::milliseconds(20);
+// Separates the periods of consecutive shards, so that their batches fall into different iterations.
+constexpr Duration kBatchPhaseStep = std::chrono::microseconds(7'639);
 
 }  // namespace
 
@@ -72,6 +75,18 @@ void Applier::apply_epochs() {
     store_.start_checkpoint({applied_index_, encode(CheckpointMetadata{.cuts = log_.get_cuts(applied_index_),
                                                                        .log_state = log_state})});
   }
+}
+
+void Applier::apply_epoch_batch() {
+  const Time now = context_.clock.now;
+  if (now < next_batch_time_ && get_unapplied_bytes() < kMaxBytesPerIteration) {
+    if (applied_index_ < log_.get_synced_index()) context_.clock.request_wakeup(next_batch_time_);
+    return;
+  }
+  const EpochIndex previous_index = applied_index_;
+  apply_epochs();
+  if (applied_index_ > previous_index && applied_index_ >= std::min(durable_index_, log_.get_synced_index()))
+    next_batch_time_ = now + kBatchPeriod - (now - Time() + int{shard_} * kBatchPhaseStep) % kBatchPeriod;
 }
 
 void Applier::restart_from_snapshot(const Checkpoint& checkpoint) {

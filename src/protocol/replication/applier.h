@@ -31,6 +31,9 @@ class Applier {
 
   // Applies a bounded number of bytes, so that a backlog does not stall the worker's other shards.
   void apply_epochs();
+  // The same for a follower, but only once per period unless a whole iteration's bytes are waiting. The state
+  // of a shard leaves the caches between its epochs, so a batch of them costs much less.
+  void apply_epoch_batch();
   // Continues from a snapshot that has replaced the store.
   void restart_from_snapshot(const Checkpoint& checkpoint);
 
@@ -52,6 +55,7 @@ class Applier {
   LogState state_;
   EpochIndex applied_index_;
   EpochIndex durable_index_;
+  Time next_batch_time_;
 };
 
 }  // namespace tideline
