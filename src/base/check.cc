@@ -1,10 +1,12 @@
 #include "base/check.h"
 
 #include <fmt/core.h>
+#include <unistd.h>
 
 #include <chrono>
 #include <cstdlib>
 #include <thread>
+#include <tuple>
 
 namespace tideline {
 
@@ -14,7 +16,9 @@ void report_failed_check(const char* condition, const char* file, int line) {
     std::this_thread::sleep_for(std::chrono::seconds(2));
     std::abort();
   }).detach();
-  fmt::print(stderr, "{}:{}: invariant violated: {}\n", file, line, condition);
+  // Unlike stdio, this holds no lock that the other thread may need in order to end the process.
+  const std::string message = fmt::format("{}:{}: invariant violated: {}\n", file, line, condition);
+  std::ignore = write(STDERR_FILENO, message.data(), message.size());
   std::abort();
 }
 
