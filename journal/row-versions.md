@@ -16,7 +16,7 @@ order and are logged as running totals, so the balance at a clock may never have
 | Followers | The first read starts the index of partitions, in steps of two blocks, and the loading of item filters. Both end after a minute without reads | A follower that nobody reads pays only for the larger rows |
 | Hot partitions | The reading thread sorts a chain of more than 64 rows into a B-tree, which later reads extend | The worker pays nothing. The leader's ordinary scans use it too |
 | Retention | The view before a checkpoint stays for 2 s, in the memory that write buffers leave unused | Writes take it back, and never wait for it |
-| Pins | Tables, and a sorted copy of one value per buffered item. The copy is made at the first page or the next checkpoint | A pin on every replica would otherwise hold a second set of write buffers, with their requests and indexes |
+| Pins | Tables, and temporary tables of one value per buffered item, which are written at the first page or the next checkpoint | A pin on every replica would otherwise hold a second set of write buffers, with their requests and indexes |
 | Cursors | A stored key | Keys are the same on all replicas, whatever their tables are |
 
 Not built:
@@ -25,7 +25,6 @@ Not built:
   reads go to another thread, which are most of the local ones. They cost about 11 us each, including the wakeups.
 - **A checkpoint for each pin,** after which a pin would need only the few rows above its clock. A sum would flush all buffers of the
   cluster at once, at the priority of checkpoints, and repeated sums would fill the trees with small runs.
-- **Pins in temporary tables.** They would need no memory, and are the next step if pins exceed their budget in practice.
 
 ## Measurements
 
@@ -68,6 +67,12 @@ The first version gave retained buffers 4% of the memory, and let them take more
 bulk load retires buffers fast enough to need it too, and the caches lost rows that never came back: 5% of the leaders' reads missed instead of 0.05%, and the
 store's CPU rose from 4.3-5.2 to 6.0-8.5 us per transaction. A larger fixed share would not have helped, because the default caches just hold 40 million
 accounts. Retained buffers now use only what write buffers leave, and expire after 0.6 s when an eighth of that budget remains.
+
+Pins first kept their copy of the buffered items in memory, within 16% of the budget. One pin fitted, but consecutive sums did not. At 250,000 transfers/s
+on 40 million accounts, a pin took 250-490 MiB of a node's 983 MiB, and its lease outlives its sum by 15 s. The third and fourth of six sums failed with
+`snapshot_expired`. A log line at each point that drops a pin showed 166 copies over the budget, and no pin that lost its buffers or could not be sealed. Releasing
+a pin with its sum would have left the same failure to three concurrent sums. The copies are now temporary tables, and that budget is gone. The same load gave six
+exact sums of 5.6-8.2 s, at a load average of about 37. The cost is disk writes: that run wrote 939 bytes per transaction, and one with copies in memory 602.
 
 ## Checks
 

@@ -22,8 +22,6 @@ struct MemoryBudget {
   size_t open_tables = total / 100 * 5;
   size_t log_queue = total / 100 * 3;
   size_t log_index = total / 100 * 2;
-  // The rows of pins. They take what write_buffers leaves, and then from row_caches.
-  size_t max_pinned_rows = total / 100 * 16;
   // What the node may keep between sorts.
   size_t retained_sort_memory = total / 20;
   // Store threads wait while the results that no worker has taken exceed this.

@@ -251,32 +251,39 @@ TEST_F(VersionedReadTest, ASumExceedsSixtyFourBitsAndSpansPages) {
   EXPECT_GT(page_count_, 1U);
 }
 
-TEST_F(VersionedReadTest, PinsBeyondTheirBudgetFailAndNeverDelayAWrite) {
+TEST_F(VersionedReadTest, PinsLargerThanTheMemoryBudgetStayReadableAndNeverDelayAWrite) {
   node_.config.options.memory_budget_bytes = MemoryBudget::kMinTotalBytes;
   restart_node(0);
   const MemoryBudget budget(MemoryBudget::kMinTotalBytes);
   ASSERT_TRUE(get_reader().create_pin(0, 0));
-  constexpr uint64_t kLastClock = 64;
+  constexpr uint64_t kLastClock = 80;
   for (uint64_t clock = 1; clock <= kLastClock; ++clock) {
     put_value("p", "large", Value::make_bytes(make_random_bytes(500'000, clock)), clock);
     add_amount(1, clock);
     pin_clock(clock, clock);
+    ASSERT_EQ(sum_balances(clock), clock);
     // This also waits until no retained buffer counts against the budget of writes.
     save_checkpoint();
     ASSERT_FALSE(node_.get_store().is_backlogged());
-    ASSERT_LE(node_.get_statistic("store_retained_version_bytes"),
-              budget.write_buffers + budget.max_pinned_rows);
+    ASSERT_LE(node_.get_statistic("store_retained_version_bytes"), budget.write_buffers);
   }
   EXPECT_FALSE(get_reader().seal_pin(0, 1));
-  size_t dropped_count = 0;
-  for (uint64_t clock = 1; clock <= kLastClock; ++clock) {
-    const std::optional<int64_t> sum = sum_balances(clock);
-    EXPECT_EQ(sum.value_or(clock), clock);
-    dropped_count += sum ? 0 : 1;
-  }
-  EXPECT_GT(dropped_count, 0U);
-  EXPECT_LT(dropped_count, kLastClock);
+  for (uint64_t clock = 1; clock <= kLastClock; ++clock) EXPECT_EQ(sum_balances(clock), clock);
   EXPECT_EQ(read_balance(kLastClock), encode_integer(kLastClock));
+}
+
+TEST_F(VersionedReadTest, TheTablesOfAPinAreRemovedByItsReleaseAndByARestart) {
+  const auto count_tables = [&] { return list_files(node_.get_store_directory(), ".sst").size(); };
+  add_amount(7, 1);
+  for (const PinId id : {1, 2}) {
+    pin_clock(id, 1);
+    EXPECT_EQ(sum_balances(id), 7);
+    EXPECT_EQ(count_tables(), id);
+  }
+  get_reader().release_pin(1);
+  wait_until([&] { return count_tables() == 1; });
+  restart_node(0);
+  EXPECT_EQ(count_tables(), 0U);
 }
 
 TEST_F(VersionedReadTest, RetainedBuffersYieldToWritesAndDisplaceNoCachedRow) {

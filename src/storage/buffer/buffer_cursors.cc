@@ -220,15 +220,14 @@ std::unique_ptr<RowCursor> make_sorted_cursor(const std::vector<RowExtent>& exte
   return std::make_unique<SortedCursor>(extents, memory);
 }
 
-bool visit_sorted_items(const std::vector<RowExtent>& extents, SortMemory& memory,
-                        absl::FunctionRef<bool(const ItemWrites&)> visit) {
+void visit_sorted_items(const std::vector<RowExtent>& extents, SortMemory& memory,
+                        absl::FunctionRef<void(const ItemWrites&)> visit) {
   ItemWrites writes;
   for (SortedCursor cursor(extents, memory); cursor.advance_row();) {
     writes.clear();
     for (const SortEntry& entry : cursor.get_writes()) append_write(writes, *entry.row);
-    if (!visit(writes)) return false;
+    visit(writes);
   }
-  return true;
 }
 
 }  // namespace tideline

@@ -26,9 +26,8 @@ struct SortMemory {
 // key.
 std::unique_ptr<RowCursor> make_sorted_cursor(const std::vector<RowExtent>& extents, SortMemory& memory);
 
-// Passes the writes of each item in `extents` to `visit`, in key order. Returns false as soon as `visit`
-// does.
-bool visit_sorted_items(const std::vector<RowExtent>& extents, SortMemory& memory,
-                        absl::FunctionRef<bool(const ItemWrites&)> visit);
+// Passes the writes of each item in `extents` to `visit`, in key order.
+void visit_sorted_items(const std::vector<RowExtent>& extents, SortMemory& memory,
+                        absl::FunctionRef<void(const ItemWrites&)> visit);
 
 }  // namespace tideline

@@ -12,7 +12,8 @@ namespace tideline {
 // so running out of it fails reads and never delays writes. Thread-safe.
 //
 // It uses what the write buffers leave of their budget. When they need that, the stores drop their retained
-// views. Pins cannot be dropped as cheaply, so the row caches make room for them instead.
+// views. A pin keeps its buffers until it has written their items to tables, and meanwhile the row caches
+// shrink instead.
 class RetentionBudget {
  public:
   class Account {
@@ -35,26 +36,21 @@ class RetentionBudget {
     std::atomic<size_t> bytes_ = 0;
   };
 
-  RetentionBudget(const CheckpointScheduler& scheduler, size_t write_buffer_bytes, size_t max_pinned_bytes)
-      : retired_buffers(write_buffer_bytes),
-        pinned_rows(max_pinned_bytes),
-        scheduler_(scheduler),
-        write_buffer_bytes_(write_buffer_bytes) {}
+  RetentionBudget(const CheckpointScheduler& scheduler, size_t write_buffer_bytes)
+      : retired_buffers(write_buffer_bytes), scheduler_(scheduler), write_buffer_bytes_(write_buffer_bytes) {}
 
-  size_t get_bytes() const { return retired_buffers.get_bytes() + pinned_rows.get_bytes(); }
+  size_t get_bytes() const { return retired_buffers.get_bytes(); }
   // These two compare all buffers, retired or not, with the budget of the write buffers.
   bool is_nearly_full() const { return get_buffer_bytes() > write_buffer_bytes_ / 8 * 7; }
   bool is_exceeded() const { return get_buffer_bytes() > write_buffer_bytes_; }
   // Excludes the little that writes add before the stores have dropped their views.
   size_t get_bytes_taken_from_caches() const {
     const size_t available_bytes = write_buffer_bytes_ + write_buffer_bytes_ / 16;
-    return std::max(get_buffer_bytes() + pinned_rows.get_bytes(), available_bytes) - available_bytes;
+    return std::max(get_buffer_bytes(), available_bytes) - available_bytes;
   }
 
   // Write buffers that a checkpoint or a snapshot has replaced.
   Account retired_buffers;
-  // The sorted copies of PinnedRows.
-  Account pinned_rows;
 
  private:
   size_t get_buffer_bytes() const { return scheduler_.get_memory_bytes() + retired_buffers.get_bytes(); }

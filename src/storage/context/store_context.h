@@ -76,7 +76,7 @@ struct StoreContext {
   StoreCounters counters;
   BlockPool block_pool;
   CheckpointScheduler checkpoint_scheduler{budget.write_buffers};
-  RetentionBudget retention{checkpoint_scheduler, budget.write_buffers, budget.max_pinned_rows};
+  RetentionBudget retention{checkpoint_scheduler, budget.write_buffers};
   CompactionPacer compaction_pacer;
   CompletedReadLimiter completed_reads{budget.completed_reads};
 

@@ -14,10 +14,12 @@ constexpr size_t kMaxIdleReviewCount = 8;
 
 }  // namespace
 
-DiskVersionedReader::DiskVersionedReader(StoreContext& context, std::shared_ptr<const StoreView> view,
+DiskVersionedReader::DiskVersionedReader(StoreContext& context, Path directory,
+                                         std::shared_ptr<const StoreView> view,
                                          std::optional<ItemCache>& cache, std::function<void()> wake_worker,
                                          std::function<void()> on_activity_changed)
     : context_(context),
+      directory_(std::move(directory)),
       cache_(cache),
       wake_worker_(std::move(wake_worker)),
       on_activity_changed_(std::move(on_activity_changed)),
@@ -130,7 +132,7 @@ bool DiskVersionedReader::create_pin(PinId id, uint64_t min_clock) {
 bool DiskVersionedReader::seal_pin(PinId id, uint64_t clock) {
   const std::shared_ptr<const StoreView>* view = views_.find_view(clock);
   if (unsealed_pins_.erase(id) == 0 || view == nullptr) return false;
-  sealed_pins_[id] = std::make_shared<PinnedRows>(context_, **view, clock);
+  sealed_pins_[id] = std::make_shared<PinnedRows>(context_, directory_, **view, clock);
   return true;
 }
 
@@ -170,11 +172,9 @@ void DiskVersionedReader::take_finished_reads(std::vector<VersionedResult>& resu
     const auto* page_read = std::get_if<std::shared_ptr<PageRead>>(&read.operation);
     if (page_read == nullptr) {
       result.bytes = std::move(read.result);
-    } else if (std::optional<Page>& page = (*page_read)->page) {
-      result.page = std::move(*page);
-      result.page.entries = std::move(read.result);
     } else {
-      result.is_too_old = true;
+      result.page = std::move((*page_read)->page);
+      result.page.entries = std::move(read.result);
     }
   }
 }

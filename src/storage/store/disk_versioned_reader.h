@@ -12,8 +12,8 @@ namespace tideline {
 
 class DiskVersionedReader final : public VersionedReader {
  public:
-  // `cache` is the store's. `on_activity_changed` follows each change of is_active.
-  DiskVersionedReader(StoreContext& context, std::shared_ptr<const StoreView> view,
+  // `directory` and `cache` are the store's. `on_activity_changed` follows each change of is_active.
+  DiskVersionedReader(StoreContext& context, Path directory, std::shared_ptr<const StoreView> view,
                       std::optional<ItemCache>& cache, std::function<void()> wake_worker,
                       std::function<void()> on_activity_changed);
 
@@ -52,6 +52,7 @@ class DiskVersionedReader final : public VersionedReader {
   void take_finished_reads(std::vector<VersionedResult>& results);
 
   StoreContext& context_;
+  const Path directory_;
   std::optional<ItemCache>& cache_;
   const std::function<void()> wake_worker_;
   const std::function<void()> on_activity_changed_;

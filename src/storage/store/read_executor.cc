@@ -74,9 +74,9 @@ bool ReadExecutor::run_read(QueuedRead& read, size_t max_scan_work) {
   if (const auto* page_read = std::get_if<std::shared_ptr<PageRead>>(&read.operation)) {
     // The worker must not be the last owner of the rows.
     const std::shared_ptr<PinnedRows> rows = std::move((*page_read)->rows);
-    std::optional<Page>& page = (*page_read)->page;
+    Page& page = (*page_read)->page;
     if (!*read.is_cancelled) page = rows->read_page((*page_read)->request);
-    if (page) read.result = std::move(page->entries);
+    read.result = std::move(page.entries);
     return true;
   }
   if (*read.is_cancelled) return true;
