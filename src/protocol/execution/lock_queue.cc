@@ -6,7 +6,12 @@ namespace tideline {
 
 void QueueEntry::add_request(Key& key, LockMode mode, const ItemRange& range) {
   Request& added = requests_.emplace_front(Request{KeyRef(key), mode});
-  added.request.start_timestamp = piece_.lock_plan.priority.start_timestamp;
+  // A read that has no locks and takes none delays nobody once it runs. It precedes even the older pieces
+  // that are still on their way, each of which would prolong its wait.
+  const LockPlan& plan = piece_.lock_plan;
+  const bool is_lock_free_read =
+      !plan.takes_locks && !plan.holds_locks_elsewhere && !piece_.content.has_writes();
+  added.request.start_timestamp = is_lock_free_read ? 0 : plan.priority.start_timestamp;
   added.request.entry = this;
   added.request.range = range;
   key.find_or_create_locks().add_request(added.request, mode);
