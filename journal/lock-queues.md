@@ -21,6 +21,27 @@ Each row adds to the one above it. The figures are single runs on a machine that
 A read that spans many shards loses to any older writer on any of them, so it starts with the priority of a transaction that is three
 round trips older. A payment to an account that such reads cover is decided at that account, where it takes no lock.
 
+## Two regressions, found by comparing with `496d624`
+
+p99 excess in ms, one run each at 100,000/s with 2 million accounts and the same seed. The last column is the p50 of `fees`' merchant reads.
+
+| Variant | `zipf` reads | `zipf` transfers | `fees` | Merchant reads |
+|---|---|---|---|---|
+| `496d624` | 227 | 188 | 135 | 16 |
+| Queues by age; an origin with only deltas decides from 100 reads a second | 303 | 225 | 176 | 145 |
+| Single-shard reads first in the queue | 229 | 193 | 139 | 130 |
+| and every hot origin decides | 225 | 188 | 135 | 14 |
+
+- A waiting read held back only younger pieces. Those that had started earlier and were still crossing the network passed it, and
+  prolonged its wait by their one-way delay.
+- Letting a merchant lock its balance for refunds was expected to cut the p99.9 of `payments`, because its refunds then need one round
+  trip: their p50 excess fell from 78 to 7. But the merchant's reads then always wait, and later refunds queue behind them. The p99.9 rose
+  from 80 to 88 in three alternations at 250,000/s. So the limit is now five reads a second, where the two costs are about equal for
+  a payer with few debits.
+
+The p99.9 of `payments` therefore stays near 80. To go below, a blocked read must overlap its wait with its proof of leadership, and the
+merchants' reads must be snapshot reads, with which `local-reads` has a p99.9 of 12 for writes.
+
 ## Considered, and not built
 
 - **A bounded wait in place of dying.** It replaces deadlock prevention by timeouts, and a cycle then stalls every key in it for the whole bound.

@@ -146,6 +146,19 @@ With four workers and 64 shards, sharing threads by itself took the workers from
 3.0-3.5 to 2.8-3.0 cores, and an idle cluster from 0.48-0.99 to 0.34-0.57. At 20,000/s on the disk, with all eight cores nearly busy, it saved 10 to 15%, but the
 excess was 7.9-9.9 ms against 6.7-14.2, so no gain in delay is shown there.
 
+### Batches on followers
+
+A follower applies its epochs every 20 ms instead of at once, with a phase for each shard. With that, the packed epochs and the new tables,
+three alternations with `496d624` on one machine of 32 cores gave these medians for `payments` at 250,000/s, 40 million accounts and 30 s:
+
+| | `496d624` | After |
+|---|---|---|
+| Server CPU, µs | 36.0 (35.2-36.3) | 34.1 (31.8-34.1) |
+| Provisional p50; excess p50, p99, ms | 2.1; 6.7, 9.6 | 1.6; 5.8, 8.8 |
+| Bytes written; sent over the WAN | 656; 334 | 354 (515 with the final flush); 219 |
+
+The batches were not measured by themselves.
+
 ### What failed
 
 - **Ticks of 0.5 ms cost 5% more CPU than before.** The old timers drifted, so their threads ran only 1,500 to 1,700 times a second. Hence 0.6 ms.

@@ -86,13 +86,14 @@ void Origin::choose_decider(OriginPiece& piece, bool may_decide) const {
                       shard != shard_, directory.get_round_trip_to_leader(shard));
   };
   // An origin that decides replicates only after the votes have returned, which costs a second round trip.
-  // Delta locks delay just the occasional reader, so they justify that only where reads form a chain, or hold
-  // locks elsewhere while they wait.
+  // A delta lock delays each read that arrives during its round trip, by more than half of one. That costs
+  // more from about five reads a second, or if they hold locks elsewhere while they wait.
+  constexpr uint32_t kBreakEvenAccessRate = 5;
   uint32_t exact_access_rate = 0;
   for (const PieceOperation& operation : piece.content.operations) {
     const HotPartition hot = directory.get_hot_partition(operation.partition_name.stored_hash);
     if (operation.is_exact() || hot.has_cross_shard_reads ||
-        hot.exact_accesses_per_second >= kChainAccessRate)
+        hot.exact_accesses_per_second >= kBreakEvenAccessRate)
       exact_access_rate = std::max(exact_access_rate, hot.exact_accesses_per_second);
   }
   piece.decider = shard_;
