@@ -62,6 +62,16 @@ If one partition exports a result to others, its shard runs first, as the origin
 write that its condition skips takes no lock. It costs a remote exporter one more round trip (60 to 70 ms for a remote hold), and it
 locks a hot exporter for one round trip.
 
+## Intents
+
+`interactive` at 20,000/s asks its hottest account for far more read-modify-writes than one per round trip. In one run of 12 s each, 2,229 of
+240,000 transactions timed out with intents, evenly over the sites, and 1,201 on `496d624`. Serving the oldest first runs a saturated key at the
+speed of its remote clients, and younger transactions still commit between an old one's attempts. So intents help a remote client
+on a busy key, and cost throughput on a saturated one.
+
 ## Left alone
+
+Reads that overlap form a convoy. With 20 reads a second of random pairs among four accounts with 5,000 credits a second each, everything
+finished and nothing was withdrawn, but the credits' p50 excess was 1.3 s.
 
 A check of range locks costs the piece's writes times the partition's range holders.

@@ -39,6 +39,17 @@ TEST_F(SchedulerTest, BlockedReaderKeepsYoungerHoldersOffAllItsKeys) {
   EXPECT_EQ(younger.summary, "passed");
 }
 
+TEST_F(SchedulerTest, ReaderWithoutLocksPrecedesAnOlderPieceThatArrivesLater) {
+  PieceState& holder = prepare_piece({make_add("a", 1)}, 10);
+  const PieceState& reader = run_piece({make_get("a")}, {.start_timestamp = 30});
+  worker.advance_time(milliseconds(1));
+  const PieceState& older = prepare_piece({make_add("a", 1)}, 20);
+  EXPECT_EQ(older.summary, "waiting");
+  commit_piece(holder);
+  EXPECT_EQ(reader.summary, "passed 0:1");
+  EXPECT_EQ(older.summary, "passed");
+}
+
 TEST_F(SchedulerTest, ReaderOfManyKeysRunsWithinOneLockDurationUnderAStreamOfHolders) {
   const std::array<std::string_view, 4> items{"a", "b", "c", "d"};
   // Each piece, and when it took its locks.
