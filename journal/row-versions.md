@@ -71,8 +71,9 @@ accounts. Retained buffers now use only what write buffers leave, and expire aft
 Pins first kept their copy of the buffered items in memory, within 16% of the budget. One pin fitted, but consecutive sums did not. At 250,000 transfers/s
 on 40 million accounts, a pin took 250-490 MiB of a node's 983 MiB, and its lease outlives its sum by 15 s. The third and fourth of six sums failed with
 `snapshot_expired`. A log line at each point that drops a pin showed 166 copies over the budget, and no pin that lost its buffers or could not be sealed. Releasing
-a pin with its sum would have left the same failure to three concurrent sums. The copies are now temporary tables, and that budget is gone. The same load gave six
-exact sums of 5.6-8.2 s, at a load average of about 37. The cost is disk writes: that run wrote 939 bytes per transaction, and one with copies in memory 602.
+a pin with its sum would have left the same failure to three concurrent sums. The copies are now temporary tables, and that budget is gone. At load averages of 33-42 on 32 cores,
+two runs of `sum/healthy` then had five exact sums of 9.3-20.0 s. Consecutive sums raised the disk writes from 607 and 575 to 758 and 704 bytes per transaction, and
+the p99 of the excess from 11 and 91 to 56 and 176 ms. The second run also refused 0.5% of its transfers, and its baseline none.
 
 ## Checks
 
