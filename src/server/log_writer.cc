@@ -66,18 +66,22 @@ bool LogWriter::wait_until_written(Duration timeout) const {
 void LogWriter::run_loop() {
   pthread_setname_np(pthread_self(), "log-writer");
   uint64_t reported_drop_count = 0;
+  // Lines that were queued during a blocked write precede the dropped ones, and so their report.
+  const auto is_queue_empty = [&] {
+    const std::lock_guard queue_lock(mutex_);
+    return lines_.empty();
+  };
   std::unique_lock lock(mutex_);
   while (true) {
     has_work_.wait(lock, [&] { return should_stop_ || !lines_.empty(); });
     if (lines_.empty()) return;
     const std::string line = std::move(lines_.front());
     lines_.pop_front();
-    const bool is_last_line = lines_.empty();
     lock.unlock();
     if (!write_text(descriptor_, line)) {
       ++dropped_line_count_;
     } else if (const uint64_t drop_count = dropped_line_count_;
-               is_last_line && drop_count > reported_drop_count &&
+               drop_count > reported_drop_count && is_queue_empty() &&
                write_text(descriptor_, format_drop_report_(drop_count - reported_drop_count))) {
       reported_drop_count = drop_count;
     }
