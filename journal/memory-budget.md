@@ -175,3 +175,7 @@ the peaks: the mixed load had reached 294 MiB at a load average of 29, so its fi
 
 The cost is the throughput of pieces that exceed the pool, since they run one at a time and no longer share values. The checks committed 560 and 720 times before, and
 34 to 103 times after. A check of existence that keeps only the value's kind would need no permit, and was not tried.
+
+On a quiet machine the mixed load did exceed 256 MiB: the highest node had 265 MiB in one run, and 239 and 247 in two more. Lower limits for small
+requests (237 to 257, six runs) or for unread answers (229 to 246, four runs) changed little. Below 512 MiB, mimalloc now decommits after 1 ms instead of 25,
+which gave 225 to 242 in six runs. Its cost in page faults was not measured. The margin is 5%, because every pool admits one transaction of 8 MiB.

@@ -41,7 +41,7 @@ void free_memory(void* block) {
 // After mimalloc has returned free memory, the next burst pays the page faults again. Keeping it for long
 // takes about 100 MB, which a small budget lacks.
 int get_decommit_delay_ms(uint64_t memory_budget_bytes) {
-  if (memory_budget_bytes < uint64_t{512} << 20) return 25;
+  if (memory_budget_bytes < uint64_t{512} << 20) return 1;
   return memory_budget_bytes <= uint64_t{1} << 30 ? 500 : 30'000;
 }
 
