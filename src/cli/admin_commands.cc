@@ -8,6 +8,7 @@
 #include "admin/status_format.h"
 #include "cli/commands.h"
 #include "cli/connection_flags.h"
+#include "cli/standard_streams.h"
 #include "cli/unit_flags.h"
 
 namespace tideline {
@@ -54,7 +55,7 @@ void run_status(const StatusFlags& flags) {
     fmt::print(
         "{}{}", clears_screen ? kClearScreen : "",
         flags.prints_json ? format_status_json(status) : format_status_table(status, flags.lists_all_shards));
-    std::fflush(stdout);
+    flush_standard_output();
     if (!flags.is_watching) {
       if (!status.list_problems().empty()) throw CLI::RuntimeError(1);
       return;

@@ -54,7 +54,7 @@ void add_down_command(CLI::App& cluster) {
   add_directory_option(command, *directory);
   const CLI::Option* force = command.add_flag("--force")->description("Send SIGKILL instead of SIGTERM");
   command.callback([=] {
-    LocalCluster::stop_directory(*directory, force->count() > 0 ? StopMode::kKill : StopMode::kPlanned);
+    LocalCluster::stop_directory(*directory, force->as<bool>() ? StopMode::kKill : StopMode::kPlanned);
   });
 }
 

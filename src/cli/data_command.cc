@@ -8,6 +8,7 @@
 
 #include "admin/cluster_certificates.h"
 #include "cli/shell_quoting.h"
+#include "cli/standard_streams.h"
 #include "cli/unit_flags.h"
 
 namespace tideline {
@@ -46,8 +47,7 @@ std::string parse_token(const std::string& text) {
 }  // namespace
 
 void exit_with_message(ExitStatus status, const std::string& message) {
-  // fmt::print would throw if the write failed, and so replace `status`.
-  static_cast<void>(std::fputs(fmt::format("tideline: {}\n", message).c_str(), stderr));
+  print_error(message);
   throw CLI::RuntimeError(static_cast<int>(status));
 }
 
@@ -87,10 +87,12 @@ Result execute_write(const DataArguments& arguments, const client::Transaction& 
   const bool is_generated = arguments.request_id.empty();
   const std::string request_id =
       is_generated ? client::format_uuid(client::generate_request_id()) : arguments.request_id;
-  const std::string hint =
-      fmt::format("repeat the command with --id {} to apply it at most once", quote_argument(request_id));
+  const bool resembles_option = request_id.starts_with("--") && request_id != "--";
+  const std::string hint = fmt::format("repeat the command with --id{}{} to apply it at most once",
+                                       resembles_option ? '=' : ' ', quote_argument(request_id));
   install_interrupt_handler(hint);
   options.request_id = request_id;
+  options.id_partition = arguments.id_partition;
   Result result = make_client(arguments).execute(transaction, options);
   if (result.outcome == Outcome::kUnknown) {
     if (is_generated && result.counts.abort_count == result.counts.send_count) {
@@ -117,10 +119,7 @@ void print_commit(const DataArguments& arguments, const Result& result) {
 CommandBuilder& CommandBuilder::add_command(const std::string& name, const std::string& description,
                                             void (*run)(const DataArguments&)) {
   command_ = app_.add_subcommand(name, description);
-  command_->callback([arguments = arguments_, run] {
-    run(*arguments);
-    if (std::fflush(stdout) != 0) throw std::system_error(errno, std::generic_category(), "standard output");
-  });
+  command_->callback([arguments = arguments_, run] { run(*arguments); });
   command_->footer(
       "Exit status: 0 success, 1 error, 2 rejected, 3 aborted, 4 unknown outcome, 5 absent key (get).\n"
       "Put -- before arguments that start with a dash.");
@@ -151,6 +150,10 @@ CommandBuilder& CommandBuilder::add_write_options() {
       ->add_option("--id", arguments_->request_id, "Request id, applied at most once (default: a new UUID)")
       ->type_name("ID")
       ->check([](const std::string& id) { return id.empty() ? "the request id is empty" : ""; });
+  command_
+      ->add_option("--id-partition", arguments_->id_partition,
+                   "Partition to which the id is unique, such as the payer's")
+      ->type_name("NAME");
   command_->add_flag("--print-token", arguments_->prints_token,
                      "Print a value for --token instead of the outcome");
   return *this;

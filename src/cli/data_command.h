@@ -18,6 +18,7 @@ struct DataArguments {
   ConnectionFlags connection;
   double timeout_seconds = 10;
   std::string request_id;
+  std::string id_partition;
   std::string partition;
   std::string item;
   std::string value;
@@ -43,8 +44,8 @@ client::Client make_client(const DataArguments& arguments);
 // Returns what the flags of CommandBuilder::add_read_options select. It points into `arguments`.
 client::RequestOptions get_read_options(const DataArguments& arguments);
 
-// Executes `transaction` with the id of `arguments` or a generated one, which replaces that of `options`.
-// Returns only if it committed or was rejected.
+// Executes `transaction` with the id of `arguments` or a generated one, and with their id partition, which
+// replace those of `options`. Returns only if it committed or was rejected.
 client::Result execute_write(const DataArguments& arguments, const client::Transaction& transaction,
                              client::RequestOptions options = {});
 // Returns the line that reports a commit or a snapshot: its outcome or, with --print-token, its token.
@@ -65,7 +66,7 @@ class CommandBuilder {
                               void (*run)(const DataArguments&));
   CommandBuilder& add_positional(const std::string& name, std::string& value, const std::string& description);
   CommandBuilder& add_key();
-  // --id and --print-token.
+  // --id, --id-partition and --print-token.
   CommandBuilder& add_write_options();
   // --local, --token and --max-staleness.
   CommandBuilder& add_read_options();

@@ -1,7 +1,9 @@
 // The command execute, which runs a transaction that is written in protobuf's text format.
+#include <absl/strings/ascii.h>
 #include <absl/strings/escaping.h>
 #include <fmt/core.h>
 #include <google/protobuf/io/tokenizer.h>
+#include <google/protobuf/io/zero_copy_stream_impl_lite.h>
 #include <google/protobuf/text_format.h>
 #include <unistd.h>
 
@@ -45,6 +47,23 @@ std::string read_input(const std::string& path) {
   return text;
 }
 
+// The text format reads an amount that is padded with zeros, such as 00001500, as octal.
+void refuse_octal_integers(const std::string& text) {
+  using google::protobuf::io::Tokenizer;
+  FirstErrorCollector errors;
+  google::protobuf::io::ArrayInputStream input(text.data(), static_cast<int>(text.size()));
+  Tokenizer tokenizer(&input, &errors);
+  tokenizer.set_comment_style(Tokenizer::SH_COMMENT_STYLE);
+  while (tokenizer.Next()) {
+    const Tokenizer::Token& token = tokenizer.current();
+    if (token.type != Tokenizer::TYPE_INTEGER || token.text[0] != '0' || !absl::ascii_isdigit(token.text[1]))
+      continue;
+    errors.AddError(token.line, token.column,
+                    "an integer with a leading zero would be octal; remove the zero");
+    throw std::runtime_error("FILE: " + errors.get_error());
+  }
+}
+
 v1::Transaction parse_message(const std::string& text) {
   FirstErrorCollector errors;
   google::protobuf::TextFormat::Parser parser;
@@ -52,6 +71,7 @@ v1::Transaction parse_message(const std::string& text) {
   parser.SetRecursionLimit(kMaxMessageDepth);
   v1::Transaction message;
   if (!parser.ParseFromString(text, &message)) throw std::runtime_error("FILE: " + errors.get_error());
+  refuse_octal_integers(text);
   if (message.operations().empty()) throw std::runtime_error("FILE has no operations");
   const v1::ReadOptions& options = message.read_options();
   if (message.age() != 0 || message.tag() != 0 || message.final_only() || message.discard_rejection() ||
@@ -67,7 +87,6 @@ v1::Transaction parse_message(const std::string& text) {
 // It points into both arguments.
 client::RequestOptions get_request_options(const DataArguments& arguments, const v1::Transaction& message) {
   client::RequestOptions options = get_read_options(arguments);
-  options.id_partition = message.id_partition();
   if (!message.has_read_options()) return options;
   if (arguments.is_local) throw std::runtime_error("--local excludes read_options in FILE");
   const v1::ReadOptions& read_options = message.read_options();
@@ -97,14 +116,19 @@ std::string format_reads(const client::Result& result) {
   return text;
 }
 
+// Sets `argument` to `field`, unless that is empty. Throws `conflict_message` if both are set and differ.
+void merge_field(std::string& argument, const std::string& field, const char* conflict_message) {
+  if (field.empty()) return;
+  if (!argument.empty() && argument != field) throw std::runtime_error(conflict_message);
+  argument = field;
+}
+
 void run_execute(const DataArguments& command_arguments) {
   const v1::Transaction message = parse_message(read_input(command_arguments.value));
   DataArguments arguments = command_arguments;
-  if (!message.request_id().empty()) {
-    if (!arguments.request_id.empty() && arguments.request_id != message.request_id())
-      throw std::runtime_error("--id differs from request_id in FILE");
-    arguments.request_id = message.request_id();
-  }
+  merge_field(arguments.request_id, message.request_id(), "--id differs from request_id in FILE");
+  merge_field(arguments.id_partition, message.id_partition(),
+              "--id-partition differs from id_partition in FILE");
   client::Transaction transaction;
   for (const v1::Operation& operation : message.operations())
     client::OperationEncoder::append_message(transaction, operation);

@@ -1,37 +1,14 @@
-#include <fmt/format.h>
 #include <openssl/crypto.h>
 
 #include <cstdlib>
 #include <exception>
 
+#include "cli/command_line.h"
 #include "cli/commands.h"
-#include "config/unknown_name.h"
+#include "cli/standard_streams.h"
 
 namespace tideline {
 namespace {
-
-// Throws if the parsed command lacks its subcommand. CLI11 would name neither the mistake nor the choices.
-void check_subcommand(const CLI::App& app) {
-  const CLI::App* command = &app;
-  while (!command->get_subcommands().empty()) command = command->get_subcommands()[0];
-  if (command->get_require_subcommand_min() == 0) return;
-  std::vector<std::string> names;
-  for (const CLI::App* subcommand : command->get_subcommands({})) {
-    const bool is_hidden = subcommand->get_group().empty();
-    if (!is_hidden) names.push_back(subcommand->get_name());
-  }
-  const std::vector<std::string> arguments = app.remaining(/*recurse=*/true);
-  if (!arguments.empty() && !arguments[0].starts_with('-')) {
-    throw std::runtime_error(describe_unknown_name("command", arguments[0], names));
-  }
-  throw std::runtime_error(
-      fmt::format("expected a command ({}); --help describes them", fmt::join(names, ", ")));
-}
-
-// A usage error has exit status 1, like every other error. CLI11's own statuses are 100 and above.
-std::runtime_error make_usage_error(const CLI::ParseError& error) {
-  return std::runtime_error(fmt::format("{}; --help describes the arguments", error.what()));
-}
 
 int run_program(int argc, char** argv) {
   CLI::App app("Tideline, a geo-replicated transactional key-value store", "tideline");
@@ -48,19 +25,9 @@ int run_program(int argc, char** argv) {
   add_emulator_command(app);
   add_certificates_command(app);
 
-  try {
-    app.parse(argc, argv);
-  } catch (const CLI::RequiredError& error) {
-    check_subcommand(app);
-    throw make_usage_error(error);
-  } catch (const CLI::Success& request) {
-    return app.exit(request);
-  } catch (const CLI::RuntimeError& exit_status) {
-    return exit_status.get_exit_code();
-  } catch (const CLI::ParseError& error) {
-    throw make_usage_error(error);
-  }
-  return 0;
+  const int exit_status = run_command_line(app, {argv + 1, argv + argc});
+  if (exit_status == 0) flush_standard_output();
+  return exit_status;
 }
 
 }  // namespace
@@ -73,9 +40,10 @@ int main(int argc, char** argv) {
   // the locks that they use, and a command that has succeeded would end with SIGSEGV.
   OPENSSL_init_crypto(OPENSSL_INIT_NO_ATEXIT, /*settings=*/nullptr);
   try {
+    tideline::reserve_standard_descriptors();
     return tideline::run_program(argc, argv);
   } catch (const std::exception& error) {
-    fmt::print(stderr, "tideline: {}\n", error.what());
+    tideline::print_error(error.what());
     return 1;
   }
 }

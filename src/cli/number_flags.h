@@ -9,6 +9,8 @@
 #include <cstdint>
 #include <string>
 
+#include "model/ids.h"
+
 // CLI11 would read "010" as octal, and "-1" as the largest 64-bit unsigned integer. Its conversions are
 // replaced by specialization, which must precede the rest of the library.
 #define TIDELINE_PARSE_AS_DECIMAL(Integer)                                            \
@@ -24,6 +26,15 @@ TIDELINE_PARSE_AS_DECIMAL(uint32_t)
 TIDELINE_PARSE_AS_DECIMAL(int64_t)
 TIDELINE_PARSE_AS_DECIMAL(uint64_t)
 #undef TIDELINE_PARSE_AS_DECIMAL
+
+// The constructor of an id would narrow any integer.
+template <>
+inline bool CLI::detail::lexical_cast(const std::string& input, tideline::ShardId& output) {
+  uint16_t number = 0;
+  if (!lexical_cast(input, number)) return false;
+  output = number;
+  return true;
+}
 
 #include <CLI/CLI.hpp>
 

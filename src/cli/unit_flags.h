@@ -9,6 +9,9 @@
 
 namespace tideline {
 
+// A longer duration could overflow a time point in nanoseconds.
+constexpr Duration kMaxFlagDuration = std::chrono::years(100);
+
 // Accepts values such as "70ms" and "1.5s".
 inline CLI::Option* add_duration_option(CLI::App& command, const std::string& name,
                                         const std::function<void(Duration)>& set_value,
@@ -17,6 +20,8 @@ inline CLI::Option* add_duration_option(CLI::App& command, const std::string& na
     const std::optional<Duration> value = parse_duration(text);
     if (!value)
       throw CLI::ValidationError(name, "expected a duration with a unit, such as 70ms or 2s; found " + text);
+    if (*value > kMaxFlagDuration)
+      throw CLI::ValidationError(name, "expected at most 100 years; found " + text);
     set_value(*value);
   };
   return command.add_option_function<std::string>(name, parse_value, description)->type_name("DURATION");
