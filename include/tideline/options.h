@@ -43,6 +43,9 @@ struct ClientOptions {
   std::function<void(AbortReason)> on_abort;
   // Likewise for each send that a node answered as aborted or unknown.
   std::function<void(Cause)> on_failed_send;
+  // The cluster_id of the cluster file. Nothing is sent to a node with another one. Empty means that of the
+  // first node that answers.
+  std::string cluster_id;
 };
 
 // A snapshot read sees the confirmed transactions up to one point of the serial order. It may have only gets,

@@ -102,6 +102,10 @@ class Dispatcher:
         return has_confirmation
 
     def handle_stream_end(self, endpoint: Endpoint, is_denied: bool) -> None:
+        if is_denied and endpoint is self._endpoints.current:
+            for request in list(self._queued_requests):
+                if request.counts.abort_count == request.counts.send_count:
+                    self._end_invalid(request, endpoint.error)
         for request in list(endpoint.sends.values()):
             if is_denied and request.counts.abort_count + 1 == request.counts.send_count:
                 self._end_invalid(request, endpoint.error)

@@ -19,7 +19,7 @@ from typing import Protocol
 
 from ._options import ClientOptions
 from ._request import Request
-from ._stream import ChannelFactory, Stream
+from ._stream import ChannelFactory, ClusterIdError, Stream
 from .v1 import tideline_pb2 as proto
 
 _RECONNECT_INTERVAL = 0.1
@@ -92,6 +92,8 @@ class EndpointSet:
         self._failover_timeout = options.failover_timeout
         self._probe_interval = options.failover_timeout / 3
         self._channel_factory = ChannelFactory(options.tls)
+        # That of the options, or of the first node that has answered.
+        self._cluster_id = options.cluster_id
         self._listener = listener
         self._probe_all_until = -math.inf
         self._update_timer: asyncio.TimerHandle | None = None
@@ -173,6 +175,7 @@ class EndpointSet:
             return
         endpoint.stream = Stream(
             self._channel_factory.open_channel(endpoint.address),
+            self._check_cluster_id,
             self._listener.send_queued_requests,
             partial(self._handle_answers, endpoint),
             partial(self._handle_stream_end, endpoint),
@@ -181,6 +184,11 @@ class EndpointSet:
         endpoint.stream.task.add_done_callback(self._stream_tasks.discard)
         endpoint.next_probe_time = now
         endpoint.expect_answer()
+
+    def _check_cluster_id(self, cluster_id: str) -> None:
+        self._cluster_id = self._cluster_id or cluster_id
+        if cluster_id != self._cluster_id:
+            raise ClusterIdError(f"the node belongs to cluster {cluster_id}, not {self._cluster_id}")
 
     def _probe_if_due(self, endpoint: Endpoint, now: float) -> None:
         if now < endpoint.next_probe_time or not endpoint.is_writable():

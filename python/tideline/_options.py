@@ -29,6 +29,9 @@ class ClientOptions:
     # restore one. Beyond this budget a refused request ends at once, with retry_after set, unless the client
     # has at most 256 unfinished requests. A bulk loader, which prefers to wait, sets sys.maxsize.
     resend_budget: int = 5000
+    # The cluster_id of the cluster file. Nothing is sent to a node with another one. None means that of the
+    # first node that answers.
+    cluster_id: str | None = None
 
     def __post_init__(self) -> None:
         for name in ("timeout", "failover_timeout", "max_pending_requests", "max_pending_bytes"):
@@ -36,3 +39,5 @@ class ClientOptions:
                 raise ValueError(f"{name} is {getattr(self, name)}; it must be positive")
         if self.resend_budget < 0:
             raise ValueError(f"resend_budget is {self.resend_budget}; it must not be negative")
+        if self.cluster_id is not None and not (isinstance(self.cluster_id, str) and self.cluster_id):
+            raise ValueError(f"cluster_id is {self.cluster_id!r}; it must be None or a str that is not empty")

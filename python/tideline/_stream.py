@@ -1,6 +1,10 @@
-"""One ExecuteStream call on a connection of its own."""
+"""One ExecuteStream call on a connection of its own.
+
+It opens only after a Describe call on that connection has returned the expected cluster id.
+"""
 
 import asyncio
+import contextlib
 from collections.abc import Callable
 from pathlib import Path
 from typing import Any
@@ -9,6 +13,8 @@ import grpc
 
 from ._options import TlsOptions
 from .v1 import tideline_pb2 as proto
+
+_WRITE_ERRORS = (grpc.aio.BaseError, grpc.RpcError, asyncio.InvalidStateError)
 
 
 class ChannelFactory:
@@ -50,18 +56,25 @@ def _find_grpc_tasks() -> set[asyncio.Task[Any]]:
     }
 
 
-def _start_call(channel: grpc.aio.Channel, grpc_tasks: set[asyncio.Task[Any]]) -> grpc.aio.StreamStreamCall:
+def _start_call(
+    channel: grpc.aio.Channel,
+    method: str,
+    parse_response: Callable[[bytes], object],
+    grpc_tasks: set[asyncio.Task[Any]],
+) -> grpc.aio.StreamStreamCall:
     """After the next iteration of the event loop, `grpc_tasks` has the task that awaits the call's status."""
     # grpcio does not expose that task. It creates it in the call's first step, which runs between the two
     # callbacks below.
     loop = asyncio.get_running_loop()
     earlier_tasks: set[asyncio.Task[Any]] = set()
     loop.call_soon(lambda: earlier_tasks.update(_find_grpc_tasks()))
-    call = channel.stream_stream(
-        "/tideline.v1.Tideline/ExecuteStream", response_deserializer=proto.AnswerBatch.FromString
-    )()
+    call = channel.stream_stream(f"/tideline.v1.Tideline/{method}", response_deserializer=parse_response)()
     loop.call_soon(lambda: grpc_tasks.update(_find_grpc_tasks() - earlier_tasks))
     return call
+
+
+class ClusterIdError(Exception):
+    """The node does not belong to the client's cluster."""
 
 
 class Stream:
@@ -70,11 +83,15 @@ class Stream:
     def __init__(
         self,
         channel: grpc.aio.Channel,
+        check_cluster_id: Callable[[str], None],
         on_writable: Callable[[], None],
         on_answers: Callable[[proto.AnswerBatch], None],
         on_end: Callable[[str, bool], None],
     ) -> None:
-        """`on_end` takes the cause, and whether the node denied the call before it read any send."""
+        """`check_cluster_id` takes that of the node, and raises ClusterIdError to end the stream.
+
+        `on_end` takes the cause, and whether the node denied the call before it read any send.
+        """
         self.is_open = False
         self._is_cancelled = False
         self._on_writable = on_writable
@@ -82,8 +99,8 @@ class Stream:
         self._on_end = on_end
         self._write_task: asyncio.Task[None] | None = None
         self._grpc_tasks: set[asyncio.Task[Any]] = set()
-        self._call = _start_call(channel, self._grpc_tasks)
-        self._connection_task = asyncio.create_task(self._call.wait_for_connection())
+        self._call = _start_call(channel, "ExecuteStream", proto.AnswerBatch.FromString, self._grpc_tasks)
+        self._connection_task = asyncio.create_task(self._verify_node(channel, check_cluster_id))
         self.task = asyncio.create_task(self._run_call(channel))
 
     def is_writable(self) -> bool:
@@ -100,6 +117,23 @@ class Stream:
         # wait_for_connection never returns if the call is cancelled before it has connected.
         self._connection_task.cancel()
 
+    async def _verify_node(self, channel: grpc.aio.Channel, check_cluster_id: Callable[[str], None]) -> None:
+        # Describe starts after the stream has its connection. It uses another only if the stream has ended.
+        await self._call.wait_for_connection()
+        # The task of a unary call could not be awaited after a cancellation. On the wire the two are equal.
+        call = _start_call(channel, "Describe", proto.ClusterDescription.FromString, self._grpc_tasks)
+        try:
+            # The read fails too, and reports the status.
+            with contextlib.suppress(*_WRITE_ERRORS):
+                await call.write(b"")
+                await call.done_writing()
+            description = await call.read()
+        finally:
+            call.cancel()
+        if not isinstance(description, proto.ClusterDescription) or not description.cluster_id:
+            raise ClusterIdError("the node sent a malformed ClusterDescription")
+        check_cluster_id(description.cluster_id)
+
     async def _run_call(self, channel: grpc.aio.Channel) -> None:
         cause, is_denied = "the stream ended", False
         try:
@@ -107,6 +141,8 @@ class Stream:
         except grpc.aio.AioRpcError as error:
             cause = error.details() or error.code().name
             is_denied = error.code() in (grpc.StatusCode.PERMISSION_DENIED, grpc.StatusCode.UNAUTHENTICATED)
+        except ClusterIdError as error:
+            cause = str(error)
         finally:
             self.is_open = False
             if not self._is_cancelled:
@@ -128,7 +164,7 @@ class Stream:
     async def _write_batch(self, batch: bytes) -> None:
         try:
             await self._call.write(batch)
-        except (grpc.aio.BaseError, grpc.RpcError, asyncio.InvalidStateError):
+        except _WRITE_ERRORS:
             # The pending read fails too, and reports the status.
             self.is_open = False
         self._write_task = None

@@ -185,6 +185,15 @@ ClusterStatus AdminClient::collect_status(Duration timeout) const {
   }
   std::vector<NodeReport> reports;
   for (std::future<NodeReport>& future : futures) reports.push_back(future.get());
+  for (NodeReport& node : reports) {
+    if (!node.status) continue;
+    if (cluster_id_.empty()) cluster_id_ = node.status->cluster_id();
+    if (node.status->cluster_id() == cluster_id_) continue;
+    node = {
+        .name = node.address,
+        .address = node.address,
+        .error = fmt::format("node {} of cluster {} answers there", node.name, node.status->cluster_id())};
+  }
   return merge_node_reports(std::move(reports), topology_ ? &*topology_ : nullptr);
 }
 
@@ -232,7 +241,11 @@ void AdminClient::move_leader(ShardId shard, const std::string& node_name, Durat
 void AdminClient::flush_write_buffers(Duration timeout) const {
   poll_until_done(timeout, "empty write buffers", [&] {
     std::vector<std::string> causes;
-    for (const NodeReport& node : nodes_) {
+    for (const NodeReport& node : collect_status().nodes) {
+      if (!node.status) {
+        causes.push_back(fmt::format("node {}: {}", node.name, node.error));
+        continue;
+      }
       grpc::ClientContext context;
       context.set_deadline(std::chrono::system_clock::now() + kRequestTimeout);
       v1::RequestFlushResponse response;

@@ -68,7 +68,9 @@ class AdminClient {
                                                             Response*)) const;
 
   std::vector<NodeReport> nodes_;
-  std::string cluster_id_;
+  // That of the cluster file, or else of the first endpoint that has answered. So a client of endpoints must
+  // not be shared between threads.
+  mutable std::string cluster_id_;
   std::optional<Topology> topology_;
   std::shared_ptr<grpc::ChannelCredentials> credentials_;
 };

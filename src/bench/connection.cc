@@ -9,7 +9,8 @@ namespace tideline::bench {
 client::ClientOptions make_client_options(const ClusterConfig& config, SiteId site, uint32_t client_index) {
   client::ClientOptions options{.endpoints = config.get_client_endpoints(site),
                                 .tls = find_client_tls_options(config.tls_directory),
-                                .resend_budget = SIZE_MAX};
+                                .resend_budget = SIZE_MAX,
+                                .cluster_id = config.cluster_id};
   if (const auto gateway_count = static_cast<ptrdiff_t>(count_gateways(config, site)); gateway_count > 0) {
     const auto first = options.endpoints.begin();
     std::rotate(first, first + client_index % gateway_count, first + gateway_count);

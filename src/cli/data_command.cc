@@ -55,6 +55,7 @@ Client make_client(const DataArguments& arguments) {
   const ConnectionTarget target = arguments.connection.resolve_target();
   client::ClientOptions options{.endpoints = target.endpoints,
                                 .tls = find_client_tls_options(target.tls_directory)};
+  if (target.config) options.cluster_id = target.config->cluster_id;
   options.timeout =
       std::chrono::ceil<std::chrono::milliseconds>(std::chrono::duration<double>(arguments.timeout_seconds));
   return Client(std::move(options));

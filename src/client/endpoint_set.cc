@@ -30,6 +30,7 @@ EndpointSet::EndpointSet(const ClientOptions& options, grpc::CompletionQueue& qu
     : failover_timeout_(std::min<std::chrono::milliseconds>(options.failover_timeout, std::chrono::years(1))),
       probe_interval_(failover_timeout_ / 3),
       channel_settings_(make_channel_settings(options.tls)),
+      cluster_id_(options.cluster_id),
       queue_(queue),
       listener_(listener) {
   if (options.endpoints.empty()) throw std::invalid_argument("endpoints is empty");
@@ -102,7 +103,8 @@ void EndpointSet::end_stream_if_stalled(int index, Clock::time_point now) {
 void EndpointSet::connect_if_due(int index, Clock::time_point now) {
   Endpoint& endpoint = endpoints_[index];
   if (endpoint.stream || now < endpoint.next_connect_time) return;
-  endpoint.stream = std::make_unique<Stream>(endpoint.address, channel_settings_, queue_, index, listener_);
+  endpoint.stream =
+      std::make_unique<Stream>(endpoint.address, channel_settings_, cluster_id_, queue_, index, listener_);
   endpoint.next_probe_time = now;
   endpoint.expect_answer(now);
 }

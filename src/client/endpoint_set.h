@@ -79,6 +79,8 @@ class EndpointSet {
   const Clock::duration failover_timeout_;
   const Clock::duration probe_interval_;
   const ChannelSettings channel_settings_;
+  // ClientOptions::cluster_id, or that of the first node that has answered.
+  std::string cluster_id_;
   grpc::CompletionQueue& queue_;
   Stream::Listener& listener_;
   std::vector<Endpoint> endpoints_;

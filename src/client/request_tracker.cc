@@ -225,6 +225,12 @@ void RequestTracker::handle_stream_end(int endpoint_index, const grpc::Status& s
       resend_or_end(*request, {}, now);
     }
   }
+  if (!is_denied || endpoint_index != endpoints_.get_current_index()) return;
+  for (const uint64_t tag : queued_tags_) {
+    Request* request = find_request(tag);
+    if (request != nullptr && request->counts.abort_count == request->counts.send_count)
+      end_request(*request, Outcome::kInvalid, status.error_message());
+  }
 }
 
 void RequestTracker::resend_or_end(Request& request, Clock::duration min_delay, Clock::time_point now) {

@@ -42,11 +42,14 @@ ChannelSettings make_channel_settings(const std::optional<TlsOptions>& tls) {
   return settings;
 }
 
-Stream::Stream(const std::string& address, const ChannelSettings& settings, grpc::CompletionQueue& queue,
-               int endpoint_index, Listener& listener)
-    : endpoint_index_(endpoint_index), listener_(&listener) {
-  grpc::GenericStub stub(grpc::CreateCustomChannel(address, settings.credentials, settings.arguments));
-  call_ = stub.PrepareCall(&context_, "/tideline.v1.Tideline/ExecuteStream", &queue);
+Stream::Stream(const std::string& address, const ChannelSettings& settings, std::string& cluster_id,
+               grpc::CompletionQueue& queue, int endpoint_index, Listener& listener)
+    : endpoint_index_(endpoint_index),
+      listener_(&listener),
+      cluster_id_(cluster_id),
+      queue_(queue),
+      stub_(grpc::CreateCustomChannel(address, settings.credentials, settings.arguments)) {
+  call_ = stub_.PrepareCall(&context_, "/tideline.v1.Tideline/ExecuteStream", &queue);
   call_->StartCall(begin_operation(start_completion_));
 }
 
@@ -65,6 +68,7 @@ void Stream::cancel_call() {
   listener_ = nullptr;
   is_open_ = false;
   context_.TryCancel();
+  description_context_.TryCancel();
 }
 
 void* Stream::begin_operation(Completion& completion) {
@@ -73,8 +77,37 @@ void* Stream::begin_operation(Completion& completion) {
 }
 
 void Stream::handle_start(bool is_ok) {
-  is_open_ = is_ok && listener_ != nullptr;
+  // Describe starts after the stream has its connection. So it uses another only if the stream has ended.
+  if (is_ok && listener_ != nullptr) {
+    const grpc::Slice empty_request;
+    description_call_ = stub_.PrepareUnaryCall(&description_context_, "/tideline.v1.Tideline/Describe",
+                                               grpc::ByteBuffer(&empty_request, 1), &queue_);
+    description_call_->StartCall();
+    description_call_->Finish(&description_buffer_, &description_status_,
+                              begin_operation(description_completion_));
+  }
   read_or_finish(is_ok);
+}
+
+void Stream::handle_description(bool /*is_ok*/) {
+  if (listener_ == nullptr || is_finishing_) return;
+  const grpc::Status status = check_description();
+  is_open_ = status.ok();
+  if (!is_open_) listener_->handle_stream_end(endpoint_index_, status);
+}
+
+grpc::Status Stream::check_description() {
+  if (!description_status_.ok()) return description_status_;
+  v1::ClusterDescription description;
+  const grpc::Slice message = rpc::take_slice(description_buffer_);
+  if (!description.ParseFromArray(message.begin(), static_cast<int>(message.size())) ||
+      description.cluster_id().empty()) {
+    return {grpc::INTERNAL, "the node sent a malformed ClusterDescription"};
+  }
+  if (cluster_id_.empty()) cluster_id_ = description.cluster_id();
+  if (description.cluster_id() == cluster_id_) return grpc::Status::OK;
+  return {grpc::FAILED_PRECONDITION,
+          "the node belongs to cluster " + description.cluster_id() + ", not " + cluster_id_};
 }
 
 void Stream::handle_read(bool is_ok) {
@@ -106,6 +139,7 @@ void Stream::read_or_finish(bool is_ok) {
     return;
   }
   is_open_ = false;
+  is_finishing_ = true;
   call_->Finish(&status_, begin_operation(finish_completion_));
 }
 

@@ -1,4 +1,5 @@
-// One ExecuteStream call on a connection of its own, driven by a completion queue. Not thread-safe.
+// One ExecuteStream call on a connection of its own, driven by a completion queue. It opens only after a
+// Describe call on that connection has returned the expected cluster id. Not thread-safe.
 #pragma once
 
 #include <grpcpp/generic/generic_stub.h>
@@ -29,8 +30,9 @@ class Stream {
     virtual void handle_stream_end(int endpoint_index, const grpc::Status& status) = 0;
   };
 
-  Stream(const std::string& address, const ChannelSettings& settings, grpc::CompletionQueue& queue,
-         int endpoint_index, Listener& listener);
+  // `cluster_id` must outlive the stream. If it is empty when the node answers, it is set to the node's.
+  Stream(const std::string& address, const ChannelSettings& settings, std::string& cluster_id,
+         grpc::CompletionQueue& queue, int endpoint_index, Listener& listener);
 
   // Handles an event of the completion queue whose tag a Stream made.
   static void handle_event(void* tag, bool is_ok);
@@ -52,6 +54,8 @@ class Stream {
 
   void* begin_operation(Completion& completion);
   void handle_start(bool is_ok);
+  void handle_description(bool is_ok);
+  grpc::Status check_description();
   void handle_read(bool is_ok);
   void handle_write(bool is_ok);
   void handle_finish(bool is_ok);
@@ -59,17 +63,26 @@ class Stream {
 
   const int endpoint_index_;
   Listener* listener_;
+  std::string& cluster_id_;
+  grpc::CompletionQueue& queue_;
+  grpc::GenericStub stub_;
+  grpc::ClientContext description_context_;
+  std::unique_ptr<grpc::GenericClientAsyncResponseReader> description_call_;
+  grpc::ByteBuffer description_buffer_;
+  grpc::Status description_status_;
   grpc::ClientContext context_;
   std::unique_ptr<grpc::GenericClientAsyncReaderWriter> call_;
   grpc::ByteBuffer read_buffer_;
   AnswerBatch answers_;
   grpc::Status status_;
   Completion start_completion_{this, &Stream::handle_start};
+  Completion description_completion_{this, &Stream::handle_description};
   Completion read_completion_{this, &Stream::handle_read};
   Completion write_completion_{this, &Stream::handle_write};
   Completion finish_completion_{this, &Stream::handle_finish};
   int pending_operation_count_ = 0;
   bool is_open_ = false;
+  bool is_finishing_ = false;
   bool is_writing_ = false;
 };
 

@@ -68,6 +68,10 @@ class FakeNode final : public v1::Tideline::Service {
 
   std::string get_address() const { return "127.0.0.1:" + std::to_string(port_); }
   void set_mode(Mode mode) { mode_ = mode; }
+  void set_cluster_id(std::string cluster_id) {
+    const std::lock_guard lock(mutex_);
+    cluster_id_ = std::move(cluster_id);
+  }
   size_t get_batch_count() const { return batch_count_; }
   std::vector<v1::Transaction> get_sends() const {
     const std::lock_guard lock(mutex_);
@@ -81,10 +85,22 @@ class FakeNode final : public v1::Tideline::Service {
     return grpc::Status::OK;
   }
 
+  grpc::Status Describe(grpc::ServerContext* /*context*/, const v1::DescribeRequest* /*request*/,
+                        v1::ClusterDescription* description) override {
+    if (mode_ == Mode::kDenying) return make_denial();
+    const std::lock_guard lock(mutex_);
+    description->set_cluster_id(cluster_id_);
+    return grpc::Status::OK;
+  }
+
+  static grpc::Status make_denial() {
+    return {grpc::PERMISSION_DENIED, "the certificate lacks the role client"};
+  }
+
   grpc::Status ExecuteStream(grpc::ServerContext* /*context*/,
                              grpc::ServerReaderWriter<v1::AnswerBatch, v1::ExecuteBatch>* stream) override {
     for (v1::ExecuteBatch batch; stream->Read(&batch); ++batch_count_) {
-      if (mode_ == Mode::kDenying) return {grpc::PERMISSION_DENIED, "the certificate lacks the role client"};
+      if (mode_ == Mode::kDenying) return make_denial();
       v1::AnswerBatch answers;
       for (const v1::Transaction& send : batch.transactions()) {
         for (v1::Answer& answer : answer_send(send)) {
@@ -115,6 +131,7 @@ class FakeNode final : public v1::Tideline::Service {
   std::atomic<Mode> mode_ = Mode::kServing;
   std::atomic<size_t> batch_count_ = 0;
   mutable std::mutex mutex_;
+  std::string cluster_id_ = "payments";
   std::vector<v1::Transaction> sends_;
 };
 

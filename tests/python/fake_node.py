@@ -38,6 +38,7 @@ class FakeNode:
         self.mode = Mode.SERVING
         self.sends: list[proto.Transaction] = []
         self.batch_count = 0
+        self.cluster_id = "payments"
         self.address = "127.0.0.1:0"
         self._script = script or ([COMMITTED],)
         self.start_server()
@@ -53,20 +54,29 @@ class FakeNode:
         method = grpc.stream_stream_rpc_method_handler(
             self._serve_stream, proto.ExecuteBatch.FromString, proto.AnswerBatch.SerializeToString
         )
-        service = grpc.method_handlers_generic_handler("tideline.v1.Tideline", {"ExecuteStream": method})
-        self._server = grpc.server(ThreadPoolExecutor(4), [service])
+        describe = grpc.unary_unary_rpc_method_handler(self._describe_cluster)
+        methods = {"ExecuteStream": method, "Describe": describe}
+        service = grpc.method_handlers_generic_handler("tideline.v1.Tideline", methods)
+        self._server = grpc.server(ThreadPoolExecutor(16), [service])
         self.address = f"127.0.0.1:{self._server.add_insecure_port(self.address)}"
         self._server.start()
 
     def stop_server(self) -> None:
         self._server.stop(None).wait()
 
+    def _check_role(self, context: Any) -> None:
+        if self.mode is Mode.DENYING:
+            context.abort(grpc.StatusCode.PERMISSION_DENIED, "the certificate lacks the role client")
+
+    def _describe_cluster(self, request: bytes, context: Any) -> bytes:
+        self._check_role(context)
+        return proto.ClusterDescription(cluster_id=self.cluster_id).SerializeToString()
+
     def _serve_stream(
         self, batches: Iterator[proto.ExecuteBatch], context: Any
     ) -> Iterator[proto.AnswerBatch]:
         for batch in batches:
-            if self.mode is Mode.DENYING:
-                context.abort(grpc.StatusCode.PERMISSION_DENIED, "the certificate lacks the role client")
+            self._check_role(context)
             self.batch_count += 1
             reply = proto.AnswerBatch()
             for send in batch.transactions:

@@ -176,6 +176,7 @@ def test_blocking_callback_is_logged_and_does_not_affect_request(caplog: pytest.
 @pytest.mark.parametrize("mode, expected_type", [(Mode.DENYING, Invalid), (Mode.BREAKING_STREAMS, Unknown)])
 def test_stream_error_ends_single_send(mode: Mode, expected_type: type) -> None:
     with FakeNode() as node, Client(node.address, OPTIONS) as client:
+        client.execute(WRITE).require_commit()
         node.mode = mode
         result = client.execute(WRITE, allow_resend=False)
     assert (type(result), result.counts.send_count) == (expected_type, 1)

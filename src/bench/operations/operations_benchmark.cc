@@ -31,7 +31,15 @@ std::unique_ptr<v1::Tideline::Stub> connect_stub(const client::ClientOptions& op
   grpc::ChannelArguments arguments;
   arguments.SetMaxReceiveMessageSize(-1);
   arguments.SetInt(GRPC_ARG_ENABLE_HTTP_PROXY, 0);
-  return v1::Tideline::NewStub(grpc::CreateCustomChannel(options.endpoints.at(0), credentials, arguments));
+  auto stub =
+      v1::Tideline::NewStub(grpc::CreateCustomChannel(options.endpoints.at(0), credentials, arguments));
+  grpc::ClientContext context;
+  context.set_deadline(std::chrono::system_clock::now() + options.timeout);
+  v1::ClusterDescription description;
+  if (!stub->Describe(&context, {}, &description).ok() || description.cluster_id() != options.cluster_id)
+    throw std::runtime_error("no node of cluster " + options.cluster_id + " answers at " +
+                             options.endpoints.at(0));
+  return stub;
 }
 
 std::vector<Lane> prepare_lanes(const ClusterConfig& config, const OperationCase& operation,
