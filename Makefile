@@ -17,9 +17,9 @@ ASAN_SEED_COUNT = 200
 configure = test -f $(1)/build.ninja || cmake -S . -B $(1) -G Ninja -DTIDELINE_SANITIZER=$(2)
 # $(call build,DIRECTORY,TARGETS)
 build = cmake --build $(1) --parallel $(JOBS) --target $(2)
-# $(call run_tests,DIRECTORY,LABELS)
+# $(call run_tests,DIRECTORY,LABELS); without LABELS, all tests but the reproductions of known issues.
 run_tests = ctest --test-dir $(1) --parallel $(TEST_JOBS) --output-on-failure --no-tests=error \
-	$(if $(2),--label-regex "^($$(echo $(2) | tr ' ' '|'))$$")
+	$(if $(2),--label-regex "^($$(echo $(2) | tr ' ' '|'))$$",--label-exclude reproductions)
 
 all: build/build.ninja
 	$(call build,build,tideline tideline-sim)
@@ -37,6 +37,7 @@ demo: build/build.ninja
 test: build/build.ninja
 	$(call build,build,all)
 	$(call run_tests,build)
+	$(call run_tests,build,reproductions) --verbose
 
 lint: build/build.ninja
 	@scripts/install-packages.sh scripts/debian-lint-packages.txt

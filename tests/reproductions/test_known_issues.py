@@ -1,0 +1,117 @@
+"""Runs the reproduction of each known issue as an expected failure. docs/testing.md describes the results."""
+
+import concurrent.futures
+import os
+import re
+import shutil
+import subprocess
+import sys
+import tempfile
+import tomllib
+from pathlib import Path
+
+import pytest
+import supervisor
+
+DIRECTORY = Path(__file__).resolve().parent
+SOURCE_DIRECTORY = DIRECTORY.parents[1]
+SCRIPTS_BY_ISSUE = tomllib.loads((DIRECTORY / "known_issues.toml").read_text())["scripts"]
+TIMEOUT_SECONDS = 180
+# The largest reproduction writes less than half of this.
+MIN_FREE_DISK_BYTES = 8 << 30
+MEMORY_BYTES_PER_SCRIPT = 3 << 30
+CORES_PER_SCRIPT = 2
+
+
+def run_supervised(arguments, timeout_seconds=TIMEOUT_SECONDS):
+    command = [
+        sys.executable,
+        "-B",
+        supervisor.__file__,
+        str(timeout_seconds),
+        sys.executable,
+        "-B",
+        *arguments,
+    ]
+    return subprocess.run(
+        command,
+        cwd=SOURCE_DIRECTORY,
+        stdin=subprocess.DEVNULL,
+        stdout=subprocess.PIPE,
+        stderr=subprocess.STDOUT,
+        text=True,
+        errors="replace",
+    )
+
+
+def run_script(script):
+    if shutil.disk_usage(tempfile.gettempdir()).free < MIN_FREE_DISK_BYTES:
+        pytest.skip(f"{script}: {tempfile.gettempdir()} has less than {MIN_FREE_DISK_BYTES >> 30} GiB free")
+    return run_supervised([DIRECTORY / f"{script}.py"])
+
+
+@pytest.fixture(scope="session")
+def script_runs(request):
+    """Starts the scripts of all selected tests in parallel, and maps each name to the future of its run."""
+    memory_bytes = os.sysconf("SC_PHYS_PAGES") * os.sysconf("SC_PAGE_SIZE")
+    job_count = min(len(os.sched_getaffinity(0)) // CORES_PER_SCRIPT, memory_bytes // MEMORY_BYTES_PER_SCRIPT)
+    executor = concurrent.futures.ThreadPoolExecutor(max(1, job_count))
+    scripts = [
+        item.callspec.params["script"] for item in request.session.items if "script" in item.fixturenames
+    ]
+    yield {script: executor.submit(run_script, script) for script in scripts}
+    executor.shutdown(cancel_futures=True)
+
+
+@pytest.mark.xfail(raises=pytest.xfail.Exception, strict=False, reason="known issue")
+@pytest.mark.parametrize(
+    "script",
+    [pytest.param(name, id=f"{issue}-{name}") for issue, names in SCRIPTS_BY_ISSUE.items() for name in names],
+)
+def test_promise_holds(script, script_runs):
+    run = script_runs[script].result()
+    print(run.stdout)
+    verdicts = re.findall(r"^(FAULT|ok|ERROR): (.*)", run.stdout, re.M)
+    verdict, description = verdicts[0] if verdicts else (None, f"no verdict, exit status {run.returncode}")
+    if verdict == "FAULT":
+        pytest.xfail(description)
+    if verdict != "ok":
+        # Python exits with 1 if it cannot load the harness, and the harness with 3 for a defective script.
+        assert run.returncode not in (1, 3), f"{script}.py is defective: {description}"
+        pytest.skip(f"{script}: {description}")
+
+
+def test_readme_lists_the_issues_of_the_table():
+    section = (SOURCE_DIRECTORY / "README.md").read_text().split("\n## Known issues\n")[1].split("\n## ")[0]
+    rows = [line.strip("|").split("|") for line in section.splitlines() if re.match(r"\| \d", line)]
+    assert [row[0].strip() for row in rows] == list(SCRIPTS_BY_ISSUE)
+    for row in rows:
+        assert len(row) == 4 and all(map(str.strip, row)), "expected a trigger, an effect and a workaround"
+
+
+def test_table_lists_every_script_once():
+    assert all(SCRIPTS_BY_ISSUE.values())
+    scripts = [
+        path.stem for path in DIRECTORY.glob("*.py") if re.search(r"^Expected: ", path.read_text(), re.M)
+    ]
+    assert sorted(sum(SCRIPTS_BY_ISSUE.values(), [])) == sorted(scripts)
+
+
+def test_supervisor_removes_daemons_and_files():
+    source = """
+import os, subprocess, tempfile
+daemon = subprocess.Popen(["sleep", "600"], start_new_session=True)
+print(daemon.pid, tempfile.mkdtemp(), flush=True)
+os._exit(7)
+"""
+    run = run_supervised(["-c", source])
+    pid, directory = run.stdout.split()
+    assert run.returncode == 7
+    assert not Path("/proc", pid).exists()
+    assert not Path(directory).exists()
+
+
+def test_supervisor_enforces_the_timeout():
+    assert (
+        run_supervised(["-c", "import signal; signal.pause()"], 0.1).returncode == supervisor.TIMEOUT_STATUS
+    )
