@@ -14,13 +14,19 @@ endfunction()
 
 # Defines the GoogleTest program <name>_test from the sources in the current directory.
 # The other arguments are the libraries that it links.
-# The caller may set `test_properties`.
+# The caller may set `test_properties`, and `serial_tests` to a GoogleTest filter of the tests that must not run
+# beside any other.
 function(add_component_test name)
   file(GLOB sources CONFIGURE_DEPENDS *.cc)
   add_executable(${name}_test ${sources})
   set_target_properties(${name}_test PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/test_programs)
   target_include_directories(${name}_test PRIVATE ${PROJECT_SOURCE_DIR}/tests)
   target_link_libraries(${name}_test PRIVATE GTest::gmock GTest::gtest_main ${ARGN})
-  gtest_discover_tests(${name}_test DISCOVERY_MODE PRE_TEST DISCOVERY_TIMEOUT 60
-                       PROPERTIES LABELS ${name} TIMEOUT 900 ${test_properties})
+  set(options DISCOVERY_MODE PRE_TEST DISCOVERY_TIMEOUT 60 PROPERTIES LABELS ${name} TIMEOUT 900 ${test_properties})
+  if(serial_tests)
+    gtest_discover_tests(${name}_test TEST_FILTER "-${serial_tests}" ${options})
+    gtest_discover_tests(${name}_test TEST_FILTER "${serial_tests}" ${options} RUN_SERIAL TRUE)
+  else()
+    gtest_discover_tests(${name}_test ${options})
+  endif()
 endfunction()

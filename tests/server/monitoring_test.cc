@@ -76,7 +76,7 @@ TEST_F(HealthRuleTest, CountsTheWaitForAnUnresponsiveWorker) {
 }
 
 TEST(MonitoringTest, NodeWithoutAQuorumIsNotServingUntilItReturns) {
-  TestCluster cluster;
+  TestCluster cluster({.election_timeout = ProtocolOptions().election_timeout});
   cluster.start_all_nodes();
   const auto health = grpc::health::v1::Health::NewStub(cluster.connect_to_node(0));
   const auto context = make_context();

@@ -24,6 +24,7 @@ void create_test_certificates(const ClusterConfig& config) {
 TestCluster::TestCluster(TestClusterOptions options) : options_(options), servers_(kNodeCount) {
   config_.cluster_id = generate_cluster_id();
   config_.shard_count = kShardCount;
+  config_.protocol.election_timeout = options.election_timeout;
   for (SiteId site = 0; site < kNodeCount; ++site) {
     const std::string name(1, static_cast<char>('a' + site));
     config_.sites.push_back({.name = name,

@@ -7,6 +7,8 @@ target_link_options(disk_fault_preload PRIVATE -fno-sanitize=all)
 
 # A cluster of five sites and its load keep about one core busy, in bursts of more.
 set(test_properties PROCESSORS 2)
+# Its promise holds while the disks and the CPU keep up, which the load of other tests can prevent.
+set(serial_tests ProcessFaultTest.RollingRestartAbortsNothing)
 add_component_test(system tideline_chaos tideline_health_proto)
 add_dependencies(system_test tideline disk_fault_preload)
 target_compile_definitions(system_test PRIVATE TIDELINE_PROGRAM="$<TARGET_FILE:tideline>"
