@@ -57,9 +57,14 @@ class Client {
   // do, so at most one commits. An exception rejects the id. Throws std::invalid_argument if `options` has a
   // request_id but no id_partition.
   Result transact(const TransactionBody& body, const RequestOptions& options = {});
-  // The same for a coroutine, which runs on the client's thread after its first read. The callbacks describe
-  // the commit. If the body throws, `on_exception` is called instead of on_final; if `on_exception` is empty,
-  // the final result has the exception's message, and is kAborted, or kRejected with a request id.
+  // A coroutine would never start. Use transact_async.
+  template <typename Body>
+  requires std::same_as<std::invoke_result_t<Body&, InteractiveTransaction&>, BodyTask> Result
+  transact(Body&& body, const RequestOptions& options = {})
+  = delete;
+  // Like transact, for a coroutine, which runs on the client's thread after its first read. The callbacks
+  // describe the commit. If the body throws, `on_exception` is called instead of on_final; if `on_exception`
+  // is empty, the final result has the exception's message, and is kAborted, or kRejected with a request id.
   void transact_async(AsyncTransactionBody body, Callbacks callbacks, const RequestOptions& options = {},
                       std::function<void(std::exception_ptr)> on_exception = {});
 

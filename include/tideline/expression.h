@@ -6,6 +6,8 @@
 #include <initializer_list>
 #include <string>
 
+#include "tideline/integer.h"
+
 namespace tideline::client {
 
 // An immutable formula. A condition is true unless it is 0, and a comparison is 1 or 0. An overflow or a
@@ -16,6 +18,8 @@ namespace tideline::client {
 class Expression {
  public:
   Expression(int64_t constant);  // NOLINT(google-explicit-constructor): integers are operands.
+  template <WideNumber T>
+  requires(!std::floating_point<T>) Expression(T constant) : Expression(convert_to_int64(constant)) {}
   // It would be truncated. Use multiply_divide for a fraction.
   Expression(std::floating_point auto) = delete;
 

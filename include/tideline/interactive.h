@@ -50,6 +50,13 @@ class InteractiveTransaction {
   void remove(std::string_view partition, std::string_view item);
   void append(std::string_view partition, std::string_view item, std::string_view bytes);
   void add(std::string_view partition, std::string_view item, int64_t amount, const AddOptions& options = {});
+  void put_integer(std::string_view partition, std::string_view item, WideNumber auto integer) {
+    put_integer(partition, item, convert_to_int64(integer));
+  }
+  void add(std::string_view partition, std::string_view item, WideNumber auto amount,
+           const AddOptions& options = {}) {
+    add(partition, item, convert_to_int64(amount), options);
+  }
 
  private:
   Attempt& attempt_;

@@ -14,8 +14,8 @@ namespace tideline::client {
 
 // The transaction is rejected unless the result of the add is within [min, max].
 struct AddOptions {
-  std::optional<int64_t> min;
-  std::optional<int64_t> max;
+  OptionalInteger min;
+  OptionalInteger max;
   // Rejects the transaction if the key is absent. Otherwise an absent key counts as 0.
   bool must_exist = false;
 };
@@ -34,7 +34,7 @@ struct ScanRange {
   std::string_view end;
   // The maximum number of rows, up to 10,000. 0 selects the whole range, and rejects the transaction with
   // RejectReason::kResultTooLarge if that has more than 10,000 rows.
-  uint32_t limit = 0;
+  uint64_t limit = 0;
   // Returns the last rows of the range, in descending order.
   bool is_reverse = false;
 };
@@ -58,6 +58,18 @@ class Transaction {
   Transaction& append(std::string_view partition, std::string_view item, std::string_view bytes);
   Transaction& add(std::string_view partition, std::string_view item, int64_t amount,
                    const AddOptions& options = {});
+  // These throw std::invalid_argument unless the number is an integer that int64_t can hold.
+  Transaction& put_integer(std::string_view partition, std::string_view item, WideNumber auto integer) {
+    return put_integer(partition, item, convert_to_int64(integer));
+  }
+  Transaction& put_stamped_integer(std::string_view partition, std::string_view item_prefix,
+                                   WideNumber auto integer) {
+    return put_stamped_integer(partition, item_prefix, convert_to_int64(integer));
+  }
+  Transaction& add(std::string_view partition, std::string_view item, WideNumber auto amount,
+                   const AddOptions& options = {}) {
+    return add(partition, item, convert_to_int64(amount), options);
+  }
 
   // A check that fails rejects the whole transaction. An absent `expected` makes this check_absent.
   Transaction& check_equals(std::string_view partition, std::string_view item, const Value& expected);
@@ -91,8 +103,10 @@ class Transaction {
   size_t get_operation_count() const { return operation_count_; }
   bool has_writes() const { return has_writes_; }
   // The partition of the first operation. It stores the request id, as does RequestOptions::id_partition.
+  // Further operations leave the view valid.
   std::string_view get_id_partition() const;
-  // The `operations` field of the protobuf message tideline.v1.Transaction.
+  // The `operations` field of the protobuf message tideline.v1.Transaction. The next change invalidates the
+  // view.
   std::string_view get_encoded_operations() const { return encoded_operations_; }
 
  private:
@@ -102,7 +116,7 @@ class Transaction {
   size_t operation_count_ = 0;
   size_t last_operation_offset_ = 0;
   size_t id_partition_offset_ = 0;
-  size_t id_partition_size_ = 0;
+  std::string id_partition_;
   bool has_writes_ = false;
   bool has_expressions_ = false;
 };

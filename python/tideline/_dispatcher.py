@@ -11,7 +11,7 @@ from collections.abc import Sequence
 
 from ._budget import PendingBudget, ResendBudget
 from ._endpoints import Endpoint, EndpointSet
-from ._options import ClientOptions
+from ._options import ClientOptions, convert_seconds
 from ._request import Request, RequestKind, draw_backoff, run_callback
 from ._result import AbortReason, Cause, Invalid, Result, SnapshotRead
 from .v1 import tideline_pb2 as proto
@@ -42,7 +42,8 @@ class Dispatcher:
         self._expiry_timer: asyncio.TimerHandle | None = None
 
     def get_deadline(self, timeout: float | None) -> float:
-        return time.monotonic() + (self._options.timeout if timeout is None else timeout)
+        seconds = self._options.timeout if timeout is None else convert_seconds("timeout", timeout)
+        return time.monotonic() + seconds
 
     def admit_request(self, request: Request) -> None:
         """Start `request`, whose size the caller has taken from the budget."""

@@ -86,7 +86,8 @@ class EndpointSet:
         if not self._endpoints:
             raise ValueError("endpoints is empty")
         for endpoint in self._endpoints:
-            if not re.fullmatch(r".+:[0-9]+", endpoint.address):
+            match = re.fullmatch(r".+:([0-9]+)", endpoint.address)
+            if match is None or int(match[1]) > 0xFFFF:
                 raise ValueError(f"endpoint {endpoint.address!r} is not HOST:PORT")
         self.current = self._endpoints[0]
         self._failover_timeout = options.failover_timeout

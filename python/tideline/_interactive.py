@@ -1,12 +1,13 @@
 """The argument of the body of an interactive transaction: its reads and its buffered writes."""
 
+import operator
 from collections.abc import Awaitable, Callable, Coroutine
 from dataclasses import dataclass, field, replace
 from typing import Any, TypeVar, cast
 
 from ._result import Committed, NotCommittedError, OtherResult, Result, Row, Value
 from ._transaction import Bytes, ScanRange, Transaction
-from ._wire import encode_text
+from ._wire import convert_value, encode_text
 
 T = TypeVar("T")
 Key = tuple[bytes, bytes]
@@ -94,7 +95,7 @@ class Attempt:
 
     async def read_rows(self, partition: bytes, scan_range: ScanRange) -> list[Row]:
         start, end, reverse = encode_text(scan_range.start), encode_text(scan_range.end), scan_range.reverse
-        limit = scan_range.limit
+        limit = operator.index(scan_range.limit)
         if limit == 0:
             stored_rows = await self._read_stored_rows(partition, replace(scan_range, start=start, end=end))
             return _merge_writes(stored_rows, self._get_writes_in(partition, start, end), reverse)
@@ -176,8 +177,8 @@ class _BufferingTransaction:
         self._attempt.prefetch_keys.append(_make_key(partition, item))
 
     def put(self, partition: Bytes, item: Bytes, value: Bytes | int) -> None:
-        self._attempt.writes.put(partition, item, value)
-        base: Value = value if isinstance(value, int) else encode_text(value)
+        base = convert_value(value)
+        self._attempt.writes.put(partition, item, base)
         self._attempt.buffered_writes[_make_key(partition, item)] = _BufferedWrite(True, base)
 
     def put_stamped(self, partition: Bytes, item_prefix: Bytes, value: Bytes | int) -> None:
@@ -201,6 +202,7 @@ class _BufferingTransaction:
         max: int | None = None,
         must_exist: bool = False,
     ) -> None:
+        amount = operator.index(amount)
         self._attempt.writes.add(partition, item, amount, min=min, max=max, must_exist=must_exist)
         self._buffer_delta(partition, item, amount)
 

@@ -1,7 +1,19 @@
 """The settings of a client. Durations are in seconds."""
 
+import math
+import operator
 from dataclasses import dataclass
 from os import PathLike
+
+# A year. Longer waits overflow the timeouts of locks.
+_MAX_SECONDS = 365 * 86_400
+
+
+def convert_seconds(name: str, seconds: float) -> float:
+    """Return the argument `name`, a number of any type, as a finite float."""
+    if math.isnan(seconds):
+        raise ValueError(f"{name} is NaN; it must be a number of seconds")
+    return min(max(float(seconds), 0.0), _MAX_SECONDS)
 
 
 @dataclass(frozen=True)
@@ -34,10 +46,16 @@ class ClientOptions:
     cluster_id: str | None = None
 
     def __post_init__(self) -> None:
+        # The arithmetic of other numeric types may overflow, or fail on the client's thread.
+        for name in ("max_pending_requests", "max_pending_bytes", "resend_budget"):
+            count = getattr(self, name)
+            object.__setattr__(self, name, count if isinstance(count, float) else operator.index(count))
         for name in ("timeout", "failover_timeout", "max_pending_requests", "max_pending_bytes"):
             if not getattr(self, name) > 0:
                 raise ValueError(f"{name} is {getattr(self, name)}; it must be positive")
-        if self.resend_budget < 0:
+        for name in ("timeout", "failover_timeout"):
+            object.__setattr__(self, name, convert_seconds(name, getattr(self, name)))
+        if not self.resend_budget >= 0:
             raise ValueError(f"resend_budget is {self.resend_budget}; it must not be negative")
         if self.cluster_id is not None and not (isinstance(self.cluster_id, str) and self.cluster_id):
             raise ValueError(f"cluster_id is {self.cluster_id!r}; it must be None or a str that is not empty")

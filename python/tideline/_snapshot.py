@@ -10,6 +10,7 @@ from dataclasses import dataclass, field
 from itertools import islice
 from typing import Generic, NamedTuple, TypeVar
 
+from ._options import convert_seconds
 from ._request import RequestKind, Submission, decode_empty_value
 from ._result import SnapshotResult
 from ._wire import Bytes, encode_field, encode_text, encode_varint, make_bytes_key, make_varint_key
@@ -55,7 +56,9 @@ def make_snapshot_submission(
     if max_staleness is not None:
         if not max_staleness > 0:
             raise ValueError(f"max_staleness is {max_staleness}; it must be positive")
-        options += _MAX_STALENESS_KEY + encode_varint(math.ceil(min(max_staleness * 1000, 0xFFFF_FFFF)))
+        # The bound is not rounded up, except that 0 would select the default.
+        milliseconds = math.floor(round(convert_seconds("max_staleness", max_staleness) * 1000, 6))
+        options += _MAX_STALENESS_KEY + encode_varint(min(max(milliseconds, 1), 0xFFFF_FFFF))
     return Submission(deadline, read_options=encode_field(_OPTIONS_KEY, options))
 
 

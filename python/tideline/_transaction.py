@@ -6,7 +6,7 @@ from dataclasses import dataclass
 from ._expression import Expression, Operand, ReadHandle, encode_operand, shift_references
 from ._result import Row
 from ._wire import Bytes as Bytes
-from ._wire import encode_sint64, encode_text, encode_varint, make_bytes_key, make_varint_key
+from ._wire import convert_value, encode_sint64, encode_text, encode_varint, make_bytes_key, make_varint_key
 from .v1 import tideline_pb2 as proto
 
 _Operation = proto.Operation
@@ -40,11 +40,10 @@ _ENTRY_INTEGER_KEY = make_varint_key(proto.Entry.INTEGER_VALUE_FIELD_NUMBER)
 
 
 def _encode_entry(item: Bytes, value: Bytes | int) -> bytes:
-    item = encode_text(item)
+    item, value = encode_text(item), convert_value(value)
     if isinstance(value, int):
         value_head, value = _ENTRY_INTEGER_KEY, encode_sint64(value)
     else:
-        value = encode_text(value)
         value_head = _ENTRY_BYTES_KEY + encode_varint(len(value))
     entry = b"".join((_ENTRY_ITEM_KEY, encode_varint(len(item)), item, value_head, value))
     return _ENTRY_KEY + encode_varint(len(entry)) + entry
@@ -203,11 +202,10 @@ class Transaction:
 
     def _encode_value(self, value: Bytes | Operand) -> tuple[bytes, bytes]:
         """Return the field in two parts, so that a large value is not copied."""
-        if isinstance(value, (int, Expression)):
+        if not isinstance(value, Expression):
+            value = convert_value(value)
+        if not isinstance(value, bytes):
             return self._encode_integer(_INTEGER_VALUE_KEY, _VALUE_EXPRESSION_KEY, value), b""
-        if value is None:
-            raise TypeError("value is None; expected bytes, str or int")
-        value = encode_text(value)
         return _BYTES_VALUE_KEY + encode_varint(len(value)), value
 
     def _add_operation(

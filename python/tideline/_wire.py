@@ -1,6 +1,7 @@
 """Encodes protobuf fields as bytes, which costs a fraction of building and serializing generated messages."""
 
 import operator
+from typing import SupportsIndex
 
 # A str is encoded as UTF-8.
 Bytes = bytes | str
@@ -49,6 +50,15 @@ def encode_text(text: Bytes) -> bytes:
     if not isinstance(text, bytes):
         raise TypeError(f"the argument is {type(text).__name__}; expected bytes or str")
     return text
+
+
+def convert_value(value: Bytes | SupportsIndex) -> bytes | int:
+    """Return the value that a key holds after a put of `value`."""
+    if isinstance(value, (bytes, str)):
+        return encode_text(value)
+    if not hasattr(value, "__index__"):
+        raise TypeError(f"value is {type(value).__name__}; expected bytes, str or int")
+    return operator.index(value)
 
 
 def encode_field(key: bytes, contents: bytes) -> bytes:

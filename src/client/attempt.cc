@@ -127,7 +127,7 @@ std::optional<std::vector<Row>> Attempt::try_scan(const OwnedRange& range) {
   // Each buffered write may hide one stored row. A limit that is too large is left for the node to refuse.
   const auto [first_write, writes_end] = get_writes_in(range);
   const size_t write_count = std::distance(first_write, writes_end);
-  remainder.limit = static_cast<uint32_t>(std::max(limit, std::min(limit + write_count, kMaxScanLimit)));
+  remainder.limit = std::max(limit, std::min(limit + write_count, kMaxScanLimit));
   for (bool has_more = true; has_more && rows.size() < limit;) {
     const std::vector<Row>* stored_rows = find_or_queue_scan(remainder);
     if (stored_rows == nullptr) return std::nullopt;

@@ -18,7 +18,7 @@ struct OwnedRange {
   std::string partition;
   std::string start;
   std::string end;
-  uint32_t limit = 0;
+  uint64_t limit = 0;
   bool is_reverse = false;
 
   ScanRange get_view() const { return {start, end, limit, is_reverse}; }

@@ -1,5 +1,6 @@
 #include "client/endpoint_set.h"
 
+#include <charconv>
 #include <stdexcept>
 
 #include "client/operation_encoder.h"
@@ -36,9 +37,11 @@ EndpointSet::EndpointSet(const ClientOptions& options, grpc::CompletionQueue& qu
   if (options.endpoints.empty()) throw std::invalid_argument("endpoints is empty");
   if (options.failover_timeout.count() <= 0) throw std::invalid_argument("failover_timeout must be positive");
   for (const std::string& address : options.endpoints) {
-    // Without this check, gRPC would connect to port 443.
+    // gRPC would replace a missing port by 443, and reduce a large one to 16 bits.
     const size_t colon = address.find_last_not_of("0123456789");
-    if (colon == std::string::npos || colon == 0 || colon + 1 == address.size() || address[colon] != ':') {
+    uint16_t port = 0;
+    if (colon == std::string::npos || colon == 0 || address[colon] != ':' ||
+        std::from_chars(&address[colon + 1], &address[address.size()], port).ec != std::errc()) {
       throw std::invalid_argument("endpoint '" + address + "' is not HOST:PORT");
     }
     endpoints_.push_back({.address = address});

@@ -1,5 +1,6 @@
 #include "client/request.h"
 
+#include "client/operation_encoder.h"
 #include "client/request_id.h"
 #include "model/limits.h"
 #include "rpc/field_encoder.h"
@@ -49,9 +50,8 @@ void Request::assign_submission(const Transaction& transaction, const Submission
   id_partition_offset_ = static_cast<uint32_t>(request_id.size());
   id_partition_size_ = static_cast<uint32_t>(id_partition.size());
   if (!has_id_partition && !request_id.empty()) {
-    const std::string_view first_partition = transaction.get_id_partition();
-    id_partition_offset_ += static_cast<uint32_t>(first_partition.data() - operations.data());
-    id_partition_size_ = static_cast<uint32_t>(first_partition.size());
+    id_partition_offset_ += static_cast<uint32_t>(OperationEncoder::get_id_partition_offset(transaction));
+    id_partition_size_ = static_cast<uint32_t>(transaction.get_id_partition().size());
   }
   if (const size_t size = request_id.size() + id_partition.size() + operations_size_;
       size > inline_bytes_.size()) {

@@ -1,5 +1,6 @@
 #include "tideline/transaction.h"
 
+#include <algorithm>
 #include <stdexcept>
 
 #include "client/operation_encoder.h"
@@ -37,7 +38,7 @@ Transaction& append_with_range(Transaction& transaction, Operation::Kind kind, s
                                const ScanRange& range, std::span<const Row> expected_rows) {
   return OperationEncoder::append_operation(transaction, kind, partition, range.start, [&](auto& fields) {
     fields.put_bytes(Operation::kEndItemFieldNumber, range.end);
-    fields.put_unsigned(Operation::kLimitFieldNumber, range.limit);
+    fields.put_unsigned(Operation::kLimitFieldNumber, std::min<uint64_t>(range.limit, UINT32_MAX));
     if (range.is_reverse) fields.put_unsigned(Operation::kReverseFieldNumber, 1);
     for (const Row& row : expected_rows) {
       fields.put_message(Operation::kExpectedEntriesFieldNumber,
@@ -231,12 +232,12 @@ Transaction& Transaction::extend(const Transaction& other) {
 
 void Transaction::clear() {
   encoded_operations_.clear();
-  operation_count_ = id_partition_offset_ = id_partition_size_ = 0;
+  operation_count_ = id_partition_offset_ = 0;
   has_writes_ = has_expressions_ = false;
 }
 
 std::string_view Transaction::get_id_partition() const {
-  return get_encoded_operations().substr(id_partition_offset_, id_partition_size_);
+  return operation_count_ == 0 ? std::string_view() : id_partition_;
 }
 
 }  // namespace tideline::client
