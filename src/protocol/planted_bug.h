@@ -41,6 +41,7 @@ namespace tideline {
   X(read_below_checkpoint)          /* A store reads at a clock below that of its checkpoint. */            \
   X(version_delta_by_result)        /* A snapshot takes the result of a delta instead of its amount. */     \
   X(ignore_token)                   /* A local read does not wait for its token. */                         \
+  X(age_without_round_trip)         /* A replica takes its own log for the newest. */                       \
   X(fresh_from_one_shard)           /* A fresh snapshot has the clock of only one leader. */                \
   X(fresh_without_epoch)            /* A fresh snapshot takes the clock of a leader that may be deposed. */ \
   X(vote_for_stale_log)             /* A replica votes for a candidate whose log is behind its own. */

@@ -76,6 +76,7 @@ void Replica::on_heartbeat() {
   follower_.on_heartbeat();
   if (leader_ != nullptr) leader_->on_heartbeat();
   synchronize_role();
+  age_prober_.send_probes();
 }
 
 void Replica::route_event(ReadCompleted& read) {
@@ -109,6 +110,7 @@ void Replica::advance_replica() {
       state_.applier.apply_epoch_batch();
     }
   }
+  age_prober_.advance_bounds();
   follower_.advance_recovery();
   if (leader_ != nullptr) leader_->replicate_epochs();
   synchronize_role();

@@ -7,13 +7,17 @@
 
 #include "protocol/leader.h"
 #include "protocol/replication/follower.h"
+#include "protocol/snapshot/age_prober.h"
 
 namespace tideline {
 
 class Replica {
  public:
   Replica(WorkerServices& services, ReplicaDisk disk)
-      : services_(services), state_(services.replication, std::move(disk)), follower_(state_) {}
+      : services_(services),
+        state_(services.replication, std::move(disk)),
+        follower_(state_),
+        age_prober_(services.commit, state_, services.random()) {}
 
   // Handles a message to this replica. `fields` is its encoding. Returns false if it is malformed.
   template <typename Message>
@@ -49,6 +53,7 @@ class Replica {
   }
   ShardId get_shard() const { return state_.shard; }
   const LogState& get_applied_state() const { return state_.applier.get_state(); }
+  const AgeTracker& get_age_tracker() const { return age_prober_.get_tracker(); }
   EpochLog& get_log() { return state_.log; }
   // Returns null unless this replica leads.
   Leader* get_leader() const { return leader_.get(); }
@@ -76,6 +81,8 @@ class Replica {
   void route_message(NodeId sender, const SnapshotOffer& offer) {
     if (follow_leader(sender, offer.term)) follower_.handle_snapshot_offer(offer);
   }
+  void route_message(NodeId sender, const AgeProbe& probe) { age_prober_.handle_probe(sender, probe); }
+  void route_message(NodeId /*sender*/, const AgeReply& reply) { age_prober_.handle_reply(reply); }
   void route_event(ReadCompleted& read);
   void route_event(const SnapshotChunkRead& event) {
     if (leader_ != nullptr) leader_->on_snapshot_chunk_read(event);
@@ -95,6 +102,7 @@ class Replica {
   WorkerServices& services_;
   ReplicaState state_;
   Follower follower_;
+  AgeProber age_prober_;
   std::unique_ptr<Leader> leader_;
   // The term that an operator's handover gave to this replica.
   Term pinned_term_ = 0;

@@ -28,7 +28,8 @@ class Worker::State {
       VersionedReader& reader = disk.store->get_versioned_reader();
       replicas_by_shard_[id] =
           replicas.emplace_back(std::make_unique<Replica>(services, std::move(disk))).get();
-      read_server.add_replica(id, replicas.back()->get_applied_state(), reader);
+      read_server.add_replica(id, replicas.back()->get_applied_state(), replicas.back()->get_age_tracker(),
+                              reader);
     }
   }
 
@@ -330,8 +331,9 @@ Worker::Worker(const WorkerConfig& config, WorkerHost& host, Log& log, std::vect
 
 Worker::~Worker() = default;
 
-void Worker::set_time(Time now, uint64_t wall_clock) {
+void Worker::set_time(Time now, uint64_t wall_clock, Duration elapsed_time) {
   state_->services.clock.now = now;
+  state_->services.clock.elapsed_time = elapsed_time;
   state_->services.clock.wall_clock = state_->cluster_clock.correct_reading(now, wall_clock);
 }
 

@@ -31,8 +31,9 @@ class Worker {
   ~Worker();
 
   // `wall_clock` is in microseconds since the Unix epoch. It may jump; only stamps and ages use it, after
-  // the ClusterClock of set_links has corrected it.
-  void set_time(Time now, uint64_t wall_clock);
+  // the ClusterClock of set_links has corrected it. `elapsed_time` is as in WorkerClock, and was read after
+  // the inputs of this iteration had arrived.
+  void set_time(Time now, uint64_t wall_clock, Duration elapsed_time);
   // Starts one send. `transaction` is an encoded Transaction that passed validate_transaction, and
   // `start_shard` is the shard of find_start_partition. Any worker accepts it; the one assigned to that shard
   // is fastest. Under overload, each `client` gets an equal share.

@@ -20,6 +20,8 @@ struct WorkerClock {
   Time now;
   // In microseconds since the Unix epoch.
   uint64_t wall_clock = 0;
+  // From ElapsedClock: it never runs slower than real time, whereas `now` may.
+  Duration elapsed_time{0};
   Time next_wakeup = Time::max();
 };
 

@@ -69,7 +69,7 @@ TEST_F(WorkerIteration, EndsWhileLargeReadsKeepCompleting) {
     if (polled_count < kReadCount)
       events.emplace_back(ReadCompleted{++polled_count, std::string(kReadBytes, 'v')});
   });
-  worker_.set_time(now_, 0);
+  worker_.set_time(now_, 0, now_.time_since_epoch());
   while (polled_count < kReadCount) {
     const ReadId previous_count = polled_count;
     const Time deadline = worker_.finish_iteration();

@@ -193,10 +193,32 @@ struct CutRequest {
   void visit_fields(auto& /*visit*/) {}
 };
 
+// From the leader to a follower, or the reverse. See AgeProber.
+struct AgeProbe {
+  uint64_t nonce = 0;
+  // The sender's WorkerClock::elapsed_time.
+  uint64_t elapsed_time_us = 0;
+  Term term = 0;
+  bool is_from_leader = false;
+  // The leader's, once the probe has passed it.
+  EpochIndex last_index = 0;
+  // The lower of the two nodes' cluster clocks, or the leader's for its own probe. It keeps the clock of a
+  // snapshot as recent as its rows, but no proof relies on it.
+  uint64_t clock = 0;
+  TIDELINE_FIELDS(nonce, elapsed_time_us, term, is_from_leader, last_index, clock)
+};
+
+// The receiver of `probe` was still in its term.
+struct AgeReply {
+  AgeProbe probe;
+  TIDELINE_FIELDS(probe)
+};
+
 // From a gateway: one shard's part of a snapshot read.
 struct ReplicaRead {
   enum class Kind : uint8_t {
-    // Asks for the resolved clock of the operations' partitions, once it is at least `clock`.
+    // Asks for the resolved clock of the operations' partitions, once it covers `clock` and
+    // max_staleness_ms.
     kProbe,
     // Also runs the operations at that resolved clock.
     kNewest,
@@ -213,7 +235,9 @@ struct ReplicaRead {
   uint64_t clock = 0;
   // An encoded PageQuery, or concatenated pairs of an operation index and an Operation.
   std::string_view body;
-  TIDELINE_FIELDS(send, part_index, kind, clock, body)
+  // For kProbe and kNewest. It counts from the arrival of this message.
+  uint32_t max_staleness_ms = 0;
+  TIDELINE_FIELDS(send, part_index, kind, clock, body, max_staleness_ms)
 };
 
 // To the leader of a shard. A replica that does not lead forwards these.
@@ -394,7 +418,7 @@ struct ReplicaReadReply {
   Verdict verdict;
   // The snapshot's clock, or the resolved clock for a probe.
   uint64_t clock = 0;
-  // For a probe: the lowest clock that the replica can read.
+  // For a probe: the lowest clock that the replica can read, and that is recent enough.
   uint64_t oldest_clock = 0;
   TIDELINE_FIELDS(send_id, part_index, kind, verdict, clock, oldest_clock)
 };
@@ -418,10 +442,10 @@ struct ClockReply {
 using MessageTypes =
     std::tuple<Publications, LeaderStatus, CutAnnouncement, HotPartitionList, DiskStatus, CancelledSends,
                ClockRequest, PinLease, RelayedPacket, VoteRequest, VoteReply, Append, FollowerStatus,
-               RecoveryPoint, TakeOver, SnapshotOffer, SnapshotRequest, SnapshotChunk, CutRequest,
-               ReplicaRead, MoveRequest, DigestRequest, ClockDemand, HandoverAcknowledgement, Submit,
-               PrepareRequest, DecideRequest, PrepareReply, DecisionQuery, Decision, Acknowledgement, Report,
-               ReplicaReadReply, ClockReply>;
+               RecoveryPoint, TakeOver, SnapshotOffer, SnapshotRequest, SnapshotChunk, CutRequest, AgeProbe,
+               AgeReply, ReplicaRead, MoveRequest, DigestRequest, ClockDemand, HandoverAcknowledgement,
+               Submit, PrepareRequest, DecideRequest, PrepareReply, DecisionQuery, Decision, Acknowledgement,
+               Report, ReplicaReadReply, ClockReply>;
 
 template <typename Message, size_t kIndex = 0>
 constexpr uint8_t get_message_type() {

@@ -88,6 +88,7 @@ bool LogState::open_writes(std::string_view bytes, Decoder& fields) {
     if (prepare == nullptr) return false;
     open_record.prepare = std::move(prepare->record);
     open_records_.erase_record(prepare_id);
+    lowest_committed_prepare_ = std::min(lowest_committed_prepare_, prepare_id);
   }
   open_records_.insert_record(next_record_id_++, std::move(open_record));
   return true;

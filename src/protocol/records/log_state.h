@@ -7,6 +7,7 @@
 #include <memory>
 #include <string>
 #include <string_view>
+#include <utility>
 #include <vector>
 
 #include "base/object_memory.h"
@@ -47,6 +48,8 @@ class LogState {
   // Visits those from `min_id` on.
   void visit_pending_writes(RecordId min_id, absl::FunctionRef<void(const PendingWrites&)> visit) const;
   bool is_open(RecordId id) const { return open_records_.find_record(id) != nullptr; }
+  // Returns the lowest id of the prepares that a WritesRecord has closed since the last call, or UINT64_MAX.
+  RecordId take_lowest_committed_prepare() { return std::exchange(lowest_committed_prepare_, UINT64_MAX); }
 
   std::string encode_state() const;
   [[nodiscard]] bool decode_state(std::string_view bytes, uint32_t format_version);
@@ -84,6 +87,7 @@ class LogState {
   RecordWindow<OpenRecord> open_records_;
   std::vector<RecordId> resolved_ids_;
   RecordId next_record_id_ = 1;
+  RecordId lowest_committed_prepare_ = UINT64_MAX;
   uint64_t clock_ = 0;
   uint64_t applied_bytes_ = 0;
   RowExpander row_expander_;

@@ -39,6 +39,7 @@ class Applier {
 
   EpochIndex get_applied_index() const { return applied_index_; }
   const LogState& get_state() const { return state_; }
+  RecordId take_lowest_committed_prepare() { return state_.take_lowest_committed_prepare(); }
   size_t get_unapplied_bytes() const { return log_.get_bytes_after(applied_index_); }
   // Returns the bytes that are durable but not applied.
   size_t get_backlog_bytes() const { return get_unapplied_bytes() - log_.get_bytes_after(durable_index_); }

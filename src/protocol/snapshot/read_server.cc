@@ -25,30 +25,36 @@ PageContent get_page_content(PageKind kind) {
 }  // namespace
 
 struct ReadServer::Shard : ReplicaSource {
-  using ReplicaSource::ReplicaSource;
+  using Progress = std::tuple<uint64_t, uint64_t, Duration>;
 
-  // Changes whenever the resolved clock may have.
-  std::pair<uint64_t, uint64_t> get_progress() const {
-    return {state.get_clock(), state.get_applied_bytes()};
+  Shard(ShardId shard, const LogState& state, const AgeTracker& ages, VersionedReader& reader)
+      : ReplicaSource(shard, state, reader), ages(ages) {}
+
+  // Changes whenever the resolved clock or the age may have.
+  Progress get_progress() const {
+    return {state.get_clock(), state.get_applied_bytes(), ages.get_newest_time()};
   }
 
+  const AgeTracker& ages;
   std::vector<uint64_t> waiting_ids;
   // get_progress when the waiting reads were last examined.
-  std::pair<uint64_t, uint64_t> examined_progress;
+  Progress examined_progress;
   bool is_polled = false;
   Time next_demand;
 };
 
 struct ReadServer::Read {
-  Read(uint64_t id, Shard& shard, const ReplicaRead& request, Time deadline)
+  Read(uint64_t id, Shard& shard, const ReplicaRead& request, const WorkerClock& clock)
       : id(id),
         shard(shard),
         body(request.body),
         request(request),
-        deadline(deadline),
+        deadline(clock.now + kResolutionTimeout),
+        min_time(clock.elapsed_time - std::chrono::milliseconds(request.max_staleness_ms)),
         evaluation(shard.reader, get_first_store_id()) {
     this->request.body = body;
   }
+  bool is_local() const { return request.kind == Kind::kProbe || request.kind == Kind::kNewest; }
   ReadId get_first_store_id() const { return id * SnapshotEvaluation::kReadIdCount; }
   size_t get_byte_count() const {
     const bool has_entries = page.kind == PageKind::kRows || page.kind == PageKind::kPartitions;
@@ -62,9 +68,12 @@ struct ReadServer::Read {
   ReplicaRead request;
   PageQuery page;
   const Time deadline;
+  // A local read needs the transactions that were confirmed before this WorkerClock::elapsed_time.
+  const Duration min_time;
   SnapshotEvaluation evaluation;
-  // The leading operations whose partitions have resolved request.clock.
+  // The leading operations whose partitions have resolved `required_bound`.
   size_t resolved_count = 0;
+  AgeBound required_bound;
   bool is_queued = false;
   bool has_started = false;
   size_t charged_bytes = 0;
@@ -77,8 +86,9 @@ ReadServer::~ReadServer() {
   for (const auto& [id, read] : reads_) pool_.remove_bytes(read->shard.shard, read->charged_bytes);
 }
 
-void ReadServer::add_replica(ShardId shard, const LogState& state, VersionedReader& reader) {
-  shards_[shard] = std::make_unique<Shard>(shard, state, reader);
+void ReadServer::add_replica(ShardId shard, const LogState& state, const AgeTracker& ages,
+                             VersionedReader& reader) {
+  shards_[shard] = std::make_unique<Shard>(shard, state, ages, reader);
   pins_.add_source(*shards_[shard]);
 }
 
@@ -90,7 +100,7 @@ ReadServer::Read* ReadServer::find_read(uint64_t id) {
 bool ReadServer::handle_request(ShardId shard_id, const ReplicaRead& request) {
   if (shards_[shard_id] == nullptr || request.send.node >= context_.topology.nodes.size()) return false;
   Shard& shard = *shards_[shard_id];
-  auto new_read = std::make_unique<Read>(++last_id_, shard, request, context_.clock.now + kResolutionTimeout);
+  auto new_read = std::make_unique<Read>(++last_id_, shard, request, context_.clock);
   Read& read = *new_read;
   if (request.kind == Kind::kPage ? !decode(read.body, read.page) || read.page.kind == PageKind::kNone
                                   : !read.evaluation.decode_operations(read.body)) {
@@ -111,10 +121,7 @@ bool ReadServer::handle_request(ShardId shard_id, const ReplicaRead& request) {
   }
   shard.waiting_ids.push_back(read.id);
   waiting_shards_.insert(shard_id);
-  if (const uint64_t min_clock = get_min_clock(read), logged_clock = shard.state.get_clock();
-      min_clock > logged_clock && min_clock - logged_clock > kMaxNormalLagUs) {
-    send_reply(read, make_unknown_answer(Cause::kTooStale).verdict);
-  }
+  if (is_far_behind(read)) send_reply(read, make_unknown_answer(get_lag_cause(read)).verdict);
   return true;
 }
 
@@ -130,10 +137,28 @@ void ReadServer::handle_lease(uint64_t clock) {
   if (clock <= context_.get_cluster_clock() + kMaxPinLeadUs) pins_.renew_lease(clock, context_.clock.now);
 }
 
-uint64_t ReadServer::get_min_clock(const Read& read) {
-  const ReplicaRead& request = read.request;
-  if (request.kind == Kind::kExact || request.kind == Kind::kPage) return request.clock;
-  return std::max(request.clock, read.shard.reader.get_oldest_clock());
+std::optional<AgeBound> ReadServer::find_required_bound(const Read& read) {
+  if (!read.is_local()) return AgeBound{.clock = read.request.clock};
+  const AgeBound* bound = read.shard.ages.find_bound(read.min_time);
+  if (bound == nullptr) return std::nullopt;
+  return AgeBound{bound->time,
+                  std::max({bound->clock, read.request.clock, read.shard.reader.get_oldest_clock()}),
+                  bound->next_record_id};
+}
+
+bool ReadServer::is_far_behind(const Read& read) {
+  if (read.is_local() && read.shard.ages.get_newest_time() < read.min_time - Duration(kMaxNormalLagUs))
+    return true;
+  const uint64_t min_clock = find_required_bound(read).value_or(AgeBound{.clock = read.request.clock}).clock;
+  const uint64_t logged_clock = read.shard.state.get_clock();
+  return min_clock > logged_clock && min_clock - logged_clock > kMaxNormalLagUs;
+}
+
+Cause ReadServer::get_lag_cause(const Read& read) {
+  if (!read.is_local()) return Cause::kTooStale;
+  const AgeBound* bound = read.shard.ages.find_bound(read.min_time);
+  const uint64_t recent_clock = bound == nullptr ? read.shard.state.get_clock() : bound->clock;
+  return read.request.clock > recent_clock ? Cause::kTokenTimeout : Cause::kTooStale;
 }
 
 uint64_t ReadServer::compute_partition_clock(Shard& shard, uint64_t partition_hash) const {
@@ -146,11 +171,19 @@ uint64_t ReadServer::compute_partition_clock(Shard& shard, uint64_t partition_ha
 bool ReadServer::is_resolved(Read& read) {
   if (read.request.kind == Kind::kPage)
     return pins_.get_state(read.request.clock, read.shard.shard) != PinTable::State::kUnresolved;
-  const uint64_t min_clock = get_min_clock(read);
+  const std::optional<AgeBound> bound = find_required_bound(read);
+  if (!bound.has_value()) return false;
+  if (bound->clock != read.required_bound.clock || bound->time != read.required_bound.time)
+    read.resolved_count = 0;
+  read.required_bound = *bound;
   const SnapshotEvaluation::Operations& operations = read.evaluation.get_operations();
   for (; read.resolved_count < operations.size(); ++read.resolved_count) {
-    if (compute_partition_clock(read.shard, operations[read.resolved_count].partition_hash) < min_clock)
-      return false;
+    const uint64_t hash = operations[read.resolved_count].partition_hash;
+    const bool has_resolved =
+        is_planted(PlantedBug::resolve_from_heartbeat)
+            ? compute_partition_clock(read.shard, hash) >= bound->clock
+            : read.shard.resolved_clock.has_resolved(hash, bound->clock, bound->next_record_id);
+    if (!has_resolved) return false;
   }
   return true;
 }
@@ -194,14 +227,14 @@ void ReadServer::choose_clock(Read& read) {
   uint64_t clock = UINT64_MAX;
   for (const SnapshotEvaluation::IndexedOperation& operation : read.evaluation.get_operations())
     clock = std::min(clock, compute_partition_clock(read.shard, operation.partition_hash));
-  read.request.clock = std::max(read.request.clock, clock);
+  read.request.clock = std::max(read.required_bound.clock, clock);
 }
 
 void ReadServer::advance_read(Read& read) {
   Shard& shard = read.shard;
   const Kind kind = read.request.kind;
   if (!std::exchange(read.has_started, true)) {
-    if (kind == Kind::kProbe || kind == Kind::kNewest) choose_clock(read);
+    if (read.is_local()) choose_clock(read);
     if (kind == Kind::kProbe) return finish_read(read, {.outcome = Outcome::kSnapshot});
   }
   if (!std::exchange(shard.is_polled, true)) polled_shards_.push_back(&shard);
@@ -272,7 +305,9 @@ void ReadServer::send_reply(const Read& read, const Verdict& verdict) {
           .kind = request.kind,
           .verdict = fits ? verdict : make_abort_answer(Cause::kResultMemory).verdict,
           .clock = request.clock,
-          .oldest_clock = request.kind == Kind::kProbe ? read.shard.reader.get_oldest_clock() : 0},
+          .oldest_clock = request.kind == Kind::kProbe
+                              ? std::max(read.shard.reader.get_oldest_clock(), read.required_bound.clock)
+                              : 0},
       fits ? lane : Lane::kControl);
 }
 
@@ -309,7 +344,7 @@ void ReadServer::on_heartbeat() {
       expired_reads.push_back(read.get());
   }
   for (Read* read : expired_reads)
-    refuse_read(*read, read->has_started || read->is_queued ? Cause::kReadTimeout : Cause::kTooStale);
+    refuse_read(*read, read->has_started || read->is_queued ? Cause::kReadTimeout : get_lag_cause(*read));
   for (const ShardId shard_id : waiting_shards_) {
     Shard& shard = *shards_[shard_id];
     std::erase_if(shard.waiting_ids, [&](uint64_t id) { return !reads_.contains(id); });

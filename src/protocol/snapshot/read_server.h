@@ -7,9 +7,11 @@
 
 #include <deque>
 #include <memory>
+#include <optional>
 #include <vector>
 
 #include "protocol/commit/context.h"
+#include "protocol/snapshot/age_tracker.h"
 #include "protocol/snapshot/pin_table.h"
 #include "protocol/snapshot/snapshot_evaluation.h"
 
@@ -24,8 +26,8 @@ class ReadServer {
   ReadServer(const CommitContext& context, MemoryPool& pool);
   ~ReadServer();
 
-  // `state` and `reader` must outlive the server.
-  void add_replica(ShardId shard, const LogState& state, VersionedReader& reader);
+  // `state`, `ages` and `reader` must outlive the server.
+  void add_replica(ShardId shard, const LogState& state, const AgeTracker& ages, VersionedReader& reader);
 
   // Returns false if `request` is malformed.
   bool handle_request(ShardId shard, const ReplicaRead& request);
@@ -52,8 +54,12 @@ class ReadServer {
 
   Read* find_read(uint64_t id);
   void demand_clock(Shard& shard);
-  // Returns the lowest clock that `read` can use.
-  static uint64_t get_min_clock(const Read& read);
+  // Returns what the partitions of `read` must have resolved, or none if the replica cannot show its age.
+  static std::optional<AgeBound> find_required_bound(const Read& read);
+  // True if the replica is probably catching up or cut off, so that another copy would answer sooner.
+  static bool is_far_behind(const Read& read);
+  // Returns why `read` is not resolved.
+  static Cause get_lag_cause(const Read& read);
   uint64_t compute_partition_clock(Shard& shard, uint64_t partition_hash) const;
   // False while `read` must wait for more epochs.
   bool is_resolved(Read& read);

@@ -17,13 +17,25 @@ bool writes_item(const Effect& effect) {
 }  // namespace
 
 uint64_t ResolvedClock::compute_partition_clock(uint64_t partition_hash) {
+  const Bound* bound = find_lowest_bound(partition_hash);
+  return bound == nullptr ? state_.get_clock() : std::min(state_.get_clock(), bound->clock);
+}
+
+bool ResolvedClock::has_resolved(uint64_t partition_hash, uint64_t clock, RecordId next_record_id) {
+  if (state_.get_clock() < clock) return false;
+  // No record below next_record_id has a bound above `clock`, so if one is open, it is the lowest.
+  const Bound* bound = find_lowest_bound(partition_hash);
+  return bound == nullptr || (bound->clock >= clock && bound->record >= next_record_id);
+}
+
+const ResolvedClock::Bound* ResolvedClock::find_lowest_bound(uint64_t partition_hash) {
   if (next_unindexed_id_ != state_.get_next_record_id()) index_new_records();
   const auto entry = bounds_.find(partition_hash);
-  if (entry == bounds_.end()) return state_.get_clock();
+  if (entry == bounds_.end()) return nullptr;
   auto& heap = entry->second;
   for (; !heap.empty() && !state_.is_open(heap.front().record); heap.pop_back())
     std::pop_heap(heap.begin(), heap.end());
-  return heap.empty() ? state_.get_clock() : std::min(state_.get_clock(), heap.front().clock);
+  return heap.empty() ? nullptr : &heap.front();
 }
 
 void ResolvedClock::index_new_records() {

@@ -17,6 +17,9 @@ class ResolvedClock {
 
   // Covers the items of the partition, but not its request ids.
   uint64_t compute_partition_clock(uint64_t partition_hash);
+  // True if the partition has resolved `clock`, and no record below `next_record_id` that writes it is open.
+  // `clock` is at least the one that was logged with those records.
+  bool has_resolved(uint64_t partition_hash, uint64_t clock, RecordId next_record_id);
   // Covers all rows. It visits every open record.
   uint64_t compute_shard_clock() const;
 
@@ -25,10 +28,14 @@ class ResolvedClock {
     uint64_t clock = 0;
     RecordId record = 0;
 
-    // The heap functions then put the lowest clock first.
-    bool operator<(const Bound& other) const { return clock > other.clock; }
+    // The heap functions then put the lowest clock first, and among equal clocks the lowest record.
+    bool operator<(const Bound& other) const {
+      return std::pair(clock, record) > std::pair(other.clock, other.record);
+    }
   };
 
+  // Returns the first bound of the partition's open records, or null.
+  const Bound* find_lowest_bound(uint64_t partition_hash);
   void index_new_records();
 
   const LogState& state_;

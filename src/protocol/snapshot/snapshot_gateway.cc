@@ -41,8 +41,7 @@ struct SnapshotGateway::Send {
   // As in ReplicaRead.
   Kind kind = Kind::kExact;
   uint64_t clock = 0;
-  // What Cause::kTooStale from a replica means to the client.
-  Cause lag_cause = Cause::kTooStale;
+  uint32_t max_staleness_ms = 0;
   absl::InlinedVector<Part, 1> parts;
   size_t pending_part_count = 0;
   // Over the replies to the probes.
@@ -100,15 +99,8 @@ void SnapshotGateway::split_operations(Send& send) {
 }
 
 void SnapshotGateway::start_local_read(Send& send, const ReadOptions& options) {
-  // Without the time, no copy is known to be recent enough.
-  if (context_.clock.wall_clock == 0) return abort_send(send, Cause::kTooStale);
-  const uint64_t max_staleness_us =
-      uint64_t{1000} * (options.max_staleness_ms == 0 ? kDefaultMaxStalenessMs : options.max_staleness_ms);
-  send.clock = std::max(context_.get_cluster_clock(), max_staleness_us + 1) - max_staleness_us;
-  if (options.clock > send.clock && !is_planted(PlantedBug::ignore_token)) {
-    send.clock = options.clock;
-    send.lag_cause = Cause::kTokenTimeout;
-  }
+  send.max_staleness_ms = options.max_staleness_ms == 0 ? kDefaultMaxStalenessMs : options.max_staleness_ms;
+  send.clock = is_planted(PlantedBug::ignore_token) ? 0 : options.clock;
   send.kind = send.parts.size() == 1 ? Kind::kNewest : Kind::kProbe;
   ask_all_shards(send);
 }
@@ -163,9 +155,13 @@ bool SnapshotGateway::ask_next_copy(Send& send, Part& part) {
       continue;
     }
     const auto part_index = static_cast<uint16_t>(&part - send.parts.data());
-    context_.outbox.send_message(
-        node, part.shard,
-        ReplicaRead{{context_.node, worker_index_, send.id}, part_index, send.kind, send.clock, part.body});
+    context_.outbox.send_message(node, part.shard,
+                                 ReplicaRead{{context_.node, worker_index_, send.id},
+                                             part_index,
+                                             send.kind,
+                                             send.clock,
+                                             part.body,
+                                             send.max_staleness_ms});
     part.last_request_time = context_.clock.now;
     part.failover_time = context_.clock.now + context_.directory.get_round_trip(node) +
                          (send.kind == Kind::kPage ? kPageFailoverDelay : kReadFailoverDelay);
@@ -194,8 +190,7 @@ bool SnapshotGateway::handle_reply(NodeId sender, const ReplicaReadReply& reply)
   }
   if (verdict.outcome == Outcome::kAborted) part.copies.record_refusal(sender);
   // A client gives up on an expired snapshot, so any other cause takes precedence.
-  if (verdict.cause != Cause::kSnapshotExpired || part.cause == Cause::kNoReplica)
-    part.cause = verdict.cause == Cause::kTooStale ? send.lag_cause : verdict.cause;
+  if (verdict.cause != Cause::kSnapshotExpired || part.cause == Cause::kNoReplica) part.cause = verdict.cause;
   if (sender == part.copies.get_last_copy() || part.copies.count_pending_copies() == 0)
     ask_next_copy(send, part);
   return true;

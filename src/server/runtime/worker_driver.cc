@@ -85,7 +85,7 @@ Time WorkerDriver::run_iteration() {
     const std::lock_guard lock(inputs_mutex_);
     std::swap(inputs_, pending_inputs_);
   }
-  worker_->set_time(read_monotonic_clock(), read_wall_clock().count());
+  worker_->set_time(read_monotonic_clock(), read_wall_clock().count(), elapsed_clock_.read_time());
   apply_inputs(*worker_);
   const Time deadline = worker_->finish_iteration();
   publish_outputs();

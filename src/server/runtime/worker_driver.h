@@ -7,6 +7,7 @@
 #include <string>
 #include <vector>
 
+#include "base/elapsed_clock.h"
 #include "base/object_memory.h"
 #include "protocol/worker.h"
 #include "server/runtime/answer_queue.h"
@@ -78,6 +79,7 @@ class WorkerDriver final : private WorkerHost {
   std::vector<OutgoingFrame> local_packets_;
   // Indexed by front-end thread.
   std::vector<AnswerBatch> answer_batches_;
+  ElapsedClock elapsed_clock_;
   ArenaSet arenas_;
   std::optional<Worker> worker_;
 };

@@ -21,6 +21,7 @@ SendHandle SendTracker::start_send(NodeId gateway, const Transaction& transactio
       .on_update = std::move(on_update)});
   if (transaction.read_options.mode == ReadMode::kFresh)
     send->durable_epoch_counts = monitor_.count_durable_epochs();
+  staleness_monitor_.start_send(send->id, transaction, environment_.get_time());
   if (environment_.is_tracing) {
     environment_.print_trace("node {} send {}: {}", gateway, send->id,
                              format_transaction(transaction, monitor_.get_topology()));
@@ -57,6 +58,7 @@ void SendTracker::record_answer(NodeId gateway, ClientTag tag, const Answer& ans
   (answer.is_final ? send->final : send->provisional) = std::move(received);
   if (answer.is_final) {
     pending_sends_.erase(entry);
+    staleness_monitor_.finish_send(send->id, answer, environment_.get_time());
     const bool is_discarded = send->discards_rejection && answer.verdict.outcome == Outcome::kRejected;
     if (is_decided && !is_discarded && !send->request_id.empty())
       monitor_.check_confirmed_request(send->id_shard, send->request_id);

@@ -11,6 +11,7 @@
 #include "model/answer.h"
 #include "model/transaction.h"
 #include "protocol/worker_host.h"
+#include "sim/cluster/staleness_monitor.h"
 #include "sim/devices/replication_monitor.h"
 #include "sim/runtime/environment.h"
 
@@ -63,6 +64,7 @@ class SendTracker {
  private:
   Environment& environment_;
   const ReplicationMonitor& monitor_;
+  StalenessMonitor staleness_monitor_;
   std::map<uint64_t, std::shared_ptr<Send>> pending_sends_;
   uint64_t next_id_ = 0;
 };

@@ -55,7 +55,7 @@ void SimulatedWorker::request_iteration() {
 }
 
 void SimulatedWorker::run_iteration() {
-  worker_->set_time(clock_.get_time(), clock_.get_wall_clock());
+  worker_->set_time(clock_.get_time(), clock_.get_wall_clock(), clock_.get_elapsed_time());
   for (const Input& input : std::exchange(inputs_, {})) input(*worker_);
   alarm_.request_after(
       std::max(cluster_.spec.iteration_time, clock_.get_delay_until(worker_->finish_iteration())));

@@ -15,6 +15,8 @@ class NodeClock {
   Time get_time() const {
     return base_time_ + (environment_.get_time() - base_global_time_) * rate_percent_ / 100;
   }
+  // Like ElapsedClock, it starts with the process, and no error of the other clocks affects it.
+  Duration get_elapsed_time() const { return environment_.get_time() - start_global_time_; }
   Duration get_true_wall_clock() const {
     return environment_.get_time().time_since_epoch() + kInitialWallClock;
   }
@@ -37,7 +39,7 @@ class NodeClock {
   void reset_monotonic_time() {
     past_gain_ = get_monotonic_gain();
     base_time_ = Time(environment_.random.draw_duration(std::chrono::seconds(1), std::chrono::hours(100)));
-    base_global_time_ = environment_.get_time();
+    start_global_time_ = base_global_time_ = environment_.get_time();
   }
   void set_rate_percent(int rate_percent) {
     past_gain_ = get_monotonic_gain();
@@ -56,6 +58,7 @@ class NodeClock {
   Environment& environment_;
   Time base_time_;
   Time base_global_time_;
+  Time start_global_time_;
   int rate_percent_ = 100;
   Duration past_gain_{0};
   Duration wall_clock_offset_{0};

@@ -1,0 +1,49 @@
+#include "protocol/snapshot/age_prober.h"
+
+#include "protocol/planted_bug.h"
+
+namespace tideline {
+
+void AgeProber::send_probes() {
+  const Election& election = replica_.election;
+  // A replica that cannot vote may have forgotten a later term.
+  if (!election.can_vote()) return;
+  const AgeProbe probe{.nonce = nonce_,
+                       .elapsed_time_us = static_cast<uint64_t>(context_.clock.elapsed_time.count()),
+                       .term = election.get_term(),
+                       .is_from_leader = is_leader(),
+                       .last_index = replica_.log.get_last_index(),
+                       .clock = context_.get_cluster_clock()};
+  for (const NodeId peer : replica_.peers) {
+    if (is_leader() || peer == election.get_leader())
+      context_.outbox.send_message(peer, replica_.shard, probe);
+  }
+  if (is_planted(PlantedBug::age_without_round_trip)) handle_reply({probe});
+}
+
+void AgeProber::handle_probe(NodeId sender, AgeProbe probe) {
+  const Election& election = replica_.election;
+  if (probe.term != election.get_term() || !election.can_vote() || probe.is_from_leader == is_leader())
+    return;
+  if (is_leader()) {
+    probe.last_index = replica_.log.get_last_index();
+    probe.clock = std::min(probe.clock, context_.get_cluster_clock());
+  }
+  context_.outbox.send_message(sender, replica_.shard, AgeReply{probe});
+}
+
+void AgeProber::handle_reply(const AgeReply& reply) {
+  const AgeProbe& probe = reply.probe;
+  const Duration time(probe.elapsed_time_us);
+  if (probe.nonce != nonce_ || time < Duration(0) || time > context_.clock.elapsed_time) return;
+  tracker_.add_proof(time, probe.last_index,
+                     is_planted(PlantedBug::age_without_round_trip) ? 0 : probe.clock);
+}
+
+void AgeProber::advance_bounds() {
+  Applier& applier = replica_.applier;
+  tracker_.advance_bounds(applier.get_applied_index(), applier.get_state(),
+                          applier.take_lowest_committed_prepare());
+}
+
+}  // namespace tideline

@@ -1,0 +1,82 @@
+#include "scenarios/snapshot_reads.h"
+
+namespace tideline::sim {
+namespace {
+
+class Staleness : public SnapshotReads {
+ protected:
+  std::string read_wallet(NodeId gateway, uint32_t max_staleness_ms) {
+    return read_snapshot(gateway, {.mode = ReadMode::kLocal, .max_staleness_ms = max_staleness_ms},
+                         {make_get(virginia_wallet_)});
+  }
+  // Isolates Oregon, and confirms a write that it lacks.
+  void write_without_oregon() {
+    isolate_node(kOregon);
+    commit_write(kVirginia, {make_put(virginia_wallet_, 5)});
+  }
+};
+
+TEST_F(Staleness, HoldsIfAnotherSiteIsAheadWithinThePermittedError) {
+  get_node(kSingapore).get_clock().set_wall_clock_offset(800ms);
+  run_for(2s);
+  write_without_oregon();
+  run_for(250ms);
+  EXPECT_EQ(read_wallet(kOregon, 1000), "snapshot 100");
+  EXPECT_EQ(read_wallet(kOregon, 200), "too_stale");
+}
+
+TEST_F(Staleness, HoldsWhileStampsAreAheadOfEveryWallClock) {
+  set_wall_clock_offsets(1h);
+  set_wall_clock_offsets(0h);
+  write_without_oregon();
+  run_for(3s);
+  EXPECT_EQ(read_wallet(kOregon, 4000), "snapshot 100");
+  EXPECT_EQ(read_wallet(kOregon, 2000), "too_stale");
+}
+
+TEST_F(Staleness, HoldsAcrossASuspend) {
+  write_without_oregon();
+  SimulatedNode& oregon = get_node(kOregon);
+  oregon.set_paused(true);
+  oregon.get_clock().set_rate_percent(1);
+  run_for(10s);
+  oregon.get_clock().set_rate_percent(100);
+  oregon.set_paused(false);
+  EXPECT_EQ(read_wallet(kOregon, 12'000), "snapshot 100");
+  EXPECT_EQ(read_wallet(kOregon, 2000), "too_stale");
+}
+
+TEST_F(Staleness, IsolatedSiteServesWithinTheBoundWhateverItsWallClockDoes) {
+  write_without_oregon();
+  for (const Duration offset : std::initializer_list<Duration>{900ms, 1h, -1h}) {
+    get_node(kOregon).get_clock().set_wall_clock_offset(offset);
+    EXPECT_EQ(read_wallet(kOregon, 700), "snapshot 100");
+  }
+}
+
+TEST_F(Staleness, DeposedLeaderCannotShowItsAge) {
+  // The slow clock keeps it from stepping down.
+  get_node(kVirginia).get_clock().set_rate_percent(5);
+  isolate_node(kVirginia);
+  ASSERT_EQ(execute_request(kOregon, {make_put(virginia_wallet_, 5)}), "committed");
+  run_for(1s);
+  ASSERT_EQ(get_status(kVirginia, kVirginia).role, Role::kLeader);
+  const SendHandle send = submit_read(kVirginia, {.mode = ReadMode::kLocal, .max_staleness_ms = 900},
+                                      {make_get(virginia_wallet_)});
+  run_for(100ms);
+  get_node(kVirginia).get_clock().set_rate_percent(100);
+  EXPECT_EQ(await_read(send), "too_stale");
+}
+
+TEST_F(Staleness, ReadWaitsForTheDecisionOfAConfirmedTransferWhileTheClocksStandStill) {
+  set_wall_clock_offsets(1h);
+  set_wall_clock_offsets(0h);
+  run_for(1s);
+  delay_link(kSingapore, kVirginia, 400ms);
+  commit_write(kFrankfurt, make_transfer(virginia_wallet_, singapore_wallet_, 1));
+  run_for(2ms);
+  EXPECT_EQ(read_wallet(kVirginia, 1), "snapshot 99");
+}
+
+}  // namespace
+}  // namespace tideline::sim
