@@ -51,7 +51,7 @@ attempt that finds the id taken gets the stored outcome with the id conflict, an
 A commit takes as many requests as before. A rejection or an exception takes one confirmation more.
 
 What it cannot do: tell a rerun from a different request that reuses the id by mistake. `execute` compares operations, but
-those of a body legitimately differ.
+those of a body legitimately differ. [Bug 24](bug-24-transact-reports-other-request.md) later removed that limit.
 
 ## Tests
 

@@ -118,7 +118,8 @@ class AsyncClient:
         If the body raises an exception, nothing is written, and it propagates once the reads are confirmed.
 
         `request_id` requires `id_partition`. All calls with the same two have one outcome, whatever their
-        bodies do, so at most one commits. An exception rejects the id.
+        bodies do, so at most one commits. If another run has committed, `body` runs once more on what that
+        run read, and the result is IdConflict unless it then writes the same. An exception rejects the id.
         """
         deadline = self._dispatcher.get_deadline(timeout)
         submission = Submission(

@@ -7,6 +7,10 @@ reads have been confirmed.
 Without a request id of the caller's, each attempt has a generated one. With one, all attempts carry it and
 ask the node to discard their rejections, so the first that commits takes the id. A call that fails stores a
 rejection under the id before it reports that. journal/interactive-request-ids.md has the reasons.
+
+A commit with that id also stores what its body read. A call that finds a commit of other operations replays
+its body on those reads. It is a repeat only if the node then finds the operations equal, and otherwise an id
+conflict.
 """
 
 import time
@@ -76,6 +80,8 @@ class AttemptLoop(Generic[T]):
                 )
                 break
             self._read_delay = draw_backoff(self._counts.attempt_count)
+        if isinstance(result, IdConflict) and self._guard_key is not None:
+            result = await self._resolve_id_conflict(result)
         if self._guard_key is not None:
             result.request_id = encode_text(self._submission.request_id or b"")
             if isinstance(result, Aborted):
@@ -92,9 +98,7 @@ class AttemptLoop(Generic[T]):
         result.counts = self._counts
         return result
 
-    async def _run_attempt(self) -> Result[T] | None:
-        if self._counts.attempt_count == _ATTEMPTS_WITHOUT_INTENTS:
-            self._submission = replace(self._submission, age=self._start_microseconds)
+    def _begin_attempt(self) -> Attempt:
         self._counts.attempt_count += 1
         attempt = Attempt(self._execute_reads, self._reused_values)
         self._reused_values = {}
@@ -102,8 +106,20 @@ class AttemptLoop(Generic[T]):
             # The first operation's partition stores the id too. Any other than id_partition could hold the
             # same id of an unrelated request.
             attempt.checks.check_absent(*self._guard_key)
+        return attempt
+
+    async def _run_body(self, attempt: Attempt) -> T:
         try:
-            return_value = await self._body(attempt)
+            return await self._body(attempt)
+        finally:
+            attempt.end_reads()
+
+    async def _run_attempt(self) -> Result[T] | None:
+        if self._counts.attempt_count == _ATTEMPTS_WITHOUT_INTENTS:
+            self._submission = replace(self._submission, age=self._start_microseconds)
+        attempt = self._begin_attempt()
+        try:
+            return_value = await self._run_body(attempt)
         except Exception:
             if attempt.failure is None:
                 validation = await self._validate_reads(attempt)
@@ -118,21 +134,29 @@ class AttemptLoop(Generic[T]):
             return self._make_aborted(attempt.failure)
         return await self._commit_attempt(attempt, return_value)
 
+    def _make_commit(self, attempt: Attempt) -> tuple[Transaction, int]:
+        """Return the commit, and the index of its first write."""
+        commit = Transaction().extend(attempt.checks)
+        if self._guard_key is not None:
+            commit.extend(attempt.get_recording_reads())
+        first_write_index = len(commit)
+        commit.extend(attempt.writes)
+        # A node checks and stores the id only of a transaction that writes.
+        if self._guard_key is not None and not commit.has_writes:
+            commit.delete(*self._guard_key)
+        return commit, first_write_index
+
     async def _commit_attempt(
         self, attempt: Attempt, return_value: T, confirmed_rejection: Rejected | None = None
     ) -> Result[T] | None:
         """With `confirmed_rejection`, the commit has been rejected, and is sent again to store that."""
-        commit = Transaction().extend(attempt.checks)
-        check_count = len(commit)
-        if len(commit.extend(attempt.writes)) == 0:
+        commit, first_write_index = self._make_commit(attempt)
+        if len(commit) == 0:
             return Committed(return_value=return_value)
         submission = self._submission
         has_request_id = self._guard_key is not None
-        if self._guard_key is not None:
+        if has_request_id:
             submission = replace(submission, discards_rejection=confirmed_rejection is None)
-            # A node checks and stores the id only of a transaction that writes.
-            if not commit.has_writes:
-                commit.delete(*self._guard_key)
         if submission.on_provisional or submission.on_rollback:
             submission = replace(
                 submission, on_provisional=self._report_provisional, on_rollback=self._report_rollback
@@ -142,9 +166,7 @@ class AttemptLoop(Generic[T]):
         self._counts.abort_count += result.counts.abort_count
         self._counts.refusal_count += result.counts.refusal_count
         if isinstance(result, Committed):
-            return replace(cast(Committed[T], result), return_value=return_value)
-        if isinstance(result, IdConflict) and has_request_id:
-            return self._adopt_stored_result(result)
+            return replace(cast(Committed[T], result), return_value=return_value, values={}, rows={})
         if isinstance(result, Invalid):
             return await self._confirm_failure(attempt, result)
         if not isinstance(result, Rejected):
@@ -152,10 +174,10 @@ class AttemptLoop(Generic[T]):
         if confirmed_rejection is not None:
             return confirmed_rejection
         is_stored = has_request_id and result.is_duplicate
-        if result.failed_operation < check_count and not is_stored:
+        if result.failed_operation < first_write_index and not is_stored:
             self._record_conflict(attempt, result.failed_operation)
             return None
-        result.failed_operation -= min(check_count, result.failed_operation)
+        result.failed_operation -= min(first_write_index, result.failed_operation)
         if is_stored:
             return result
         # A rejection is ordered where its shard failed, so the checks on other shards may not have run.
@@ -184,16 +206,27 @@ class AttemptLoop(Generic[T]):
         contradiction = Transaction().check_exists(*key).check_absent(*key).delete(*key)
         submission = replace(self._submission, on_provisional=None, on_rollback=None)
         [result] = await self._execute_all([contradiction], submission)
-        if isinstance(result, IdConflict):
-            return self._adopt_stored_result(result)
         return None if isinstance(result, Rejected) else cast(OtherResult, result)
 
-    def _adopt_stored_result(self, conflict: IdConflict) -> Result[T]:
-        if isinstance(conflict.stored_result, Committed):
-            return CommittedByOtherRun(conflict.stored_result)
+    async def _resolve_id_conflict(self, conflict: IdConflict) -> Result[T]:
         if isinstance(conflict.stored_result, Rejected):
             return replace(conflict.stored_result, failed_operation=0, is_from_other_run=True)
-        return conflict
+        if conflict.stored_result is None:
+            return conflict
+        attempt = self._begin_attempt()
+        attempt.replay_reads(conflict.stored_result)
+        try:
+            await self._run_body(attempt)
+        except Exception:
+            return conflict
+        if attempt.failure is not None:
+            return conflict
+        # The id is taken, so this commit has no effect.
+        submission = replace(self._submission, on_provisional=None, on_rollback=None, discards_rejection=True)
+        [result] = await self._execute_all([self._make_commit(attempt)[0]], submission)
+        if isinstance(result, Committed):
+            return CommittedByOtherRun(replace(result, values={}, rows={}))
+        return result if isinstance(result, Unknown) else conflict
 
     async def _validate_reads(self, attempt: Attempt) -> Result[None] | None:
         checks = attempt.checks
@@ -240,8 +273,8 @@ class AttemptLoop(Generic[T]):
     def _report_provisional(self, result: Committed[None] | Rejected) -> None:
         # A provisional rejection is not reported, because it usually leads to another attempt.
         self._has_provisional_answer = isinstance(result, Committed)
-        if self._has_provisional_answer:
-            run_callback(self._submission.on_provisional, result)
+        if isinstance(result, Committed):
+            run_callback(self._submission.on_provisional, replace(result, values={}, rows={}))
 
     def _report_rollback(self) -> None:
         if self._has_provisional_answer:

@@ -1,11 +1,13 @@
 """The argument of the body of an interactive transaction: its reads and its buffered writes."""
 
 import operator
+from collections import deque
 from collections.abc import Awaitable, Callable, Coroutine
 from dataclasses import dataclass, field, replace
 from typing import Any, TypeVar, cast
 
-from ._result import Committed, NotCommittedError, OtherResult, Result, Row, Value
+from ._request import MAX_TRANSACTION_BYTES
+from ._result import Committed, IdConflict, NotCommittedError, OtherResult, Result, Row, Value
 from ._transaction import Bytes, ScanRange, Transaction
 from ._wire import convert_value, encode_text
 
@@ -13,6 +15,10 @@ T = TypeVar("T")
 Key = tuple[bytes, bytes]
 _ExecuteReads = Callable[[list[Transaction]], Awaitable[list[Result[None]]]]
 _MAX_SCAN_LIMIT = 10_000
+_MAX_SCAN_COUNT = 1000
+_MAX_OPERATION_COUNT = 20_000
+# The recorded reads stay stored for as long as the request id.
+_MAX_RECORDED_BYTES = 1 << 20
 
 
 def run_without_loop(coroutine: Coroutine[Any, Any, T]) -> T:
@@ -59,8 +65,8 @@ class Attempt:
 
     def __init__(self, execute_reads: _ExecuteReads, reused_values: dict[Key, Value]) -> None:
         """The keys of `reused_values` are checked like any others, but not read."""
-        # One check for each read whose result the body has seen, in the order of the reads. The caller
-        # may add a check before the body runs. The commit executes first at the shard of the first check.
+        # end_reads adds one check for each read whose result the body has seen. The caller may add a check
+        # before that. The commit executes first at the shard of the first check.
         self.checks = Transaction()
         self.writes = Transaction()
         self.buffered_writes: dict[Key, _BufferedWrite] = {}
@@ -69,9 +75,45 @@ class Attempt:
         self.failure: OtherResult | None = None
         self._execute_reads = execute_reads
         self._fetched_values = reused_values
-        # A prefetched value that the body never reads needs no check.
+        # The partition and the item or range of each read. The order is that of their starts, which does not
+        # depend on the network. A prefetched value that the body never reads needs no check.
+        self._started_reads: dict[tuple[bytes, bytes | ScanRange], None] = {}
+        self._recording_reads = Transaction()
+        self._replayed_reads: deque[Value | list[Row]] | None = None
         self._check_indexes: dict[Key, int] = {}
         self._observed_scans: dict[tuple[bytes, ScanRange], list[Row]] = {}
+
+    def replay_reads(self, stored: Committed[None]) -> None:
+        """Make the body's reads return those of `stored` in order, whatever their keys are."""
+        reads: dict[int, Value | list[Row]] = {**stored.values, **stored.rows}
+        self._replayed_reads = deque(reads[index] for index in sorted(reads))
+
+    def end_reads(self) -> None:
+        """Complete `checks`. Call it once, after the body."""
+        for partition, target in self._started_reads:
+            if isinstance(target, ScanRange):
+                if (partition, target) in self._observed_scans:
+                    self.checks.check_range(partition, target, self._observed_scans[partition, target])
+                    self._recording_reads.scan(partition, target)
+            elif (partition, target) in self._fetched_values:
+                self._check_indexes[partition, target] = len(self.checks)
+                self.checks.check_equals(partition, target, self._fetched_values[partition, target])
+                self._recording_reads.get(partition, target)
+
+    def get_recording_reads(self) -> Transaction:
+        """Return a get or scan for each check of a read, or none if the commit would then exceed a limit.
+
+        A commit that has them stores what the body read with its request id.
+        """
+        parts = self.checks, self._recording_reads, self.writes
+        fits = (
+            # A commit without writes gets one more operation.
+            sum(map(len, parts)) < _MAX_OPERATION_COUNT
+            and sum(len(part.encode_operations()) for part in parts) <= MAX_TRANSACTION_BYTES
+            and 2 * len(self._observed_scans) <= _MAX_SCAN_COUNT
+            and len(self.checks.encode_operations()) <= _MAX_RECORDED_BYTES
+        )
+        return self._recording_reads if fits else Transaction()
 
     def find_checked_key(self, check_index: int) -> Key | None:
         """Return the key of a check, or None if it checks a scan."""
@@ -85,12 +127,13 @@ class Attempt:
         write = self.buffered_writes.get(key, _BufferedWrite())
         if write.has_base:
             return write.apply_to(None)
+        self._started_reads[key] = None
         if key not in self._fetched_values:
-            self.prefetch_keys.append(key)
-            await self._fetch_reads({})
-        if key not in self._check_indexes:
-            self._check_indexes[key] = len(self.checks)
-            self.checks.check_equals(*key, self._fetched_values[key])
+            if self._replayed_reads is not None:
+                self._fetched_values[key] = cast(Value, self._take_replayed_read(is_scan=False))
+            else:
+                self.prefetch_keys.append(key)
+                await self._fetch_reads({})
         return write.apply_to(self._fetched_values[key])
 
     async def read_rows(self, partition: bytes, scan_range: ScanRange) -> list[Row]:
@@ -128,14 +171,22 @@ class Attempt:
         ]
 
     async def _read_stored_rows(self, partition: bytes, scan_range: ScanRange) -> list[Row]:
+        self._started_reads[partition, scan_range] = None
         if (partition, scan_range) not in self._observed_scans:
-            results = await self._fetch_reads({partition: Transaction().scan(partition, scan_range)})
-            rows = results[partition].rows[0]
+            if self._replayed_reads is not None:
+                rows = cast(list[Row], self._take_replayed_read(is_scan=True))
+            else:
+                results = await self._fetch_reads({partition: Transaction().scan(partition, scan_range)})
+                rows = results[partition].rows[0]
             # A concurrent scan of the same range may have finished first.
-            if (partition, scan_range) not in self._observed_scans:
-                self._observed_scans[partition, scan_range] = rows
-                self.checks.check_range(partition, scan_range, rows)
+            self._observed_scans.setdefault((partition, scan_range), rows)
         return self._observed_scans[partition, scan_range]
+
+    def _take_replayed_read(self, is_scan: bool) -> Value | list[Row]:
+        if not self._replayed_reads or isinstance(self._replayed_reads[0], list) != is_scan:
+            self.failure = IdConflict()
+            raise NotCommittedError(self.failure)
+        return self._replayed_reads.popleft()
 
     async def _fetch_reads(self, reads: dict[bytes, Transaction]) -> dict[bytes, Committed[None]]:
         """Execute `reads`, followed by a get of each key in prefetch_keys.

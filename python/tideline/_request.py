@@ -29,7 +29,7 @@ from .v1 import tideline_pb2 as proto
 
 _MAX_REQUEST_ID_BYTES = 255
 _MAX_PARTITION_BYTES = 1024
-_MAX_TRANSACTION_BYTES = 8 << 20
+MAX_TRANSACTION_BYTES = 8 << 20
 # A node accepts messages of 16 MiB. The remainder is for the request id and the other fields.
 _MAX_ENCODED_BYTES = (16 << 20) - 2048
 
@@ -171,7 +171,7 @@ class Request:
             return f"id_partition has {len(self.id_partition)} bytes; the limit is {_MAX_PARTITION_BYTES}"
         if len(self.encoded_operations) > _MAX_ENCODED_BYTES:
             return (
-                f"transaction has {len(self.encoded_operations)} bytes; the limit is {_MAX_TRANSACTION_BYTES}"
+                f"transaction has {len(self.encoded_operations)} bytes; the limit is {MAX_TRANSACTION_BYTES}"
             )
         return None
 

@@ -8,6 +8,9 @@
 namespace tideline::client {
 namespace {
 
+// The recorded reads stay stored for as long as the request id.
+constexpr size_t kMaxRecordedBytes = size_t{1} << 20;
+
 // Splits `range` after `last_item`, in scan order. `range` becomes the second part, and the first is
 // returned.
 OwnedRange split_range(OwnedRange& range, const std::string& last_item) {
@@ -55,6 +58,34 @@ Attempt::Values Attempt::take_observed_values() {
   return values;
 }
 
+Transaction Attempt::get_recording_reads() const {
+  size_t operation_count = 0;
+  size_t byte_count = 0;
+  for (const Transaction* part : {&checks_, &recording_reads_, &writes_}) {
+    operation_count += part->get_operation_count();
+    byte_count += part->get_encoded_operations().size();
+  }
+  // A commit without writes gets one more operation.
+  const bool fits = operation_count < kMaxOperationCount && byte_count <= kMaxTransactionBytes &&
+                    2 * scan_count_ <= kMaxRangeOperationCount &&
+                    checks_.get_encoded_operations().size() <= kMaxRecordedBytes;
+  return fits ? recording_reads_ : Transaction();
+}
+
+const ReadResult* Attempt::take_replayed_read(bool is_scan) {
+  if (replayed_reads_->empty() || replayed_reads_->front().is_scan != is_scan) {
+    failure_ = Result{.outcome = Outcome::kIdConflict};
+    return nullptr;
+  }
+  return &std::exchange(*replayed_reads_, replayed_reads_->subspan(1)).front();
+}
+
+void Attempt::check_rows(const OwnedRange& range, const std::vector<Row>& rows) {
+  checks_.check_range(range.partition, range.get_view(), rows);
+  recording_reads_.scan(range.partition, range.get_view());
+  ++scan_count_;
+}
+
 void Attempt::queue_get(const Key& key) {
   const auto [entry, is_new] = values_.try_emplace(key);
   if (!is_new) return;
@@ -70,10 +101,14 @@ std::optional<Value> Attempt::try_get(const Key& key) {
   if (is_written && write->second.base) return write->second.apply_to({});
   queue_get(key);
   StoredValue& stored = values_.at(key);
+  if (!stored.value && replayed_reads_) {
+    if (const ReadResult* read = take_replayed_read(/*is_scan=*/false)) stored.value = read->value;
+  }
   if (!stored.value) return std::nullopt;
   if (!stored.check_index) {
     stored.check_index = checks_.get_operation_count();
     checks_.check_equals(key.first, key.second, *stored.value);
+    recording_reads_.get(key.first, key.second);
   }
   return is_written ? write->second.apply_to(*stored.value) : *stored.value;
 }
@@ -81,12 +116,14 @@ std::optional<Value> Attempt::try_get(const Key& key) {
 const std::vector<Row>* Attempt::find_or_queue_scan(const OwnedRange& range) {
   const auto [entry, is_new] = scans_.try_emplace(range);
   StoredRows& rows = entry->second;
-  if (is_new) {
+  if (is_new && replayed_reads_) {
+    if (const ReadResult* read = take_replayed_read(/*is_scan=*/true))
+      check_rows(range, rows.emplace(read->rows));
+  } else if (is_new) {
     QueuedRead& queued = queued_reads_[range.partition];
     queued.operations.scan(range.partition, range.get_view());
     queued.handlers.emplace_back([this, &rows, &range = entry->first](const ReadResult& read) {
-      rows = read.rows;
-      checks_.check_range(range.partition, range.get_view(), read.rows);
+      check_rows(range, rows.emplace(read.rows));
     });
   }
   return rows ? &*rows : nullptr;

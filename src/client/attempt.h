@@ -5,6 +5,7 @@
 #include <map>
 #include <memory>
 #include <optional>
+#include <span>
 #include <string>
 #include <tuple>
 #include <vector>
@@ -49,7 +50,10 @@ class Attempt {
   // are checked like any others, but not read.
   Attempt(Dispatcher& dispatcher, const Submission& read_submission, Values reused_values);
 
-  // These return nothing if they lack stored data, and then queue the read of that data.
+  // Makes the body's reads return `reads` in order, whatever their keys are. Any further read fails.
+  void replay_reads(const std::vector<ReadResult>& reads) { replayed_reads_.emplace(reads); }
+
+  // These return nothing if they lack stored data, and then queue the read of that data or set the failure.
   std::optional<Value> try_get(const Key& key);
   std::optional<std::vector<Row>> try_scan(const OwnedRange& range);
   void queue_get(const Key& key);
@@ -72,6 +76,9 @@ class Attempt {
   // One check for each read whose result the body has seen, in the order of the reads. The caller may add a
   // check before the body runs. The commit executes first at the shard of the first check.
   Transaction& get_checks() { return checks_; }
+  // Returns a get or scan for each check of a read, or none if the commit would then exceed a limit. A commit
+  // that has them stores what the body read with its request id.
+  Transaction get_recording_reads() const;
   // Returns the key of a check, or nothing if it checks a scan.
   std::optional<Key> find_checked_key(size_t check_index) const;
   // Moves out the stored values that the body has seen.
@@ -97,6 +104,8 @@ class Attempt {
   };
   using StoredRows = std::optional<std::vector<Row>>;
 
+  const ReadResult* take_replayed_read(bool is_scan);
+  void check_rows(const OwnedRange& range, const std::vector<Row>& rows);
   const std::vector<Row>* find_or_queue_scan(const OwnedRange& range);
   // Returns the pair of iterators that bounds the buffered writes to the items of `range`.
   auto get_writes_in(const OwnedRange& range) const;
@@ -113,7 +122,11 @@ class Attempt {
   std::optional<Result> failure_;
   std::map<Key, BufferedWrite> buffered_writes_;
   Transaction checks_;
+  Transaction recording_reads_;
+  size_t scan_count_ = 0;
   Transaction writes_;
+  // Those that the body has yet to read. The caller of replay_reads owns them.
+  std::optional<std::span<const ReadResult>> replayed_reads_;
 };
 
 }  // namespace tideline::client

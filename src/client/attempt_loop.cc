@@ -52,6 +52,7 @@ InteractiveTransaction& AttemptLoop::begin_attempt() {
   if (counts_.attempt_count > 0) read_submission.delay = draw_backoff(counts_.attempt_count);
   ++counts_.attempt_count;
   Attempt& attempt = attempt_.emplace(dispatcher_, read_submission, std::exchange(reused_values_, {}));
+  if (id_conflict_) attempt.replay_reads(id_conflict_->stored_result->reads);
   // The first operation's partition stores the id too. Any other than id_partition could hold the same id of
   // an unrelated request.
   if (has_request_id()) attempt.get_checks().check_absent(id_partition_, get_guard_item());
@@ -60,7 +61,9 @@ InteractiveTransaction& AttemptLoop::begin_attempt() {
 
 void AttemptLoop::end_attempt(const std::exception_ptr& exception, std::function<void()> on_end) {
   on_end_ = std::move(on_end);
-  if (const std::optional<Result>& failure = attempt_->get_failure()) {
+  if (id_conflict_) {
+    end_replay(exception || attempt_->get_failure());
+  } else if (const std::optional<Result>& failure = attempt_->get_failure()) {
     if (is_rejected_or_invalid(*failure)) return validate_reads(*failure, nullptr);
     // An empty commit sends nothing, and continues on the dispatcher's thread.
     dispatcher_.submit_request({}, commit_submission_, {.on_final = [this, cause = *failure](const Result&) {
@@ -73,18 +76,25 @@ void AttemptLoop::end_attempt(const std::exception_ptr& exception, std::function
   }
 }
 
-void AttemptLoop::commit_attempt(std::optional<Result> confirmed_rejection) {
+Transaction AttemptLoop::make_commit() {
   Transaction commit = attempt_->get_checks();
+  if (has_request_id()) commit.extend(attempt_->get_recording_reads());
+  first_write_index_ = static_cast<uint32_t>(commit.get_operation_count());
   commit.extend(attempt_->get_writes());
   // A node checks and stores the id only of a transaction that writes.
   if (has_request_id() && !commit.has_writes()) commit.remove(id_partition_, get_guard_item());
+  return commit;
+}
+
+void AttemptLoop::commit_attempt(std::optional<Result> confirmed_rejection) {
   const Submission submission = make_write_submission(has_request_id() && !confirmed_rejection);
   Callbacks callbacks{.on_final = [this, rejection = std::move(confirmed_rejection)](const Result& result) {
     handle_commit_result(result, rejection);
   }};
   if (callbacks_.on_provisional || callbacks_.on_rollback) {
     // A provisional rejection is not reported, because it usually leads to another attempt.
-    callbacks.on_provisional = [this](const Result& result) {
+    callbacks.on_provisional = [this](Result result) {
+      result.reads.clear();
       has_provisional_answer_ = result.is_committed();
       if (has_provisional_answer_ && callbacks_.on_provisional) callbacks_.on_provisional(result);
     };
@@ -94,20 +104,20 @@ void AttemptLoop::commit_attempt(std::optional<Result> confirmed_rejection) {
       if (callbacks_.on_rollback) callbacks_.on_rollback();
     };
   }
-  dispatcher_.submit_request(commit, submission, std::move(callbacks));
+  dispatcher_.submit_request(make_commit(), submission, std::move(callbacks));
 }
 
 void AttemptLoop::handle_commit_result(Result result, const std::optional<Result>& confirmed_rejection) {
   counts_.send_count += result.counts.send_count;
   counts_.abort_count += result.counts.abort_count;
   counts_.refusal_count += result.counts.refusal_count;
-  if (has_request_id() && result.outcome == Outcome::kIdConflict) return end_with_stored_result(result);
+  if (has_request_id() && result.outcome == Outcome::kIdConflict) return handle_id_conflict(result);
   if (result.outcome == Outcome::kRejected) {
     if (confirmed_rejection) return end_loop(*confirmed_rejection);
-    const auto check_count = static_cast<uint32_t>(attempt_->get_checks().get_operation_count());
     const bool is_stored = has_request_id() && result.is_duplicate;
-    if (result.failed_operation < check_count && !is_stored) return handle_conflict(result.failed_operation);
-    result.failed_operation -= std::min(check_count, result.failed_operation);
+    if (result.failed_operation < first_write_index_ && !is_stored)
+      return handle_conflict(result.failed_operation);
+    result.failed_operation -= std::min(first_write_index_, result.failed_operation);
     if (is_stored) return end_loop(std::move(result));
   }
   // A rejection is ordered where its shard failed, so the checks on other shards may not have run.
@@ -136,7 +146,7 @@ void AttemptLoop::end_with_failure(Result result, const std::exception_ptr& exce
     return end_loop(std::move(result));
   }
   auto handle_rejection = [this, result = std::move(result), exception](const Result& rejection) {
-    if (rejection.outcome == Outcome::kIdConflict) return end_with_stored_result(rejection);
+    if (rejection.outcome == Outcome::kIdConflict) return handle_id_conflict(rejection);
     if (rejection.outcome != Outcome::kRejected) return end_loop(rejection);
     exception_ = exception;
     end_loop(exception ? rejection : result);
@@ -150,8 +160,25 @@ void AttemptLoop::end_with_failure(Result result, const std::exception_ptr& exce
                              {.on_final = std::move(handle_rejection)});
 }
 
-void AttemptLoop::end_with_stored_result(const Result& conflict) {
+void AttemptLoop::end_replay(bool has_body_failed) {
+  auto handle_comparison = [this, has_body_failed](Result result) {
+    if (has_body_failed || (!result.is_committed() && result.outcome != Outcome::kUnknown))
+      return end_loop(*id_conflict_);
+    result.is_from_other_run = result.is_committed();
+    end_loop(std::move(result));
+  };
+  // The id is taken, so the commit has no effect. An empty one only continues on the dispatcher's thread.
+  dispatcher_.submit_request(has_body_failed ? Transaction() : make_commit(),
+                             make_write_submission(/*discards_rejection=*/true),
+                             {.on_final = std::move(handle_comparison)});
+}
+
+void AttemptLoop::handle_id_conflict(const Result& conflict) {
   if (!conflict.stored_result) return end_loop(conflict);
+  if (conflict.stored_result->is_committed()) {
+    id_conflict_ = conflict;
+    return notify_end();
+  }
   Result result = *conflict.stored_result;
   result.is_from_other_run = true;
   result.failed_operation = 0;
@@ -184,6 +211,7 @@ void AttemptLoop::end_without_effect(const Result& cause) {
 
 void AttemptLoop::end_loop(Result result) {
   result.counts = counts_;
+  result.reads.clear();
   if (has_request_id()) {
     result.request_id = request_id_;
     result.id_partition = id_partition_;

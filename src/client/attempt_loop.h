@@ -8,6 +8,10 @@
 // Without a request id of the caller's, each attempt has a generated one. With one, all attempts carry it and
 // ask the node to discard their rejections, so the first that commits takes the id. A call that fails stores
 // a rejection under the id before it reports that. journal/interactive-request-ids.md has the reasons.
+//
+// A commit with that id also stores what its body read. A call that finds a commit of other operations
+// replays its body on those reads. It is a repeat only if the node then finds the operations equal, and
+// otherwise an id conflict.
 #pragma once
 
 #include <chrono>
@@ -42,6 +46,7 @@ class AttemptLoop {
   // An item of `id_partition_` that never exists.
   std::string get_guard_item() const;
   Submission make_write_submission(bool discards_rejection) const;
+  Transaction make_commit();
   // If `confirmed_rejection` is set, the commit has been rejected before, and is sent again to store that.
   void commit_attempt(std::optional<Result> confirmed_rejection = {});
   void handle_commit_result(Result result, const std::optional<Result>& confirmed_rejection);
@@ -49,7 +54,8 @@ class AttemptLoop {
   void validate_reads(Result result, const std::exception_ptr& exception);
   // The same, if the caller's request id has no outcome yet. It then gets a rejection.
   void end_with_failure(Result result, const std::exception_ptr& exception);
-  void end_with_stored_result(const Result& conflict);
+  void handle_id_conflict(const Result& conflict);
+  void end_replay(bool has_body_failed);
   void handle_conflict(size_t check_index);
   void end_without_effect(const Result& cause);
   void end_loop(Result result);
@@ -68,6 +74,10 @@ class AttemptLoop {
   // The key whose check failed in the last attempt, and the values that the next attempt does not read again.
   std::optional<Attempt::Key> conflict_key_;
   Attempt::Values reused_values_;
+  // Set once the id is known to have a commit of other operations. The last attempt then replays its reads.
+  std::optional<Result> id_conflict_;
+  // In the last commit.
+  uint32_t first_write_index_ = 0;
   bool has_provisional_answer_ = false;
   RequestCounts counts_{.attempt_count = 0};
   std::optional<Result> result_;

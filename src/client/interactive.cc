@@ -25,7 +25,7 @@ template <typename T>
 bool PendingRead<T>::await_ready() {
   if (attempt->get_failure()) return true;
   result = try_read();
-  return result.has_value();
+  return result.has_value() || attempt->get_failure().has_value();
 }
 
 template <typename T>

@@ -169,7 +169,7 @@ Answers make_conflict(const v1::Answer& stored_answer) {
 }
 
 TEST(InteractiveTest, AttemptsShareChosenIdAndStoreOnlyConfirmedRejection) {
-  const Answers rejected_write = {make_rejection(2, v1::BELOW_MIN)};
+  const Answers rejected_write = {make_rejection(3, v1::BELOW_MIN)};
   // The last send finds that the balance has changed since its confirmation.
   FakeNode node({make_read({1}),
                  {make_rejection(1)},
@@ -216,7 +216,8 @@ TEST(InteractiveTest, EarlierCommitReplacesExceptionAndInvalidWrite) {
   Client client(make_options({node.get_address()}));
   for (const TransactionBody& body : {TransactionBody(throw_balance), TransactionBody(double_balance)}) {
     const Result result = client.transact(body, kChosenId);
-    EXPECT_TRUE(result.is_committed() && result.is_duplicate && result.is_from_other_run);
+    ASSERT_EQ(result.outcome, Outcome::kIdConflict);
+    EXPECT_TRUE(result.stored_result->is_committed());
   }
 }
 

@@ -171,12 +171,13 @@ def raise_error(transaction: InteractiveTransaction) -> None:
         lambda transaction: transaction.get("", "invalid partition"),
     ],
 )
-def test_interactive_rerun_reports_commit_whatever_its_body_does(client: Client, rerun_body: Body) -> None:
+def test_other_body_conflicts_with_commit_whatever_it_does(client: Client, rerun_body: Body) -> None:
     order = "committed by execute"
     payment = Transaction().add(PAYEES[0], order, 1)
     first = client.execute(payment, request_id=order, id_partition="virginia/orders").require_commit()
-    result = client.transact(rerun_body, request_id=order, id_partition="virginia/orders").require_commit()
-    assert (result.stamp, result.is_from_other_run) == (first.stamp, True)
+    result = client.transact(rerun_body, request_id=order, id_partition="virginia/orders")
+    assert isinstance(result, IdConflict) and isinstance(result.stored_result, Committed)
+    assert result.stored_result.stamp == first.stamp
 
 
 def test_interactive_rejection_and_exception_are_permanent(client: Client) -> None:

@@ -117,7 +117,7 @@ def test_third_attempt_reads_with_intent_and_commits_with_same_age() -> None:
 
 
 def test_attempts_share_chosen_id_and_store_only_confirmed_rejection() -> None:
-    conflict, rejection = [make_rejection(1)], [make_rejection(2, proto.BELOW_MIN)]
+    conflict, rejection = [make_rejection(1)], [make_rejection(3, proto.BELOW_MIN)]
     # The last send finds that the balance has changed since its confirmation.
     with FakeNode(make_read(1), conflict, make_read(2), rejection, [COMMITTED], conflict) as node:
         with Client(node.address, OPTIONS) as client:

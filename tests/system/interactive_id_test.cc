@@ -45,13 +45,20 @@ TEST_F(InteractiveIdTest, RerunsAfterConflictAndCrashesPayOnce) {
   cluster_->kill_nodes(cluster_->find_nodes("all"), InFlightData::kDrop);
   heal_cluster();
   const client::TransactionBody other_bodies[] = {
-      pay_order, [](InteractiveTransaction&) {},
+      [](InteractiveTransaction& transaction) {
+        pay_order(transaction);
+        pay_order(transaction);
+      },
+      [](InteractiveTransaction&) {},
       [](InteractiveTransaction&) { throw std::range_error("the order is paid"); },
       [](InteractiveTransaction& transaction) { transaction.add("tokyo/empty", "balance", -1, {.min = 0}); }};
   for (const client::TransactionBody& body : other_bodies) {
-    results.push_back(get_client(kFrankfurt).transact(body, kOrder));
-    EXPECT_TRUE(results.back().is_from_other_run);
+    const client::Result conflict = get_client(kFrankfurt).transact(body, kOrder);
+    ASSERT_THAT(conflict, HasOutcome(client::Outcome::kIdConflict));
+    results.push_back(*conflict.stored_result);
   }
+  results.push_back(get_client(kFrankfurt).transact(pay_order, kOrder));
+  EXPECT_TRUE(results.back().is_from_other_run);
   results.push_back(get_client(kTokyo).look_up(kOrder.id_partition, kOrder.request_id, kOrder));
 
   for (const client::Result& result : results) {
@@ -59,6 +66,30 @@ TEST_F(InteractiveIdTest, RerunsAfterConflictAndCrashesPayOnce) {
     EXPECT_EQ(result.stamp, results.front().stamp);
   }
   EXPECT_EQ(count_payments(), 1);
+}
+
+TEST_F(InteractiveIdTest, RepeatIsCommittedAndOtherAmountConflicts) {
+  start_cluster();
+  const auto pay_once = [&](int64_t amount) {
+    std::promise<client::Result> result;
+    get_client(kVirginia).transact_async(
+        [amount](InteractiveTransaction& transaction) -> client::BodyTask {
+          transaction.prefetch("oregon/route", "balance");
+          const std::vector<client::Row> payments = co_await transaction.scan_async("virginia/payments");
+          if (!payments.empty()) throw std::range_error("the order is paid");
+          const client::Value balance = co_await transaction.get_async("tokyo/bob", "balance");
+          transaction.put_integer("tokyo/bob", "balance", balance.integer + amount);
+          transaction.put_integer("virginia/payments", "order-1", amount);
+        },
+        {.on_final = [&](const client::Result& final_result) { result.set_value(final_result); }}, kOrder);
+    return result.get_future().get();
+  };
+  ASSERT_THAT(pay_once(10), is_committed());
+  const client::Result repeat = pay_once(10);
+  EXPECT_THAT(repeat, is_committed());
+  EXPECT_TRUE(repeat.is_duplicate && repeat.is_from_other_run);
+  EXPECT_THAT(pay_once(500), HasOutcome(client::Outcome::kIdConflict));
+  EXPECT_EQ(count_payments(), 10);
 }
 
 TEST_F(InteractiveIdTest, RejectionAndExceptionArePermanent) {
