@@ -19,6 +19,7 @@ from dataclasses import replace
 from typing import Generic, TypeVar, cast
 
 from ._interactive import Attempt, Key
+from ._rejected_write import RejectedWrite, find_rejected_write
 from ._request import RequestKind, Submission, draw_backoff, run_callback
 from ._result import (
     Aborted,
@@ -181,15 +182,20 @@ class AttemptLoop(Generic[T]):
         if is_stored:
             return result
         # A rejection is ordered where its shard failed, so the checks on other shards may not have run.
-        validation = await self._validate_reads(attempt)
+        write = find_rejected_write(attempt.writes, result) if attempt.has_reads() else None
+        if not (has_request_id and submission.allow_resend):
+            return await self._confirm_failure(attempt, result, write)
+        validation = await self._validate_reads(attempt, write)
         if not isinstance(validation, Committed):
             return await self._handle_validation_failure(validation)
         # Sending the commit again stores its reason.
-        return await self._commit_attempt(attempt, return_value, result) if has_request_id else result
+        return await self._commit_attempt(attempt, return_value, result)
 
-    async def _confirm_failure(self, attempt: Attempt, failure: Rejected | Invalid) -> Result[T] | None:
-        """`failure` is the result of a request that stored nothing."""
-        validation = await self._validate_reads(attempt)
+    async def _confirm_failure(
+        self, attempt: Attempt, failure: Rejected | Invalid, write: RejectedWrite | None = None
+    ) -> Result[T] | None:
+        """`failure` is the result of a request that stored nothing under the caller's id."""
+        validation = await self._validate_reads(attempt, write)
         if not isinstance(validation, Committed):
             return await self._handle_validation_failure(validation)
         other_result = await self._reject_request_id()
@@ -228,8 +234,13 @@ class AttemptLoop(Generic[T]):
             return CommittedByOtherRun(replace(result, values={}, rows={}))
         return result if isinstance(result, Unknown) else conflict
 
-    async def _validate_reads(self, attempt: Attempt) -> Result[None] | None:
+    async def _validate_reads(
+        self, attempt: Attempt, write: RejectedWrite | None = None
+    ) -> Result[None] | None:
+        """The checks may have been false when `write` failed. So it must also fail where they hold."""
         checks = attempt.checks
+        if write is not None:
+            checks = Transaction().extend(checks).get(write.operation.partition, write.operation.item)
         if len(checks) == 0:
             return Committed(return_value=None)
         [result] = await self._execute_all([checks], self._make_read_submission())
@@ -237,6 +248,9 @@ class AttemptLoop(Generic[T]):
             return self._make_aborted(result)
         if isinstance(result, Rejected):
             self._record_conflict(attempt, result.failed_operation)
+            return None
+        if isinstance(result, Committed) and write and not write.fails_on(result.values[len(attempt.checks)]):
+            self._record_conflict(attempt, len(attempt.checks))
             return None
         return result
 

@@ -100,6 +100,9 @@ class Attempt:
                 self.checks.check_equals(partition, target, self._fetched_values[partition, target])
                 self._recording_reads.get(partition, target)
 
+    def has_reads(self) -> bool:
+        return len(self._recording_reads) > 0
+
     def get_recording_reads(self) -> Transaction:
         """Return a get or scan for each check of a read, or none if the commit would then exceed a limit.
 
@@ -254,6 +257,7 @@ class _BufferingTransaction:
         must_exist: bool = False,
     ) -> None:
         amount = operator.index(amount)
+        min, max = (None if bound is None else operator.index(bound) for bound in (min, max))
         self._attempt.writes.add(partition, item, amount, min=min, max=max, must_exist=must_exist)
         self._buffer_delta(partition, item, amount)
 

@@ -79,6 +79,7 @@ class Attempt {
   // Returns a get or scan for each check of a read, or none if the commit would then exceed a limit. A commit
   // that has them stores what the body read with its request id.
   Transaction get_recording_reads() const;
+  bool has_reads() const { return recording_reads_.get_operation_count() > 0; }
   // Returns the key of a check, or nothing if it checks a scan.
   std::optional<Key> find_checked_key(size_t check_index) const;
   // Moves out the stored values that the body has seen.

@@ -4,6 +4,8 @@
 #include <stdexcept>
 #include <utility>
 
+#include "client/rejected_write.h"
+
 namespace tideline::client {
 namespace {
 
@@ -127,17 +129,26 @@ void AttemptLoop::handle_commit_result(Result result, const std::optional<Result
 }
 
 void AttemptLoop::validate_reads(Result result, const std::exception_ptr& exception) {
-  auto handle_validation = [this, result = std::move(result), exception](const Result& validation) {
+  const bool is_rejected_commit = result.outcome == Outcome::kRejected && !attempt_->get_failure();
+  Transaction checks = attempt_->get_checks();
+  const size_t check_count = checks.get_operation_count();
+  // The checks may have been false when the write failed. So it must also fail at the point where they hold.
+  std::optional<RejectedWrite> write;
+  if (is_rejected_commit && attempt_->has_reads())
+    write = RejectedWrite::find_write(attempt_->get_writes(), result);
+  if (write) checks.get(write->get_operation().partition(), write->get_operation().item());
+  auto handle_validation = [=, this, result = std::move(result)](const Result& validation) {
     if (validation.outcome == Outcome::kRejected) return handle_conflict(validation.failed_operation);
     if (validation.outcome == Outcome::kInvalid) return end_with_failure(validation, nullptr);
     if (!validation.is_committed()) return end_without_effect(validation);
+    if (write && (validation.reads.empty() || !write->fails_on(validation.reads.back().value)))
+      return handle_conflict(check_count);
     // Sending the commit again stores its reason.
-    const bool is_rejected_commit = result.outcome == Outcome::kRejected && !attempt_->get_failure();
-    if (has_request_id() && is_rejected_commit) return commit_attempt(result);
+    if (has_request_id() && is_rejected_commit && commit_submission_.allow_resend)
+      return commit_attempt(result);
     end_with_failure(result, exception);
   };
-  dispatcher_.submit_request(attempt_->get_checks(), commit_submission_,
-                             {.on_final = std::move(handle_validation)});
+  dispatcher_.submit_request(checks, commit_submission_, {.on_final = std::move(handle_validation)});
 }
 
 void AttemptLoop::end_with_failure(Result result, const std::exception_ptr& exception) {

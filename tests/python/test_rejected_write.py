@@ -1,0 +1,49 @@
+"""A rejected write leaves transact only if it fails at a point where the body's reads hold."""
+
+import pytest
+from fake_node import COMMITTED, FakeNode, make_rejection
+
+from tideline import Client, ClientOptions, Committed, Rejected
+from tideline.v1 import tideline_pb2 as proto
+
+OPTIONS = ClientOptions(timeout=60)
+
+
+def make_get_answer(value, operation_index=0):
+    field = {} if value is None else {"integer_value" if isinstance(value, int) else "bytes_value": value}
+    result = proto.Result(operation_index=operation_index, **field)
+    return [proto.Answer(outcome=proto.COMMITTED, results=[result])]
+
+
+@pytest.mark.parametrize(
+    "reason, failing_value, passing_value",
+    [
+        (proto.BELOW_MIN, 9, 10),
+        (proto.ABOVE_MAX, 111, 110),
+        (proto.WRONG_TYPE, b"text", 10),
+    ],
+)
+def test_add_must_fail_on_value_at_validation(reason, failing_value, passing_value):
+    def pay_with_fee(transaction):
+        transaction.get("savings", "balance")
+        transaction.add("checking", "balance", -1)
+        transaction.add("checking", "balance", -9, min=0, max=100)
+
+    for value, expected_type in ((failing_value, Rejected), (passing_value, Committed)):
+        script = make_get_answer(0), [make_rejection(2, reason)], make_get_answer(value, 1)
+        with FakeNode(*script, make_get_answer(0), [COMMITTED]) as node:
+            with Client(node.address, OPTIONS) as client:
+                assert isinstance(client.transact(pay_with_fee), expected_type)
+
+
+def test_rejected_commit_is_sent_once_without_allow_resend():
+    with FakeNode([make_rejection(1, proto.BELOW_MIN)], [COMMITTED], [make_rejection(0)]) as node:
+        with Client(node.address, OPTIONS) as client:
+            result = client.transact(
+                lambda transaction: transaction.add("checking", "balance", -1, min=0),
+                request_id="id",
+                id_partition="orders",
+                allow_resend=False,
+            )
+    assert isinstance(result, Rejected) and result.reason.name == "BELOW_MIN"
+    assert [send.operations[-1].kind for send in node.sends].count(proto.Operation.ADD) == 1
