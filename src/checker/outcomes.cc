@@ -5,7 +5,7 @@
 #include <algorithm>
 #include <optional>
 
-#include "model/anchor.h"
+#include "checker/id_partitions.h"
 
 namespace tideline::checker {
 namespace {
@@ -146,9 +146,15 @@ class SendGroup {
     } else if (view.get_outcome() == Outcome::kIdConflict &&
                !are_equal(get_stored_verdict(view.answer.verdict), first.answer.verdict)) {
       add_violation(Anomaly::kOutcomeChanged, "An id conflict carries another verdict than the stored one.");
-    } else if (view.get_outcome() == Outcome::kNotFound && view.send->invocation > first.send->response) {
+    } else if (view.get_outcome() == Outcome::kNotFound && view.send->invocation > first.send->response &&
+               is_in_storing_partition(view, executed)) {
       add_violation(Anomaly::kOutcomeChanged, "A look-up missed an outcome that was already confirmed.");
     }
+  }
+
+  bool is_in_storing_partition(const SendView& look_up, const SendView& executed) const {
+    return std::ranges::count(list_storing_partitions(history_.get_transaction(executed.send->request)),
+                              history_.get_transaction(look_up.send->request).operations[0].partition) > 0;
   }
 
   // Returns the earliest send of a writing request that satisfies `predicate`, or null.
@@ -176,7 +182,8 @@ class SendGroup {
 
 struct RequestClass {
   RequestKind kind = RequestKind::kRead;
-  // The first request that stores the same id in one of the same partitions.
+  // The first request that stores the same id in a partition that this one checks. Requests that share no
+  // storing partition may both execute if they overlap in time, so a history must not have those.
   RequestIndex group = 0;
 };
 
@@ -190,17 +197,18 @@ std::vector<RequestClass> classify_requests(const History& history) {
       continue;
     }
     const Operation& first = transaction.operations.front();
-    const auto find_group = [&](std::string_view id) {
-      return groups.try_emplace({first.partition, id}, request).first->second;
-    };
     if (first.kind == OperationKind::kLookUp) {
-      classes.push_back({RequestKind::kLookUp, find_group(first.item)});
+      classes.push_back(
+          {RequestKind::kLookUp, groups.try_emplace({first.partition, first.item}, request).first->second});
     } else if (std::ranges::any_of(transaction.operations, &Operation::is_write)) {
-      const std::pair anchor_row(find_anchor_partition(transaction), transaction.request_id);
-      if (const auto anchor = groups.find(anchor_row); anchor != groups.end())
-        groups.try_emplace({first.partition, transaction.request_id}, RequestIndex{anchor->second});
-      classes.push_back({RequestKind::kWrite, find_group(transaction.request_id)});
-      groups.try_emplace(anchor_row, classes.back().group);
+      RequestIndex group = request;
+      for (const std::string_view partition : list_checked_partitions(transaction)) {
+        if (const auto row = groups.find({partition, transaction.request_id}); row != groups.end())
+          group = std::min(group, row->second);
+      }
+      classes.push_back({RequestKind::kWrite, group});
+      for (const std::string_view partition : list_storing_partitions(transaction))
+        groups.try_emplace({partition, transaction.request_id}, group);
     } else {
       classes.push_back({RequestKind::kRead, request});
     }

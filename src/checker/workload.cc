@@ -8,6 +8,7 @@
 #include "base/check.h"
 #include "checker/describe.h"
 #include "checker/generator.h"
+#include "checker/id_partitions.h"
 #include "checker/snapshot_generator.h"
 #include "model/anchor.h"
 
@@ -51,8 +52,20 @@ Transaction make_fence(const Transaction& original) {
           .id_partition = find_anchor_partition(original)};
 }
 
+// Shares only `partition` with `original`, as the retry of a payment from another account does.
+Transaction make_overlapping_payload(const Transaction& original, std::string_view partition) {
+  return {.request_id = original.request_id, .operations = {{OperationKind::kDelete, partition, "unused"}}};
+}
+
+// Only reads `partition`, and writes a partition that nothing else uses.
+Transaction make_reading_payload(const Transaction& original, std::string_view partition) {
+  return {.request_id = original.request_id,
+          .operations = {{OperationKind::kDelete, original.request_id, "unused"},
+                         {OperationKind::kCheckAbsent, partition, "unused"}}};
+}
+
 // Prepends a check, as a new release of a caller might. It moves the first operation to another partition if
-// the transaction has several, so that only the anchor can recognize the request id.
+// the transaction has several, so that only the written partitions can recognize the request id.
 Transaction make_reordered_payload(Transaction transaction, OperationKind check,
                                    std::string_view absent_item) {
   // An expression refers to earlier operations by index, so those must not move.
@@ -104,7 +117,9 @@ class Workload::Implementation {
     } else if (!send.transaction.request_id.empty() && random_.draw_chance(4)) {
       // Another payload under the same id races with the first. Either may take the id.
       const RequestIndex rival = history_.add_request(
-          make_reordered_payload(send.transaction, OperationKind::kCheckAbsent, "rival"));
+          random_.draw_chance(50)
+              ? make_reordered_payload(send.transaction, OperationKind::kCheckAbsent, "rival")
+              : make_overlapping_payload(send.transaction, draw_storing_partition(send.transaction)));
       rival_ids_.insert(send.transaction.request_id);
       schedule_send(rival, now + random_.draw_duration({}, milliseconds(200)));
     }
@@ -241,7 +256,10 @@ class Workload::Implementation {
       if (choice < 50) remove_request(request);
     } else if (choice < 10 && !rival_ids_.contains(transaction.request_id)) {
       remove_request(request);
-      const RequestIndex fence = history_.add_request(make_fence(transaction));
+      const RequestIndex fence = history_.add_request(
+          random_.draw_chance(50)
+              ? make_fence(transaction)
+              : make_overlapping_payload(transaction, draw_storing_partition(transaction)));
       pending_[fence] = {.purpose = Purpose::kFence, .fenced_request = request};
       schedule_send(fence, now + random_.draw_duration({}, milliseconds(1000)));
     } else if (choice < 15) {
@@ -254,13 +272,18 @@ class Workload::Implementation {
     if (!random_.draw_chance(10)) return;
     const Transaction transaction = history_.get_transaction(request);
     if (transaction.request_id.empty()) return;
-    const int choice = random_.draw_integer(0, 9);
+    const int choice = random_.draw_integer(0, rival_ids_.contains(transaction.request_id) ? 9 : 13);
     if (choice < 3) request = add_look_up(request);
     if (choice == 6 || choice == 7) {
       const OperationKind check = choice == 6 ? OperationKind::kCheckExists : OperationKind::kCheckAbsent;
       request = history_.add_request(make_reordered_payload(transaction, check, "unused"));
     }
-    if (choice > 7) request = history_.add_request(make_changed_payload(transaction));
+    if (choice == 8 || choice == 9) request = history_.add_request(make_changed_payload(transaction));
+    // If a rival has taken the id, it may be stored in other partitions than these payloads use.
+    if (choice > 9) {
+      const auto make_payload = choice < 12 ? make_overlapping_payload : make_reading_payload;
+      request = history_.add_request(make_payload(transaction, draw_storing_partition(transaction)));
+    }
     if (random_.draw_chance(25)) return deferred_requests_.push_back(request);
     add_verification(request,
                      now + random_.draw_duration({}, milliseconds(random_.draw_chance(50) ? 0 : 1000)));
@@ -292,12 +315,14 @@ class Workload::Implementation {
     }
   }
 
+  std::string_view draw_storing_partition(const Transaction& transaction) {
+    const std::vector<std::string_view> partitions = list_storing_partitions(transaction);
+    return partitions[random_.draw_index(partitions.size())];
+  }
+
   RequestIndex add_look_up(RequestIndex request) {
     const Transaction original = history_.get_transaction(request);
-    // If a rival has taken the id, the first operation's partition need not have it.
-    const bool uses_anchor = rival_ids_.contains(original.request_id) || random_.draw_chance(50);
-    const std::string_view partition =
-        uses_anchor ? find_anchor_partition(original) : original.operations.front().partition;
+    const std::string_view partition = draw_storing_partition(original);
     return history_.add_request({.operations = {{OperationKind::kLookUp, partition, original.request_id}}});
   }
 

@@ -1,6 +1,5 @@
-// A request id is stored in the partition of the first operation and in the transaction's anchor. The anchor
-// does not depend on the order of the operations, on checks or on reads, so a retry that changes those finds
-// the id.
+// The anchor of a transaction. Its row of the request id and that of the first operation's partition always
+// have the digest and the results. It does not depend on the order of the operations, on checks or on reads.
 #pragma once
 
 #include <string_view>

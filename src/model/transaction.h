@@ -107,8 +107,8 @@ struct Transaction {
   // Answer::age of an earlier aborted send of this request, or 0. Older requests win lock conflicts.
   uint64_t age = 0;
   std::vector<Operation> operations;
-  // The partition that stores `request_id` in addition to that of the first operation. If it is empty,
-  // find_anchor_partition chooses one. It is not part of the request's digest.
+  // The partition that stores `request_id` in addition to that of the first operation. If it is empty, every
+  // written partition stores the id, and every other one is checked. It is not part of the request's digest.
   std::string_view id_partition;
   // A rejection is not stored, so the request id stays free for other operations. It is not part of the
   // digest.

@@ -2,7 +2,7 @@
 
 #include <bit>
 
-#include "model/anchor.h"
+#include "checker/id_partitions.h"
 #include "model/computed_operation.h"
 
 namespace tideline::checker {
@@ -10,10 +10,12 @@ namespace tideline::checker {
 Answer ModelStore::execute_transaction(const Transaction& transaction) {
   const Operation& first = transaction.operations.front();
   const bool is_look_up = first.kind == OperationKind::kLookUp;
-  const std::pair id(first.partition, is_look_up ? first.item : transaction.request_id);
+  const std::string_view id = is_look_up ? first.item : transaction.request_id;
   const std::string payload = encode(transaction.operations);
-  const std::pair anchor_id(find_anchor_partition(transaction), transaction.request_id);
-  const auto stored = requests_.find(requests_.contains(id) ? id : anchor_id);
+  auto stored = requests_.end();
+  for (const std::string_view partition : list_checked_partitions(transaction)) {
+    if (stored == requests_.end()) stored = requests_.find({partition, id});
+  }
   if (stored != requests_.end() && !is_triggered(Defect::kIgnoreRequestId)) {
     if (!is_look_up && stored->second.payload != payload) {
       return {
@@ -32,7 +34,8 @@ Answer ModelStore::execute_transaction(const Transaction& transaction) {
   Verdict verdict = execute_operations(transaction.operations, states);
   if (is_read_only) return {true, verdict};
   if (verdict.outcome == Outcome::kCommitted) commit_states(transaction.operations, states, verdict);
-  requests_[id] = requests_[anchor_id] = {payload, verdict};
+  for (const std::string_view partition : list_storing_partitions(transaction))
+    requests_[{partition, id}] = {payload, verdict};
   return {true, is_triggered(Defect::kAbortAfterCommit) ? Verdict{Outcome::kAborted} : verdict};
 }
 

@@ -200,7 +200,7 @@ def check_lost_majorities(history: History, requests: list[Request]) -> Iterator
             else:
                 # The outcome may precede the fault, and then any one partition that stores it can answer.
                 partitions = ([send.transaction.operations[0].partition] if send.is_look_up
-                              else list_id_partitions(send.transaction))
+                              else list_id_partitions(send.transaction)[:2])
                 needs_target = set(map(get_site, partitions)) == {fault.target}
             if needs_target:
                 yield f"{send}: confirmed while both followers of its shard were down"

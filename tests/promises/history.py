@@ -17,11 +17,14 @@ HOT_GROUP_PREFIX = b"hot"
 
 
 def list_id_partitions(transaction: Message) -> list[bytes]:
-    """Returns the two partitions that store the id of a write, by the rule of docs/api.md."""
+    """Returns the partitions that store the id of a write, by docs/api.md. The first two have its digest."""
+    first_partition = transaction.operations[0].partition
+    if transaction.id_partition:
+        return [first_partition, transaction.id_partition]
     writes = [operation for operation in transaction.operations if operation.kind in WRITE_KINDS]
     debits = [operation for operation in writes if operation.amount < 0]
     anchor = min(operation.partition for operation in debits or writes)
-    return [transaction.operations[0].partition, transaction.id_partition or anchor]
+    return [first_partition, anchor, *(operation.partition for operation in writes)]
 
 
 def convert_to_json(value: Message | bytes) -> object:

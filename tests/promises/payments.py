@@ -80,9 +80,9 @@ class PaymentWorker:
 
     def run_steps(self) -> None:
         builders = [self._build_recipe, self._build_reordered_forms, self._build_unrelated_forms,
-                    self._build_attempts]
+                    self._build_attempts, self._build_other_payer_forms]
         for step in range(STEPS_PER_WORKER):
-            forms = self._generator.choices(builders, weights=[6, 2, 2, 1])[0]()
+            forms = self._generator.choices(builders, weights=[6, 2, 2, 1, 2])[0]()
             for form in forms:
                 form.request_id = f"<{self._name}.{step}>".encode()
             self._send_discarding_forms(forms)
@@ -106,6 +106,12 @@ class PaymentWorker:
         check = make_operation(Operation.CHECK_EXISTS, checked_partition, BALANCE)
         forms = [transfer, transfer[::-1], [check, *transfer], make_transfer(payer, payee, amount + 1)[::-1]]
         return [api.Transaction(operations=form) for form in self._generator.sample(forms, 3)]
+
+    def _build_other_payer_forms(self) -> list[Message]:
+        """The forms may share only the payee, which is neither their first partition nor their anchor."""
+        payee, *payers = self._generator.sample(self._group.partitions, 3)
+        amount = self._generator.randint(1, 30)
+        return [api.Transaction(operations=make_transfer(payer, payee, amount)) for payer in payers]
 
     def _build_unrelated_forms(self) -> list[Message]:
         """The forms may share no partition but id_partition, which may have no operation."""
@@ -138,7 +144,7 @@ class PaymentWorker:
         for form, answer in zip(forms, answers):
             if len(forms) > 1 and answer.outcome != api.ID_CONFLICT:
                 look_up = make_look_up(form)
-                look_up.operations[0].partition = list_id_partitions(form)[1]
+                look_up.operations[0].partition = generator.choice(list_id_partitions(form))
                 self._client.execute(look_up, generator)
         return bytes(generator.choice(answers).token)
 

@@ -11,7 +11,7 @@ Verdict make_commit(std::string_view results) { return {.outcome = Outcome::kCom
 
 TEST(VoteTally, PassedVotesConcatenateTheirResultsAndListTheLockHolders) {
   VoteTally tally;
-  tally.add_vote({.shard = 1, .verdict = make_commit("a"), .is_prepared = true, .has_request_rows = true});
+  tally.add_vote({.shard = 1, .verdict = make_commit("a"), .is_prepared = true, .has_primary_rows = true});
   tally.add_vote({.shard = 2, .verdict = make_commit("b"), .is_prepared = true});
   tally.add_verdict(make_commit("c"), false);
   EXPECT_TRUE(tally.has_passed());

@@ -116,7 +116,9 @@ class Admission {
       context_.iteration_result_bytes += result_bytes;
     }
     // A request id stores the results.
-    const size_t record_bytes = effect_bytes + (piece.content.request_rows.empty() ? 0 : result_bytes);
+    const size_t record_bytes =
+        effect_bytes + (piece.content.has_primary_rows() ? result_bytes : 0) +
+        std::min(piece.content.secondary_row_count * result_bytes, kMaxCopiedResultBytes);
     const bool is_reserved = record_bytes <= 2 * piece.get_fields().size() + kSmallOutputBytes;
     return is_reserved ? Cause::kNone : reserve_bytes(record_bytes, /*has_begun=*/true);
   }

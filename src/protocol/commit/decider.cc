@@ -53,8 +53,11 @@ void Decider::start_own_attempt(const Attempt& attempt, const Piece& piece, bool
       .attempt = attempt,
       .piece = {operations, {content.request_id, content.digest_input}, {}, piece.lock_plan.intends_to_write},
       .discards_rejection = discards_rejection};
-  for (const RequestRow& row : content.request_rows)
-    request.piece.claim.partitions.push_back(row.partition_name.name);
+  request.piece.claim.covers_operations = content.has_operation_rows;
+  for (const RequestRow& row : content.request_rows) {
+    if (row.role == RequestRow::Role::kPrimary)
+      request.piece.claim.partitions.push_back(row.partition_name.name);
+  }
   // The new piece needs its own copy of the bytes, and may be forwarded as this message.
   const std::string fields = encode(request);
   const bool is_valid = decode(fields, request) && add_piece(request, fields, std::move(reservation));
@@ -171,6 +174,7 @@ void Decider::decide_attempt(PendingAttempt& pending, const Piece& piece, Evalua
   TIDELINE_CHECK(!fences_.contains(attempt.id) && attempt.decider_term == first_position_.term &&
                  tally.get_vote_count() >= attempt.vote_count);
   tally.add_verdict(evaluation.verdict, evaluation.status == Evaluation::Status::kStored);
+  tally.add_secondary_rows(piece.content.secondary_row_count);
   evaluation.verdict = tally.get_verdict();
   evaluation.dependencies.merge_vector(pending.dependencies);
   evaluation.dependencies.merge_vector(pending.colocated_dependencies);
@@ -180,7 +184,9 @@ void Decider::decide_attempt(PendingAttempt& pending, const Piece& piece, Evalua
   if (writes) {
     uint64_t touched_shards = get_shard_bit(get_shard());
     for (const ShardId participant : tally.get_participants()) touched_shards |= get_shard_bit(participant);
-    executor_.commit_evaluation(evaluation, !piece.content.request_rows.empty(), touched_shards);
+    const bool stores_results =
+        piece.content.has_primary_rows() || (piece.content.secondary_row_count > 0 && tally.copies_results());
+    executor_.commit_evaluation(evaluation, stores_results, touched_shards);
   } else {
     executor_.order_evaluation(evaluation);
   }

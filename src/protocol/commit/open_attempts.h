@@ -21,6 +21,15 @@ struct SendProgress {
   // If it has been answered provisionally, it may commit only with these results.
   bool has_provisional_answer = false;
   ArenaBytes<SendProgress> provisional_results;
+  // If that answer was a rejection: its reason and operation. The send then cannot commit.
+  std::optional<std::pair<RejectReason, uint16_t>> provisional_rejection;
+
+  bool contradicts_provisional_answer(const Verdict& verdict) const {
+    if (verdict.outcome == Outcome::kRejected && provisional_rejection.has_value())
+      return provisional_rejection != std::pair(verdict.reject_reason, verdict.failed_operation);
+    return has_provisional_answer && verdict.outcome == Outcome::kCommitted &&
+           (provisional_rejection.has_value() || verdict.results != provisional_results.get_view());
+  }
 };
 
 // Returns how long the origin of `attempt` should wait after it learns of `abort`, so that its retry reaches

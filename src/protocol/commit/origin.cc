@@ -123,8 +123,7 @@ void Origin::execute_piece(OriginPiece& piece, Evaluation& evaluation) {
     return piece.on_aborted({Cause::kDiskFull});
   const Cause cause = admission_.admit_transaction_output(piece, evaluation, piece.send.node);
   if (cause != Cause::kNone) return piece.on_aborted({cause});
-  if (piece.progress.has_provisional_answer && evaluation.verdict.outcome == Outcome::kCommitted &&
-      evaluation.verdict.results != piece.progress.provisional_results.get_view() &&
+  if (piece.progress.contradicts_provisional_answer(evaluation.verdict) &&
       !is_planted(PlantedBug::retry_with_other_results)) {
     return piece.on_aborted({Cause::kLockConflict});
   }
@@ -134,18 +133,21 @@ void Origin::execute_piece(OriginPiece& piece, Evaluation& evaluation) {
 }
 
 // A failure here may be the effect of an earlier send, such as a debit that has already spent the funds. If
-// that send had other operations, only the other row of the request id can tell.
+// that send had other operations, only the other rows of the request id can tell.
 void Origin::keep_request_claims(OriginPiece& piece, const Evaluation& evaluation) const {
   auto& remote_pieces = piece.split.remote_pieces;
+  const bool is_stored = evaluation.status == Evaluation::Status::kStored;
   const bool is_conclusive =
-      evaluation.status == Evaluation::Status::kStored &&
-      (piece.split.has_first_partition || evaluation.verdict.outcome != Outcome::kIdConflict);
+      is_stored && (evaluation.verdict.outcome != Outcome::kIdConflict ||
+                    (piece.split.has_first_partition && !evaluation.is_from_secondary_row));
   const auto is_unneeded = [&](const RemotePiece& remote) {
-    return is_conclusive || remote.claim.partitions.empty() || is_planted(PlantedBug::reject_before_anchor);
+    // After an id conflict, only a primary row can add to the answer.
+    const bool lacks_rows = is_stored ? remote.claim.partitions.empty() : remote.claim.request_id.empty();
+    return is_conclusive || lacks_rows || is_planted(PlantedBug::reject_before_anchor);
   };
   remote_pieces.erase(std::remove_if(remote_pieces.begin(), remote_pieces.end(), is_unneeded),
                       remote_pieces.end());
-  for (RemotePiece& remote : remote_pieces) remote.operations.clear();
+  for (RemotePiece& remote : remote_pieces) remote.skips_operations = true;
   if (!remote_pieces.empty()) choose_decider(piece, /*may_decide=*/false);
 }
 
@@ -184,6 +186,9 @@ bool Origin::hold_if_unavailable(OriginPiece& piece) {
 
 bool Origin::can_answer_provisionally(const OriginPiece& piece, const Evaluation& evaluation) const {
   const TransactionSplit& split = piece.split;
+  // Without a row in the first operation's partition, the other shards can only find an id conflict.
+  if (evaluation.status == Evaluation::Status::kExecuted && evaluation.verdict.outcome == Outcome::kRejected)
+    return split.has_first_partition && !piece.progress.has_provisional_answer;
   // A request id that only a remote shard stores would answer with the results of an earlier send.
   const bool are_results_final = evaluation.verdict.results.empty() || split.has_first_partition;
   const bool passes = evaluation.has_passed() || evaluation.waits_only_for_readers;
@@ -212,6 +217,9 @@ void Origin::start_attempt(OriginPiece& piece, Evaluation& evaluation) {
   if (answers_provisionally) {
     piece.progress.has_provisional_answer = true;
     piece.progress.provisional_results = ArenaBytes<SendProgress>(evaluation.verdict.results);
+    if (!evaluation.has_passed())
+      piece.progress.provisional_rejection = {evaluation.verdict.reject_reason,
+                                              evaluation.verdict.failed_operation};
   }
   const LeaderStatus& decider_status = context_.directory.get_leader(piece.decider).status;
   const EpochIndex decider_index =

@@ -35,8 +35,8 @@ class Origin {
   // Tests the disks of all shards of the transaction, so that no piece is refused after the provisional
   // answer.
   bool lacks_disk_space(const OriginPiece& piece) const;
-  // The piece has not passed. Keeps the remote pieces that must still check the request id, without their
-  // operations.
+  // The piece has not passed. Keeps the remote pieces that must still check the request id, which skip
+  // their operations.
   void keep_request_claims(OriginPiece& piece, const Evaluation& evaluation) const;
   void finish_locally(OriginPiece& piece, Evaluation& evaluation);
   // Arranges to run the transaction again, and returns true, if one of its shards cannot take part now.

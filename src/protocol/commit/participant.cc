@@ -77,7 +77,8 @@ Participant::Prepared& Participant::prepare_piece(const Attempt& attempt, const 
   vote = make_vote(evaluation);
   vote.dependencies.add_position(prepared.position);
   vote.is_prepared = true;
-  vote.has_request_rows = !piece.content.request_rows.empty();
+  vote.has_primary_rows = piece.content.has_primary_rows();
+  vote.secondary_row_count = piece.content.secondary_row_count;
   if (lag_monitor_.is_lagging()) {
     prepared.withholds_messages = true;
     prepared.dependencies.add_position(prepared.position);

@@ -68,9 +68,9 @@ class Splitter {
     return !is_misrouted_look_up;
   }
 
-  // Adds the rows of the request id: in the first operation's partition, and then in the anchor.
-  void claim_request_id(std::string_view request_id, std::string_view id_partition,
-                        std::string_view digest_input) {
+  // Adds the primary rows of the request id: in the first operation's partition, and then in the anchor.
+  void claim_primary_rows(std::string_view request_id, std::string_view id_partition,
+                          std::string_view digest_input) {
     const auto claim_in_selected_partition = [&] {
       if (remote_ != nullptr) {
         remote_->claim.request_id = request_id;
@@ -93,6 +93,16 @@ class Splitter {
     if (anchor == first_partition_.name || is_planted(PlantedBug::ignore_anchor)) return;
     select_partition(anchor);
     claim_in_selected_partition();
+  }
+
+  // Adds the rows of the request id in all other partitions. It follows claim_primary_rows.
+  void claim_operation_rows(std::string_view request_id) {
+    content_.request_id = request_id;
+    content_.add_operation_rows();
+    for (RemotePiece& remote : split_.remote_pieces) {
+      remote.claim.request_id = request_id;
+      remote.claim.covers_operations = true;
+    }
   }
 
  private:
@@ -156,8 +166,10 @@ bool split_transaction(std::string_view transaction, ShardId origin, const Topol
 
   if (split.is_write) {
     if (request_id.empty()) return false;
-    splitter.claim_request_id(request_id, id_partition, digest_input);
+    splitter.claim_primary_rows(request_id, id_partition, digest_input);
+    if (id_partition.empty()) splitter.claim_operation_rows(request_id);
   } else if (!content.operations.empty() && content.operations[0].kind == OperationKind::kLookUp) {
+    content.is_look_up = true;
     content.request_id = content.operations[0].item;
     content.request_rows.push_back({content.operations[0].partition_name});
     content.operations.clear();

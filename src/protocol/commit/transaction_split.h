@@ -15,14 +15,14 @@ struct RemotePiece {
   uint32_t exact_access_rate = 0;
   // Concatenated pairs of an operation index and an Operation.
   std::string operations;
-  // Empty unless the shard has the first operation's partition or the anchor.
   RequestClaim claim;
   bool has_expressions = false;
+  bool skips_operations = false;
   // Set by export_results.
   std::vector<ImportedResult> imports;
 
   PieceRequest make_request(bool intends_to_write) const {
-    return {operations, claim, imports, intends_to_write};
+    return {operations, claim, imports, intends_to_write, skips_operations};
   }
 };
 

@@ -7,7 +7,9 @@ namespace tideline {
 void VoteTally::add_vote(const Vote& vote) {
   ++vote_count_;
   if (vote.is_prepared) participants_.push_back(vote.shard);
-  if (vote.is_prepared && vote.has_request_rows) id_holders_.push_back(vote.shard);
+  if (vote.has_primary_rows) primary_id_holders_.push_back(vote.shard);
+  if (vote.has_primary_rows || vote.secondary_row_count > 0) id_holders_.push_back(vote.shard);
+  add_secondary_rows(vote.secondary_row_count);
   add_verdict(vote.verdict, vote.is_stored);
 }
 
@@ -15,7 +17,12 @@ void VoteTally::add_verdict(const Verdict& verdict, bool is_stored) {
   Standing standing = verdict.outcome == Outcome::kCommitted ? Standing::kPassed : Standing::kRejected;
   if (is_stored)
     standing = verdict.outcome == Outcome::kIdConflict ? Standing::kIdConflict : Standing::kDuplicate;
-  if (standing > standing_) {
+  // A secondary row may lack the results that another row of the same request has.
+  const bool adds_stored_results =
+      standing == Standing::kIdConflict && standing_ == standing &&
+      verdict.results.size() > results_.size() &&
+      get_stored_verdict(verdict).stamp == get_stored_verdict(get_verdict()).stamp;
+  if (standing > standing_ || adds_stored_results) {
     standing_ = standing;
     verdict_ = verdict;
     results_ = verdict.results;

@@ -4,6 +4,7 @@
 #include <string>
 
 #include "protocol/messaging/messages.h"
+#include "protocol/records/effects.h"
 
 namespace tideline {
 
@@ -13,6 +14,8 @@ class VoteTally {
   void add_vote(const Vote& vote);
   // Adds the verdict of one piece. `is_stored` is true if it comes from a row of the request id.
   void add_verdict(const Verdict& verdict, bool is_stored);
+  // Counts those of the decider's piece.
+  void add_secondary_rows(size_t row_count) { secondary_row_count_ += row_count; }
 
   uint16_t get_vote_count() const { return vote_count_; }
   // True while all pieces have passed.
@@ -24,8 +27,10 @@ class VoteTally {
   size_t get_result_bytes() const { return results_.size(); }
   // The voters that hold locks.
   const ShardList& get_participants() const { return participants_; }
-  // The participants that store the results under the request id.
-  const ShardList& get_id_holders() const { return id_holders_; }
+  // True if the secondary rows of the request id store the results.
+  bool copies_results() const { return secondary_row_count_ * results_.size() <= kMaxCopiedResultBytes; }
+  // Returns the participants that store the results under the request id.
+  const ShardList& get_id_holders() const { return copies_results() ? id_holders_ : primary_id_holders_; }
 
  private:
   // A verdict replaces those of lower standing. A row with the same digest proves that this request has run.
@@ -38,6 +43,8 @@ class VoteTally {
   std::string results_;
   ShardList participants_;
   ShardList id_holders_;
+  ShardList primary_id_holders_;
+  size_t secondary_row_count_ = 0;
 };
 
 }  // namespace tideline

@@ -65,6 +65,8 @@ struct Evaluation {
   LockMode blocked_mode = LockMode::kWrite;
   // With kLocked: the piece would pass but for read locks, and its results and amounts are set.
   bool waits_only_for_readers = false;
+  // With kStored: the row may lack the results (RequestRow::Role::kSecondary).
+  bool is_from_secondary_row = false;
 
   Verdict verdict;
   // Of the unconfirmed writes that the piece observed.

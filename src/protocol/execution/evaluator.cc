@@ -30,11 +30,7 @@ Evaluation& Evaluator::evaluate_piece(PieceContent& content, const LockPlan& loc
   read_byte_count_ = 0;
 
   if (!run_piece()) effects_.clear();
-  if (evaluation_->status == Status::kExecuted && !content.request_rows.empty()) {
-    const RequestDigest digest = compute_request_digest(content.digest_input, digest_salt_);
-    for (const RequestRow& row : content.request_rows)
-      append_effect(*row.key, {.kind = EffectKind::kRequest, .digest = digest});
-  }
+  if (evaluation_->status == Status::kExecuted) append_request_effects();
   evaluation_->effects = effects_.get_list();
   observer_.finish_evaluation();
   return *evaluation_;
@@ -44,6 +40,8 @@ bool Evaluator::run_piece() {
   const Partition* sole_partition = content_->is_bound ? nullptr : loader_.bind_keys(*content_);
   // The reads of the request rows and of the items overlap.
   Key* loading_key = loader_.load_rows(*content_);
+  if (Key* loading_row = loader_.load_request_rows(*content_))
+    return observer_.block_piece(Status::kLoading, *loading_row);
   if (!check_request_rows()) return false;
   if (loading_key != nullptr) return observer_.block_piece(Status::kLoading, *loading_key);
   if (content_->has_expressions) {
@@ -68,9 +66,9 @@ bool Evaluator::run_piece() {
 }
 
 // The first row that has an outcome answers. Rows are in order of authority: the first operation's partition
-// precedes the anchor, where an id that an earlier release stored may belong to another request.
+// precedes the others, where the id may belong to another request. Only a primary row can show a duplicate.
 bool Evaluator::check_request_rows() {
-  const bool is_look_up = content_->digest_input.empty();
+  const bool is_look_up = content_->is_look_up;
   for (const RequestRow& row : content_->request_rows) {
     Key& key = *row.key;
     if (!observer_.check_lock(key, LockMode::kWrite) || !observer_.load_value(key)) return false;
@@ -82,7 +80,9 @@ bool Evaluator::check_request_rows() {
     StoredOutcome stored{.verdict = {.outcome = Outcome::kNotFound}};
     TIDELINE_CHECK(!value.is_present() || decode(value.bytes, stored));
     evaluation_->verdict = stored.verdict;
-    if (!is_look_up && !matches_request_digest(content_->digest_input, stored.digest)) {
+    evaluation_->is_from_secondary_row = stored.digest.is_placeholder();
+    if (!is_look_up && (row.role != RequestRow::Role::kPrimary ||
+                        !matches_request_digest(content_->digest_input, stored.digest))) {
       append_encoded(results_, stored.verdict);
       evaluation_->verdict = {.outcome = Outcome::kIdConflict, .results = results_};
     }
@@ -268,6 +268,18 @@ bool Evaluator::add_result(const PieceOperation& read, std::string_view entries)
   append_encoded(results_, OperationResult{read.index, read.kind == OperationKind::kScan, entries});
   return results_.size() <= content_->max_result_bytes ||
          observer_.reject_piece(RejectReason::kResultTooLarge, read.index);
+}
+
+void Evaluator::append_request_effects() {
+  const RequestDigest placeholder{.salt = digest_salt_};
+  const RequestDigest digest = content_->has_primary_rows()
+                                   ? compute_request_digest(content_->digest_input, digest_salt_)
+                                   : placeholder;
+  for (const RequestRow& row : content_->request_rows) {
+    if (row.role == RequestRow::Role::kCheckOnly) continue;
+    append_effect(*row.key, {.kind = EffectKind::kRequest,
+                             .digest = row.role == RequestRow::Role::kPrimary ? digest : placeholder});
+  }
 }
 
 void Evaluator::append_effect(const Key& key, Effect effect) {

@@ -39,6 +39,7 @@ class Evaluator {
   bool load_value(Key& key);
   bool finish_accesses();
 
+  void append_request_effects();
   void append_effect(const Key& key, Effect effect);
 
   PieceLoader& loader_;

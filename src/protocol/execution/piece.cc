@@ -15,6 +15,31 @@ bool PieceContent::decode_operations(std::string_view bytes) {
   return true;
 }
 
+void PieceContent::add_operation_rows() {
+  using Role = RequestRow::Role;
+  has_operation_rows = true;
+  if (is_planted(PlantedBug::ignore_anchor) || is_planted(PlantedBug::ignore_written_partitions)) return;
+  const size_t primary_row_count = request_rows.size();
+  const auto get_name = [](const RequestRow& row) { return row.partition_name.name; };
+  for (const PieceOperation& operation : operations) {
+    const Role role = operation.is_write() ? Role::kSecondary : Role::kCheckOnly;
+    if (role == Role::kCheckOnly && is_planted(PlantedBug::ignore_read_partitions)) continue;
+    if (std::ranges::count(std::span(request_rows).first(primary_row_count), operation.partition, get_name) >
+        0)
+      continue;
+    if (request_rows.empty() || get_name(request_rows.back()) != operation.partition)
+      request_rows.push_back({operation.partition_name, role});
+    request_rows.back().role = std::min(request_rows.back().role, role);
+  }
+  const std::span added_rows = std::span(request_rows).subspan(primary_row_count);
+  std::ranges::sort(added_rows, {},
+                    [&](const RequestRow& row) { return std::pair(get_name(row), row.role); });
+  const size_t repeated_row_count = std::ranges::unique(added_rows, {}, get_name).size();
+  request_rows.resize(request_rows.size() - repeated_row_count);
+  secondary_row_count =
+      static_cast<uint16_t>(std::ranges::count(request_rows, Role::kSecondary, &RequestRow::role));
+}
+
 Piece::Piece() = default;
 Piece::~Piece() = default;
 
@@ -28,8 +53,12 @@ bool Piece::decode_content(const PieceRequest& request, std::string_view fields)
     content.request_rows.push_back({PartitionName(find_copy(partition, fields))});
   }
   const bool has_equal_rows = claim.partitions.size() == 2 && claim.partitions[0] == claim.partitions[1];
-  return claim.partitions.size() <= 2 && !has_equal_rows &&
-         content.decode_operations(find_copy(request.operations, fields));
+  if (claim.partitions.size() > 2 || has_equal_rows ||
+      !content.decode_operations(find_copy(request.operations, fields)))
+    return false;
+  if (claim.covers_operations) content.add_operation_rows();
+  if (request.skips_operations) content.operations.clear();
+  return true;
 }
 
 }  // namespace tideline

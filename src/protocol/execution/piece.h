@@ -43,9 +43,21 @@ inline bool is_executable(const Operation& operation, bool allows_look_up) {
   return !operation.partition.empty();
 }
 
-// A partition of this shard in which the piece checks, locks and stores the request id.
+// A partition of this shard in which the piece checks the request id.
 struct RequestRow {
+  enum class Role : uint8_t {
+    // The first operation's partition or the anchor. The row is locked, and stores the digest and the
+    // verdict.
+    kPrimary,
+    // Another written partition. The row is locked, and stores the verdict, with results up to
+    // kMaxCopiedResultBytes. It needs no digest, because a resend also finds the first operation's row.
+    kSecondary,
+    // A partition that is only read. The row is neither locked nor stored.
+    kCheckOnly,
+  };
+
   PartitionName partition_name;
+  Role role = Role::kPrimary;
   KeyRef key;
 };
 
@@ -54,12 +66,21 @@ struct PieceContent {
   // Decodes concatenated pairs of an index and an Operation, which must outlive the piece.
   [[nodiscard]] bool decode_operations(std::string_view bytes);
   bool has_writes() const { return std::ranges::any_of(operations, &Operation::is_write); }
+  // Adds a row for each partition of `operations` that has no primary row.
+  void add_operation_rows();
+  bool has_primary_rows() const {
+    return !request_rows.empty() && request_rows[0].role == RequestRow::Role::kPrimary;
+  }
 
   absl::InlinedVector<PieceOperation, 4> operations;
   std::string_view request_id;
+  // The primary rows come first.
   absl::InlinedVector<RequestRow, 1> request_rows;
-  // The encoded operations of the whole transaction, whose digest the request rows store. It is empty for a
-  // look-up.
+  uint16_t secondary_row_count = 0;
+  // RequestClaim::covers_operations.
+  bool has_operation_rows = false;
+  bool is_look_up = false;
+  // The encoded operations of the whole transaction, whose digest the primary rows store.
   std::string_view digest_input;
   std::vector<ImportedResult> imports;
   size_t max_result_bytes = kMaxResultBytes;
@@ -67,6 +88,8 @@ struct PieceContent {
   // PieceLoader maintains the rest.
   bool is_bound = false;
   bool has_expressions = false;
+  // The request rows before this index are in memory, and were absent.
+  uint32_t loaded_request_row_count = 0;
   // The operations before this index have their rows in memory, and read about loaded_byte_count bytes.
   uint32_t loaded_operation_count = 0;
   size_t loaded_byte_count = 0;

@@ -110,6 +110,27 @@ void PieceLoader::create_scan_buffers(PieceContent& content) {
   }
 }
 
+Key* PieceLoader::load_request_rows(PieceContent& content) {
+  // A row can have kMaxResultBytes, and no result of an overdraft is discarded.
+  const int max_load_count = budget_.has_overdraft() ? 1 : kMaxConcurrentKeyLoads;
+  Key* loading_key = nullptr;
+  int load_count = 0;
+  for (size_t index = content.loaded_request_row_count;
+       index < content.request_rows.size() && load_count < max_load_count; ++index) {
+    Key& key = *content.request_rows[index].key;
+    if (!key.versions.has_value() && !overlay_.load_key(key)) {
+      loading_key = &key;
+      ++load_count;
+      if (budget_.has_refused_load()) break;
+    } else if (key.versions.get_value().is_present()) {
+      break;
+    } else if (loading_key == nullptr) {
+      content.loaded_request_row_count = static_cast<uint32_t>(index + 1);
+    }
+  }
+  return loading_key;
+}
+
 Key* PieceLoader::load_rows(PieceContent& content) {
   const size_t buffered_byte_count = count_buffered_bytes(content);
   size_t byte_count = content.loaded_byte_count;

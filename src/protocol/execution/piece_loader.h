@@ -16,6 +16,9 @@ class PieceLoader {
   void prefetch_rows(const PieceContent& content);
   // Returns the piece's partition if it has only one, and nothing else uses that. Otherwise returns null.
   const Partition* bind_keys(PieceContent& content);
+  // Starts the next batch of reads of request rows, and returns a key that waits for one. Returns null if
+  // they are in memory up to the first that exists.
+  Key* load_request_rows(PieceContent& content);
   // Starts the next batch of reads, and returns a key that waits for one. Returns null if all rows are in
   // memory, or if they exceed kMaxReadBytes. The evaluation then rejects the piece, or loads what it lacks.
   Key* load_rows(PieceContent& content);

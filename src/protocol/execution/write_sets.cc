@@ -44,7 +44,29 @@ WriteSets::~WriteSets() {
   for (auto* list : {&queued_, &unresolved_}) list->clear_and_dispose(std::default_delete<WriteSet>());
 }
 
+// Every request row of a record stores the record's results. If the copies would be too large, the secondary
+// rows get a record without results. Both are in one epoch and have the same dependencies, so both survive or
+// neither does.
 void WriteSets::install_writes(WritesRecord& record, const SoleUse* sole_use, uint64_t touched_shards) {
+  const size_t result_bytes = record.verdict.results.size();
+  if (sole_use != nullptr || record.effects.count * result_bytes <= kMaxCopiedResultBytes)
+    return install_record(record, sole_use, touched_shards);
+  EffectWriter secondary_rows;
+  EffectWriter other_effects;
+  TIDELINE_CHECK(visit_effects(record.effects, [&](const Effect& effect, uint64_t /*partition_hash*/) {
+    (effect.digest.is_placeholder() ? secondary_rows : other_effects).append_effect(effect);
+  }));
+  if (secondary_rows.get_list().count * result_bytes <= kMaxCopiedResultBytes)
+    return install_record(record, nullptr, touched_shards);
+  WritesRecord first_record{0, record.dependencies, record.verdict, other_effects.get_list()};
+  WritesRecord second_record{0, record.dependencies, record.verdict, secondary_rows.get_list()};
+  second_record.verdict.results = {};
+  install_record(first_record, nullptr, touched_shards);
+  install_record(second_record, nullptr, touched_shards);
+  if (record.prepare != 0) builder_.append_record(CloseRecord{record.prepare});
+}
+
+void WriteSets::install_record(WritesRecord& record, const SoleUse* sole_use, uint64_t touched_shards) {
   auto set = std::make_unique<WriteSet>(*this, builder_.get_next_record_id(), record.effects.bytes.size());
   set->touched_shards = touched_shards;
   const bool is_lost = tracker_.prune_vector(record.dependencies) == Durability::kLost;
@@ -91,6 +113,12 @@ void WriteSets::create_writes(WriteSet& set, const EffectList& effects, const Ve
     buffer_.append_bytes(row.value.bytes);
   }));
   set.value_bytes = ArenaBytes<WriteSet>(buffer_.get_view());
+  // The log has the results once, but each request row has a copy.
+  const size_t value_bytes = buffer_.get_view().size();
+  const size_t copied_bytes =
+      value_bytes - std::min(value_bytes, effects.bytes.size() + verdict.results.size());
+  set.memory_bytes += static_cast<uint32_t>(copied_bytes);
+  memory_bytes_ += copied_bytes;
   buffer_.clear();
   const char* bytes = set.value_bytes.get_view().data();
   for (Write& write : set.writes) {

@@ -75,6 +75,7 @@ class WriteSets {
     std::unique_ptr<WriteSet> set;
   };
 
+  void install_record(WritesRecord& record, const SoleUse* sole_use, uint64_t touched_shards);
   // Adds the rows to the overlay.
   void create_writes(WriteSet& set, const EffectList& effects, const Verdict& verdict);
   void await_durability(std::unique_ptr<WriteSet> set, const DependencyVector& dependencies);

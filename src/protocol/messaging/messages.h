@@ -276,18 +276,20 @@ struct Submit {
   TIDELINE_FIELDS(send, start_timestamp, client, cost, transaction)
 };
 
-// The rows of a request id that one shard must check, lock and store. It is empty for most remote pieces.
+// The rows of a request id that one shard must check, lock and store. It is empty for a read.
 struct RequestClaim {
   std::string_view request_id;
-  // The encoded operations of the whole transaction. A stored digest can only be compared by computing it
-  // again with its own salt.
+  // If there are `partitions`: the encoded operations of the whole transaction. A stored digest can only be
+  // compared by computing it again with its own salt.
   std::string_view digest_input;
   // The first operation's partition, the anchor, or both in that order.
   absl::InlinedVector<std::string_view, 2> partitions;
+  // The other partitions of the piece's operations have rows too (PieceContent::add_operation_rows).
+  bool covers_operations = false;
 
   void visit_fields(auto& visit) {
     visit(request_id);
-    if (!request_id.empty()) visit(digest_input, partitions);
+    if (!request_id.empty()) visit(digest_input, partitions, covers_operations);
   }
 };
 
@@ -307,7 +309,9 @@ struct PieceRequest {
   std::vector<ImportedResult> imports;
   // Transaction::intends_to_write.
   bool intends_to_write = false;
-  TIDELINE_FIELDS(operations, claim, imports, intends_to_write)
+  // The origin's piece has not passed, so `operations` only name the partitions of `claim`.
+  bool skips_operations = false;
+  TIDELINE_FIELDS(operations, claim, imports, intends_to_write, skips_operations)
 };
 
 // The result of a participant's piece.
@@ -320,14 +324,16 @@ struct Vote {
   bool is_stored = false;
   // The participant has logged a PrepareRecord, and needs the decision.
   bool is_prepared = false;
-  bool has_request_rows = false;
+  // See RequestRow::Role.
+  bool has_primary_rows = false;
+  uint16_t secondary_row_count = 0;
   // After a lock conflict: how long the origin should wait before it repeats the attempt.
   uint32_t retry_delay_us = 0;
 
   void visit_fields(auto& visit) {
     visit(shard, verdict);
     if (verdict.outcome == Outcome::kAborted) return visit(retry_delay_us);
-    visit(dependencies, clock, is_stored, is_prepared, has_request_rows);
+    visit(dependencies, clock, is_stored, is_prepared, has_primary_rows, secondary_row_count);
   }
 };
 

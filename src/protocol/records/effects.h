@@ -126,6 +126,10 @@ struct Row {
   bool is_delta = false;
 };
 
+// A request id stores its results in the first operation's partition and in the anchor, and in its other
+// partitions if those copies together have at most this size.
+constexpr size_t kMaxCopiedResultBytes = size_t{1} << 20;
+
 // The value of a RowKind::kRequest row.
 struct StoredOutcome {
   RequestDigest digest;

@@ -11,6 +11,9 @@ struct RequestDigest {
   // The key of SipHash-2-4. Clients never see it, so they cannot search for operations that collide. A digest
   // of data directory version 2 has the salt 0, and is an unkeyed XXH3 hash.
   uint32_t salt = 0;
+
+  // True for the digest of a secondary row (RequestRow::Role), which stands for no operations.
+  bool is_placeholder() const { return value == 0 && salt != 0; }
 };
 
 // `operations` is the encoding of Transaction::operations, and `salt` is not 0.

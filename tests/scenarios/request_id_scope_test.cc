@@ -1,0 +1,133 @@
+// Without id_partition, every written partition stores a request id, and every touched one is checked.
+#include "model/limits.h"
+#include "protocol/records/effects.h"
+#include "scenarios/scenario.h"
+#include "sim/cluster/formatting.h"
+
+namespace tideline::sim {
+namespace {
+
+class RequestIdScope : public Scenario {
+ protected:
+  std::string send_once(NodeId gateway, const Transaction& transaction) {
+    last_send_ = cluster_->submit_transaction(gateway, transaction);
+    return await_answer(last_send_);
+  }
+  std::string get_stored_answer() const {
+    return format_answer(
+        {.is_final = true, .verdict = get_stored_verdict(last_send_->final->answer.verdict)});
+  }
+  void expect_conflict(const Operations& operations, const std::string& stored_answer) {
+    for (NodeId gateway = 0; gateway < kSiteCount; ++gateway) {
+      ASSERT_EQ(send_once(gateway, {"payment", 0, operations}), "id_conflict");
+      EXPECT_EQ(get_stored_answer(), stored_answer);
+    }
+  }
+  std::string look_up_id(const Key& key) {
+    return send_once(kOregon, {.operations = {make_look_up(key, "payment")}});
+  }
+
+  const Operations payment_ = make_transfer(virginia_wallet_, tokyo_wallet_, 10);
+  const Operations other_payment_ = make_transfer(oregon_wallet_, tokyo_wallet_, 10);
+  SendHandle last_send_;
+};
+
+TEST_F(RequestIdScope, RetryFromAnotherWalletIsAConflict) {
+  ASSERT_EQ(send_once(kVirginia, {"payment", 0, payment_}), "committed");
+  expect_conflict(other_payment_, "committed");
+  // As a new request, this one would be rejected, and the caller would pay again under a new id.
+  expect_conflict(make_transfer(oregon_wallet_, tokyo_wallet_, 1000), "committed");
+  EXPECT_EQ(read_values({virginia_wallet_, oregon_wallet_, tokyo_wallet_}), "90 100 110");
+  EXPECT_EQ(look_up_id(tokyo_wallet_), "committed (duplicate)");
+  EXPECT_EQ(look_up_id(oregon_wallet_), "not_found");
+  EXPECT_EQ(send_once(kTokyo, {"payment", 0, payment_}), "committed (duplicate)");
+}
+
+TEST_F(RequestIdScope, ConcurrentSendsFromFiveWalletsPayOnce) {
+  const Key merchant = make_key(kTokyo, "merchant");
+  const auto sends = run_sends(kSiteCount, 0ms, [&](int site) {
+    return submit_transaction(site, make_transfer(make_key(site, "wallet"), merchant, 10), "payment");
+  });
+  const std::vector<std::string> answers = await_answers(sends);
+  EXPECT_EQ(std::ranges::count(answers, "committed"), 1);
+  EXPECT_EQ(std::ranges::count(answers, "id_conflict"), kSiteCount - 1);
+  EXPECT_EQ(read_values({merchant}), "10");
+}
+
+TEST_F(RequestIdScope, RejectionIsAnsweredLocallyAndStoredInEveryWrittenPartition) {
+  EXPECT_EQ(send_once(kVirginia, {"payment", 0, make_transfer(virginia_wallet_, tokyo_wallet_, 1000)}),
+            "rejected below_min at 0");
+  EXPECT_EQ(get_provisional_answer(last_send_), "rejected below_min at 0");
+  EXPECT_LT(last_send_->provisional.value().latency, 10ms);
+  expect_conflict(other_payment_, "rejected below_min at 0");
+}
+
+// With its first partition as id_partition, a send stores the row that the first release stored.
+TEST_F(RequestIdScope, RetryFindsAnIdInAnyPartitionThatItTouches) {
+  ASSERT_EQ(send_once(kTokyo, {"payment", 0, {payment_[1], payment_[0]}, tokyo_wallet_.partition}),
+            "committed");
+  expect_conflict(payment_, "committed");
+  expect_conflict({payment_[0], make_get(tokyo_wallet_)}, "committed");
+  EXPECT_EQ(read_values({virginia_wallet_, tokyo_wallet_}), "90 110");
+}
+
+TEST_F(RequestIdScope, PartitionThatIsOnlyReadStoresNoId) {
+  for (const Key& payer : {virginia_wallet_, oregon_wallet_})
+    EXPECT_EQ(send_once(kTokyo, {"payment", 0, {make_debit(payer, 1), make_get(tokyo_wallet_)}}),
+              "committed 100");
+}
+
+TEST_F(RequestIdScope, IdPartitionLetsTwoPayersUseOneId) {
+  for (const std::string_view expected : {"committed", "committed (duplicate)"}) {
+    EXPECT_EQ(send_once(kTokyo, {"payment", 0, payment_, virginia_wallet_.partition}), expected);
+    EXPECT_EQ(send_once(kTokyo, {"payment", 0, other_payment_, oregon_wallet_.partition}), expected);
+  }
+  EXPECT_EQ(read_values({tokyo_wallet_}), "120");
+}
+
+TEST_F(RequestIdScope, ResendIsADuplicateAlthoughAnotherRequestHasTheIdInOneOfItsPartitions) {
+  ASSERT_EQ(send_once(kOregon, {"payment", 0, other_payment_}), "committed");
+  ASSERT_EQ(send_once(kVirginia, {"payment", 0, payment_, virginia_wallet_.partition}), "committed");
+  for (NodeId gateway = 0; gateway < kSiteCount; ++gateway)
+    EXPECT_EQ(send_once(gateway, {"payment", 0, payment_}), "committed (duplicate)");
+}
+
+TEST_F(RequestIdScope, LargeResultsAreNotCopiedToEveryPartition) {
+  const Key document = virginia_wallet_.with_item("document");
+  const std::string value(kMaxCopiedResultBytes / 8, 'x');
+  const std::string expected = "committed '" + value + "'";
+  ASSERT_EQ(execute_request(kVirginia, {make_put(document, value)}), "committed");
+  Operations operations = {make_get(document), make_debit(oregon_wallet_, 1)};
+  for (int index = 0; index < 60; ++index)
+    operations.push_back(make_add(make_key(index % kSiteCount, fmt::format("payee-{}", index)), 1));
+  ASSERT_TRUE(send_once(kVirginia, {"payment", 0, operations}) == expected);
+  restart_all_nodes();
+  heal_and_settle();
+  for (const Key& key : {document, oregon_wallet_}) EXPECT_TRUE(look_up_id(key) == expected + " (duplicate)");
+  for (ShardId shard = 0; shard < kSiteCount; ++shard) {
+    const Key payee = make_key(shard, fmt::format("payee-{}", shard));
+    EXPECT_EQ(look_up_id(payee).substr(0, 32), "committed (duplicate)");
+    EXPECT_EQ(read_values({payee}), "1");
+    // The anchor supplies the results that the first partition lacks.
+    EXPECT_EQ(send_once(shard, {"payment", 0, {make_add(payee, 1), make_debit(oregon_wallet_, 1)}}),
+              "id_conflict");
+    EXPECT_TRUE(get_stored_answer() == expected);
+  }
+}
+
+class UncachedRequestIds : public RequestIdScope {
+ protected:
+  void configure_cluster(ClusterSpec& spec) override { spec.disk.cache_miss_rate = 1; }
+};
+
+// One read at a time would exceed the lock timeout.
+TEST_F(UncachedRequestIds, IdIsCheckedInTheMaximumNumberOfPartitions) {
+  Operations puts;
+  for (size_t index = 0; index < kMaxOperationCount; ++index)
+    puts.push_back(make_put(make_key(kOregon, fmt::format("payee-{}", index)), 1));
+  ASSERT_EQ(send_once(kOregon, {"payment", 0, puts}), "committed");
+  expect_conflict({puts[kMaxOperationCount / 2]}, "committed");
+}
+
+}  // namespace
+}  // namespace tideline::sim
