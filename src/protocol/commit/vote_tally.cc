@@ -1,6 +1,6 @@
 #include "protocol/commit/vote_tally.h"
 
-#include "model/limits.h"
+#include "model/result_limit.h"
 
 namespace tideline {
 
@@ -28,7 +28,8 @@ void VoteTally::add_verdict(const Verdict& verdict, bool is_stored) {
     results_ = verdict.results;
   } else if (has_passed() && results_.append(verdict.results).size() > kMaxResultBytes) {
     // Each piece that passed holds its locks, so these results are those of one point in the serial order.
-    add_verdict({.outcome = Outcome::kRejected, .reject_reason = RejectReason::kResultTooLarge}, false);
+    add_verdict(make_result_limit_rejection(results_.size() - verdict.results.size(), verdict.results),
+                false);
   }
 }
 
