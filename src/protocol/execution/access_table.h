@@ -15,6 +15,8 @@ struct Access {
   bool is_acquired = false;
   // If has_value, `value` is the value as the piece sees it now.
   bool has_value = false;
+  // A write has run. In LockMode::kWrite, guards may have skipped them all.
+  bool is_written = false;
   Value value;
   std::string* appended_bytes = nullptr;
   // In LockMode::kDelta: the number and the total of the adds so far, and the values that they allow.

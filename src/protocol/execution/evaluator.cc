@@ -124,6 +124,7 @@ bool Evaluator::run_operation(const PieceOperation& operation) {
   if (access.mode == LockMode::kDelta) return run_delta(operation, access);
   if (!access.has_value && !read_value(operation, access)) return false;
   if (!run_exact_operation(operation, access)) return false;
+  access.is_written |= operation.is_write();
   if (operation.is_write() && access.value.is_present()) range_reader_.record_write(key);
   return true;
 }
@@ -221,7 +222,7 @@ bool Evaluator::apply_escrow_result(Key& key, const EscrowResult& result, uint16
 bool Evaluator::finish_accesses() {
   for (const Access& access : accesses_) {
     Key& key = *access.key;
-    if (access.mode == LockMode::kWrite) {
+    if (access.is_written) {
       append_effect(key, {.kind = EffectKind::kPut, .value = access.value});
     } else if (access.mode == LockMode::kDelta) {
       if (!apply_escrow_result(key, test_holders(key, access.amount), 0)) return false;
