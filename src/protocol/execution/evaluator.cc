@@ -17,7 +17,7 @@ void Evaluator::release_large_buffers() {
   range_reader_.release_large_buffers();
 }
 
-Evaluation& Evaluator::evaluate_piece(PieceContent& content, const LockPlan& lock_plan) {
+void Evaluator::begin_evaluation(PieceContent& content, const LockPlan& lock_plan) {
   content_ = &content;
   takes_locks_ = lock_plan.takes_locks;
   evaluation_ = &observer_.begin_evaluation(lock_plan);
@@ -28,12 +28,43 @@ Evaluation& Evaluator::evaluate_piece(PieceContent& content, const LockPlan& loc
   appended_values_.clear();
   appended_byte_count_ = 0;
   read_byte_count_ = 0;
+}
 
+Evaluation& Evaluator::evaluate_piece(PieceContent& content, const LockPlan& lock_plan) {
+  if (content.scan_progress.has_value()) {
+    begin_evaluation(content, lock_plan);
+    if (!load_later_scans()) return *evaluation_;
+    content.scan_progress.reset();
+  }
+  begin_evaluation(content, lock_plan);
   if (!run_piece()) effects_.clear();
   if (evaluation_->status == Status::kExecuted) append_request_effects();
   evaluation_->effects = effects_.get_list();
   observer_.finish_evaluation();
   return *evaluation_;
+}
+
+// A scan has lacked rows, because the overlay hides some. Each later scan that does so too would restart the
+// evaluation, so they run here only to load their rows, resuming where they stopped.
+bool Evaluator::load_later_scans() {
+  if (count_buffered_bytes(*content_) > kMaxReadBytes) return true;
+  Key* loading_key = nullptr;
+  int load_count = 0;
+  // Beyond this, the piece is rejected for its results or for a range check.
+  constexpr size_t kMaxEntryBytes = kMaxResultBytes + kMaxTransactionBytes;
+  for (PieceContent::ScanProgress progress = *content_->scan_progress;
+       progress.position < content_->operations.size() && progress.entry_byte_count <= kMaxEntryBytes &&
+       load_count < loader_.get_max_scan_load_count();) {
+    const PieceOperation& scan = content_->operations[progress.position++];
+    if (!scan.is_range()) continue;
+    if (!range_reader_.read_range(scan) && evaluation_->status == Status::kLoading) {
+      loading_key = evaluation_->blocker;
+      ++load_count;
+    }
+    progress.entry_byte_count += range_reader_.get_result().entries.size();
+    if (loading_key == nullptr) content_->scan_progress = progress;
+  }
+  return loading_key == nullptr || observer_.block_piece(Status::kLoading, *loading_key);
 }
 
 bool Evaluator::run_piece() {
@@ -250,7 +281,10 @@ bool Evaluator::run_stamped_put(const PieceOperation& put) {
 }
 
 bool Evaluator::run_scan(const PieceOperation& scan) {
-  if (!range_reader_.read_range(scan)) return false;
+  if (!range_reader_.read_range(scan)) {
+    if (evaluation_->status == Status::kLoading) content_->scan_progress = {{operation_position_ + 1}};
+    return false;
+  }
   const RangeReader::Result& result = range_reader_.get_result();
   if (result.entry_count > kMaxScanLimit)
     return observer_.reject_piece(RejectReason::kResultTooLarge, scan.index);

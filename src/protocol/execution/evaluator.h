@@ -23,7 +23,9 @@ class Evaluator {
   void release_large_buffers();
 
  private:
+  void begin_evaluation(PieceContent& content, const LockPlan& lock_plan);
   // Each of the following that returns bool returns false if it has ended the evaluation.
+  bool load_later_scans();
   bool run_piece();
   bool check_request_rows();
   bool run_computed_operation(const PieceOperation& operation);

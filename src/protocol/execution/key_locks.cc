@@ -20,10 +20,12 @@ void KeyLocks::add_holder(Lock& lock) {
   permitted_values_ = permitted_values_.intersect_interval(lock.permitted_values);
   undecided_.add_amount(lock.amount);
   state.holders.push_back(lock);
+  if (!lock.range.is_empty()) locked_ranges_.insert_range(lock.range);
 }
 
 void KeyLocks::remove_holder(Lock& lock) {
   lock.unlink();
+  if (!lock.range.is_empty()) locked_ranges_.erase_range(lock.range);
   undecided_.remove_amount(lock.amount);
   TIDELINE_CHECK(!get_holders(LockMode::kDelta).empty() ||
                  (undecided_.positive == 0 && undecided_.negative == 0));

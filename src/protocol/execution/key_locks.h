@@ -8,7 +8,7 @@
 #include "base/object_memory.h"
 #include "base/time.h"
 #include "protocol/execution/delta_sums.h"
-#include "protocol/execution/item_range.h"
+#include "protocol/execution/range_index.h"
 #include "protocol/intrusive_list.h"
 #include "protocol/records/attempt.h"
 
@@ -48,7 +48,7 @@ struct Lock : ListHook<Lock> {
   // For a delta: its amount, and the values of the key, with that amount undecided, that its bounds permit.
   int64_t amount = 0;
   Interval permitted_values;
-  // For a lock on a partition's range key.
+  // Empty unless the lock is on a partition's range key.
   ItemRange range;
 };
 
@@ -87,6 +87,8 @@ class KeyLocks final : public Recycled<KeyLocks> {
     return std::ranges::any_of(
         kLockModes, [&](LockMode held) { return are_conflicting(mode, held) && !get_holders(held).empty(); });
   }
+  // Returns the ranges of all holders.
+  const RangeIndex& get_locked_ranges() const { return locked_ranges_; }
   bool outranks_holders(const Priority& priority, LockMode mode) const;
   // Returns when the holders that conflict with `mode` should all be decided, or Time::min() if there are
   // none.
@@ -130,6 +132,7 @@ class KeyLocks final : public Recycled<KeyLocks> {
   const ModeState& get_state(LockMode mode) const { return modes_[static_cast<size_t>(mode)]; }
 
   std::array<ModeState, kLockModes.size()> modes_;
+  RangeIndex locked_ranges_;
   DeltaSums undecided_;
   // At least as strict as Lock::permitted_values of every delta holder.
   Interval permitted_values_;

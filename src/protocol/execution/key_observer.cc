@@ -21,9 +21,10 @@ Evaluation& KeyObserver::begin_evaluation(const LockPlan& lock_plan) {
 bool KeyObserver::check_range_locks(const Key& key) {
   Key* range_key = key.partition->range_key;
   if (range_key == nullptr || range_key->locks == nullptr) return true;
-  return std::ranges::none_of(range_key->locks->get_holders(LockMode::kRead),
-                              [&](const Lock& lock) { return can_affect_range(key, lock.range); }) ||
-         record_readers(*range_key, LockMode::kWrite);
+  const RangeIndex& ranges = range_key->locks->get_locked_ranges();
+  const bool is_locked = key.space == KeySpace::kPrefix ? ranges.overlaps_prefix(key.get_item())
+                                                        : ranges.contains_item(key.get_item());
+  return !is_locked || record_readers(*range_key, LockMode::kWrite);
 }
 
 bool KeyObserver::record_readers(Key& key, LockMode mode) {

@@ -3,6 +3,33 @@
 #include "protocol/execution/key_observer.h"
 
 namespace tideline {
+namespace {
+
+// The items and the prefixes of stamped puts that a piece writes in one partition.
+class WrittenKeys {
+ public:
+  explicit WrittenKeys(std::span<const Key*> keys) {
+    std::ranges::sort(
+        keys, {}, [](const Key* key) { return std::pair(key->get_item(), key->space != KeySpace::kPrefix); });
+    for (const Key* key : keys) {
+      const bool is_covered = !keys_.empty() && keys_.back()->space == KeySpace::kPrefix &&
+                              key->get_item().starts_with(keys_.back()->get_item());
+      if (!is_covered) keys_.push_back(key);
+    }
+  }
+
+  // No key starts with an earlier prefix, so only the neighbors of the range's begin can decide this.
+  bool can_affect(const ItemRange& range) const {
+    const auto next = std::ranges::lower_bound(keys_, range.begin, {}, &Key::get_item);
+    return (next != keys_.end() && can_affect_range(**next, range)) ||
+           (next != keys_.begin() && can_affect_range(**std::prev(next), range));
+  }
+
+ private:
+  std::vector<const Key*> keys_;
+};
+
+}  // namespace
 
 void QueueEntry::add_request(Key& key, LockMode mode, const ItemRange& range) {
   Request& added = requests_.emplace_front(Request{KeyRef(key), mode});
@@ -64,13 +91,21 @@ QueueEntry* find_older_request(const Piece& piece, Time now) {
     }
   };
   const auto always = [](const LockRequest&) { return true; };
+  // The writes of each partition that has scans, in order of first use.
+  std::vector<std::vector<const Key*>> writes;
+  absl::flat_hash_map<const Partition*, size_t> write_indexes;
   for (const PieceOperation& operation : piece.content.operations) {
     const Key& key = *operation.key;
     search_queue(&key, operation.mode, always);
     search_queue(operation.prefix_key.get(), LockMode::kRead, always);
-    if (operation.mode == LockMode::kRead) continue;
-    search_queue(key.partition->range_key, LockMode::kWrite,
-                 [&](const LockRequest& request) { return can_affect_range(key, request.range); });
+    if (operation.mode == LockMode::kRead || key.partition->range_key == nullptr) continue;
+    const auto [entry, is_new] = write_indexes.try_emplace(key.partition, writes.size());
+    (is_new ? writes.emplace_back() : writes[entry->second]).push_back(&key);
+  }
+  for (std::vector<const Key*>& keys : writes) {
+    const WrittenKeys written_keys(keys);
+    search_queue(keys.front()->partition->range_key, LockMode::kWrite,
+                 [&](const LockRequest& request) { return written_keys.can_affect(request.range); });
   }
   return oldest_entry;
 }

@@ -50,12 +50,14 @@ void LockSet::create_keys() {
     // The key's possible values include this lock's own amount, which its bounds do not.
     const Interval permitted_values{Int128{effect.min_before} + std::min<int64_t>(effect.amount, 0),
                                     Int128{effect.max_before} + std::max<int64_t>(effect.amount, 0)};
-    locks_.push_back({std::move(key),
-                      {.owner = &owner_,
-                       .mode = mode,
-                       .amount = effect.amount,
-                       .permitted_values = permitted_values,
-                       .range = ItemRange::make_range(effect.item, effect.end_item)}});
+    locks_.push_back(
+        {std::move(key),
+         {.owner = &owner_,
+          .mode = mode,
+          .amount = effect.amount,
+          .permitted_values = permitted_values,
+          .range = space == KeySpace::kRanges ? ItemRange::make_range(effect.item, effect.end_item)
+                                              : ItemRange()}});
     key_locks.add_holder(locks_.back().lock);
   });
   TIDELINE_CHECK(is_valid);

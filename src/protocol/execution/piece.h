@@ -94,6 +94,13 @@ struct PieceContent {
   uint32_t loaded_operation_count = 0;
   size_t loaded_byte_count = 0;
   std::forward_list<ScanBuffer> scan_buffers;
+  // Set while Evaluator::load_later_scans has work.
+  struct ScanProgress {
+    // The scans before this index in `operations` have their rows, and return about entry_byte_count bytes.
+    uint32_t position = 0;
+    size_t entry_byte_count = 0;
+  };
+  std::optional<ScanProgress> scan_progress;
 };
 
 // How a piece takes part in two-phase locking.

@@ -177,11 +177,16 @@ Key* PieceLoader::load_rows(PieceContent& content) {
   return loading_key;
 }
 
+int PieceLoader::get_max_scan_load_count() const {
+  return budget_.has_overdraft() || budget_.has_refused_load() ? 1 : kMaxConcurrentScanLoads;
+}
+
 void PieceLoader::release_overdraft(PieceContent& content) {
   overlay_.release_overdraft();
   for (ScanBuffer& buffer : content.scan_buffers) buffer.release_rows();
   content.loaded_operation_count = 0;
   content.loaded_byte_count = 0;
+  content.scan_progress.reset();
 }
 
 size_t count_buffered_bytes(const PieceContent& content) {

@@ -22,6 +22,8 @@ class PieceLoader {
   // Starts the next batch of reads, and returns a key that waits for one. Returns null if all rows are in
   // memory, or if they exceed kMaxReadBytes. The evaluation then rejects the piece, or loads what it lacks.
   Key* load_rows(PieceContent& content);
+  // Returns how many scans of the piece that is being evaluated may wait for the store at one time.
+  int get_max_scan_load_count() const;
   // Frees what `content` has loaded with the overdraft permit. Its next evaluation loads that again.
   void release_overdraft(PieceContent& content);
 

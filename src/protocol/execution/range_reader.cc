@@ -33,8 +33,8 @@ bool RangeReader::read_range(const PieceOperation& scan) {
   result_.entry_count = 0;
   hidden_items_.reset();
   remaining_range_ = scan.get_range();
-  if (!check_stamped_puts(*scan.key->partition, remaining_range_)) return false;
   PartitionState& state = partitions_[scan.key->partition];
+  if (!check_stamped_puts(*scan.key->partition, remaining_range_, state)) return false;
   while (!remaining_range_.is_empty() && !is_full(scan)) {
     const std::optional<ItemRange> loaded_part =
         scan.scan_buffer->get_loaded_ranges().find_leading_part(remaining_range_, scan.is_reverse);
@@ -51,7 +51,7 @@ bool RangeReader::is_full(const Operation& scan) const {
   return result_.entry_count == scan.get_row_limit() || result_.entries.size() > kMaxResultBytes;
 }
 
-bool RangeReader::check_stamped_puts(Partition& partition, const ItemRange& range) {
+bool RangeReader::check_stamped_puts(Partition& partition, const ItemRange& range, PartitionState& state) {
   const auto check_prefix = [&](Key& prefix_key) {
     if (!range.overlaps_prefix(prefix_key.get_item())) return true;
     if (!observer_.check_lock(prefix_key, LockMode::kRead)) return false;
@@ -69,10 +69,17 @@ bool RangeReader::check_stamped_puts(Partition& partition, const ItemRange& rang
     if (common_key != keys.end() && !check_prefix(*common_key)) return false;
   }
   // The partition's range key follows its prefix keys. Indexing its rows may erase a prefix key.
+  bool has_checked_keys = false;
   for (auto key = keys.lower_bound({KeySpace::kPrefix, range.begin});
        key->space == KeySpace::kPrefix && key->get_item() < range.end;) {
+    if (const std::optional<ItemRange> checked_range = state.checked_ranges.find_range(key->get_item())) {
+      key = keys.lower_bound({KeySpace::kPrefix, checked_range->end});
+      continue;
+    }
     if (!check_prefix(*key++)) return false;
+    has_checked_keys = true;
   }
+  if (has_checked_keys) state.checked_ranges.insert_range(range);
   return true;
 }
 

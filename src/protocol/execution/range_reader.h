@@ -39,11 +39,13 @@ class RangeReader {
     // Ranges in which this evaluation has found nothing visible. Later scans skip them, so that many scans
     // behind many deletes take linear time.
     ItemRangeSet empty_ranges;
+    // Ranges whose prefixes of stamped puts this evaluation has checked.
+    ItemRangeSet checked_ranges;
     // What the scans have visited, which must stay in the buffer.
     std::vector<ItemRange> visited_ranges;
   };
 
-  bool check_stamped_puts(Partition& partition, const ItemRange& range);
+  bool check_stamped_puts(Partition& partition, const ItemRange& range, PartitionState& state);
   // Visits `loaded_part`, which is the start of remaining_range_, and removes what it has passed from that.
   bool read_loaded_part(const PieceOperation& scan, const ItemRange& loaded_part, PartitionState& state);
   // Sets `value` to the item's value, or to nothing if it is the stored row's.
