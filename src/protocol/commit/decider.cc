@@ -83,6 +83,7 @@ bool Decider::add_piece(const DecideRequest& request, std::string_view fields, R
   piece->reservation = std::move(reservation);
   pending->piece = std::move(piece);
   pending->discards_rejection = request.discards_rejection;
+  pending->refusal = request.refusal;
   if (!is_origin(attempt)) add_vote(*pending, request.vote);
   if (const Cause cause = admission_.admit_piece(fields.size()); cause != Cause::kNone) {
     abort_attempt(*pending, cause);
@@ -174,6 +175,7 @@ void Decider::decide_attempt(PendingAttempt& pending, const Piece& piece, Evalua
   TIDELINE_CHECK(!fences_.contains(attempt.id) && attempt.decider_term == first_position_.term &&
                  tally.get_vote_count() >= attempt.vote_count);
   tally.add_verdict(evaluation.verdict, evaluation.status == Evaluation::Status::kStored);
+  if (pending.refusal != Cause::kNone && !tally.is_stored()) return abort_attempt(pending, pending.refusal);
   tally.add_secondary_rows(piece.content.secondary_row_count);
   evaluation.verdict = tally.get_verdict();
   evaluation.dependencies.merge_vector(pending.dependencies);

@@ -59,6 +59,7 @@ class Decider {
     // From its arrival until the executor takes it.
     std::unique_ptr<Piece> piece;
     bool discards_rejection = false;
+    Cause refusal = Cause::kNone;
     VoteTally tally;
     DependencyVector colocated_dependencies;
   };

@@ -24,6 +24,8 @@ struct Origin::OriginPiece final : Piece, Recycled<OriginPiece> {
   TransactionSplit split;
   SendProgress progress;
   ShardId decider = 0;
+  // DecideRequest::refusal.
+  Cause refusal = Cause::kNone;
 };
 
 bool Origin::handle_submit(const Submit& submit, std::string_view fields) {
@@ -120,7 +122,7 @@ bool Origin::lacks_disk_space(const OriginPiece& piece) const {
 void Origin::execute_piece(OriginPiece& piece, Evaluation& evaluation) {
   // The resend of a stored request id writes nothing, so it gets its outcome even from a full disk.
   if (evaluation.status != Evaluation::Status::kStored && lacks_disk_space(piece))
-    return piece.on_aborted({Cause::kDiskFull});
+    return refuse_unless_stored(piece, evaluation, Cause::kDiskFull);
   const Cause cause = admission_.admit_transaction_output(piece, evaluation, piece.send.node);
   if (cause != Cause::kNone) return piece.on_aborted({cause});
   if (piece.progress.contradicts_provisional_answer(evaluation.verdict) &&
@@ -129,6 +131,18 @@ void Origin::execute_piece(OriginPiece& piece, Evaluation& evaluation) {
   }
   if (!evaluation.has_passed()) keep_request_claims(piece, evaluation);
   if (piece.split.remote_pieces.empty()) return finish_locally(piece, evaluation);
+  if (!hold_if_unavailable(piece)) start_attempt(piece, evaluation);
+}
+
+// Every send of a request stores its id in the first operation's partition.
+void Origin::refuse_unless_stored(OriginPiece& piece, Evaluation& evaluation, Cause cause) {
+  if (piece.split.has_first_partition) return piece.on_aborted({cause});
+  piece.refusal = cause;
+  evaluation.verdict = {.outcome = Outcome::kNotFound};
+  evaluation.effects = {};
+  evaluation.sole_use.reset();
+  keep_request_claims(piece, evaluation);
+  if (piece.split.remote_pieces.empty()) return piece.on_aborted({cause});
   if (!hold_if_unavailable(piece)) start_attempt(piece, evaluation);
 }
 
@@ -141,8 +155,9 @@ void Origin::keep_request_claims(OriginPiece& piece, const Evaluation& evaluatio
       is_stored && (evaluation.verdict.outcome != Outcome::kIdConflict ||
                     (piece.split.has_first_partition && !evaluation.is_from_secondary_row));
   const auto is_unneeded = [&](const RemotePiece& remote) {
-    // After an id conflict, only a primary row can add to the answer.
-    const bool lacks_rows = is_stored ? remote.claim.partitions.empty() : remote.claim.request_id.empty();
+    // After an id conflict or a refusal, only a primary row can add to the answer.
+    const bool lacks_rows = is_stored || piece.refusal != Cause::kNone ? remote.claim.partitions.empty()
+                                                                       : remote.claim.request_id.empty();
     return is_conclusive || lacks_rows || is_planted(PlantedBug::reject_before_anchor);
   };
   remote_pieces.erase(std::remove_if(remote_pieces.begin(), remote_pieces.end(), is_unneeded),
@@ -242,7 +257,8 @@ void Origin::start_attempt(OriginPiece& piece, Evaluation& evaluation) {
       context_.router.send_to_leader(remote.shard, make_prepare_request(remote));
     return;
   }
-  DecideRequest request{.attempt = attempt, .discards_rejection = split.discards_rejection};
+  DecideRequest request{
+      .attempt = attempt, .discards_rejection = split.discards_rejection, .refusal = piece.refusal};
   Participant::Prepared& prepared = participant_.prepare_piece(attempt, piece, evaluation, request.vote);
   for (const RemotePiece& remote : split.remote_pieces) {
     if (remote.shard == piece.decider) {

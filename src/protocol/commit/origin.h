@@ -35,6 +35,8 @@ class Origin {
   // Tests the disks of all shards of the transaction, so that no piece is refused after the provisional
   // answer.
   bool lacks_disk_space(const OriginPiece& piece) const;
+  // Aborts the send with `cause`, unless its request id is stored.
+  void refuse_unless_stored(OriginPiece& piece, Evaluation& evaluation, Cause cause);
   // The piece has not passed. Keeps the remote pieces that must still check the request id, which skip
   // their operations.
   void keep_request_claims(OriginPiece& piece, const Evaluation& evaluation) const;

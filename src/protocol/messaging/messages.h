@@ -354,7 +354,9 @@ struct DecideRequest {
   bool discards_rejection = false;
   // The origin's, unless it is the decider.
   Vote vote;
-  TIDELINE_FIELDS(attempt, piece, discards_rejection, vote)
+  // If set, the attempt only looks for the request id, and is aborted with this cause unless that is stored.
+  Cause refusal = Cause::kNone;
+  TIDELINE_FIELDS(attempt, piece, discards_rejection, vote, refusal)
 };
 
 // From a participant other than the origin to the decider.
