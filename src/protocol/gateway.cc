@@ -2,6 +2,7 @@
 
 #include <absl/container/flat_hash_set.h>
 
+#include "base/hash.h"
 #include "model/computed_operation.h"
 
 namespace tideline {
@@ -101,6 +102,13 @@ void Gateway::handle_report(const Report& report) {
     finish_send(send, make_dropped_result_answer(verdict));
     return;
   }
+  if (report.answer.is_duplicate && verdict.outcome == Outcome::kCommitted &&
+      send.provisional_result_hash.has_value() &&
+      send.provisional_result_hash != hash_keyed(verdict.results)) {
+    // The origin did not have the request id. A send may commit only with its provisional results.
+    finish_send(send, make_abort_answer(Cause::kLockConflict));
+    return;
+  }
   send.dependencies = report.dependencies;
   send_provisional_answer(send, report.answer);
   if (!report.answer.is_final) {
@@ -121,6 +129,8 @@ void Gateway::send_provisional_answer(Send& send, Answer answer) {
       (outcome != Outcome::kCommitted && outcome != Outcome::kRejected))
     return;
   send.has_provisional_answer = true;
+  if (!answer.is_final && !answer.verdict.results.empty())
+    send.provisional_result_hash = hash_keyed(answer.verdict.results);
   answer.is_final = false;
   answer.verdict.stamp = {};
   answer.clock = 0;

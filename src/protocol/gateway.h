@@ -2,6 +2,7 @@
 #pragma once
 
 #include <memory>
+#include <optional>
 #include <span>
 #include <string>
 #include <vector>
@@ -44,6 +45,8 @@ class Gateway {
     ShardId origin = 0;
     bool has_provisional_answer = false;
     bool is_decided = false;
+    // Set after a provisional commit with results.
+    std::optional<uint64_t> provisional_result_hash;
     uint64_t start_timestamp = 0;
     Time deadline;
     Answer answer;

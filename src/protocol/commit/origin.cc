@@ -204,8 +204,12 @@ bool Origin::can_answer_provisionally(const OriginPiece& piece, const Evaluation
   // Without a row in the first operation's partition, the other shards can only find an id conflict.
   if (evaluation.status == Evaluation::Status::kExecuted && evaluation.verdict.outcome == Outcome::kRejected)
     return split.has_first_partition && !piece.progress.has_provisional_answer;
-  // A request id that only a remote shard stores would answer with the results of an earlier send.
-  const bool are_results_final = evaluation.verdict.results.empty() || split.has_first_partition;
+  // A request id that only a remote shard stores would answer with the results of an earlier send. If an
+  // earlier release or another id_partition has left out the rows here, the gateway aborts the send, and its
+  // resend has an age.
+  const bool stores_id = piece.content.has_primary_rows() || piece.content.secondary_row_count > 0;
+  const bool are_results_final =
+      evaluation.verdict.results.empty() || split.has_first_partition || (stores_id && !split.has_age);
   const bool passes = evaluation.has_passed() || evaluation.waits_only_for_readers;
   return passes && split.are_remote_pieces_predictable && are_results_final &&
          (evaluation.fits_reservations || piece.progress.has_provisional_answer);

@@ -162,6 +162,7 @@ bool split_transaction(std::string_view transaction, ShardId origin, const Topol
   digest_input.remove_suffix(decoder.get_remainder().size());
   std::string_view id_partition;
   if (!decoder.read_all(id_partition, split.discards_rejection, split.intends_to_write)) return false;
+  split.has_age = age != 0;
   split.intends_to_write &= !split.is_write;
 
   if (split.is_write) {

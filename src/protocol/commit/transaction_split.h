@@ -38,6 +38,8 @@ struct TransactionSplit {
   bool intends_to_write = false;
   // The origin has the first operation's partition.
   bool has_first_partition = true;
+  // Transaction::age is set, so an earlier send was aborted.
+  bool has_age = false;
   // An expression of a remote piece reads a get of the origin.
   bool exports_results = false;
   // A provisional answer can assume that the remote pieces pass and return nothing.

@@ -1,0 +1,35 @@
+// Provisional answers with results, from an origin that does not have the first operation.
+#include "scenarios/scenario.h"
+
+namespace tideline::sim {
+namespace {
+
+class ProvisionalResults : public Scenario {
+ protected:
+  const Operations payment_ = {make_add(tokyo_wallet_, 10), make_debit(virginia_wallet_, 10),
+                               make_get(virginia_wallet_)};
+};
+
+TEST_F(ProvisionalResults, AreLocalWhateverTheOrderOfOperations) {
+  const SendHandle send = submit_transaction(kVirginia, payment_, "payment");
+  EXPECT_EQ(await_answer(send), "committed 90");
+  EXPECT_EQ(get_provisional_answer(send), "committed 90");
+  EXPECT_LT(send->provisional.value().latency, 10ms);
+  EXPECT_EQ(await_answer(submit_transaction(kVirginia, payment_, "payment")), "committed 90 (duplicate)");
+}
+
+// With its first partition as id_partition, a send stores the row that the first release stored.
+TEST_F(ProvisionalResults, AreNeverConfirmedWithTheResultsOfAnEarlierSend) {
+  ASSERT_EQ(await_answer(
+                cluster_->submit_transaction(kVirginia, {"payment", 0, payment_, tokyo_wallet_.partition})),
+            "committed 90");
+  const SendHandle send = submit_transaction(kVirginia, payment_, "payment");
+  ASSERT_THAT(await_answer(send), StartsWith("aborted"));
+  const SendHandle resend =
+      cluster_->submit_transaction(kVirginia, {"payment", send->final->answer.age, payment_});
+  EXPECT_EQ(await_answer(resend), "committed 90 (duplicate)");
+  EXPECT_EQ(get_provisional_answer(resend), "committed 90 (duplicate)");
+}
+
+}  // namespace
+}  // namespace tideline::sim
