@@ -66,9 +66,9 @@ class Admission {
     return reserve_bytes(byte_count, /*has_begun=*/false);
   }
   // Admits a piece of a transaction that its origin has admitted. A refusal would waste the other pieces'
-  // work, so the limits are higher.
-  Cause admit_piece(size_t byte_count) {
-    if (get_backlog_bytes() > 2 * max_backlog_bytes_) return Cause::kShardBacklog;
+  // work, so the limits are higher. `own_bytes` is the part of the backlog that belongs to its attempt.
+  Cause admit_piece(size_t byte_count, size_t own_bytes = 0) {
+    if (get_backlog_bytes() > 2 * max_backlog_bytes_ + own_bytes) return Cause::kShardBacklog;
     return byte_count <= kSmallOutputBytes ? Cause::kNone : reserve_bytes(byte_count, /*has_begun=*/true);
   }
 
@@ -79,14 +79,14 @@ class Admission {
         !(context_.outbox.has_capacity(gateway, Lane::kControl) &&
           context_.memory.control_packets.allows_item(evaluation.verdict.results.size())))
       return Cause::kResultMemory;
-    return admit_output(piece, evaluation);
+    return admit_output(piece, evaluation, 0);
   }
   // Admits the effects and results of another shard's piece.
-  Cause admit_piece_output(const Piece& piece, const Evaluation& evaluation) {
+  Cause admit_piece_output(const Piece& piece, const Evaluation& evaluation, size_t own_bytes = 0) {
     const bool has_large_results = evaluation.verdict.results.size() > kSmallOutputBytes;
     if (has_large_results && context_.memory.control_packets.is_full(kResultMarginBytes))
       return Cause::kResultMemory;
-    return admit_output(piece, evaluation);
+    return admit_output(piece, evaluation, own_bytes);
   }
 
   void update_charge() { charge_.set_bytes(get_backlog_bytes()); }
@@ -106,10 +106,10 @@ class Admission {
   }
   size_t get_backlog_bytes() const { return get_executed_bytes() + executor_.get_piece_bytes(); }
 
-  Cause admit_output(const Piece& piece, const Evaluation& evaluation) {
+  Cause admit_output(const Piece& piece, const Evaluation& evaluation, size_t own_bytes) {
     const size_t effect_bytes = evaluation.effects.bytes.size();
     const size_t result_bytes = evaluation.verdict.results.size();
-    if (effect_bytes > kSmallOutputBytes && get_executed_bytes() > 2 * max_backlog_bytes_)
+    if (effect_bytes > kSmallOutputBytes && get_executed_bytes() > 2 * max_backlog_bytes_ + own_bytes)
       return Cause::kShardBacklog;
     if (result_bytes > kSmallOutputBytes) {
       if (context_.iteration_result_bytes > kMaxResultBytesPerIteration) return Cause::kResultMemory;

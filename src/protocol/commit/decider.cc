@@ -15,10 +15,12 @@ constexpr size_t kMaxEarlyQueryCount = 100'000;
 struct Decider::DeciderPiece final : Piece, Recycled<DeciderPiece> {
   DeciderPiece(Decider& owner, const AttemptId& id) : owner(owner), id(id) {}
   void on_evaluated(Evaluation& evaluation) override {
-    const Cause cause = owner.admission_.admit_piece_output(*this, evaluation);
+    PendingAttempt* pending = owner.attempts_.find_object(id);
+    if (pending == nullptr) return;
+    const size_t own_bytes = pending->tally.get_result_bytes() + owner.open_attempts_.get_attempt_bytes(id);
+    const Cause cause = owner.admission_.admit_piece_output(*this, evaluation, own_bytes);
     if (cause != Cause::kNone) return on_aborted({cause});
-    if (PendingAttempt* pending = owner.attempts_.find_object(id))
-      owner.decide_attempt(*pending, *this, evaluation);
+    owner.decide_attempt(*pending, *this, evaluation);
   }
   void on_aborted(const PieceAbort& abort) override {
     PendingAttempt* pending = owner.attempts_.find_object(id);
@@ -84,8 +86,14 @@ bool Decider::add_piece(const DecideRequest& request, std::string_view fields, R
   pending->piece = std::move(piece);
   pending->discards_rejection = request.discards_rejection;
   pending->refusal = request.refusal;
-  if (!is_origin(attempt)) add_vote(*pending, request.vote);
-  if (const Cause cause = admission_.admit_piece(fields.size()); cause != Cause::kNone) {
+  // An origin has admitted the whole transaction.
+  if (is_origin(attempt)) {
+    advance_attempt(*pending);
+    return true;
+  }
+  const Cause cause = admission_.admit_piece(fields.size(), pending->tally.get_result_bytes());
+  add_vote(*pending, request.vote);
+  if (cause != Cause::kNone) {
     abort_attempt(*pending, cause);
   } else {
     advance_attempt(*pending);

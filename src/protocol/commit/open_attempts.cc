@@ -16,12 +16,17 @@ AttemptId OpenAttempts::open_attempt(std::string_view fields, SendProgress progr
 }
 
 std::optional<OpenAttempts::Retry> OpenAttempts::close_attempt(const AttemptId& id) {
-  Retry* open_attempt = id.origin_term == term_ ? attempts_.find_record(id.sequence) : nullptr;
+  Retry* open_attempt = find_attempt(id);
   if (open_attempt == nullptr) return std::nullopt;
   Retry attempt = std::move(*open_attempt);
   attempts_.erase_record(id.sequence);
   charge_.set_bytes(byte_count_ -= attempt.fields.get_view().size());
   return attempt;
+}
+
+size_t OpenAttempts::get_attempt_bytes(const AttemptId& id) {
+  const Retry* attempt = find_attempt(id);
+  return attempt == nullptr ? 0 : attempt->fields.get_view().size();
 }
 
 void OpenAttempts::report_answer(const Attempt& attempt, const Answer& answer,

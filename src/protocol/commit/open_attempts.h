@@ -58,11 +58,17 @@ class OpenAttempts {
   // `attempt` can never commit.
   void report_abort(const Attempt& attempt, const PieceAbort& abort);
 
+  // Returns the bytes that the attempt `id` counts as backlog, or 0 if it is not open here.
+  size_t get_attempt_bytes(const AttemptId& id);
+
   void queue_retry(Retry retry) { retries_.push_back(std::move(retry)); }
   bool has_retries() const { return !retries_.empty(); }
   std::deque<Retry> take_retries() { return std::exchange(retries_, {}); }
 
  private:
+  Retry* find_attempt(const AttemptId& id) {
+    return id.origin == shard_ && id.origin_term == term_ ? attempts_.find_record(id.sequence) : nullptr;
+  }
   // Removes and returns the attempt `id`, if it is open.
   std::optional<Retry> close_attempt(const AttemptId& id);
 
