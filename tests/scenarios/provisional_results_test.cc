@@ -28,7 +28,7 @@ TEST_F(ProvisionalResults, AreNeverConfirmedWithTheResultsOfAnEarlierSend) {
   const SendHandle resend =
       cluster_->submit_transaction(kVirginia, {"payment", send->final->answer.age, payment_});
   EXPECT_EQ(await_answer(resend), "committed 90 (duplicate)");
-  EXPECT_EQ(get_provisional_answer(resend), "committed 90 (duplicate)");
+  EXPECT_EQ(get_provisional_answer(resend), "committed 90");
 }
 
 }  // namespace

@@ -71,6 +71,13 @@ TEST_F(RequestIdScope, RetryFindsAnIdInAnyPartitionThatItTouches) {
   EXPECT_EQ(read_values({virginia_wallet_, tokyo_wallet_}), "90 110");
 }
 
+// A limit of the design: nothing that the retry touches could know the id.
+TEST_F(RequestIdScope, RetryThatTouchesNoPartitionWithTheIdIsAnotherPayment) {
+  ASSERT_EQ(send_once(kVirginia, {"payment", 0, payment_}), "committed");
+  EXPECT_EQ(send_once(kOregon, {"payment", 0, make_transfer(oregon_wallet_, singapore_wallet_, 10)}),
+            "committed");
+}
+
 TEST_F(RequestIdScope, PartitionThatIsOnlyReadStoresNoId) {
   for (const Key& payer : {virginia_wallet_, oregon_wallet_})
     EXPECT_EQ(send_once(kTokyo, {"payment", 0, {make_debit(payer, 1), make_get(tokyo_wallet_)}}),
@@ -104,12 +111,12 @@ TEST_F(RequestIdScope, LargeResultsAreNotCopiedToEveryPartition) {
   restart_all_nodes();
   heal_and_settle();
   for (const Key& key : {document, oregon_wallet_}) EXPECT_TRUE(look_up_id(key) == expected + " (duplicate)");
-  for (ShardId shard = 0; shard < kSiteCount; ++shard) {
-    const Key payee = make_key(shard, fmt::format("payee-{}", shard));
+  for (const Site site : {kVirginia, kOregon, kFrankfurt, kTokyo, kSingapore}) {
+    const Key payee = make_key(site, fmt::format("payee-{}", static_cast<int>(site)));
     EXPECT_EQ(look_up_id(payee).substr(0, 32), "committed (duplicate)");
     EXPECT_EQ(read_values({payee}), "1");
     // The anchor supplies the results that the first partition lacks.
-    EXPECT_EQ(send_once(shard, {"payment", 0, {make_add(payee, 1), make_debit(oregon_wallet_, 1)}}),
+    EXPECT_EQ(send_once(site, {"payment", 0, {make_add(payee, 1), make_debit(oregon_wallet_, 1)}}),
               "id_conflict");
     EXPECT_TRUE(get_stored_answer() == expected);
   }

@@ -218,7 +218,8 @@ bool Origin::can_answer_provisionally(const OriginPiece& piece, const Evaluation
 void Origin::send_early_answer(OriginPiece& piece, const Evaluation& evaluation) {
   if (!piece.progress.has_provisional_answer) {
     if (!context_.options.scheduling.early_provisional || !evaluation.verdict.results.empty() ||
-        !can_answer_provisionally(piece, evaluation) || lacks_disk_space(piece)) {
+        evaluation.verdict.outcome != Outcome::kCommitted || !can_answer_provisionally(piece, evaluation) ||
+        lacks_disk_space(piece)) {
       return;
     }
     piece.progress.has_provisional_answer = true;

@@ -101,6 +101,9 @@ bool Evaluator::run_piece() {
 bool Evaluator::check_request_rows() {
   const bool is_look_up = content_->is_look_up;
   for (const RequestRow& row : content_->request_rows) {
+    const bool has_outcome = evaluation_->status == Status::kStored;
+    // The anchor may have the results that a secondary row lacks.
+    if (has_outcome && !(evaluation_->is_from_secondary_row && row.role == RequestRow::Role::kPrimary)) break;
     Key& key = *row.key;
     if (!observer_.check_lock(key, LockMode::kWrite) || !observer_.load_value(key)) return false;
     const Value value = key.versions.get_value();
@@ -114,12 +117,11 @@ bool Evaluator::check_request_rows() {
     evaluation_->is_from_secondary_row = stored.digest.is_placeholder();
     if (!is_look_up && (row.role != RequestRow::Role::kPrimary ||
                         !matches_request_digest(content_->digest_input, stored.digest))) {
-      append_encoded(results_, stored.verdict);
+      results_ = encode(stored.verdict);
       evaluation_->verdict = {.outcome = Outcome::kIdConflict, .results = results_};
     }
-    return false;
   }
-  return true;
+  return evaluation_->status != Status::kStored;
 }
 
 // The gets that an expression reads have been observed, and stay locked until the decision. So an operation

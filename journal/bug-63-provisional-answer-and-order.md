@@ -1,0 +1,17 @@
+# Bug 63: the order of operations decided whether the provisional answer was local
+
+**Found by** an independent tester (a model) of the commit protocol.
+
+**How it showed.** A remote credit, followed by a local debit and a get, had its first answer after 153 ms instead of 2.
+
+**Cause.** A send that commits must have its provisional results, and a resend has the stored ones. Only an origin with the first
+operation's partition could rule out a resend.
+
+**Fix.** Any origin that stores the id can rule it out, and since bug 17 that is any origin that writes. Its row is missing only if an
+earlier release, or a send with another `id_partition`, stored the id. The gateway then sees a duplicate with other results than it has
+sent, and aborts the send. The resend has an `age`, and gets no such provisional answer.
+
+An origin that stores no row still waits: one that only reads, or that `id_partition` leaves out. It could answer too, but then every
+resend through it would be aborted once.
+
+**Tests:** `tests/scenarios/provisional_results_test.cc`. **Cost:** one abort for such a resend of an old id on a stream.
