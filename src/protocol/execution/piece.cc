@@ -34,8 +34,11 @@ void PieceContent::add_operation_rows() {
   const std::span added_rows = std::span(request_rows).subspan(primary_row_count);
   std::ranges::sort(added_rows, {},
                     [&](const RequestRow& row) { return std::pair(get_name(row), row.role); });
-  const size_t repeated_row_count = std::ranges::unique(added_rows, {}, get_name).size();
-  request_rows.resize(request_rows.size() - repeated_row_count);
+  const auto have_one_name = [&](const RequestRow& left, const RequestRow& right) {
+    return get_name(left) == get_name(right);
+  };
+  request_rows.erase(std::unique(request_rows.begin() + primary_row_count, request_rows.end(), have_one_name),
+                     request_rows.end());
   secondary_row_count =
       static_cast<uint16_t>(std::ranges::count(request_rows, Role::kSecondary, &RequestRow::role));
 }
