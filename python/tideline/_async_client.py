@@ -9,6 +9,7 @@ from ._attempt_loop import AttemptLoop
 from ._dispatcher import Dispatcher
 from ._interactive import AsyncInteractiveTransaction
 from ._options import ClientOptions
+from ._process import is_grpc_usable
 from ._request import ProvisionalCallback, Request, RequestKind, RollbackCallback, Submission
 from ._result import Result, SnapshotResult
 from ._snapshot import AsyncPinnedSnapshot, make_snapshot_submission
@@ -26,6 +27,7 @@ class AsyncClient:
     def __init__(self, endpoints: str | Sequence[str], options: ClientOptions = ClientOptions()) -> None:
         """`endpoints` are "host:port" of nodes, nearest first."""
         self._dispatcher = Dispatcher(endpoints, options)
+        self._loop: asyncio.AbstractEventLoop | None = None
 
     async def __aenter__(self) -> "AsyncClient":
         return self
@@ -35,6 +37,9 @@ class AsyncClient:
 
     async def close(self) -> None:
         """End unfinished requests as if they had timed out, and disconnect."""
+        if not is_grpc_usable() or (self._loop is not None and self._loop.is_closed()):
+            return
+        self._bind_loop()
         await self._dispatcher.close_dispatcher()
 
     async def execute(
@@ -61,7 +66,7 @@ class AsyncClient:
         submission = Submission(
             deadline, request_id, allow_resend, on_provisional, on_rollback, id_partition=id_partition
         )
-        future: asyncio.Future[Result[None]] = await self._start_request(transaction, submission)
+        future: asyncio.Future[Result[None]] = self._start_request(transaction, submission)
         return await future
 
     async def read_snapshot(
@@ -131,34 +136,39 @@ class AsyncClient:
         return await loop.run_attempts()
 
     async def _read_snapshot(self, transaction: Transaction, submission: Submission) -> SnapshotResult:
-        future: asyncio.Future[SnapshotResult] = await self._start_request(transaction, submission)
+        future: asyncio.Future[SnapshotResult] = self._start_request(transaction, submission)
         return await future
 
     async def _execute_all(
         self, transactions: list[Transaction], submission: Submission
     ) -> list[Result[None]]:
-        futures = [await self._start_request(transaction, submission) for transaction in transactions]
+        futures = [self._start_request(transaction, submission) for transaction in transactions]
         return [await future for future in futures]
 
-    async def _start_request(self, transaction: Transaction, submission: Submission) -> asyncio.Future[Any]:
-        """Wait until the bounds on pending requests admit the request, and return its future."""
-        future: asyncio.Future[Any] = asyncio.get_running_loop().create_future()
+    def _bind_loop(self) -> asyncio.AbstractEventLoop:
+        loop = asyncio.get_running_loop()
+        self._loop = self._loop or loop
+        if loop is not self._loop:
+            raise RuntimeError("an AsyncClient belongs to the event loop that first used it")
+        return loop
+
+    def _start_request(self, transaction: Transaction, submission: Submission) -> asyncio.Future[Any]:
+        """The request starts once the budget admits it, even if its future is cancelled."""
+        loop = self._bind_loop()
+        future: asyncio.Future[Any] = loop.create_future()
 
         def set_result(result: object) -> None:
             if not future.cancelled():
                 future.set_result(result)
 
-        request = Request(transaction, submission, set_result)
-        budget, byte_count = self._dispatcher.budget, len(request.encoded_operations)
-        if (waiter := budget.acquire_capacity(byte_count)) is not None:
-            try:
-                await asyncio.wait(
-                    [asyncio.wrap_future(waiter)], timeout=submission.deadline - time.monotonic()
-                )
-            except asyncio.CancelledError:
-                budget.stop_waiting(byte_count, waiter)
-                budget.release_capacity(byte_count)
-                raise
-            budget.stop_waiting(byte_count, waiter)
-        self._dispatcher.admit_request(request)
+        def admit_request(_: object) -> None:
+            timer.cancel()
+            loop.call_soon(self._dispatcher.admit_request, request)
+
+        request, budget = Request(transaction, submission, set_result), self._dispatcher.budget
+        if (waiter := budget.acquire_capacity(request)) is None:
+            self._dispatcher.admit_request(request)
+        else:
+            timer = loop.call_later(submission.deadline - time.monotonic(), budget.stop_waiting, request)
+            waiter.add_done_callback(admit_request)
         return future

@@ -2,9 +2,11 @@
 
 import asyncio
 import concurrent.futures
+import contextlib
 import os
 import threading
 import time
+from collections import deque
 from collections.abc import Callable, Sequence
 from concurrent.futures import Future
 from typing import Any, TypeVar
@@ -13,12 +15,23 @@ from ._attempt_loop import AttemptLoop
 from ._dispatcher import Dispatcher
 from ._interactive import Attempt, InteractiveTransaction, run_without_loop
 from ._options import ClientOptions
-from ._request import ProvisionalCallback, Request, RequestKind, RollbackCallback, Submission
+from ._process import check_grpc_usable, is_grpc_usable
+from ._request import ProvisionalCallback, Request, RequestKind, RollbackCallback, Submission, run_callback
 from ._result import Result, SnapshotResult
 from ._snapshot import PinnedSnapshot, make_snapshot_submission
 from ._transaction import Bytes, Transaction, make_look_up
 
 T = TypeVar("T")
+
+# grpcio ends a blocked write within 10 s. The client's thread takes longer only if a callback blocks, or if a
+# signal handler that calls close has interrupted the holder of a lock. It then completes the close later.
+_CLOSE_TIMEOUT = 15
+
+
+class _RequestFuture(Future[Any]):
+    def add_done_callback(self, fn: Callable[[Future[Any]], object]) -> None:
+        # Future lets SystemExit escape, which would end the client's thread.
+        super().add_done_callback(fn if self.done() else lambda future: run_callback(fn, future))
 
 
 def _handle_loop_exception(loop: asyncio.AbstractEventLoop, context: dict[str, Any]) -> None:
@@ -36,14 +49,17 @@ class Client:
 
     def __init__(self, endpoints: str | Sequence[str], options: ClientOptions = ClientOptions()) -> None:
         """`endpoints` are "host:port" of nodes, nearest first."""
+        check_grpc_usable()
         self._dispatcher = Dispatcher(endpoints, options)
-        self._lock = threading.Lock()
-        self._new_requests: list[Request] = []
+        # No lock guards these, because a signal handler may call the client while its thread is in a call.
+        self._new_requests: deque[Request] = deque()
+        self._is_wake_pending = False
+        self._close_event = asyncio.Event()
         self._is_closed = False
         self._process_id = os.getpid()
         self._loop = asyncio.new_event_loop()
         self._loop.set_exception_handler(_handle_loop_exception)
-        self._thread = threading.Thread(target=self._loop.run_forever, name="tideline-client", daemon=True)
+        self._thread = threading.Thread(target=self._run_loop, name="tideline-client", daemon=True)
         self._thread.start()
 
     def __enter__(self) -> "Client":
@@ -54,15 +70,15 @@ class Client:
 
     def close(self) -> None:
         """End unfinished requests as if they had timed out, and disconnect."""
+        # After a fork, and while the interpreter exits, the client's thread does not run.
+        if os.getpid() != self._process_id or not is_grpc_usable():
+            return
         self._check_may_block()
-        with self._lock:
-            if self._is_closed:
-                return
-            self._is_closed = True
-        asyncio.run_coroutine_threadsafe(self._dispatcher.close_dispatcher(), self._loop).result()
-        self._loop.call_soon_threadsafe(self._loop.stop)
-        self._thread.join()
-        self._loop.close()
+        self._is_closed = True
+        # The loop is closed if this is not the first call.
+        with contextlib.suppress(RuntimeError):
+            self._loop.call_soon_threadsafe(self._close_event.set)
+        self._thread.join(_CLOSE_TIMEOUT)
 
     def execute(
         self,
@@ -183,27 +199,56 @@ class Client:
     def _start_request(self, transaction: Transaction, submission: Submission) -> Future[Any]:
         if os.getpid() != self._process_id:
             raise RuntimeError("the client was created before a fork; create one in each process")
-        future: Future[Any] = Future()
+        future = _RequestFuture()
         # A transaction cannot be cancelled, so neither can its future.
         future.set_running_or_notify_cancel()
-        request = Request(transaction, submission, future.set_result)
-        budget, byte_count = self._dispatcher.budget, len(request.encoded_operations)
-        waiter = budget.acquire_capacity(byte_count, may_wait=threading.current_thread() is not self._thread)
-        if waiter is not None:
-            concurrent.futures.wait([waiter], submission.deadline - time.monotonic())
-            budget.stop_waiting(byte_count, waiter)
-        with self._lock:
-            if self._is_closed:
-                budget.release_capacity(byte_count)
-                raise RuntimeError("the client is closed")
+        request, budget = Request(transaction, submission, future.set_result), self._dispatcher.budget
+        try:
+            waiter = budget.acquire_capacity(request, may_wait=threading.current_thread() is not self._thread)
+            if waiter is not None:
+                concurrent.futures.wait([waiter], submission.deadline - time.monotonic())
+                budget.stop_waiting(request)
             self._new_requests.append(request)
             # One wake-up serves all the requests that arrive before the loop runs.
-            if len(self._new_requests) == 1:
-                self._loop.call_soon_threadsafe(self._admit_new_requests)
+            if not self._is_wake_pending:
+                self._wake_loop()
+            if self._is_closed and self._withdraw_request(request):
+                raise RuntimeError("the client is closed")
+        except BaseException:
+            # A signal handler can raise an exception at any point above.
+            budget.release_capacity(request)
+            self._wake_loop()
+            raise
         return future
 
+    def _wake_loop(self) -> None:
+        self._is_wake_pending = True
+        # The loop may be closed.
+        with contextlib.suppress(RuntimeError):
+            self._loop.call_soon_threadsafe(self._admit_new_requests)
+
+    def _withdraw_request(self, request: Request) -> bool:
+        """Return False if the loop has taken `request`."""
+        try:
+            self._new_requests.remove(request)
+        except ValueError:
+            return False
+        return True
+
     def _admit_new_requests(self) -> None:
-        with self._lock:
-            requests, self._new_requests = self._new_requests, []
-        for request in requests:
+        self._is_wake_pending = False
+        for _ in range(len(self._new_requests)):
+            try:
+                request = self._new_requests.popleft()
+            except IndexError:
+                return
             self._dispatcher.admit_request(request)
+
+    def _run_loop(self) -> None:
+        self._loop.run_until_complete(self._close_when_requested())
+        self._loop.close()
+
+    async def _close_when_requested(self) -> None:
+        await self._close_event.wait()
+        self._admit_new_requests()
+        await self._dispatcher.close_dispatcher()

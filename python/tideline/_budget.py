@@ -1,10 +1,11 @@
 """Bounds a client's unfinished requests, and its resends during an overload."""
 
 import threading
-from collections import deque
+from collections import OrderedDict
 from concurrent.futures import Future
 
 from ._options import ClientOptions
+from ._request import Request
 
 _CONFIRMATIONS_PER_TOKEN = 200
 # So few requests are no backlog.
@@ -35,36 +36,41 @@ class PendingBudget:
 
     def __init__(self, options: ClientOptions) -> None:
         self._lock = threading.RLock()
-        self._free_requests = options.max_pending_requests
-        self._free_bytes = options.max_pending_bytes
-        self._waiters: deque[tuple[int, Future[None]]] = deque()
+        self._options = options
+        # The size of each request that holds capacity, and their sum.
+        self._byte_counts: dict[Request, int] = {}
+        self._used_bytes = 0
+        self._waiters: OrderedDict[Request, Future[None]] = OrderedDict()
 
-    def acquire_capacity(self, byte_count: int, may_wait: bool = True) -> Future[None] | None:
+    def acquire_capacity(self, request: Request, may_wait: bool = True) -> Future[None] | None:
         """Take capacity and return None, or return a future that completes once it is taken."""
         with self._lock:
             if may_wait and not self._has_capacity():
-                waiter: Future[None] = Future()
-                self._waiters.append((byte_count, waiter))
+                waiter = self._waiters[request] = Future()
                 return waiter
-            self._free_requests -= 1
-            self._free_bytes -= byte_count
+            byte_count = self._byte_counts[request] = len(request.encoded_operations)
+            self._used_bytes += byte_count
             return None
 
-    def stop_waiting(self, byte_count: int, waiter: Future[None]) -> None:
-        """Ensure that the caller holds the capacity that `waiter` stands for, even beyond the bounds."""
+    def stop_waiting(self, request: Request) -> None:
+        """Give a waiting `request` its capacity, even beyond the bounds."""
         with self._lock:
-            if waiter.cancel():
-                self.acquire_capacity(byte_count, may_wait=False)
+            if (waiter := self._waiters.pop(request, None)) is not None:
+                self.acquire_capacity(request, may_wait=False)
+                waiter.set_result(None)
 
-    def release_capacity(self, byte_count: int) -> None:
+    def release_capacity(self, request: Request) -> None:
+        """`request` may hold capacity, wait for it, or do neither."""
         with self._lock:
-            self._free_requests += 1
-            self._free_bytes += byte_count
+            self._waiters.pop(request, None)
+            if request in self._byte_counts:
+                self._used_bytes -= self._byte_counts[request]
+                del self._byte_counts[request]
             while self._waiters and self._has_capacity():
-                waiter_bytes, waiter = self._waiters.popleft()
-                if waiter.set_running_or_notify_cancel():
-                    self.acquire_capacity(waiter_bytes, may_wait=False)
-                    waiter.set_result(None)
+                self.stop_waiting(next(iter(self._waiters)))
 
     def _has_capacity(self) -> bool:
-        return self._free_requests > 0 and self._free_bytes > 0
+        return (
+            len(self._byte_counts) < self._options.max_pending_requests
+            and self._used_bytes < self._options.max_pending_bytes
+        )

@@ -12,6 +12,7 @@ from collections.abc import Sequence
 from ._budget import PendingBudget, ResendBudget
 from ._endpoints import Endpoint, EndpointSet
 from ._options import ClientOptions, convert_seconds
+from ._process import check_grpc_usable, record_client_close
 from ._request import Request, RequestKind, draw_backoff, run_callback
 from ._result import AbortReason, Cause, Invalid, Result, SnapshotRead
 from .v1 import tideline_pb2 as proto
@@ -42,6 +43,10 @@ class Dispatcher:
         self._expiry_timer: asyncio.TimerHandle | None = None
 
     def get_deadline(self, timeout: float | None) -> float:
+        """Every call starts here. Raise RuntimeError if the client can take no more."""
+        check_grpc_usable()
+        if self._is_closed:
+            raise RuntimeError("the client is closed")
         seconds = self._options.timeout if timeout is None else convert_seconds("timeout", timeout)
         return time.monotonic() + seconds
 
@@ -66,6 +71,7 @@ class Dispatcher:
         for request in list(self._active_requests):
             self._end_unsettled(request, "the client was closed")
         await self._endpoints.close_streams()
+        record_client_close()
 
     def send_queued_requests(self) -> None:
         self._is_send_scheduled = False
@@ -231,5 +237,5 @@ class Dispatcher:
         request.end_send()
         self._active_requests.remove(request)
         self._queued_requests.pop(request, None)
-        self.budget.release_capacity(len(request.encoded_operations))
+        self.budget.release_capacity(request)
         request.on_final(result)

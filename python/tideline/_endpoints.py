@@ -121,6 +121,7 @@ class EndpointSet:
         for endpoint in self._endpoints:
             if endpoint.stream is not None:
                 endpoint.stream.cancel_call()
+                endpoint.stream = None
         await asyncio.gather(*self._stream_tasks, return_exceptions=True)
 
     def _schedule_update(self, delay: float) -> None:

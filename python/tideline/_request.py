@@ -1,8 +1,10 @@
 """The state of one request, from its submission to its final result."""
 
+import asyncio
 import logging
 import os
 import random
+import threading
 import time
 from collections.abc import Callable
 from dataclasses import dataclass
@@ -65,8 +67,19 @@ def run_callback(callback: Callable[..., object] | None, *arguments: object) -> 
     try:
         if callback is not None:
             callback(*arguments)
-    except Exception:
-        logging.getLogger("tideline").exception("a callback raised an exception")
+    except BaseException as exception:
+        is_main_thread = threading.current_thread() is threading.main_thread()
+        if not (is_main_thread and isinstance(exception, (SystemExit, KeyboardInterrupt))):
+            logging.getLogger("tideline").exception("a callback raised an exception")
+        elif (loop := asyncio._get_running_loop()) is not None:
+            # It ends the program, after the client's state is consistent again.
+            loop.call_soon(_raise_exception, exception)
+        else:
+            raise
+
+
+def _raise_exception(exception: BaseException) -> None:
+    raise exception
 
 
 class RequestKind(Enum):

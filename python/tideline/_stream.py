@@ -12,6 +12,7 @@ from typing import Any
 import grpc
 
 from ._options import TlsOptions
+from ._process import record_grpc_object
 from .v1 import tideline_pb2 as proto
 
 _WRITE_ERRORS = (grpc.aio.BaseError, grpc.RpcError, asyncio.InvalidStateError)
@@ -69,6 +70,8 @@ def _start_call(
     earlier_tasks: set[asyncio.Task[Any]] = set()
     loop.call_soon(lambda: earlier_tasks.update(_find_grpc_tasks()))
     call = channel.stream_stream(f"/tideline.v1.Tideline/{method}", response_deserializer=parse_response)()
+    record_grpc_object(channel)
+    record_grpc_object(call)
     loop.call_soon(lambda: grpc_tasks.update(_find_grpc_tasks() - earlier_tasks))
     return call
 
