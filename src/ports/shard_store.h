@@ -79,6 +79,7 @@ class ShardStore {
   // Starts to persist all earlier writes and `checkpoint` atomically. Its index may equal the last one.
   virtual void start_checkpoint(Checkpoint checkpoint) = 0;
   // Starts to compute a digest of all rows written so far. Stores with equal rows have equal digests.
+  // Until it completes, it holds the memory of the rows that were written after the last start_checkpoint.
   virtual void start_digest(EpochIndex index) = 0;
 
   // A follower pulls a snapshot with requests and chunks that are opaque to the protocol, and that may be

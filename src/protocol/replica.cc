@@ -152,7 +152,8 @@ ReplicaStatus Replica::get_status() const {
                        .open_record_count = state_.applier.get_state().get_open_record_count(),
                        .epoch_bytes = state_.log.get_bytes_after(0),
                        .digest_index = digest_.index,
-                       .digest = digest_.digest};
+                       .digest = digest_.digest,
+                       .is_computing_digest = state_.applier.get_started_digest_index() > digest_.index};
   if (leader_ != nullptr) leader_->describe_state(status);
   return status;
 }

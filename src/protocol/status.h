@@ -106,6 +106,7 @@ struct ReplicaStatus {
   // The result of the last Worker::request_digest. Replicas with equal digest_index must have equal digests.
   EpochIndex digest_index = 0;
   uint64_t digest = 0;
+  bool is_computing_digest = false;
 };
 
 // What this worker knows about one shard of the cluster.

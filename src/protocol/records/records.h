@@ -103,7 +103,7 @@ struct ClockRecord {
   TIDELINE_FIELDS(clock)
 };
 
-// Every replica computes a digest of its store at this point.
+// Every replica computes a digest of its store at the end of this epoch.
 struct DigestRecord {
   static constexpr RecordKind kKind = RecordKind::kDigest;
 

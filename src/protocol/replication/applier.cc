@@ -63,18 +63,29 @@ void Applier::apply_epochs() {
       break;
     }
     const Epoch& epoch = *log_.find_epoch(++applied_index_);
+    bool has_digest_record = false;
     TIDELINE_CHECK(state_.apply_epoch(
         epoch,
         [&](const RowKey& key, const Value& value, const RowVersion& version) {
           store_.write_row(key, value, version);
         },
-        [&] { store_.start_digest(epoch.index); }));
+        [&] { has_digest_record = true; }));
+    if (has_digest_record) start_digest();
   }
-  if (applied_index_ > 0 && store_.is_checkpoint_due()) {
-    const std::string log_state = state_.encode_state();
-    store_.start_checkpoint({applied_index_, encode(CheckpointMetadata{.cuts = log_.get_cuts(applied_index_),
-                                                                       .log_state = log_state})});
-  }
+  if (applied_index_ > 0 && store_.is_checkpoint_due()) start_checkpoint();
+}
+
+void Applier::start_checkpoint() {
+  const std::string log_state = state_.encode_state();
+  store_.start_checkpoint({applied_index_, encode(CheckpointMetadata{.cuts = log_.get_cuts(applied_index_),
+                                                                     .log_state = log_state})});
+}
+
+void Applier::start_digest() {
+  // After a checkpoint, the digest holds none of the memory that new writes need.
+  start_checkpoint();
+  store_.start_digest(applied_index_);
+  started_digest_index_ = applied_index_;
 }
 
 void Applier::apply_epoch_batch() {

@@ -38,6 +38,7 @@ class Applier {
   void restart_from_snapshot(const Checkpoint& checkpoint);
 
   EpochIndex get_applied_index() const { return applied_index_; }
+  EpochIndex get_started_digest_index() const { return started_digest_index_; }
   const LogState& get_state() const { return state_; }
   RecordId take_lowest_committed_prepare() { return state_.take_lowest_committed_prepare(); }
   size_t get_unapplied_bytes() const { return log_.get_bytes_after(applied_index_); }
@@ -48,6 +49,9 @@ class Applier {
   // Tells the store the clock of the checkpoint that state_ was decoded from.
   void report_checkpoint_clock();
   void advance_durable_index();
+  void start_checkpoint();
+  // A digest covers whole epochs, so that its index identifies the rows.
+  void start_digest();
 
   const ReplicationContext& context_;
   const ShardId shard_;
@@ -56,6 +60,7 @@ class Applier {
   LogState state_;
   EpochIndex applied_index_;
   EpochIndex durable_index_;
+  EpochIndex started_digest_index_ = 0;
   Time next_batch_time_;
 };
 

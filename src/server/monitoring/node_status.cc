@@ -37,6 +37,7 @@ void convert_replica(const ReplicaStatus& source, v1::ReplicaStatus& target) {
   target.set_epoch_bytes(source.epoch_bytes);
   target.set_digest_index(source.digest_index);
   target.set_digest(source.digest);
+  target.set_is_computing_digest(source.is_computing_digest);
 }
 
 void add_counters(std::span<const WorkerStatus> workers, std::span<const FrontendStatistics> frontends,

@@ -81,6 +81,7 @@ void SimulatedStore::start_checkpoint(Checkpoint checkpoint) {
 }
 
 void SimulatedStore::start_digest(EpochIndex index) {
+  check_contract(writes_since_checkpoint_.empty(), "start_digest would hold a write buffer");
   context_.monitor.record_rows(context_.node, shard_, index, rows_.get_digest());
   context_.schedule_read([this, event = DigestComputed{index, rows_.get_digest()}] { push_event(event); });
 }

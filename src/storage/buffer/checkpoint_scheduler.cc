@@ -45,7 +45,7 @@ bool CheckpointScheduler::request_largest_buffer() {
     if (largest == nullptr || member.open_buffer_bytes > largest->open_buffer_bytes) largest = &member;
   }
   if (largest == nullptr) return false;
-  // The limit is lower while slow flushes or digests hold the rest of the budget.
+  // The limit is lower while slow flushes or reads hold the rest of the budget.
   const size_t eighth = budget_bytes_ / 8;
   const size_t max_open_bytes = get_memory_bytes() > budget_bytes_ - eighth / 2 ? eighth : 6 * eighth;
   if (open_bytes <= max_open_bytes && largest->open_buffer_bytes <= std::min(kMaxBufferBytes, eighth))

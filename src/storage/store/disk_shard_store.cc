@@ -210,12 +210,21 @@ std::shared_ptr<const StoreView> DiskShardStore::set_view(StoreView view) {
 
 void DiskShardStore::start_digest(EpochIndex index) {
   BufferExtents extents;
-  for (const Tree tree : kTrees) {
-    for (const auto& buffer : view_->buffers) extents[tree].push_back(buffer->get_extents(tree));
+  std::shared_ptr<WriteBuffer> buffer;
+  if (open_buffer_->get_row_count() > 0) {
+    buffer = view_->buffers.front();
+    for (const Tree tree : kTrees) extents[tree].push_back(buffer->get_extents(tree));
   }
-  context_.digest_pool.post_task([this, index, extents = std::move(extents), view = view_] {
-    const uint64_t digest = compute_digest(extents, *view->version, context_.stop_signal);
-    post_to_worker([&] { inbox_.events.emplace_back(DigestComputed{index, digest}); });
+  // When this task runs, the tables have the rows of all older buffers, and no later row.
+  commit_queue_.post_task([this, index, extents = std::move(extents), buffer = std::move(buffer)] {
+    context_.digest_pool.post_task([this, index, extents, buffer,
+                                    version = versions_.get_version()]() mutable {
+      const uint64_t digest = compute_digest(extents, *std::exchange(version, nullptr), context_.stop_signal);
+      // Equal digests must mean that the replica can send a snapshot, which also has filters and the
+      // manifest.
+      versions_.verify_files([this](size_t /*byte_count*/) { context_.stop_signal.throw_if_stopped(); });
+      post_to_worker([&] { inbox_.events.emplace_back(DigestComputed{index, digest}); });
+    });
   });
 }
 
