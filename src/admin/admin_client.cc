@@ -19,6 +19,8 @@ using Clock = std::chrono::steady_clock;
 constexpr Duration kPollInterval = std::chrono::milliseconds(50);
 constexpr Duration kRequestTimeout = std::chrono::seconds(2);
 constexpr Duration kResendInterval = std::chrono::seconds(1);
+// Several times what an epoch needs to reach every store, at the longest round trip between two regions.
+constexpr Duration kCatchUpTimeout = std::chrono::seconds(2);
 constexpr size_t kMaxReportedCauseCount = 4;
 
 std::shared_ptr<grpc::ChannelCredentials> make_credentials(const std::filesystem::path& tls_directory) {
@@ -86,7 +88,8 @@ struct PendingComparison {
     if (shard.replicas.size() != kReplicaCount) return std::nullopt;
     if (!previous_index) {
       for (const auto& [node_name, replica] : shard.replicas)
-        previous_index = std::max(previous_index.value_or(0), replica.digest_index());
+        previous_index =
+            std::max({previous_index.value_or(0), replica.applied_index(), replica.digest_index()});
     }
     ReplicaComparison comparison{shard.shard, shard.replicas[0].status.digest_index()};
     for (const auto& [node_name, replica] : shard.replicas) {
@@ -97,9 +100,51 @@ struct PendingComparison {
     return comparison;
   }
 
-  // The highest digest index in the first status that has all replicas. A digest is requested only after it.
+  // The last epoch that a replica had applied in the first status that has all replicas. A digest up to it
+  // belongs to an earlier comparison, even if it completes later.
   std::optional<EpochIndex> previous_index;
+  bool is_requested = false;
   ResendTimer resend_timer;
+};
+
+bool is_computing_digest(const ShardReport& shard) {
+  return std::ranges::any_of(
+      shard.replicas, [](const ReplicaReport& replica) { return replica.status.is_computing_digest(); });
+}
+
+// The further digests that each node may start. A digest keeps the tables that compactions replace, also
+// while it waits for a thread, and goes on after the command has ended.
+class DigestSlots {
+ public:
+  DigestSlots(const ClusterStatus& status, const std::map<ShardId, PendingComparison>& pending) {
+    for (const NodeReport& node : status.nodes) {
+      if (!node.status) continue;
+      const uint64_t count = kMaxDigestBytesPerNode * node.status->replicas_size() /
+                             std::max<uint64_t>(node.status->disk_used_bytes(), 1);
+      free_counts_[node.name] = std::max(static_cast<int64_t>(count), kMinDigestsPerNode);
+    }
+    for (const ShardReport& shard : status.shards) {
+      const auto entry = pending.find(shard.shard);
+      if (is_computing_digest(shard) || (entry != pending.end() && entry->second.is_requested))
+        take_slots(shard);
+    }
+  }
+
+  bool has_slots(const ShardReport& shard) const {
+    return std::ranges::all_of(
+        shard.replicas, [&](const ReplicaReport& replica) { return free_counts_.at(replica.node_name) > 0; });
+  }
+  void take_slots(const ShardReport& shard) {
+    for (const ReplicaReport& replica : shard.replicas) --free_counts_.at(replica.node_name);
+  }
+
+ private:
+  // As many as a node computes at once, or more if its replicas are small.
+  static constexpr int64_t kMinDigestsPerNode = 2;
+  static constexpr uint64_t kMaxDigestBytesPerNode = uint64_t{256} << 20;
+
+  // By node name.
+  std::map<std::string, int64_t> free_counts_;
 };
 
 }  // namespace
@@ -197,12 +242,27 @@ ClusterStatus AdminClient::collect_status(Duration timeout) const {
   return merge_node_reports(std::move(reports), topology_ ? &*topology_ : nullptr);
 }
 
+ClusterStatus AdminClient::assess_health() const {
+  ClusterStatus first_status = collect_status();
+  if (!first_status.list_problems().empty()) return first_status;
+  const auto deadline = Clock::now() + kCatchUpTimeout;
+  ClusterStatus status = first_status;
+  status.require_epochs_of(first_status);
+  for (bool is_last_poll = false; !is_last_poll && status.has_replica_behind();) {
+    std::this_thread::sleep_for(kPollInterval);
+    is_last_poll = Clock::now() >= deadline;
+    status = collect_status();
+    status.require_epochs_of(first_status);
+  }
+  return status;
+}
+
 ClusterStatus AdminClient::wait_until_healthy(Duration timeout, LeaderRequirement requirement,
                                               const std::function<void()>& on_poll) const {
   ClusterStatus status;
   poll_until_done(timeout, "a healthy cluster", [&] {
     on_poll();
-    status = collect_status();
+    status = assess_health();
     std::vector<std::string> causes = status.list_problems();
     if (!causes.empty()) return causes;
     for (const ShardReport& shard : status.shards) {
@@ -272,23 +332,25 @@ std::vector<ReplicaComparison> AdminClient::compare_replicas(const std::vector<S
     if (pending.empty()) {
       for (const ShardReport& shard : status.shards) pending.try_emplace(shard.shard);
     }
-    std::vector<std::string> causes = status.list_problems();
     for (auto entry = pending.begin(); entry != pending.end();) {
-      auto& [shard, state] = *entry;
-      if (const auto comparison = state.find_new_digests(get_shard(status, shard))) {
-        comparisons.push_back(*comparison);
-        entry = pending.erase(entry);
-        continue;
-      }
-      v1::RequestDigestRequest request;
-      request.set_shard(shard);
-      if (state.previous_index && state.resend_timer.is_due() &&
-          send_request(status, request, &v1::Admin::Stub::RequestDigest)) {
-        state.resend_timer.record_send();
-      }
+      const auto comparison = entry->second.find_new_digests(get_shard(status, entry->first));
+      if (comparison) comparisons.push_back(*comparison);
+      entry = comparison ? pending.erase(entry) : std::next(entry);
+    }
+    std::vector<std::string> causes = status.list_problems();
+    DigestSlots slots(status, pending);
+    for (auto& [shard, state] : pending) {
       causes.push_back(
           fmt::format("shard {} lacks a digest from one of its {} replicas", shard, kReplicaCount));
-      ++entry;
+      const ShardReport& report = status.shards[shard];
+      if (report.replicas.size() != kReplicaCount || is_computing_digest(report) ||
+          !(state.is_requested ? state.resend_timer.is_due() : slots.has_slots(report)))
+        continue;
+      v1::RequestDigestRequest request;
+      request.set_shard(shard);
+      if (!send_request(status, request, &v1::Admin::Stub::RequestDigest)) continue;
+      state.resend_timer.record_send();
+      if (!std::exchange(state.is_requested, true)) slots.take_slots(report);
     }
     return pending.empty() ? std::vector<std::string>() : causes;
   });

@@ -40,7 +40,12 @@ class AdminClient {
   // Asks all nodes in parallel. A node that does not answer within `timeout` is reported as unreachable.
   ClusterStatus collect_status(Duration timeout = std::chrono::seconds(2)) const;
 
-  // Waits until the status lists no problem and every node knows every leader. `on_poll` is called before
+  // Returns a status that lists no problem only if each replica could replace another now: it has applied,
+  // within two seconds, every epoch that its shard had at the call. One sample cannot tell that, because a
+  // few missing epochs may be in flight, or may take minutes to send.
+  ClusterStatus assess_health() const;
+
+  // Waits until assess_health lists no problem and every node knows every leader. `on_poll` is called before
   // each poll, and may throw to end the wait.
   // Returns the status that ended the wait.
   ClusterStatus wait_until_healthy(

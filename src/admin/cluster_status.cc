@@ -103,8 +103,7 @@ void list_replica_problems(const NodeReport& node, const std::vector<ShardReport
     }
     if (replica.is_recovering() || replica.is_receiving_snapshot()) {
       shards_by_problem["is recovering"].push_back(replica.shard());
-    } else if (replica.shard() < shards.size() &&
-               replica.last_index() + kMaxFollowerLagEpochs < shards[replica.shard()].durable_index) {
+    } else if (replica.shard() < shards.size() && shards[replica.shard()].is_behind(replica)) {
       shards_by_problem["is behind on"].push_back(replica.shard());
     }
   }
@@ -128,6 +127,25 @@ bool ShardReport::is_blocking() const {
   return leader.empty() || get_leader_status().is_lagging() || stalled_for > kStallThreshold;
 }
 
+bool ShardReport::is_behind(const v1::ReplicaStatus& replica) const {
+  return replica.applied_index() < required_index ||
+         replica.last_index() + kMaxFollowerLagEpochs < durable_index;
+}
+
+void ClusterStatus::require_epochs_of(const ClusterStatus& earlier_status) {
+  for (size_t shard = 0; shard < std::min(shards.size(), earlier_status.shards.size()); ++shard) {
+    const ShardReport& earlier = earlier_status.shards[shard];
+    shards[shard].required_index = std::max(earlier.durable_index, earlier.get_leader_status().last_index());
+  }
+}
+
+bool ClusterStatus::has_replica_behind() const {
+  return std::ranges::any_of(shards, [](const ShardReport& shard) {
+    return std::ranges::any_of(shard.replicas,
+                               [&](const ReplicaReport& replica) { return shard.is_behind(replica.status); });
+  });
+}
+
 bool ClusterStatus::has_answer() const {
   return std::ranges::any_of(nodes, [](const NodeReport& node) { return node.status.has_value(); });
 }
@@ -148,8 +166,14 @@ std::vector<std::string> ClusterStatus::list_problems() const {
     list_replica_problems(node, shards, problems);
   }
   if (!has_answer()) return problems;
+  const bool are_nodes_healthy = problems.empty();
   for (const ShardReport& shard : shards) {
     if (shard.is_blocking()) problems.push_back(describe_blocking_shard(shard));
+    // Without the topology, replicas may be on nodes that were not asked.
+    if (are_nodes_healthy && !shard.preferred_leader.empty() && shard.replicas.size() < kReplicaCount) {
+      problems.push_back(
+          fmt::format("shard {} has {} of {} replicas", shard.shard, shard.replicas.size(), kReplicaCount));
+    }
   }
   return problems;
 }

@@ -37,6 +37,8 @@ struct ShardReport {
   std::string preferred_leader;
   Term term = 0;
   EpochIndex durable_index = 0;
+  // A replica that has not applied this epoch is behind. See ClusterStatus::require_epochs_of.
+  EpochIndex required_index = 0;
   // The replicas on the nodes that answered.
   std::vector<ReplicaReport> replicas;
   // The sends and writes on all nodes that wait for this shard, and their longest wait without progress.
@@ -49,6 +51,7 @@ struct ShardReport {
   const v1::ReplicaStatus& get_leader_status() const;
   // True if the shard has no leader, lags, or is stalled, so that it delays what depends on it.
   bool is_blocking() const;
+  bool is_behind(const v1::ReplicaStatus& replica) const;
 };
 
 struct ClusterStatus {
@@ -57,10 +60,13 @@ struct ClusterStatus {
   // Indexed by ShardId.
   std::vector<ShardReport> shards;
 
+  // Makes each replica count as behind unless it has applied all epochs of its shard in `earlier_status`.
+  void require_epochs_of(const ClusterStatus& earlier_status);
+  bool has_replica_behind() const;
   // False if no node answered, so that nothing is known about the shards.
   bool has_answer() const;
   // Describes each node that does not serve or has lost a link, each blocking shard, and each replica that
-  // is impaired, being rebuilt or far behind. Empty if the cluster is healthy.
+  // is impaired, being rebuilt, behind or missing. Empty if the cluster is healthy.
   std::vector<std::string> list_problems() const;
   // Describes what will become a problem: certificates that expire soon.
   std::vector<std::string> list_warnings() const;

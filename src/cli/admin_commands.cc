@@ -49,7 +49,7 @@ void run_status(const StatusFlags& flags) {
   const AdminClient client = make_admin_client(flags.connection);
   ClusterStatus status = flags.wait_timeout > Duration::zero()
                              ? client.wait_until_healthy(flags.wait_timeout, LeaderRequirement::kAnyNode)
-                             : client.collect_status();
+                             : client.assess_health();
   const bool clears_screen = flags.is_watching && !flags.prints_json && isatty(STDOUT_FILENO) != 0;
   while (true) {
     fmt::print(
@@ -61,7 +61,7 @@ void run_status(const StatusFlags& flags) {
       return;
     }
     std::this_thread::sleep_for(kWatchInterval);
-    status = client.collect_status();
+    status = client.assess_health();
   }
 }
 

@@ -104,6 +104,16 @@ class AdminClientTest : public testing::Test {
     }
   }
 
+  // Every log has the epochs that node a has applied.
+  void set_applied_indexes(const std::array<EpochIndex, kReplicaCount>& indexes) {
+    for (int node = 0; node < kReplicaCount; ++node) {
+      nodes_[node].edit_status([&](v1::NodeStatus& status) {
+        status.mutable_replicas(0)->set_last_index(indexes[0]);
+        status.mutable_replicas(0)->set_applied_index(indexes[node]);
+      });
+    }
+  }
+
   void fail_status_requests(int begin_index, int end_index) {
     for (FakeNode& node : nodes_) node.fail_status_requests(begin_index, end_index);
   }
@@ -186,6 +196,28 @@ TEST_F(AdminClientTest, ReportsReplicasThatAreRecoveringOrFarBehind) {
               ElementsAre("node b is recovering shards 0", "node c is behind on shards 0"));
 }
 
+TEST_F(AdminClientTest, IsUnhealthyWhileAReplicaLacksOneEpoch) {
+  set_applied_indexes({7, 7, 6});
+  EXPECT_THAT(AdminClient(config_).assess_health().list_problems(),
+              ElementsAre("node c is behind on shards 0"));
+  EXPECT_THAT([&] { AdminClient(config_).wait_until_healthy(0s); },
+              ThrowsMessage<std::runtime_error>(HasSubstr("node c is behind on shards 0")));
+}
+
+TEST_F(AdminClientTest, AReplicaMayLackEpochsThatFollowTheFirstSample) {
+  set_applied_indexes({7, 7, 6});
+  const ClusterStatus first_status = collect_status();
+  set_applied_indexes({90, 90, 7});
+  ClusterStatus status = collect_status();
+  status.require_epochs_of(first_status);
+  EXPECT_THAT(status.list_problems(), IsEmpty());
+}
+
+TEST_F(AdminClientTest, ReportsAMissingReplica) {
+  nodes_[2].edit_status([](v1::NodeStatus& status) { status.clear_replicas(); });
+  EXPECT_THAT(collect_status().list_problems(), ElementsAre("shard 0 has 2 of 3 replicas"));
+}
+
 TEST_F(AdminClientTest, ReportsAWrongClock) {
   nodes_[1].edit_status([](v1::NodeStatus& status) {
     status.set_clock_error_us(-2'500'000);
@@ -211,6 +243,44 @@ TEST_F(AdminClientTest, IgnoresOldDigestsAndRepeatsALostRequest) {
   ASSERT_EQ(comparisons.size(), 1);
   EXPECT_EQ(comparisons[0].epoch_index, 9);
   EXPECT_FALSE(comparisons[0].are_equal());
+}
+
+TEST_F(AdminClientTest, IgnoresDigestsThatAnInterruptedComparisonStarted) {
+  set_applied_indexes({7, 7, 7});
+  EXPECT_CALL(nodes_[0], RequestDigest)
+      .WillOnce([&] {
+        set_digests(6, {1, 1, 1});
+        return grpc::Status::OK;
+      })
+      .WillRepeatedly([&] {
+        set_digests(9, {2, 2, 3});
+        return grpc::Status::OK;
+      });
+  EXPECT_THAT(AdminClient(config_).compare_replicas({}, 60s),
+              ElementsAre(testing::Field(&ReplicaComparison::epoch_index, 9)));
+}
+
+TEST_F(AdminClientTest, RequestsNoDigestWhileOneIsInProgress) {
+  nodes_[2].edit_status(
+      [](v1::NodeStatus& status) { status.mutable_replicas(0)->set_is_computing_digest(true); });
+  EXPECT_CALL(nodes_[0], RequestDigest).Times(0);
+  EXPECT_THROW(AdminClient(config_).compare_replicas({}, 200ms), std::runtime_error);
+}
+
+TEST_F(AdminClientTest, RequestsDigestsOfTwoLargeShardsAtATime) {
+  config_.shard_count = 5;
+  for (FakeNode& node : nodes_) {
+    node.edit_status([&](v1::NodeStatus& status) {
+      status.set_disk_used_bytes(uint64_t{1} << 40);
+      for (int shard = 1; shard < config_.shard_count; ++shard) status.add_replicas()->set_shard(shard);
+    });
+  }
+  EXPECT_CALL(nodes_[0], RequestDigest).Times(0);
+  EXPECT_CALL(nodes_[0],
+              RequestDigest(testing::_, testing::Property(&v1::RequestDigestRequest::shard, testing::Lt(2)),
+                            testing::_))
+      .WillRepeatedly(Return(grpc::Status::OK));
+  EXPECT_THROW(AdminClient(config_).compare_replicas({}, 200ms), std::runtime_error);
 }
 
 TEST_F(AdminClientTest, ReportsARefusedRequest) {
