@@ -7,9 +7,11 @@
 #include <future>
 #include <thread>
 
+#include "base/throw_on_error.h"
 #include "config/files.h"
 #include "config/units.h"
 #include "net/certificates.h"
+#include "net/tls_context.h"
 
 namespace tideline {
 namespace {
@@ -26,6 +28,8 @@ constexpr size_t kMaxReportedCauseCount = 4;
 std::shared_ptr<grpc::ChannelCredentials> make_credentials(const std::filesystem::path& tls_directory) {
   if (tls_directory.empty()) return grpc::InsecureChannelCredentials();
   const TlsFiles files = get_tls_files(tls_directory, {CertificateRole::kAdmin, "admin"});
+  // gRPC would trust the authorities of the system in place of an empty file.
+  throw_on_error(net::load_tls_context(files).status());
   return grpc::SslCredentials(
       {read_file(files.ca_certificate), read_file(files.private_key), read_file(files.certificate)});
 }

@@ -181,6 +181,9 @@ std::vector<std::string> ClusterStatus::list_problems() const {
 std::vector<std::string> ClusterStatus::list_warnings() const {
   std::vector<std::string> warnings;
   for (const NodeReport& node : nodes) {
+    if (node.status && node.status->is_disk_space_low())
+      warnings.push_back(
+          fmt::format("node {} is short of disk space, so its shards refuse new data", node.name));
     if (!node.status || !node.status->has_certificate_remaining_seconds()) continue;
     const std::chrono::seconds remaining_time(node.status->certificate_remaining_seconds());
     if (remaining_time.count() < 0 || remaining_time > kCertificateWarningPeriod) continue;

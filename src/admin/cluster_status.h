@@ -68,7 +68,7 @@ struct ClusterStatus {
   // Describes each node that does not serve or has lost a link, each blocking shard, and each replica that
   // is impaired, being rebuilt, behind or missing. Empty if the cluster is healthy.
   std::vector<std::string> list_problems() const;
-  // Describes what will become a problem: certificates that expire soon.
+  // Describes what will become a problem: certificates that expire soon, and full disks.
   std::vector<std::string> list_warnings() const;
 };
 

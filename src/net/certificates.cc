@@ -235,6 +235,11 @@ absl::StatusOr<std::vector<fs::path>> create_certificates(const fs::path& direct
   }
   const absl::StatusOr<Credential> authority = read_credential(authority_files);
   if (!authority.ok()) return authority.status();
+  if (X509_cmp_current_time(X509_get0_notAfter(authority->certificate.get())) <= 0) {
+    return absl::FailedPreconditionError(
+        fmt::format("the authority {} has expired: create all certificates in a new directory",
+                    authority_files.certificate.string()));
+  }
   for (const CertificateRequest& request : requests) {
     const TlsFiles files = get_tls_files(directory, request.identity);
     const absl::Status status =

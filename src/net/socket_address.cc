@@ -9,8 +9,17 @@
 #include <cstring>
 
 namespace tideline::net {
+namespace {
 
-absl::StatusOr<SocketAddress> SocketAddress::resolve_address(std::string_view text, int family) {
+bool is_ipv4(const addrinfo& entry) {
+  return entry.ai_family == AF_INET ||
+         IN6_IS_ADDR_V4MAPPED(&reinterpret_cast<const sockaddr_in6*>(entry.ai_addr)->sin6_addr);
+}
+
+}  // namespace
+
+absl::StatusOr<SocketAddress> SocketAddress::resolve_address(std::string_view text, int family,
+                                                             bool prefers_mapped_ipv4) {
   const std::string escaped_text = absl::CHexEscape(std::string(text));
   const size_t colon = text.rfind(':');
   std::string host(text.substr(0, colon));
@@ -22,14 +31,16 @@ absl::StatusOr<SocketAddress> SocketAddress::resolve_address(std::string_view te
         fmt::format("address \"{}\" is not HOST:PORT with a port of at most 65535", escaped_text));
   }
 
-  const addrinfo hints{.ai_flags = AI_V4MAPPED, .ai_family = family, .ai_socktype = SOCK_DGRAM};
+  const addrinfo hints{.ai_flags = prefers_mapped_ipv4 ? AI_V4MAPPED | AI_ALL : AI_V4MAPPED,
+                       .ai_family = family,
+                       .ai_socktype = SOCK_DGRAM};
   addrinfo* results = nullptr;
   if (const int error = getaddrinfo(host.c_str(), std::to_string(port).c_str(), &hints, &results)) {
     return absl::UnavailableError(
         fmt::format("cannot resolve \"{}\": {}", escaped_text, gai_strerror(error)));
   }
   const addrinfo* selected = results;
-  while (selected != nullptr && selected->ai_family != AF_INET) selected = selected->ai_next;
+  while (selected != nullptr && !is_ipv4(*selected)) selected = selected->ai_next;
   if (selected == nullptr) selected = results;
   SocketAddress address;
   std::memcpy(address.get_data(), selected->ai_addr, selected->ai_addrlen);

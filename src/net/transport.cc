@@ -39,14 +39,24 @@ absl::Status check_options(const TransportOptions& options, const SocketAddress&
   return absl::OkStatus();
 }
 
+HelloLimiter make_hello_limiter() {
+  HelloLimiter limiter;
+  limiter.read_cpu_time = [] {
+    timespec time{};
+    clock_gettime(CLOCK_THREAD_CPUTIME_ID, &time);
+    return std::chrono::seconds(time.tv_sec) + Duration(time.tv_nsec / 1000);
+  };
+  return limiter;
+}
+
 // The address of a peer whose host name does not resolve yet is default-constructed.
 absl::StatusOr<std::vector<SocketAddress>> resolve_peer_addresses(const TransportOptions& options,
                                                                   const SocketAddress& listen_address) {
   std::vector<SocketAddress> addresses(options.nodes.size());
   for (size_t peer = 0; peer < addresses.size(); ++peer) {
     if (peer == options.node) continue;
-    const absl::StatusOr<SocketAddress> address =
-        SocketAddress::resolve_address(options.nodes[peer].address, listen_address.get_family());
+    const absl::StatusOr<SocketAddress> address = SocketAddress::resolve_address(
+        options.nodes[peer].address, listen_address.get_family(), listen_address.is_dual_stack());
     if (absl::IsInvalidArgument(address.status())) return address.status();
     if (!address.ok())
       spdlog::warn("peer {}: {}", options.nodes[peer].name, std::string(address.status().message()));
@@ -212,16 +222,19 @@ class UdpTransport final : public Transport {
   // Resolves the host names of disconnected peers again, because a replaced machine may have a new address.
   // It has its own thread, since resolution blocks.
   void run_resolver() {
-    const int family = socket_.get_local_address().get_family();
+    const SocketAddress local_address = socket_.get_local_address();
+    bool prefers_ipv4 = local_address.is_dual_stack();
     std::unique_lock lock(mutex_);
     while (!stop_condition_.wait_for(lock, kResolutionInterval, [&] { return is_stopping_; })) {
+      // A peer whose name has addresses of both families may listen on either.
+      prefers_ipv4 = local_address.is_dual_stack() && !prefers_ipv4;
       for (size_t peer = 0; peer < links_.size() && !is_stopping_; ++peer) {
         if (!links_[peer] || statistics_[peer].is_connected) continue;
         lock.unlock();
-        const absl::StatusOr<SocketAddress> address =
-            SocketAddress::resolve_address(options_.nodes[peer].address, family);
+        const absl::StatusOr<SocketAddress> address = SocketAddress::resolve_address(
+            options_.nodes[peer].address, local_address.get_family(), prefers_ipv4);
         lock.lock();
-        if (address.ok()) addresses_[peer] = *address;
+        if (address.ok() && !statistics_[peer].is_connected) addresses_[peer] = *address;
       }
     }
   }
@@ -239,7 +252,7 @@ class UdpTransport final : public Transport {
   UdpSocket socket_;
   TrainWriter writer_{socket_,
                       [this](const SocketAddress& address, int error) { record_send_error(address, error); }};
-  HelloLimiter hello_limiter_;
+  HelloLimiter hello_limiter_ = make_hello_limiter();
   std::vector<std::unique_ptr<PeerLink>> links_;
   std::vector<SocketAddress> destinations_;
   std::vector<OutgoingFrame> collected_frames_;

@@ -6,7 +6,10 @@
 #include <mutex>
 #include <nlohmann/json.hpp>
 
+#include "admin/cluster_certificates.h"
 #include "admin/status_format.h"
+#include "config/files.h"
+#include "support/temporary_directory.h"
 
 namespace tideline {
 namespace {
@@ -216,6 +219,20 @@ TEST_F(AdminClientTest, AReplicaMayLackEpochsThatFollowTheFirstSample) {
 TEST_F(AdminClientTest, ReportsAMissingReplica) {
   nodes_[2].edit_status([](v1::NodeStatus& status) { status.clear_replicas(); });
   EXPECT_THAT(collect_status().list_problems(), ElementsAre("shard 0 has 2 of 3 replicas"));
+}
+
+TEST_F(AdminClientTest, WarnsOfAFullDisk) {
+  nodes_[1].edit_status([](v1::NodeStatus& status) { status.set_is_disk_space_low(true); });
+  EXPECT_THAT(collect_status().list_warnings(), ElementsAre(HasSubstr("node b is short of disk space")));
+}
+
+TEST_F(AdminClientTest, RefusesAnAuthorityFileWithoutCertificate) {
+  const TemporaryDirectory directory;
+  config_.tls_directory = directory.get_path();
+  create_cluster_certificates(config_, config_.tls_directory);
+  EXPECT_NO_THROW(AdminClient{config_});
+  replace_file(config_.tls_directory / "ca.crt", "");
+  EXPECT_THAT([&] { AdminClient{config_}; }, ThrowsMessage<std::runtime_error>(HasSubstr("ca.crt")));
 }
 
 TEST_F(AdminClientTest, ReportsAWrongClock) {

@@ -215,12 +215,13 @@ class ForgedHelloTest : public HandshakeTest {
     connect_nodes();
   }
 
-  void forge_hellos() {
+  void forge_hellos(const std::string& proof = "") {
     const std::unique_ptr<Protection> checksum = make_checksum_protection();
     for (const NodeId sender : {0, 1}) {
       HandshakeMessage hello;
       ASSERT_TRUE(decode(checksum->open_datagram(hellos_[sender]).value_or(""), hello));
       hello.initiator_nonce = ++forgery_count_;
+      if (!proof.empty()) hello.proof = proof;
       std::string datagram = hellos_[sender].substr(0, sizeof(DatagramHeader)) + encode(hello) + "crc.";
       checksum->seal_datagram(datagram.data(), datagram.size() - checksum->get_trailer_size());
       inject_datagram(1 - sender, datagram);
@@ -249,6 +250,22 @@ TEST_F(ForgedHelloTest, FloodCausesFewSignatureChecksAndDelaysHandshakeByOneRoun
   start_node(1);
   send_frame(1, Lane::kControl, 100);
   run_for(5 * kDelay + 1ms, send_flood);
+  expect_all_delivered(1, Lane::kControl);
+}
+
+TEST_F(ForgedHelloTest, RefusesALongChainBeforeItDecodesACertificate) {
+  forge_hellos(encode(std::vector<std::string>(6, "certificate"), std::string("signature")));
+  EXPECT_THAT(log_.get_text(), HasSubstr("the proof of the hello exceeds 5 certificates"));
+}
+
+TEST_F(ForgedHelloTest, ExpensiveChecksCountByTheirCpuTime) {
+  get_hello_limiter(0).read_cpu_time = [time = Duration(0)]() mutable { return time += 50ms; };
+  run_for(1s, [&] { forge_hellos(); });
+  // A tenth of the burst of 5.12 s and of that second.
+  EXPECT_LE(get_statistics(0).refused_handshakes, 13);
+  start_node(1);
+  send_frame(1, Lane::kControl, 100);
+  run_for(5 * kDelay + 1ms, [&] { forge_hellos(); });
   expect_all_delivered(1, Lane::kControl);
 }
 

@@ -44,6 +44,7 @@ class LinkPair {
   void expect_all_delivered(NodeId sender, Lane lane);
   bool is_last_frame_delivered(NodeId sender, Lane lane);
   Duration get_added_delay(NodeId sender, Lane lane, double quantile);
+  HelloLimiter& get_hello_limiter(NodeId node) { return nodes_[node].hello_limiter; }
   const PeerStatistics& get_statistics(NodeId node) const { return nodes_[node].link->get_statistics(); }
 
   // Sees each datagram before the emulated link does, and may change it.

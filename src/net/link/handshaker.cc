@@ -120,16 +120,20 @@ void Handshaker::receive_challenge(const HandshakeMessage& message, Time now) {
 }
 
 std::unique_ptr<KeyExchange> Handshaker::authenticate_hello(const HandshakeMessage& hello, Time now) {
-  if (hello.challenge == challenge_) {
-    if (!challenged_hello_limiter_.admit_event(now)) return nullptr;
-  } else if (answered_.size() == kMaxAnsweredCount || !hello_limiter_.admit_event(now)) {
+  const bool is_challenged = hello.challenge == challenge_;
+  RateLimiter& limiter = is_challenged ? challenged_hello_limiter_ : hello_limiter_;
+  if (is_challenged) {
+    if (!limiter.admit_event(now)) return nullptr;
+  } else if (answered_.size() == kMaxAnsweredCount || !limiter.admit_event(now)) {
     if (challenged_nonces_.size() < kMaxChallengedCount) challenged_nonces_.push_back(hello.initiator_nonce);
     return nullptr;
   }
+  const Duration start_cpu_time = hello_limiter_.read_cpu_time();
   std::unique_ptr<KeyExchange> key_exchange = make_key_exchange_(peer_, /*is_initiator=*/false);
   HandshakeMessage content = hello;
   content.proof.clear();
   const absl::Status status = key_exchange->check_hello_proof(encode(content), hello.proof);
+  limiter.extend_last_event((hello_limiter_.read_cpu_time() - start_cpu_time) * HelloLimiter::kCpuTimeFactor);
   if (status.ok()) return key_exchange;
   refuse_message(hello, status, now);
   return nullptr;

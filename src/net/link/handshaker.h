@@ -27,6 +27,12 @@ namespace tideline::net {
 // the thread that serves every session.
 struct HelloLimiter : RateLimiter {
   HelloLimiter() : RateLimiter(std::chrono::milliseconds(10), /*burst_count=*/512) {}
+
+  // The sender chooses the certificates, and with them the cost of a check. So a check counts for this
+  // multiple of its CPU time, which bounds their share of the thread.
+  static constexpr int kCpuTimeFactor = 10;
+  // Returns the CPU time of the calling thread. Checks take no time on a simulated clock.
+  std::function<Duration()> read_cpu_time = [] { return Duration(0); };
 };
 
 class Handshaker {

@@ -6,6 +6,7 @@
 
 #include "base/check.h"
 #include "base/codec.h"
+#include "net/tls_context.h"
 
 namespace tideline::net {
 namespace {
@@ -42,17 +43,6 @@ OpenSslHandle<STACK_OF(X509)> decode_chain(const std::vector<std::string>& certi
   return certificates.empty() ? nullptr : std::move(chain);
 }
 
-absl::Status verify_chain(SSL_CTX* context, STACK_OF(X509) * chain) {
-  const OpenSslHandle<X509_STORE_CTX> verifier(X509_STORE_CTX_new());
-  TIDELINE_CHECK(X509_STORE_CTX_init(verifier.get(), SSL_CTX_get_cert_store(context), sk_X509_value(chain, 0),
-                                     chain) == 1 &&
-                 X509_STORE_CTX_set_purpose(verifier.get(), X509_PURPOSE_SSL_CLIENT) == 1);
-  if (X509_verify_cert(verifier.get()) == 1) return absl::OkStatus();
-  return absl::PermissionDeniedError(
-      fmt::format("certificate verify failed ({})",
-                  X509_verify_cert_error_string(X509_STORE_CTX_get_error(verifier.get()))));
-}
-
 }  // namespace
 
 std::string sign_hello(SSL_CTX* context, std::string_view content) {
@@ -77,9 +67,15 @@ std::string sign_hello(SSL_CTX* context, std::string_view content) {
 absl::StatusOr<OpenSslHandle<X509>> verify_hello(SSL_CTX* context, std::string_view content,
                                                  std::string_view proof) {
   Proof fields;
-  const auto chain = decode(proof, fields) ? decode_chain(fields.certificates) : nullptr;
+  const bool is_decoded = proof.size() <= kMaxChainBytes && decode(proof, fields);
+  if (proof.size() > kMaxChainBytes || fields.certificates.size() > kMaxChainLength) {
+    return absl::PermissionDeniedError(fmt::format(
+        "the proof of the hello exceeds {} certificates or {} bytes", kMaxChainLength, kMaxChainBytes));
+  }
+  const auto chain = is_decoded ? decode_chain(fields.certificates) : nullptr;
   if (chain == nullptr) return absl::PermissionDeniedError("the hello has no well-formed certificate");
-  if (absl::Status status = verify_chain(context, chain.get()); !status.ok()) return status;
+  const ChainVerdict verdict = verify_chain(context, sk_X509_value(chain.get(), 0), chain.get());
+  if (!verdict.status.ok()) return verdict.status;
 
   OpenSslHandle<X509> certificate(sk_X509_shift(chain.get()));
   const std::string message = encode(kSignaturePrefix, content);

@@ -6,9 +6,10 @@
 #include <algorithm>
 
 #include "base/check.h"
+#include "base/clock.h"
 #include "net/certificates.h"
 #include "net/link/hello_signature.h"
-#include "net/openssl_handles.h"
+#include "net/tls_context.h"
 
 namespace tideline::net {
 namespace {
@@ -97,16 +98,11 @@ class TlsKeyExchange final : public KeyExchange {
 
   // The result is monotonic, so that a later jump of the wall clock ends no session.
   Time get_expiry_time(Time now) const override {
-    Time expiry_time = Time::max();
-    const STACK_OF(X509)* chain = SSL_get0_verified_chain(connection_.get());
-    for (int index = 0; index < sk_X509_num(chain); ++index) {
-      int day_count = 0;
-      int second_count = 0;
-      ASN1_TIME_diff(&day_count, &second_count, nullptr, X509_get0_notAfter(sk_X509_value(chain, index)));
-      expiry_time =
-          std::min(expiry_time, now + std::chrono::days(day_count) + std::chrono::seconds(second_count));
-    }
-    return expiry_time;
+    const std::chrono::seconds remaining_time =
+        find_first_expiry(SSL_get0_verified_chain(connection_.get())) -
+        std::chrono::floor<std::chrono::seconds>(read_wall_clock());
+    // A certificate may be valid until the year 9999, which Time cannot represent.
+    return remaining_time < std::chrono::years(100) ? now + remaining_time : Time::max();
   }
 
  private:
@@ -114,31 +110,16 @@ class TlsKeyExchange final : public KeyExchange {
   std::string peer_name_;
 };
 
-absl::Status load_tls_files(SSL_CTX* context, const TlsFiles& files, const std::string& node_name) {
-  const auto make_error = [](const std::filesystem::path& file, const std::string& cause) {
-    return absl::FailedPreconditionError(fmt::format("cannot use TLS file {}: {}", file.string(), cause));
-  };
-  if (SSL_CTX_load_verify_file(context, files.ca_certificate.c_str()) != 1) {
-    return make_error(files.ca_certificate, take_openssl_error());
-  }
-  if (SSL_CTX_use_certificate_chain_file(context, files.certificate.c_str()) != 1) {
-    return make_error(files.certificate, take_openssl_error());
-  }
-  if (SSL_CTX_use_PrivateKey_file(context, files.private_key.c_str(), SSL_FILETYPE_PEM) != 1 ||
-      SSL_CTX_check_private_key(context) != 1) {
-    return make_error(files.private_key, take_openssl_error());
-  }
-  const absl::Status status = check_node_certificate(SSL_CTX_get0_certificate(context), node_name);
-  return status.ok() ? status : make_error(files.certificate, std::string(status.message()));
-}
-
 }  // namespace
 
 absl::StatusOr<KeyExchangeFactory> make_key_exchange_factory(const TransportOptions& options) {
   if (!options.tls)
     return KeyExchangeFactory([](NodeId, bool) { return std::make_unique<PlainKeyExchange>(); });
 
-  const std::shared_ptr<SSL_CTX> context(SSL_CTX_new(TLS_method()), OpenSslDeleter());
+  auto loaded_context = load_tls_context(*options.tls);
+  if (!loaded_context.ok()) return loaded_context.status();
+  const std::shared_ptr<SSL_CTX> context = *std::move(loaded_context);
+  SSL_CTX_set_max_cert_list(context.get(), kMaxChainBytes);
   TIDELINE_CHECK(SSL_CTX_set_min_proto_version(context.get(), TLS1_3_VERSION) == 1);
   SSL_CTX_set_verify(context.get(), SSL_VERIFY_PEER | SSL_VERIFY_FAIL_IF_NO_PEER_CERT, nullptr);
   // With one group, no tickets and no copy of the authority's certificate, the handshake has three flights
@@ -146,8 +127,12 @@ absl::StatusOr<KeyExchangeFactory> make_key_exchange_factory(const TransportOpti
   SSL_CTX_set1_groups_list(context.get(), "X25519");
   SSL_CTX_set_num_tickets(context.get(), 0);
   SSL_CTX_set_mode(context.get(), SSL_MODE_NO_AUTO_CHAIN);
-  const absl::Status status = load_tls_files(context.get(), *options.tls, options.nodes[options.node].name);
-  if (!status.ok()) return status;
+  const absl::Status status =
+      check_node_certificate(SSL_CTX_get0_certificate(context.get()), options.nodes[options.node].name);
+  if (!status.ok()) {
+    return absl::FailedPreconditionError(fmt::format(
+        "cannot use TLS file {}: {}", options.tls->certificate.string(), std::string(status.message())));
+  }
   return KeyExchangeFactory([context, &options](NodeId peer, bool is_initiator) {
     return std::make_unique<TlsKeyExchange>(context.get(), options.nodes[peer].name, is_initiator);
   });

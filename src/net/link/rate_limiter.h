@@ -18,6 +18,9 @@ class RateLimiter {
     return true;
   }
 
+  // Counts the event that was just admitted as `duration`, if that is more than the interval.
+  void extend_last_event(Duration duration) { next_time_ += std::max(duration - interval_, Duration(0)); }
+
  private:
   Duration interval_;
   Duration burst_duration_;

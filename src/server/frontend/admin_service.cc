@@ -2,7 +2,6 @@
 
 #include <fmt/format.h>
 
-#include "server/frontend/authorization.h"
 #include "server/frontend/call.h"
 #include "server/logging.h"
 #include "server/monitoring/node_status.h"
@@ -11,7 +10,7 @@ namespace tideline {
 
 grpc::Status AdminService::GetStatus(grpc::ServerContext* context, const v1::GetStatusRequest*,
                                      v1::NodeStatus* response) {
-  grpc::Status permission = check_caller_role(runtime_.get_config(), *context, CertificateRole::kAdmin);
+  grpc::Status permission = authorizer_.check_caller(*context, CertificateRole::kAdmin).status;
   if (!permission.ok()) return permission;
   absl::StatusOr<v1::NodeStatus> status = collect_node_status(monitor_);
   if (status.ok()) response->Swap(&*status);
@@ -48,14 +47,14 @@ grpc::Status AdminService::RequestDigest(grpc::ServerContext* context,
 
 grpc::Status AdminService::RequestFlush(grpc::ServerContext* context, const v1::RequestFlushRequest*,
                                         v1::RequestFlushResponse* response) {
-  grpc::Status status = check_caller_role(runtime_.get_config(), *context, CertificateRole::kAdmin);
+  grpc::Status status = authorizer_.check_caller(*context, CertificateRole::kAdmin).status;
   if (status.ok()) status = check_serving(runtime_);
   if (status.ok()) response->set_write_buffer_bytes(runtime_.get_storage().request_checkpoints());
   return status;
 }
 
 grpc::Status AdminService::check_shard_request(const grpc::ServerContext& context, uint32_t shard) const {
-  grpc::Status permission = check_caller_role(runtime_.get_config(), context, CertificateRole::kAdmin);
+  grpc::Status permission = authorizer_.check_caller(context, CertificateRole::kAdmin).status;
   if (!permission.ok()) return permission;
   const size_t shard_count = runtime_.get_topology().shards.size();
   if (shard >= shard_count) {

@@ -1,6 +1,7 @@
 // The service Admin. Its calls are rare and may block, so they run on gRPC's synchronous threads.
 #pragma once
 
+#include "server/frontend/authorization.h"
 #include "server/monitoring/node_monitor.h"
 #include "tideline/v1/tideline.grpc.pb.h"
 
@@ -8,7 +9,8 @@ namespace tideline {
 
 class AdminService final : public v1::Admin::Service {
  public:
-  explicit AdminService(const NodeMonitor& monitor) : runtime_(monitor.get_runtime()), monitor_(monitor) {}
+  AdminService(const NodeMonitor& monitor, Authorizer& authorizer)
+      : runtime_(monitor.get_runtime()), monitor_(monitor), authorizer_(authorizer) {}
 
   grpc::Status GetStatus(grpc::ServerContext* context, const v1::GetStatusRequest* request,
                          v1::NodeStatus* response) override;
@@ -26,6 +28,7 @@ class AdminService final : public v1::Admin::Service {
 
   NodeRuntime& runtime_;
   const NodeMonitor& monitor_;
+  Authorizer& authorizer_;
 };
 
 }  // namespace tideline

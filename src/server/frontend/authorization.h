@@ -1,15 +1,40 @@
+// Decides what the certificate of a caller allows, and until when.
 #pragma once
 
+#include <absl/container/flat_hash_map.h>
 #include <grpcpp/server_context.h>
 
-#include "config/cluster_config.h"
+#include <mutex>
+
 #include "net/certificates.h"
+#include "net/tls_context.h"
 
 namespace tideline {
 
-// Returns PERMISSION_DENIED unless the caller's certificate has `role` or the role admin. A cluster without
-// TLS has no identities, and permits every call.
-grpc::Status check_caller_role(const ClusterConfig& config, const grpc::ServerContext& context,
-                               CertificateRole role);
+struct CallerAccess {
+  grpc::Status status;
+  // When the first certificate of the caller's chain expires, since the Unix epoch.
+  std::chrono::seconds expiry = std::chrono::seconds::max();
+
+  bool has_expired() const;
+};
+
+class Authorizer {
+ public:
+  // Must precede the first connection. Without it, callers have no identities, and every call is permitted.
+  absl::Status enable_tls(const TlsFiles& files);
+
+  // Fails with PERMISSION_DENIED unless the caller's certificate has `role` or the role admin, and with
+  // UNAUTHENTICATED once its chain has expired, which the handshake checks only once. Thread-safe.
+  CallerAccess check_caller(const grpc::ServerContext& context, CertificateRole role);
+
+ private:
+  CallerAccess check_chain(const grpc::AuthContext& auth_context);
+
+  net::OpenSslHandle<SSL_CTX> tls_context_;
+  std::mutex mutex_;
+  // By the PEM text of a verified chain. A verification costs as much as many calls.
+  absl::flat_hash_map<std::string, std::chrono::seconds> expiries_;
+};
 
 }  // namespace tideline

@@ -2,7 +2,6 @@
 
 #include <fmt/core.h>
 
-#include "server/frontend/authorization.h"
 #include "server/logging.h"
 
 namespace tideline {
@@ -84,9 +83,10 @@ grpc::Status Call::register_stream() {
           fmt::format("the node has its limit of {} open streams", limit)};
 }
 
-grpc::Status Call::check_transaction_access() const {
+grpc::Status Call::check_transaction_access() {
   const NodeRuntime& runtime = environment_.runtime;
-  grpc::Status status = check_caller_role(runtime.get_config(), context_, CertificateRole::kClient);
+  access_ = environment_.services.authorizer.check_caller(context_, CertificateRole::kClient);
+  grpc::Status status = access_.status;
   return status.ok() ? check_serving(runtime) : status;
 }
 

@@ -75,7 +75,9 @@ class Call {
   // Counts this call as a stream until it is deleted. Fails beyond ServerLimits::max_stream_count.
   grpc::Status register_stream();
   // Fails unless the caller has the role client and the node is serving.
-  grpc::Status check_transaction_access() const;
+  grpc::Status check_transaction_access();
+  // True if the certificate that check_transaction_access has accepted is no longer valid.
+  bool has_access_expired() const { return access_.has_expired(); }
 
   CallEnvironment& environment_;
   grpc::ServerContext context_;
@@ -84,6 +86,7 @@ class Call {
   void enforce_write_timeout();
 
   std::array<CallTag, static_cast<size_t>(CallEvent::kLast) + 1> tags_;
+  CallerAccess access_;
   size_t reference_count_ = 0;
   size_t buffered_bytes_ = 0;
   // The start of the write or finish that is in progress.

@@ -7,6 +7,7 @@
 #include <mutex>
 
 #include "config/files.h"
+#include "server/frontend/reflection_limit.h"
 #include "server/runtime/memory_plan.h"
 
 namespace tideline {
@@ -22,9 +23,11 @@ constexpr int kKeepaliveTimeoutMs = 20'000;
 constexpr int kMaxSynchronousThreadCount = 64;
 constexpr auto kShutdownTimeout = std::chrono::milliseconds(300);
 
-absl::StatusOr<std::shared_ptr<grpc::ServerCredentials>> make_credentials(const NodeRuntime& runtime) {
+absl::StatusOr<std::shared_ptr<grpc::ServerCredentials>> make_credentials(const NodeRuntime& runtime,
+                                                                          Authorizer& authorizer) {
   const std::optional<TlsFiles> files = find_node_tls_files(runtime.get_config(), runtime.get_options().node);
   if (!files) return grpc::InsecureServerCredentials();
+  if (absl::Status status = authorizer.enable_tls(*files); !status.ok()) return status;
   grpc::SslServerCredentialsOptions options(GRPC_SSL_REQUEST_AND_REQUIRE_CLIENT_CERTIFICATE_AND_VERIFY);
   try {
     options.pem_root_certs = read_file(files->ca_certificate);
@@ -58,7 +61,7 @@ void configure_transport(grpc::ServerBuilder& builder, uint64_t memory_budget_by
 }  // namespace
 
 Frontend::Frontend(NodeMonitor& monitor)
-    : runtime_(monitor.get_runtime()), monitor_(monitor), admin_service_(monitor) {
+    : runtime_(monitor.get_runtime()), monitor_(monitor), admin_service_(monitor, services_.authorizer) {
   services_.monitor = &monitor;
 }
 
@@ -77,7 +80,7 @@ Frontend::~Frontend() {
 absl::Status Frontend::start_serving() {
   static std::once_flag reflection_flag;
   std::call_once(reflection_flag, grpc::reflection::InitProtoReflectionServerBuilderPlugin);
-  const auto credentials = make_credentials(runtime_);
+  const auto credentials = make_credentials(runtime_, services_.authorizer);
   if (!credentials.ok()) return credentials.status();
   const absl::StatusOr<size_t> connection_limit = compute_connection_limit(sysconf(_SC_OPEN_MAX));
   if (!connection_limit.ok()) return connection_limit.status();
@@ -85,6 +88,7 @@ absl::Status Frontend::start_serving() {
 
   grpc::ServerBuilder builder;
   configure_transport(builder, runtime_.get_node_config().resources.memory_budget_bytes);
+  limit_reflection_calls(builder);
   auto acceptor = builder.experimental().AddExternalConnectionAcceptor(
       grpc::ServerBuilder::experimental_type::ExternalConnectionType::FROM_FD, *credentials);
   builder.RegisterService(&services_.api).RegisterService(&services_.health).RegisterService(&admin_service_);

@@ -5,6 +5,31 @@
 namespace tideline {
 namespace {
 
+enum class HealthSubject : uint8_t { kUnknown, kAdmin, kTransactions };
+
+// No request for a known service is large.
+HealthSubject parse_subject(std::string_view request_bytes) {
+  grpc::health::v1::HealthCheckRequest request;
+  if (request_bytes.size() > kMaxSmallRequestBytes ||
+      !request.ParseFromArray(request_bytes.data(), static_cast<int>(request_bytes.size()))) {
+    return HealthSubject::kUnknown;
+  }
+  if (request.service() == v1::Admin::service_full_name()) return HealthSubject::kAdmin;
+  const bool is_known = request.service().empty() || request.service() == v1::Tideline::service_full_name();
+  return is_known ? HealthSubject::kTransactions : HealthSubject::kUnknown;
+}
+
+HealthResponse make_response(const NodeMonitor& monitor, HealthSubject subject) {
+  HealthResponse response;
+  if (subject == HealthSubject::kUnknown) {
+    response.set_status(HealthResponse::SERVICE_UNKNOWN);
+  } else {
+    const bool is_serving = subject == HealthSubject::kAdmin || monitor.is_serving();
+    response.set_status(is_serving ? HealthResponse::SERVING : HealthResponse::NOT_SERVING);
+  }
+  return response;
+}
+
 class HealthWatchCall final : public Call {
  public:
   explicit HealthWatchCall(CallEnvironment& environment) : Call(environment), writer_(&context_) {
@@ -21,14 +46,14 @@ class HealthWatchCall final : public Call {
     // gRPC never delivers kClosed for a call that did not start.
     if (!is_ok) return remove_reference();
     accept_health_watches(environment_);
-    request_.take_buffer(request_buffer_);
+    subject_ = parse_subject(RequestMessage(request_buffer_).get_view());
     is_writing_ = false;
     if (const grpc::Status status = register_stream(); !status.ok()) finish_call(status);
   }
 
   void start_operations() override {
     if (is_writing_ || is_closed_) return;
-    const HealthResponse response = get_health(*environment_.services.monitor, request_.get_view());
+    const HealthResponse response = make_response(*environment_.services.monitor, subject_);
     if (response.status() != last_status_) {
       last_status_ = response.status();
       is_writing_ = true;
@@ -44,7 +69,7 @@ class HealthWatchCall final : public Call {
   }
 
   grpc::ByteBuffer request_buffer_;
-  RequestMessage request_;
+  HealthSubject subject_ = HealthSubject::kUnknown;
   grpc::ServerAsyncWriter<grpc::ByteBuffer> writer_;
   HealthResponse::ServingStatus last_status_ = HealthResponse::UNKNOWN;
   // Also true until the call is accepted.
@@ -52,24 +77,10 @@ class HealthWatchCall final : public Call {
   bool is_closed_ = false;
 };
 
-HealthResponse::ServingStatus get_serving_status(const NodeMonitor& monitor, std::string_view request_bytes) {
-  grpc::health::v1::HealthCheckRequest request;
-  if (!request.ParseFromArray(request_bytes.data(), static_cast<int>(request_bytes.size()))) {
-    return HealthResponse::SERVICE_UNKNOWN;
-  }
-  if (request.service() == v1::Admin::service_full_name()) return HealthResponse::SERVING;
-  if (!request.service().empty() && request.service() != v1::Tideline::service_full_name()) {
-    return HealthResponse::SERVICE_UNKNOWN;
-  }
-  return monitor.is_serving() ? HealthResponse::SERVING : HealthResponse::NOT_SERVING;
-}
-
 }  // namespace
 
 HealthResponse get_health(const NodeMonitor& monitor, std::string_view request) {
-  HealthResponse response;
-  response.set_status(get_serving_status(monitor, request));
-  return response;
+  return make_response(monitor, parse_subject(request));
 }
 
 void accept_health_watches(CallEnvironment& environment) {

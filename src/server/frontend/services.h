@@ -4,6 +4,7 @@
 #include <atomic>
 
 #include "grpc/health/v1/health.grpc.pb.h"
+#include "server/frontend/authorization.h"
 #include "server/monitoring/node_monitor.h"
 #include "tideline/v1/tideline.grpc.pb.h"
 
@@ -19,6 +20,7 @@ struct FrontendServices {
   Health::WithRawMethod_Check<Health::WithRawMethod_Watch<Health::Service>> health;
   // Answers `health`.
   const NodeMonitor* monitor = nullptr;
+  Authorizer authorizer;
   // Open calls of ExecuteStream and Health.Watch, on all threads.
   std::atomic<size_t> stream_count = 0;
 };

@@ -76,8 +76,9 @@ class StreamCall final : public Call, private AnswerSink {
 
   void start_operations() override {
     if (state_ == State::kOpen && environment_.runtime.get_state() != NodeState::kServing) {
-      begin_closing(check_transaction_access());
+      begin_closing(check_serving(environment_.runtime));
     }
+    close_if_access_expired();
     consume_input();
     if (writing_bytes_ == 0 && answers_.get_byte_count() > 0) {
       const grpc::ByteBuffer message = answers_.pop_message();
@@ -116,8 +117,15 @@ class StreamCall final : public Call, private AnswerSink {
     final_status_ = std::move(status);
   }
 
+  // A denial would tell the client that the stream has executed nothing.
+  void close_if_access_expired() {
+    if (state_ == State::kOpen && has_access_expired())
+      begin_closing({grpc::StatusCode::UNAVAILABLE, "the caller's certificate has expired"});
+  }
+
   void receive_batch(bool is_ok) {
     is_reading_ = false;
+    close_if_access_expired();
     if (state_ != State::kOpen) return;
     if (!is_ok) return begin_closing(grpc::Status::OK);
     batch_.take_buffer(read_buffer_);

@@ -1,6 +1,5 @@
 #include "server/frontend/unary_call.h"
 
-#include "server/frontend/authorization.h"
 #include "server/frontend/health.h"
 #include "server/frontend/request_message.h"
 #include "server/monitoring/node_status.h"
@@ -65,7 +64,8 @@ class UnaryCall final : public Call, private AnswerSink {
 
   grpc::Status send_description() {
     const NodeRuntime& runtime = environment_.runtime;
-    grpc::Status status = check_caller_role(runtime.get_config(), context_, CertificateRole::kClient);
+    grpc::Status status =
+        environment_.services.authorizer.check_caller(context_, CertificateRole::kClient).status;
     if (status.ok()) send_response(describe_cluster(runtime));
     return status;
   }

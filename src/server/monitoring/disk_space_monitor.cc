@@ -1,7 +1,5 @@
 #include "server/monitoring/disk_space_monitor.h"
 
-#include <filesystem>
-
 #include "server/logging.h"
 #include "server/runtime/named_thread.h"
 
@@ -18,11 +16,11 @@ std::string_view describe_space(DiskSpace space) {
 
 }  // namespace
 
-DiskSpaceMonitor::DiskSpaceMonitor(NodeRuntime& runtime) : runtime_(runtime) {
+DiskSpaceMonitor::DiskSpaceMonitor(NodeRuntime& runtime)
+    : runtime_(runtime), volumes_(runtime.get_node_config().data_directory) {
+  measure_space();
   thread_ = start_named_thread("disk-space", [this, stop_request = stop_request_.get_future().share()] {
-    do {
-      measure_space();
-    } while (stop_request.wait_for(kMeasurementInterval) == std::future_status::timeout);
+    while (stop_request.wait_for(kMeasurementInterval) == std::future_status::timeout) measure_space();
   });
 }
 
@@ -32,17 +30,14 @@ DiskSpaceMonitor::~DiskSpaceMonitor() {
 }
 
 void DiskSpaceMonitor::measure_space() {
-  std::error_code error;
-  const std::filesystem::space_info info =
-      std::filesystem::space(runtime_.get_node_config().data_directory, error);
-  // The storage stops the node if its directory is unusable.
-  if (error) return;
-  const DiskUsage usage{info.capacity, info.available, runtime_.get_storage().get_working_disk_bytes()};
-  reserve_bytes_ = get_disk_reserve_bytes(usage);
-  const DiskSpace space = classify_disk_space(usage, space_);
+  const VolumeReport volume = volumes_.measure_volumes(runtime_.get_storage().get_working_disk_bytes());
+  available_bytes_ = volume.available_bytes;
+  reserve_bytes_ = volume.reserve_bytes;
+  const DiskSpace space = volume.space;
   if (space_.exchange(space) == space) return;
-  log_event(describe_space(space),
-            {{"available_bytes", usage.available_bytes}, {"reserve_bytes", get_reserve_bytes()}});
+  log_event(describe_space(space), {{"available_bytes", volume.available_bytes},
+                                    {"reserve_bytes", volume.reserve_bytes},
+                                    {"directory", volume.directory.string()}});
   runtime_.get_worker(0).post_task([space](Worker& worker) { worker.set_disk_space(space); });
 }
 

@@ -1,11 +1,11 @@
-// Measures the free space of a node's data directory, and tells the cluster which writes it allows.
+// Measures the free space of a node's volumes, and tells the cluster which writes it allows.
 #pragma once
 
 #include <atomic>
 #include <future>
 #include <thread>
 
-#include "admission/disk_space.h"
+#include "server/monitoring/data_volumes.h"
 #include "server/runtime/node_runtime.h"
 
 namespace tideline {
@@ -17,14 +17,17 @@ class DiskSpaceMonitor {
   explicit DiskSpaceMonitor(NodeRuntime& runtime);
   ~DiskSpaceMonitor();
 
-  // These are thread-safe.
+  // These are thread-safe, and describe the volume that is shortest of space.
   DiskSpace get_space() const { return space_; }
+  uint64_t get_available_bytes() const { return available_bytes_; }
   uint64_t get_reserve_bytes() const { return reserve_bytes_; }
 
  private:
   void measure_space();
 
   NodeRuntime& runtime_;
+  DataVolumes volumes_;
+  std::atomic<uint64_t> available_bytes_ = 0;
   std::atomic<DiskSpace> space_ = DiskSpace::kAmple;
   std::atomic<uint64_t> reserve_bytes_ = 0;
   std::promise<void> stop_request_;

@@ -95,7 +95,8 @@ void add_node_metrics(const v1::NodeStatus& status, MetricList& list) {
   list.add_value("pending_sends", "Sends that await their final answer", status.pending_send_count());
   list.add_value("resident_memory_bytes", "Resident memory of the process", status.resident_memory_bytes());
   list.add_value("disk_used_bytes", "Size of the data directory", status.disk_used_bytes());
-  list.add_value("disk_available_bytes", "Free space for the data directory", status.disk_available_bytes());
+  list.add_value("disk_available_bytes", "Free space of the data volume that is shortest of it",
+                 status.disk_available_bytes());
   list.add_value("clock_error_seconds", "How far the wall clock is ahead of the median of the sites' clocks",
                  static_cast<double>(status.clock_error_us()) * kMicrosecond);
   list.add_value("cpu_seconds_total", "User and system time of the process",

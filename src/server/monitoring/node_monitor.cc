@@ -1,9 +1,6 @@
 #include "server/monitoring/node_monitor.h"
 
-#include <fmt/core.h>
-#include <openssl/pem.h>
-
-#include "net/openssl_handles.h"
+#include "net/tls_context.h"
 #include "server/logging.h"
 #include "server/monitoring/health_rule.h"
 #include "server/runtime/named_thread.h"
@@ -18,18 +15,6 @@ Duration compute_grace_period(const ProtocolOptions& options) {
   return std::chrono::seconds(3) + 4 * options.election_timeout;
 }
 
-absl::StatusOr<std::chrono::seconds> read_certificate_expiry(const std::filesystem::path& file) {
-  const net::OpenSslHandle<BIO> input(BIO_new_file(file.c_str(), "r"));
-  const net::OpenSslHandle<X509> certificate(input ? PEM_read_bio_X509(input.get(), nullptr, nullptr, nullptr)
-                                                   : nullptr);
-  std::tm expiry{};
-  if (!certificate || ASN1_TIME_to_tm(X509_get0_notAfter(certificate.get()), &expiry) != 1) {
-    return absl::FailedPreconditionError(
-        fmt::format("cannot read {}: {}", file.string(), net::take_openssl_error()));
-  }
-  return std::chrono::seconds(timegm(&expiry));
-}
-
 }  // namespace
 
 NodeMonitor::NodeMonitor(NodeRuntime& runtime)
@@ -37,11 +22,9 @@ NodeMonitor::NodeMonitor(NodeRuntime& runtime)
 
 absl::Status NodeMonitor::start_monitoring() {
   if (const auto files = find_node_tls_files(runtime_.get_config(), runtime_.get_options().node)) {
-    for (const std::filesystem::path& file : {files->certificate, files->ca_certificate}) {
-      const absl::StatusOr<std::chrono::seconds> expiry = read_certificate_expiry(file);
-      if (!expiry.ok()) return expiry.status();
-      certificate_expiry_ = std::min(*expiry, certificate_expiry_.value_or(*expiry));
-    }
+    const auto context = net::load_tls_context(*files);
+    if (!context.ok()) return context.status();
+    certificate_expiry_ = net::verify_own_chain(context->get()).expiry;
   }
   disk_monitor_ = std::make_unique<DiskSpaceMonitor>(runtime_);
   thread_ = start_named_thread("monitor", [this] { sample_workers(); });

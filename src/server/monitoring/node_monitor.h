@@ -40,7 +40,7 @@ class NodeMonitor {
   bool is_serving() const {
     return runtime_.get_state() == NodeState::kServing && get_outage() == v1::NodeStatus::NO_OUTAGE;
   }
-  // When the node's certificate or its authority's expires, since the Unix epoch. None without TLS.
+  // When the first certificate of the node's chain expires, since the Unix epoch. None without TLS.
   std::optional<std::chrono::seconds> get_certificate_expiry() const { return certificate_expiry_; }
 
  private:

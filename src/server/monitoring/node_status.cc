@@ -113,9 +113,6 @@ void add_resource_usage(const fs::path& data_directory, v1::NodeStatus& status) 
                          usage.ru_utime.tv_usec + usage.ru_stime.tv_usec);
 
   status.set_disk_used_bytes(measure_directory_size(data_directory));
-  std::error_code error;
-  const fs::space_info space = fs::space(data_directory, error);
-  if (!error) status.set_disk_available_bytes(space.available);
 }
 
 }  // namespace
@@ -182,6 +179,8 @@ absl::StatusOr<v1::NodeStatus> collect_node_status(const NodeMonitor& monitor) {
   status.set_clock_error_us(clock_error.count());
   status.set_is_clock_wrong(is_clock_wrong(clock_error));
   add_resource_usage(node.data_directory, status);
+  status.set_disk_available_bytes(monitor.get_disk_monitor().get_available_bytes());
+  status.set_is_disk_space_low(monitor.get_disk_monitor().get_space() != DiskSpace::kAmple);
   return status;
 }
 

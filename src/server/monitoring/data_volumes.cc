@@ -1,0 +1,49 @@
+#include "server/monitoring/data_volumes.h"
+
+#include <sys/stat.h>
+
+#include <algorithm>
+#include <set>
+
+namespace tideline {
+
+namespace fs = std::filesystem;
+
+DataVolumes::DataVolumes(const fs::path& data_directory) {
+  std::set<dev_t> devices;
+  const auto add_directory = [&](const fs::path& directory, bool has_data) {
+    struct stat status {};
+    if (stat(directory.c_str(), &status) == 0 && S_ISDIR(status.st_mode) &&
+        devices.insert(status.st_dev).second)
+      volumes_.push_back({{directory}, has_data});
+  };
+  std::error_code error;
+  for (fs::directory_iterator entry(data_directory / "data", error); entry != end(entry);
+       entry.increment(error)) {
+    if (entry->path().filename() != "lost+found") add_directory(entry->path(), /*has_data=*/true);
+  }
+  add_directory(data_directory / "data", /*has_data=*/false);
+  add_directory(data_directory, /*has_data=*/false);
+}
+
+VolumeReport DataVolumes::measure_volumes(uint64_t working_bytes) {
+  for (auto& [report, has_data] : volumes_) {
+    std::error_code error;
+    const fs::space_info info = fs::space(report.directory, error);
+    // The storage stops the node if its directory is unusable.
+    if (error) continue;
+    const DiskUsage usage{info.capacity, info.available, has_data ? working_bytes : 0};
+    report.space = classify_disk_space(usage, report.space);
+    report.available_bytes = usage.available_bytes;
+    report.reserve_bytes = get_disk_reserve_bytes(usage);
+  }
+  // While all have enough space, the figures of a volume with data are the useful ones.
+  const auto worst = std::ranges::max_element(volumes_, {}, [](const Volume& volume) {
+    const VolumeReport& report = volume.report;
+    return std::tuple(report.space, volume.has_data,
+                      static_cast<int64_t>(report.reserve_bytes - report.available_bytes));
+  });
+  return worst == volumes_.end() ? VolumeReport() : worst->report;
+}
+
+}  // namespace tideline

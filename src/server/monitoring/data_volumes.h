@@ -1,0 +1,38 @@
+// The file systems that a node writes to. Its data directory, and the directories of its data, log and
+// shards, may each be a mount point or a symbolic link.
+#pragma once
+
+#include <filesystem>
+#include <vector>
+
+#include "admission/disk_space.h"
+
+namespace tideline {
+
+struct VolumeReport {
+  std::filesystem::path directory;
+  DiskSpace space = DiskSpace::kAmple;
+  uint64_t available_bytes = 0;
+  uint64_t reserve_bytes = 0;
+};
+
+class DataVolumes {
+ public:
+  // The node's storage has created its directories.
+  explicit DataVolumes(const std::filesystem::path& data_directory);
+
+  // Measures all volumes, and returns the one that is shortest of space. Each volume with data must have room
+  // for all of `working_bytes`.
+  VolumeReport measure_volumes(uint64_t working_bytes);
+
+ private:
+  struct Volume {
+    VolumeReport report;
+    // False if it has only the few small files at the top of the data directory.
+    bool has_data = false;
+  };
+
+  std::vector<Volume> volumes_;
+};
+
+}  // namespace tideline
