@@ -27,7 +27,9 @@ class Client {
  public:
   // Connects in the background. Throws std::invalid_argument if `options` is invalid.
   explicit Client(ClientOptions options);
-  // Ends unfinished requests as if they had timed out, and runs their callbacks.
+  // Ends unfinished requests as if they had timed out, and runs their callbacks. What those submit ends in
+  // the same way, up to one request for each unfinished one and 1,000 more. Further submissions are discarded
+  // without a callback, so that a callback that always resubmits cannot keep the destructor from returning.
   ~Client();
   Client(const Client&) = delete;
   Client& operator=(const Client&) = delete;

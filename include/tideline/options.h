@@ -90,7 +90,7 @@ struct Callbacks {
   // The last provisional answer no longer holds: its send was aborted, its outcome is unknown, or the final
   // result differs.
   std::function<void()> on_rollback;
-  // Called exactly once.
+  // Called exactly once, except as Client::~Client describes.
   std::function<void(const Result&)> on_final;
 };
 

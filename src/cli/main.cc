@@ -1,5 +1,3 @@
-#include <openssl/crypto.h>
-
 #include <cstdlib>
 #include <exception>
 
@@ -36,9 +34,6 @@ int run_program(int argc, char** argv) {
 int main(int argc, char** argv) {
   // gRPC's default resolver waits for DNS even if /etc/hosts has the name. This one calls getaddrinfo.
   setenv("GRPC_DNS_RESOLVER", "native", /*replace=*/0);
-  // gRPC's threads can still be opening a TLS connection when main returns. OpenSSL's exit handler would free
-  // the locks that they use, and a command that has succeeded would end with SIGSEGV.
-  OPENSSL_init_crypto(OPENSSL_INIT_NO_ATEXIT, /*settings=*/nullptr);
   try {
     tideline::reserve_standard_descriptors();
     return tideline::run_program(argc, argv);

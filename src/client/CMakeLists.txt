@@ -1,3 +1,4 @@
+find_package(OpenSSL 3 REQUIRED GLOBAL)
 add_component(client)
 add_library(Tideline::client ALIAS tideline_client)
 # Users see only include/, so the include directory that add_component exports is replaced.
@@ -8,7 +9,7 @@ target_include_directories(tideline_client PUBLIC $<BUILD_INTERFACE:${PROJECT_SO
                                                   $<INSTALL_INTERFACE:include>)
 target_compile_features(tideline_client PUBLIC cxx_std_20)
 target_compile_options(tideline_client PRIVATE -fno-semantic-interposition)
-target_link_libraries(tideline_client PRIVATE tideline_proto Threads::Threads)
+target_link_libraries(tideline_client PRIVATE tideline_proto OpenSSL::Crypto Threads::Threads)
 
 include(CMakePackageConfigHelpers)
 write_basic_package_version_file(TidelineConfigVersion.cmake COMPATIBILITY SameMinorVersion)

@@ -73,12 +73,14 @@ Result Client::execute(const Transaction& transaction, const RequestOptions& opt
 }
 
 void Client::submit(const Transaction& transaction, Callbacks callbacks, const RequestOptions& options) {
+  if (!dispatcher_->permit_submission()) return;
   dispatcher_->submit_request(transaction, dispatcher_->make_submission(RequestKind::kTransaction, options),
                               std::move(callbacks));
 }
 
 bool Client::try_submit(const Transaction& transaction, Callbacks callbacks, const RequestOptions& options) {
-  return dispatcher_->submit_request(transaction,
+  return dispatcher_->permit_submission() &&
+         dispatcher_->submit_request(transaction,
                                      dispatcher_->make_submission(RequestKind::kTransaction, options),
                                      std::move(callbacks), FullPolicy::kRefuse);
 }
@@ -92,6 +94,7 @@ Result Client::look_up(std::string_view partition, std::string_view request_id,
 
 void Client::submit_look_up(std::string_view partition, std::string_view request_id, Callbacks callbacks,
                             const RequestOptions& options) {
+  if (!dispatcher_->permit_submission()) return;
   Submission submission = dispatcher_->make_submission(RequestKind::kLookUp, options);
   submission.request_id = request_id;
   dispatcher_->submit_request(make_look_up(partition, request_id), submission, std::move(callbacks));
@@ -127,6 +130,7 @@ Result Client::transact(const TransactionBody& body, const RequestOptions& optio
 
 void Client::transact_async(AsyncTransactionBody body, Callbacks callbacks, const RequestOptions& options,
                             std::function<void(std::exception_ptr)> on_exception) {
+  if (!dispatcher_->permit_submission()) return;
   auto on_final = std::move(callbacks.on_final);
   continue_run(
       std::make_shared<AsyncRun>(AsyncRun{AttemptLoop(*dispatcher_, options, std::move(callbacks)),

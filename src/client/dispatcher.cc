@@ -18,6 +18,9 @@ constexpr auto kMaxWaitError = std::chrono::milliseconds(2);
 // A poll with a past deadline does not look at the socket if an operation has completed since the last poll.
 constexpr int kMaxEmptyPollCount = 3;
 
+// During the shutdown, callbacks may submit one request for each unfinished one, and this many more.
+constexpr size_t kShutdownSubmissionCount = 1000;
+
 thread_local const Dispatcher* running_dispatcher = nullptr;
 
 gpr_timespec convert_deadline(Clock::time_point deadline) {
@@ -72,6 +75,13 @@ bool Dispatcher::submit_request(const Transaction& transaction, const Submission
                                 Callbacks&& callbacks, FullPolicy policy) {
   if (policy == FullPolicy::kWait && running_dispatcher == this) policy = FullPolicy::kExceed;
   return pool_.add_request(transaction, submission, std::move(callbacks), policy);
+}
+
+bool Dispatcher::permit_submission() {
+  if (running_dispatcher != this || !remaining_submission_count_) return true;
+  if (*remaining_submission_count_ == 0) return false;
+  --*remaining_submission_count_;
+  return true;
 }
 
 void Dispatcher::schedule_task(Clock::time_point time, std::function<void()> task) {
@@ -157,6 +167,7 @@ void Dispatcher::handle_events(Clock::time_point deadline) {
 
 void Dispatcher::shut_down() {
   // Callbacks may submit more requests.
+  remaining_submission_count_ = tracker_.get_active_count() + kShutdownSubmissionCount;
   do {
     tracker_.end_all_requests();
     pool_.release_requests(tracker_.get_ended_requests());

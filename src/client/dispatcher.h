@@ -26,6 +26,9 @@ class Dispatcher {
   // From a callback, FullPolicy::kWait exceeds the bounds, because waiting would deadlock.
   bool submit_request(const Transaction& transaction, const Submission& submission, Callbacks&& callbacks,
                       FullPolicy policy = FullPolicy::kWait);
+  // Call it for each submission of the application. False means that it must be discarded, because callbacks
+  // would otherwise keep the shutdown from ending.
+  bool permit_submission();
   void schedule_task(Clock::time_point time, std::function<void()> task);
   // Throws std::logic_error on the dispatcher's thread, where the blocking call `name` would deadlock.
   void check_may_block(std::string_view name) const;
@@ -50,6 +53,8 @@ class Dispatcher {
   RequestPool pool_;
   RequestTracker tracker_;
   std::vector<Request*> new_requests_;
+  // Set during the shutdown. Only the dispatcher's thread uses it.
+  std::optional<size_t> remaining_submission_count_;
   std::thread thread_;
 };
 

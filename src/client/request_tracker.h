@@ -33,6 +33,7 @@ class RequestTracker final : public Stream::Listener {
   // Writes one batch of queued requests to the current endpoint if it is writable, and returns their number.
   size_t send_batch(Clock::time_point now);
   bool has_queued_requests() const { return !queued_tags_.empty(); }
+  size_t get_active_count() const { return active_count_; }
   void end_all_requests();
 
   void handle_answers(int endpoint_index, const AnswerBatch& batch) override;
