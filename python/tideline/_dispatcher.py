@@ -157,6 +157,9 @@ class Dispatcher:
         alternative.write_batch(b"".join(self._start_send(request, alternative, now)))
 
     def _start_send(self, request: Request, endpoint: Endpoint, now: float) -> tuple[bytes, ...]:
+        # New sends must not keep a dead connection in use.
+        is_silent = now - endpoint.silent_since >= self._options.failover_timeout
+        request.is_long_transfer = not is_silent and request.may_take_long()
         if request.counts.send_count == 0:
             request.first_send_time = now
         request.counts.send_count += 1

@@ -4,7 +4,7 @@ The rules are those of src/client/endpoint_set.h. Only a confirmed answer shows 
 current endpoint confirms nothing for a third of the failover timeout, all endpoints get probes. After the
 whole timeout, requests move to the first endpoint that has confirmed one. Endpoints that precede the current
 one are always probed, and get the requests back when they confirm. A later endpoint is probed while its
-confirmation is overdue.
+confirmation is overdue. An overdue endpoint with a long transfer is also probed on a second connection.
 """
 
 import asyncio
@@ -42,6 +42,16 @@ class Endpoint:
     next_probe_time: float = -math.inf
     # Why a stream has ended since the last confirmation.
     error: str = ""
+    # A second connection has the endpoint that its confirmations count for.
+    first_connection: "Endpoint | None" = None
+
+    def has_long_transfer(self) -> bool:
+        return any(request.is_long_transfer for request in self.sends.values())
+
+    def record_confirmation(self) -> None:
+        self.unconfirmed_since = math.inf
+        self.confirmation_time = time.monotonic()
+        self.error = ""
 
     def is_open(self) -> bool:
         return self.stream is not None and self.stream.is_open
@@ -89,6 +99,7 @@ class EndpointSet:
             match = re.fullmatch(r".+:([0-9]+)", endpoint.address)
             if match is None or int(match[1]) > 0xFFFF:
                 raise ValueError(f"endpoint {endpoint.address!r} is not HOST:PORT")
+        self._second_connections = [Endpoint(e.address, first_connection=e) for e in self._endpoints]
         self.current = self._endpoints[0]
         self._failover_timeout = options.failover_timeout
         self._probe_interval = options.failover_timeout / 3
@@ -118,7 +129,7 @@ class EndpointSet:
     async def close_streams(self) -> None:
         if self._update_timer is not None:
             self._update_timer.cancel()
-        for endpoint in self._endpoints:
+        for endpoint in self._endpoints + self._second_connections:
             if endpoint.stream is not None:
                 endpoint.stream.cancel_call()
                 endpoint.stream = None
@@ -145,7 +156,17 @@ class EndpointSet:
             is_overdue = now - endpoint.unconfirmed_since >= self._probe_interval
             if index < current_index or should_probe_all or is_overdue:
                 self._probe_if_due(endpoint, now)
+            self._update_second_connection(index, is_overdue, now)
         self._listener.send_queued_requests()
+
+    def _update_second_connection(self, index: int, is_overdue: bool, now: float) -> None:
+        second = self._second_connections[index]
+        if second.stream is not None and not self._endpoints[index].has_long_transfer():
+            self._handle_stream_end(second, "the stream ended", False)
+        elif is_overdue and self._endpoints[index].has_long_transfer():
+            self._end_stream_if_stalled(second, now)
+            self._connect_if_due(second, now)
+            self._probe_if_due(second, now)
 
     def _is_stalled(self, endpoint: Endpoint, now: float) -> bool:
         return now - endpoint.unconfirmed_since >= self._failover_timeout
@@ -169,7 +190,10 @@ class EndpointSet:
 
     def _end_stream_if_stalled(self, endpoint: Endpoint, now: float) -> None:
         blocks_requests = endpoint is not self.current and endpoint.sends and self._is_stalled(endpoint, now)
-        if blocks_requests or now - endpoint.silent_since >= _MAX_SILENT_TIMEOUTS * self._failover_timeout:
+        is_silent = now - endpoint.silent_since >= _MAX_SILENT_TIMEOUTS * self._failover_timeout
+        if is_silent and self._is_confirming(endpoint, now) and endpoint.has_long_transfer():
+            return
+        if blocks_requests or is_silent:
             self._handle_stream_end(endpoint, "the node confirmed nothing within failover_timeout", False)
 
     def _connect_if_due(self, endpoint: Endpoint, now: float) -> None:
@@ -208,9 +232,10 @@ class EndpointSet:
     def _handle_answers(self, endpoint: Endpoint, batch: proto.AnswerBatch) -> None:
         endpoint.silent_since = math.inf
         if self._listener.handle_answers(endpoint, batch):
-            endpoint.unconfirmed_since = math.inf
-            endpoint.confirmation_time = time.monotonic()
-            endpoint.error = ""
+            endpoint.record_confirmation()
+            if (first := endpoint.first_connection) is not None and first.has_long_transfer():
+                first.record_confirmation()
+                first.expect_answer()
         if endpoint.sends:
             endpoint.expect_answer()
 

@@ -34,6 +34,7 @@ _MAX_PARTITION_BYTES = 1024
 MAX_TRANSACTION_BYTES = 8 << 20
 # A node accepts messages of 16 MiB. The remainder is for the request id and the other fields.
 _MAX_ENCODED_BYTES = (16 << 20) - 2048
+_MIN_LONG_TRANSFER_BYTES = 64 << 10
 
 _TRANSACTION_KEY = make_bytes_key(proto.ExecuteBatch.TRANSACTIONS_FIELD_NUMBER)
 _REQUEST_ID_KEY = make_bytes_key(proto.Transaction.REQUEST_ID_FIELD_NUMBER)
@@ -175,6 +176,18 @@ class Request:
         # The sends in flight, by tag, of the endpoint that has this request's send, and its tag there.
         self.sends: dict[int, Request] | None = None
         self.tag = 0
+        # The current send keeps its connection in use while the node confirms probes on a second one.
+        self.is_long_transfer = False
+
+    def may_take_long(self) -> bool:
+        """Return whether the next send, or its answer, may occupy a slow link beyond failover_timeout."""
+        # The size of an answer is unknown. So it is assumed large after a lost send, or if none may be lost.
+        return (
+            len(self.encoded_operations) >= _MIN_LONG_TRANSFER_BYTES
+            or self.submission.kind is RequestKind.PINNED_READ
+            or not self.submission.allow_resend
+            or self.counts.send_count > self.counts.abort_count
+        )
 
     def find_size_error(self) -> str | None:
         """Return why the request cannot be sent without breaking the stream."""

@@ -26,6 +26,12 @@ void EndpointSet::Endpoint::expect_answer(Clock::time_point now) {
   if (!silent_since) silent_since = now;
 }
 
+void EndpointSet::Endpoint::record_confirmation(Clock::time_point now) {
+  unconfirmed_since.reset();
+  confirmation_time = now;
+  error.clear();
+}
+
 EndpointSet::EndpointSet(const ClientOptions& options, grpc::CompletionQueue& queue,
                          Stream::Listener& listener)
     : failover_timeout_(std::min<std::chrono::milliseconds>(options.failover_timeout, std::chrono::years(1))),
@@ -33,7 +39,8 @@ EndpointSet::EndpointSet(const ClientOptions& options, grpc::CompletionQueue& qu
       channel_settings_(make_channel_settings(options.tls)),
       cluster_id_(options.cluster_id),
       queue_(queue),
-      listener_(listener) {
+      listener_(listener),
+      address_count_(static_cast<int>(options.endpoints.size())) {
   if (options.endpoints.empty()) throw std::invalid_argument("endpoints is empty");
   if (options.failover_timeout.count() <= 0) throw std::invalid_argument("failover_timeout must be positive");
   for (const std::string& address : options.endpoints) {
@@ -46,6 +53,7 @@ EndpointSet::EndpointSet(const ClientOptions& options, grpc::CompletionQueue& qu
     }
     endpoints_.push_back({.address = address});
   }
+  for (const std::string& address : options.endpoints) endpoints_.push_back({.address = address});
 }
 
 Clock::time_point EndpointSet::update_endpoints(Clock::time_point now) {
@@ -56,11 +64,12 @@ Clock::time_point EndpointSet::update_endpoints(Clock::time_point now) {
       is_failed(current, now) || has_elapsed(current.unconfirmed_since, probe_interval_, now);
   const bool should_probe_all = is_current_suspect || now < probe_all_until_;
   bool is_idle = current_index_ == 0 && !should_probe_all;
-  for (int index = 0; index < std::ssize(endpoints_); ++index) {
+  for (int index = 0; index < address_count_; ++index) {
     end_stream_if_stalled(index, now);
     if (index <= current_index_ || should_probe_all) connect_if_due(index, now);
     const bool is_overdue = has_elapsed(endpoints_[index].unconfirmed_since, probe_interval_, now);
     if (index < current_index_ || should_probe_all || is_overdue) probe_if_due(index, now);
+    update_second_connection(index, is_overdue, now);
     is_idle &= endpoints_[index].send_count == 0;
   }
   return now +
@@ -84,7 +93,7 @@ void EndpointSet::choose_current(Clock::time_point now) {
   };
   const Endpoint& current = endpoints_[current_index_];
   const bool has_failed = is_failed(current, now);
-  const auto end = has_failed ? endpoints_.end() : endpoints_.begin() + current_index_;
+  const auto end = endpoints_.begin() + (has_failed ? address_count_ : current_index_);
   if (choose_first(end, [&](const Endpoint& endpoint) { return is_confirming(endpoint, now); })) return;
   if (!has_failed || current.is_open()) return;
   // Without a connection there is nothing to lose, so an untested endpoint is tried at once.
@@ -97,9 +106,22 @@ void EndpointSet::end_stream_if_stalled(int index, Clock::time_point now) {
   if (!endpoint.stream) return;
   const bool blocks_requests = index != current_index_ && endpoint.send_count > 0 &&
                                has_elapsed(endpoint.unconfirmed_since, failover_timeout_, now);
-  if (blocks_requests || has_elapsed(endpoint.silent_since, kMaxSilentTimeouts * failover_timeout_, now)) {
+  const bool is_transferring = endpoint.long_transfer_count > 0 && is_confirming(endpoint, now);
+  if (blocks_requests ||
+      (!is_transferring && has_elapsed(endpoint.silent_since, kMaxSilentTimeouts * failover_timeout_, now))) {
     listener_.handle_stream_end(
         index, {grpc::DEADLINE_EXCEEDED, "the node confirmed nothing within failover_timeout"});
+  }
+}
+
+void EndpointSet::update_second_connection(int index, bool is_overdue, Clock::time_point now) {
+  const int second_index = address_count_ + index;
+  if (endpoints_[index].long_transfer_count == 0) {
+    if (endpoints_[second_index].stream) record_stream_end(second_index, grpc::Status::OK, now);
+  } else if (is_overdue) {
+    end_stream_if_stalled(second_index, now);
+    connect_if_due(second_index, now);
+    probe_if_due(second_index, now);
   }
 }
 
@@ -131,8 +153,8 @@ void EndpointSet::probe_if_due(int index, Clock::time_point now) {
 std::optional<int> EndpointSet::find_alternative(Clock::time_point now) {
   probe_all_until_ = now + failover_timeout_;
   const size_t start = generator_();
-  for (size_t offset = 0; offset < endpoints_.size(); ++offset) {
-    const auto index = static_cast<int>((start + offset) % endpoints_.size());
+  for (int offset = 0; offset < address_count_; ++offset) {
+    const auto index = static_cast<int>((start + offset) % address_count_);
     if (index != current_index_ && is_confirming(endpoints_[index], now) && can_send(index)) return index;
   }
   return std::nullopt;
@@ -148,12 +170,18 @@ void EndpointSet::write_batch(int index, rpc::MessageBuffer& batch, Clock::time_
   endpoints_[index].stream->write_batch(batch.take_message());
 }
 
-void EndpointSet::record_send_start(int index, size_t byte_count) {
-  ++endpoints_[index].send_count;
-  endpoints_[index].send_bytes += byte_count;
+bool EndpointSet::record_send_start(int index, size_t byte_count, bool may_take_long, Clock::time_point now) {
+  Endpoint& endpoint = endpoints_[index];
+  ++endpoint.send_count;
+  endpoint.send_bytes += byte_count;
+  // New sends must not keep a dead connection in use.
+  const bool is_long_transfer = may_take_long && !has_elapsed(endpoint.silent_since, failover_timeout_, now);
+  endpoint.long_transfer_count += is_long_transfer;
+  return is_long_transfer;
 }
 
-void EndpointSet::record_send_end(int index, size_t byte_count) {
+void EndpointSet::record_send_end(int index, size_t byte_count, bool is_long_transfer) {
+  endpoints_[index].long_transfer_count -= is_long_transfer;
   --endpoints_[index].send_count;
   endpoints_[index].send_bytes -= byte_count;
 }
@@ -161,12 +189,13 @@ void EndpointSet::record_send_end(int index, size_t byte_count) {
 void EndpointSet::record_message(int index, bool has_confirmation, Clock::time_point now) {
   Endpoint& endpoint = endpoints_[index];
   endpoint.silent_since.reset();
-  if (has_confirmation) {
-    endpoint.unconfirmed_since.reset();
-    endpoint.confirmation_time = now;
-    endpoint.error.clear();
-  }
+  if (has_confirmation) endpoint.record_confirmation(now);
   if (endpoint.send_count > 0) endpoint.expect_answer(now);
+  if (!has_confirmation || index < address_count_) return;
+  if (Endpoint& first = endpoints_[index - address_count_]; first.long_transfer_count > 0) {
+    first.record_confirmation(now);
+    first.expect_answer(now);
+  }
 }
 
 void EndpointSet::record_stream_end(int index, const grpc::Status& status, Clock::time_point now) {

@@ -6,6 +6,10 @@
 // After the whole timeout, requests move to the first endpoint that has confirmed a probe. Endpoints that
 // precede the current one are always probed, and get the requests back when they confirm. A later endpoint is
 // probed while its confirmation is overdue, so it never counts as failed without a probe.
+//
+// A probe cannot pass a long transfer on its stream, and gRPC does not report the progress of a message. So
+// an overdue endpoint with a send that may take long is also probed on a second connection, whose
+// confirmations count as its own.
 #pragma once
 
 #include <memory>
@@ -36,8 +40,9 @@ class EndpointSet {
   // Sends the ExecuteBatch in `batch`, and leaves that empty.
   void write_batch(int index, rpc::MessageBuffer& batch, Clock::time_point now);
 
-  void record_send_start(int index, size_t byte_count);
-  void record_send_end(int index, size_t byte_count);
+  // Returns whether the send counts as a long transfer, which record_send_end must be told.
+  bool record_send_start(int index, size_t byte_count, bool may_take_long, Clock::time_point now);
+  void record_send_end(int index, size_t byte_count, bool is_long_transfer);
   // Call it after the sends that the message ends have been recorded.
   void record_message(int index, bool has_confirmation, Clock::time_point now);
   void record_stream_end(int index, const grpc::Status& status, Clock::time_point now);
@@ -55,6 +60,7 @@ class EndpointSet {
     // Requests that await their final answer.
     size_t send_count = 0;
     size_t send_bytes = 0;
+    size_t long_transfer_count = 0;
     // Since when a confirmation is due, and since when any message is.
     std::optional<Clock::time_point> unconfirmed_since;
     std::optional<Clock::time_point> silent_since;
@@ -66,12 +72,14 @@ class EndpointSet {
 
     bool is_open() const { return stream && stream->is_open(); }
     void expect_answer(Clock::time_point now);
+    void record_confirmation(Clock::time_point now);
   };
 
   bool is_failed(const Endpoint& endpoint, Clock::time_point now) const;
   bool is_confirming(const Endpoint& endpoint, Clock::time_point now) const;
   void choose_current(Clock::time_point now);
   void end_stream_if_stalled(int index, Clock::time_point now);
+  void update_second_connection(int index, bool is_overdue, Clock::time_point now);
   void connect_if_due(int index, Clock::time_point now);
   void probe_if_due(int index, Clock::time_point now);
   void retire_stream(Endpoint& endpoint);
@@ -83,6 +91,8 @@ class EndpointSet {
   std::string cluster_id_;
   grpc::CompletionQueue& queue_;
   Stream::Listener& listener_;
+  const int address_count_;
+  // One for each address, followed by one for the second connection of each.
   std::vector<Endpoint> endpoints_;
   std::vector<std::unique_ptr<Stream>> ended_streams_;
   int current_index_ = 0;

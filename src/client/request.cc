@@ -12,6 +12,7 @@ namespace {
 constexpr size_t kMaxEncodedBytes = (size_t{16} << 20) - 2048;
 // Smaller operations are copied into the batch, which costs less than another slice.
 constexpr size_t kMinSharedBytes = size_t{8} << 10;
+constexpr size_t kMinLongTransferBytes = size_t{64} << 10;
 
 void put_read_options(auto& transaction_fields, const Submission& submission) {
   if (!submission.has_read_options()) return;
@@ -74,6 +75,12 @@ void Request::assign_submission(const Transaction& transaction, const Submission
   retry_after_ms = 0;
   counts = {};
   age = submission.age;
+}
+
+bool Request::may_take_long() const {
+  // The size of an answer is unknown. So it is assumed large after a lost send, or if none may be lost.
+  return operations_size_ >= kMinLongTransferBytes || kind == RequestKind::kPinnedRead || !allow_resend ||
+         counts.send_count > counts.abort_count;
 }
 
 bool Request::exceeds_size_limit() const {

@@ -79,6 +79,8 @@ class alignas(64) Request {
   bool has_id_partition = false;
   bool discards_rejection = false;
   bool intends_to_write = false;
+  // The result of EndpointSet::record_send_start for the current send.
+  bool is_long_transfer = false;
   uint64_t age = 0;
   Clock::time_point deadline;
   // Until the first send, the earliest time for it.
@@ -92,6 +94,8 @@ class alignas(64) Request {
   void advance_tag() { tag += uint64_t{1} << 32; }
   // The size of the encoded operations and read options.
   size_t get_size() const { return operations_size_; }
+  // Whether the next send, or its answer, may occupy a slow link for longer than the failover timeout.
+  bool may_take_long() const;
   bool exceeds_size_limit() const;
   // Returns why the request cannot be sent without breaking the stream. It must exceed a size limit.
   std::string describe_size_error() const;

@@ -113,16 +113,17 @@ size_t RequestTracker::send_batch(Clock::time_point now) {
 }
 
 void RequestTracker::start_send(Request& request, int endpoint_index, Clock::time_point now) {
+  request.is_long_transfer =
+      endpoints_.record_send_start(endpoint_index, request.get_size(), request.may_take_long(), now);
   if (request.counts.send_count++ == 0) request.first_send_time = now;
   request.endpoint_index = endpoint_index;
-  endpoints_.record_send_start(endpoint_index, request.get_size());
   request.append_send(batch_);
 }
 
 void RequestTracker::end_send(Request& request) {
   request.advance_tag();
   if (request.endpoint_index == Request::kNoEndpoint) return;
-  endpoints_.record_send_end(request.endpoint_index, request.get_size());
+  endpoints_.record_send_end(request.endpoint_index, request.get_size(), request.is_long_transfer);
   request.endpoint_index = Request::kNoEndpoint;
 }
 

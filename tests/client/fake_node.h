@@ -7,6 +7,7 @@
 #include <functional>
 #include <mutex>
 #include <string>
+#include <thread>
 #include <vector>
 
 #include "tideline/v1/tideline.grpc.pb.h"
@@ -68,6 +69,8 @@ class FakeNode final : public v1::Tideline::Service {
 
   std::string get_address() const { return "127.0.0.1:" + std::to_string(port_); }
   void set_mode(Mode mode) { mode_ = mode; }
+  // As on a slow link, each batch with a send then blocks its stream for `delay`.
+  void set_transfer_delay(std::chrono::milliseconds delay) { transfer_delay_ = delay; }
   void set_cluster_id(std::string cluster_id) {
     const std::lock_guard lock(mutex_);
     cluster_id_ = std::move(cluster_id);
@@ -101,6 +104,7 @@ class FakeNode final : public v1::Tideline::Service {
                              grpc::ServerReaderWriter<v1::AnswerBatch, v1::ExecuteBatch>* stream) override {
     for (v1::ExecuteBatch batch; stream->Read(&batch); ++batch_count_) {
       if (mode_ == Mode::kDenying) return make_denial();
+      if (batch.transactions(0).tag() != 0) std::this_thread::sleep_for(transfer_delay_.load());
       v1::AnswerBatch answers;
       for (const v1::Transaction& send : batch.transactions()) {
         for (v1::Answer& answer : answer_send(send)) {
@@ -129,6 +133,7 @@ class FakeNode final : public v1::Tideline::Service {
   int port_ = 0;
   std::unique_ptr<grpc::Server> server_;
   std::atomic<Mode> mode_ = Mode::kServing;
+  std::atomic<std::chrono::milliseconds> transfer_delay_{};
   std::atomic<size_t> batch_count_ = 0;
   mutable std::mutex mutex_;
   std::string cluster_id_ = "payments";

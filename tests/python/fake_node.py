@@ -1,5 +1,6 @@
 """A gRPC server on a free loopback port that answers sends as a script says."""
 
+import time
 from collections.abc import Iterator, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from enum import Enum, auto
@@ -38,6 +39,8 @@ class FakeNode:
         self.mode = Mode.SERVING
         self.sends: list[proto.Transaction] = []
         self.batch_count = 0
+        # As on a slow link, each batch with a send blocks its stream for this many seconds.
+        self.transfer_delay = 0.0
         self.cluster_id = "payments"
         self.address = "127.0.0.1:0"
         self._script = script or ([COMMITTED],)
@@ -77,6 +80,8 @@ class FakeNode:
     ) -> Iterator[proto.AnswerBatch]:
         for batch in batches:
             self._check_role(context)
+            if self.transfer_delay and batch.transactions[0].tag != 0:
+                time.sleep(self.transfer_delay)
             self.batch_count += 1
             reply = proto.AnswerBatch()
             for send in batch.transactions:

@@ -1,0 +1,32 @@
+// Transfers that take longer than the failover timeout. Without a second connection they never complete.
+#include "client/test_support.h"
+
+namespace tideline::client {
+namespace {
+
+Transaction make_upload() { return Transaction().put("alice", "document", std::string(1 << 20, 'x')); }
+
+TEST(SlowLinkTest, UploadAndDownloadCompleteWithSeveralEndpoints) {
+  for (const Transaction& transaction : {make_upload(), Transaction().get("alice", "document")}) {
+    FakeNode nodes[2];
+    for (FakeNode& node : nodes) node.set_transfer_delay(1500ms);
+    Client client(make_options({nodes[0].get_address(), nodes[1].get_address()}));
+    EXPECT_EQ(client.execute(transaction).to_string(), "committed");
+  }
+}
+
+TEST(SlowLinkTest, TransferOutlastsLimitOnSilence) {
+  FakeNode node;
+  node.set_transfer_delay(4s);
+  EXPECT_EQ(Client(make_options({node.get_address()})).execute(make_upload()).to_string(), "committed");
+}
+
+TEST(SlowLinkTest, UploadLeavesSilentNode) {
+  FakeNode nodes[2];
+  nodes[0].set_mode(FakeNode::Mode::kSilent);
+  Client client(make_options({nodes[0].get_address(), nodes[1].get_address()}));
+  EXPECT_EQ(client.execute(make_upload()).to_string(), "committed");
+}
+
+}  // namespace
+}  // namespace tideline::client

@@ -1,0 +1,31 @@
+"""Transfers that take longer than the failover timeout. Without a second connection they never complete."""
+
+import pytest
+from fake_node import FakeNode, Mode
+
+from tideline import Client, ClientOptions, Transaction
+
+OPTIONS = ClientOptions(timeout=60, failover_timeout=0.3)
+UPLOAD = Transaction().put("alice", "document", bytes(1 << 20))
+DOWNLOAD = Transaction().get("alice", "document")
+
+
+@pytest.mark.parametrize("transaction", [UPLOAD, DOWNLOAD], ids=["upload", "download"])
+def test_transfer_completes_with_several_endpoints(transaction):
+    with FakeNode() as first, FakeNode() as second:
+        first.transfer_delay = second.transfer_delay = 1.5
+        with Client([first.address, second.address], OPTIONS) as client:
+            client.execute(transaction).require_commit()
+
+
+def test_transfer_outlasts_limit_on_silence():
+    with FakeNode() as node, Client(node.address, OPTIONS) as client:
+        node.transfer_delay = 4
+        client.execute(UPLOAD).require_commit()
+
+
+def test_upload_leaves_silent_node():
+    with FakeNode() as first, FakeNode() as second:
+        first.mode = Mode.SILENT
+        with Client([first.address, second.address], OPTIONS) as client:
+            client.execute(UPLOAD).require_commit()
