@@ -10,12 +10,10 @@ Got:      293 to 342 MiB (125 with --control). The plan reserves copies of 8 MiB
 """
 
 import os
-import sys
 import time
 
-from harness import Cluster, SetupError, exit_with_verdict
+from harness import IS_CONTROL, MIB, Cluster, SetupError, exit_with_verdict
 from stress_grpc import (
-    MIB,
     MemoryGuard,
     Operation,
     commit_with_retries,
@@ -52,7 +50,7 @@ with Cluster(memory=f"{BUDGET_MIB}MiB", workers=2, round_trip_scale=1) as cluste
             for item in ITEMS
         ]
         operations += [Operation(kind=Operation.GET, partition=PARTITION, item=item) for item in ITEMS[:8]]
-        if "--control" in sys.argv:
+        if IS_CONTROL:
             operations.clear()
         operations += [make_put(PARTITION, b"new-%d" % index, MIB - 200) for index in range(8)]
         commit_operations(execute, operations + [make_put(b"tokyo/index", b"", 1)])

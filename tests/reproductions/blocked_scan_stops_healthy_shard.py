@@ -11,17 +11,16 @@ Got:      many of the unrelated writes are ABORTED as overloaded (shard_backlog)
 """
 
 import os
-import sys
 import time
 
 from commit_grpc import Node, OpenLoop, Operation, api, count_outcomes, find_shard
-from harness import Cluster, SetupError, exit_with_verdict
+from harness import IS_CONTROL, Cluster, SetupError, exit_with_verdict
 
 ACCOUNT = b"virginia/alice"
 VALUE = os.urandom(8 << 10)
 READ = (
     Operation(kind=Operation.GET, partition=ACCOUNT, item=b"balance")
-    if "--control" in sys.argv
+    if IS_CONTROL
     else Operation(kind=Operation.SCAN, partition=ACCOUNT, limit=20)
 )
 

@@ -11,8 +11,8 @@ import os
 import struct
 import time
 
-from harness import exit_with_verdict
-from operator_tools import IS_CONTROL, SlowReadCluster
+from harness import IS_CONTROL, exit_with_verdict
+from operator_tools import SlowReadCluster
 from tideline import Committed, Transaction
 
 WRITE_DELAY_OFFSET = 8

@@ -10,16 +10,15 @@ Got:      268 to 291 MiB on the leader (146 with --control). The pools count abo
 
 import collections
 import os
-import sys
 import threading
 import time
 
-from harness import Cluster, SetupError, exit_with_verdict
+from harness import IS_CONTROL, Cluster, SetupError, exit_with_verdict
 from stress_grpc import MemoryGuard, Operation, Stream, describe_answer, open_channel, pb
 
 BUDGET_MIB = 256
 PLACEHOLDER = b"@@@@@@"
-if "--control" in sys.argv:
+if IS_CONTROL:
     values = [{"bytes_value": os.urandom(37_500)} for _ in range(20)]
 else:
     values = [{"integer_value": 1}] * 20_000

@@ -13,8 +13,8 @@ import os
 import threading
 import time
 
-from harness import SITES, Cluster, exit_with_verdict
-from replication_common import IS_CONTROL, find_shard_partitions, get_epoch_lag, measure_outages
+from harness import IS_CONTROL, SITES, Cluster, exit_with_verdict
+from replication_common import find_shard_partitions, get_epoch_lag, measure_outages
 from tideline import Transaction
 
 LOSS_PERCENT = os.environ.get("LOSS_PERCENT", "10")

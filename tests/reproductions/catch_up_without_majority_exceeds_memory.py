@@ -11,8 +11,8 @@ Got:      its resident memory grows with the missed bytes, to over 700 MiB. With
 import os
 import time
 
-from harness import SITES, Cluster, execute_all, exit_with_verdict
-from replication_common import IS_CONTROL, find_shard_partitions, get_peak_resident_mib, measure_outages
+from harness import IS_CONTROL, SITES, Cluster, execute_all, exit_with_verdict
+from replication_common import find_shard_partitions, get_peak_resident_mib, measure_outages
 from tideline import Transaction
 
 BUDGET_MIB = 256

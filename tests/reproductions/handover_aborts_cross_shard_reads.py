@@ -8,13 +8,12 @@ Got:      some reads are ABORTED with the cause vote_timeout, within 0.5 s, alth
 """
 
 import random
-import sys
 import time
 
 from commit_grpc import Node, OpenLoop, Operation, api, count_outcomes
-from harness import SITES, Cluster, exit_with_verdict
+from harness import IS_CONTROL, SITES, Cluster, exit_with_verdict
 
-FIELDS = {"kind": Operation.ADD, "amount": 1} if "--control" in sys.argv else {"kind": Operation.GET}
+FIELDS = {"kind": Operation.ADD, "amount": 1} if IS_CONTROL else {"kind": Operation.GET}
 
 
 def make_transaction(index):

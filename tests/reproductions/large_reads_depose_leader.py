@@ -13,8 +13,8 @@ import os
 import threading
 import time
 
-from harness import SITES, Cluster, LatencyProbe, execute_all, exit_with_verdict
-from replication_common import IS_CONTROL, find_shard_partitions, limit_bandwidth
+from harness import IS_CONTROL, SITES, Cluster, LatencyProbe, execute_all, exit_with_verdict
+from replication_common import find_shard_partitions, limit_bandwidth
 from tideline import Transaction
 
 ITEMS = [f"document/{index}" for index in range(15)]

@@ -10,8 +10,8 @@ Got:      Virginia remains the leader, and after 2 s the shard confirms nothing 
 import os
 import time
 
-from harness import SITES, Cluster, execute_all, exit_with_verdict
-from replication_common import IS_CONTROL, find_shard_partitions
+from harness import IS_CONTROL, SITES, Cluster, execute_all, exit_with_verdict
+from replication_common import find_shard_partitions
 from tideline import Committed, Transaction
 
 DURATION_SECONDS = 70

@@ -12,11 +12,10 @@ Got:      they abort with token_timeout and too_stale on all three copies until 
 
 import time
 
-from harness import Cluster, SetupError, exit_with_verdict
-from snapshots_common import describe_read, find_partition, parse_control_flag
+from harness import IS_CONTROL, Cluster, SetupError, exit_with_verdict
+from snapshots_common import describe_read, find_partition
 from tideline import SnapshotRead, Transaction
 
-is_control = parse_control_flag(__doc__)
 
 with Cluster(memory="256MiB", round_trip_scale=1) as cluster:
     client = cluster.create_client(cluster.get_endpoints("virginia-1"))
@@ -33,7 +32,7 @@ with Cluster(memory="256MiB", round_trip_scale=1) as cluster:
     time.sleep(0.05)
     # In the control run, the second transaction puts another key of A.
     second_transaction = (
-        Transaction().put(partition_a, "other" if is_control else "state", 2).put(partition_b, "state", 2)
+        Transaction().put(partition_a, "other" if IS_CONTROL else "state", 2).put(partition_b, "state", 2)
     )
     second_result = client.execute(second_transaction, timeout=3).require_commit()
     print(f"first transaction: {describe_read(first_future.result())}; second: Committed")

@@ -11,8 +11,8 @@ Got:      data/log grows by about 6 MiB in each round and ends at about 140 MiB,
 
 import time
 
-from harness import ServerCluster, exit_with_verdict
-from storage_common import IS_CONTROL, MIB, measure_files_mib, write_random_rows
+from harness import IS_CONTROL, MIB, ServerCluster, exit_with_verdict
+from storage_common import measure_files_mib, write_random_rows
 
 RETENTION_MIB = 64
 

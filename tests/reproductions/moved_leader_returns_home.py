@@ -10,8 +10,7 @@ Got:      the command prints "NODE leads shard 0" and exits with 0. Virginia lea
 import json
 import time
 
-from harness import Cluster, SetupError, exit_with_verdict
-from operator_tools import IS_CONTROL
+from harness import IS_CONTROL, Cluster, SetupError, exit_with_verdict
 
 
 def get_leader(cluster):

@@ -11,10 +11,9 @@ Got:      old transactions time out, and younger ones commit between their attem
 import collections
 import concurrent.futures
 import random
-import sys
 import time
 
-from harness import SITES, Cluster, SetupError, exit_with_verdict
+from harness import IS_CONTROL, SITES, Cluster, SetupError, exit_with_verdict
 from tideline import Committed
 
 THREADS_PER_SITE = 16
@@ -26,7 +25,7 @@ Call = collections.namedtuple("Call", "accounts start_time end_time is_committed
 
 def repeat_transfers(client, thread_index):
     generator, calls = random.Random(thread_index), []
-    suffix = f"-{thread_index}" if "--control" in sys.argv else ""
+    suffix = f"-{thread_index}" if IS_CONTROL else ""
 
     def move_money(transaction):
         balances = [transaction.get(account, "balance") or 0 for account in accounts]

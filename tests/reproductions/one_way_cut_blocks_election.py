@@ -11,8 +11,8 @@ Got:      they have no leader for as long as the one-way cut lasts (60 s here). 
 
 import time
 
-from harness import SITES, Cluster, exit_with_verdict
-from replication_common import IS_CONTROL, find_shard_partitions, measure_outages
+from harness import IS_CONTROL, SITES, Cluster, exit_with_verdict
+from replication_common import find_shard_partitions, measure_outages
 
 TIMEOUT_SECONDS = 60
 

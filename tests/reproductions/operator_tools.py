@@ -1,12 +1,8 @@
 """Shared code of the reproductions of operator procedures."""
 
-import subprocess
-import sys
-from pathlib import Path
 
 import harness
-
-IS_CONTROL = "--control" in sys.argv
+from harness import build_fault_shim
 
 
 class SlowReadCluster(harness.ServerCluster):
@@ -16,21 +12,7 @@ class SlowReadCluster(harness.ServerCluster):
 
     def start_cluster(self):
         library = self.directory / "fault_shim.so"
-        subprocess.run(
-            [
-                "gcc",
-                "-O1",
-                "-w",
-                "-shared",
-                "-fPIC",
-                "-o",
-                library,
-                Path(__file__).with_name("fault_shim.c"),
-                "-ldl",
-                "-lpthread",
-            ],
-            check=True,
-        )
+        build_fault_shim(library)
         self.environment = {"LD_PRELOAD": str(library), "FAULT_SHIM_DIRECTORY": str(self.directory)}
         for node in self.nodes:
             (self.directory / f"{node}.control").write_bytes(

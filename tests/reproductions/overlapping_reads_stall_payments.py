@@ -8,14 +8,13 @@ Got:      the reads form a convoy, and the median rises from 165 to 550 ms.
 """
 
 import random
-import sys
 import time
 
-from harness import SITES, Cluster, LatencyProbe, SetupError, exit_with_verdict
+from harness import IS_CONTROL, SITES, Cluster, LatencyProbe, SetupError, exit_with_verdict
 from tideline import Transaction
 
 ACCOUNTS = [f"{site}/merchant" for site in SITES[:4]]
-READ_SUFFIX = "-idle" if "--control" in sys.argv else ""
+READ_SUFFIX = "-idle" if IS_CONTROL else ""
 
 
 def make_payment(index):

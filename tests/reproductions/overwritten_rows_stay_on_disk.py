@@ -8,8 +8,8 @@ Expected: docs/formats.md, "Deleted and overwritten rows": a shard that has had 
 Got:      the tables of every replica still take about 200 MiB, for 200 empty values.
 """
 
-from harness import ServerCluster, SetupError, execute_all, exit_with_verdict
-from storage_common import IS_CONTROL, MIB, measure_files_mib, wait_until, write_random_rows
+from harness import IS_CONTROL, MIB, ServerCluster, SetupError, execute_all, exit_with_verdict, wait_until
+from storage_common import measure_files_mib, write_random_rows
 from tideline import Transaction
 
 ROW_COUNT = 200

@@ -11,8 +11,8 @@ Got:      in most rounds, the shards of one or two sites confirm only after anot
 import os
 import time
 
-from harness import SITES, Cluster, exit_with_verdict
-from replication_common import IS_CONTROL, find_shard_partitions, measure_outages
+from harness import IS_CONTROL, SITES, Cluster, exit_with_verdict
+from replication_common import find_shard_partitions, measure_outages
 
 PAUSE_SECONDS = int(os.environ.get("PAUSE_SECONDS", 20))
 MAX_OUTAGE_SECONDS = 8

@@ -11,13 +11,12 @@ Got:      none before the first restart; then sends end as ABORTED with the caus
 """
 
 import random
-import sys
 import time
 
 from commit_grpc import Node, OpenLoop, Operation, api, count_outcomes
-from harness import Cluster, SetupError, exit_with_verdict
+from harness import IS_CONTROL, Cluster, SetupError, exit_with_verdict
 
-ACCOUNT_COUNT = 100_000 if "--control" in sys.argv else 10
+ACCOUNT_COUNT = 100_000 if IS_CONTROL else 10
 
 
 def make_payment(request_id):

@@ -12,8 +12,7 @@ Got:      the deposits' median goes from 12 ms to over 1 s, and some end as Unkn
 
 import time
 
-from clients_common import IS_CONTROL
-from harness import SITES, Cluster, LatencyProbe, SetupError, exit_with_verdict
+from harness import IS_CONTROL, SITES, Cluster, LatencyProbe, SetupError, exit_with_verdict
 from tideline import Transaction
 
 

@@ -4,14 +4,11 @@ import json
 import os
 import re
 import socket
-import sys
 import time
 from pathlib import Path
 
 from harness import SetupError
 from tideline import Committed, Transaction
-
-IS_CONTROL = "--control" in sys.argv[1:]
 
 
 def get_status(cluster):
@@ -48,15 +45,6 @@ def measure_outages(client, partitions, timeout_seconds):
                 future.add_done_callback(lambda future, shard=shard: record_result(shard, future))
         time.sleep(0.25)
     return dict(outages)
-
-
-def wait_until(predicate, timeout_seconds, interval_seconds=0.1):
-    deadline = time.monotonic() + timeout_seconds
-    while not predicate():
-        if time.monotonic() > deadline:
-            return False
-        time.sleep(interval_seconds)
-    return True
 
 
 def get_epoch_lag(cluster, shard, node):

@@ -10,12 +10,11 @@ Got:      Oregon's clients abandon requests, which are refused as worker_queue.
 import contextlib
 import json
 import os
-import sys
 from pathlib import Path
 
-from harness import SITES, Cluster, SetupError, exit_with_verdict
+from harness import IS_CONTROL, SITES, Cluster, SetupError, exit_with_verdict
 
-FAULT_FLAGS = [] if "--control" in sys.argv else ["--fault", "site-rejoin", "--fault-duration", "15"]
+FAULT_FLAGS = [] if IS_CONTROL else ["--fault", "site-rejoin", "--fault-duration", "15"]
 CORES = sorted(os.sched_getaffinity(0))
 
 if len(CORES) < 8:

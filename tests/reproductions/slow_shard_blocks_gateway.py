@@ -13,13 +13,12 @@ import collections
 import itertools
 import os
 import queue
-import sys
 import threading
 import time
 
 import grpc
 
-from harness import Cluster, SetupError, exit_with_verdict
+from harness import IS_CONTROL, Cluster, SetupError, exit_with_verdict
 from stress_grpc import Operation, commit_with_retries, describe_answer, make_execute_method, open_channel, pb
 
 STREAM_COUNT = 16
@@ -60,7 +59,7 @@ with Cluster(memory="256MiB", frontends=1, isolated_shard=0) as cluster:
     if set(by_shard) != {0, 5}:
         raise SetupError(f"the partitions are on the shards {set(by_shard)}, expected 0 and 5")
     isolated_nodes = [node for node in cluster.nodes if cluster.nodes[node].get("dedicated")]
-    if "--control" not in sys.argv:
+    if not IS_CONTROL:
         for source, target in itertools.combinations(isolated_nodes, 2):
             cluster.inject_fault("degrade", source, target, "--delay", "1s")
     time.sleep(8)

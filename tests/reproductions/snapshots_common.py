@@ -1,15 +1,8 @@
 """Shared code of the scripts on snapshot reads and clocks."""
 
-import argparse
 
 from harness import SetupError
 from tideline import Transaction
-
-
-def parse_control_flag(description):
-    parser = argparse.ArgumentParser(description=description, formatter_class=argparse.RawTextHelpFormatter)
-    parser.add_argument("--control", action="store_true", help="leave the trigger out")
-    return parser.parse_args().control
 
 
 def get_stamp_shard(stamp):

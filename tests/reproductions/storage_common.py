@@ -3,13 +3,9 @@
 import os
 import subprocess
 import sys
-import time
 
-from harness import ServerCluster, SetupError, execute_all
+from harness import MIB, ServerCluster, SetupError, execute_all
 from tideline import Transaction
-
-MIB = 1 << 20
-IS_CONTROL = "--control" in sys.argv
 
 
 def enter_mount_namespace():
@@ -76,13 +72,3 @@ def write_random_rows(client, row_indexes, value_bytes=128 << 10, rows_per_trans
             yield transaction
 
     execute_all(client, make_transactions(), max_in_flight)
-
-
-def wait_until(condition, timeout_seconds, interval_seconds=0.1):
-    """Return whether `condition` became true within `timeout_seconds`."""
-    deadline = time.monotonic() + timeout_seconds
-    while not condition():
-        if time.monotonic() > deadline:
-            return False
-        time.sleep(interval_seconds)
-    return True

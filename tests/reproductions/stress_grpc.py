@@ -9,10 +9,9 @@ from pathlib import Path
 
 import grpc
 
-import harness  # noqa: F401 (adds the client library to sys.path)
+from harness import MIB
 from tideline.v1 import tideline_pb2 as pb
 
-MIB = 1 << 20
 CHANNEL_OPTIONS = [
     ("grpc.max_receive_message_length", 64 * MIB),
     ("grpc.max_send_message_length", 64 * MIB),

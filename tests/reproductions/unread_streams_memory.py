@@ -12,16 +12,15 @@ Got:      368 to 407 MiB resident. Results of up to 4 KiB are never dropped, and
 
 import os
 import queue
-import sys
 import time
 
 import grpc
 
-from harness import Cluster, SetupError, exit_with_verdict
+from harness import IS_CONTROL, Cluster, SetupError, exit_with_verdict
 from stress_grpc import CHANNEL_OPTIONS, MemoryGuard, Operation, make_execute_method, open_channel, pb
 
 BUDGET_MIB = 256
-STREAM_COUNT = 4 if "--control" in sys.argv else 150
+STREAM_COUNT = 4 if IS_CONTROL else 150
 KEY = {"partition": b"virginia/alice", "item": b"profile"}
 
 with Cluster(memory=f"{BUDGET_MIB}MiB", workers=2) as cluster, MemoryGuard(cluster) as guard:

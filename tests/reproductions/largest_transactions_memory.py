@@ -11,15 +11,13 @@ Got:      258 and 259 MiB on virginia-1 after 30 to 35 s; a third run, of 60 s, 
 
 import os
 import random
-import sys
 import threading
 import time
 
 import grpc
 
-from harness import Cluster, SetupError, exit_with_verdict
+from harness import IS_CONTROL, MIB, Cluster, SetupError, exit_with_verdict
 from stress_grpc import (
-    MIB,
     MemoryGuard,
     Operation,
     commit_with_retries,
@@ -29,7 +27,6 @@ from stress_grpc import (
     pb,
 )
 
-IS_CONTROL = "--control" in sys.argv
 BUDGET_MIB = 256
 ROW_COUNT = 8
 CLIENT_COUNT = 20

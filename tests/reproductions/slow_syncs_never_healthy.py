@@ -11,13 +11,11 @@ Got:      `status` reports lagging shards for as long as the syncs are slow. Som
 
 import os
 import struct
-import subprocess
 import tempfile
 import time
 from pathlib import Path
 
-from harness import SITES, Cluster, LatencyProbe, exit_with_verdict
-from replication_common import IS_CONTROL
+from harness import IS_CONTROL, SITES, Cluster, LatencyProbe, build_fault_shim, exit_with_verdict
 from tideline import Transaction
 
 SYNC_DELAY_MS = 0 if IS_CONTROL else int(os.environ.get("SYNC_DELAY_MS", 100))
@@ -33,21 +31,7 @@ def make_transfer(index):
 
 with tempfile.TemporaryDirectory() as shim_directory:
     library = Path(shim_directory, "fault_shim.so")
-    subprocess.run(
-        [
-            "gcc",
-            "-O1",
-            "-w",
-            "-shared",
-            "-fPIC",
-            "-o",
-            library,
-            Path(__file__).with_name("fault_shim.c"),
-            "-ldl",
-            "-lpthread",
-        ],
-        check=True,
-    )
+    build_fault_shim(library)
     control_paths = [Path(shim_directory, f"{site}-1.control") for site in SITES]
     for path in control_paths:
         path.write_bytes(bytes(4096))

@@ -14,8 +14,8 @@ import re
 import threading
 import time
 
-from harness import SITES, Cluster, execute_all, exit_with_verdict
-from replication_common import IS_CONTROL, find_shard_partitions, get_epoch_lag, limit_bandwidth, wait_until
+from harness import IS_CONTROL, SITES, Cluster, execute_all, exit_with_verdict, wait_until
+from replication_common import find_shard_partitions, get_epoch_lag, limit_bandwidth
 from tideline import Transaction
 
 ROW_COUNT = 320
