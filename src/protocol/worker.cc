@@ -68,6 +68,8 @@ class Worker::State {
     }
     do {
       execute_transactions();
+      if (const uint64_t clock = std::exchange(services.clock.unannounced_stamp_clock, 0); clock != 0)
+        services.outbox.broadcast_message(StampAnnouncement{clock});
       for (const auto& replica : replicas) replica->advance_replica();
       read_server.wake_reads();
     } while (has_work());
@@ -205,6 +207,11 @@ class Worker::State {
       if (Leader* leader = replica->get_leader()) reply.leaders.push_back(leader->take_clock());
     }
     if (!reply.leaders.empty()) services.outbox.send_message(sender, request.worker, reply);
+    return true;
+  }
+
+  bool route_message(NodeId /*sender*/, const StampAnnouncement& announcement) {
+    services.clock.highest_stamp_clock = std::max(services.clock.highest_stamp_clock, announcement.clock);
     return true;
   }
 

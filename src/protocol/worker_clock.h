@@ -17,11 +17,19 @@ struct WorkerClock {
     return deadline <= now;
   }
 
+  // Returns the lowest clock that a new stamp may have.
+  uint64_t get_min_stamp_clock() const { return std::max(wall_clock, highest_stamp_clock + 1); }
+  void record_own_stamp(uint64_t clock) { highest_stamp_clock = unannounced_stamp_clock = clock; }
+
   Time now;
   // In microseconds since the Unix epoch.
   uint64_t wall_clock = 0;
   // From ElapsedClock: it never runs slower than real time, whereas `now` may.
   Duration elapsed_time{0};
+  // Among the stamps that this worker has created, or heard of in a StampAnnouncement.
+  uint64_t highest_stamp_clock = 0;
+  // That of the last stamp that this worker has created in this iteration, or 0.
+  uint64_t unannounced_stamp_clock = 0;
   Time next_wakeup = Time::max();
 };
 

@@ -65,7 +65,8 @@ TEST_F(ClockGuardTest, IgnoresWallClockUntilMajorityOfSitesIsHeard) {
 TEST_F(ClockGuardTest, ReplacesReadingThatJumpsBetweenSamples) {
   exchange_hellos(0s, correct_peers_);
   advance_time(50ms);
-  for (const Duration error : {Duration(1s), Duration(-1s)}) EXPECT_EQ(get_corrected_error(error), error);
+  EXPECT_EQ(get_corrected_error(1s), 1s);
+  EXPECT_EQ(get_corrected_error(-1s), 0s);
   for (const Duration error : {Duration(1001ms), Duration(-1001ms), kYear, -kYear}) {
     EXPECT_EQ(get_corrected_error(error), 0s);
     EXPECT_EQ(get_reported_error(error), error);
@@ -114,6 +115,16 @@ TEST_F(ClockGuardTest, AsymmetricDelayNeitherMovesEstimateNorReportsError) {
     EXPECT_EQ(get_reported_error(0s), 0s);
     EXPECT_EQ(get_corrected_error(30min), 0s);
   }
+}
+
+TEST_F(ClockGuardTest, FollowsTheHighestClockThatIsNotWrong) {
+  const std::map<NodeId, Duration> errors{{1, 800ms}, {2, 0s}, {3, 0s}, {4, kYear}};
+  exchange_hellos(0s, errors, /*request_delay=*/30ms, /*reply_delay=*/30ms);
+  EXPECT_EQ(get_corrected_error(0s), 770ms);
+  exchange_hellos(0s, errors, /*request_delay=*/30ms, /*reply_delay=*/370ms);
+  EXPECT_EQ(get_corrected_error(0s), 770ms - 200us);
+  exchange_hellos(0s, correct_peers_);
+  EXPECT_EQ(get_corrected_error(0s), 0s);
 }
 
 // The monotonic clock does not count the time for which a machine is suspended.

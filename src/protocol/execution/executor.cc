@@ -39,7 +39,8 @@ void Executor::order_evaluation(Evaluation& evaluation) {
 void Executor::commit_evaluation(Evaluation& evaluation, bool stores_results, uint64_t touched_shards) {
   TIDELINE_CHECK(evaluation.status == Evaluation::Status::kExecuted);
   evaluation.dependencies.add_position(builder_.take_position());
-  evaluation.verdict.stamp = builder_.create_stamp(clock_.wall_clock);
+  evaluation.verdict.stamp = builder_.create_stamp(clock_.get_min_stamp_clock());
+  clock_.record_own_stamp(evaluation.verdict.stamp.clock);
   WritesRecord record{
       .dependencies = evaluation.dependencies, .verdict = evaluation.verdict, .effects = evaluation.effects};
   if (!stores_results) record.verdict.results = {};

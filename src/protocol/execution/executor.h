@@ -72,7 +72,7 @@ class Executor {
 
  private:
   const ProtocolOptions& options_;
-  const WorkerClock& clock_;
+  WorkerClock& clock_;
   EpochBuilder& builder_;
   LoadBudget load_budget_;
   Overlay overlay_;

@@ -86,6 +86,13 @@ struct ClockRequest {
   TIDELINE_FIELDS(worker, round)
 };
 
+// The sender's highest stamp of this iteration. It leaves before the epochs can be durable, so it usually
+// reaches a leader before any transaction that began after that stamp was confirmed.
+struct StampAnnouncement {
+  uint64_t clock = 0;
+  TIDELINE_FIELDS(clock)
+};
+
 // Every replica pins the snapshot at `clock`, or extends the lease of that pin.
 struct PinLease {
   uint64_t clock = 0;
@@ -449,11 +456,11 @@ struct ClockReply {
 // A message's index in this list is its type on the wire.
 using MessageTypes =
     std::tuple<Publications, LeaderStatus, CutAnnouncement, HotPartitionList, DiskStatus, CancelledSends,
-               ClockRequest, PinLease, RelayedPacket, VoteRequest, VoteReply, Append, FollowerStatus,
-               RecoveryPoint, TakeOver, SnapshotOffer, SnapshotRequest, SnapshotChunk, CutRequest, AgeProbe,
-               AgeReply, ReplicaRead, MoveRequest, DigestRequest, ClockDemand, HandoverAcknowledgement,
-               Submit, PrepareRequest, DecideRequest, PrepareReply, DecisionQuery, Decision, Acknowledgement,
-               Report, ReplicaReadReply, ClockReply>;
+               ClockRequest, StampAnnouncement, PinLease, RelayedPacket, VoteRequest, VoteReply, Append,
+               FollowerStatus, RecoveryPoint, TakeOver, SnapshotOffer, SnapshotRequest, SnapshotChunk,
+               CutRequest, AgeProbe, AgeReply, ReplicaRead, MoveRequest, DigestRequest, ClockDemand,
+               HandoverAcknowledgement, Submit, PrepareRequest, DecideRequest, PrepareReply, DecisionQuery,
+               Decision, Acknowledgement, Report, ReplicaReadReply, ClockReply>;
 
 template <typename Message, size_t kIndex = 0>
 constexpr uint8_t get_message_type() {
@@ -477,7 +484,7 @@ constexpr bool is_relayable(uint8_t type) {
          type == get_message_type<CutAnnouncement>() || type == get_message_type<CutRequest>() ||
          type == get_message_type<DiskStatus>() || type == get_message_type<CancelledSends>() ||
          type == get_message_type<ClockRequest>() || type == get_message_type<PinLease>() ||
-         type == get_message_type<ReplicaRead>();
+         type == get_message_type<ReplicaRead>() || type == get_message_type<StampAnnouncement>();
 }
 
 struct Envelope {

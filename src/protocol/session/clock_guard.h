@@ -26,13 +26,16 @@ struct OffsetInterval {
 
 // A node's estimate of the cluster time, which it extrapolates on its monotonic clock.
 struct ClusterClock {
-  // Returns `wall_clock` if it is within kMaxClockError of the estimate, and otherwise the estimate. Returns
-  // 0 until a majority of sites has been heard.
+  // Returns `wall_clock` if it is within kMaxClockError of the estimate, and otherwise the estimate, but at
+  // least the leading clock. Returns 0 until a majority of sites has been heard.
   uint64_t correct_reading(Time now, uint64_t wall_clock) const;
   // Returns how far `wall_clock` is certainly ahead of the cluster time, or behind it if negative.
   Duration measure_error(Time now, uint64_t wall_clock) const;
 
   OffsetInterval offset;
+  // A lower bound of the highest offset among the nodes whose clocks are not wrong. All nodes follow that
+  // clock, so that a commit has a higher stamp than those that were confirmed before it began.
+  Duration leading_offset = Duration::min();
 };
 
 class ClockGuard {
@@ -49,7 +52,11 @@ class ClockGuard {
   struct Sample {
     OffsetInterval offset;
     Time expiry_time = Time::min();
+    // The highest lower bound that the node's samples still support. One late reply does not lower it.
+    Duration best_lower_offset = Duration::min();
   };
+
+  Duration compute_leading_offset(Time now) const;
 
   const Topology& topology_;
   const NodeId node_;
