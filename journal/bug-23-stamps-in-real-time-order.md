@@ -14,8 +14,8 @@ Before a later transaction reaches leader B, the earlier one's epoch has travell
 been reported to a client. That path is longer than the direct one from A to B. So it suffices that B lags A by no more than the direct delay. Two
 mechanisms give that, and each covers the other's gap:
 
-- **Every node follows the highest time of day that is not wrong** (`session/clock_guard.cc`). It extrapolates the best lower bound that it has of each
-  peer's clock, so a late or lost message changes nothing. Only uncorrected clocks are exchanged, so no error circulates. This needs a sample
+- **Every node follows the highest time of day that is not wrong** (`session/clock_guard.cc`). It intersects its samples of each
+  peer's clock, so a late or lost message changes nothing, and takes the middle if that clock is certainly ahead. Only uncorrected clocks are exchanged, so no error circulates. This needs a sample
   since the last step of a clock, and does not help while the stamps are ahead of every time of day.
 - **A worker announces its stamps** to all others in the iteration that creates them, and later stamps exceed them. This needs no time of day, but
   the announcement must not be delayed.
@@ -23,7 +23,8 @@ mechanisms give that, and each covers the other's gap:
 | Rejected | Why |
 |---|---|
 | Wait out the clock error before a confirmation, as Spanner does | A second for each payment. |
-| Estimate a peer's clock at half the round trip | An asymmetric delay would create skew between clocks that are right. |
+| Always take the middle of a sample | An asymmetric delay would create skew between clocks that are right. |
+| Always take its lower bound | Built first. It suffices by the argument above, but with no margin: a test client that is at two sites at once still reversed 1 of 8 histories in two of three runs. |
 | Extrapolate the stamps' clock | The fastest oscillator would lead for ever, and stamps that are ahead would never return to the true time. |
 | Choose the snapshot's clock in further rounds | Each round covers the predecessors of the commits so far, and admits new ones. Under load it never ends. |
 | Hold confirmations above the snapshot's clock until all leaders have passed it | It is exact, but writers would wait for readers, and for the slowest shard. |

@@ -120,9 +120,9 @@ TEST_F(ClockGuardTest, AsymmetricDelayNeitherMovesEstimateNorReportsError) {
 TEST_F(ClockGuardTest, FollowsTheHighestClockThatIsNotWrong) {
   const std::map<NodeId, Duration> errors{{1, 800ms}, {2, 0s}, {3, 0s}, {4, kYear}};
   exchange_hellos(0s, errors, /*request_delay=*/30ms, /*reply_delay=*/30ms);
-  EXPECT_EQ(get_corrected_error(0s), 770ms);
+  EXPECT_EQ(get_corrected_error(0s), 800ms);
   exchange_hellos(0s, errors, /*request_delay=*/30ms, /*reply_delay=*/370ms);
-  EXPECT_EQ(get_corrected_error(0s), 770ms - 200us);
+  EXPECT_EQ(get_corrected_error(0s), 800ms - 100us);
   exchange_hellos(0s, correct_peers_);
   EXPECT_EQ(get_corrected_error(0s), 0s);
 }

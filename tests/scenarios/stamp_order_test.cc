@@ -61,6 +61,16 @@ TEST_F(StampOrder, RespectsRealTimeWhileStampsAreAheadOfEveryWallClock) {
   expect_all_pairs_ordered();
 }
 
+// A client that is at both sites at once, as in a test on one machine.
+TEST_F(StampOrder, RespectsRealTimeIfTheClientIsFasterThanTheNetwork) {
+  get_node(kTokyo).get_clock().set_wall_clock_offset(500ms);
+  run_for(1s);
+  for (int count = 0; count < 10; ++count) {
+    const uint64_t token = commit_write(kTokyo, {make_put(tokyo_wallet_, 1)});
+    EXPECT_LT(token, commit_write(kFrankfurt, {make_put(frankfurt_wallet_, 1)}));
+  }
+}
+
 // A known issue: no message can tell Tokyo of the step before the client arrives.
 TEST_F(StampOrder, ExpectedFailureIfAClockIsSetWhileItsLinkIsSlow) {
   delay_link(kVirginia, kTokyo, 300ms);

@@ -12,8 +12,8 @@ namespace {
 constexpr Duration kSampleLifetime = std::chrono::seconds(1);
 // Two clocks drift apart by at most 500 ppm.
 constexpr int kInverseDriftRate = 2000;
-// The estimate is behind the median by the delay of a reply, which must not exclude a clock at the limit.
-constexpr Duration kMaxEstimateLag = std::chrono::milliseconds(250);
+// Of a message in one direction.
+constexpr Duration kMaxNormalDelay = std::chrono::milliseconds(250);
 // Keeps the arithmetic on any reading from overflowing.
 constexpr uint64_t kMaxWallClock = uint64_t{1} << 61;
 
@@ -55,11 +55,13 @@ void ClockGuard::add_sample(NodeId peer, uint64_t wall_clock, Time request_time,
   const Sample& previous = samples_[peer];
   Sample sample{{compute_offset(wall_clock, now), compute_offset(wall_clock, request_time)},
                 now + kSampleLifetime};
-  sample.best_lower_offset = sample.offset.lower;
-  // A bound above the new sample's interval means that one of the two clocks has been set.
-  if (previous.expiry_time != Time::min() && previous.best_lower_offset <= sample.offset.upper) {
+  sample.best_offset = sample.offset;
+  // Intervals that do not overlap mean that one of the two clocks has been set.
+  if (previous.expiry_time != Time::min()) {
     const Duration drift = (sample.expiry_time - previous.expiry_time) / kInverseDriftRate;
-    sample.best_lower_offset = std::max(sample.offset.lower, previous.best_lower_offset - drift);
+    const OffsetInterval overlap{std::max(sample.offset.lower, previous.best_offset.lower - drift),
+                                 std::min(sample.offset.upper, previous.best_offset.upper + drift)};
+    if (overlap.lower <= overlap.upper) sample.best_offset = overlap;
   }
   samples_[peer] = sample;
 }
@@ -68,10 +70,15 @@ Duration ClockGuard::compute_leading_offset(Time now) const {
   const OffsetInterval& median = estimate_.offset;
   Duration leading_offset = Duration::min();
   if (median.lower == Duration::min()) return leading_offset;
-  const Duration max_offset = std::min(median.upper, median.lower + kMaxEstimateLag) + kMaxClockError;
+  // The median's lower bound lags by the delay of a reply, which must not exclude a clock at the limit.
+  const Duration max_offset = std::min(median.upper, median.lower + kMaxNormalDelay) + kMaxClockError;
   for (const Sample& sample : samples_) {
-    if (now < sample.expiry_time && sample.best_lower_offset <= max_offset)
-      leading_offset = std::max(leading_offset, sample.best_lower_offset);
+    const auto [lower, upper] = sample.best_offset;
+    if (sample.expiry_time <= now || lower > max_offset) continue;
+    // An asymmetric delay moves the middle, so it is used only for a clock that is certainly ahead.
+    const bool is_ahead = lower > samples_[node_].offset.upper;
+    leading_offset =
+        std::max(leading_offset, is_ahead ? lower + std::min((upper - lower) / 2, kMaxNormalDelay) : lower);
   }
   return std::min(leading_offset, median.lower + kMaxClockError);
 }

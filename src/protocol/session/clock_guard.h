@@ -33,7 +33,7 @@ struct ClusterClock {
   Duration measure_error(Time now, uint64_t wall_clock) const;
 
   OffsetInterval offset;
-  // A lower bound of the highest offset among the nodes whose clocks are not wrong. All nodes follow that
+  // An estimate of the highest offset among the nodes whose clocks are not wrong. All nodes follow that
   // clock, so that a commit has a higher stamp than those that were confirmed before it began.
   Duration leading_offset = Duration::min();
 };
@@ -52,8 +52,8 @@ class ClockGuard {
   struct Sample {
     OffsetInterval offset;
     Time expiry_time = Time::min();
-    // The highest lower bound that the node's samples still support. One late reply does not lower it.
-    Duration best_lower_offset = Duration::min();
+    // The intersection with the node's earlier samples, so that one late message does not widen it.
+    OffsetInterval best_offset;
   };
 
   Duration compute_leading_offset(Time now) const;
