@@ -40,6 +40,9 @@ class _BufferedWrite:
     # Integers to add and bytes to append, in order.
     deltas: list[bytes | int] = field(default_factory=list)
 
+    def is_delete(self) -> bool:
+        return self.has_base and self.base is None and not self.deltas
+
     def apply_to(self, stored_value: Value) -> Value:
         """A delta that would reject the transaction has no effect."""
         value = self.base if self.has_base else stored_value
@@ -145,8 +148,9 @@ class Attempt:
         if limit == 0:
             stored_rows = await self._read_stored_rows(partition, replace(scan_range, start=start, end=end))
             return _merge_writes(stored_rows, self._get_writes_in(partition, start, end), reverse)
-        # Each buffered write may hide one stored row. The node refuses a limit that is too large.
-        page_limit = max(limit, min(limit + len(self._get_writes_in(partition, start, end)), _MAX_SCAN_LIMIT))
+        # Each buffered delete may hide one stored row. The node refuses a limit that is too large.
+        delete_count = sum(write.is_delete() for _, write in self._get_writes_in(partition, start, end))
+        page_limit = max(limit, min(limit + delete_count, _MAX_SCAN_LIMIT))
         rows: list[Row] = []
         has_more = True
         while has_more and len(rows) < limit:

@@ -161,10 +161,11 @@ std::optional<std::vector<Row>> Attempt::try_scan(const OwnedRange& range) {
     return rows;
   }
   OwnedRange remainder = range;
-  // Each buffered write may hide one stored row. A limit that is too large is left for the node to refuse.
+  // Each buffered delete may hide one stored row. A limit that is too large is left for the node to refuse.
   const auto [first_write, writes_end] = get_writes_in(range);
-  const size_t write_count = std::distance(first_write, writes_end);
-  remainder.limit = std::max(limit, std::min(limit + write_count, kMaxScanLimit));
+  const size_t delete_count =
+      std::count_if(first_write, writes_end, [](const auto& write) { return write.second.is_delete(); });
+  remainder.limit = std::max(limit, std::min(limit + delete_count, kMaxScanLimit));
   for (bool has_more = true; has_more && rows.size() < limit;) {
     const std::vector<Row>* stored_rows = find_or_queue_scan(remainder);
     if (stored_rows == nullptr) return std::nullopt;

@@ -36,6 +36,7 @@ struct BufferedWrite {
   // Integers to add and bytes to append, in order.
   std::vector<Value> deltas;
 
+  bool is_delete() const { return base && !base->is_present() && deltas.empty(); }
   // A delta that would reject the transaction has no effect.
   Value apply_to(const Value& stored_value) const;
 };

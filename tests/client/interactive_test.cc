@@ -334,6 +334,18 @@ TEST(InteractiveTest, ReadsSeeEarlierWrites) {
   }
 }
 
+TEST(InteractiveTest, OnlyDeletesWidenScan) {
+  FakeNode node({make_read({0}), {kCommitted}});
+  const auto write_and_scan = [](InteractiveTransaction& transaction) {
+    transaction.put("p", "a", "value");
+    transaction.add("p", "b", 1);
+    transaction.remove("p", "c");
+    transaction.scan("p", {.limit = 10});
+  };
+  EXPECT_TRUE(Client(make_options({node.get_address()})).transact(write_and_scan).is_committed());
+  EXPECT_EQ(node.get_sends().at(0).operations(0).limit(), 11);
+}
+
 TEST(InteractiveTest, EmptyScanHasNoValue) {
   FakeNode node(make_model_script({}));
   const Result result = Client(make_options({node.get_address()})).execute(Transaction().scan("p"));

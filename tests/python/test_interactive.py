@@ -10,6 +10,7 @@ from tideline import (
     InteractiveTransaction,
     NotCommittedError,
     Rejected,
+    ScanRange,
     Unknown,
 )
 from tideline.v1 import tideline_pb2 as proto
@@ -97,6 +98,19 @@ def test_rejected_write_leaves_only_after_reads_are_confirmed() -> None:
             result = client.transact(double_balance)
     assert isinstance(result, Rejected)
     assert (result.failed_operation, result.counts.attempt_count) == (0, 2)
+
+
+def test_only_deletes_widen_scan() -> None:
+    def write_and_scan(transaction: InteractiveTransaction) -> None:
+        transaction.put("p", "a", "value")
+        transaction.add("p", "b", 1)
+        transaction.delete("p", "c")
+        transaction.scan("p", ScanRange(limit=10))
+
+    no_rows = proto.Answer(outcome=proto.COMMITTED, results=[proto.Result(is_scan=True)])
+    with FakeNode([no_rows], [COMMITTED]) as node, Client(node.address, OPTIONS) as client:
+        client.transact(write_and_scan).require_commit()
+    assert node.sends[0].operations[0].limit == 11
 
 
 def test_chosen_id_needs_partition() -> None:
