@@ -77,6 +77,7 @@ void Dispatcher::dispatch_transaction(std::string_view bytes, AnswerSink& sink, 
           .has_operations = !transaction.operations.empty(),
           .page_kind = transaction.read_options.page.kind};
   sink.get_window().add_send(send.request_bytes, send.has_results);
+  if (send.has_results) sink.get_window().begin_result_wait(origin, now);
   window_.add_send(send.is_large() ? 0 : send.request_bytes, send.has_results);
   if (send.is_large()) large_request_pool_.add_bytes(origin, send.request_bytes);
 
@@ -162,6 +163,11 @@ void Dispatcher::route_answer(uint32_t slot, const Answer& answer, Time now) {
   TIDELINE_CHECK(slot < sends_.get_slot_count() && sends_[slot].sink != nullptr);
   PendingSend& send = sends_[slot];
   SendWindow& window = send.sink->get_window();
+  if (send.has_results && !send.has_answer) {
+    const Cause cause = answer.verdict.cause;
+    window.end_result_wait(send.origin, cause == Cause::kNone || cause == Cause::kResultMemory, now);
+  }
+  send.has_answer = true;
   if (answer.verdict.cause == Cause::kResultMemory) {
     window.record_result_refusal();
   } else if (send.has_results && answer.verdict.cause == Cause::kNone) {

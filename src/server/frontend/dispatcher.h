@@ -67,6 +67,7 @@ class Dispatcher {
     bool is_final_only : 1 = false;
     bool has_write : 1 = false;
     bool has_results : 1 = false;
+    bool has_answer : 1 = false;
     bool is_cancelled : 1 = false;
     bool has_operations : 1 = false;
     // Its provisional answer had large results, which the node keeps until the final answer.

@@ -79,6 +79,7 @@ class StreamCall final : public Call, private AnswerSink {
       begin_closing(check_serving(environment_.runtime));
     }
     close_if_access_expired();
+    if (window_.is_full()) window_.mark_stalled_shards(environment_.now);
     consume_input();
     if (writing_bytes_ == 0 && answers_.get_byte_count() > 0) {
       const grpc::ByteBuffer message = answers_.pop_message();
