@@ -17,6 +17,7 @@ before it reports the others. A review of its parser found more of the kind:
 | `++` | end of the command | refused before `--` |
 | `cluster down --force=false` | SIGKILL | SIGTERM |
 | `amount: 00001500` in a file of `execute` | 832 | refused |
+| A comment in such a file with CR line ends (found by a second tester of the clients) | hid the later operations | ends at the CR |
 | `--wait 9000000h` | overflow of the deadline | refused |
 
 **Fix.** `cli/command_line.cc` rewrites or refuses these before CLI11 sees them, from the registered options, so that a new option

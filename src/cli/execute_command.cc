@@ -1,6 +1,8 @@
 // The command execute, which runs a transaction that is written in protobuf's text format.
 #include <absl/strings/ascii.h>
 #include <absl/strings/escaping.h>
+#include <absl/strings/str_replace.h>
+#include <absl/strings/strip.h>
 #include <fmt/core.h>
 #include <google/protobuf/io/tokenizer.h>
 #include <google/protobuf/io/zero_copy_stream_impl_lite.h>
@@ -21,6 +23,7 @@ namespace {
 constexpr size_t kMaxInputBytes = size_t{48} << 20;
 // An expression of 64 nodes is at most 32 messages deep.
 constexpr int kMaxMessageDepth = 100;
+constexpr char kByteOrderMark[] = "\xEF\xBB\xBF";
 
 class FirstErrorCollector final : public google::protobuf::io::ErrorCollector {
  public:
@@ -64,7 +67,10 @@ void refuse_octal_integers(const std::string& text) {
   }
 }
 
-v1::Transaction parse_message(const std::string& text) {
+v1::Transaction parse_message(const std::string& input) {
+  // The parser ends a comment only at LF, so in a file with CR line ends one would hide all later operations.
+  const std::string text =
+      absl::StrReplaceAll(absl::StripPrefix(input, kByteOrderMark), {{"\r\n", "\n"}, {"\r", "\n"}});
   FirstErrorCollector errors;
   google::protobuf::TextFormat::Parser parser;
   parser.RecordErrorsTo(&errors);

@@ -66,6 +66,14 @@ TEST_F(ArgumentsTest, RefusesNumbersThatWouldChange) {
               is_failure("line 2, column 59: an integer with a leading zero"));
 }
 
+TEST_F(ArgumentsTest, ExecuteReadsPastACommentWithAnyLineEnd) {
+  for (const std::string line_end : {"\n", "\r\n", "\r"}) {
+    replace_file(scratch_.get_path() / "file",
+                 "\xEF\xBB\xBFoperations { kind: ADD } # comment" + line_end + "mistake: 1");
+    EXPECT_THAT(run_program({"execute", "file"}), is_failure("FILE: line 2"));
+  }
+}
+
 TEST_F(ArgumentsTest, FailsWithStatusOneIfAStreamFails) {
   EXPECT_EQ(run_in_shell("sample-config"), 0);
   for (const std::string arguments : {"sample-config >/dev/full", "sample-config >&-", "--help >/dev/full",
