@@ -92,7 +92,8 @@ struct VersionedResult {
 //
 // The store's worker calls these methods, and none blocks. The implementation wakes it when it has a result.
 // Versions stay readable for about two seconds after they are written, or while a pin needs them. They have a
-// memory budget, and a store that exceeds it drops versions and pins instead of delaying writes.
+// memory budget, and a store that exceeds it drops versions and pins instead of delaying writes. So does
+// one whose pins hold disk space that the writes need.
 class VersionedReader {
  public:
   virtual ~VersionedReader() = default;

@@ -81,6 +81,8 @@ class DiskNodeStorage final : public NodeStorage {
     return scheduler_.get_memory_bytes();
   }
 
+  void set_disk_reserve(uint64_t byte_count) override { context_.disk_reserve_bytes = byte_count; }
+
   uint64_t get_working_disk_bytes() const override {
     std::vector<uint64_t> store_sizes;
     for (const auto& [shard, store] : stores_) {

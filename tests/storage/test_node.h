@@ -29,7 +29,7 @@ class FaultyFileSystem final : public FileSystem {
   int sync_file(const Path& path, int descriptor, bool is_directory) override;
   uint64_t get_available_bytes(const Path& /*path*/) override { return available_bytes; }
 
-  uint64_t available_bytes = uint64_t{1} << 40;
+  std::atomic<uint64_t> available_bytes = uint64_t{1} << 40;
 
  private:
   using Fault = std::optional<std::pair<std::string, int>>;

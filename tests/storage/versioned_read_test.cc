@@ -286,6 +286,72 @@ TEST_F(VersionedReadTest, TheTablesOfAPinAreRemovedByItsReleaseAndByARestart) {
   EXPECT_EQ(count_tables(), 0U);
 }
 
+class PinDiskSpaceTest : public VersionedReadTest {
+ protected:
+  static constexpr uint64_t kReserveBytes = uint64_t{100} << 20;
+
+  PinDiskSpaceTest() { node_.storage->set_disk_reserve(kReserveBytes); }
+  size_t count_tables() const { return list_files(node_.get_store_directory(), ".sst").size(); }
+  void wait_until_dropped(PinId pin) {
+    wait_until([&] { return !sum_balances(pin).has_value(); });
+  }
+};
+
+TEST_F(PinDiskSpaceTest, PagesOnALowDiskWriteNothingAndEqualThoseFromTables) {
+  add_amount(1, 1);
+  put_value("deleted", "balance", Value::make_integer(5), 1);
+  save_checkpoint();
+  add_amount(10, 2);
+  put_value("deleted", "balance", Value{}, 2);
+  for (int index = 0; index < 50; ++index)
+    put_value(fmt::format("q{}", index), "balance", Value::make_integer(2), 2);
+  add_amount(1000, 3);
+  node_.file_system.available_bytes = 0;
+  const size_t table_count = count_tables();
+  pin_clock(1, 2);
+  EXPECT_EQ(sum_balances(1), 111);
+  const std::string entries = read_pages(1, {}).value().entries;
+  EXPECT_EQ(page_count_, 51U);
+  EXPECT_EQ(count_tables(), table_count);
+
+  node_.file_system.available_bytes = 2 * kReserveBytes;
+  pin_clock(2, 2);
+  EXPECT_EQ(read_pages(2, {}).value().entries, entries);
+  EXPECT_GT(count_tables(), table_count);
+}
+
+TEST_F(PinDiskSpaceTest, AFailedWriteOfATableStopsNothingAndLeavesNoFile) {
+  add_amount(7, 1);
+  pin_clock(1, 1);
+  node_.file_system.fail_write(".sst", ENOSPC);
+  EXPECT_EQ(sum_balances(1), 7);
+  EXPECT_EQ(count_tables(), 0U);
+  save_checkpoint();
+  EXPECT_EQ(sum_balances(1), 7);
+}
+
+TEST_F(PinDiskSpaceTest, APinGivesUpItsTablesBeforeTheReserveIsReached) {
+  add_amount(7, 1);
+  pin_clock(1, 1);
+  EXPECT_EQ(sum_balances(1), 7);
+  node_.file_system.available_bytes = kReserveBytes + kReserveBytes / 8;
+  wait_until_dropped(1);
+  wait_until([&] { return count_tables() == 0; });
+}
+
+TEST_F(PinDiskSpaceTest, APinGivesUpTheTablesThatACompactionHasReplaced) {
+  add_amount(7, 1);
+  save_checkpoint();
+  pin_clock(1, 1);
+  for (uint64_t clock = 2; node_.get_statistic("store_compactions_total") < 2; ++clock) {
+    add_amount(100, clock);
+    save_checkpoint();
+  }
+  EXPECT_EQ(sum_balances(1), 7);
+  node_.file_system.available_bytes = kReserveBytes;
+  wait_until_dropped(1);
+}
+
 TEST_F(VersionedReadTest, RetainedBuffersYieldToWritesAndDisplaceNoCachedRow) {
   node_.config.options.memory_budget_bytes = MemoryBudget::kMinTotalBytes;
   restart_node(0);

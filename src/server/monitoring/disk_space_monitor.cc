@@ -33,6 +33,7 @@ void DiskSpaceMonitor::measure_space() {
   const VolumeReport volume = volumes_.measure_volumes(runtime_.get_storage().get_working_disk_bytes());
   available_bytes_ = volume.available_bytes;
   reserve_bytes_ = volume.reserve_bytes;
+  runtime_.get_storage().set_disk_reserve(volume.reserve_bytes);
   const DiskSpace space = volume.space;
   if (space_.exchange(space) == space) return;
   log_event(describe_space(space), {{"available_bytes", volume.available_bytes},

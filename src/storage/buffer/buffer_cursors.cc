@@ -214,20 +214,37 @@ class SortedCursor final : public RowCursor {
   size_t bucket_end_ = 0;
 };
 
+class ResolvingCursor final : public RowCursor {
+ public:
+  ResolvingCursor(const std::vector<RowExtent>& extents, SortMemory& memory, ItemResolver resolve_item)
+      : rows_(extents, memory), resolve_item_(std::move(resolve_item)) {}
+
+  bool advance_row() override {
+    while (rows_.advance_row()) {
+      writes_.clear();
+      for (const SortEntry& entry : rows_.get_writes()) append_write(writes_, *entry.row);
+      key_ = rows_.get_key();
+      value_ = resolve_item_(writes_);
+      if (!value_.empty()) return true;
+    }
+    return false;
+  }
+
+ private:
+  SortedCursor rows_;
+  ItemResolver resolve_item_;
+  ItemWrites writes_;
+};
+
 }  // namespace
 
 std::unique_ptr<RowCursor> make_sorted_cursor(const std::vector<RowExtent>& extents, SortMemory& memory) {
   return std::make_unique<SortedCursor>(extents, memory);
 }
 
-void visit_sorted_items(const std::vector<RowExtent>& extents, SortMemory& memory,
-                        absl::FunctionRef<void(const ItemWrites&)> visit) {
-  ItemWrites writes;
-  for (SortedCursor cursor(extents, memory); cursor.advance_row();) {
-    writes.clear();
-    for (const SortEntry& entry : cursor.get_writes()) append_write(writes, *entry.row);
-    visit(writes);
-  }
+std::unique_ptr<RowCursor> make_resolving_cursor(const std::vector<RowExtent>& extents, SortMemory& memory,
+                                                 ItemResolver resolve_item) {
+  return std::make_unique<ResolvingCursor>(extents, memory, std::move(resolve_item));
 }
 
 }  // namespace tideline

@@ -1,7 +1,7 @@
 // Sorts the rows of write buffers, which must outlive the results.
 #pragma once
 
-#include <absl/functional/function_ref.h>
+#include <functional>
 
 #include "storage/buffer/write_buffer.h"
 #include "storage/row/row_cursor.h"
@@ -26,8 +26,10 @@ struct SortMemory {
 // key.
 std::unique_ptr<RowCursor> make_sorted_cursor(const std::vector<RowExtent>& extents, SortMemory& memory);
 
-// Passes the writes of each item in `extents` to `visit`, in key order.
-void visit_sorted_items(const std::vector<RowExtent>& extents, SortMemory& memory,
-                        absl::FunctionRef<void(const ItemWrites&)> visit);
+// The same for items. It yields the encoded Value that `resolve_item` returns for the writes of each, and
+// omits the item if that is empty.
+using ItemResolver = std::function<std::string_view(const ItemWrites&)>;
+std::unique_ptr<RowCursor> make_resolving_cursor(const std::vector<RowExtent>& extents, SortMemory& memory,
+                                                 ItemResolver resolve_item);
 
 }  // namespace tideline

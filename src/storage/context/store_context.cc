@@ -19,7 +19,7 @@ StoreContext::StoreContext(FileSystem& file_system, StopSignal& stop_signal, Mem
       flush_pool({"store-flush", 4, 2}, stop_signal),
       compaction_pool({"store-compact", kCompactionThreadCount, 5}, stop_signal),
       digest_pool({"store-digest", 2, 10}, stop_signal),
-      page_pool({"store-page", 2, 5}, stop_signal),
+      page_pool({"store-page", kPageThreadCount, 5}, stop_signal),
       maintenance_pool({"store-maintain", 4, 5}, stop_signal),
       removal_pool({"store-remove", 1, 5}, stop_signal) {}
 

@@ -45,6 +45,7 @@ struct StoreCounters {
 // What the stores of one node share.
 struct StoreContext {
   static constexpr size_t kCompactionThreadCount = 3;
+  static constexpr size_t kPageThreadCount = 2;
 
   StoreContext(FileSystem& file_system, StopSignal& stop_signal, MemoryBudget budget);
 
@@ -74,6 +75,8 @@ struct StoreContext {
   // Tables beyond this count are opened for each read.
   const size_t max_open_table_count;
   StoreCounters counters;
+  // See NodeStorage::set_disk_reserve.
+  std::atomic<uint64_t> disk_reserve_bytes = 0;
   BlockPool block_pool;
   CheckpointScheduler checkpoint_scheduler{budget.write_buffers};
   RetentionBudget retention{checkpoint_scheduler, budget.write_buffers};

@@ -11,6 +11,8 @@ constexpr size_t kMaxWorkerChainLength = 16;
 constexpr size_t kMaxIndexedExtentsPerPoll = 2;
 // A minute, at the default interval of reviews.
 constexpr size_t kMaxIdleReviewCount = 8;
+// The interval at which the node measures its free space for the writes.
+constexpr auto kPinReviewInterval = std::chrono::milliseconds(100);
 
 }  // namespace
 
@@ -53,6 +55,31 @@ void DiskVersionedReader::set_view(std::shared_ptr<const StoreView> view) {
       if (const std::shared_ptr<PinnedRows> locked_rows = weak_rows.lock()) locked_rows->replace_buffers();
     });
   }
+}
+
+void DiskVersionedReader::review_pins() {
+  const auto now = std::chrono::steady_clock::now();
+  if (now < next_pin_review_ && !lacks_disk_space_.load(std::memory_order_relaxed)) return;
+  const bool lacks_disk_space = lacks_disk_space_.exchange(false);
+  const StoreView& view = views_.get_current_view();
+  absl::flat_hash_set<const Table*> tables;
+  if (lacks_disk_space) view.version->visit_tables([&](const auto& table) { tables.insert(table.get()); });
+  for (auto next = sealed_pins_.begin(); next != sealed_pins_.end();) {
+    const auto& [id, rows] = *next++;
+    if ((lacks_disk_space && rows->holds_disk_space(tables)) ||
+        (context_.retention.is_exceeded() && rows->is_stuck_with_retired_buffers(view))) {
+      release_pin(id);
+    }
+  }
+  const uint64_t min_bytes = get_pin_release_threshold(context_.disk_reserve_bytes);
+  if (now < next_pin_review_) return;
+  next_pin_review_ = now + kPinReviewInterval;
+  if (min_bytes == 0) return;
+  context_.maintenance_pool.post_task([this, min_bytes] {
+    if (context_.file_system.get_available_bytes(directory_) >= min_bytes) return;
+    lacks_disk_space_ = true;
+    wake_worker_();
+  });
 }
 
 void DiskVersionedReader::discard_versions() {

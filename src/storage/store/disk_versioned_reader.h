@@ -27,6 +27,7 @@ class DiskVersionedReader final : public VersionedReader {
   // The store calls this in every iteration.
   void release_expired_versions() {
     if (views_.has_earlier_view()) views_.release_views(get_min_unsealed_clock());
+    if (!sealed_pins_.empty()) review_pins();
   }
 
   void set_checkpoint_clock(uint64_t clock) override { views_.reset_clock(clock); }
@@ -43,6 +44,8 @@ class DiskVersionedReader final : public VersionedReader {
 
  private:
   uint64_t get_min_unsealed_clock() const;
+  // Releases the pins whose memory or disk space the writes need.
+  void review_pins();
   // Records a read. Returns true if the items of all buffers are indexed.
   bool activate_indexes();
   // Does a bounded amount of work.
@@ -60,6 +63,9 @@ class DiskVersionedReader final : public VersionedReader {
   // The min_clock of each pin that is not sealed.
   std::map<PinId, uint64_t> unsealed_pins_;
   std::map<PinId, std::shared_ptr<PinnedRows>> sealed_pins_;
+  std::chrono::steady_clock::time_point next_pin_review_;
+  // A thread of the maintenance pool sets it, and review_pins takes it.
+  std::atomic<bool> lacks_disk_space_ = false;
 
   bool is_active_ = false;
   bool has_indexes_ = false;

@@ -2,7 +2,6 @@
 
 #include <algorithm>
 
-#include "storage/buffer/buffer_cursors.h"
 #include "storage/io/processor_yield.h"
 
 namespace tideline {
@@ -47,56 +46,107 @@ PinnedRows::PinnedRows(StoreContext& context, Path directory, const StoreView& v
     : context_(context),
       directory_(std::move(directory)),
       clock_(clock),
+      oldest_buffer_(view.buffers.back().get()),
       version_(view.version->copy_without_filters()),
       buffers_(view.buffers) {
+  version_.visit_tables(
+      [this](const std::shared_ptr<Table>& table) { store_tables_.push_back(table.get()); });
   std::ranges::reverse(buffers_);
   for (const std::shared_ptr<WriteBuffer>& buffer : buffers_) {
     std::ranges::copy(buffer->get_extents(kItemTree), std::back_inserter(extents_));
   }
 }
 
+bool PinnedRows::holds_disk_space(const absl::flat_hash_set<const Table*>& current_tables) const {
+  return has_own_tables_ || !std::ranges::all_of(store_tables_, [&](const Table* table) {
+           return current_tables.contains(table);
+         });
+}
+
+std::unique_ptr<RowCursor> PinnedRows::make_buffer_cursor(std::string_view begin_key,
+                                                          CursorMemory& memory) const {
+  return make_resolving_cursor(extents_, memory.sort_memory,
+                               [this, begin_key, &memory](const ItemWrites& writes) {
+                                 context_.stop_signal.throw_if_stopped();
+                                 yield_processor_periodically();
+                                 const std::string_view key = writes.front().row->get_key();
+                                 if (key < begin_key) return std::string_view();
+                                 ValueResolver resolver(clock_);
+                                 resolver.add_writes(writes, /*older_clock=*/0);
+                                 if (!resolver.has_visible_write()) return std::string_view();
+                                 if (resolver.is_complete()) return resolver.get_value(memory.value);
+                                 memory.base_value = version_.read_value(kItemTree, key, hash_bytes(key));
+                                 return resolver.add_amount(memory.base_value, memory.value);
+                               });
+}
+
+bool PinnedRows::has_space_for_tables() const {
+  uint64_t buffered_bytes = 0;
+  for (const RowExtent& extent : extents_) buffered_bytes += extent.end - extent.begin;
+  // The other threads may be writing those of other pins.
+  return buffered_bytes == 0 || context_.file_system.get_available_bytes(directory_) >=
+                                    get_pin_write_threshold(context_.disk_reserve_bytes) +
+                                        buffered_bytes * StoreContext::kPageThreadCount;
+}
+
 void PinnedRows::replace_buffers() {
   const std::lock_guard lock(mutex_);
   if (!has_buffers_) return;
-  RunWriter item_writer(context_, directory_, {kItemFamily});
-  RunWriter stamped_writer(context_, directory_, {kStampedFamily});
-  SortMemory sort_memory;
-  std::string base_value;
-  std::string value_storage;
-  visit_sorted_items(extents_, sort_memory, [&](const ItemWrites& writes) {
-    context_.stop_signal.throw_if_stopped();
-    yield_processor_periodically();
-    ValueResolver resolver(clock_);
-    resolver.add_writes(writes, /*older_clock=*/0);
-    if (!resolver.has_visible_write()) return;
-    const std::string_view key = writes.front().row->get_key();
-    if (!resolver.is_complete()) base_value = version_.read_value(kItemTree, key, hash_bytes(key));
-    RunWriter& writer = get_family(kItemTree, key) == kItemFamily ? item_writer : stamped_writer;
-    writer.add_row(key, resolver.is_complete() ? resolver.get_value(value_storage)
-                                               : resolver.add_amount(base_value, value_storage));
-  });
-  prepend_run(kItemFamily, item_writer);
-  prepend_run(kStampedFamily, stamped_writer);
+  is_short_of_space_ = !has_space_for_tables() || !write_tables();
+  if (is_short_of_space_) return;
   extents_ = {};
   buffers_.clear();
   has_buffers_ = false;
 }
 
-void PinnedRows::prepend_run(Family family, RunWriter& writer) {
+bool PinnedRows::write_tables() {
+  RunWriter item_writer(context_, directory_, {kItemFamily});
+  RunWriter stamped_writer(context_, directory_, {kStampedFamily});
+  try {
+    CursorMemory memory;
+    for (const auto rows = make_buffer_cursor("", memory); rows->advance_row();) {
+      RunWriter& writer =
+          get_family(kItemTree, rows->get_key()) == kItemFamily ? item_writer : stamped_writer;
+      writer.add_row(rows->get_key(), rows->get_value());
+    }
+    stamped_writer.finish_open_table();
+    item_writer.finish_open_table();
+  } catch (const StorageError& error) {
+    // No other data depends on these files, so their failure need not stop the node.
+    if (!absl::IsUnavailable(error.get_status())) throw;
+    item_writer.discard_run();
+    stamped_writer.discard_run();
+    return false;
+  }
+  prepend_run(kItemFamily, item_writer.finish_run());
+  prepend_run(kStampedFamily, stamped_writer.finish_run());
+  return true;
+}
+
+void PinnedRows::prepend_run(Family family, std::vector<TableInfo> infos) {
+  if (infos.empty()) return;
   Run run;
-  for (TableInfo& info : writer.finish_run()) {
+  for (TableInfo& info : infos) {
     auto table = std::make_shared<Table>(context_, directory_, std::move(info));
     table->set_obsolete(true);
     run.append_table(std::move(table));
   }
   std::vector<Run>& runs = version_.runs[family];
-  if (!run.tables.empty()) runs.insert(runs.begin(), std::move(run));
+  runs.insert(runs.begin(), std::move(run));
+  has_own_tables_ = true;
 }
 
 Page PinnedRows::read_page(const PageRequest& request) {
   replace_buffers();
+  std::unique_lock lock(mutex_);
   const KeyRange range{std::string(request.cursor), "", false};
+  CursorMemory memory;
   CursorList cursors;
+  if (has_buffers_) {
+    cursors.push_back(make_buffer_cursor(range.begin, memory));
+  } else {
+    lock.unlock();
+  }
   version_.append_visit_cursors(range, request.item, cursors);
   MergeCursor rows(std::move(cursors), /*is_reverse=*/false);
   return fill_page(rows, request);

@@ -31,6 +31,7 @@ class RetainedViews {
   uint64_t get_oldest_clock() const { return views_.front().table_clock; }
   // It has the buffers of all views.
   const StoreView& get_oldest_view() const { return *views_.front().view; }
+  const StoreView& get_current_view() const { return *views_.back().view; }
   // Returns the newest view that can read at `clock`, or null.
   const std::shared_ptr<const StoreView>* find_view(uint64_t clock) const;
 

@@ -132,6 +132,7 @@ class RunWriter::TableWriter {
     hashes_.clear();
   }
 
+  uint64_t get_file_id() const { return info_.file_id; }
   // Bounds the memory of the filter's hashes.
   bool is_full() const {
     return row_bytes_ >= std::min(kMaxTableRowBytes, context_.budget.total / 16) ||
@@ -211,8 +212,14 @@ void RunWriter::add_row(std::string_view key, std::string_view value) {
 }
 
 std::vector<TableInfo> RunWriter::finish_run() {
-  if (table_writer_) finish_table();
+  finish_open_table();
   return std::move(tables_);
+}
+
+void RunWriter::discard_run() {
+  if (table_writer_) tables_.push_back({.file_id = std::exchange(table_writer_, nullptr)->get_file_id()});
+  for (const TableInfo& info : std::exchange(tables_, {}))
+    remove_path(get_table_path(directory_, info.file_id));
 }
 
 void RunWriter::finish_table() {

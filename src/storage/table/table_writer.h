@@ -20,8 +20,14 @@ class RunWriter {
 
   // Takes the rows in key order. `value` is an encoded Value.
   void add_row(std::string_view key, std::string_view value);
+  // Syncs the rows so far. The next row starts a new table.
+  void finish_open_table() {
+    if (table_writer_) finish_table();
+  }
   // Returns the synced tables in key order. It does not sync the directory.
   std::vector<TableInfo> finish_run();
+  // Removes the files of an unfinished run.
+  void discard_run();
 
  private:
   class TableWriter;
