@@ -38,7 +38,8 @@ struct NodeMemory {
       : leaders(limits.leader_bytes, topology.shards.size()),
         followers(limits.follower_bytes, topology.shards.size()),
         retained_results(limits.retained_result_bytes, topology.shards.size()),
-        snapshot_reads(limits.snapshot_read_bytes, topology.shards.size()),
+        // The last holder stands for the gateways.
+        snapshot_reads(limits.snapshot_read_bytes, topology.shards.size() + 1),
         loaded_values(limits.loaded_value_bytes, topology.shards.size()),
         epoch_packets(limits.epoch_packet_bytes, topology.nodes.size()),
         control_packets(limits.control_packet_bytes, topology.nodes.size()) {}

@@ -42,7 +42,7 @@ class Worker::State {
 
   void submit_transaction(ClientTag tag, ClientId client, ShardId start_shard, std::string_view transaction) {
     if (ReadMode mode{}; Decoder(transaction).read(mode) && mode != ReadMode::kStrict) {
-      snapshot_gateway.submit_read(tag, transaction);
+      snapshot_gateway.submit_read(tag, client, transaction);
     } else {
       gateway.submit_transaction(tag, client, start_shard, transaction);
     }
@@ -215,8 +215,8 @@ class Worker::State {
     return true;
   }
 
-  bool route_message(NodeId /*sender*/, const PinLease& lease) {
-    read_server.handle_lease(lease.clock);
+  bool route_message(NodeId sender, const PinLease& lease) {
+    read_server.handle_lease(sender, lease);
     return true;
   }
 

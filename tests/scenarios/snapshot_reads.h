@@ -19,8 +19,10 @@ class SnapshotReads : public Scenario {
     run_for(1s);
   }
 
-  SendHandle submit_read(NodeId gateway, const ReadOptions& options, const Operations& operations = {}) {
-    return cluster_->submit_transaction(gateway, {.operations = operations, .read_options = options});
+  SendHandle submit_read(NodeId gateway, const ReadOptions& options, const Operations& operations = {},
+                         ClientId client = 0) {
+    return cluster_->submit_transaction(gateway, {.operations = operations, .read_options = options}, {},
+                                        std::nullopt, client);
   }
   // Returns the text of the answer, or the cause of an abort.
   std::string await_read(const SendHandle& send) {

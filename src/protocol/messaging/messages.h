@@ -96,7 +96,10 @@ struct StampAnnouncement {
 // Every replica pins the snapshot at `clock`, or extends the lease of that pin.
 struct PinLease {
   uint64_t clock = 0;
-  TIDELINE_FIELDS(clock)
+  // True if the sender has just granted the pin to `client`. No replica then refuses it for its limit.
+  bool is_granted = false;
+  ClientId client = 0;
+  TIDELINE_FIELDS(clock, is_granted, client)
 };
 
 // Messages between two nodes without a link, on their way to the relay and from it. Each link delivers a

@@ -4,8 +4,10 @@
 
 #include <absl/container/btree_map.h>
 
+#include <optional>
 #include <vector>
 
+#include "admission/fair_queue.h"
 #include "base/time.h"
 #include "model/limits.h"
 #include "protocol/snapshot/replica_source.h"
@@ -15,6 +17,8 @@ namespace tideline {
 class PinTable {
  public:
   enum class State : uint8_t { kAbsent, kUnresolved, kSealed };
+  // A gateway node, and one of its clients.
+  using Holder = std::pair<NodeId, ClientId>;
 
   PinTable() = default;
   PinTable(const PinTable&) = delete;
@@ -22,9 +26,12 @@ class PinTable {
 
   // `source` must outlive the table.
   void add_source(ReplicaSource& source) { sources_.push_back(&source); }
-  // Extends the lease of `clock`. If there is none and the table is not full, pins the clock on every replica
-  // that can still read it.
-  void renew_lease(uint64_t clock, Time now);
+  // Extends the lease of `clock`. If there is none, pins the clock on every replica that can still read it.
+  // That needs a free entry, unless a gateway has already granted the pin to `holder`.
+  void renew_lease(uint64_t clock, Time now, std::optional<Holder> holder = std::nullopt);
+  bool has_lease(uint64_t clock) const { return leases_.contains(clock); }
+  // True if a gateway may grant `holder` another pin.
+  bool has_capacity(const Holder& holder) const;
   State get_state(uint64_t clock, ShardId shard) const;
   // Seals the pins whose clocks are resolved, and releases those whose leases have expired.
   void run_timers(Time now);
@@ -39,6 +46,8 @@ class PinTable {
   };
   struct Lease {
     Time expiry;
+    // None if this worker has missed the grant.
+    std::optional<Holder> holder;
     // The replicas that have the pin.
     absl::btree_map<ShardId, Pin> pins;
   };

@@ -16,6 +16,10 @@ constexpr size_t kPageBytes = size_t{1} << 20;
 constexpr uint64_t kMaxNormalLagUs = 700'000;
 // No leader's clock is this far ahead of what a worker has heard.
 constexpr uint64_t kMaxPinLeadUs = 3'000'000;
+// Below the time for which a store keeps replaced versions.
+constexpr Duration kMaxNormalAge = std::chrono::milliseconds(400);
+// No lease has this clock.
+constexpr PinId kRetentionPinId = UINT64_MAX;
 
 PageContent get_page_content(PageKind kind) {
   if (kind == PageKind::kSum) return PageContent::kSum;
@@ -41,6 +45,9 @@ struct ReadServer::Shard : ReplicaSource {
   Progress examined_progress;
   bool is_polled = false;
   Time next_demand;
+  // The logged clock at the last heartbeat.
+  uint64_t heartbeat_clock = 0;
+  bool retains_versions = false;
 };
 
 struct ReadServer::Read {
@@ -114,7 +121,7 @@ bool ReadServer::handle_request(ShardId shard_id, const ReplicaRead& request) {
   update_charge(read);
   demand_clock(shard);
   // The request may have overtaken the lease.
-  if (request.kind == Kind::kPage) handle_lease(request.clock);
+  if (request.kind == Kind::kPage) handle_lease(request.send.node, {request.clock});
   if (is_resolved(read)) {
     queue_read(read);
     return true;
@@ -132,9 +139,23 @@ void ReadServer::demand_clock(Shard& shard) {
   context_.router.send_to_leader(shard.shard, ClockDemand());
 }
 
-void ReadServer::handle_lease(uint64_t clock) {
+void ReadServer::handle_lease(NodeId gateway, const PinLease& lease) {
   // The pin of a clock that never comes would retain every write.
-  if (clock <= context_.get_cluster_clock() + kMaxPinLeadUs) pins_.renew_lease(clock, context_.clock.now);
+  if (lease.clock > context_.get_cluster_clock() + kMaxPinLeadUs) return;
+  pins_.renew_lease(lease.clock, context_.clock.now,
+                    lease.is_granted ? std::optional(PinTable::Holder(gateway, lease.client)) : std::nullopt);
+}
+
+// A read of several shards needs one clock that all of them can read, which may be below this shard's last
+// write.
+void ReadServer::retain_versions_if_stalled(Shard& shard) const {
+  const bool is_stalled =
+      std::exchange(shard.heartbeat_clock, shard.state.get_clock()) == shard.state.get_clock() &&
+      shard.ages.get_newest_time() < context_.clock.elapsed_time - kMaxNormalAge;
+  if (is_stalled == shard.retains_versions) return;
+  if (!is_stalled) shard.reader.release_pin(kRetentionPinId);
+  shard.retains_versions =
+      is_stalled && shard.reader.create_pin(kRetentionPinId, shard.reader.get_oldest_clock());
 }
 
 std::optional<AgeBound> ReadServer::find_required_bound(const Read& read) {
@@ -248,10 +269,19 @@ void ReadServer::continue_evaluation(Read& read) {
   const SnapshotEvaluation& evaluation = read.evaluation;
   if (!evaluation.can_start_operation() && !evaluation.has_pending_reads())
     return finish_read(read, evaluation.get_verdict());
-  if (read.get_byte_count() > read.charged_bytes && !pool_.has_capacity(read.shard.shard))
+  if (read.get_byte_count() > read.charged_bytes && !may_grow(read))
     return refuse_read(read, Cause::kSnapshotMemory);
   update_charge(read);
   if (evaluation.can_start_operation()) queue_read(read);
+}
+
+bool ReadServer::may_grow(const Read& read) {
+  const ShardId shard = read.shard.shard;
+  if (pool_.has_capacity(shard)) return true;
+  pool_.remove_bytes(shard, read.charged_bytes);
+  const bool has_capacity = pool_.has_capacity(shard);
+  pool_.add_bytes(shard, read.charged_bytes);
+  return has_capacity;
 }
 
 void ReadServer::update_charge(Read& read) {
@@ -261,8 +291,13 @@ void ReadServer::update_charge(Read& read) {
 }
 
 void ReadServer::start_page(Read& read) {
-  if (pins_.get_state(read.request.clock, read.shard.shard) != PinTable::State::kSealed)
-    return refuse_read(read, Cause::kSnapshotExpired);
+  const uint64_t clock = read.request.clock;
+  if (pins_.get_state(clock, read.shard.shard) != PinTable::State::kSealed) {
+    // The grant may still be on its way.
+    const bool awaits_entry =
+        pins_.is_full() && !pins_.has_lease(clock) && clock >= read.shard.reader.get_oldest_clock();
+    return refuse_read(read, awaits_entry ? Cause::kSnapshotMemory : Cause::kSnapshotExpired);
+  }
   const PageQuery& page = read.page;
   read.shard.reader.start_page(read.get_first_store_id(), read.request.clock,
                                {.content = get_page_content(page.kind),
@@ -336,6 +371,9 @@ void ReadServer::cancel_reads(NodeId gateway, const CancelledSends& cancelled) {
 void ReadServer::on_heartbeat() {
   const Time now = context_.clock.now;
   pins_.run_timers(now);
+  for (const std::unique_ptr<Shard>& shard : shards_) {
+    if (shard != nullptr) retain_versions_if_stalled(*shard);
+  }
   std::vector<Read*> expired_reads;
   for (const auto& [id, read] : reads_) {
     if (read->deadline > now) break;

@@ -31,7 +31,7 @@ class ReadServer {
 
   // Returns false if `request` is malformed.
   bool handle_request(ShardId shard, const ReplicaRead& request);
-  void handle_lease(uint64_t clock);
+  void handle_lease(NodeId gateway, const PinLease& lease);
   void cancel_reads(NodeId gateway, const CancelledSends& cancelled);
 
   // Renews the number of operations that run_reads may start, which keeps an iteration short.
@@ -54,6 +54,8 @@ class ReadServer {
 
   Read* find_read(uint64_t id);
   void demand_clock(Shard& shard);
+  // Keeps the versions of a replica that is cut off, whose last clocks stay the newest that it can read.
+  void retain_versions_if_stalled(Shard& shard) const;
   // Returns what the partitions of `read` must have resolved, or none if the replica cannot show its age.
   static std::optional<AgeBound> find_required_bound(const Read& read);
   // True if the replica is probably catching up or cut off, so that another copy would answer sooner.
@@ -67,6 +69,8 @@ class ReadServer {
   void choose_clock(Read& read);
   void advance_read(Read& read);
   void continue_evaluation(Read& read);
+  // True if the pool has capacity apart from what `read` itself holds.
+  bool may_grow(const Read& read);
   void update_charge(Read& read);
   void start_page(Read& read);
   void finish_store_read(const VersionedResult& result);

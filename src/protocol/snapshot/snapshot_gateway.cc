@@ -30,6 +30,11 @@ struct SnapshotGateway::Part {
   std::string body;
   uint16_t first_operation = 0;
   bool is_finished = false;
+  // It was refused for memory, which the send's other parts may have held, and waits for them.
+  bool is_postponed = false;
+  // It has been asked for again, with no other part of the send running.
+  bool is_alone = false;
+  bool has_unreachable_copy = false;
   Cause cause = Cause::kNoReplica;
   Time last_request_time;
   Time failover_time;
@@ -38,6 +43,7 @@ struct SnapshotGateway::Part {
 struct SnapshotGateway::Send {
   uint64_t id = 0;
   ClientTag tag;
+  ClientId client = 0;
   // As in ReplicaRead.
   Kind kind = Kind::kExact;
   uint64_t clock = 0;
@@ -67,12 +73,13 @@ SnapshotGateway::SnapshotGateway(const CommitContext& context, WorkerHost& host,
 
 SnapshotGateway::~SnapshotGateway() = default;
 
-void SnapshotGateway::submit_read(ClientTag tag, std::string_view transaction) {
+void SnapshotGateway::submit_read(ClientTag tag, ClientId client, std::string_view transaction) {
   TIDELINE_CHECK(decode(transaction, transaction_));
   const ReadOptions options = std::exchange(transaction_.read_options, {});
   Send& send = *(sends_[next_id_] = std::make_unique<Send>());
   send.id = next_id_++;
   send.tag = tag;
+  send.client = client;
   ++context_.counters.sends;
   split_operations(send);
   if (options.mode == ReadMode::kLocal) return start_local_read(send, options);
@@ -109,8 +116,9 @@ void SnapshotGateway::start_fresh_read(Send& send, uint64_t clock) {
   if (clock == 0) return abort_send(send, Cause::kNoLeader);
   send.clock = clock;
   if (!send.parts.empty()) return ask_all_shards(send);
-  if (pins_.is_full()) return abort_send(send, Cause::kSnapshotMemory);
-  broadcast_lease(clock);
+  if (!pins_.has_lease(clock) && !pins_.has_capacity({context_.node, send.client}))
+    return abort_send(send, Cause::kSnapshotMemory);
+  context_.outbox.broadcast_message(PinLease{clock, /*is_granted=*/true, send.client});
   finish_send(send, send.verdict);
 }
 
@@ -130,8 +138,9 @@ void SnapshotGateway::broadcast_lease(uint64_t clock) {
     lease_period_end_ = context_.clock.now + kLeasePeriod;
     leased_clocks_.clear();
   }
-  if (leased_clocks_.size() < 2 * kMaxPinCount && leased_clocks_.insert(clock).second)
-    context_.outbox.broadcast_message(PinLease{clock});
+  // Tokens that name no pin must not displace the renewals of those that do.
+  const bool is_allowed = pins_.has_lease(clock) || leased_clocks_.size() < 2 * kMaxPinCount;
+  if (is_allowed && leased_clocks_.insert(clock).second) context_.outbox.broadcast_message(PinLease{clock});
 }
 
 bool SnapshotGateway::is_reachable(NodeId node) const {
@@ -141,8 +150,8 @@ bool SnapshotGateway::is_reachable(NodeId node) const {
 
 void SnapshotGateway::ask_all_shards(Send& send) {
   send.pending_part_count = send.parts.size();
+  for (Part& part : send.parts) part.is_finished = false;
   for (Part& part : send.parts) {
-    part.is_finished = false;
     if (!ask_next_copy(send, part)) return;
   }
 }
@@ -152,6 +161,7 @@ bool SnapshotGateway::ask_next_copy(Send& send, Part& part) {
   for (NodeId node = part.copies.take_next_copy(); node != kNoNode; node = part.copies.take_next_copy()) {
     if (!is_reachable(node)) {
       part.copies.record_refusal(node);
+      part.has_unreachable_copy = true;
       continue;
     }
     const auto part_index = static_cast<uint16_t>(&part - send.parts.data());
@@ -170,9 +180,30 @@ bool SnapshotGateway::ask_next_copy(Send& send, Part& part) {
     return true;
   }
   part.failover_time = Time::max();
-  if (part.copies.count_pending_copies() > 0) return true;
-  abort_send(send, part.cause);
+  return part.copies.count_pending_copies() > 0 || give_up_part(send, part);
+}
+
+bool SnapshotGateway::give_up_part(Send& send, Part& part) {
+  const bool lacks_memory = part.cause == Cause::kSnapshotMemory || part.cause == Cause::kResultMemory;
+  if (lacks_memory && send.kind == Kind::kExact && send.parts.size() > 1 && !part.is_alone) {
+    part.is_postponed = true;
+    return resume_postponed_part(send);
+  }
+  // A copy that could not be asked may still have the snapshot.
+  const bool may_exist = part.cause == Cause::kSnapshotExpired && part.has_unreachable_copy;
+  abort_send(send, may_exist ? Cause::kNoReplica : part.cause);
   return false;
+}
+
+bool SnapshotGateway::resume_postponed_part(Send& send) {
+  if (std::ranges::any_of(send.parts,
+                          [](const Part& part) { return !part.is_finished && !part.is_postponed; }))
+    return true;
+  Part& part = *std::ranges::find_if(send.parts, &Part::is_postponed);
+  part.is_postponed = false;
+  part.is_alone = true;
+  part.copies = {context_.topology.shards[part.shard], context_.directory, context_.node};
+  return ask_next_copy(send, part);
 }
 
 bool SnapshotGateway::handle_reply(NodeId sender, const ReplicaReadReply& reply) {
@@ -181,9 +212,15 @@ bool SnapshotGateway::handle_reply(NodeId sender, const ReplicaReadReply& reply)
   Send& send = *entry->second;
   if (reply.part_index >= send.parts.size()) return false;
   Part& part = send.parts[reply.part_index];
-  if (reply.kind != send.kind || part.is_finished || send.pending_part_count == 0) return true;
+  if (reply.kind != send.kind || part.is_finished || part.is_postponed || send.pending_part_count == 0)
+    return true;
   const Verdict& verdict = reply.verdict;
   if (verdict.outcome == Outcome::kSnapshot || verdict.outcome == Outcome::kRejected) {
+    if (!charge_results(send, verdict.results)) {
+      part.cause = Cause::kSnapshotMemory;
+      give_up_part(send, part);
+      return true;
+    }
     part.copies.restart_selection(sender);
     finish_part(send, part, reply);
     return true;
@@ -212,36 +249,42 @@ void SnapshotGateway::finish_part(Send& send, Part& part, const ReplicaReadReply
     return finish_send(send, reply.verdict);
   }
   if (reply.verdict.outcome == Outcome::kRejected) merge_rejection(reply.verdict, send.verdict);
-  if (!add_results(send, part, reply.verdict.results) || !is_last) return;
+  add_results(send, part, reply.verdict.results);
+  if (!is_last) {
+    resume_postponed_part(send);
+    return;
+  }
   if (send.verdict.outcome == Outcome::kSnapshot) send.verdict.results = send.results;
   finish_send(send, send.verdict);
 }
 
-bool SnapshotGateway::add_results(Send& send, const Part& part, std::string_view results) {
-  if (send.verdict.outcome != Outcome::kSnapshot) return true;
+bool SnapshotGateway::charge_results(Send& send, std::string_view results) {
   const size_t byte_count = send.results.size() + results.size();
-  if (byte_count > kMaxResultBytes) {
-    send.verdict = {.outcome = Outcome::kRejected,
-                    .reject_reason = RejectReason::kResultTooLarge,
-                    .failed_operation = part.first_operation};
-    return true;
+  const bool must_wait = send.verdict.outcome == Outcome::kSnapshot && send.pending_part_count > 1;
+  if (!must_wait || byte_count <= kSmallOutputBytes || byte_count > kMaxResultBytes) return true;
+  const size_t holder = context_.topology.shards.size();
+  // Its own results must not refuse a read.
+  send.charge.reset();
+  const bool has_capacity = pool_.has_capacity(holder);
+  send.charge.emplace(pool_, holder, has_capacity ? byte_count : send.results.size());
+  return has_capacity;
+}
+
+void SnapshotGateway::add_results(Send& send, const Part& part, std::string_view results) {
+  if (send.verdict.outcome != Outcome::kSnapshot) return;
+  if (send.results.size() + results.size() <= kMaxResultBytes) {
+    send.results += results;
+    return;
   }
-  if (byte_count > kSmallOutputBytes && send.pending_part_count > 0) {
-    const ShardId holder = send.parts.front().shard;
-    if (!pool_.has_capacity(holder)) {
-      abort_send(send, Cause::kSnapshotMemory);
-      return false;
-    }
-    send.charge.emplace(pool_, holder, byte_count);
-  }
-  send.results += results;
-  return true;
+  send.verdict = {.outcome = Outcome::kRejected,
+                  .reject_reason = RejectReason::kResultTooLarge,
+                  .failed_operation = part.first_operation};
 }
 
 void SnapshotGateway::fail_over_late_parts(Send& send) {
   const Time now = context_.clock.now;
   for (Part& part : send.parts) {
-    if (part.is_finished) continue;
+    if (part.is_finished || part.is_postponed) continue;
     const Duration timeout = send.kind == Kind::kPage ? context_.options.send_timeout : kReplyTimeout;
     if (part.last_request_time + timeout <= now)
       return abort_send(send, part.cause == Cause::kSnapshotExpired ? Cause::kNoReplica : part.cause);

@@ -26,7 +26,7 @@ class SnapshotGateway {
   ~SnapshotGateway();
 
   // `transaction` is an encoded snapshot read that passed validate_transaction.
-  void submit_read(ClientTag tag, std::string_view transaction);
+  void submit_read(ClientTag tag, ClientId client, std::string_view transaction);
   // See Worker::cancel_reads.
   void cancel_reads(std::span<const uint64_t> requests);
   // Both return false if the reply is malformed.
@@ -47,12 +47,18 @@ class SnapshotGateway {
   void start_pinned_read(Send& send, const ReadOptions& options);
   void broadcast_lease(uint64_t clock);
 
-  // These four may finish and destroy `send`. Those that return false have done so.
+  // These may finish and destroy `send`. Those that return false have done so.
   void ask_all_shards(Send& send);
   bool ask_next_copy(Send& send, Part& part);
-  bool add_results(Send& send, const Part& part, std::string_view results);
+  // Postpones `part` or aborts `send`, for the cause of the part.
+  bool give_up_part(Send& send, Part& part);
+  // Asks for one postponed part, if no other part is being read.
+  bool resume_postponed_part(Send& send);
   void finish_part(Send& send, Part& part, const ReplicaReadReply& reply);
 
+  // Returns false if the pool cannot hold `results` until the other parts have finished.
+  bool charge_results(Send& send, std::string_view results);
+  static void add_results(Send& send, const Part& part, std::string_view results);
   bool is_reachable(NodeId node) const;
   void fail_over_late_parts(Send& send);
   void finish_send(Send& send, const Verdict& verdict);
