@@ -15,7 +15,8 @@ import supervisor
 
 DIRECTORY = Path(__file__).resolve().parent
 SOURCE_DIRECTORY = DIRECTORY.parents[1]
-SCRIPTS_BY_ISSUE = tomllib.loads((DIRECTORY / "known_issues.toml").read_text())["scripts"]
+TABLE = tomllib.loads((DIRECTORY / "known_issues.toml").read_text())
+SCRIPTS_BY_ISSUE = TABLE["scripts"]
 TIMEOUT_SECONDS = 180
 # The largest reproduction writes less than half of this.
 MIN_FREE_DISK_BYTES = 8 << 30
@@ -84,7 +85,7 @@ def test_promise_holds(script, script_runs):
 def test_readme_lists_the_issues_of_the_table():
     section = (SOURCE_DIRECTORY / "README.md").read_text().split("\n## Known issues\n")[1].split("\n## ")[0]
     rows = [line.strip("|").split("|") for line in section.splitlines() if re.match(r"\| \d", line)]
-    assert [row[0].strip() for row in rows] == list(SCRIPTS_BY_ISSUE)
+    assert [row[0].strip() for row in rows] == sorted({*SCRIPTS_BY_ISSUE, *TABLE["scenarios"]}, key=int)
     for row in rows:
         assert len(row) == 4 and all(map(str.strip, row)), "expected a trigger, an effect and a workaround"
 
@@ -95,6 +96,12 @@ def test_table_lists_every_script_once():
         path.stem for path in DIRECTORY.glob("*.py") if re.search(r"^Expected: ", path.read_text(), re.M)
     ]
     assert sorted(sum(SCRIPTS_BY_ISSUE.values(), [])) == sorted(scripts)
+
+
+def test_scenarios_of_the_table_exist():
+    source = "".join(path.read_text() for path in SOURCE_DIRECTORY.glob("tests/scenarios/*.cc"))
+    for name in sum(TABLE["scenarios"].values(), []):
+        assert f"TEST_F({name.replace('.', ', ')})" in source
 
 
 def test_supervisor_removes_daemons_and_files():
