@@ -1,6 +1,7 @@
 // The bounds on the work in flight that all workers of a node share. See journal/memory-budget.md.
 #pragma once
 
+#include "admission/large_send.h"
 #include "admission/memory_pool.h"
 #include "admission/overdraft_queue.h"
 #include "model/topology.h"
@@ -31,6 +32,8 @@ struct NodeMemoryLimits {
   size_t uncharged_packet_bytes = size_t{64} << 10;
   // A larger packet takes no further message, so it is never copied to grow.
   size_t open_packet_bytes = size_t{256} << 10;
+  // The values that the appends of one transaction produce on all leaders. Beyond this, it is rejected.
+  size_t appended_bytes = MemoryPool::kUnlimitedBytes;
 };
 
 struct NodeMemory {
@@ -51,6 +54,7 @@ struct NodeMemory {
   MemoryPool snapshot_reads;
   MemoryPool loaded_values;
   OverdraftQueue load_overdrafts;
+  LargeSend large_send;
   // The holders are the receiving nodes.
   MemoryPool epoch_packets;
   MemoryPool control_packets;

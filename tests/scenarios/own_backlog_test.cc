@@ -1,4 +1,5 @@
 // On an idle cluster, the bytes of a transaction do not get that transaction refused.
+#include "model/limits.h"
 #include "scenarios/scenario.h"
 
 namespace tideline::sim {
@@ -28,6 +29,58 @@ TEST_F(OwnBacklog, DeciderCommitsALargeWriteAfterLargeVotes) {
   const SendHandle send =
       submit_transaction(kVirginia, {make_get(virginia_wallet_), make_put(tokyo_wallet_, value_)});
   EXPECT_THAT(await_answer(send).substr(0, 32), StartsWith("committed"));
+}
+
+// Virginia leads the three shards that it has a replica of.
+class OwnPoolBytes : public Scenario {
+ protected:
+  void configure_cluster(ClusterSpec& spec) override {
+    spec.options.memory_limits = {.guaranteed_replica_bytes = 16 << 10,
+                                  .leader_bytes = 1 << 20,
+                                  .control_packet_bytes = 1 << 20,
+                                  .appended_bytes = size_t{40} << 20};
+  }
+
+  void TearDown() override {
+    for (const Site shard : {kOregon, kFrankfurt}) move_leader(shard, shard);
+    Scenario::TearDown();
+  }
+
+  // Stores `row_count` large values on each of those shards, and returns their keys.
+  std::vector<Key> put_large_rows(int row_count) {
+    std::vector<Key> keys;
+    for (const Site shard : {kVirginia, kOregon, kFrankfurt}) {
+      for (int index = 0; index < row_count; ++index) {
+        keys.push_back(make_key(shard, fmt::format("log-{}", index)));
+        EXPECT_EQ(execute_request(shard, {make_put(keys.back(), std::string(kMaxValueBytes - 100, 'x'))}),
+                  "committed");
+      }
+    }
+    run_for(1s);
+    for (const Site shard : {kOregon, kFrankfurt}) move_leader(shard, kVirginia);
+    run_for(300ms);
+    return keys;
+  }
+  std::string append_to_rows(int row_count) {
+    Operations operations;
+    for (const Key& key : put_large_rows(row_count)) operations.push_back(make_append(key, "y"));
+    operations.push_back(make_add(singapore_wallet_, 1));
+    return await_answer(submit_transaction(kVirginia, operations));
+  }
+};
+
+TEST_F(OwnPoolBytes, AppendsOnSeveralShardsOfOneNodeCommit) { EXPECT_EQ(append_to_rows(12), "committed"); }
+
+TEST_F(OwnPoolBytes, AppendsBeyondTheLimitOfTheNodeAreRejected) {
+  EXPECT_THAT(append_to_rows(15), StartsWith("rejected value_too_large"));
+}
+
+TEST_F(OwnPoolBytes, ResultsBeyondTheirLimitAreRejected) {
+  Operations operations;
+  for (const Key& key : put_large_rows(7)) operations.push_back(make_get(key));
+  operations.push_back(make_get(singapore_wallet_));
+  EXPECT_THAT(await_answer(submit_transaction(kVirginia, operations)).substr(0, 40),
+              StartsWith("rejected result_too_large"));
 }
 
 }  // namespace

@@ -37,7 +37,7 @@ class Admission {
     size_t byte_count_ = 0;
   };
 
-  Admission(AdmissionContext& context, ShardId shard, const ShardStore& store, const Executor& executor,
+  Admission(AdmissionContext& context, ShardId shard, const ShardStore& store, Executor& executor,
             const LagMonitor& lag_monitor)
       : context_(context),
         shard_(shard),
@@ -63,30 +63,33 @@ class Admission {
     if (lag_monitor_.is_disk_saturated()) return Cause::kLogSyncDelay;
     if (store_.is_backlogged()) return Cause::kStoreBacklog;
     if (get_backlog_bytes() > max_backlog_bytes_) return Cause::kShardBacklog;
-    return reserve_bytes(byte_count, /*has_begun=*/false);
+    return reserve_bytes(byte_count, nullptr);
   }
   // Admits a piece of a transaction that its origin has admitted. A refusal would waste the other pieces'
   // work, so the limits are higher. `own_bytes` is the part of the backlog that belongs to its attempt.
-  Cause admit_piece(size_t byte_count, size_t own_bytes = 0) {
+  Cause admit_piece(const SendAddress& send, size_t byte_count, size_t own_bytes = 0) {
     if (get_backlog_bytes() > 2 * max_backlog_bytes_ + own_bytes) return Cause::kShardBacklog;
-    return byte_count <= kSmallOutputBytes ? Cause::kNone : reserve_bytes(byte_count, /*has_begun=*/true);
+    return byte_count <= kSmallOutputBytes ? Cause::kNone : reserve_bytes(byte_count, &send);
   }
 
-  // Admits the effects and results of the origin's piece, which can be much larger than the piece.
-  Cause admit_transaction_output(const Piece& piece, const Evaluation& evaluation, NodeId gateway) {
-    const bool has_large_results = evaluation.verdict.results.size() > kSmallOutputBytes;
-    if (has_large_results &&
-        !(context_.outbox.has_capacity(gateway, Lane::kControl) &&
-          context_.memory.control_packets.allows_item(evaluation.verdict.results.size())))
+  // These two admit the effects and results of a piece, which can be much larger than the piece. They turn
+  // `evaluation` into a rejection if the transaction exceeds a limit with its other pieces on this node.
+  Cause admit_transaction_output(const Piece& piece, Evaluation& evaluation, NodeId gateway) {
+    if (is_small(evaluation)) return admit_record(piece, evaluation);
+    const size_t result_bytes = evaluation.verdict.results.size();
+    if (result_bytes > kSmallOutputBytes && !(context_.outbox.has_capacity(gateway, Lane::kControl) &&
+                                              context_.memory.control_packets.allows_item(result_bytes)))
       return Cause::kResultMemory;
-    return admit_output(piece, evaluation, 0);
+    return admit_large_output(piece, evaluation, 0);
   }
-  // Admits the effects and results of another shard's piece.
-  Cause admit_piece_output(const Piece& piece, const Evaluation& evaluation, size_t own_bytes = 0) {
-    const bool has_large_results = evaluation.verdict.results.size() > kSmallOutputBytes;
-    if (has_large_results && context_.memory.control_packets.is_full(kResultMarginBytes))
+  // For a piece that another shard, or this one as the origin, has sent.
+  Cause admit_piece_output(const Piece& piece, Evaluation& evaluation, size_t own_bytes = 0) {
+    if (is_small(evaluation)) return admit_record(piece, evaluation);
+    reject_excess(piece, evaluation);
+    if (evaluation.verdict.results.size() > kSmallOutputBytes &&
+        context_.memory.control_packets.is_full(kResultMarginBytes) && !is_large_send(piece.send))
       return Cause::kResultMemory;
-    return admit_output(piece, evaluation, own_bytes);
+    return admit_large_output(piece, evaluation, own_bytes);
   }
 
   void update_charge() { charge_.set_bytes(get_backlog_bytes()); }
@@ -106,37 +109,20 @@ class Admission {
   }
   size_t get_backlog_bytes() const { return get_executed_bytes() + executor_.get_piece_bytes(); }
 
-  Cause admit_output(const Piece& piece, const Evaluation& evaluation, size_t own_bytes) {
-    const size_t effect_bytes = evaluation.effects.bytes.size();
-    const size_t result_bytes = evaluation.verdict.results.size();
-    if (effect_bytes > kSmallOutputBytes && get_executed_bytes() > 2 * max_backlog_bytes_ + own_bytes)
-      return Cause::kShardBacklog;
-    if (result_bytes > kSmallOutputBytes) {
-      if (context_.iteration_result_bytes > kMaxResultBytesPerIteration) return Cause::kResultMemory;
-      context_.iteration_result_bytes += result_bytes;
-    }
-    // A request id stores the results.
-    const size_t record_bytes =
-        effect_bytes + (piece.content.has_primary_rows() ? result_bytes : 0) +
-        std::min(piece.content.secondary_row_count * result_bytes, kMaxCopiedResultBytes);
-    const bool is_reserved = record_bytes <= 2 * piece.get_fields().size() + kSmallOutputBytes;
-    return is_reserved ? Cause::kNone : reserve_bytes(record_bytes, /*has_begun=*/true);
+  static bool is_small(const Evaluation& evaluation) {
+    return std::max(evaluation.effects.bytes.size(), evaluation.verdict.results.size()) <= kSmallOutputBytes;
   }
-
-  Cause reserve_bytes(size_t byte_count, bool has_begun) {
-    const size_t backlog_bytes = get_backlog_bytes();
-    if (backlog_bytes + byte_count <= guaranteed_bytes_) return Cause::kNone;
-    if (has_begun ? pool_.is_full(kPieceMarginBytes)
-                  : !(pool_.has_capacity(shard_) && pool_.allows_item(byte_count)))
-      return Cause::kWriteMemory;
-    charge_.set_bytes(backlog_bytes + kCopyCount * byte_count);
-    return Cause::kNone;
-  }
+  bool is_large_send(const SendAddress& send) const;
+  void reject_excess(const Piece& piece, Evaluation& evaluation);
+  Cause admit_large_output(const Piece& piece, const Evaluation& evaluation, size_t own_bytes);
+  Cause admit_record(const Piece& piece, const Evaluation& evaluation);
+  // `begun_send` is null for a new transaction.
+  Cause reserve_bytes(size_t byte_count, const SendAddress* begun_send);
 
   AdmissionContext& context_;
   const ShardId shard_;
   const ShardStore& store_;
-  const Executor& executor_;
+  Executor& executor_;
   const LagMonitor& lag_monitor_;
   const size_t max_backlog_bytes_;
   const size_t guaranteed_bytes_;

@@ -91,7 +91,7 @@ bool Decider::add_piece(const DecideRequest& request, std::string_view fields, R
     advance_attempt(*pending);
     return true;
   }
-  const Cause cause = admission_.admit_piece(fields.size(), pending->tally.get_result_bytes());
+  const Cause cause = admission_.admit_piece(attempt.send, fields.size(), pending->tally.get_result_bytes());
   add_vote(*pending, request.vote);
   if (cause != Cause::kNone) {
     abort_attempt(*pending, cause);

@@ -17,7 +17,7 @@ struct Participant::ParticipantPiece final : Piece, Recycled<ParticipantPiece> {
 
 bool Participant::handle_prepare_request(const PrepareRequest& request, std::string_view fields) {
   const Attempt& attempt = request.attempt;
-  if (const Cause cause = admission_.admit_piece(fields.size()); cause != Cause::kNone) {
+  if (const Cause cause = admission_.admit_piece(attempt.send, fields.size()); cause != Cause::kNone) {
     vote_to_abort(attempt, {cause});
     return true;
   }

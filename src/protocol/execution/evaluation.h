@@ -72,6 +72,9 @@ struct Evaluation {
   // Of the unconfirmed writes that the piece observed.
   DependencyVector dependencies;
   EffectList effects;
+  // The size of the values that appends have built, and the index of the last append that ran.
+  size_t appended_byte_count = 0;
+  uint16_t last_append = 0;
   // The net delta of each key, and whether their bounds also hold after all reserved amounts.
   std::vector<std::pair<Key*, int64_t>> amounts;
   bool fits_reservations = true;

@@ -40,8 +40,17 @@ Evaluation& Evaluator::evaluate_piece(PieceContent& content, const LockPlan& loc
   if (!run_piece()) effects_.clear();
   if (evaluation_->status == Status::kExecuted) append_request_effects();
   evaluation_->effects = effects_.get_list();
+  evaluation_->appended_byte_count = appended_byte_count_;
   observer_.finish_evaluation();
   return *evaluation_;
+}
+
+void Evaluator::reject_evaluation(const Verdict& rejection) {
+  effects_.clear();
+  append_request_effects();
+  evaluation_->verdict = rejection;
+  evaluation_->effects = effects_.get_list();
+  evaluation_->sole_use.reset();
 }
 
 // A scan has lacked rows, because the overlay hides some. Each later scan that does so too would restart the
@@ -225,6 +234,7 @@ bool Evaluator::run_append(const PieceOperation& append, Access& access) {
   if (value.bytes.size() + append.value.bytes.size() > kMaxValueBytes ||
       appended_byte_count_ > kMaxAppendedBytes)
     return observer_.reject_piece(RejectReason::kValueTooLarge, append.index);
+  evaluation_->last_append = append.index;
   if (access.appended_bytes == nullptr) access.appended_bytes = &appended_values_.emplace_back();
   if (value.bytes.data() != access.appended_bytes->data()) access.appended_bytes->assign(value.bytes);
   value = Value::make_bytes(access.appended_bytes->append(append.value.bytes));

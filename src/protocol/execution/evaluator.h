@@ -19,6 +19,8 @@ class Evaluator {
 
   // The result is valid until the next call, and while `content` exists.
   Evaluation& evaluate_piece(PieceContent& content, const LockPlan& lock_plan);
+  // Replaces the verdict of the last evaluation, which has passed, and drops its writes.
+  void reject_evaluation(const Verdict& rejection);
   // Invalidates the last evaluation, and frees the buffers that a large piece has grown.
   void release_large_buffers();
 

@@ -24,6 +24,8 @@ class Executor {
   // Destroys the waiting pieces for which `take_piece` returns true.
   void remove_pieces(absl::FunctionRef<bool(Piece&)> take_piece) { scheduler_.remove_pieces(take_piece); }
 
+  // Only within Piece::on_evaluated. See Evaluator::reject_evaluation.
+  void reject_evaluation(const Verdict& rejection) { evaluator_.reject_evaluation(rejection); }
   // Orders an evaluation that writes nothing here and now. Its verdict holds once its dependencies are
   // durable.
   void order_evaluation(Evaluation& evaluation);

@@ -59,6 +59,7 @@ ProtocolOptions MemoryPlan::limit_options(ProtocolOptions options, size_t replic
   limits.control_packet_bytes = limits.retained_result_bytes = pooled_bytes_ / 8;
   limits.snapshot_read_bytes = limits.loaded_value_bytes = pooled_bytes_ / 8;
   limits.guaranteed_replica_bytes = limits.leader_bytes / replica_count;
+  limits.appended_bytes = std::max(in_flight_bytes_ / 4, kMaxAppendedBytes);
   lower_limit(limits.held_message_bytes, in_flight_bytes_ / 8 / worker_count);
   lower_limit(options.queue_limits.max_bytes, pooled_bytes_ / 4 / worker_count);
   return options;
