@@ -24,5 +24,15 @@ TEST_F(ResultLimit, RejectionNamesTheGetThatExceedsIt) {
   EXPECT_EQ(execute_request(kVirginia, operations), "rejected result_too_large at 9");
 }
 
+TEST_F(ResultLimit, RejectionOfASnapshotReadNamesTheGetThatExceedsIt) {
+  Transaction read{
+      .operations = {make_check_equals(virginia_wallet_, 100), make_check_equals(oregon_wallet_, 100)},
+      .read_options = {.mode = ReadMode::kFresh}};
+  append_large_gets(virginia_wallet_, read.operations);
+  append_large_gets(oregon_wallet_, read.operations);
+  EXPECT_THAT(await_answer(cluster_->submit_transaction(kVirginia, read)).substr(0, 40),
+              AnyOf("rejected result_too_large at 4", "rejected result_too_large at 9"));
+}
+
 }  // namespace
 }  // namespace tideline::sim

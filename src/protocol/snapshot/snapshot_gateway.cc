@@ -1,6 +1,7 @@
 #include "protocol/snapshot/snapshot_gateway.h"
 
 #include "base/check.h"
+#include "model/result_limit.h"
 #include "protocol/planted_bug.h"
 #include "protocol/snapshot/copy_selector.h"
 #include "protocol/snapshot/read_server.h"
@@ -28,7 +29,6 @@ struct SnapshotGateway::Part {
   CopySelector copies;
   // As in ReplicaRead.
   std::string body;
-  uint16_t first_operation = 0;
   bool is_finished = false;
   // It was refused for memory, which the send's other parts may have held, and waits for them.
   bool is_postponed = false;
@@ -97,7 +97,6 @@ void SnapshotGateway::split_operations(Send& send) {
     const ShardId shard = context_.topology.find_shard(operation.partition);
     if (part_numbers_[shard] == 0) {
       add_part(send, shard);
-      send.parts.back().first_operation = index;
       part_numbers_[shard] = send.parts.size();
     }
     append_encoded(send.parts[part_numbers_[shard] - 1].body, index++, operation);
@@ -249,7 +248,7 @@ void SnapshotGateway::finish_part(Send& send, Part& part, const ReplicaReadReply
     return finish_send(send, reply.verdict);
   }
   if (reply.verdict.outcome == Outcome::kRejected) merge_rejection(reply.verdict, send.verdict);
-  add_results(send, part, reply.verdict.results);
+  add_results(send, reply.verdict.results);
   if (!is_last) {
     resume_postponed_part(send);
     return;
@@ -270,15 +269,13 @@ bool SnapshotGateway::charge_results(Send& send, std::string_view results) {
   return has_capacity;
 }
 
-void SnapshotGateway::add_results(Send& send, const Part& part, std::string_view results) {
+void SnapshotGateway::add_results(Send& send, std::string_view results) {
   if (send.verdict.outcome != Outcome::kSnapshot) return;
   if (send.results.size() + results.size() <= kMaxResultBytes) {
     send.results += results;
     return;
   }
-  send.verdict = {.outcome = Outcome::kRejected,
-                  .reject_reason = RejectReason::kResultTooLarge,
-                  .failed_operation = part.first_operation};
+  send.verdict = make_result_limit_rejection(send.results.size(), results);
 }
 
 void SnapshotGateway::fail_over_late_parts(Send& send) {

@@ -58,7 +58,7 @@ class SnapshotGateway {
 
   // Returns false if the pool cannot hold `results` until the other parts have finished.
   bool charge_results(Send& send, std::string_view results);
-  static void add_results(Send& send, const Part& part, std::string_view results);
+  static void add_results(Send& send, std::string_view results);
   bool is_reachable(NodeId node) const;
   void fail_over_late_parts(Send& send);
   void finish_send(Send& send, const Verdict& verdict);
