@@ -106,10 +106,7 @@ bool Scheduler::postpone_piece(Piece& piece, Evaluation& evaluation) {
     return true;
   }
   if (!evaluation.has_passed()) return false;
-  if (const WriteIntents::Intent* intent = intents_.find_older_intent(piece)) {
-    wait_for_intent(piece, evaluation, *intent);
-    return true;
-  }
+  if (!intents_.is_empty() && wait_for_intent(piece, evaluation)) return true;
   const LockPlan& plan = piece.lock_plan;
   if (!plan.takes_locks || (piece.wait_state_ != nullptr && piece.wait_state_->has_followed)) return false;
   QueueEntry* predecessor = find_older_request(piece, clock_.now);
@@ -139,16 +136,26 @@ Duration Scheduler::get_grace_period() const {
   return 2 * directory_.get_max_normal_round_trip() + kDecisionSlack;
 }
 
-void Scheduler::wait_for_intent(Piece& piece, const Evaluation& evaluation,
-                                const WriteIntents::Intent& intent) {
+bool Scheduler::wait_for_intent(Piece& piece, const Evaluation& evaluation) {
+  // The timestamp also covers the earlier attempts of a cross-shard transaction.
+  const uint64_t age_us =
+      clock_.wall_clock - std::min(clock_.wall_clock, piece.lock_plan.priority.start_timestamp);
+  const Duration grace_period = get_grace_period();
+  const Time deadline = clock_.now + grace_period - std::min(Duration(age_us), grace_period);
+  const WriteIntents::Intent* intent = intents_.find_older_intent(piece, deadline, clock_.now);
+  if (intent == nullptr) return false;
   // The older transaction may need the locks that this one holds elsewhere.
-  if (piece.lock_plan.holds_locks_elsewhere) return abort_on_conflict(piece, clock_.now);
-  WaitState& state =
-      begin_wait(piece, Cause::kLockTimeout, std::max(intent.expiry, clock_.now + kDecisionSlack));
+  if (piece.lock_plan.holds_locks_elsewhere) {
+    abort_on_conflict(piece, clock_.now);
+    return true;
+  }
+  WaitState& state = begin_wait(piece, Cause::kLockTimeout,
+                                std::max(intent->get_wait_end(deadline), clock_.now + kDecisionSlack));
   state.queue_entry.leave_queues(woken_);
-  state.blocker = KeyRef(*intent.key);
+  state.blocker = KeyRef(*intent->key);
   state.blocker->find_or_create_locks().wait_for_change(piece);
   piece.on_postponed(evaluation);
+  return true;
 }
 
 void Scheduler::wait_for_key(Piece& piece, const Evaluation& evaluation) {

@@ -56,7 +56,8 @@ class Scheduler {
   void run_piece(Piece& piece);
   // Returns false if `piece`, which is not blocked, may run now.
   bool postpone_piece(Piece& piece, Evaluation& evaluation);
-  void wait_for_intent(Piece& piece, const Evaluation& evaluation, const WriteIntents::Intent& intent);
+  // Returns false if no intent delays `piece`.
+  bool wait_for_intent(Piece& piece, const Evaluation& evaluation);
   // Returns the time for a holder to wait for a batch of other holders, or for a remote client to read and
   // then write.
   Duration get_grace_period() const;

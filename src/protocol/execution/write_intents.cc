@@ -2,12 +2,15 @@
 
 namespace tideline {
 
-const WriteIntents::Intent* WriteIntents::search_intents(const Piece& piece) const {
+const WriteIntents::Intent* WriteIntents::find_older_intent(const Piece& piece, Time writer_deadline,
+                                                            Time now) const {
   for (const PieceOperation& operation : piece.content.operations) {
     if (!operation.is_write()) continue;
     for (const Key* key : {operation.key.get(), operation.key->partition->range_key}) {
       const auto entry = intents_.find(key);
-      if (entry != intents_.end() && entry->second.start_timestamp < piece.lock_plan.priority.start_timestamp)
+      if (entry != intents_.end() &&
+          entry->second.start_timestamp < piece.lock_plan.priority.start_timestamp &&
+          now < entry->second.get_wait_end(writer_deadline))
         return &entry->second;
     }
   }
@@ -22,7 +25,9 @@ void WriteIntents::update_intents(const Piece& piece, Time expiry) {
     const bool has_older_intent = entry != intents_.end() && entry->second.start_timestamp < start_timestamp;
     if (has_older_intent) continue;
     if (piece.lock_plan.intends_to_write) {
-      intents_[&key] = {KeyRef(key), start_timestamp, expiry};
+      const bool is_renewal = entry != intents_.end() && entry->second.start_timestamp == start_timestamp;
+      const Time first_expiry = is_renewal ? entry->second.first_expiry : expiry;
+      intents_[&key] = {KeyRef(key), start_timestamp, first_expiry, expiry};
       expiries_.emplace_back(expiry, &key);
     } else if (operation.is_write() ||
                (entry != intents_.end() && entry->second.start_timestamp == start_timestamp)) {

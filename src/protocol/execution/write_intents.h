@@ -17,15 +17,22 @@ class WriteIntents {
   struct Intent {
     KeyRef key;
     uint64_t start_timestamp = 0;
+    // Further reads of its transaction renew `expiry`, but not this.
+    Time first_expiry;
     Time expiry;
+
+    // Returns when a writer stops waiting. `writer_deadline` is one lifetime of an intent after its start.
+    Time get_wait_end(Time writer_deadline) const {
+      return std::min(expiry, std::max(first_expiry, writer_deadline));
+    }
   };
 
   explicit WriteIntents(Overlay& overlay) : overlay_(overlay) {}
 
-  // Returns an intent of an older transaction on a key that `piece` writes, or null.
-  const Intent* find_older_intent(const Piece& piece) const {
-    return intents_.empty() ? nullptr : search_intents(piece);
-  }
+  // Returns an intent of an older transaction on a key that `piece` writes, or null. It omits those that the
+  // piece has waited long enough for.
+  const Intent* find_older_intent(const Piece& piece, Time writer_deadline, Time now) const;
+  bool is_empty() const { return intents_.empty(); }
   // `piece` is about to run. Its reads leave intents until `expiry` if it asks for them, and its writes end
   // those on their keys.
   void record_piece(const Piece& piece, Time expiry) {
@@ -34,7 +41,6 @@ class WriteIntents {
   void remove_expired_intents(Time now);
 
  private:
-  const Intent* search_intents(const Piece& piece) const;
   void update_intents(const Piece& piece, Time expiry);
   void remove_intent(const Key* key);
 
