@@ -1,22 +1,13 @@
 // Without id_partition, every written partition stores a request id, and every touched one is checked.
 #include "model/limits.h"
 #include "protocol/records/effects.h"
-#include "scenarios/scenario.h"
-#include "sim/cluster/formatting.h"
+#include "scenarios/request_id_scenario.h"
 
 namespace tideline::sim {
 namespace {
 
-class RequestIdScope : public Scenario {
+class RequestIdScope : public RequestIdScenario {
  protected:
-  std::string send_once(NodeId gateway, const Transaction& transaction) {
-    last_send_ = cluster_->submit_transaction(gateway, transaction);
-    return await_answer(last_send_);
-  }
-  std::string get_stored_answer() const {
-    return format_answer(
-        {.is_final = true, .verdict = get_stored_verdict(last_send_->final->answer.verdict)});
-  }
   void expect_conflict(const Operations& operations, const std::string& stored_answer) {
     for (NodeId gateway = 0; gateway < kSiteCount; ++gateway) {
       ASSERT_EQ(send_once(gateway, {"payment", 0, operations}), "id_conflict");
@@ -29,7 +20,6 @@ class RequestIdScope : public Scenario {
 
   const Operations payment_ = make_transfer(virginia_wallet_, tokyo_wallet_, 10);
   const Operations other_payment_ = make_transfer(oregon_wallet_, tokyo_wallet_, 10);
-  SendHandle last_send_;
 };
 
 TEST_F(RequestIdScope, RetryFromAnotherWalletIsAConflict) {

@@ -1,25 +1,15 @@
 // Where a request id is stored, and which retries it recognizes.
-#include "scenarios/scenario.h"
-#include "sim/cluster/formatting.h"
+#include "scenarios/request_id_scenario.h"
 
 namespace tideline::sim {
 namespace {
 
-class RequestId : public Scenario {
+class RequestId : public RequestIdScenario {
  protected:
-  std::string send_once(NodeId gateway, const Transaction& transaction) {
-    last_send_ = cluster_->submit_transaction(gateway, transaction);
-    return await_answer(last_send_);
-  }
-  std::string get_stored_answer() const {
-    return format_answer(
-        {.is_final = true, .verdict = get_stored_verdict(last_send_->final->answer.verdict)});
-  }
   std::string read_wallets() { return read_values({virginia_wallet_, tokyo_wallet_}); }
 
   const Operation debit_ = make_debit(virginia_wallet_, 100);
   const Operation credit_ = make_add(tokyo_wallet_, 100);
-  SendHandle last_send_;
 };
 
 TEST_F(RequestId, ChangedRetryGetsAConflictWithTheStoredOutcomeThroughEveryGateway) {
