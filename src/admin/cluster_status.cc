@@ -51,6 +51,10 @@ void determine_leader(const std::vector<NodeReport>& nodes, ShardReport& shard) 
 
 std::string describe_node_problem(const NodeReport& node) {
   if (!node.status) return fmt::format("is unreachable at {}: {}", node.address, node.error);
+  if (const auto& sites = node.status->conflicting_sites(); !sites.empty()) {
+    return fmt::format("stays out of the cluster, because it has data that a restore has removed from {}",
+                       fmt::join(sites, ", "));
+  }
   if (node.status->state() == v1::NodeStatus::STOPPING) return "is stopping";
   if (node.status->state() != v1::NodeStatus::SERVING) {
     const auto& sites = node.status->missing_witness_sites();
@@ -86,6 +90,13 @@ std::string_view describe_outage(v1::NodeStatus::Outage outage) {
 std::string describe_blocking_shard(const ShardReport& shard) {
   const Duration delay =
       std::max(shard.stalled_for, Duration(shard.get_leader_status().replication_lag_us()));
+  const auto is_recovering = [](const ReplicaReport& replica) { return replica.status.is_recovering(); };
+  if (shard.leader.empty() && std::ranges::count_if(shard.replicas, is_recovering) > 1) {
+    return fmt::format(
+        "shard {} has no leader, because several of its copies are damaged, empty or restored "
+        "from backups that are older than the other nodes remember",
+        shard.shard);
+  }
   const std::string cause =
       shard.leader.empty() ? "has no leader"
                            : fmt::format("(leader {}) lags by {} ms", shard.leader, delay.count() / 1000);
@@ -103,6 +114,8 @@ void list_replica_problems(const NodeReport& node, const std::vector<ShardReport
     }
     if (replica.is_recovering() || replica.is_receiving_snapshot()) {
       shards_by_problem["is recovering"].push_back(replica.shard());
+    } else if (replica.is_unverified()) {
+      shards_by_problem["must compare its disk with both other copies of"].push_back(replica.shard());
     } else if (replica.shard() < shards.size() && shards[replica.shard()].is_behind(replica)) {
       shards_by_problem["is behind on"].push_back(replica.shard());
     }

@@ -1,1 +1,1 @@
-add_component(cluster tideline_admin tideline_config tideline_emulator tideline_net)
+add_component(cluster tideline_admin tideline_config tideline_emulator tideline_net tideline_storage)

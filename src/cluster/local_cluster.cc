@@ -10,6 +10,7 @@
 #include "cluster/file_corruption.h"
 #include "cluster/temporary_directory.h"
 #include "config/unknown_name.h"
+#include "storage/log/local_witness.h"
 
 namespace tideline {
 namespace {
@@ -22,6 +23,11 @@ void replace_directory(const fs::path& source, const fs::path& destination) {
   if (fs::exists(source)) fs::copy(source, destination, fs::copy_options::recursive);
 }
 
+void remove_local_witnesses(const ClusterConfig& config) {
+  for (NodeId node = 0; node < config.nodes.size(); ++node)
+    LocalWitness::remove_witness(config.get_local_witness_name(node));
+}
+
 }  // namespace
 
 struct LocalCluster::State {
@@ -30,6 +36,7 @@ struct LocalCluster::State {
     if (!temporary_directory) return;
     try {
       stop_all_processes(directory, SIGKILL);
+      remove_local_witnesses(config);
     } catch (const std::exception& error) {
       fmt::print(stderr, "cannot stop the cluster in {}: {}\n", directory.get_path().string(), error.what());
     }
@@ -85,6 +92,7 @@ void LocalCluster::stop_directory(const fs::path& directory, StopMode mode) {
   cluster_directory.check_cluster_exists();
   const FileDescriptor lock = cluster_directory.acquire_lock();
   stop_all_processes(cluster_directory, mode == StopMode::kKill ? SIGKILL : SIGTERM);
+  remove_local_witnesses(read_cluster_config(cluster_directory.get_config_file()));
 }
 
 const fs::path& LocalCluster::get_directory() const { return state_->directory.get_path(); }

@@ -7,6 +7,8 @@
 #include <numeric>
 #include <random>
 
+#include "base/codec.h"
+#include "base/hash.h"
 #include "config/units.h"
 #include "config/unknown_name.h"
 
@@ -97,6 +99,11 @@ SiteId ClusterConfig::get_home_site(ShardId shard) const { return static_cast<Si
 Duration ClusterConfig::get_round_trip(SiteId from, SiteId to) const {
   const std::vector<Duration>& round_trips = sites[from].round_trips;
   return to < round_trips.size() ? round_trips[to] : Duration::zero();
+}
+
+std::string ClusterConfig::get_local_witness_name(NodeId node) const {
+  return fmt::format("/tideline-{:016x}", hash_bytes(encode(cluster_id, nodes[node].name,
+                                                            nodes[node].peer.advertised.to_string())));
 }
 
 const Address& ClusterConfig::get_peer_address(NodeId from, NodeId to) const {

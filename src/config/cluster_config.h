@@ -107,6 +107,9 @@ struct ClusterConfig {
   Duration get_round_trip(SiteId from, SiteId to) const;
   // Returns the address that node `from` connects to in order to reach node `to`.
   const Address& get_peer_address(NodeId from, NodeId to) const;
+  // Returns the name of the shared memory in which `node` records its syncs. It is the same for every data
+  // directory of the node, and differs between nodes that can run on one machine at the same time.
+  std::string get_local_witness_name(NodeId node) const;
   // Returns the advertised client addresses ("host:port") of the nodes of `site`, then those of the other
   // sites by increasing round trip. Dedicated nodes are omitted.
   std::vector<std::string> get_client_endpoints(SiteId site) const;

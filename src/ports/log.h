@@ -1,6 +1,7 @@
 // The interface between one protocol worker and its node's write-ahead log.
 #pragma once
 
+#include <compare>
 #include <memory>
 #include <string>
 #include <vector>
@@ -18,14 +19,30 @@ struct Epoch {
   std::shared_ptr<const std::string> payload;
 };
 
+// The last epoch of a log. Of two logs, the one with the greater end has every durable epoch of the other.
+struct LogEnd {
+  Term term = 0;
+  EpochIndex index = 0;
+
+  auto operator<=>(const LogEnd&) const = default;
+  TIDELINE_FIELDS(term, index)
+};
+
 // The election state of one replica.
 struct VoteState {
   Term term = 0;
   NodeId voted_for = kNoNode;
   // The value of NodeStart::recovery_start when this replica last completed a recovery, or kDamaged.
   uint64_t recovered_start = 0;
+  // The value of NodeStart::continuity_id when this replica last showed that it holds all that it has
+  // acknowledged.
+  uint64_t verified_continuity_id = 0;
+  // The replica may have acknowledged epochs up to here, even if it no longer has them. It helps to elect no
+  // shorter log, not even its own.
+  LogEnd min_log_end;
 
-  // The storage sets it when it has lost data of this replica, which must then recover.
+  // The storage sets it when it cannot tell which votes and epochs this replica has lost. The replica must
+  // then recover.
   static constexpr uint64_t kDamaged = UINT64_MAX;
 
   bool is_damaged() const { return recovered_start == kDamaged; }
@@ -33,7 +50,7 @@ struct VoteState {
     return is_damaged() || recovered_start < recovery_start;
   }
 
-  TIDELINE_FIELDS(term, voted_for, recovered_start)
+  TIDELINE_FIELDS(term, voted_for, recovered_start, verified_continuity_id, min_log_end)
 };
 
 // What the log held for one shard when the node started. All of it is synced.

@@ -12,7 +12,9 @@ namespace tideline {
   X(drop_dependency)           /* A read does not merge the vectors of the writes it observed. */           \
   X(merge_across_terms)        /* Vector entries of one shard merge by maximum across terms. */             \
   X(wiped_replica_votes)       /* A recovering replica votes and publishes. */                              \
-  X(ignore_stale_disk)         /* A starting node ignores its witnesses' records. */                        \
+  X(ignore_stale_disk)         /* A starting node trusts its disk, whatever its witnesses say. */           \
+  X(unverified_replica_votes)  /* A replica trusts its disk unless a witness objects at the start. */       \
+  X(forget_lost_epochs)        /* A replica that has discarded epochs votes by those that remain. */        \
   X(read_without_epoch)        /* A read takes no position of the open epoch. */                            \
   X(ignore_request_id)         /* A resend executes again. */                                               \
   X(skip_fence)                /* A decider answers "no commit" and still executes the attempt. */          \

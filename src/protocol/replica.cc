@@ -14,6 +14,17 @@ void Replica::route_message(NodeId sender, const LeaderStatus& status) {
     follower_.send_status(sender);
 }
 
+void Replica::route_message(NodeId sender, const SurveyQuery& query) {
+  // The disk of a recovering replica is the faulty one, so that of the sender has all that it acknowledged.
+  const LogEnd log_end = state_.election.is_recovering() ? LogEnd() : state_.log.get_end();
+  state_.survey.answer_query(sender, query, {state_.election.get_term(), log_end});
+}
+
+void Replica::route_message(NodeId sender, const SurveyReply& reply) {
+  if (!state_.election.is_unverified()) return;
+  if (const auto bound = state_.survey.handle_reply(sender, reply)) state_.election.accept_survey(*bound);
+}
+
 void Replica::route_message(NodeId sender, const FollowerStatus& status) {
   state_.election.observe_term(status.term);
   synchronize_role();
@@ -22,7 +33,7 @@ void Replica::route_message(NodeId sender, const FollowerStatus& status) {
 }
 
 void Replica::route_message(NodeId sender, const TakeOver& take_over) {
-  if (!follow_leader(sender, take_over.term) || !state_.election.can_vote() || !follower_.can_campaign() ||
+  if (!follow_leader(sender, take_over.term) || !follower_.can_campaign() ||
       state_.log.get_term(take_over.last_index) != take_over.term) {
     return;
   }
@@ -72,6 +83,8 @@ void Replica::update_health() {
 
 void Replica::on_heartbeat() {
   update_health();
+  state_.survey.record_connections();
+  if (state_.election.is_unverified()) state_.survey.send_queries();
   state_.election.on_heartbeat();
   follower_.on_heartbeat();
   if (leader_ != nullptr) leader_->on_heartbeat();
@@ -144,7 +157,8 @@ ReplicaStatus Replica::get_status() const {
   ReplicaStatus status{.shard = state_.shard,
                        .role = state_.election.get_role(),
                        .term = state_.election.get_term(),
-                       .is_recovering = state_.election.is_recovering(),
+                       .is_recovering = state_.election.is_rebuilding(),
+                       .is_unverified = state_.election.is_unverified(),
                        .is_receiving_snapshot = follower_.is_receiving_snapshot(),
                        .impairment = state_.health.get_impairment(),
                        .last_index = state_.log.get_last_index(),

@@ -67,6 +67,8 @@ class Replica {
   void route_message(NodeId sender, const VoteReply& reply) {
     state_.election.handle_vote_reply(sender, reply);
   }
+  void route_message(NodeId sender, const SurveyQuery& query);
+  void route_message(NodeId sender, const SurveyReply& reply);
   void route_message(NodeId sender, const FollowerStatus& status);
   void route_message(NodeId sender, const TakeOver& take_over);
   void route_message(NodeId sender, const SnapshotRequest& request);

@@ -88,6 +88,8 @@ struct ReplicaStatus {
   Role role = Role::kFollower;
   Term term = 0;
   bool is_recovering = false;
+  // See Election::is_unverified.
+  bool is_unverified = false;
   bool is_receiving_snapshot = false;
   Impairment impairment = Impairment::kNone;
   EpochIndex last_index = 0;

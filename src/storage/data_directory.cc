@@ -8,14 +8,16 @@
 #include "storage/io/checksum.h"
 #include "storage/io/storage_error.h"
 #include "storage/log/log_recovery.h"
+#include "storage/table/manifest.h"
 #include "storage/table/table_file.h"
-#include "storage/version_one_check.h"
+#include "storage/upgrade_checks.h"
 
 namespace tideline {
 namespace {
 
 constexpr std::string_view kIdentityName = "identity";
 constexpr std::string_view kRecordName = "record";
+constexpr std::string_view kRecordRole = "the node record";
 constexpr std::string_view kWaiverName = "waiver";
 constexpr std::string_view kMarkerName = "corrupt";
 // An empty file that distinguishes a store without a checkpoint from a mount point without its volume.
@@ -33,12 +35,39 @@ std::vector<std::string> list_entries(const Path& directory) {
   return names;
 }
 
+// Returns an entry below `directory` that is not an empty mount point of the layout, or an empty path.
+Path find_content(const Path& directory) {
+  for (const std::string& name : list_entries(directory)) {
+    // An interrupted `init` or `rebuild` may leave it.
+    if (name == "identity.tmp") continue;
+    if (name != "data") return name;
+    for (const std::string& data_name : list_entries(directory / name)) {
+      const bool is_mount_point =
+          data_name == "log" || (data_name.starts_with("shard-") && !Path(data_name).has_extension());
+      if (!is_mount_point || !list_entries(directory / name / data_name).empty())
+        return Path(name) / data_name;
+    }
+  }
+  return {};
+}
+
+std::optional<std::string> read_unless_corrupt(absl::FunctionRef<std::optional<std::string>()> read_file) {
+  try {
+    return read_file();
+  } catch (const StorageError& error) {
+    if (!error.is_corruption()) throw;
+    spdlog::error("{}", error.what());
+    return std::nullopt;
+  }
+}
+
 }  // namespace
 
 DataDirectory::DataDirectory(const StorageLocation& location, FileSystem& file_system, IfMissing if_missing)
     : directory_(std::filesystem::absolute(location.directory)),
-      identity_{location.cluster_id, location.topology->nodes.at(location.node).name,
-                location.topology->compute_fingerprint()},
+      topology_(*location.topology),
+      owner_{{{location.cluster_id, topology_.nodes.at(location.node).name, topology_.compute_fingerprint()},
+              generate_unique_id()}},
       file_system_(file_system) {
   for (ShardId shard = 0; shard < location.topology->shards.size(); ++shard) {
     if (location.topology->find_replica_index(shard, location.node) >= 0) shards_.push_back(shard);
@@ -53,24 +82,39 @@ DataDirectory::DataDirectory(const StorageLocation& location, FileSystem& file_s
 }
 
 void DataDirectory::initialize_contents(std::string_view record) {
-  const std::vector<std::string> names = list_entries(directory_);
-  if (!names.empty()) throw_refusal(fmt::format("is not empty: it contains {:?}", names.front()));
+  if (const Path content = find_content(directory_); !content.empty())
+    throw_refusal(fmt::format("is not empty: it contains {:?}", content.string()));
   complete_layout();
+  commit_identity();
   write_record(record);
-  create_log(file_system_, get_log_directory(), {});
+  create_log(file_system_, get_log_directory(), owner_, {});
 }
 
 void DataDirectory::declare_loss() {
-  if (check_identity() && !find_missing_directory()) {
+  if (load_owner() && !find_missing_directory()) {
     throw_refusal("lacks no directory; to rebuild all of its data, empty it first");
   }
-  // The log's recovery notices that a new store lacks the checkpoint behind which the log was truncated.
+  const bool has_data = has_log() || std::ranges::any_of(shards_, [&](ShardId shard) {
+                          return !list_entries(get_store_directory(shard)).empty();
+                        });
+  // With this file and no manifest, the next start finds the store damaged, and records what it has lost.
+  for (const ShardId shard : shards_) {
+    if (!lacks_expected_checkpoint(shard)) continue;
+    create_directory(file_system_, get_store_directory(shard));
+    const File marker(file_system_, get_store_directory(shard) / kCheckpointMarkerName, O_WRONLY | O_CREAT);
+  }
   complete_layout();
-  if (!has_log()) create_log(file_system_, get_log_directory(), /*damaged_shards=*/shards_);
+  // Otherwise the next start may have files to upgrade.
+  if (!has_data) commit_identity();
+  if (!has_log()) create_log(file_system_, get_log_directory(), owner_, /*damaged_shards=*/shards_);
 }
 
-void DataDirectory::check_contents() const {
-  if (!check_identity()) throw_missing(directory_);
+void DataDirectory::check_contents() {
+  if (!load_owner()) throw_missing(directory_);
+  check_subdirectories();
+}
+
+void DataDirectory::check_subdirectories() const {
   if (const std::optional<Path> path = find_missing_directory()) throw_missing(*path);
 }
 
@@ -78,7 +122,7 @@ std::optional<std::string> DataDirectory::recover_record() {
   check_contents();
   std::optional<std::string> record;
   for (const Path& directory : get_copy_directories()) {
-    if (!record) record = read_intact_file(directory / kRecordName);
+    if (!record) record = read_record(directory);
   }
   complete_layout();
   if (record) {
@@ -90,10 +134,12 @@ std::optional<std::string> DataDirectory::recover_record() {
   return record;
 }
 
+void DataDirectory::commit_identity() { write_identity(directory_ / "data"); }
+
 void DataDirectory::write_record(std::string_view record) {
   lock_file_->check_path();
   for (const Path& directory : get_copy_directories()) {
-    write_envelope_file(file_system_, directory / kRecordName, record);
+    owner_.write_file(file_system_, directory / kRecordName, kRecordRole, record);
   }
   has_record_ = true;
 }
@@ -129,7 +175,8 @@ std::vector<SiteId> DataDirectory::take_waiver() {
 void DataDirectory::report_damage(std::string_view cause) {
   // Files also seem to be missing if their directory was moved or unmounted, and may then return intact.
   lock_file_->check_path();
-  check_contents();
+  if (!read_owner()) throw_missing(directory_);
+  check_subdirectories();
   write_envelope_file(file_system_, directory_ / kMarkerName, cause);
 }
 
@@ -157,7 +204,23 @@ void DataDirectory::clear_reported_damage() {
   sync_directory(file_system_, directory_);
 }
 
+void DataDirectory::expect_checkpoint(ShardId shard) {
+  const File marker(file_system_, get_expectation_path(shard), O_WRONLY | O_CREAT);
+}
+
+Path DataDirectory::get_expectation_path(ShardId shard) const {
+  return get_store_directory(shard).replace_extension(kCheckpointMarkerName);
+}
+
+bool DataDirectory::lacks_expected_checkpoint(ShardId shard) const {
+  const Path directory = get_store_directory(shard);
+  return path_exists(get_expectation_path(shard)) && !path_exists(directory / "manifest") &&
+         !path_exists(directory / kCheckpointMarkerName);
+}
+
 void DataDirectory::discard_store(ShardId shard) {
+  remove_path(get_expectation_path(shard));
+  sync_directory(file_system_, directory_ / "data");
   const Path directory = get_store_directory(shard);
   const Path destination = get_discarded_store_directory(shard);
   create_directory(file_system_, destination);
@@ -191,39 +254,43 @@ Path DataDirectory::get_discarded_store_directory(ShardId shard) const {
 }
 
 std::optional<std::string> DataDirectory::read_intact_file(const Path& path) const {
-  try {
-    return read_envelope_file(file_system_, path);
-  } catch (const StorageError& error) {
-    if (!error.is_corruption()) throw;
-    spdlog::error("{}", error.what());
-    return std::nullopt;
-  }
+  return read_unless_corrupt([&] { return read_envelope_file(file_system_, path); });
 }
 
-bool DataDirectory::check_identity() const {
-  bool has_identity = false;
+std::optional<std::string> DataDirectory::read_record(const Path& directory) const {
+  return read_unless_corrupt(
+      [&] { return owner_.read_file(file_system_, directory / kRecordName, kRecordRole); });
+}
+
+bool DataDirectory::load_owner() {
+  const std::optional<FileOwner> stored = read_owner();
+  if (!stored) return false;
+  owner_.is_upgrading = stored->is_upgrading;
+  if (stored->identity.incarnation != 0) owner_.identity = stored->identity;
+  return true;
+}
+
+void DataDirectory::write_identity(const Path& directory) {
+  write_envelope_file(file_system_, directory / kIdentityName, encode(owner_.identity));
+}
+
+std::optional<FileOwner> DataDirectory::read_owner() const {
+  std::optional<FileOwner> owner;
   for (const Path& directory : get_copy_directories()) {
-    Identity stored;
-    const std::optional<std::string> bytes = read_intact_file(directory / kIdentityName);
-    if (!bytes || !decode(*bytes, stored)) continue;
-    if (stored.cluster_id != identity_.cluster_id) {
-      throw_refusal(
-          fmt::format("belongs to cluster {:?}, not {:?}", stored.cluster_id, identity_.cluster_id));
-    }
-    if (stored.node_name != identity_.node_name) {
-      throw_refusal(fmt::format("belongs to node {:?}, not {:?}", stored.node_name, identity_.node_name));
-    }
-    if (stored.topology_fingerprint != identity_.topology_fingerprint) {
-      throw_refusal("was created with different nodes, shards, placement or routes");
-    }
-    has_identity = true;
+    const std::string bytes = read_intact_file(directory / kIdentityName).value_or("");
+    DirectoryIdentity stored;
+    if (!decode(bytes, stored) && !decode(bytes, stored.node)) continue;
+    if (const std::string difference = stored.node.describe_difference(owner_.identity.node);
+        !difference.empty())
+      throw_refusal(difference);
+    // An upgrade writes the copy in data/ last. That copy counts, because the other files are beside it.
+    if (!owner || owner->identity.incarnation == 0)
+      owner = {stored, /*is_upgrading=*/directory == directory_ || stored.incarnation == 0};
   }
-  if (has_identity) return true;
-  for (const std::string& name : list_entries(directory_)) {
-    if (name == "identity.tmp" || (name == "data" && list_entries(directory_ / name).empty())) continue;
-    throw_refusal(fmt::format("has no intact identity file, but contains {:?}", name));
-  }
-  return false;
+  if (owner) return owner;
+  if (const Path content = find_content(directory_); !content.empty())
+    throw_refusal(fmt::format("has no intact identity file, but contains {:?}", content.string()));
+  return std::nullopt;
 }
 
 bool DataDirectory::has_log() const {
@@ -234,26 +301,30 @@ std::optional<Path> DataDirectory::find_missing_directory() const {
   const Path data_directory = directory_ / "data";
   if (list_entries(data_directory).empty()) return data_directory;
   if (!has_log()) return get_log_directory();
-  // Before format version 3, which added this file, a store had no directory until its first checkpoint.
-  if (!path_exists(data_directory / kIdentityName)) return std::nullopt;
   for (const ShardId shard : shards_) {
-    if (list_entries(get_store_directory(shard)).empty()) return get_store_directory(shard);
+    if (lacks_expected_checkpoint(shard)) return get_store_directory(shard);
   }
-  return std::nullopt;
+  std::vector<ShardId> empty_shards;
+  std::ranges::copy_if(shards_, std::back_inserter(empty_shards),
+                       [&](ShardId shard) { return list_entries(get_store_directory(shard)).empty(); });
+  // Before format version 3, which added this file, a store had no directory until its first checkpoint.
+  if (!empty_shards.empty() && !path_exists(data_directory / kIdentityName)) {
+    const std::set<ShardId> checkpointed_shards = find_checkpointed_shards(file_system_, get_log_directory());
+    std::erase_if(empty_shards, [&](ShardId shard) { return !checkpointed_shards.contains(shard); });
+  }
+  return empty_shards.empty() ? std::nullopt : std::optional(get_store_directory(empty_shards.front()));
 }
 
 void DataDirectory::complete_layout() {
-  // A directory of format version 2, which lacks this file, may still have data of version 1.
-  if (!path_exists(directory_ / "data" / kIdentityName)) {
+  if (owner_.is_upgrading) {
     for (const ShardId shard : shards_) {
       check_table_formats(file_system_, get_store_directory(shard));
-      const Path path = get_store_directory(shard) / "manifest";
-      check_checkpoint_format(read_intact_file(path).value_or(""), path);
+      check_manifest(file_system_, get_store_directory(shard) / "manifest", topology_, shard);
     }
     check_epoch_formats(file_system_, get_log_directory());
   }
   // With the current format version in it, an older program refuses the directory instead of discarding it.
-  write_envelope_file(file_system_, directory_ / kIdentityName, encode(identity_));
+  write_identity(directory_);
   std::vector<Path> new_directories;
   for (const ShardId shard : shards_) {
     const Path directory = get_store_directory(shard);
@@ -268,7 +339,6 @@ void DataDirectory::complete_layout() {
   // An existing placeholder may be that of a process that stopped before this sync.
   for (const ShardId shard : shards_) sync_directory(file_system_, get_store_directory(shard));
   sync_directory(file_system_, directory_ / "data");
-  write_envelope_file(file_system_, directory_ / "data" / kIdentityName, encode(identity_));
 }
 
 void DataDirectory::throw_missing(const Path& path) const {
@@ -277,7 +347,7 @@ void DataDirectory::throw_missing(const Path& path) const {
       fmt::format("{} is missing or has no data. Check that its volume is mounted and that data_directory is "
                   "right. If the data is lost for good, run `tideline rebuild` for node {}; if the whole "
                   "cluster is new, run `tideline init`",
-                  path.string(), identity_.node_name));
+                  path.string(), owner_.identity.node.node_name));
 }
 
 void DataDirectory::throw_refusal(std::string_view reason) const {

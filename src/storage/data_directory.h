@@ -7,7 +7,7 @@
 #include <string>
 #include <vector>
 
-#include "storage/io/file_system.h"
+#include "storage/io/file_owner.h"
 #include "storage/node_storage.h"
 
 namespace tideline {
@@ -35,10 +35,13 @@ class DataDirectory {
   // Creates the directories that are missing, so that the next start rebuilds their data. Deletes nothing.
   void declare_loss();
   // Refuses the directory if it has another owner or lacks a subdirectory. Changes nothing.
-  void check_contents() const;
+  void check_contents();
 
   // Checks the contents, repairs the identity and the record, and returns the durable record.
   std::optional<std::string> recover_record();
+  // Writes the second copy of the identity. It follows recover_record once the manifests and the last log
+  // segment name their owner, because from then on a file without one counts as damaged.
+  void commit_identity();
   void write_record(std::string_view record);
   // Throws corruption if a copy of the identity or of the record is damaged on the disk.
   void verify_files() const;
@@ -54,12 +57,16 @@ class DataDirectory {
   ReportedDamage read_reported_damage() const;
   void clear_reported_damage();
 
+  // Notes outside the store's volume that it has a checkpoint. Without one, its directory then counts as a
+  // mount point without its volume.
+  void expect_checkpoint(ShardId shard);
   // Empties a store. Its files stay until a leader's snapshot arrives or remove_discarded_store is called,
   // because they may be the last ones if the other replicas are damaged too.
   void discard_store(ShardId shard);
   void remove_discarded_store(ShardId shard);
   bool has_discarded_store(ShardId shard) const;
 
+  const FileOwner& get_owner() const { return owner_; }
   const std::vector<ShardId>& get_shards() const { return shards_; }
   // The two directories that have a copy of the identity and of the record. The first copy is written first.
   std::array<Path, 2> get_copy_directories() const { return {directory_ / "data", directory_}; }
@@ -67,28 +74,29 @@ class DataDirectory {
   Path get_store_directory(ShardId shard) const;
 
  private:
-  struct Identity {
-    std::string cluster_id;
-    std::string node_name;
-    uint64_t topology_fingerprint = 0;
-
-    TIDELINE_FIELDS(cluster_id, node_name, topology_fingerprint)
-  };
-
   // Returns none if the file is missing or damaged.
   std::optional<std::string> read_intact_file(const Path& path) const;
-  // Refuses another owner's directory. Returns false if it has no intact identity and no data.
-  bool check_identity() const;
+  std::optional<std::string> read_record(const Path& directory) const;
+  // Refuses another node's directory. Returns none if it has no intact identity and no data, and the
+  // incarnation 0 for a directory of an earlier format version.
+  std::optional<FileOwner> read_owner() const;
+  // Sets owner_ from the disk, and returns false if the directory is empty.
+  bool load_owner();
+  void write_identity(const Path& directory);
+  void check_subdirectories() const;
   std::optional<Path> find_missing_directory() const;
   bool has_log() const;
-  // Writes the identity, and creates the directories of the stores.
+  bool lacks_expected_checkpoint(ShardId shard) const;
+  Path get_expectation_path(ShardId shard) const;
+  // Writes the first copy of the identity, and creates the directories of the stores.
   void complete_layout();
   Path get_discarded_store_directory(ShardId shard) const;
   [[noreturn]] void throw_missing(const Path& path) const;
   [[noreturn]] void throw_refusal(std::string_view reason) const;
 
   const Path directory_;
-  const Identity identity_;
+  const Topology topology_;
+  FileOwner owner_;
   std::vector<ShardId> shards_;
   FileSystem& file_system_;
   std::unique_ptr<File> lock_file_;

@@ -31,7 +31,9 @@ class DiskNodeStorage final : public NodeStorage {
         context_(get_file_system(config.file_system), stop_signal_,
                  MemoryBudget(config.options.memory_budget_bytes)),
         record_pool_({.thread_name = "node-record"}, stop_signal_) {
+    context_.file_owner = directory_.get_owner();
     recover_replicas();
+    directory_.commit_identity();
     recovered_sequence_ = log_->get_synced_sequence();
     waived_sites_ = directory_.take_waiver();
     start_removal_detector();
@@ -52,6 +54,7 @@ class DiskNodeStorage final : public NodeStorage {
 
   const std::optional<std::string>& get_recovered_record() const override { return record_; }
   LogSequence get_recovered_sequence() const override { return recovered_sequence_; }
+  uint64_t get_continuity_id() const override { return log_->get_continuity_id(); }
   const std::vector<SiteId>& get_waived_sites() const override { return waived_sites_; }
   Log& get_log(uint16_t worker_index) override { return worker_logs_.at(worker_index); }
   LogSequence get_synced_sequence() const override { return log_->get_synced_sequence(); }
@@ -139,7 +142,7 @@ class DiskNodeStorage final : public NodeStorage {
   }
 
  private:
-  // A damaged store is discarded only after the log has durably marked its replica as damaged.
+  // A damaged store is discarded only after the log has durably recorded the loss in its vote state.
   void recover_replicas() {
     const ReportedDamage reported = directory_.read_reported_damage();
     KnownDamage damage{.segment_number = reported.segment_number, .is_record_lost = !record_};
@@ -151,6 +154,7 @@ class DiskNodeStorage final : public NodeStorage {
         continue;
       }
       const std::shared_ptr<const Version> version = stores_.at(shard).get_durable_version();
+      if (version->checkpoint->index > 0) directory_.expect_checkpoint(shard);
       log = {.checkpoint_index = version->checkpoint->index, .snapshot_index = version->snapshot_index};
     }
     open_log(std::move(shard_logs), damage);
@@ -179,7 +183,7 @@ class DiskNodeStorage final : public NodeStorage {
     }
   }
 
-  // The log must have marked the replica as damaged, and have none of its epochs.
+  // The log must have recorded the loss, and have none of the replica's epochs.
   void discard_store(ShardId shard, std::string_view reason) {
     spdlog::error("shard {} has to recover: discarding the store in {}, because {}", shard,
                   directory_.get_store_directory(shard).string(), reason);
@@ -216,8 +220,10 @@ class DiskNodeStorage final : public NodeStorage {
           return [this, shard, record_count] { log_->wait_until_synced(shard, record_count); };
         },
         .on_durable_version =
-            [this, shard,
+            [this, shard, has_checkpoint = false,
              has_discarded_store = directory_.has_discarded_store(shard)](const Version& version) mutable {
+              if (version.checkpoint->index > 0 && !std::exchange(has_checkpoint, true))
+                directory_.expect_checkpoint(shard);
               log_->set_checkpoint(shard, version.checkpoint->index, version.snapshot_index);
               // A rebuild from the leader's log needs no snapshot, whose arrival would have removed it.
               if (std::exchange(has_discarded_store, false)) directory_.remove_discarded_store(shard);
@@ -229,6 +235,8 @@ class DiskNodeStorage final : public NodeStorage {
   void open_log(std::map<ShardId, ShardLog> shard_logs, const KnownDamage& known_damage) {
     NodeLogConfig config{
         .directory = directory_.get_log_directory(),
+        .owner = directory_.get_owner(),
+        .local_witness_name = config_.local_witness_name,
         .known_damage = known_damage,
         .budget = context_.budget,
         .retention_bytes = config_.options.log_retention_bytes,

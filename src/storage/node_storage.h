@@ -59,6 +59,8 @@ struct StorageConfig {
   std::function<void(const absl::Status& cause)> on_failure;
   // Null selects the operating system. Tests pass one that injects faults.
   FileSystem* file_system = nullptr;
+  // Names the node's LocalWitness. If it is empty, every start has a new continuity id.
+  std::string local_witness_name;
 };
 
 // The recovered state of one replica.
@@ -87,9 +89,9 @@ class NodeStorage {
   static absl::Status declare_loss(const StorageLocation& location);
   // Saves `sites` for get_waived_sites of the next open_storage only.
   static absl::Status waive_sites(const StorageLocation& location, const std::vector<SiteId>& sites);
-  // Locks and recovers the directory. Fails, and changes nothing, if another process holds it, if it belongs
-  // to another cluster, node or topology, if its format version is unknown, or if it or a subdirectory is
-  // missing or empty. A replica that has lost data to damage opens with VoteState::kDamaged.
+  // Locks and recovers the directory. Fails, and loses nothing, if another process holds it, if it or a file
+  // in it belongs to another cluster, node, shard or topology, if its format version is unknown, or if it or
+  // a subdirectory is missing or empty. The VoteState of a replica that has lost data to damage tells so.
   static absl::StatusOr<std::unique_ptr<NodeStorage>> open_storage(StorageConfig config);
   // Stops the storage threads. The workers must have stopped.
   virtual ~NodeStorage() = default;
@@ -97,6 +99,7 @@ class NodeStorage {
   // The values at the time of `open`, for SessionConfig.
   virtual const std::optional<std::string>& get_recovered_record() const = 0;
   virtual LogSequence get_recovered_sequence() const = 0;
+  virtual uint64_t get_continuity_id() const = 0;
   virtual const std::vector<SiteId>& get_waived_sites() const = 0;
   // Returns the replicas that `worker_index` owns, in shard order. Call it once per worker.
   virtual std::vector<StoredReplica> take_replicas(uint16_t worker_index) = 0;

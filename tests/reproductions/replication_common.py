@@ -2,10 +2,8 @@
 
 import json
 import os
-import re
 import socket
 import time
-from pathlib import Path
 
 from harness import SetupError
 from tideline import Committed, Transaction
@@ -73,9 +71,3 @@ def limit_bandwidth(cluster, source, destination, bytes_per_second):
     os.close(directory)
     if response["code"] != 0:
         raise SetupError(f"the emulator refused the rule: {response['message']}")
-
-
-def get_peak_resident_mib(cluster, node):
-    return (
-        int(re.search(r"VmHWM:\s+(\d+)", Path(f"/proc/{cluster.get_pid(node)}/status").read_text())[1]) >> 10
-    )

@@ -57,14 +57,21 @@ class DamageTest : public ::testing::Test {
   Path get_segment(size_t age) const { return list_files(node_.get_log_directory(), ".log").rbegin()[age]; }
   Path get_table() const { return list_files(node_.get_store_directory(), ".sst").at(0); }
 
-  // Describes each replica as "checkpoint+epochs", followed by "!" if it has to recover.
+  // Describes each replica as "checkpoint+epochs", followed by "!" if it has to recover, or by "<" and the
+  // index of the last epoch that it has lost.
   std::vector<std::string> reopen_and_describe() {
     node_.reopen();
     std::vector<std::string> descriptions;
     for (const StoredReplica& replica : node_.replicas) {
-      descriptions.push_back(std::to_string(replica.checkpoint.index) + "+" +
-                             std::to_string(replica.log.epochs.size()) +
-                             (replica.log.vote_state.is_damaged() ? "!" : ""));
+      const VoteState& vote_state = replica.log.vote_state;
+      std::string& description = descriptions.emplace_back(std::to_string(replica.checkpoint.index) + "+" +
+                                                           std::to_string(replica.log.epochs.size()));
+      if (vote_state.is_damaged()) {
+        description += "!";
+      } else if (vote_state.min_log_end != LogEnd()) {
+        EXPECT_EQ(vote_state.min_log_end.term, 5U);
+        description += "<" + std::to_string(vote_state.min_log_end.index);
+      }
     }
     return descriptions;
   }
@@ -107,18 +114,18 @@ class DamageTest : public ::testing::Test {
 
 TEST_F(DamageTest, ADamagedManifestCostsOnlyItsShard) {
   flip_byte(node_.get_store_directory() / "manifest", 12);
-  expect_replicas_after_any_interruption({"0+0!", "8+2", "8+2"});
+  expect_replicas_after_any_interruption({"0+0<10", "8+2", "8+2"});
 }
 
 // The log has no gap, but it also has none behind a snapshot that no epoch has followed yet.
 TEST_F(DamageTest, AMissingManifestIsNotTakenForAnEmptyStore) {
   remove_path(node_.get_store_directory() / "manifest");
-  expect_replicas_after_any_interruption({"0+0!", "8+2", "8+2"});
+  expect_replicas_after_any_interruption({"0+0<10", "8+2", "8+2"});
 }
 
 TEST_F(DamageTest, AMissingTableCostsOnlyItsShard) {
   remove_path(get_table());
-  expect_replicas({"0+0!", "8+2", "8+2"});
+  expect_replicas({"0+0<10", "8+2", "8+2"});
 }
 
 TEST_F(DamageTest, DamageThatAReadFindsCostsOnlyItsShard) {
@@ -128,7 +135,7 @@ TEST_F(DamageTest, DamageThatAReadFindsCostsOnlyItsShard) {
   node_.poll_store();
   EXPECT_EQ(node_.wait_for_failure().code(), absl::StatusCode::kDataLoss);
   node_.close();
-  expect_replicas_after_any_interruption({"0+0!", "8+2", "8+2"});
+  expect_replicas_after_any_interruption({"0+0<10", "8+2", "8+2"});
 }
 
 TEST_F(DamageTest, ARecoveredReplicaStaysRecovered) {
@@ -178,7 +185,7 @@ TEST_F(DamageTest, ASegmentThatCheckpointsCoverCostsNothing) {
 
 TEST_F(DamageTest, AnOlderSegmentCostsOnlyTheEpochsOfTheShardsThatNeedIt) {
   flip_byte(get_segment(3), kPageBytes + 500);
-  expect_replicas_after_any_interruption({"8+0!", "8+2", "8+2"});
+  expect_replicas_after_any_interruption({"8+0<10", "8+2", "8+2"});
   EXPECT_EQ(node_.read_row(make_key("p", "a")), encode(Value::make_bytes(row_)));
 }
 
@@ -186,7 +193,7 @@ TEST_F(DamageTest, AReplicaWithoutEpochsKeepsItsCheckpointOnlyIfASnapshotFitsBes
   flip_byte(get_segment(2), kPageBytes + 500);
   node_.file_system.available_bytes =
       node_.config.options.log_retention_bytes + get_file_size(get_table()) * 3 / 2;
-  expect_replicas_after_any_interruption({"8+0!", "0+0!", "8+2"});
+  expect_replicas_after_any_interruption({"8+0<10", "0+0<10", "8+2"});
 }
 
 TEST_F(DamageTest, DamageInTheLastSegmentMakesAllReplicasRecoverFromWhatPrecedesIt) {
@@ -304,7 +311,7 @@ INSTANTIATE_TEST_SUITE_P(
     ::testing::Values(MissingVolume{"All", "node", {"0+0!", "0+0!", "0+0!"}, false},
                       MissingVolume{"Data", "node/data", {"0+0!", "0+0!", "0+0!"}, true},
                       MissingVolume{"Log", "node/data/log", {"8+0!", "8+0!", "8+0!"}, true},
-                      MissingVolume{"Store", "node/data/shard-1", {"8+2", "0+0!", "8+2"}, true}),
+                      MissingVolume{"Store", "node/data/shard-1", {"8+2", "0+0<10", "8+2"}, true}),
     [](const auto& info) { return info.param.name; });
 
 struct Removal {

@@ -114,7 +114,7 @@ TEST_F(DataDirectoryTest, RefusesEpochsAndCheckpointsOfVersionOneAndChangesNothi
   std::ofstream(directory_ / "identity") << identity;
   const Path log_directory = directory_ / "data" / "log";
   const uint64_t number = list_segments(log_directory).at(0);
-  SegmentWriter writer(node_.file_system, log_directory);
+  SegmentWriter writer(node_.file_system, log_directory, {});
   writer.start_segment({.format_version = 2, .number = number}, 0);
   writer.write_frame(encode(LogRecord{.index = 1, .term = 1, .payload = "\2 epoch"}), 1);
   writer.write_frame(encode(LogRecord{.index = 2, .term = 1, .payload = "\1 epoch"}), 2);

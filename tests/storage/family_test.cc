@@ -54,16 +54,10 @@ class FamilyTest : public ::testing::Test {
     return encode(Entry{item, Value::make_bytes(bytes)});
   }
 
-  Path get_manifest_path() const { return node_.get_store_directory() / "manifest"; }
-  Manifest read_manifest() {
-    Manifest manifest;
-    EXPECT_TRUE(decode_manifest(*read_envelope_file(node_.file_system, get_manifest_path()), manifest));
-    return manifest;
-  }
   void wait_for_manifest(const std::function<bool(const Manifest&)>& condition) {
     wait_until([&] {
       node_.poll_store();
-      return condition(read_manifest());
+      return condition(node_.read_manifest());
     });
     node_.poll_store();
   }
@@ -78,8 +72,7 @@ class FamilyTest : public ::testing::Test {
       writer.add_row(encode_item_key("p", item), encode(Value::make_bytes("old")));
     const std::vector<std::vector<TableInfo>> runs = {writer.finish_run()};
     mixed_path_ = get_table_path(node_.get_store_directory(), runs[0][0].file_id);
-    write_envelope_file(node_.file_system, get_manifest_path(),
-                        encode(checkpoint_index_, 0U, std::string(), runs, decltype(runs)()));
+    node_.write_manifest(encode(checkpoint_index_, 0U, std::string(), runs, decltype(runs)()));
     node_.reopen();
   }
 
@@ -97,7 +90,7 @@ TEST_F(FamilyTest, OtherItemsAreCompactedWithoutTheStampedOnes) {
     save_checkpoint();
   }
   wait_for_manifest([](const Manifest& manifest) { return manifest.runs[kItemFamily].size() < 15; });
-  const Manifest manifest = read_manifest();
+  const Manifest manifest = node_.read_manifest();
   ASSERT_EQ(manifest.runs[kStampedFamily].size(), 15U);
   const ClockRange clocks = manifest.runs[kStampedFamily].back().at(0).stamp_clocks;
   EXPECT_EQ(std::pair(clocks.min_clock, clocks.max_clock), std::pair(kClock, kClock));
@@ -127,7 +120,7 @@ TEST_F(FamilyTest, AStampedRowThatIsDeletedWithinOneBufferLeavesNoTombstone) {
   put_stamped(2, "entry");
   delete_item(make_stamped_item(2));
   save_checkpoint();
-  EXPECT_EQ(read_manifest().runs[kStampedFamily].size(), 1U);
+  EXPECT_EQ(node_.read_manifest().runs[kStampedFamily].size(), 1U);
 }
 
 TEST_F(FamilyTest, AnIdleStoreFreesTheSpaceOfDeletedStampedRows) {
@@ -174,7 +167,7 @@ TEST_F(FamilyTest, AMixedRunRevivesNoRowWhileOnlyOneFamilyHasCompactedIt) {
     delete_item(deleted_item);
     const uint64_t digest = node_.compute_digest();
     // Overlapping runs of equal size, until the family merges all of them and drops the tombstone.
-    while (read_manifest().runs[family].back().at(0).is_mixed) {
+    while (node_.read_manifest().runs[family].back().at(0).is_mixed) {
       delete_item(deleted_item);
       save_checkpoint();
     }
@@ -216,7 +209,7 @@ TEST_F(FamilyTest, RunsOfTimeOrderedRequestsAreConcatenatedWithoutACompaction) {
     save_checkpoint();
   }
   EXPECT_EQ(node_.get_statistic("store_compactions_total"), 0);
-  EXPECT_EQ(read_manifest().runs[kRequestFamily].size(), 3U);
+  EXPECT_EQ(node_.read_manifest().runs[kRequestFamily].size(), 3U);
   node_.reopen();
   for (int run_index = 0; run_index < kRunCount; ++run_index) {
     for (const int offset : {0, 5, 110}) {

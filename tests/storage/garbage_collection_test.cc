@@ -46,13 +46,6 @@ class GarbageCollectionTest : public ::testing::Test {
     run_worker_until([&] { return node_.get_statistic("store_table_bytes") <= max_bytes; });
   }
 
-  Manifest read_manifest() {
-    Manifest manifest;
-    EXPECT_TRUE(decode_manifest(*read_envelope_file(node_.file_system, get_manifest_path()), manifest));
-    return manifest;
-  }
-  Path get_manifest_path() const { return node_.get_store_directory() / "manifest"; }
-
   TestNode node_;
   EpochIndex checkpoint_index_ = 0;
   uint64_t write_count_ = 0;
@@ -110,13 +103,12 @@ TEST_F(GarbageCollectionTest, RowsThatAreReplacedDuringACompactionCountAsGarbage
 TEST_F(GarbageCollectionTest, AnIdleStoreCompactsTheRunsOfFormatVersionTwo) {
   for (int pass = 0; pass < 2; ++pass) write_rows();
   node_.close();
-  const Manifest manifest = read_manifest();
-  write_envelope_file(node_.file_system, get_manifest_path(),
-                      encode(manifest.index, manifest.snapshot_index, manifest.metadata,
-                             manifest.runs[kItemFamily], manifest.runs[kRequestFamily]));
+  const Manifest manifest = node_.read_manifest();
+  node_.write_manifest(encode(manifest.index, manifest.snapshot_index, manifest.metadata,
+                              manifest.runs[kItemFamily], manifest.runs[kRequestFamily]));
   restart_node(std::chrono::milliseconds(40));
   wait_for_table_bytes(1.1 * kLiveBytes);
-  const RunSample sample = read_manifest().samples[kItemFamily].at(0);
+  const RunSample sample = node_.read_manifest().samples[kItemFamily].at(0);
   EXPECT_GE(sample.row_count, 32U);
   EXPECT_EQ(sample.live_keys.size(), sample.row_count);
 }
@@ -146,7 +138,7 @@ TEST_F(GarbageCollectionTest, ScansThatPassTombstonesCauseACompaction) {
     EXPECT_EQ(node_.scan_rows({"queue", "", "", false, 1, SIZE_MAX}), "");
     return node_.get_statistic("store_compactions_total") > 0;
   });
-  EXPECT_EQ(read_manifest().runs[kItemFamily].size(), 1U);
+  EXPECT_EQ(node_.read_manifest().runs[kItemFamily].size(), 1U);
 }
 
 TEST(FullCompactionPolicyTest, ABusyStoreToleratesMoreGarbageThanAnIdleOne) {

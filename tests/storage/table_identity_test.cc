@@ -44,19 +44,12 @@ class TableIdentityTest : public ::testing::Test {
     wait_until([&] {
       follower_.poll_store();
       size_t table_count = 0;
-      const Manifest manifest = read_manifest(follower_);
+      const Manifest manifest = follower_.read_manifest();
       visit_table_infos(manifest, [&](const TableInfo&) { ++table_count; });
       return list_files(follower_.get_store_directory(), ".sst").size() <= table_count;
     });
     follower_.reopen();
     EXPECT_EQ(follower_.compute_digest(), digest);
-  }
-
-  static Manifest read_manifest(TestNode& node) {
-    Manifest manifest;
-    EXPECT_TRUE(decode_manifest(
-        *read_envelope_file(node.file_system, node.get_store_directory() / "manifest"), manifest));
-    return manifest;
   }
 
   TestNode leader_;
@@ -73,13 +66,13 @@ TEST_F(TableIdentityTest, ACompactionKeepsTheIdenticalTableOfAnotherRun) {
 TEST_F(TableIdentityTest, ACompactionKeepsAFileThatAManifestOfVersionTwoNamesTwice) {
   write_identical_tables(follower_);
   follower_.close();
-  Manifest manifest = read_manifest(follower_);
+  Manifest manifest = follower_.read_manifest();
   auto& runs = manifest.runs[kItemFamily];
-  ASSERT_EQ(runs.front().at(0).checksum, runs.back().at(0).checksum);
+  ASSERT_EQ(runs.front().at(0).first_key, runs.back().at(0).first_key);
+  ASSERT_EQ(runs.front().at(0).last_key, runs.back().at(0).last_key);
   runs.front() = runs.back();
-  write_envelope_file(follower_.file_system, follower_.get_store_directory() / "manifest",
-                      encode(manifest.index, manifest.snapshot_index, manifest.metadata, runs,
-                             manifest.runs[kRequestFamily]));
+  follower_.write_manifest(encode(manifest.index, manifest.snapshot_index, manifest.metadata, runs,
+                                  manifest.runs[kRequestFamily]));
   follower_.reopen();
   check_compaction();
 }
@@ -90,11 +83,10 @@ TEST_F(TableIdentityTest, AFollowerDoesNotReuseAnotherTableWithTheSameChecksum) 
   leader_.put_bytes("p", "a", "new");
   leader_.save_checkpoint(2);
   follower_.close();
-  Manifest manifest = read_manifest(follower_);
+  Manifest manifest = follower_.read_manifest();
   manifest.runs[kItemFamily].at(0).at(0).checksum =
-      read_manifest(leader_).runs[kItemFamily].at(0).at(0).checksum;
-  write_envelope_file(follower_.file_system, follower_.get_store_directory() / "manifest",
-                      encode_manifest(manifest));
+      leader_.read_manifest().runs[kItemFamily].at(0).at(0).checksum;
+  follower_.write_manifest(encode_manifest(manifest));
   follower_.reopen();
   transfer_snapshot();
   EXPECT_EQ(follower_.read_row(make_key("p", "a")), encode(Value::make_bytes("new")));

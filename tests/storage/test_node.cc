@@ -5,8 +5,11 @@
 #include <thread>
 
 #include "base/hash.h"
+#include "storage/directory_owner.h"
 
 namespace tideline {
+
+constexpr std::string_view kManifestRole = "the manifest of shard-0";
 
 void FaultyFileSystem::fail_write(std::string path_suffix, int error_number) {
   const std::lock_guard lock(mutex_);
@@ -166,7 +169,24 @@ double TestNode::get_statistic(std::string_view name) const {
   throw std::runtime_error("unknown statistic " + std::string(name));
 }
 
-bool TestNode::is_rebuilt() const { return replicas[0].log.vote_state.is_damaged(); }
+bool TestNode::is_rebuilt() const {
+  const VoteState& vote_state = replicas[0].log.vote_state;
+  return vote_state.is_damaged() || vote_state.min_log_end != LogEnd();
+}
+
+FileOwner TestNode::read_owner() { return read_directory_owner(file_system, config.location.directory); }
+
+Manifest TestNode::read_manifest() {
+  const std::optional<std::string> bytes =
+      read_owner().read_file(file_system, get_store_directory() / "manifest", kManifestRole);
+  Manifest manifest;
+  EXPECT_TRUE(decode_manifest(bytes.value_or(""), manifest));
+  return manifest;
+}
+
+void TestNode::write_manifest(std::string_view manifest) {
+  read_owner().write_file(file_system, get_store_directory() / "manifest", kManifestRole, manifest);
+}
 
 void TestNode::append_epoch(ShardId shard, EpochIndex index, Term term, std::string payload) const {
   get_log().append_epoch(shard, {index, term, std::make_shared<const std::string>(std::move(payload))});

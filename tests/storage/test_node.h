@@ -7,8 +7,9 @@
 #include <map>
 #include <mutex>
 
-#include "storage/io/file_system.h"
+#include "storage/io/file_owner.h"
 #include "storage/node_storage.h"
+#include "storage/table/manifest.h"
 
 namespace tideline {
 
@@ -77,6 +78,10 @@ class TestNode {
   bool is_rebuilt() const;
   Path get_log_directory() const { return config.location.directory / "data" / "log"; }
   Path get_store_directory() const { return config.location.directory / "data" / "shard-0"; }
+  FileOwner read_owner();
+  Manifest read_manifest();
+  // `manifest` may be encoded as in an earlier format version.
+  void write_manifest(std::string_view manifest);
 
   Log& get_log() const { return storage->get_log(0); }
   void append_epoch(ShardId shard, EpochIndex index, Term term, std::string payload) const;

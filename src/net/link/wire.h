@@ -16,7 +16,7 @@ namespace tideline::net {
 
 static_assert(std::endian::native == std::endian::little);
 
-constexpr uint8_t kProtocolVersion = 3;
+constexpr uint8_t kProtocolVersion = 4;
 // Every path carries this UDP payload: it fits the minimum MTU of IPv6.
 constexpr size_t kBaseDatagramBytes = 1200;
 // A packet and its session header.

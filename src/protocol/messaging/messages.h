@@ -12,6 +12,7 @@
 #include "admission/disk_space.h"
 #include "admission/fair_queue.h"
 #include "model/answer.h"
+#include "ports/log.h"
 #include "protocol/durability/dependency_vector.h"
 #include "protocol/durability/tracker.h"
 #include "protocol/records/attempt.h"
@@ -128,6 +129,22 @@ struct VoteReply {
   bool is_granted = false;
   Term voter_term = 0;
   TIDELINE_FIELDS(requested_term, is_pre_vote, is_granted, voter_term)
+};
+
+// From an unverified replica to its peers.
+struct SurveyQuery {
+  uint64_t round = 0;
+  TIDELINE_FIELDS(round)
+};
+
+struct SurveyReply {
+  uint64_t round = 0;
+  Term term = 0;
+  // Zero if the replier is recovering.
+  LogEnd log_end;
+  // The replier's process has been connected to the third replica.
+  bool was_connected_to_other = false;
+  TIDELINE_FIELDS(round, term, log_end, was_connected_to_other)
 };
 
 // Carries the epoch after previous_index. With an empty payload, it only tests that the logs match.
@@ -459,11 +476,11 @@ struct ClockReply {
 // A message's index in this list is its type on the wire.
 using MessageTypes =
     std::tuple<Publications, LeaderStatus, CutAnnouncement, HotPartitionList, DiskStatus, CancelledSends,
-               ClockRequest, StampAnnouncement, PinLease, RelayedPacket, VoteRequest, VoteReply, Append,
-               FollowerStatus, RecoveryPoint, TakeOver, SnapshotOffer, SnapshotRequest, SnapshotChunk,
-               CutRequest, AgeProbe, AgeReply, ReplicaRead, MoveRequest, DigestRequest, ClockDemand,
-               HandoverAcknowledgement, Submit, PrepareRequest, DecideRequest, PrepareReply, DecisionQuery,
-               Decision, Acknowledgement, Report, ReplicaReadReply, ClockReply>;
+               ClockRequest, StampAnnouncement, PinLease, RelayedPacket, VoteRequest, VoteReply, SurveyQuery,
+               SurveyReply, Append, FollowerStatus, RecoveryPoint, TakeOver, SnapshotOffer, SnapshotRequest,
+               SnapshotChunk, CutRequest, AgeProbe, AgeReply, ReplicaRead, MoveRequest, DigestRequest,
+               ClockDemand, HandoverAcknowledgement, Submit, PrepareRequest, DecideRequest, PrepareReply,
+               DecisionQuery, Decision, Acknowledgement, Report, ReplicaReadReply, ClockReply>;
 
 template <typename Message, size_t kIndex = 0>
 constexpr uint8_t get_message_type() {

@@ -34,10 +34,14 @@ Applier::Applier(const ReplicationContext& context, ShardId shard, EpochLog& log
       applied_index_(applied_index),
       durable_index_(applied_index) {
   report_checkpoint_clock();
+  read_durable_index();
+}
+
+void Applier::read_durable_index() {
   EpochHeader header;
-  const Epoch* last_epoch = log.find_epoch(log.get_last_index());
+  const Epoch* last_epoch = log_.find_epoch(log_.get_last_index());
   if (last_epoch != nullptr && Decoder(*last_epoch->payload).read(header)) {
-    durable_index_ = std::max(durable_index_, header.durable_index);
+    durable_index_ = std::max(durable_index_, std::min(header.durable_index, last_epoch->index));
   }
 }
 

@@ -34,6 +34,9 @@ class Applier {
   // The same for a follower, but only once per period unless a whole iteration's bytes are waiting. The state
   // of a shard leaves the caches between its epochs, so a batch of them costs much less.
   void apply_epoch_batch();
+  // Takes the durable index that the last epoch names. A follower that restores the majority learns it no
+  // other way until it has caught up.
+  void read_durable_index();
   // Continues from a snapshot that has replaced the store.
   void restart_from_snapshot(const Checkpoint& checkpoint);
 

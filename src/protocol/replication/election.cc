@@ -6,45 +6,108 @@ namespace tideline {
 namespace {
 
 constexpr int kMaxBackoffExponent = 3;
+constexpr int kJitterStepCount = 1 << 16;
 
 }  // namespace
 
 Election::Election(const ReplicationContext& context, ShardId shard, EpochLog& log)
-    : context_(context), shard_(shard), log_(log) {
+    : context_(context),
+      shard_(shard),
+      log_(log),
+      has_lost_epochs_(log.get_end() < log.get_vote_state().min_log_end) {
+  reset_start_timer();
+  if (is_unverified() &&
+      (is_planted(PlantedBug::ignore_stale_disk) || is_planted(PlantedBug::unverified_replica_votes)))
+    surveyed_end_ = LogEnd();
+}
+
+bool Election::is_unverified() const {
+  return !is_recovering() && log_.get_vote_state().verified_continuity_id != context_.start.continuity_id;
+}
+
+bool Election::can_vote() const {
+  if (is_recovering()) return is_planted(PlantedBug::wiped_replica_votes);
+  return !is_unverified() || surveyed_end_.has_value();
+}
+
+LogEnd Election::get_required_end() const {
+  const LogEnd stored_end =
+      is_planted(PlantedBug::forget_lost_epochs) ? LogEnd() : log_.get_vote_state().min_log_end;
+  return std::max({log_.get_end(), stored_end, surveyed_end_.value_or(LogEnd())});
+}
+
+void Election::accept_survey(const PeerSurvey::Bound& bound) {
+  if (surveyed_end_) {
+    // A peer may lose the unconfirmed end of its log, which nobody could reach then.
+    surveyed_end_ = std::min(*surveyed_end_, bound.log_end);
+    return;
+  }
+  surveyed_end_ = bound.log_end;
+  observe_term(bound.term);
+  // It may have voted in that term.
+  if (get_term() == bound.term && log_.get_vote_state().voted_for == kNoNode)
+    log_.set_vote(get_term(), context_.node);
+  if (leader_ == kNoNode) reset_start_timer();
+}
+
+void Election::advance_verification() {
+  if (has_lost_epochs_ && log_.get_synced_end() >= log_.get_vote_state().min_log_end)
+    has_lost_epochs_ = false;
+  if (!surveyed_end_ || log_.get_synced_end() < *surveyed_end_) return;
+  VoteState vote_state = log_.get_vote_state();
+  vote_state.min_log_end = std::max(vote_state.min_log_end, *std::exchange(surveyed_end_, std::nullopt));
+  store_verification(vote_state);
+}
+
+void Election::store_verification(VoteState vote_state) {
+  vote_state.verified_continuity_id = context_.start.continuity_id;
+  log_.set_vote_state(vote_state);
+}
+
+void Election::reset_start_timer() {
   // After a start of the whole cluster, the home replica asks first.
-  const bool is_home = context.topology.shards[shard].replicas[0] == context.node;
-  deadline_ = is_home ? context.clock.now : context.clock.now + 3 * context.options.election_timeout;
+  const bool is_home = context_.topology.shards[shard_].replicas[0] == context_.node;
+  timer_.reset();
+  deadline_ = is_home ? context_.clock.now : context_.clock.now + 3 * context_.options.election_timeout;
 }
 
-void Election::set_vote(Term term, NodeId voted_for) {
-  log_.set_vote_state({term, voted_for, log_.get_vote_state().recovered_start});
-}
-
-void Election::reset_timer() {
-  // A retransmission silences a link for longer than its round trip.
-  const Duration timeout =
-      std::max(context_.options.election_timeout, 2 * context_.directory.get_round_trip(leader_));
-  deadline_ = context_.clock.now + timeout + Duration(context_.random() % (timeout.count() / 16 + 1));
-}
+void Election::reset_timer() { start_timer({.leader = leader_}); }
 
 void Election::extend_timer() {
+  start_timer({.backoff_exponent = std::min(failed_election_count_, kMaxBackoffExponent)});
+}
+
+void Election::start_timer(Timer timer) {
+  timer.start_time = context_.clock.now;
+  timer.jitter = static_cast<int>(context_.random() % kJitterStepCount);
+  timer_ = timer;
+  deadline_ = compute_deadline(timer);
+}
+
+Time Election::compute_deadline(const Timer& timer) const {
+  const Duration election_timeout = context_.options.election_timeout;
+  if (timer.leader != kNoNode) {
+    // A retransmission silences a link for longer than its round trip.
+    const Duration timeout = std::max(election_timeout, 2 * context_.directory.get_round_trip(timer.leader));
+    return timer.start_time + timeout + timeout / 16 * timer.jitter / kJitterStepCount;
+  }
   Duration round_trip{0};
   for (const NodeId node : context_.topology.shards[shard_].replicas) {
     round_trip = std::max(round_trip, context_.directory.get_round_trip(node));
   }
-  const Duration timeout = (context_.options.election_timeout + 2 * round_trip) *
-                           (1 << std::min(failed_election_count_, kMaxBackoffExponent));
-  deadline_ = context_.clock.now + timeout + Duration(context_.random() % (timeout.count() / 2 + 1));
+  const Duration timeout = (election_timeout + 2 * round_trip) * (1 << timer.backoff_exponent);
+  return timer.start_time + timeout + timeout / 2 * timer.jitter / kJitterStepCount;
 }
 
 void Election::observe_term(Term term) {
   if (term <= get_term()) return;
-  set_vote(term, kNoNode);
+  log_.set_vote(term, kNoNode);
   if (role_ == Role::kLeader) step_down();
   role_ = Role::kFollower;
   leader_ = kNoNode;
   pending_grant_ = kNoNode;
   has_peer_vote_ = false;
+  has_yielded_ = false;
 }
 
 void Election::step_down() {
@@ -68,8 +131,7 @@ bool Election::accept_leader(NodeId sender, Term term) {
 
 std::strong_ordering Election::compare_logs(const VoteRequest& request) const {
   if (is_planted(PlantedBug::vote_for_stale_log)) return std::strong_ordering::equal;
-  return std::pair(request.last_term, request.last_index) <=>
-         std::pair(log_.get_last_term(), log_.get_last_index());
+  return LogEnd{request.last_term, request.last_index} <=> get_required_end();
 }
 
 bool Election::decide_pre_vote(NodeId sender, const VoteRequest& request) {
@@ -108,7 +170,7 @@ void Election::handle_vote_request(NodeId sender, const VoteRequest& request) {
   }
   pending_grant_ = sender;
   if (voted_for == sender) return;
-  set_vote(request.term, sender);
+  log_.set_vote(request.term, sender);
   is_pre_voting_ = false;
   extend_timer();
 }
@@ -125,7 +187,7 @@ void Election::handle_vote_reply(NodeId /*sender*/, const VoteReply& reply) {
 }
 
 void Election::start_election() {
-  set_vote(get_term() + 1, context_.node);
+  log_.set_vote(get_term() + 1, context_.node);
   role_ = Role::kCandidate;
   leader_ = kNoNode;
   pending_grant_ = kNoNode;
@@ -145,9 +207,10 @@ void Election::request_votes(bool is_pre_vote) {
 }
 
 void Election::finish_recovery() {
-  const NodeId voted_for = log_.get_vote_state().voted_for;
-  log_.set_vote_state(
-      {get_term(), voted_for != kNoNode ? voted_for : leader_, context_.start.recovery_start});
+  VoteState vote_state = log_.get_vote_state();
+  if (vote_state.voted_for == kNoNode) vote_state.voted_for = leader_;
+  vote_state.recovered_start = context_.start.recovery_start;
+  store_verification(vote_state);
 }
 
 void Election::advance_election(bool can_campaign, Duration campaign_delay) {
@@ -164,17 +227,18 @@ void Election::advance_election(bool can_campaign, Duration campaign_delay) {
     has_yielded_ = false;
     failed_election_count_ = 0;
   }
-  if (!can_campaign || !can_vote()) {
+  if (!can_campaign || !can_be_elected()) {
     is_pre_voting_ = false;
   } else if (role_ != Role::kLeader && !is_pre_voting_ && context_.clock.is_due(deadline_ + campaign_delay)) {
     ++context_.counters.pre_votes;
     is_pre_voting_ = true;
-    has_yielded_ = false;
     request_votes(true);
   }
 }
 
 void Election::on_heartbeat() {
+  // A pause inflates the round trips for a moment, by its whole length.
+  if (timer_) deadline_ = std::min(deadline_, compute_deadline(*timer_));
   if (is_pre_voting_) request_votes(true);
   if (role_ == Role::kCandidate && !has_peer_vote_) request_votes(false);
 }

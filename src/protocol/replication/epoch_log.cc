@@ -9,6 +9,9 @@ namespace tideline {
 
 EpochLog::EpochLog(ShardId shard, Log& log, std::vector<Cut> checkpoint_cuts, RecoveredLog recovered)
     : shard_(shard), log_(log), cuts_(std::move(checkpoint_cuts)), vote_state_(recovered.vote_state) {
+  const LogEnd stored_end = recovered.epochs.empty()
+                                ? LogEnd()
+                                : LogEnd{recovered.epochs.back().term, recovered.epochs.back().index};
   for (Epoch& epoch : recovered.epochs) {
     EpochHeader header;
     TIDELINE_CHECK(epoch.index == get_last_index() + 1 && Decoder(*epoch.payload).read(header));
@@ -17,9 +20,14 @@ EpochLog::EpochLog(ShardId shard, Log& log, std::vector<Cut> checkpoint_cuts, Re
     push_epoch(std::move(epoch));
   }
   synced_index_ = get_last_index();
+  // If the store has lost that snapshot, the dropped epochs are the ones that the replica has acknowledged.
+  if (stored_end > std::max(get_end(), vote_state_.min_log_end)) {
+    VoteState vote_state = vote_state_;
+    vote_state.min_log_end = stored_end;
+    set_vote_state(vote_state);
+  }
   // A snapshot can reach the disk before the term of the leader that sent it.
-  if (vote_state_.term < get_last_term())
-    set_vote_state({get_last_term(), kNoNode, vote_state_.recovered_start});
+  if (vote_state_.term < get_last_term()) set_vote(get_last_term(), kNoNode);
 }
 
 Term EpochLog::get_term(EpochIndex index) const {
@@ -106,6 +114,13 @@ void EpochLog::set_vote_state(const VoteState& vote_state) {
   ++vote_version_;
   log_.append_vote_state(shard_, vote_state);
   has_unsubmitted_writes_ = true;
+}
+
+void EpochLog::set_vote(Term term, NodeId voted_for) {
+  VoteState vote_state = vote_state_;
+  vote_state.term = term;
+  vote_state.voted_for = voted_for;
+  set_vote_state(vote_state);
 }
 
 void EpochLog::on_batch_submitted(LogSequence sequence, Time now) {

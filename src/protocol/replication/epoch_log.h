@@ -18,6 +18,8 @@ class EpochLog {
 
   EpochIndex get_last_index() const { return cuts_.empty() ? 0 : cuts_.back().last_index; }
   Term get_last_term() const { return cuts_.empty() ? 0 : cuts_.back().term; }
+  LogEnd get_end() const { return {get_last_term(), get_last_index()}; }
+  LogEnd get_synced_end() const { return {get_term(synced_index_), synced_index_}; }
   // Returns 0 for index 0 and past the end.
   Term get_term(EpochIndex index) const;
   // Returns the last index whose term is at most `term`.
@@ -39,6 +41,8 @@ class EpochLog {
 
   const VoteState& get_vote_state() const { return vote_state_; }
   void set_vote_state(const VoteState& vote_state);
+  // Keeps the rest of the vote state.
+  void set_vote(Term term, NodeId voted_for);
   bool is_vote_synced() const { return synced_vote_version_ == vote_version_; }
 
   bool has_unsubmitted_writes() const { return has_unsubmitted_writes_; }

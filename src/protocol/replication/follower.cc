@@ -59,6 +59,7 @@ void Follower::handle_append(const Append& append) {
     // No leader replaces an epoch that it has matched or that is durable.
     if (index <= std::max(match_index_, replica_.applier.get_applied_index())) return;
     log.append_epoch({index, append.epoch_term, std::make_shared<const std::string>(append.payload)});
+    replica_.applier.read_durable_index();
   }
   match_index_ = std::max(match_index_, index);
   unreported_bytes_ += append.payload.size();
@@ -78,7 +79,7 @@ void Follower::send_status(NodeId leader) {
                                               .conflict_term = replica_.log.get_term(conflict_index_),
                                               .recovery_nonce = is_recovering ? recovery_nonce_ : 0,
                                               .is_congested = is_congested(),
-                                              .accepts_leadership = !is_recovering && can_campaign(),
+                                              .accepts_leadership = can_campaign(),
                                               .is_fit = replica_.health.is_fit(context_.clock.now),
                                               .heartbeat_delay_us = static_cast<uint32_t>(
                                                   context_.heartbeat_delay.get_average().count())});
@@ -89,17 +90,21 @@ void Follower::handle_recovery_point(const RecoveryPoint& point) {
   if (point.recovery_nonce == recovery_nonce_) recovery_index_ = point.index;
 }
 
-void Follower::advance_recovery() {
-  if (!replica_.election.is_recovering()) return;
+bool Follower::has_recovery_epoch() {
   synchronize_term();
   // This replica does not publish, so both others stored the recovery epoch in this term after it restarted.
   // That epoch follows everything that the replica had acknowledged or voted for on its former disk.
-  if (recovery_index_ == 0 || replica_.log.get_synced_index() < recovery_index_ ||
-      replica_.log.get_term(recovery_index_) != term_ ||
-      context_.tracker.classify_position({replica_.shard, term_, recovery_index_}) != Durability::kDurable) {
-    return;
-  }
-  replica_.election.finish_recovery();
+  return recovery_index_ != 0 && replica_.log.get_synced_index() >= recovery_index_ &&
+         replica_.log.get_term(recovery_index_) == term_ &&
+         context_.tracker.classify_position({replica_.shard, term_, recovery_index_}) == Durability::kDurable;
+}
+
+void Follower::advance_recovery() {
+  Election& election = replica_.election;
+  const bool was_rebuilding = election.is_rebuilding();
+  if (election.is_recovering() && has_recovery_epoch()) election.finish_recovery();
+  election.advance_verification();
+  if (!was_rebuilding || election.is_rebuilding()) return;
   ++context_.counters.replicas_recovered;
   replica_.report_event("recovered");
 }

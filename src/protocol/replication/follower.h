@@ -28,13 +28,17 @@ class Follower {
   // While true, the store must not be written.
   bool is_storing_chunk() const { return is_storing_chunk_; }
   bool is_receiving_snapshot() const { return is_storing_chunk_ || context_.clock.now < offer_expiry_; }
-  bool can_campaign() const { return !context_.is_stopping && !is_storing_chunk_ && replica_.can_lead(); }
+  bool can_campaign() const {
+    return !context_.is_stopping && !is_storing_chunk_ && replica_.can_lead() &&
+           replica_.election.can_be_elected();
+  }
 
  private:
   // Forgets what was learned from the leader of an earlier term.
   void synchronize_term();
   bool is_congested() const;
   void request_chunk();
+  bool has_recovery_epoch();
 
   ReplicaState& replica_;
   const ReplicationContext& context_;

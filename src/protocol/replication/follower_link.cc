@@ -35,7 +35,8 @@ FollowerLink::FollowerLink(ReplicaState& replica, NodeId node)
 
 void FollowerLink::handle_follower_status(const FollowerStatus& status, EpochBuilder& builder) {
   status_ = status;
-  last_contact_ = context_.clock.now;
+  // A follower that does not hear its leader still sends statuses.
+  if (context_.directory.is_connected(node_)) last_contact_ = context_.clock.now;
   match_index_ = std::min(status.match_index, replica_.log.get_last_index());
   const size_t previous_in_flight_bytes = in_flight_bytes_;
   for (; !in_flight_.empty() && in_flight_.front().index <= match_index_; in_flight_.pop_front()) {

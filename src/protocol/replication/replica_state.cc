@@ -28,6 +28,7 @@ ReplicaState::ReplicaState(const ReplicationContext& context, ReplicaDisk disk, 
       reader(store, context.clock, context.counters),
       log(shard, context.log, read_checkpoint(disk.checkpoint, state), std::move(disk.log)),
       election(context, shard, log),
+      survey(context, shard, peers),
       applier(context, shard, log, store, std::move(state), disk.checkpoint.index) {}
 
 bool ReplicaState::is_log_stalled() const {

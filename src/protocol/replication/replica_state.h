@@ -31,6 +31,7 @@ struct ReplicaState {
   StoreReader reader;
   EpochLog log;
   Election election;
+  PeerSurvey survey;
   Applier applier;
   ReplicaHealth health;
 

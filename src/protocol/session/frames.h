@@ -21,8 +21,9 @@ struct FrameSender {
 // Registers the sender's start, and measures the round trip.
 struct Hello {
   int64_t sent_at = 0;
+  StartHistory history;
 
-  TIDELINE_FIELDS(sent_at)
+  TIDELINE_FIELDS(sent_at, history)
 };
 
 struct HelloReply {

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <compare>
+#include <optional>
 #include <vector>
 
 #include "base/codec.h"
@@ -9,7 +10,7 @@
 
 namespace tideline {
 
-constexpr uint32_t kNodeRecordVersion = 1;
+constexpr uint32_t kNodeRecordVersion = 2;
 
 // Identifies one process of a node. The nonce tells apart two starts that chose the same count.
 struct StartIdentity {
@@ -21,7 +22,7 @@ struct StartIdentity {
 };
 
 // How far a node's disk has advanced. Every vote and publication follows a sync of the node's one log, so a
-// disk is stale exactly if a witness has seen greater progress than it has.
+// disk is stale if a witness has seen greater progress than it has.
 struct DiskProgress {
   uint64_t start_count = 0;
   LogSequence synced_sequence = 0;
@@ -34,10 +35,37 @@ struct WitnessRecord {
   // The highest registered start. Frames of other starts are ignored.
   StartIdentity identity;
   DiskProgress progress;
-  // False from the loss of the witness's own disk until it sees the node running again.
-  bool is_complete = false;
+  // That of the start that made `progress`, or 0 if it is unknown.
+  uint64_t progress_nonce = 0;
+  // The node runs on a disk that lacks progress which this witness had seen.
+  bool is_rolled_back = false;
 
-  TIDELINE_FIELDS(identity, progress, is_complete)
+  TIDELINE_FIELDS(identity, progress, progress_nonce, is_rolled_back)
+};
+
+// A start whose writes are on the node's disk.
+struct PastStart {
+  // The nonce is 0 if it is unknown.
+  StartIdentity identity;
+  // The log's sequence at the next start.
+  LogSequence end_sequence = UINT64_MAX;
+
+  TIDELINE_FIELDS(identity, end_sequence)
+};
+
+// What a node tells its witnesses about its disk.
+struct StartHistory {
+  // The last starts since the disk was last found empty or stale, oldest first.
+  std::vector<PastStart> starts;
+  // Sites that an operator has waived, and that have not seen this node since.
+  std::vector<SiteId> waived_sites;
+
+  // Ends the last start at `sequence`, and adds the next one.
+  void add_start(const StartIdentity& identity, LogSequence sequence);
+  // False if the progress in `record` is in this history, or precedes it.
+  bool lacks_progress(const WitnessRecord& record) const;
+
+  TIDELINE_FIELDS(starts, waived_sites)
 };
 
 struct NodeRecord {
@@ -48,8 +76,12 @@ struct NodeRecord {
   uint64_t recovery_start = 0;
   // Indexed by NodeId.
   std::vector<WitnessRecord> witnessed;
+  StartHistory history;
 
-  TIDELINE_FIELDS(format_version, start_count, recovery_start, witnessed)
+  TIDELINE_FIELDS(format_version, start_count, recovery_start, witnessed, history)
 };
+
+// Converts a record of version 1. Returns none if `bytes` is malformed or has an unknown version.
+std::optional<NodeRecord> decode_node_record(std::string_view bytes);
 
 }  // namespace tideline

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <array>
 #include <random>
+#include <set>
 
 #include "protocol/planted_bug.h"
 #include "protocol/session/frames.h"
@@ -20,16 +21,23 @@ constexpr Duration kLinkTimeout = milliseconds(700);
 constexpr Duration kWitnessTimeout = milliseconds(1000);
 constexpr Duration kSaveInterval = milliseconds(1000);
 
+// True if the log ends before the point at which the last start found it.
+bool has_shorter_log(const StartHistory& history, LogSequence sequence) {
+  return history.starts.size() > 1 && sequence < history.starts.rbegin()[1].end_sequence;
+}
+
 class Sessions final : public PeerSessions {
  public:
   Sessions(const SessionConfig& config, NodeRecord record, SessionHost& host, Time now)
       : topology_(*config.topology),
         node_(config.node),
+        continuity_id_(config.continuity_id),
         waived_sites_(config.waived_sites),
         host_(host),
         record_(std::move(record)),
         is_disk_empty_(record_.start_count < record_.recovery_start),
         disk_progress_{record_.start_count, config.log_sequence},
+        is_disk_stale_(has_shorter_log(record_.history, config.log_sequence)),
         identity_{record_.start_count + 1, std::mt19937_64(config.random_seed)() | 1},
         synced_sequence_(config.log_sequence),
         created_at_(now),
@@ -39,6 +47,8 @@ class Sessions final : public PeerSessions {
         saved_record_(record_) {}
 
   std::string make_frame_header(NodeId receiver, Lane lane, LogSequence synced_sequence) override {
+    // No process has the nonce 0, so the receiver drops such a frame.
+    if (has_conflict_) return encode(FrameKind::kData, FrameSender(), DataHeader());
     synced_sequence_ = std::max(synced_sequence_, synced_sequence);
     return encode(FrameKind::kData, get_sender(),
                   DataHeader{record_.witnessed[receiver].identity.nonce, lane,
@@ -49,16 +59,25 @@ class Sessions final : public PeerSessions {
     Decoder decoder(frame);
     FrameKind kind{};
     FrameSender frame_sender;
-    if (sender >= peers_.size() || sender == node_ || !decoder.read(kind, frame_sender)) return {};
-    const bool is_current = witness_frame(sender, frame_sender);
+    Hello hello;
+    if (has_conflict_ || sender >= peers_.size() || sender == node_ || !decoder.read(kind, frame_sender) ||
+        (kind == FrameKind::kHello && !decoder.read_all(hello))) {
+      return {};
+    }
+    const bool is_current =
+        witness_frame(sender, frame_sender, kind == FrameKind::kHello ? &hello.history : nullptr);
+    if (has_conflict_) return {};
     save_record_if_due(now);
-    if (Hello hello; kind == FrameKind::kHello && decoder.read_all(hello)) {
+    if (kind == FrameKind::kHello) {
       const HelloReply reply{frame_sender.identity,     hello.sent_at,
                              record_.witnessed[sender], saved_record_.witnessed[sender].progress.start_count,
                              host_.get_wall_clock(),    round_trips_ms_};
       host_.send_frame(sender, encode(FrameKind::kHelloReply, get_sender(), reply));
     } else if (HelloReply reply; kind == FrameKind::kHelloReply && decoder.read_all(reply)) {
-      handle_reply(sender, frame_sender, reply, now);
+      // This node may have to stay out because of the sender's history, so it does not start before it has
+      // that.
+      handle_reply(sender, frame_sender, reply, /*counts_as_answer=*/is_current || !frame_sender.is_verified,
+                   now);
     } else if (DataHeader header; kind == FrameKind::kData && is_current && decoder.read(header)) {
       if (accept_data(sender, header)) return decoder.get_remainder();
     }
@@ -82,7 +101,10 @@ class Sessions final : public PeerSessions {
     advance_phase(now);
     if (now < next_hello_) return next_hello_;
     send_hellos(now);
-    if (phase_ == Phase::kRunning) publish_links(now);
+    if (phase_ == Phase::kRunning) {
+      publish_links(now);
+      clear_settled_marks(now);
+    }
     save_record_if_due(now);
     // Ticks at multiples of the interval coincide with the workers' heartbeats, which saves wakeups.
     next_hello_ = now + kHelloInterval - now.time_since_epoch() % kHelloInterval;
@@ -105,15 +127,16 @@ class Sessions final : public PeerSessions {
 
  private:
   // A start compares the disk with the witnesses' records, saves its count, and then waits for the witnesses
-  // to save that count too. From then on, every earlier state of the disk is recognized as stale.
+  // to save that count too. From then on, those witnesses recognize every earlier state of the disk as stale.
   enum class Phase : uint8_t { kComparing, kSavingStart, kAnnouncing, kRunning };
   struct Peer {
     std::array<uint64_t, kLaneCount> sent_counts{};
     std::array<uint64_t, kLaneCount> received_counts{};
     // It has answered as a witness in the current phase.
     bool has_answered = false;
-    // This process has seen it verified, so the record of it is current even if the disk is stale.
-    bool was_seen_verified = false;
+    // It has registered this process, and has compared its history with its own record.
+    bool has_accepted_start = false;
+    bool has_accepted_history = false;
     Time last_reply = Time::min();
     Duration round_trip{0};
     // As in its last HelloReply.
@@ -124,25 +147,66 @@ class Sessions final : public PeerSessions {
     return {identity_, phase_ >= Phase::kAnnouncing, phase_ == Phase::kRunning, synced_sequence_};
   }
 
-  // Records what a frame shows about its sender. Returns false if a later start of the sender is registered.
-  bool witness_frame(NodeId node, const FrameSender& sender) {
+  // Records what a frame shows about its sender. Returns false if a later start of the sender is registered,
+  // or if its history has yet to arrive. `history` is null unless the frame is a Hello.
+  bool witness_frame(NodeId node, const FrameSender& sender, const StartHistory* history) {
     WitnessRecord& record = record_.witnessed[node];
     if (sender.identity.start_count > record.identity.start_count) {
       if (sender.identity.nonce != record.identity.nonce) peers_[node].received_counts = {};
       record.identity = sender.identity;
       is_record_changed_ = true;
     }
-    if (sender.identity != record.identity) return false;
+    if (sender.identity != record.identity || !sender.is_verified) return false;
+    if (record.progress_nonce != sender.identity.nonce) {
+      if (history == nullptr || !accept_history(node, *history)) return false;
+      record.progress_nonce = sender.identity.nonce;
+      record.progress = {};
+    }
     const DiskProgress progress{sender.identity.start_count, sender.synced_sequence};
-    if (sender.is_verified && (progress > record.progress || !record.is_complete)) {
+    if (progress > record.progress) {
       if (progress.start_count > record.progress.start_count) next_save_ = Time::min();
-      record.progress = std::max(record.progress, progress);
-      record.is_complete = true;
+      record.progress = progress;
       is_record_changed_ = true;
     }
-    peers_[node].was_seen_verified |= sender.is_verified;
     return true;
   }
+
+  // One site may lose what it has written, because its replicas then ask both of their peers. If two sites
+  // have, or one has and did not wait for this one, the cluster may have continued without data that is on
+  // this disk.
+  bool accept_history(NodeId node, const StartHistory& history) {
+    if (!history.lacks_progress(record_.witnessed[node])) return true;
+    std::set<SiteId> sites = {get_site(node)};
+    for (size_t other = 0; other < peers_.size(); ++other) {
+      if (record_.witnessed[other].is_rolled_back) sites.insert(get_site(other));
+    }
+    has_conflict_ = sites.size() > 1 || std::ranges::count(history.waived_sites, get_site(node_)) > 0;
+    if (has_conflict_) {
+      host_.report_history_conflict({sites.begin(), sites.end()});
+    } else {
+      record_.witnessed[node].is_rolled_back = true;
+    }
+    return !has_conflict_;
+  }
+
+  // Clears the marks that served the comparison of histories, once it is complete.
+  void clear_settled_marks(Time now) {
+    bool has_compared_all = true;
+    std::set<SiteId> pending_sites;
+    for (size_t node = 0; node < peers_.size(); ++node) {
+      if (node == node_) continue;
+      const WitnessRecord& record = record_.witnessed[node];
+      has_compared_all &= is_connected(peers_[node], now) && record.progress_nonce == record.identity.nonce;
+      if (!peers_[node].has_accepted_history) pending_sites.insert(get_site(node));
+    }
+    is_record_changed_ |= std::erase_if(record_.history.waived_sites,
+                                        [&](SiteId site) { return !pending_sites.contains(site); }) > 0;
+    if (!has_compared_all) return;
+    for (WitnessRecord& record : record_.witnessed)
+      is_record_changed_ |= std::exchange(record.is_rolled_back, false);
+  }
+
+  SiteId get_site(size_t node) const { return topology_.nodes[node].site; }
 
   bool accept_data(NodeId sender, const DataHeader& header) {
     uint64_t& received_count = peers_[sender].received_counts[static_cast<size_t>(header.lane)];
@@ -151,13 +215,19 @@ class Sessions final : public PeerSessions {
     return phase_ == Phase::kRunning;
   }
 
-  void handle_reply(NodeId node, const FrameSender& sender, const HelloReply& reply, Time now) {
+  void handle_reply(NodeId node, const FrameSender& sender, const HelloReply& reply, bool counts_as_answer,
+                    Time now) {
     if (reply.requester != identity_) return;
+    Peer& peer = peers_[node];
     if (reply.record.identity != identity_) {
+      // The witness has given up this start for another one that ran, so that one has replaced this process.
+      is_replaced_ |= peer.has_accepted_start && reply.record.progress.start_count > identity_.start_count;
       take_higher_start_count(reply.record, now);
       return;
     }
-    Peer& peer = peers_[node];
+    peer.has_accepted_start = true;
+    peer.has_accepted_history |=
+        reply.saved_start_count == identity_.start_count && reply.record.progress_nonce == identity_.nonce;
     const auto sent_at = Time(Duration(reply.sent_at));
     if (sent_at < created_at_ || sent_at > now) return;
     clock_guard_.add_sample(node, reply.wall_clock, sent_at, now);
@@ -171,9 +241,9 @@ class Sessions final : public PeerSessions {
     }
     if (phase_ == Phase::kComparing) {
       is_disk_stale_ |= reply.record.progress > disk_progress_ && !is_planted(PlantedBug::ignore_stale_disk);
-      peer.has_answered = reply.record.is_complete || is_disk_empty_;
+      peer.has_answered |= counts_as_answer;
     } else if (phase_ == Phase::kAnnouncing) {
-      peer.has_answered |= reply.saved_start_count == identity_.start_count;
+      peer.has_answered |= counts_as_answer && peer.has_accepted_history;
     }
     advance_phase(now);
   }
@@ -185,9 +255,9 @@ class Sessions final : public PeerSessions {
       identity_.start_count = start_count;
       forget_answers();
       send_hellos(now);
-    } else if (record_.start_count == identity_.start_count &&
-               witness_record.progress.start_count <= identity_.start_count) {
-      // The other start never ran. If it did, it has replaced this process, which stays fenced.
+    } else if (record_.start_count == identity_.start_count && !is_replaced_) {
+      // The other start never ran, or a restore has removed it from the disk. A replaced process stays
+      // fenced.
       save_start_count(start_count, now);
     }
   }
@@ -199,25 +269,30 @@ class Sessions final : public PeerSessions {
   bool has_enough_answers(Time now) const {
     const auto answer_count = static_cast<size_t>(
         std::count_if(peers_.begin(), peers_.end(), [](const Peer& peer) { return peer.has_answered; }));
-    const size_t tolerated_count = topology_.sites.size() > kReplicaCount ? 1 : 0;
     return answer_count + 1 == peers_.size() ||
-           (now >= created_at_ + kWitnessTimeout && get_missing_witness_sites().size() <= tolerated_count);
+           (now >= created_at_ + kWitnessTimeout && get_missing_witness_sites().size() <= 1);
   }
 
   void advance_phase(Time now) {
-    if ((phase_ != Phase::kComparing && phase_ != Phase::kAnnouncing) || !has_enough_answers(now)) return;
+    if (has_conflict_ || (phase_ != Phase::kComparing && phase_ != Phase::kAnnouncing) ||
+        !has_enough_answers(now))
+      return;
     if (phase_ == Phase::kAnnouncing) {
       phase_ = Phase::kRunning;
-      host_.start_workers({identity_.start_count, record_.recovery_start});
+      host_.start_workers({identity_.start_count, record_.recovery_start, continuity_id_, waived_sites_});
       publish_links(now);
       send_hellos(now);
       return;
     }
     if (is_disk_empty_ || is_disk_stale_) {
       record_.recovery_start = identity_.start_count;
-      for (size_t node = 0; node < peers_.size(); ++node) {
-        record_.witnessed[node].is_complete = peers_[node].was_seen_verified;
-      }
+      // Its replicas recover from both of their peers, so no witness needs to compare what preceded that.
+      record_.history.starts.clear();
+    }
+    record_.history.add_start(identity_, disk_progress_.synced_sequence);
+    for (const SiteId site : waived_sites_) {
+      if (std::ranges::count(record_.history.waived_sites, site) == 0)
+        record_.history.waived_sites.push_back(site);
     }
     phase_ = Phase::kSavingStart;
     forget_answers();
@@ -226,6 +301,7 @@ class Sessions final : public PeerSessions {
 
   void save_start_count(uint64_t start_count, Time now) {
     record_.start_count = start_count;
+    record_.history.starts.back().identity.start_count = start_count;
     is_record_changed_ = true;
     next_save_ = Time::min();
     save_record_if_due(now);
@@ -241,7 +317,9 @@ class Sessions final : public PeerSessions {
   }
 
   void send_hellos(Time now) {
-    const std::string frame = encode(FrameKind::kHello, get_sender(), Hello{now.time_since_epoch().count()});
+    if (has_conflict_) return;
+    const std::string frame =
+        encode(FrameKind::kHello, get_sender(), Hello{now.time_since_epoch().count(), record_.history});
     for (size_t node = 0; node < peers_.size(); ++node) {
       if (node != node_) host_.send_frame(static_cast<NodeId>(node), frame);
     }
@@ -278,6 +356,7 @@ class Sessions final : public PeerSessions {
 
   const Topology& topology_;
   const NodeId node_;
+  const uint64_t continuity_id_;
   const std::vector<SiteId> waived_sites_;
   SessionHost& host_;
 
@@ -285,7 +364,9 @@ class Sessions final : public PeerSessions {
   NodeRecord record_;
   const bool is_disk_empty_;
   const DiskProgress disk_progress_;
-  bool is_disk_stale_ = false;
+  bool is_disk_stale_;
+  bool is_replaced_ = false;
+  bool has_conflict_ = false;
   StartIdentity identity_;
   LogSequence synced_sequence_;
 
@@ -305,7 +386,8 @@ class Sessions final : public PeerSessions {
 
 std::string PeerSessions::create_record(const Topology& topology) {
   NodeRecord record;
-  record.witnessed.assign(topology.nodes.size(), {.is_complete = true});
+  record.witnessed.resize(topology.nodes.size());
+  record.history.starts = {{}};
   return encode(record);
 }
 
@@ -316,9 +398,12 @@ absl::StatusOr<std::unique_ptr<PeerSessions>> PeerSessions::create_sessions(cons
   if (!config.record.has_value()) {
     record.recovery_start = 1;
     record.witnessed.resize(node_count);
-  } else if (!decode(*config.record, record) || record.format_version != kNodeRecordVersion) {
+  } else if (std::optional<NodeRecord> stored = decode_node_record(*config.record)) {
+    record = *std::move(stored);
+  } else {
     return absl::DataLossError("the node record is malformed or has an unknown format version");
-  } else if (record.witnessed.size() != node_count) {
+  }
+  if (record.witnessed.size() != node_count) {
     return absl::FailedPreconditionError("the node record is from a cluster with " +
                                          std::to_string(record.witnessed.size()) + " nodes, not " +
                                          std::to_string(node_count));

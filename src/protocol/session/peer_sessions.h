@@ -1,6 +1,6 @@
 // The protocol state of a node as a whole, between the network and the workers. It registers the node's start
-// with witnesses to detect a stale disk, delivers each frame at most once, and measures round trips and the
-// cluster time.
+// with witnesses to detect a stale disk or two histories of the cluster, delivers each frame at most once,
+// and measures round trips and the cluster time.
 //
 // It does no I/O and reads no clock. One thread at a time may call it.
 #pragma once
@@ -39,6 +39,9 @@ class SessionHost {
   virtual void update_links(std::span<const LinkState> links, const ClusterClock& clock) = 0;
   // Returns the machine's uncorrected wall clock, in microseconds since the Unix epoch.
   virtual uint64_t get_wall_clock() const = 0;
+  // Called at most once. The disks at `sites` were restored, and the cluster has continued from them without
+  // what this node has seen. From then on, the node exchanges no frames, so that both histories are kept.
+  virtual void report_history_conflict(const std::vector<SiteId>& sites) = 0;
 };
 
 struct SessionConfig {
@@ -49,7 +52,8 @@ struct SessionConfig {
   std::optional<std::string> record;
   // The sequence of the last batch that the log recovered.
   LogSequence log_sequence = 0;
-  // Sites that an operator declared lost, whose witnesses the node does not wait for.
+  // These two are as in NodeStart.
+  uint64_t continuity_id = 0;
   std::vector<SiteId> waived_sites;
   // Must differ between starts.
   uint64_t random_seed = 0;

@@ -23,6 +23,7 @@ void convert_replica(const ReplicaStatus& source, v1::ReplicaStatus& target) {
   target.set_role(static_cast<v1::ReplicaStatus::Role>(static_cast<int>(source.role) + 1));
   target.set_term(source.term);
   target.set_is_recovering(source.is_recovering);
+  target.set_is_unverified(source.is_unverified);
   target.set_is_receiving_snapshot(source.is_receiving_snapshot);
   target.set_impairment(static_cast<v1::ReplicaStatus::Impairment>(source.impairment));
   target.set_last_index(source.last_index);
@@ -95,6 +96,8 @@ void add_links(const NodeRuntime& runtime, v1::NodeStatus& status) {
     link.set_round_trip_us(links[node].round_trip.count());
     link.set_sent_bytes(statistics[node].sent_bytes);
   }
+  for (const SiteId site : runtime.get_peer_exchange().get_conflicting_sites())
+    status.add_conflicting_sites(topology.sites[site].name);
   if (status.state() != v1::NodeStatus::STARTING) return;
   for (const SiteId site : runtime.get_peer_exchange().get_missing_witness_sites()) {
     status.add_missing_witness_sites(topology.sites[site].name);

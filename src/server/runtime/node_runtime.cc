@@ -102,6 +102,7 @@ absl::Status NodeRuntime::start_node() {
                   .log_retention_bytes = resources.log_retention_bytes},
       .worker_count = static_cast<uint16_t>(workers_.size()),
       .wake_worker = [this](uint16_t worker_index) { worker_pool_.wake_worker(worker_index); },
+      .local_witness_name = config_.get_local_witness_name(options_.node),
   });
   if (!storage.ok()) return storage.status();
   storage_ = *std::move(storage);
@@ -112,6 +113,7 @@ absl::Status NodeRuntime::start_node() {
                                      .node = options_.node,
                                      .record = storage_->get_recovered_record(),
                                      .log_sequence = storage_->get_recovered_sequence(),
+                                     .continuity_id = storage_->get_continuity_id(),
                                      .waived_sites = storage_->get_waived_sites(),
                                      .random_seed = generate_random_seed()};
   TransportOptions transport_options = make_transport_options(config_, topology_, options_);

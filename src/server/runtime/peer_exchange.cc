@@ -1,5 +1,7 @@
 #include "server/runtime/peer_exchange.h"
 
+#include <spdlog/spdlog.h>
+
 #include <algorithm>
 #include <iterator>
 #include <thread>
@@ -74,6 +76,19 @@ void PeerExchange::send_packets(std::vector<OutgoingFrame>& packets) {
 std::vector<SiteId> PeerExchange::get_missing_witness_sites() const {
   const std::lock_guard lock(sessions_mutex_);
   return sessions_->get_missing_witness_sites();
+}
+
+std::vector<SiteId> PeerExchange::get_conflicting_sites() const {
+  const std::lock_guard lock(sessions_mutex_);
+  return conflicting_sites_;
+}
+
+void PeerExchange::report_history_conflict(const std::vector<SiteId>& sites) {
+  conflicting_sites_ = sites;
+  spdlog::error(
+      "other sites were restored to an earlier state and have continued without this node's data, so it "
+      "stays "
+      "out of the cluster. Keep a copy of its data directory, empty it, and run `tideline rebuild`");
 }
 
 Duration PeerExchange::get_clock_error() const {

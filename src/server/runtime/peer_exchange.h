@@ -49,6 +49,8 @@ class PeerExchange final : private SessionHost {
   // See Transport::flush_frames.
   void flush_packets() { transport_->flush_frames(); }
   std::vector<SiteId> get_missing_witness_sites() const;
+  // See SessionHost::report_history_conflict.
+  std::vector<SiteId> get_conflicting_sites() const;
   // Returns how far the wall clock was ahead of the cluster time at the last comparison, or behind it if
   // negative.
   Duration get_clock_error() const;
@@ -74,6 +76,7 @@ class PeerExchange final : private SessionHost {
   void start_workers(const NodeStart& start) override { listener_.start_workers(start); }
   void update_links(std::span<const LinkState> links, const ClusterClock& clock) override;
   uint64_t get_wall_clock() const override { return read_wall_clock().count(); }
+  void report_history_conflict(const std::vector<SiteId>& sites) override;
 
   NodeStorage& storage_;
   PeerListener& listener_;
@@ -94,6 +97,7 @@ class PeerExchange final : private SessionHost {
   std::vector<OutgoingFrame> ready_frames_;
   std::vector<LinkState> links_;
   Duration clock_error_{0};
+  std::vector<SiteId> conflicting_sites_;
   bool is_receiving_ = true;
 
   std::unique_ptr<Transport> transport_;

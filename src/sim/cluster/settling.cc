@@ -9,7 +9,8 @@ using namespace std::chrono_literals;
 
 // Returns what keeps `replica` from being settled, or null.
 const char* find_replica_problem(const ReplicaStatus& replica, const ReplicaStatus& home) {
-  if (replica.is_recovering || replica.is_receiving_snapshot) return "has not recovered";
+  if (replica.is_recovering || replica.is_unverified || replica.is_receiving_snapshot)
+    return "has not recovered";
   if (home.role != Role::kLeader) return "is not led from its home";
   if (replica.term != home.term || replica.last_index != home.last_index)
     return "differs from its leader's log";

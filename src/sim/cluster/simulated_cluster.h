@@ -20,6 +20,7 @@ class SimulatedCluster {
   const ClusterSpec& get_spec() const { return spec_; }
   const Topology& get_topology() const { return spec_.topology; }
   SimulatedNetwork& get_network() { return network_; }
+  ReplicationMonitor& get_monitor() { return monitor_; }
   const ReplicationMonitor& get_monitor() const { return monitor_; }
   SimulatedNode& get_node(NodeId node) { return nodes_.at(node); }
   const SimulatedNode& get_node(NodeId node) const { return nodes_.at(node); }

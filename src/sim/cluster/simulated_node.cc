@@ -26,7 +26,7 @@ void SimulatedNode::start_process(const std::vector<SiteId>& waived_sites) {
   if (is_running()) return;
   cluster_.environment.print_trace("node {} starts", id_);
   clock_.reset_monotonic_time();
-  process_ = std::make_unique<SimulatedProcess>(cluster_, id_, disk_, clock_, waived_sites);
+  process_ = std::make_unique<SimulatedProcess>(cluster_, id_, disk_, clock_, continuity_id_, waived_sites);
   update_suspension();
 }
 
@@ -39,6 +39,12 @@ void SimulatedNode::crash_process(UnsyncedWrites unsynced_writes) {
   is_paused_ = false;
   is_shutting_down_ = false;
   cluster_.sends.disconnect_sends(id_);
+}
+
+void SimulatedNode::cut_power(UnsyncedWrites unsynced_writes) {
+  crash_process(unsynced_writes);
+  cluster_.environment.print_trace("node {} loses power", id_);
+  ++continuity_id_;
 }
 
 void SimulatedNode::begin_shutdown() {
@@ -75,13 +81,27 @@ void SimulatedNode::replace_disk(const Disk& disk) {
   cluster_.environment.print_trace("node {} gets a disk with log_sequence={} instead of {}, {} a node record",
                                    id_, disk.log_sequence, disk_.log_sequence,
                                    disk.node_record ? "with" : "without");
+  if (disk.log_sequence != disk_.log_sequence || disk.last_sync_time != disk_.last_sync_time) {
+    ++continuity_id_;
+    cluster_.monitor.forget_votes(id_);
+  }
   disk_ = disk;
 }
 
 bool SimulatedNode::is_recovered() const {
-  return has_workers() && std::all_of(disk_.shards.begin(), disk_.shards.end(), [&](const auto& entry) {
-           return !entry.second.vote_state.needs_recovery(process_->get_start()->recovery_start);
-         });
+  if (!has_workers()) return false;
+  for (const WorkerStatus& status : get_worker_statuses()) {
+    for (const ReplicaStatus& replica : status.replicas) {
+      const auto stored = disk_.shards.find(replica.shard);
+      if (replica.is_recovering || stored == disk_.shards.end()) return false;
+      const VoteState& vote_state = stored->second.vote_state;
+      if (vote_state.needs_recovery(process_->get_start()->recovery_start) ||
+          vote_state.verified_continuity_id != continuity_id_) {
+        return false;
+      }
+    }
+  }
+  return true;
 }
 
 std::vector<WorkerStatus> SimulatedNode::get_worker_statuses() const {

@@ -21,6 +21,8 @@ class SimulatedNode {
   // The node does not wait for witnesses at `waived_sites`.
   void start_process(const std::vector<SiteId>& waived_sites = {});
   void crash_process(UnsyncedWrites unsynced_writes = UnsyncedWrites::kDrop);
+  // Crashes the whole machine, which loses its local witness.
+  void cut_power(UnsyncedWrites unsynced_writes = UnsyncedWrites::kDrop);
   // Starts a planned stop. The process exits once its workers are drained.
   void begin_shutdown();
   // Freezes the process. Frames and sends queue up until it resumes. A crash ends the pause.
@@ -29,6 +31,7 @@ class SimulatedNode {
   void set_disk_stalled(bool is_stalled);
   void set_stores_backlogged(bool is_backlogged);
   // Crashes the node and replaces its disk. Disk{} wipes it, and an earlier get_disk() restores a backup.
+  // The local witness notices if the log is another one.
   void replace_disk(const Disk& disk);
 
   NodeId get_id() const { return id_; }
@@ -40,7 +43,7 @@ class SimulatedNode {
   bool is_running() const { return process_ != nullptr; }
   bool has_workers() const { return process_ != nullptr && process_->get_start().has_value(); }
   bool is_accepting_sends() const { return has_workers() && !is_shutting_down_; }
-  // True if the workers run, and the disk shows that no replica is recovering.
+  // True if the workers run, and the disk shows that every replica holds all that it has acknowledged.
   bool is_recovered() const;
 
   // Empty unless has_workers().
@@ -56,6 +59,8 @@ class SimulatedNode {
   ClusterContext& cluster_;
   NodeId id_;
   Disk disk_;
+  // As a local witness would report it at the next start.
+  uint64_t continuity_id_ = 1;
   NodeClock clock_;
   bool is_paused_ = false;
   bool is_disk_stalled_ = false;

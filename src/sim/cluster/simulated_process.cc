@@ -3,7 +3,7 @@
 namespace tideline::sim {
 
 SimulatedProcess::SimulatedProcess(ClusterContext& cluster, NodeId node, Disk& disk, const NodeClock& clock,
-                                   const std::vector<SiteId>& waived_sites)
+                                   uint64_t continuity_id, const std::vector<SiteId>& waived_sites)
     : cluster_(cluster),
       clock_(clock),
       storage_{cluster.environment,
@@ -21,6 +21,7 @@ SimulatedProcess::SimulatedProcess(ClusterContext& cluster, NodeId node, Disk& d
                                                  .node = node,
                                                  .record = disk.node_record,
                                                  .log_sequence = disk.log_sequence,
+                                                 .continuity_id = continuity_id,
                                                  .waived_sites = waived_sites,
                                                  .random_seed = cluster.environment.random.draw_bits()},
                                                 *this, clock.get_time());

@@ -14,12 +14,12 @@ namespace tideline::sim {
 class SimulatedProcess final : private SessionHost {
  public:
   SimulatedProcess(ClusterContext& cluster, NodeId node, Disk& disk, const NodeClock& clock,
-                   const std::vector<SiteId>& waived_sites);
+                   uint64_t continuity_id, const std::vector<SiteId>& waived_sites);
   ~SimulatedProcess() override;
 
   // Has a value once the workers have started.
   const std::optional<NodeStart>& get_start() const { return start_; }
-  std::vector<SiteId> get_missing_witness_sites() const { return sessions_->get_missing_witness_sites(); }
+  const std::vector<SiteId>& get_conflicting_sites() const { return conflicting_sites_; }
   const NodeMemory& get_memory() const { return *memory_; }
   void set_suspended(bool is_paused, bool is_disk_stalled);
   // Completes a random part of the unsynced writes, just before a crash.
@@ -40,6 +40,7 @@ class SimulatedProcess final : private SessionHost {
   void start_workers(const NodeStart& start) override;
   void update_links(std::span<const LinkState> links, const ClusterClock& clock) override;
   uint64_t get_wall_clock() const override { return clock_.get_wall_clock(); }
+  void report_history_conflict(const std::vector<SiteId>& sites) override { conflicting_sites_ = sites; }
 
   void process_frame(NodeId sender, std::string_view frame);
   void route_packet(size_t worker_index, NodeId receiver, Lane lane, std::string_view packet);
@@ -55,6 +56,7 @@ class SimulatedProcess final : private SessionHost {
   bool is_paused_ = false;
   std::optional<std::string> unsynced_record_;
   std::optional<NodeStart> start_;
+  std::vector<SiteId> conflicting_sites_;
   std::vector<uint16_t> worker_indexes_;
   std::shared_ptr<NodeMemory> memory_;
   std::deque<SimulatedWorker> workers_;

@@ -63,26 +63,32 @@ struct PartialSnapshot {
 struct ShardDisk {
   VoteState vote_state;
   EpochRun epochs;
+  // The last epoch that was appended, which the log remembers after a truncation.
+  LogEnd log_end;
   Checkpoint checkpoint;
   // The rows as of `checkpoint`.
   Rows rows;
   PartialSnapshot partial_snapshot;
 
-  // What the real storage does after damage to a log segment, and after damage to a manifest or a table.
+  // What the real storage does after damage to a log segment before the last, after damage to a manifest or a
+  // table, and after damage to the last segment.
   void discard_epochs() {
+    vote_state.min_log_end = std::max(vote_state.min_log_end, std::exchange(log_end, {}));
     epochs = {};
-    vote_state.recovered_start = VoteState::kDamaged;
   }
   void discard_store() {
-    *this = {.vote_state = vote_state};
     discard_epochs();
+    *this = {.vote_state = vote_state};
   }
+  void mark_damaged() { vote_state.recovered_start = VoteState::kDamaged; }
 };
 
 // A default-constructed Disk is an empty one. A copy is an atomic backup.
 struct Disk {
   std::optional<std::string> node_record;
   LogSequence log_sequence = 0;
+  // Tells apart two logs of the same length, as the salts of real segments do.
+  Time last_sync_time;
   std::map<ShardId, ShardDisk> shards;
 };
 

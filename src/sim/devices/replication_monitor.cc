@@ -35,6 +35,11 @@ void ReplicationMonitor::record_synced_vote(NodeId node, ShardId shard, const Vo
                     vote_state.voted_for, shard, vote_state.term);
 }
 
+void ReplicationMonitor::forget_votes(NodeId node) {
+  for (ShardRecord& shard : shards_)
+    std::erase_if(shard.votes, [&](const auto& entry) { return std::get<1>(entry.first) == node; });
+}
+
 void ReplicationMonitor::record_applied_epoch(NodeId node, ShardId shard, const Epoch& epoch) {
   ShardRecord& record = shards_[shard];
   const Term applied_term = record.applied_terms.try_emplace(epoch.index, epoch.term).first->second;

@@ -25,6 +25,10 @@ class ReplicationMonitor {
   // One (index, term) has one payload, and a replica votes for one candidate per term.
   void record_synced_epoch(NodeId node, ShardId shard, const Epoch& epoch);
   void record_synced_vote(NodeId node, ShardId shard, const VoteState& vote_state);
+  // The node has lost its log, and may vote again in a term of which no other replica has heard.
+  void forget_votes(NodeId node);
+  // The whole cluster is restored from backups that were taken when `earlier` was copied.
+  void restore_state(const ReplicationMonitor& earlier) { shards_ = earlier.shards_; }
   // Every replica applies the same epoch at one index, and only after a majority has synced it.
   void record_applied_epoch(NodeId node, ShardId shard, const Epoch& epoch);
   // Every replica has the same rows at one index.

@@ -74,6 +74,7 @@ void NodeLog::persist_batches(size_t batch_count) {
     const LogBatch& batch = unsynced_batches_.front();
     for (const auto& [shard, epoch] : batch.epochs) {
       context_.disk.shards[shard].epochs.append_epoch(epoch);
+      context_.disk.shards[shard].log_end = {epoch.term, epoch.index};
       context_.monitor.record_synced_epoch(context_.node, shard, epoch);
     }
     for (const auto& [shard, vote_state] : batch.vote_states) {
@@ -85,6 +86,7 @@ void NodeLog::persist_batches(size_t batch_count) {
       context_.monitor.record_synced_vote(context_.node, shard, vote_state);
     }
     ++context_.disk.log_sequence;
+    context_.disk.last_sync_time = context_.environment.get_time();
     batch.wake_worker();
   }
 }

@@ -45,7 +45,8 @@ std::vector<FaultInjector::FaultKind> FaultInjector::list_fault_kinds() {
           TIDELINE_FAULT_KIND(skew_clocks),
           TIDELINE_FAULT_KIND(move_leader),
           TIDELINE_FAULT_KIND(wipe_disk),
-          TIDELINE_FAULT_KIND(restore_backup)};
+          TIDELINE_FAULT_KIND(restore_backup),
+          TIDELINE_FAULT_KIND(lose_log_end)};
 #undef TIDELINE_FAULT_KIND
 }
 
@@ -58,14 +59,8 @@ void FaultInjector::restrict_to_rollbacks() {
 }
 
 void FaultInjector::run_with_faults(Duration duration) {
-  const bool needs_backups =
-      std::any_of(enabled_kinds_.begin(), enabled_kinds_.end(),
-                  [](const FaultKind& kind) { return kind.inject == &FaultInjector::restore_backup; });
   // Most runs let the first elections finish without faults.
-  if (random_.draw_bool(0.85)) {
-    cluster_.run_for(1s);
-    if (needs_backups && random_.draw_bool(0.5)) disk_faults_.take_live_backups();
-  }
+  if (random_.draw_bool(0.85)) cluster_.run_for(1500ms);
 
   is_active_ = !enabled_kinds_.empty();
   cluster_.get_observers().on_replica_event = [this](NodeId node, ShardId shard, std::string_view /*event*/) {
@@ -81,7 +76,6 @@ void FaultInjector::run_with_faults(Duration duration) {
   cluster_.get_observers().on_replica_event = nullptr;
   environment_.scheduler.cancel_group(tasks_);
   cluster_.heal_faults();
-  waiver_count_ = disk_faults_.waive_lost_witnesses();
 }
 
 void FaultInjector::observe_confirmation(const Send& send) {

@@ -23,7 +23,6 @@ class FaultInjector {
   // A moved leader stays where it is, so these shards must be moved home explicitly.
   const std::set<ShardId>& get_moved_shards() const { return moved_shards_; }
   uint64_t get_fault_count() const { return fault_count_; }
-  uint64_t get_waiver_count() const { return waiver_count_; }
 
  private:
   // A fault starts at `target` now, and ends after `duration`.
@@ -72,6 +71,7 @@ class FaultInjector {
   void move_leader(NodeId target, Duration duration);
   void wipe_disk(NodeId target, Duration duration);
   void restore_backup(NodeId target, Duration duration);
+  void lose_log_end(NodeId target, Duration duration);
   // `replace_disk` returns false if it left the disk unchanged.
   void lose_disk(NodeId target, Duration duration, const std::function<bool()>& replace_disk);
 
@@ -87,7 +87,6 @@ class FaultInjector {
   double confirmation_fault_rate_;
   bool is_active_ = false;
   uint64_t fault_count_ = 0;
-  uint64_t waiver_count_ = 0;
   std::set<ShardId> moved_shards_;
 };
 

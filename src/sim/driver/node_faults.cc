@@ -11,6 +11,7 @@ void FaultInjector::schedule_start(NodeId target, Duration delay) {
 void FaultInjector::crash_node(NodeId target, Duration duration) {
   cluster_.get_node(target).crash_process(
       random_.draw_element({UnsyncedWrites::kDrop, UnsyncedWrites::kKeepSome}));
+  if (random_.draw_bool(0.5)) cluster_.get_node(target).cut_power();
   schedule_start(target, duration);
 }
 
@@ -90,10 +91,20 @@ void FaultInjector::restore_backup(NodeId target, Duration duration) {
   if (disk_faults_.has_backup(target)) {
     return lose_disk(target, duration, [this, target] { return disk_faults_.restore_backup(target); });
   }
-  crash_node(target, random_.draw_duration(100ms));
-  disk_faults_.take_offline_backup(target);
+  if (random_.draw_bool(0.5)) crash_node(target, random_.draw_duration(100ms));
+  disk_faults_.take_backup(target);
   schedule_task(1s, [this, target, duration] {
     lose_disk(target, duration, [this, target] { return disk_faults_.restore_backup(target); });
+  });
+}
+
+// No witness can object if all nodes crash before they have saved what they saw of the lost end.
+void FaultInjector::lose_log_end(NodeId target, Duration duration) {
+  disk_faults_.take_backup(target);
+  lose_disk(target, duration, [this, target] {
+    if (!disk_faults_.restore_log(target)) return false;
+    if (random_.draw_bool(0.7)) cut_power(target, 20ms);
+    return true;
   });
 }
 

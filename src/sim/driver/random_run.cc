@@ -39,7 +39,6 @@ void move_leaders_home(SimulatedCluster& cluster, const std::set<ShardId>& shard
 void RunStatistics::add_statistics(const RunStatistics& other) {
   add_counters(counters, other.counters);
   fault_count += other.fault_count;
-  waiver_count += other.waiver_count;
   duplicate_count += other.duplicate_count;
   pass_count += other.pass_count;
   partition_count += other.partition_count;
@@ -75,7 +74,6 @@ RunStatistics run_random_simulation(Environment& environment) {
                     counters.malformed_messages);
   return {counters,
           injector.get_fault_count(),
-          injector.get_waiver_count(),
           history.duplicate_count,
           history.pass_count,
           history.partition_count,

@@ -13,7 +13,6 @@ struct RunStatistics {
 
   Counters counters;
   uint64_t fault_count = 0;
-  uint64_t waiver_count = 0;
   uint64_t duplicate_count = 0;
   uint64_t pass_count = 0;
   uint64_t partition_count = 0;

@@ -15,8 +15,6 @@ void print_totals(const SeedTotals& totals) {
   };
   print_total("simulated_seconds", statistics.simulated_time / std::chrono::seconds(1), "Simulated time");
   print_total("faults", statistics.fault_count, "Faults injected");
-  print_total("waivers", statistics.waiver_count,
-              "Restarts that waived a site whose witnesses lost their disks");
 #define TIDELINE_PRINT_COUNTER(name, description) print_total(#name, statistics.counters.name, description);
   TIDELINE_COUNTERS(TIDELINE_PRINT_COUNTER)
 #undef TIDELINE_PRINT_COUNTER

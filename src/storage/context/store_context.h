@@ -8,7 +8,7 @@
 #include "storage/buffer/buffer_cursors.h"
 #include "storage/context/compaction_pacer.h"
 #include "storage/context/completed_read_limiter.h"
-#include "storage/io/file_system.h"
+#include "storage/io/file_owner.h"
 #include "storage/io/thread_pool.h"
 #include "storage/memory_budget.h"
 
@@ -70,6 +70,8 @@ struct StoreContext {
   void recycle_sort_memory(SortMemory memory);
 
   FileSystem& file_system;
+  // Set before any store is opened.
+  FileOwner file_owner;
   StopSignal& stop_signal;
   const MemoryBudget budget;
   // Tables beyond this count are opened for each read.

@@ -79,10 +79,14 @@ void write_envelope_file(FileSystem& file_system, const Path& path, std::string_
   rename_durably(file_system, temporary_path, path);
 }
 
-std::optional<std::string> read_envelope_file(FileSystem& file_system, const Path& path) {
+std::optional<std::string> read_envelope_file(FileSystem& file_system, const Path& path, uint32_t* version) {
   if (!path_exists(path)) return std::nullopt;
   DirectReader reader(file_system, path, 0);
-  return std::string(unwrap_envelope(reader.read_bytes(0, reader.get_file_size()), path.string()));
+  const std::string_view envelope = reader.read_bytes(0, reader.get_file_size());
+  const std::string_view payload = unwrap_envelope(envelope, path.string());
+  if (version != nullptr)
+    std::memcpy(version, envelope.data() + offsetof(EnvelopeHeader, version), sizeof(*version));
+  return std::string(payload);
 }
 
 }  // namespace tideline

@@ -11,7 +11,7 @@
 namespace tideline {
 
 // The version of the formats in docs/formats.md. It describes how earlier versions differ.
-constexpr uint32_t kStorageFormatVersion = 3;
+constexpr uint32_t kStorageFormatVersion = 4;
 constexpr uint32_t kMinStorageFormatVersion = 2;
 
 uint32_t compute_crc32c(std::string_view bytes);
@@ -28,7 +28,8 @@ std::string_view unwrap_envelope(std::string_view envelope, std::string_view des
 
 // Replaces `path` with an envelope of `payload`, atomically and durably.
 void write_envelope_file(FileSystem& file_system, const Path& path, std::string_view payload);
-// Returns the payload on the disk, or none if `path` does not exist.
-std::optional<std::string> read_envelope_file(FileSystem& file_system, const Path& path);
+// Returns the payload on the disk, or none if `path` does not exist. Sets `version` unless it is null.
+std::optional<std::string> read_envelope_file(FileSystem& file_system, const Path& path,
+                                              uint32_t* version = nullptr);
 
 }  // namespace tideline

@@ -166,10 +166,10 @@ bool path_exists(const Path& path) {
 
 std::optional<PathStatus> get_path_status(const Path& path) {
   struct statx status {};
-  const int result = statx(AT_FDCWD, path.c_str(), 0, STATX_INO | STATX_NLINK, &status);
+  const int result = statx(AT_FDCWD, path.c_str(), 0, STATX_INO | STATX_NLINK | STATX_SIZE, &status);
   if (result < 0 && errno == ENOENT) return std::nullopt;
   check_result(result, "stat", path);
-  return PathStatus{get_file_id(status), status.stx_nlink};
+  return PathStatus{get_file_id(status), status.stx_nlink, status.stx_size};
 }
 
 bool has_other_links(const Path& path) { return get_path_status(path).value_or(PathStatus{}).link_count > 1; }

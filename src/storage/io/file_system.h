@@ -61,6 +61,7 @@ struct FileId {
 struct PathStatus {
   FileId id;
   uint32_t link_count = 0;
+  uint64_t size = 0;
 };
 
 class File {

@@ -17,8 +17,8 @@ void add_epoch(ShardLog& log, EpochIndex index, const EpochLocation& location) {
 
 }  // namespace
 
-void LogIndex::add_segment(uint64_t number, uint64_t end_offset) {
-  segments.push_back({number, segments.empty() ? 0 : get_end_position(), end_offset});
+void LogIndex::add_segment(uint64_t number, uint64_t salt, uint64_t end_offset) {
+  segments.push_back({number, salt, segments.empty() ? 0 : get_end_position(), end_offset});
 }
 
 void LogIndex::add_frame(const Frame& frame, absl::FunctionRef<void(const LogRecord&)> on_record) {
@@ -32,12 +32,14 @@ void LogIndex::add_frame(const Frame& frame, absl::FunctionRef<void(const LogRec
       throw_corruption("invalid record at offset {} of log segment {}", offset, segment.number);
     }
     bytes.remove_suffix(decoder.get_remainder().size());
-    if (record.kind == LogRecordKind::kVoteState) {
+    if (record.has_vote_state()) {
       shard->second.vote_state = record.vote_state;
     } else if (record.kind == LogRecordKind::kDiscardEpochs) {
       shard->second.locations.clear();
       shard->second.last_index = 0;
+      shard->second.last_term = 0;
     } else {
+      shard->second.last_term = record.term;
       add_epoch(shard->second, record.index,
                 {static_cast<uint32_t>(segment.number), static_cast<uint32_t>(offset),
                  static_cast<uint32_t>(bytes.size()), compute_crc32c(bytes)});
@@ -97,8 +99,9 @@ bool LogIndex::is_oldest_segment_pinned() const {
 
 SegmentHeader LogIndex::make_next_segment_header() const {
   const Segment previous = segments.empty() ? Segment{} : segments.back();
-  SegmentHeader header{kStorageFormatVersion, previous.number + 1, previous.end_offset, {}};
-  for (const auto& [shard, log] : shards) header.shards.push_back({shard, log.vote_state, log.last_index});
+  SegmentHeader header{kStorageFormatVersion, previous.number + 1, previous.end_offset, {}, previous.salt};
+  for (const auto& [shard, log] : shards)
+    header.shards.push_back({shard, log.vote_state, log.last_index, log.last_term});
   return header;
 }
 

@@ -23,6 +23,8 @@ struct EpochLocation {
 struct ShardLog {
   VoteState vote_state;
   EpochIndex last_index = 0;
+  // That of epoch last_index, or 0 if it is unknown.
+  Term last_term = 0;
   // The locations of the epochs that end with last_index.
   std::deque<EpochLocation> locations;
   // The store's durable checkpoint. Later epochs must be kept.
@@ -44,6 +46,7 @@ struct ShardLog {
 
 struct Segment {
   uint64_t number = 0;
+  uint64_t salt = 0;
   // The total size of the earlier segments, since the log was opened.
   uint64_t start_position = 0;
   // The offset after the last frame.
@@ -59,7 +62,7 @@ struct LogIndex {
   std::deque<Segment> segments;
   LogSequence sequence = 0;
 
-  void add_segment(uint64_t number, uint64_t end_offset);
+  void add_segment(uint64_t number, uint64_t salt, uint64_t end_offset);
   // Adds the records of the next frame of the last segment, and passes each to `on_record`.
   void add_frame(const Frame& frame, absl::FunctionRef<void(const LogRecord&)> on_record);
   // Returns the number of the removed segment.

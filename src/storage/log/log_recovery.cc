@@ -15,17 +15,28 @@ struct LoadedSegment {
   std::string_view bytes;
   FrameHeader first_frame;
   SegmentHeader header;
+
+  bool is_successor_of(const LoadedSegment& previous) const {
+    return header.number == previous.header.number + 1 &&
+           (header.has_owner() ? header.previous_salt == previous.first_frame.salt
+                               : !previous.header.has_owner());
+  }
 };
 
-// A segment's header has the vote and the last index of every shard. So damage before the last segment loses
-// only epochs, and the replay restarts behind it. Damage in the last segment may hide anything of any shard.
+// A segment's header has the vote and the last epoch's term and index of every shard. So damage before the
+// last segment loses only epochs, and the replay restarts behind it. Damage in the last segment may hide
+// anything of any shard.
 //
 // The new segment records the consequences, and gets its name atomically. Nothing is removed before that.
 class LogRecovery {
  public:
-  LogRecovery(FileSystem& file_system, const Path& directory, LogIndex& index,
+  LogRecovery(FileSystem& file_system, const Path& directory, const FileOwner& owner, LogIndex& index,
               const KnownDamage& known_damage)
-      : file_system_(file_system), directory_(directory), index_(index), known_damage_(known_damage) {}
+      : file_system_(file_system),
+        directory_(directory),
+        owner_(owner),
+        index_(index),
+        known_damage_(known_damage) {}
 
   std::map<ShardId, RecoveredLog> recover_shard_logs(SegmentWriter& writer) {
     const std::vector<uint64_t> numbers = list_segments(directory_);
@@ -47,7 +58,7 @@ class LogRecovery {
       if (!load_segment(number, next_segment)) continue;
       if (segment.bytes.empty()) {
         restart_replay(next_segment.header);
-      } else if (number != segment.header.number + 1 ||
+      } else if (!next_segment.is_successor_of(segment) ||
                  !replay_segment(segment, next_segment.header.previous_end_offset)) {
         spdlog::error("dropping the segments before {}, because one is damaged or missing",
                       get_segment_path(directory_, number).string());
@@ -57,6 +68,15 @@ class LogRecovery {
     }
     is_tail_lost_ = segment.bytes.empty() || segment.header.number != numbers.back() ||
                     known_damage_.segment_number == numbers.back();
+    // A segment without an owner counts only as the predecessor of one that has it.
+    if (segment.bytes.empty() || has_right_owner(segment.header)) return;
+    is_tail_lost_ = true;
+    segment.bytes = {};
+    logs_.clear();
+    index_.segments.clear();
+    index_.sequence = 0;
+    for (auto& [shard, log] : index_.shards)
+      log = {.checkpoint_index = log.checkpoint_index, .snapshot_index = log.snapshot_index};
   }
 
   bool load_segment(uint64_t number, LoadedSegment& segment) const {
@@ -71,7 +91,20 @@ class LogRecovery {
       return false;
     }
     segment.first_frame = frame->header;
-    return true;
+    return !segment.header.has_owner() || has_right_owner(segment.header);
+  }
+
+  // Throws if the segment is another node's.
+  bool has_right_owner(const SegmentHeader& header) const {
+    try {
+      owner_.check_owner(header.has_owner() ? std::optional(header.owner) : std::nullopt,
+                         get_segment_path(directory_, header.number));
+      return true;
+    } catch (const StorageError& error) {
+      if (!error.is_corruption()) throw;
+      spdlog::error("{}", error.what());
+      return false;
+    }
   }
 
   void restart_replay(const SegmentHeader& header) {
@@ -82,13 +115,15 @@ class LogRecovery {
       if (shard == index_.shards.end()) throw_corruption("the log has the unknown shard {}", summary.shard);
       shard->second.vote_state = summary.vote_state;
       shard->second.last_index = summary.last_index;
+      shard->second.last_term = summary.last_term;
     }
     for (auto& [shard, log] : index_.shards) log.locations.clear();
   }
 
   // The frames before `end_offset` were synced. Returns false at the first invalid one.
   bool replay_segment(const LoadedSegment& segment, size_t end_offset) {
-    index_.add_segment(segment.header.number, get_frame_size(segment.first_frame.body_size));
+    index_.add_segment(segment.header.number, segment.first_frame.salt,
+                       get_frame_size(segment.first_frame.body_size));
     index_.sequence = segment.first_frame.sequence;
     while (index_.segments.back().end_offset < end_offset) {
       const size_t offset = index_.segments.back().end_offset;
@@ -119,7 +154,7 @@ class LogRecovery {
   void write_new_segment(SegmentWriter& writer, const std::optional<Frame>& last_frame) {
     const SegmentHeader header = index_.make_next_segment_header();
     const uint64_t header_end_offset = writer.start_segment(header, index_.sequence);
-    index_.add_segment(header.number, header_end_offset);
+    index_.add_segment(header.number, writer.get_salt(), header_end_offset);
     if (last_frame && !last_frame->body.empty()) {
       replay_frame(writer.write_frame(last_frame->body, last_frame->header.sequence));
     }
@@ -146,12 +181,17 @@ class LogRecovery {
             "shard {} has to recover: its checkpoint is at epoch {}, but its log starts at epoch {}", shard,
             log.checkpoint_index, log.get_first_index());
       }
+      VoteState vote_state = log.vote_state;
+      if (are_all_damaged) vote_state.recovered_start = VoteState::kDamaged;
       if (is_store_lost || has_gap) {
         append_encoded(records, LogRecord{.kind = LogRecordKind::kDiscardEpochs, .shard = shard});
+        vote_state.min_log_end = std::max(vote_state.min_log_end, LogEnd{log.last_term, log.last_index});
+        // The log may have no epoch behind a snapshot, and before format version 4 no term.
+        const bool is_end_known = log.last_index > 0 ? log.last_term != 0 : vote_state.min_log_end.term != 0;
+        if (!is_end_known) vote_state.recovered_start = VoteState::kDamaged;
       } else if (!are_all_damaged) {
         continue;
       }
-      const VoteState vote_state{log.vote_state.term, log.vote_state.voted_for, VoteState::kDamaged};
       append_encoded(records,
                      LogRecord{.kind = LogRecordKind::kVoteState, .shard = shard, .vote_state = vote_state});
     }
@@ -160,7 +200,7 @@ class LogRecovery {
 
   void replay_frame(const Frame& frame) {
     index_.add_frame(frame, [this](const LogRecord& record) {
-      if (record.kind == LogRecordKind::kVoteState) return;
+      if (record.has_vote_state()) return;
       std::vector<Epoch>& epochs = logs_[record.shard].epochs;
       if (record.kind == LogRecordKind::kDiscardEpochs) return epochs.clear();
       while (!epochs.empty() && epochs.back().index + 1 != record.index) epochs.pop_back();
@@ -182,6 +222,7 @@ class LogRecovery {
 
   FileSystem& file_system_;
   const Path& directory_;
+  const FileOwner& owner_;
   LogIndex& index_;
   const KnownDamage& known_damage_;
   bool is_tail_lost_ = false;
@@ -190,19 +231,21 @@ class LogRecovery {
 
 }  // namespace
 
-void create_log(FileSystem& file_system, const Path& directory, const std::vector<ShardId>& damaged_shards) {
+void create_log(FileSystem& file_system, const Path& directory, const FileOwner& owner,
+                const std::vector<ShardId>& damaged_shards) {
   LogIndex index;
   for (const ShardId shard : damaged_shards)
     index.shards[shard].vote_state.recovered_start = VoteState::kDamaged;
   create_directory(file_system, directory);
-  SegmentWriter writer(file_system, directory);
+  SegmentWriter writer(file_system, directory, owner);
   writer.start_segment(index.make_next_segment_header(), 0);
   writer.publish_segment();
 }
 
 std::map<ShardId, RecoveredLog> recover_log(FileSystem& file_system, const Path& directory, LogIndex& index,
                                             SegmentWriter& writer, const KnownDamage& known_damage) {
-  return LogRecovery(file_system, directory, index, known_damage).recover_shard_logs(writer);
+  return LogRecovery(file_system, directory, writer.get_owner(), index, known_damage)
+      .recover_shard_logs(writer);
 }
 
 }  // namespace tideline

@@ -19,12 +19,14 @@ struct KnownDamage {
 };
 
 // Creates `directory` with the first segment of an empty log, in which `damaged_shards` have to recover.
-void create_log(FileSystem& file_system, const Path& directory, const std::vector<ShardId>& damaged_shards);
+void create_log(FileSystem& file_system, const Path& directory, const FileOwner& owner,
+                const std::vector<ShardId>& damaged_shards);
 
 // Replays the segments of `directory` into `index`, whose shards have their checkpoint indexes set, and
 // starts a new segment in `writer`. Drops a torn last frame. After any other damage it keeps what is still
-// consistent, and marks each replica that may have lost an epoch or a vote with VoteState::kDamaged.
-// Everything that it returns is synced. Throws corruption if a frame has a valid checksum but invalid
+// consistent. A replica that loses epochs keeps their end as VoteState::min_log_end, and one that may have
+// lost unknown epochs or votes is marked with VoteState::kDamaged. Everything that it returns is synced.
+// Refuses a segment of another node, and throws corruption if a frame has a valid checksum but invalid
 // content.
 std::map<ShardId, RecoveredLog> recover_log(FileSystem& file_system, const Path& directory, LogIndex& index,
                                             SegmentWriter& writer, const KnownDamage& known_damage = {});

@@ -39,12 +39,17 @@ NodeLog::NodeLog(NodeLogConfig config, std::map<ShardId, ShardLog> shards, FileS
       checkpoint_period_bytes_(std::min(max_pinned_bytes_ / 8 * 7, kMaxCheckpointPeriodBytes)),
       file_system_(file_system),
       stop_signal_(stop_signal),
-      writer_(file_system, config_.directory),
+      writer_(file_system, config_.directory, config_.owner),
       index_{.shards = std::move(shards)},
       read_pool_({.thread_name = "log-read"}, stop_signal),
       retirement_pool_({.thread_name = "log-retire"}, stop_signal) {
   recovered_logs_ = recover_log(file_system_, config_.directory, index_, writer_, config_.known_damage);
   synced_sequence_ = submitted_sequence_ = index_.sequence;
+  // The last segment is new, and an interrupted start may have added others since the last recorded sync.
+  std::vector<uint64_t> salts;
+  for (const Segment& segment : index_.segments) salts.push_back(segment.salt);
+  local_witness_ = std::make_unique<LocalWitness>(config_.local_witness_name, salts, index_.sequence);
+  local_witness_->record_sync(writer_.get_salt(), index_.sequence);
   writer_thread_ = std::thread([this] {
     pthread_setname_np(pthread_self(), "log-write");
     stop_signal_.run_task([this] { run_writer(); });
@@ -65,7 +70,8 @@ void NodeLog::stop_threads() {
 bool NodeLog::has_lost_all_epochs(ShardId shard) const {
   const std::lock_guard lock(index_mutex_);
   const ShardLog& log = index_.shards.at(shard);
-  return log.vote_state.is_damaged() && log.last_index == 0;
+  return log.last_index == 0 &&
+         (log.vote_state.is_damaged() || log.vote_state.min_log_end.index > log.checkpoint_index);
 }
 
 LogSequence NodeLog::submit_batch(LogBatch batch) {
@@ -142,6 +148,7 @@ void NodeLog::write_batches(const std::vector<LogBatch>& batches) {
 void NodeLog::write_frame(LogSequence sequence, bool is_relocation) {
   const Clock::time_point start_time = Clock::now();
   const Frame frame = writer_.write_frame(sequence);
+  local_witness_->record_sync(writer_.get_salt(), sequence);
   stop_signal_.throw_if_stopped();
   {
     const std::lock_guard lock(index_mutex_);
@@ -162,8 +169,9 @@ void NodeLog::roll_segment() {
   lock.unlock();
   const uint64_t end_offset = writer_.start_segment(header, get_synced_sequence());
   writer_.publish_segment();
+  local_witness_->record_sync(writer_.get_salt(), get_synced_sequence());
   lock.lock();
-  index_.add_segment(header.number, end_offset);
+  index_.add_segment(header.number, writer_.get_salt(), end_offset);
   lock.unlock();
   // The set of shards is constant.
   for (const auto& [shard, log] : index_.shards) release_old_epochs(shard);

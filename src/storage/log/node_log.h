@@ -10,6 +10,7 @@
 #include <thread>
 
 #include "storage/io/thread_pool.h"
+#include "storage/log/local_witness.h"
 #include "storage/log/log_recovery.h"
 #include "storage/log/segment_writer.h"
 #include "storage/memory_budget.h"
@@ -27,6 +28,8 @@ struct LogBatch {
 
 struct NodeLogConfig {
   Path directory;
+  FileOwner owner;
+  std::string local_witness_name;
   KnownDamage known_damage;
   MemoryBudget budget;
   size_t retention_bytes = 0;
@@ -56,7 +59,8 @@ class NodeLog {
   void stop_threads();
 
   RecoveredLog take_recovered_log(ShardId shard) { return std::move(recovered_logs_.at(shard)); }
-  // True if the shard's replica is damaged and has no epoch in the log.
+  uint64_t get_continuity_id() const { return local_witness_->get_continuity_id(); }
+  // True if the shard's replica has lost epochs, and has none in the log.
   bool has_lost_all_epochs(ShardId shard) const;
   LogSequence submit_batch(LogBatch batch);
   // Starts to write the submitted batches, if there are any. Later ones then wait for the next call, but not
@@ -107,6 +111,7 @@ class NodeLog {
   FileSystem& file_system_;
   StopSignal& stop_signal_;
   SegmentWriter writer_;
+  std::unique_ptr<LocalWitness> local_witness_;
   std::map<ShardId, RecoveredLog> recovered_logs_;
   // The bytes written since the writer last called pace_checkpoints.
   size_t unpaced_bytes_ = 0;

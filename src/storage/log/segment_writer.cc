@@ -6,32 +6,57 @@
 
 #include "base/check.h"
 #include "storage/io/checksum.h"
+#include "storage/io/storage_error.h"
 
 namespace tideline {
 namespace {
 
 // A larger buffer is released after its frame.
 constexpr size_t kMaxRetainedBufferBytes = size_t{16} << 20;
+// Reading from the disk for every frame would double the time of a sync.
+constexpr std::chrono::milliseconds kFrameCheckInterval(200);
 
 }  // namespace
 
-uint64_t SegmentWriter::start_segment(const SegmentHeader& header, LogSequence sequence) {
+uint64_t SegmentWriter::start_segment(SegmentHeader header, LogSequence sequence) {
+  header.owner = owner_.identity;
+  path_ = directory_ / "next";
   number_ = header.number;
   salt_ = generate_unique_id();
   end_offset_ = 0;
-  if (path_exists(get_spare_path(directory_))) rename_path(get_spare_path(directory_), directory_ / "next");
+  if (path_exists(get_spare_path(directory_))) rename_path(get_spare_path(directory_), path_);
   // Overwriting the file would destroy a copy that was made with hard links.
-  if (has_other_links(directory_ / "next")) remove_path(directory_ / "next");
-  file_ = std::make_unique<File>(file_system_, directory_ / "next", O_WRONLY | O_CREAT | O_DIRECT);
+  if (has_other_links(path_)) remove_path(path_);
+  file_ = std::make_unique<File>(file_system_, path_, O_RDWR | O_CREAT | O_DIRECT);
   write_frame(encode(header), sequence);
   return end_offset_;
 }
 
 void SegmentWriter::publish_segment() {
-  const Path path = get_segment_path(directory_, number_);
-  rename_durably(file_system_, directory_ / "next", path);
+  const Path temporary_path = std::exchange(path_, get_segment_path(directory_, number_));
+  rename_durably(file_system_, temporary_path, path_);
   // Errors then name the final path.
-  file_ = std::make_unique<File>(file_system_, path, O_WRONLY | O_DIRECT);
+  file_ = std::make_unique<File>(file_system_, path_, O_RDWR | O_DIRECT);
+}
+
+void SegmentWriter::check_size() const {
+  const std::optional<PathStatus> status = get_path_status(path_);
+  if (!status) throw_removal(path_);
+  if (status->size < end_offset_)
+    throw_corruption("{} was truncated from {} to {} bytes", path_.string(), end_offset_, status->size);
+}
+
+void SegmentWriter::check_earlier_frames() {
+  const std::chrono::steady_clock::time_point now = std::chrono::steady_clock::now();
+  if (end_offset_ == 0 || now < next_check_time_) return;
+  next_check_time_ = now + kFrameCheckInterval;
+  for (const uint64_t offset : {uint64_t{0}, last_frame_offset_}) {
+    FrameHeader header;
+    file_->read_into(check_buffer_.reserve_bytes(kPageBytes), kPageBytes, offset)
+        .copy(reinterpret_cast<char*>(&header), sizeof(header));
+    if (header.salt != salt_ || header.offset != offset)
+      throw_corruption("the frame at offset {} of {} was overwritten", offset, path_.string());
+  }
 }
 
 char* SegmentWriter::reserve_body(size_t body_size) {
@@ -44,10 +69,14 @@ char* SegmentWriter::reserve_body(size_t body_size) {
 Frame SegmentWriter::write_frame(LogSequence sequence) {
   const FrameHeader header{0, static_cast<uint32_t>(body_size_), salt_, end_offset_, sequence};
   const std::string_view bytes = seal_frame(buffer_.get_data(), header);
+  // The write would extend a truncated file again.
+  check_size();
   file_->write_bytes(bytes, end_offset_);
   file_->sync_data();
   // The sync of an unlinked file succeeds, but no restart would find the frame.
   file_->check_path();
+  check_earlier_frames();
+  last_frame_offset_ = end_offset_;
   end_offset_ += bytes.size();
   return {header, bytes.substr(sizeof(header), body_size_)};
 }

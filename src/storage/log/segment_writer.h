@@ -1,5 +1,6 @@
 #pragma once
 
+#include <chrono>
 #include <memory>
 
 #include "storage/log/log_format.h"
@@ -9,15 +10,15 @@ namespace tideline {
 // Writes the frames of a log's last segment with O_DIRECT. One thread at a time may call it.
 class SegmentWriter {
  public:
-  SegmentWriter(FileSystem& file_system, Path directory)
-      : file_system_(file_system), directory_(std::move(directory)) {}
+  SegmentWriter(FileSystem& file_system, Path directory, FileOwner owner)
+      : file_system_(file_system), directory_(std::move(directory)), owner_(std::move(owner)) {}
 
   // A retired segment under this name is overwritten by the next one, whose syncs then change no metadata.
   static Path get_spare_path(const Path& directory) { return directory / "spare"; }
 
   // Writes the header of a new segment, and returns the offset after it. Recovery ignores the segment until
   // publish_segment, so a published header is never torn.
-  uint64_t start_segment(const SegmentHeader& header, LogSequence sequence);
+  uint64_t start_segment(SegmentHeader header, LogSequence sequence);
   void publish_segment();
 
   // Returns the memory for the body of the next frame.
@@ -26,15 +27,27 @@ class SegmentWriter {
   Frame write_frame(LogSequence sequence);
   Frame write_frame(std::string_view body, LogSequence sequence);
   uint64_t get_end_offset() const { return end_offset_; }
+  uint64_t get_salt() const { return salt_; }
+  const FileOwner& get_owner() const { return owner_; }
 
  private:
+  // A sync of a file that another program has truncated or overwritten succeeds, but no restart would get as
+  // far as its frame. Both throw corruption.
+  void check_size() const;
+  void check_earlier_frames();
+
   FileSystem& file_system_;
   const Path directory_;
+  const FileOwner owner_;
+  Path path_;
   std::unique_ptr<File> file_;
   uint64_t number_ = 0;
   uint64_t salt_ = 0;
   uint64_t end_offset_ = 0;
+  uint64_t last_frame_offset_ = 0;
+  std::chrono::steady_clock::time_point next_check_time_;
   AlignedBuffer buffer_;
+  AlignedBuffer check_buffer_;
   size_t body_size_ = 0;
 };
 

@@ -22,9 +22,6 @@ constexpr size_t kBudgetPerConcatenatedByte = 8192;
 // rewrite or send the manifest, so a larger one is read from the file then.
 constexpr size_t kMaxCachedMetadataBytes = size_t{256} << 10;
 constexpr std::string_view kManifestName = "manifest";
-// An empty file that distinguishes a store that has lost its manifest from one that never had one. The log
-// cannot tell, because it lacks the epochs that came in a snapshot.
-constexpr std::string_view kMarkerName = "checkpointed";
 
 Version make_version(const Manifest& manifest,
                      absl::FunctionRef<std::shared_ptr<Table>(const TableInfo&)> get_table) {
@@ -83,7 +80,21 @@ RunWindow find_released_mixed_runs(const Version& version, Family family) {
           static_cast<size_t>(std::find_if_not(begin, runs.end(), is_released) - begin)};
 }
 
+std::string get_manifest_role(const Path& directory) {
+  return "the manifest of " + directory.filename().string();
+}
+
 }  // namespace
+
+std::optional<std::string> read_manifest_file(const StoreContext& context, const Path& directory) {
+  return context.file_owner.read_file(context.file_system, directory / kManifestName,
+                                      get_manifest_role(directory));
+}
+
+void write_manifest_file(const StoreContext& context, const Path& directory, std::string_view manifest) {
+  context.file_owner.write_file(context.file_system, directory / kManifestName, get_manifest_role(directory),
+                                manifest);
+}
 
 // Writes one new run, and samples it unless it holds requests.
 class VersionSet::RunBuilder {
@@ -133,12 +144,12 @@ VersionSet::VersionSet(StoreContext& context, Path directory, size_t jitter,
       on_published_(std::move(on_published)) {
   const Path manifest_path = directory_ / kManifestName;
   Manifest manifest;
-  if (const std::optional<std::string> bytes = read_envelope_file(context_.file_system, manifest_path)) {
+  if (const std::optional<std::string> bytes = read_manifest_file(context_, directory_)) {
     if (!decode_manifest(*bytes, manifest)) throw_corruption("{} is malformed", manifest_path.string());
     // The previous process may have stopped before this manifest was durable.
-    write_envelope_file(context_.file_system, manifest_path, *bytes);
+    write_manifest_file(context_, directory_, *bytes);
     ensure_marker();
-  } else if (path_exists(directory_ / kMarkerName)) {
+  } else if (path_exists(directory_ / kCheckpointMarkerName)) {
     throw_corruption("{} is missing", manifest_path.string());
   }
   // A manifest may name a file twice. Its one Table then lives until no run needs it.
@@ -148,6 +159,7 @@ VersionSet::VersionSet(StoreContext& context, Path directory, size_t jitter,
     if (!path_exists(path) || get_file_size(path) != info.size) {
       throw_corruption("{} is missing, or its size is not {} bytes", path.string(), info.size);
     }
+    if (info.has_stored_id) check_table_id(context_.file_system, path, info.table_id);
     std::shared_ptr<Table>& table = tables_by_name[path.filename().string()];
     if (!table) table = std::make_shared<Table>(context_, directory_, info);
     return table;
@@ -226,7 +238,7 @@ void VersionSet::verify_files(absl::FunctionRef<void(size_t)> on_read) const {
   std::vector<std::weak_ptr<Table>> tables;
   get_version()->visit_tables([&](const auto& table) { tables.emplace_back(table); });
   const Path manifest_path = directory_ / kManifestName;
-  if (!read_envelope_file(context_.file_system, manifest_path) && !tables.empty()) {
+  if (!read_manifest_file(context_, directory_) && !tables.empty()) {
     throw_corruption("{} is missing", manifest_path.string());
   }
   for (const std::weak_ptr<Table>& weak_table : tables) {
@@ -236,7 +248,7 @@ void VersionSet::verify_files(absl::FunctionRef<void(size_t)> on_read) const {
 
 void VersionSet::ensure_marker() {
   if (std::exchange(has_marker_, true)) return;
-  const File marker(context_.file_system, directory_ / kMarkerName, O_WRONLY | O_CREAT);
+  const File marker(context_.file_system, directory_ / kCheckpointMarkerName, O_WRONLY | O_CREAT);
   sync_directory(context_.file_system, directory_);
 }
 
@@ -244,7 +256,7 @@ Manifest VersionSet::make_complete_manifest(const Version& version) const {
   Manifest manifest = version.make_manifest();
   if (!version.is_metadata_on_disk) return manifest;
   const Path path = directory_ / kManifestName;
-  const std::optional<std::string> bytes = read_envelope_file(context_.file_system, path);
+  const std::optional<std::string> bytes = read_manifest_file(context_, directory_);
   Manifest stored_manifest;
   if (!bytes || !decode_manifest(*bytes, stored_manifest) || stored_manifest.index != manifest.index)
     throw_corruption("{} is missing, malformed or not at index {}", path.string(), manifest.index);
@@ -270,8 +282,7 @@ void VersionSet::commit_version(Version version) {
   }
   // The names of new tables must be durable before the manifest that refers to them.
   sync_directory(context_.file_system, directory_);
-  write_envelope_file(context_.file_system, directory_ / kManifestName,
-                      encode_manifest(make_complete_manifest(version)));
+  write_manifest_file(context_, directory_, encode_manifest(make_complete_manifest(version)));
   // The checkpoint with which the store was opened stays in memory, because its replica may not have read it
   // yet.
   const bool is_new_checkpoint = version.flushed_buffer_count > 0 || snapshot_count_ > 0;

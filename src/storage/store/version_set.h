@@ -13,6 +13,11 @@
 
 namespace tideline {
 
+// Read and write the encoded Manifest of the store in `directory`. Its file also names the owner and the
+// store.
+std::optional<std::string> read_manifest_file(const StoreContext& context, const Path& directory);
+void write_manifest_file(const StoreContext& context, const Path& directory, std::string_view manifest);
+
 class VersionSet {
  public:
   // Recovers `directory`, which may be missing, and removes the tables that its manifest does not name.

@@ -38,6 +38,9 @@ bool decode_extension(Decoder& decoder, Manifest& manifest) {
     is_valid &= decoder.read(samples);
     for (const RunSample& sample : samples) is_valid &= sample.live_keys.size() <= sample.row_count;
   }
+  // A manifest of format version 3 ends here.
+  if (!decoder.is_empty())
+    visit_table_infos(manifest, [&](TableInfo& table) { is_valid &= decoder.read(table.has_stored_id); });
   return is_valid && decoder.is_empty();
 }
 
@@ -50,6 +53,7 @@ std::string encode_manifest(const Manifest& manifest) {
     append_encoded(bytes, table.table_id, table.is_mixed, table.stamp_clocks);
   });
   for (const std::vector<RunSample>& samples : manifest.samples) append_encoded(bytes, samples);
+  visit_table_infos(manifest, [&](const TableInfo& table) { append_encoded(bytes, table.has_stored_id); });
   return bytes;
 }
 

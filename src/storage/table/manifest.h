@@ -11,6 +11,10 @@
 
 namespace tideline {
 
+// An empty file that distinguishes a store that has lost its manifest from one that never had one. The log
+// cannot tell, because it lacks the epochs that came in a snapshot.
+constexpr std::string_view kCheckpointMarkerName = "checkpointed";
+
 struct TableInfo {
   // Names the file in this store.
   uint64_t file_id = 0;
@@ -27,6 +31,8 @@ struct TableInfo {
   // each has compacted it, and each ignores the rows of the other.
   bool is_mixed = false;
   ClockRange stamp_clocks;
+  // From format version 4 on, the footer and the checksum of each block name table_id.
+  bool has_stored_id = false;
 
   // The fields of format version 2. encode_manifest appends the others separately.
   TIDELINE_FIELDS(file_id, size, checksum, filter_size, first_key, last_key)

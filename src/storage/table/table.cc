@@ -29,12 +29,18 @@ Table::~Table() {
 std::shared_ptr<const TableFile> Table::open_file(bool should_keep_open) const {
   const std::lock_guard lock(mutex_);
   if (file_) return file_;
+  // A table without its id is recognized only by its checksum, which is tested here if that takes one read.
+  if (!info_.has_stored_id && !is_verified_ && info_.size <= context_.budget.read_window) {
+    verify_checksum([](size_t) {});
+    is_verified_ = true;
+  }
   StoreCounters& counters = context_.counters;
   should_keep_open = should_keep_open && counters.open_table_count < context_.max_open_table_count;
   // Resident indexes may take half of the budget. Each saves one of the two reads of a look-up.
   const size_t index_budget = should_keep_open ? context_.budget.open_tables / 2 : 0;
   auto file = std::make_shared<TableFile>(
-      context_, path_, index_budget - std::min(counters.open_table_bytes.load(), index_budget));
+      context_, path_, index_budget - std::min(counters.open_table_bytes.load(), index_budget),
+      info_.has_stored_id ? info_.table_id : 0);
   if (should_keep_open &&
       counters.open_table_bytes + file->get_memory_bytes() <= context_.budget.open_tables) {
     counters.open_table_bytes += file->get_memory_bytes();

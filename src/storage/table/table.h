@@ -39,6 +39,7 @@ class Table {
   const TableInfo info_;
   std::atomic<bool> is_obsolete_ = false;
   mutable std::mutex mutex_;
+  mutable bool is_verified_ = false;
   mutable std::shared_ptr<const TableFile> file_;
 };
 

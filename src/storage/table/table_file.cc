@@ -10,12 +10,17 @@ namespace {
 // Ends a table of format version 1, which RocksDB wrote.
 constexpr uint64_t kVersionOneMagic = 0x88E241B785F4CFF7;
 
-// Returns zeros if the file is too short.
+// Returns zeros for the bytes that precede the file.
 TableFooter read_footer(const File& file, uint64_t file_size) {
-  TableFooter footer{0, 0};
-  if (file_size >= sizeof(footer))
-    file.read_into(reinterpret_cast<char*>(&footer), sizeof(footer), file_size - sizeof(footer));
+  TableFooter footer{0, 0, 0};
+  const size_t size = std::min<uint64_t>(sizeof(footer), file_size);
+  file.read_into(reinterpret_cast<char*>(&footer) + sizeof(footer) - size, size, file_size - size);
   return footer;
+}
+
+void check_footer(const TableFooter& footer, const Path& path, uint64_t expected_table_id) {
+  if (footer.magic != TableFooter::kMagic || footer.table_id != expected_table_id)
+    throw_corruption("{} does not end with the id of its table", path.string());
 }
 
 const Path& require_file(const Path& path) {
@@ -33,10 +38,10 @@ size_t find_first_index(const auto& entries, const KeyRange& range) {
 
 }  // namespace
 
-TableFile::TableFile(StoreContext& context, Path path, size_t max_index_bytes)
+TableFile::TableFile(StoreContext& context, Path path, size_t max_index_bytes, uint64_t expected_table_id)
     : context_(context), path_(std::move(path)) {
   open_descriptor(file_);
-  read_root();
+  read_root(expected_table_id);
   check_extent(root_.index);
   if (root_.index.size <= max_index_bytes) index_ = file_->read_string(root_.index.size, root_.index.offset);
   read_item_summary();
@@ -47,16 +52,27 @@ const File& TableFile::open_descriptor(std::optional<File>& file) const {
   return *file;
 }
 
-void TableFile::read_root() {
+void TableFile::read_root(uint64_t expected_table_id) {
   const uint64_t file_size = file_->get_size();
   const TableFooter footer = read_footer(*file_, file_size);
-  if (footer.magic != TableFooter::kMagic && footer.magic != TableFooter::kVersionTwoMagic)
+  size_t footer_size = sizeof(footer);
+  if (footer.magic == TableFooter::kMagic) {
+    table_id_ = footer.table_id;
+  } else {
+    footer_size -= sizeof(footer.table_id);
+  }
+  if (file_size < footer_size || (table_id_ == 0 && footer.magic != TableFooter::kVersionThreeMagic &&
+                                  footer.magic != TableFooter::kVersionTwoMagic)) {
     throw_corruption("invalid footer in {}", path_.string());
-  const uint64_t root_end = file_size - sizeof(footer);
+  }
+  if (expected_table_id != 0) check_footer(footer, path_, expected_table_id);
+  const uint64_t root_end = file_size - footer_size;
   if (footer.root_size > std::min<uint64_t>(root_end, UINT32_MAX)) throw_invalid_index();
   root_offset_ = root_end - footer.root_size;
   std::string buffer;
-  root_bytes_ = decode_block(file_->read_string(footer.root_size, root_offset_), path_, buffer).bytes;
+  root_bytes_ = decode_block(file_->read_string(footer.root_size, root_offset_), path_, buffer,
+                             {table_id_, root_offset_})
+                    .bytes;
   if (!decode(root_bytes_, root_) || root_.index_blocks.empty()) throw_invalid_index();
   root_.index_blocks.shrink_to_fit();
 }
@@ -91,7 +107,7 @@ BlockContent TableFile::read_block(const BlockExtent& extent, DirectReader* dire
     const File& file = file_ ? *file_ : open_descriptor(temporary_file);
     block = file.read_into(buffer.stored_bytes.reserve_tail(extent.size), extent.size, extent.offset);
   }
-  return decode_block(block, path_, buffer.decompressed_bytes);
+  return decode_block(block, path_, buffer.decompressed_bytes, {table_id_, extent.offset});
 }
 
 void TableFile::read_item_summary() {
@@ -110,7 +126,7 @@ std::string_view TableFile::read_index_block(const BlockExtent& extent, BlockBuf
     return read_block({root_.index.offset + extent.offset, extent.size}, nullptr, buffer).bytes;
   if (extent.offset > index_.size()) throw_invalid_index();
   return decode_block(std::string_view(index_).substr(extent.offset, extent.size), path_,
-                      buffer.decompressed_bytes)
+                      buffer.decompressed_bytes, {table_id_, root_.index.offset + extent.offset})
       .bytes;
 }
 
@@ -166,6 +182,11 @@ bool PageSource::move_backward() {
   }
   --page_index_;
   return true;
+}
+
+void check_table_id(FileSystem& file_system, const Path& path, uint64_t expected_table_id) {
+  const File file(file_system, path, O_RDONLY);
+  check_footer(read_footer(file, file.get_size()), path, expected_table_id);
 }
 
 void check_table_formats(FileSystem& file_system, const Path& directory) {

@@ -32,6 +32,10 @@ std::optional<std::string_view> decode_payload(const BlockHeader& header, std::s
 
 }  // namespace
 
+uint32_t BlockAddress::get_checksum_mask() const {
+  return table_id == 0 ? 0 : compute_crc32c({reinterpret_cast<const char*>(this), sizeof(*this)});
+}
+
 std::string_view BlockEncoder::encode_block(std::string_view content, BlockCodec codec) {
   TIDELINE_CHECK(content.size() <= kMaxLz4InputBytes && codec != BlockCodec::kRowDelta);
   const size_t payload_size =
@@ -51,13 +55,15 @@ char* BlockEncoder::reserve_payload(size_t size) {
   return block_.data() + sizeof(BlockHeader);
 }
 
-BlockContent decode_block(std::string_view block, const Path& path, std::string& buffer) {
+BlockContent decode_block(std::string_view block, const Path& path, std::string& buffer,
+                          const BlockAddress& address) {
   BlockHeader header;
   if (block.size() < sizeof(header) || block.size() > kMaxLz4InputBytes) {
     throw_corruption("a block of {} has an invalid size of {} bytes", path.string(), block.size());
   }
   std::memcpy(&header, block.data(), sizeof(header));
-  if (header.checksum != compute_crc32c(block.substr(sizeof(header.checksum)))) {
+  if ((header.checksum ^ address.get_checksum_mask()) !=
+      compute_crc32c(block.substr(sizeof(header.checksum)))) {
     throw_corruption("checksum mismatch in a block of {}", path.string());
   }
   const std::optional<std::string_view> content =

@@ -24,10 +24,19 @@ enum class BlockCodec : uint8_t {
 };
 
 struct __attribute__((packed)) BlockHeader {
-  // Covers the rest of the block.
+  // Covers the rest of the block, and is XORed with its BlockAddress::get_checksum_mask.
   uint32_t checksum = 0;
   uint32_t content_size = 0;
   BlockCodec codec = BlockCodec::kPlain;
+};
+
+// Where a block belongs. A block that is read from another table or offset fails its checksum.
+struct BlockAddress {
+  // 0 before format version 4.
+  uint64_t table_id = 0;
+  uint64_t offset = 0;
+
+  uint32_t get_checksum_mask() const;
 };
 
 struct BlockExtent {
@@ -67,10 +76,13 @@ struct TableRoot {
 
 // The last bytes of the file. The root precedes them.
 struct TableFooter {
-  // "TIDETBL3", whose last character is the format version.
-  static constexpr uint64_t kMagic = 0x334C425445444954;
+  // "TIDETBL4", whose last character is the format version.
+  static constexpr uint64_t kMagic = 0x344C425445444954;
+  static constexpr uint64_t kVersionThreeMagic = 0x334C425445444954;
   static constexpr uint64_t kVersionTwoMagic = 0x324C425445444954;
 
+  // Earlier format versions lack this field.
+  uint64_t table_id = 0;
   uint64_t root_size = 0;
   uint64_t magic = kMagic;
 };
@@ -78,7 +90,7 @@ struct TableFooter {
 // Encodes blocks into reused memory.
 class BlockEncoder {
  public:
-  // `codec` is not kRowDelta. The result is valid until the next call.
+  // `codec` is not kRowDelta. The result is valid until the next call, and its checksum has no mask yet.
   std::string_view encode_block(std::string_view content, BlockCodec codec = BlockCodec::kPlain);
 
  private:
@@ -94,6 +106,7 @@ struct BlockContent {
 
 // The result points into `block`, or into `buffer` if the block is compressed. Throws corruption, naming
 // `path`, if the block is invalid.
-BlockContent decode_block(std::string_view block, const Path& path, std::string& buffer);
+BlockContent decode_block(std::string_view block, const Path& path, std::string& buffer,
+                          const BlockAddress& address = {});
 
 }  // namespace tideline

@@ -25,8 +25,11 @@ static_assert(ItemSummary::kMaxIntervalCount * 2 * (kMaxItemBytes + kMaxVarintBy
 // The file under a table. It computes the file's checksum, and writes at a steady pace.
 class TableOutput {
  public:
-  TableOutput(FileSystem& file_system, const Path& path, bool should_cache_pages, CompactionPacer* pacer)
-      : file_(file_system, path, O_WRONLY | O_CREAT | O_EXCL | (should_cache_pages ? 0 : O_DIRECT)),
+  TableOutput(FileSystem& file_system, const Path& directory, uint64_t table_id, bool should_cache_pages,
+              CompactionPacer* pacer)
+      : file_(file_system, get_table_path(directory, table_id),
+              O_WRONLY | O_CREAT | O_EXCL | (should_cache_pages ? 0 : O_DIRECT)),
+        table_id_(table_id),
         should_cache_pages_(should_cache_pages),
         pacer_(pacer) {
     buffer_.reserve_bytes(kWriteBytes);
@@ -34,17 +37,21 @@ class TableOutput {
 
   uint64_t get_size() const { return written_size_ + buffered_size_; }
 
-  BlockExtent append_bytes(std::string_view bytes) {
-    TIDELINE_CHECK(bytes.size() <= UINT32_MAX);
-    const BlockExtent extent{get_size(), static_cast<uint32_t>(bytes.size())};
-    checksum_ = extend_crc64(checksum_, bytes);
-    while (!bytes.empty()) {
-      const size_t size = bytes.copy(buffer_.get_data() + buffered_size_, kWriteBytes - buffered_size_);
-      bytes.remove_prefix(size);
-      buffered_size_ += size;
-      if (buffered_size_ == kWriteBytes) write_buffer();
-    }
+  // `block` is from a BlockEncoder.
+  BlockExtent append_block(std::string_view block) {
+    TIDELINE_CHECK(block.size() <= UINT32_MAX);
+    const BlockExtent extent{get_size(), static_cast<uint32_t>(block.size())};
+    uint32_t checksum = 0;
+    std::memcpy(&checksum, block.data(), sizeof(checksum));
+    checksum ^= BlockAddress{table_id_, extent.offset}.get_checksum_mask();
+    append_bytes({reinterpret_cast<const char*>(&checksum), sizeof(checksum)});
+    append_bytes(block.substr(sizeof(checksum)));
     return extent;
+  }
+
+  void append_footer(uint64_t root_size) {
+    const TableFooter footer{table_id_, root_size};
+    append_bytes({reinterpret_cast<const char*>(&footer), sizeof(footer)});
   }
 
   // Syncs the file, and sets its size and checksum in `info`.
@@ -57,6 +64,16 @@ class TableOutput {
   }
 
  private:
+  void append_bytes(std::string_view bytes) {
+    checksum_ = extend_crc64(checksum_, bytes);
+    while (!bytes.empty()) {
+      const size_t size = bytes.copy(buffer_.get_data() + buffered_size_, kWriteBytes - buffered_size_);
+      bytes.remove_prefix(size);
+      buffered_size_ += size;
+      if (buffered_size_ == kWriteBytes) write_buffer();
+    }
+  }
+
   void write_buffer() {
     const size_t padded_size = round_up_to_page(buffered_size_);
     std::memset(buffer_.get_data() + buffered_size_, 0, padded_size - buffered_size_);
@@ -68,6 +85,7 @@ class TableOutput {
   }
 
   File file_;
+  const uint64_t table_id_;
   const bool should_cache_pages_;
   CompactionPacer* const pacer_;
   AlignedBuffer buffer_;
@@ -90,11 +108,13 @@ class IndexBuilder {
   // Appends everything that follows the pages.
   void write_metadata(const BloomFilter& filter, const ItemSummary& item_summary, TableOutput& output) {
     finish_block();
-    root_.index = output.append_bytes(blocks_);
-    root_.filter = output.append_bytes(encoder_.encode_block(filter.get_bytes()));
-    if (!item_summary.intervals.empty()) output.append_bytes(encoder_.encode_block(encode(item_summary)));
-    const TableFooter footer{.root_size = output.append_bytes(encoder_.encode_block(encode(root_))).size};
-    output.append_bytes({reinterpret_cast<const char*>(&footer), sizeof(footer)});
+    TIDELINE_CHECK(blocks_.size() <= UINT32_MAX);
+    root_.index = {output.get_size(), static_cast<uint32_t>(blocks_.size())};
+    for (const IndexBlockEntry& entry : root_.index_blocks)
+      output.append_block(std::string_view(blocks_).substr(entry.extent.offset, entry.extent.size));
+    root_.filter = output.append_block(encoder_.encode_block(filter.get_bytes()));
+    if (!item_summary.intervals.empty()) output.append_block(encoder_.encode_block(encode(item_summary)));
+    output.append_footer(output.append_block(encoder_.encode_block(encode(root_))).size);
   }
 
  private:
@@ -126,7 +146,7 @@ class RunWriter::TableWriter {
         family_(options.family),
         info_{.file_id = generate_unique_id()},
         // Requests are not worth caching: their filters answer almost every read.
-        output_(context.file_system, get_table_path(directory, info_.file_id),
+        output_(context.file_system, directory, info_.file_id,
                 options.is_serving && family_ != kRequestFamily, options.pacer),
         hashes_(hashes) {
     hashes_.clear();
@@ -171,6 +191,7 @@ class RunWriter::TableWriter {
     info_.filter_size = filter.get_bytes().size();
     info_.last_key = page_.get_last_key();
     info_.table_id = info_.file_id;
+    info_.has_stored_id = true;
     return info_;
   }
 
@@ -179,7 +200,7 @@ class RunWriter::TableWriter {
     context_.stop_signal.throw_if_stopped();
     yield_processor_periodically();
     row_bytes_ += page_.get_plain_size();
-    index_.add_page(separator_, output_.append_bytes(page_.finish_page()));
+    index_.add_page(separator_, output_.append_block(page_.finish_page()));
   }
 
   StoreContext& context_;

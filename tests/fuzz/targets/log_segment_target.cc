@@ -51,12 +51,13 @@ bool run_log_segment(std::string_view bytes) {
   FileSystemWithoutSync file_system;
   LogIndex index;
   for (ShardId shard = 0; shard < kShardCount; ++shard) index.shards[shard] = {};
-  SegmentWriter writer(file_system, directory);
+  SegmentWriter writer(file_system, directory, {});
   bool is_accepted = true;
   try {
     recover_log(file_system, directory, index, writer);
   } catch (const StorageError& error) {
-    if (!error.is_corruption()) throw;
+    // The latter refuses the segment of another node.
+    if (!error.is_corruption() && !absl::IsFailedPrecondition(error.get_status())) throw;
     is_accepted = false;
   }
   std::filesystem::remove_all(directory);

@@ -21,13 +21,16 @@ constexpr size_t kChecksumBytes = sizeof(BlockHeader::checksum);
 // The blocks of a file without their checksums. The last one is the root.
 using Blocks = std::vector<std::string>;
 
+constexpr uint64_t kTableId = 1;
+
 std::string build_table(const Blocks& blocks) {
   std::string file;
   for (const std::string& block : blocks) {
-    const uint32_t checksum = compute_crc32c(block);
+    const uint32_t checksum =
+        compute_crc32c(block) ^ BlockAddress { kTableId, file.size() }.get_checksum_mask();
     file.append(reinterpret_cast<const char*>(&checksum), kChecksumBytes).append(block);
   }
-  const TableFooter footer{.root_size = kChecksumBytes + blocks.back().size()};
+  const TableFooter footer{.table_id = kTableId, .root_size = kChecksumBytes + blocks.back().size()};
   return file.append(reinterpret_cast<const char*>(&footer), sizeof(footer));
 }
 
@@ -63,7 +66,10 @@ bool run_table_file(std::string_view bytes) {
       std::filesystem::temp_directory_path() / fmt::format("tideline-fuzz-table-{}", getpid());
   std::filesystem::create_directory(directory);
   const std::string file = build_table(blocks);
-  const TableInfo info{.size = file.size(), .filter_size = BloomFilter({}, 0).get_bytes().size()};
+  const TableInfo info{.size = file.size(),
+                       .filter_size = BloomFilter({}, 0).get_bytes().size(),
+                       .table_id = kTableId,
+                       .has_stored_id = true};
   std::ofstream(get_table_path(directory, info.file_id), std::ios::binary) << file;
   bool is_accepted = true;
   try {

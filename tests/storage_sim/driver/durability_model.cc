@@ -3,6 +3,13 @@
 #include <algorithm>
 
 namespace tideline::storage_sim {
+namespace {
+
+bool records_loss(const VoteState& vote_state) {
+  return vote_state.is_damaged() || vote_state.min_log_end != LogEnd();
+}
+
+}  // namespace
 
 void DurabilityModel::add_batch(LogSequence sequence, LogModel::Batch batch) {
   cluster_.context.require_condition(sequence > log_.get_last_sequence(),
@@ -37,14 +44,21 @@ void DurabilityModel::check_recovery(const NodeStorage& storage, const std::vect
   for (const StoredReplica& replica : replicas) {
     check_consistency(replica);
     const bool has_damage = damage.may_affect_shard(replica.shard);
+    const RecoveredLog expected = log_.replay_shard(replica.shard, 0);
     // A recovery's mark belongs to no batch, so further damage can remove it without lowering the sequence.
-    const bool may_have_lost_mark =
-        has_log_damage && log_.replay_shard(replica.shard, 0).vote_state.is_damaged();
+    const bool may_have_lost_mark = has_log_damage && records_loss(expected.vote_state);
     // Without these two files, a store looks like one that never had a checkpoint.
     const bool may_look_new = damage.count_paths(fmt::format("/shard-{}/manifest", replica.shard)) > 0 &&
                               damage.count_paths(fmt::format("/shard-{}/checkpointed", replica.shard)) > 0;
+    // A replica that has lost its store or its epochs must keep the end of its log.
+    const VoteState& vote_state = replica.log.vote_state;
+    const bool has_kept_end =
+        replica.log.epochs.empty() &&
+        (expected.epochs.empty()
+             ? records_loss(vote_state)
+             : vote_state.min_log_end >= LogEnd{expected.epochs.back().term, expected.epochs.back().index});
     if (has_damage &&
-        (has_lost_batches || may_have_lost_mark || may_look_new || replica.log.vote_state.is_damaged())) {
+        (has_lost_batches || may_have_lost_mark || may_look_new || vote_state.is_damaged() || has_kept_end)) {
       accept_loss(replica, has_lost_batches);
     } else {
       check_completeness(replica);
@@ -109,7 +123,7 @@ void DurabilityModel::accept_loss(const StoredReplica& replica, bool has_lost_ba
       has_lost_batches || (actual.term == expected.term && actual.voted_for == expected.voted_for),
       "{}: the damaged replica has a vote of term {}, expected term {}", get_name(replica), actual.term,
       expected.term);
-  cluster_.context.coverage.damaged_replicas += !expected.is_damaged();
+  cluster_.context.coverage.damaged_replicas += !records_loss(expected);
   log_.reset_shard(replica.shard, replica.log);
   if (has_lost_batches) unreliable_indexes_[replica.shard] = replica.checkpoint.index;
 }
@@ -119,7 +133,7 @@ void DurabilityModel::check_completeness(const StoredReplica& replica) {
   const EpochIndex index = replica.checkpoint.index;
   const std::vector<Epoch>& epochs = replica.log.epochs;
   // A replica that has yet to recover may discard its store to make room for a snapshot.
-  const bool may_discard_store = replica.log.vote_state.is_damaged() && epochs.empty();
+  const bool may_discard_store = records_loss(replica.log.vote_state) && epochs.empty();
   const EpochIndex durable_index = may_discard_store ? 0 : checkpoint_indexes_[replica.shard];
   context.require_condition(durable_index <= index,
                             "{}: recovered a checkpoint at epoch {}, but one at epoch {} was durable",

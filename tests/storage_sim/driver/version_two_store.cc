@@ -1,6 +1,6 @@
 #include "storage_sim/driver/version_two_store.h"
 
-#include "storage/io/checksum.h"
+#include "storage/directory_owner.h"
 #include "storage/store/version_set.h"
 #include "storage/table/table_writer.h"
 
@@ -10,6 +10,7 @@ size_t rewrite_store_as_version_two(const Path& directory) {
   FileSystem file_system;
   StopSignal stop_signal([](const StorageError&) {});
   StoreContext context(file_system, stop_signal, MemoryBudget(MemoryBudget::kMinTotalBytes));
+  context.file_owner = read_directory_owner(file_system, directory.parent_path().parent_path());
   const std::shared_ptr<const Version> version =
       VersionSet(context, directory, /*jitter=*/0, [](const Version&) {}).get_version();
   // The families have no key in common, so any pairing of their runs keeps the order of each key's rows.
@@ -30,7 +31,7 @@ size_t rewrite_store_as_version_two(const Path& directory) {
   if (item_runs.empty()) return 0;
   sync_directory(file_system, directory);
   const Manifest manifest = version->make_manifest();
-  write_envelope_file(file_system, directory / "manifest",
+  write_manifest_file(context, directory,
                       encode(manifest.index, manifest.snapshot_index, manifest.metadata, item_runs,
                              manifest.runs[kRequestFamily]));
   return item_runs.size();

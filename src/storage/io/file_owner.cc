@@ -1,0 +1,80 @@
+#include "storage/io/file_owner.h"
+
+#include "storage/io/checksum.h"
+#include "storage/io/storage_error.h"
+
+namespace tideline {
+namespace {
+
+// The payload of an owned file is followed by its owner and role, and by the size of those two.
+using TrailerSize = uint32_t;
+
+// Removes the last `size` bytes of `bytes`, or all, and returns them.
+std::string take_suffix(std::string& bytes, size_t size) {
+  const size_t offset = bytes.size() - std::min(size, bytes.size());
+  std::string suffix = bytes.substr(offset);
+  bytes.resize(offset);
+  return suffix;
+}
+
+}  // namespace
+
+std::string NodeIdentity::describe_difference(const NodeIdentity& expected) const {
+  if (cluster_id != expected.cluster_id)
+    return fmt::format("belongs to cluster {:?}, not {:?}", cluster_id, expected.cluster_id);
+  if (node_name != expected.node_name)
+    return fmt::format("belongs to node {:?}, not {:?}", node_name, expected.node_name);
+  if (topology_fingerprint != expected.topology_fingerprint)
+    return "was created with different nodes, shards, placement or routes";
+  return {};
+}
+
+void FileOwner::check_owner(const std::optional<DirectoryIdentity>& stored, const Path& path) const {
+  if (!stored) {
+    if (!is_upgrading) throw_corruption("{} predates the upgrade of its data directory", path.string());
+    return;
+  }
+  if (const std::string difference = stored->node.describe_difference(identity.node); !difference.empty())
+    throw_misplaced_file(path, difference);
+  if (stored->incarnation != identity.incarnation)
+    throw_corruption("{} is from another data directory of this node", path.string());
+}
+
+void FileOwner::write_file(FileSystem& file_system, const Path& path, std::string_view role,
+                           std::string_view payload) const {
+  const std::string trailer = encode(identity, role);
+  const auto trailer_size = static_cast<TrailerSize>(trailer.size());
+  std::string bytes(payload);
+  bytes.append(trailer).append(reinterpret_cast<const char*>(&trailer_size), sizeof(trailer_size));
+  write_envelope_file(file_system, path, bytes);
+}
+
+std::optional<std::string> FileOwner::read_file(FileSystem& file_system, const Path& path,
+                                                std::string_view role) const {
+  uint32_t version = 0;
+  std::optional<std::string> bytes = read_envelope_file(file_system, path, &version);
+  if (!bytes) return std::nullopt;
+  if (version < kOwnedFormatVersion) {
+    check_owner(std::nullopt, path);
+    return bytes;
+  }
+  TrailerSize trailer_size = 0;
+  take_suffix(*bytes, sizeof(trailer_size))
+      .copy(reinterpret_cast<char*>(&trailer_size), sizeof(trailer_size));
+  DirectoryIdentity stored_identity;
+  std::string stored_role;
+  if (!decode(take_suffix(*bytes, trailer_size), stored_identity, stored_role))
+    throw_corruption("{} is malformed", path.string());
+  if (stored_role != role) throw_misplaced_file(path, fmt::format("is {:?}, not {:?}", stored_role, role));
+  check_owner(stored_identity, path);
+  return bytes;
+}
+
+void throw_misplaced_file(const Path& path, std::string_view difference) {
+  throw StorageError(absl::StatusCode::kFailedPrecondition,
+                     fmt::format("{} {}. Check which volume is mounted there. If the right file is lost for "
+                                 "good, move this one away, and the node rebuilds its data",
+                                 path.string(), difference));
+}
+
+}  // namespace tideline

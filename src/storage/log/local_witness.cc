@@ -1,0 +1,74 @@
+#include "storage/log/local_witness.h"
+
+#include <fcntl.h>
+#include <spdlog/spdlog.h>
+#include <sys/mman.h>
+#include <sys/stat.h>
+#include <unistd.h>
+
+#include <algorithm>
+#include <optional>
+#include <system_error>
+
+#include "storage/io/checksum.h"
+#include "storage/io/storage_error.h"
+
+namespace tideline {
+namespace {
+
+struct SyncPosition {
+  uint64_t continuity_id = 0;
+  uint64_t segment_salt = 0;
+  LogSequence sequence = 0;
+};
+
+// Every user may create shared memory, so only an object of this one counts.
+std::optional<SyncPosition> read_position(int descriptor) {
+  struct stat status {};
+  SyncPosition position;
+  if (fstat(descriptor, &status) != 0 || status.st_uid != geteuid() ||
+      pread(descriptor, &position, sizeof(position), 0) != sizeof(position)) {
+    return std::nullopt;
+  }
+  return position;
+}
+
+}  // namespace
+
+LocalWitness::LocalWitness(const std::string& name, std::span<const uint64_t> segment_salts,
+                           LogSequence sequence)
+    : name_(name), continuity_id_(generate_unique_id()) {
+  if (name.empty()) return;
+  descriptor_ = shm_open(name.c_str(), O_RDWR, 0);
+  if (descriptor_ >= 0) {
+    const std::optional<SyncPosition> position = read_position(descriptor_);
+    if (position && position->sequence <= sequence &&
+        std::ranges::count(segment_salts, position->segment_salt) > 0) {
+      continuity_id_ = position->continuity_id;
+      return;
+    }
+    close(descriptor_);
+    // A new object is out of reach of a process that still runs on another copy of the data.
+    remove_witness(name);
+  }
+  descriptor_ = shm_open(name.c_str(), O_RDWR | O_CREAT | O_EXCL, S_IRUSR | S_IWUSR);
+  if (descriptor_ >= 0 && posix_fallocate(descriptor_, 0, sizeof(SyncPosition)) == 0) return;
+  spdlog::warn("cannot create the shared memory {}, so after a restart each replica needs both of its peers",
+               name);
+  if (descriptor_ >= 0) close(std::exchange(descriptor_, -1));
+}
+
+LocalWitness::~LocalWitness() {
+  if (descriptor_ >= 0) close(descriptor_);
+}
+
+void LocalWitness::remove_witness(const std::string& name) { shm_unlink(name.c_str()); }
+
+void LocalWitness::record_sync(uint64_t segment_salt, LogSequence sequence) {
+  const SyncPosition position{continuity_id_, segment_salt, sequence};
+  if (descriptor_ < 0 || pwrite(descriptor_, &position, sizeof(position), 0) == sizeof(position)) return;
+  throw StorageError(absl::StatusCode::kInternal, fmt::format("cannot write the shared memory {}: {}", name_,
+                                                              std::generic_category().message(errno)));
+}
+
+}  // namespace tideline

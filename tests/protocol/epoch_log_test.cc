@@ -1,0 +1,50 @@
+#include "protocol/replication/epoch_log.h"
+
+#include "protocol/records/epoch_format.h"
+#include "protocol/replication/election.h"
+#include "protocol/session/node_record.h"
+#include "protocol/test_worker.h"
+
+namespace tideline {
+namespace {
+
+Epoch make_epoch(EpochIndex index, Term term, Term previous_term) {
+  return {index, term,
+          std::make_shared<const std::string>(encode(EpochHeader{.previous_term = previous_term}))};
+}
+
+// A snapshot had replaced epochs 1 and 2, and the store has lost that snapshot.
+TEST(EpochLog, ReplicaThatDropsAcknowledgedEpochsElectsNoLogWithoutThem) {
+  TestWorker worker;
+  const ReplicationContext& context = worker.services.replication;
+  EpochLog log(
+      0, context.log, {},
+      {{.term = 3}, {make_epoch(1, 1, 0), make_epoch(2, 1, 1), make_epoch(3, 3, 2), make_epoch(4, 3, 3)}});
+  ASSERT_EQ(log.get_end(), (LogEnd{1, 2}));
+  Election election(context, 0, log);
+  EXPECT_TRUE(election.is_rebuilding());
+  EXPECT_FALSE(election.can_be_elected());
+  for (const EpochIndex last_index : {3, 4}) {
+    election.handle_vote_request(1, {4, /*is_pre_vote=*/true, 3, last_index});
+    EXPECT_EQ(worker.take_messages<VoteReply>().at(0).second.is_granted, last_index == 4);
+  }
+}
+
+TEST(NodeRecord, VersionOneKeepsItsCountsAndIsItsOwnHistory) {
+  // One witness, which has seen start 3 at sequence 40.
+  const std::string bytes = encode(1U, 7U, 2U, 1U, StartIdentity{3, 99}, DiskProgress{3, 40}, true);
+  NodeRecord record = decode_node_record(bytes).value_or(NodeRecord());
+  EXPECT_EQ(record.start_count, 7U);
+  EXPECT_EQ(record.recovery_start, 2U);
+  EXPECT_EQ(record.witnessed.at(0).progress, (DiskProgress{3, 40}));
+  EXPECT_FALSE(record.witnessed.at(0).is_rolled_back);
+  record.history.add_start({8, 5}, 100);
+  EXPECT_FALSE(record.history.lacks_progress({.progress = {6, 90}}));
+  EXPECT_FALSE(record.history.lacks_progress({.progress = {7, 100}}));
+  EXPECT_TRUE(record.history.lacks_progress({.progress = {7, 101}}));
+  EXPECT_FALSE(record.history.lacks_progress({.progress = {8, 500}, .progress_nonce = 5}));
+  EXPECT_TRUE(record.history.lacks_progress({.progress = {8, 500}, .progress_nonce = 6}));
+}
+
+}  // namespace
+}  // namespace tideline

@@ -1,0 +1,253 @@
+// A replica that cannot show that it holds what it has acknowledged, although no witness objects.
+#include "protocol/session/node_record.h"
+#include "scenarios/scenario.h"
+
+namespace tideline::sim {
+namespace {
+
+using ::testing::IsEmpty;
+
+class DiskVerification : public Scenario {
+ protected:
+  void start_nodes(const std::vector<NodeId>& nodes, const std::vector<SiteId>& waived_sites = {}) {
+    for (const NodeId node : nodes) get_node(node).start_process(waived_sites);
+    for (const NodeId node : nodes) wait_until([&] { return get_node(node).has_workers(); });
+  }
+
+  // Confirms the balance 1 on Virginia and Oregon, of which no other node hears, and crashes both. Returns
+  // Virginia's disk from before.
+  Disk confirm_without_witnesses() {
+    add_link_fault({.senders = {kVirginia, kOregon},
+                    .receivers = {kFrankfurt, kTokyo, kSingapore},
+                    .is_bidirectional = true,
+                    .loss_rate = 1});
+    run_for(10ms);
+    Disk backup = get_node(kVirginia).get_disk();
+    EXPECT_EQ(execute_request(kVirginia, {make_put(virginia_wallet_, 1)}), "committed");
+    for (const NodeId node : {kVirginia, kOregon}) get_node(node).crash_process();
+    cluster_->get_network().remove_all_faults();
+    return backup;
+  }
+
+  void expect_no_confirmed_read() {
+    const auto reads =
+        run_sends(10, 500ms, [&](int) { return submit_transaction(kTokyo, {make_get(virginia_wallet_)}); });
+    EXPECT_THAT(await_answers(reads), Each(Not(StartsWith("committed"))));
+  }
+
+  void expect_deposit_to_commit() {
+    EXPECT_EQ(execute_request(kFrankfurt, {make_add(virginia_wallet_, 1)}), "committed");
+  }
+};
+
+TEST_F(DiskVerification, RestoredDiskWaitsForTheOnlyOtherCopy) {
+  get_node(kVirginia).replace_disk(confirm_without_witnesses());
+  start_nodes({kVirginia});
+  expect_no_confirmed_read();
+  EXPECT_TRUE(get_status(kVirginia, kVirginia).is_unverified);
+  heal_and_settle();
+  EXPECT_EQ(read_values({virginia_wallet_}), "1");
+}
+
+TEST_F(DiskVerification, RestoredDiskWaitsForASlowCopy) {
+  const Disk backup = confirm_without_witnesses();
+  get_node(kVirginia).replace_disk(backup);
+  add_link_fault({.senders = {kOregon}, .is_bidirectional = true, .delay = 2s});
+  start_nodes({kOregon, kVirginia});
+  run_for(10s);
+  heal_and_settle();
+  EXPECT_EQ(read_values({virginia_wallet_}), "1");
+}
+
+TEST_F(DiskVerification, LostLogEndElectsNoShorterLogAfterAPowerLossOfAllNodes) {
+  get_node(kFrankfurt).crash_process();
+  // The witnesses have just saved their records.
+  const std::optional<std::string> record = get_node(kOregon).get_disk().node_record;
+  wait_until([&] { return get_node(kOregon).get_disk().node_record != record; });
+  Disk disk = get_node(kVirginia).get_disk();
+  ASSERT_EQ(execute_request(kVirginia, {make_put(virginia_wallet_, 1)}), "committed");
+  for (SimulatedNode& node : cluster_->get_nodes()) node.cut_power();
+  get_node(kVirginia).replace_disk(disk);
+  // Oregon's vote requests are late.
+  delay_link(kOregon, kFrankfurt, 300ms);
+  start_nodes({kVirginia, kOregon, kFrankfurt, kTokyo, kSingapore});
+  EXPECT_EQ(read_values({virginia_wallet_}), "1");
+}
+
+TEST_F(DiskVerification, FollowerThatConfirmedOnItsOwnSyncWaitsForTheLeader) {
+  get_node(kFrankfurt).crash_process();
+  const SendHandle write = submit_transaction(kOregon, {make_put(virginia_wallet_, 1)});
+  run_for(10ms);
+  add_link_fault({.senders = {kOregon}, .loss_rate = 1});
+  const Disk disk = get_node(kOregon).get_disk();
+  ASSERT_EQ(await_answer(write), "committed");
+  get_node(kOregon).replace_disk(disk);
+  get_node(kVirginia).crash_process();
+  cluster_->get_network().remove_all_faults();
+  start_nodes({kOregon, kFrankfurt});
+  expect_no_confirmed_read();
+  heal_and_settle();
+  EXPECT_EQ(read_values({virginia_wallet_}), "1");
+}
+
+TEST_F(DiskVerification, RestartOfAProcessNeedsOnlyOnePeer) {
+  confirm_without_witnesses();
+  start_nodes({kVirginia});
+  EXPECT_EQ(read_values({virginia_wallet_}), "1");
+}
+
+TEST_F(DiskVerification, RestartOfAProcessDoesNotEndTheWaitOfARestoredDisk) {
+  get_node(kVirginia).replace_disk(confirm_without_witnesses());
+  start_nodes({kVirginia});
+  run_for(2s);
+  get_node(kVirginia).crash_process();
+  start_nodes({kVirginia});
+  expect_no_confirmed_read();
+}
+
+TEST_F(DiskVerification, OlderLogIsStaleAfterAnInterruptedStart) {
+  Disk disk = get_node(kVirginia).get_disk();
+  expect_deposit_to_commit();
+  get_node(kVirginia).crash_process();
+  const std::optional<std::string> record = get_node(kVirginia).get_disk().node_record;
+  const uint64_t start_count = decode_node_record(record.value_or("")).value_or(NodeRecord()).start_count;
+  get_node(kVirginia).start_process();
+  const auto has_saved_start = [&] {
+    disk.node_record = get_node(kVirginia).get_disk().node_record;
+    return decode_node_record(disk.node_record.value_or("")).value_or(NodeRecord()).start_count > start_count;
+  };
+  wait_until(has_saved_start);
+  get_node(kVirginia).replace_disk(disk);
+  heal_and_settle();
+  EXPECT_EQ(get_counters().replicas_recovered, 3U);
+}
+
+TEST_F(DiskVerification, RebootedNodeCountsAgainOnceBothPeersHaveAnswered) {
+  get_node(kVirginia).cut_power();
+  heal_and_settle();
+  get_node(kOregon).cut_power();
+  expect_deposit_to_commit();
+  EXPECT_EQ(get_counters().replicas_recovered, 0U);
+}
+
+TEST_F(DiskVerification, PowerLossOfAllNodesWithOneLostDiskNeedsNoOperator) {
+  for (SimulatedNode& node : cluster_->get_nodes()) node.cut_power();
+  get_node(kVirginia).replace_disk({});
+  start_nodes({kVirginia, kOregon, kFrankfurt, kTokyo, kSingapore});
+  expect_deposit_to_commit();
+}
+
+TEST_F(DiskVerification, BoundFallsIfThePeerThatSetItLosesItsDisk) {
+  block_replication(kVirginia);
+  run_sends(20, 5ms, [&](int) { return submit_transaction(kVirginia, {make_add(virginia_wallet_, 1)}); });
+  for (const NodeId node : {kOregon, kFrankfurt}) get_node(node).cut_power();
+  start_nodes({kOregon, kFrankfurt});
+  run_for(1s);
+  ASSERT_TRUE(get_status(kOregon, kVirginia).is_unverified);
+  get_node(kVirginia).replace_disk({});
+  heal_and_settle();
+  EXPECT_EQ(read_values({virginia_wallet_}), "100");
+}
+
+TEST_F(DiskVerification, WaiverEndsTheWaitAndAnIntactSiteRejoins) {
+  get_node(kOregon).crash_process();
+  run_for(2s);
+  get_node(kVirginia).cut_power();
+  start_nodes({kVirginia});
+  expect_no_confirmed_read();
+  get_node(kVirginia).crash_process();
+  start_nodes({kVirginia}, /*waived_sites=*/{kOregon});
+  expect_deposit_to_commit();
+  heal_and_settle();
+  EXPECT_EQ(read_values({virginia_wallet_}), "101");
+}
+
+TEST_F(DiskVerification, ReplicaWithoutItsStoreElectsTheLastIntactCopy) {
+  get_node(kFrankfurt).replace_disk({});
+  run_for(1s);
+  get_node(kVirginia).crash_process();
+  run_for(200ms);
+  Disk disk = get_node(kVirginia).get_disk();
+  disk.shards.at(kVirginia).discard_store();
+  get_node(kVirginia).replace_disk(disk);
+  heal_and_settle();
+  EXPECT_EQ(read_values({virginia_wallet_}), "100");
+}
+
+class TwoHistories : public DiskVerification {
+ protected:
+  // Sets all disks but Virginia's back to a backup, which lacks a deposit of 50.
+  void restore_other_sites() {
+    std::vector<Disk> backups;
+    for (SimulatedNode& node : cluster_->get_nodes()) {
+      node.crash_process();
+      backups.push_back(node.get_disk());
+    }
+    const ReplicationMonitor monitor = cluster_->get_monitor();
+    heal_and_settle();
+    ASSERT_EQ(execute_request(kVirginia, {make_add(virginia_wallet_, 50)}), "committed");
+    run_for(2s);
+    for (SimulatedNode& node : cluster_->get_nodes()) node.crash_process();
+    run_for(1s);
+    for (const NodeId node : other_nodes_) get_node(node).replace_disk(backups[node]);
+    cluster_->get_monitor().restore_state(monitor);
+  }
+
+  void expect_virginia_to_stay_out() {
+    const LogSequence sequence = get_node(kVirginia).get_disk().log_sequence;
+    for (int start = 0; start < 2; ++start) {
+      get_node(kVirginia).start_process();
+      run_for(5s);
+      EXPECT_THAT(get_node(kVirginia).get_process()->get_conflicting_sites(), Not(IsEmpty()));
+      get_node(kVirginia).crash_process();
+    }
+    EXPECT_EQ(get_node(kVirginia).get_disk().log_sequence, sequence);
+    get_node(kVirginia).replace_disk({});
+    heal_and_settle();
+  }
+
+  const std::vector<NodeId> other_nodes_ = {kOregon, kFrankfurt, kTokyo, kSingapore};
+};
+
+TEST_F(TwoHistories, SiteThatMissedARestoreStaysOut) {
+  restore_other_sites();
+  start_nodes(other_nodes_);
+  expect_no_confirmed_read();
+  expect_virginia_to_stay_out();
+  EXPECT_EQ(read_values({virginia_wallet_}), "100");
+}
+
+TEST_F(TwoHistories, WaivedSiteDoesNotEraseLaterCommits) {
+  restore_other_sites();
+  start_nodes(other_nodes_, /*waived_sites=*/{kVirginia});
+  expect_deposit_to_commit();
+  expect_virginia_to_stay_out();
+  EXPECT_EQ(read_values({virginia_wallet_}), "101");
+}
+
+class ThreeSites : public ::testing::TestWithParam<int> {};
+
+TEST_P(ThreeSites, NodeRestartsWhileASiteIsDown) {
+  Environment environment(1);
+  SimulatedCluster cluster(environment,
+                           make_cluster_spec(3, /*nodes_per_site=*/GetParam(), /*shard_count=*/3));
+  wait_until_settled(cluster);
+  const auto& replicas = cluster.get_topology().shards[0].replicas;
+  for (SimulatedNode& node : cluster.get_nodes()) {
+    if (cluster.get_topology().nodes[node.get_id()].site == cluster.get_topology().nodes[replicas[2]].site)
+      node.crash_process();
+  }
+  cluster.get_node(replicas[1]).crash_process();
+  cluster.run_for(5s);
+  cluster.get_node(replicas[1]).start_process();
+  cluster.run_for(5s);
+  const SendHandle write =
+      cluster.submit_transaction(replicas[0], {"id", 0, {make_put(make_key(0, "wallet"), 1)}});
+  cluster.run_for(1s);
+  EXPECT_EQ(get_final_answer(write), "committed");
+}
+
+INSTANTIATE_TEST_SUITE_P(NodesPerSite, ThreeSites, ::testing::Values(1, 2));
+
+}  // namespace
+}  // namespace tideline::sim

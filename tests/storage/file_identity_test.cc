@@ -1,0 +1,389 @@
+// Files that are intact, but belong to another node, shard, directory or position.
+#include <fstream>
+
+#include "storage/io/checksum.h"
+#include "storage/log/local_witness.h"
+#include "storage/log/segment_writer.h"
+#include "storage/table/table_format.h"
+#include "storage/test_node.h"
+
+namespace tideline {
+namespace {
+
+namespace fs = std::filesystem;
+
+using ::testing::HasSubstr;
+
+constexpr Term kTerm = 5;
+
+void replace_with_copy(const Path& source, const Path& destination) {
+  fs::remove_all(destination);
+  fs::copy(source, destination, fs::copy_options::recursive);
+}
+
+void swap_paths(const Path& left, const Path& right) {
+  const Path temporary = left.string() + ".swapped";
+  fs::rename(left, temporary);
+  fs::rename(right, left);
+  fs::rename(temporary, right);
+}
+
+// Shard 0 has the balance 100 in a checkpoint at epoch 1, and one later epoch.
+class FileIdentityTest : public ::testing::Test {
+ protected:
+  FileIdentityTest() { fill_node(node_); }
+
+  static void fill_node(TestNode& node) {
+    node.reopen();
+    for (EpochIndex index = 1; index <= 2; ++index) node.append_epoch(0, index, kTerm, "epoch");
+    node.sync_log();
+    node.put_bytes("p", "balance", "100");
+    node.save_checkpoint(1);
+    node.close();
+  }
+
+  // Returns the data directory of a node with the same content. `edit` may change its identity.
+  Path create_other_directory(const std::function<void(StorageLocation&)>& edit) {
+    other_.close();
+    edit(other_.config.location);
+    remove_path(other_.config.location.directory);
+    EXPECT_EQ(NodeStorage::create_storage(other_.config.location, "other record"), absl::OkStatus());
+    fill_node(other_);
+    return other_.config.location.directory;
+  }
+
+  void expect_intact_node() {
+    node_.reopen();
+    EXPECT_FALSE(node_.is_rebuilt());
+    EXPECT_EQ(node_.replicas[0].log.epochs.size(), 1U);
+    EXPECT_EQ(node_.read_row(make_key("p", "balance")), encode(Value::make_bytes("100")));
+    node_.close();
+  }
+
+  Path get_last_segment() const { return list_files(node_.get_log_directory(), ".log").back(); }
+
+  void expect_corruption_on_read() {
+    node_.reopen();
+    node_.get_store().start_read(1, make_key("p", "balance"));
+    node_.poll_store();
+    EXPECT_EQ(node_.wait_for_failure().code(), absl::StatusCode::kDataLoss);
+  }
+
+  // Adds a table of the same size as the first, with the balance 120. Returns the two.
+  std::pair<Path, Path> add_second_table() {
+    const Path older_table = list_files(node_.get_store_directory(), ".sst").at(0);
+    node_.reopen();
+    node_.put_bytes("p", "balance", "120");
+    node_.save_checkpoint(2);
+    node_.close();
+    std::vector<Path> tables = list_files(node_.get_store_directory(), ".sst");
+    std::erase(tables, older_table);
+    EXPECT_EQ(get_file_size(tables.at(0)), get_file_size(older_table));
+    return {older_table, tables.at(0)};
+  }
+
+  TestNode node_;
+  TestNode other_;
+  const Path directory_ = node_.config.location.directory;
+};
+
+TEST_F(FileIdentityTest, SwappedShardDirectoriesAreRefusedAndLoseNothing) {
+  node_.reopen();
+  node_.save_checkpoint(1, "", /*shard=*/1);
+  node_.close();
+  swap_paths(directory_ / "data/shard-0", directory_ / "data/shard-1");
+  EXPECT_THAT(node_.try_open().ToString(),
+              HasSubstr(R"(is "the manifest of shard-1", not "the manifest of shard-0")"));
+  swap_paths(directory_ / "data/shard-0", directory_ / "data/shard-1");
+  expect_intact_node();
+}
+
+TEST_F(FileIdentityTest, AMountPointWithTheFilesOfInitIsRefusedUntilItsLossIsDeclared) {
+  const Path volume = directory_.string() + ".volume";
+  replace_with_copy(directory_ / "data/shard-2", volume);
+  swap_paths(node_.get_store_directory(), volume);
+  EXPECT_THAT(node_.try_open().ToString(), HasSubstr("shard-0 is missing or has no data"));
+  swap_paths(node_.get_store_directory(), volume);
+  expect_intact_node();
+  swap_paths(node_.get_store_directory(), volume);
+  ASSERT_EQ(NodeStorage::declare_loss(node_.config.location), absl::OkStatus());
+  for (int start = 0; start < 2; ++start) {
+    node_.reopen();
+    EXPECT_EQ(node_.replicas[0].log.vote_state.min_log_end, (LogEnd{kTerm, 2}));
+  }
+}
+
+TEST_F(FileIdentityTest, InitAndRebuildAcceptVolumesThatAreMountedAlready) {
+  for (const bool is_new_cluster : {true, false}) {
+    remove_path(directory_);
+    for (const char* name : {"data/log", "data/shard-1/lost+found"})
+      fs::create_directories(directory_ / name);
+    const StorageLocation& location = node_.config.location;
+    EXPECT_EQ(is_new_cluster ? NodeStorage::create_storage(location, "record")
+                             : NodeStorage::declare_loss(location),
+              absl::OkStatus());
+    node_.reopen();
+    EXPECT_EQ(node_.is_rebuilt(), !is_new_cluster);
+    node_.close();
+  }
+}
+
+TEST_F(FileIdentityTest, FilesOfAnotherNodeOrClusterAreRefusedAndLoseNothing) {
+  const std::pair<std::function<void(StorageLocation&)>, const char*> owners[] = {
+      {[](StorageLocation& location) { location.node = 1; }, R"(belongs to node "b-1", not "a-1")"},
+      {[](StorageLocation& location) { location.cluster_id = "staging"; },
+       R"(belongs to cluster "staging")"}};
+  for (const auto& [edit, message] : owners) {
+    const Path other_directory = create_other_directory(edit);
+    for (const char* name : {"data/log", "data/shard-0", "data/shard-0/manifest", "data/record"}) {
+      SCOPED_TRACE(name);
+      swap_paths(directory_ / name, other_directory / name);
+      EXPECT_THAT(node_.try_open().ToString(), HasSubstr(message));
+      swap_paths(directory_ / name, other_directory / name);
+      expect_intact_node();
+    }
+  }
+}
+
+TEST_F(FileIdentityTest, AStoreOfAnEarlierDirectoryOfTheNodeIsDamaged) {
+  replace_with_copy(create_other_directory([](StorageLocation&) {}) / "data/shard-0",
+                    node_.get_store_directory());
+  node_.reopen();
+  EXPECT_EQ(node_.replicas[0].checkpoint.index, 0U);
+  EXPECT_EQ(node_.replicas[0].log.vote_state.min_log_end, (LogEnd{kTerm, 2}));
+}
+
+TEST_F(FileIdentityTest, ASegmentOfAnEarlierDirectoryOfTheNodeIsDamaged) {
+  const Path other_log = create_other_directory([](StorageLocation&) {}) / "data/log";
+  replace_with_copy(other_log / get_last_segment().filename(), get_last_segment());
+  node_.reopen();
+  EXPECT_TRUE(node_.replicas[0].log.vote_state.is_damaged());
+  EXPECT_TRUE(node_.replicas[0].log.epochs.empty());
+}
+
+TEST_F(FileIdentityTest, ASegmentOfAnotherHistoryOfTheDirectoryIsNotSpliced) {
+  const Path backup = directory_.string() + ".backup";
+  replace_with_copy(directory_, backup);
+  const auto append_segment = [&](std::string payload) {
+    node_.reopen();
+    node_.append_epoch(0, 3, kTerm, std::move(payload));
+    node_.sync_log();
+    node_.close();
+  };
+  append_segment("lost");
+  const Path segment = get_last_segment();
+  const std::string other_content = read_file(segment);
+  replace_with_copy(backup, directory_);
+  append_segment("kept");
+  node_.reopen();
+  node_.close();
+  std::ofstream(segment) << other_content;
+  node_.reopen();
+  EXPECT_TRUE(node_.replicas[0].log.epochs.empty());
+  EXPECT_EQ(node_.replicas[0].log.vote_state.min_log_end, (LogEnd{kTerm, 3}));
+}
+
+TEST_F(FileIdentityTest, ATableWithTheContentOfAnotherIsDamagedAtTheStart) {
+  const auto [older_table, newer_table] = add_second_table();
+  std::ofstream(newer_table) << read_file(older_table);
+  node_.reopen();
+  EXPECT_TRUE(node_.is_rebuilt());
+}
+
+TEST_F(FileIdentityTest, ABlockOfAnotherTableIsCorrupt) {
+  const auto [older_table, newer_table] = add_second_table();
+  BlockHeader header;
+  const std::string content = read_file(older_table);
+  content.copy(reinterpret_cast<char*>(&header), sizeof(header));
+  ASSERT_NE(header.codec, BlockCodec::kLz4);
+  overwrite_file(newer_table, 0, content.substr(0, sizeof(header) + header.content_size));
+  expect_corruption_on_read();
+}
+
+TEST_F(FileIdentityTest, ASmallTableOfAnEarlierVersionWithTheContentOfAnotherIsCorrupt) {
+  const auto [older_table, newer_table] = add_second_table();
+  Manifest manifest = node_.read_manifest();
+  visit_table_infos(manifest, [](TableInfo& table) { table.has_stored_id = false; });
+  node_.write_manifest(encode_manifest(manifest));
+  std::ofstream(newer_table) << read_file(older_table);
+  expect_corruption_on_read();
+}
+
+TEST_F(FileIdentityTest, NoSyncCountsAfterTheOpenSegmentWasTruncated) {
+  node_.reopen();
+  fs::resize_file(get_last_segment(), 0);
+  node_.append_epoch(0, 3, kTerm, "epoch");
+  const LogSequence sequence = node_.get_log().submit_batch();
+  EXPECT_THAT(node_.wait_for_failure().ToString(), HasSubstr("was truncated"));
+  EXPECT_LT(node_.storage->get_synced_sequence(), sequence);
+  node_.reopen();
+  EXPECT_TRUE(node_.replicas[0].log.vote_state.is_damaged());
+}
+
+TEST_F(FileIdentityTest, AnOpenSegmentThatWasOverwrittenStopsTheNode) {
+  node_.reopen();
+  overwrite_file(get_last_segment(), 0, std::string(kPageBytes, '\0'));
+  // The empty frame of an idle log follows after the interval of the check.
+  node_.append_epoch(0, 3, kTerm, "epoch");
+  node_.get_log().submit_batch();
+  EXPECT_THAT(node_.wait_for_failure().ToString(), HasSubstr("was overwritten"));
+}
+
+class LocalWitnessTest : public FileIdentityTest {
+ protected:
+  LocalWitnessTest() {
+    node_.config.local_witness_name = "/" + directory_.parent_path().filename().string();
+    node_.reopen();
+    continuity_id_ = node_.storage->get_continuity_id();
+    append_epoch();
+  }
+  ~LocalWitnessTest() override { LocalWitness::remove_witness(node_.config.local_witness_name); }
+
+  void append_epoch(size_t size = 10) {
+    node_.append_epoch(0, ++last_index_, kTerm, std::string(size, '.'));
+    node_.sync_log();
+  }
+  // Returns true if the start has the continuity id of the previous one.
+  bool reopen_and_compare() {
+    node_.reopen();
+    const uint64_t previous_id = std::exchange(continuity_id_, node_.storage->get_continuity_id());
+    return continuity_id_ == previous_id;
+  }
+
+  const Path backup_ = directory_.string() + ".backup";
+  EpochIndex last_index_ = 2;
+  uint64_t continuity_id_ = 0;
+};
+
+TEST_F(LocalWitnessTest, ProvesTheLogAcrossStopsCrashesAndSegments) {
+  EXPECT_TRUE(reopen_and_compare());
+  for (int count = 0; count < 5; ++count) append_epoch(50'000);
+  EXPECT_TRUE(reopen_and_compare());
+  append_epoch();
+  node_.crash();
+  EXPECT_TRUE(reopen_and_compare());
+}
+
+TEST_F(LocalWitnessTest, ProvesNothingAfterAReboot) {
+  node_.close();
+  LocalWitness::remove_witness(node_.config.local_witness_name);
+  EXPECT_FALSE(reopen_and_compare());
+  EXPECT_TRUE(reopen_and_compare());
+}
+
+TEST_F(LocalWitnessTest, NoticesALogThatLacksItsLastSync) {
+  const std::string content = read_file(get_last_segment());
+  append_epoch();
+  node_.close();
+  std::ofstream(get_last_segment()) << content;
+  EXPECT_FALSE(reopen_and_compare());
+}
+
+TEST_F(LocalWitnessTest, DoesNotProveADiskThatReturnsAfterAnotherHasRun) {
+  node_.close();
+  replace_with_copy(directory_, backup_);
+  ASSERT_TRUE(reopen_and_compare());
+  for (int count = 0; count < 5; ++count) append_epoch();
+  node_.close();
+  swap_paths(directory_, backup_);
+  ASSERT_FALSE(reopen_and_compare());
+  node_.close();
+  swap_paths(directory_, backup_);
+  EXPECT_FALSE(reopen_and_compare());
+}
+
+// A directory as format version 3 leaves it, whose log starts behind the checkpoint of shard 0.
+class UpgradeTest : public FileIdentityTest {
+ protected:
+  UpgradeTest() {
+    // The partition of the fixture's row.
+    shard_ = node_.topology.find_shard("p");
+    Manifest manifest = node_.read_manifest();
+    visit_table_infos(manifest, [](TableInfo& table) { table.has_stored_id = false; });
+    const std::string identity = encode(node_.read_owner().identity.node);
+    for (const Path& directory : {directory_, directory_ / "data"}) {
+      std::ofstream(directory / "identity") << wrap_in_envelope(identity, 3);
+      std::ofstream(directory / "record") << wrap_in_envelope(TestNode::kInitialRecord, 3);
+    }
+    std::ofstream(node_.get_store_directory() / "manifest") << wrap_in_envelope(encode_manifest(manifest), 3);
+    remove_path(directory_ / "data/shard-0.checkpointed");
+    if (shard_ != 0) swap_paths(get_store(0), get_store(shard_));
+    for (const Path& path : list_files(node_.get_log_directory(), ".log")) remove_path(path);
+    SegmentWriter writer(node_.file_system, node_.get_log_directory(), {});
+    writer.start_segment({.format_version = 3, .number = 7, .shards = {{shard_, {}, 1}}}, 1);
+    writer.write_frame(encode(LogRecord{.kind = LogRecordKind::kVersionThreeVoteState,
+                                        .shard = shard_,
+                                        .vote_state = {kTerm, 1}},
+                              LogRecord{.shard = shard_, .index = 2, .term = kTerm, .payload = "epoch"}),
+                       2);
+    writer.publish_segment();
+    replace_with_copy(directory_, backup_);
+  }
+
+  Path get_store(int shard) const { return directory_ / "data" / ("shard-" + std::to_string(shard)); }
+  void downgrade_to_version_two() {
+    remove_path(directory_ / "data/identity");
+    remove_path(directory_ / "data/record");
+    for (ShardId shard = 0; shard < TestNode::kShardCount; ++shard) {
+      if (shard != shard_) remove_path(get_store(shard));
+    }
+  }
+  void expect_upgraded_data() {
+    node_.reopen();
+    const StoredReplica& replica = node_.replicas[shard_];
+    EXPECT_EQ(encode(replica.log.vote_state), encode(VoteState{kTerm, 1}));
+    EXPECT_EQ(replica.checkpoint.index, 1U);
+    EXPECT_EQ(replica.log.epochs.size(), 1U);
+    EXPECT_EQ(node_.storage->get_recovered_record(), TestNode::kInitialRecord);
+    node_.close();
+  }
+
+  const Path backup_ = directory_.string() + ".backup";
+  ShardId shard_ = 0;
+};
+
+TEST_F(UpgradeTest, SurvivesAStopAtEverySync) {
+  size_t sync_count = 0;
+  for (bool is_complete = false; !is_complete; ++sync_count) {
+    ASSERT_LT(sync_count, 1000U);
+    SCOPED_TRACE(sync_count);
+    replace_with_copy(backup_, directory_);
+    node_.file_system.set_remaining_sync_count(sync_count);
+    is_complete = node_.try_open().ok();
+    node_.file_system.set_remaining_sync_count(SIZE_MAX);
+    for (int start = 0; start < 2; ++start) expect_upgraded_data();
+  }
+  EXPECT_GT(sync_count, 10U);
+}
+
+TEST_F(UpgradeTest, FilesFromBeforeTheUpgradeAreDamagedAfterIt) {
+  expect_upgraded_data();
+  replace_with_copy(backup_ / get_store(shard_).lexically_relative(directory_), get_store(shard_));
+  replace_with_copy(backup_ / "data/log", node_.get_log_directory());
+  node_.reopen();
+  EXPECT_TRUE(node_.replicas[shard_].log.vote_state.is_damaged());
+  EXPECT_EQ(node_.replicas[shard_].checkpoint.index, 0U);
+  EXPECT_TRUE(node_.replicas[shard_].log.epochs.empty());
+}
+
+TEST_F(UpgradeTest, SwappedShardDirectoriesGetNoIdentity) {
+  const Path other_store = get_store((shard_ + 1) % TestNode::kShardCount);
+  swap_paths(get_store(shard_), other_store);
+  EXPECT_THAT(node_.try_open().ToString(), HasSubstr("has items of shard " + std::to_string(shard_)));
+  swap_paths(get_store(shard_), other_store);
+  expect_upgraded_data();
+}
+
+TEST_F(UpgradeTest, AnUnmountedShardVolumeOfVersionTwoIsRefused) {
+  downgrade_to_version_two();
+  const Path volume = directory_.string() + ".volume";
+  fs::rename(get_store(shard_), volume);
+  fs::create_directory(get_store(shard_));
+  EXPECT_THAT(node_.try_open().ToString(),
+              HasSubstr(get_store(shard_).string() + " is missing or has no data"));
+  fs::rename(volume, get_store(shard_));
+  expect_upgraded_data();
+}
+
+}  // namespace
+}  // namespace tideline
