@@ -61,13 +61,17 @@ TEST_F(DiskVerification, RestoredDiskWaitsForASlowCopy) {
 
 TEST_F(DiskVerification, LostLogEndElectsNoShorterLogAfterAPowerLossOfAllNodes) {
   get_node(kFrankfurt).crash_process();
-  // The witnesses have just saved their records.
-  const std::optional<std::string> record = get_node(kOregon).get_disk().node_record;
-  wait_until([&] { return get_node(kOregon).get_disk().node_record != record; });
-  Disk disk = get_node(kVirginia).get_disk();
+  std::vector<Disk> earlier_disks;
+  for (const SimulatedNode& node : cluster_->get_nodes()) earlier_disks.push_back(node.get_disk());
   ASSERT_EQ(execute_request(kVirginia, {make_put(virginia_wallet_, 1)}), "committed");
   for (SimulatedNode& node : cluster_->get_nodes()) node.cut_power();
-  get_node(kVirginia).replace_disk(disk);
+  run_for(1s);
+  // No witness has saved its record since.
+  for (SimulatedNode& node : cluster_->get_nodes()) {
+    Disk disk = node.get_id() == kVirginia ? earlier_disks[kVirginia] : node.get_disk();
+    disk.node_record = earlier_disks[node.get_id()].node_record;
+    node.replace_disk(disk);
+  }
   // Oregon's vote requests are late.
   delay_link(kOregon, kFrankfurt, 300ms);
   start_nodes({kVirginia, kOregon, kFrankfurt, kTokyo, kSingapore});

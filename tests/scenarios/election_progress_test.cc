@@ -6,6 +6,17 @@ namespace {
 
 class ElectionProgress : public Scenario {
  protected:
+  // A follower catches up from the log.
+  void configure_cluster(ClusterSpec& spec) override { spec.disk.retained_epoch_count = 100'000; }
+
+  // The values cannot be compressed.
+  void write_values(int count, size_t size) {
+    for (std::string value(size, 0); count > 0; --count) {
+      for (char& byte : value) byte = static_cast<char>(environment_.random.draw_bits());
+      ASSERT_EQ(execute_request(kVirginia, {make_put(make_key(kVirginia, "note"), value)}), "committed");
+    }
+  }
+
   void expect_followers_to_confirm_within(Duration timeout) {
     run_for(timeout);
     EXPECT_EQ(await_answer(submit_transaction(kOregon, {make_add(virginia_wallet_, 1)})), "committed");
@@ -23,10 +34,7 @@ TEST_F(ElectionProgress, FormerLeaderThatOnlySendsBlocksNoElection) {
 
 TEST_F(ElectionProgress, LeaderWithoutATwoWayLinkStepsDown) {
   add_link_fault({.senders = {kVirginia}, .receivers = {kFrankfurt}, .loss_rate = 1});
-  for (int index = 0; index < 24; ++index) {
-    const Operations operations = {make_put(make_key(kVirginia, "note"), std::string(1'000'000, 'x'))};
-    ASSERT_EQ(execute_request(kVirginia, operations), "committed");
-  }
+  write_values(24, 1'000'000);
   add_link_fault({.senders = {kOregon}, .receivers = {kVirginia}, .loss_rate = 1});
   run_for(8s);
   EXPECT_NE(get_status(kVirginia, kVirginia).role, Role::kLeader);
@@ -50,12 +58,7 @@ TEST_F(ElectionProgress, PauseOfAllNodesCausesNoSecondOutage) {
 
 TEST_F(ElectionProgress, FollowerThatRestoresTheMajorityAppliesEpochsAsTheyArrive) {
   get_node(kFrankfurt).crash_process();
-  for (int index = 0; index < 100; ++index) {
-    std::string value(20'000, 0);
-    for (char& byte : value) byte = static_cast<char>(environment_.random.draw_bits());
-    const Operations operations = {make_put(make_key(kVirginia, "note"), value)};
-    ASSERT_EQ(execute_request(kVirginia, operations), "committed");
-  }
+  write_values(100, 20'000);
   const EpochIndex durable_index = get_leader_status(kVirginia).applied_index;
   get_node(kOregon).crash_process();
   run_for(5s);
