@@ -1,8 +1,24 @@
 """Shared code of the reproductions of operator procedures."""
 
+import os
+from pathlib import Path
 
 import harness
-from harness import build_fault_shim
+from harness import SetupError, build_fault_shim
+
+CURRENT_PROGRAM = harness.PROGRAM
+
+
+def get_previous_program():
+    path = os.environ.get("TIDELINE_496D624")
+    if not path or not Path(path).exists():
+        raise SetupError("TIDELINE_496D624 must be the path of the program of release 496d624")
+    return str(Path(path).resolve())
+
+
+def select_program(path):
+    """Make all later commands and node starts of the harness use the program at `path`."""
+    harness.PROGRAM = path
 
 
 class SlowReadCluster(harness.ServerCluster):
