@@ -1,6 +1,6 @@
 """The backlog of a site that returns costs the clients of a healthy site their payments.
 
-Input:    `tideline bench payments --fault site-rejoin` at 50,000 a second. Oregon's node, which takes over
+Input:    `tideline bench payments --fault site-rejoin` at 70,000 a second. Oregon's node, which takes over
           Virginia's shards, has one worker on one core, so that this rate loads it as 250,000 a second load a
           full-size node. With --control there is no fault.
 Expected: the clients of the four healthy sites abandon no request (docs/admission.md, "The fair queue").
@@ -28,7 +28,7 @@ with Cluster(round_trip_scale=1, frontends=1) as cluster:
         "bench",
         "payments",
         "--rate",
-        "50000",
+        "70000",
         "--accounts",
         "200000",
         "--duration",
