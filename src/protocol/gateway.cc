@@ -2,6 +2,7 @@
 
 #include <absl/container/flat_hash_set.h>
 
+#include "base/check.h"
 #include "base/hash.h"
 #include "model/computed_operation.h"
 
@@ -22,33 +23,78 @@ Gateway::Gateway(const CommitContext& context, WorkerHost& host, MemoryPool& res
       first_id_(random_bits >> 9),
       result_pool_(result_pool) {}
 
+Gateway::Send& Gateway::create_send(ClientTag tag) {
+  auto created = std::make_unique<Send>();
+  Send& send = *created;
+  send.gateway = this;
+  send.id = first_id_ + sends_.size();
+  send.tag = tag;
+  send.deadline = context_.clock.now + context_.options.send_timeout;
+  sends_.push_back(std::move(created));
+  ++pending_count_;
+  return send;
+}
+
 void Gateway::submit_transaction(ClientTag tag, ClientId client, ShardId start_shard,
                                  std::string_view transaction) {
-  auto send = std::make_unique<Send>();
-  send->gateway = this;
-  send->id = first_id_ + sends_.size();
-  send->tag = tag;
-  send->deadline = context_.clock.now + context_.options.send_timeout;
+  Send& send = create_send(tag);
   Decoder decoder(transaction);
   ReadMode read_mode{};
   std::string_view request_id;
   uint16_t operation_count = 0;
-  if (!decoder.read(read_mode, request_id, send->start_timestamp, operation_count) ||
-      send->start_timestamp == 0)
-    send->start_timestamp = context_.clock.wall_clock;
+  if (!decoder.read(read_mode, request_id, send.start_timestamp, operation_count) ||
+      send.start_timestamp == 0)
+    send.start_timestamp = context_.clock.wall_clock;
   // A timestamp from the future would lose every lock conflict, in each resend.
-  send->start_timestamp = std::min(send->start_timestamp, context_.clock.wall_clock);
-  send->origin = context_.options.scheduling.nearest_origin
-                     ? choose_origin(start_shard, operation_count, decoder)
-                     : start_shard;
-  context_.router.send_to_leader(send->origin, Submit{{context_.node, worker_index_, send->id},
-                                                      send->start_timestamp,
-                                                      client,
-                                                      estimate_cost(operation_count, transaction.size()),
-                                                      transaction});
-  sends_.push_back(std::move(send));
-  ++pending_count_;
+  send.start_timestamp = std::min(send.start_timestamp, context_.clock.wall_clock);
+  send.origin = context_.options.scheduling.nearest_origin
+                    ? choose_origin(start_shard, operation_count, decoder)
+                    : start_shard;
+  if (!request_id.empty()) send.id_copy = find_id_copy(client, request_id, operation_count, decoder);
   ++context_.counters.sends;
+  context_.router.send_to_leader(send.origin, Submit{{context_.node, worker_index_, send.id},
+                                                     send.start_timestamp,
+                                                     client,
+                                                     estimate_cost(operation_count, transaction.size()),
+                                                     transaction});
+}
+
+std::unique_ptr<Gateway::IdCopy> Gateway::find_id_copy(ClientId client, std::string_view request_id,
+                                                       uint16_t operation_count, Decoder decoder) {
+  std::string_view first_partition;
+  bool is_write = false;
+  for (uint16_t index = 0; index < operation_count; ++index) {
+    Operation operation;
+    if (!decoder.read(operation)) return nullptr;
+    if (index == 0) first_partition = operation.partition;
+    is_write |= operation.is_write();
+  }
+  std::string_view id_partition;
+  if (!is_write || !decoder.read(id_partition) || id_partition.empty() || id_partition == first_partition)
+    return nullptr;
+  return std::make_unique<IdCopy>(IdCopy{client, std::string(request_id), std::string(id_partition)});
+}
+
+void Gateway::start_id_copy(Send& send) {
+  Send& successor = create_send(send.tag);
+  successor.id_copy = std::move(send.id_copy);
+  IdCopy& copy = *successor.id_copy;
+  copy.withheld_answer = encode(send.answer);
+  successor.start_timestamp = send.start_timestamp;
+  successor.origin = context_.topology.find_shard(copy.id_partition);
+  const Verdict& verdict = send.answer.verdict;
+  const std::string stored_verdict = encode(send.answer.is_duplicate ? verdict : get_stored_verdict(verdict));
+  const std::string look_up =
+      encode(Transaction{.operations = {{OperationKind::kLookUp, copy.id_partition, copy.request_id}}});
+  erase_send(send);
+  if (copy.withheld_answer.size() > kSmallOutputBytes)
+    result_pool_.add_bytes(successor.origin, copy.withheld_answer.size());
+  context_.router.send_to_leader(successor.origin, Submit{{context_.node, worker_index_, successor.id},
+                                                          successor.start_timestamp,
+                                                          copy.client,
+                                                          estimate_cost(1, stored_verdict.size()),
+                                                          look_up,
+                                                          stored_verdict});
 }
 
 // The origin's replication overlaps the trip to the other shards only if the transaction starts at the
@@ -139,7 +185,13 @@ void Gateway::send_provisional_answer(Send& send, Answer answer) {
 
 void Gateway::settle_send(Send& send, Durability durability) {
   if (durability == Durability::kDurable) {
-    finish_send(send, send.answer);
+    Answer answer = send.answer;
+    if (send.id_copy != nullptr) {
+      if (answer.is_duplicate || answer.verdict.outcome == Outcome::kIdConflict) return start_id_copy(send);
+      if (answer.verdict.outcome == Outcome::kNotFound)
+        TIDELINE_CHECK(decode(send.id_copy->withheld_answer, answer));
+    }
+    finish_send(send, answer);
   } else {
     // A presumed abort whose record is lost may have come from a deposed leader, about a forgotten commit.
     const bool is_presumed_abort = send.answer.verdict.outcome == Outcome::kAborted;
@@ -158,7 +210,13 @@ void Gateway::finish_send(Send& send, Answer answer) {
   if (answer.verdict.outcome == Outcome::kAborted) answer.age = send.start_timestamp;
   context_.counters.count_answer(answer.verdict);
   host_.send_answer(send.tag, answer);
+  erase_send(send);
+}
+
+void Gateway::erase_send(Send& send) {
   --pending_count_;
+  if (send.id_copy != nullptr && send.id_copy->withheld_answer.size() > kSmallOutputBytes)
+    result_pool_.remove_bytes(send.origin, send.id_copy->withheld_answer.size());
   if (send.results.size() > kSmallOutputBytes) result_pool_.remove_bytes(send.origin, send.results.size());
   sends_[send.id - first_id_].reset();
 }

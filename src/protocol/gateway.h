@@ -35,6 +35,15 @@ class Gateway {
   uint64_t get_pending_count() const { return pending_count_; }
 
  private:
+  // A send that finds its id stored writes nothing, so an id_partition that the earlier send did not have
+  // would lack the id. The gateway has the outcome stored there before it answers.
+  struct IdCopy {
+    ClientId client = 0;
+    std::string request_id;
+    std::string id_partition;
+    // The encoded Answer for the client, once the send is the one that stores the copy.
+    std::string withheld_answer;
+  };
   // Until it is decided, `dependencies` has the origin's prepare, and the tracker does not watch it.
   struct Send final : DurabilityWaiter, ArenaAllocated<Gateway> {
     void on_settled(Durability durability) override { gateway->settle_send(*this, durability); }
@@ -51,6 +60,8 @@ class Gateway {
     Time deadline;
     Answer answer;
     std::string results;
+    // Null unless the transaction has an id_partition other than that of its first operation.
+    std::unique_ptr<IdCopy> id_copy;
   };
   // Sends to `origin` with ids below end_id are unknown unless they are decided by `deadline`.
   struct TermChange {
@@ -59,12 +70,19 @@ class Gateway {
     Time deadline;
   };
 
+  Send& create_send(ClientTag tag);
+  // Returns the value for Send::id_copy. `decoder` is at the first operation.
+  static std::unique_ptr<IdCopy> find_id_copy(ClientId client, std::string_view request_id,
+                                              uint16_t operation_count, Decoder decoder);
+  // Replaces `send`, whose stored outcome is confirmed, by one that stores it in the id_partition.
+  void start_id_copy(Send& send);
   // Returns the shard that runs the transaction first. `decoder` is at its first operation.
   ShardId choose_origin(ShardId start_shard, uint16_t operation_count, Decoder decoder) const;
   void send_provisional_answer(Send& send, Answer answer);
   void settle_send(Send& send, Durability durability);
   void abort_if_prepare_is_lost(Send& send);
   void finish_send(Send& send, Answer answer);
+  void erase_send(Send& send);
 
   const CommitContext& context_;
   WorkerHost& host_;

@@ -89,6 +89,25 @@ TEST_F(RequestIdScope, ResendIsADuplicateAlthoughAnotherRequestHasTheIdInOneOfIt
     EXPECT_EQ(send_once(gateway, {"payment", 0, payment_}), "committed (duplicate)");
 }
 
+TEST_F(RequestIdScope, RetryThatAddsAnIdPartitionStoresTheOutcomeThere) {
+  const Operations payment = {payment_[0], payment_[1], make_get(virginia_wallet_)};
+  ASSERT_EQ(send_once(kVirginia, {"payment", 0, payment}), "committed 90");
+  const Stamp stamp = last_send_->final->answer.verdict.stamp;
+  for (int site = 0; site < kSiteCount; ++site) {
+    const Key order = make_key(site, "order");
+    if (site % 2 == 0) {
+      EXPECT_EQ(send_once(kTokyo, {"payment", 0, payment, order.partition}), "committed 90 (duplicate)");
+    } else {
+      EXPECT_EQ(send_once(kTokyo, {"payment", 0, payment_, order.partition}), "id_conflict");
+    }
+    EXPECT_EQ(look_up_id(order), "committed 90 (duplicate)");
+    EXPECT_EQ(last_send_->final->answer.verdict.stamp, stamp);
+    EXPECT_EQ(send_once(kOregon, {"payment", 0, other_payment_, order.partition}), "id_conflict");
+    EXPECT_EQ(send_once(site, {"payment", 0, payment, order.partition}), "committed 90 (duplicate)");
+  }
+  EXPECT_EQ(read_values({tokyo_wallet_}), "110");
+}
+
 TEST_F(RequestIdScope, LargeResultsAreNotCopiedToEveryPartition) {
   const Key document = virginia_wallet_.with_item("document");
   const std::string value(kMaxCopiedResultBytes / 8, 'x');

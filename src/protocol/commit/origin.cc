@@ -26,6 +26,8 @@ struct Origin::OriginPiece final : Piece, Recycled<OriginPiece> {
   ShardId decider = 0;
   // DecideRequest::refusal.
   Cause refusal = Cause::kNone;
+  // From Submit::verdict_to_store.
+  std::optional<Verdict> verdict_to_store;
 };
 
 bool Origin::handle_submit(const Submit& submit, std::string_view fields) {
@@ -55,6 +57,10 @@ bool Origin::submit_piece(const Submit& submit, std::string_view fields, SendPro
                          context_.directory, piece->content, piece->split)) {
     return false;
   }
+  if (!submit.verdict_to_store.empty() &&
+      !(piece->content.is_look_up &&
+        decode(piece->find_copy(submit.verdict_to_store, fields), piece->verdict_to_store.emplace())))
+    return false;
   piece->lock_plan.intends_to_write = piece->split.intends_to_write;
   // A decider evaluates its piece again, and could then get other results than the client or another shard
   // has seen.
@@ -120,6 +126,7 @@ bool Origin::lacks_disk_space(const OriginPiece& piece) const {
 }
 
 void Origin::execute_piece(OriginPiece& piece, Evaluation& evaluation) {
+  if (piece.verdict_to_store.has_value()) return store_verdict(piece, evaluation);
   // The resend of a stored request id writes nothing, so it gets its outcome even from a full disk.
   if (evaluation.status != Evaluation::Status::kStored && lacks_disk_space(piece))
     return refuse_unless_stored(piece, evaluation, Cause::kDiskFull);
@@ -164,6 +171,16 @@ void Origin::keep_request_claims(OriginPiece& piece, const Evaluation& evaluatio
                       remote_pieces.end());
   for (RemotePiece& remote : remote_pieces) remote.skips_operations = true;
   if (!remote_pieces.empty()) choose_decider(piece, /*may_decide=*/false);
+}
+
+// A full disk must not keep the resend from its answer, so it only leaves the row out.
+void Origin::store_verdict(OriginPiece& piece, Evaluation& evaluation) {
+  if (evaluation.verdict.outcome == Outcome::kNotFound &&
+      !admission_.lacks_disk_space(shard_, /*adds_data=*/true))
+    executor_.store_verdict(piece.content, *piece.verdict_to_store, evaluation);
+  // The gateway has its answer, and waits only for the dependencies.
+  evaluation.verdict = {.outcome = Outcome::kNotFound};
+  finish_locally(piece, evaluation);
 }
 
 void Origin::finish_locally(OriginPiece& piece, Evaluation& evaluation) {

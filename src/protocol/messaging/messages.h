@@ -300,7 +300,9 @@ struct Submit {
   // From estimate_cost.
   uint32_t cost = 0;
   std::string_view transaction;
-  TIDELINE_FIELDS(send, start_timestamp, client, cost, transaction)
+  // Only for a look-up: an encoded, confirmed Verdict, which the row of the request id gets if it is absent.
+  std::string_view verdict_to_store;
+  TIDELINE_FIELDS(send, start_timestamp, client, cost, transaction, verdict_to_store)
 };
 
 // The rows of a request id that one shard must check, lock and store. It is empty for a read.
