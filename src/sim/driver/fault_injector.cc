@@ -50,9 +50,9 @@ std::vector<FaultInjector::FaultKind> FaultInjector::list_fault_kinds() {
 #undef TIDELINE_FAULT_KIND
 }
 
-void FaultInjector::restrict_to_rollbacks() {
+void FaultInjector::restrict_to_rollbacks(Duration max_fault_interval) {
   enabled_kinds_ = {{"lose_speculative_work", &FaultInjector::lose_speculative_work}};
-  max_fault_interval_ = 1500ms;
+  max_fault_interval_ = max_fault_interval;
   max_fault_duration_ = 200ms;
   event_fault_rate_ = 0;
   confirmation_fault_rate_ = 0;

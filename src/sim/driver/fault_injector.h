@@ -15,7 +15,7 @@ class FaultInjector {
   explicit FaultInjector(SimulatedCluster& cluster);
 
   // Injects only faults that roll work back, and few enough that the other shards keep confirming.
-  void restrict_to_rollbacks();
+  void restrict_to_rollbacks(Duration max_fault_interval);
   // Runs the cluster under faults for `duration`, and then heals it. The cluster must be under load.
   void run_with_faults(Duration duration);
   // May inject a fault right after a client received the final answer of `send`.

@@ -12,6 +12,7 @@ namespace {
 using namespace std::chrono_literals;
 
 constexpr uint64_t kRollbackRunInterval = 7;
+constexpr double kRetryRunProbability = 0.05;
 
 void move_leaders_home(SimulatedCluster& cluster, const std::set<ShardId>& shards) {
   // With the most eager truncation, a follower catches up only with a log that stands still.
@@ -48,18 +49,29 @@ void RunStatistics::add_statistics(const RunStatistics& other) {
 
 RunStatistics run_random_simulation(Environment& environment) {
   Random& random = environment.random;
-  ClusterSpec spec = draw_cluster_spec(random);
+  // A retry run rolls back writes that an attempt has observed, while its origin retries it after a lock
+  // conflict. That needs many transactions in flight on the shards that survive.
+  const bool is_retry_run = random.draw_bool(kRetryRunProbability);
+  ClusterSpec spec = is_retry_run ? draw_large_cluster_spec(random) : draw_cluster_spec(random);
   if (environment.is_tracing) environment.print_trace("{}", describe_cluster_spec(spec));
   SimulatedCluster cluster(environment, std::move(spec));
   FaultInjector injector(cluster);
-  const checker::WorkloadOptions workload_options{.seed = random.draw_bits()};
+  checker::WorkloadOptions workload_options{.seed = random.draw_bits()};
   int requests_per_second = random.draw_element({20, 60, 60, 150});
-  // A missing dependency shows only if something is confirmed while a write that it observed is being lost.
-  if (workload_options.seed % kRollbackRunInterval == 0) {
-    injector.restrict_to_rollbacks();
+  size_t max_pending_count = WorkloadDriver::kDefaultMaxPendingCount;
+  if (is_retry_run) {
+    injector.restrict_to_rollbacks(/*max_fault_interval=*/3s);
+    requests_per_second = 800;
+    max_pending_count = 1000;
+    workload_options.active_partition_count = 40;
+    workload_options.sends_snapshot_reads = false;
+    workload_options.sends_pages = false;
+  } else if (workload_options.seed % kRollbackRunInterval == 0) {
+    // A missing dependency shows only if something is confirmed while a write that it observed is being lost.
+    injector.restrict_to_rollbacks(/*max_fault_interval=*/1500ms);
     requests_per_second = 400;
   }
-  WorkloadDriver driver(cluster, workload_options, requests_per_second);
+  WorkloadDriver driver(cluster, workload_options, requests_per_second, max_pending_count);
   driver.on_confirmation = [&](const Send& send) { injector.observe_confirmation(send); };
 
   injector.run_with_faults(random.draw_duration(3s, 9s));

@@ -82,6 +82,13 @@ ClusterSpec draw_cluster_spec(Random& random) {
   return spec;
 }
 
+ClusterSpec draw_large_cluster_spec(Random& random) {
+  ClusterSpec spec = make_cluster_spec(/*site_count=*/5, /*nodes_per_site=*/2, /*shard_count=*/8);
+  spec.options.scheduling.lag_isolation = false;
+  spec.disk = draw_disk_profile(random);
+  return spec;
+}
+
 std::string describe_cluster_spec(const ClusterSpec& spec) {
   const ProtocolOptions& options = spec.options;
   const SchedulingRules& rules = options.scheduling;

@@ -10,6 +10,10 @@ namespace tideline::sim {
 // Draws a topology, round trips, protocol options and disk behaviour. Each option mostly keeps its default.
 ClusterSpec draw_cluster_spec(Random& random);
 
+// Draws only the disk behaviour of a large wide-area cluster, in which one crash leaves most leaders and
+// gateways running. Without lag isolation, pieces keep observing unconfirmed writes until those are lost.
+ClusterSpec draw_large_cluster_spec(Random& random);
+
 std::string describe_cluster_spec(const ClusterSpec& spec);
 
 }  // namespace tideline::sim

@@ -7,7 +7,6 @@ using namespace std::chrono_literals;
 
 constexpr Duration kPollInterval = 5ms;
 constexpr Duration kProgressTimeout = 120s;
-constexpr size_t kMaxPendingRequestCount = 100;
 constexpr int kMaxBurstSize = 3;
 constexpr ClientId kClientCount = 3;
 // Of this many read-only sends, one is cancelled, after up to kCancellationDelayCount poll intervals.
@@ -17,12 +16,13 @@ constexpr int kCancellationDelayCount = 31;
 }  // namespace
 
 WorkloadDriver::WorkloadDriver(SimulatedCluster& cluster, const checker::WorkloadOptions& options,
-                               int requests_per_second)
+                               int requests_per_second, size_t max_pending_count)
     : cluster_(cluster),
       environment_(cluster.get_environment()),
       tasks_(environment_.scheduler.create_group()),
       workload_(cluster.get_topology(), options),
-      requests_per_second_(requests_per_second) {
+      requests_per_second_(requests_per_second),
+      max_pending_count_(max_pending_count) {
   poll_workload();
   start_burst();
 }
@@ -53,8 +53,7 @@ void WorkloadDriver::poll_workload() {
 void WorkloadDriver::start_burst() {
   if (is_finishing_) return;
   const int burst_size = environment_.random.draw_integer(1, kMaxBurstSize);
-  for (int count = 0; count < burst_size && workload_.get_pending_count() < kMaxPendingRequestCount;
-       ++count) {
+  for (int count = 0; count < burst_size && workload_.get_pending_count() < max_pending_count_; ++count) {
     submit_send(workload_.start_request(environment_.get_time()));
   }
   const Duration delay = environment_.random.draw_duration(Duration(2s) * burst_size / requests_per_second_);

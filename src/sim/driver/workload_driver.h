@@ -11,8 +11,12 @@ namespace tideline::sim {
 
 class WorkloadDriver {
  public:
-  // Starts about `requests_per_second` requests, in bursts, while the cluster runs.
-  WorkloadDriver(SimulatedCluster& cluster, const checker::WorkloadOptions& options, int requests_per_second);
+  static constexpr size_t kDefaultMaxPendingCount = 100;
+
+  // Starts about `requests_per_second` requests, in bursts, while the cluster runs and fewer than
+  // `max_pending_count` are pending.
+  WorkloadDriver(SimulatedCluster& cluster, const checker::WorkloadOptions& options, int requests_per_second,
+                 size_t max_pending_count = kDefaultMaxPendingCount);
   // The cluster must not run afterwards unless finish_and_check has returned and no send is pending.
   ~WorkloadDriver();
 
@@ -34,6 +38,7 @@ class WorkloadDriver {
   TaskGroup tasks_;
   checker::Workload workload_;
   int requests_per_second_;
+  size_t max_pending_count_;
   bool is_finishing_ = false;
 };
 
