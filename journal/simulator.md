@@ -89,3 +89,19 @@ a row that the leader has not indexed yet. One workload seed in three now does s
 unconfirmed row needs a stamp from another scan, so the scenarios `UnconfirmedStampedRow.*` cover that. With the indexing
 removed from `Overlay::get_key`, 10 of the first 42 seeds and three of the four scenarios failed. With it, seeds 1 to 1,000
 passed, and each of the 18 planted bugs failed one of the first 94.
+
+## Rollbacks under retried attempts
+
+Only about one seed in 500 caught `abort_on_lost_vote`, so an unrelated change of the protocol left seeds 1 to 1,000 without
+a catch. The bug needs an attempt that observes a write which is later lost, loses a lock conflict, and is retried after the
+rollback, while its origin and its gateway survive. In the rollback runs, the limit of 100 pending requests throttled the
+load during each fault.
+
+Runs with randomly drawn parameters showed what raises the rate: a higher limit of pending requests (4.9% of runs against
+1.2%), five sites, faults up to 3 s apart instead of 1 s (22% against 5%), no lag isolation (20% against 8%), more
+partitions and a higher request rate. Delayed links, deposing a leader without a crash, and special transaction mixes did
+not clearly help. One seed in twenty now combines the former, at about 2 s of CPU each. The test, its seed count and the checks are
+unchanged. The bug fails 17 of seeds 1 to 1,000, first seed 184.
+
+Two of 328 exploratory runs, with the planted bug, up to 500 pending requests and random scheduling switches, still had wide
+reads pending 120 s after healing. The cause was not investigated.
