@@ -25,13 +25,15 @@ class DiskNodeStorage final : public NodeStorage {
   explicit DiskNodeStorage(const StorageConfig& config)
       : config_(config),
         directory_(config.location, get_file_system(config.file_system), DataDirectory::IfMissing::kRefuse),
-        record_(directory_.recover_record()),
         shard_workers_(config.location.topology->assign_workers(config.location.node, config.worker_count)),
         stop_signal_([this](const StorageError& error) { report_failure(error); }),
         context_(get_file_system(config.file_system), stop_signal_,
                  MemoryBudget(config.options.memory_budget_bytes)),
         record_pool_({.thread_name = "node-record"}, stop_signal_) {
+    directory_.check_contents();
     context_.file_owner = directory_.get_owner();
+    free_full_volumes();
+    record_ = directory_.recover_record();
     recover_replicas();
     directory_.commit_identity();
     recovered_sequence_ = log_->get_synced_sequence();
@@ -142,6 +144,22 @@ class DiskNodeStorage final : public NodeStorage {
   }
 
  private:
+  // A start has to write files, so it first removes the temporary ones of the volumes that are full.
+  void free_full_volumes() {
+    const auto is_full = [this](const Path& path) {
+      return path_exists(path) &&
+             context_.file_system.get_available_bytes(path) < StoreContext::kMinFreeBytes;
+    };
+    if (const Path path = directory_.get_log_directory(); is_full(path))
+      remove_path(NodeLog::get_retired_path(path));
+    for (const ShardId shard : directory_.get_shards()) {
+      const Path path = directory_.get_store_directory(shard);
+      // An upgrade has yet to check that it can read the store.
+      if (!context_.file_owner.is_upgrading && is_full(path)) remove_unreferenced_tables(context_, path);
+      if (is_full(path)) SnapshotReceiver::remove_incoming_tables(path);
+    }
+  }
+
   // A damaged store is discarded only after the log has durably recorded the loss in its vote state.
   void recover_replicas() {
     const ReportedDamage reported = directory_.read_reported_damage();
@@ -309,7 +327,7 @@ class DiskNodeStorage final : public NodeStorage {
 
   const StorageConfig config_;
   DataDirectory directory_;
-  const std::optional<std::string> record_;
+  std::optional<std::string> record_;
   const std::vector<uint16_t> shard_workers_;
   std::atomic<bool> is_closing_ = false;
   StopSignal stop_signal_;

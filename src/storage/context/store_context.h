@@ -8,6 +8,7 @@
 #include "storage/buffer/buffer_cursors.h"
 #include "storage/context/compaction_pacer.h"
 #include "storage/context/completed_read_limiter.h"
+#include "storage/context/space_ledger.h"
 #include "storage/io/file_owner.h"
 #include "storage/io/thread_pool.h"
 #include "storage/memory_budget.h"
@@ -46,6 +47,8 @@ struct StoreCounters {
 struct StoreContext {
   static constexpr size_t kCompactionThreadCount = 3;
   static constexpr size_t kPageThreadCount = 2;
+  // With less free space, a volume counts as full.
+  static constexpr uint64_t kMinFreeBytes = uint64_t{128} << 20;
 
   StoreContext(FileSystem& file_system, StopSignal& stop_signal, MemoryBudget budget);
 
@@ -60,6 +63,10 @@ struct StoreContext {
   size_t get_filter_share(StoreReadMode mode) const {
     return budget.filters / std::max({counters.filter_weight.load(), get_filter_weight(mode), size_t{1}}) *
            get_filter_weight(mode);
+  }
+  // The free space that snapshot transfers and optional compactions leave to the log and to checkpoints.
+  uint64_t get_min_free_bytes() const {
+    return std::min(kMinFreeBytes, disk_reserve_bytes / 8) + checkpoint_scheduler.get_memory_bytes();
   }
   // Freeing buffers and filters takes too long for a worker.
   void release_in_background(std::shared_ptr<const void> object) {
@@ -79,6 +86,7 @@ struct StoreContext {
   StoreCounters counters;
   // See NodeStorage::set_disk_reserve.
   std::atomic<uint64_t> disk_reserve_bytes = 0;
+  SpaceLedger space_ledger{file_system};
   BlockPool block_pool;
   CheckpointScheduler checkpoint_scheduler{budget.write_buffers};
   RetentionBudget retention{checkpoint_scheduler, budget.write_buffers};
@@ -101,6 +109,8 @@ struct StoreContext {
   ThreadPool maintenance_pool;
   // Obsolete tables.
   ThreadPool removal_pool;
+  // Delays the next request of snapshot transfers that wait for disk space.
+  ThreadPool retry_pool;
 
  private:
   std::mutex sort_memory_mutex_;

@@ -236,7 +236,7 @@ void NodeLog::start_retirement() {
 
 void NodeLog::retire_segments() {
   const Path spare_path = SegmentWriter::get_spare_path(config_.directory);
-  const Path retired_path = config_.directory / "retired";
+  const Path retired_path = get_retired_path(config_.directory);
   while (!is_closing_) {
     // Retiring the spare file early, and no other before it is taken, saves removing and growing files.
     const size_t advance_bytes = path_exists(spare_path) ? 0 : segment_bytes_;
@@ -253,7 +253,14 @@ void NodeLog::retire_segments() {
     File(file_system_, path, O_RDONLY).advise_access(POSIX_FADV_DONTNEED);
     // The file may be overwritten only when its old name is durably gone.
     rename_durably(file_system_, path, retired_path);
-    path_exists(spare_path) ? remove_file_gradually(retired_path) : rename_path(retired_path, spare_path);
+    if (path_exists(spare_path)) {
+      remove_file_gradually(retired_path);
+      continue;
+    }
+    // The next segment may end at segment_bytes_, and the retention counts only the bytes that it uses.
+    if (!has_other_links(retired_path) && get_file_size(retired_path) > segment_bytes_)
+      File(file_system_, retired_path, O_WRONLY).truncate_to(round_up_to_page(segment_bytes_));
+    rename_path(retired_path, spare_path);
   }
 }
 

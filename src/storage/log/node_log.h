@@ -58,6 +58,9 @@ class NodeLog {
   // Writes the submitted batches first, unless the StopSignal is set.
   void stop_threads();
 
+  // The name of a segment that is about to be removed or recycled.
+  static Path get_retired_path(const Path& directory) { return directory / "retired"; }
+
   RecoveredLog take_recovered_log(ShardId shard) { return std::move(recovered_logs_.at(shard)); }
   uint64_t get_continuity_id() const { return local_witness_->get_continuity_id(); }
   // True if the shard's replica has lost epochs, and has none in the log.

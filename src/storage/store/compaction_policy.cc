@@ -7,8 +7,6 @@ namespace {
 
 // Smaller runs count as this size, because the cost of their files exceeds that of their bytes.
 constexpr uint64_t kMinRunBytes = uint64_t{64} << 10;
-// Less garbage than this is left to pick_compaction.
-constexpr uint64_t kMinIdleGarbageBytes = uint64_t{256} << 10;
 constexpr uint64_t kMinBusyGarbageBytes = uint64_t{16} << 20;
 constexpr uint64_t kMinSkippedTombstoneCount = 1'000'000;
 

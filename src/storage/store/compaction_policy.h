@@ -41,6 +41,9 @@ TieringRule get_serving_stamped_rule(size_t jitter);
 // logarithmic in the store's size.
 RunWindow pick_compaction(std::span<const RunSummary> runs, const TieringRule& rule);
 
+// Less garbage than this is left to pick_compaction.
+constexpr uint64_t kMinIdleGarbageBytes = uint64_t{256} << 10;
+
 struct GarbageSummary {
   // Of all runs of a family.
   uint64_t total_bytes = 0;

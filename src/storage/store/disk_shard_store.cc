@@ -1,6 +1,7 @@
 #include "storage/store/disk_shard_store.h"
 
 #include <algorithm>
+#include <thread>
 
 #include "base/check.h"
 
@@ -12,12 +13,13 @@ constexpr size_t kMaxOpenBufferBytes = size_t{1} << 30;
 // Scans pass over buffered tombstones. Beyond this many visits per row, a checkpoint is cheaper.
 constexpr size_t kMaxScanVisitsPerRow = 32;
 constexpr size_t kMinScanVisitsForCheckpoint = 1'000'000;
-// Garbage is found only when the rows that replace it are flushed. So an idle store flushes a buffer that has
-// a tombstone or this size, and a busy one flushes a tombstone after this many reviews.
+// Garbage is found only when the rows that replace it are flushed. So an idle store flushes a buffer that may
+// hide garbage or has this size, and a busy one flushes the former after this many reviews.
 constexpr size_t kMinIdleFlushBytes = size_t{1} << 20;
-constexpr size_t kMaxTombstoneReviewCount = 40;
+constexpr size_t kMaxGarbageReviewCount = 40;
 // A receiver keeps its files longer than a sender, since a later transfer can reuse them.
 constexpr int kReceiverTimeoutFactor = 10;
+constexpr std::chrono::milliseconds kSpaceRetryDelay(100);
 
 }  // namespace
 
@@ -58,6 +60,7 @@ void DiskShardStore::run_maintenance(std::chrono::milliseconds snapshot_timeout)
   post_to_worker([this] { inbox_.is_review_due = true; });
   sender_queue_.post_task([this, snapshot_timeout] { sender_.release_idle_snapshots(snapshot_timeout); });
   commit_queue_.post_task([this, snapshot_timeout] {
+    receiver_.release_idle_reservation(snapshot_timeout);
     if (!receiver_.discard_idle_transfer(snapshot_timeout * kReceiverTimeoutFactor)) return;
     const std::lock_guard lock(inbox_mutex_);
     snapshot_request_ = receiver_.make_request();
@@ -146,6 +149,7 @@ void DiskShardStore::write_row(const RowKey& key, const Value& value, const RowV
   const BufferedRow& row = open_buffer_->append_row(key, value, version);
   has_recent_write_ = true;
   has_buffered_tombstone_ |= !value.is_present();
+  has_buffered_item_ |= key.kind != RowKind::kRequest;
   if (cache_ && key.kind != RowKind::kRequest) cache_->write_row(key, row);
 }
 
@@ -189,7 +193,8 @@ void DiskShardStore::replace_open_buffer(std::vector<std::shared_ptr<WriteBuffer
   set_view({std::move(older_buffers), view_->version});
   read_executor_.reset_buffered_visit_count();
   has_buffered_tombstone_ = false;
-  tombstone_review_count_ = 0;
+  has_buffered_item_ = false;
+  garbage_review_count_ = 0;
   is_garbage_checkpoint_due_ = false;
 }
 
@@ -255,11 +260,24 @@ void DiskShardStore::store_snapshot_chunk(EpochIndex min_index, std::string_view
   ++pending_chunk_count_;
   commit_queue_.post_task([this, min_index, chunk = std::string(chunk)] {
     std::optional<Checkpoint> checkpoint = receiver_.store_chunk(min_index, chunk);
+    if (receiver_.is_waiting_for_space()) return delay_chunk_event();
     post_to_worker([&] {
       snapshot_request_ = receiver_.make_request();
       inbox_.events.push_back(checkpoint ? StoreEvent(SnapshotInstalled{std::move(*checkpoint)})
                                          : StoreEvent(SnapshotChunkStored{}));
     });
+  });
+}
+
+// The follower sends its next request at the event.
+void DiskShardStore::delay_chunk_event() {
+  {
+    const std::lock_guard lock(inbox_mutex_);
+    snapshot_request_ = receiver_.make_request();
+  }
+  context_.retry_pool.post_task([this, deadline = std::chrono::steady_clock::now() + kSpaceRetryDelay] {
+    std::this_thread::sleep_until(deadline);
+    post_to_worker([this] { inbox_.events.emplace_back(SnapshotChunkStored{}); });
   });
 }
 
@@ -317,9 +335,16 @@ void DiskShardStore::review_garbage() {
   if (versions_.record_usage(is_idle, read_executor_.take_skipped_tombstone_count())) {
     context_.maintenance_pool.post_task([this] { versions_.refresh_version(); });
   }
-  tombstone_review_count_ += has_buffered_tombstone_ ? 1 : 0;
-  if (tombstone_review_count_ > kMaxTombstoneReviewCount ||
-      (is_idle && (has_buffered_tombstone_ || scheduler_member_.open_buffer_bytes >= kMinIdleFlushBytes))) {
+  // A row of any size may replace a large one.
+  uint64_t item_bytes = 0;
+  for (const Family family : {kItemFamily, kStampedFamily}) {
+    for (const Run& run : view_->version->runs[family]) item_bytes += run.get_size();
+  }
+  const bool may_hide_garbage =
+      has_buffered_tombstone_ || (has_buffered_item_ && item_bytes > kMinIdleGarbageBytes);
+  garbage_review_count_ += may_hide_garbage ? 1 : 0;
+  if (garbage_review_count_ > kMaxGarbageReviewCount ||
+      (is_idle && (may_hide_garbage || scheduler_member_.open_buffer_bytes >= kMinIdleFlushBytes))) {
     is_garbage_checkpoint_due_ = true;
     hooks_.wake_worker();
   }

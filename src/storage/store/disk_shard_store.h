@@ -76,6 +76,7 @@ class DiskShardStore final : public ShardStore {
   void serve_waiting_followers();
   // Calls `update` with the inbox and the snapshot request locked, then wakes the worker.
   void post_to_worker(absl::FunctionRef<void()> update);
+  void delay_chunk_event();
   void drain_inbox(std::vector<StoreEvent>& events);
   void adopt_durable_version();
   void review_garbage();
@@ -102,9 +103,10 @@ class DiskShardStore final : public ShardStore {
   uint64_t max_older_request_prefix_ = 0;
   // Since the last review_garbage.
   bool has_recent_write_ = false;
-  // These three describe the open buffer.
+  // These four describe the open buffer.
   bool has_buffered_tombstone_ = false;
-  size_t tombstone_review_count_ = 0;
+  bool has_buffered_item_ = false;
+  size_t garbage_review_count_ = 0;
   bool is_garbage_checkpoint_due_ = false;
   uint64_t started_checkpoint_count_ = 0;
   EpochIndex started_checkpoint_index_ = 0;

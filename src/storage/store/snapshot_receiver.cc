@@ -8,6 +8,10 @@ namespace tideline {
 namespace {
 
 constexpr uint64_t kMaxManifestBytes = uint64_t{1} << 30;
+// A waiting transfer asks for the latest snapshot this often, so that its sender keeps no old tables and
+// epochs.
+constexpr std::chrono::seconds kWaitingManifestLifetime(5);
+constexpr std::chrono::minutes kWarningInterval(1);
 
 bool has_ordered_rows(const Table& table) {
   const std::unique_ptr<RowCursor> cursor = make_table_cursor({&table}, kAllKeys, /*is_sequential=*/true);
@@ -36,25 +40,72 @@ std::optional<Checkpoint> SnapshotReceiver::store_chunk(EpochIndex min_index, st
     transfer_ = {chunk.index, chunk.manifest_checksum, chunk.manifest_size};
   }
   for (const FileChunk::Piece& piece : chunk.pieces) {
-    transfer_.manifest ? store_table_piece(piece) : store_manifest_piece(piece);
+    if (!transfer_.manifest) store_manifest_piece(piece);
   }
   if (transfer_.manifest && transfer_.manifest->index != chunk.index) transfer_ = {};
-  if (!transfer_.manifest || !transfer_.missing_tables.empty()) return std::nullopt;
+  is_waiting_ = transfer_.manifest && !reserve_space();
+  if (!transfer_.manifest || is_waiting_) return std::nullopt;
+  for (const FileChunk::Piece& piece : chunk.pieces) store_table_piece(piece);
+  if (!transfer_.missing_tables.empty()) return std::nullopt;
   return install_snapshot();
+}
+
+bool SnapshotReceiver::reserve_space() {
+  uint64_t missing_bytes = 0;
+  for (const auto& [table_id, table] : transfer_.missing_tables)
+    missing_bytes += table.info.size - table.received_size;
+  // The disk reserve has room for a second copy of a replica, so one transfer may use it. Others start only
+  // above it, because the cluster refuses writes below it.
+  const uint64_t min_free_bytes = context_.get_min_free_bytes();
+  const uint64_t shared_bytes =
+      reservation_.is_held() ? min_free_bytes : std::max(min_free_bytes, context_.disk_reserve_bytes.load());
+  const SpaceLedger::Result result =
+      reservation_.try_reserve_bytes(directory_, missing_bytes, {min_free_bytes, shared_bytes});
+  if (result == SpaceLedger::Result::kGranted) return true;
+
+  const auto now = std::chrono::steady_clock::now();
+  const bool has_files = !list_directory(directory_).empty();
+  if (result == SpaceLedger::Result::kNoSpace) {
+    if (!last_warning_time_ || now - *last_warning_time_ > kWarningInterval) {
+      last_warning_time_ = now;
+      spdlog::warn("the snapshot in {} waits for {} bytes of free disk space", directory_.string(),
+                   missing_bytes + min_free_bytes);
+    }
+    // No running writer will free space. Transfers that kept their files could block each other for ever.
+    if (has_files) discard_transfer();
+  }
+  if (!has_files && now - transfer_.manifest_time > kWaitingManifestLifetime) transfer_ = {};
+  return false;
+}
+
+void SnapshotReceiver::remove_incoming_tables(const Path& store_directory) {
+  const Path directory = get_incoming_directory(store_directory);
+  if (!path_exists(directory)) return;
+  for (const std::string& name : list_directory(directory)) {
+    if (name.ends_with(".sst")) remove_path(directory / name);
+  }
 }
 
 std::string SnapshotReceiver::make_request() const {
   FileRequest request{transfer_.manifest_checksum, {}};
   if (!transfer_.manifest) request.ranges.push_back({kManifestId, transfer_.manifest_bytes.size()});
   for (const auto& [table_id, table] : transfer_.missing_tables) {
-    if (request.ranges.size() == kMaxSnapshotRangeCount) break;
+    if (is_waiting_ || request.ranges.size() == kMaxSnapshotRangeCount) break;
     request.ranges.push_back({table_id, table.received_size});
   }
   return wrap_in_envelope(encode(request));
 }
 
+bool SnapshotReceiver::is_idle(std::chrono::milliseconds timeout) const {
+  return last_chunk_time_ && std::chrono::steady_clock::now() - *last_chunk_time_ > timeout;
+}
+
+void SnapshotReceiver::release_idle_reservation(std::chrono::milliseconds timeout) {
+  if (is_idle(timeout)) reservation_.release_bytes();
+}
+
 bool SnapshotReceiver::discard_idle_transfer(std::chrono::milliseconds timeout) {
-  if (!last_chunk_time_ || std::chrono::steady_clock::now() - *last_chunk_time_ <= timeout) return false;
+  if (!is_idle(timeout)) return false;
   discard_transfer();
   return true;
 }
@@ -69,6 +120,7 @@ void SnapshotReceiver::store_manifest_piece(const FileChunk::Piece& piece) {
     transfer_ = {};
     return;
   }
+  transfer_.manifest_time = std::chrono::steady_clock::now();
   find_missing_tables();
 }
 
@@ -150,6 +202,8 @@ Checkpoint SnapshotReceiver::install_snapshot() {
 
 void SnapshotReceiver::discard_transfer() {
   transfer_ = {};
+  is_waiting_ = false;
+  reservation_.release_bytes();
   last_chunk_time_.reset();
   remove_path(directory_);
 }

@@ -11,15 +11,27 @@ namespace tideline {
 
 // Collects the files of a snapshot in the store's subdirectory "incoming", where they survive a restart, and
 // installs it. It ignores whatever fails validation. One thread at a time may call it.
+//
+// A transfer stores tables only while it has reserved the disk space for all that it lacks.
 class SnapshotReceiver {
  public:
   SnapshotReceiver(StoreContext& context, VersionSet& versions)
-      : context_(context), versions_(versions), directory_(versions.get_directory() / "incoming") {}
+      : context_(context),
+        versions_(versions),
+        directory_(get_incoming_directory(versions.get_directory())),
+        reservation_(context.space_ledger) {}
+
+  // Removes the received tables of the store in `store_directory`, but not a discarded store beside them.
+  static void remove_incoming_tables(const Path& store_directory);
 
   // Returns the installed checkpoint if `chunk` completed a snapshot.
   std::optional<Checkpoint> store_chunk(EpochIndex min_index, std::string_view chunk);
   // Returns the request for the next chunk.
   std::string make_request() const;
+  // True if the transfer lacks disk space. Its request then asks for no table.
+  bool is_waiting_for_space() const { return is_waiting_; }
+  // Releases the reservation of a transfer that has received nothing for `timeout`.
+  void release_idle_reservation(std::chrono::milliseconds timeout);
   // Removes the files of a transfer that has received nothing for `timeout`. Returns true if it did.
   bool discard_idle_transfer(std::chrono::milliseconds timeout);
 
@@ -38,8 +50,13 @@ class SnapshotReceiver {
     std::map<uint64_t, IncomingTable> missing_tables;
     // The tables that the store already has. Holding them keeps their files.
     std::map<uint64_t, std::shared_ptr<Table>> local_tables;
+    std::chrono::steady_clock::time_point manifest_time;
   };
 
+  static Path get_incoming_directory(const Path& store_directory) { return store_directory / "incoming"; }
+  bool is_idle(std::chrono::milliseconds timeout) const;
+  // Returns false if the transfer has to wait. It may then have been reset.
+  bool reserve_space();
   void store_manifest_piece(const FileChunk::Piece& piece);
   void find_missing_tables();
   void store_table_piece(const FileChunk::Piece& piece);
@@ -53,6 +70,9 @@ class SnapshotReceiver {
   VersionSet& versions_;
   const Path directory_;
   Transfer transfer_;
+  SpaceLedger::Reservation reservation_;
+  bool is_waiting_ = false;
+  std::optional<std::chrono::steady_clock::time_point> last_warning_time_;
   // None if there are no files to discard.
   std::optional<std::chrono::steady_clock::time_point> last_chunk_time_ = std::chrono::steady_clock::now();
 };

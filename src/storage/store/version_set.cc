@@ -1,6 +1,7 @@
 #include "storage/store/version_set.h"
 
 #include <absl/container/flat_hash_map.h>
+#include <absl/container/flat_hash_set.h>
 #include <fcntl.h>
 
 #include <algorithm>
@@ -84,6 +85,20 @@ std::string get_manifest_role(const Path& directory) {
   return "the manifest of " + directory.filename().string();
 }
 
+uint64_t get_input_bytes(std::span<const RunSummary> runs, const RunWindow& window) {
+  uint64_t input_bytes = 0;
+  for (const RunSummary& run : runs.subspan(window.first_index, window.run_count)) input_bytes += run.size;
+  return input_bytes;
+}
+
+// `names` is a set or a map of file names.
+void remove_tables_except(const Path& directory, const auto& names) {
+  if (!path_exists(directory)) return;
+  for (const std::string& name : list_directory(directory)) {
+    if (name.ends_with(".sst") && !names.contains(name)) remove_path(directory / name);
+  }
+}
+
 }  // namespace
 
 std::optional<std::string> read_manifest_file(const StoreContext& context, const Path& directory) {
@@ -94,6 +109,26 @@ std::optional<std::string> read_manifest_file(const StoreContext& context, const
 void write_manifest_file(const StoreContext& context, const Path& directory, std::string_view manifest) {
   context.file_owner.write_file(context.file_system, directory / kManifestName, get_manifest_role(directory),
                                 manifest);
+}
+
+void remove_unreferenced_tables(const StoreContext& context, const Path& directory) {
+  Manifest manifest;
+  try {
+    const std::optional<std::string> bytes = read_manifest_file(context, directory);
+    if (bytes ? !decode_manifest(*bytes, manifest) : path_exists(directory / kCheckpointMarkerName)) return;
+  } catch (const StorageError& error) {
+    if (!error.is_corruption()) throw;
+    return;
+  }
+  absl::flat_hash_set<std::string> names;
+  visit_table_infos(manifest, [&](const TableInfo& info) {
+    names.insert(get_table_path(directory, info.file_id).filename());
+  });
+  if (!std::ranges::all_of(names, [&](const std::string& name) { return path_exists(directory / name); }))
+    return;
+  // Otherwise a power loss could bring back an older manifest, which names the removed tables.
+  sync_directory(context.file_system, directory);
+  remove_tables_except(directory, names);
 }
 
 // Writes one new run, and samples it unless it holds requests.
@@ -164,10 +199,7 @@ VersionSet::VersionSet(StoreContext& context, Path directory, size_t jitter,
     if (!table) table = std::make_shared<Table>(context_, directory_, info);
     return table;
   }));
-  if (!path_exists(directory_)) return;
-  for (const std::string& name : list_directory(directory_)) {
-    if (name.ends_with(".sst") && !tables_by_name.contains(name)) remove_path(directory_ / name);
-  }
+  remove_tables_except(directory_, tables_by_name);
 }
 
 std::shared_ptr<const Version> VersionSet::get_version() const {
@@ -300,7 +332,9 @@ void VersionSet::publish_version(Version version) {
   assign_filters(version);
   version.is_backlogged = false;
   for (const Family family : kFamilies) {
-    const RunWindow window = pick_window(version, family);
+    // The compaction reserves its space again when it starts.
+    SpaceLedger::Reservation reservation(context_.space_ledger);
+    const RunWindow window = pick_window(version, family, reservation);
     const auto overdue_count = static_cast<ptrdiff_t>(window.overdue_run_count);
     context_.compaction_pacer.add_overdue_runs(overdue_count -
                                                std::exchange(overdue_run_counts_[family], overdue_count));
@@ -346,7 +380,8 @@ void VersionSet::assign_filters(Version& version) const {
   }
 }
 
-RunWindow VersionSet::pick_window(const Version& version, Family family) const {
+RunWindow VersionSet::pick_window(const Version& version, Family family,
+                                  SpaceLedger::Reservation& reservation) const {
   std::vector<RunSummary> summaries;
   for (const Run& run : version.runs[family]) {
     summaries.push_back({run.get_size(), run.get_first_key(), run.get_last_key()});
@@ -357,20 +392,22 @@ RunWindow VersionSet::pick_window(const Version& version, Family family) const {
     // A new leader has many such runs, and must not merge them at full speed.
     window.overdue_run_count = 0;
   }
+  if (window.run_count > 0) reservation.reserve_bytes(directory_, get_input_bytes(summaries, window));
   if (window.run_count > 0 || family == kRequestFamily) return window;
   // These compactions are optional, so they must not fill the disk, even beside the node's other ones.
-  const auto has_space = [this](uint64_t output_bytes) {
-    return output_bytes * StoreContext::kCompactionThreadCount <=
-           context_.file_system.get_available_bytes(directory_);
+  const auto has_space = [&](uint64_t output_bytes) {
+    // They free space, so a small one may run on a volume that is almost full.
+    const uint64_t headroom_bytes = std::min(context_.get_min_free_bytes(), output_bytes / 2);
+    return reservation.try_reserve_bytes(directory_, output_bytes, {headroom_bytes, headroom_bytes}) ==
+           SpaceLedger::Result::kGranted;
   };
   const GarbageSummary garbage = summarize_garbage(version, family);
-  if (is_full_compaction_due(garbage) && has_space(garbage.total_bytes - garbage.garbage_bytes))
-    return {0, summaries.size()};
+  const uint64_t live_bytes = garbage.total_bytes - garbage.garbage_bytes;
+  // A quarter of the input is about three standard errors of a sample of 32 rows.
+  const uint64_t error_bytes = std::min({live_bytes, garbage.garbage_bytes, garbage.total_bytes / 4});
+  if (is_full_compaction_due(garbage) && has_space(live_bytes + error_bytes)) return {0, summaries.size()};
   window = find_released_mixed_runs(version, family);
-  uint64_t input_bytes = 0;
-  for (const RunSummary& run : std::span(summaries).subspan(window.first_index, window.run_count))
-    input_bytes += run.size;
-  return window.run_count > 0 && has_space(input_bytes) ? window : RunWindow();
+  return window.run_count > 0 && has_space(get_input_bytes(summaries, window)) ? window : RunWindow();
 }
 
 GarbageSummary VersionSet::summarize_garbage(const Version& version, Family family) const {
@@ -399,12 +436,14 @@ Run VersionSet::merge_runs(Family family, std::span<const Run> inputs, std::span
 void VersionSet::compact_family(Family family) {
   std::unique_lock lock(commit_mutex_);
   std::vector<Run> initial_runs = get_version()->runs[family];
-  const RunWindow window = pick_window(*get_version(), family);
+  SpaceLedger::Reservation reservation(context_.space_ledger);
+  const RunWindow window = pick_window(*get_version(), family, reservation);
   const uint64_t initial_snapshot_count = snapshot_count_;
   lock.unlock();
   const auto inputs = std::span(initial_runs).subspan(window.first_index, window.run_count);
   const auto older_runs = std::span(initial_runs).subspan(window.first_index + window.run_count);
   Run output = merge_runs(family, inputs, older_runs);
+  reservation.release_bytes();
   context_.counters.compacted_bytes += output.get_size();
 
   // Most reads for the sample precede the commit, so that they delay no checkpoint.

@@ -17,6 +17,9 @@ namespace tideline {
 // store.
 std::optional<std::string> read_manifest_file(const StoreContext& context, const Path& directory);
 void write_manifest_file(const StoreContext& context, const Path& directory, std::string_view manifest);
+// Removes the tables in `directory` that its manifest does not name, without writing a file. Does nothing if
+// the store is damaged. The store must not be open.
+void remove_unreferenced_tables(const StoreContext& context, const Path& directory);
 
 class VersionSet {
  public:
@@ -52,7 +55,8 @@ class VersionSet {
   class RunBuilder;
 
   Run merge_runs(Family family, std::span<const Run> inputs, std::span<const Run> older_runs);
-  RunWindow pick_window(const Version& version, Family family) const;
+  // Reserves the disk space for the output of the window in `reservation`.
+  RunWindow pick_window(const Version& version, Family family, SpaceLedger::Reservation& reservation) const;
   GarbageSummary summarize_garbage(const Version& version, Family family) const;
   void compact_family(Family family);
   // These need commit_mutex_.
