@@ -13,3 +13,7 @@ The tester's script expects the four nodes to confirm on a shard of the fifth wi
 **Test.** `TwoHistories.SiteThatMissedARestoreStaysOut`, `TwoHistories.WaivedSiteDoesNotEraseLaterCommits`.
 
 **Cost.** Up to about 300 bytes in each hello. A witness that has missed more than 16 starts of a node cannot compare. One that has seen less than a second of the discarded history may not have saved it.
+
+**A second form.** An independent tester (a model) of this fix started the late site together with the others. It answered their starts as a witness of the
+discarded history, so all four took their intact disks for stale and recovered for ever. A disk is now stale only if two sites object, or one does and another has no
+record. With one objection the replicas are merely unverified, which is safe. `TwoHistories.SiteThatReturnsWhileTheOthersRestartMakesNoneOfThemRecover` shows it.

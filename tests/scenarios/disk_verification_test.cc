@@ -180,15 +180,18 @@ TEST_F(DiskVerification, ReplicaWithoutItsStoreElectsTheLastIntactCopy) {
 
 class TwoHistories : public DiskVerification {
  protected:
-  // Sets all disks but Virginia's back to a backup, which lacks a deposit of 50.
-  void restore_other_sites() {
+  // Sets all disks but Virginia's back to a backup, which lacks a deposit of 50 and `start_count` starts.
+  void restore_other_sites(int start_count = 1) {
     std::vector<Disk> backups;
     for (SimulatedNode& node : cluster_->get_nodes()) {
       node.crash_process();
       backups.push_back(node.get_disk());
     }
     const ReplicationMonitor monitor = cluster_->get_monitor();
-    heal_and_settle();
+    for (; start_count > 0; --start_count) {
+      for (SimulatedNode& node : cluster_->get_nodes()) node.crash_process();
+      heal_and_settle();
+    }
     ASSERT_EQ(execute_request(kVirginia, {make_add(virginia_wallet_, 50)}), "committed");
     run_for(2s);
     for (SimulatedNode& node : cluster_->get_nodes()) node.crash_process();
@@ -227,6 +230,19 @@ TEST_F(TwoHistories, WaivedSiteDoesNotEraseLaterCommits) {
   expect_deposit_to_commit();
   expect_virginia_to_stay_out();
   EXPECT_EQ(read_values({virginia_wallet_}), "101");
+}
+
+TEST_F(TwoHistories, SiteThatReturnsWhileTheOthersRestartMakesNoneOfThemRecover) {
+  restore_other_sites(/*start_count=*/4);
+  start_nodes(other_nodes_, /*waived_sites=*/{kVirginia});
+  expect_deposit_to_commit();
+  for (const NodeId node : other_nodes_) get_node(node).crash_process();
+  run_for(1s);
+  get_node(kVirginia).start_process();
+  start_nodes(other_nodes_);
+  EXPECT_THAT(get_node(kVirginia).get_process()->get_conflicting_sites(), Not(IsEmpty()));
+  EXPECT_EQ(read_values({virginia_wallet_}), "101");
+  get_node(kVirginia).replace_disk({});
 }
 
 class ThreeSites : public ::testing::TestWithParam<int> {};

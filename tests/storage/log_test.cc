@@ -207,7 +207,7 @@ TEST_F(LogTest, DamageBeforeTheLastFrameIsCorruption) {
   const auto [path, offset] = find_frame("first");
   zero_pages(path, offset, 1);
   node_.reopen();
-  EXPECT_TRUE(node_.is_rebuilt());
+  EXPECT_TRUE(node_.replicas[0].log.vote_state.is_damaged());
 }
 
 TEST_F(LogTest, DamageToTheLastBatchOfAnIdleLogIsCorruption) {
@@ -217,13 +217,14 @@ TEST_F(LogTest, DamageToTheLastBatchOfAnIdleLogIsCorruption) {
   const auto [path, offset] = find_frame("last");
   flip_byte(path, offset + 500);
   node_.reopen();
-  EXPECT_TRUE(node_.is_rebuilt());
+  EXPECT_TRUE(node_.replicas[0].log.vote_state.is_damaged());
 }
 
 struct SegmentDamage {
   const char* name;
   // Receives the segments, oldest first.
   std::function<void(const std::vector<Path>&)> damage;
+  bool is_in_last_segment = false;
 };
 
 class SegmentDamageTest : public LogTest, public ::testing::WithParamInterface<SegmentDamage> {};
@@ -234,13 +235,15 @@ TEST_P(SegmentDamageTest, IsCorruption) {
   GetParam().damage(list_files(node_.get_log_directory(), ".log"));
   node_.reopen();
   EXPECT_TRUE(node_.is_rebuilt());
+  EXPECT_EQ(node_.replicas[0].log.vote_state.is_damaged(), GetParam().is_in_last_segment);
 }
 
 INSTANTIATE_TEST_SUITE_P(
     LogTest, SegmentDamageTest,
     ::testing::Values(
         SegmentDamage{"FlippedBodyByte", [](const auto& paths) { flip_byte(paths[2], 6000); }},
-        SegmentDamage{"FlippedHeaderByte", [](const auto& paths) { flip_byte(paths.back(), 34); }},
+        SegmentDamage{"FlippedHeaderByte", [](const auto& paths) { flip_byte(paths.back(), 34); },
+                      /*is_in_last_segment=*/true},
         SegmentDamage{"TruncatedAtAFrame", [](const auto& paths) { resize_file(paths[2], kPageBytes); }},
         SegmentDamage{"MissingMiddleSegment", [](const auto& paths) { remove_path(paths[2]); }},
         SegmentDamage{"MisnamedSegment", [](const auto& paths) { rename_path(paths[3], paths[2]); }},
@@ -255,7 +258,7 @@ TEST_F(LogTest, DamageFoundByAReadStopsTheNode) {
   node_.get_log().start_read(0, 1, SIZE_MAX);
   EXPECT_EQ(node_.wait_for_failure().code(), absl::StatusCode::kDataLoss);
   node_.reopen();
-  EXPECT_TRUE(node_.is_rebuilt());
+  EXPECT_TRUE(node_.replicas[0].log.vote_state.is_damaged());
 }
 
 TEST_F(LogTest, AFullDiskStopsTheNodeWhichThenRestarts) {

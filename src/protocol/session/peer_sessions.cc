@@ -37,7 +37,6 @@ class Sessions final : public PeerSessions {
         record_(std::move(record)),
         is_disk_empty_(record_.start_count < record_.recovery_start),
         disk_progress_{record_.start_count, config.log_sequence},
-        is_disk_stale_(has_shorter_log(record_.history, config.log_sequence)),
         identity_{record_.start_count + 1, std::mt19937_64(config.random_seed)() | 1},
         synced_sequence_(config.log_sequence),
         created_at_(now),
@@ -240,7 +239,8 @@ class Sessions final : public PeerSessions {
       if (phase_ == Phase::kRunning && !was_connected) publish_links(now);
     }
     if (phase_ == Phase::kComparing) {
-      is_disk_stale_ |= reply.record.progress > disk_progress_ && !is_planted(PlantedBug::ignore_stale_disk);
+      if (reply.record.progress > disk_progress_) objecting_sites_.insert(get_site(node));
+      if (reply.record.progress == DiskProgress()) uninformed_sites_.insert(get_site(node));
       peer.has_answered |= counts_as_answer;
     } else if (phase_ == Phase::kAnnouncing) {
       peer.has_answered |= counts_as_answer && peer.has_accepted_history;
@@ -260,6 +260,16 @@ class Sessions final : public PeerSessions {
       // fenced.
       save_start_count(start_count, now);
     }
+  }
+
+  // One site's objection is not enough, because that site may have the faulty disk, and would make all others
+  // recover for ever. Unverified replicas are safe against one faulty site, but not beside a second, empty
+  // one.
+  bool is_disk_stale() const {
+    if (is_planted(PlantedBug::ignore_stale_disk)) return false;
+    std::set<SiteId> sites = objecting_sites_;
+    if (!sites.empty()) sites.insert(uninformed_sites_.begin(), uninformed_sites_.end());
+    return sites.size() > 1 || has_shorter_log(record_.history, disk_progress_.synced_sequence);
   }
 
   void forget_answers() {
@@ -284,7 +294,7 @@ class Sessions final : public PeerSessions {
       send_hellos(now);
       return;
     }
-    if (is_disk_empty_ || is_disk_stale_) {
+    if (is_disk_empty_ || is_disk_stale()) {
       record_.recovery_start = identity_.start_count;
       // Its replicas recover from both of their peers, so no witness needs to compare what preceded that.
       record_.history.starts.clear();
@@ -364,7 +374,9 @@ class Sessions final : public PeerSessions {
   NodeRecord record_;
   const bool is_disk_empty_;
   const DiskProgress disk_progress_;
-  bool is_disk_stale_;
+  // The sites whose witnesses have seen more than the disk holds, or nothing at all of this node.
+  std::set<SiteId> objecting_sites_;
+  std::set<SiteId> uninformed_sites_;
   bool is_replaced_ = false;
   bool has_conflict_ = false;
   StartIdentity identity_;
