@@ -5,6 +5,7 @@
 
 #include <algorithm>
 #include <future>
+#include <set>
 #include <thread>
 
 #include "base/throw_on_error.h"
@@ -243,6 +244,10 @@ ClusterStatus AdminClient::collect_status(Duration timeout) const {
         .address = node.address,
         .error = fmt::format("node {} of cluster {} answers there", node.name, node.status->cluster_id())};
   }
+  // Several endpoints can reach one node, whose replicas must count once.
+  std::set<std::string> node_names;
+  std::erase_if(reports,
+                [&](const NodeReport& node) { return node.status && !node_names.insert(node.name).second; });
   return merge_node_reports(std::move(reports), topology_ ? &*topology_ : nullptr);
 }
 

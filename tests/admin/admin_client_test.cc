@@ -250,6 +250,19 @@ TEST_F(AdminClientTest, RefusesANodeOfAnotherCluster) {
               ElementsAre(ContainsRegex("node b is unreachable.*cluster other")));
 }
 
+TEST_F(AdminClientTest, CountsANodeOnceThatTwoEndpointsReach) {
+  nodes_[2].edit_status([](v1::NodeStatus& status) { status.set_node_name("b"); });
+  std::vector<std::string> endpoints;
+  for (const NodeConfig& node : config_.nodes) endpoints.push_back(node.client.advertised.to_string());
+  const AdminClient client(endpoints, {});
+  const ClusterStatus status = client.collect_status(60s);
+  EXPECT_THAT(status.nodes,
+              ElementsAre(testing::Field(&NodeReport::name, "a"), testing::Field(&NodeReport::name, "b")));
+  EXPECT_EQ(status.shards.at(0).replicas.size(), 2);
+  EXPECT_CALL(nodes_[0], RequestDigest).Times(0);
+  EXPECT_THROW(client.compare_replicas({}, 200ms), std::runtime_error);
+}
+
 TEST_F(AdminClientTest, IgnoresOldDigestsAndRepeatsALostRequest) {
   set_digests(5, {1, 1, 1});
   EXPECT_CALL(nodes_[0], RequestDigest).WillOnce(Return(grpc::Status::OK)).WillOnce([&] {
