@@ -127,6 +127,22 @@ TEST_F(ClockGuardTest, FollowsTheHighestClockThatIsNotWrong) {
   EXPECT_EQ(get_corrected_error(0s), 0s);
 }
 
+// Without samples no peer's clock raises a reading, so only the threshold of a wrong clock applies.
+TEST_F(ClockGuardTest, ThresholdOfWrongClockIsOneSecondInBothDirections) {
+  exchange_hellos(0s, correct_peers_);
+  advance_time(10s);
+  for (const Duration error : {Duration(1s), Duration(-1s)}) {
+    exchange_hellos(error, {});
+    EXPECT_EQ(get_corrected_error(error), error);
+    EXPECT_FALSE(is_clock_wrong(get_reported_error(error)));
+  }
+  for (const Duration error : {Duration(-1001ms), Duration(1001ms)}) {
+    exchange_hellos(-1s, {});
+    EXPECT_EQ(get_corrected_error(error), 0s);
+    EXPECT_TRUE(is_clock_wrong(get_reported_error(error)));
+  }
+}
+
 // The monotonic clock does not count the time for which a machine is suspended.
 TEST_F(ClockGuardTest, CatchesUpAfterSuspension) {
   exchange_hellos(0s, correct_peers_);

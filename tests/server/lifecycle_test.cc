@@ -81,7 +81,7 @@ TEST(LifecycleTest, PlannedStopHandsOverLeadershipAndEndsStreams) {
 }
 
 TEST(LifecycleTest, NodeWithoutAQuorumAnswersItsSendsAndStops) {
-  TestCluster cluster;
+  TestCluster cluster({.election_timeout = ProtocolOptions().election_timeout});
   cluster.start_all_nodes();
   TestStream stream(cluster.connect_to_node(0));
   cluster.stop_node(1);
