@@ -9,10 +9,11 @@ from harness import SetupError, build_fault_shim
 CURRENT_PROGRAM = harness.PROGRAM
 
 
-def get_previous_program():
-    path = os.environ.get("TIDELINE_496D624")
+def get_previous_program(release="496d624"):
+    variable = f"TIDELINE_{release.upper()}"
+    path = os.environ.get(variable)
     if not path or not Path(path).exists():
-        raise SetupError("TIDELINE_496D624 must be the path of the program of release 496d624")
+        raise SetupError(f"{variable} must be the path of the program of release {release}")
     return str(Path(path).resolve())
 
 
