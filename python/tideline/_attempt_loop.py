@@ -139,7 +139,7 @@ class AttemptLoop(Generic[T]):
         """Return the commit, and the index of its first write."""
         commit = Transaction().extend(attempt.checks)
         if self._guard_key is not None:
-            commit.extend(attempt.get_recording_reads())
+            commit.extend(attempt.get_recording_reads(self._guard_key))
         first_write_index = len(commit)
         commit.extend(attempt.writes)
         # A node checks and stores the id only of a transaction that writes.

@@ -1,11 +1,21 @@
 """The argument of the body of an interactive transaction: its reads and its buffered writes."""
 
+import asyncio
 import operator
+import threading
 from collections import deque
 from collections.abc import Awaitable, Callable, Coroutine
 from dataclasses import dataclass, field, replace
 from typing import Any, TypeVar, cast
 
+from ._operation_order import (
+    OperationOrder,
+    Read,
+    compute_read_digest,
+    compute_write_digests,
+    decode_order,
+    find_permutation,
+)
 from ._request import MAX_TRANSACTION_BYTES
 from ._result import Committed, IdConflict, NotCommittedError, OtherResult, Result, Row, Value
 from ._transaction import Bytes, ScanRange, Transaction
@@ -78,40 +88,70 @@ class Attempt:
         self.failure: OtherResult | None = None
         self._execute_reads = execute_reads
         self._fetched_values = reused_values
-        # The partition and the item or range of each read. The order is that of their starts, which does not
-        # depend on the network. A prefetched value that the body never reads needs no check.
-        self._started_reads: dict[tuple[bytes, bytes | ScanRange], None] = {}
+        # The partition and the item or range of each read, in the order of their starts. A prefetched value
+        # that the body never reads needs no check.
+        self._started_reads: dict[Read, None] = {}
+        self._checked_reads: list[Read] = []
+        # The tasks and threads that have read or written.
+        self._callers: set[object] = set()
         self._recording_reads = Transaction()
         self._replayed_reads: deque[Value | list[Row]] | None = None
+        self._replayed_order: OperationOrder | None = None
+        self._replayed_reads_by_digest: dict[bytes, Value | list[Row]] = {}
         self._check_indexes: dict[Key, int] = {}
         self._observed_scans: dict[tuple[bytes, ScanRange], list[Row]] = {}
 
+    def record_caller(self) -> None:
+        try:
+            self._callers.add(asyncio.current_task())
+        except RuntimeError:
+            self._callers.add(threading.current_thread())
+
     def replay_reads(self, stored: Committed[None]) -> None:
-        """Make the body's reads return those of `stored` in order, whatever their keys are."""
+        """Make the body's reads return those of `stored` by key if it has an OperationOrder, or in order."""
         reads: dict[int, Value | list[Row]] = {**stored.values, **stored.rows}
         self._replayed_reads = deque(reads[index] for index in sorted(reads))
+        self._replayed_order = order = decode_order(self._replayed_reads)
+        if order is not None:
+            self._replayed_reads_by_digest = dict(zip(order.read_digests, self._replayed_reads))
 
     def end_reads(self) -> None:
         """Complete `checks`. Call it once, after the body."""
-        for partition, target in self._started_reads:
+        reads = list(self._started_reads)
+        if (order := self._replayed_order) is not None:
+            digests = list(map(compute_read_digest, reads))
+            reads = [reads[index] for index in find_permutation(digests, order.read_digests)]
+            write_indexes = find_permutation(compute_write_digests(self.writes), order.write_digests)
+            self.writes._reorder_operations(write_indexes)
+        for partition, target in reads:
             if isinstance(target, ScanRange):
                 if (partition, target) in self._observed_scans:
                     self.checks.check_range(partition, target, self._observed_scans[partition, target])
                     self._recording_reads.scan(partition, target)
+                    self._checked_reads.append((partition, target))
             elif (partition, target) in self._fetched_values:
                 self._check_indexes[partition, target] = len(self.checks)
                 self.checks.check_equals(partition, target, self._fetched_values[partition, target])
                 self._recording_reads.get(partition, target)
+                self._checked_reads.append((partition, target))
 
     def has_reads(self) -> bool:
         return len(self._recording_reads) > 0
 
-    def get_recording_reads(self) -> Transaction:
+    def get_recording_reads(self, guard_key: Key) -> Transaction:
         """Return a get or scan for each check of a read, or none if the commit would then exceed a limit.
 
-        A commit that has them stores what the body read with its request id.
+        A commit that has them stores what the body read with its request id. The OperationOrder of a
+        concurrent body follows as the result of a get of `guard_key`, which stays absent.
         """
-        parts = self.checks, self._recording_reads, self.writes
+        reads = self._recording_reads
+        is_replay = self._replayed_reads is not None
+        if self._replayed_order is not None or (not is_replay and len(self._callers) > 1):
+            read_digests = list(map(compute_read_digest, self._checked_reads))
+            order = OperationOrder(read_digests, compute_write_digests(self.writes))
+            reads = Transaction().extend(reads).put(*guard_key, order.encode_value())
+            reads.get(*guard_key).delete(*guard_key)
+        parts = self.checks, reads, self.writes
         fits = (
             # A commit without writes gets one more operation.
             sum(map(len, parts)) < _MAX_OPERATION_COUNT
@@ -119,7 +159,7 @@ class Attempt:
             and 2 * len(self._observed_scans) <= _MAX_SCAN_COUNT
             and len(self.checks.encode_operations()) <= _MAX_RECORDED_BYTES
         )
-        return self._recording_reads if fits else Transaction()
+        return reads if fits else Transaction()
 
     def find_checked_key(self, check_index: int) -> Key | None:
         """Return the key of a check, or None if it checks a scan."""
@@ -130,19 +170,21 @@ class Attempt:
         return {key: self._fetched_values[key] for key in self._check_indexes}
 
     async def read_value(self, key: Key) -> Value:
+        self.record_caller()
         write = self.buffered_writes.get(key, _BufferedWrite())
         if write.has_base:
             return write.apply_to(None)
         self._started_reads[key] = None
         if key not in self._fetched_values:
             if self._replayed_reads is not None:
-                self._fetched_values[key] = cast(Value, self._take_replayed_read(is_scan=False))
+                self._fetched_values[key] = cast(Value, self._take_replayed_read(key))
             else:
                 self.prefetch_keys.append(key)
                 await self._fetch_reads({})
         return write.apply_to(self._fetched_values[key])
 
     async def read_rows(self, partition: bytes, scan_range: ScanRange) -> list[Row]:
+        self.record_caller()
         start, end, reverse = encode_text(scan_range.start), encode_text(scan_range.end), scan_range.reverse
         limit = operator.index(scan_range.limit)
         if limit == 0:
@@ -181,7 +223,7 @@ class Attempt:
         self._started_reads[partition, scan_range] = None
         if (partition, scan_range) not in self._observed_scans:
             if self._replayed_reads is not None:
-                rows = cast(list[Row], self._take_replayed_read(is_scan=True))
+                rows = cast(list[Row], self._take_replayed_read((partition, scan_range)))
             else:
                 results = await self._fetch_reads({partition: Transaction().scan(partition, scan_range)})
                 rows = results[partition].rows[0]
@@ -189,11 +231,15 @@ class Attempt:
             self._observed_scans.setdefault((partition, scan_range), rows)
         return self._observed_scans[partition, scan_range]
 
-    def _take_replayed_read(self, is_scan: bool) -> Value | list[Row]:
-        if not self._replayed_reads or isinstance(self._replayed_reads[0], list) != is_scan:
-            self.failure = IdConflict()
-            raise NotCommittedError(self.failure)
-        return self._replayed_reads.popleft()
+    def _take_replayed_read(self, read: Read) -> Value | list[Row]:
+        if self._replayed_order is not None:
+            if (digest := compute_read_digest(read)) in self._replayed_reads_by_digest:
+                return self._replayed_reads_by_digest[digest]
+        elif self._replayed_reads:
+            if isinstance(self._replayed_reads[0], list) == isinstance(read[1], ScanRange):
+                return self._replayed_reads.popleft()
+        self.failure = IdConflict()
+        raise NotCommittedError(self.failure)
 
     async def _fetch_reads(self, reads: dict[bytes, Transaction]) -> dict[bytes, Committed[None]]:
         """Execute `reads`, followed by a get of each key in prefetch_keys.
@@ -236,18 +282,18 @@ class _BufferingTransaction:
 
     def put(self, partition: Bytes, item: Bytes, value: Bytes | int) -> None:
         base = convert_value(value)
-        self._attempt.writes.put(partition, item, base)
+        self._begin_write().put(partition, item, base)
         self._attempt.buffered_writes[_make_key(partition, item)] = _BufferedWrite(True, base)
 
     def put_stamped(self, partition: Bytes, item_prefix: Bytes, value: Bytes | int) -> None:
-        self._attempt.writes.put_stamped(partition, item_prefix, value)
+        self._begin_write().put_stamped(partition, item_prefix, value)
 
     def delete(self, partition: Bytes, item: Bytes) -> None:
-        self._attempt.writes.delete(partition, item)
+        self._begin_write().delete(partition, item)
         self._attempt.buffered_writes[_make_key(partition, item)] = _BufferedWrite(True, None)
 
     def append(self, partition: Bytes, item: Bytes, value: Bytes) -> None:
-        self._attempt.writes.append(partition, item, value)
+        self._begin_write().append(partition, item, value)
         self._buffer_delta(partition, item, encode_text(value))
 
     def add(
@@ -262,8 +308,12 @@ class _BufferingTransaction:
     ) -> None:
         amount = operator.index(amount)
         min, max = (None if bound is None else operator.index(bound) for bound in (min, max))
-        self._attempt.writes.add(partition, item, amount, min=min, max=max, must_exist=must_exist)
+        self._begin_write().add(partition, item, amount, min=min, max=max, must_exist=must_exist)
         self._buffer_delta(partition, item, amount)
+
+    def _begin_write(self) -> Transaction:
+        self._attempt.record_caller()
+        return self._attempt.writes
 
     def _buffer_delta(self, partition: Bytes, item: Bytes, delta: bytes | int) -> None:
         self._attempt.buffered_writes.setdefault(_make_key(partition, item), _BufferedWrite()).deltas.append(

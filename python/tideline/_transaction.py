@@ -190,6 +190,11 @@ class Transaction:
         """Return the partition of the first operation, which stores the request id."""
         return self._id_partition
 
+    def _reorder_operations(self, indexes: Iterable[int]) -> None:
+        """`indexes` is a permutation of the operations, which have no expressions."""
+        parts = self._encoded_parts
+        self._encoded_parts = [parts[4 * index + offset] for index in indexes for offset in range(4)]
+
     def encode_operations(self) -> bytes:
         """Return the message tideline.v1.Transaction with only its operations."""
         return b"".join(self._encoded_parts)

@@ -58,3 +58,47 @@ def test_body_with_too_many_reads_to_record_commits(client):
         transaction.put("virginia/wide", "count", absent_count)
 
     client.transact(read_many_keys, request_id="wide", id_partition="virginia/wide").require_commit()
+
+
+@pytest.mark.parametrize("repeat_step", [1, -1], ids=["same_start_order", "reversed_start_order"])
+def test_repeat_does_not_depend_on_interleaving_of_tasks(cluster, client, repeat_step):
+    order = f"interleaved{repeat_step}"
+    accounts = [f"singapore/{order}", f"virginia/{order}"]
+
+    async def charge_account(transaction, account, amount):
+        fee = await transaction.get(account, "fee")
+        rows = await transaction.scan(account, ScanRange.from_prefix("balance"))
+        transaction.put(account, "balance", rows[0].value - fee - amount)
+        transaction.add("oregon/fees", order, fee)
+        transaction.put_stamped("oregon/fees", "entry", account)
+
+    async def charge_accounts(step, amount):
+        async def run_body(transaction):
+            await asyncio.gather(*(charge_account(transaction, name, amount) for name in accounts[::step]))
+
+        async with AsyncClient(cluster.endpoints, ClientOptions(timeout=120)) as async_client:
+            return await async_client.transact(run_body, request_id=order, id_partition=accounts[1])
+
+    for fee, account in enumerate(accounts, 1):
+        client.execute(Transaction().put(account, "fee", fee).put(account, "balance", 100)).require_commit()
+    first = asyncio.run(charge_accounts(1, 10)).require_commit()
+    repeat = asyncio.run(charge_accounts(repeat_step, 10)).require_commit()
+    assert (repeat.stamp, repeat.is_from_other_run) == (first.stamp, True)
+    assert isinstance(asyncio.run(charge_accounts(repeat_step, 11)), IdConflict)
+    reads = Transaction().get("oregon/fees", order).scan(accounts[1])
+    stored = client.execute(reads).require_commit()
+    assert (stored.values[0], stored.rows[1]) == (3, [(b"balance", 88), (b"fee", 2)])
+
+
+def test_other_order_of_writes_to_one_key_conflicts(cluster):
+    async def put_values(values):
+        async def run_body(transaction):
+            await asyncio.gather(*(transaction.get("virginia/ordered", item) for item in "ab"))
+            for value in values:
+                transaction.put("virginia/ordered", "a", value)
+
+        async with AsyncClient(cluster.endpoints, ClientOptions(timeout=120)) as async_client:
+            return await async_client.transact(run_body, request_id="puts", id_partition="virginia/ordered")
+
+    asyncio.run(put_values([1, 2])).require_commit()
+    assert isinstance(asyncio.run(put_values([2, 1])), IdConflict)
