@@ -1,5 +1,6 @@
 """Decides whether a write that a node rejected also fails on another stored value of its key."""
 
+from collections.abc import Iterable
 from dataclasses import dataclass
 
 from ._interactive import _BufferedWrite
@@ -9,6 +10,16 @@ from .v1 import tideline_pb2 as proto
 
 _Operation = proto.Operation
 _MAX_VALUE_BYTES = 1 << 20
+_MAX_APPENDED_BYTES = 16 << 20
+# Those that fails_on can decide.
+_VALUE_REASONS = (
+    RejectReason.WRONG_TYPE,
+    RejectReason.BELOW_MIN,
+    RejectReason.ABOVE_MAX,
+    RejectReason.INTEGER_OVERFLOW,
+    RejectReason.MISSING_KEY,
+    RejectReason.VALUE_TOO_LARGE,
+)
 
 
 @dataclass
@@ -34,10 +45,19 @@ class RejectedWrite:
         }.get(self.reason, False)
 
 
+def _may_exceed_append_limit(operations: Iterable[proto.Operation]) -> bool:
+    """Return whether some stored values make the appends exceed the limit of a shard or node."""
+    appends = [operation for operation in operations if operation.kind == _Operation.APPEND]
+    stored_bytes = len({(append.partition, append.item) for append in appends}) * _MAX_VALUE_BYTES
+    return stored_bytes + sum(len(append.bytes_value) for append in appends) > _MAX_APPENDED_BYTES
+
+
 def find_rejected_write(writes: Transaction, rejection: Rejected) -> RejectedWrite | None:
     """Return None unless `rejection` is that of an add or append in `writes` because of its key's value."""
     operations = proto.Transaction.FromString(writes.encode_operations()).operations
-    if rejection.failed_operation >= len(operations) or rejection.reason is RejectReason.RESULT_TOO_LARGE:
+    if rejection.failed_operation >= len(operations) or rejection.reason not in _VALUE_REASONS:
+        return None
+    if rejection.reason is RejectReason.VALUE_TOO_LARGE and _may_exceed_append_limit(operations):
         return None
     failed = operations[rejection.failed_operation]
     if failed.kind not in (_Operation.ADD, _Operation.APPEND):

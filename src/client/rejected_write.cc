@@ -1,5 +1,7 @@
 #include "client/rejected_write.h"
 
+#include <set>
+
 #include "model/limits.h"
 #include "tideline/snapshot.h"
 
@@ -7,11 +9,43 @@ namespace tideline::client {
 
 using v1::Operation;
 
+namespace {
+
+// Whether some stored values make the appends exceed the limit of a shard or node.
+bool may_exceed_append_limit(const v1::Transaction& writes) {
+  std::set<std::pair<std::string_view, std::string_view>> keys;
+  size_t byte_count = 0;
+  for (const Operation& operation : writes.operations()) {
+    if (operation.kind() != Operation::APPEND) continue;
+    keys.emplace(operation.partition(), operation.item());
+    byte_count += operation.bytes_value().size();
+  }
+  return keys.size() * kMaxValueBytes + byte_count > kMaxAppendedBytes;
+}
+
+// Whether the value of the failed write's key alone decides `reason`.
+bool is_decided_by_value(RejectReason reason, const v1::Transaction& writes) {
+  switch (reason) {
+    case RejectReason::kWrongType:
+    case RejectReason::kBelowMin:
+    case RejectReason::kAboveMax:
+    case RejectReason::kOverflow:
+    case RejectReason::kMissingKey:
+      return true;
+    case RejectReason::kValueTooLarge:
+      return !may_exceed_append_limit(writes);
+    default:
+      return false;
+  }
+}
+
+}  // namespace
+
 std::optional<RejectedWrite> RejectedWrite::find_write(const Transaction& writes, const Result& rejection) {
   v1::Transaction message;
   message.ParseFromString(std::string(writes.get_encoded_operations()));
   const auto failed_index = static_cast<int>(rejection.failed_operation);
-  if (failed_index >= message.operations_size() || rejection.reject_reason == RejectReason::kResultTooLarge)
+  if (failed_index >= message.operations_size() || !is_decided_by_value(rejection.reject_reason, message))
     return std::nullopt;
   RejectedWrite write;
   write.operation_ = message.operations(failed_index);

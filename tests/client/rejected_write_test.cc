@@ -56,6 +56,23 @@ TEST(RejectedWriteTest, EachReasonDependsOnStoredValueAndEarlierWrites) {
   }
 }
 
+TEST(RejectedWriteTest, LimitOnAppendedBytesIsReportedIfAppendsCanReachIt) {
+  for (const int key_count : {15, 20}) {
+    FakeNode node({make_get_answer(0),
+                   {make_rejection(key_count, v1::VALUE_TOO_LARGE)},
+                   make_get_answer(0),
+                   make_get_answer(0),
+                   {make_answer(v1::COMMITTED)}});
+    const auto append_to_statements = [&](InteractiveTransaction& transaction) {
+      transaction.get("statements", "period");
+      for (int index = 0; index < key_count; ++index)
+        transaction.append("statements", std::to_string(index), "x");
+    };
+    EXPECT_EQ(Client(make_options({node.get_address()})).transact(append_to_statements).outcome,
+              key_count == 20 ? Outcome::kRejected : Outcome::kCommitted);
+  }
+}
+
 TEST(RejectedWriteTest, CommitIsSentOnceWithoutAllowResend) {
   FakeNode node({{make_rejection(1, v1::BELOW_MIN)}, {make_answer(v1::COMMITTED)}, {make_rejection(0)}});
   const Result result = Client(make_options({node.get_address()}))

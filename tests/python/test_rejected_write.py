@@ -47,3 +47,16 @@ def test_rejected_commit_is_sent_once_without_allow_resend():
             )
     assert isinstance(result, Rejected) and result.reason.name == "BELOW_MIN"
     assert [send.operations[-1].kind for send in node.sends].count(proto.Operation.ADD) == 1
+
+
+@pytest.mark.parametrize("key_count, expected_type", [(15, Committed), (20, Rejected)])
+def test_limit_on_appended_bytes_is_reported_if_appends_can_reach_it(key_count, expected_type):
+    def append_to_statements(transaction):
+        transaction.get("statements", "period")
+        for index in range(key_count):
+            transaction.append("statements", str(index), b"x")
+
+    rejection = make_rejection(key_count, proto.VALUE_TOO_LARGE)
+    script = make_get_answer(0), [rejection], make_get_answer(bytes(900_000), 1)
+    with FakeNode(*script, make_get_answer(0), [COMMITTED]) as node, Client(node.address, OPTIONS) as client:
+        assert isinstance(client.transact(append_to_statements), expected_type)
