@@ -119,6 +119,11 @@ class Dispatcher:
             else:
                 self._resend_or_end(request, 0)
 
+    def end_short_sends(self, endpoint: Endpoint) -> None:
+        for request in list(endpoint.sends.values()):
+            if not request.is_long_transfer:
+                self._resend_or_end(request, 0)
+
     def _schedule_expiry(self, expiry_time: float) -> None:
         if self._expiry_timer is not None:
             self._expiry_timer.cancel()

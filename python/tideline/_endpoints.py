@@ -4,7 +4,8 @@ The rules are those of src/client/endpoint_set.h. Only a confirmed answer shows 
 current endpoint confirms nothing for a third of the failover timeout, all endpoints get probes. After the
 whole timeout, requests move to the first endpoint that has confirmed one. Endpoints that precede the current
 one are always probed, and get the requests back when they confirm. A later endpoint is probed while its
-confirmation is overdue. An overdue endpoint with a long transfer is also probed on a second connection.
+confirmation is overdue. An overdue endpoint with a long transfer is also probed on a second connection. While
+that confirms, the long transfers keep the first connection, and all other requests fail over as usual.
 """
 
 import asyncio
@@ -42,8 +43,7 @@ class Endpoint:
     next_probe_time: float = -math.inf
     # Why a stream has ended since the last confirmation.
     error: str = ""
-    # A second connection has the endpoint that its confirmations count for.
-    first_connection: "Endpoint | None" = None
+    second_connection: "Endpoint | None" = None
 
     def has_long_transfer(self) -> bool:
         return any(request.is_long_transfer for request in self.sends.values())
@@ -85,6 +85,9 @@ class Listener(Protocol):
     def handle_stream_end(self, endpoint: Endpoint, is_denied: bool) -> None:
         """End the sends of `endpoint`."""
 
+    def end_short_sends(self, endpoint: Endpoint) -> None:
+        """End the sends of `endpoint` that are not long transfers."""
+
 
 class EndpointSet:
     """All methods but the constructor run on the event loop."""
@@ -99,7 +102,9 @@ class EndpointSet:
             match = re.fullmatch(r".+:([0-9]+)", endpoint.address)
             if match is None or int(match[1]) > 0xFFFF:
                 raise ValueError(f"endpoint {endpoint.address!r} is not HOST:PORT")
-        self._second_connections = [Endpoint(e.address, first_connection=e) for e in self._endpoints]
+        self._second_connections = [Endpoint(endpoint.address) for endpoint in self._endpoints]
+        for endpoint, second in zip(self._endpoints, self._second_connections):
+            endpoint.second_connection = second
         self.current = self._endpoints[0]
         self._failover_timeout = options.failover_timeout
         self._probe_interval = options.failover_timeout / 3
@@ -191,9 +196,11 @@ class EndpointSet:
     def _end_stream_if_stalled(self, endpoint: Endpoint, now: float) -> None:
         blocks_requests = endpoint is not self.current and endpoint.sends and self._is_stalled(endpoint, now)
         is_silent = now - endpoint.silent_since >= _MAX_SILENT_TIMEOUTS * self._failover_timeout
-        if is_silent and self._is_confirming(endpoint, now) and endpoint.has_long_transfer():
-            return
-        if blocks_requests or is_silent:
+        second = endpoint.second_connection
+        if second is not None and self._is_confirming(second, now) and endpoint.has_long_transfer():
+            if blocks_requests:
+                self._listener.end_short_sends(endpoint)
+        elif blocks_requests or is_silent:
             self._handle_stream_end(endpoint, "the node confirmed nothing within failover_timeout", False)
 
     def _connect_if_due(self, endpoint: Endpoint, now: float) -> None:
@@ -233,9 +240,6 @@ class EndpointSet:
         endpoint.silent_since = math.inf
         if self._listener.handle_answers(endpoint, batch):
             endpoint.record_confirmation()
-            if (first := endpoint.first_connection) is not None and first.has_long_transfer():
-                first.record_confirmation()
-                first.expect_answer()
         if endpoint.sends:
             endpoint.expect_answer()
 

@@ -32,8 +32,7 @@ void EndpointSet::Endpoint::record_confirmation(Clock::time_point now) {
   error.clear();
 }
 
-EndpointSet::EndpointSet(const ClientOptions& options, grpc::CompletionQueue& queue,
-                         Stream::Listener& listener)
+EndpointSet::EndpointSet(const ClientOptions& options, grpc::CompletionQueue& queue, Listener& listener)
     : failover_timeout_(std::min<std::chrono::milliseconds>(options.failover_timeout, std::chrono::years(1))),
       probe_interval_(failover_timeout_ / 3),
       channel_settings_(make_channel_settings(options.tls)),
@@ -106,9 +105,13 @@ void EndpointSet::end_stream_if_stalled(int index, Clock::time_point now) {
   if (!endpoint.stream) return;
   const bool blocks_requests = index != current_index_ && endpoint.send_count > 0 &&
                                has_elapsed(endpoint.unconfirmed_since, failover_timeout_, now);
-  const bool is_transferring = endpoint.long_transfer_count > 0 && is_confirming(endpoint, now);
-  if (blocks_requests ||
-      (!is_transferring && has_elapsed(endpoint.silent_since, kMaxSilentTimeouts * failover_timeout_, now))) {
+  const bool is_transferring =
+      endpoint.long_transfer_count > 0 && is_confirming(endpoints_[address_count_ + index], now);
+  if (is_transferring) {
+    if (blocks_requests && endpoint.send_count > endpoint.long_transfer_count)
+      listener_.end_short_sends(index);
+  } else if (blocks_requests ||
+             has_elapsed(endpoint.silent_since, kMaxSilentTimeouts * failover_timeout_, now)) {
     listener_.handle_stream_end(
         index, {grpc::DEADLINE_EXCEEDED, "the node confirmed nothing within failover_timeout"});
   }
@@ -191,11 +194,6 @@ void EndpointSet::record_message(int index, bool has_confirmation, Clock::time_p
   endpoint.silent_since.reset();
   if (has_confirmation) endpoint.record_confirmation(now);
   if (endpoint.send_count > 0) endpoint.expect_answer(now);
-  if (!has_confirmation || index < address_count_) return;
-  if (Endpoint& first = endpoints_[index - address_count_]; first.long_transfer_count > 0) {
-    first.record_confirmation(now);
-    first.expect_answer(now);
-  }
 }
 
 void EndpointSet::record_stream_end(int index, const grpc::Status& status, Clock::time_point now) {

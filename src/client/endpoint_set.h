@@ -8,8 +8,8 @@
 // probed while its confirmation is overdue, so it never counts as failed without a probe.
 //
 // A probe cannot pass a long transfer on its stream, and gRPC does not report the progress of a message. So
-// an overdue endpoint with a send that may take long is also probed on a second connection, whose
-// confirmations count as its own.
+// an overdue endpoint with a send that may take long is also probed on a second connection. While that
+// confirms, those sends keep the first connection. It may still be dead, so all others fail over as usual.
 #pragma once
 
 #include <memory>
@@ -25,8 +25,14 @@ namespace tideline::client {
 
 class EndpointSet {
  public:
+  class Listener : public Stream::Listener {
+   public:
+    // Ends the sends of the endpoint that are not long transfers.
+    virtual void end_short_sends(int endpoint_index) = 0;
+  };
+
   // Throws std::invalid_argument if `options` has no usable endpoints or TLS files.
-  EndpointSet(const ClientOptions& options, grpc::CompletionQueue& queue, Stream::Listener& listener);
+  EndpointSet(const ClientOptions& options, grpc::CompletionQueue& queue, Listener& listener);
 
   // Connects, probes and chooses the current endpoint. It may end streams through the listener. Returns the
   // time by which it must be called again.
@@ -90,7 +96,7 @@ class EndpointSet {
   // ClientOptions::cluster_id, or that of the first node that has answered.
   std::string cluster_id_;
   grpc::CompletionQueue& queue_;
-  Stream::Listener& listener_;
+  Listener& listener_;
   const int address_count_;
   // One for each address, followed by one for the second connection of each.
   std::vector<Endpoint> endpoints_;

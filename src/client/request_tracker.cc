@@ -234,6 +234,14 @@ void RequestTracker::handle_stream_end(int endpoint_index, const grpc::Status& s
   }
 }
 
+void RequestTracker::end_short_sends(int endpoint_index) {
+  const Clock::time_point now = Clock::now();
+  for (Request* request : requests_) {
+    if (request != nullptr && request->endpoint_index == endpoint_index && !request->is_long_transfer)
+      resend_or_end(*request, {}, now);
+  }
+}
+
 void RequestTracker::resend_or_end(Request& request, Clock::duration min_delay, Clock::time_point now) {
   if (!request.allow_resend) return end_unsettled(request, "resends are disabled");
   end_send(request);

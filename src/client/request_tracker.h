@@ -12,7 +12,7 @@
 
 namespace tideline::client {
 
-class RequestTracker final : public Stream::Listener {
+class RequestTracker final : public EndpointSet::Listener {
  public:
   RequestTracker(const ClientOptions& options, grpc::CompletionQueue& queue)
       : alternative_delay_(
@@ -38,6 +38,7 @@ class RequestTracker final : public Stream::Listener {
 
   void handle_answers(int endpoint_index, const AnswerBatch& batch) override;
   void handle_stream_end(int endpoint_index, const grpc::Status& status) override;
+  void end_short_sends(int endpoint_index) override;
 
  private:
   using DelayedSend = std::pair<Clock::time_point, uint64_t>;

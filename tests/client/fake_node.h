@@ -43,7 +43,7 @@ class FakeNode final : public v1::Tideline::Service {
  public:
   // Takes a send and the number of earlier ones. The client's probes do not reach it.
   using Script = std::function<Answers(const v1::Transaction& send, size_t send_index)>;
-  enum class Mode : uint8_t { kServing, kSilent, kCutOff, kDenying, kBreakingStreams };
+  enum class Mode : uint8_t { kServing, kSilent, kCutOff, kDenying, kBreakingStreams, kDroppingAfterSend };
 
   explicit FakeNode(Script script, bool records_sends = true)
       : script_(std::move(script)), records_sends_(records_sends) {
@@ -68,6 +68,7 @@ class FakeNode final : public v1::Tideline::Service {
   }
 
   std::string get_address() const { return "127.0.0.1:" + std::to_string(port_); }
+  Mode get_mode() const { return mode_; }
   void set_mode(Mode mode) { mode_ = mode; }
   // As on a slow link, each batch with a send then blocks its stream for `delay`.
   void set_transfer_delay(std::chrono::milliseconds delay) { transfer_delay_ = delay; }
@@ -102,7 +103,13 @@ class FakeNode final : public v1::Tideline::Service {
 
   grpc::Status ExecuteStream(grpc::ServerContext* /*context*/,
                              grpc::ServerReaderWriter<v1::AnswerBatch, v1::ExecuteBatch>* stream) override {
+    bool is_dropping = false;
     for (v1::ExecuteBatch batch; stream->Read(&batch); ++batch_count_) {
+      // As on a dead connection, the first stream with a send gives no further answer. Other streams work.
+      Mode expected_mode = Mode::kDroppingAfterSend;
+      if (batch.transactions(0).tag() != 0)
+        is_dropping |= mode_.compare_exchange_strong(expected_mode, Mode::kServing);
+      if (is_dropping) continue;
       if (mode_ == Mode::kDenying) return make_denial();
       if (batch.transactions(0).tag() != 0) std::this_thread::sleep_for(transfer_delay_.load());
       v1::AnswerBatch answers;

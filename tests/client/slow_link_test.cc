@@ -21,6 +21,17 @@ TEST(SlowLinkTest, TransferOutlastsLimitOnSilence) {
   EXPECT_EQ(Client(make_options({node.get_address()})).execute(make_upload()).to_string(), "committed");
 }
 
+TEST(SlowLinkTest, UploadOnDeadConnectionDoesNotBlockFailover) {
+  FakeNode nodes[2];
+  nodes[0].set_mode(FakeNode::Mode::kDroppingAfterSend);
+  nodes[1].set_mode(FakeNode::Mode::kSilent);
+  Client client(make_options({nodes[0].get_address(), nodes[1].get_address()}));
+  client.submit(make_upload(), {}, {.timeout = 1h});
+  ASSERT_TRUE(wait_until([&] { return nodes[0].get_mode() == FakeNode::Mode::kServing; }));
+  nodes[1].set_mode(FakeNode::Mode::kServing);
+  EXPECT_EQ(client.execute(make_write()).to_string(), "committed");
+}
+
 TEST(SlowLinkTest, UploadLeavesSilentNode) {
   FakeNode nodes[2];
   nodes[0].set_mode(FakeNode::Mode::kSilent);

@@ -1,5 +1,6 @@
 """A gRPC server on a free loopback port that answers sends as a script says."""
 
+import threading
 import time
 from collections.abc import Iterator, Sequence
 from concurrent.futures import ThreadPoolExecutor
@@ -30,6 +31,8 @@ class Mode(Enum):
     CUT_OFF = auto()
     DENYING = auto()
     BREAKING_STREAMS = auto()
+    # As on a dead connection, the first stream with a send gives no further answer. Other streams work.
+    DROPPING_AFTER_SEND = auto()
 
 
 class FakeNode:
@@ -39,6 +42,7 @@ class FakeNode:
         self.mode = Mode.SERVING
         self.sends: list[proto.Transaction] = []
         self.batch_count = 0
+        self.has_dropped_send = threading.Event()
         # As on a slow link, each batch with a send blocks its stream for this many seconds.
         self.transfer_delay = 0.0
         self.cluster_id = "payments"
@@ -78,7 +82,13 @@ class FakeNode:
     def _serve_stream(
         self, batches: Iterator[proto.ExecuteBatch], context: Any
     ) -> Iterator[proto.AnswerBatch]:
+        is_dropping = False
         for batch in batches:
+            if self.mode is Mode.DROPPING_AFTER_SEND and batch.transactions[0].tag != 0:
+                is_dropping, self.mode = True, Mode.SERVING
+                self.has_dropped_send.set()
+            if is_dropping:
+                continue
             self._check_role(context)
             if self.transfer_delay and batch.transactions[0].tag != 0:
                 time.sleep(self.transfer_delay)

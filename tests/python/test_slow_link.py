@@ -29,3 +29,16 @@ def test_upload_leaves_silent_node():
         first.mode = Mode.SILENT
         with Client([first.address, second.address], OPTIONS) as client:
             client.execute(UPLOAD).require_commit()
+
+
+def test_upload_on_dead_connection_does_not_block_failover():
+    with FakeNode() as first, FakeNode() as second:
+        first.mode, second.mode = Mode.DROPPING_AFTER_SEND, Mode.SILENT
+        with Client([first.address, second.address], OPTIONS) as client:
+            upload = client.submit(UPLOAD, timeout=120)
+            assert first.has_dropped_send.wait(60)
+            second.mode = Mode.SERVING
+            client.execute(Transaction().add("alice", "balance", 1)).require_commit()
+            # The end of its connection releases the upload.
+            first.stop_server()
+            upload.result().require_commit()
