@@ -71,6 +71,8 @@ class Dispatcher:
         for request in list(self._active_requests):
             self._end_unsettled(request, "the client was closed")
         await self._endpoints.close_streams()
+        # The callback that has resumed this task still refers to gRPC objects, which a fork must not inherit.
+        await asyncio.sleep(0)
         record_client_close()
 
     def send_queued_requests(self) -> None:

@@ -171,6 +171,20 @@ def test_forked_worker_creates_client_after_parent_closed_its_own(node):
     assert run_program(node, source) == (0, ["Committed"] * 3)
 
 
+def test_worker_forked_right_after_async_close_creates_client(node):
+    source = """
+        async def fork_after_close():
+            async with AsyncClient(ADDRESS) as client:
+                (await client.execute(WRITE, timeout=60)).require_commit()
+            worker = multiprocessing.get_context("fork").Process(target=run_worker)
+            worker.start()
+            worker.join()
+
+        asyncio.run(fork_after_close())
+    """
+    assert run_program(node, source) == (0, ["Committed"])
+
+
 def test_fork_with_open_client_is_refused_in_child_and_spares_parent(node):
     source = """
         with Client(ADDRESS) as client:
