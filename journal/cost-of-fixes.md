@@ -14,3 +14,6 @@ disks, request ids, clocks and clients, but not those of disk space. The first p
 
 The last row is the price of [the scope of request ids](bug-17-retry-with-other-payer.md). A rejection's final answer now needs the payee's shard, which may have the id. About 3% of
 the transactions are rejected, and the benchmark's bound for them is still the local one. The fixes were not measured one by one.
+
+With `--fault site-loss`, [the manual](../docs/benchmarks.md#results-of-020) has the figures of `69bd06c`: the overall p99 excess rose from 8.5 to 36 ms, and
+server CPU by about 7%. That the rejections explain all of the former is an inference from the rows above; no run isolated it.

@@ -51,7 +51,8 @@ class Transaction {
 
   Transaction& put(std::string_view partition, std::string_view item, std::string_view bytes);
   Transaction& put_integer(std::string_view partition, std::string_view item, int64_t integer);
-  // Writes under `item_prefix` + the commit's stamp + the operation index, so rows sort in commit order.
+  // Writes under `item_prefix` + the commit's stamp + the operation index, so a new row follows every row
+  // that a scan has returned.
   Transaction& put_stamped(std::string_view partition, std::string_view item_prefix, std::string_view bytes);
   Transaction& put_stamped_integer(std::string_view partition, std::string_view item_prefix, int64_t integer);
   Transaction& remove(std::string_view partition, std::string_view item);
