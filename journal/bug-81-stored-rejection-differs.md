@@ -10,3 +10,5 @@ written in either case.
 **Left to try.** A send that stores a given reason without testing anything, which needs a new operation in the API.
 
 **Test.** `tests/reproductions/transact_stores_other_rejection.py`, expected to fail.
+
+A later tester reached it without another writer, with failing writes on two shards: `transact_reports_other_reason_than_stored.py`.
