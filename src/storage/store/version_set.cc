@@ -1,10 +1,10 @@
 #include "storage/store/version_set.h"
 
 #include <absl/container/flat_hash_map.h>
-#include <absl/container/flat_hash_set.h>
 #include <fcntl.h>
 
 #include <algorithm>
+#include <set>
 
 #include "storage/buffer/buffer_cursors.h"
 #include "storage/io/checksum.h"
@@ -120,7 +120,8 @@ void remove_unreferenced_tables(const StoreContext& context, const Path& directo
     if (!error.is_corruption()) throw;
     return;
   }
-  absl::flat_hash_set<std::string> names;
+  // Ordered, because the order of file operations must not depend on addresses.
+  std::set<std::string> names;
   visit_table_infos(manifest, [&](const TableInfo& info) {
     names.insert(get_table_path(directory, info.file_id).filename());
   });
