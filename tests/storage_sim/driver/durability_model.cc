@@ -5,8 +5,15 @@
 namespace tideline::storage_sim {
 namespace {
 
-bool records_loss(const VoteState& vote_state) {
-  return vote_state.is_damaged() || vote_state.min_log_end != LogEnd();
+// True if `actual` has no epoch, and the vote state of `expected` with a bound of all that `expected` had.
+bool has_kept_end(const RecoveredLog& actual, const RecoveredLog& expected) {
+  LogEnd expected_end = expected.vote_state.min_log_end;
+  if (!expected.epochs.empty())
+    expected_end = std::max(expected_end, LogEnd{expected.epochs.back().term, expected.epochs.back().index});
+  VoteState vote_state = expected.vote_state;
+  vote_state.min_log_end = std::max(expected_end, actual.vote_state.min_log_end);
+  return actual.epochs.empty() && vote_state.min_log_end != LogEnd() &&
+         encode(actual.vote_state) == encode(vote_state);
 }
 
 }  // namespace
@@ -27,6 +34,7 @@ void DurabilityModel::forget_all_data() {
   log_ = {};
   for (ShardId shard = 0; shard < cluster_.histories.size(); ++shard) {
     log_.reset_shard(shard, {.vote_state = {.recovered_start = VoteState::kDamaged}});
+    mark_sequences_[shard] = 0;
   }
   synced_sequence_ = 0;
   checkpoint_indexes_.clear();
@@ -45,20 +53,21 @@ void DurabilityModel::check_recovery(const NodeStorage& storage, const std::vect
     check_consistency(replica);
     const bool has_damage = damage.may_affect_shard(replica.shard);
     const RecoveredLog expected = log_.replay_shard(replica.shard, 0);
+    const VoteState& vote_state = replica.log.vote_state;
     // A recovery's mark belongs to no batch, so further damage can remove it without lowering the sequence.
-    const bool may_have_lost_mark = has_log_damage && records_loss(expected.vote_state);
+    const auto mark = mark_sequences_.find(replica.shard);
+    const bool may_have_lost_mark =
+        has_log_damage && mark != mark_sequences_.end() && mark->second == synced_sequence_;
     // Without these two files, a store looks like one that never had a checkpoint.
     const bool may_look_new = damage.count_paths(fmt::format("/shard-{}/manifest", replica.shard)) > 0 &&
                               damage.count_paths(fmt::format("/shard-{}/checkpointed", replica.shard)) > 0;
-    // A replica that has lost its store or its epochs must keep the end of its log.
-    const VoteState& vote_state = replica.log.vote_state;
-    const bool has_kept_end =
-        replica.log.epochs.empty() &&
-        (expected.epochs.empty()
-             ? records_loss(vote_state)
-             : vote_state.min_log_end >= LogEnd{expected.epochs.back().term, expected.epochs.back().index});
-    if (has_damage &&
-        (has_lost_batches || may_have_lost_mark || may_look_new || vote_state.is_damaged() || has_kept_end)) {
+    // The bound of an earlier loss excuses a new one only if the store itself is damaged.
+    const bool has_new_bound = vote_state.min_log_end > expected.vote_state.min_log_end;
+    const bool has_bounded_loss = has_kept_end(replica.log, expected) &&
+                                  (damage.count_paths(fmt::format("/shard-{}/", replica.shard)) > 0 ||
+                                   (has_log_damage && has_new_bound));
+    if (has_damage && (has_lost_batches || may_have_lost_mark || may_look_new || vote_state.is_damaged() ||
+                       has_bounded_loss)) {
       accept_loss(replica, has_lost_batches);
     } else {
       check_completeness(replica);
@@ -123,7 +132,8 @@ void DurabilityModel::accept_loss(const StoredReplica& replica, bool has_lost_ba
       has_lost_batches || (actual.term == expected.term && actual.voted_for == expected.voted_for),
       "{}: the damaged replica has a vote of term {}, expected term {}", get_name(replica), actual.term,
       expected.term);
-  cluster_.context.coverage.damaged_replicas += !records_loss(expected);
+  cluster_.context.coverage.damaged_replicas += encode(actual) != encode(expected);
+  mark_sequences_[replica.shard] = synced_sequence_;
   log_.reset_shard(replica.shard, replica.log);
   if (has_lost_batches) unreliable_indexes_[replica.shard] = replica.checkpoint.index;
 }
@@ -133,7 +143,10 @@ void DurabilityModel::check_completeness(const StoredReplica& replica) {
   const EpochIndex index = replica.checkpoint.index;
   const std::vector<Epoch>& epochs = replica.log.epochs;
   // A replica that has yet to recover may discard its store to make room for a snapshot.
-  const bool may_discard_store = records_loss(replica.log.vote_state) && epochs.empty();
+  const VoteState& vote_state = replica.log.vote_state;
+  const bool may_discard_store =
+      epochs.empty() &&
+      (vote_state.is_damaged() || vote_state.min_log_end.index > checkpoint_indexes_[replica.shard]);
   const EpochIndex durable_index = may_discard_store ? 0 : checkpoint_indexes_[replica.shard];
   context.require_condition(durable_index <= index,
                             "{}: recovered a checkpoint at epoch {}, but one at epoch {} was durable",

@@ -41,6 +41,8 @@ class DurabilityModel {
   LogSequence synced_sequence_ = 0;
   std::map<ShardId, EpochIndex> checkpoint_indexes_;
   std::map<ShardId, EpochIndex> unreliable_indexes_;
+  // The last batch before each shard's last loss was recorded.
+  std::map<ShardId, LogSequence> mark_sequences_;
   uint64_t last_record_number_ = 0;
   // 0 if the node need not have a record.
   uint64_t saved_record_number_ = 0;

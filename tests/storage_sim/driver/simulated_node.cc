@@ -237,8 +237,9 @@ void SimulatedNode::count_snapshot() {
   ++context_.coverage.snapshots;
   std::set<std::pair<std::filesystem::path, std::string_view>> tables;
   for (const auto& [path, inode] : list_tables()) {
+    const std::string_view contents = inode->file.get_contents();
     context_.coverage.identical_tables +=
-        !tables.emplace(path.parent_path(), inode->file.get_contents()).second;
+        !contents.empty() && !tables.emplace(path.parent_path(), contents).second;
   }
 }
 

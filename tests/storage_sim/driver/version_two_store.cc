@@ -3,6 +3,7 @@
 #include "storage/directory_owner.h"
 #include "storage/store/version_set.h"
 #include "storage/table/table_writer.h"
+#include "storage/version_three_table.h"
 
 namespace tideline::storage_sim {
 
@@ -25,8 +26,9 @@ size_t rewrite_store_as_version_two(const Path& directory) {
     RunWriter writer(context, directory, {kItemFamily});
     for (MergeCursor rows(std::move(cursors), /*is_reverse=*/false); rows.advance_row();)
       writer.add_row(rows.get_key(), rows.get_value());
-    if (std::vector<TableInfo> tables = writer.finish_run(); !tables.empty())
-      item_runs.push_back(std::move(tables));
+    std::vector<TableInfo> tables = writer.finish_run();
+    for (TableInfo& table : tables) rewrite_table_as_version_three(file_system, directory, table);
+    if (!tables.empty()) item_runs.push_back(std::move(tables));
   }
   if (item_runs.empty()) return 0;
   sync_directory(file_system, directory);
