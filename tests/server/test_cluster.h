@@ -24,9 +24,9 @@ struct TestClusterOptions {
   bool use_tls = false;
   int frontend_threads = 2;
   uint64_t memory_budget_bytes = uint64_t{256} << 20;
-  // All nodes share the test's process, so each takes a stall of that process for a failure of the others.
-  // A test that needs a failure to be detected passes the product's default.
-  Duration election_timeout = std::chrono::seconds(10);
+  // A sanitizer slows the nodes by up to 15 times, so their heartbeats can miss the product's default. A test
+  // that needs a failure to be detected passes that default.
+  Duration election_timeout = ProtocolOptions().election_timeout * (TIDELINE_HAS_SANITIZER ? 20 : 1);
 };
 
 class TestCluster {
