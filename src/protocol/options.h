@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <cstddef>
 #include <cstdint>
 
@@ -31,6 +32,12 @@ struct SchedulingRules {
 
 // Every node of a cluster should have the same options.
 struct ProtocolOptions {
+  // Per shard: the limit on the writes that wait for a late shard, and that on the pieces that do. The rest
+  // of the backlog stays available to transactions that do not depend on that shard.
+  size_t get_max_stalled_bytes() const {
+    return std::min(max_unconfirmed_bytes / 4, memory_limits.guaranteed_replica_bytes / 2);
+  }
+
   SchedulingRules scheduling;
 
   // The minimum time between two epochs of one shard.

@@ -64,6 +64,8 @@ class DurabilityTracker {
   // Returns the highest position that any replica has published.
   Position get_last_publication(ShardId shard) const;
   const CutTable& get_final_table(ShardId shard) const { return shards_[shard].final_table; }
+  // Returns when the watermark of `shard` last advanced, or something began to wait for it.
+  Time get_last_progress(ShardId shard) const { return shards_[shard].last_progress; }
   bool is_missing_cut_table(ShardId shard) const;
   // Grows whenever a table takes effect, which is the only way in which positions become lost.
   uint64_t get_table_count() const { return table_count_; }

@@ -20,7 +20,7 @@ void Evaluator::release_large_buffers() {
 void Evaluator::begin_evaluation(PieceContent& content, const LockPlan& lock_plan) {
   content_ = &content;
   takes_locks_ = lock_plan.takes_locks;
-  evaluation_ = &observer_.begin_evaluation(lock_plan);
+  evaluation_ = &observer_.begin_evaluation(content, lock_plan);
   range_reader_.begin_evaluation(content);
   accesses_.clear();
   effects_.clear();
@@ -265,9 +265,11 @@ bool Evaluator::apply_escrow_result(Key& key, const EscrowResult& result, uint16
 bool Evaluator::finish_accesses() {
   for (const Access& access : accesses_) {
     Key& key = *access.key;
+    const bool is_delta = !access.is_written && access.mode == LockMode::kDelta;
+    if ((access.is_written || is_delta) && !observer_.check_write_backlog(key, is_delta)) return false;
     if (access.is_written) {
       append_effect(key, {.kind = EffectKind::kPut, .value = access.value});
-    } else if (access.mode == LockMode::kDelta) {
+    } else if (is_delta) {
       if (!apply_escrow_result(key, test_holders(key, access.amount), 0)) return false;
       evaluation_->amounts.emplace_back(&key, access.amount);
       evaluation_->fits_reservations &= fits_reservations(key, access.allowed_values);

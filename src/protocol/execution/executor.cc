@@ -15,7 +15,7 @@ Executor::Executor(const ProtocolOptions& options, WorkerClock& clock, const Dir
       write_sets_(clock, tracker, counters, overlay_, builder),
       scan_loader_(reader, load_budget_),
       piece_loader_(overlay_, reader, scan_loader_, load_budget_),
-      observer_(builder.get_shard(), options, clock, tracker, directory, overlay_),
+      observer_(builder.get_shard(), options, clock, tracker, directory, overlay_, write_sets_),
       evaluator_(piece_loader_, observer_, digest_salt),
       scheduler_(options, clock, directory, counters, overlay_, evaluator_, piece_loader_, load_budget_) {}
 

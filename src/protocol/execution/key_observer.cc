@@ -4,7 +4,10 @@ namespace tideline {
 
 using Status = Evaluation::Status;
 
-Evaluation& KeyObserver::begin_evaluation(const LockPlan& lock_plan) {
+Evaluation& KeyObserver::begin_evaluation(const PieceContent& content, const LockPlan& lock_plan) {
+  limits_backlog_ = options_.scheduling.lag_isolation &&
+                    write_sets_.get_unresolved_bytes() > options_.get_max_stalled_bytes() &&
+                    content.has_writes();
   // A piece that waited with locks on other shards would spread the stall through those.
   avoids_overdue_writes_ = options_.scheduling.lag_isolation && !lock_plan.holds_locks_elsewhere;
   evaluation_.status = Status::kExecuted;
@@ -62,12 +65,16 @@ bool KeyObserver::check_earlier_writes(Key& key) {
 
 bool KeyObserver::check_punctuality(Key& key, const Version& write) {
   const Duration expected_delay = directory_.get_max_normal_round_trip() + options_.heartbeat_interval;
-  if (!avoids_overdue_writes_ || clock_.now - write.source->installed_at <= expected_delay) return true;
-  return std::ranges::none_of(write.source->dependencies,
-                              [&](const Position& position) {
-                                return position.shard != shard_ &&
-                                       tracker_.classify_position(position) != Durability::kDurable;
-                              }) ||
+  const bool is_old = clock_.now - write.source->installed_at > expected_delay;
+  if (!limits_backlog_ && !(avoids_overdue_writes_ && is_old)) return true;
+  // A chain of recent writes can lead back to an overdue one, which only the state of its shard shows.
+  return std::ranges::none_of(
+             write.source->dependencies,
+             [&](const Position& position) {
+               return position.shard != shard_ &&
+                      tracker_.classify_position(position) != Durability::kDurable &&
+                      (is_old || clock_.now - tracker_.get_last_progress(position.shard) > expected_delay);
+             }) ||
          block_piece(Status::kUnconfirmed, key);
 }
 

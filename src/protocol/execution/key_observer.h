@@ -5,6 +5,7 @@
 #pragma once
 
 #include "protocol/execution/piece.h"
+#include "protocol/execution/write_sets.h"
 #include "protocol/messaging/directory.h"
 #include "protocol/options.h"
 
@@ -13,15 +14,17 @@ namespace tideline {
 class KeyObserver {
  public:
   KeyObserver(ShardId shard, const ProtocolOptions& options, const WorkerClock& clock,
-              const DurabilityTracker& tracker, const Directory& directory, Overlay& overlay)
+              const DurabilityTracker& tracker, const Directory& directory, Overlay& overlay,
+              const WriteSets& write_sets)
       : shard_(shard),
         options_(options),
         clock_(clock),
         tracker_(tracker),
         directory_(directory),
-        overlay_(overlay) {}
+        overlay_(overlay),
+        write_sets_(write_sets) {}
 
-  Evaluation& begin_evaluation(const LockPlan& lock_plan);
+  Evaluation& begin_evaluation(const PieceContent& content, const LockPlan& lock_plan);
   // Drops the dependencies that are already durable.
   void finish_evaluation() { tracker_.prune_vector(evaluation_.dependencies); }
 
@@ -47,6 +50,12 @@ class KeyObserver {
   bool observe_value(Key& key) { return observe_exact_write(key) && observe_deltas(key); }
   // A blind write observes nothing, but it would stay in memory behind an overdue write.
   bool check_earlier_writes(Key& key);
+  // So would any other write, but it is delayed only once the unresolved writes have reached their limit.
+  bool check_write_backlog(Key& key, bool is_delta) {
+    if (!limits_backlog_) return true;
+    const Version* write = key.versions.find_blocking_write(is_delta);
+    return write == nullptr || check_punctuality(key, *write);
+  }
 
   bool block_piece(Evaluation::Status status, Key& key, LockMode mode = LockMode::kWrite);
   bool reject_piece(RejectReason reason, uint16_t operation_index);
@@ -63,8 +72,11 @@ class KeyObserver {
   const DurabilityTracker& tracker_;
   const Directory& directory_;
   Overlay& overlay_;
+  const WriteSets& write_sets_;
 
   bool avoids_overdue_writes_ = false;
+  // The piece writes, and the unresolved writes exceed ProtocolOptions::get_max_stalled_bytes.
+  bool limits_backlog_ = false;
   // The first key whose read locks conflict with the piece, and the mode that the piece needs there.
   Key* read_locked_key_ = nullptr;
   LockMode read_locked_mode_ = LockMode::kWrite;

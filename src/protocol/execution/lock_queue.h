@@ -62,6 +62,9 @@ struct WaitState final : SetHook, Recycled<WaitState> {
   Time wakeup_time;
   // What it waits for, which is reported if its deadline passes.
   Cause timeout_cause = Cause::kLockTimeout;
+  // Set if it has released its scanned rows, and waits for an overdue holder of `blocker` that conflicts with
+  // this mode. Its timer then does not start an evaluation, which would load the rows again.
+  std::optional<LockMode> overdue_mode;
   bool has_waited_for_holders = false;
   // It has waited behind another piece, which it does only once.
   bool has_followed = false;

@@ -183,6 +183,10 @@ int PieceLoader::get_max_scan_load_count() const {
 
 void PieceLoader::release_overdraft(PieceContent& content) {
   overlay_.release_overdraft();
+  release_scanned_rows(content);
+}
+
+void release_scanned_rows(PieceContent& content) {
   for (ScanBuffer& buffer : content.scan_buffers) buffer.release_rows();
   content.loaded_operation_count = 0;
   content.loaded_byte_count = 0;

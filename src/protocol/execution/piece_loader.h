@@ -38,6 +38,8 @@ class PieceLoader {
   AccessTable accesses_;
 };
 
+// Frees the rows that the scans of `content` hold. Its next evaluation loads them again.
+void release_scanned_rows(PieceContent& content);
 // Returns the bytes of the rows that the scans of `content` hold.
 size_t count_buffered_bytes(const PieceContent& content);
 

@@ -9,10 +9,7 @@ constexpr size_t kMaxHiddenRowMargin = size_t{1} << 16;
 
 }  // namespace
 
-ScanBuffer::ScanBuffer(ScanLoader& loader, Key& range_key)
-    : loader_(loader), range_key_(range_key), applied_index_(loader.applied_index_) {
-  loader.buffers_.push_back(*this);
-}
+ScanBuffer::ScanBuffer(ScanLoader& loader, Key& range_key) : loader_(loader), range_key_(range_key) {}
 
 ScanBuffer::~ScanBuffer() {
   cancel_loads();
@@ -27,6 +24,7 @@ void ScanBuffer::set_byte_count(size_t byte_count) {
 void ScanBuffer::release_rows() {
   cancel_loads();
   trim_rows({});
+  unlink();
 }
 
 void ScanBuffer::cancel_loads() {
@@ -39,6 +37,10 @@ void ScanBuffer::cancel_loads() {
 
 void ScanBuffer::start_load(const ItemRange& range, bool is_reverse, size_t row_count) {
   if (!loader_.budget_.admit_load(refused_byte_count_)) return;
+  if (!is_linked()) {
+    applied_index_ = loader_.applied_index_;
+    loader_.buffers_.push_back(*this);
+  }
   const size_t max_entries = row_count + hidden_row_margin_;
   const ReadId id =
       loader_.reader_.start_scan({range_key_->partition->get_name(), range.begin, range.get_end_item(),

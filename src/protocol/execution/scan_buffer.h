@@ -1,5 +1,6 @@
 // The rows of one partition that a piece has read from the store. All its scans of that partition share them.
-// While a buffer exists, the overlay keeps every write that the rows may lack (see ScanLoader).
+// From its first load until release_rows, the overlay keeps every write that the rows may lack (see
+// ScanLoader).
 #pragma once
 
 #include <absl/container/btree_map.h>
@@ -73,8 +74,8 @@ class ScanBuffer final : public ListHook<ScanBuffer> {
 
   ScanLoader& loader_;
   const KeyRef range_key_;
-  // The store's applied index when the buffer was created.
-  const EpochIndex applied_index_;
+  // The store's applied index when the first of its present loads began.
+  EpochIndex applied_index_ = 0;
   absl::InlinedVector<Load, 1> loads_;
   size_t hidden_row_margin_ = 0;
   // The size that the buffer would have had with the last page that the LoadBudget refused, or 0.
@@ -104,7 +105,7 @@ class ScanLoader {
   StoreReader& reader_;
   LoadBudget& budget_;
   EpochIndex applied_index_ = 0;
-  // In order of creation, and so of their applied indexes.
+  // Those that have rows or loads, in order of their applied indexes.
   IntrusiveList<ScanBuffer, ScanBuffer> buffers_;
   absl::flat_hash_map<ReadId, ScanBuffer*> loading_buffers_;
 };

@@ -161,6 +161,12 @@ bool Scheduler::wait_for_intent(Piece& piece, const Evaluation& evaluation) {
 void Scheduler::wait_for_key(Piece& piece, const Evaluation& evaluation) {
   const Status status = evaluation.status;
   if (status == Status::kLocked || status == Status::kUndecided) return wait_for_holders(piece, evaluation);
+  if (status == Status::kUnconfirmed) {
+    // Its wait would spread the stall through its transaction's locks, so the origin waits instead.
+    if (piece.lock_plan.holds_locks_elsewhere)
+      return abort_on_conflict(piece, clock_.now + get_grace_period());
+    if (!admit_stalled_piece(piece, Cause::kDependencyTimeout)) return;
+  }
   WaitState& state = begin_wait(
       piece, status == Status::kLoading ? Cause::kReadTimeout : Cause::kDependencyTimeout, Time::max());
   if (status == Status::kUnconfirmed) state.queue_entry.leave_queues(woken_);
@@ -168,18 +174,36 @@ void Scheduler::wait_for_key(Piece& piece, const Evaluation& evaluation) {
   state.blocker->find_or_create_locks().wait_for_change(piece);
 }
 
+bool Scheduler::admit_stalled_piece(Piece& piece, Cause timeout_cause) {
+  if (piece_bytes_ - piece.memory_bytes_ > options_.get_max_stalled_bytes()) {
+    piece.on_aborted({timeout_cause});
+    destroy_piece(piece);
+    return false;
+  }
+  // While a scan keeps its rows, no applied write of the shard leaves the overlay.
+  if (!piece.content.scan_buffers.empty()) release_scanned_rows(piece.content);
+  return true;
+}
+
+Time Scheduler::get_overdue_time(const KeyLocks& locks, LockMode mode) const {
+  const Time release_time = locks.get_first_expected_release(mode);
+  return release_time == Time::max() ? release_time : release_time + get_grace_period();
+}
+
 void Scheduler::wait_for_holders(Piece& piece, const Evaluation& evaluation) {
   Key& key = *evaluation.blocker;
   KeyLocks& locks = *key.locks;
   const LockMode mode = evaluation.blocked_mode;
   const LockPlan& plan = piece.lock_plan;
-  const Time overdue_time = locks.get_first_expected_release(mode) + get_grace_period();
+  const Time overdue_time = get_overdue_time(locks, mode);
   const bool is_overdue = overdue_time <= clock_.now;
   if (plan.holds_locks_elsewhere && (is_overdue || !locks.outranks_holders(plan.priority, mode)))
     return abort_on_conflict(piece, locks.get_last_expected_release(mode));
+  if (is_overdue && !admit_stalled_piece(piece, Cause::kLockTimeout)) return;
 
   WaitState& state =
       begin_wait(piece, Cause::kLockTimeout, is_overdue ? clock_.now + kDecisionSlack : overdue_time);
+  if (is_overdue && !piece.content.scan_buffers.empty()) state.overdue_mode = mode;
   if (evaluation.waits_only_for_readers) piece.on_postponed(evaluation);
   if (!std::exchange(state.has_waited_for_holders, true)) ++counters_.lock_waits;
   state.blocker = KeyRef(key);
@@ -206,6 +230,7 @@ WaitState& Scheduler::begin_wait(Piece& piece, Cause timeout_cause, Time wakeup_
   WaitState& state = *piece.wait_state_;
   state.timeout_cause = timeout_cause;
   state.abort_time = Time::max();
+  state.overdue_mode.reset();
   state.wakeup_time = std::min(wakeup_time, piece.deadline_);
   timers_.insert(timers_.end(), state);
   return state;
@@ -226,6 +251,11 @@ void Scheduler::run_timers() {
       destroy_piece(piece);
     } else if (state.abort_time <= clock_.now) {
       abort_on_conflict(piece, clock_.now);
+    } else if (state.overdue_mode.has_value() &&
+               get_overdue_time(*state.blocker->locks, *state.overdue_mode) <= clock_.now) {
+      state.unlink();
+      state.wakeup_time = std::min(clock_.now + kDecisionSlack, piece.deadline_);
+      timers_.insert(timers_.end(), state);
     } else {
       state.unlink();
       piece.Waiter::unlink();

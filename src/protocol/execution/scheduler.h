@@ -9,7 +9,8 @@
 //    retries.
 //  - A write waits for an older interactive transaction that has read its key (write_intents.h).
 //  - A piece that lacks memory for its loads waits for the overdraft permit (load_budget.h).
-//  - A piece that waits for an overdue holder leaves the queues, so that a fault delays nobody else.
+//  - A piece that waits for an overdue holder leaves the queues and frees its scanned rows, and the memory of
+//    such pieces is limited, so that a fault delays nobody else.
 #pragma once
 
 #include <absl/functional/function_ref.h>
@@ -65,6 +66,10 @@ class Scheduler {
   void grant_overdraft();
   void release_overdraft();
   void wait_for_key(Piece& piece, const Evaluation& evaluation);
+  // `piece` is about to wait for a late shard. Aborts it and returns false if too many pieces wait already.
+  bool admit_stalled_piece(Piece& piece, Cause timeout_cause);
+  // Returns when the longest holder that conflicts with `mode` is overdue, or Time::max().
+  Time get_overdue_time(const KeyLocks& locks, LockMode mode) const;
   void wait_for_holders(Piece& piece, const Evaluation& evaluation);
   WaitState& begin_wait(Piece& piece, Cause timeout_cause, Time wakeup_time);
   void abort_on_conflict(Piece& piece, Time conflict_end);

@@ -65,6 +65,10 @@ class VersionChain {
   void append_write(Version& write);
   // A key's writes reach the store in log order. Only a delta may pass, and only other deltas.
   bool can_resolve(const Version& write) const;
+  // Returns the oldest write that a new one could not pass, or null.
+  const Version* find_blocking_write(bool is_delta) const {
+    return writes_.empty() || (is_delta && last_exact_write_ == nullptr) ? nullptr : &writes_.front();
+  }
   // Moves `write` into the base, and returns the new base. The base keeps the bytes of `write` until
   // release_write.
   const Value& resolve_write(Version& write);

@@ -7,6 +7,12 @@ namespace {
 
 // The sets whose cache misses overlap in an eviction.
 constexpr size_t kEvictionBatchSize = 16;
+// Each record has a copy of the dependencies, so beyond this count, blocked writes share their records.
+constexpr size_t kMaxSeparateRecordCount = 1024;
+
+bool is_secondary_row(const Effect& effect) {
+  return effect.kind == EffectKind::kRequest && effect.digest.is_placeholder();
+}
 
 void prefetch_writes(const WriteSet& set) {
   prefetch_bytes(set.writes.data(), std::min<size_t>(set.writes.size(), 4) * sizeof(Write));
@@ -44,26 +50,54 @@ WriteSets::~WriteSets() {
   for (auto* list : {&queued_, &unresolved_}) list->clear_and_dispose(std::default_delete<WriteSet>());
 }
 
-// Every request row of a record stores the record's results. If the copies would be too large, the secondary
-// rows get a record without results. Both are in one epoch and have the same dependencies, so both survive or
-// neither does.
+// Two kinds of effects get records of their own, without results:
+//  - A write that must resolve after an earlier write of its key. A record resolves as a whole, so a shard
+//    that is late for the earlier write would otherwise hold back the other keys, and their later writes.
+//  - The secondary rows of the request id, if their copies of the results would be too large.
+// All records are in one epoch and have the same dependencies, so all survive or none does.
 void WriteSets::install_writes(WritesRecord& record, const SoleUse* sole_use, uint64_t touched_shards) {
-  const size_t result_bytes = record.verdict.results.size();
-  if (sole_use != nullptr || record.effects.count * result_bytes <= kMaxCopiedResultBytes)
-    return install_record(record, sole_use, touched_shards);
+  if (sole_use != nullptr) return install_record(record, sole_use, touched_shards);
+  const bool is_committed = record.verdict.outcome == Outcome::kCommitted;
+  std::vector<Effect> blocked_writes;
+  size_t secondary_row_count = 0;
+  TIDELINE_CHECK(visit_effects(record.effects, [&](const Effect& effect, uint64_t partition_hash) {
+    secondary_row_count += is_secondary_row(effect);
+    if (is_committed && follows_unresolved_write(effect, partition_hash)) blocked_writes.push_back(effect);
+  }));
+  const bool omits_copies = secondary_row_count * record.verdict.results.size() > kMaxCopiedResultBytes;
+  if (blocked_writes.empty() && !omits_copies) return install_record(record, nullptr, touched_shards);
+
   EffectWriter secondary_rows;
   EffectWriter other_effects;
-  TIDELINE_CHECK(visit_effects(record.effects, [&](const Effect& effect, uint64_t /*partition_hash*/) {
-    (effect.digest.is_placeholder() ? secondary_rows : other_effects).append_effect(effect);
+  TIDELINE_CHECK(visit_effects(record.effects, [&](const Effect& effect, uint64_t partition_hash) {
+    if (is_committed && follows_unresolved_write(effect, partition_hash)) return;
+    (omits_copies && is_secondary_row(effect) ? secondary_rows : other_effects).append_effect(effect);
   }));
-  if (secondary_rows.get_list().count * result_bytes <= kMaxCopiedResultBytes)
-    return install_record(record, nullptr, touched_shards);
-  WritesRecord first_record{0, record.dependencies, record.verdict, other_effects.get_list()};
-  WritesRecord second_record{0, record.dependencies, record.verdict, secondary_rows.get_list()};
-  second_record.verdict.results = {};
-  install_record(first_record, nullptr, touched_shards);
-  install_record(second_record, nullptr, touched_shards);
-  if (record.prepare != 0) builder_.append_record(CloseRecord{record.prepare});
+  Verdict bare_verdict = record.verdict;
+  bare_verdict.results = {};
+  // Only a WritesRecord tells the replicas that a prepare has committed, which the age of a snapshot needs.
+  if (record.prepare != 0)
+    builder_.append_record(CloseRecord{builder_.open_record(WritesRecord{record.prepare, {}, bare_verdict})});
+  const auto install_part = [&](const Verdict& verdict, EffectWriter& effects) {
+    WritesRecord part{0, record.dependencies, verdict, effects.get_list()};
+    if (part.effects.count > 0) install_record(part, nullptr, touched_shards);
+    effects.clear();
+  };
+  install_part(record.verdict, other_effects);
+  install_part(bare_verdict, secondary_rows);
+  const size_t writes_per_record = 1 + blocked_writes.size() / kMaxSeparateRecordCount;
+  for (const Effect& write : blocked_writes) {
+    other_effects.append_effect(write);
+    if (other_effects.get_list().count == writes_per_record) install_part(bare_verdict, other_effects);
+  }
+  install_part(bare_verdict, other_effects);
+}
+
+bool WriteSets::follows_unresolved_write(const Effect& effect, uint64_t partition_hash) {
+  if (effect.kind != EffectKind::kPut && effect.kind != EffectKind::kAdd) return false;
+  const KeyRef key = Overlay::find_or_create_key(
+      overlay_.find_or_create_partition(effect.partition, partition_hash), KeySpace::kItem, effect.item);
+  return key->versions.find_blocking_write(effect.kind == EffectKind::kAdd) != nullptr;
 }
 
 void WriteSets::install_record(WritesRecord& record, const SoleUse* sole_use, uint64_t touched_shards) {
@@ -131,6 +165,8 @@ void WriteSets::await_durability(std::unique_ptr<WriteSet> set, const Dependency
   set->dependencies = dependencies;
   tracker_.watch_dependencies(*set);
   ++unresolved_count_;
+  set->unresolved_bytes = set->memory_bytes;
+  unresolved_bytes_ += set->unresolved_bytes;
   unresolved_.push_back(*set.release());
 }
 
@@ -166,6 +202,7 @@ void WriteSets::roll_back(WriteSet& set) {
   const std::unique_ptr<WriteSet> owned_set(&set);
   builder_.append_record(CloseRecord{set.record});
   --unresolved_count_;
+  unresolved_bytes_ -= set.unresolved_bytes;
   ++counters_.undone_writes;
   const bool is_cascade =
       std::none_of(set.dependencies.begin(), set.dependencies.end(), [&](const Position& position) {
@@ -227,6 +264,7 @@ void WriteSets::resolve_queued_sets() {
       resolve_set(set);
       builder_.append_record(ResolveRecord{set.record, set.delta_results});
       --unresolved_count_;
+      unresolved_bytes_ -= set.unresolved_bytes;
       resolved_.push_back({builder_.get_index(), std::unique_ptr<WriteSet>(&set)});
     } else {
       unresolved_.push_back(set);

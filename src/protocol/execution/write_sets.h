@@ -34,6 +34,8 @@ struct WriteSet final : WriteSource, ListHook<WriteSet>, DeferredKeys, ArenaAllo
   // Set once it is resolved, and while the keys are deferred.
   DeltaResults delta_results;
   uint32_t memory_bytes;
+  // Its part of WriteSets::get_unresolved_bytes. memory_bytes grows if deferred keys are created.
+  uint32_t unresolved_bytes = 0;
   // It waits to be resolved.
   bool is_confirmed = false;
   bool is_resolved = false;
@@ -65,6 +67,7 @@ class WriteSets {
   // Removes the writes that are resolved up to `applied_index` from the overlay.
   void evict_writes(EpochIndex applied_index);
   uint64_t get_unresolved_count() const { return unresolved_count_; }
+  size_t get_unresolved_bytes() const { return unresolved_bytes_; }
   size_t get_memory_bytes() const { return memory_bytes_; }
 
  private:
@@ -75,6 +78,8 @@ class WriteSets {
     std::unique_ptr<WriteSet> set;
   };
 
+  // True if `effect` is a write that could not resolve before the present writes of its key.
+  bool follows_unresolved_write(const Effect& effect, uint64_t partition_hash);
   void install_record(WritesRecord& record, const SoleUse* sole_use, uint64_t touched_shards);
   // Adds the rows to the overlay.
   void create_writes(WriteSet& set, const EffectList& effects, const Verdict& verdict);
@@ -103,6 +108,7 @@ class WriteSets {
   // Owns the sets that the store has not applied yet.
   RingQueue<ResolvedSet> resolved_;
   uint64_t unresolved_count_ = 0;
+  size_t unresolved_bytes_ = 0;
 };
 
 }  // namespace tideline
