@@ -24,6 +24,17 @@ bool has_result(const Operation& operation) {
          operation.kind == OperationKind::kLookUp;
 }
 
+// Returns the shards of `transaction`, of which `origin` is one, in ascending order.
+ShardList find_shards(const Topology& topology, const Transaction& transaction, ShardId origin) {
+  ShardList shards{origin};
+  for (const Operation& operation : transaction.operations) {
+    const ShardId shard = topology.find_shard(operation.partition);
+    const auto* position = std::ranges::lower_bound(shards, shard);
+    if (position == shards.end() || *position != shard) shards.insert(position, shard);
+  }
+  return shards;
+}
+
 }  // namespace
 
 size_t get_frontend_share(const NodeRuntime& runtime, size_t node_limit) {
@@ -42,6 +53,7 @@ Dispatcher::Dispatcher(NodeRuntime& runtime, uint16_t frontend_index, FrontendSt
       buffer_charge_(runtime.get_buffer_pool()),
       large_request_pool_(runtime.get_large_request_pool()),
       window_(get_frontend_share(runtime, limits_.node_in_flight)),
+      reserve_(get_frontend_share(runtime, limits_.node_in_flight)),
       token_codec_(runtime.get_config().cluster_id),
       parser_(token_codec_, runtime.get_topology().shards.size()),
       encoder_(token_codec_, runtime.get_topology().shards.size()),
@@ -56,7 +68,17 @@ void Dispatcher::dispatch_transaction(std::string_view bytes, AnswerSink& sink, 
                              ? find_first_shard(runtime_.get_topology(), transaction)
                              : runtime_.get_topology().find_shard(find_start_partition(transaction));
   const uint16_t worker_index = runtime_.get_worker_index(origin);
-  if (const Cause cause = check_admission(origin, bytes.size(), sink); cause != Cause::kNone) {
+  const bool has_results =
+      std::ranges::any_of(transaction.operations, has_result) || transaction.read_options.has_page();
+  const size_t small_request_bytes = bytes.size() > kMaxSmallRequestBytes ? 0 : bytes.size();
+  const size_t reserve_bytes = small_request_bytes + (has_results ? kSmallResultBytes : 0);
+  Cause cause = check_admission(origin, bytes.size(), sink);
+  ShardList reserve_shards;
+  if (cause == Cause::kNone && window_.is_full()) {
+    reserve_shards = find_shards(runtime_.get_topology(), transaction, origin);
+    if (!reserve_.has_capacity(reserve_shards, reserve_bytes)) cause = Cause::kRequestMemory;
+  }
+  if (cause != Cause::kNone) {
     statistics_.admission_refusals.add_amount(get_abort_reason(cause) == AbortReason::kOverloaded);
     Answer refusal = make_abort_answer(cause);
     refusal.age = transaction.age;
@@ -72,13 +94,17 @@ void Dispatcher::dispatch_transaction(std::string_view bytes, AnswerSink& sink, 
           .origin = origin,
           .is_final_only = parser_.is_final_only() || !sink.accepts_provisional_answers(),
           .has_write = std::ranges::any_of(transaction.operations, &Operation::is_write),
-          .has_results =
-              std::ranges::any_of(transaction.operations, has_result) || transaction.read_options.has_page(),
+          .has_results = has_results,
           .has_operations = !transaction.operations.empty(),
+          .is_in_reserve = !reserve_shards.empty(),
           .page_kind = transaction.read_options.page.kind};
   sink.get_window().add_send(send.request_bytes, send.has_results);
   if (send.has_results) sink.get_window().begin_result_wait(origin, now);
-  window_.add_send(send.is_large() ? 0 : send.request_bytes, send.has_results);
+  if (send.is_in_reserve) {
+    reserve_.add_send(slot, std::move(reserve_shards), reserve_bytes);
+  } else {
+    window_.add_send(small_request_bytes, send.has_results);
+  }
   if (send.is_large()) large_request_pool_.add_bytes(origin, send.request_bytes);
 
   SendBatch& batch = open_batches_[worker_index];
@@ -104,7 +130,7 @@ Cause Dispatcher::check_admission(ShardId origin, size_t request_bytes, AnswerSi
   if (request_bytes > kMaxSmallRequestBytes &&
       !(large_request_pool_.has_capacity(origin) && large_request_pool_.allows_item(request_bytes)))
     return Cause::kRequestMemory;
-  return window_.is_full() || sink.get_window().is_full() ? Cause::kRequestMemory : Cause::kNone;
+  return sink.get_window().is_full() ? Cause::kRequestMemory : Cause::kNone;
 }
 
 void Dispatcher::cancel_abandoned_reads(Time now) {
@@ -186,7 +212,11 @@ void Dispatcher::route_answer(uint32_t slot, const Answer& answer, Time now) {
   statistics_.final_latency.record_latency(now - send.arrival);
   if (send.has_retained_results) window.remove_retained_result();
   window.remove_send(send.request_bytes, send.has_results);
-  window_.remove_send(send.is_large() ? 0 : send.request_bytes, send.has_results);
+  if (send.is_in_reserve) {
+    reserve_.remove_send(slot);
+  } else {
+    window_.remove_send(send.is_large() ? 0 : send.request_bytes, send.has_results);
+  }
   if (send.is_large()) large_request_pool_.remove_bytes(send.origin, send.request_bytes);
   write_bounded_answer(send, answer);
   send.sink = nullptr;

@@ -9,6 +9,7 @@
 #include "rpc/slot_ring.h"
 #include "server/frontend/answer_encoder.h"
 #include "server/frontend/request_parser.h"
+#include "server/frontend/reserve_window.h"
 #include "server/frontend/send_window.h"
 #include "server/monitoring/frontend_statistics.h"
 #include "server/runtime/node_runtime.h"
@@ -72,12 +73,14 @@ class Dispatcher {
     bool has_operations : 1 = false;
     // Its provisional answer had large results, which the node keeps until the final answer.
     bool has_retained_results : 1 = false;
+    // It counts in reserve_ instead of window_.
+    bool is_in_reserve : 1 = false;
     PageKind page_kind = PageKind::kNone;
 
     bool is_large() const { return request_bytes > kMaxSmallRequestBytes; }
   };
 
-  // Returns kNone if the send is admitted.
+  // Returns kNone if the send is admitted, provided that window_ or reserve_ has capacity.
   Cause check_admission(ShardId origin, size_t request_bytes, AnswerSink& sink);
   void cancel_abandoned_reads(Time now);
   void submit_batch(size_t worker_index);
@@ -96,6 +99,7 @@ class Dispatcher {
   // This thread's share of ServerLimits::node_in_flight. It counts only the bytes of small requests and
   // results, so that one client's large ones do not get the others refused.
   SendWindow window_;
+  ReserveWindow reserve_;
 
   const TokenCodec token_codec_;
   TransactionParser parser_;
