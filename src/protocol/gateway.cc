@@ -13,6 +13,14 @@ namespace {
 // Leaders whose round trips differ by less are equally near.
 constexpr Duration kSameSiteRoundTrip = std::chrono::milliseconds(10);
 
+// True for the aborts that a change of leaders can cause without any failure. The next leader reports a lock
+// conflict instead of retrying it, and its query about a restored prepare can overtake the decision.
+bool can_follow_handover(const Verdict& verdict) {
+  return verdict.outcome == Outcome::kAborted &&
+         (verdict.cause == Cause::kLeaderChanged || verdict.cause == Cause::kLockConflict ||
+          verdict.cause == Cause::kVoteTimeout);
+}
+
 }  // namespace
 
 Gateway::Gateway(const CommitContext& context, WorkerHost& host, MemoryPool& result_pool,
@@ -97,6 +105,37 @@ void Gateway::start_id_copy(Send& send) {
                                                           stored_verdict});
 }
 
+void Gateway::keep_submit(const Submit& submit) {
+  Send* send = find_send(submit.send.id);
+  if (send == nullptr || send->returned_submit != nullptr) return;
+  std::string fields = encode(submit);
+  if (fields.size() > kSmallOutputBytes) {
+    if (!result_pool_.has_capacity(send->origin)) return;
+    result_pool_.add_bytes(send->origin, fields.size());
+  }
+  send->returned_submit = std::make_unique<std::string>(std::move(fields));
+}
+
+// The successor has another id, so no late report about the aborted attempts can end it.
+void Gateway::resubmit_send(Send& send) {
+  Send& successor = create_send(send.tag);
+  successor.origin = send.origin;
+  successor.has_provisional_answer = send.has_provisional_answer;
+  successor.provisional_result_hash = send.provisional_result_hash;
+  successor.start_timestamp = send.start_timestamp;
+  successor.deadline = send.deadline;
+  successor.id_copy = std::move(send.id_copy);
+  Submit submit;
+  TIDELINE_CHECK(decode(*send.returned_submit, submit));
+  submit.send.id = successor.id;
+  context_.router.send_to_leader(successor.origin, submit);
+  erase_send(send);
+}
+
+Gateway::Send* Gateway::find_send(uint64_t id) {
+  return id - first_id_ < sends_.size() ? sends_[id - first_id_].get() : nullptr;
+}
+
 // The origin's replication overlaps the trip to the other shards only if the transaction starts at the
 // nearest one, whatever the order of its operations.
 ShardId Gateway::choose_origin(ShardId start_shard, uint16_t operation_count, Decoder decoder) const {
@@ -137,9 +176,9 @@ void Gateway::cancel_reads(std::span<const uint64_t> requests) {
 }
 
 void Gateway::handle_report(const Report& report) {
-  const uint64_t index = report.send_id - first_id_;
-  if (index >= sends_.size() || sends_[index] == nullptr) return;
-  Send& send = *sends_[index];
+  Send* found_send = find_send(report.send_id);
+  if (found_send == nullptr) return;
+  Send& send = *found_send;
   prefetch_object(&send);
   if (send.is_decided) return;
   const Verdict& verdict = report.answer.verdict;
@@ -185,6 +224,8 @@ void Gateway::send_provisional_answer(Send& send, Answer answer) {
 
 void Gateway::settle_send(Send& send, Durability durability) {
   if (durability == Durability::kDurable) {
+    if (send.returned_submit != nullptr && can_follow_handover(send.answer.verdict))
+      return resubmit_send(send);
     Answer answer = send.answer;
     if (send.id_copy != nullptr) {
       if (answer.is_duplicate || answer.verdict.outcome == Outcome::kIdConflict) return start_id_copy(send);
@@ -218,6 +259,8 @@ void Gateway::erase_send(Send& send) {
   if (send.id_copy != nullptr && send.id_copy->withheld_answer.size() > kSmallOutputBytes)
     result_pool_.remove_bytes(send.origin, send.id_copy->withheld_answer.size());
   if (send.results.size() > kSmallOutputBytes) result_pool_.remove_bytes(send.origin, send.results.size());
+  if (send.returned_submit != nullptr && send.returned_submit->size() > kSmallOutputBytes)
+    result_pool_.remove_bytes(send.origin, send.returned_submit->size());
   sends_[send.id - first_id_].reset();
 }
 

@@ -1,4 +1,4 @@
-// Forwards each send to its origin once, and answers the client when the verdict's dependencies settle.
+// Forwards each send to its origin, and answers the client when the verdict's dependencies settle.
 #pragma once
 
 #include <memory>
@@ -26,6 +26,8 @@ class Gateway {
   // See Worker::cancel_reads.
   void cancel_reads(std::span<const uint64_t> requests);
   void handle_report(const Report& report);
+  // Handles a ReturnedSubmit.
+  void keep_submit(const Submit& submit);
   // The earlier leaders of `shard` may have lost the sends that they had received. One that hands over passes
   // them on, unless it fails meanwhile.
   void on_new_term(ShardId shard, bool follows_handover);
@@ -62,6 +64,8 @@ class Gateway {
     std::string results;
     // Null unless the transaction has an id_partition other than that of its first operation.
     std::unique_ptr<IdCopy> id_copy;
+    // The encoded Submit of a ReturnedSubmit, or null.
+    std::unique_ptr<std::string> returned_submit;
   };
   // Sends to `origin` with ids below end_id are unknown unless they are decided by `deadline`.
   struct TermChange {
@@ -71,11 +75,15 @@ class Gateway {
   };
 
   Send& create_send(ClientTag tag);
+  // Returns null if the send has been answered.
+  Send* find_send(uint64_t id);
   // Returns the value for Send::id_copy. `decoder` is at the first operation.
   static std::unique_ptr<IdCopy> find_id_copy(ClientId client, std::string_view request_id,
                                               uint16_t operation_count, Decoder decoder);
   // Replaces `send`, whose stored outcome is confirmed, by one that stores it in the id_partition.
   void start_id_copy(Send& send);
+  // Replaces `send`, which is aborted, by one with its returned_submit.
+  void resubmit_send(Send& send);
   // Returns the shard that runs the transaction first. `decoder` is at its first operation.
   ShardId choose_origin(ShardId start_shard, uint16_t operation_count, Decoder decoder) const;
   void send_provisional_answer(Send& send, Answer answer);

@@ -244,6 +244,11 @@ class Worker::State {
     return true;
   }
 
+  bool route_message(NodeId /*sender*/, const ReturnedSubmit& returned) {
+    gateway.keep_submit(returned.submit);
+    return true;
+  }
+
   void poll_log() {
     const LogSequence sequence = log_.get_synced_sequence();
     for (const auto& replica : replicas) replica->on_log_synced(sequence);

@@ -1,5 +1,7 @@
 #include "protocol/commit/open_attempts.h"
 
+#include "base/check.h"
+
 namespace tideline {
 namespace {
 
@@ -22,6 +24,22 @@ std::optional<OpenAttempts::Retry> OpenAttempts::close_attempt(const AttemptId& 
   attempts_.erase_record(id.sequence);
   charge_.set_bytes(byte_count_ -= attempt.fields.get_view().size());
   return attempt;
+}
+
+void OpenAttempts::return_send(std::string_view fields, const SendProgress& progress) {
+  Submit submit;
+  TIDELINE_CHECK(decode(fields, submit));
+  const std::string verdict =
+      progress.has_provisional_answer ? encode(progress.get_provisional_verdict()) : "";
+  submit.provisional_verdict = verdict;
+  if (submit.send.node < context_.topology.nodes.size())
+    context_.outbox.send_message(submit.send.node, submit.send.worker, ReturnedSubmit{submit});
+}
+
+void OpenAttempts::return_open_sends() {
+  attempts_.visit_all([&](uint64_t /*sequence*/, const Retry& attempt) {
+    return_send(attempt.fields.get_view(), attempt.progress);
+  });
 }
 
 size_t OpenAttempts::get_attempt_bytes(const AttemptId& id) {

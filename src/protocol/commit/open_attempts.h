@@ -24,6 +24,20 @@ struct SendProgress {
   // If that answer was a rejection: its reason and operation. The send then cannot commit.
   std::optional<std::pair<RejectReason, uint16_t>> provisional_rejection;
 
+  void record_provisional_answer(const Verdict& verdict) {
+    has_provisional_answer = true;
+    provisional_results = ArenaBytes<SendProgress>(verdict.results);
+    if (verdict.outcome == Outcome::kRejected)
+      provisional_rejection = {verdict.reject_reason, verdict.failed_operation};
+  }
+  // Requires has_provisional_answer.
+  Verdict get_provisional_verdict() const {
+    if (!provisional_rejection.has_value())
+      return {.outcome = Outcome::kCommitted, .results = provisional_results.get_view()};
+    return {.outcome = Outcome::kRejected,
+            .reject_reason = provisional_rejection->first,
+            .failed_operation = provisional_rejection->second};
+  }
   bool contradicts_provisional_answer(const Verdict& verdict) const {
     if (verdict.outcome == Outcome::kRejected && provisional_rejection.has_value())
       return provisional_rejection != std::pair(verdict.reject_reason, verdict.failed_operation);
@@ -57,6 +71,11 @@ class OpenAttempts {
   void report_answer(const Attempt& attempt, const Answer& answer, const DependencyVector& dependencies);
   // `attempt` can never commit.
   void report_abort(const Attempt& attempt, const PieceAbort& abort);
+
+  // These follow the leader's step-down. They send a ReturnedSubmit for the encoded Submit `fields`, and for
+  // each open attempt.
+  void return_send(std::string_view fields, const SendProgress& progress);
+  void return_open_sends();
 
   // Returns the bytes that the attempt `id` counts as backlog, or 0 if it is not open here.
   size_t get_attempt_bytes(const AttemptId& id);

@@ -13,11 +13,14 @@ constexpr Duration kLeaderPollInterval = std::chrono::milliseconds(20);
 struct Origin::OriginPiece final : Piece, Recycled<OriginPiece> {
   explicit OriginPiece(Origin& owner) : owner(owner) {}
   void on_evaluated(Evaluation& evaluation) override { owner.execute_piece(*this, evaluation); }
-  void on_aborted(const PieceAbort& abort) override { owner.context_.outbox.report_abort(send, abort.cause); }
+  void on_aborted(const PieceAbort& abort) override {
+    if (abort.cause == Cause::kLeaderChanged) owner.open_attempts_.return_send(get_fields(), progress);
+    owner.context_.outbox.report_abort(send, abort.cause);
+  }
   void on_postponed(const Evaluation& evaluation) override { owner.send_early_answer(*this, evaluation); }
   // If the record that closes an earlier attempt is lost, the next leader reports that attempt as aborted,
   // and so does the gateway if its prepare is lost. Both are true of the send only if all attempts are in one
-  // term.
+  // term. So the gateway repeats it instead, as another send.
   bool can_forward() const override { return progress.attempt_count == 0; }
 
   Origin& owner;
@@ -32,7 +35,13 @@ struct Origin::OriginPiece final : Piece, Recycled<OriginPiece> {
 
 bool Origin::handle_submit(const Submit& submit, std::string_view fields) {
   const Time now = context_.clock.now;
-  return submit_piece(submit, fields, {.deadline = now + context_.options.lock_timeout}, now);
+  SendProgress progress{.deadline = now + context_.options.lock_timeout};
+  if (!submit.provisional_verdict.empty()) {
+    Verdict verdict;
+    if (!decode(submit.provisional_verdict, verdict)) return false;
+    progress.record_provisional_answer(verdict);
+  }
+  return submit_piece(submit, fields, std::move(progress), now);
 }
 
 void Origin::start_retries() {
@@ -251,13 +260,7 @@ void Origin::start_attempt(OriginPiece& piece, Evaluation& evaluation) {
   const bool decides = piece.decider == shard_;
   const bool answers_provisionally = !decides && can_answer_provisionally(piece, evaluation);
   if (decides) send_early_answer(piece, evaluation);
-  if (answers_provisionally) {
-    piece.progress.has_provisional_answer = true;
-    piece.progress.provisional_results = ArenaBytes<SendProgress>(evaluation.verdict.results);
-    if (!evaluation.has_passed())
-      piece.progress.provisional_rejection = {evaluation.verdict.reject_reason,
-                                              evaluation.verdict.failed_operation};
-  }
+  if (answers_provisionally) piece.progress.record_provisional_answer(evaluation.verdict);
   const LeaderStatus& decider_status = context_.directory.get_leader(piece.decider).status;
   const EpochIndex decider_index =
       std::max(decider_status.last_index, context_.tracker.get_last_publication(piece.decider).index);

@@ -302,7 +302,9 @@ struct Submit {
   std::string_view transaction;
   // Only for a look-up: an encoded, confirmed Verdict, which the row of the request id gets if it is absent.
   std::string_view verdict_to_store;
-  TIDELINE_FIELDS(send, start_timestamp, client, cost, transaction, verdict_to_store)
+  // After a ReturnedSubmit: the encoded Verdict of the provisional answer that the client has, if any.
+  std::string_view provisional_verdict;
+  TIDELINE_FIELDS(send, start_timestamp, client, cost, transaction, verdict_to_store, provisional_verdict)
 };
 
 // The rows of a request id that one shard must check, lock and store. It is empty for a read.
@@ -447,6 +449,13 @@ struct Report {
   TIDELINE_FIELDS(send_id, answer, dependencies)
 };
 
+// The origin's leader has stepped down after an attempt of the send, which the next leader cannot repeat. If
+// the send is aborted, the gateway submits it again.
+struct ReturnedSubmit {
+  Submit submit;
+  TIDELINE_FIELDS(submit)
+};
+
 struct ReplicaReadReply {
   uint64_t send_id = 0;
   uint16_t part_index = 0;
@@ -482,7 +491,8 @@ using MessageTypes =
                SurveyReply, Append, FollowerStatus, RecoveryPoint, TakeOver, SnapshotOffer, SnapshotRequest,
                SnapshotChunk, CutRequest, AgeProbe, AgeReply, ReplicaRead, MoveRequest, DigestRequest,
                ClockDemand, HandoverAcknowledgement, Submit, PrepareRequest, DecideRequest, PrepareReply,
-               DecisionQuery, Decision, Acknowledgement, Report, ReplicaReadReply, ClockReply>;
+               DecisionQuery, Decision, Acknowledgement, Report, ReplicaReadReply, ClockReply,
+               ReturnedSubmit>;
 
 template <typename Message, size_t kIndex = 0>
 constexpr uint8_t get_message_type() {
