@@ -75,6 +75,7 @@ Time BacklogPacer::get_send_time() const {
 }
 
 void BacklogPacer::add_sample(const DeliverySample& sample) {
+  loss_filter_.add_sample(sample);
   add_delay_sample(sample);
   if (probe_ && sample.send_time >= probe_->start_time) add_probe_sample(sample);
 }
@@ -85,7 +86,9 @@ void BacklogPacer::add_probe_sample(const DeliverySample& sample) {
     probe_->last_sample = sample;
     return;
   }
-  if (probe_->first_sample) finish_probe({*probe_->first_sample, probe_->last_sample}, sample.report_time);
+  if (probe_->first_sample)
+    finish_probe(loss_filter_.filter_interval(*probe_->first_sample, probe_->last_sample),
+                 sample.report_time);
   probe_.reset();
 }
 
@@ -119,7 +122,7 @@ void BacklogPacer::add_delay_sample(const DeliverySample& sample) {
 
 // Probes overestimate a bottleneck that several links share, or that passes short bursts.
 void BacklogPacer::check_congestion(const DeliverySample& start, const DeliverySample& end) {
-  const DeliveryInterval interval(start, end);
+  const DeliveryInterval interval = loss_filter_.filter_interval(start, end);
   const bool has_loss = interval.received_bytes < kSaturatedDeliveryRatio * interval.sent_bytes;
   const bool has_queue = queue_delay_ > kMaxStandingQueueDelay + jitter_;
   jitter_ -= jitter_ * std::min(interval.send_duration, kJitterLifetime).count() / kJitterLifetime.count();
@@ -145,6 +148,8 @@ void BacklogPacer::check_congestion(const DeliverySample& start, const DeliveryS
   const double capacity = std::clamp(interval.get_delivery_rate(), rate_ * (has_loss ? 0.5 : 0.8), rate_);
   rate_ = std::max(kUtilization * capacity, kMinBytesPerSecond);
   reduction_time_ = end.report_time;
+  if (rate_ <= std::max(interval.get_delivery_rate(), kMinBytesPerSecond))
+    loss_filter_.start_measurement(end.report_time);
   probe_.reset();
   // The next probe waits until an interval has shown the effect.
   next_probe_time_ = end.report_time + (end.report_time - end.send_time) + 2 * kIntervalDuration;

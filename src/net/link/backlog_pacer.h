@@ -8,6 +8,7 @@
 #include <optional>
 
 #include "net/link/delivery_sample.h"
+#include "net/link/random_loss_filter.h"
 
 namespace tideline::net {
 
@@ -50,6 +51,7 @@ class BacklogPacer {
   Time last_chunk_time_ = Time::min();
   Time last_attempt_time_ = Time::min();
 
+  RandomLossFilter loss_filter_;
   std::optional<Probe> probe_;
   Time next_probe_time_;
 

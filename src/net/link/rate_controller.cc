@@ -41,6 +41,7 @@ void RateController::add_sample(const DeliverySample& sample) {
   round_trip_ = interval_start_ ? (7 * round_trip_ + round_trip) / 8 : round_trip;
   min_round_trip_ = interval_start_ ? std::min(min_round_trip_, round_trip) : round_trip;
   reported_send_time_ = sample.send_time;
+  loss_filter_.add_sample(sample);
   if (interval_start_) {
     if (Duration(sample.arrival_time_us - interval_start_->arrival_time_us) < kMinIntervalDuration ||
         sample.sent_bytes - interval_start_->sent_bytes < kMinIntervalBytes) {
@@ -52,7 +53,7 @@ void RateController::add_sample(const DeliverySample& sample) {
 }
 
 void RateController::finish_interval(const DeliverySample& start, const DeliverySample& end) {
-  const DeliveryInterval interval(start, end);
+  const DeliveryInterval interval = loss_filter_.filter_interval(start, end);
   std::shift_right(delivery_rates_.begin(), delivery_rates_.end(), 1);
   delivery_rates_[0] = interval.get_delivery_rate();
   // Datagrams from before the last reduction do not show its effect.
@@ -80,6 +81,7 @@ void RateController::reduce_rate(Duration queue_delay, Time now) {
   const double capacity = std::min(bytes_per_second_, get_peak_delivery_rate());
   bytes_per_second_ = std::min(bytes_per_second_, std::max(capacity * kReductionFactor, min_rate));
   reduction_time_ = now;
+  if (bytes_per_second_ <= std::max(delivery_rates_[0], min_rate)) loss_filter_.start_measurement(now);
 }
 
 void RateController::increase_rate(Time send_time, double elapsed_seconds) {

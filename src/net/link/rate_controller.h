@@ -1,6 +1,6 @@
 // Congestion control for one peer. It limits the send rate with a token bucket, and lowers the rate while the
-// peer receives persistently slower than this node sends, whether a queue grows or overflows. Random loss of
-// a few percent, a step in delay and a brief outage do not lower it.
+// peer receives persistently slower than this node sends, whether a queue grows or overflows. A step in
+// delay and a brief outage do not lower it, and random loss does so only until it is measured.
 #pragma once
 
 #include <array>
@@ -9,6 +9,7 @@
 
 #include "base/time.h"
 #include "net/link/delivery_sample.h"
+#include "net/link/random_loss_filter.h"
 #include "ports/network.h"
 
 namespace tideline::net {
@@ -48,6 +49,7 @@ class RateController {
 
   Duration round_trip_{0};
   Duration min_round_trip_{0};
+  RandomLossFilter loss_filter_;
   std::optional<DeliverySample> interval_start_;
   // In bytes per second, the newest first.
   std::array<double, 6> delivery_rates_{};
