@@ -10,17 +10,22 @@
 namespace tideline {
 
 // The network may lose, repeat or reorder frames without harm to safety. For speed, it should deliver the
-// frames of one lane in order, and a backlog in one lane should not delay an earlier lane.
+// frames of one lane in order, and no backlog should stop another lane: kControl has priority, kBulk takes
+// spare capacity, and the other lanes share the link equally.
 enum class Lane : uint8_t {
-  // Publications, elections, heartbeats and the commit protocol.
+  // Publications, elections and heartbeats: nothing whose size a client chooses.
   kControl,
+  // Requests, the commit protocol and answers.
+  kTransaction,
   // Epochs.
   kReplication,
-  // Snapshots.
+  // Final answers with large results.
+  kResult,
+  // Snapshots, catch-up, and large results of snapshot reads.
   kBulk,
   kLast = kBulk,
 };
-constexpr size_t kLaneCount = 3;
+constexpr size_t kLaneCount = 5;
 
 // No packet is larger. Packets for one node and lane may be concatenated into one packet.
 constexpr size_t kMaxPacketBytes = size_t{1} << 30;

@@ -234,7 +234,7 @@ class Worker::State {
       receive_packet(relayed.source, relayed.packet);
       is_relayed_ = false;
     } else if (worker_index_ == 0) {
-      services.outbox.send_message(relayed.destination, 0, relayed);
+      services.outbox.forward_packet(relayed);
     }
     return true;
   }

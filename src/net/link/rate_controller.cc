@@ -16,6 +16,8 @@ constexpr uint64_t kMinIntervalBytes = 8 << 10;
 // An interval is congested if the delivery rate is below this fraction of the send rate.
 constexpr double kCongestedDeliveryRatio = 0.85;
 constexpr int kCongestedIntervalLimit = 3;
+constexpr double kThinTrafficRatio = 0.25;
+constexpr Duration kMaxBurstPause = 200ms;
 constexpr Duration kMaxQueueDelay = 500ms;
 constexpr Duration kBottleneckMemoryDuration = 5s;
 constexpr Duration kLongQueueDelay = 50ms;
@@ -62,13 +64,22 @@ void RateController::finish_interval(const DeliverySample& start, const Delivery
   const Duration queue_delay = end.report_time - end.send_time - min_round_trip_;
   const bool is_delivery_slow = delivery_rates_[0] < kCongestedDeliveryRatio * interval.get_send_rate();
   // A busy processor also delivers slowly for a while, but it loses nothing and catches up by itself.
-  const bool has_bottleneck = interval.received_bytes < kCongestedDeliveryRatio * interval.sent_bytes ||
-                              queue_delay > kMaxQueueDelay ||
-                              end.report_time < reduction_time_ + kBottleneckMemoryDuration;
+  const bool follows_congestion =
+      congested_interval_count_ > 0 && end.report_time < congestion_time_ + 2 * round_trip_ + kMaxBurstPause;
+  const bool has_bottleneck =
+      follows_congestion || interval.received_bytes < kCongestedDeliveryRatio * interval.sent_bytes ||
+      queue_delay > kMaxQueueDelay || end.report_time < reduction_time_ + kBottleneckMemoryDuration;
   if (!is_delivery_slow || !has_bottleneck) {
+    // A burst that overflows the path is retransmitted as a burst a round trip later. The thin traffic in
+    // between does not show that the path carries it.
+    if (follows_congestion && interval.get_send_rate() < kThinTrafficRatio * congested_send_rate_) return;
     congested_interval_count_ = 0;
     increase_rate(end.send_time, convert_to_seconds(interval.arrival_duration));
-  } else if (++congested_interval_count_ == kCongestedIntervalLimit) {
+    return;
+  }
+  congested_send_rate_ = interval.get_send_rate();
+  congestion_time_ = end.report_time;
+  if (++congested_interval_count_ == kCongestedIntervalLimit) {
     congested_interval_count_ = 0;
     reduce_rate(queue_delay, end.report_time);
   }
@@ -109,7 +120,7 @@ void RateController::record_sent_bytes(size_t size) {
 
 double RateController::get_token_threshold(Lane lane) const {
   // Indexed by lane, as fractions of the bucket's capacity.
-  constexpr double kThresholds[kLaneCount] = {-1, 0, 0.5};
+  constexpr double kThresholds[kLaneCount] = {-1, 0, 0, 0, 0.5};
   return kThresholds[static_cast<size_t>(lane)] * get_bucket_capacity();
 }
 

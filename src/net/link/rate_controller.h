@@ -19,7 +19,7 @@ class RateController {
   void add_sample(const DeliverySample& sample);
   void refill_tokens(Time now);
   void record_sent_bytes(size_t size);
-  // Earlier lanes may overdraw what later lanes leave, so a backlog in a later lane does not delay them.
+  // The control lane may overdraw what the others leave, and those what the bulk lane leaves.
   bool can_send(Lane lane) const;
   // Returns when a lane that cannot send should try again.
   Time get_retry_time(Lane lane) const;
@@ -54,6 +54,9 @@ class RateController {
   // In bytes per second, the newest first.
   std::array<double, 6> delivery_rates_{};
   int congested_interval_count_ = 0;
+  // Of the last congested interval.
+  double congested_send_rate_ = 0;
+  Time congestion_time_;
   Time reduction_time_ = Time::min();
 };
 

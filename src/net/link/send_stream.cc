@@ -10,6 +10,12 @@ namespace {
 
 constexpr uint64_t kMinOutageBytes = 512 << 10;
 
+StreamRange take_prefix(StreamRange& range, uint64_t max_size) {
+  const StreamRange prefix{range.offset, std::min(range.size, max_size)};
+  range = {range.offset + prefix.size, range.size - prefix.size};
+  return prefix;
+}
+
 }  // namespace
 
 void SendStream::append_frame(OutgoingFrame frame) {
@@ -22,15 +28,17 @@ uint64_t SendStream::get_new_byte_count() const {
   return std::min(end_offset_, released_offset_ + kStreamWindowBytes) - sent_offset_;
 }
 
-bool SendStream::has_sendable_bytes() const { return has_lost_bytes() || get_new_byte_count() > 0; }
+bool SendStream::has_sendable_bytes() const {
+  return is_repeating() || has_lost_bytes() || get_new_byte_count() > 0;
+}
 
 StreamRange SendStream::take_chunk(char* output, size_t max_size) {
   StreamRange range;
-  if (has_lost_bytes()) {
-    StreamRange& lost = lost_ranges_.front();
-    range = {lost.offset, std::min<uint64_t>(lost.size, max_size)};
-    lost = {lost.offset + range.size, lost.size - range.size};
-    if (lost.size == 0) lost_ranges_.pop_front();
+  if (is_repeating()) {
+    range = take_prefix(repeated_range_, max_size);
+  } else if (has_lost_bytes()) {
+    range = take_prefix(lost_ranges_.front(), max_size);
+    if (lost_ranges_.front().size == 0) lost_ranges_.pop_front();
   } else {
     range = {sent_offset_, std::min<uint64_t>(get_new_byte_count(), max_size)};
     sent_offset_ += range.size;
@@ -59,6 +67,15 @@ void SendStream::copy_range(StreamRange range, char* output) const {
   }
 }
 
+void SendStream::repeat_bytes(uint64_t max_size) {
+  const bool starts_again =
+      sent_offset_ - released_offset_ <= max_size || repeated_range_.offset >= repetition_end_offset_;
+  if (starts_again) repetition_end_offset_ = sent_offset_;
+  const uint64_t offset =
+      starts_again ? released_offset_ : std::max(repeated_range_.offset, released_offset_);
+  repeated_range_ = {offset, std::min(sent_offset_ - offset, max_size)};
+}
+
 void SendStream::mark_lost(StreamRange range, Time now) {
   if (range.offset <= released_offset_ && released_offset_ < range.offset + range.size) {
     stall_start_ = std::min(stall_start_, now);
@@ -83,6 +100,7 @@ void SendStream::add_lost_range(StreamRange range) {
 void SendStream::release_bytes(uint64_t offset) {
   if (offset <= released_offset_ || offset > sent_offset_) return;
   released_offset_ = offset;
+  take_prefix(repeated_range_, offset - std::min(offset, repeated_range_.offset));
   stall_start_ = Time::max();
   stall_duration_ = Duration(0);
   while (!frames_.empty() && frames_.front().end_offset <= offset) frames_.pop_front();

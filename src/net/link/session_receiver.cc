@@ -8,7 +8,11 @@ SessionReceiver::SessionReceiver(NodeId peer, std::unique_ptr<Protection> protec
                                  PeerStatistics& statistics)
     : protection_(std::move(protection)),
       statistics_(statistics),
-      streams_{{{peer, Lane::kControl}, {peer, Lane::kReplication}, {peer, Lane::kBulk}}} {}
+      streams_{{{peer, Lane::kControl},
+                {peer, Lane::kTransaction},
+                {peer, Lane::kReplication},
+                {peer, Lane::kResult},
+                {peer, Lane::kBulk}}} {}
 
 ReceivedDatagram SessionReceiver::receive_datagram(std::string_view datagram, Time now,
                                                    std::vector<IncomingFrame>& frames) {

@@ -13,6 +13,16 @@ constexpr Duration kMaxGroupDuration = 4ms;
 constexpr Duration kLossFreeGroupDuration = 40ms;
 // While bytes wait for the rate limit, bandwidth matters more, and larger groups need less parity.
 constexpr Duration kMaxRateLimitedGroupDuration = 30ms;
+// More than the requests and answers of one tick.
+constexpr uint64_t kMinClientBacklogBytes = 256 << 10;
+// A lost control datagram holds its lane for a round trip, and a few in a row last an election timeout. So
+// after a loss that parity did not repair, and while clients' data may overflow the path, the lane repeats
+// its unacknowledged bytes at this interval, with at most this share of the delivery rate.
+constexpr Duration kRepetitionInterval = 30ms;
+constexpr double kMaxRepetitionShare = 0.04;
+constexpr double kMinRepetitionBytes = 4000;
+constexpr Duration kRepetitionDuration = 5s;
+constexpr auto kControlLane = static_cast<size_t>(Lane::kControl);
 
 }  // namespace
 
@@ -68,9 +78,11 @@ bool SessionSender::apply_report(const Report& report, Time now) {
   }
   for (size_t lane = 0; lane < kLaneCount; ++lane)
     streams_[lane].release_bytes(report.received_offsets[lane]);
-  const size_t largest_size = history_.apply_report(
-      report, kMaxGroupDuration + get_round_trip() / 8,
-      [&](const SentChunk& chunk) { streams_[static_cast<size_t>(chunk.lane)].mark_lost(chunk.range, now); });
+  const size_t largest_size =
+      history_.apply_report(report, kMaxGroupDuration + get_round_trip() / 8, [&](const SentChunk& chunk) {
+        streams_[static_cast<size_t>(chunk.lane)].mark_lost(chunk.range, now);
+        repetition_end_time_ = now + kRepetitionDuration;
+      });
   if (is_progress) sizer_.apply_report(largest_size);
   if (options_.use_error_correction)
     update_loss_probability(report, has_passed_probe && largest_size < options_.max_datagram_bytes, now);
@@ -96,23 +108,48 @@ void SessionSender::discard_started_frames() {
   history_.forget_datagrams();
 }
 
+bool SessionSender::has_client_backlog() const {
+  return streams_[static_cast<size_t>(Lane::kResult)].has_sendable_bytes() ||
+         streams_[static_cast<size_t>(Lane::kTransaction)].get_unsent_bytes() > kMinClientBacklogBytes;
+}
+
+Lane SessionSender::get_priority_lane(size_t lane) const {
+  return Lane(lane) == Lane::kBulk && has_client_backlog() ? Lane::kResult : Lane(lane);
+}
+
 bool SessionSender::is_paced(size_t lane) const {
-  return Lane(lane) == Lane::kBulk ||
-         (Lane(lane) == Lane::kReplication && streams_[lane].is_recovering() && !pacer_.has_jitter());
+  if (Lane(lane) != Lane::kReplication) return get_priority_lane(lane) == Lane::kBulk;
+  return streams_[lane].is_recovering() && !pacer_.has_jitter() && !has_client_backlog();
+}
+
+bool SessionSender::can_send_lane(size_t lane, Time now) const {
+  return streams_[lane].has_sendable_bytes() && rate_.can_send(get_priority_lane(lane)) &&
+         (!is_paced(lane) || now >= pacer_.get_send_time());
 }
 
 size_t SessionSender::find_sendable_lane(Time now) const {
-  for (size_t lane = 0; lane < kLaneCount; ++lane) {
-    if (streams_[lane].has_sendable_bytes() && rate_.can_send(Lane(lane)) &&
-        (!is_paced(lane) || now >= pacer_.get_send_time())) {
-      return lane;
-    }
+  if (can_send_lane(kControlLane, now)) return kControlLane;
+  size_t paced_lane = kLaneCount;
+  for (size_t step = 1; step <= kLaneCount; ++step) {
+    const size_t lane = (last_served_lane_ + step) % kLaneCount;
+    if (!can_send_lane(lane, now)) continue;
+    if (!is_paced(lane)) return lane;
+    paced_lane = std::min(paced_lane, lane);
   }
-  return kLaneCount;
+  return paced_lane;
 }
 
 void SessionSender::update_rate_limits(Time now) {
   rate_.refill_tokens(now);
+  if (has_client_backlog()) repetition_end_time_ = std::max(repetition_end_time_, now + get_round_trip());
+  if (!streams_[kControlLane].has_unacknowledged_bytes()) {
+    next_repetition_time_ = now + kRepetitionInterval;
+  } else if (now >= get_repetition_time()) {
+    next_repetition_time_ = now + kRepetitionInterval;
+    streams_[kControlLane].repeat_bytes(static_cast<uint64_t>(std::max(
+        kMinRepetitionBytes,
+        kMaxRepetitionShare * rate_.get_peak_delivery_rate() * convert_to_seconds(kRepetitionInterval))));
+  }
   for (size_t lane = 0; lane < kLaneCount; ++lane) {
     if (is_paced(lane) && streams_[lane].has_sendable_bytes())
       pacer_.prepare_to_send(now, rate_.get_peak_delivery_rate());
@@ -154,6 +191,12 @@ void SessionSender::run_size_timer(Time now, DatagramSink& sink) {
                   {.send_time = now}, sink);
 }
 
+Time SessionSender::get_repetition_time() const {
+  const bool is_needed = options_.use_error_correction && next_repetition_time_ < repetition_end_time_ &&
+                         streams_[kControlLane].has_unacknowledged_bytes();
+  return is_needed ? next_repetition_time_ : Time::max();
+}
+
 Duration SessionSender::get_group_duration() const {
   if (loss_probability_ == 0) return kLossFreeGroupDuration;
   return get_retry_time() == Time::max() ? kMaxGroupDuration : kMaxRateLimitedGroupDuration;
@@ -166,14 +209,15 @@ Time SessionSender::get_parity_time() const {
 Time SessionSender::get_next_write_time() const {
   // The parity of a loss-free link waits for the next datagram, so that an idle node needs no timer for it.
   return std::min({loss_probability_ > 0 ? get_parity_time() : Time::max(), get_retry_time(),
-                   sizer_.get_timer_deadline(get_round_trip())});
+                   get_repetition_time(), sizer_.get_timer_deadline(get_round_trip())});
 }
 
 Time SessionSender::get_retry_time() const {
   Time time = Time::max();
   for (size_t lane = 0; lane < kLaneCount; ++lane) {
     if (!streams_[lane].has_sendable_bytes()) continue;
-    const Time rate_time = rate_.can_send(Lane(lane)) ? Time::min() : rate_.get_retry_time(Lane(lane));
+    const Lane priority_lane = get_priority_lane(lane);
+    const Time rate_time = rate_.can_send(priority_lane) ? Time::min() : rate_.get_retry_time(priority_lane);
     time = std::min(time, is_paced(lane) ? std::max(rate_time, pacer_.get_send_time()) : rate_time);
   }
   return time;
@@ -188,6 +232,7 @@ void SessionSender::write_records(Report* report, Time now, DatagramSink& sink) 
   bool has_backlog_chunk = false;
   for (size_t lane = 0; size < capacity && (lane = find_sendable_lane(now)) < kLaneCount;) {
     has_backlog_chunk |= is_paced(lane);
+    if (lane != kControlLane) last_served_lane_ = lane;
     size += write_chunk(lane, payload + size, capacity - size, description);
   }
   if (has_backlog_chunk) pacer_.record_backlog_chunk(now);
@@ -219,12 +264,13 @@ size_t SessionSender::write_chunk(size_t lane, char* output, size_t capacity, Se
     std::memset(output, 0, capacity);
     return capacity;
   }
-  const bool is_retransmission = streams_[lane].has_lost_bytes();
+  const bool is_repetition = streams_[lane].is_repeating();
+  const bool is_retransmission = is_repetition || streams_[lane].has_lost_bytes();
   const StreamRange range =
       streams_[lane].take_chunk(output + sizeof(RecordHeader), capacity - sizeof(RecordHeader));
   const RecordHeader record{RecordType::kChunk, Lane(lane), static_cast<uint16_t>(range.size), range.offset};
   std::memcpy(output, &record, sizeof record);
-  description.chunks.push_back({Lane(lane), range});
+  if (!is_repetition) description.chunks.push_back({Lane(lane), range});
   if (is_retransmission) statistics_.retransmitted_bytes += range.size;
   return sizeof record + range.size;
 }

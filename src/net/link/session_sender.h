@@ -49,13 +49,21 @@ class SessionSender {
   Duration get_round_trip() const { return rate_.get_round_trip(); }
 
  private:
-  // Returns the index of the earliest lane that has bytes and may send them, or kLaneCount.
+  // Returns the index of the lane that sends next, or kLaneCount if none has bytes and may send them.
   size_t find_sendable_lane(Time now) const;
+  bool can_send_lane(size_t lane, Time now) const;
+  // Clients can keep a link full, which leaves no spare capacity. A backlog of epochs then takes turns with
+  // their data.
+  bool has_client_backlog() const;
+  // Returns the lane whose token threshold applies to `lane`.
+  Lane get_priority_lane(size_t lane) const;
   // Whether the lane's bytes are a backlog, which may use only spare capacity.
   bool is_paced(size_t lane) const;
   void update_rate_limits(Time now);
   // Returns when the rate limit admits waiting bytes, or Time::max() if none wait for it.
   Time get_retry_time() const;
+  // Returns when the control lane next repeats its unacknowledged bytes, or Time::max().
+  Time get_repetition_time() const;
   Duration get_group_duration() const;
   Time get_parity_time() const;
   size_t get_payload_size(size_t datagram_size) const;
@@ -77,11 +85,16 @@ class SessionSender {
   uint64_t last_probe_number_ = 0;
 
   std::array<SendStream, kLaneCount> streams_;
+  // The lanes after the control lane take turns. This one had the last.
+  size_t last_served_lane_ = 0;
   SendHistory history_;
   uint64_t highest_reported_number_ = 0;
   uint64_t last_requesting_number_ = 0;
   RateController rate_;
   BacklogPacer pacer_;
+
+  Time next_repetition_time_;
+  Time repetition_end_time_ = Time::min();
 
   LossEstimator loss_estimator_;
   uint64_t reported_loss_count_ = 0;

@@ -77,7 +77,7 @@ class Admission {
   Cause admit_transaction_output(const Piece& piece, Evaluation& evaluation, NodeId gateway) {
     if (is_small(evaluation)) return admit_record(piece, evaluation);
     const size_t result_bytes = evaluation.verdict.results.size();
-    if (result_bytes > kSmallOutputBytes && !(context_.outbox.has_capacity(gateway, Lane::kControl) &&
+    if (result_bytes > kSmallOutputBytes && !(context_.outbox.has_capacity(gateway, Lane::kResult) &&
                                               context_.memory.control_packets.allows_item(result_bytes)))
       return Cause::kResultMemory;
     return admit_large_output(piece, evaluation, 0);

@@ -13,6 +13,7 @@
 #include "admission/fair_queue.h"
 #include "model/answer.h"
 #include "ports/log.h"
+#include "ports/network.h"
 #include "protocol/durability/dependency_vector.h"
 #include "protocol/durability/tracker.h"
 #include "protocol/records/attempt.h"
@@ -109,7 +110,9 @@ struct RelayedPacket {
   NodeId source = 0;
   NodeId destination = 0;
   std::string_view packet;
-  TIDELINE_FIELDS(source, destination, packet)
+  // On both links.
+  Lane lane = Lane::kControl;
+  TIDELINE_FIELDS(source, destination, packet, lane)
 };
 
 // To one replica of a shard.

@@ -1,5 +1,7 @@
 #include "protocol/messaging/outbox.h"
 
+#include "protocol/options.h"
+
 namespace tideline {
 
 struct Outbox::LargePacket {
@@ -30,18 +32,21 @@ void Outbox::close_packet(ByteBuffer& packet, NodeId receiver, Lane lane) {
   }
 }
 
-void Outbox::append_message(ByteBuffer& packet, NodeId receiver, const Envelope& envelope,
+void Outbox::append_message(ByteBuffer& packet, NodeId receiver, Lane lane, const Envelope& envelope,
                             std::string_view fields) {
   append_encoded(packet, get_encoded_size(envelope) + fields.size(), envelope);
   packet.append_bytes(fields);
-  close_if_full(packet, receiver, Lane::kControl);
+  close_if_full(packet, receiver, lane);
 }
 
 bool Outbox::has_capacity(NodeId receiver, Lane lane) const {
   if (receiver >= packets_.size()) return true;
   const MemoryPool& pool = get_pool(lane);
-  const size_t uncharged_bytes = packets_[receiver][static_cast<size_t>(lane)].get_size() +
-                                 (receiver == node_ ? loopback_ : relayed_packets_[receiver]).get_size();
+  size_t uncharged_bytes = receiver == node_ ? loopback_.get_size() : 0;
+  for (size_t index = 0; index < kLaneCount; ++index) {
+    if (&get_pool(static_cast<Lane>(index)) == &pool)
+      uncharged_bytes += packets_[receiver][index].get_size() + relayed_packets_[receiver][index].get_size();
+  }
   if (uncharged_bytes >= pool.get_limit_bytes() / 2) return false;
   if (pool.has_capacity(receiver)) return true;
   // The host keeps the packets for a failed peer for seconds, and those of two peers can fill the pool.
@@ -57,20 +62,31 @@ size_t Outbox::count_disconnected_bytes(const MemoryPool& pool) const {
 }
 
 void Outbox::send_encoded(NodeId receiver, const Envelope& envelope, std::string_view fields) {
-  append_message(get_packet(receiver, envelope, Lane::kControl), receiver, envelope, fields);
+  const Lane lane = get_default_lane(envelope.type);
+  append_message(get_packet(receiver, envelope, lane), receiver, lane, envelope, fields);
 }
 
 void Outbox::send_to_all_workers(NodeId receiver, const Envelope& envelope, std::string_view fields) {
-  if (receiver == node_) append_message(loopback_, receiver, envelope, fields);
+  const Lane lane = get_default_lane(envelope.type);
+  if (receiver == node_) append_message(loopback_, receiver, lane, envelope, fields);
   // A link may work in this direction only, so it still gets the message.
-  if (needs_relay(receiver, envelope)) append_message(relayed_packets_[receiver], receiver, envelope, fields);
-  append_message(get_open_packet(receiver, Lane::kControl), receiver, envelope, fields);
+  if (needs_relay(receiver, envelope))
+    append_message(get_relayed_packet(receiver, lane), receiver, lane, envelope, fields);
+  append_message(get_open_packet(receiver, lane), receiver, lane, envelope, fields);
+}
+
+void Outbox::forward_packet(const RelayedPacket& relayed) {
+  send_message(relayed.destination, 0, relayed, relayed.lane);
 }
 
 void Outbox::send_report(const SendAddress& address, const Answer& answer,
                          const DependencyVector& dependencies) {
-  if (address.node < packets_.size())
-    send_message(address.node, address.worker, Report{address.id, answer, dependencies});
+  if (address.node >= packets_.size()) return;
+  // A gateway ignores the reports of a send after the final one, so only that may overtake others.
+  const bool is_large =
+      answer.is_final && answer.verdict.results.size() > std::min(kSmallOutputBytes, max_uncharged_bytes_);
+  send_message(address.node, address.worker, Report{address.id, answer, dependencies},
+               is_large ? Lane::kResult : Lane::kTransaction);
 }
 
 size_t Outbox::get_loopback_bytes() const {
@@ -84,15 +100,21 @@ void Outbox::take_loopback_messages(ByteBuffer& packet) {
   closed_loopback_.pop_front();
 }
 
-void Outbox::send_packets(WorkerHost& host) {
+void Outbox::send_relayed_packets() {
   for (size_t index = 0; index < relayed_packets_.size(); ++index) {
-    ByteBuffer& packet = relayed_packets_[index];
-    if (packet.is_empty()) continue;
     const auto receiver = static_cast<NodeId>(index);
-    const NodeId relay = directory_.get_relay(receiver);
-    send_message(relay == kNoNode ? receiver : relay, 0, RelayedPacket{node_, receiver, packet.get_view()});
-    packet.clear();
+    for (size_t lane_index = 0; lane_index < kLaneCount; ++lane_index) {
+      const auto lane = static_cast<Lane>(lane_index);
+      ByteBuffer& packet = get_relayed_packet(receiver, lane);
+      if (packet.is_empty()) continue;
+      send_message(get_next_hop(receiver), 0, RelayedPacket{node_, receiver, packet.get_view(), lane}, lane);
+      packet.clear();
+    }
   }
+}
+
+void Outbox::send_packets(WorkerHost& host) {
+  send_relayed_packets();
   send_large_packets(host);
   for (size_t receiver = 0; receiver < packets_.size(); ++receiver) {
     for (size_t lane = 0; lane < kLaneCount; ++lane) {

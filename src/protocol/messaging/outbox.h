@@ -10,7 +10,7 @@
 #include "admission/node_memory.h"
 #include "ports/network.h"
 #include "protocol/messaging/directory.h"
-#include "protocol/messaging/messages.h"
+#include "protocol/messaging/lanes.h"
 #include "protocol/worker_host.h"
 
 namespace tideline {
@@ -32,12 +32,15 @@ class Outbox {
 
   // `target` is as in Envelope.
   template <typename Message>
-  void send_message(NodeId receiver, uint16_t target, const Message& message, Lane lane = Lane::kControl) {
+  void send_message(NodeId receiver, uint16_t target, const Message& message,
+                    Lane lane = get_default_lane(get_message_type<Message>())) {
     const Envelope envelope{get_message_type<Message>(), target};
     ByteBuffer& packet = get_packet(receiver, envelope, lane);
     append_delimited(packet, envelope, message);
     close_if_full(packet, receiver, lane);
   }
+  // Passes on the packet of another node.
+  void forward_packet(const RelayedPacket& relayed);
   // Sends a message whose fields are already encoded.
   void send_encoded(NodeId receiver, const Envelope& envelope, std::string_view fields);
   template <typename Message>
@@ -77,9 +80,11 @@ class Outbox {
 
  private:
   struct LargePacket;
+  using LanePackets = std::array<ByteBuffer, kLaneCount>;
 
   MemoryPool& get_pool(Lane lane) const {
-    return lane == Lane::kControl ? memory_->control_packets : memory_->epoch_packets;
+    return lane == Lane::kReplication || lane == Lane::kBulk ? memory_->epoch_packets
+                                                             : memory_->control_packets;
   }
   size_t count_disconnected_bytes(const MemoryPool& pool) const;
   // Charges `packet`, which is the open one for `receiver` and `lane` or loopback_, and queues it for
@@ -88,21 +93,31 @@ class Outbox {
   // A full packet takes no further message, so it is never copied to grow, and other workers see its memory
   // at once.
   void close_if_full(ByteBuffer& packet, NodeId receiver, Lane lane) {
-    if (packet.get_size() > max_open_bytes_ && &packet != &relayed_packets_[receiver])
+    if (packet.get_size() > max_open_bytes_ && &packet != &get_relayed_packet(receiver, lane))
       close_packet(packet, receiver, lane);
   }
-  void append_message(ByteBuffer& packet, NodeId receiver, const Envelope& envelope, std::string_view fields);
+  void append_message(ByteBuffer& packet, NodeId receiver, Lane lane, const Envelope& envelope,
+                      std::string_view fields);
+  void send_relayed_packets();
   void send_large_packets(WorkerHost& host);
   bool needs_relay(NodeId receiver, const Envelope& envelope) const {
     return is_relayable(envelope.type) && directory_.get_relay(receiver) != kNoNode;
   }
   ByteBuffer& get_packet(NodeId receiver, const Envelope& envelope, Lane lane) {
     if (receiver == node_ && is_for_this_worker(envelope)) return loopback_;
-    if (needs_relay(receiver, envelope)) return relayed_packets_[receiver];
+    if (needs_relay(receiver, envelope)) return get_relayed_packet(receiver, lane);
     return get_open_packet(receiver, lane);
   }
   ByteBuffer& get_open_packet(NodeId receiver, Lane lane) {
     return packets_[receiver][static_cast<size_t>(lane)];
+  }
+  ByteBuffer& get_relayed_packet(NodeId receiver, Lane lane) {
+    return relayed_packets_[receiver][static_cast<size_t>(lane)];
+  }
+  // Returns the node whose link carries the relayable messages for `receiver`.
+  NodeId get_next_hop(NodeId receiver) const {
+    const NodeId relay = directory_.get_relay(receiver);
+    return relay == kNoNode ? receiver : relay;
   }
   void send_to_all_workers(NodeId receiver, const Envelope& envelope, std::string_view fields);
 
@@ -113,9 +128,9 @@ class Outbox {
   NodeId node_;
   uint16_t worker_index_;
   std::vector<uint16_t> shard_workers_;
-  std::vector<std::array<ByteBuffer, kLaneCount>> packets_;
+  std::vector<LanePackets> packets_;
   std::vector<std::shared_ptr<LargePacket>> large_packets_;
-  std::vector<ByteBuffer> relayed_packets_;
+  std::vector<LanePackets> relayed_packets_;
   std::deque<std::shared_ptr<LargePacket>> closed_loopback_;
   ByteBuffer loopback_;
 };

@@ -329,9 +329,9 @@ void ReadServer::finish_page(Read& read, const VersionedResult& result) {
 
 void ReadServer::send_reply(const Read& read, const Verdict& verdict) {
   const ReplicaRead& request = read.request;
-  // Large results must not delay votes and publications.
-  const Lane lane = verdict.results.size() > kSmallOutputBytes ? Lane::kBulk : Lane::kControl;
-  const bool fits = lane == Lane::kControl || context_.outbox.has_capacity(request.send.node, lane);
+  // Large results must not delay transactions.
+  const Lane lane = verdict.results.size() > kSmallOutputBytes ? Lane::kBulk : Lane::kTransaction;
+  const bool fits = lane == Lane::kTransaction || context_.outbox.has_capacity(request.send.node, lane);
   context_.outbox.send_message(
       request.send.node, request.send.worker,
       ReplicaReadReply{
@@ -343,7 +343,7 @@ void ReadServer::send_reply(const Read& read, const Verdict& verdict) {
           .oldest_clock = request.kind == Kind::kProbe
                               ? std::max(read.shard.reader.get_oldest_clock(), read.required_bound.clock)
                               : 0},
-      fits ? lane : Lane::kControl);
+      fits ? lane : Lane::kTransaction);
 }
 
 void ReadServer::finish_read(Read& read, const Verdict& verdict) {

@@ -5,6 +5,9 @@
 namespace tideline::sim {
 namespace {
 
+// The transport learns of a loss this long after a round trip.
+constexpr Duration kLossDetectionDelay = std::chrono::milliseconds(30);
+
 bool is_selected(const std::vector<NodeId>& nodes, NodeId node) {
   return nodes.empty() || std::find(nodes.begin(), nodes.end(), node) != nodes.end();
 }
@@ -29,7 +32,8 @@ SimulatedNetwork::SimulatedNetwork(Environment& environment, std::vector<std::ve
 void SimulatedNetwork::send_frame(NodeId sender, NodeId receiver, Lane lane, std::string frame) {
   environment_.add_to_fingerprint(frame);
   Random& random = environment_.random;
-  LaneState& state = lanes_[sender * round_trips_.size() + receiver][static_cast<size_t>(lane)];
+  auto& lanes = lanes_[sender * round_trips_.size() + receiver];
+  LaneState& state = lanes[static_cast<size_t>(lane)];
   Duration latency = round_trips_[sender][receiver] / 2 + random.draw_duration(max_jitter_);
   Duration transmission_time{0};
   Duration reordering_delay{0};
@@ -38,8 +42,12 @@ void SimulatedNetwork::send_frame(NodeId sender, NodeId receiver, Lane lane, std
     if (!is_affected(fault, sender, receiver, lane)) continue;
     if (random.draw_bool(fault.loss_rate)) return;
     latency += fault.delay;
-    if (fault.bytes_per_second != 0)
-      transmission_time += Duration(frame.size() * 1'000'000 / fault.bytes_per_second);
+    while (fault.retransmission_rate > 0 && random.draw_bool(fault.retransmission_rate))
+      latency += round_trips_[sender][receiver] + kLossDetectionDelay;
+    if (fault.bytes_per_second != 0) {
+      const uint64_t lane_count = fault.lane ? 1 : count_sharing_lanes(lanes, lane);
+      transmission_time += Duration(lane_count * frame.size() * 1'000'000 / fault.bytes_per_second);
+    }
     if (random.draw_bool(fault.reordering_rate))
       reordering_delay = random.draw_duration(fault.max_reordering_delay);
     if (random.draw_bool(fault.duplication_rate))
@@ -49,6 +57,15 @@ void SimulatedNetwork::send_frame(NodeId sender, NodeId receiver, Lane lane, std
   state.last_arrival = std::max(state.last_arrival, state.transmission_end + latency);
   if (duplicate_delay) schedule_arrival(sender, receiver, state.last_arrival + *duplicate_delay, frame);
   schedule_arrival(sender, receiver, state.last_arrival + reordering_delay, std::move(frame));
+}
+
+uint64_t SimulatedNetwork::count_sharing_lanes(const std::array<LaneState, kLaneCount>& lanes,
+                                               Lane lane) const {
+  if (lane == Lane::kControl) return 1;
+  const Time start_time =
+      std::max(lanes[static_cast<size_t>(lane)].transmission_end, environment_.get_time());
+  return 1 + std::ranges::count_if(
+                 lanes, [&](const LaneState& other) { return other.transmission_end > start_time; });
 }
 
 LinkFaultId SimulatedNetwork::add_fault(LinkFault fault) {

@@ -31,7 +31,10 @@ struct LinkFault {
   // The maximum extra delay of a reordered frame or a duplicate.
   Duration max_reordering_delay{0};
   Duration delay{0};
-  // Per lane. 0 means unlimited.
+  // The share of frames that need a retransmission, which holds their lane for a round trip.
+  double retransmission_rate = 0;
+  // Of the selected lanes together. The control lane has priority, and the others share it. 0 means
+  // unlimited.
   uint64_t bytes_per_second = 0;
 };
 
@@ -58,6 +61,8 @@ class SimulatedNetwork {
     Time last_arrival;
   };
 
+  // Returns the number of lanes among which the link divides its rate when `lane` starts its next frame.
+  uint64_t count_sharing_lanes(const std::array<LaneState, kLaneCount>& lanes, Lane lane) const;
   void schedule_arrival(NodeId sender, NodeId receiver, Time arrival, std::string frame);
 
   Environment& environment_;
