@@ -9,6 +9,7 @@ class FullLink : public Scenario {
   static constexpr size_t kValueBytes = 500'000;
   static constexpr int kSendCount = 6;
 
+  void configure_cluster(ClusterSpec& spec) override { spec.has_relays = true; }
   void SetUp() override {
     Scenario::SetUp();
     ASSERT_EQ(execute_request(kVirginia, {make_put(document_, std::string(kValueBytes, 'x'))}), "committed");
@@ -25,7 +26,8 @@ class FullLink : public Scenario {
   }
 
   void expect_commits_without_election() {
-    for (const SendHandle& send : sends_) EXPECT_EQ(await_answer(send).substr(0, 9), "committed");
+    for (const SendHandle& send : sends_)
+      EXPECT_THAT(await_answer(send).substr(0, 40), StartsWith("committed"));
     EXPECT_EQ(get_leader_status(kVirginia).term, initial_term_);
   }
 

@@ -30,6 +30,9 @@ constexpr Duration kPlateauDelay = 1500ms;
 constexpr Duration kGrowthRampDuration = 5500ms;
 // Above the initial rate, the rate grows only up to this multiple of the delivery rate.
 constexpr double kMaxHeadroom = 4;
+// For this long after a reduction, that also holds below the initial rate, or each burst would overflow the
+// path again.
+constexpr Duration kCapacityLifetime = 30s;
 
 constexpr double kBucketSeconds = 0.004;
 constexpr double kMinBucketBytes = 16 << 10;
@@ -98,8 +101,8 @@ void RateController::reduce_rate(Duration queue_delay, Time now) {
 void RateController::increase_rate(Time send_time, double elapsed_seconds) {
   const Time plateau_time = std::max(reduction_time_, send_time - kGrowthRampDuration) + kPlateauDelay;
   const double exponent = kGrowthCoefficient * std::pow(convert_to_seconds(send_time - plateau_time), 2);
-  const double max_rate =
-      std::max({bytes_per_second_, kInitialBytesPerSecond, kMaxHeadroom * delivery_rates_[0]});
+  const double idle_rate = send_time < reduction_time_ + kCapacityLifetime ? 0 : kInitialBytesPerSecond;
+  const double max_rate = std::max({bytes_per_second_, idle_rate, kMaxHeadroom * delivery_rates_[0]});
   bytes_per_second_ = std::min(bytes_per_second_ * std::exp(exponent * elapsed_seconds), max_rate);
 }
 

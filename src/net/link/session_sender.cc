@@ -18,9 +18,9 @@ constexpr uint64_t kMinClientBacklogBytes = 256 << 10;
 // A lost control datagram holds its lane for a round trip, and a few in a row last an election timeout. So
 // after a loss that parity did not repair, and while clients' data may overflow the path, the lane repeats
 // its unacknowledged bytes at this interval, with at most this share of the delivery rate.
-constexpr Duration kRepetitionInterval = 30ms;
+constexpr Duration kRepetitionInterval = 20ms;
 constexpr double kMaxRepetitionShare = 0.04;
-constexpr double kMinRepetitionBytes = 4000;
+constexpr double kMinRepetitionBytes = 3000;
 constexpr Duration kRepetitionDuration = 5s;
 constexpr auto kControlLane = static_cast<size_t>(Lane::kControl);
 
