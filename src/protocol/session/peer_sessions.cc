@@ -201,8 +201,12 @@ class Sessions final : public PeerSessions {
     is_record_changed_ |= std::erase_if(record_.history.waived_sites,
                                         [&](SiteId site) { return !pending_sites.contains(site); }) > 0;
     if (!has_compared_all) return;
-    for (WitnessRecord& record : record_.witnessed)
-      is_record_changed_ |= std::exchange(record.is_rolled_back, false);
+    for (WitnessRecord& record : record_.witnessed) {
+      if (!std::exchange(record.is_rolled_back, false)) continue;
+      // A mark that a crash brings back would make a later loss at another site look like a conflict.
+      is_record_changed_ = true;
+      next_save_ = Time::min();
+    }
   }
 
   SiteId get_site(size_t node) const { return topology_.nodes[node].site; }
