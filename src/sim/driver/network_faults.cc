@@ -9,10 +9,12 @@ using namespace std::chrono_literals;
 void FaultInjector::add_link_fault(const LinkFault& fault, Duration duration) {
   const LinkFaultId id = cluster_.get_network().add_fault(fault);
   environment_.print_trace(
-      "link fault {}: [{}] {} [{}] lane={} loss={} duplication={} reordering={} delay={}us rate={}B/s", id,
-      fmt::join(fault.senders, " "), fault.is_bidirectional ? "<->" : "->", fmt::join(fault.receivers, " "),
-      fault.lane ? fmt::to_string(static_cast<int>(*fault.lane)) : "all", fault.loss_rate,
-      fault.duplication_rate, fault.reordering_rate, fault.delay.count(), fault.bytes_per_second);
+      "link fault {}: [{}] {} [{}] lane={} loss={} retransmission={} duplication={} reordering={} delay={}us "
+      "rate={}B/s",
+      id, fmt::join(fault.senders, " "), fault.is_bidirectional ? "<->" : "->",
+      fmt::join(fault.receivers, " "), fault.lane ? fmt::to_string(static_cast<int>(*fault.lane)) : "all",
+      fault.loss_rate, fault.retransmission_rate, fault.duplication_rate, fault.reordering_rate,
+      fault.delay.count(), fault.bytes_per_second);
   schedule_task(duration, [this, id] {
     environment_.print_trace("link fault {} ends", id);
     cluster_.get_network().remove_fault(id);
@@ -23,7 +25,9 @@ LinkFault FaultInjector::draw_links(NodeId target) {
   LinkFault fault{.senders = {target}, .is_bidirectional = random_.draw_bool(0.4)};
   if (random_.draw_bool(0.6)) fault.receivers = {draw_node()};
   if (random_.draw_bool(0.4)) std::swap(fault.senders, fault.receivers);
-  if (random_.draw_bool(0.3)) fault.lane = random_.draw_element({Lane::kControl, Lane::kReplication});
+  if (random_.draw_bool(0.3))
+    fault.lane = random_.draw_element({Lane::kControl, Lane::kControl, Lane::kReplication, Lane::kReplication,
+                                       Lane::kTransaction, Lane::kResult, Lane::kBulk});
   return fault;
 }
 
@@ -76,6 +80,8 @@ void FaultInjector::throttle_links(NodeId target, Duration duration) {
 void FaultInjector::lose_frames(NodeId target, Duration duration) {
   LinkFault fault = random_.draw_bool(0.5) ? draw_links(target) : LinkFault{};
   fault.loss_rate = random_.draw_element({0.02, 0.1, 0.4});
+  // The transport repairs loss, during which the other lanes overtake the one that waits.
+  if (random_.draw_bool(0.4)) std::swap(fault.loss_rate, fault.retransmission_rate);
   add_link_fault(fault, 2 * duration);
 }
 

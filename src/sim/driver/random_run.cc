@@ -3,6 +3,7 @@
 #include "sim/cluster/settling.h"
 #include "sim/driver/fault_injector.h"
 #include "sim/driver/idle_read_check.h"
+#include "sim/driver/lasting_faults.h"
 #include "sim/driver/random_spec.h"
 #include "sim/driver/workload_driver.h"
 
@@ -12,6 +13,7 @@ namespace {
 using namespace std::chrono_literals;
 
 constexpr uint64_t kRollbackRunInterval = 7;
+constexpr uint64_t kLastingFaultRunInterval = 2 * kRollbackRunInterval;
 constexpr double kRetryRunProbability = 0.05;
 
 void move_leaders_home(SimulatedCluster& cluster, const std::set<ShardId>& shards) {
@@ -74,7 +76,11 @@ RunStatistics run_random_simulation(Environment& environment) {
   WorkloadDriver driver(cluster, workload_options, requests_per_second, max_pending_count);
   driver.on_confirmation = [&](const Send& send) { injector.observe_confirmation(send); };
 
-  injector.run_with_faults(random.draw_duration(3s, 9s));
+  if (!is_retry_run && workload_options.seed % kLastingFaultRunInterval == 1) {
+    run_with_lasting_faults(cluster);
+  } else {
+    injector.run_with_faults(random.draw_duration(3s, 9s));
+  }
   const checker::CheckStatistics history = driver.finish_and_check();
   move_leaders_home(cluster, injector.get_moved_shards());
   wait_until_settled(cluster);

@@ -1,0 +1,119 @@
+#include "sim/driver/lasting_faults.h"
+
+#include <map>
+#include <set>
+
+namespace tideline::sim {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr Duration kAdaptationDuration = 5s;
+constexpr Duration kProgressTimeout = 30s;
+// Longer than a leader without acknowledgements stays.
+constexpr Duration kStableDuration = 4s;
+
+// Pairs of a sender and a receiver.
+using Cuts = std::set<std::pair<NodeId, NodeId>>;
+
+Cuts add_link_faults(SimulatedCluster& cluster) {
+  Environment& environment = cluster.get_environment();
+  Random& random = environment.random;
+  const double cut_probability = random.draw_element({0.0, 0.15, 0.3, 0.3});
+  const double degradation_probability = random.draw_element({0.0, 0.3, 1.0});
+  Cuts cuts;
+  for (NodeId sender = 0; sender < cluster.get_nodes().size(); ++sender) {
+    for (NodeId receiver = 0; receiver < cluster.get_nodes().size(); ++receiver) {
+      if (sender == receiver) continue;
+      LinkFault fault{.senders = {sender}, .receivers = {receiver}};
+      if (random.draw_bool(cut_probability)) {
+        fault.loss_rate = 1;
+        cuts.emplace(sender, receiver);
+      } else if (random.draw_bool(degradation_probability)) {
+        fault.retransmission_rate = random.draw_element({0.0, 0.002, 0.02});
+        fault.bytes_per_second = random.draw_element({0, 200'000});
+        fault.delay = random.draw_element<Duration>({0ms, 0ms, 100ms});
+      } else {
+        continue;
+      }
+      environment.print_trace("lasting link fault: {} -> {} loss={} retransmission={} delay={}us rate={}B/s",
+                              sender, receiver, fault.loss_rate, fault.retransmission_rate,
+                              fault.delay.count(), fault.bytes_per_second);
+      cluster.get_network().add_fault(std::move(fault));
+    }
+  }
+  return cuts;
+}
+
+void pause_nodes(SimulatedCluster& cluster) {
+  Environment& environment = cluster.get_environment();
+  Random& random = environment.random;
+  const double probability = random.draw_element({0.3, 1.0});
+  for (SimulatedNode& node : cluster.get_nodes()) {
+    if (!random.draw_bool(probability)) continue;
+    environment.print_trace("node {} pauses", node.get_id());
+    node.set_paused(true);
+  }
+  cluster.run_for(random.draw_duration(4s, 20s));
+  environment.print_trace("all nodes resume");
+  for (SimulatedNode& node : cluster.get_nodes()) {
+    node.set_paused(false);
+    cluster.run_for(random.draw_duration(20ms));
+  }
+}
+
+bool are_connected(const Cuts& cuts, NodeId first, NodeId second) {
+  return first != second && !cuts.contains({first, second}) && !cuts.contains({second, first});
+}
+
+// True if `earlier` is a status of `leader`, which still leads in that term, and a follower has its epochs.
+bool has_replicated(const SimulatedCluster& cluster, NodeId leader, const ReplicaStatus& earlier) {
+  const ReplicaStatus current = cluster.get_node(leader).get_replica_status(earlier.shard).value();
+  if (current.role != Role::kLeader || current.term != earlier.term) return false;
+  return std::ranges::any_of(cluster.get_topology().shards[earlier.shard].replicas, [&](NodeId node) {
+    const ReplicaStatus status = cluster.get_node(node).get_replica_status(earlier.shard).value();
+    return node != leader && status.term == earlier.term && status.last_index >= earlier.last_index;
+  });
+}
+
+void check_progress(SimulatedCluster& cluster, const Cuts& cuts) {
+  std::set<ShardId> pending_shards;
+  for (ShardId shard = 0; shard < cluster.get_topology().shards.size(); ++shard) {
+    const auto& replicas = cluster.get_topology().shards[shard].replicas;
+    for (size_t index = 0; index < replicas.size(); ++index) {
+      if (are_connected(cuts, replicas[index], replicas[(index + 1) % replicas.size()]))
+        pending_shards.insert(shard);
+    }
+  }
+  for (Duration elapsed_time{0}; !pending_shards.empty(); elapsed_time += kStableDuration) {
+    if (elapsed_time >= kProgressTimeout) {
+      throw Violation(fmt::format(
+          "shard {} has two connected copies, but has not replicated under one leader for {} s\n{}",
+          *pending_shards.begin(), convert_to_seconds(elapsed_time), cluster.describe_replicas()));
+    }
+    std::map<ShardId, std::pair<NodeId, ReplicaStatus>> leaders;
+    for (const ShardId shard : pending_shards) {
+      if (const NodeId leader = cluster.find_leader(shard); leader != kNoNode)
+        leaders[shard] = {leader, cluster.get_node(leader).get_replica_status(shard).value()};
+    }
+    cluster.run_for(kStableDuration);
+    for (const auto& [shard, leader] : leaders) {
+      if (has_replicated(cluster, leader.first, leader.second)) pending_shards.erase(shard);
+    }
+  }
+}
+
+}  // namespace
+
+void run_with_lasting_faults(SimulatedCluster& cluster) {
+  Random& random = cluster.get_environment().random;
+  cluster.run_for(random.draw_duration(2500ms, 3s));
+  const Cuts cuts = add_link_faults(cluster);
+  cluster.run_for(random.draw_duration(1s));
+  if (random.draw_bool(0.4)) pause_nodes(cluster);
+  cluster.run_for(kAdaptationDuration);
+  check_progress(cluster, cuts);
+  cluster.heal_faults();
+}
+
+}  // namespace tideline::sim
