@@ -59,10 +59,8 @@ ChaosResult run_with_faults(LocalCluster& cluster, const ChaosOptions& options) 
 
   options.log("reading all data, checking the history and comparing the replicas");
   ChaosResult result;
-  injector.run_supervised([&] {
-    result.statistics = load.finish_and_check(options.recovery_timeout);
-    check_replicas_are_equal(admin, options.recovery_timeout);
-  });
+  injector.run_supervised([&] { result.statistics = load.finish_and_check(options.recovery_timeout); });
+  injector.compare_replicas();
   samples.take_sample(admin);
   result.fault_counts = injector.get_fault_counts();
   result.server_counters = samples.sum_counters();

@@ -4,21 +4,31 @@
 #include <absl/strings/match.h>
 #include <fmt/format.h>
 
+#include <algorithm>
 #include <fstream>
 #include <future>
 #include <stdexcept>
 #include <thread>
+
+#include "chaos/chaos_run.h"
+#include "chaos/file_faults.h"
+#include "cluster/cluster_directory.h"
+#include "storage/log/local_witness.h"
 
 namespace tideline::chaos {
 namespace {
 
 using std::chrono::milliseconds;
 
-bool ends_with_corruption(const std::filesystem::path& log_file) {
+std::string read_last_line(const std::filesystem::path& log_file) {
   std::ifstream file(log_file);
   std::string last_line;
   for (std::string line; std::getline(file, line);) last_line = line;
-  return absl::StrContains(absl::AsciiStrToLower(last_line), "corrupt");
+  return last_line;
+}
+
+bool is_refusal(const std::string& cause) {
+  return absl::StrContains(cause, "volume is mounted") || absl::StrContains(cause, "the data directory");
 }
 
 }  // namespace
@@ -33,11 +43,8 @@ FaultInjector::FaultInjector(LocalCluster& cluster, uint64_t seed, Duration reco
 void FaultInjector::run_episode() {
   sleep_between(200, 2000);
   if (random_.draw_chance(25)) move_leaders();
-  const bool has_disk_fault = random_.draw_chance(25);
-  if (has_disk_fault) {
-    replace_corrupted_disks();
-    inject_disk_fault();
-  }
+  const bool has_disk_fault = random_.draw_chance(40);
+  if (has_disk_fault) inject_disk_fault();
   for (int count = random_.draw_integer(has_disk_fault ? 0 : 1, 3); count > 0; --count) {
     random_.draw_chance(50) ? inject_process_fault() : inject_link_fault();
     sleep_between(0, 2000);
@@ -49,6 +56,7 @@ void FaultInjector::run_episode() {
   }
   heal_faults();
   if (has_disk_fault || random_.draw_chance(40)) wait_until_healthy();
+  nodes_with_replaced_files_.clear();
 }
 
 void FaultInjector::wait_until_healthy() {
@@ -66,11 +74,17 @@ void FaultInjector::run_supervised(const std::function<void()>& task) {
 void FaultInjector::check_processes() {
   for (const NodeId node : cluster_.find_nodes("all")) {
     if (stopped_nodes_.contains(node) || cluster_.get_node_state(node) != ProcessState::kStopped) continue;
-    if (corrupted_nodes_.erase(node) == 0 || !ends_with_corruption(cluster_.get_log_file(node))) {
+    const std::string cause = read_last_line(cluster_.get_log_file(node));
+    if (corrupted_nodes_.contains(node) && absl::StrContains(absl::AsciiStrToLower(cause), "corrupt")) {
+      record_fault("restart after detected corruption", {node});
+      corrupted_nodes_.erase(corrupted_nodes_.find(node));
+    } else if (nodes_with_replaced_files_.erase(node) > 0 && is_refusal(cause)) {
+      record_fault("new disk after refused start", {node});
+      cluster_.wipe_disk(node);
+    } else {
       throw std::runtime_error(
-          fmt::format("node {} exited unexpectedly", cluster_.get_config().nodes[node].name));
+          fmt::format("node {} exited unexpectedly: {}", cluster_.get_config().nodes[node].name, cause));
     }
-    record_fault("restart after detected corruption", {node});
     cluster_.start_node(node);
   }
 }
@@ -78,10 +92,7 @@ void FaultInjector::check_processes() {
 void FaultInjector::inject_process_fault() {
   const int choice = random_.draw_integer(0, 99);
   const NodeSet nodes = choice < 10 ? cluster_.find_nodes("all") : draw_target();
-  if (choice < 50) {
-    record_fault(choice < 10 ? "kill all" : "kill", nodes);
-    return kill_nodes(nodes);
-  }
+  if (choice < 50) return crash_nodes(nodes);
   check_processes();
   record_fault(choice < 65 ? "planned stop" : "pause", nodes);
   for (const NodeId node : nodes) {
@@ -140,50 +151,104 @@ void FaultInjector::flap_link(NodeId from, NodeId to) {
   }
 }
 
+// In the worst case for a disk fault, the faulty copy and one intact copy alone have the last confirmed
+// writes, and the intact one returns last.
 void FaultInjector::inject_disk_fault() {
-  const NodeSet nodes = draw_target();
-  switch (random_.draw_integer(0, 2)) {
-    case 0:
-      record_fault("wiped disk", nodes);
-      kill_nodes(nodes);
-      for (const NodeId node : nodes) cluster_.wipe_disk(node);
-      break;
-    case 1:
-      restore_stale_disks(nodes);
-      break;
-    default:
-      corrupt_disks(nodes);
+  const ClusterConfig& config = cluster_.get_config();
+  auto replicas = random_.draw_element(cluster_.get_topology().shards).replicas;
+  std::rotate(replicas.begin(), replicas.begin() + random_.draw_integer(0, kReplicaCount - 1),
+              replicas.end());
+  if (random_.draw_chance(50)) std::swap(replicas[1], replicas[2]);
+  const auto [faulty_node, intact_node, lagging_node] = replicas;
+  const SiteId site = config.nodes[faulty_node].site;
+  const NodeSet nodes = random_.draw_chance(70) ? NodeSet{faulty_node} : config.get_site_nodes(site);
+  const DiskFault fault =
+      random_.draw_element({DiskFault::kWipedDisk, DiskFault::kStaleDisk, DiskFault::kCorruptFile,
+                            DiskFault::kDamagedLogEnd, DiskFault::kOlderFile, DiskFault::kForeignFile});
+  repair_damage_outside_site(site);
+
+  if (fault == DiskFault::kStaleDisk || fault == DiskFault::kOlderFile) save_disks(nodes);
+  const bool has_lagging_copy = random_.draw_chance(60);
+  if (has_lagging_copy) {
+    record_fault("lagging copy", {lagging_node});
+    // If the other two are cut off together, no witness learns of their writes either.
+    cluster_.isolate_nodes(random_.draw_chance(50) ? NodeSet{lagging_node}
+                                                   : NodeSet{faulty_node, intact_node});
+    sleep_between(100, 2000);
+  }
+  NodeSet crashed_nodes = nodes;
+  if (has_lagging_copy || fault == DiskFault::kForeignFile) crashed_nodes.push_back(intact_node);
+  crash_nodes(random_.draw_chance(30) ? cluster_.find_nodes("all") : crashed_nodes);
+  for (const NodeId node : nodes) damage_disk(node, fault, intact_node);
+  if (has_lagging_copy) {
+    cluster_.heal_links();
+    start_stopped_nodes(intact_node);
+    sleep_between(500, 3000);
   }
   if (random_.draw_chance(60)) start_stopped_nodes();
 }
 
-void FaultInjector::restore_stale_disks(const NodeSet& nodes) {
-  record_fault("stale disk", nodes);
+void FaultInjector::save_disks(const NodeSet& nodes) {
+  record_fault("saved disk", nodes);
   kill_nodes(nodes);
   for (const NodeId node : nodes) cluster_.save_disk(node);
   start_stopped_nodes();
   sleep_between(500, 3000);
-  kill_nodes(nodes);
-  for (const NodeId node : nodes) cluster_.restore_disk(node);
 }
 
-void FaultInjector::corrupt_disks(const NodeSet& nodes) {
-  record_fault("corrupt disk", nodes);
-  kill_nodes(nodes);
-  for (const NodeId node : nodes) {
-    log_("  in " + cluster_.corrupt_file(node, random_.draw_index(SIZE_MAX)).filename().string());
-    corrupted_nodes_.insert(node);
+void FaultInjector::damage_disk(NodeId node, DiskFault fault, NodeId foreign_node) {
+  const std::vector<NodeConfig>& nodes = cluster_.get_config().nodes;
+  const std::filesystem::path& directory = nodes[node].data_directory;
+  // The number of draws depends on the files, and must not change the sequence of faults.
+  Random random(random_.draw_bits());
+  switch (fault) {
+    case DiskFault::kWipedDisk:
+      record_fault("wiped disk", {node});
+      return cluster_.wipe_disk(node);
+    case DiskFault::kStaleDisk:
+      record_fault("stale disk", {node});
+      return cluster_.restore_disk(node);
+    case DiskFault::kCorruptFile:
+      record_fault("corrupt disk", {node});
+      corrupted_nodes_.insert(node);
+      return log_("  in " + cluster_.corrupt_file(node, random.draw_bits()).filename().string());
+    case DiskFault::kDamagedLogEnd:
+      record_fault("damaged log end", {node});
+      return log_("  " + damage_log_end(directory, random));
+    case DiskFault::kOlderFile:
+      record_fault("older file", {node});
+      nodes_with_replaced_files_.insert(node);
+      return log_("  " + replace_random_entry(
+                             directory,
+                             ClusterDirectory(cluster_.get_directory()).get_saved_disk(nodes[node].name),
+                             random));
+    case DiskFault::kForeignFile:
+      record_fault("foreign file", {node});
+      nodes_with_replaced_files_.insert(node);
+      return log_("  " + replace_random_entry(directory, nodes[foreign_node].data_directory, random));
   }
 }
 
-// Damage that no read has found yet still counts as a disk fault, so it must end before the next one.
-void FaultInjector::replace_corrupted_disks() {
+// Damage that no read has found yet counts as a disk fault at its site. The manual advises a comparison,
+// which makes the node find and repair it.
+void FaultInjector::repair_damage_outside_site(SiteId site) {
   wait_until_healthy();
-  const NodeSet nodes(corrupted_nodes_.begin(), corrupted_nodes_.end());
-  if (nodes.empty()) return;
-  record_fault("replaced disk", nodes);
-  for (const NodeId node : nodes) cluster_.wipe_disk(node);
-  for (const NodeId node : nodes) cluster_.start_node(node);
+  const auto is_at_site = [&](NodeId node) { return cluster_.get_config().nodes[node].site == site; };
+  if (!std::ranges::all_of(corrupted_nodes_, is_at_site)) compare_replicas();
+}
+
+void FaultInjector::compare_replicas() {
+  while (true) {
+    const size_t damage_count = corrupted_nodes_.size();
+    try {
+      run_supervised([&] { check_replicas_are_equal(admin_, recovery_timeout_); });
+      break;
+    } catch (const std::runtime_error&) {
+      // A node that has found its damage has exited without a digest.
+      if (corrupted_nodes_.size() == damage_count) throw;
+    }
+    wait_until_healthy();
+  }
   corrupted_nodes_.clear();
   wait_until_healthy();
 }
@@ -210,6 +275,17 @@ void FaultInjector::heal_faults() {
   log_("healed");
 }
 
+void FaultInjector::crash_nodes(const NodeSet& nodes) {
+  const bool is_reboot = random_.draw_chance(40);
+  record_fault(fmt::format("{}{}", is_reboot ? "reboot" : "kill",
+                           nodes.size() == cluster_.get_config().nodes.size() ? " all" : ""),
+               nodes);
+  kill_nodes(nodes);
+  if (!is_reboot) return;
+  for (const NodeId node : nodes)
+    LocalWitness::remove_witness(cluster_.get_config().get_local_witness_name(node));
+}
+
 void FaultInjector::kill_nodes(const NodeSet& nodes) {
   check_processes();
   cluster_.kill_nodes(nodes, random_.draw_chance(50) ? InFlightData::kDrop : InFlightData::kDeliver);
@@ -219,8 +295,10 @@ void FaultInjector::kill_nodes(const NodeSet& nodes) {
   }
 }
 
-void FaultInjector::start_stopped_nodes() {
-  for (const NodeId node : std::exchange(stopped_nodes_, {})) {
+void FaultInjector::start_stopped_nodes(NodeId excluded_node) {
+  for (const NodeId node : std::set(stopped_nodes_)) {
+    if (node == excluded_node) continue;
+    stopped_nodes_.erase(node);
     log_("start " + cluster_.get_config().nodes[node].name);
     cluster_.start_node(node);
   }

@@ -27,6 +27,8 @@ class FaultInjector {
   void run_episode();
   // Returns once every shard has a leader and no replica is recovering. Throws like run_episode.
   void wait_until_healthy();
+  // Throws unless the replicas are equal. It reads all tables, so each node finds and repairs its damage.
+  void compare_replicas();
   // Throws if a node has exited without a fault that explains it.
   void check_processes();
   // Runs `task` on another thread, and calls check_processes until it ends.
@@ -36,19 +38,30 @@ class FaultInjector {
 
  private:
   using NodeSet = LocalCluster::NodeSet;
+  enum class DiskFault : uint8_t {
+    kWipedDisk,
+    kStaleDisk,
+    kCorruptFile,
+    kDamagedLogEnd,
+    kOlderFile,
+    kForeignFile
+  };
 
   void inject_process_fault();
   void inject_link_fault();
   void inject_disk_fault();
-  void restore_stale_disks(const NodeSet& nodes);
-  void corrupt_disks(const NodeSet& nodes);
-  void replace_corrupted_disks();
+  void save_disks(const NodeSet& nodes);
+  // `node` and `foreign_node` are stopped. The latter's files are the source of a kForeignFile.
+  void damage_disk(NodeId node, DiskFault fault, NodeId foreign_node);
+  void repair_damage_outside_site(SiteId site);
   void flap_link(NodeId from, NodeId to);
   void move_leaders();
   void heal_faults();
 
+  // Kills the processes, or also clears their shared memory, as a reboot does.
+  void crash_nodes(const NodeSet& nodes);
   void kill_nodes(const NodeSet& nodes);
-  void start_stopped_nodes();
+  void start_stopped_nodes(NodeId excluded_node = kNoNode);
   void resume_paused_nodes();
   void record_fault(const std::string& name, const NodeSet& nodes);
   void sleep_between(int min_ms, int max_ms);
@@ -65,7 +78,9 @@ class FaultInjector {
   std::set<NodeId> stopped_nodes_;
   std::set<NodeId> paused_nodes_;
   // A node exits when it first reads the damaged bytes, which can be long after its start.
-  std::set<NodeId> corrupted_nodes_;
+  std::multiset<NodeId> corrupted_nodes_;
+  // These may refuse to start in this episode.
+  std::set<NodeId> nodes_with_replaced_files_;
   std::map<std::string, int> fault_counts_;
 };
 

@@ -2,6 +2,7 @@
 
 import itertools
 import random
+import shutil
 import time
 from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
@@ -9,6 +10,7 @@ from contextlib import contextmanager
 from pathlib import Path
 
 from client import iterate_attempts
+from file_faults import find_last_frame, flip_body_bit, replace_entry, truncate_log
 from history import Fault
 from local_cluster import LocalCluster
 from stubs import Message, Operation, api, make_look_up, make_operation
@@ -38,7 +40,9 @@ class FaultSchedule:
         """Injects every kind of fault, and destroys the disk of every site, in a random order."""
         actions = [self._kill_node, self._kill_all_nodes, self._pause_node, self._isolate_node,
                    self._isolate_node, self._stop_node, self._degrade_links, self._cut_followers,
-                   self._cut_followers, self._kill_followers, self._move_leaders]
+                   self._cut_followers, self._kill_followers, self._move_leaders, self._damage_last_frame,
+                   self._truncate_log, self._restore_file, self._restore_disk_and_reboot_all,
+                   self._misplace_file]
         steps = [(action, self._generator.choice(self._client.nodes)) for action in actions]
         disk_actions = [self._wipe_disk, self._wipe_disk, self._wipe_disk_and_kill_all, self._restore_disk,
                         self._corrupt_file]
@@ -60,12 +64,15 @@ class FaultSchedule:
         self._client.history.faults.append(Fault(inject[0], inject[1], start_time, time.monotonic()))
         self._cluster.inject_fault(*repair)
 
+    def _append_marker(self, group: KeyGroup, name: bytes, first_node: str) -> None:
+        self._client.execute(api.Transaction(request_id=name, operations=[
+            make_operation(Operation.APPEND, partition, LIST, bytes_value=b"<%s>" % name)
+            for partition in group.partitions]), self._retry_generator, first_node)
+
     def _require_progress(self, node: str, group: KeyGroup) -> None:
         """Requires the other nodes to confirm writes and reads of the partitions that `node` led."""
         other_node = self._retry_generator.choice([other for other in self._client.nodes if other != node])
-        self._client.execute(api.Transaction(request_id=b"outage", operations=[
-            make_operation(Operation.APPEND, partition, LIST, bytes_value=b"<outage>")
-            for partition in group.partitions]), self._retry_generator, other_node)
+        self._append_marker(group, b"outage", other_node)
         for audited_group in [group, *self._workload.groups[-3:]]:
             self._client.execute(audited_group.make_audit(), self._retry_generator, other_node)
 
@@ -176,23 +183,90 @@ class FaultSchedule:
         with self._hold_fault(["kill", "all", "--drop-in-flight"], ["start", "all"]):
             self._cluster.inject_fault("wipe-disk", node)
 
-    def _restore_disk(self, node: str, group: KeyGroup) -> None:
+    def _get_data_directory(self, node: str) -> Path:
+        return self._cluster.directory / self._cluster.nodes[node]["data_directory"]
+
+    def _back_up_disk(self, node: str, group: KeyGroup) -> Path:
+        """Returns a copy of the data directory, which later writes have outdated."""
+        backup_directory = self._cluster.directory / "backup"
+        shutil.rmtree(backup_directory, ignore_errors=True)
         with self._hold_fault(["save-disk", node], ["start", node]):
-            pass
+            shutil.copytree(self._get_data_directory(node), backup_directory)
         self._cluster.wait_until_healthy()
         Worker(self._client, group, "after-backup", self._workload.seed).run_steps(4)
-        with self._hold_fault(["restore-disk", node], ["start", node]):
-            pass
+        return backup_directory
+
+    def _cut_off_pair(self, node: str) -> str:
+        """Cuts `node` and one of its followers off from all other nodes, and returns that follower."""
+        _, *followers = next(iter(self._list_home_shards(node).values()))
+        pair = (node, self._generator.choice(followers))
+        for link in itertools.product(pair, [other for other in self._client.nodes if other not in pair]):
+            self._cluster.inject_fault("cut", *link)
+        return pair[1]
+
+    @contextmanager
+    def _crash_after_write(self, node: str, intact_node: str, group: KeyGroup) -> Iterator[None]:
+        """Confirms a write, and crashes all nodes while the caller damages the disk of `node`.
+
+        `intact_node` has the only other copy of that write, and returns last.
+        """
+        self._append_marker(group, b"before-crash", node)
+        with self._hold_fault(["kill", "all", "--drop-in-flight"], ["start", intact_node]):
+            yield
+            self._cluster.inject_fault("heal")
+            for other_node in self._client.nodes:
+                if other_node != intact_node:
+                    self._cluster.inject_fault("start", other_node)
+            for _ in range(3):
+                time.sleep(0.5)
+                self._client.send_batch(node, [group.make_audit()], 0.5)
+
+    def _restore_disk(self, node: str, group: KeyGroup) -> None:
+        self._back_up_disk(node, group)
+        with self._crash_after_write(node, self._cut_off_pair(node), group):
+            self._cluster.inject_fault("restore-disk", node)
+
+    def _restore_disk_and_reboot_all(self, node: str, group: KeyGroup) -> None:
+        """After `cluster down`, no node can prove that its disk is current."""
+        self._back_up_disk(node, group)
+        self._cluster.run_command("cluster", "down", "--force")
+        self._cluster.inject_fault("restore-disk", node)
+        self._cluster.start([])
+
+    def _restore_file(self, node: str, group: KeyGroup) -> None:
+        backup_directory = self._back_up_disk(node, group)
+        name = self._generator.choice(["data/log", "data/record", "data"])
+        with self._crash_after_write(node, self._cut_off_pair(node), group):
+            replace_entry(backup_directory / name, self._get_data_directory(node) / name)
+
+    def _damage_last_frame(self, node: str, group: KeyGroup) -> None:
+        with self._crash_after_write(node, self._cut_off_pair(node), group):
+            flip_body_bit(*find_last_frame(self._get_data_directory(node)))
+
+    def _truncate_log(self, node: str, group: KeyGroup) -> None:
+        """The log loses only frames of which no other node than the intact one has heard."""
+        intact_node = self._cut_off_pair(node)
+        self._append_marker(group, b"after-cut", node)
+        segment_path, offset = find_last_frame(self._get_data_directory(node))
+        with self._crash_after_write(node, intact_node, group):
+            truncate_log(segment_path, offset)
+
+    def _misplace_file(self, node: str, group: KeyGroup) -> None:
+        """The node must refuse another node's record, and start once that is moved away."""
+        intact_node, path = self._cut_off_pair(node), self._get_data_directory(node) / "data" / "record"
+        with self._crash_after_write(node, intact_node, group):
+            replace_entry(self._get_data_directory(intact_node) / "record", path)
+            config_file = str(self._cluster.directory / "cluster.toml")
+            process = self._cluster.run_program("server", "--config", config_file, "--node", node)
+            if process.returncode != 1 or "data/record" not in process.stdout:
+                raise RuntimeError(f"{node} did not refuse the record of {intact_node}: {process.stdout}")
+            path.unlink()
 
     def _corrupt_file(self, node: str, group: KeyGroup) -> None:
         seed = str(self._generator.randrange(1 << 30))
-        data_directory = self._cluster.directory / self._cluster.nodes[node]["data_directory"]
         with self._hold_fault(["corrupt-file", node, "--seed", seed], ["start", node]):
             self._require_progress(node, group)
-        self._read_all_rows(node, data_directory)
-        # Damage that no read has found would count as a second lost disk during the next disk fault.
-        for action in ("wipe-disk", "start"):
-            self._cluster.inject_fault(action, node)
+        self._read_all_rows(node, self._get_data_directory(node))
 
     def _read_all_rows(self, node: str, data_directory: Path) -> None:
         """Requires equal replicas. Like systemd, it restarts `node` if that exits on a damaged table."""
