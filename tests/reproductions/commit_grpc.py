@@ -82,7 +82,7 @@ class Stream:
         self.requests.put(api.ExecuteBatch(transactions=transactions))
 
 
-class OpenLoop:
+class OpenLoop(harness.BackgroundThread):
     """Sends make_transaction(index) at `rate` per second on one stream, inside its context.
 
     `sends` has one Send per transaction. Nothing is resent.
@@ -92,16 +92,10 @@ class OpenLoop:
         self.make_transaction, self.rate = make_transaction, rate
         self.events, self.sends = queue.SimpleQueue(), []
         self.stream = Stream(node, self.events)
-        self.stop_event = threading.Event()
-        self.thread = threading.Thread(target=self.run_loop, daemon=True)
-
-    def __enter__(self):
-        self.thread.start()
-        return self
+        super().__init__(self.run_loop)
 
     def __exit__(self, *exception_details):
-        self.stop_event.set()
-        self.thread.join()
+        super().__exit__(*exception_details)
         self.stream.call.cancel()
 
     def run_loop(self):

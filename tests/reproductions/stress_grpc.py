@@ -9,7 +9,7 @@ from pathlib import Path
 
 import grpc
 
-from harness import MIB
+from harness import MIB, BackgroundThread
 from tideline.v1 import tideline_pb2 as pb
 
 CHANNEL_OPTIONS = [
@@ -87,22 +87,13 @@ def read_status_mib(pid, field):
     return next((int(line.split()[1]) // 1024 for line in lines if line.startswith(field + ":")), 0)
 
 
-class MemoryGuard:
+class MemoryGuard(BackgroundThread):
     """Kills a node of `cluster` whose resident memory exceeds `limit_mib`, to protect the machine."""
 
     def __init__(self, cluster, limit_mib=4096):
         self.cluster, self.limit_mib = cluster, limit_mib
         self.peaks_mib = dict.fromkeys(cluster.nodes, 0)
-        self.stop_event = threading.Event()
-        self.thread = threading.Thread(target=self.sample_memory, daemon=True)
-
-    def __enter__(self):
-        self.thread.start()
-        return self
-
-    def __exit__(self, *exception_details):
-        self.stop_event.set()
-        self.thread.join()
+        super().__init__(self.sample_memory)
 
     def sample_memory(self):
         while not self.stop_event.wait(0.05):
