@@ -27,6 +27,7 @@ The rolling restart's promise holds only while the disks and the CPU keep up, an
 - `TestCluster` sets an `election_timeout` of 10 s. No assertion changed. The one test that needs a failure to be detected,
   `MonitoringTest.NodeWithoutAQuorumIsNotServingUntilItReturns`, keeps the default, as do all tests with separate processes and the simulator.
   Accepting any leader, or repeating a test, was rejected: either would check less.
+  That was looser, and now holds only under sanitizers ([loosened-checks.md](loosened-checks.md)).
 - The rolling restart has `RUN_SERIAL`, with its load, limits and assertions unchanged. That makes `make test` longer by the test's own time.
   Load from outside CTest can still fail it.
 

@@ -1,0 +1,46 @@
+# Checks that were loosened, or that avoided a fault
+
+A review of the project's records (by a model) listed them as K numbers. The reviewer of each check below, also a model, had not written it.
+
+## Loosened after `2334fa5`
+
+| Check | Verdict |
+|---|---|
+| K63: the server tests ran with an election timeout of 10 s | **Restored** in `make test`. Its 59 tests with a `TestCluster` or beside one passed 12 of 12 runs, at load averages of up to 185 on 20 cores. Builds with a sanitizer keep 9 s: the elections were seen there, and the same assertions run at the default without it. |
+| `has_kept_end` and `records_loss` in the storage simulation | **Tightened.** They let any earlier bound excuse a later loss, after damage to any file. Now the whole vote state must be kept, and the bound must cover the earlier bound and the last epoch. A loss needs damage to that store, or damage to the log and a higher bound. A store may be discarded only if the bound exceeds its checkpoint. Seeds 1 to 2,150 meet that. |
+| `ACompactionKeepsTheIdenticalTableOfAnotherRun` | **Restored.** Tables now contain their id, so the test's two were no longer identical. It rewrites them in format version 3 and asserts equal checksums. With the bug of `496d624` put back, it fails, and the previous test passed. The simulation's old stores get such tables too, and empty files no longer count as identical. |
+| The simulator's retry runs (`c967927`) | **No check was weakened.** No oracle, timeout or settling rule changed, and retry runs pass through all of them. They take 5% of the seeds, so those with all kinds of faults fall from 86% to 81%. They send no snapshot reads or pages. The extra random draw gives every seed another run, and each planted bug must still fail one of the first 1,000. |
+
+## The fault runs (K65)
+
+`tideline chaos` and the promise check no longer replace a corrupted disk: the node has to repair it. Both now damage or truncate the end of a log, restore
+single files and directories, and put another node's files in place. They do so after only the faulty copy and one other have confirmed writes, crash both, and start the intact one last.
+Both also clear the local witnesses, as a reboot does.
+
+The first version of the promise check's faults lost nothing on `2334fa5`: the other sites had witnessed the lost frames. With the pair cut off together, and the log truncated to a point
+after that cut, `2334fa5` forgot three confirmed writes in two faults.
+
+**What remains:** before a disk fault at *another* site, both run `compare-replicas`, as the manual advises, so that no damage is latent. Without that, two copies
+of a shard are faulty at once, which is outside the fault model. `chaos` keeps the damage if the next fault is at the same site.
+
+## Loosened before `2334fa5`
+
+| Item | Verdict |
+|---|---|
+| K6: the model accepts that damage removes a recovery's mark | **Narrowed, and covered by the voting rule.** The excuse held after any damage to the log while the mark was set; now only if no batch has followed the mark. The storage alone cannot notice the loss of its newest segment. The local witness then disagrees or is gone, so the replica is unverified and asks both peers. |
+| K17: a read below the checkpoint returns a replaced epoch | **The check was wrong.** After a loss of batches the log cannot know that they replaced an epoch, and its port leaves the comparison of terms to the reader. The excuse covers only indexes up to that recovery's checkpoint. The loss that followed from such epochs was [bug 3](bug-03-rebuilt-shard-drops-epochs.md), which is fixed. |
+| K59: `check_lost_majorities` | **The old check was wrong**, since a second partition stores an outcome too. The new one demands more of every request that is first sent during the fault, and the fault sends such requests. It passes. |
+| K60: the storage simulation | The sanitizer run is **restored** to 150 seeds with the coverage check, which takes five minutes of CPU time. K6 and K17 are above. A directory without an intact `identity` is refused by design, since it may be another node's. The three undetected changes of the storage are **not tried again**; `storage-simulation.md` says why each is probably harmless. |
+| K61: `check_withdrawals`, `check_hot_reads` | The first **was wrong**: a provisional answer precedes the other shards' check of the id. `check_stable_outcomes` still forbids an id conflict for an id's original operations, and `check_id_conflicts` demands the stored outcome. The second is **unchanged**, and detects only a hang; a bound in seconds would be a timed test. Slow reads of hot accounts are bug 54. |
+| K62: what the promise check does not cover | **Partly closed**: reboots, and lost ends of logs, which is what unsynced pages amount to. Clock errors, failed syncs, pins and the libraries have tests only in other suites. The limits of the history checker are unchanged; it reports inconclusive searches, and had none in the fault runs above. |
+| K64: skipped under sanitizers | **Left.** A sanitizer's own memory would fail any budget, and those tests run in `make test`. The two suppressions name gRPC's own code, which is not instrumented. Only the coverage-guided fuzzer turns off leak detection; the mutation runs keep it under `make test-asan`. |
+| K66: the simulator's conditions | The waiver is **gone** (`voting-rule.md`). **Left:** the pause of the clocks, which lets the replicas be compared at one index but also hides a follower that catches up only with an idle log (bug 38), and the unconditional request to return home (bug 62). |
+| K67: 40 ms instead of 16 ms | **Not restored.** The delay is exactly 40 ms, the interval of parity that `docs/network.md` states, against a round trip of 200 ms. The two probes of `limits.py` had been tightened again (`promise-check.md`). **Still no test** installs the package, runs its unit or uses a real cgroup, as `docs/guarantees.md` says of the first two. |
+
+## Documents
+
+| Item | Verdict |
+|---|---|
+| K16 | **Corrected** earlier: the README says that a provisional answer can end as a rejection or an id conflict without any failure. |
+| K52 | **Labelled** earlier: each figure names its commit. `zipf` and `fees` were not measured again. |
+| K55 | The release calls itself 0.2.0. The `.proto` still has no `go_package`, since the project has no Go module; `docs/api.md` names the option that replaces it. No Go stubs were generated to try it. |

@@ -1,0 +1,50 @@
+# Suspected bugs
+
+A review of the project's records and the testers' reports (all by models) left these leads without a reproduction. The runs below used real processes on a busy machine.
+
+## Recovery
+
+Three sites and one shard with a checkpoint. Frankfurt missed a deposit, all nodes were killed, Virginia's files got the fault, and Virginia and Frankfurt started before Oregon.
+"Not reproduced" means that no read was answered without Oregon, and that with it the deposit was there and the replicas were equal. Each ran once.
+
+| Lead | Verdict |
+|---|---|
+| A `waiver` file in a backup applies again after the restore | **Reproduced:** a strict read lacked the deposit. Without the waiver it did not. **Fixed:** a waiver that a backup brings back is ignored, and the same run then waited for Oregon. |
+| A deleted manifest at the upgrade | **Not reproduced**, from `496d624` and from `2334fa5`. |
+| Another node's `record` | **Fixed** by [bug 5](bug-05-log-of-another-node.md): it is refused. At the upgrade from either release it is accepted, and nothing was lost, because every replica is unverified then. |
+| Another node's whole `data/` at the upgrade from `496d624` | It is accepted, and a loss was **not reproduced**, for the same reason. |
+| `init` instead of `rebuild` | **Not reproduced** with one node per site. Safety no longer depends on what a witness answers (`voting-rule.md`). |
+| `rebuild` of a shard whose log has replaced epochs (K17) | **Not run.** By reading, it is the case of [bug 3](bug-03-rebuilt-shard-drops-epochs.md), whose fix keeps the end of the dropped epochs as the bound. |
+| Power loss that drops unsynced renames | **Not run** on real processes. The storage simulation dropped about 4,000 directory changes in 150 seeds, and 2,150 seeds lost nothing. |
+
+## From the records
+
+| Lead | Verdict |
+|---|---|
+| K25: elections after a slow episode of the disk at 1,000,000/s; K26: a server falls behind after idleness, on separate machines | **Open, not tried.** Neither the rate nor separate machines were available. Neither report has a loss or a wrong answer. |
+| K27: one nearly full disk stops new data on its shards | **As documented**, and a limit in the README. `DiskFaultTest.FollowerWithLittleSpaceGetsOnlyNewDataRefused` and `LeaderWithFullDiskIsReplacedAndRejoins` show it. Bugs 30, 31 and 40 removed the ways in which a node filled its own disk. |
+| K32: cuts are never pruned | Growth **reproduced**, harm **not**: 300 leader moves added 800 bytes to the manifest, and the last move took no longer than the first. A year of one election a minute would add about 2 MB to each checkpoint and election. |
+| K37: a flood of connections | **Reproduced**, and open as [bug 120](bug-120-idle-connections.md). |
+| K38: whoever reads challenges and injects datagrams starves a handshake | **Open, not tried**; it needs an attacker on the path. `docs/network.md` promised too much, and now states that condition. |
+| K49: planned restarts abort sends if disks or the CPU stall | **Not reproduced** by CPU load alone: `RollingRestartAbortsNothing` passed 3 of 3 runs at a load average of 120 on 20 cores. Stalled disks were not tried again, and the manual's exception stays. |
+| K50: shards return to a node that keeps crashing | **Reproduced:** each of six crashes, 6 s apart, stopped the shard for 0.5 to 0.7 s. It is a limit in the README. A server without CPU time was not tried. |
+| K53: one shard that is down stops `sum` | **Reproduced:** with two sites killed, `sum` ended as unknown, while another shard served a strict read. A total needs every shard, and the README says so. |
+| K54: a small queue in a large shard is slow to scan | **Reproduced:** after 400,000 rows had passed through a queue beside 350 MiB of other rows, reading its head took 160 to 830 ms for 40 s, against 25 ms before. Answers are not affected. **Open**, as a limit in the README. |
+
+## Other leads
+
+| Lead | Verdict |
+|---|---|
+| A slow follower filled a small volume | The likely cause is **fixed**: [bug 31](bug-31-snapshots-fill-disk.md). That run was not repeated. |
+| `present` under a mount point | **Fixed:** [bug 15](bug-15-unmounted-volume.md). |
+| `status` does not report low disk space | **Fixed**: it names the node. |
+| `status` shows a hung worker as unreachable | **True by reading, and open.** The command waits 2 s for a node, which waits 5 s for its workers. It names the right node and exits with 1. |
+| `compare-replicas` accepts digests of an interrupted comparison | **Fixed:** [bug 25](bug-25-false-replica-difference.md). |
+| A pause between the two clock readings of `publish_links` | **Not run.** By reading, it is one wrong sample of the node's own clock. That is one vote for the median, and moves stamps by at most the permitted second. `ClockGuardTest` covers wrong readings. |
+| Repeated `intends_to_write` reads starve writers | **Fixed:** `bug-renewed-intents-starve-writers.md`. |
+| Stamped rows sort against real time | **Partly fixed:** [bug 23](bug-23-stamps-in-real-time-order.md). |
+| A duplicate with a new `id_partition` | **Fixed:** `bug-resend-with-new-id-partition.md`. |
+| `transact` sends a rejected commit twice | **Fixed:** `bug-transact-rejects-without-serial-order.md`. |
+| `execute` reads `00001500` as octal | **Fixed:** it is refused. |
+
+The leads about clients, memory and the network are not part of this file.
