@@ -112,7 +112,9 @@ void list_replica_problems(const NodeReport& node, const std::vector<ShardReport
       const std::string cause = absl::StrReplaceAll(get_impairment_name(replica), {{"_", " "}});
       shards_by_problem[fmt::format("is impaired ({}) on", cause)].push_back(replica.shard());
     }
-    if (replica.is_recovering() || replica.is_receiving_snapshot()) {
+    if (replica.has_history_conflict()) {
+      shards_by_problem["has another history than another copy of"].push_back(replica.shard());
+    } else if (replica.is_recovering() || replica.is_receiving_snapshot()) {
       shards_by_problem["is recovering"].push_back(replica.shard());
     } else if (replica.is_unverified()) {
       shards_by_problem["must compare its disk with both other copies of"].push_back(replica.shard());

@@ -151,6 +151,7 @@ Json make_shard_json(const ShardReport& shard) {
                                            : Json(get_impairment_name(replica))},
                         {"is_recovering", replica.is_recovering()},
                         {"is_unverified", replica.is_unverified()},
+                        {"has_history_conflict", replica.has_history_conflict()},
                         {"is_receiving_snapshot", replica.is_receiving_snapshot()}});
   }
   const v1::ReplicaStatus& leader = shard.get_leader_status();

@@ -35,7 +35,7 @@ struct VoteState {
   // The value of NodeStart::recovery_start when this replica last completed a recovery, or kDamaged.
   uint64_t recovered_start = 0;
   // The value of NodeStart::continuity_id when this replica last showed that it holds all that it has
-  // acknowledged.
+  // acknowledged, or kRolledBack.
   uint64_t verified_continuity_id = 0;
   // The replica may have acknowledged epochs up to here, even if it no longer has them. It helps to elect no
   // shorter log, not even its own.
@@ -44,7 +44,10 @@ struct VoteState {
   // The storage sets it when it cannot tell which votes and epochs this replica has lost. The replica must
   // then recover.
   static constexpr uint64_t kDamaged = UINT64_MAX;
+  // The local witness has shown that the log lacks syncs, and the replica has not been verified since.
+  static constexpr uint64_t kRolledBack = UINT64_MAX;
 
+  bool is_rolled_back() const { return verified_continuity_id == kRolledBack; }
   bool is_damaged() const { return recovered_start == kDamaged; }
   bool needs_recovery(uint64_t recovery_start) const {
     return is_damaged() || recovered_start < recovery_start;

@@ -12,8 +12,8 @@ constexpr int kQuorumTimeoutFactor = 5;
 // for the largest one to cross a slow link.
 constexpr int kCutOffStallFactor = 8;
 
-// Evaluator reserves the salt 0.
-uint32_t draw_digest_salt(std::mt19937_64& random) { return static_cast<uint32_t>(random()) | 1; }
+// Evaluator reserves the salt 0, and earlier formats have the term id 0.
+uint32_t draw_nonzero_integer(std::mt19937_64& random) { return static_cast<uint32_t>(random()) | 1; }
 
 }  // namespace
 
@@ -22,11 +22,13 @@ Leader::Leader(WorkerServices& services, ReplicaState& replica, bool is_pinned)
       context_(replica.context),
       router_(services.router),
       builder_({replica.shard, replica.election.get_term(), replica.log.get_last_index() + 1},
-               {.previous_term = replica.log.get_last_term(),
-                .durable_index = replica.applier.get_applied_index()}),
+               {.format_version = kTermIdVersion,
+                .previous_term = replica.log.get_last_term(),
+                .durable_index = replica.applier.get_applied_index(),
+                .term_id = draw_nonzero_integer(services.random)}),
       lag_monitor_(replica),
       executor_(services.options, services.clock, services.directory, services.tracker, services.counters,
-                replica.reader, builder_, *services.memory, draw_digest_salt(services.random)),
+                replica.reader, builder_, *services.memory, draw_nonzero_integer(services.random)),
       admission_(services.admission, replica.shard, replica.store, executor_, lag_monitor_),
       open_attempts_(services.commit, replica.shard, get_term(), admission_),
       retained_commits_(services.commit, builder_),

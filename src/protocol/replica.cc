@@ -3,7 +3,11 @@
 namespace tideline {
 
 bool Replica::follow_leader(NodeId sender, Term term) {
-  if (sender == state_.context.node || !state_.election.accept_leader(sender, term)) return false;
+  // The epochs of another history must never be applied to this replica's rows.
+  is_history_known_ = is_history_known_ || !state_.election.needs_survey() || state_.election.can_vote() ||
+                      state_.survey.shares_history(sender);
+  if (sender == state_.context.node || !is_history_known_ || !state_.election.accept_leader(sender, term))
+    return false;
   synchronize_role();
   return true;
 }
@@ -15,14 +19,18 @@ void Replica::route_message(NodeId sender, const LeaderStatus& status) {
 }
 
 void Replica::route_message(NodeId sender, const SurveyQuery& query) {
-  // The disk of a recovering replica is the faulty one, so that of the sender has all that it acknowledged.
-  const LogEnd log_end = state_.election.is_recovering() ? LogEnd() : state_.log.get_end();
-  state_.survey.answer_query(sender, query, {state_.election.get_term(), log_end});
+  state_.survey.answer_query(sender, query, state_.election.is_rebuilding());
 }
 
 void Replica::route_message(NodeId sender, const SurveyReply& reply) {
-  if (!state_.election.is_unverified()) return;
-  if (const auto bound = state_.survey.handle_reply(sender, reply)) state_.election.accept_survey(*bound);
+  if (!state_.election.needs_survey()) return;
+  const bool had_conflict = state_.survey.has_conflict();
+  const auto bound = state_.survey.handle_reply(sender, reply);
+  if (state_.survey.has_conflict() && !had_conflict) {
+    state_.report_event("has another history than " + state_.context.topology.nodes[sender].name +
+                        ", so one of the two has files of an earlier cluster or from before a restore");
+  }
+  if (bound && state_.election.is_unverified()) state_.election.accept_survey(*bound);
 }
 
 void Replica::route_message(NodeId sender, const FollowerStatus& status) {
@@ -84,7 +92,7 @@ void Replica::update_health() {
 void Replica::on_heartbeat() {
   update_health();
   state_.survey.record_connections();
-  if (state_.election.is_unverified()) state_.survey.send_queries();
+  if (state_.election.needs_survey()) state_.survey.send_queries();
   state_.election.on_heartbeat();
   follower_.on_heartbeat();
   if (leader_ != nullptr) leader_->on_heartbeat();
@@ -159,6 +167,7 @@ ReplicaStatus Replica::get_status() const {
                        .term = state_.election.get_term(),
                        .is_recovering = state_.election.is_rebuilding(),
                        .is_unverified = state_.election.is_unverified(),
+                       .has_history_conflict = state_.election.needs_survey() && state_.survey.has_conflict(),
                        .is_receiving_snapshot = follower_.is_receiving_snapshot(),
                        .impairment = state_.health.get_impairment(),
                        .last_index = state_.log.get_last_index(),

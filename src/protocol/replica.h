@@ -95,7 +95,7 @@ class Replica {
     if (event.index > digest_.index) digest_ = event;
   }
   void update_health();
-  // Returns false if `term` is over.
+  // Returns false if `term` is over, or if the sender may have another history.
   bool follow_leader(NodeId sender, Term term);
   // Creates or destroys leader_ to match the election's role.
   void synchronize_role();
@@ -106,6 +106,8 @@ class Replica {
   Follower follower_;
   AgeProber age_prober_;
   std::unique_ptr<Leader> leader_;
+  // The durable epochs of this replica are known to be those of the shard.
+  bool is_history_known_ = false;
   // The term that an operator's handover gave to this replica.
   Term pinned_term_ = 0;
   Time forwarding_deadline_ = Time::min();

@@ -90,6 +90,8 @@ struct ReplicaStatus {
   bool is_recovering = false;
   // See Election::is_unverified.
   bool is_unverified = false;
+  // See PeerSurvey::has_conflict.
+  bool has_history_conflict = false;
   bool is_receiving_snapshot = false;
   Impairment impairment = Impairment::kNone;
   EpochIndex last_index = 0;

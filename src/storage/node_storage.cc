@@ -6,6 +6,7 @@
 #include <numeric>
 
 #include "storage/data_directory.h"
+#include "storage/io/checksum.h"
 #include "storage/log/worker_log.h"
 #include "storage/removal_detector.h"
 #include "storage/scrubber.h"
@@ -31,7 +32,9 @@ class DiskNodeStorage final : public NodeStorage {
                  MemoryBudget(config.options.memory_budget_bytes)),
         record_pool_({.thread_name = "node-record"}, stop_signal_) {
     directory_.check_contents();
-    context_.file_owner = directory_.get_owner();
+    FileOwner& owner = context_.file_owner = directory_.get_owner();
+    owner.start_id = generate_unique_id();
+    owner.previous_start_id = read_last_start_id(context_.file_system, directory_.get_log_directory(), owner);
     free_full_volumes();
     record_ = directory_.recover_record();
     recover_replicas();
@@ -56,7 +59,8 @@ class DiskNodeStorage final : public NodeStorage {
 
   const std::optional<std::string>& get_recovered_record() const override { return record_; }
   LogSequence get_recovered_sequence() const override { return recovered_sequence_; }
-  uint64_t get_continuity_id() const override { return log_->get_continuity_id(); }
+  uint64_t get_continuity_id() const override { return log_->get_local_witness().get_continuity_id(); }
+  bool is_log_rolled_back() const override { return log_->get_local_witness().is_log_rolled_back(); }
   const std::vector<SiteId>& get_waived_sites() const override { return waived_sites_; }
   Log& get_log(uint16_t worker_index) override { return worker_logs_.at(worker_index); }
   LogSequence get_synced_sequence() const override { return log_->get_synced_sequence(); }
@@ -253,7 +257,7 @@ class DiskNodeStorage final : public NodeStorage {
   void open_log(std::map<ShardId, ShardLog> shard_logs, const KnownDamage& known_damage) {
     NodeLogConfig config{
         .directory = directory_.get_log_directory(),
-        .owner = directory_.get_owner(),
+        .owner = context_.file_owner,
         .local_witness_name = config_.local_witness_name,
         .known_damage = known_damage,
         .budget = context_.budget,

@@ -100,6 +100,7 @@ class NodeStorage {
   virtual const std::optional<std::string>& get_recovered_record() const = 0;
   virtual LogSequence get_recovered_sequence() const = 0;
   virtual uint64_t get_continuity_id() const = 0;
+  virtual bool is_log_rolled_back() const = 0;
   virtual const std::vector<SiteId>& get_waived_sites() const = 0;
   // Returns the replicas that `worker_index` owns, in shard order. Call it once per worker.
   virtual std::vector<StoredReplica> take_replicas(uint16_t worker_index) = 0;

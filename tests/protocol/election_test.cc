@@ -12,7 +12,8 @@ class Voter {
  public:
   explicit Voter(ShardId shard = 1, uint64_t recovery_start = 0)
       : worker(recovery_start),
-        log(shard, worker.services.replication.log, {{1, 3}, {2, 5}}, {.vote_state = {.term = 2}}),
+        log(shard, worker.services.replication.log, {{{1, 3}, {2, 5}}, {11, 22}},
+            {.vote_state = {.term = 2}}),
         election(worker.services.replication, shard, log) {}
 
   void sync_log() {

@@ -8,9 +8,10 @@
 namespace tideline {
 namespace {
 
-Epoch make_epoch(EpochIndex index, Term term, Term previous_term) {
-  return {index, term,
-          std::make_shared<const std::string>(encode(EpochHeader{.previous_term = previous_term}))};
+Epoch make_epoch(EpochIndex index, Term term, Term previous_term, TermId term_id = 0) {
+  const EpochHeader header{
+      .format_version = kTermIdVersion, .previous_term = previous_term, .term_id = term_id};
+  return {index, term, std::make_shared<const std::string>(encode(header))};
 }
 
 // A snapshot had replaced epochs 1 and 2, and the store has lost that snapshot.
@@ -27,6 +28,39 @@ TEST(EpochLog, ReplicaThatDropsAcknowledgedEpochsElectsNoLogWithoutThem) {
   for (const EpochIndex last_index : {3, 4}) {
     election.handle_vote_request(1, {4, /*is_pre_vote=*/true, 3, last_index});
     EXPECT_EQ(worker.take_messages<VoteReply>().at(0).second.is_granted, last_index == 4);
+  }
+}
+
+TEST(EpochLog, ConflictsOnlyWithAnotherLeaderOfATermOrAnotherDurableEpoch) {
+  TestWorker worker;
+  // Term 1 has the id 11 and is in the checkpoint. Term 3 has the id 33, and its epoch 4 is not durable.
+  const EpochLog log(0, worker.services.replication.log, {{{1, 2}}, {11}},
+                     {{.term = 3}, {make_epoch(3, 3, 1, 33), make_epoch(4, 3, 3)}});
+  const auto conflicts = [&](const EpochIdentity& durable_epoch, const EpochIdentity& last_epoch) {
+    return log.conflicts_with({durable_epoch, last_epoch}, /*durable_index=*/3);
+  };
+  EXPECT_FALSE(conflicts({}, {}));
+  EXPECT_FALSE(conflicts({1, 11, 2}, {2, 22, 9}));
+  EXPECT_FALSE(conflicts({4, 44, 4}, {4, 44, 4}));
+  EXPECT_TRUE(conflicts({1, 12, 2}, {2, 22, 9}));
+  EXPECT_TRUE(conflicts({1, 0, 9}, {1, 0, 9}));
+  EXPECT_TRUE(conflicts({1, 11, 2}, {3, 34, 3}));
+  EXPECT_TRUE(conflicts({2, 22, 3}, {2, 22, 3}));
+}
+
+// The peers know term 2 to be durable. This log ends later, but in a term of another history.
+TEST(EpochLog, UnverifiedReplicaIsNotElectedWithoutTheDurableEpochOfItsPeers) {
+  TestWorker worker;
+  const ReplicationContext& context = worker.services.replication;
+  for (const bool has_epoch : {true, false}) {
+    EpochLog log(0, context.log, {},
+                 {{.term = 3, .verified_continuity_id = context.start.continuity_id + 1},
+                  {make_epoch(1, has_epoch ? 2 : 1, 0, 22), make_epoch(2, 3, has_epoch ? 2 : 1, 33)}});
+    Election election(context, 0, log);
+    election.accept_survey({.term = 2, .log_end = {2, 1}, .durable_epoch = {2, 22, 1}});
+    election.advance_verification();
+    EXPECT_EQ(election.can_be_elected(), has_epoch);
+    EXPECT_EQ(election.is_unverified(), !has_epoch);
   }
 }
 

@@ -141,6 +141,21 @@ TEST_F(DiskVerification, PowerLossOfAllNodesWithOneLostDiskNeedsNoOperator) {
   expect_deposit_to_commit();
 }
 
+TEST_F(DiskVerification, RestoredDiskBesideAnEmptyOneElectsNoShorterLog) {
+  const Disk backup = confirm_without_witnesses();
+  get_node(kVirginia).replace_disk(backup);
+  get_node(kOregon).replace_disk({});
+  start_nodes({kVirginia, kOregon});
+  expect_no_confirmed_read();
+  // The reboot erases the local witness, but not what it has shown.
+  get_node(kVirginia).cut_power();
+  start_nodes({kVirginia});
+  expect_no_confirmed_read();
+  get_node(kVirginia).crash_process();
+  start_nodes({kVirginia}, /*waived_sites=*/{kOregon});
+  expect_deposit_to_commit();
+}
+
 TEST_F(DiskVerification, BoundFallsIfThePeerThatSetItLosesItsDisk) {
   block_replication(kVirginia);
   run_sends(20, 5ms, [&](int) { return submit_transaction(kVirginia, {make_add(virginia_wallet_, 1)}); });
@@ -244,6 +259,73 @@ TEST_F(TwoHistories, SiteThatReturnsWhileTheOthersRestartMakesNoneOfThemRecover)
   EXPECT_EQ(read_values({virginia_wallet_}), "101");
   get_node(kVirginia).replace_disk({});
 }
+
+// The witnesses cannot compare such a disk with the cluster's history, because it precedes their last starts.
+class DiskOfAnotherHistory : public DiskVerification, public ::testing::WithParamInterface<int> {
+ protected:
+  void restart_cluster(int start_count) {
+    for (; start_count > 0; --start_count) {
+      for (SimulatedNode& node : cluster_->get_nodes()) node.crash_process();
+      heal_and_settle();
+    }
+  }
+
+  // Returns Virginia's disk from a history with the balance 150 and GetParam() further starts. The cluster
+  // continues from before that, and has the balance 101.
+  Disk discard_history() {
+    std::vector<Disk> backups;
+    for (SimulatedNode& node : cluster_->get_nodes()) {
+      node.crash_process();
+      backups.push_back(node.get_disk());
+    }
+    const ReplicationMonitor monitor = cluster_->get_monitor();
+    restart_cluster(1);
+    EXPECT_EQ(execute_request(kVirginia, {make_add(virginia_wallet_, 50)}), "committed");
+    restart_cluster(GetParam());
+    run_for(1s);
+    for (SimulatedNode& node : cluster_->get_nodes()) node.crash_process();
+    run_for(1s);
+    Disk disk = get_node(kVirginia).get_disk();
+    // The monitor would object as soon as the node applied one of these.
+    for (auto& [shard, shard_disk] : disk.shards) shard_disk.epochs = {};
+    for (SimulatedNode& node : cluster_->get_nodes()) node.replace_disk(backups[node.get_id()]);
+    cluster_->get_monitor().restore_state(monitor);
+    restart_cluster(1);
+    expect_deposit_to_commit();
+    restart_cluster(GetParam() + 20);
+    return disk;
+  }
+
+  void expect_conflict_until_rebuild(const Disk& disk) {
+    EXPECT_TRUE(get_status(kVirginia, kVirginia).has_history_conflict);
+    EXPECT_EQ(get_node(kVirginia).get_disk().shards.at(kVirginia).log_end, disk.shards.at(kVirginia).log_end);
+    get_node(kVirginia).replace_disk({});
+    heal_and_settle();
+    EXPECT_EQ(read_values({virginia_wallet_}), "101");
+  }
+};
+
+TEST_P(DiskOfAnotherHistory, NeitherFollowsNorLeads) {
+  const Disk disk = discard_history();
+  get_node(kVirginia).replace_disk(disk);
+  start_nodes({kVirginia});
+  run_for(10s);
+  EXPECT_EQ(read_values({virginia_wallet_}), "101");
+  expect_conflict_until_rebuild(disk);
+}
+
+TEST_P(DiskOfAnotherHistory, DoesNotWinAfterAPowerLossOfAllNodes) {
+  const Disk disk = discard_history();
+  for (SimulatedNode& node : cluster_->get_nodes()) node.cut_power();
+  run_for(1s);
+  get_node(kVirginia).replace_disk(disk);
+  start_nodes({kVirginia, kOregon, kFrankfurt, kTokyo, kSingapore});
+  run_for(10s);
+  EXPECT_NE(cluster_->find_leader(kVirginia), kVirginia);
+  expect_conflict_until_rebuild(disk);
+}
+
+INSTANTIATE_TEST_SUITE_P(StartCount, DiskOfAnotherHistory, ::testing::Values(0, 3));
 
 class ThreeSites : public ::testing::TestWithParam<int> {};
 

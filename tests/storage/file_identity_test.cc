@@ -113,6 +113,33 @@ TEST_F(FileIdentityTest, AMountPointWithTheFilesOfInitIsRefusedUntilItsLossIsDec
   }
 }
 
+// The node is set back to a backup, and gets the store that it had before that, at once or after a start.
+TEST_F(FileIdentityTest, AStoreOfADiscardedHistoryIsDamaged) {
+  const Path backup = directory_.string() + ".backup";
+  const Path later_store = directory_.string() + ".store";
+  replace_with_copy(directory_, backup);
+  add_second_table();
+  replace_with_copy(node_.get_store_directory(), later_store);
+  for (const bool has_started : {false, true}) {
+    replace_with_copy(backup, directory_);
+    if (has_started) expect_intact_node();
+    replace_with_copy(later_store, node_.get_store_directory());
+    node_.reopen();
+    EXPECT_EQ(node_.replicas[0].checkpoint.index, 0U);
+    EXPECT_EQ(node_.replicas[0].log.vote_state.min_log_end, (LogEnd{kTerm, 2}));
+    node_.close();
+  }
+}
+
+TEST_F(FileIdentityTest, AStoreStaysValidIfStartsEndBeforeTheLogNamesThem) {
+  const Path log_copy = directory_.string() + ".log";
+  replace_with_copy(node_.get_log_directory(), log_copy);
+  for (int start = 0; start < 3; ++start) {
+    expect_intact_node();
+    replace_with_copy(log_copy, node_.get_log_directory());
+  }
+}
+
 TEST_F(FileIdentityTest, InitAndRebuildAcceptVolumesThatAreMountedAlready) {
   for (const bool is_new_cluster : {true, false}) {
     remove_path(directory_);
@@ -269,6 +296,7 @@ TEST_F(LocalWitnessTest, ProvesNothingAfterAReboot) {
   LocalWitness::remove_witness(node_.config.local_witness_name);
   EXPECT_FALSE(reopen_and_compare());
   EXPECT_TRUE(reopen_and_compare());
+  EXPECT_FALSE(node_.storage->is_log_rolled_back());
 }
 
 TEST_F(LocalWitnessTest, NoticesALogThatLacksItsLastSync) {
@@ -277,6 +305,9 @@ TEST_F(LocalWitnessTest, NoticesALogThatLacksItsLastSync) {
   node_.close();
   std::ofstream(get_last_segment()) << content;
   EXPECT_FALSE(reopen_and_compare());
+  EXPECT_TRUE(node_.storage->is_log_rolled_back());
+  EXPECT_TRUE(reopen_and_compare());
+  EXPECT_TRUE(node_.storage->is_log_rolled_back());
 }
 
 TEST_F(LocalWitnessTest, DoesNotProveADiskThatReturnsAfterAnotherHasRun) {

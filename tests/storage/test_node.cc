@@ -185,7 +185,9 @@ Manifest TestNode::read_manifest() {
 }
 
 void TestNode::write_manifest(std::string_view manifest) {
-  read_owner().write_file(file_system, get_store_directory() / "manifest", kManifestRole, manifest);
+  const FileOwner owner = read_owner();
+  owner.write_file(file_system, get_store_directory() / "manifest", kManifestRole, manifest,
+                   {owner.start_id});
 }
 
 void TestNode::append_epoch(ShardId shard, EpochIndex index, Term term, std::string payload) const {

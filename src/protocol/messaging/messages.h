@@ -17,6 +17,7 @@
 #include "protocol/durability/dependency_vector.h"
 #include "protocol/durability/tracker.h"
 #include "protocol/records/attempt.h"
+#include "protocol/records/term_history.h"
 
 namespace tideline {
 
@@ -134,10 +135,11 @@ struct VoteReply {
   TIDELINE_FIELDS(requested_term, is_pre_vote, is_granted, voter_term)
 };
 
-// From an unverified replica to its peers.
+// From an unverified or recovering replica to its peers.
 struct SurveyQuery {
   uint64_t round = 0;
-  TIDELINE_FIELDS(round)
+  HistorySummary history;
+  TIDELINE_FIELDS(round, history)
 };
 
 struct SurveyReply {
@@ -147,7 +149,16 @@ struct SurveyReply {
   LogEnd log_end;
   // The replier's process has been connected to the third replica.
   bool was_connected_to_other = false;
-  TIDELINE_FIELDS(round, term, log_end, was_connected_to_other)
+  // The replier lacks epochs that it may have acknowledged.
+  bool is_rebuilding = false;
+  // The replier's log was rolled back before its start, and has not grown since.
+  bool is_rolled_back = false;
+  HistorySummary history;
+  // These two compare the replier's log with the history in the query.
+  bool has_conflict = false;
+  bool has_durable_epoch = false;
+  TIDELINE_FIELDS(round, term, log_end, was_connected_to_other, is_rebuilding, is_rolled_back, history,
+                  has_conflict, has_durable_epoch)
 };
 
 // Carries the epoch after previous_index. With an empty payload, it only tests that the logs match.

@@ -11,10 +11,15 @@
 namespace tideline {
 
 // The version of epoch payloads and checkpoint metadata.
-constexpr uint32_t kRecordFormatVersion = 3;
+constexpr uint32_t kRecordFormatVersion = 4;
 constexpr uint32_t kOldestRecordFormatVersion = 2;
 // The first version with packed epochs.
 constexpr uint32_t kPackingVersion = 3;
+// The first version with term ids.
+constexpr uint32_t kTermIdVersion = 4;
+
+// Random for each term. It is 0 for the terms of earlier format versions.
+using TermId = uint32_t;
 
 constexpr bool is_known_record_format(uint32_t version) {
   return version >= kOldestRecordFormatVersion && version <= kRecordFormatVersion;
@@ -35,7 +40,8 @@ constexpr uint8_t kFirstPackingNumber = 1;
 constexpr uint8_t get_next_packing_number(uint8_t number) { return number == 127 ? 2 : number + 1; }
 
 struct EpochHeader {
-  uint32_t format_version = kRecordFormatVersion;
+  // Only the first epoch of a term needs kTermIdVersion.
+  uint32_t format_version = kPackingVersion;
   Term previous_term = 0;
   // The log up to this index was durable when the epoch was opened, so a restart can apply it at once.
   EpochIndex durable_index = 0;
@@ -43,10 +49,12 @@ struct EpochHeader {
   uint32_t expanded_size = 0;
   // 0 if the records are plain.
   uint8_t packing_number = 0;
+  TermId term_id = 0;
 
   void visit_fields(auto& visit) {
     visit(format_version, previous_term, durable_index, expanded_size);
     if (format_version >= kPackingVersion) visit(packing_number);
+    if (format_version >= kTermIdVersion) visit(term_id);
   }
 };
 

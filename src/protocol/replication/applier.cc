@@ -13,15 +13,18 @@ constexpr Duration kBatchPhaseStep = std::chrono::microseconds(7'639);
 
 }  // namespace
 
-std::optional<std::vector<Cut>> decode_checkpoint(const Checkpoint& checkpoint, LogState& state) {
+std::optional<TermHistory> decode_checkpoint(const Checkpoint& checkpoint, LogState& state) {
+  if (checkpoint.index == 0) return TermHistory();
   CheckpointMetadata metadata;
-  if (checkpoint.index == 0) return metadata.cuts;
-  if (!decode(checkpoint.metadata, metadata) || !is_known_record_format(metadata.format_version) ||
-      metadata.cuts.empty() || metadata.cuts.back().last_index != checkpoint.index ||
+  if (!decode(checkpoint.metadata, metadata) || !is_known_record_format(metadata.format_version))
+    return std::nullopt;
+  auto& [cuts, term_ids] = metadata.terms;
+  if (metadata.format_version < kTermIdVersion) term_ids.resize(cuts.size());
+  if (cuts.empty() || cuts.back().last_index != checkpoint.index || term_ids.size() != cuts.size() ||
       !state.decode_state(metadata.log_state, metadata.format_version)) {
     return std::nullopt;
   }
-  return std::move(metadata.cuts);
+  return std::move(metadata.terms);
 }
 
 Applier::Applier(const ReplicationContext& context, ShardId shard, EpochLog& log, ShardStore& store,
@@ -81,8 +84,9 @@ void Applier::apply_epochs() {
 
 void Applier::start_checkpoint() {
   const std::string log_state = state_.encode_state();
-  store_.start_checkpoint({applied_index_, encode(CheckpointMetadata{.cuts = log_.get_cuts(applied_index_),
-                                                                     .log_state = log_state})});
+  store_.start_checkpoint(
+      {applied_index_,
+       encode(CheckpointMetadata{.terms = log_.get_term_history(applied_index_), .log_state = log_state})});
 }
 
 void Applier::start_digest() {
@@ -105,9 +109,9 @@ void Applier::apply_epoch_batch() {
 }
 
 void Applier::restart_from_snapshot(const Checkpoint& checkpoint) {
-  std::optional<std::vector<Cut>> cuts = decode_checkpoint(checkpoint, state_);
-  TIDELINE_CHECK(cuts.has_value() && checkpoint.index > applied_index_);
-  log_.restart_from_snapshot(std::move(cuts).value_or(std::vector<Cut>()));
+  std::optional<TermHistory> terms = decode_checkpoint(checkpoint, state_);
+  TIDELINE_CHECK(terms.has_value() && checkpoint.index > applied_index_);
+  log_.restart_from_snapshot(std::move(terms).value_or(TermHistory()));
   report_checkpoint_clock();
   applied_index_ = checkpoint.index;
   durable_index_ = std::max(durable_index_, applied_index_);

@@ -13,15 +13,18 @@ namespace tideline {
 struct CheckpointMetadata {
   uint32_t format_version = kRecordFormatVersion;
   // The last cut ends at the checkpoint's index.
-  std::vector<Cut> cuts;
+  TermHistory terms;
   // LogState::encode_state.
   std::string_view log_state;
 
-  TIDELINE_FIELDS(format_version, cuts, log_state)
+  void visit_fields(auto& visit) {
+    visit(format_version, terms.cuts, log_state);
+    if (format_version >= kTermIdVersion) visit(terms.term_ids);
+  }
 };
 
-// Decodes `checkpoint` into `state` and returns its cuts, or none if it is malformed.
-std::optional<std::vector<Cut>> decode_checkpoint(const Checkpoint& checkpoint, LogState& state);
+// Decodes `checkpoint` into `state` and returns its terms, or none if it is malformed.
+std::optional<TermHistory> decode_checkpoint(const Checkpoint& checkpoint, LogState& state);
 
 class Applier {
  public:
@@ -41,6 +44,7 @@ class Applier {
   void restart_from_snapshot(const Checkpoint& checkpoint);
 
   EpochIndex get_applied_index() const { return applied_index_; }
+  EpochIndex get_durable_index() const { return durable_index_; }
   EpochIndex get_started_digest_index() const { return started_digest_index_; }
   const LogState& get_state() const { return state_; }
   RecordId take_lowest_committed_prepare() { return state_.take_lowest_committed_prepare(); }

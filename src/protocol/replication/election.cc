@@ -16,6 +16,11 @@ Election::Election(const ReplicationContext& context, ShardId shard, EpochLog& l
       log_(log),
       has_lost_epochs_(log.get_end() < log.get_vote_state().min_log_end) {
   reset_start_timer();
+  if (context.start.is_log_rolled_back && is_unverified() && !log.get_vote_state().is_rolled_back()) {
+    VoteState vote_state = log.get_vote_state();
+    vote_state.verified_continuity_id = VoteState::kRolledBack;
+    log.set_vote_state(vote_state);
+  }
   if (is_unverified() &&
       (is_planted(PlantedBug::ignore_stale_disk) || is_planted(PlantedBug::unverified_replica_votes)))
     surveyed_end_ = LogEnd();
@@ -43,6 +48,7 @@ void Election::accept_survey(const PeerSurvey::Bound& bound) {
     return;
   }
   surveyed_end_ = bound.log_end;
+  surveyed_durable_epoch_ = bound.durable_epoch;
   observe_term(bound.term);
   // It may have voted in that term.
   if (get_term() == bound.term && log_.get_vote_state().voted_for == kNoNode)
@@ -53,7 +59,9 @@ void Election::accept_survey(const PeerSurvey::Bound& bound) {
 void Election::advance_verification() {
   if (has_lost_epochs_ && log_.get_synced_end() >= log_.get_vote_state().min_log_end)
     has_lost_epochs_ = false;
-  if (!surveyed_end_ || log_.get_synced_end() < *surveyed_end_) return;
+  if (!surveyed_end_ || log_.get_synced_end() < *surveyed_end_ ||
+      !log_.contains_epoch(surveyed_durable_epoch_))
+    return;
   VoteState vote_state = log_.get_vote_state();
   vote_state.min_log_end = std::max(vote_state.min_log_end, *std::exchange(surveyed_end_, std::nullopt));
   store_verification(vote_state);

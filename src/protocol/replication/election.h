@@ -25,11 +25,14 @@ class Election {
   // Nothing shows that an unverified replica has lost anything, but nothing excludes it. It needs a
   // PeerSurvey.
   bool is_unverified() const;
+  bool needs_survey() const { return is_recovering() || is_unverified(); }
   // True while the replica lacks epochs that it is known to have lost.
   bool is_rebuilding() const { return is_recovering() || has_lost_epochs_; }
   bool can_vote() const;
   // False while the replica may lack an epoch that it has acknowledged.
-  bool can_be_elected() const { return can_vote() && log_.get_end() >= get_required_end(); }
+  bool can_be_elected() const {
+    return can_vote() && log_.get_end() >= get_required_end() && log_.contains_epoch(surveyed_durable_epoch_);
+  }
 
   // Becomes a follower if `term` is new.
   void observe_term(Term term);
@@ -82,6 +85,8 @@ class Election {
 
   // The least log_end of the bounds that an unverified replica has received.
   std::optional<LogEnd> surveyed_end_;
+  // That of the first bound. A log of another history can reach any end without it.
+  EpochIdentity surveyed_durable_epoch_;
   bool has_lost_epochs_;
 
   Role role_ = Role::kFollower;

@@ -7,8 +7,12 @@
 
 namespace tideline {
 
-EpochLog::EpochLog(ShardId shard, Log& log, std::vector<Cut> checkpoint_cuts, RecoveredLog recovered)
-    : shard_(shard), log_(log), cuts_(std::move(checkpoint_cuts)), vote_state_(recovered.vote_state) {
+EpochLog::EpochLog(ShardId shard, Log& log, TermHistory checkpoint_terms, RecoveredLog recovered)
+    : shard_(shard),
+      log_(log),
+      cuts_(std::move(checkpoint_terms.cuts)),
+      term_ids_(std::move(checkpoint_terms.term_ids)),
+      vote_state_(recovered.vote_state) {
   const LogEnd stored_end = recovered.epochs.empty()
                                 ? LogEnd()
                                 : LogEnd{recovered.epochs.back().term, recovered.epochs.back().index};
@@ -51,6 +55,37 @@ std::vector<Cut> EpochLog::get_cuts(EpochIndex last_index) const {
   return cuts;
 }
 
+TermHistory EpochLog::get_term_history(EpochIndex last_index) const {
+  TermHistory terms{get_cuts(last_index), term_ids_};
+  terms.term_ids.resize(terms.cuts.size());
+  return terms;
+}
+
+std::optional<TermId> EpochLog::find_term_id(Term term) const {
+  const auto cut = std::ranges::lower_bound(cuts_, term, {}, &Cut::term);
+  if (cut == cuts_.end() || cut->term != term) return std::nullopt;
+  return term_ids_[cut - cuts_.begin()];
+}
+
+EpochIdentity EpochLog::get_epoch_identity(EpochIndex index) const {
+  const Term term = get_term(index);
+  return {term, find_term_id(term).value_or(0), index};
+}
+
+bool EpochLog::contains_epoch(const EpochIdentity& epoch) const {
+  return epoch.index == 0 ||
+         (get_term(epoch.index) == epoch.term && find_term_id(epoch.term) == epoch.term_id);
+}
+
+// In one history, a term has one leader, and an index has one durable epoch.
+bool EpochLog::conflicts_with(const HistorySummary& other, EpochIndex durable_index) const {
+  const auto has_other_leader = [this](const EpochIdentity& epoch) {
+    return find_term_id(epoch.term).value_or(epoch.term_id) != epoch.term_id;
+  };
+  return has_other_leader(other.durable_epoch) || has_other_leader(other.last_epoch) ||
+         (other.durable_epoch.index <= durable_index && !contains_epoch(other.durable_epoch));
+}
+
 const Epoch* EpochLog::find_epoch(EpochIndex index) const {
   const EpochIndex offset = index - get_first_cached_index();
   return offset < epochs_.size() ? &epochs_[offset].epoch : nullptr;
@@ -73,7 +108,12 @@ void EpochLog::append_epoch(Epoch epoch) {
 }
 
 void EpochLog::push_epoch(Epoch epoch) {
-  if (epoch.term != get_last_term()) cuts_.push_back({epoch.term});
+  if (epoch.term != get_last_term()) {
+    EpochHeader header;
+    TIDELINE_CHECK(Decoder(*epoch.payload).read(header));
+    cuts_.push_back({epoch.term});
+    term_ids_.push_back(header.term_id);
+  }
   cuts_.back().last_index = epoch.index;
   const size_t byte_offset = end_byte_offset_;
   end_byte_offset_ += epoch.payload->size();
@@ -85,6 +125,7 @@ void EpochLog::truncate_log(EpochIndex last_index) {
     end_byte_offset_ = epochs_.back().byte_offset;
   }
   cuts_ = get_cuts(last_index);
+  term_ids_.resize(cuts_.size());
   synced_index_ = std::min(synced_index_, last_index);
   for (size_t index = 0; index < batches_.size(); ++index)
     batches_[index].last_index = std::min(batches_[index].last_index, last_index);
@@ -94,12 +135,13 @@ void EpochLog::evict_epochs(EpochIndex index) {
   while (!epochs_.empty() && epochs_.front().epoch.index <= index) epochs_.pop_front();
 }
 
-void EpochLog::restart_from_snapshot(std::vector<Cut> cuts) {
-  TIDELINE_CHECK(!cuts.empty());
-  const Cut last = cuts.back();
+void EpochLog::restart_from_snapshot(TermHistory terms) {
+  TIDELINE_CHECK(!terms.cuts.empty());
+  const Cut last = terms.cuts.back();
   if (get_term(last.last_index) != last.term) {
     truncate_log(0);
-    cuts_ = std::move(cuts);
+    cuts_ = std::move(terms.cuts);
+    term_ids_ = std::move(terms.term_ids);
   }
   evict_epochs(last.last_index);
   synced_index_ = std::max(synced_index_, last.last_index);

@@ -2,19 +2,20 @@
 // that is synced.
 #pragma once
 
+#include <optional>
 #include <vector>
 
 #include "base/ring_queue.h"
 #include "base/time.h"
 #include "ports/log.h"
-#include "protocol/durability/dependency_vector.h"
+#include "protocol/records/term_history.h"
 
 namespace tideline {
 
 class EpochLog {
  public:
-  // `checkpoint_cuts` describes the log up to the store's checkpoint.
-  EpochLog(ShardId shard, Log& log, std::vector<Cut> checkpoint_cuts, RecoveredLog recovered);
+  // `checkpoint_terms` describes the log up to the store's checkpoint.
+  EpochLog(ShardId shard, Log& log, TermHistory checkpoint_terms, RecoveredLog recovered);
 
   EpochIndex get_last_index() const { return cuts_.empty() ? 0 : cuts_.back().last_index; }
   Term get_last_term() const { return cuts_.empty() ? 0 : cuts_.back().term; }
@@ -26,6 +27,12 @@ class EpochLog {
   EpochIndex find_last_index(Term term) const;
   // Returns the cuts of the log up to `last_index`.
   std::vector<Cut> get_cuts(EpochIndex last_index) const;
+  TermHistory get_term_history(EpochIndex last_index) const;
+  // `index` is at most the last one.
+  EpochIdentity get_epoch_identity(EpochIndex index) const;
+  bool contains_epoch(const EpochIdentity& epoch) const;
+  // True if this log, which is durable up to `durable_index`, cannot be of the same history as `other`.
+  bool conflicts_with(const HistorySummary& other, EpochIndex durable_index) const;
   // Returns null unless the epoch is in memory.
   const Epoch* find_epoch(EpochIndex index) const;
   EpochIndex get_first_cached_index() const { return get_last_index() + 1 - epochs_.size(); }
@@ -36,8 +43,8 @@ class EpochLog {
   void append_epoch(Epoch epoch);
   // Drops the epochs up to `index` from memory.
   void evict_epochs(EpochIndex index);
-  // Makes a snapshot with `cuts` the start of the log. Later epochs are kept if they continue it.
-  void restart_from_snapshot(std::vector<Cut> cuts);
+  // Makes a snapshot with `terms` the start of the log. Later epochs are kept if they continue it.
+  void restart_from_snapshot(TermHistory terms);
 
   const VoteState& get_vote_state() const { return vote_state_; }
   void set_vote_state(const VoteState& vote_state);
@@ -67,12 +74,16 @@ class EpochLog {
     Time submitted_at;
   };
 
+  // Returns none if the log has no epoch of `term`.
+  std::optional<TermId> find_term_id(Term term) const;
   void push_epoch(Epoch epoch);
   void truncate_log(EpochIndex last_index);
 
   ShardId shard_;
   Log& log_;
   std::vector<Cut> cuts_;
+  // One for each cut.
+  std::vector<TermId> term_ids_;
   RingQueue<CachedEpoch> epochs_;
   size_t end_byte_offset_ = 0;
   VoteState vote_state_;

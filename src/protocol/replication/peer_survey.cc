@@ -10,23 +10,43 @@ namespace {
 constexpr Term kWaiverTermGap = 256;
 
 PeerSurvey::Bound merge_bounds(const PeerSurvey::Bound& left, const PeerSurvey::Bound& right) {
-  return {std::max(left.term, right.term), std::max(left.log_end, right.log_end)};
+  return {std::max(left.term, right.term), std::max(left.log_end, right.log_end),
+          std::ranges::max(left.durable_epoch, right.durable_epoch, {}, &EpochIdentity::index)};
 }
 
 }  // namespace
 
-PeerSurvey::PeerSurvey(const ReplicationContext& context, ShardId shard, const Peers& peers)
-    : context_(context), shard_(shard), peers_(peers) {}
+PeerSurvey::PeerSurvey(const ReplicationContext& context, ShardId shard, const Peers& peers,
+                       const EpochLog& log, const Applier& applier)
+    : context_(context), shard_(shard), peers_(peers), log_(log), applier_(applier) {
+  if (log.get_vote_state().is_rolled_back()) rolled_back_end_ = log.get_end();
+}
 
-bool PeerSurvey::is_waived(NodeId node) const {
-  return !was_connected_[get_peer_index(node)] &&
-         std::ranges::count(context_.start.waived_sites, context_.topology.nodes[node].site) > 0;
+bool PeerSurvey::is_site_waived(NodeId node) const {
+  return std::ranges::count(context_.start.waived_sites, context_.topology.nodes[node].site) > 0;
+}
+
+HistorySummary PeerSurvey::summarize_history() const {
+  return {log_.get_epoch_identity(applier_.get_durable_index()),
+          log_.get_epoch_identity(log_.get_last_index())};
+}
+
+bool PeerSurvey::shares_history(NodeId node) const {
+  const size_t index = get_peer_index(node);
+  return log_.get_last_index() == 0 || has_durable_epoch_[index];
 }
 
 void PeerSurvey::send_queries() {
-  for (const NodeId node : peers_) {
-    if (!has_answered_[get_peer_index(node)]) context_.outbox.send_message(node, shard_, SurveyQuery{round_});
-  }
+  for (const NodeId node : peers_)
+    context_.outbox.send_message(node, shard_, SurveyQuery{round_, summarize_history()});
+}
+
+// If a peer has lost epochs, that peer has the faulty disk, and this replica's own log is whole. That
+// argument fails once this replica is known to have lost epochs too. If the third has as well, an operator
+// has set the whole cluster back, and no copy has more.
+bool PeerSurvey::is_reply_complete(NodeId sender, const SurveyReply& reply) const {
+  return !reply.is_rebuilding || !log_.get_vote_state().is_rolled_back() || is_site_waived(sender) ||
+         is_peer_rolled_back_[1 - get_peer_index(sender)];
 }
 
 // One round is not enough. A peer may have sent an epoch and lost it in a crash, and the epoch may reach the
@@ -34,10 +54,17 @@ void PeerSurvey::send_queries() {
 // has arrived or never will, so the next round covers it.
 std::optional<PeerSurvey::Bound> PeerSurvey::handle_reply(NodeId sender, const SurveyReply& reply) {
   const size_t index = get_peer_index(sender);
+  has_conflict_[index] =
+      reply.has_conflict || log_.conflicts_with(reply.history, applier_.get_durable_index());
+  has_durable_epoch_[index] = !has_conflict_[index] && (has_durable_epoch_[index] || reply.has_durable_epoch);
+  is_peer_rolled_back_[index] = reply.is_rolled_back;
   const bool is_other_waived = is_waived(peers_[1 - index]);
-  if (reply.round != round_ || !(reply.was_connected_to_other || is_other_waived)) return std::nullopt;
+  if (reply.round != round_ || has_conflict_[index] || !is_reply_complete(sender, reply) ||
+      !(reply.was_connected_to_other || is_other_waived)) {
+    return std::nullopt;
+  }
   has_answered_[index] = true;
-  current_bound_ = merge_bounds(current_bound_, {reply.term, reply.log_end});
+  current_bound_ = merge_bounds(current_bound_, {reply.term, reply.log_end, reply.history.durable_epoch});
   if (!has_answered_[1 - index] && !is_other_waived) return std::nullopt;
 
   Bound bound = merge_bounds(previous_bound_, current_bound_);
@@ -49,11 +76,23 @@ std::optional<PeerSurvey::Bound> PeerSurvey::handle_reply(NodeId sender, const S
   return std::nullopt;
 }
 
-void PeerSurvey::answer_query(NodeId sender, const SurveyQuery& query, const Bound& own_state) {
+void PeerSurvey::answer_query(NodeId sender, const SurveyQuery& query, bool is_rebuilding) {
   record_connections();
-  context_.outbox.send_message(sender, shard_,
-                               SurveyReply{query.round, own_state.term, own_state.log_end,
-                                           was_connected_[1 - get_peer_index(sender)]});
+  const VoteState& vote_state = log_.get_vote_state();
+  // The disk of a recovering replica is the faulty one, so it demands nothing of the sender.
+  const bool is_recovering = vote_state.needs_recovery(context_.start.recovery_start);
+  context_.outbox.send_message(
+      sender, shard_,
+      SurveyReply{
+          .round = query.round,
+          .term = vote_state.term,
+          .log_end = is_recovering ? LogEnd() : log_.get_end(),
+          .was_connected_to_other = was_connected_[1 - get_peer_index(sender)],
+          .is_rebuilding = is_rebuilding,
+          .is_rolled_back = rolled_back_end_ == log_.get_end(),
+          .history = is_recovering ? HistorySummary() : summarize_history(),
+          .has_conflict = !is_recovering && log_.conflicts_with(query.history, applier_.get_durable_index()),
+          .has_durable_epoch = log_.contains_epoch(query.history.durable_epoch)});
 }
 
 void PeerSurvey::record_connections() {

@@ -2,12 +2,14 @@
 //
 // An acknowledgement has an effect only together with a peer's. So every epoch that was confirmed with this
 // replica's help is in a peer's log, and every term in which its vote elected a leader is known to a peer.
+//
+// The survey also compares histories, because such a disk may be from an earlier cluster or a discarded past.
 #pragma once
 
 #include <array>
 #include <optional>
 
-#include "protocol/replication/context.h"
+#include "protocol/replication/applier.h"
 
 namespace tideline {
 
@@ -19,29 +21,45 @@ class PeerSurvey {
   struct Bound {
     Term term = 0;
     LogEnd log_end;
+    // The last epoch that a peer knows to be durable.
+    EpochIdentity durable_epoch;
   };
 
-  PeerSurvey(const ReplicationContext& context, ShardId shard, const Peers& peers);
+  PeerSurvey(const ReplicationContext& context, ShardId shard, const Peers& peers, const EpochLog& log,
+             const Applier& applier);
 
-  // Asks the peers that have not answered in the current round.
   void send_queries();
   // Returns a bound if the reply completes a round, from the second round on. Each bound holds by itself.
   std::optional<Bound> handle_reply(NodeId sender, const SurveyReply& reply);
+  // True if the last reply of a peer showed another history. Such a peer's replies give no bound.
+  bool has_conflict() const { return has_conflict_[0] || has_conflict_[1]; }
+  // True if the log of `node` is known to continue the durable epochs of this replica.
+  bool shares_history(NodeId node) const;
 
   // Answers the survey of a peer. record_connections must be called at every heartbeat.
-  void answer_query(NodeId sender, const SurveyQuery& query, const Bound& own_state);
+  void answer_query(NodeId sender, const SurveyQuery& query, bool is_rebuilding);
   void record_connections();
 
  private:
   size_t get_peer_index(NodeId node) const { return node == peers_[0] ? 0 : 1; }
+  bool is_site_waived(NodeId node) const;
   // A waiver ends when the peer is heard.
-  bool is_waived(NodeId node) const;
+  bool is_waived(NodeId node) const { return !was_connected_[get_peer_index(node)] && is_site_waived(node); }
+  HistorySummary summarize_history() const;
+  bool is_reply_complete(NodeId sender, const SurveyReply& reply) const;
 
   const ReplicationContext& context_;
   const ShardId shard_;
   const Peers peers_;
+  const EpochLog& log_;
+  const Applier& applier_;
+  // The end of the log at the start, if the log was rolled back.
+  std::optional<LogEnd> rolled_back_end_;
   // This process has been connected to the peer, which therefore accepts no frame of an earlier one.
   std::array<bool, kReplicaCount - 1> was_connected_{};
+  std::array<bool, kReplicaCount - 1> has_conflict_{};
+  std::array<bool, kReplicaCount - 1> has_durable_epoch_{};
+  std::array<bool, kReplicaCount - 1> is_peer_rolled_back_{};
 
   uint64_t round_ = 1;
   std::array<bool, kReplicaCount - 1> has_answered_{};

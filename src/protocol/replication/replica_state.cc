@@ -12,10 +12,10 @@ std::array<NodeId, kReplicaCount - 1> find_peers(const Topology::Shard& shard, N
   return peers;
 }
 
-std::vector<Cut> read_checkpoint(const Checkpoint& checkpoint, LogState& state) {
-  std::optional<std::vector<Cut>> cuts = decode_checkpoint(checkpoint, state);
-  TIDELINE_CHECK(cuts.has_value());
-  return std::move(cuts).value_or(std::vector<Cut>());
+TermHistory read_checkpoint(const Checkpoint& checkpoint, LogState& state) {
+  std::optional<TermHistory> terms = decode_checkpoint(checkpoint, state);
+  TIDELINE_CHECK(terms.has_value());
+  return std::move(terms).value_or(TermHistory());
 }
 
 }  // namespace
@@ -28,8 +28,8 @@ ReplicaState::ReplicaState(const ReplicationContext& context, ReplicaDisk disk, 
       reader(store, context.clock, context.counters),
       log(shard, context.log, read_checkpoint(disk.checkpoint, state), std::move(disk.log)),
       election(context, shard, log),
-      survey(context, shard, peers),
-      applier(context, shard, log, store, std::move(state), disk.checkpoint.index) {}
+      applier(context, shard, log, store, std::move(state), disk.checkpoint.index),
+      survey(context, shard, peers, log, applier) {}
 
 bool ReplicaState::is_log_stalled() const {
   return log.get_sync_delay(context.clock.now) >= 2 * context.options.election_timeout;

@@ -31,8 +31,8 @@ struct ReplicaState {
   StoreReader reader;
   EpochLog log;
   Election election;
-  PeerSurvey survey;
   Applier applier;
+  PeerSurvey survey;
   ReplicaHealth health;
 
  private:

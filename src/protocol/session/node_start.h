@@ -19,6 +19,8 @@ struct NodeStart {
   uint64_t continuity_id = 0;
   // Sites that an operator declared lost, whose answers the node does not wait for.
   std::vector<SiteId> waived_sites;
+  // continuity_id was created because the log provably lacked syncs, and not merely for lack of a proof.
+  bool is_log_rolled_back = false;
 };
 
 }  // namespace tideline

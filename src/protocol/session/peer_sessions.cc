@@ -32,6 +32,7 @@ class Sessions final : public PeerSessions {
       : topology_(*config.topology),
         node_(config.node),
         continuity_id_(config.continuity_id),
+        is_log_rolled_back_(config.is_log_rolled_back),
         waived_sites_(config.waived_sites),
         host_(host),
         record_(std::move(record)),
@@ -293,7 +294,8 @@ class Sessions final : public PeerSessions {
       return;
     if (phase_ == Phase::kAnnouncing) {
       phase_ = Phase::kRunning;
-      host_.start_workers({identity_.start_count, record_.recovery_start, continuity_id_, waived_sites_});
+      host_.start_workers({identity_.start_count, record_.recovery_start, continuity_id_, waived_sites_,
+                           is_log_rolled_back_});
       publish_links(now);
       send_hellos(now);
       return;
@@ -371,6 +373,7 @@ class Sessions final : public PeerSessions {
   const Topology& topology_;
   const NodeId node_;
   const uint64_t continuity_id_;
+  const bool is_log_rolled_back_;
   const std::vector<SiteId> waived_sites_;
   SessionHost& host_;
 

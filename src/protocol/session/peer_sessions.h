@@ -52,8 +52,9 @@ struct SessionConfig {
   std::optional<std::string> record;
   // The sequence of the last batch that the log recovered.
   LogSequence log_sequence = 0;
-  // These two are as in NodeStart.
+  // These three are as in NodeStart.
   uint64_t continuity_id = 0;
+  bool is_log_rolled_back = false;
   std::vector<SiteId> waived_sites;
   // Must differ between starts.
   uint64_t random_seed = 0;

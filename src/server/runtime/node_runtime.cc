@@ -114,6 +114,7 @@ absl::Status NodeRuntime::start_node() {
                                      .record = storage_->get_recovered_record(),
                                      .log_sequence = storage_->get_recovered_sequence(),
                                      .continuity_id = storage_->get_continuity_id(),
+                                     .is_log_rolled_back = storage_->is_log_rolled_back(),
                                      .waived_sites = storage_->get_waived_sites(),
                                      .random_seed = generate_random_seed()};
   TransportOptions transport_options = make_transport_options(config_, topology_, options_);

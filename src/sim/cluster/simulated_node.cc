@@ -26,7 +26,9 @@ void SimulatedNode::start_process(const std::vector<SiteId>& waived_sites) {
   if (is_running()) return;
   cluster_.environment.print_trace("node {} starts", id_);
   clock_.reset_monotonic_time();
-  process_ = std::make_unique<SimulatedProcess>(cluster_, id_, disk_, clock_, continuity_id_, waived_sites);
+  process_ = std::make_unique<SimulatedProcess>(cluster_, id_, disk_, clock_, continuity_id_,
+                                                is_log_rolled_back_, waived_sites);
+  has_local_witness_ = true;
   update_suspension();
 }
 
@@ -45,6 +47,8 @@ void SimulatedNode::cut_power(UnsyncedWrites unsynced_writes) {
   crash_process(unsynced_writes);
   cluster_.environment.print_trace("node {} loses power", id_);
   ++continuity_id_;
+  is_log_rolled_back_ = false;
+  has_local_witness_ = false;
 }
 
 void SimulatedNode::begin_shutdown() {
@@ -83,6 +87,7 @@ void SimulatedNode::replace_disk(const Disk& disk) {
                                    disk.node_record ? "with" : "without");
   if (disk.log_sequence != disk_.log_sequence || disk.last_sync_time != disk_.last_sync_time) {
     ++continuity_id_;
+    is_log_rolled_back_ = has_local_witness_;
     cluster_.monitor.forget_votes(id_);
   }
   disk_ = disk;

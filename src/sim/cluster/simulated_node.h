@@ -61,6 +61,8 @@ class SimulatedNode {
   Disk disk_;
   // As a local witness would report it at the next start.
   uint64_t continuity_id_ = 1;
+  bool has_local_witness_ = false;
+  bool is_log_rolled_back_ = false;
   NodeClock clock_;
   bool is_paused_ = false;
   bool is_disk_stalled_ = false;

@@ -3,7 +3,8 @@
 namespace tideline::sim {
 
 SimulatedProcess::SimulatedProcess(ClusterContext& cluster, NodeId node, Disk& disk, const NodeClock& clock,
-                                   uint64_t continuity_id, const std::vector<SiteId>& waived_sites)
+                                   uint64_t continuity_id, bool is_log_rolled_back,
+                                   const std::vector<SiteId>& waived_sites)
     : cluster_(cluster),
       clock_(clock),
       storage_{cluster.environment,
@@ -22,6 +23,7 @@ SimulatedProcess::SimulatedProcess(ClusterContext& cluster, NodeId node, Disk& d
                                                  .record = disk.node_record,
                                                  .log_sequence = disk.log_sequence,
                                                  .continuity_id = continuity_id,
+                                                 .is_log_rolled_back = is_log_rolled_back,
                                                  .waived_sites = waived_sites,
                                                  .random_seed = cluster.environment.random.draw_bits()},
                                                 *this, clock.get_time());

@@ -14,7 +14,7 @@ namespace tideline::sim {
 class SimulatedProcess final : private SessionHost {
  public:
   SimulatedProcess(ClusterContext& cluster, NodeId node, Disk& disk, const NodeClock& clock,
-                   uint64_t continuity_id, const std::vector<SiteId>& waived_sites);
+                   uint64_t continuity_id, bool is_log_rolled_back, const std::vector<SiteId>& waived_sites);
   ~SimulatedProcess() override;
 
   // Has a value once the workers have started.

@@ -6,7 +6,7 @@
 namespace tideline {
 namespace {
 
-// The payload of an owned file is followed by its owner and role, and by the size of those two.
+// The payload of an owned file is followed by its owner, role and start ids, and by the size of those three.
 using TrailerSize = uint32_t;
 
 // Removes the last `size` bytes of `bytes`, or all, and returns them.
@@ -41,8 +41,8 @@ void FileOwner::check_owner(const std::optional<DirectoryIdentity>& stored, cons
 }
 
 void FileOwner::write_file(FileSystem& file_system, const Path& path, std::string_view role,
-                           std::string_view payload) const {
-  const std::string trailer = encode(identity, role);
+                           std::string_view payload, const std::vector<uint64_t>& start_ids) const {
+  const std::string trailer = encode(identity, role, start_ids);
   const auto trailer_size = static_cast<TrailerSize>(trailer.size());
   std::string bytes(payload);
   bytes.append(trailer).append(reinterpret_cast<const char*>(&trailer_size), sizeof(trailer_size));
@@ -50,7 +50,8 @@ void FileOwner::write_file(FileSystem& file_system, const Path& path, std::strin
 }
 
 std::optional<std::string> FileOwner::read_file(FileSystem& file_system, const Path& path,
-                                                std::string_view role) const {
+                                                std::string_view role,
+                                                std::vector<uint64_t>* start_ids) const {
   uint32_t version = 0;
   std::optional<std::string> bytes = read_envelope_file(file_system, path, &version);
   if (!bytes) return std::nullopt;
@@ -63,10 +64,12 @@ std::optional<std::string> FileOwner::read_file(FileSystem& file_system, const P
       .copy(reinterpret_cast<char*>(&trailer_size), sizeof(trailer_size));
   DirectoryIdentity stored_identity;
   std::string stored_role;
-  if (!decode(take_suffix(*bytes, trailer_size), stored_identity, stored_role))
+  std::vector<uint64_t> stored_start_ids;
+  if (!decode(take_suffix(*bytes, trailer_size), stored_identity, stored_role, stored_start_ids))
     throw_corruption("{} is malformed", path.string());
   if (stored_role != role) throw_misplaced_file(path, fmt::format("is {:?}, not {:?}", stored_role, role));
   check_owner(stored_identity, path);
+  if (start_ids != nullptr) *start_ids = std::move(stored_start_ids);
   return bytes;
 }
 

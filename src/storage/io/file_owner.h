@@ -4,6 +4,7 @@
 #include <optional>
 #include <string>
 #include <string_view>
+#include <vector>
 
 #include "base/codec.h"
 #include "storage/io/file_system.h"
@@ -39,15 +40,19 @@ struct FileOwner {
   void check_owner(const std::optional<DirectoryIdentity>& stored, const Path& path) const;
 
   // Like write_envelope_file and read_envelope_file. `role` tells apart the files of one owner, as in
-  // "the manifest of shard-3", and a file with another role is refused.
-  void write_file(FileSystem& file_system, const Path& path, std::string_view role,
-                  std::string_view payload) const;
-  std::optional<std::string> read_file(FileSystem& file_system, const Path& path,
-                                       std::string_view role) const;
+  // "the manifest of shard-3", and a file with another role is refused. The file also stores `start_ids`.
+  void write_file(FileSystem& file_system, const Path& path, std::string_view role, std::string_view payload,
+                  const std::vector<uint64_t>& start_ids = {}) const;
+  std::optional<std::string> read_file(FileSystem& file_system, const Path& path, std::string_view role,
+                                       std::vector<uint64_t>* start_ids = nullptr) const;
 
   DirectoryIdentity identity;
   // The directory had an earlier format version at this start, so its files may lack an owner.
   bool is_upgrading = false;
+  // Random for each start. Its log segments and manifests name it.
+  uint64_t start_id = 0;
+  // The start_id of the last log segment that this start found, or 0 if the log tells none.
+  uint64_t previous_start_id = 0;
 };
 
 // Throws the error for a file that is intact, but in the wrong directory. `difference` is a predicate.

@@ -20,6 +20,7 @@ struct SyncPosition {
   uint64_t continuity_id = 0;
   uint64_t segment_salt = 0;
   LogSequence sequence = 0;
+  uint64_t is_log_rolled_back = 0;
 };
 
 // Every user may create shared memory, so only an object of this one counts.
@@ -45,8 +46,10 @@ LocalWitness::LocalWitness(const std::string& name, std::span<const uint64_t> se
     if (position && position->sequence <= sequence &&
         std::ranges::count(segment_salts, position->segment_salt) > 0) {
       continuity_id_ = position->continuity_id;
+      is_log_rolled_back_ = position->is_log_rolled_back != 0;
       return;
     }
+    is_log_rolled_back_ = position.has_value();
     close(descriptor_);
     // A new object is out of reach of a process that still runs on another copy of the data.
     remove_witness(name);
@@ -65,7 +68,7 @@ LocalWitness::~LocalWitness() {
 void LocalWitness::remove_witness(const std::string& name) { shm_unlink(name.c_str()); }
 
 void LocalWitness::record_sync(uint64_t segment_salt, LogSequence sequence) {
-  const SyncPosition position{continuity_id_, segment_salt, sequence};
+  const SyncPosition position{continuity_id_, segment_salt, sequence, is_log_rolled_back_ ? 1U : 0U};
   if (descriptor_ < 0 || pwrite(descriptor_, &position, sizeof(position), 0) == sizeof(position)) return;
   throw StorageError(absl::StatusCode::kInternal, fmt::format("cannot write the shared memory {}: {}", name_,
                                                               std::generic_category().message(errno)));

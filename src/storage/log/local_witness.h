@@ -23,8 +23,9 @@ class LocalWitness {
   // Frees the shared memory of a node that will not start again.
   static void remove_witness(const std::string& name);
 
-  // See NodeStart::continuity_id.
+  // These two are as in NodeStart, and constant.
   uint64_t get_continuity_id() const { return continuity_id_; }
+  bool is_log_rolled_back() const { return is_log_rolled_back_; }
   // Must precede every report of that sync. Throws StorageError.
   void record_sync(uint64_t segment_salt, LogSequence sequence);
 
@@ -32,6 +33,7 @@ class LocalWitness {
   const std::string name_;
   int descriptor_ = -1;
   uint64_t continuity_id_ = 0;
+  bool is_log_rolled_back_ = false;
 };
 
 }  // namespace tideline

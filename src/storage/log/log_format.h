@@ -76,12 +76,14 @@ struct SegmentHeader {
   // That of segment `number - 1`.
   uint64_t previous_salt = 0;
   DirectoryIdentity owner;
+  // See FileOwner. It is 0 in the segment of a new log.
+  uint64_t start_id = 0;
 
   bool has_owner() const { return format_version >= kOwnedFormatVersion; }
   void visit_fields(auto& visit) {
     visit(format_version, number, previous_end_offset, shards);
     if (!has_owner()) return;
-    visit(previous_salt, owner);
+    visit(previous_salt, owner, start_id);
     for (ShardSummary& summary : shards)
       visit(summary.vote_state.verified_continuity_id, summary.vote_state.min_log_end, summary.last_term);
   }

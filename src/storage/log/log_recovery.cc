@@ -23,6 +23,31 @@ struct LoadedSegment {
   }
 };
 
+// Returns false if the segment's header is invalid.
+bool read_segment(FileSystem& file_system, const Path& directory, uint64_t number, LoadedSegment& segment) {
+  const File file(file_system, get_segment_path(directory, number), O_RDONLY | O_DIRECT);
+  const size_t size = round_up_to_page(file.get_size());
+  segment.bytes = file.read_into(segment.buffer.reserve_bytes(size), size, 0);
+  const std::optional<Frame> frame = parse_frame(segment.bytes, 0, std::nullopt);
+  if (!frame) return false;
+  segment.first_frame = frame->header;
+  return decode(frame->body, segment.header) && segment.header.number == number &&
+         segment.header.format_version <= kStorageFormatVersion;
+}
+
+// Throws if the segment is another node's.
+bool is_own_segment(const Path& directory, const FileOwner& owner, const SegmentHeader& header) {
+  try {
+    owner.check_owner(header.has_owner() ? std::optional(header.owner) : std::nullopt,
+                      get_segment_path(directory, header.number));
+    return true;
+  } catch (const StorageError& error) {
+    if (!error.is_corruption()) throw;
+    spdlog::error("{}", error.what());
+    return false;
+  }
+}
+
 // A segment's header has the vote and the last epoch's term and index of every shard. So damage before the
 // last segment loses only epochs, and the replay restarts behind it. Damage in the last segment may hide
 // anything of any shard.
@@ -80,31 +105,16 @@ class LogRecovery {
   }
 
   bool load_segment(uint64_t number, LoadedSegment& segment) const {
-    const Path path = get_segment_path(directory_, number);
-    const File file(file_system_, path, O_RDONLY | O_DIRECT);
-    const size_t size = round_up_to_page(file.get_size());
-    segment.bytes = file.read_into(segment.buffer.reserve_bytes(size), size, 0);
-    const std::optional<Frame> frame = parse_frame(segment.bytes, 0, std::nullopt);
-    if (!frame || !decode(frame->body, segment.header) || segment.header.number != number ||
-        segment.header.format_version > kStorageFormatVersion) {
-      spdlog::error("corrupt data: invalid segment header in {}", path.string());
+    if (!read_segment(file_system_, directory_, number, segment)) {
+      spdlog::error("corrupt data: invalid segment header in {}",
+                    get_segment_path(directory_, number).string());
       return false;
     }
-    segment.first_frame = frame->header;
     return !segment.header.has_owner() || has_right_owner(segment.header);
   }
 
-  // Throws if the segment is another node's.
   bool has_right_owner(const SegmentHeader& header) const {
-    try {
-      owner_.check_owner(header.has_owner() ? std::optional(header.owner) : std::nullopt,
-                         get_segment_path(directory_, header.number));
-      return true;
-    } catch (const StorageError& error) {
-      if (!error.is_corruption()) throw;
-      spdlog::error("{}", error.what());
-      return false;
-    }
+    return is_own_segment(directory_, owner_, header);
   }
 
   void restart_replay(const SegmentHeader& header) {
@@ -240,6 +250,15 @@ void create_log(FileSystem& file_system, const Path& directory, const FileOwner&
   SegmentWriter writer(file_system, directory, owner);
   writer.start_segment(index.make_next_segment_header(), 0);
   writer.publish_segment();
+}
+
+uint64_t read_last_start_id(FileSystem& file_system, const Path& directory, const FileOwner& owner) {
+  // The previous process may have stopped before the segment's name was durable.
+  sync_directory(file_system, directory);
+  const std::vector<uint64_t> numbers = list_segments(directory);
+  LoadedSegment segment;
+  if (numbers.empty() || !read_segment(file_system, directory, numbers.back(), segment)) return 0;
+  return is_own_segment(directory, owner, segment.header) ? segment.header.start_id : 0;
 }
 
 std::map<ShardId, RecoveredLog> recover_log(FileSystem& file_system, const Path& directory, LogIndex& index,

@@ -22,6 +22,10 @@ struct KnownDamage {
 void create_log(FileSystem& file_system, const Path& directory, const FileOwner& owner,
                 const std::vector<ShardId>& damaged_shards);
 
+// Returns the start id of the last segment of `directory`, which is then durable. Returns 0 if that segment
+// is damaged, of another directory or of an earlier format version. Refuses a segment of another node.
+uint64_t read_last_start_id(FileSystem& file_system, const Path& directory, const FileOwner& owner);
+
 // Replays the segments of `directory` into `index`, whose shards have their checkpoint indexes set, and
 // starts a new segment in `writer`. Drops a torn last frame. After any other damage it keeps what is still
 // consistent. A replica that loses epochs keeps their end as VoteState::min_log_end, and one that may have

@@ -62,7 +62,7 @@ class NodeLog {
   static Path get_retired_path(const Path& directory) { return directory / "retired"; }
 
   RecoveredLog take_recovered_log(ShardId shard) { return std::move(recovered_logs_.at(shard)); }
-  uint64_t get_continuity_id() const { return local_witness_->get_continuity_id(); }
+  const LocalWitness& get_local_witness() const { return *local_witness_; }
   // True if the shard's replica has lost epochs, and has none in the log.
   bool has_lost_all_epochs(ShardId shard) const;
   LogSequence submit_batch(LogBatch batch);

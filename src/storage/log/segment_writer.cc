@@ -20,6 +20,7 @@ constexpr std::chrono::milliseconds kFrameCheckInterval(200);
 
 uint64_t SegmentWriter::start_segment(SegmentHeader header, LogSequence sequence) {
   header.owner = owner_.identity;
+  header.start_id = owner_.start_id;
   path_ = directory_ / "next";
   number_ = header.number;
   salt_ = generate_unique_id();

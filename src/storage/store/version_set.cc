@@ -102,13 +102,20 @@ void remove_tables_except(const Path& directory, const auto& names) {
 }  // namespace
 
 std::optional<std::string> read_manifest_file(const StoreContext& context, const Path& directory) {
-  return context.file_owner.read_file(context.file_system, directory / kManifestName,
-                                      get_manifest_role(directory));
+  const FileOwner& owner = context.file_owner;
+  const Path path = directory / kManifestName;
+  std::vector<uint64_t> start_ids;
+  std::optional<std::string> bytes =
+      owner.read_file(context.file_system, path, get_manifest_role(directory), &start_ids);
+  const auto is_expected = [&](uint64_t id) { return id == owner.previous_start_id || id == owner.start_id; };
+  if (bytes && owner.previous_start_id != 0 && std::ranges::none_of(start_ids, is_expected))
+    throw_corruption("{} is from another start of this node than its log", path.string());
+  return bytes;
 }
 
 void write_manifest_file(const StoreContext& context, const Path& directory, std::string_view manifest) {
   context.file_owner.write_file(context.file_system, directory / kManifestName, get_manifest_role(directory),
-                                manifest);
+                                manifest, {context.file_owner.start_id});
 }
 
 void remove_unreferenced_tables(const StoreContext& context, const Path& directory) {
@@ -182,8 +189,11 @@ VersionSet::VersionSet(StoreContext& context, Path directory, size_t jitter,
   Manifest manifest;
   if (const std::optional<std::string> bytes = read_manifest_file(context_, directory_)) {
     if (!decode_manifest(*bytes, manifest)) throw_corruption("{} is malformed", manifest_path.string());
-    // The previous process may have stopped before this manifest was durable.
-    write_manifest_file(context_, directory_, *bytes);
+    // The previous process may have stopped before this manifest was durable. The log names this start only
+    // after every manifest does.
+    const FileOwner& owner = context_.file_owner;
+    owner.write_file(context_.file_system, manifest_path, get_manifest_role(directory_), *bytes,
+                     {owner.previous_start_id, owner.start_id});
     ensure_marker();
   } else if (path_exists(directory_ / kCheckpointMarkerName)) {
     throw_corruption("{} is missing", manifest_path.string());

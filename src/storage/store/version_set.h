@@ -13,8 +13,9 @@
 
 namespace tideline {
 
-// Read and write the encoded Manifest of the store in `directory`. Its file also names the owner and the
-// store.
+// Read and write the encoded Manifest of the store in `directory`. Its file also names the owner, the
+// store and the start. A manifest of another start than the log's is corrupt, because a restore may have
+// discarded the epochs that it covers.
 std::optional<std::string> read_manifest_file(const StoreContext& context, const Path& directory);
 void write_manifest_file(const StoreContext& context, const Path& directory, std::string_view manifest);
 // Removes the tables in `directory` that its manifest does not name, without writing a file. Does nothing if

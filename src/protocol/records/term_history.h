@@ -1,0 +1,37 @@
+// What identifies the history of a log. Terms and indexes do not, because a cluster that is created again or
+// set back to a backup uses them again. So each leader draws a random id for its term.
+#pragma once
+
+#include <vector>
+
+#include "ports/log.h"
+#include "protocol/durability/dependency_vector.h"
+#include "protocol/records/epoch_format.h"
+
+namespace tideline {
+
+// The terms of a log up to some index.
+struct TermHistory {
+  std::vector<Cut> cuts;
+  // One for each cut.
+  std::vector<TermId> term_ids;
+};
+
+// Names an epoch and, with it, all epochs that precede it. The index 0 names the start of every log.
+struct EpochIdentity {
+  Term term = 0;
+  TermId term_id = 0;
+  EpochIndex index = 0;
+
+  TIDELINE_FIELDS(term, term_id, index)
+};
+
+// What a replica tells its peers, so that they can compare its history with theirs.
+struct HistorySummary {
+  EpochIdentity durable_epoch;
+  EpochIdentity last_epoch;
+
+  TIDELINE_FIELDS(durable_epoch, last_epoch)
+};
+
+}  // namespace tideline
