@@ -4,6 +4,7 @@
 #include "storage/io/checksum.h"
 #include "storage/log/local_witness.h"
 #include "storage/log/segment_writer.h"
+#include "storage/table/table.h"
 #include "storage/table/table_format.h"
 #include "storage/test_node.h"
 
@@ -234,6 +235,29 @@ TEST_F(FileIdentityTest, ASmallTableOfAnEarlierVersionWithTheContentOfAnotherIsC
   node_.write_manifest(encode_manifest(manifest));
   std::ofstream(newer_table) << read_file(older_table);
   expect_corruption_on_read();
+}
+
+TEST_F(FileIdentityTest, ALargeTableOfAnEarlierVersionWithTheContentOfAnotherIsCorrupt) {
+  std::vector<Path> tables;
+  for (const EpochIndex index : {2, 3}) {
+    node_.reopen();
+    node_.put_bytes("p", "balance", std::to_string(index));
+    node_.put_bytes("p", "document", make_random_bytes(1 << 20, index));
+    node_.save_checkpoint(index);
+    node_.close();
+    tables.push_back(get_table_path(node_.get_store_directory(),
+                                    node_.read_manifest().runs[kItemFamily].at(0).at(0).file_id));
+  }
+  ASSERT_EQ(get_file_size(tables[0]), get_file_size(tables[1]));
+  Manifest manifest = node_.read_manifest();
+  TableInfo& newer_table = manifest.runs[kItemFamily].at(0).at(0);
+  newer_table.has_stored_id = false;
+  node_.write_manifest(encode_manifest(manifest));
+  std::ofstream(tables[1]) << read_file(tables[0]);
+  node_.reopen();
+  node_.get_store().start_read(1, make_key("p", "balance"));
+  node_.poll_store();
+  EXPECT_THAT(node_.wait_for_failure().ToString(), HasSubstr("checksum mismatch in " + tables[1].string()));
 }
 
 TEST_F(FileIdentityTest, NoSyncCountsAfterTheOpenSegmentWasTruncated) {

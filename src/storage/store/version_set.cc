@@ -382,7 +382,10 @@ void VersionSet::assign_filters(Version& version) const {
   std::ranges::stable_sort(tables_by_cost, {}, &std::pair<uint64_t, RunTable*>::first);
   for (const auto& [cost, entry] : tables_by_cost) {
     const size_t size = entry->table->get_info().filter_size;
-    if (size > available_bytes) {
+    // Reading every large table of an earlier format version here would stop the checkpoints.
+    const bool needs_long_read =
+        !entry->table->is_identified() && entry->table->get_info().size > context_.budget.read_window;
+    if (size > available_bytes || needs_long_read) {
       entry->filter = nullptr;
       continue;
     }

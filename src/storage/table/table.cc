@@ -29,11 +29,7 @@ Table::~Table() {
 std::shared_ptr<const TableFile> Table::open_file(bool should_keep_open) const {
   const std::lock_guard lock(mutex_);
   if (file_) return file_;
-  // A table without its id is recognized only by its checksum, which is tested here if that takes one read.
-  if (!info_.has_stored_id && !is_verified_ && info_.size <= context_.budget.read_window) {
-    verify_checksum([](size_t) {});
-    is_verified_ = true;
-  }
+  if (!is_identified()) verify_checksum([this](size_t) { context_.stop_signal.throw_if_stopped(); });
   StoreCounters& counters = context_.counters;
   should_keep_open = should_keep_open && counters.open_table_count < context_.max_open_table_count;
   // Resident indexes may take half of the budget. Each saves one of the two reads of a look-up.
@@ -75,6 +71,7 @@ void Table::verify_checksum(absl::FunctionRef<void(size_t)> on_read) const {
     on_read(bytes.size());
   }
   if (checksum != info_.checksum) throw_corruption("checksum mismatch in {}", path_.string());
+  is_verified_ = true;
 }
 
 }  // namespace tideline
