@@ -297,10 +297,12 @@ void AdminClient::move_leader(ShardId shard, const std::string& node_name, Durat
   poll_until_done(timeout, fmt::format("node {} to lead shard {}", node_name, shard), [&] {
     const ClusterStatus status = collect_status();
     if (status.shards.empty()) return list_causes_of_missing_shards(status);
-    const std::string& leader = get_shard(status, shard).leader;
+    const ShardReport& report = get_shard(status, shard);
+    const std::string& leader = report.leader;
+    // A leader that has not received the request may be about to return the shard to its home.
+    if (leader == node_name && report.get_leader_status().is_pinned()) return std::vector<std::string>();
     if (resend_timer.is_due() && send_request(status, request, &v1::Admin::Stub::MoveLeader))
       resend_timer.record_send();
-    if (leader == node_name) return std::vector<std::string>();
     std::vector<std::string> causes = status.list_problems();
     if (!leader.empty()) causes.insert(causes.begin(), "the leader is " + leader);
     return causes;

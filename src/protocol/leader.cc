@@ -220,6 +220,7 @@ EpochIndex Leader::get_replicated_index() const {
 
 void Leader::describe_state(ReplicaStatus& status) const {
   status.replication_lag = lag_monitor_.get_lag();
+  status.is_pinned = handover_.is_pinned();
   status.is_lagging = lag_monitor_.is_lagging();
   status.unconfirmed_write_count = executor_.get_unresolved_count();
   status.undecided_prepare_count = participant_.get_prepared_count();

@@ -99,6 +99,8 @@ struct ReplicaStatus {
   // The age of the oldest epoch that this leader sealed and that is not durable.
   Duration replication_lag{0};
   bool is_lagging = false;
+  // See Handover::is_pinned.
+  bool is_pinned = false;
   // Speculative work on a leader.
   uint64_t unconfirmed_write_count = 0;
   uint64_t undecided_prepare_count = 0;

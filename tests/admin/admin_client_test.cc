@@ -338,8 +338,13 @@ class AdminPollingTest : public AdminClientTest, public testing::WithParamInterf
   void expect_move_request() {
     EXPECT_CALL(nodes_[0], MoveLeader).WillOnce([&] {
       for (const NodeId node : {0, 1, 2}) set_leader(node, "b", 2);
-      return grpc::Status::OK;
+      return pin_leader(1);
     });
+  }
+
+  grpc::Status pin_leader(NodeId node) {
+    nodes_[node].edit_status([](v1::NodeStatus& status) { status.mutable_replicas(0)->set_is_pinned(true); });
+    return grpc::Status::OK;
   }
 
   void expect_new_digests() {
@@ -358,6 +363,13 @@ TEST_P(AdminPollingTest, MovesLeaderAfterPollsWithoutAnswer) {
   fail_status_requests(0, 3);
   expect_move_request();
   make_client().move_leader(0, "b", 60s);
+}
+
+TEST_P(AdminPollingTest, RepeatsAMoveToTheCurrentLeaderUntilThatHasAcceptedIt) {
+  EXPECT_CALL(nodes_[0], MoveLeader).WillOnce(testing::Return(grpc::Status::OK)).WillOnce([&] {
+    return pin_leader(0);
+  });
+  make_client().move_leader(0, "a", 60s);
 }
 
 TEST_P(AdminPollingTest, SendsNoRequestWhileNoNodeServes) {

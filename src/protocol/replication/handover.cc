@@ -15,8 +15,8 @@ constexpr Duration kHandoverTimeout = std::chrono::seconds(3);
 void Handover::handle_move_request(const MoveRequest& request) {
   if (request.node == context_.node) {
     is_pinned_ = true;
-    // The latest request replaces an earlier one that is still in progress.
-    if (pins_target_) target_ = nullptr;
+    // The request replaces an earlier one that is still in progress, and a return home.
+    if (pins_target_ || choose_target() == nullptr) target_ = nullptr;
   }
   for (FollowerLink& link : links_) {
     if (link.get_node() == request.node && link.can_lead() && !is_active()) {

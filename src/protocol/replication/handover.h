@@ -15,6 +15,8 @@ class Handover {
       : replica_(replica), context_(replica.context), links_(links), is_pinned_(is_pinned) {}
 
   bool is_active() const { return target_ != nullptr; }
+  // True if an operator has chosen this leader, and it is not about to leave.
+  bool is_pinned() const { return is_pinned_ && !is_active(); }
   void handle_move_request(const MoveRequest& request);
   void handle_acknowledgement(const HandoverAcknowledgement& acknowledgement);
   // Starts a handover if the leader is stopping or impaired, or if the shard can return home.

@@ -25,6 +25,7 @@ void convert_replica(const ReplicaStatus& source, v1::ReplicaStatus& target) {
   target.set_is_recovering(source.is_recovering);
   target.set_is_unverified(source.is_unverified);
   target.set_has_history_conflict(source.has_history_conflict);
+  target.set_is_pinned(source.is_pinned);
   target.set_is_receiving_snapshot(source.is_receiving_snapshot);
   target.set_impairment(static_cast<v1::ReplicaStatus::Impairment>(source.impairment));
   target.set_last_index(source.last_index);
