@@ -68,11 +68,12 @@ TEST_F(AdmissionScenario, MissingLeaderNamesItsCause) {
 }
 
 TEST_F(AdmissionScenario, SendWaitsForABackloggedStoreAndThenNamesIt) {
-  get_node(kOregon).set_stores_backlogged(true);
+  // A follower with a working store would take over.
+  for (SimulatedNode& node : cluster_->get_nodes()) node.set_stores_backlogged(true);
   EXPECT_EQ(await_cause(submit_transaction(kTokyo, {make_add(oregon_wallet_, 1)})), "store_backlog");
   const SendHandle send = submit_transaction(kTokyo, {make_add(oregon_wallet_, 1)});
   run_for(500ms);
-  get_node(kOregon).set_stores_backlogged(false);
+  for (SimulatedNode& node : cluster_->get_nodes()) node.set_stores_backlogged(false);
   EXPECT_EQ(await_answer(send), "committed");
 }
 

@@ -36,6 +36,26 @@ TEST_F(ImpairedLeader, StalledReplicationEndsInAHandover) {
   EXPECT_THAT(await_answers(run_deposits(500ms)), Each("committed"));
 }
 
+TEST_F(ImpairedLeader, StoreThatTakesNoWritesEndsInAHandover) {
+  get_node(kVirginia).set_stores_backlogged(true);
+  run_deposits(4s);
+  EXPECT_EQ(get_status(kVirginia, kVirginia).impairment, Impairment::kStoreBacklogged);
+  EXPECT_THAT(await_answers(run_deposits(5s)), Each("committed"));
+  get_node(kVirginia).set_stores_backlogged(false);
+  wait_until([&] { return cluster_->find_leader(kVirginia) == kVirginia; });
+}
+
+TEST_F(ImpairedLeader, StoreThatTakesWritesBetweenBacklogsKeepsItsShard) {
+  const Term term = get_leader_status(kVirginia).term;
+  for (int count = 0; count < 10; ++count) {
+    get_node(kVirginia).set_stores_backlogged(true);
+    run_deposits(1s);
+    get_node(kVirginia).set_stores_backlogged(false);
+    run_deposits(50ms);
+  }
+  EXPECT_EQ(get_leader_status(kVirginia).term, term);
+}
+
 TEST_F(ImpairedLeader, NewLeaderThatCannotReplicateStepsDown) {
   block_replication(kOregon);
   get_node(kVirginia).crash_process();

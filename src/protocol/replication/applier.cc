@@ -63,6 +63,11 @@ void Applier::advance_durable_index() {
 
 void Applier::apply_epochs() {
   advance_durable_index();
+  if (store_.is_backlogged()) {
+    store_stall_start_ = store_stall_start_.value_or(context_.clock.now);
+  } else {
+    store_stall_start_.reset();
+  }
   const uint64_t max_applied_bytes = state_.get_applied_bytes() + kMaxBytesPerIteration;
   while (applied_index_ < std::min(durable_index_, log_.get_synced_index()) && !store_.is_backlogged()) {
     if (state_.get_applied_bytes() > max_applied_bytes) {

@@ -51,6 +51,10 @@ class Applier {
   size_t get_unapplied_bytes() const { return log_.get_bytes_after(applied_index_); }
   // Returns the bytes that are durable but not applied.
   size_t get_backlog_bytes() const { return get_unapplied_bytes() - log_.get_bytes_after(durable_index_); }
+  // Returns for how long the store has refused writes without a pause.
+  Duration get_store_stall_duration() const {
+    return context_.clock.now - store_stall_start_.value_or(context_.clock.now);
+  }
 
  private:
   // Tells the store the clock of the checkpoint that state_ was decoded from.
@@ -69,6 +73,7 @@ class Applier {
   EpochIndex durable_index_;
   EpochIndex started_digest_index_ = 0;
   Time next_batch_time_;
+  std::optional<Time> store_stall_start_;
 };
 
 }  // namespace tideline

@@ -36,7 +36,9 @@ bool ReplicaState::is_log_stalled() const {
 }
 
 bool ReplicaState::is_store_backlogged() const {
-  return applier.get_backlog_bytes() >= context.options.max_unconfirmed_bytes / 2;
+  // A leader admits no work while its store is backlogged, so its own backlog stays small.
+  return applier.get_backlog_bytes() >= context.options.max_unconfirmed_bytes / 2 ||
+         applier.get_store_stall_duration() >= get_stall_timeout(context.options);
 }
 
 Impairment ReplicaState::find_impairment() const {
