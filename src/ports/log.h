@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "base/codec.h"
+#include "base/time.h"
 #include "model/ids.h"
 
 namespace tideline {
@@ -89,6 +90,8 @@ class Log {
   // Starts to write the open batch, which is not empty. A crash keeps all of a batch or none of it.
   virtual LogSequence submit_batch() = 0;
   virtual LogSequence get_synced_sequence() const = 0;
+  // Returns how long the disk usually takes to sync a small write. Less load would not shorten that.
+  virtual Duration get_sync_latency() const = 0;
 
   // Starts to read synced epochs: at least one, and then up to `max_bytes`.
   virtual void start_read(ShardId shard, EpochIndex first_index, size_t max_bytes) = 0;

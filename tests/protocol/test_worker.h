@@ -104,6 +104,7 @@ class TestWorker final : private WorkerHost, private Log {
   void append_vote_state(ShardId /*shard*/, const VoteState& /*vote_state*/) override {}
   LogSequence submit_batch() override { return 0; }
   LogSequence get_synced_sequence() const override { return 0; }
+  Duration get_sync_latency() const override { return {}; }
   void start_read(ShardId /*shard*/, EpochIndex /*first_index*/, size_t /*max_bytes*/) override {}
   std::vector<LogRead> take_completed_reads() override { return {}; }
 

@@ -76,5 +76,21 @@ TEST_F(ImpairedLeader, NoLeaderMovesIfAllCopiesAreSlow) {
   EXPECT_EQ(get_leader_status(kVirginia).term, term);
 }
 
+class SlowSyncs : public ImpairedLeader {
+ protected:
+  void configure_cluster(ClusterSpec& spec) override { spec.disk.max_sync_time = 250ms; }
+};
+
+TEST_F(SlowSyncs, OnAllNodesAreNeitherLagNorOverload) {
+  const auto sends = run_sends(500, 10ms, [&](int) {
+    EXPECT_FALSE(get_leader_status(kVirginia).is_lagging);
+    return submit_transaction(kOregon, {make_add(virginia_wallet_, 1)});
+  });
+  EXPECT_THAT(await_answers(sends), Each("committed"));
+  block_replication(kVirginia);
+  run_deposits(1s);
+  EXPECT_TRUE(get_leader_status(kVirginia).is_lagging);
+}
+
 }  // namespace
 }  // namespace tideline::sim

@@ -15,10 +15,13 @@ bool LagMonitor::update_lag(EpochIndex watermark, bool may_lag) {
        undurable_epochs_.pop_front())
     last_progress_ = clock_.now;
   const Directory& directory = replica_.context.directory;
-  const Duration normal_lag = std::max(directory.get_normal_round_trip(replica_.peers[0]),
-                                       directory.get_normal_round_trip(replica_.peers[1]));
-  is_disk_saturated_ =
-      replica_.log.get_sync_delay(clock_.now) > kMaxSyncDelay && get_lag() > normal_lag + kMaxSyncDelay;
+  // A write waits for the running sync, and then for its own.
+  const Duration normal_sync_delay = 2 * replica_.context.log.get_sync_latency();
+  const Duration normal_lag =
+      normal_sync_delay + std::max(directory.get_normal_round_trip(replica_.peers[0]),
+                                   directory.get_normal_round_trip(replica_.peers[1]));
+  is_disk_saturated_ = replica_.log.get_sync_delay(clock_.now) > normal_sync_delay + kMaxSyncDelay &&
+                       get_lag() > normal_lag + kMaxSyncDelay;
   const bool is_lagging = may_lag && get_lag() > normal_lag + kLagSlack;
   return std::exchange(is_lagging_, is_lagging) != is_lagging;
 }

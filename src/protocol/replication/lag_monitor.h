@@ -22,7 +22,7 @@ class LagMonitor {
   Duration get_lag() const {
     return undurable_epochs_.empty() ? Duration(0) : clock_.now - undurable_epochs_.front().sealed_at;
   }
-  // Replication is slower than the links' normal round trips explain.
+  // Replication is slower than the links' normal round trips and the disk's sync latency explain.
   bool is_lagging() const { return is_lagging_; }
   // The log has a standing queue, and the followers do not make up for it.
   bool is_disk_saturated() const { return is_disk_saturated_; }

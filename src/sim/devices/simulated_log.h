@@ -61,6 +61,7 @@ class SimulatedLog final : public Log {
   void append_vote_state(ShardId shard, const VoteState& vote_state) override;
   LogSequence submit_batch() override;
   LogSequence get_synced_sequence() const override { return context_.disk.log_sequence; }
+  Duration get_sync_latency() const override { return context_.profile.max_sync_time * 3 / 4; }
   void start_read(ShardId shard, EpochIndex first_index, size_t max_bytes) override;
   std::vector<LogRead> take_completed_reads() override { return std::exchange(completed_reads_, {}); }
 

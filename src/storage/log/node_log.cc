@@ -148,6 +148,7 @@ void NodeLog::write_batches(const std::vector<LogBatch>& batches) {
 void NodeLog::write_frame(LogSequence sequence, bool is_relocation) {
   const Clock::time_point start_time = Clock::now();
   const Frame frame = writer_.write_frame(sequence);
+  sync_latency_.record_sync(frame.body.size(), std::chrono::ceil<Duration>(Clock::now() - start_time));
   local_witness_->record_sync(writer_.get_salt(), sequence);
   stop_signal_.throw_if_stopped();
   {

@@ -13,6 +13,7 @@
 #include "storage/log/local_witness.h"
 #include "storage/log/log_recovery.h"
 #include "storage/log/segment_writer.h"
+#include "storage/log/sync_latency.h"
 #include "storage/memory_budget.h"
 
 namespace tideline {
@@ -70,6 +71,7 @@ class NodeLog {
   // beyond `next_deadline`. A sync costs about 100 us of CPU whatever its size, so busy workers share one.
   void request_sync(std::chrono::steady_clock::time_point next_deadline);
   LogSequence get_synced_sequence() const { return synced_sequence_.load(std::memory_order_acquire); }
+  Duration get_sync_latency() const { return sync_latency_.get_estimate(); }
   // True while the unsynced batches exceed their memory budget.
   bool is_backlogged() const {
     return queued_bytes_.load(std::memory_order_relaxed) > config_.budget.log_queue;
@@ -120,6 +122,7 @@ class NodeLog {
   size_t unpaced_bytes_ = 0;
   std::atomic<LogSequence> synced_sequence_ = 0;
   std::atomic<size_t> queued_bytes_ = 0;
+  SyncLatency sync_latency_;
 
   std::mutex queue_mutex_;
   std::condition_variable has_batch_;

@@ -24,6 +24,7 @@ class WorkerLog final : public Log {
     return log_.submit_batch(std::exchange(batch_, {}));
   }
   LogSequence get_synced_sequence() const override { return log_.get_synced_sequence(); }
+  Duration get_sync_latency() const override { return log_.get_sync_latency(); }
 
   void start_read(ShardId shard, EpochIndex first_index, size_t max_bytes) override {
     log_.start_read(shard, first_index, max_bytes, [this](LogRead read) {
