@@ -263,6 +263,7 @@ class DiskNodeStorage final : public NodeStorage {
         .budget = context_.budget,
         .retention_bytes = config_.options.log_retention_bytes,
         .catch_up_timeout = config_.options.snapshot_timeout,
+        .get_spare_bytes = [this] { return get_spare_log_bytes(); },
         .worker_count = config_.worker_count,
         .wake_worker = [this](uint16_t index) { wake_worker(index); },
         .request_checkpoint = [this](ShardId shard,
@@ -273,6 +274,12 @@ class DiskNodeStorage final : public NodeStorage {
     for (uint16_t index = 0; index < config_.worker_count; ++index) {
       worker_logs_.emplace_back(*log_, index, [this, index] { wake_worker(index); });
     }
+  }
+
+  // Twice the reserve leaves room for pins and incoming snapshots.
+  uint64_t get_spare_log_bytes() const {
+    const uint64_t available_bytes = context_.file_system.get_available_bytes(directory_.get_log_directory());
+    return available_bytes - std::min(available_bytes, 2 * context_.disk_reserve_bytes);
   }
 
   void wake_worker(uint16_t worker_index) const {

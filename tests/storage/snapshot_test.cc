@@ -246,8 +246,19 @@ class SlowTransferTest : public SnapshotTest {
   EpochIndex last_index_ = 1;
 };
 
+TEST_F(SlowTransferTest, TheLogKeepsTheEpochsAfterTheSnapshotWhileTheDiskHasSpareSpace) {
+  start_transfer_with_timeout(std::chrono::hours(1));
+  append_epochs(160);
+  finish_transfer(leader_);
+  EXPECT_EQ(leader_.read_log(0, 2, 1).size(), 1U);
+  leader_.storage->set_disk_reserve((leader_.file_system.available_bytes - 2 * kRetentionBytes) / 2);
+  append_epochs(1);
+  wait_for_log_size(6 * kRetentionBytes);
+}
+
 TEST_F(SlowTransferTest, TheLogKeepsTheEpochsAfterTheSnapshotUpToFourTimesItsRetention) {
   start_transfer_with_timeout(std::chrono::hours(1));
+  leader_.storage->set_disk_reserve(leader_.file_system.available_bytes / 2);
   append_epochs(48);
   finish_transfer(leader_);
   EXPECT_EQ(checkpoint_.index, 1U);

@@ -24,7 +24,8 @@ constexpr size_t kMaxRelocatedBytes = size_t{1} << 30;
 // Bounds the memory of the write buffers and the time of a restart, whatever the retention and the budget.
 constexpr size_t kMaxCheckpointPeriodBytes = size_t{1} << 30;
 constexpr size_t kPacingStepsPerPeriod = 512;
-// The log may grow to this multiple of its retention for a follower that catches up.
+// The log may grow to this multiple of its retention for a follower that catches up, and beyond that by half
+// of the spare disk space. Any fixed limit would be too short for some snapshot, which then needs another.
 constexpr size_t kCatchUpRetentionFactor = 4;
 
 }  // namespace
@@ -241,12 +242,14 @@ void NodeLog::retire_segments() {
   while (!is_closing_) {
     // Retiring the spare file early, and no other before it is taken, saves removing and growing files.
     const size_t advance_bytes = path_exists(spare_path) ? 0 : segment_bytes_;
+    const uint64_t catch_up_bytes =
+        kCatchUpRetentionFactor * config_.retention_bytes + config_.get_spare_bytes();
     std::unique_lock retirement_lock(retirement_mutex_);
     std::unique_lock lock(index_mutex_);
-    const size_t factor = Clock::now() < index_.segments.front().needed_until ? kCatchUpRetentionFactor : 1;
-    const bool is_over_limit =
-        index_.get_retained_bytes() + advance_bytes > factor * config_.retention_bytes ||
-        index_.get_memory_bytes() > config_.budget.log_index;
+    const uint64_t max_bytes =
+        Clock::now() < index_.segments.front().needed_until ? catch_up_bytes : config_.retention_bytes;
+    const bool is_over_limit = index_.get_retained_bytes() + advance_bytes > max_bytes ||
+                               index_.get_memory_bytes() > config_.budget.log_index;
     if (!is_over_limit || index_.is_oldest_segment_pinned()) return;
     const Path path = get_segment_path(config_.directory, index_.remove_oldest_segment());
     lock.unlock();

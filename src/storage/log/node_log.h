@@ -36,6 +36,8 @@ struct NodeLogConfig {
   size_t retention_bytes = 0;
   // How long retain_epochs has an effect.
   std::chrono::milliseconds catch_up_timeout{0};
+  // Returns the free space of the log's volume that nothing else needs.
+  std::function<uint64_t()> get_spare_bytes;
   uint16_t worker_count = 1;
   std::function<void(uint16_t worker_index)> wake_worker;
   // Asks for a checkpoint of `shard` if none that covers `index` has started.
@@ -84,8 +86,8 @@ class NodeLog {
   void wait_until_synced(ShardId shard, uint64_t record_count);
   // Reports a durable checkpoint, behind which the log may be truncated.
   void set_checkpoint(ShardId shard, EpochIndex checkpoint_index, EpochIndex snapshot_index);
-  // Keeps the shard's epochs from `first_index` on for catch_up_timeout, unless the log grows to several
-  // times its retention. A read has the same effect.
+  // Keeps the shard's epochs from `first_index` on for catch_up_timeout, unless the disk or the memory of
+  // the index runs short. A read has the same effect.
   void retain_epochs(ShardId shard, EpochIndex first_index);
   // Starts to recycle the segments that are no longer needed.
   void start_retirement();
