@@ -69,7 +69,8 @@ struct LogRead {
   EpochIndex first_index = 0;
   // Consecutive epochs from first_index. Empty if the log no longer has that epoch. If damage has cost the
   // end of the log, those that a checkpoint covers may be replaced ones, so the reader must check their
-  // terms.
+  // terms. A replica that has lost its store or older epochs reads the epochs that it had, until it appends
+  // one.
   std::vector<Epoch> epochs;
 };
 

@@ -95,6 +95,7 @@ void Replica::on_heartbeat() {
   if (state_.election.needs_survey()) state_.survey.send_queries();
   state_.election.on_heartbeat();
   follower_.on_heartbeat();
+  tail_transfer_.on_heartbeat();
   if (leader_ != nullptr) leader_->on_heartbeat();
   synchronize_role();
   age_prober_.send_probes();

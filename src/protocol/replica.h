@@ -6,7 +6,7 @@
 #include <vector>
 
 #include "protocol/leader.h"
-#include "protocol/replication/follower.h"
+#include "protocol/replication/tail_transfer.h"
 #include "protocol/snapshot/age_prober.h"
 
 namespace tideline {
@@ -17,6 +17,7 @@ class Replica {
       : services_(services),
         state_(services.replication, std::move(disk)),
         follower_(state_),
+        tail_transfer_(state_, follower_),
         age_prober_(services.commit, state_, services.random()) {}
 
   // Handles a message to this replica. `fields` is its encoding. Returns false if it is malformed.
@@ -38,6 +39,9 @@ class Replica {
   }
 
   void on_log_synced(LogSequence sequence) { state_.log.on_log_synced(sequence); }
+  void on_log_read(const LogRead& read) {
+    leader_ != nullptr ? leader_->on_log_read(read) : tail_transfer_.on_log_read(read);
+  }
   void on_heartbeat();
   // Returns true if the store had events. Adds the size of the completed reads to `read_byte_count`.
   bool poll_store(size_t& read_byte_count);
@@ -69,6 +73,10 @@ class Replica {
   }
   void route_message(NodeId sender, const SurveyQuery& query);
   void route_message(NodeId sender, const SurveyReply& reply);
+  void route_message(NodeId sender, const TailRequest& request) {
+    tail_transfer_.handle_request(sender, request);
+  }
+  void route_message(NodeId sender, const TailReply& reply) { tail_transfer_.handle_reply(sender, reply); }
   void route_message(NodeId sender, const FollowerStatus& status);
   void route_message(NodeId sender, const TakeOver& take_over);
   void route_message(NodeId sender, const SnapshotRequest& request);
@@ -104,6 +112,7 @@ class Replica {
   WorkerServices& services_;
   ReplicaState state_;
   Follower follower_;
+  TailTransfer tail_transfer_;
   AgeProber age_prober_;
   std::unique_ptr<Leader> leader_;
   // The durable epochs of this replica are known to be those of the shard.

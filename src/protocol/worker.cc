@@ -252,9 +252,7 @@ class Worker::State {
   void poll_log() {
     const LogSequence sequence = log_.get_synced_sequence();
     for (const auto& replica : replicas) replica->on_log_synced(sequence);
-    for (const LogRead& read : log_.take_completed_reads()) {
-      if (Leader* leader = replicas_by_shard_[read.shard]->get_leader()) leader->on_log_read(read);
-    }
+    for (const LogRead& read : log_.take_completed_reads()) replicas_by_shard_[read.shard]->on_log_read(read);
   }
 
   void send_heartbeats() {

@@ -38,6 +38,8 @@ TEST_F(StorageFault, DamagedReplicaDoesNotFormAMajorityWhileTheOthersOfItsNodeDo
   ASSERT_EQ(execute_request(kVirginia, {make_put(virginia_wallet_, 1)}), "committed");
   Disk disk = get_node(kOregon).get_disk();
   disk.shards.at(kVirginia).discard_store();
+  // Otherwise Frankfurt would get the write from Oregon's log.
+  disk.shards.at(kVirginia).discarded_epochs = {};
   get_node(kOregon).replace_disk(disk);
   cluster_->heal_faults();
   isolate_node(kVirginia);

@@ -132,6 +132,18 @@ TEST_F(FileIdentityTest, AStoreOfADiscardedHistoryIsDamaged) {
   }
 }
 
+TEST_F(FileIdentityTest, TheEpochsOfADamagedStoreStayReadableUntilTheNextAppend) {
+  flip_byte(node_.get_store_directory() / "manifest", 10);
+  for (int start = 0; start < 2; ++start) {
+    node_.reopen();
+    EXPECT_TRUE(node_.replicas[0].log.epochs.empty());
+    EXPECT_EQ(node_.read_log(0, 1).size(), 2U);
+  }
+  node_.append_epoch(0, 1, kTerm + 1, "epoch");
+  node_.sync_log();
+  EXPECT_TRUE(node_.read_log(0, 2).empty());
+}
+
 TEST_F(FileIdentityTest, AStoreStaysValidIfStartsEndBeforeTheLogNamesThem) {
   const Path log_copy = directory_.string() + ".log";
   replace_with_copy(node_.get_log_directory(), log_copy);

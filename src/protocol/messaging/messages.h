@@ -161,6 +161,25 @@ struct SurveyReply {
                   has_conflict, has_durable_epoch)
 };
 
+// From a candidate that gets no vote. See TailTransfer.
+struct TailRequest {
+  EpochIndex first_index = 0;
+  LogEnd log_end;
+  TIDELINE_FIELDS(first_index, log_end)
+};
+
+struct TailEpoch {
+  Term term = 0;
+  std::string_view payload;
+  TIDELINE_FIELDS(term, payload)
+};
+
+struct TailReply {
+  EpochIndex first_index = 0;
+  std::vector<TailEpoch> epochs;
+  TIDELINE_FIELDS(first_index, epochs)
+};
+
 // Carries the epoch after previous_index. With an empty payload, it only tests that the logs match.
 struct Append {
   Term term = 0;
@@ -502,11 +521,11 @@ struct ClockReply {
 using MessageTypes =
     std::tuple<Publications, LeaderStatus, CutAnnouncement, HotPartitionList, DiskStatus, CancelledSends,
                ClockRequest, StampAnnouncement, PinLease, RelayedPacket, VoteRequest, VoteReply, SurveyQuery,
-               SurveyReply, Append, FollowerStatus, RecoveryPoint, TakeOver, SnapshotOffer, SnapshotRequest,
-               SnapshotChunk, CutRequest, AgeProbe, AgeReply, ReplicaRead, MoveRequest, DigestRequest,
-               ClockDemand, HandoverAcknowledgement, Submit, PrepareRequest, DecideRequest, PrepareReply,
-               DecisionQuery, Decision, Acknowledgement, Report, ReplicaReadReply, ClockReply,
-               ReturnedSubmit>;
+               SurveyReply, TailRequest, TailReply, Append, FollowerStatus, RecoveryPoint, TakeOver,
+               SnapshotOffer, SnapshotRequest, SnapshotChunk, CutRequest, AgeProbe, AgeReply, ReplicaRead,
+               MoveRequest, DigestRequest, ClockDemand, HandoverAcknowledgement, Submit, PrepareRequest,
+               DecideRequest, PrepareReply, DecisionQuery, Decision, Acknowledgement, Report,
+               ReplicaReadReply, ClockReply, ReturnedSubmit>;
 
 template <typename Message, size_t kIndex = 0>
 constexpr uint8_t get_message_type() {

@@ -20,6 +20,7 @@ class Election {
   Term get_term() const { return log_.get_vote_state().term; }
   // Returns the leader of the current term, or kNoNode.
   NodeId get_leader() const { return leader_; }
+  bool is_pre_voting() const { return is_pre_voting_; }
   // A recovering replica may have forgotten votes and epochs, so it neither votes nor publishes.
   bool is_recovering() const { return log_.get_vote_state().needs_recovery(context_.start.recovery_start); }
   // Nothing shows that an unverified replica has lost anything, but nothing excludes it. It needs a

@@ -24,6 +24,8 @@ class Follower {
     charge_.set_bytes(is_leader ? 0 : replica_.applier.get_backlog_bytes());
   }
   void send_status(NodeId leader);
+  // The epochs after `index` are about to be replaced by some that no leader has sent.
+  void limit_match_index(EpochIndex index) { match_index_ = std::min(match_index_, index); }
 
   // While true, the store must not be written.
   bool is_storing_chunk() const { return is_storing_chunk_; }

@@ -58,6 +58,7 @@ std::optional<PeerSurvey::Bound> PeerSurvey::handle_reply(NodeId sender, const S
       reply.has_conflict || log_.conflicts_with(reply.history, applier_.get_durable_index());
   has_durable_epoch_[index] = !has_conflict_[index] && (has_durable_epoch_[index] || reply.has_durable_epoch);
   is_peer_rolled_back_[index] = reply.is_rolled_back;
+  is_peer_rebuilding_[index] = reply.is_rebuilding;
   const bool is_other_waived = is_waived(peers_[1 - index]);
   if (reply.round != round_ || has_conflict_[index] || !is_reply_complete(sender, reply) ||
       !(reply.was_connected_to_other || is_other_waived)) {

@@ -35,6 +35,10 @@ class PeerSurvey {
   bool has_conflict() const { return has_conflict_[0] || has_conflict_[1]; }
   // True if the log of `node` is known to continue the durable epochs of this replica.
   bool shares_history(NodeId node) const;
+  // True if the peer other than `node` has lost epochs, and this replica's log is not known to have.
+  bool is_faulty_disk_elsewhere(NodeId node) const {
+    return is_peer_rebuilding_[1 - get_peer_index(node)] && !log_.get_vote_state().is_rolled_back();
+  }
 
   // Answers the survey of a peer. record_connections must be called at every heartbeat.
   void answer_query(NodeId sender, const SurveyQuery& query, bool is_rebuilding);
@@ -60,6 +64,7 @@ class PeerSurvey {
   std::array<bool, kReplicaCount - 1> has_conflict_{};
   std::array<bool, kReplicaCount - 1> has_durable_epoch_{};
   std::array<bool, kReplicaCount - 1> is_peer_rolled_back_{};
+  std::array<bool, kReplicaCount - 1> is_peer_rebuilding_{};
 
   uint64_t round_ = 1;
   std::array<bool, kReplicaCount - 1> has_answered_{};

@@ -63,6 +63,8 @@ struct PartialSnapshot {
 struct ShardDisk {
   VoteState vote_state;
   EpochRun epochs;
+  // What a damage has removed from `epochs`. It stays readable until the next epoch is synced.
+  EpochRun discarded_epochs;
   // The last epoch that was appended, which the log remembers after a truncation.
   LogEnd log_end;
   Checkpoint checkpoint;
@@ -74,11 +76,11 @@ struct ShardDisk {
   // table, and after damage to the last segment.
   void discard_epochs() {
     vote_state.min_log_end = std::max(vote_state.min_log_end, std::exchange(log_end, {}));
-    epochs = {};
+    if (epochs.get_last_index() > 0) discarded_epochs = std::exchange(epochs, {});
   }
   void discard_store() {
     discard_epochs();
-    *this = {.vote_state = vote_state};
+    *this = {.vote_state = vote_state, .discarded_epochs = discarded_epochs};
   }
   void mark_damaged() { vote_state.recovered_start = VoteState::kDamaged; }
 };

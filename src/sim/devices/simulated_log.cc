@@ -74,6 +74,7 @@ void NodeLog::persist_batches(size_t batch_count) {
     const LogBatch& batch = unsynced_batches_.front();
     for (const auto& [shard, epoch] : batch.epochs) {
       context_.disk.shards[shard].epochs.append_epoch(epoch);
+      context_.disk.shards[shard].discarded_epochs = {};
       context_.disk.shards[shard].log_end = {epoch.term, epoch.index};
       context_.monitor.record_synced_epoch(context_.node, shard, epoch);
     }
@@ -110,7 +111,8 @@ LogSequence SimulatedLog::submit_batch() {
 void SimulatedLog::start_read(ShardId shard, EpochIndex first_index, size_t max_bytes) {
   context_.schedule_read([this, shard, first_index, max_bytes] {
     LogRead& read = completed_reads_.emplace_back(LogRead{shard, first_index, {}});
-    const EpochRun& epochs = context_.disk.shards[shard].epochs;
+    const ShardDisk& disk = context_.disk.shards[shard];
+    const EpochRun& epochs = disk.discarded_epochs.get_last_index() > 0 ? disk.discarded_epochs : disk.epochs;
     size_t byte_count = 0;
     while (const Epoch* epoch = epochs.find_epoch(first_index + read.epochs.size())) {
       byte_count += epoch->payload->size();

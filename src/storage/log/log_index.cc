@@ -1,6 +1,7 @@
 #include "storage/log/log_index.h"
 
 #include <algorithm>
+#include <utility>
 
 #include "storage/io/checksum.h"
 #include "storage/io/storage_error.h"
@@ -13,6 +14,7 @@ void add_epoch(ShardLog& log, EpochIndex index, const EpochLocation& location) {
   log.locations.resize(is_contiguous ? index - log.get_first_index() : 0);
   log.locations.push_back(location);
   log.last_index = index;
+  log.discarded_epochs.locations.clear();
 }
 
 }  // namespace
@@ -35,8 +37,8 @@ void LogIndex::add_frame(const Frame& frame, absl::FunctionRef<void(const LogRec
     if (record.has_vote_state()) {
       shard->second.vote_state = record.vote_state;
     } else if (record.kind == LogRecordKind::kDiscardEpochs) {
-      shard->second.locations.clear();
-      shard->second.last_index = 0;
+      EpochRange epochs = std::exchange<EpochRange>(shard->second, {});
+      if (!epochs.locations.empty()) shard->second.discarded_epochs = std::move(epochs);
       shard->second.last_term = 0;
     } else {
       shard->second.last_term = record.term;
@@ -53,10 +55,12 @@ void LogIndex::add_frame(const Frame& frame, absl::FunctionRef<void(const LogRec
 uint64_t LogIndex::remove_oldest_segment() {
   const uint64_t number = segments.front().number;
   for (auto& [shard, log] : shards) {
-    const auto end = std::partition_point(
-        log.locations.begin(), log.locations.end(),
-        [&](const auto& location) { return location.segment == static_cast<uint32_t>(number); });
-    log.locations.erase(log.locations.begin(), end);
+    for (auto* locations : {&log.locations, &log.discarded_epochs.locations}) {
+      const auto end = std::ranges::partition_point(*locations, [&](const auto& location) {
+        return location.segment == static_cast<uint32_t>(number);
+      });
+      locations->erase(locations->begin(), end);
+    }
   }
   segments.pop_front();
   return number;
@@ -86,7 +90,8 @@ uint64_t LogIndex::get_distance_to_end(const EpochLocation& location) const {
 
 size_t LogIndex::get_memory_bytes() const {
   size_t location_count = 0;
-  for (const auto& [shard, log] : shards) location_count += log.locations.size();
+  for (const auto& [shard, log] : shards)
+    location_count += log.locations.size() + log.discarded_epochs.locations.size();
   return location_count * sizeof(EpochLocation);
 }
 

@@ -20,13 +20,26 @@ struct EpochLocation {
   uint32_t checksum = 0;
 };
 
-struct ShardLog {
-  VoteState vote_state;
+// Consecutive epochs of one shard.
+struct EpochRange {
   EpochIndex last_index = 0;
-  // That of epoch last_index, or 0 if it is unknown.
-  Term last_term = 0;
   // The locations of the epochs that end with last_index.
   std::deque<EpochLocation> locations;
+
+  EpochIndex get_first_index() const { return last_index + 1 - locations.size(); }
+  // Returns null if the log does not have the epoch.
+  const EpochLocation* find_location(EpochIndex index) const {
+    return index >= get_first_index() && index <= last_index ? &locations[index - get_first_index()]
+                                                             : nullptr;
+  }
+};
+
+struct ShardLog : EpochRange {
+  VoteState vote_state;
+  // That of epoch last_index, or 0 if it is unknown.
+  Term last_term = 0;
+  // The epochs that a kDiscardEpochs has removed, until another is appended. Another replica may lack them.
+  EpochRange discarded_epochs;
   // The store's durable checkpoint. Later epochs must be kept.
   EpochIndex checkpoint_index = 0;
   // The last snapshot that the store installed. Epochs up to it may be from a discarded history.
@@ -35,13 +48,6 @@ struct ShardLog {
   EpochIndex paced_index = 0;
   // Records written since the log was opened.
   uint64_t synced_record_count = 0;
-
-  EpochIndex get_first_index() const { return last_index + 1 - locations.size(); }
-  // Returns null if the log does not have the epoch.
-  const EpochLocation* find_location(EpochIndex index) const {
-    return index >= get_first_index() && index <= last_index ? &locations[index - get_first_index()]
-                                                             : nullptr;
-  }
 };
 
 struct Segment {

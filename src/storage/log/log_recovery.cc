@@ -127,7 +127,10 @@ class LogRecovery {
       shard->second.last_index = summary.last_index;
       shard->second.last_term = summary.last_term;
     }
-    for (auto& [shard, log] : index_.shards) log.locations.clear();
+    for (auto& [shard, log] : index_.shards) {
+      log.locations.clear();
+      log.discarded_epochs = {};
+    }
   }
 
   // The frames before `end_offset` were synced. Returns false at the first invalid one.

@@ -290,7 +290,8 @@ std::vector<std::string> NodeLog::read_records(ShardId shard, EpochIndex first_i
     const ShardLog& log = index_.shards.at(shard);
     if (first_index <= log.snapshot_index) return {};
     size_t total_size = 0;
-    while (const EpochLocation* location = log.find_location(first_index + locations.size())) {
+    const EpochRange& epochs = log.last_index == 0 ? log.discarded_epochs : log;
+    while (const EpochLocation* location = epochs.find_location(first_index + locations.size())) {
       total_size += location->size;
       if (!locations.empty() && total_size > max_bytes) break;
       locations.emplace_back(index_.get_segment(*location).number, *location);
