@@ -19,6 +19,7 @@ void Replica::route_message(NodeId sender, const LeaderStatus& status) {
 }
 
 void Replica::route_message(NodeId sender, const SurveyQuery& query) {
+  state_.election.observe_term(query.min_term);
   state_.survey.answer_query(sender, query, state_.election.is_rebuilding());
 }
 

@@ -134,6 +134,17 @@ TEST_F(DiskVerification, RebootedNodeCountsAgainOnceBothPeersHaveAnswered) {
   EXPECT_EQ(get_counters().replicas_recovered, 0U);
 }
 
+TEST_F(DiskVerification, RebootedNodeCountsAgainIfItsPeersCannotReachEachOther) {
+  move_leader(kVirginia, kOregon);
+  add_link_fault({.senders = {kOregon}, .receivers = {kFrankfurt}, .is_bidirectional = true, .loss_rate = 1});
+  get_node(kVirginia).cut_power();
+  get_node(kOregon).crash_process();
+  start_nodes({kOregon, kVirginia});
+  expect_deposit_to_commit();
+  cluster_->get_network().remove_all_faults();
+  move_leader(kVirginia, kVirginia);
+}
+
 TEST_F(DiskVerification, PowerLossOfAllNodesWithOneLostDiskNeedsNoOperator) {
   for (SimulatedNode& node : cluster_->get_nodes()) node.cut_power();
   get_node(kVirginia).replace_disk({});

@@ -139,7 +139,9 @@ struct VoteReply {
 struct SurveyQuery {
   uint64_t round = 0;
   HistorySummary history;
-  TIDELINE_FIELDS(round, history)
+  // The receiver must take this term, so that it refuses the epochs of the third replica's earlier processes.
+  Term min_term = 0;
+  TIDELINE_FIELDS(round, history, min_term)
 };
 
 struct SurveyReply {
@@ -149,6 +151,8 @@ struct SurveyReply {
   LogEnd log_end;
   // The replier's process has been connected to the third replica.
   bool was_connected_to_other = false;
+  // No earlier process of the replier has led in this term or a later one.
+  Term fencing_term = 0;
   // The replier lacks epochs that it may have acknowledged.
   bool is_rebuilding = false;
   // The replier's log was rolled back before its start, and has not grown since.
@@ -157,8 +161,8 @@ struct SurveyReply {
   // These two compare the replier's log with the history in the query.
   bool has_conflict = false;
   bool has_durable_epoch = false;
-  TIDELINE_FIELDS(round, term, log_end, was_connected_to_other, is_rebuilding, is_rolled_back, history,
-                  has_conflict, has_durable_epoch)
+  TIDELINE_FIELDS(round, term, log_end, was_connected_to_other, fencing_term, is_rebuilding, is_rolled_back,
+                  history, has_conflict, has_durable_epoch)
 };
 
 // From a candidate that gets no vote. See TailTransfer.

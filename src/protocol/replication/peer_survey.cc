@@ -14,11 +14,20 @@ PeerSurvey::Bound merge_bounds(const PeerSurvey::Bound& left, const PeerSurvey::
           std::ranges::max(left.durable_epoch, right.durable_epoch, {}, &EpochIdentity::index)};
 }
 
+Term find_fencing_term(const VoteState& vote_state, NodeId node) {
+  return vote_state.voted_for == node ? vote_state.term + 1 : vote_state.term;
+}
+
 }  // namespace
 
 PeerSurvey::PeerSurvey(const ReplicationContext& context, ShardId shard, const Peers& peers,
                        const EpochLog& log, const Applier& applier)
-    : context_(context), shard_(shard), peers_(peers), log_(log), applier_(applier) {
+    : context_(context),
+      shard_(shard),
+      peers_(peers),
+      log_(log),
+      applier_(applier),
+      fencing_term_(find_fencing_term(log.get_vote_state(), context.node)) {
   if (log.get_vote_state().is_rolled_back()) rolled_back_end_ = log.get_end();
 }
 
@@ -32,13 +41,13 @@ HistorySummary PeerSurvey::summarize_history() const {
 }
 
 bool PeerSurvey::shares_history(NodeId node) const {
-  const size_t index = get_peer_index(node);
-  return log_.get_last_index() == 0 || has_durable_epoch_[index];
+  return log_.get_last_index() == 0 || peer_states_[get_peer_index(node)].has_durable_epoch;
 }
 
 void PeerSurvey::send_queries() {
   for (const NodeId node : peers_)
-    context_.outbox.send_message(node, shard_, SurveyQuery{round_, summarize_history()});
+    context_.outbox.send_message(
+        node, shard_, SurveyQuery{round_, summarize_history(), get_other_state(node).required_term});
 }
 
 // If a peer has lost epochs, that peer has the faulty disk, and this replica's own log is whole. That
@@ -46,22 +55,27 @@ void PeerSurvey::send_queries() {
 // has set the whole cluster back, and no copy has more.
 bool PeerSurvey::is_reply_complete(NodeId sender, const SurveyReply& reply) const {
   return !reply.is_rebuilding || !log_.get_vote_state().is_rolled_back() || is_site_waived(sender) ||
-         is_peer_rolled_back_[1 - get_peer_index(sender)];
+         get_other_state(sender).is_rolled_back;
 }
 
 // One round is not enough. A peer may have sent an epoch and lost it in a crash, and the epoch may reach the
-// other peer after that one has answered. Once the restarted peer is connected to the other, such an epoch
-// has arrived or never will, so the next round covers it.
+// other peer after that one has answered. Once the restarted peer is connected to the other, or the other has
+// a later term, such an epoch has arrived or never will, so the next round covers it.
 std::optional<PeerSurvey::Bound> PeerSurvey::handle_reply(NodeId sender, const SurveyReply& reply) {
   const size_t index = get_peer_index(sender);
-  has_conflict_[index] =
-      reply.has_conflict || log_.conflicts_with(reply.history, applier_.get_durable_index());
-  has_durable_epoch_[index] = !has_conflict_[index] && (has_durable_epoch_[index] || reply.has_durable_epoch);
-  is_peer_rolled_back_[index] = reply.is_rolled_back;
-  is_peer_rebuilding_[index] = reply.is_rebuilding;
+  PeerState& peer = peer_states_[index];
+  peer.term = reply.term;
+  // A recovering replica needs no bound.
+  const bool needs_fence =
+      !reply.was_connected_to_other && !log_.get_vote_state().needs_recovery(context_.start.recovery_start);
+  peer.required_term = needs_fence ? reply.fencing_term : 0;
+  peer.has_conflict = reply.has_conflict || log_.conflicts_with(reply.history, applier_.get_durable_index());
+  peer.has_durable_epoch = !peer.has_conflict && (peer.has_durable_epoch || reply.has_durable_epoch);
+  peer.is_rolled_back = reply.is_rolled_back;
+  peer.is_rebuilding = reply.is_rebuilding;
   const bool is_other_waived = is_waived(peers_[1 - index]);
-  if (reply.round != round_ || has_conflict_[index] || !is_reply_complete(sender, reply) ||
-      !(reply.was_connected_to_other || is_other_waived)) {
+  if (reply.round != round_ || peer.has_conflict || !is_reply_complete(sender, reply) ||
+      (get_other_state(sender).term < peer.required_term && !is_other_waived)) {
     return std::nullopt;
   }
   has_answered_[index] = true;
@@ -89,6 +103,7 @@ void PeerSurvey::answer_query(NodeId sender, const SurveyQuery& query, bool is_r
           .term = vote_state.term,
           .log_end = is_recovering ? LogEnd() : log_.get_end(),
           .was_connected_to_other = was_connected_[1 - get_peer_index(sender)],
+          .fencing_term = fencing_term_,
           .is_rebuilding = is_rebuilding,
           .is_rolled_back = rolled_back_end_ == log_.get_end(),
           .history = is_recovering ? HistorySummary() : summarize_history(),

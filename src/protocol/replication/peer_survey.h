@@ -32,12 +32,12 @@ class PeerSurvey {
   // Returns a bound if the reply completes a round, from the second round on. Each bound holds by itself.
   std::optional<Bound> handle_reply(NodeId sender, const SurveyReply& reply);
   // True if the last reply of a peer showed another history. Such a peer's replies give no bound.
-  bool has_conflict() const { return has_conflict_[0] || has_conflict_[1]; }
+  bool has_conflict() const { return peer_states_[0].has_conflict || peer_states_[1].has_conflict; }
   // True if the log of `node` is known to continue the durable epochs of this replica.
   bool shares_history(NodeId node) const;
   // True if the peer other than `node` has lost epochs, and this replica's log is not known to have.
   bool is_faulty_disk_elsewhere(NodeId node) const {
-    return is_peer_rebuilding_[1 - get_peer_index(node)] && !log_.get_vote_state().is_rolled_back();
+    return get_other_state(node).is_rebuilding && !log_.get_vote_state().is_rolled_back();
   }
 
   // Answers the survey of a peer. record_connections must be called at every heartbeat.
@@ -45,7 +45,19 @@ class PeerSurvey {
   void record_connections();
 
  private:
+  // What the replies of a peer have shown.
+  struct PeerState {
+    Term term = 0;
+    // The other peer must reach this term before the replies of this one count.
+    Term required_term = 0;
+    bool has_conflict = false;
+    bool has_durable_epoch = false;
+    bool is_rolled_back = false;
+    bool is_rebuilding = false;
+  };
+
   size_t get_peer_index(NodeId node) const { return node == peers_[0] ? 0 : 1; }
+  const PeerState& get_other_state(NodeId node) const { return peer_states_[1 - get_peer_index(node)]; }
   bool is_site_waived(NodeId node) const;
   // A waiver ends when the peer is heard.
   bool is_waived(NodeId node) const { return !was_connected_[get_peer_index(node)] && is_site_waived(node); }
@@ -57,14 +69,13 @@ class PeerSurvey {
   const Peers peers_;
   const EpochLog& log_;
   const Applier& applier_;
+  // See SurveyReply.
+  const Term fencing_term_;
   // The end of the log at the start, if the log was rolled back.
   std::optional<LogEnd> rolled_back_end_;
   // This process has been connected to the peer, which therefore accepts no frame of an earlier one.
   std::array<bool, kReplicaCount - 1> was_connected_{};
-  std::array<bool, kReplicaCount - 1> has_conflict_{};
-  std::array<bool, kReplicaCount - 1> has_durable_epoch_{};
-  std::array<bool, kReplicaCount - 1> is_peer_rolled_back_{};
-  std::array<bool, kReplicaCount - 1> is_peer_rebuilding_{};
+  std::array<PeerState, kReplicaCount - 1> peer_states_{};
 
   uint64_t round_ = 1;
   std::array<bool, kReplicaCount - 1> has_answered_{};
