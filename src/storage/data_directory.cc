@@ -159,17 +159,17 @@ void DataDirectory::check_files_exist() const {
 }
 
 void DataDirectory::write_waiver(const std::vector<SiteId>& sites) {
-  write_envelope_file(file_system_, directory_ / kWaiverName, encode(sites));
+  write_envelope_file(file_system_, directory_ / kWaiverName, encode(Waiver{sites, generate_unique_id()}));
 }
 
-std::vector<SiteId> DataDirectory::take_waiver() {
+Waiver DataDirectory::take_waiver() {
   const Path path = directory_ / kWaiverName;
   if (!path_exists(path)) return {};
   const std::optional<std::string> bytes = read_intact_file(path);
   remove_path(path);
   sync_directory(file_system_, directory_);
-  std::vector<SiteId> sites;
-  return bytes && decode(*bytes, sites) ? sites : std::vector<SiteId>();
+  Waiver waiver;
+  return bytes && decode(*bytes, waiver) ? waiver : Waiver();
 }
 
 void DataDirectory::report_damage(std::string_view cause) {

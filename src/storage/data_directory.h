@@ -18,6 +18,14 @@ struct ReportedDamage {
   std::optional<uint64_t> segment_number;
 };
 
+struct Waiver {
+  std::vector<SiteId> sites;
+  // Random. It reveals a waiver that a backup has brought back.
+  uint64_t id = 0;
+
+  TIDELINE_FIELDS(sites, id)
+};
+
 // The layout of a node's directory, and its small files: the identity, the node record, the waiver and the
 // corruption marker. Methods throw StorageError.
 //
@@ -49,8 +57,8 @@ class DataDirectory {
   void check_files_exist() const;
 
   void write_waiver(const std::vector<SiteId>& sites);
-  // Returns the waived sites, and removes the waiver durably.
-  std::vector<SiteId> take_waiver();
+  // Removes the waiver durably. The result has no sites if there is none.
+  Waiver take_waiver();
 
   // Saves `cause`, the message of a corruption error, for the next start.
   void report_damage(std::string_view cause);

@@ -40,7 +40,7 @@ class DiskNodeStorage final : public NodeStorage {
     recover_replicas();
     directory_.commit_identity();
     recovered_sequence_ = log_->get_synced_sequence();
-    waived_sites_ = directory_.take_waiver();
+    take_waiver();
     start_removal_detector();
     start_scrubber();
     timer_thread_ = std::jthread([this](const std::stop_token& stop_token) { run_timer(stop_token); });
@@ -148,6 +148,15 @@ class DiskNodeStorage final : public NodeStorage {
   }
 
  private:
+  void take_waiver() {
+    const Waiver waiver = directory_.take_waiver();
+    if (waiver.sites.empty() || LocalWitness::record_waiver(config_.local_witness_name, waiver.id)) {
+      waived_sites_ = waiver.sites;
+    } else {
+      spdlog::warn("ignoring the waiver, because an earlier start has used it");
+    }
+  }
+
   // A start has to write files, so it first removes the temporary ones of the volumes that are full.
   void free_full_volumes() {
     const auto is_full = [this](const Path& path) {

@@ -192,6 +192,21 @@ TEST_F(DiskVerification, WaiverEndsTheWaitAndAnIntactSiteRejoins) {
   EXPECT_EQ(read_values({virginia_wallet_}), "101");
 }
 
+TEST_F(DiskVerification, WaiverInABackupDoesNotVouchForItsRestore) {
+  get_node(kVirginia).crash_process();
+  const Disk backup = get_node(kVirginia).get_disk();
+  heal_and_settle();
+  confirm_without_witnesses();
+  // Only Frankfurt objects to the backup.
+  for (const NodeId node : {kTokyo, kSingapore}) get_node(node).crash_process();
+  get_node(kVirginia).replace_disk(backup);
+  get_node(kVirginia).start_process(/*waived_sites=*/{kOregon, kTokyo, kSingapore});
+  run_for(10s);
+  EXPECT_EQ(cluster_->find_leader(kVirginia), kNoNode);
+  heal_and_settle();
+  EXPECT_EQ(read_values({virginia_wallet_}), "1");
+}
+
 TEST_F(DiskVerification, ReplicaWithoutItsStoreElectsTheLastIntactCopy) {
   get_node(kFrankfurt).replace_disk({});
   run_for(1s);

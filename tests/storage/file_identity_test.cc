@@ -346,6 +346,21 @@ TEST_F(LocalWitnessTest, NoticesALogThatLacksItsLastSync) {
   EXPECT_TRUE(node_.storage->is_log_rolled_back());
 }
 
+TEST_F(LocalWitnessTest, IgnoresAWaiverThatABackupBringsBack) {
+  node_.close();
+  ASSERT_EQ(NodeStorage::waive_sites(node_.config.location, {2}), absl::OkStatus());
+  replace_with_copy(directory_, backup_);
+  for (const size_t site_count : {1, 0}) {
+    node_.reopen();
+    EXPECT_EQ(node_.storage->get_waived_sites().size(), site_count);
+    node_.close();
+    replace_with_copy(backup_, directory_);
+  }
+  ASSERT_EQ(NodeStorage::waive_sites(node_.config.location, {2}), absl::OkStatus());
+  node_.reopen();
+  EXPECT_EQ(node_.storage->get_waived_sites().size(), 1U);
+}
+
 TEST_F(LocalWitnessTest, DoesNotProveADiskThatReturnsAfterAnotherHasRun) {
   node_.close();
   replace_with_copy(directory_, backup_);

@@ -245,6 +245,8 @@ class Sessions final : public PeerSessions {
     }
     if (phase_ == Phase::kComparing) {
       if (reply.record.progress > disk_progress_) objecting_sites_.insert(get_site(node));
+      // The waiver was on the disk before a later start, so it does not vouch for this one.
+      if (reply.record.progress.start_count > disk_progress_.start_count) waived_sites_.clear();
       if (reply.record.progress == DiskProgress()) uninformed_sites_.insert(get_site(node));
       peer.has_answered |= counts_as_answer;
     } else if (phase_ == Phase::kAnnouncing) {
@@ -374,7 +376,7 @@ class Sessions final : public PeerSessions {
   const NodeId node_;
   const uint64_t continuity_id_;
   const bool is_log_rolled_back_;
-  const std::vector<SiteId> waived_sites_;
+  std::vector<SiteId> waived_sites_;
   SessionHost& host_;
 
   Phase phase_ = Phase::kComparing;

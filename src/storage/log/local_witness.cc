@@ -34,6 +34,9 @@ std::optional<SyncPosition> read_position(int descriptor) {
   return position;
 }
 
+// That object has the id of each waiver that the node has used.
+std::string get_waiver_object_name(const std::string& name) { return name + "-waivers"; }
+
 }  // namespace
 
 LocalWitness::LocalWitness(const std::string& name, std::span<const uint64_t> segment_salts,
@@ -52,7 +55,7 @@ LocalWitness::LocalWitness(const std::string& name, std::span<const uint64_t> se
     is_log_rolled_back_ = position.has_value();
     close(descriptor_);
     // A new object is out of reach of a process that still runs on another copy of the data.
-    remove_witness(name);
+    shm_unlink(name.c_str());
   }
   descriptor_ = shm_open(name.c_str(), O_RDWR | O_CREAT | O_EXCL, S_IRUSR | S_IWUSR);
   if (descriptor_ >= 0 && posix_fallocate(descriptor_, 0, sizeof(SyncPosition)) == 0) return;
@@ -65,7 +68,21 @@ LocalWitness::~LocalWitness() {
   if (descriptor_ >= 0) close(descriptor_);
 }
 
-void LocalWitness::remove_witness(const std::string& name) { shm_unlink(name.c_str()); }
+void LocalWitness::remove_witness(const std::string& name) {
+  for (const std::string& object_name : {name, get_waiver_object_name(name)}) shm_unlink(object_name.c_str());
+}
+
+bool LocalWitness::record_waiver(const std::string& name, uint64_t waiver_id) {
+  if (name.empty()) return true;
+  const int descriptor = shm_open(get_waiver_object_name(name).c_str(), O_RDWR | O_CREAT, S_IRUSR | S_IWUSR);
+  if (descriptor < 0) return true;
+  bool is_new = true;
+  for (uint64_t id = 0; is_new && read(descriptor, &id, sizeof(id)) == sizeof(id);) is_new = id != waiver_id;
+  if (is_new && write(descriptor, &waiver_id, sizeof(waiver_id)) != sizeof(waiver_id))
+    spdlog::warn("cannot record the waiver in the shared memory {}", get_waiver_object_name(name));
+  close(descriptor);
+  return is_new;
+}
 
 void LocalWitness::record_sync(uint64_t segment_salt, LogSequence sequence) {
   const SyncPosition position{continuity_id_, segment_salt, sequence, is_log_rolled_back_ ? 1U : 0U};

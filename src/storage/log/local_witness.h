@@ -22,6 +22,8 @@ class LocalWitness {
 
   // Frees the shared memory of a node that will not start again.
   static void remove_witness(const std::string& name);
+  // Returns false if the node has used the waiver `waiver_id` before on this machine.
+  static bool record_waiver(const std::string& name, uint64_t waiver_id);
 
   // These two are as in NodeStart, and constant.
   uint64_t get_continuity_id() const { return continuity_id_; }
