@@ -5,19 +5,17 @@
 namespace tideline {
 namespace {
 
-// Covers deletes, and the writes that are admitted before every node has heard of the shortage.
-constexpr uint64_t kMarginBytes = uint64_t{512} << 20;
 constexpr Duration kReportLifetime = std::chrono::seconds(3);
 
 }  // namespace
 
 uint64_t get_disk_reserve_bytes(const DiskUsage& usage) {
-  return std::min(usage.working_bytes + kMarginBytes, usage.capacity_bytes / 2);
+  return std::min(usage.working_bytes + kDiskMarginBytes, usage.capacity_bytes / 2);
 }
 
 DiskSpace classify_disk_space(const DiskUsage& usage, DiskSpace previous) {
   const uint64_t reserve_bytes = get_disk_reserve_bytes(usage);
-  if (usage.available_bytes < std::min(reserve_bytes / 8, kMarginBytes / 4)) return DiskSpace::kExhausted;
+  if (usage.available_bytes < std::min(reserve_bytes / 8, kDiskMarginBytes / 4)) return DiskSpace::kExhausted;
   const uint64_t min_bytes =
       previous == DiskSpace::kAmple ? reserve_bytes : reserve_bytes + reserve_bytes / 8;
   return usage.available_bytes < min_bytes ? DiskSpace::kLow : DiskSpace::kAmple;

@@ -9,6 +9,10 @@
 
 namespace tideline {
 
+// The part of the reserve for deletes, and for the writes that are admitted before every node has heard of a
+// shortage.
+constexpr uint64_t kDiskMarginBytes = uint64_t{512} << 20;
+
 enum class DiskSpace : uint8_t {
   kAmple,
   // Less than the reserve is free. Of the writes, only deletes are admitted.

@@ -1,6 +1,7 @@
 // The bounds on the work in flight that all workers of a node share. See journal/memory-budget.md.
 #pragma once
 
+#include "admission/catch_up_space.h"
 #include "admission/large_send.h"
 #include "admission/memory_pool.h"
 #include "admission/overdraft_queue.h"
@@ -58,6 +59,7 @@ struct NodeMemory {
   // The holders are the receiving nodes.
   MemoryPool epoch_packets;
   MemoryPool control_packets;
+  CatchUpSpace catch_up_space;
 };
 
 }  // namespace tideline

@@ -359,6 +359,10 @@ void Worker::cancel_reads(std::span<const uint64_t> requests) {
 
 void Worker::set_disk_space(DiskSpace space) { state_->disk_space = space; }
 
+void Worker::record_disk_usage(uint64_t available_bytes, uint64_t reserve_bytes) {
+  state_->services.memory->catch_up_space.record_usage(available_bytes, reserve_bytes);
+}
+
 void Worker::receive_packet(NodeId sender, std::string_view packet) {
   state_->receive_packet(sender, packet);
 }

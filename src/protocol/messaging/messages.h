@@ -193,7 +193,9 @@ struct Append {
   Term previous_term = 0;
   Term epoch_term = 0;
   std::string_view payload;
-  TIDELINE_FIELDS(term, stream, previous_index, previous_term, epoch_term, payload)
+  // The leader has applied the epoch, so the follower has missed it.
+  bool is_missed = false;
+  TIDELINE_FIELDS(term, stream, previous_index, previous_term, epoch_term, payload, is_missed)
 };
 
 // Serves flow control only: durability follows from publications.

@@ -21,6 +21,7 @@ void Follower::synchronize_term() {
   match_index_ = replica_.applier.get_applied_index();
   rejected_stream_ = 0;
   offered_bytes_ = 0;
+  is_catching_up_ = false;
   recovery_index_ = 0;
   offer_expiry_ = context_.clock.now;
   chunk_deadline_ = context_.clock.now;
@@ -29,7 +30,8 @@ void Follower::synchronize_term() {
 
 bool Follower::is_congested() const {
   const size_t backlog_bytes = replica_.applier.get_backlog_bytes();
-  return backlog_bytes > context_.options.max_unconfirmed_bytes ||
+  return (is_catching_up_ && !context_.memory.catch_up_space.has_space()) ||
+         backlog_bytes > context_.options.max_unconfirmed_bytes ||
          (backlog_bytes + offered_bytes_ > context_.options.memory_limits.guaranteed_replica_bytes &&
           !context_.memory.followers.has_capacity(replica_.shard));
 }
@@ -53,7 +55,10 @@ void Follower::handle_append(const Append& append) {
   // A heartbeat has no payload. An epoch of an unknown format would stop this node whenever it is applied.
   if (!is_valid || !has_readable_header(append.payload)) return;
   offered_bytes_ = append.payload.size();
+  is_catching_up_ = append.is_missed;
   if (is_congested()) return;
+  if (std::exchange(is_catching_up_, false))
+    context_.memory.catch_up_space.charge_bytes(append.payload.size());
   offered_bytes_ = 0;
   if (log.get_term(index) != append.epoch_term) {
     // No leader replaces an epoch that it has matched or that is durable.

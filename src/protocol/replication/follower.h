@@ -55,6 +55,8 @@ class Follower {
   size_t unreported_bytes_ = 0;
   // The size of the next epoch, from its arrival until it is accepted.
   size_t offered_bytes_ = 0;
+  // Append::is_missed of that epoch.
+  bool is_catching_up_ = false;
   EpochIndex recovery_index_ = 0;
 
   Time offer_expiry_;

@@ -116,6 +116,7 @@ void FollowerLink::send_append(const Epoch* epoch) {
   if (epoch != nullptr) {
     append.epoch_term = epoch->term;
     append.payload = *epoch->payload;
+    append.is_missed = epoch->index <= replica_.applier.get_applied_index();
     in_flight_.push_back({next_index_++, append.payload.size(), context_.clock.now});
     in_flight_bytes_ += append.payload.size();
   }

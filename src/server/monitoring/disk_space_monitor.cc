@@ -34,6 +34,8 @@ void DiskSpaceMonitor::measure_space() {
   available_bytes_ = volume.available_bytes;
   reserve_bytes_ = volume.reserve_bytes;
   runtime_.get_storage().set_disk_reserve(volume.reserve_bytes);
+  runtime_.get_worker(0).post_task(
+      [volume](Worker& worker) { worker.record_disk_usage(volume.available_bytes, volume.reserve_bytes); });
   const DiskSpace space = volume.space;
   if (space_.exchange(space) == space) return;
   log_event(describe_space(space), {{"available_bytes", volume.available_bytes},

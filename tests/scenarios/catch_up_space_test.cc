@@ -1,0 +1,57 @@
+// A follower returns with less free disk space than the epochs that it has missed need.
+#include "scenarios/scenario.h"
+
+namespace tideline::sim {
+namespace {
+
+constexpr uint64_t kReserveBytes = uint64_t{8} << 20;
+
+class CatchUpSpaceScenario : public Scenario {
+ protected:
+  void configure_cluster(ClusterSpec& spec) override { spec.disk.truncation_rate = 0; }
+
+  void report_free_bytes(uint64_t byte_count) {
+    get_node(kFrankfurt).get_process()->get_workers().front().post_input([=](Worker& worker) {
+      worker.record_disk_usage(byte_count, kReserveBytes);
+    });
+  }
+
+  // Frankfurt misses `epoch_count` epochs of 64 KiB, and returns with a quarter of its reserve.
+  void miss_epochs(int epoch_count) {
+    const LinkFaultId fault = isolate_node(kFrankfurt);
+    for (; epoch_count > 0; --epoch_count) write_document();
+    report_free_bytes(kReserveBytes / 4);
+    remove_link_fault(fault);
+    run_for(10s);
+  }
+
+  void write_document() {
+    std::string bytes(64 << 10, '\0');
+    for (char& byte : bytes) byte = static_cast<char>(random_());
+    ASSERT_EQ(execute_request(kVirginia, {make_put(make_key(kVirginia, "document"), bytes)}), "committed");
+  }
+
+  EpochIndex get_lag() {
+    return get_leader_status(kVirginia).applied_index -
+           std::min(get_leader_status(kVirginia).applied_index, get_status(kFrankfurt, kVirginia).last_index);
+  }
+
+  std::mt19937_64 random_{1};
+};
+
+TEST_F(CatchUpSpaceScenario, LargeBacklogWaitsForSpace) {
+  miss_epochs(40);
+  EXPECT_GT(get_lag(), 35U);
+  report_free_bytes(4 * kReserveBytes);
+  wait_until([&] { return get_lag() == 0; });
+}
+
+TEST_F(CatchUpSpaceScenario, SmallBacklogAndNewEpochsDoNotWait) {
+  miss_epochs(1);
+  for (int count = 0; count < 20; ++count) write_document();
+  run_for(1s);
+  EXPECT_LE(get_lag(), 1U);
+}
+
+}  // namespace
+}  // namespace tideline::sim
