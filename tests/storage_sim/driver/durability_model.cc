@@ -63,9 +63,11 @@ void DurabilityModel::check_recovery(const NodeStorage& storage, const std::vect
                               damage.count_paths(fmt::format("/shard-{}/checkpointed", replica.shard)) > 0;
     // The bound of an earlier loss excuses a new one only if the store itself is damaged.
     const bool has_new_bound = vote_state.min_log_end > expected.vote_state.min_log_end;
+    // A replica that is being rebuilt can lose epochs below that bound again, which then does not rise.
+    const bool has_lost_rebuilt_epochs = !has_new_bound && !expected.epochs.empty();
     const bool has_bounded_loss = has_kept_end(replica.log, expected) &&
                                   (damage.count_paths(fmt::format("/shard-{}/", replica.shard)) > 0 ||
-                                   (has_log_damage && has_new_bound));
+                                   (has_log_damage && (has_new_bound || has_lost_rebuilt_epochs)));
     if (has_damage && (has_lost_batches || may_have_lost_mark || may_look_new || vote_state.is_damaged() ||
                        has_bounded_loss)) {
       accept_loss(replica, has_lost_batches);
