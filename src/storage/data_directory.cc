@@ -22,6 +22,8 @@ constexpr std::string_view kWaiverName = "waiver";
 constexpr std::string_view kMarkerName = "corrupt";
 // An empty file that distinguishes a store without a checkpoint from a mount point without its volume.
 constexpr std::string_view kPlaceholderName = "present";
+// An empty file in a log that a start or `rebuild` has written.
+constexpr std::string_view kUsedLogName = "used";
 // The snapshot receiver's directory. It removes unknown entries before it stores a table.
 constexpr std::string_view kIncomingName = "incoming";
 // Present on a newly formatted volume.
@@ -66,6 +68,7 @@ std::optional<std::string> read_unless_corrupt(absl::FunctionRef<std::optional<s
 DataDirectory::DataDirectory(const StorageLocation& location, FileSystem& file_system, IfMissing if_missing)
     : directory_(std::filesystem::absolute(location.directory)),
       topology_(*location.topology),
+      has_started_(location.has_started),
       owner_{{{location.cluster_id, topology_.nodes.at(location.node).name, topology_.compute_fingerprint()},
               generate_unique_id()}},
       file_system_(file_system) {
@@ -98,20 +101,34 @@ void DataDirectory::declare_loss() {
                           return !list_entries(get_store_directory(shard)).empty();
                         });
   // With this file and no manifest, the next start finds the store damaged, and records what it has lost.
-  for (const ShardId shard : shards_) {
-    if (!lacks_expected_checkpoint(shard)) continue;
+  for (const ShardId shard : find_missing_checkpoints()) {
     create_directory(file_system_, get_store_directory(shard));
     const File marker(file_system_, get_store_directory(shard) / kCheckpointMarkerName, O_WRONLY | O_CREAT);
   }
   complete_layout();
   // Otherwise the next start may have files to upgrade.
   if (!has_data) commit_identity();
-  if (!has_log()) create_log(file_system_, get_log_directory(), owner_, /*damaged_shards=*/shards_);
+  if (has_log()) return;
+  remove_path(get_segment_path(get_log_directory(), 1));
+  create_directory(file_system_, get_log_directory());
+  mark_log_used();
+  create_log(file_system_, get_log_directory(), owner_, /*damaged_shards=*/shards_);
 }
 
 void DataDirectory::check_contents() {
   if (!load_owner()) throw_missing(directory_);
   check_subdirectories();
+  for (const ShardId shard : shards_) {
+    const Path path = get_store_directory(shard) / "manifest";
+    if (owner_.is_upgrading || !path_exists(get_upgrade_marker_path(shard)) ||
+        !is_unowned_manifest(file_system_, path))
+      continue;
+    throw_refusal(
+        fmt::format("was upgraded without {}, so that volume was not mounted. The shard's current files are "
+                    "under its mount "
+                    "point: replace the files of the volume with them",
+                    path.string()));
+  }
 }
 
 void DataDirectory::check_subdirectories() const {
@@ -135,6 +152,11 @@ std::optional<std::string> DataDirectory::recover_record() {
 }
 
 void DataDirectory::commit_identity() { write_identity(directory_ / "data"); }
+
+void DataDirectory::mark_log_used() {
+  const File marker(file_system_, get_log_directory() / kUsedLogName, O_WRONLY | O_CREAT);
+  sync_directory(file_system_, get_log_directory());
+}
 
 void DataDirectory::write_record(std::string_view record) {
   lock_file_->check_path();
@@ -212,10 +234,27 @@ Path DataDirectory::get_expectation_path(ShardId shard) const {
   return get_store_directory(shard).replace_extension(kCheckpointMarkerName);
 }
 
-bool DataDirectory::lacks_expected_checkpoint(ShardId shard) const {
-  const Path directory = get_store_directory(shard);
-  return path_exists(get_expectation_path(shard)) && !path_exists(directory / "manifest") &&
-         !path_exists(directory / kCheckpointMarkerName);
+Path DataDirectory::get_upgrade_marker_path(ShardId shard) const {
+  return get_store_directory(shard).replace_extension("upgraded-empty");
+}
+
+std::vector<ShardId> DataDirectory::find_missing_checkpoints() const {
+  std::vector<ShardId> shards;
+  std::optional<std::set<ShardId>> checkpointed_shards;
+  for (const ShardId shard : shards_) {
+    const Path directory = get_store_directory(shard);
+    if (path_exists(directory / "manifest") || path_exists(directory / kCheckpointMarkerName)) continue;
+    // An earlier format version has no note outside the volume, so only its log tells.
+    const bool may_be_mount_point =
+        owner_.is_upgrading &&
+        list_entries(directory).size() == (path_exists(directory / kPlaceholderName) ? 1U : 0U);
+    if (may_be_mount_point && !checkpointed_shards)
+      checkpointed_shards = find_checkpointed_shards(file_system_, get_log_directory());
+    if (path_exists(get_expectation_path(shard)) ||
+        (may_be_mount_point && checkpointed_shards->contains(shard)))
+      shards.push_back(shard);
+  }
+  return shards;
 }
 
 void DataDirectory::discard_store(ShardId shard) {
@@ -294,25 +333,29 @@ std::optional<FileOwner> DataDirectory::read_owner() const {
 }
 
 bool DataDirectory::has_log() const {
-  return path_exists(get_log_directory()) && !list_segments(get_log_directory()).empty();
+  if (!path_exists(get_log_directory())) return false;
+  const std::vector<uint64_t> numbers = list_segments(get_log_directory());
+  if (numbers.empty()) return false;
+  // Each start adds a segment. Only the first one may be what `init` has left under a mount point.
+  if (numbers.back() > 1 || !has_started_ || path_exists(get_log_directory() / kUsedLogName)) return true;
+  return std::ranges::none_of(get_copy_directories(), [&](const Path& directory) {
+    const std::optional<std::string> record = read_record(directory);
+    return record && has_started_(*record);
+  });
 }
 
 std::optional<Path> DataDirectory::find_missing_directory() const {
   const Path data_directory = directory_ / "data";
   if (list_entries(data_directory).empty()) return data_directory;
   if (!has_log()) return get_log_directory();
-  for (const ShardId shard : shards_) {
-    if (lacks_expected_checkpoint(shard)) return get_store_directory(shard);
-  }
-  std::vector<ShardId> empty_shards;
-  std::ranges::copy_if(shards_, std::back_inserter(empty_shards),
-                       [&](ShardId shard) { return list_entries(get_store_directory(shard)).empty(); });
+  if (const std::vector<ShardId> shards = find_missing_checkpoints(); !shards.empty())
+    return get_store_directory(shards.front());
   // Before format version 3, which added this file, a store had no directory until its first checkpoint.
-  if (!empty_shards.empty() && !path_exists(data_directory / kIdentityName)) {
-    const std::set<ShardId> checkpointed_shards = find_checkpointed_shards(file_system_, get_log_directory());
-    std::erase_if(empty_shards, [&](ShardId shard) { return !checkpointed_shards.contains(shard); });
+  if (!path_exists(data_directory / kIdentityName)) return std::nullopt;
+  for (const ShardId shard : shards_) {
+    if (list_entries(get_store_directory(shard)).empty()) return get_store_directory(shard);
   }
-  return empty_shards.empty() ? std::nullopt : std::optional(get_store_directory(empty_shards.front()));
+  return std::nullopt;
 }
 
 void DataDirectory::complete_layout() {
@@ -332,6 +375,10 @@ void DataDirectory::complete_layout() {
   }
   // Syncing after all creations takes one commit of the file system's journal instead of one for each shard.
   create_directory(file_system_, directory_ / "data");
+  for (const ShardId shard : shards_) {
+    if (!owner_.is_upgrading || path_exists(get_store_directory(shard) / "manifest")) continue;
+    const File marker(file_system_, get_upgrade_marker_path(shard), O_WRONLY | O_CREAT);
+  }
   for (const Path& directory : new_directories) {
     create_unsynced_directory(directory);
     const File placeholder(file_system_, directory / kPlaceholderName, O_WRONLY | O_CREAT);

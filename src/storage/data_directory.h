@@ -50,6 +50,8 @@ class DataDirectory {
   // Writes the second copy of the identity. It follows recover_record once the manifests and the last log
   // segment name their owner, because from then on a file without one counts as damaged.
   void commit_identity();
+  // Notes in the log's directory that it is more than what `init` has left under a mount point.
+  void mark_log_used();
   void write_record(std::string_view record);
   // Throws corruption if a copy of the identity or of the record is damaged on the disk.
   void verify_files() const;
@@ -94,7 +96,10 @@ class DataDirectory {
   void check_subdirectories() const;
   std::optional<Path> find_missing_directory() const;
   bool has_log() const;
-  bool lacks_expected_checkpoint(ShardId shard) const;
+  // Returns the shards that have no checkpoint, although they are known to have had one.
+  std::vector<ShardId> find_missing_checkpoints() const;
+  // Exists if the shard had no checkpoint at the upgrade.
+  Path get_upgrade_marker_path(ShardId shard) const;
   Path get_expectation_path(ShardId shard) const;
   // Writes the first copy of the identity, and creates the directories of the stores.
   void complete_layout();
@@ -104,6 +109,7 @@ class DataDirectory {
 
   const Path directory_;
   const Topology topology_;
+  const std::function<bool(std::string_view)> has_started_;
   FileOwner owner_;
   std::vector<ShardId> shards_;
   FileSystem& file_system_;

@@ -38,6 +38,7 @@ class DiskNodeStorage final : public NodeStorage {
     free_full_volumes();
     record_ = directory_.recover_record();
     recover_replicas();
+    directory_.mark_log_used();
     directory_.commit_identity();
     recovered_sequence_ = log_->get_synced_sequence();
     take_waiver();

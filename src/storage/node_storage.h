@@ -29,6 +29,8 @@ struct StorageLocation {
   // Used only during the call that receives it.
   const Topology* topology = nullptr;
   NodeId node = 0;
+  // Returns true if a node record shows that the node has run. Without it, no record does.
+  std::function<bool(std::string_view record)> has_started;
 };
 
 struct StorageOptions {

@@ -81,12 +81,20 @@ std::set<ShardId> find_checkpointed_shards(FileSystem& file_system, const Path& 
         return true;
       },
       [&](const LogRecord& record, const Path& /*path*/) {
+        if (record.kind == LogRecordKind::kDiscardEpochs) {
+          shards.erase(record.shard);
+          last_indexes.erase(record.shard);
+        }
         if (record.kind != LogRecordKind::kEpoch) return;
         if (record.index == 1) shards.erase(record.shard);
         if (record.index > std::exchange(last_indexes[record.shard], record.index) + 1)
           shards.insert(record.shard);
       });
   return shards;
+}
+
+bool is_unowned_manifest(FileSystem& file_system, const Path& path) {
+  return read_unowned_manifest(file_system, path).has_value();
 }
 
 void check_manifest(FileSystem& file_system, const Path& path, const Topology& topology, ShardId shard) {

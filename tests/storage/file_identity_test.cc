@@ -153,6 +153,30 @@ TEST_F(FileIdentityTest, AStoreStaysValidIfStartsEndBeforeTheLogNamesThem) {
   }
 }
 
+TEST_F(FileIdentityTest, AMountPointWithTheLogOfInitIsRefusedUntilItsLossIsDeclared) {
+  StorageLocation& location = node_.config.location;
+  location.has_started = [](std::string_view record) { return record == "started"; };
+  const Path volume = directory_.string() + ".volume";
+  for (const char* name : {"data", "data/log"}) {
+    SCOPED_TRACE(name);
+    remove_path(directory_);
+    ASSERT_EQ(NodeStorage::create_storage(location, "new"), absl::OkStatus());
+    replace_with_copy(directory_ / name, volume);
+    fill_node(node_);
+    node_.read_owner().write_file(node_.file_system, directory_ / "record", "the node record", "started");
+    swap_paths(directory_ / name, volume);
+    EXPECT_THAT(node_.try_open().ToString(), HasSubstr("data/log is missing or has no data"));
+    swap_paths(directory_ / name, volume);
+    expect_intact_node();
+    node_.read_owner().write_file(node_.file_system, directory_ / "record", "the node record", "started");
+    swap_paths(directory_ / name, volume);
+    ASSERT_EQ(NodeStorage::declare_loss(location), absl::OkStatus());
+    node_.reopen();
+    EXPECT_TRUE(node_.replicas[0].log.vote_state.is_damaged());
+    node_.close();
+  }
+}
+
 TEST_F(FileIdentityTest, InitAndRebuildAcceptVolumesThatAreMountedAlready) {
   for (const bool is_new_cluster : {true, false}) {
     remove_path(directory_);
@@ -453,6 +477,25 @@ TEST_F(UpgradeTest, SwappedShardDirectoriesGetNoIdentity) {
   swap_paths(get_store(shard_), other_store);
   EXPECT_THAT(node_.try_open().ToString(), HasSubstr("has items of shard " + std::to_string(shard_)));
   swap_paths(get_store(shard_), other_store);
+  expect_upgraded_data();
+}
+
+TEST_F(UpgradeTest, AMountPointWithTheFileOfInitIsRefused) {
+  const Path volume = directory_.string() + ".volume";
+  replace_with_copy(get_store((shard_ + 1) % TestNode::kShardCount), volume);
+  swap_paths(get_store(shard_), volume);
+  EXPECT_THAT(node_.try_open().ToString(), HasSubstr("is missing or has no data"));
+  swap_paths(get_store(shard_), volume);
+  expect_upgraded_data();
+}
+
+// The log shows no checkpoint of the other shard, so the upgrade cannot miss it.
+TEST_F(UpgradeTest, AVolumeThatIsMountedOnlyAfterTheUpgradeIsRefused) {
+  expect_upgraded_data();
+  const Path store = get_store((shard_ + 1) % TestNode::kShardCount);
+  std::ofstream(store / "manifest") << wrap_in_envelope(encode_manifest({.index = 1}), 3);
+  EXPECT_THAT(node_.try_open().ToString(), HasSubstr("so that volume was not mounted"));
+  remove_path(store / "manifest");
   expect_upgraded_data();
 }
 

@@ -7,6 +7,7 @@
 #include <random>
 
 #include "net/certificates.h"
+#include "protocol/session/node_record.h"
 #include "server/logging.h"
 #include "server/runtime/memory_plan.h"
 
@@ -63,7 +64,10 @@ std::vector<Result> query_workers(std::span<const std::unique_ptr<WorkerDriver>>
 }  // namespace
 
 StorageLocation make_storage_location(const ClusterConfig& config, const Topology& topology, NodeId node) {
-  return {config.nodes[node].data_directory, config.cluster_id, &topology, node};
+  const auto has_started = [](std::string_view record) {
+    return decode_node_record(record).value_or(NodeRecord()).start_count > 0;
+  };
+  return {config.nodes[node].data_directory, config.cluster_id, &topology, node, has_started};
 }
 
 std::optional<TlsFiles> find_node_tls_files(const ClusterConfig& config, NodeId node) {
