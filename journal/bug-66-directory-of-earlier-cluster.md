@@ -6,6 +6,16 @@
 
 **Cause.** `cluster_id` is only a name, the incarnation is compared with nothing outside the directory, and `StartHistory::lacks_progress` cannot judge what precedes its 16 starts. The node recovers as stale, but keeps its log and store, whose terms and indexes match by chance.
 
-**Open. Left to try:** have witnesses remember each node's incarnation and refuse an earlier one, or discard the log and store of a node whose last start no witness can place in its history.
+**Fix.** The data names its history. Each leader draws an id for its term, which its first epoch and every checkpoint hold, and the survey of an unverified or recovering replica compares them. Such a replica follows no leader
+that lacks its last durable epoch, and takes no bound from a peer with another history. Its data is kept, and `status` names it.
 
-**Test.** `tests/reproductions/directory_of_earlier_cluster_is_served.py`, expected to fail.
+| Option | Why not |
+|---|---|
+| An incarnation of the cluster | It misses a directory from before a restore of the whole cluster. |
+| A longer history of starts | A rebuild clears it, so a restored disk of the right history would need an operator. |
+| Discard the data of every stale disk | A wrong witness would then destroy a copy. |
+| A conflict if a log ends after a peer's durable epoch and lacks it | A stale tail of a later term does so within one history (figure 8 of the Raft paper). That case only withholds the election. |
+
+**Test.** `DiskOfAnotherHistory.*`, `EpochLog.ConflictsOnlyWithAnotherLeaderOfATermOrAnotherDurableEpoch`, `.UnverifiedReplicaIsNotElectedWithoutTheDurableEpochOfItsPeers`.
+
+**Cost.** Record format 4: 5 bytes per term. After a reboot, a replica follows a round trip later. Peers that rebooted beside such a disk wait until it is replaced. Two histories whose terms are all from earlier releases have no ids, and are told apart only by their terms.

@@ -6,6 +6,9 @@
 
 **Cause.** Such a table has no id, and its block checksums cover only their content. Only the manifest's checksum of the whole file recognizes it, and a first read verifies that only up to 32 to 128 KiB.
 
-**Open. Left to try:** verify these tables before the replica leads or serves reads, which delays each start until compactions have replaced them, or rewrite them once after the upgrade.
+**Fix.** A process verifies such a table before its first use, whatever its size. Its filter is loaded only afterwards, since loading all filters would hold up the checkpoints for a read of the whole shard.
+Verifying all tables at a start was rejected, because it delays the hot ones too. Rewriting them after the upgrade needs space and hours, and would leave the bug open meanwhile.
 
-**Test.** `tests/reproductions/large_table_of_earlier_release_is_served.py`, expected to fail.
+**Test.** `FileIdentityTest.ALargeTableOfAnEarlierVersionWithTheContentOfAnotherIsCorrupt`.
+
+**Cost.** After each start, the first read of each such table waits for a read of up to 256 MiB, until a compaction has replaced it. Not measured on a large store.

@@ -6,6 +6,11 @@
 
 **Cause.** A replica that loses its store discards its epochs, and keeps only the end of its log as its bound. It must refuse its vote to a shorter log, because those epochs may be confirmed.
 
-**Open. Left to try:** keep the epochs, and send them to the intact copy before the election.
+**Fix.** The log keeps the discarded epochs readable. A candidate that has had no vote for 2 s asks its peers for the epochs after its own, and takes them if they continue its log and give it a greater end. It never takes them otherwise, because the
+damaged log may still hold a branch that a snapshot had replaced. An unverified replica offers its epochs only if the third copy is the faulty one, since its log could be of another history.
 
-**Test.** `tests/reproductions/damaged_replica_ahead_of_intact_copy.py`, expected to fail.
+`StorageFault.DamagedReplicaDoesNotFormAMajorityWhileTheOthersOfItsNodeDo` expected the shard to wait in this case. It now removes those epochs, and checks the same as before.
+
+**Test.** `TailTransferScenario.*`, `FileIdentityTest.TheEpochsOfADamagedStoreStayReadableUntilTheNextAppend`.
+
+**Cost.** None seen. The epochs are not pinned, so the shard still stops if the other shards' writes have recycled their segments first.

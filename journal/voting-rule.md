@@ -17,7 +17,7 @@ The argument for the bound from two peers, with faulty disks at one site at a ti
 - An epoch that was confirmed with this replica's publication was also published by a peer, or will be. It came from a leader that is one of
   the peers, or from this replica's earlier process. So a peer's log has it, and the greater of their log ends covers it.
 - A peer accepts no frame of this replica's earlier process once it has answered the new one. An epoch of a *peer's* earlier process could still be on its way
-  to the other peer, and exist nowhere else. So an answer counts only from a process that has been connected to the third replica, and a bound
+  to the other peer, and exist nowhere else. So an answer counts only from a process that has been connected to the third replica, or [whose earlier terms that one has left](bug-reboot-beside-cut-link.md), and a bound
   is the maximum of two consecutive rounds.
 - A vote of this replica mattered only if a peer has that term. So it takes the greater term of the two, and casts no vote in it.
 - If a peer is recovering, that peer has the faulty disk, and this replica's own log is whole.
@@ -49,7 +49,6 @@ until `waive-site`.
 - A peer fails while the machine is down, or before the replica has caught up after the reboot.
 - All machines lose power, and one does not return.
 - A new or upgraded cluster, or a local one after `cluster down`, starts without one of its nodes.
-- The two peers have not been connected since one of them started.
 
 The loss of one site, a restart of any processes, and a power loss of all nodes that all return need no operator. With three sites, less waits than before.
 

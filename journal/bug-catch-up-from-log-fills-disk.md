@@ -1,0 +1,13 @@
+# A catch-up from the log fills the disk
+
+**Found by** an independent tester (a model) of the operator's tools, as a recurrence of bug 31.
+
+**Symptom.** A node was stopped for low disk space, as the manual advises, and missed 900 MiB. On its return it filled its volume, and never started again.
+
+**Cause.** Only snapshots waited for space. Admission cannot limit writes that were admitted while the node was away.
+
+**Fix.** Missed epochs need a credit, which each measurement of the disk renews from the space above the working bytes. Without credit, a small allowance remains, so that a node that is short of space gets over a restart and receives the deletes that free it. New epochs need neither.
+
+**Test.** `CatchUpSpaceScenario.*`.
+
+**Cost.** Such a node stays behind until its volume is enlarged or its disk replaced.
