@@ -7,7 +7,7 @@ A review of the project's records (by a model) listed them as K numbers. The rev
 | Check | Verdict |
 |---|---|
 | K63: the server tests ran with an election timeout of 10 s | **Restored** in `make test`. Its 59 tests with a `TestCluster` or beside one passed 12 of 12 runs, at load averages of up to 185 on 20 cores. Builds with a sanitizer keep 9 s: the elections were seen there, and the same assertions run at the default without it. |
-| `has_kept_end` and `records_loss` in the storage simulation | **Tightened.** They let any earlier bound excuse a later loss, after damage to any file. Now the whole vote state must be kept, and the bound must cover the earlier bound and the last epoch. A loss needs damage to that store, or damage to the log and a higher bound. A store may be discarded only if the bound exceeds its checkpoint. Seeds 1 to 2,150 meet that. |
+| `has_kept_end` and `records_loss` in the storage simulation | **Tightened.** They let any earlier bound excuse a later loss, after damage to any file. Now the whole vote state must be kept, and the bound must cover the earlier bound and the last epoch. A loss needs damage to that store or to the log. A store may be discarded only if the bound exceeds its checkpoint. Seeds 1 to 2,150 met that. The first version also demanded a higher bound after damage to the log, which was wrong for a replica that loses epochs below its bound during its rebuild. |
 | `ACompactionKeepsTheIdenticalTableOfAnotherRun` | **Restored.** Tables now contain their id, so the test's two were no longer identical. It rewrites them in format version 3 and asserts equal checksums. With the bug of `496d624` put back, it fails, and the previous test passed. The simulation's old stores get such tables too, and empty files no longer count as identical. |
 | The simulator's retry runs (`c967927`) | **No check was weakened.** No oracle, timeout or settling rule changed, and retry runs pass through all of them. They take 5% of the seeds, so those with all kinds of faults fall from 86% to 81%. They send no snapshot reads or pages. The extra random draw gives every seed another run, and each planted bug must still fail one of the first 1,000. |
 
@@ -20,8 +20,9 @@ Both also clear the local witnesses, as a reboot does.
 The first version of the promise check's faults lost nothing on `2334fa5`: the other sites had witnessed the lost frames. With the pair cut off together, and the log truncated to a point
 after that cut, `2334fa5` forgot three confirmed writes in two faults.
 
-**What remains:** before a disk fault at *another* site, both run `compare-replicas`, as the manual advises, so that no damage is latent. Without that, two copies
-of a shard are faulty at once, which is outside the fault model. `chaos` keeps the damage if the next fault is at the same site.
+`chaos` also leaves a damaged table undetected while another site loses its disk, the sequence that K65 had removed. That needs the fix of
+[bug 68](bug-68-damaged-replica-ahead.md). It compares the replicas, which finds such damage, only if all three stores of a shard could otherwise be lost. A build that damaged only
+tables, and never compared, passed three runs of 240 s with 13 damaged tables and 12 wiped disks. The promise check still compares the replicas right after its one corruption.
 
 ## Loosened before `2334fa5`
 

@@ -165,7 +165,7 @@ void FaultInjector::inject_disk_fault() {
   const DiskFault fault =
       random_.draw_element({DiskFault::kWipedDisk, DiskFault::kStaleDisk, DiskFault::kCorruptFile,
                             DiskFault::kDamagedLogEnd, DiskFault::kOlderFile, DiskFault::kForeignFile});
-  repair_damage_outside_site(site);
+  limit_latent_damage(site);
 
   if (fault == DiskFault::kStaleDisk || fault == DiskFault::kOlderFile) save_disks(nodes);
   const bool has_lagging_copy = random_.draw_chance(60);
@@ -229,12 +229,13 @@ void FaultInjector::damage_disk(NodeId node, DiskFault fault, NodeId foreign_nod
   }
 }
 
-// Damage that no read has found yet counts as a disk fault at its site. The manual advises a comparison,
-// which makes the node find and repair it.
-void FaultInjector::repair_damage_outside_site(SiteId site) {
+// A shard survives a damaged table that is found during another copy's rebuild, but not the loss of all three
+// stores. So damage that no read has found yet may remain at only one other site than `site`.
+void FaultInjector::limit_latent_damage(SiteId site) {
   wait_until_healthy();
-  const auto is_at_site = [&](NodeId node) { return cluster_.get_config().nodes[node].site == site; };
-  if (!std::ranges::all_of(corrupted_nodes_, is_at_site)) compare_replicas();
+  std::set<SiteId> sites = {site};
+  for (const NodeId node : corrupted_nodes_) sites.insert(cluster_.get_config().nodes[node].site);
+  if (sites.size() >= kReplicaCount) compare_replicas();
 }
 
 void FaultInjector::compare_replicas() {

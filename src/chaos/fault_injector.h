@@ -1,7 +1,8 @@
 // Injects random faults into a local cluster, in episodes: a few overlapping faults, then healing.
 //
-// It keeps to the fault model: only one site's disks are damaged at a time, and they are rebuilt before the
-// next disk fault. The seed fixes the sequence of faults, but not their timing against the load.
+// Only one site's disks are damaged at a time, and they are rebuilt before the next disk fault, except for
+// tables that nothing has read yet. The seed fixes the sequence of faults, but not their timing against the
+// load.
 #pragma once
 
 #include <functional>
@@ -53,7 +54,7 @@ class FaultInjector {
   void save_disks(const NodeSet& nodes);
   // `node` and `foreign_node` are stopped. The latter's files are the source of a kForeignFile.
   void damage_disk(NodeId node, DiskFault fault, NodeId foreign_node);
-  void repair_damage_outside_site(SiteId site);
+  void limit_latent_damage(SiteId site);
   void flap_link(NodeId from, NodeId to);
   void move_leaders();
   void heal_faults();
