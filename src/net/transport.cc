@@ -10,6 +10,7 @@
 #include <utility>
 
 #include "base/check.h"
+#include "base/cpu_time.h"
 #include "net/link/peer_link.h"
 #include "net/poller.h"
 #include "net/train_writer.h"
@@ -41,11 +42,7 @@ absl::Status check_options(const TransportOptions& options, const SocketAddress&
 
 HelloLimiter make_hello_limiter() {
   HelloLimiter limiter;
-  limiter.read_cpu_time = [] {
-    timespec time{};
-    clock_gettime(CLOCK_THREAD_CPUTIME_ID, &time);
-    return std::chrono::seconds(time.tv_sec) + Duration(time.tv_nsec / 1000);
-  };
+  limiter.read_cpu_time = read_thread_cpu_time;
   return limiter;
 }
 

@@ -27,7 +27,9 @@ error_code open_acceptor(tcp::acceptor& acceptor, const tcp::endpoint& endpoint)
 
 }  // namespace
 
-TcpListener::~TcpListener() {
+TcpListener::~TcpListener() { stop_thread(); }
+
+void TcpListener::stop_thread() {
   context_.stop();
   if (thread_.joinable()) thread_.join();
 }

@@ -26,6 +26,8 @@ class TcpListener {
   // Binds each local address of `host`, or all IPv4 and IPv6 interfaces if it is empty, and starts the
   // thread.
   absl::Status start_listening(const std::string& host, uint16_t port);
+  // Joins the thread, so that no handler runs any more.
+  void stop_thread();
   // For further operations on the listener's thread.
   boost::asio::io_context& get_context() { return context_; }
 

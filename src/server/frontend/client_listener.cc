@@ -7,6 +7,7 @@
 #include <boost/asio/steady_timer.hpp>
 #include <unordered_map>
 
+#include "server/frontend/handshake_queue.h"
 #include "server/logging.h"
 #include "server/tcp_listener.h"
 
@@ -19,6 +20,9 @@ constexpr size_t kMinDescriptorLimit = 512;
 // Bounds the cost of count_connections.
 constexpr size_t kMaxConnectionCount = 65'536;
 constexpr auto kCountInterval = std::chrono::seconds(1);
+constexpr auto kBudgetPollInterval = std::chrono::milliseconds(4);
+// A connection that has waited this long for the handshake budget is refused.
+constexpr auto kMaxQueueDuration = std::chrono::seconds(10);
 
 // Identifies what `descriptor` refers to. Returns none if it is closed.
 std::optional<std::pair<dev_t, ino_t>> identify_file(int descriptor) {
@@ -33,6 +37,7 @@ class LimitingListener final : public ClientListener {
                    std::unique_ptr<grpc::experimental::ExternalConnectionAcceptor> acceptor,
                    ConnectionStatistics& statistics)
       : options_(std::move(options)), acceptor_(std::move(acceptor)), statistics_(statistics) {}
+  ~LimitingListener() override { listener_.stop_thread(); }
 
   absl::Status start_listening() {
     statistics_.max_count = options_.max_connection_count;
@@ -44,16 +49,35 @@ class LimitingListener final : public ClientListener {
  private:
   void handle_connection(TcpListener::Socket socket) {
     connections_.erase(socket.native_handle());
-    if (connections_.size() >= options_.max_connection_count) {
+    if (count_open_connections() >= options_.max_connection_count) {
       ++statistics_.refused_count;
       return;
     }
-    if (!configure_socket(socket)) return;
+    boost::system::error_code error;
+    const boost::asio::ip::address source = socket.remote_endpoint(error).address();
+    if (error || !configure_socket(socket)) return;
+    queue_.push_connection(source, std::move(socket), read_monotonic_clock());
+    statistics_.open_count = count_open_connections();
+    if (queue_.get_size() == 1) start_handshakes();
+  }
+
+  size_t count_open_connections() const { return connections_.size() + queue_.get_size(); }
+
+  void start_handshakes() {
+    while (queue_.get_size() > 0 && options_.handshake_budget->get_balance() > Duration(0))
+      start_handshake(queue_.pop_connection());
+    if (queue_.get_size() == 0) return;
+    budget_timer_.expires_after(kBudgetPollInterval);
+    budget_timer_.async_wait([this](boost::system::error_code error) {
+      if (!error) start_handshakes();
+    });
+  }
+
+  void start_handshake(TcpListener::Socket socket) {
     grpc::experimental::ExternalConnectionAcceptor::NewConnectionParameters parameters{.fd =
                                                                                            socket.release()};
     connections_[parameters.fd] = identify_file(parameters.fd);
-    statistics_.open_count = connections_.size();
-    acceptor_->HandleNewConnection(&parameters);
+    meter_handshake(options_.handshake_budget, [&] { acceptor_->HandleNewConnection(&parameters); });
   }
 
   bool configure_socket(TcpListener::Socket& socket) const {
@@ -69,7 +93,8 @@ class LimitingListener final : public ClientListener {
   // or reused. In between, `connections_` may overcount but never undercounts.
   void count_connections(const std::shared_ptr<boost::asio::steady_timer>& timer) {
     std::erase_if(connections_, [](const auto& entry) { return identify_file(entry.first) != entry.second; });
-    statistics_.open_count = connections_.size();
+    statistics_.refused_count += queue_.erase_connections_before(read_monotonic_clock() - kMaxQueueDuration);
+    statistics_.open_count = count_open_connections();
     if (const uint64_t refused_count = statistics_.refused_count; refused_count > logged_refusal_count_) {
       log_event("client connections refused", {{"connection_count", refused_count - logged_refusal_count_},
                                                {"limit", options_.max_connection_count}});
@@ -85,9 +110,11 @@ class LimitingListener final : public ClientListener {
   // By descriptor.
   std::unordered_map<int, std::optional<std::pair<dev_t, ino_t>>> connections_;
   uint64_t logged_refusal_count_ = 0;
-  // Destroyed first, because its thread uses the other members.
+  // Its thread uses the other members. The sockets and the timer below must not outlive its context.
   TcpListener listener_{"client-listener",
                         [this](TcpListener::Socket socket) { handle_connection(std::move(socket)); }};
+  HandshakeQueue<TcpListener::Socket> queue_;
+  boost::asio::steady_timer budget_timer_{listener_.get_context()};
 };
 
 }  // namespace

@@ -8,6 +8,7 @@
 #include <memory>
 
 #include "config/address.h"
+#include "server/frontend/handshake_budget.h"
 #include "server/monitoring/frontend_statistics.h"
 
 namespace tideline {
@@ -22,6 +23,8 @@ struct ClientListenerOptions {
   size_t max_connection_count = 0;
   // A connection ends if its client acknowledges no data for this long.
   std::chrono::milliseconds acknowledgement_timeout{0};
+  // New connections wait while it has no balance. Only TLS handshakes use it up.
+  std::shared_ptr<HandshakeBudget> handshake_budget = std::make_shared<HandshakeBudget>();
 };
 
 // Destruction closes the listening sockets, and leaves the connections to gRPC.
