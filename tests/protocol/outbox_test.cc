@@ -83,5 +83,23 @@ TEST_F(OutboxTest, DisconnectedPeersDoNotBlockAConnectedOne) {
   EXPECT_FALSE(outbox_.has_capacity(3, Lane::kControl));
 }
 
+TEST_F(OutboxTest, RelayedMessagesCountForTheirReceiver) {
+  std::vector<LinkState> links(kNodeCount, {.is_connected = true});
+  links[1] = {.relay = 2};
+  directory_.set_links(links);
+  queue_message(1, kPoolBytes * 3 / 4);
+  outbox_.send_packets(*this);
+  EXPECT_FALSE(outbox_.has_capacity(1, Lane::kResult));
+}
+
+TEST_F(OutboxTest, RelayDropsOnlyLargePacketsBeyondItsMemory) {
+  const std::string results(kPoolBytes / 3, 'x');
+  for (int count = 0; count < 30; ++count) outbox_.forward_packet({1, 2, results, Lane::kResult});
+  outbox_.forward_packet({1, 2, "payment", Lane::kTransaction});
+  outbox_.send_packets(*this);
+  EXPECT_EQ(large_packets_.size(), 2);
+  EXPECT_NE(sent_bytes_.find("payment"), std::string::npos);
+}
+
 }  // namespace
 }  // namespace tideline

@@ -41,6 +41,13 @@ void Outbox::append_message(ByteBuffer& packet, NodeId receiver, Lane lane, cons
 
 bool Outbox::has_capacity(NodeId receiver, Lane lane) const {
   if (receiver >= packets_.size()) return true;
+  // Relayed packets are charged to the relay.
+  const NodeId next_hop = get_next_hop(receiver);
+  return has_link_capacity(receiver, lane) &&
+         (next_hop == receiver || lane == Lane::kReplication || has_link_capacity(next_hop, lane));
+}
+
+bool Outbox::has_link_capacity(NodeId receiver, Lane lane) const {
   const MemoryPool& pool = get_pool(lane);
   size_t uncharged_bytes = receiver == node_ ? loopback_.get_size() : 0;
   for (size_t index = 0; index < kLaneCount; ++index) {
@@ -76,6 +83,9 @@ void Outbox::send_to_all_workers(NodeId receiver, const Envelope& envelope, std:
 }
 
 void Outbox::forward_packet(const RelayedPacket& relayed) {
+  // The source sees only the first link, which may be faster than the second.
+  const bool is_large = relayed.lane != Lane::kControl && relayed.packet.size() > max_uncharged_bytes_;
+  if (is_large && !has_link_capacity(relayed.destination, relayed.lane)) return;
   send_message(relayed.destination, 0, relayed, relayed.lane);
 }
 

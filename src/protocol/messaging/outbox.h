@@ -39,7 +39,7 @@ class Outbox {
     append_delimited(packet, envelope, message);
     close_if_full(packet, receiver, lane);
   }
-  // Passes on the packet of another node.
+  // Passes on the packet of another node. Drops a large one if the node has no memory to queue it.
   void forward_packet(const RelayedPacket& relayed);
   // Sends a message whose fields are already encoded.
   void send_encoded(NodeId receiver, const Envelope& envelope, std::string_view fields);
@@ -86,6 +86,7 @@ class Outbox {
     return lane == Lane::kReplication || lane == Lane::kBulk ? memory_->epoch_packets
                                                              : memory_->control_packets;
   }
+  bool has_link_capacity(NodeId receiver, Lane lane) const;
   size_t count_disconnected_bytes(const MemoryPool& pool) const;
   // Charges `packet`, which is the open one for `receiver` and `lane` or loopback_, and queues it for
   // delivery.
