@@ -10,7 +10,11 @@
 decoding varies widely in cost. So both limiters count a check for ten times its measured CPU time. A real peer still gets through by the
 challenge. The TLS handshakes of both ports refuse certificate lists over 16 KiB, where OpenSSL allowed 100 KiB.
 
-**Remains.** gRPC runs the handshakes of the client port. Each now has a bounded size, but only the connection limit bounds their rate.
+**The client port.** gRPC runs its handshakes and has no hooks for them, so `HandshakeBudget` meters them through OpenSSL's callbacks: 1 ms for each
+connection, plus the measured CPU time of the client's certificates, refunded once the client has authenticated. While the budget is used up, the listener
+queues new connections by source address. Closing them was rejected, because a client at the address of a flood would then almost never get in. A limit
+on the rate of all connections was rejected, because it would slow thousands of real clients after a failover. During a flood, new connections wait, and
+a flood from very many addresses can still keep them out. `HandshakeBudgetTest` covers it with a real gRPC server.
 
 **Tests.** `ForgedHelloTest.RefusesALongChainBeforeItDecodesACertificate`, `ExpensiveChecksCountByTheirCpuTime` and
 `CertificateChainTest.RefusesAClientChainOverTheSizeLimit`.

@@ -18,6 +18,8 @@ constexpr Duration kHomeTargetQueueDelay = milliseconds(400);
 constexpr Duration kToleratedQueueDelayStep = milliseconds(25);
 constexpr Duration kMaxToleratedQueueDelay = milliseconds(1000);
 constexpr Duration kFlushSlack = milliseconds(15);
+// About the size of a snapshot chunk.
+constexpr size_t kChunkChargeBytes = size_t{2} << 20;
 constexpr Duration kCapacityPollInterval = milliseconds(2);
 
 }  // namespace
@@ -28,6 +30,7 @@ FollowerLink::FollowerLink(ReplicaState& replica, NodeId node)
       node_(node),
       term_(replica.election.get_term()),
       next_index_(replica.log.get_last_index() + 1),
+      chunk_charge_(context_.memory.epoch_packets, node),
       last_contact_(context_.clock.now),
       last_unhealthy_(context_.clock.now) {
   status_.accepts_leadership = true;
@@ -65,6 +68,8 @@ void FollowerLink::restart_stream(EpochIndex next_index) {
   in_flight_bytes_ = 0;
   is_reading_log_ = false;
   needs_snapshot_ = false;
+  chunk_request_.reset();
+  chunk_charge_.set_bytes(0);
   mode_ = Mode::kLive;
 }
 
@@ -124,6 +129,7 @@ void FollowerLink::send_append(const Epoch* epoch) {
 }
 
 void FollowerLink::send_epochs() {
+  serve_chunk_request();
   if (mode_ == Mode::kFlushing) {
     if (!context_.clock.is_due(flush_end_time_)) return;
     mode_ = Mode::kLive;
@@ -170,10 +176,22 @@ void FollowerLink::on_heartbeat() {
 void FollowerLink::handle_snapshot_request(const SnapshotRequest& request) {
   if (!needs_snapshot_) return;
   chunk_sequence_ = request.sequence;
-  replica_.store.serve_snapshot_request(node_, next_index_, request.request);
+  chunk_request_ = request.request;
+  chunk_charge_.set_bytes(0);
+  serve_chunk_request();
+}
+
+void FollowerLink::serve_chunk_request() {
+  if (!chunk_request_) return;
+  if (!context_.outbox.has_capacity(node_, Lane::kBulk))
+    return context_.clock.request_wakeup(context_.clock.now + kCapacityPollInterval);
+  chunk_charge_.set_bytes(kChunkChargeBytes);
+  replica_.store.serve_snapshot_request(node_, next_index_, *chunk_request_);
+  chunk_request_.reset();
 }
 
 void FollowerLink::on_snapshot_chunk_read(const SnapshotChunkRead& event) {
+  chunk_charge_.set_bytes(0);
   context_.outbox.send_message(node_, replica_.shard, SnapshotChunk{chunk_sequence_, event.chunk},
                                Lane::kBulk);
 }

@@ -60,6 +60,8 @@ class FollowerLink {
   // Returns false, and requests a wakeup, if the node lacks the memory to queue `byte_count` more bytes.
   bool check_queue_capacity(size_t byte_count);
   size_t get_window_bytes() const;
+  // Starts to read the requested chunk once the node has the memory to queue it.
+  void serve_chunk_request();
   void start_catch_up();
   // Called when a status has acknowledged `acknowledged_bytes`.
   void advance_catch_up(size_t acknowledged_bytes);
@@ -77,6 +79,9 @@ class FollowerLink {
   bool is_reading_log_ = false;
   bool needs_snapshot_ = false;
   uint64_t chunk_sequence_ = 0;
+  std::optional<std::string> chunk_request_;
+  // For the chunk that the store is reading.
+  MemoryCharge chunk_charge_;
 
   Mode mode_ = Mode::kLive;
   size_t catch_up_window_bytes_ = 0;
