@@ -129,8 +129,11 @@ void FairQueue::cancel_sends(NodeId gateway, absl::FunctionRef<bool(std::string_
 
 void FairQueue::schedule_first_send(Flow& flow) {
   // The flow's share of the worker is inversely proportional to `divisor`.
-  const uint64_t divisor =
-      uint64_t{client_counts_[flow.id.gateway]} * flow_counts_[{flow.id.gateway, flow.id.client}];
+  const FlowId& id = flow.id;
+  const WaitingCounts& counts = get_counts(id);
+  const uint64_t divisor = (id.is_taken_over ? limits_.home_weight : 1) * counts.client_counts.size() *
+                           counts.client_counts.at(id.gateway) *
+                           counts.flow_counts.at({id.gateway, id.client});
   flow.virtual_deadline = virtual_time_ + divisor * flow.sends.front().cost;
 }
 
@@ -142,7 +145,8 @@ void FairQueue::release_send(Flow& flow, const WaitingSend& send) {
 
 void FairQueue::add_waiting_flow(Flow& flow) {
   waiting_flows_.push_back(&flow);
-  if (++flow_counts_[{flow.id.gateway, flow.id.client}] == 1) ++client_counts_[flow.id.gateway];
+  WaitingCounts& counts = get_counts(flow.id);
+  if (++counts.flow_counts[{flow.id.gateway, flow.id.client}] == 1) ++counts.client_counts[flow.id.gateway];
   flow.delay_cause = Cause::kWorkerQueue;
   schedule_first_send(flow);
 }
@@ -150,10 +154,11 @@ void FairQueue::add_waiting_flow(Flow& flow) {
 void FairQueue::remove_empty_flows() {
   std::erase_if(waiting_flows_, [&](const Flow* flow) {
     if (!flow->sends.empty()) return false;
-    const auto flow_count = flow_counts_.find({flow->id.gateway, flow->id.client});
+    WaitingCounts& counts = get_counts(flow->id);
+    const auto flow_count = counts.flow_counts.find({flow->id.gateway, flow->id.client});
     if (--flow_count->second == 0) {
-      flow_counts_.erase(flow_count);
-      --client_counts_[flow->id.gateway];
+      counts.flow_counts.erase(flow_count);
+      if (--counts.client_counts[flow->id.gateway] == 0) counts.client_counts.erase(flow->id.gateway);
     }
     return true;
   });

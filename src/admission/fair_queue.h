@@ -3,8 +3,8 @@
 // A send waits here while the worker has spent its budget for the iteration, or while its shard lacks a
 // resource. So one rule covers every resource: a flow whose sends have waited too long has its next ones
 // refused, and other flows are not affected. A flow is the sends of one client to one shard. The worker's
-// time is divided equally among gateways, a gateway's share among its clients, and a client's share among its
-// flows.
+// time is first divided between its home shards and those that it has taken over. Each part is divided
+// equally among gateways, a gateway's share among its clients, and a client's share among its flows.
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
@@ -34,6 +34,10 @@ struct FairQueueLimits {
   // An iteration starts sends until they have this cost. That keeps the iterations of an overloaded worker
   // short, which matters because a transaction passes through several.
   uint32_t cost_per_iteration = 1200;
+  // While both have sends waiting, the home shards get this many times the share of the shards that the
+  // worker has taken over. Those come with a backlog and a cold cache, which must not displace the site's own
+  // clients.
+  uint32_t home_weight = 7;
   // A flow's new sends are refused while its oldest one has waited longer than burst_delay. For
   // overload_hold_time after each refusal, or until the worker has spare time, overload_delay applies
   // instead. So a burst passes, but an overload leaves no long queue.
@@ -50,6 +54,8 @@ struct FlowId {
   NodeId gateway = 0;
   ClientId client = 0;
   ShardId shard = 0;
+  // The shard's preferred leader is another node.
+  bool is_taken_over = false;
 };
 
 // The shards behind a FairQueue. These methods must not call the queue.
@@ -100,6 +106,13 @@ class FairQueue {
     Time last_refusal = Time::min();
   };
 
+  // The number of flows with sends per client, and the number of such clients per gateway. None is 0.
+  struct WaitingCounts {
+    absl::flat_hash_map<std::pair<NodeId, ClientId>, uint32_t> flow_counts;
+    absl::flat_hash_map<NodeId, uint32_t> client_counts;
+  };
+
+  WaitingCounts& get_counts(const FlowId& id) { return id.is_taken_over ? taken_over_counts_ : home_counts_; }
   bool is_overloaded(const Flow& flow, Time now) const {
     return flow.last_refusal > std::max(last_recovery_, now - limits_.overload_hold_time);
   }
@@ -130,10 +143,10 @@ class FairQueue {
 
   // An empty flow remains while it is overloaded.
   absl::node_hash_map<uint64_t, Flow> flows_;
-  // The flows with sends, their number per client, and the number of such clients per gateway.
+  // The flows with sends.
   std::vector<Flow*> waiting_flows_;
-  absl::flat_hash_map<std::pair<NodeId, ClientId>, uint32_t> flow_counts_;
-  absl::flat_hash_map<NodeId, uint32_t> client_counts_;
+  WaitingCounts home_counts_;
+  WaitingCounts taken_over_counts_;
 };
 
 }  // namespace tideline

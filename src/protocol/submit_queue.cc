@@ -19,7 +19,9 @@ void SubmitQueue::receive_submit(ShardId origin, const Submit& submit, std::stri
   } else if (queue_.can_bypass() && try_start_submit(origin, submit, fields) == Cause::kNone) {
     queue_.record_bypass(submit.cost);
   } else {
-    queue_.push_send({submit.send.node, submit.client, origin}, submit.cost, fields, context_.clock.now);
+    const bool is_taken_over = context_.topology.shards[origin].replicas[0] != context_.node;
+    queue_.push_send({submit.send.node, submit.client, origin, is_taken_over}, submit.cost, fields,
+                     context_.clock.now);
   }
 }
 

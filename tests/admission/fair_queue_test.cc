@@ -71,6 +71,21 @@ TEST_F(FairQueueTest, ShareOfAGatewayDoesNotGrowWithItsClientsOrShards) {
   EXPECT_NEAR(count_started("forwarded"), 600, 20);
 }
 
+TEST_F(FairQueueTest, ShardsThatWereTakenOverShareAnEighthOfABusyWorker) {
+  for (NodeId gateway = 0; gateway < 3; ++gateway) {
+    for (ClientId client = 0; client < 4; ++client)
+      push_sends(200, {gateway, client, 1, true}, 1, "taken over");
+  }
+  push_sends(1100, {.gateway = 0, .client = 4}, 1, "home");
+  run_iteration();
+  EXPECT_NEAR(count_started("home"), 1050, 20);
+  EXPECT_NEAR(count_started("taken over"), 150, 20);
+  // They get all that the home shards leave.
+  run_iteration();
+  EXPECT_EQ(count_started("home"), 1100);
+  EXPECT_EQ(count_started("taken over"), 1300);
+}
+
 TEST_F(FairQueueTest, BurstPassesButAnOverloadKeepsTheQueueShort) {
   push_sends(3, {}, 1200, "burst");
   run_iteration(101ms);

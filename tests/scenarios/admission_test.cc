@@ -114,5 +114,29 @@ TEST_F(SlowWorkers, ForwardedBacklogDoesNotDelayLocalClients) {
   EXPECT_THAT(causes, testing::ElementsAre("none", "worker_queue"));
 }
 
+// The parameter is the gateway of the backlog: the failed site's clients have failed over, or are elsewhere.
+class TakeoverWithSlowWorkers : public SlowWorkers, public testing::WithParamInterface<NodeId> {};
+
+// Oregon's own clients need 70% of its worker.
+TEST_P(TakeoverWithSlowWorkers, BacklogForTheFailedSitesShardDoesNotDisplaceLocalClients) {
+  get_node(kVirginia).crash_process();
+  run_for(3s);
+  std::vector<SendHandle> local;
+  std::vector<SendHandle> backlog;
+  for (int round = 0; round < 200; ++round) {
+    for (int count = 0; count < 7; ++count)
+      local.push_back(submit_transaction(kOregon, {make_add(oregon_wallet_, 1)}));
+    for (int count = 0; count < 30; ++count)
+      backlog.push_back(submit_transaction(GetParam(), {make_add(virginia_wallet_, 1)}));
+    run_for(10ms);
+  }
+  EXPECT_THAT(await_answers(local), Each("committed"));
+  std::set<std::string_view> causes;
+  for (const SendHandle& send : backlog) causes.insert(await_cause(send));
+  EXPECT_THAT(causes, testing::ElementsAre("none", "worker_queue"));
+}
+
+INSTANTIATE_TEST_SUITE_P(Gateways, TakeoverWithSlowWorkers, testing::Values(kOregon, kTokyo));
+
 }  // namespace
 }  // namespace tideline::sim
