@@ -180,10 +180,16 @@ void LogState::visit_pending_writes(RecordId min_id,
 
 std::string LogState::encode_state() const {
   std::string bytes = encode(next_record_id_, clock_, epoch_decoder_.encode_state());
-  open_records_.visit_all([&](RecordId id, const OpenRecord& open_record) {
-    append_encoded(bytes, id, open_record.record.get_view(), open_record.prepare.get_view(),
-                   open_record.preceding_clock);
-  });
+  const auto visit_records = [&](const auto& visit) {
+    open_records_.visit_all([&](RecordId id, const OpenRecord& open_record) {
+      visit(id, open_record.record.get_view(), open_record.prepare.get_view(), open_record.preceding_clock);
+    });
+  };
+  // Growing would copy records of many megabytes.
+  size_t byte_count = bytes.size();
+  visit_records([&](const auto&... fields) { byte_count += get_encoded_size(fields...); });
+  bytes.reserve(byte_count);
+  visit_records([&](const auto&... fields) { append_encoded(bytes, fields...); });
   return bytes;
 }
 

@@ -12,7 +12,7 @@ namespace {
 
 constexpr size_t kMinLargeBlockBytes = size_t{256} << 10;
 // Releasing a larger block would hold the heap's lock for milliseconds.
-constexpr size_t kMaxLargeBlockBytes = size_t{40} << 20;
+constexpr size_t kMaxLargeBlockBytes = size_t{64} << 20;
 constexpr size_t kRegionBytes = size_t{2} << 30;
 
 // Never destroyed, because blocks are freed until the process ends.
@@ -39,9 +39,10 @@ void free_memory(void* block) {
 }
 
 // After mimalloc has returned free memory, the next burst pays the page faults again. Keeping it for long
-// takes about 100 MB, which a small budget lacks.
+// takes about 100 MB, which a small budget lacks. With any delay, a thread that falls idle keeps it
+// indefinitely.
 int get_decommit_delay_ms(uint64_t memory_budget_bytes) {
-  if (memory_budget_bytes < uint64_t{512} << 20) return 1;
+  if (memory_budget_bytes < uint64_t{512} << 20) return 0;
   return memory_budget_bytes <= uint64_t{1} << 30 ? 500 : 30'000;
 }
 

@@ -24,13 +24,23 @@ struct EnvelopeHeader {
   uint32_t version = 0;
 };
 
-}  // namespace
-
-uint32_t compute_crc32c(std::string_view bytes) {
+uint32_t extend_crc32c(uint32_t checksum, std::string_view bytes) {
   TIDELINE_CHECK(bytes.size() <= INT_MAX);
   auto* data = reinterpret_cast<unsigned char*>(const_cast<char*>(bytes.data()));
-  return ~crc32_iscsi(data, static_cast<int>(bytes.size()), UINT32_MAX);
+  return ~crc32_iscsi(data, static_cast<int>(bytes.size()), ~checksum);
 }
+
+// The envelope's payload is `payload` followed by `suffix`.
+std::string encode_envelope_header(uint32_t version, std::string_view payload, std::string_view suffix = {}) {
+  const uint32_t version_checksum =
+      compute_crc32c({reinterpret_cast<const char*>(&version), sizeof(version)});
+  const EnvelopeHeader header{extend_crc32c(extend_crc32c(version_checksum, payload), suffix), version};
+  return {reinterpret_cast<const char*>(&header), sizeof(header)};
+}
+
+}  // namespace
+
+uint32_t compute_crc32c(std::string_view bytes) { return extend_crc32c(0, bytes); }
 
 uint64_t extend_crc64(uint64_t checksum, std::string_view bytes) {
   return crc64_ecma_refl(checksum, reinterpret_cast<const unsigned char*>(bytes.data()), bytes.size());
@@ -43,11 +53,8 @@ uint64_t generate_unique_id() {
 }
 
 std::string wrap_in_envelope(std::string_view payload, uint32_t version) {
-  EnvelopeHeader header{.version = version};
-  std::string envelope(reinterpret_cast<const char*>(&header), sizeof(header));
+  std::string envelope = encode_envelope_header(version, payload);
   envelope += payload;
-  header.checksum = compute_crc32c(std::string_view(envelope).substr(sizeof(header.checksum)));
-  std::memcpy(envelope.data(), &header, sizeof(header));
   return envelope;
 }
 
@@ -69,12 +76,16 @@ std::string_view unwrap_envelope(std::string_view envelope, std::string_view des
   return envelope.substr(sizeof(header));
 }
 
-void write_envelope_file(FileSystem& file_system, const Path& path, std::string_view payload) {
+void write_envelope_file(FileSystem& file_system, const Path& path, std::string_view payload,
+                         std::string_view suffix) {
   const Path temporary_path = path.string() + ".tmp";
   // In a copy made with hard links, a leftover file may be the original's current one.
   if (has_other_links(temporary_path)) remove_path(temporary_path);
   File file(file_system, temporary_path, O_WRONLY | O_CREAT | O_TRUNC);
-  file.write_bytes(wrap_in_envelope(payload), 0);
+  const std::string header = encode_envelope_header(kStorageFormatVersion, payload, suffix);
+  file.write_bytes(header, 0);
+  file.write_bytes(payload, header.size());
+  file.write_bytes(suffix, header.size() + payload.size());
   file.sync_data();
   rename_durably(file_system, temporary_path, path);
 }

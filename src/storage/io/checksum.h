@@ -27,7 +27,9 @@ std::string wrap_in_envelope(std::string_view payload, uint32_t version = kStora
 std::string_view unwrap_envelope(std::string_view envelope, std::string_view description);
 
 // Replaces `path` with an envelope of `payload`, atomically and durably.
-void write_envelope_file(FileSystem& file_system, const Path& path, std::string_view payload);
+// The payload continues with `suffix`. Neither is copied.
+void write_envelope_file(FileSystem& file_system, const Path& path, std::string_view payload,
+                         std::string_view suffix = {});
 // Returns the payload on the disk, or none if `path` does not exist. Sets `version` unless it is null.
 std::optional<std::string> read_envelope_file(FileSystem& file_system, const Path& path,
                                               uint32_t* version = nullptr);

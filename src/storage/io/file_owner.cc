@@ -44,9 +44,9 @@ void FileOwner::write_file(FileSystem& file_system, const Path& path, std::strin
                            std::string_view payload, const std::vector<uint64_t>& start_ids) const {
   const std::string trailer = encode(identity, role, start_ids);
   const auto trailer_size = static_cast<TrailerSize>(trailer.size());
-  std::string bytes(payload);
-  bytes.append(trailer).append(reinterpret_cast<const char*>(&trailer_size), sizeof(trailer_size));
-  write_envelope_file(file_system, path, bytes);
+  write_envelope_file(
+      file_system, path, payload,
+      trailer + std::string(reinterpret_cast<const char*>(&trailer_size), sizeof(trailer_size)));
 }
 
 std::optional<std::string> FileOwner::read_file(FileSystem& file_system, const Path& path,

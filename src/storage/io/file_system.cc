@@ -68,12 +68,15 @@ uint64_t FileSystem::get_available_bytes(const Path& path) {
 }
 
 char* AlignedBuffer::reserve_bytes(size_t size) {
-  if (size > capacity_ || !data_) {
+  if (size > capacity_ || !memory_) {
     capacity_ = round_up_to_page(std::max({size, kPageBytes, capacity_ + capacity_ / 2}));
-    data_.reset(static_cast<char*>(std::aligned_alloc(kPageBytes, capacity_)));
-    TIDELINE_CHECK(data_ != nullptr);
+    size_t memory_bytes = capacity_ + kPageBytes;
+    memory_.reset();
+    memory_ = std::make_unique_for_overwrite<char[]>(memory_bytes);  // NOLINT(modernize-avoid-c-arrays)
+    void* start = memory_.get();
+    data_ = static_cast<char*>(std::align(kPageBytes, capacity_, start, memory_bytes));
   }
-  return data_.get();
+  return data_;
 }
 
 File::File(FileSystem& file_system, Path path, int flags)

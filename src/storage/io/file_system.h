@@ -39,14 +39,13 @@ class AlignedBuffer {
  public:
   // Returns at least `size` bytes. A larger size than before discards the contents.
   char* reserve_bytes(size_t size);
-  char* get_data() const { return data_.get(); }
+  char* get_data() const { return data_; }
   size_t get_capacity() const { return capacity_; }
 
  private:
-  struct Deleter {
-    void operator()(char* data) const { std::free(data); }
-  };
-  std::unique_ptr<char, Deleter> data_;
+  // From the plain operator new, because an aligned allocation would bypass the heap of large blocks.
+  std::unique_ptr<char[]> memory_;  // NOLINT(modernize-avoid-c-arrays)
+  char* data_ = nullptr;
   size_t capacity_ = 0;
 };
 

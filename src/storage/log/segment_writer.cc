@@ -12,7 +12,7 @@ namespace tideline {
 namespace {
 
 // A larger buffer is released after its frame.
-constexpr size_t kMaxRetainedBufferBytes = size_t{16} << 20;
+constexpr size_t kMaxRetainedBufferBytes = size_t{2} << 20;
 // Reading from the disk for every frame would double the time of a sync.
 constexpr std::chrono::milliseconds kFrameCheckInterval(200);
 

@@ -92,7 +92,7 @@ TableList Run::select_tables(const KeyRange& range, uint64_t partition_hash) con
 }
 
 Manifest Version::make_manifest() const {
-  Manifest manifest{checkpoint->index, snapshot_index, checkpoint->metadata, {}};
+  Manifest manifest{checkpoint->index, snapshot_index, {}, {}};
   for (const Family family : kFamilies) {
     for (const Run& run : runs[family]) {
       std::vector<TableInfo>& tables = manifest.runs[family].emplace_back();

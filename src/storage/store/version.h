@@ -69,6 +69,7 @@ struct Version {
   // Compaction has fallen so far behind that writes must wait.
   bool is_backlogged = false;
 
+  // The result has no metadata.
   Manifest make_manifest() const;
   // A reader that keeps the copy for long then keeps no memory that the node has budgeted for newer tables.
   Version copy_without_filters() const;

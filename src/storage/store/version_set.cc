@@ -295,16 +295,15 @@ void VersionSet::ensure_marker() {
   sync_directory(context_.file_system, directory_);
 }
 
-Manifest VersionSet::make_complete_manifest(const Version& version) const {
-  Manifest manifest = version.make_manifest();
-  if (!version.is_metadata_on_disk) return manifest;
+std::string VersionSet::encode_complete_manifest(const Version& version) const {
+  const Manifest manifest = version.make_manifest();
+  if (!version.is_metadata_on_disk) return encode_manifest(manifest, version.checkpoint->metadata);
   const Path path = directory_ / kManifestName;
-  const std::optional<std::string> bytes = read_manifest_file(context_, directory_);
   Manifest stored_manifest;
-  if (!bytes || !decode_manifest(*bytes, stored_manifest) || stored_manifest.index != manifest.index)
+  if (const std::optional<std::string> bytes = read_manifest_file(context_, directory_);
+      !bytes || !decode_manifest(*bytes, stored_manifest) || stored_manifest.index != manifest.index)
     throw_corruption("{} is missing, malformed or not at index {}", path.string(), manifest.index);
-  manifest.metadata = std::move(stored_manifest.metadata);
-  return manifest;
+  return encode_manifest(manifest, stored_manifest.metadata);
 }
 
 std::pair<std::shared_ptr<const Version>, std::string> VersionSet::read_manifest() const {
@@ -314,7 +313,7 @@ std::pair<std::shared_ptr<const Version>, std::string> VersionSet::read_manifest
     lock.lock();
     version = get_version();
   }
-  return {version, encode_manifest(make_complete_manifest(*version))};
+  return {version, encode_complete_manifest(*version)};
 }
 
 void VersionSet::commit_version(Version version) {
@@ -325,7 +324,7 @@ void VersionSet::commit_version(Version version) {
   }
   // The names of new tables must be durable before the manifest that refers to them.
   sync_directory(context_.file_system, directory_);
-  write_manifest_file(context_, directory_, encode_manifest(make_complete_manifest(version)));
+  write_manifest_file(context_, directory_, encode_complete_manifest(version));
   // The checkpoint with which the store was opened stays in memory, because its replica may not have read it
   // yet.
   const bool is_new_checkpoint = version.flushed_buffer_count > 0 || snapshot_count_ > 0;

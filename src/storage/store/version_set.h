@@ -62,7 +62,7 @@ class VersionSet {
   void compact_family(Family family);
   // These need commit_mutex_.
   void ensure_marker();
-  Manifest make_complete_manifest(const Version& version) const;
+  std::string encode_complete_manifest(const Version& version) const;
   void commit_version(Version version);
   void publish_version(Version version);
   void assign_filters(Version& version) const;

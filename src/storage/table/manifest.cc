@@ -46,15 +46,20 @@ bool decode_extension(Decoder& decoder, Manifest& manifest) {
 
 }  // namespace
 
-std::string encode_manifest(const Manifest& manifest) {
-  std::string bytes = encode(manifest.index, manifest.snapshot_index, manifest.metadata);
+std::string encode_manifest(const Manifest& manifest, std::string_view metadata) {
+  std::string bytes;
   for (const auto& runs : manifest.runs) append_encoded(bytes, runs);
   visit_table_infos(manifest, [&](const TableInfo& table) {
     append_encoded(bytes, table.table_id, table.is_mixed, table.stamp_clocks);
   });
   for (const std::vector<RunSample>& samples : manifest.samples) append_encoded(bytes, samples);
   visit_table_infos(manifest, [&](const TableInfo& table) { append_encoded(bytes, table.has_stored_id); });
-  return bytes;
+  // The metadata can have tens of megabytes, so it is copied only once.
+  std::string encoding;
+  encoding.reserve(get_encoded_size(manifest.index, manifest.snapshot_index, metadata) + bytes.size());
+  append_encoded(encoding, manifest.index, manifest.snapshot_index, metadata);
+  encoding += bytes;
+  return encoding;
 }
 
 bool decode_manifest(std::string_view bytes, Manifest& manifest) {

@@ -67,7 +67,11 @@ void visit_table_infos(auto& manifest, auto visit) {
   }
 }
 
-std::string encode_manifest(const Manifest& manifest);
+// Encodes `metadata` in place of manifest.metadata.
+std::string encode_manifest(const Manifest& manifest, std::string_view metadata);
+inline std::string encode_manifest(const Manifest& manifest) {
+  return encode_manifest(manifest, manifest.metadata);
+}
 // Returns false if `bytes` is malformed, or if a run is empty or out of order.
 [[nodiscard]] bool decode_manifest(std::string_view bytes, Manifest& manifest);
 

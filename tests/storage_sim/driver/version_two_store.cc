@@ -34,8 +34,8 @@ size_t rewrite_store_as_version_two(const Path& directory) {
   sync_directory(file_system, directory);
   const Manifest manifest = version->make_manifest();
   write_manifest_file(context, directory,
-                      encode(manifest.index, manifest.snapshot_index, manifest.metadata, item_runs,
-                             manifest.runs[kRequestFamily]));
+                      encode(manifest.index, manifest.snapshot_index, version->checkpoint->metadata,
+                             item_runs, manifest.runs[kRequestFamily]));
   return item_runs.size();
 }
 
