@@ -74,7 +74,7 @@ Cause Admission::admit_record(const Piece& piece, const Evaluation& evaluation) 
 }
 
 Cause Admission::reserve_bytes(size_t byte_count, const SendAddress* begun_send) {
-  const size_t backlog_bytes = get_backlog_bytes();
+  const size_t backlog_bytes = get_pooled_bytes();
   if (backlog_bytes + byte_count <= guaranteed_bytes_) return Cause::kNone;
   if (begun_send != nullptr ? pool_.is_full(kPieceMarginBytes) && !is_large_send(*begun_send)
                             : !(pool_.has_capacity(shard_) && pool_.allows_item(byte_count)))

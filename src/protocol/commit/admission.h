@@ -92,7 +92,7 @@ class Admission {
     return admit_large_output(piece, evaluation, own_bytes);
   }
 
-  void update_charge() { charge_.set_bytes(get_backlog_bytes()); }
+  void update_charge() { charge_.set_bytes(get_pooled_bytes()); }
 
  private:
   // A leader holds each write in its overlay and in an epoch.
@@ -108,6 +108,8 @@ class Admission {
     return executor_.get_executed_bytes() + lag_monitor_.get_unapplied_bytes() + undecided_bytes_;
   }
   size_t get_backlog_bytes() const { return get_executed_bytes() + executor_.get_piece_bytes(); }
+  // The objects of a small row take many times its encoded size.
+  size_t get_pooled_bytes() const { return get_backlog_bytes() + executor_.get_object_bytes(); }
 
   static bool is_small(const Evaluation& evaluation) {
     return std::max(evaluation.effects.bytes.size(), evaluation.verdict.results.size()) <= kSmallOutputBytes;

@@ -70,6 +70,7 @@ class Executor {
   uint64_t get_clock() const { return builder_.get_clock(); }
   // Returns the memory of the open epoch and of the writes in the overlay.
   size_t get_executed_bytes() const { return builder_.get_size() + write_sets_.get_memory_bytes(); }
+  size_t get_object_bytes() const { return overlay_.get_object_bytes(); }
   size_t get_piece_bytes() const { return scheduler_.get_piece_bytes(); }
   uint64_t get_piece_count() const { return scheduler_.get_piece_count(); }
   uint64_t get_unresolved_count() const { return write_sets_.get_unresolved_count(); }

@@ -14,7 +14,18 @@ void link_write(KeyRef key, Write& write) {
   }
 }
 
+size_t estimate_object_bytes(const Partition& partition) {
+  return sizeof(Partition) + partition.get_name().size();
+}
+size_t estimate_object_bytes(const Key& key) { return sizeof(Key) + key.get_item().size() + sizeof(Write); }
+constexpr size_t kLockBytes = sizeof(KeyLocks) + sizeof(Lock);
+
 }  // namespace
+
+void Overlay::create_locks(Key& key) {
+  key.locks = std::make_unique<KeyLocks>();
+  key.partition->overlay->object_bytes_ += kLockBytes;
+}
 
 Partition& Overlay::find_or_create_partition(std::string_view name, uint64_t stored_hash) {
   if (last_partition_ != nullptr && last_partition_->stored_hash == stored_hash &&
@@ -34,6 +45,7 @@ Partition& Overlay::find_or_create_partition(const PartitionName& name) {
   partition.stored_hash = name.stored_hash;
   partition.table_hash = name.table_hash;
   partition.name.assign_bytes(name.name);
+  object_bytes_ += estimate_object_bytes(partition);
   partitions_.insert_object(name.table_hash, std::move(created));
   last_partition_ = &partition;
   // If the entry belongs to another partition with this hash, creating its keys does no harm.
@@ -100,6 +112,7 @@ KeyRef Overlay::find_or_create_key(Partition& partition, KeySpace space, std::st
   key->partition = &partition;
   key->space = space;
   key->item.assign_bytes(item);
+  partition.overlay->object_bytes_ += estimate_object_bytes(*key);
   partition.keys.insert_commit(*key, insert_position);
   if (space == KeySpace::kRanges) partition.range_key = key;
   return KeyRef(*key);
@@ -107,11 +120,13 @@ KeyRef Overlay::find_or_create_key(Partition& partition, KeySpace space, std::st
 
 void Overlay::erase_key(Key& key) {
   Partition& partition = *key.partition;
-  if (key.is_charged) partition.overlay->budget_.remove_bytes(key.stored_byte_count);
+  Overlay& overlay = *partition.overlay;
+  if (key.is_charged) overlay.budget_.remove_bytes(key.stored_byte_count);
+  overlay.object_bytes_ -= estimate_object_bytes(key) + (key.locks != nullptr ? kLockBytes : 0);
   if (partition.range_key == &key) partition.range_key = nullptr;
   partition.keys.erase_and_dispose(partition.keys.iterator_to(key), std::default_delete<Key>());
   if (!partition.keys.empty()) return;
-  Overlay& overlay = *partition.overlay;
+  overlay.object_bytes_ -= estimate_object_bytes(partition);
   if (overlay.last_partition_ == &partition) overlay.last_partition_ = nullptr;
   overlay.partitions_.extract_object(partition.table_hash, partition);
 }

@@ -70,10 +70,7 @@ struct Key final
       boost::intrusive::set_base_hook<boost::intrusive::optimize_size<true>,
                                       boost::intrusive::link_mode<boost::intrusive::normal_link>> {
   std::string_view get_item() const { return item.get_view(); }
-  KeyLocks& find_or_create_locks() {
-    if (locks == nullptr) locks = std::make_unique<KeyLocks>();
-    return *locks;
-  }
+  KeyLocks& find_or_create_locks();
   bool is_locked_against(LockMode mode) const { return locks != nullptr && locks->is_locked_against(mode); }
 
   // The overlay maintains these.
@@ -195,7 +192,11 @@ class Overlay {
   // Moves the waiters of the changed keys to `ready`, if their condition holds.
   void take_waiters(WaiterList& ready);
 
+  static void create_locks(Key& key);
   static void erase_key(Key& key);
+  // Estimates the memory of the partitions and keys, with one write and one lock for each key that can have
+  // them.
+  size_t get_object_bytes() const { return object_bytes_; }
 
  private:
   friend class DeferredKeys;
@@ -212,6 +213,7 @@ class Overlay {
 
   StoreReader& reader_;
   LoadBudget& budget_;
+  size_t object_bytes_ = 0;
   PointerTable<std::unique_ptr<Partition>> partitions_;
   // By the table hash of a partition that is not in partitions_.
   PointerTable<DeferredKeys*> deferred_keys_;
@@ -221,6 +223,11 @@ class Overlay {
   std::vector<KeyRef> overdraft_keys_;
   std::vector<KeyRef> notified_keys_;
 };
+
+inline KeyLocks& Key::find_or_create_locks() {
+  if (locks == nullptr) Overlay::create_locks(*this);
+  return *locks;
+}
 
 inline DeferredKeys::~DeferredKeys() {
   if (is_deferred()) overlay_->deferred_keys_.extract_object(table_hash_, *this);

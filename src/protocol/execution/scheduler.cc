@@ -17,9 +17,10 @@ Scheduler::~Scheduler() { pieces_.clear_and_dispose(std::default_delete<Piece>()
 void Scheduler::submit_piece(std::unique_ptr<Piece> piece, Time start_time, Time deadline) {
   piece->start_time_ = start_time;
   piece->deadline_ = deadline;
+  // Further pieces may be admitted before this one has created its keys.
   piece->memory_bytes_ = sizeof(Piece) + piece->get_fields().size() +
-                         piece->content.operations.size() * sizeof(PieceOperation) +
-                         piece->content.request_rows.size() * sizeof(RequestRow);
+                         piece->content.operations.size() * (sizeof(PieceOperation) + sizeof(Key)) +
+                         piece->content.request_rows.size() * (sizeof(RequestRow) + sizeof(Key));
   ++piece_count_;
   piece_bytes_ += piece->memory_bytes_;
   arrived_.push_back(*piece);
