@@ -14,8 +14,11 @@ constexpr size_t kSendBatchCapacity = kMaxSendBatchBytes + 1024;
 // The memory of a batch was last read on another core, so it is fetched this far ahead of the writes.
 constexpr size_t kPrefetchBytes = 512;
 constexpr size_t kMaxPrefetchedAnswerBytes = size_t{8} << 10;
-// Results up to this size are never dropped, so large results of one client do not affect the others.
+// Results up to this size are dropped only for a client that exceeds its share of the buffers, so large
+// results of one client do not affect the others.
 constexpr size_t kSmallResultBytes = size_t{4} << 10;
+// Dropping results up to this size would save little.
+constexpr size_t kMaxUndroppedResultBytes = 256;
 // A search for abandoned reads visits every pending send, here and in the workers.
 constexpr Duration kMinCancellationInterval = std::chrono::milliseconds(50);
 
@@ -73,6 +76,7 @@ void Dispatcher::dispatch_transaction(std::string_view bytes, AnswerSink& sink, 
   const size_t small_request_bytes = bytes.size() > kMaxSmallRequestBytes ? 0 : bytes.size();
   const size_t reserve_bytes = small_request_bytes + (has_results ? kSmallResultBytes : 0);
   Cause cause = check_admission(origin, bytes.size(), sink);
+  if (cause == Cause::kNone && has_results && sink.exceeds_buffer_share()) cause = Cause::kResultMemory;
   ShardList reserve_shards;
   if (cause == Cause::kNone && window_.is_full()) {
     reserve_shards = find_shards(runtime_.get_topology(), transaction, origin);
@@ -227,9 +231,10 @@ void Dispatcher::write_bounded_answer(const PendingSend& send, const Answer& ans
   const size_t result_bytes = answer.verdict.results.size();
   // A provisional answer must not take the stream to the limit at which its final answer is dropped.
   const size_t required_bytes = answer.is_final ? 0 : result_bytes + kSmallResultBytes;
-  const bool fits = result_bytes <= kSmallResultBytes ||
-                    (send.sink->get_unsent_bytes() + required_bytes <= limits_.stream_buffer_bytes &&
-                     !is_short_of_buffers());
+  const bool fits = result_bytes <= kSmallResultBytes
+                        ? result_bytes <= kMaxUndroppedResultBytes || !send.sink->exceeds_buffer_share()
+                        : send.sink->get_unsent_bytes() + required_bytes <= limits_.stream_buffer_bytes &&
+                              !is_short_of_buffers();
   const auto page_kind = send.has_operations ? std::nullopt : std::optional(send.page_kind);
   if (fits) return write_answer(send.tag, answer, *send.sink, page_kind);
   statistics_.dropped_results.add_amount(1);

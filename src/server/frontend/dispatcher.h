@@ -27,6 +27,8 @@ class AnswerSink {
   virtual SendWindow& get_window() = 0;
   virtual bool accepts_provisional_answers() const = 0;
   virtual size_t get_unsent_bytes() const = 0;
+  // True if the node is short of buffers, and the unsent bytes exceed an equal part for each open stream.
+  virtual bool exceeds_buffer_share() const = 0;
   // `answer` is valid only during the call, which must not call back into the Dispatcher.
   virtual void write_answer(const AnswerEncoder& answer) = 0;
 };

@@ -143,7 +143,7 @@ class StreamCall final : public Call, private AnswerSink {
   }
 
   bool should_pause() const {
-    return window_.is_full() || window_.is_awaiting_memory() ||
+    return window_.is_full() || window_.is_awaiting_memory() || exceeds_buffer_share() ||
            get_unsent_bytes() >= environment_.limits.stream_pause_bytes;
   }
 
@@ -172,6 +172,10 @@ class StreamCall final : public Call, private AnswerSink {
   SendWindow& get_window() override { return window_; }
   bool accepts_provisional_answers() const override { return true; }
   size_t get_unsent_bytes() const override { return answers_.get_byte_count() + writing_bytes_; }
+  bool exceeds_buffer_share() const override {
+    return environment_.dispatcher.is_short_of_buffers() &&
+           get_unsent_bytes() * environment_.services.stream_count > environment_.limits.node_buffer_bytes;
+  }
 
   void write_answer(const AnswerEncoder& answer) override {
     if (answer.is_final()) {

@@ -97,6 +97,7 @@ class UnaryCall final : public Call, private AnswerSink {
   SendWindow& get_window() override { return environment_.unary_window; }
   bool accepts_provisional_answers() const override { return false; }
   size_t get_unsent_bytes() const override { return 0; }
+  bool exceeds_buffer_share() const override { return false; }
 
   void write_answer(const AnswerEncoder& answer) override {
     remove_reference();
