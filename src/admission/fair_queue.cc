@@ -88,9 +88,11 @@ bool FairQueue::postpones_large_send(uint32_t cost) {
 Time FairQueue::finish_iteration(Time now) {
   const bool is_budget_spent = std::exchange(remaining_cost_, limits_.cost_per_iteration) <= 0;
   last_iteration_ = now;
-  spare_time_start_ = is_budget_spent ? Time::max() : std::min(spare_time_start_, now);
-  // Otherwise each short pause of a worker with spare time would cause refusals, and so renew the overload.
-  if (!is_budget_spent && now - spare_time_start_ >= limits_.overload_delay) last_recovery_ = now;
+  auto& [home, taken_over] = groups_;
+  // The time that the other shards get is spare for the home shards.
+  record_spare_time(
+      home, !is_budget_spent || (home.client_counts.empty() && !taken_over.client_counts.empty()), now);
+  record_spare_time(taken_over, !is_budget_spent, now);
   if (now >= next_cleanup_) {
     next_cleanup_ = now + kCleanupInterval;
     absl::erase_if(flows_, [&](const auto& entry) {
@@ -127,13 +129,18 @@ void FairQueue::cancel_sends(NodeId gateway, absl::FunctionRef<bool(std::string_
   remove_empty_flows();
 }
 
+void FairQueue::record_spare_time(FlowGroup& group, bool has_spare_time, Time now) const {
+  group.spare_time_start = has_spare_time ? std::min(group.spare_time_start, now) : Time::max();
+  // Otherwise each short pause of a worker with spare time would cause refusals, and so renew the overload.
+  if (has_spare_time && now - group.spare_time_start >= limits_.overload_delay) group.last_recovery = now;
+}
+
 void FairQueue::schedule_first_send(Flow& flow) {
   // The flow's share of the worker is inversely proportional to `divisor`.
   const FlowId& id = flow.id;
-  const WaitingCounts& counts = get_counts(id);
-  const uint64_t divisor = (id.is_taken_over ? limits_.home_weight : 1) * counts.client_counts.size() *
-                           counts.client_counts.at(id.gateway) *
-                           counts.flow_counts.at({id.gateway, id.client});
+  const FlowGroup& group = groups_[id.is_taken_over];
+  const uint64_t divisor = (id.is_taken_over ? limits_.home_weight : 1) * group.client_counts.size() *
+                           group.client_counts.at(id.gateway) * group.flow_counts.at({id.gateway, id.client});
   flow.virtual_deadline = virtual_time_ + divisor * flow.sends.front().cost;
 }
 
@@ -145,8 +152,8 @@ void FairQueue::release_send(Flow& flow, const WaitingSend& send) {
 
 void FairQueue::add_waiting_flow(Flow& flow) {
   waiting_flows_.push_back(&flow);
-  WaitingCounts& counts = get_counts(flow.id);
-  if (++counts.flow_counts[{flow.id.gateway, flow.id.client}] == 1) ++counts.client_counts[flow.id.gateway];
+  FlowGroup& group = groups_[flow.id.is_taken_over];
+  if (++group.flow_counts[{flow.id.gateway, flow.id.client}] == 1) ++group.client_counts[flow.id.gateway];
   flow.delay_cause = Cause::kWorkerQueue;
   schedule_first_send(flow);
 }
@@ -154,11 +161,11 @@ void FairQueue::add_waiting_flow(Flow& flow) {
 void FairQueue::remove_empty_flows() {
   std::erase_if(waiting_flows_, [&](const Flow* flow) {
     if (!flow->sends.empty()) return false;
-    WaitingCounts& counts = get_counts(flow->id);
-    const auto flow_count = counts.flow_counts.find({flow->id.gateway, flow->id.client});
+    FlowGroup& group = groups_[flow->id.is_taken_over];
+    const auto flow_count = group.flow_counts.find({flow->id.gateway, flow->id.client});
     if (--flow_count->second == 0) {
-      counts.flow_counts.erase(flow_count);
-      if (--counts.client_counts[flow->id.gateway] == 0) counts.client_counts.erase(flow->id.gateway);
+      group.flow_counts.erase(flow_count);
+      if (--group.client_counts[flow->id.gateway] == 0) group.client_counts.erase(flow->id.gateway);
     }
     return true;
   });

@@ -11,6 +11,7 @@
 #include <absl/container/node_hash_map.h>
 #include <absl/functional/function_ref.h>
 
+#include <array>
 #include <string>
 #include <string_view>
 #include <vector>
@@ -106,21 +107,27 @@ class FairQueue {
     Time last_refusal = Time::min();
   };
 
-  // The number of flows with sends per client, and the number of such clients per gateway. None is 0.
-  struct WaitingCounts {
+  // The flows of the home shards, or those of the others.
+  struct FlowGroup {
+    // The number of flows with sends per client, and the number of such clients per gateway. None is 0.
     absl::flat_hash_map<std::pair<NodeId, ClientId>, uint32_t> flow_counts;
     absl::flat_hash_map<NodeId, uint32_t> client_counts;
+    // Since when no iteration has lacked the budget for the group, and when that had last been so for
+    // overload_delay.
+    Time spare_time_start = Time::max();
+    Time last_recovery = Time::min();
   };
 
-  WaitingCounts& get_counts(const FlowId& id) { return id.is_taken_over ? taken_over_counts_ : home_counts_; }
   bool is_overloaded(const Flow& flow, Time now) const {
-    return flow.last_refusal > std::max(last_recovery_, now - limits_.overload_hold_time);
+    return flow.last_refusal >
+           std::max(groups_[flow.id.is_taken_over].last_recovery, now - limits_.overload_hold_time);
   }
   // Returns Cause::kNone if `flow` may add a send of `byte_count`.
   Cause admit_send(Flow& flow, size_t byte_count, Time now) const;
   // Ends the iteration instead of adding a send of `cost` that exceeds a whole budget, so that the small
   // sends that have started are logged and replicated while it executes.
   bool postpones_large_send(uint32_t cost);
+  void record_spare_time(FlowGroup& group, bool has_spare_time, Time now) const;
   void schedule_first_send(Flow& flow);
   // Removes the bytes of `send` from the counts.
   void release_send(Flow& flow, const WaitingSend& send);
@@ -134,9 +141,6 @@ class FairQueue {
   // Self-clocked fair queueing: the highest virtual_deadline that has been served.
   uint64_t virtual_time_ = 0;
   Time last_iteration_;
-  // Since when no iteration has spent its budget, and when that had last been so for overload_delay.
-  Time spare_time_start_ = Time::max();
-  Time last_recovery_ = Time::min();
   Time next_cleanup_;
   size_t send_count_ = 0;
   size_t byte_count_ = 0;
@@ -145,8 +149,8 @@ class FairQueue {
   absl::node_hash_map<uint64_t, Flow> flows_;
   // The flows with sends.
   std::vector<Flow*> waiting_flows_;
-  WaitingCounts home_counts_;
-  WaitingCounts taken_over_counts_;
+  // Indexed by FlowId::is_taken_over.
+  std::array<FlowGroup, 2> groups_;
 };
 
 }  // namespace tideline

@@ -116,6 +116,19 @@ TEST_F(FairQueueTest, SpareTimeEndsAnOverloadSoThatAPauseCausesNoRefusal) {
   EXPECT_THAT(refused_, ElementsAre(Pair("late", Cause::kWorkerQueue)));
 }
 
+TEST_F(FairQueueTest, BacklogOfAShardThatWasTakenOverDoesNotRenewTheOverloadOfAHomeShard) {
+  push_sends(100, {.client = 1, .shard = 1, .is_taken_over = true}, 1200, "taken over");
+  push_sends(3, {}, 1200, "burst");
+  run_iteration(101ms);
+  run_iteration();
+  push_sends(1, {}, 1200, "late");
+  for (int count = 0; count < 8; ++count) run_iteration();
+  push_sends(2, {}, 1200, "before pause");
+  run_iteration(20ms);
+  push_sends(1, {}, 1200, "after pause");
+  EXPECT_THAT(refused_, ElementsAre(Pair("late", Cause::kWorkerQueue)));
+}
+
 TEST_F(FairQueueTest, BlockedShardDelaysNoOtherAndNamesItsCause) {
   blocking_causes_[0] = Cause::kStoreBacklog;
   push_sends(1, {.shard = 0}, 1, "waiting");
