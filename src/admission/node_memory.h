@@ -19,6 +19,8 @@ struct NodeMemoryLimits {
   // Unacknowledged packets: those with epochs, and those with requests and results.
   size_t epoch_packet_bytes = MemoryPool::kUnlimitedBytes;
   size_t control_packet_bytes = MemoryPool::kUnlimitedBytes;
+  // A leader sends a larger epoch only once its own log has synced it.
+  size_t unsynced_epoch_bytes = MemoryPool::kUnlimitedBytes;
   // Large results that the gateways keep until they are confirmed.
   size_t retained_result_bytes = size_t{128} << 20;
   // Snapshot reads that wait or run, with their results so far.

@@ -27,6 +27,11 @@ int Topology::find_replica_index(ShardId shard, NodeId node) const {
   return replica == replicas.end() ? -1 : static_cast<int>(replica - replicas.begin());
 }
 
+size_t Topology::count_replicas(NodeId node) const {
+  return std::ranges::count_if(
+      shards, [&](const Shard& shard) { return std::ranges::count(shard.replicas, node) > 0; });
+}
+
 std::vector<uint16_t> Topology::assign_workers(NodeId node, int worker_count) const {
   std::vector<uint16_t> workers(shards.size());
   int next_worker = 0;

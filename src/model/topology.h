@@ -39,6 +39,7 @@ struct Topology {
   ShardId find_shard(std::string_view partition, uint64_t partition_hash) const;
   // Returns the index of `node` in the replicas of `shard`, or -1.
   int find_replica_index(ShardId shard, NodeId node) const;
+  size_t count_replicas(NodeId node) const;
   // Returns the worker of `node` for each shard: the owner of its replica, or else the preferred gateway.
   // Home shards are spread first, because leaders do most of the work.
   std::vector<uint16_t> assign_workers(NodeId node, int worker_count) const;

@@ -12,8 +12,13 @@ struct MemoryBudget {
   static constexpr size_t kMinTotalBytes = size_t{32} << 20;
   static constexpr size_t kMaxCompletedReadBytes = size_t{16} << 20;
   static constexpr size_t kBytesPerScanThread = size_t{64} << 20;
+  // A write buffer with one item and one request id has up to four blocks of 64 KiB, and open buffers may use
+  // three quarters of `write_buffers`. With less, nearly every write would cause a checkpoint.
+  static constexpr size_t kMinWriteBufferBytesPerReplica = size_t{384} << 10;
 
-  explicit MemoryBudget(size_t total_bytes) : total(total_bytes) {}
+  explicit MemoryBudget(size_t total_bytes, size_t replica_count = 0) : total(total_bytes) {
+    write_buffers = std::max(write_buffers, replica_count * kMinWriteBufferBytesPerReplica);
+  }
 
   size_t total;
   size_t row_caches = total / 100 * 42;

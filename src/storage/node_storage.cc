@@ -29,7 +29,8 @@ class DiskNodeStorage final : public NodeStorage {
         shard_workers_(config.location.topology->assign_workers(config.location.node, config.worker_count)),
         stop_signal_([this](const StorageError& error) { report_failure(error); }),
         context_(get_file_system(config.file_system), stop_signal_,
-                 MemoryBudget(config.options.memory_budget_bytes)),
+                 MemoryBudget(config.options.memory_budget_bytes,
+                              config.location.topology->count_replicas(config.location.node))),
         record_pool_({.thread_name = "node-record"}, stop_signal_) {
     directory_.check_contents();
     FileOwner& owner = context_.file_owner = directory_.get_owner();

@@ -37,6 +37,17 @@ TEST_F(SmallNodeMemory, LeaderAdmitsOneTransactionPastItsLimit) {
   EXPECT_GE(sends[1]->provisional.value().latency + 5ms, sends[0]->final->latency);
 }
 
+TEST_F(SmallNodeMemory, KeysOfSmallRowsCountAgainstTheLeadersLimit) {
+  const auto sends = run_sends(2, 5ms, [&](int send_index) {
+    Operations puts;
+    for (int row = 0; row < 1000; ++row)
+      puts.push_back(make_put(make_key(kOregon, std::to_string(send_index * 1000 + row)), 1));
+    return submit_transaction(kOregon, puts);
+  });
+  EXPECT_THAT(await_answers(sends), Each("committed"));
+  EXPECT_GE(sends[1]->provisional.value().latency + 5ms, sends[0]->final->latency);
+}
+
 TEST_F(SmallNodeMemory, GatewayRetainsOneResultPastItsLimit) {
   ASSERT_EQ(execute_request(kOregon, make_large_put()), "committed");
   run_for(1s);

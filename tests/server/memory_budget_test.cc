@@ -106,10 +106,10 @@ class MemoryBudgetTest : public testing::Test {
     return answer;
   }
 
-  // Writes kCheckedRowCount rows of kRowBytes.
-  void fill_partition(const std::string& partition) const {
+  // Writes rows of kRowBytes.
+  void fill_partition(const std::string& partition, int row_count = kCheckedRowCount) const {
     v1::Transaction write = make_largest_write(partition);
-    for (int first_row = 0; first_row < kCheckedRowCount; first_row += kRowCount) {
+    for (int first_row = 0; first_row < row_count; first_row += kRowCount) {
       write.set_request_id(fmt::format("fill-{}", first_row));
       for (int row = 0; row < kRowCount; ++row)
         write.mutable_operations(row)->set_item(std::to_string(first_row + row));
@@ -152,6 +152,59 @@ TEST_F(MemoryBudgetTest, ClientsThatDoNotReadLeaveMemoryForOthers) {
     streams.emplace_back(connect_to_node(0)).write_batch(batch);
     EXPECT_EQ(commit_transaction(0, make_largest_read("virginia/large")).results_size(), kRowCount);
   }
+}
+
+TEST_F(MemoryBudgetTest, ManyStreamsThatDoNotReadSmallResults) {
+  commit_transaction(0, make_put("virginia/small", std::string(4000, 'v')));
+  const v1::ExecuteBatch batch =
+      make_batch(2000, [](uint64_t tag) { return make_get("virginia/small", tag); });
+  std::deque<TestStream> streams;
+  for (int index = 0; index < 150; ++index) streams.emplace_back(connect_to_node(0)).write_batch(batch);
+  // The node works on all streams while this client reads one at a time.
+  for (TestStream& stream : streams) {
+    stream.finish_call();
+    stream.answers.clear();
+  }
+  EXPECT_EQ(commit_transaction(0, make_get("virginia/small")).results_size(), 1);
+}
+
+// Its open record has 40 MiB, and is part of each checkpoint until it is confirmed.
+TEST_F(MemoryBudgetTest, LargestAppendsWithLargestPutsAndResults) {
+  const std::string partition = "virginia/documents";
+  fill_partition(partition, 2 * kRowCount);
+  v1::Transaction transaction = make_largest_write(partition);
+  for (v1::Operation& put : *transaction.mutable_operations()) put.set_item("new-" + put.item());
+  for (int row = 0; row < 2 * kRowCount; ++row) {
+    v1::Operation& append = *transaction.add_operations() = make_put(partition, "x").operations(0);
+    append.set_kind(v1::Operation::APPEND);
+    append.set_item(std::to_string(row));
+  }
+  transaction.mutable_operations()->MergeFrom(make_largest_read(partition).operations());
+  *transaction.add_operations() = make_put("tokyo/index", "x").operations(0);
+  commit_transaction(0, transaction);
+}
+
+class ManyShardsMemoryTest : public MemoryBudgetTest {
+ protected:
+  int get_shard_count() const override { return 200; }
+};
+
+TEST_F(ManyShardsMemoryTest, FewSmallRowsCauseNoCheckpoints) {
+  run_clients(20, [&](int client) {
+    const auto channel = connect_to_node(client % kNodeCount);
+    for (int index = 0; index < 4; ++index) {
+      v1::Transaction transaction;
+      transaction.set_request_id("write");
+      for (int row = 0; row < 10; ++row)
+        *transaction.add_operations() =
+            make_put(fmt::format("{}-{}-{}", client, index, row), "v").operations(0);
+      EXPECT_EQ(execute_transaction(channel, transaction).outcome(), v1::COMMITTED);
+    }
+  });
+  const std::filesystem::recursive_directory_iterator files(cluster_->get_config().nodes[0].data_directory);
+  EXPECT_EQ(std::count_if(begin(files), end(files),
+                          [](const auto& file) { return file.path().extension() == ".sst"; }),
+            0);
 }
 
 TEST_F(MemoryBudgetTest, NodeSurvivesAnExhaustedGrpcQuota) {

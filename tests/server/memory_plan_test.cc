@@ -1,7 +1,8 @@
 #include "server/runtime/memory_plan.h"
 
-#include <gtest/gtest.h>
+#include <gmock/gmock.h>
 
+#include "config/config_error.h"
 #include "storage/memory_budget.h"
 
 namespace tideline {
@@ -17,6 +18,20 @@ TEST(MemoryPlanTest, StorageAndAllReplicasFitTheBudget) {
     EXPECT_LT(plan.get_storage_bytes() + kReplicaCount * replica_bytes, budget_bytes);
     EXPECT_GT(plan.get_storage_bytes() + kReplicaCount * replica_bytes, budget_bytes / 10 * 9);
   }
+}
+
+TEST(MemoryPlanTest, BudgetMustHoldTheWriteBuffersOfAllReplicas) {
+  const auto check_budget = [](uint64_t mebibytes, size_t replica_count) {
+    check_replica_count({.name = "a-1", .resources = {.memory_budget_bytes = mebibytes * kMebibyte}},
+                        replica_count);
+  };
+  EXPECT_NO_THROW(check_budget(64, 64));
+  EXPECT_NO_THROW(check_budget(256, 120));
+  EXPECT_NO_THROW(check_budget(8192, 4096));
+  EXPECT_THAT([&] { check_budget(256, 600); }, testing::ThrowsMessage<ConfigError>(testing::HasSubstr(
+                                                   "memory_budget of node a-1 is 256MiB, which is too small "
+                                                   "for its 600 shard replicas; raise it to 1GiB")));
+  EXPECT_NO_THROW(check_budget(1024, 600));
 }
 
 TEST(MemoryPlanTest, LowerConfiguredLimitsStay) {

@@ -1,7 +1,11 @@
 #include "server/runtime/memory_plan.h"
 
+#include <fmt/core.h>
+
 #include <algorithm>
 
+#include "config/config_error.h"
+#include "config/units.h"
 #include "model/limits.h"
 #include "storage/memory_budget.h"
 
@@ -17,6 +21,8 @@ constexpr uint64_t kAmpleReservedBytes = uint64_t{768} << 20;
 // Each pool can exceed its limit by one transaction, and a thread copies the one that it works on.
 constexpr uint64_t kHeadroomBytes = 24 * kMaxTransactionBytes;
 constexpr uint64_t kMinInFlightBytes = uint64_t{32} << 20;
+// The write buffers of many replicas may exceed their share by this and a tenth of the budget.
+constexpr uint64_t kMinExtraWriteBufferBytes = uint64_t{16} << 20;
 constexpr uint64_t kMinGrpcBytes = 2 * kMaxRequestMessageBytes;
 constexpr uint64_t kMaxGrpcBytes = uint64_t{1} << 30;
 // The front end and the gateway use a quarter of this for each send, beside its request and results.
@@ -42,6 +48,25 @@ uint64_t MemoryPlan::get_grpc_bytes() const {
   return std::clamp(budget_bytes_ / 8, kMinGrpcBytes, kMaxGrpcBytes);
 }
 
+size_t MemoryPlan::get_max_replica_count() const {
+  const uint64_t extra_bytes = kMinExtraWriteBufferBytes + budget_bytes_ / 10;
+  return (MemoryBudget(get_storage_bytes()).write_buffers + extra_bytes) /
+         MemoryBudget::kMinWriteBufferBytesPerReplica;
+}
+
+void check_replica_count(const NodeConfig& node, size_t replica_count) {
+  uint64_t required_bytes = node.resources.memory_budget_bytes;
+  if (replica_count <= MemoryPlan(required_bytes).get_max_replica_count()) return;
+  required_bytes -= required_bytes % kMinMemoryBudgetBytes;
+  do {
+    required_bytes += kMinMemoryBudgetBytes;
+  } while (replica_count > MemoryPlan(required_bytes).get_max_replica_count());
+  throw ConfigError(fmt::format(
+      "memory_budget of node {} is {}, which is too small for its {} shard replicas; raise it to {}",
+      node.name, format_byte_count(node.resources.memory_budget_bytes), replica_count,
+      format_byte_count(required_bytes)));
+}
+
 uint64_t MemoryPlan::get_free_block_bytes() const { return pooled_bytes_ / 8; }
 
 ProtocolOptions MemoryPlan::limit_options(ProtocolOptions options, size_t replica_count,
@@ -56,6 +81,7 @@ ProtocolOptions MemoryPlan::limit_options(ProtocolOptions options, size_t replic
   NodeMemoryLimits& limits = options.memory_limits;
   limits.leader_bytes = limits.follower_bytes = pooled_bytes_ / 4;
   limits.epoch_packet_bytes = pooled_bytes_ / 8;
+  limits.unsynced_epoch_bytes = std::max(in_flight_bytes_ / 8, 2 * kMaxTransactionBytes);
   limits.control_packet_bytes = limits.retained_result_bytes = pooled_bytes_ / 8;
   limits.snapshot_read_bytes = limits.loaded_value_bytes = pooled_bytes_ / 8;
   limits.guaranteed_replica_bytes = limits.leader_bytes / replica_count;

@@ -4,6 +4,7 @@
 
 #include <cstdint>
 
+#include "config/cluster_config.h"
 #include "protocol/options.h"
 #include "server/server_limits.h"
 
@@ -19,6 +20,8 @@ class MemoryPlan {
   uint64_t get_grpc_bytes() const;
   // Returns the free memory that the heap of large blocks may keep.
   uint64_t get_free_block_bytes() const;
+  // Returns the most replicas whose write buffers the budget holds.
+  size_t get_max_replica_count() const;
   // These lower the limits of their first argument to what the budget allows.
   ProtocolOptions limit_options(ProtocolOptions options, size_t replica_count, size_t worker_count = 1) const;
   ServerLimits limit_frontend(ServerLimits limits) const;
@@ -32,5 +35,8 @@ class MemoryPlan {
   // The part of in_flight_bytes_ that the limits of the pools add up to.
   const uint64_t pooled_bytes_;
 };
+
+// Throws ConfigError if the memory budget of `node` is too small for `replica_count` replicas.
+void check_replica_count(const NodeConfig& node, size_t replica_count);
 
 }  // namespace tideline

@@ -177,9 +177,7 @@ void NodeRuntime::send_to_frontend(uint16_t frontend_index, AnswerBatch batch) {
 }
 
 void NodeRuntime::start_workers(const NodeStart& start) {
-  const size_t replica_count = std::ranges::count_if(topology_.shards, [&](const Topology::Shard& shard) {
-    return std::ranges::count(shard.replicas, options_.node) > 0;
-  });
+  const size_t replica_count = topology_.count_replicas(options_.node);
   const ProtocolOptions protocol_options =
       MemoryPlan(get_node_config().resources.memory_budget_bytes)
           .limit_options(config_.protocol, replica_count, workers_.size());

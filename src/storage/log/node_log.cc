@@ -161,6 +161,7 @@ void NodeLog::write_frame(LogSequence sequence, bool is_relocation) {
     statistics_.sync_seconds += std::chrono::duration<double>(Clock::now() - start_time).count();
     ++statistics_.sync_count;
   }
+  writer_.release_large_buffer();
   synced_sequence_.store(sequence, std::memory_order_release);
   has_synced_.notify_all();
 }

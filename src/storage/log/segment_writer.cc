@@ -62,9 +62,12 @@ void SegmentWriter::check_earlier_frames() {
 
 char* SegmentWriter::reserve_body(size_t body_size) {
   TIDELINE_CHECK(end_offset_ + get_frame_size(body_size) <= INT32_MAX);
-  if (buffer_.get_capacity() > kMaxRetainedBufferBytes) buffer_ = {};
   body_size_ = body_size;
   return buffer_.reserve_bytes(get_frame_size(body_size)) + sizeof(FrameHeader);
+}
+
+void SegmentWriter::release_large_buffer() {
+  if (buffer_.get_capacity() > kMaxRetainedBufferBytes) buffer_ = {};
 }
 
 Frame SegmentWriter::write_frame(LogSequence sequence) {

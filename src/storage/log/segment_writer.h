@@ -23,6 +23,8 @@ class SegmentWriter {
 
   // Returns the memory for the body of the next frame.
   char* reserve_body(size_t body_size);
+  // Frees the memory of the last frame if it is large.
+  void release_large_buffer();
   // Writes and syncs the frame with the reserved body. The result is valid until the next call.
   Frame write_frame(LogSequence sequence);
   Frame write_frame(std::string_view body, LogSequence sequence);
