@@ -77,5 +77,27 @@ TEST_F(SmallNodeMemory, FollowerWithABackloggedStoreStopsReceivingAndThenCatches
   get_node(kTokyo).set_stores_backlogged(false);
 }
 
+class SmallUnsyncedEpochs : public Scenario {
+ protected:
+  void configure_cluster(ClusterSpec& spec) override {
+    spec.options.memory_limits.unsynced_epoch_bytes = 1 << 10;
+  }
+};
+
+TEST_F(SmallUnsyncedEpochs, LargerEpochLeavesOnlyAfterTheLeadersSync) {
+  std::mt19937 random;
+  std::string value(4 << 10, '\0');
+  for (char& byte : value) byte = static_cast<char>(random());
+  get_node(kOregon).set_disk_stalled(true);
+  const SendHandle small = submit_transaction(kOregon, {make_put(oregon_wallet_, 1)});
+  run_for(10ms);
+  const SendHandle large = submit_transaction(kOregon, {make_put(make_key(kOregon, "large"), value)});
+  run_for(200ms);
+  EXPECT_EQ(get_final_answer(small), "committed");
+  EXPECT_EQ(get_final_answer(large), "none");
+  get_node(kOregon).set_disk_stalled(false);
+  EXPECT_EQ(await_answer(large), "committed");
+}
+
 }  // namespace
 }  // namespace tideline::sim

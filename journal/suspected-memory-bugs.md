@@ -1,0 +1,28 @@
+# Three suspected bugs of memory and admission
+
+Independent testers (models) saw each once.
+
+## Writes fail with 200 shards and 256 MiB: fixed
+
+The report had 247 failures among 2,588 writes at 200 a second. On five nodes, single puts at that rate gave:
+
+| Shards, budget | `65a2e82` | Now |
+|---|---|---|
+| 200, 256 MiB; 2,600 writes | No failure, but 1,962 table files on one node | No failure, and fewer than 120 table files |
+| 200, 64 MiB; 1,000 writes | 148 refused as `store_backlog` | Refused at the start |
+| 1,000, 256 MiB; 1,000 writes | 106 refused as `store_backlog` | Refused at the start |
+
+A write buffer with one row has two to four blocks of 64 KiB, and all buffers had 8 MiB. With 120 replicas they were over their limit when nearly empty, so
+almost every write caused a checkpoint, and any slow sync refused writes. The buffers now get at least 384 KiB per replica, and a budget that cannot afford that is refused.
+`ManyShardsMemoryTest` and `MemoryPlanTest.BudgetMustHoldTheWriteBuffersOfAllReplicas` test the two parts. The cost is up to 16 MiB plus a tenth of the budget, out of the
+headroom for large transactions; the largest loads were not run with that many replicas. Smaller blocks were rejected, because the row caches and indexes share their size.
+
+## 2,500 table files with 64 shards and 64 MiB: not reproduced at that size, and the likely cause is fixed
+
+Five nodes, with 39 replicas each, had 74 table files after 5,000 transactions, and now have 46. The report does not give its number of nodes. With three, each has 64
+replicas, whose nearly empty buffers exceed the old limit as above.
+
+## `bulk_loader_unfairness` fails on a busy machine: no defect found
+
+At a load average of 280 on 20 cores, three runs of `65a2e82` had a p99 of 593 to 1,362 ms against the script's 300, and no deposit failed. A deposit waits for one transaction of
+20,000 puts in each iteration that it needs, so its latency grows with the time that the worker waits for a core. The shares themselves are tested without a clock, in `FairQueueTest` and `SlowWorkers`.
