@@ -7,6 +7,8 @@ namespace {
 
 // The sets whose cache misses overlap in an eviction.
 constexpr size_t kEvictionBatchSize = 16;
+// The values of a larger set are copied only once.
+constexpr size_t kMaxSmallSetBytes = size_t{1} << 20;
 // Each record has a copy of the dependencies, so beyond this count, blocked writes share their records.
 constexpr size_t kMaxSeparateRecordCount = 1024;
 
@@ -104,7 +106,8 @@ void WriteSets::install_record(WritesRecord& record, const SoleUse* sole_use, ui
   auto set = std::make_unique<WriteSet>(*this, builder_.get_next_record_id(), record.effects.bytes.size());
   set->touched_shards = touched_shards;
   const bool is_lost = tracker_.prune_vector(record.dependencies) == Durability::kLost;
-  if (!is_lost && sole_use != nullptr && record.verdict.outcome == Outcome::kCommitted) {
+  if (!is_lost && sole_use != nullptr && record.verdict.outcome == Outcome::kCommitted &&
+      record.effects.bytes.size() <= kMaxSmallSetBytes) {
     buffer_.clear();
     append_encoded(buffer_, record.verdict, record.effects);
     set->deferred_encoding = ArenaBytes<WriteSet>(buffer_.get_view());
@@ -136,6 +139,9 @@ bool WriteSets::is_confirmed_with_epoch(const WritesRecord& record) const {
 void WriteSets::create_writes(WriteSet& set, const EffectList& effects, const Verdict& verdict) {
   set.writes.reserve(effects.count);
   buffer_.clear();
+  const bool is_large = effects.bytes.size() > kMaxSmallSetBytes;
+  // Up to two primary request rows have the results.
+  if (is_large) buffer_.reserve_tail(effects.bytes.size() + 2 * verdict.results.size() + kMaxSmallSetBytes);
   const int64_t* delta_result = set.delta_results.data();
   TIDELINE_CHECK(row_expander_.visit_rows(effects, verdict, [&](const Row& row) {
     Write& write = set.writes.emplace_back();
@@ -146,15 +152,19 @@ void WriteSets::create_writes(WriteSet& set, const EffectList& effects, const Ve
     overlay_.add_write(row.key, write);
     buffer_.append_bytes(row.value.bytes);
   }));
-  set.value_bytes = ArenaBytes<WriteSet>(buffer_.get_view());
   // The log has the results once, but each request row has a copy.
   const size_t value_bytes = buffer_.get_view().size();
   const size_t copied_bytes =
       value_bytes - std::min(value_bytes, effects.bytes.size() + verdict.results.size());
   set.memory_bytes += static_cast<uint32_t>(copied_bytes);
   memory_bytes_ += copied_bytes;
+  if (is_large) {
+    set.large_value_bytes = std::make_unique<ByteBuffer>(std::move(buffer_));
+  } else {
+    set.value_bytes = ArenaBytes<WriteSet>(buffer_.get_view());
+  }
   buffer_.clear();
-  const char* bytes = set.value_bytes.get_view().data();
+  const char* bytes = (is_large ? set.large_value_bytes->get_view() : set.value_bytes.get_view()).data();
   for (Write& write : set.writes) {
     write.value.bytes = {bytes, write.value.bytes.size()};
     bytes += write.value.bytes.size();

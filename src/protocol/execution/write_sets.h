@@ -29,6 +29,8 @@ struct WriteSet final : WriteSource, ListHook<WriteSet>, DeferredKeys, ArenaAllo
   ArenaVector<Write, WriteSet> writes;
   // The bytes of the values of `writes`.
   ArenaBytes<WriteSet> value_bytes;
+  // Replaces value_bytes in a large set.
+  std::unique_ptr<ByteBuffer> large_value_bytes;
   // While the keys are deferred, the encoded verdict and effects from which create_keys makes `writes`.
   ArenaBytes<WriteSet> deferred_encoding;
   // Set once it is resolved, and while the keys are deferred.
