@@ -14,7 +14,7 @@ The report had 247 failures among 2,588 writes at 200 a second. On five nodes, s
 
 A write buffer with one row has two to four blocks of 64 KiB, and all buffers had 8 MiB. With 120 replicas they were over their limit when nearly empty, so
 almost every write caused a checkpoint, and any slow sync refused writes. The buffers now get at least 384 KiB per replica, and a budget that cannot afford that is refused.
-`ManyShardsMemoryTest` and `MemoryPlanTest.BudgetMustHoldTheWriteBuffersOfAllReplicas` test the two parts. The cost is up to 16 MiB plus a tenth of the budget, out of the
+`ManyReplicasTest` and `MemoryPlanTest.BudgetMustHoldTheWriteBuffersOfAllReplicas` test the two parts. The cost is up to 16 MiB plus a tenth of the budget, out of the
 headroom for large transactions; the largest loads were not run with that many replicas. Smaller blocks were rejected, because the row caches and indexes share their size.
 
 ## 2,500 table files with 64 shards and 64 MiB: not reproduced at that size, and the likely cause is fixed

@@ -1,18 +1,17 @@
-"""One transaction with appends takes an idle node beyond its memory budget.
+"""One transaction with appends on several shards takes an idle node beyond its memory budget.
 
 Input:    five nodes with a budget of 256 MiB and no other load. One transaction at a time, three in all,
-          appends one byte to 16 values of just under 1 MiB, reads 8 of them and puts 8 MiB, all within the
-          documented limits, and puts one key at another site. With --control the transactions have no appends
-          and no reads.
-Expected: no node's resident memory exceeds the budget, which "leads one transaction of 8 MiB at a time".
-Got:      293 to 342 MiB (125 with --control). The plan reserves copies of 8 MiB, but this transaction writes
-          32 MiB.
+          appends one byte to 16 values of just under 1 MiB on each of Virginia's and Oregon's four shards,
+          and puts 8 MiB, all within the documented limits. With --control the transactions have no appends.
+Expected: no node's resident memory exceeds the budget.
+Got:      more than the budget. A node holds about five copies of what it leads, and three of what it follows.
 """
 
 import os
 import time
 
 from harness import IS_CONTROL, MIB, Cluster, SetupError, exit_with_verdict
+from snapshots_common import find_partition
 from stress_grpc import (
     MemoryGuard,
     Operation,
@@ -24,8 +23,8 @@ from stress_grpc import (
 )
 
 BUDGET_MIB = 256
-PARTITION = b"virginia/documents"
-ITEMS = [b"item-%d" % index for index in range(16)]
+# The shards of each site in a cluster with ten.
+SHARDS = {"virginia/": (0, 5), "oregon/": (1, 6)}
 
 
 def make_put(partition, item, byte_count):
@@ -42,17 +41,21 @@ with Cluster(memory=f"{BUDGET_MIB}MiB", workers=2, round_trip_scale=1) as cluste
     cluster
 ) as guard:
     execute = make_execute_method(open_channel(cluster))
-    for item in ITEMS:
-        commit_operations(execute, [make_put(PARTITION, item, MIB - 200)])
+    client = cluster.create_client()
+    partitions = [
+        find_partition(client, prefix, shard).encode() for prefix in SHARDS for shard in SHARDS[prefix]
+    ]
+    keys = [(partition, b"item-%d" % index) for partition in partitions for index in range(16)]
+    for partition, item in keys:
+        commit_operations(execute, [make_put(partition, item, MIB - 200)])
     for _ in range(3):
         operations = [
-            Operation(kind=Operation.APPEND, partition=PARTITION, item=item, bytes_value=b"x")
-            for item in ITEMS
+            Operation(kind=Operation.APPEND, partition=partition, item=item, bytes_value=b"x")
+            for partition, item in keys
         ]
-        operations += [Operation(kind=Operation.GET, partition=PARTITION, item=item) for item in ITEMS[:8]]
         if IS_CONTROL:
             operations.clear()
-        operations += [make_put(PARTITION, b"new-%d" % index, MIB - 200) for index in range(8)]
+        operations += [make_put(partitions[0], b"new-%d" % index, MIB - 200) for index in range(8)]
         commit_operations(execute, operations + [make_put(b"tokyo/index", b"", 1)])
         time.sleep(2)
 exit_with_verdict(

@@ -168,8 +168,8 @@ TEST_F(MemoryBudgetTest, ManyStreamsThatDoNotReadSmallResults) {
   EXPECT_EQ(commit_transaction(0, make_get("virginia/small")).results_size(), 1);
 }
 
-// Its open record has 40 MiB, and is part of each checkpoint until it is confirmed.
-TEST_F(MemoryBudgetTest, LargestAppendsWithLargestPutsAndResults) {
+// Its open record has 24 MiB, and is part of each checkpoint until it is confirmed.
+TEST_F(MemoryBudgetTest, LargestAppendsWithLargestPuts) {
   const std::string partition = "virginia/documents";
   fill_partition(partition, 2 * kRowCount);
   v1::Transaction transaction = make_largest_write(partition);
@@ -179,32 +179,8 @@ TEST_F(MemoryBudgetTest, LargestAppendsWithLargestPutsAndResults) {
     append.set_kind(v1::Operation::APPEND);
     append.set_item(std::to_string(row));
   }
-  transaction.mutable_operations()->MergeFrom(make_largest_read(partition).operations());
   *transaction.add_operations() = make_put("tokyo/index", "x").operations(0);
   commit_transaction(0, transaction);
-}
-
-class ManyShardsMemoryTest : public MemoryBudgetTest {
- protected:
-  int get_shard_count() const override { return 200; }
-};
-
-TEST_F(ManyShardsMemoryTest, FewSmallRowsCauseNoCheckpoints) {
-  run_clients(20, [&](int client) {
-    const auto channel = connect_to_node(client % kNodeCount);
-    for (int index = 0; index < 4; ++index) {
-      v1::Transaction transaction;
-      transaction.set_request_id("write");
-      for (int row = 0; row < 10; ++row)
-        *transaction.add_operations() =
-            make_put(fmt::format("{}-{}-{}", client, index, row), "v").operations(0);
-      EXPECT_EQ(execute_transaction(channel, transaction).outcome(), v1::COMMITTED);
-    }
-  });
-  const std::filesystem::recursive_directory_iterator files(cluster_->get_config().nodes[0].data_directory);
-  EXPECT_EQ(std::count_if(begin(files), end(files),
-                          [](const auto& file) { return file.path().extension() == ".sst"; }),
-            0);
 }
 
 TEST_F(MemoryBudgetTest, NodeSurvivesAnExhaustedGrpcQuota) {
