@@ -22,6 +22,8 @@ of an id that an earlier library stored.
 **Not changed: an exception rejects the id.** The caller may report any exception as "not paid", while a concurrent run or the delayed send of a
 crashed one is still to commit. Only a stored rejection makes that report true, and an id has one outcome. The library cannot tell which exceptions are
 transient: programs raise `TimeoutError` for an expired offer, and HTTP clients raise types of their own. The repeat's answer, rejected, is true.
+It stays known issue 24, shown by `tests/reproductions/transient_exception_rejects_id.py`. Left to try: an exception type of the library, with which a body
+ends the call as unknown and leaves the id free. Programs would have to use it, so it repairs none that exists.
 
 **Tests.** `tests/client_cluster/test_reused_ids.py`, and `InteractiveIdTest` in `tests/system`. Three tests expected a commit for a body that
 differs from the committed one, which is this bug. They now expect the id conflict, and check the same stored commit.

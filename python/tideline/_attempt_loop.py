@@ -150,14 +150,18 @@ class AttemptLoop(Generic[T]):
     async def _commit_attempt(
         self, attempt: Attempt, return_value: T, confirmed_rejection: Rejected | None = None
     ) -> Result[T] | None:
-        """With `confirmed_rejection`, the commit has been rejected, and is sent again to store that."""
+        """With `confirmed_rejection`, the commit is sent only to store that rejection of a write."""
         commit, first_write_index = self._make_commit(attempt)
         if len(commit) == 0:
             return Committed(return_value=return_value)
         submission = self._submission
         has_request_id = self._guard_key is not None
-        if has_request_id:
-            submission = replace(submission, discards_rejection=confirmed_rejection is None)
+        if confirmed_rejection is not None:
+            failed_operation = first_write_index + confirmed_rejection.failed_operation
+            rejection = replace(confirmed_rejection, failed_operation=failed_operation)
+            submission = replace(submission, rejection=rejection)
+        elif has_request_id:
+            submission = replace(submission, discards_rejection=True)
         if submission.on_provisional or submission.on_rollback:
             submission = replace(
                 submission, on_provisional=self._report_provisional, on_rollback=self._report_rollback
@@ -172,9 +176,7 @@ class AttemptLoop(Generic[T]):
             return await self._confirm_failure(attempt, result)
         if not isinstance(result, Rejected):
             return result if commit.has_writes else self._make_aborted(result)
-        if confirmed_rejection is not None:
-            return confirmed_rejection
-        is_stored = has_request_id and result.is_duplicate
+        is_stored = confirmed_rejection is not None or (has_request_id and result.is_duplicate)
         if result.failed_operation < first_write_index and not is_stored:
             self._record_conflict(attempt, result.failed_operation)
             return None
@@ -188,7 +190,7 @@ class AttemptLoop(Generic[T]):
         validation = await self._validate_reads(attempt, write)
         if not isinstance(validation, Committed):
             return await self._handle_validation_failure(validation)
-        # Sending the commit again stores its reason.
+        # With the commit's operations, a repeat of the call finds the rejection as its duplicate.
         return await self._commit_attempt(attempt, return_value, result)
 
     async def _confirm_failure(
@@ -198,21 +200,30 @@ class AttemptLoop(Generic[T]):
         validation = await self._validate_reads(attempt, write)
         if not isinstance(validation, Committed):
             return await self._handle_validation_failure(validation)
-        other_result = await self._reject_request_id()
+        other_result = await self._reject_request_id(failure if isinstance(failure, Rejected) else None)
         return failure if other_result is None else other_result
 
     async def _handle_validation_failure(self, validation: OtherResult | None) -> Result[T] | None:
         other_result = await self._reject_request_id() if isinstance(validation, Invalid) else None
         return validation if other_result is None else other_result
 
-    async def _reject_request_id(self) -> Result[T] | None:
-        """Store a rejection under the caller's id, if any. Return None, or the result that prevents it."""
+    async def _reject_request_id(self, rejection: Rejected | None = None) -> Result[T] | None:
+        """Store a rejection under the caller's id, if any. Return None, or the result that prevents it.
+
+        The stored reason is that of `rejection`, or else CHECK_FAILED.
+        """
         if (key := self._guard_key) is None:
             return None
         contradiction = Transaction().check_exists(*key).check_absent(*key).delete(*key)
         submission = replace(self._submission, on_provisional=None, on_rollback=None)
+        if rejection is not None:
+            submission.rejection = replace(rejection, failed_operation=0)
         [result] = await self._execute_all([contradiction], submission)
-        return None if isinstance(result, Rejected) else cast(OtherResult, result)
+        if not isinstance(result, Rejected):
+            return cast(OtherResult, result)
+        if rejection is not None and result.reason is not rejection.reason:
+            return replace(result, is_from_other_run=True)
+        return None
 
     async def _resolve_id_conflict(self, conflict: IdConflict) -> Result[T]:
         if isinstance(conflict.stored_result, Rejected):

@@ -75,6 +75,9 @@ class Dispatcher:
         await asyncio.sleep(0)
         record_client_close()
 
+    def has_requests(self) -> bool:
+        return bool(self._active_requests)
+
     def send_queued_requests(self) -> None:
         self._is_send_scheduled = False
         endpoint = self._endpoints.current

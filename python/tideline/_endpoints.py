@@ -6,6 +6,8 @@ whole timeout, requests move to the first endpoint that has confirmed one. Endpo
 one are always probed, and get the requests back when they confirm. A later endpoint is probed while its
 confirmation is overdue. An overdue endpoint with a long transfer is also probed on a second connection. While
 that confirms, the long transfers keep the first connection, and all other requests fail over as usual.
+No other node may be available for them, so each address is listed again, as a fallback after all others. A
+fallback connects only while its address has a long transfer.
 """
 
 import asyncio
@@ -44,6 +46,8 @@ class Endpoint:
     # Why a stream has ended since the last confirmation.
     error: str = ""
     second_connection: "Endpoint | None" = None
+    # For a fallback, the first endpoint with its address.
+    original: "Endpoint | None" = None
 
     def has_long_transfer(self) -> bool:
         return any(request.is_long_transfer for request in self.sends.values())
@@ -76,6 +80,9 @@ class Endpoint:
 
 
 class Listener(Protocol):
+    def has_requests(self) -> bool:
+        """Return whether any request is unfinished."""
+
     def send_queued_requests(self) -> None:
         """Called whenever the current endpoint may have become writable."""
 
@@ -102,6 +109,7 @@ class EndpointSet:
             match = re.fullmatch(r".+:([0-9]+)", endpoint.address)
             if match is None or int(match[1]) > 0xFFFF:
                 raise ValueError(f"endpoint {endpoint.address!r} is not HOST:PORT")
+        self._endpoints += [Endpoint(endpoint.address, original=endpoint) for endpoint in self._endpoints]
         self._second_connections = [Endpoint(endpoint.address) for endpoint in self._endpoints]
         for endpoint, second in zip(self._endpoints, self._second_connections):
             endpoint.second_connection = second
@@ -113,11 +121,17 @@ class EndpointSet:
         self._cluster_id = options.cluster_id
         self._listener = listener
         self._probe_all_until = -math.inf
+        self._last_request_time = -math.inf
+        # An idle client opens no connection. grpcio wakes every event loop of the process for each attempt,
+        # so many clients of a stopped cluster would starve it.
+        self._is_idle = True
         self._update_timer: asyncio.TimerHandle | None = None
         self._stream_tasks: set[asyncio.Task[None]] = set()
 
     def start_updates(self) -> None:
-        if self._update_timer is None:
+        """Call it for each new request."""
+        self._last_request_time = time.monotonic()
+        if self._is_idle:
             self._update_endpoints()
 
     def find_alternative(self) -> Endpoint | None:
@@ -148,6 +162,8 @@ class EndpointSet:
     def _update_endpoints(self) -> None:
         self._schedule_update(min(self._probe_interval / 4, _RECONNECT_INTERVAL))
         now = time.monotonic()
+        has_recent_request = now - self._last_request_time < self._failover_timeout
+        self._is_idle = not (has_recent_request or self._listener.has_requests())
         self._choose_current(now)
         is_current_suspect = (
             bool(self.current.error) or now - self.current.unconfirmed_since >= self._probe_interval
@@ -155,6 +171,11 @@ class EndpointSet:
         should_probe_all = is_current_suspect or now < self._probe_all_until
         current_index = self._endpoints.index(self.current)
         for index, endpoint in enumerate(self._endpoints):
+            if self._is_unused_fallback(endpoint):
+                for connection in (endpoint, self._second_connections[index]):
+                    if connection.stream is not None:
+                        self._handle_stream_end(connection, "the stream ended", False)
+                continue
             self._end_stream_if_stalled(endpoint, now)
             if index <= current_index or should_probe_all:
                 self._connect_if_due(endpoint, now)
@@ -163,6 +184,11 @@ class EndpointSet:
                 self._probe_if_due(endpoint, now)
             self._update_second_connection(index, is_overdue, now)
         self._listener.send_queued_requests()
+
+    def _is_unused_fallback(self, endpoint: Endpoint) -> bool:
+        if endpoint.original is None or endpoint is self.current or endpoint.sends:
+            return False
+        return not endpoint.original.has_long_transfer()
 
     def _update_second_connection(self, index: int, is_overdue: bool, now: float) -> None:
         second = self._second_connections[index]
@@ -188,7 +214,7 @@ class EndpointSet:
         candidates = [endpoint for endpoint in eligible if self._is_confirming(endpoint, now)]
         if has_failed and not self.current.is_open():
             # Without a connection there is nothing to lose, so an untested endpoint is tried at once.
-            candidates += [endpoint for endpoint in eligible if not self._is_failed(endpoint, now)]
+            candidates += [e for e in eligible if e.original is None and not self._is_failed(e, now)]
             candidates += [endpoint for endpoint in eligible if endpoint.is_open()]
         if candidates:
             self.current = candidates[0]
@@ -204,7 +230,7 @@ class EndpointSet:
             self._handle_stream_end(endpoint, "the node confirmed nothing within failover_timeout", False)
 
     def _connect_if_due(self, endpoint: Endpoint, now: float) -> None:
-        if endpoint.stream is not None or now < endpoint.next_connect_time:
+        if endpoint.stream is not None or now < endpoint.next_connect_time or self._is_idle:
             return
         endpoint.stream = Stream(
             self._channel_factory.open_channel(endpoint.address),

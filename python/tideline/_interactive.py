@@ -1,10 +1,11 @@
 """The argument of the body of an interactive transaction: its reads and its buffered writes."""
 
 import asyncio
+import contextlib
 import operator
 import threading
 from collections import deque
-from collections.abc import Awaitable, Callable, Coroutine
+from collections.abc import Awaitable, Callable, Coroutine, Iterator
 from dataclasses import dataclass, field, replace
 from typing import Any, TypeVar, cast
 
@@ -74,7 +75,11 @@ def _merge_writes(rows: list[Row], writes: list[tuple[bytes, _BufferedWrite]], r
 
 
 class Attempt:
-    """The state of one execution of a body."""
+    """The state of one execution of a body.
+
+    The body uses it only within lock_for_call. A read releases that lock while it waits, so threads
+    interleave at the same points as tasks.
+    """
 
     def __init__(self, execute_reads: _ExecuteReads, reused_values: dict[Key, Value]) -> None:
         """The keys of `reused_values` are checked like any others, but not read."""
@@ -86,13 +91,15 @@ class Attempt:
         self.prefetch_keys: list[Key] = []
         # The result of the read that failed.
         self.failure: OtherResult | None = None
+        self._lock = threading.Lock()
+        self._has_ended = False
         self._execute_reads = execute_reads
         self._fetched_values = reused_values
         # The partition and the item or range of each read, in the order of their starts. A prefetched value
         # that the body never reads needs no check.
         self._started_reads: dict[Read, None] = {}
         self._checked_reads: list[Read] = []
-        # The tasks and threads that have read or written.
+        # The tasks and threads that have used the transaction.
         self._callers: set[object] = set()
         self._recording_reads = Transaction()
         self._replayed_reads: deque[Value | list[Row]] | None = None
@@ -101,7 +108,18 @@ class Attempt:
         self._check_indexes: dict[Key, int] = {}
         self._observed_scans: dict[tuple[bytes, ScanRange], list[Row]] = {}
 
-    def record_caller(self) -> None:
+    @contextlib.contextmanager
+    def lock_for_call(self) -> Iterator[None]:
+        with self._lock:
+            self._check_not_ended()
+            self._record_caller()
+            yield
+
+    def _check_not_ended(self) -> None:
+        if self._has_ended:
+            raise RuntimeError("the transaction was used after its body had ended")
+
+    def _record_caller(self) -> None:
         try:
             self._callers.add(asyncio.current_task())
         except RuntimeError:
@@ -117,6 +135,8 @@ class Attempt:
 
     def end_reads(self) -> None:
         """Complete `checks`. Call it once, after the body."""
+        with self._lock:
+            self._has_ended = True
         reads = list(self._started_reads)
         if (order := self._replayed_order) is not None:
             digests = list(map(compute_read_digest, reads))
@@ -170,7 +190,6 @@ class Attempt:
         return {key: self._fetched_values[key] for key in self._check_indexes}
 
     async def read_value(self, key: Key) -> Value:
-        self.record_caller()
         write = self.buffered_writes.get(key, _BufferedWrite())
         if write.has_base:
             return write.apply_to(None)
@@ -184,7 +203,6 @@ class Attempt:
         return write.apply_to(self._fetched_values[key])
 
     async def read_rows(self, partition: bytes, scan_range: ScanRange) -> list[Row]:
-        self.record_caller()
         start, end, reverse = encode_text(scan_range.start), encode_text(scan_range.end), scan_range.reverse
         limit = operator.index(scan_range.limit)
         if limit == 0:
@@ -254,8 +272,14 @@ class Attempt:
                 operation_indexes[key] = len(operations)
                 operations.get(*key)
         self.prefetch_keys.clear()
+        self._lock.release()
+        try:
+            read_results = await self._execute_reads(list(reads.values()))
+        finally:
+            self._lock.acquire()
+        self._check_not_ended()
         results: dict[bytes, Committed[None]] = {}
-        for partition, result in zip(reads, await self._execute_reads(list(reads.values()))):
+        for partition, result in zip(reads, read_results):
             if not isinstance(result, Committed):
                 # The loop reports this failure, whether or not the body catches the exception.
                 self.failure = result
@@ -278,23 +302,28 @@ class _BufferingTransaction:
 
     def prefetch(self, partition: Bytes, item: Bytes) -> None:
         """Add a key to the next read, so that several gets share one round trip."""
-        self._attempt.prefetch_keys.append(_make_key(partition, item))
+        with self._attempt.lock_for_call():
+            self._attempt.prefetch_keys.append(_make_key(partition, item))
 
     def put(self, partition: Bytes, item: Bytes, value: Bytes | int) -> None:
         base = convert_value(value)
-        self._begin_write().put(partition, item, base)
-        self._attempt.buffered_writes[_make_key(partition, item)] = _BufferedWrite(True, base)
+        with self._attempt.lock_for_call():
+            self._attempt.writes.put(partition, item, base)
+            self._attempt.buffered_writes[_make_key(partition, item)] = _BufferedWrite(True, base)
 
     def put_stamped(self, partition: Bytes, item_prefix: Bytes, value: Bytes | int) -> None:
-        self._begin_write().put_stamped(partition, item_prefix, value)
+        with self._attempt.lock_for_call():
+            self._attempt.writes.put_stamped(partition, item_prefix, value)
 
     def delete(self, partition: Bytes, item: Bytes) -> None:
-        self._begin_write().delete(partition, item)
-        self._attempt.buffered_writes[_make_key(partition, item)] = _BufferedWrite(True, None)
+        with self._attempt.lock_for_call():
+            self._attempt.writes.delete(partition, item)
+            self._attempt.buffered_writes[_make_key(partition, item)] = _BufferedWrite(True, None)
 
     def append(self, partition: Bytes, item: Bytes, value: Bytes) -> None:
-        self._begin_write().append(partition, item, value)
-        self._buffer_delta(partition, item, encode_text(value))
+        with self._attempt.lock_for_call():
+            self._attempt.writes.append(partition, item, value)
+            self._buffer_delta(partition, item, encode_text(value))
 
     def add(
         self,
@@ -308,12 +337,9 @@ class _BufferingTransaction:
     ) -> None:
         amount = operator.index(amount)
         min, max = (None if bound is None else operator.index(bound) for bound in (min, max))
-        self._begin_write().add(partition, item, amount, min=min, max=max, must_exist=must_exist)
-        self._buffer_delta(partition, item, amount)
-
-    def _begin_write(self) -> Transaction:
-        self._attempt.record_caller()
-        return self._attempt.writes
+        with self._attempt.lock_for_call():
+            self._attempt.writes.add(partition, item, amount, min=min, max=max, must_exist=must_exist)
+            self._buffer_delta(partition, item, amount)
 
     def _buffer_delta(self, partition: Bytes, item: Bytes, delta: bytes | int) -> None:
         self._attempt.buffered_writes.setdefault(_make_key(partition, item), _BufferedWrite()).deltas.append(
@@ -325,17 +351,21 @@ class AsyncInteractiveTransaction(_BufferingTransaction):
     """Reads are provisional, and see the body's earlier writes except stamped puts. Writes are buffered."""
 
     async def get(self, partition: Bytes, item: Bytes) -> Value:
-        return await self._attempt.read_value(_make_key(partition, item))
+        with self._attempt.lock_for_call():
+            return await self._attempt.read_value(_make_key(partition, item))
 
     async def scan(self, partition: Bytes, scan_range: ScanRange = ScanRange()) -> list[Row]:
-        return await self._attempt.read_rows(encode_text(partition), scan_range)
+        with self._attempt.lock_for_call():
+            return await self._attempt.read_rows(encode_text(partition), scan_range)
 
 
 class InteractiveTransaction(_BufferingTransaction):
     """The blocking form of AsyncInteractiveTransaction."""
 
     def get(self, partition: Bytes, item: Bytes) -> Value:
-        return run_without_loop(self._attempt.read_value(_make_key(partition, item)))
+        with self._attempt.lock_for_call():
+            return run_without_loop(self._attempt.read_value(_make_key(partition, item)))
 
     def scan(self, partition: Bytes, scan_range: ScanRange = ScanRange()) -> list[Row]:
-        return run_without_loop(self._attempt.read_rows(encode_text(partition), scan_range))
+        with self._attempt.lock_for_call():
+            return run_without_loop(self._attempt.read_rows(encode_text(partition), scan_range))

@@ -107,6 +107,8 @@ class Submission:
     id_partition: Bytes | None = None
     # v1.Transaction.discard_rejection.
     discards_rejection: bool = False
+    # Its reason and failed_operation are those of v1.Transaction.
+    rejection: Rejected | None = None
     # v1.Transaction.age of the first send, and v1.Transaction.intends_to_write.
     age: int = 0
     intends_to_write: bool = False
@@ -216,6 +218,10 @@ class Request:
                 header += encode_field(_ID_PARTITION_KEY, self.id_partition)
             if submission.discards_rejection:
                 header += _DISCARD_REJECTION_FIELD
+            if (rejection := submission.rejection) is not None:
+                header += proto.Transaction(
+                    reject_reason=rejection.reason.value, failed_operation=rejection.failed_operation
+                ).SerializeToString()
         elif submission.intends_to_write:
             header += _INTENDS_TO_WRITE_FIELD
         if self.age:

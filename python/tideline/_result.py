@@ -231,7 +231,10 @@ class Unknown(_Unsettled):
 
 @dataclass(slots=True, kw_only=True)
 class Invalid(_Failure):
-    """The request is malformed, exceeds a limit or is not authorized. It had no effect."""
+    """The request is malformed, exceeds a limit or is not authorized.
+
+    It wrote nothing, but an interactive transaction may have stored a rejection under its request id.
+    """
 
     message: str
 

@@ -88,10 +88,15 @@ Transaction AttemptLoop::make_commit() {
   return commit;
 }
 
-void AttemptLoop::commit_attempt(std::optional<Result> confirmed_rejection) {
-  const Submission submission = make_write_submission(has_request_id() && !confirmed_rejection);
-  Callbacks callbacks{.on_final = [this, rejection = std::move(confirmed_rejection)](const Result& result) {
-    handle_commit_result(result, rejection);
+void AttemptLoop::commit_attempt(const Result* confirmed_rejection) {
+  const bool stores_rejection = confirmed_rejection != nullptr;
+  Submission submission = make_write_submission(has_request_id() && !stores_rejection);
+  if (stores_rejection) {
+    submission.reject_reason = confirmed_rejection->reject_reason;
+    submission.failed_operation = first_write_index_ + confirmed_rejection->failed_operation;
+  }
+  Callbacks callbacks{.on_final = [this, stores_rejection](const Result& result) {
+    handle_commit_result(result, stores_rejection);
   }};
   if (callbacks_.on_provisional || callbacks_.on_rollback) {
     // A provisional rejection is not reported, because it usually leads to another attempt.
@@ -109,14 +114,13 @@ void AttemptLoop::commit_attempt(std::optional<Result> confirmed_rejection) {
   dispatcher_.submit_request(make_commit(), submission, std::move(callbacks));
 }
 
-void AttemptLoop::handle_commit_result(Result result, const std::optional<Result>& confirmed_rejection) {
+void AttemptLoop::handle_commit_result(Result result, bool stores_rejection) {
   counts_.send_count += result.counts.send_count;
   counts_.abort_count += result.counts.abort_count;
   counts_.refusal_count += result.counts.refusal_count;
   if (has_request_id() && result.outcome == Outcome::kIdConflict) return handle_id_conflict(result);
   if (result.outcome == Outcome::kRejected) {
-    if (confirmed_rejection) return end_loop(*confirmed_rejection);
-    const bool is_stored = has_request_id() && result.is_duplicate;
+    const bool is_stored = stores_rejection || (has_request_id() && result.is_duplicate);
     if (result.failed_operation < first_write_index_ && !is_stored)
       return handle_conflict(result.failed_operation);
     result.failed_operation -= std::min(first_write_index_, result.failed_operation);
@@ -143,9 +147,9 @@ void AttemptLoop::validate_reads(Result result, const std::exception_ptr& except
     if (!validation.is_committed()) return end_without_effect(validation);
     if (write && (validation.reads.empty() || !write->fails_on(validation.reads.back().value)))
       return handle_conflict(check_count);
-    // Sending the commit again stores its reason.
+    // With the commit's operations, a repeat of the call finds the rejection as its duplicate.
     if (has_request_id() && is_rejected_commit && commit_submission_.allow_resend)
-      return commit_attempt(result);
+      return commit_attempt(&result);
     end_with_failure(result, exception);
   };
   dispatcher_.submit_request(checks, commit_submission_, {.on_final = std::move(handle_validation)});
@@ -156,19 +160,22 @@ void AttemptLoop::end_with_failure(Result result, const std::exception_ptr& exce
     exception_ = exception;
     return end_loop(std::move(result));
   }
-  auto handle_rejection = [this, result = std::move(result), exception](const Result& rejection) {
+  auto handle_rejection = [this, result, exception](Result rejection) {
     if (rejection.outcome == Outcome::kIdConflict) return handle_id_conflict(rejection);
     if (rejection.outcome != Outcome::kRejected) return end_loop(rejection);
     exception_ = exception;
-    end_loop(exception ? rejection : result);
+    rejection.is_from_other_run =
+        result.outcome == Outcome::kRejected && rejection.reject_reason != result.reject_reason;
+    end_loop(exception || rejection.is_from_other_run ? rejection : result);
   };
+  Submission submission = make_write_submission(/*discards_rejection=*/false);
+  submission.reject_reason = result.reject_reason;
   const std::string item = get_guard_item();
   dispatcher_.submit_request(Transaction()
                                  .check_exists(id_partition_, item)
                                  .check_absent(id_partition_, item)
                                  .remove(id_partition_, item),
-                             make_write_submission(/*discards_rejection=*/false),
-                             {.on_final = std::move(handle_rejection)});
+                             submission, {.on_final = std::move(handle_rejection)});
 }
 
 void AttemptLoop::end_replay(bool has_body_failed) {

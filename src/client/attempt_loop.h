@@ -47,9 +47,9 @@ class AttemptLoop {
   std::string get_guard_item() const;
   Submission make_write_submission(bool discards_rejection) const;
   Transaction make_commit();
-  // If `confirmed_rejection` is set, the commit has been rejected before, and is sent again to store that.
-  void commit_attempt(std::optional<Result> confirmed_rejection = {});
-  void handle_commit_result(Result result, const std::optional<Result>& confirmed_rejection);
+  // If `confirmed_rejection` is not null, the commit is sent only to store that rejection of a write.
+  void commit_attempt(const Result* confirmed_rejection = nullptr);
+  void handle_commit_result(Result result, bool stores_rejection);
   // Ends the loop with `result` and `exception` if the attempt's reads are confirmed.
   void validate_reads(Result result, const std::exception_ptr& exception);
   // The same, if the caller's request id has no outcome yet. It then gets a rejection.

@@ -52,7 +52,8 @@ EndpointSet::EndpointSet(const ClientOptions& options, grpc::CompletionQueue& qu
     }
     endpoints_.push_back({.address = address});
   }
-  for (const std::string& address : options.endpoints) endpoints_.push_back({.address = address});
+  for (int index = address_count_; index < 2 * candidate_count_; ++index)
+    endpoints_.push_back({.address = options.endpoints[index % address_count_]});
 }
 
 Clock::time_point EndpointSet::update_endpoints(Clock::time_point now) {
@@ -63,7 +64,13 @@ Clock::time_point EndpointSet::update_endpoints(Clock::time_point now) {
       is_failed(current, now) || has_elapsed(current.unconfirmed_since, probe_interval_, now);
   const bool should_probe_all = is_current_suspect || now < probe_all_until_;
   bool is_idle = current_index_ == 0 && !should_probe_all;
-  for (int index = 0; index < address_count_; ++index) {
+  for (int index = 0; index < candidate_count_; ++index) {
+    if (is_unused_fallback(index)) {
+      for (const int connection : {index, candidate_count_ + index}) {
+        if (endpoints_[connection].stream) record_stream_end(connection, grpc::Status::OK, now);
+      }
+      continue;
+    }
     end_stream_if_stalled(index, now);
     if (index <= current_index_ || should_probe_all) connect_if_due(index, now);
     const bool is_overdue = has_elapsed(endpoints_[index].unconfirmed_since, probe_interval_, now);
@@ -84,6 +91,11 @@ bool EndpointSet::is_confirming(const Endpoint& endpoint, Clock::time_point now)
          now - *endpoint.confirmation_time < failover_timeout_;
 }
 
+bool EndpointSet::is_unused_fallback(int index) const {
+  return index >= address_count_ && index != current_index_ && endpoints_[index].send_count == 0 &&
+         endpoints_[index - address_count_].long_transfer_count == 0;
+}
+
 void EndpointSet::choose_current(Clock::time_point now) {
   const auto choose_first = [&](auto end, const auto& is_eligible) {
     const auto chosen = std::find_if(endpoints_.begin(), end, is_eligible);
@@ -92,11 +104,13 @@ void EndpointSet::choose_current(Clock::time_point now) {
   };
   const Endpoint& current = endpoints_[current_index_];
   const bool has_failed = is_failed(current, now);
-  const auto end = endpoints_.begin() + (has_failed ? address_count_ : current_index_);
+  const auto end = endpoints_.begin() + (has_failed ? candidate_count_ : current_index_);
   if (choose_first(end, [&](const Endpoint& endpoint) { return is_confirming(endpoint, now); })) return;
   if (!has_failed || current.is_open()) return;
   // Without a connection there is nothing to lose, so an untested endpoint is tried at once.
-  if (choose_first(end, [&](const Endpoint& endpoint) { return !is_failed(endpoint, now); })) return;
+  if (choose_first(endpoints_.begin() + address_count_,
+                   [&](const Endpoint& endpoint) { return !is_failed(endpoint, now); }))
+    return;
   choose_first(end, [](const Endpoint& endpoint) { return endpoint.is_open(); });
 }
 
@@ -106,7 +120,7 @@ void EndpointSet::end_stream_if_stalled(int index, Clock::time_point now) {
   const bool blocks_requests = index != current_index_ && endpoint.send_count > 0 &&
                                has_elapsed(endpoint.unconfirmed_since, failover_timeout_, now);
   const bool is_transferring =
-      endpoint.long_transfer_count > 0 && is_confirming(endpoints_[address_count_ + index], now);
+      endpoint.long_transfer_count > 0 && is_confirming(endpoints_[candidate_count_ + index], now);
   if (is_transferring) {
     if (blocks_requests && endpoint.send_count > endpoint.long_transfer_count)
       listener_.end_short_sends(index);
@@ -118,7 +132,7 @@ void EndpointSet::end_stream_if_stalled(int index, Clock::time_point now) {
 }
 
 void EndpointSet::update_second_connection(int index, bool is_overdue, Clock::time_point now) {
-  const int second_index = address_count_ + index;
+  const int second_index = candidate_count_ + index;
   if (endpoints_[index].long_transfer_count == 0) {
     if (endpoints_[second_index].stream) record_stream_end(second_index, grpc::Status::OK, now);
   } else if (is_overdue) {
@@ -156,8 +170,8 @@ void EndpointSet::probe_if_due(int index, Clock::time_point now) {
 std::optional<int> EndpointSet::find_alternative(Clock::time_point now) {
   probe_all_until_ = now + failover_timeout_;
   const size_t start = generator_();
-  for (int offset = 0; offset < address_count_; ++offset) {
-    const auto index = static_cast<int>((start + offset) % address_count_);
+  for (int offset = 0; offset < candidate_count_; ++offset) {
+    const auto index = static_cast<int>((start + offset) % candidate_count_);
     if (index != current_index_ && is_confirming(endpoints_[index], now) && can_send(index)) return index;
   }
   return std::nullopt;

@@ -10,6 +10,8 @@
 // A probe cannot pass a long transfer on its stream, and gRPC does not report the progress of a message. So
 // an overdue endpoint with a send that may take long is also probed on a second connection. While that
 // confirms, those sends keep the first connection. It may still be dead, so all others fail over as usual.
+// No other node may be available for them, so each address is listed again, as a fallback after all others. A
+// fallback connects only while its address has a long transfer.
 #pragma once
 
 #include <memory>
@@ -83,6 +85,7 @@ class EndpointSet {
 
   bool is_failed(const Endpoint& endpoint, Clock::time_point now) const;
   bool is_confirming(const Endpoint& endpoint, Clock::time_point now) const;
+  bool is_unused_fallback(int index) const;
   void choose_current(Clock::time_point now);
   void end_stream_if_stalled(int index, Clock::time_point now);
   void update_second_connection(int index, bool is_overdue, Clock::time_point now);
@@ -98,7 +101,9 @@ class EndpointSet {
   grpc::CompletionQueue& queue_;
   Listener& listener_;
   const int address_count_;
-  // One for each address, followed by one for the second connection of each.
+  // The endpoints that can get requests: one for each address, followed by the fallback of each.
+  const int candidate_count_ = 2 * address_count_;
+  // The candidates, followed by the second connection of each.
   std::vector<Endpoint> endpoints_;
   std::vector<std::unique_ptr<Stream>> ended_streams_;
   int current_index_ = 0;

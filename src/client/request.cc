@@ -14,7 +14,10 @@ constexpr size_t kMaxEncodedBytes = (size_t{16} << 20) - 2048;
 constexpr size_t kMinSharedBytes = size_t{8} << 10;
 constexpr size_t kMinLongTransferBytes = size_t{64} << 10;
 
-void put_read_options(auto& transaction_fields, const Submission& submission) {
+void put_options(auto& transaction_fields, const Submission& submission) {
+  transaction_fields.put_nonzero(v1::Transaction::kRejectReasonFieldNumber,
+                                 static_cast<uint64_t>(submission.reject_reason));
+  transaction_fields.put_nonzero(v1::Transaction::kFailedOperationFieldNumber, submission.failed_operation);
   if (!submission.has_read_options()) return;
   transaction_fields.put_message(v1::Transaction::kReadOptionsFieldNumber, [&](auto& fields) {
     fields.put_nonzero(v1::ReadOptions::kModeFieldNumber, submission.read_mode);
@@ -47,7 +50,7 @@ void Request::assign_submission(const Transaction& transaction, const Submission
   intends_to_write = submission.intends_to_write;
   request_id_size_ = request_id.size();
   operations_size_ =
-      operations.size() + rpc::get_message_size([&](auto& fields) { put_read_options(fields, submission); });
+      operations.size() + rpc::get_message_size([&](auto& fields) { put_options(fields, submission); });
   id_partition_offset_ = static_cast<uint32_t>(request_id.size());
   id_partition_size_ = static_cast<uint32_t>(id_partition.size());
   if (!has_id_partition && !request_id.empty()) {
@@ -62,7 +65,7 @@ void Request::assign_submission(const Transaction& transaction, const Submission
   for (const std::string_view part : {request_id, id_partition, operations})
     bytes = std::copy(part.begin(), part.end(), bytes);
   rpc::FieldWriter writer{{reinterpret_cast<uint8_t*>(bytes)}};
-  put_read_options(writer, submission);
+  put_options(writer, submission);
 
   callbacks = std::move(new_callbacks);
   allow_resend = submission.allow_resend;

@@ -36,6 +36,9 @@ struct Submission {
   std::string_view id_partition;
   // v1::Transaction::discard_rejection.
   bool discards_rejection = false;
+  // v1::Transaction::reject_reason and failed_operation.
+  RejectReason reject_reason = RejectReason::kNone;
+  uint32_t failed_operation = 0;
   // v1::Transaction::age of the first send, and v1::Transaction::intends_to_write.
   uint64_t age = 0;
   bool intends_to_write = false;
@@ -92,7 +95,7 @@ class alignas(64) Request {
   void release_memory() { heap_bytes_.reset(); }
   uint32_t get_index() const { return static_cast<uint32_t>(tag); }
   void advance_tag() { tag += uint64_t{1} << 32; }
-  // The size of the encoded operations and read options.
+  // The size of the encoded operations and options.
   size_t get_size() const { return operations_size_; }
   // Whether the next send, or its answer, may occupy a slow link for longer than the failover timeout.
   bool may_take_long() const;
@@ -112,7 +115,7 @@ class alignas(64) Request {
   std::shared_ptr<const Result> decode_stored_result(const AnswerView& conflict) const;
 
  private:
-  // The request id, the submission's id_partition, and then the encoded operations and read options.
+  // The request id, the submission's id_partition, and then the encoded operations and options.
   const char* get_bytes() const {
     return heap_bytes_ ? rpc::view_slice(*heap_bytes_).data() : inline_bytes_.data();
   }

@@ -8,15 +8,18 @@
 
 namespace tideline {
 
+inline bool is_debit(const Operation& operation) {
+  return operation.kind == OperationKind::kAdd && operation.amount < 0;
+}
+
 class AnchorFinder {
  public:
   void add_operation(const Operation& operation) {
     if (!operation.is_write()) return;
-    const bool is_debit = operation.kind == OperationKind::kAdd && operation.amount < 0;
-    if (anchor_.empty() || is_debit > has_debit_ ||
-        (is_debit == has_debit_ && operation.partition < anchor_)) {
+    const bool debits = is_debit(operation);
+    if (anchor_.empty() || debits > has_debit_ || (debits == has_debit_ && operation.partition < anchor_)) {
       anchor_ = operation.partition;
-      has_debit_ = is_debit;
+      has_debit_ = debits;
     }
   }
   // Returns the lowest partition with an add of a negative amount, or else the lowest written one. It is

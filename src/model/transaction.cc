@@ -2,6 +2,8 @@
 
 #include <fmt/core.h>
 
+#include <algorithm>
+
 #include "model/computed_operation.h"
 #include "model/limits.h"
 
@@ -75,6 +77,18 @@ std::string find_read_options_error(const Transaction& transaction) {
   return {};
 }
 
+// Returns the reason why the rejection that `transaction` asks for is malformed, or an empty string.
+std::string find_rejection_error(const Transaction& transaction) {
+  if (transaction.reject_reason == RejectReason::kNone)
+    return transaction.failed_operation == 0 ? "" : "failed_operation requires reject_reason";
+  if (transaction.discards_rejection) return "reject_reason and discard_rejection exclude each other";
+  if (std::ranges::none_of(transaction.operations, &Operation::is_write))
+    return "reject_reason requires an operation that writes";
+  if (transaction.failed_operation < transaction.operations.size()) return {};
+  return fmt::format("failed_operation must be less than the operation count {}",
+                     transaction.operations.size());
+}
+
 }  // namespace
 
 ShardId find_first_shard(const Topology& topology, const Transaction& transaction) {
@@ -85,6 +99,8 @@ ShardId find_first_shard(const Topology& topology, const Transaction& transactio
 absl::Status validate_transaction(const Transaction& transaction) {
   const std::vector<Operation>& operations = transaction.operations;
   if (const std::string error = find_read_options_error(transaction); !error.empty())
+    return absl::InvalidArgumentError(error);
+  if (const std::string error = find_rejection_error(transaction); !error.empty())
     return absl::InvalidArgumentError(error);
   const ReadMode mode = transaction.read_options.mode;
   const bool requires_operations = mode == ReadMode::kStrict || mode == ReadMode::kLocal;

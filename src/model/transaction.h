@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "base/codec.h"
+#include "model/answer.h"
 #include "model/limits.h"
 #include "model/snapshot_read.h"
 #include "model/topology.h"
@@ -118,10 +119,14 @@ struct Transaction {
   // For a strict read: the caller will write what it reads, with the same `age`. Younger writers of those
   // keys wait for that, for at most two round trips.
   bool intends_to_write = false;
+  // Unless it is kNone, no operation runs: a send that does not find its id stored is rejected with these two
+  // values. They are not part of the digest.
+  RejectReason reject_reason = RejectReason::kNone;
+  uint16_t failed_operation = 0;
 
   // `read_options` comes first, so that a worker can route the encoding.
   TIDELINE_FIELDS(read_options, request_id, age, operations, id_partition, discards_rejection,
-                  intends_to_write)
+                  intends_to_write, reject_reason, failed_operation)
 };
 
 // Returns the shard whose worker is the fastest gateway for the valid `transaction`.

@@ -4,6 +4,7 @@
 
 #include "base/check.h"
 #include "base/hash.h"
+#include "model/anchor.h"
 #include "model/computed_operation.h"
 
 namespace tideline {
@@ -71,16 +72,19 @@ std::unique_ptr<Gateway::IdCopy> Gateway::find_id_copy(ClientId client, std::str
                                                        uint16_t operation_count, Decoder decoder) {
   std::string_view first_partition;
   bool is_write = false;
+  absl::InlinedVector<std::string_view, 2> debited_partitions;
   for (uint16_t index = 0; index < operation_count; ++index) {
     Operation operation;
     if (!decoder.read(operation)) return nullptr;
     if (index == 0) first_partition = operation.partition;
     is_write |= operation.is_write();
+    if (is_debit(operation)) debited_partitions.push_back(operation.partition);
   }
   std::string_view id_partition;
   if (!is_write || !decoder.read(id_partition) || id_partition.empty() || id_partition == first_partition)
     return nullptr;
-  return std::make_unique<IdCopy>(IdCopy{client, std::string(request_id), std::string(id_partition)});
+  return std::make_unique<IdCopy>(IdCopy{client, std::string(request_id), std::string(id_partition),
+                                         std::ranges::count(debited_partitions, id_partition) > 0});
 }
 
 void Gateway::start_id_copy(Send& send) {
@@ -90,8 +94,7 @@ void Gateway::start_id_copy(Send& send) {
   copy.withheld_answer = encode(send.answer);
   successor.start_timestamp = send.start_timestamp;
   successor.origin = context_.topology.find_shard(copy.id_partition);
-  const Verdict& verdict = send.answer.verdict;
-  const std::string stored_verdict = encode(send.answer.is_duplicate ? verdict : get_stored_verdict(verdict));
+  const std::string stored_verdict = encode(send.answer.verdict);
   const std::string look_up =
       encode(Transaction{.operations = {{OperationKind::kLookUp, copy.id_partition, copy.request_id}}});
   erase_send(send);
@@ -228,7 +231,8 @@ void Gateway::settle_send(Send& send, Durability durability) {
       return resubmit_send(send);
     Answer answer = send.answer;
     if (send.id_copy != nullptr) {
-      if (answer.is_duplicate || answer.verdict.outcome == Outcome::kIdConflict) return start_id_copy(send);
+      const bool is_conflict = answer.verdict.outcome == Outcome::kIdConflict;
+      if (is_conflict ? !send.id_copy->debits_id_partition : answer.is_duplicate) return start_id_copy(send);
       if (answer.verdict.outcome == Outcome::kNotFound)
         TIDELINE_CHECK(decode(send.id_copy->withheld_answer, answer));
     }

@@ -38,11 +38,14 @@ class Gateway {
 
  private:
   // A send that finds its id stored writes nothing, so an id_partition that the earlier send did not have
-  // would lack the id. The gateway has the outcome stored there before it answers.
+  // would lack the id. The gateway has the outcome stored there before it answers. After an id conflict, that
+  // outcome may be another payer's, so the row is a conflict marker.
   struct IdCopy {
     ClientId client = 0;
     std::string request_id;
     std::string id_partition;
+    // Its id is then one per payer, so an id conflict is with another payer and leaves no marker.
+    bool debits_id_partition = false;
     // The encoded Answer for the client, once the send is the one that stores the copy.
     std::string withheld_answer;
   };

@@ -170,15 +170,12 @@ Answers make_conflict(const v1::Answer& stored_answer) {
 
 TEST(InteractiveTest, AttemptsShareChosenIdAndStoreOnlyConfirmedRejection) {
   const Answers rejected_write = {make_rejection(3, v1::BELOW_MIN)};
-  // The last send finds that the balance has changed since its confirmation.
-  FakeNode node({make_read({1}),
-                 {make_rejection(1)},
-                 make_read({2}),
-                 rejected_write,
-                 {kCommitted},
-                 {make_rejection(1)}});
+  FakeNode node(
+      {make_read({1}), {make_rejection(1)}, make_read({2}), rejected_write, {kCommitted}, rejected_write});
   const Result result = Client(make_options({node.get_address()})).transact(double_balance, kChosenId);
   EXPECT_EQ(result.to_string(), "rejected: operation 0: result below min");
+  EXPECT_EQ(node.get_sends().back().reject_reason(), v1::BELOW_MIN);
+  EXPECT_EQ(node.get_sends().back().failed_operation(), 3);
   std::vector<bool> discard_flags;
   for (const v1::Transaction& send : node.get_sends()) {
     if (send.request_id().empty()) continue;

@@ -74,7 +74,8 @@ TEST(RejectedWriteTest, LimitOnAppendedBytesIsReportedIfAppendsCanReachIt) {
 }
 
 TEST(RejectedWriteTest, CommitIsSentOnceWithoutAllowResend) {
-  FakeNode node({{make_rejection(1, v1::BELOW_MIN)}, {make_answer(v1::COMMITTED)}, {make_rejection(0)}});
+  FakeNode node(
+      {{make_rejection(1, v1::BELOW_MIN)}, {make_answer(v1::COMMITTED)}, {make_rejection(0, v1::BELOW_MIN)}});
   const Result result = Client(make_options({node.get_address()}))
                             .transact(
                                 [](InteractiveTransaction& transaction) {
@@ -83,6 +84,7 @@ TEST(RejectedWriteTest, CommitIsSentOnceWithoutAllowResend) {
                                 {.request_id = "id", .allow_resend = false, .id_partition = "orders"});
   EXPECT_EQ(result.reject_reason, RejectReason::kBelowMin);
   EXPECT_EQ(node.get_sends().back().operations().rbegin()->kind(), v1::Operation::DELETE);
+  EXPECT_EQ(node.get_sends().back().reject_reason(), v1::BELOW_MIN);
 }
 
 }  // namespace

@@ -32,6 +32,16 @@ TEST(SlowLinkTest, UploadOnDeadConnectionDoesNotBlockFailover) {
   EXPECT_EQ(client.execute(make_write()).to_string(), "committed");
 }
 
+TEST(SlowLinkTest, UploadOnDeadConnectionDoesNotBlockTheOnlyEndpoint) {
+  FakeNode node;
+  node.set_mode(FakeNode::Mode::kDroppingAfterSend);
+  Client client(make_options({node.get_address()}));
+  client.submit(make_upload(), {}, {.timeout = 1h});
+  ASSERT_TRUE(wait_until([&] { return node.get_mode() == FakeNode::Mode::kServing; }));
+  EXPECT_EQ(client.execute(make_write()).to_string(), "committed");
+  EXPECT_EQ(client.execute(make_upload()).to_string(), "committed");
+}
+
 TEST(SlowLinkTest, UploadLeavesSilentNode) {
   FakeNode nodes[2];
   nodes[0].set_mode(FakeNode::Mode::kSilent);

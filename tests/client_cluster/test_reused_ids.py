@@ -1,10 +1,11 @@
 """transact tells a repeat from another request that reuses the id."""
 
 import asyncio
+import itertools
 
 import pytest
 
-from tideline import AsyncClient, ClientOptions, IdConflict, ScanRange, Transaction
+from tideline import AsyncClient, ClientOptions, IdConflict, Rejected, ScanRange, Transaction
 
 
 def pay_once(client, order, payee="tokyo/bob", amount=10):
@@ -102,3 +103,40 @@ def test_other_order_of_writes_to_one_key_conflicts(cluster):
 
     asyncio.run(put_values([1, 2])).require_commit()
     assert isinstance(asyncio.run(put_values([2, 1])), IdConflict)
+
+
+@pytest.mark.parametrize("allow_resend", [True, False])
+def test_rejected_write_is_stored_with_the_reported_reason(cluster, allow_resend):
+    async def pay_order(client, order, payer, payee):
+        async def run_body(transaction):
+            await transaction.get(order, "state")
+            transaction.add(payer, "absent", -10, min=0)
+            transaction.add(payee, "absent", 10, must_exist=True)
+
+        options = {"request_id": order, "id_partition": order, "allow_resend": allow_resend}
+        reported = await client.transact(run_body, **options)
+        if isinstance(reported, Rejected):
+            assert (await client.look_up(order, order)).reason is reported.reason
+        return reported
+
+    async def pay_orders():
+        sites = itertools.product(["virginia", "oregon", "frankfurt", "tokyo", "singapore"], repeat=3)
+        cases = [[f"{site}/{allow_resend}-{index}" for site in case] for index, case in enumerate(sites)]
+        async with AsyncClient(cluster.endpoints, ClientOptions(timeout=120)) as client:
+            return await asyncio.gather(*(pay_order(client, *case) for case in cases))
+
+    # Without allow_resend, an aborted send makes a call unknown.
+    assert any(isinstance(result, Rejected) for result in asyncio.run(pay_orders()))
+
+
+def test_rejected_read_is_stored_with_the_reported_reason(client):
+    def read_documents(transaction):
+        for index in range(9):
+            transaction.prefetch("tokyo/documents", str(index))
+        transaction.get("tokyo/documents", "0")
+
+    for index in range(9):
+        client.execute(Transaction().put("tokyo/documents", str(index), bytes(1 << 20))).require_commit()
+    reported = client.transact(read_documents, request_id="large", id_partition="tokyo/documents")
+    stored = client.look_up("tokyo/documents", "large")
+    assert reported.reason.name == stored.reason.name == "RESULT_TOO_LARGE"

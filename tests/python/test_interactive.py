@@ -132,14 +132,15 @@ def test_third_attempt_reads_with_intent_and_commits_with_same_age() -> None:
 
 def test_attempts_share_chosen_id_and_store_only_confirmed_rejection() -> None:
     conflict, rejection = [make_rejection(1)], [make_rejection(3, proto.BELOW_MIN)]
-    # The last send finds that the balance has changed since its confirmation.
-    with FakeNode(make_read(1), conflict, make_read(2), rejection, [COMMITTED], conflict) as node:
+    with FakeNode(make_read(1), conflict, make_read(2), rejection, [COMMITTED], rejection) as node:
         with Client(node.address, OPTIONS) as client:
             result = client.transact(double_balance, request_id="id", id_partition="orders")
     assert isinstance(result, Rejected)
     assert (result.failed_operation, result.reason.name) == (0, "BELOW_MIN")
     writes = [send for send in node.sends if send.request_id]
     assert [send.discard_rejection for send in writes] == [True, True, False]
+    stored_rejections = [(send.reject_reason, send.failed_operation) for send in writes]
+    assert stored_rejections == [(0, 0), (0, 0), (proto.BELOW_MIN, 3)]
     for send in writes:
         assert send.request_id == b"id" and send.id_partition == send.operations[0].partition == b"orders"
 

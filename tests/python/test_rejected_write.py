@@ -37,7 +37,8 @@ def test_add_must_fail_on_value_at_validation(reason, failing_value, passing_val
 
 
 def test_rejected_commit_is_sent_once_without_allow_resend():
-    with FakeNode([make_rejection(1, proto.BELOW_MIN)], [COMMITTED], [make_rejection(0)]) as node:
+    script = [make_rejection(1, proto.BELOW_MIN)], [COMMITTED], [make_rejection(0, proto.BELOW_MIN)]
+    with FakeNode(*script) as node:
         with Client(node.address, OPTIONS) as client:
             result = client.transact(
                 lambda transaction: transaction.add("checking", "balance", -1, min=0),
@@ -47,6 +48,7 @@ def test_rejected_commit_is_sent_once_without_allow_resend():
             )
     assert isinstance(result, Rejected) and result.reason.name == "BELOW_MIN"
     assert [send.operations[-1].kind for send in node.sends].count(proto.Operation.ADD) == 1
+    assert node.sends[-1].reject_reason == proto.BELOW_MIN
 
 
 @pytest.mark.parametrize("key_count, expected_type", [(15, Committed), (20, Rejected)])

@@ -42,3 +42,13 @@ def test_upload_on_dead_connection_does_not_block_failover():
             # The end of its connection releases the upload.
             first.stop_server()
             upload.result().require_commit()
+
+
+def test_upload_on_dead_connection_does_not_block_the_only_endpoint():
+    with FakeNode() as node, Client(node.address, OPTIONS) as client:
+        node.mode = Mode.DROPPING_AFTER_SEND
+        upload = client.submit(UPLOAD, timeout=600)
+        assert node.has_dropped_send.wait(60)
+        client.execute(Transaction().add("alice", "balance", 1)).require_commit()
+        client.execute(UPLOAD).require_commit()
+        assert not upload.done()

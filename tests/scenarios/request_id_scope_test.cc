@@ -95,17 +95,43 @@ TEST_F(RequestIdScope, RetryThatAddsAnIdPartitionStoresTheOutcomeThere) {
   const Stamp stamp = last_send_->final->answer.verdict.stamp;
   for (int site = 0; site < kSiteCount; ++site) {
     const Key order = make_key(site, "order");
-    if (site % 2 == 0) {
-      EXPECT_EQ(send_once(kTokyo, {"payment", 0, payment, order.partition}), "committed 90 (duplicate)");
-    } else {
-      EXPECT_EQ(send_once(kTokyo, {"payment", 0, payment_, order.partition}), "id_conflict");
-    }
+    EXPECT_EQ(send_once(kTokyo, {"payment", 0, payment, order.partition}), "committed 90 (duplicate)");
     EXPECT_EQ(look_up_id(order), "committed 90 (duplicate)");
     EXPECT_EQ(last_send_->final->answer.verdict.stamp, stamp);
     EXPECT_EQ(send_once(kOregon, {"payment", 0, other_payment_, order.partition}), "id_conflict");
     EXPECT_EQ(send_once(site, {"payment", 0, payment, order.partition}), "committed 90 (duplicate)");
   }
   EXPECT_EQ(read_values({tokyo_wallet_}), "110");
+}
+
+// The sender of the conflict may also be another payer, so no look-up there reports the commit.
+TEST_F(RequestIdScope, ChangedRetryThatAddsAnIdPartitionMakesLaterRetriesConflict) {
+  const Operations payment = {payment_[0], payment_[1], make_get(virginia_wallet_)};
+  ASSERT_EQ(send_once(kVirginia, {"payment", 0, payment}), "committed 90");
+  for (int site = 0; site < kSiteCount; ++site) {
+    const Key order = make_key(site, "order");
+    EXPECT_EQ(send_once(kTokyo, {"payment", 0, payment_, order.partition}), "id_conflict");
+    if (site % 2 == 0) {
+      restart_all_nodes();
+      heal_and_settle();
+    }
+    EXPECT_EQ(look_up_id(order), "not_found");
+    EXPECT_EQ(send_once(site, {"payment", 0, payment, order.partition}), "committed 90 (duplicate)");
+    EXPECT_EQ(send_once(kOregon, {"payment", 0, other_payment_, order.partition}), "id_conflict");
+    EXPECT_EQ(get_stored_answer(), "committed 90");
+  }
+  EXPECT_EQ(read_values({tokyo_wallet_}), "110");
+}
+
+TEST_F(RequestIdScope, ConflictBetweenTwoPayersLeavesTheSecondPayersIdFree) {
+  const Operation credit = payment_[1];
+  ASSERT_EQ(send_once(kTokyo, {"payment", 0, {credit, payment_[0]}, virginia_wallet_.partition}),
+            "committed");
+  ASSERT_EQ(send_once(kTokyo, {"payment", 0, {credit, other_payment_[0]}, oregon_wallet_.partition}),
+            "id_conflict");
+  EXPECT_EQ(look_up_id(oregon_wallet_), "not_found");
+  EXPECT_EQ(send_once(kTokyo, {"payment", 0, other_payment_, oregon_wallet_.partition}), "committed");
+  EXPECT_EQ(read_values({virginia_wallet_, oregon_wallet_, tokyo_wallet_}), "90 90 120");
 }
 
 TEST_F(RequestIdScope, LargeResultsAreNotCopiedToEveryPartition) {

@@ -263,5 +263,18 @@ TEST(RequestParserTest, SplitsOnlyWellFormedBatches) {
   }
 }
 
+TEST(RequestParserTest, RefusesAMalformedRejection) {
+  const std::string write = "request_id: 'r' operations { kind: DELETE partition: 'p' } ";
+  const std::pair<std::string, std::string> cases[] = {
+      {write + "failed_operation: 1", "failed_operation requires reject_reason"},
+      {write + "reject_reason: 258", "reject_reason 258 is unknown"},
+      {write + "reject_reason: BELOW_MIN failed_operation: 65536", "less than the operation count 1"},
+      {write + "reject_reason: BELOW_MIN discard_rejection: true", "exclude each other"},
+      {"operations { kind: GET partition: 'p' } reject_reason: BELOW_MIN", "an operation that writes"}};
+  for (const auto& [text, error] : cases)
+    EXPECT_THAT(get_parse_error(parse_text<v1::Transaction>(text + " tag: 9").SerializeAsString()),
+                HasSubstr(error));
+}
+
 }  // namespace
 }  // namespace tideline

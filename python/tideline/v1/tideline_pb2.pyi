@@ -525,26 +525,30 @@ class ShardView(_message.Message):
     def __init__(self, shard: _Optional[int] = ..., leader: _Optional[str] = ..., term: _Optional[int] = ..., durable_index: _Optional[int] = ..., waiter_count: _Optional[int] = ..., stalled_for_us: _Optional[int] = ...) -> None: ...
 
 class Transaction(_message.Message):
-    __slots__ = ["age", "discard_rejection", "final_only", "id_partition", "intends_to_write", "operations", "read_options", "request_id", "tag"]
+    __slots__ = ["age", "discard_rejection", "failed_operation", "final_only", "id_partition", "intends_to_write", "operations", "read_options", "reject_reason", "request_id", "tag"]
     AGE_FIELD_NUMBER: _ClassVar[int]
     DISCARD_REJECTION_FIELD_NUMBER: _ClassVar[int]
+    FAILED_OPERATION_FIELD_NUMBER: _ClassVar[int]
     FINAL_ONLY_FIELD_NUMBER: _ClassVar[int]
     ID_PARTITION_FIELD_NUMBER: _ClassVar[int]
     INTENDS_TO_WRITE_FIELD_NUMBER: _ClassVar[int]
     OPERATIONS_FIELD_NUMBER: _ClassVar[int]
     READ_OPTIONS_FIELD_NUMBER: _ClassVar[int]
+    REJECT_REASON_FIELD_NUMBER: _ClassVar[int]
     REQUEST_ID_FIELD_NUMBER: _ClassVar[int]
     TAG_FIELD_NUMBER: _ClassVar[int]
     age: int
     discard_rejection: bool
+    failed_operation: int
     final_only: bool
     id_partition: bytes
     intends_to_write: bool
     operations: _containers.RepeatedCompositeFieldContainer[Operation]
     read_options: ReadOptions
+    reject_reason: RejectReason
     request_id: bytes
     tag: int
-    def __init__(self, request_id: _Optional[bytes] = ..., operations: _Optional[_Iterable[_Union[Operation, _Mapping]]] = ..., age: _Optional[int] = ..., tag: _Optional[int] = ..., final_only: bool = ..., id_partition: _Optional[bytes] = ..., discard_rejection: bool = ..., read_options: _Optional[_Union[ReadOptions, _Mapping]] = ..., intends_to_write: bool = ...) -> None: ...
+    def __init__(self, request_id: _Optional[bytes] = ..., operations: _Optional[_Iterable[_Union[Operation, _Mapping]]] = ..., age: _Optional[int] = ..., tag: _Optional[int] = ..., final_only: bool = ..., id_partition: _Optional[bytes] = ..., discard_rejection: bool = ..., read_options: _Optional[_Union[ReadOptions, _Mapping]] = ..., intends_to_write: bool = ..., reject_reason: _Optional[_Union[RejectReason, str]] = ..., failed_operation: _Optional[int] = ...) -> None: ...
 
 class Outcome(int, metaclass=_enum_type_wrapper.EnumTypeWrapper):
     __slots__ = []

@@ -136,6 +136,11 @@ bool Origin::lacks_disk_space(const OriginPiece& piece) const {
 
 void Origin::execute_piece(OriginPiece& piece, Evaluation& evaluation) {
   if (piece.verdict_to_store.has_value()) return store_verdict(piece, evaluation);
+  if (piece.split.reject_reason != RejectReason::kNone && evaluation.has_passed()) {
+    executor_.reject_evaluation({.outcome = Outcome::kRejected,
+                                 .reject_reason = piece.split.reject_reason,
+                                 .failed_operation = piece.split.failed_operation});
+  }
   // The resend of a stored request id writes nothing, so it gets its outcome even from a full disk.
   if (evaluation.status != Evaluation::Status::kStored && lacks_disk_space(piece))
     return refuse_unless_stored(piece, evaluation, Cause::kDiskFull);
@@ -184,7 +189,8 @@ void Origin::keep_request_claims(OriginPiece& piece, const Evaluation& evaluatio
 
 // A full disk must not keep the resend from its answer, so it only leaves the row out.
 void Origin::store_verdict(OriginPiece& piece, Evaluation& evaluation) {
-  if (evaluation.verdict.outcome == Outcome::kNotFound &&
+  // A look-up does not report a conflict marker, but no row of a request id may be replaced.
+  if (evaluation.verdict.outcome == Outcome::kNotFound && !evaluation.is_from_secondary_row &&
       !admission_.lacks_disk_space(shard_, /*adds_data=*/true))
     executor_.store_verdict(piece.content, *piece.verdict_to_store, evaluation);
   // The gateway has its answer, and waits only for the dependencies.
@@ -242,6 +248,7 @@ bool Origin::can_answer_provisionally(const OriginPiece& piece, const Evaluation
 }
 
 void Origin::send_early_answer(OriginPiece& piece, const Evaluation& evaluation) {
+  if (piece.split.reject_reason != RejectReason::kNone) return;
   if (!piece.progress.has_provisional_answer) {
     if (!context_.options.scheduling.early_provisional || !evaluation.verdict.results.empty() ||
         evaluation.verdict.outcome != Outcome::kCommitted || !can_answer_provisionally(piece, evaluation) ||

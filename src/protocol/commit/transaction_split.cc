@@ -161,7 +161,9 @@ bool split_transaction(std::string_view transaction, ShardId origin, const Topol
   }
   digest_input.remove_suffix(decoder.get_remainder().size());
   std::string_view id_partition;
-  if (!decoder.read_all(id_partition, split.discards_rejection, split.intends_to_write)) return false;
+  if (!decoder.read_all(id_partition, split.discards_rejection, split.intends_to_write, split.reject_reason,
+                        split.failed_operation))
+    return false;
   split.has_age = age != 0;
   split.intends_to_write &= !split.is_write;
 
@@ -169,6 +171,7 @@ bool split_transaction(std::string_view transaction, ShardId origin, const Topol
     if (request_id.empty()) return false;
     splitter.claim_primary_rows(request_id, id_partition, digest_input);
     if (id_partition.empty()) splitter.claim_operation_rows(request_id);
+    if (split.reject_reason != RejectReason::kNone) content.operations.clear();
   } else if (!content.operations.empty() && content.operations[0].kind == OperationKind::kLookUp) {
     content.is_look_up = true;
     content.request_id = content.operations[0].item;

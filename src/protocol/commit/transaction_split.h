@@ -36,6 +36,9 @@ struct TransactionSplit {
   bool has_remote_exact_access = false;
   bool discards_rejection = false;
   bool intends_to_write = false;
+  // Those of Transaction. With a reason, the origin's piece has only the rows of the request id.
+  RejectReason reject_reason = RejectReason::kNone;
+  uint16_t failed_operation = 0;
   // The origin has the first operation's partition.
   bool has_first_partition = true;
   // Transaction::age is set, so an earlier send was aborted.

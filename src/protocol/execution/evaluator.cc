@@ -122,8 +122,9 @@ bool Evaluator::check_request_rows() {
     evaluation_->status = Status::kStored;
     StoredOutcome stored{.verdict = {.outcome = Outcome::kNotFound}};
     TIDELINE_CHECK(!value.is_present() || decode(value.bytes, stored));
+    if (is_look_up && stored.digest.is_conflict_marker()) stored.verdict = {.outcome = Outcome::kNotFound};
     evaluation_->verdict = stored.verdict;
-    evaluation_->is_from_secondary_row = stored.digest.is_placeholder();
+    evaluation_->is_from_secondary_row = stored.digest.is_placeholder() || stored.digest.is_conflict_marker();
     if (!is_look_up && (row.role != RequestRow::Role::kPrimary ||
                         !matches_request_digest(content_->digest_input, stored.digest))) {
       results_ = encode(stored.verdict);

@@ -7,6 +7,9 @@
 namespace tideline {
 
 struct RequestDigest {
+  // The value in a row that an id conflict has left in its id_partition (Gateway::IdCopy).
+  static constexpr uint64_t kConflictValue = 1;
+
   uint64_t value = 0;
   // The key of SipHash-2-4. Clients never see it, so they cannot search for operations that collide. A digest
   // of data directory version 2 has the salt 0, and is an unkeyed XXH3 hash.
@@ -14,6 +17,8 @@ struct RequestDigest {
 
   // True for the digest of a secondary row (RequestRow::Role), which stands for no operations.
   bool is_placeholder() const { return value == 0 && salt != 0; }
+  // Such a row makes every send an id conflict. Its verdict may be another payer's, so a look-up ignores it.
+  bool is_conflict_marker() const { return value == kConflictValue && salt != 0; }
 };
 
 // `operations` is the encoding of Transaction::operations, and `salt` is not 0.

@@ -186,6 +186,8 @@ absl::Status TransactionParser::read_top_level_fields(std::string_view bytes) {
   is_final_only_ = transaction_.discards_rejection = transaction_.intends_to_write = false;
   transaction_.request_id = transaction_.id_partition = {};
   transaction_.read_options = {};
+  transaction_.failed_operation = 0;
+  uint64_t reject_reason = 0;
   serialized_operations_.clear();
   absl::Status options_status;
   size_t operation_count = 0;
@@ -208,6 +210,13 @@ absl::Status TransactionParser::read_top_level_fields(std::string_view bytes) {
       case make_varint_key(v1::Transaction::kIntendsToWriteFieldNumber):
         transaction_.intends_to_write = fields.get_unsigned() != 0;
         break;
+      case make_varint_key(v1::Transaction::kRejectReasonFieldNumber):
+        reject_reason = fields.get_unsigned();
+        break;
+      case make_varint_key(v1::Transaction::kFailedOperationFieldNumber):
+        transaction_.failed_operation =
+            static_cast<uint16_t>(std::min<uint64_t>(fields.get_unsigned(), kMaxOperationCount));
+        break;
       case make_varint_key(v1::Transaction::kAgeFieldNumber):
         transaction_.age = fields.get_unsigned();
         break;
@@ -228,6 +237,9 @@ absl::Status TransactionParser::read_top_level_fields(std::string_view bytes) {
   }
   if (fields.is_malformed()) return make_malformed_error();
   if (unknown_field_number != 0) return make_unknown_field_error("Transaction", unknown_field_number);
+  if (reject_reason > static_cast<uint64_t>(RejectReason::kLast))
+    return absl::InvalidArgumentError(fmt::format("reject_reason {} is unknown", reject_reason));
+  transaction_.reject_reason = static_cast<RejectReason>(reject_reason);
   if (operation_count <= kMaxOperationCount) return options_status;
   return absl::InvalidArgumentError(
       fmt::format("transaction has {} operations; the limit is {}", operation_count, kMaxOperationCount));
