@@ -65,8 +65,8 @@ class Snapshot {
   const std::string& get_token() const;
 
   // These call `visit` on this thread, with an argument that is valid only during the call. The rows of a
-  // partition are consecutive and ascending. Partitions are not sorted, but equal data on an equal number of
-  // shards has the same order.
+  // partition are consecutive and ascending. Partitions are not sorted, but equal data in one cluster has the
+  // same order.
   void visit_rows(const RowFilter& filter, const std::function<void(const RowView&)>& visit) const;
   // Visits each partition that has a selected row once.
   void visit_partitions(const RowFilter& filter, const std::function<void(std::string_view)>& visit) const;
