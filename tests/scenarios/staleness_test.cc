@@ -78,5 +78,14 @@ TEST_F(Staleness, ReadWaitsForTheDecisionOfAConfirmedTransferWhileTheClocksStand
   EXPECT_EQ(read_wallet(kVirginia, 1), "snapshot 99");
 }
 
+TEST_F(Staleness, IsolatedSiteServesAShardThatHasLoggedNoClockForLackOfDiskSpace) {
+  cluster_->set_disk_space(kOregon, DiskSpace::kLow);
+  run_for(8s);
+  isolate_node(kVirginia);
+  EXPECT_EQ(read_wallet(kVirginia, 6000), "snapshot 100");
+  run_for(6s);
+  EXPECT_EQ(read_wallet(kVirginia, 6000), "too_stale");
+}
+
 }  // namespace
 }  // namespace tideline::sim

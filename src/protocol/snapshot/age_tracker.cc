@@ -28,19 +28,21 @@ void AgeTracker::advance_bounds(EpochIndex applied_index, const LogState& state,
   for (auto bound = bounds_.rbegin();
        bound != bounds_.rend() && bound->next_record_id > lowest_committed_prepare; ++bound) {
     bound->clock = std::max(bound->clock, state.get_clock());
+    bound->shared_clock = std::max(bound->shared_clock, bound->clock);
   }
   auto proof = proofs_.begin();
   for (; proof != proofs_.end() && proof->last_index <= applied_index; ++proof) {
-    add_bound({proof->time, std::max({proof->min_clock, state.get_clock(), uint64_t{1}}),
-               state.get_next_record_id()});
+    const uint64_t clock = std::max(state.get_clock(), uint64_t{1});
+    add_bound({proof->time, clock, state.get_next_record_id(), std::max(clock, proof->min_clock)});
   }
   proofs_.erase(proofs_.begin(), proof);
 }
 
 void AgeTracker::add_bound(const AgeBound& bound) {
   // A higher clock is a min_clock that the shard may never reach.
-  for (auto older = bounds_.rbegin(); older != bounds_.rend() && older->clock > bound.clock; ++older)
-    older->clock = bound.clock;
+  for (auto older = bounds_.rbegin(); older != bounds_.rend() && older->shared_clock > bound.shared_clock;
+       ++older)
+    older->shared_clock = bound.shared_clock;
   bounds_.push_back(bound);
   if (bounds_.size() >= thinned_count_ + kBoundsPerThinning) thin_bounds();
 }

@@ -16,12 +16,14 @@ struct AgeBound {
   Duration time{0};
   uint64_t clock = 0;
   RecordId next_record_id = 0;
+  // At least `clock`. A read of several shards waits for it, so that an idle one has a clock to share.
+  uint64_t shared_clock = 0;
 };
 
 class AgeTracker {
  public:
   // Every transaction that was confirmed before `time` has a record at or below `last_index`. The resulting
-  // bound has at least `min_clock`.
+  // bound has a shared_clock of at least `min_clock`.
   void add_proof(Duration time, EpochIndex last_index, uint64_t min_clock);
   // `state` is that of `applied_index`. `lowest_committed_prepare` is from LogState, since the previous call.
   void advance_bounds(EpochIndex applied_index, const LogState& state, RecordId lowest_committed_prepare);

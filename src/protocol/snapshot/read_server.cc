@@ -162,8 +162,9 @@ std::optional<AgeBound> ReadServer::find_required_bound(const Read& read) {
   if (!read.is_local()) return AgeBound{.clock = read.request.clock};
   const AgeBound* bound = read.shard.ages.find_bound(read.min_time);
   if (bound == nullptr) return std::nullopt;
-  return AgeBound{bound->time,
-                  std::max({bound->clock, read.request.clock, read.shard.reader.get_oldest_clock()}),
+  // A shard that is short of disk space may never log the shared clock.
+  const uint64_t clock = read.request.kind == Kind::kNewest ? bound->clock : bound->shared_clock;
+  return AgeBound{bound->time, std::max({clock, read.request.clock, read.shard.reader.get_oldest_clock()}),
                   bound->next_record_id};
 }
 
@@ -178,7 +179,7 @@ bool ReadServer::is_far_behind(const Read& read) {
 Cause ReadServer::get_lag_cause(const Read& read) {
   if (!read.is_local()) return Cause::kTooStale;
   const AgeBound* bound = read.shard.ages.find_bound(read.min_time);
-  const uint64_t recent_clock = bound == nullptr ? read.shard.state.get_clock() : bound->clock;
+  const uint64_t recent_clock = bound == nullptr ? read.shard.state.get_clock() : bound->shared_clock;
   return read.request.clock > recent_clock ? Cause::kTokenTimeout : Cause::kTooStale;
 }
 
