@@ -68,8 +68,7 @@ class Worker::State {
     }
     do {
       execute_transactions();
-      if (const uint64_t clock = std::exchange(services.clock.unannounced_stamp_clock, 0); clock != 0)
-        services.outbox.broadcast_message(StampAnnouncement{clock});
+      announce_stamps();
       for (const auto& replica : replicas) replica->advance_replica();
       read_server.wake_reads();
     } while (has_work());
@@ -282,6 +281,17 @@ class Worker::State {
     if (!publications_.positions.empty()) services.outbox.broadcast_message(publications_);
   }
 
+  // A stamp of another worker is passed on with this one's next messages. So it reaches a leader over any
+  // path, such as that of the publication that confirms it, or of a later transaction.
+  void announce_stamps() {
+    WorkerClock& clock = services.clock;
+    if (std::exchange(clock.has_unannounced_stamp, false) ||
+        (clock.highest_stamp_clock > announced_stamp_clock_ && services.outbox.has_packets())) {
+      announced_stamp_clock_ = clock.highest_stamp_clock;
+      services.outbox.broadcast_message(StampAnnouncement{announced_stamp_clock_});
+    }
+  }
+
   bool has_work() const {
     return services.outbox.has_loopback_messages() || services.tracker.has_notifications() ||
            read_server.has_work() || std::any_of(replicas.begin(), replicas.end(), [](const auto& replica) {
@@ -329,6 +339,7 @@ class Worker::State {
   // The packet that is being received came through a relay.
   bool is_relayed_ = false;
   Time next_heartbeat_;
+  uint64_t announced_stamp_clock_ = 0;
   // The results of background reads that this iteration has taken from the stores.
   size_t iteration_read_bytes_ = 0;
   Publications publications_;

@@ -19,7 +19,10 @@ struct WorkerClock {
 
   // Returns the lowest clock that a new stamp may have.
   uint64_t get_min_stamp_clock() const { return std::max(wall_clock, highest_stamp_clock + 1); }
-  void record_own_stamp(uint64_t clock) { highest_stamp_clock = unannounced_stamp_clock = clock; }
+  void record_own_stamp(uint64_t clock) {
+    highest_stamp_clock = clock;
+    has_unannounced_stamp = true;
+  }
 
   Time now;
   // In microseconds since the Unix epoch.
@@ -28,8 +31,8 @@ struct WorkerClock {
   Duration elapsed_time{0};
   // Among the stamps that this worker has created, or heard of in a StampAnnouncement.
   uint64_t highest_stamp_clock = 0;
-  // That of the last stamp that this worker has created in this iteration, or 0.
-  uint64_t unannounced_stamp_clock = 0;
+  // This worker has created a stamp since its last StampAnnouncement.
+  bool has_unannounced_stamp = false;
   Time next_wakeup = Time::max();
 };
 

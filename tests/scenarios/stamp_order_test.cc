@@ -71,11 +71,37 @@ TEST_F(StampOrder, RespectsRealTimeIfTheClientIsFasterThanTheNetwork) {
   }
 }
 
-// A known issue: no message can tell Tokyo of the step before the client arrives.
-TEST_F(StampOrder, ExpectedFailureIfAClockIsSetWhileItsLinkIsSlow) {
+TEST_F(StampOrder, RespectsRealTimeIfAClockIsSetWhileItsLinkIsSlow) {
   delay_link(kVirginia, kTokyo, 300ms);
   get_node(kVirginia).get_clock().set_wall_clock_offset(800ms);
-  const bool is_pair_ordered = is_ordered(kOregon, kVirginia, kTokyo);
+  EXPECT_TRUE(is_ordered(kOregon, kVirginia, kTokyo));
+}
+
+TEST_F(StampOrder, RespectsRealTimeIfAClockIsSetAsItsLinkFails) {
+  block_link(kVirginia, kTokyo);
+  block_link(kTokyo, kVirginia);
+  get_node(kVirginia).get_clock().set_wall_clock_offset(800ms);
+  EXPECT_TRUE(is_ordered(kOregon, kVirginia, kTokyo));
+}
+
+TEST_F(StampOrder, RespectsRealTimeForAFastClientIfTheHighestClockIsNotHeard) {
+  block_link(kVirginia, kSingapore);
+  block_link(kSingapore, kVirginia);
+  get_node(kVirginia).get_clock().set_wall_clock_offset(800ms);
+  run_for(3s);
+  for (int count = 0; count < 10; ++count) {
+    const uint64_t token = commit_write(kVirginia, {make_put(virginia_wallet_, 1)});
+    EXPECT_LT(token, commit_write(kSingapore, {make_put(singapore_wallet_, 1)}));
+    run_for(230ms);
+  }
+}
+
+// A known issue: the client reaches Tokyo sooner than any message of a node can tell it of the step.
+TEST_F(StampOrder, ExpectedFailureIfAClockIsSetWhileAllLinksToALeaderAreSlow) {
+  for (const Site site : {kVirginia, kOregon, kFrankfurt, kSingapore}) delay_link(site, kTokyo, 300ms);
+  get_node(kVirginia).get_clock().set_wall_clock_offset(800ms);
+  const uint64_t token = commit_write(kVirginia, {make_put(virginia_wallet_, 1)});
+  const bool is_pair_ordered = token < commit_write(kTokyo, {make_put(tokyo_wallet_, 1)});
   EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_pair_ordered), "is_pair_ordered");
 }
 

@@ -89,7 +89,7 @@ struct ClockRequest {
   TIDELINE_FIELDS(worker, round)
 };
 
-// The sender's highest stamp of this iteration. It leaves before the epochs can be durable, so it usually
+// The highest stamp that the sender knows of. It leaves before the epochs can be durable, so it usually
 // reaches a leader before any transaction that began after that stamp was confirmed.
 struct StampAnnouncement {
   uint64_t clock = 0;

@@ -1,5 +1,7 @@
 #include "protocol/messaging/outbox.h"
 
+#include <algorithm>
+
 #include "protocol/options.h"
 
 namespace tideline {
@@ -121,6 +123,14 @@ void Outbox::send_relayed_packets() {
       packet.clear();
     }
   }
+}
+
+bool Outbox::has_packets() const {
+  const auto has_bytes = [](const LanePackets& packets) {
+    return !std::ranges::all_of(packets, &ByteBuffer::is_empty);
+  };
+  return !large_packets_.empty() || std::ranges::any_of(packets_, has_bytes) ||
+         std::ranges::any_of(relayed_packets_, has_bytes);
 }
 
 void Outbox::send_packets(WorkerHost& host) {

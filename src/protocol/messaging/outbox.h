@@ -74,6 +74,8 @@ class Outbox {
   size_t get_loopback_bytes() const;
   // Replaces `packet` with the oldest packet of messages that the worker has sent to itself.
   void take_loopback_messages(ByteBuffer& packet);
+  // True if send_packets has anything to send.
+  bool has_packets() const;
   void send_packets(WorkerHost& host);
   // True if the node has the memory to queue a large message for `receiver`.
   bool has_capacity(NodeId receiver, Lane lane) const;

@@ -51,11 +51,13 @@ Duration ClusterClock::measure_error(Time now, uint64_t wall_clock) const {
 ClockGuard::ClockGuard(const Topology& topology, NodeId node)
     : topology_(topology), node_(node), samples_(topology.nodes.size()) {}
 
-void ClockGuard::add_sample(NodeId peer, uint64_t wall_clock, Time request_time, Time now) {
+void ClockGuard::add_sample(NodeId peer, uint64_t wall_clock, Time request_time, Time now,
+                            uint64_t highest_clock) {
   const Sample& previous = samples_[peer];
   Sample sample{{compute_offset(wall_clock, now), compute_offset(wall_clock, request_time)},
                 now + kSampleLifetime};
   sample.best_offset = sample.offset;
+  sample.lead = std::max(compute_offset(highest_clock, now) - sample.offset.lower, Duration(0));
   // Intervals that do not overlap mean that one of the two clocks has been set.
   if (previous.expiry_time != Time::min()) {
     const Duration drift = (sample.expiry_time - previous.expiry_time) / kInverseDriftRate;
@@ -66,15 +68,22 @@ void ClockGuard::add_sample(NodeId peer, uint64_t wall_clock, Time request_time,
   samples_[peer] = sample;
 }
 
-Duration ClockGuard::compute_leading_offset(Time now) const {
+uint64_t ClockGuard::estimate_highest_clock(Time now) const {
+  if (sampled_leading_offset_ == Duration::min()) return 0;
+  return std::max(now.time_since_epoch() + sampled_leading_offset_, Duration(0)).count();
+}
+
+Duration ClockGuard::compute_leading_offset(Time now, bool includes_leads) const {
   const OffsetInterval& median = estimate_.offset;
   Duration leading_offset = Duration::min();
   if (median.lower == Duration::min()) return leading_offset;
   // The median's lower bound lags by the delay of a reply, which must not exclude a clock at the limit.
   const Duration max_offset = std::min(median.upper, median.lower + kMaxNormalDelay) + kMaxClockError;
   for (const Sample& sample : samples_) {
-    const auto [lower, upper] = sample.best_offset;
-    if (sample.expiry_time <= now || lower > max_offset) continue;
+    if (sample.expiry_time <= now || sample.best_offset.lower > max_offset) continue;
+    const Duration lead = includes_leads ? sample.lead : Duration(0);
+    const Duration lower = sample.best_offset.lower + lead;
+    const Duration upper = sample.best_offset.upper + lead;
     // An asymmetric delay moves the middle, so it is used only for a clock that is certainly ahead.
     const bool is_ahead = lower > samples_[node_].offset.upper;
     leading_offset =
@@ -96,7 +105,8 @@ const ClusterClock& ClockGuard::update_estimate(Time now, uint64_t wall_clock) {
   const OffsetInterval median = compute_median(site_offsets);
   for (Duration* bound : {&estimate_.offset.lower, &estimate_.offset.upper})
     *bound = std::clamp(*bound, median.lower, median.upper);
-  estimate_.leading_offset = compute_leading_offset(now);
+  estimate_.leading_offset = compute_leading_offset(now, /*includes_leads=*/true);
+  sampled_leading_offset_ = compute_leading_offset(now, /*includes_leads=*/false);
   return estimate_;
 }
 

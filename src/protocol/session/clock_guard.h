@@ -43,8 +43,12 @@ class ClockGuard {
   // `topology` must outlive the guard.
   ClockGuard(const Topology& topology, NodeId node);
 
-  // `peer` read `wall_clock` between `request_time` and `now`.
-  void add_sample(NodeId peer, uint64_t wall_clock, Time request_time, Time now);
+  // `peer` read `wall_clock` between `request_time` and `now`, and then had `highest_clock` as its
+  // estimate_highest_clock.
+  void add_sample(NodeId peer, uint64_t wall_clock, Time request_time, Time now, uint64_t highest_clock = 0);
+  // Returns the highest clock that is not wrong among those that this node samples itself, or 0. Peers use it
+  // for the nodes that they do not hear. It has no estimate of theirs, so no error circulates.
+  uint64_t estimate_highest_clock(Time now) const;
   // Moves the estimate as little as the recent samples and this node's `wall_clock` require.
   const ClusterClock& update_estimate(Time now, uint64_t wall_clock);
 
@@ -54,15 +58,19 @@ class ClockGuard {
     Time expiry_time = Time::min();
     // The intersection with the node's earlier samples, so that one late message does not widen it.
     OffsetInterval best_offset;
+    // How far the node's estimate_highest_clock was ahead of its wall clock.
+    Duration lead{0};
   };
 
-  Duration compute_leading_offset(Time now) const;
+  Duration compute_leading_offset(Time now, bool includes_leads) const;
 
   const Topology& topology_;
   const NodeId node_;
   // Indexed by NodeId.
   std::vector<Sample> samples_;
   ClusterClock estimate_;
+  // ClusterClock::leading_offset without Sample::lead.
+  Duration sampled_leading_offset_ = Duration::min();
 };
 
 }  // namespace tideline

@@ -37,7 +37,9 @@ struct HelloReply {
   uint64_t wall_clock = 0;
   // Indexed by NodeId: the replier's round trips in milliseconds, rounded up, or 0 where it is not connected.
   std::vector<uint32_t> round_trips_ms;
-  TIDELINE_FIELDS(requester, sent_at, record, saved_start_count, wall_clock, round_trips_ms)
+  // ClockGuard::estimate_highest_clock at the time of `wall_clock`.
+  uint64_t highest_clock = 0;
+  TIDELINE_FIELDS(requester, sent_at, record, saved_start_count, wall_clock, round_trips_ms, highest_clock)
 };
 
 // Precedes a packet. A frame is addressed to one process, which accepts each sequence of a lane at most once.

@@ -69,9 +69,13 @@ class Sessions final : public PeerSessions {
     if (has_conflict_) return {};
     save_record_if_due(now);
     if (kind == FrameKind::kHello) {
-      const HelloReply reply{frame_sender.identity,     hello.sent_at,
-                             record_.witnessed[sender], saved_record_.witnessed[sender].progress.start_count,
-                             host_.get_wall_clock(),    round_trips_ms_};
+      const HelloReply reply{frame_sender.identity,
+                             hello.sent_at,
+                             record_.witnessed[sender],
+                             saved_record_.witnessed[sender].progress.start_count,
+                             host_.get_wall_clock(),
+                             round_trips_ms_,
+                             clock_guard_.estimate_highest_clock(now)};
       host_.send_frame(sender, encode(FrameKind::kHelloReply, get_sender(), reply));
     } else if (HelloReply reply; kind == FrameKind::kHelloReply && decoder.read_all(reply)) {
       // This node may have to stay out because of the sender's history, so it does not start before it has
@@ -234,7 +238,7 @@ class Sessions final : public PeerSessions {
         reply.saved_start_count == identity_.start_count && reply.record.progress_nonce == identity_.nonce;
     const auto sent_at = Time(Duration(reply.sent_at));
     if (sent_at < created_at_ || sent_at > now) return;
-    clock_guard_.add_sample(node, reply.wall_clock, sent_at, now);
+    clock_guard_.add_sample(node, reply.wall_clock, sent_at, now, reply.highest_clock);
     peer.round_trip =
         peer.round_trip == Duration(0) ? now - sent_at : (peer.round_trip + (now - sent_at)) / 2;
     if (sender.is_running) {
