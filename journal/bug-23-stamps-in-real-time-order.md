@@ -29,19 +29,37 @@ mechanisms give that, and each covers the other's gap:
 | Choose the snapshot's clock in further rounds | Each round covers the predecessors of the commits so far, and admits new ones. Under load it never ends. |
 | Hold confirmations above the snapshot's clock until all leaders have passed it | It is exact, but writers would wait for readers, and for the slowest shard. |
 
-## What remains
+## A slow or failed link
 
-The order can still be wrong if both mechanisms fail at once: the clocks differ, and the direct link from A to B is slower than the way through a replica
-and the client, either since before the clocks came to differ or for so long that the sample has expired or drifted.
+Both mechanisms used only the direct link from A to B. Now each also takes other paths.
 
-No protocol closes this without a wait. Let A's messages to B be delayed, and let the client go from A's confirmation to B. B cannot tell this run from
-one without A's commit, so it chooses the same stamp, while A's clock can be ahead by the whole permitted error. Either A confirms only after B has heard
-it or the error has passed, or B waits for A. Each makes a write wait for a site that it does not touch, or for a second.
+- **A worker passes on the highest stamp that it has heard** whenever it sends anything (`Worker::State::announce_stamps`). A confirmation needs a follower's
+  publication, which goes to all nodes, and a later transaction through the same gateway brings the stamp itself.
+- **A hello reply has the highest clock that its sender samples**, so B follows A through any common peer. An estimate is passed on once, so no error circulates.
+
+Rejected: passing a stamp on at once. One commit on an idle cluster would make every worker broadcast.
+
+## What remains, and why
+
+The order can still be wrong if the clocks differ and a client gets from A's gateway to B sooner than any chain of the nodes' messages: across a partition, or while
+all links into B are slow just after a clock is set.
+
+No protocol closes this within the brief. Partition the sites into {A, F}, {B, G} and a fifth, with A and F a majority of one shard and B and G of another. The clocks
+of A and B then drift or step apart by d, up to the two seconds that the permitted errors add up to. A client confirms T1 at A, and then sends T2 to B.
+
+1. B's side cannot tell this run from one without T1, so T2's stamp depends only on its own clock. Nor can it tell the run from one in which its clock is the faster.
+2. So T1's stamp is below T2's in every such run only if each side holds each confirmation until the other's clock must have passed its stamp, which takes d.
+3. Neither side can tell the partition from a failure of the other sites. So a failure would add up to two seconds to the commits of all shards that still have
+   their majority. That is the slowest-shard stall that the brief forbids, and no longer "tens of milliseconds".
+4. A delay of all links into B looks like no fault until an answer is overdue. Covering it needs B's acknowledgement before each confirmation, which makes every
+   payment wait for the farthest site, 220 ms instead of 70, and for the slowest one.
+
+Strict transactions are not affected, since they use no stamp for their order. A reader that needs T1 passes its token, or starts a fresh snapshot after its confirmation.
 
 ## Tests and cost
 
 `tests/scenarios/stamp_order_test.cc`, whose last test is expected to fail and shows the remainder, and `ClockGuardTest.FollowsTheHighestClockThatIsNotWrong`.
 One expectation of `ReplacesReadingThatJumpsBetweenSamples` changed: a reading that is a second slow is now raised to the peers' time.
 
-Each iteration that commits broadcasts about 12 bytes more, which under light load can be a packet of its own. Stamps follow the fastest permitted clock,
+Each iteration that commits broadcasts about 12 bytes more, which under light load can be a packet of its own, and so does the next iteration of each other worker that sends anything. A hello reply has about 8 bytes more. Not measured at 250,000/s. Stamps follow the fastest permitted clock,
 as they did through heartbeats.

@@ -56,7 +56,7 @@ TEST_F(AgeTrackerTest, NewerProofReplacesAnIndexOrAClockThatIsNeverReached) {
   apply_epoch(100);
   tracker_.add_proof(3s, 2, 0);
   apply_epoch(200);
-  EXPECT_EQ(tracker_.find_bound(1s)->clock, 200U);
+  EXPECT_EQ(tracker_.find_bound(1s)->shared_clock, 200U);
   EXPECT_EQ(tracker_.get_newest_time(), 3s);
 }
 

@@ -1,4 +1,4 @@
-"""A cut-off site serves no local read of a shard that has been short of disk space for `max_staleness`.
+"""A cut-off site serves no local read of several shards that have been short of disk space for a while.
 
 Input:    three nodes. The volume of frankfurt-1 is filled until writes are refused, and stays so for 8 s
           without a snapshot read. Then oregon-1 and frankfurt-1 are paused, and virginia-1, whose disk is
@@ -26,5 +26,8 @@ with SmallVolumeCluster("frankfurt-1", size_mib=400) as cluster:
     for node in ("oregon-1", "frankfurt-1"):
         os.kill(cluster.get_pid(node), signal.SIGSTOP)
     time.sleep(0.2)
-    result = client.read_snapshot(Transaction().get("alice", "balance"), max_staleness=6, timeout=4)
+    read = Transaction()
+    for index in range(20):
+        read.get(f"account-{index}", "balance")
+    result = client.read_snapshot(read, max_staleness=6, timeout=4)
 exit_with_verdict(not isinstance(result, SnapshotRead), f"the local read is {describe_read(result)}")
