@@ -108,7 +108,8 @@ struct [[nodiscard]] Result {
   Outcome outcome = Outcome::kUnknown;
   // The caller's id or the generated one. It is empty for a read-only transaction.
   std::string request_id;
-  // A partition that stores `request_id`, for Client::look_up. It is empty if `request_id` is.
+  // A partition that stores `request_id`, for Client::look_up. It is empty if `request_id` is. After an id
+  // conflict, also in stored_result, it is only the one that this request named.
   std::string id_partition;
 
   // kCommitted and kSnapshot: one element for each get and scan, sorted by operation index.

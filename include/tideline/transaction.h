@@ -92,7 +92,7 @@ class Transaction {
   // Rejects the transaction if `condition` is 0. It is evaluated in `partition`.
   Transaction& check(std::string_view partition, const Expression& condition);
   // Skips the last operation, a write or a check without a guard, if `guard` is 0. Throws std::logic_error if
-  // there is no operation.
+  // there is no operation, or if it has a guard.
   Transaction& only_if(const Expression& guard);
 
   // Appends all operations of `other`, which must be another object. Their expressions keep referring to its

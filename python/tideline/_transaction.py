@@ -165,6 +165,8 @@ class Transaction:
         if self._operation_count == 0:
             raise ValueError("only_if must follow the operation that it guards")
         head, tail = self._encoded_parts[-2:]
+        if self._has_expressions and _Operation.FromString(head + tail).HasField("guard"):
+            raise ValueError("only_if must follow an operation that has no guard")
         tail += encode_operand(_GUARD_KEY, guard)
         self._encoded_parts[-3:] = (encode_varint(len(head) + len(tail)), head, tail)
         self._has_expressions = True

@@ -13,9 +13,10 @@ namespace {
 
 // gRPC's threads can still be opening a TLS connection when main returns. OpenSSL's exit handler would free
 // the locks that they use, and the program would end with SIGSEGV. Only the first initialization decides on
-// that handler, so this one precedes main.
-[[maybe_unused]] const int kOpenSslInitialization =
-    OPENSSL_init_crypto(OPENSSL_INIT_NO_ATEXIT, /*settings=*/nullptr);
+// that handler, so this one precedes the program's static initializers, which may create a client.
+[[gnu::constructor(101)]] void disable_openssl_cleanup() {
+  OPENSSL_init_crypto(OPENSSL_INIT_NO_ATEXIT, /*settings=*/nullptr);
+}
 
 std::string read_pem_file(const std::string& path) {
   if (path.empty()) return {};

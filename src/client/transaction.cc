@@ -199,6 +199,10 @@ Transaction& Transaction::only_if(const Expression& guard) {
   rpc::FieldReader last_operation(get_encoded_operations().substr(last_operation_offset_));
   last_operation.read_field();
   const std::string operation(last_operation.get_bytes());
+  for (rpc::FieldReader fields(operation); fields.read_field();) {
+    if (fields.get_field_number() == Operation::kGuardFieldNumber)
+      throw std::logic_error("only_if must follow an operation that has no guard");
+  }
   const size_t old_start = encoded_operations_.size() - operation.size();
   encoded_operations_.resize(last_operation_offset_);
   const size_t size =

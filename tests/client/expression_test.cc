@@ -76,6 +76,7 @@ TEST(ExpressionTest, GuardKeepsTheIdPartitionWhenTheLengthOfTheOperationGrows) {
     EXPECT_EQ(Transaction().put("partition", "i", std::string(size, 'v')).only_if(1).get_id_partition(),
               "partition");
   EXPECT_THROW(Transaction().only_if(1), std::logic_error);
+  EXPECT_THROW(Transaction().remove("partition", "i").only_if(0).only_if(1), std::logic_error);
 }
 
 TEST(ExpressionTest, ExtendShiftsReferences) {

@@ -30,10 +30,14 @@ TEST(ShutdownTest, DestructorRunsBoundedRetries) { EXPECT_EQ(count_resubmitting_
 
 TEST(ShutdownTest, DestructorEndsUnboundedRetries) { EXPECT_EQ(count_resubmitting_calls(100'000), 1002); }
 
+// As a client with TLS at namespace scope does.
+const int kStaticInitializationResult =
+    OPENSSL_init_crypto(OPENSSL_INIT_LOAD_CRYPTO_STRINGS, /*settings=*/nullptr);
+
 TEST(ShutdownDeathTest, OpenSslIsNotFreedAtExit) {
   GTEST_FLAG_SET(death_test_style, "threadsafe");
+  ASSERT_EQ(kStaticInitializationResult, 1);
   const auto exit_with_cleanup_handler = [] {
-    OPENSSL_init_crypto(OPENSSL_INIT_LOAD_CRYPTO_STRINGS, /*settings=*/nullptr);
     OPENSSL_atexit([] { std::_Exit(1); });
     std::exit(0);
   };

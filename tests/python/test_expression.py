@@ -48,3 +48,8 @@ def test_extend_shifts_references() -> None:
 def test_guard_needs_an_operation() -> None:
     with pytest.raises(ValueError, match="must follow"):
         Transaction().only_if(1)
+
+
+def test_second_guard_is_refused() -> None:
+    with pytest.raises(ValueError, match="has no guard"):
+        Transaction().delete("alice", "balance").only_if(0).only_if(1)

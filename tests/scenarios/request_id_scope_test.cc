@@ -134,6 +134,18 @@ TEST_F(RequestIdScope, ConflictBetweenTwoPayersLeavesTheSecondPayersIdFree) {
   EXPECT_EQ(read_values({virginia_wallet_, oregon_wallet_, tokyo_wallet_}), "90 90 120");
 }
 
+TEST_F(RequestIdScope, AddedIdPartitionHasLargeResults) {
+  const Key document = virginia_wallet_.with_item("document");
+  const Key order = make_key(kOregon, "order");
+  const std::string value(kMaxCopiedResultBytes, 'x');
+  ASSERT_EQ(execute_request(kVirginia, {make_put(document, value)}), "committed");
+  const Operations operations = {make_get(document), make_debit(virginia_wallet_, 1)};
+  const std::string expected = send_once(kVirginia, {"payment", 0, operations}) + " (duplicate)";
+  ASSERT_GT(expected.size(), value.size());
+  EXPECT_TRUE(send_once(kVirginia, {"payment", 0, operations, order.partition}) == expected);
+  EXPECT_TRUE(look_up_id(order) == expected);
+}
+
 TEST_F(RequestIdScope, LargeResultsAreNotCopiedToEveryPartition) {
   const Key document = virginia_wallet_.with_item("document");
   const std::string value(kMaxCopiedResultBytes / 8, 'x');

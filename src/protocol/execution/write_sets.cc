@@ -66,7 +66,9 @@ void WriteSets::install_writes(WritesRecord& record, const SoleUse* sole_use, ui
     secondary_row_count += is_secondary_row(effect);
     if (is_committed && follows_unresolved_write(effect, partition_hash)) blocked_writes.push_back(effect);
   }));
-  const bool omits_copies = secondary_row_count * record.verdict.results.size() > kMaxCopiedResultBytes;
+  // A record with one effect is that of Executor::store_verdict, for an id_partition.
+  const bool omits_copies =
+      record.effects.count > 1 && secondary_row_count * record.verdict.results.size() > kMaxCopiedResultBytes;
   if (blocked_writes.empty() && !omits_copies) return install_record(record, nullptr, touched_shards);
 
   EffectWriter secondary_rows;
