@@ -197,6 +197,7 @@ void Decider::decide_attempt(PendingAttempt& pending, const Piece& piece, Evalua
     const bool stores_results =
         piece.content.has_primary_rows() || (piece.content.secondary_row_count > 0 && tally.copies_results());
     executor_.commit_evaluation(evaluation, stores_results, touched_shards);
+    executor_.record_commit(evaluation.verdict, evaluation.effects, attempt.start_timestamp);
   } else {
     executor_.order_evaluation(evaluation);
   }

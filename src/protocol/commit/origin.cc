@@ -1,5 +1,7 @@
 #include "protocol/commit/origin.h"
 
+#include <bit>
+
 #include "base/check.h"
 
 namespace tideline {
@@ -86,9 +88,34 @@ bool Origin::submit_piece(const Submit& submit, std::string_view fields, SendPro
     uint64_t& timestamp = piece->lock_plan.priority.start_timestamp;
     timestamp -= std::min<uint64_t>(timestamp, 3 * context_.directory.get_max_normal_round_trip().count());
   }
+  if (const uint64_t period_us = get_batch_period(*piece).count(); period_us > 0) {
+    const Duration delay(period_us - context_.clock.wall_clock % period_us);
+    start_time = std::max(start_time, context_.clock.now + delay);
+    // It must outrank the writers that the previous batch has delayed, or it would lose its own batch.
+    uint64_t& timestamp = piece->lock_plan.priority.start_timestamp;
+    timestamp -= std::min(timestamp, 2 * period_us);
+  }
   const Time deadline = piece->progress.deadline;
   executor_.submit_piece(std::move(piece), start_time, deadline);
   return true;
+}
+
+// A cross-shard read excludes the writers of its keys for about two round trips, however many other reads
+// share that time. So all origins start such reads together, at the multiples of one period.
+Duration Origin::get_batch_period(const OriginPiece& piece) const {
+  const TransactionSplit& split = piece.split;
+  if (!piece.lock_plan.is_cross_shard_read || split.intends_to_write || !context_.options.scheduling.drain)
+    return {};
+  const auto batches_reads = [&](const PieceOperation& operation) {
+    return context_.directory.get_hot_partition(operation.partition_name.stored_hash).batches_reads;
+  };
+  if (!split.has_remote_batched_reads && std::ranges::none_of(piece.content.operations, batches_reads))
+    return {};
+  // With powers of two, the starts also coincide at nodes that measure different round trips.
+  const uint64_t period_us =
+      std::min(std::bit_ceil<uint64_t>(4 * context_.directory.get_max_normal_round_trip().count()),
+               std::bit_floor<uint64_t>(context_.options.lock_timeout.count() / 4 + 1));
+  return Duration(period_us);
 }
 
 void Origin::choose_decider(OriginPiece& piece, bool may_decide) const {
@@ -202,6 +229,7 @@ void Origin::finish_locally(OriginPiece& piece, Evaluation& evaluation) {
   const bool is_stored = evaluation.status == Evaluation::Status::kStored;
   if (piece.split.is_write && !is_stored && (evaluation.has_passed() || !piece.split.discards_rejection)) {
     executor_.commit_evaluation(evaluation, /*stores_results=*/true, get_shard_bit(shard_));
+    executor_.record_commit(evaluation.verdict, evaluation.effects, piece.lock_plan.priority.start_timestamp);
   } else {
     executor_.order_evaluation(evaluation);
   }

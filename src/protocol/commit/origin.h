@@ -29,6 +29,8 @@ class Origin {
   struct OriginPiece;
 
   bool submit_piece(const Submit& submit, std::string_view fields, SendProgress progress, Time start_time);
+  // Returns the time between the batches of cross-shard reads, or 0 if `piece` need not wait for one.
+  Duration get_batch_period(const OriginPiece& piece) const;
   // Sets the decider of `piece`, which is this shard only if `may_decide`, and the piece's lock plan.
   void choose_decider(OriginPiece& piece, bool may_decide) const;
   void execute_piece(OriginPiece& piece, Evaluation& evaluation);

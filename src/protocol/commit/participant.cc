@@ -145,6 +145,7 @@ void Participant::apply_decision(const Prepared& prepared, const Decision& decis
     executor_.install_writes(
         record, *prepared.locks,
         get_shard_bit(shard_) | get_shard_bit(decision.decider) | get_shard_bit(decision.attempt.origin));
+    executor_.record_commit(decision.verdict, prepared.effects, prepared.attempt.start_timestamp);
   } else {
     builder_.append_record(CloseRecord{prepared.record});
   }

@@ -126,8 +126,9 @@ class Splitter {
     remote_ = std::ranges::find(split_.remote_pieces, shard, &RemotePiece::shard);
     if (remote_ == split_.remote_pieces.end())
       remote_ = &split_.remote_pieces.emplace_back(RemotePiece{shard});
-    remote_->exact_access_rate =
-        std::max(remote_->exact_access_rate, directory_.get_exact_access_rate(partition_.stored_hash));
+    const HotPartition hot = directory_.get_hot_partition(partition_.stored_hash);
+    remote_->exact_access_rate = std::max(remote_->exact_access_rate, hot.exact_accesses_per_second);
+    split_.has_remote_batched_reads |= hot.batches_reads;
   }
 
   const ShardId origin_;

@@ -34,6 +34,8 @@ struct TransactionSplit {
   bool adds_data = false;
   // It has an operation that conflicts with deltas on a remote shard.
   bool has_remote_exact_access = false;
+  // A remote partition has HotPartition::batches_reads.
+  bool has_remote_batched_reads = false;
   bool discards_rejection = false;
   bool intends_to_write = false;
   // Those of Transaction. With a reason, the origin's piece has only the rows of the request id.

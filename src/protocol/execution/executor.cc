@@ -17,7 +17,8 @@ Executor::Executor(const ProtocolOptions& options, WorkerClock& clock, const Dir
       piece_loader_(overlay_, reader, scan_loader_, load_budget_),
       observer_(builder.get_shard(), options, clock, tracker, directory, overlay_, write_sets_),
       evaluator_(piece_loader_, observer_, digest_salt),
-      scheduler_(options, clock, directory, counters, overlay_, evaluator_, piece_loader_, load_budget_) {}
+      scheduler_(options, clock, directory, counters, overlay_, evaluator_, piece_loader_, load_budget_,
+                 hot_partitions_) {}
 
 void Executor::submit_piece(std::unique_ptr<Piece> piece, Time start_time, Time deadline) {
   piece_loader_.prefetch_rows(piece->content);

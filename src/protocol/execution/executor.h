@@ -44,6 +44,11 @@ class Executor {
     write_sets_.install_writes(record, locks.get_sole_use(), touched_shards);
   }
 
+  // Tells the scheduler that the transaction with `start_timestamp` has installed `effects`.
+  void record_commit(const Verdict& verdict, const EffectList& effects, uint64_t start_timestamp) {
+    if (verdict.outcome == Outcome::kCommitted) scheduler_.record_commit(effects, start_timestamp);
+  }
+
   // For a new leader: installs an open record.
   void restore_record(RecordId id, const WritesRecord& record) { write_sets_.restore_record(id, record); }
   // For a new leader: installs a row that is resolved in the epoch `index`, which is not applied yet.

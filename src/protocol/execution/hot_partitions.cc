@@ -14,13 +14,15 @@ constexpr int32_t kMinHotCount = 6;
 constexpr int32_t kCrossShardReadWeight = 16;
 // A partition keeps the mark for about three seconds after one such read.
 constexpr int32_t kMinCrossShardCount = 2;
+// At fewer cross-shard reads a second, a batch would rarely have more than one.
+constexpr int32_t kMinBatchedReadRate = 2;
 constexpr size_t kMaxPublishedCount = 64;
 
 }  // namespace
 
 void HotPartitions::record_exact_access(uint64_t partition_hash, bool is_cross_shard_read) {
   // Partitions that share a slot cancel each other's counts, so only a frequent one keeps it.
-  Slot& slot = slots_[std::rotr(partition_hash, 32) % slots_.size()];
+  Slot& slot = get_slot(partition_hash);
   const int32_t weight = is_cross_shard_read ? kCrossShardReadWeight : 1;
   has_counts_ = true;
   if (slot.partition_hash != partition_hash) {
@@ -32,6 +34,11 @@ void HotPartitions::record_exact_access(uint64_t partition_hash, bool is_cross_s
   if (is_cross_shard_read) slot.cross_shard_count += weight;
 }
 
+void HotPartitions::record_delayed_writer(uint64_t partition_hash) {
+  Slot& slot = get_slot(partition_hash);
+  if (slot.partition_hash == partition_hash) ++slot.delayed_writer_count;
+}
+
 std::optional<HotPartitionList> HotPartitions::take_list(ShardId shard, Time now, Duration call_interval) {
   if (now < next_period_ || (!has_counts_ && !has_published_partitions_)) return std::nullopt;
   next_period_ = now + kPeriod - call_interval / 2;
@@ -39,14 +46,16 @@ std::optional<HotPartitionList> HotPartitions::take_list(ShardId shard, Time now
   has_counts_ = false;
   for (Slot& slot : slots_) {
     if (slot.count >= kMinHotCount) {
-      const int32_t access_count =
-          slot.count - slot.cross_shard_count + slot.cross_shard_count / kCrossShardReadWeight;
-      list.partitions.push_back({slot.partition_hash,
-                                 static_cast<uint32_t>(std::max(access_count / kCountPerRate, 1)),
-                                 slot.cross_shard_count >= kMinCrossShardCount});
+      const int32_t read_count = slot.cross_shard_count / kCrossShardReadWeight;
+      const int32_t access_count = slot.count - slot.cross_shard_count + read_count;
+      list.partitions.push_back(
+          {slot.partition_hash, static_cast<uint32_t>(std::max(access_count / kCountPerRate, 1)),
+           slot.cross_shard_count >= kMinCrossShardCount,
+           read_count >= kMinBatchedReadRate * kCountPerRate && slot.delayed_writer_count > read_count});
     }
     slot.count = slot.count * 3 / 4;
     slot.cross_shard_count = slot.cross_shard_count * 3 / 4;
+    slot.delayed_writer_count = slot.delayed_writer_count * 3 / 4;
     has_counts_ |= slot.count > 0;
   }
   std::stable_sort(list.partitions.begin(), list.partitions.end(), [](const auto& left, const auto& right) {

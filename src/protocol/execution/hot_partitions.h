@@ -13,6 +13,8 @@ class HotPartitions {
  public:
   // `is_cross_shard_read` is true if the access is part of a read-only transaction with other shards.
   void record_exact_access(uint64_t partition_hash, bool is_cross_shard_read);
+  // A writer of the partition has had to wait for a reader, or has lost a conflict with one.
+  void record_delayed_writer(uint64_t partition_hash);
   // Called every `call_interval`. Once per period, it decays the counts and returns the list to publish,
   // unless that is empty and so was the last one.
   std::optional<HotPartitionList> take_list(ShardId shard, Time now, Duration call_interval);
@@ -23,7 +25,10 @@ class HotPartitions {
     int32_t count = 0;
     // The part of `count` that cross-shard reads have added.
     int32_t cross_shard_count = 0;
+    int32_t delayed_writer_count = 0;
   };
+
+  Slot& get_slot(uint64_t partition_hash) { return slots_[std::rotr(partition_hash, 32) % slots_.size()]; }
 
   std::array<Slot, 2048> slots_;
   bool has_counts_ = false;

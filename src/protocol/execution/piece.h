@@ -169,6 +169,7 @@ class Piece : public Waiter, public ListHook<Piece> {
   // The piece does not run before this time.
   Time start_time_;
   size_t memory_bytes_ = 0;
+  bool is_delayed_by_reader_ = false;
   // Null until the piece first waits.
   std::unique_ptr<WaitState> wait_state_;
 };

@@ -70,6 +70,8 @@ void Scheduler::run_piece(Piece& piece) {
   load_budget_.begin_evaluation(piece.content.operations.size(), has_permit);
   Evaluation& evaluation = evaluator_.evaluate_piece(piece.content, piece.lock_plan);
   load_budget_.end_evaluation();
+  if (piece.lock_plan.intends_to_write || !claims_.is_empty())
+    claims_.renew_claims(piece, clock_.now, get_claim_lifetime());
   const bool is_loading = evaluation.status == Status::kLoading;
   if (is_loading && load_budget_.has_refused_load()) {
     begin_wait(piece, Cause::kResultMemory, Time::max());
@@ -104,9 +106,11 @@ bool Scheduler::postpone_piece(Piece& piece, Evaluation& evaluation) {
   if (clock_.now < piece.start_time_) {
     begin_wait(piece, Cause::kLockTimeout, piece.start_time_).queue_entry.leave_queues(woken_);
     piece.on_postponed(evaluation);
+    if (piece.start_time_ - clock_.now > kDecisionSlack) release_scanned_rows(piece.content);
     return true;
   }
   if (!evaluation.has_passed()) return false;
+  if (!claims_.is_empty() && wait_for_claim(piece, evaluation)) return true;
   if (!intents_.is_empty() && wait_for_intent(piece, evaluation)) return true;
   const LockPlan& plan = piece.lock_plan;
   if (!plan.takes_locks || (piece.wait_state_ != nullptr && piece.wait_state_->has_followed)) return false;
@@ -115,6 +119,7 @@ bool Scheduler::postpone_piece(Piece& piece, Evaluation& evaluation) {
 
   const Time predecessor_start = std::max(clock_.now, predecessor->get_expected_start());
   const LockPlan& predecessor_plan = predecessor->get_lock_plan();
+  if (predecessor_plan.is_cross_shard_read) record_delay_by_reader(piece);
   if (plan.holds_locks_elsewhere && predecessor_plan.takes_locks) {
     // The predecessor would become a holder that outranks this piece.
     abort_on_conflict(piece, predecessor_start + predecessor_plan.lock_duration);
@@ -145,18 +150,28 @@ bool Scheduler::wait_for_intent(Piece& piece, const Evaluation& evaluation) {
   const Time deadline = clock_.now + grace_period - std::min(Duration(age_us), grace_period);
   const WriteIntents::Intent* intent = intents_.find_older_intent(piece, deadline, clock_.now);
   if (intent == nullptr) return false;
-  // The older transaction may need the locks that this one holds elsewhere.
-  if (piece.lock_plan.holds_locks_elsewhere) {
-    abort_on_conflict(piece, clock_.now);
-    return true;
-  }
-  WaitState& state = begin_wait(piece, Cause::kLockTimeout,
-                                std::max(intent->get_wait_end(deadline), clock_.now + kDecisionSlack));
-  state.queue_entry.leave_queues(woken_);
-  state.blocker = KeyRef(*intent->key);
-  state.blocker->find_or_create_locks().wait_for_change(piece);
-  piece.on_postponed(evaluation);
+  wait_for_reader(piece, evaluation, *intent->key,
+                  std::max(intent->get_wait_end(deadline), clock_.now + kDecisionSlack));
   return true;
+}
+
+bool Scheduler::wait_for_claim(Piece& piece, const Evaluation& evaluation) {
+  const auto blocker = claims_.find_blocker(piece, clock_.now, get_claim_lifetime());
+  // Each evaluation renews the piece's own claims, so the next one must precede their expiry.
+  if (blocker.has_value())
+    wait_for_reader(piece, evaluation, *blocker->key,
+                    std::min(blocker->expiry, clock_.now + get_grace_period()));
+  return blocker.has_value();
+}
+
+void Scheduler::wait_for_reader(Piece& piece, const Evaluation& evaluation, Key& key, Time wakeup_time) {
+  // The older transaction may need the locks that this one holds elsewhere.
+  if (piece.lock_plan.holds_locks_elsewhere) return abort_on_conflict(piece, clock_.now);
+  WaitState& state = begin_wait(piece, Cause::kLockTimeout, wakeup_time);
+  state.queue_entry.leave_queues(woken_);
+  state.blocker = KeyRef(key);
+  key.find_or_create_locks().wait_for_change(piece);
+  piece.on_postponed(evaluation);
 }
 
 void Scheduler::wait_for_key(Piece& piece, const Evaluation& evaluation) {
@@ -196,6 +211,7 @@ void Scheduler::wait_for_holders(Piece& piece, const Evaluation& evaluation) {
   KeyLocks& locks = *key.locks;
   const LockMode mode = evaluation.blocked_mode;
   const LockPlan& plan = piece.lock_plan;
+  if (!locks.get_holders(LockMode::kRead).empty()) record_delay_by_reader(piece);
   const Time overdue_time = get_overdue_time(locks, mode);
   const bool is_overdue = overdue_time <= clock_.now;
   if (plan.holds_locks_elsewhere && (is_overdue || !locks.outranks_holders(plan.priority, mode)))
@@ -226,6 +242,16 @@ void Scheduler::wait_for_holders(Piece& piece, const Evaluation& evaluation) {
   state.queue_entry.estimate_start(locks.get_last_expected_release(mode));
 }
 
+void Scheduler::record_delay_by_reader(Piece& piece) {
+  if (std::exchange(piece.is_delayed_by_reader_, true)) return;
+  uint64_t counted_hash = 0;
+  for (const PieceOperation& operation : piece.content.operations) {
+    const uint64_t hash = operation.partition_name.stored_hash;
+    if (operation.is_write() && std::exchange(counted_hash, hash) != hash)
+      hot_partitions_.record_delayed_writer(hash);
+  }
+}
+
 WaitState& Scheduler::begin_wait(Piece& piece, Cause timeout_cause, Time wakeup_time) {
   if (piece.wait_state_ == nullptr) piece.wait_state_ = std::make_unique<WaitState>(piece);
   WaitState& state = *piece.wait_state_;
@@ -244,6 +270,7 @@ void Scheduler::abort_on_conflict(Piece& piece, Time conflict_end) {
 
 void Scheduler::run_timers() {
   intents_.remove_expired_intents(clock_.now);
+  claims_.remove_expired_claims(clock_.now);
   while (!timers_.empty() && timers_.begin()->wakeup_time <= clock_.now) {
     WaitState& state = *timers_.begin();
     Piece& piece = state.piece;

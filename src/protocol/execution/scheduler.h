@@ -7,7 +7,8 @@
 //  it
 //    outranks, and behind a queued piece only for a limited time. Otherwise it aborts, and its origin
 //    retries.
-//  - A write waits for an older interactive transaction that has read its key (write_intents.h).
+//  - A write waits for an older interactive transaction that has read its key (write_intents.h,
+//  age_claims.h).
 //  - A piece that lacks memory for its loads waits for the overdraft permit (load_budget.h).
 //  - A piece that waits for an overdue holder leaves the queues and frees its scanned rows, and the memory of
 //    such pieces is limited, so that a fault delays nobody else.
@@ -18,7 +19,9 @@
 #include <memory>
 #include <vector>
 
+#include "protocol/execution/age_claims.h"
 #include "protocol/execution/evaluator.h"
+#include "protocol/execution/hot_partitions.h"
 #include "protocol/execution/lock_queue.h"
 #include "protocol/execution/write_intents.h"
 
@@ -28,7 +31,7 @@ class Scheduler {
  public:
   Scheduler(const ProtocolOptions& options, WorkerClock& clock, const Directory& directory,
             Counters& counters, Overlay& overlay, Evaluator& evaluator, PieceLoader& loader,
-            LoadBudget& load_budget)
+            LoadBudget& load_budget, HotPartitions& hot_partitions)
       : options_(options),
         clock_(clock),
         directory_(directory),
@@ -36,8 +39,10 @@ class Scheduler {
         overlay_(overlay),
         evaluator_(evaluator),
         intents_(overlay),
+        claims_(overlay),
         loader_(loader),
-        load_budget_(load_budget) {}
+        load_budget_(load_budget),
+        hot_partitions_(hot_partitions) {}
   ~Scheduler();
 
   // The piece is first evaluated by run_pieces, which gives its prefetches time to complete. It is postponed
@@ -47,6 +52,10 @@ class Scheduler {
   void run_timers();
   // Destroys the pieces for which `take_piece` returns true.
   void remove_pieces(absl::FunctionRef<bool(Piece&)> take_piece);
+  // See AgeClaims::record_commit.
+  void record_commit(const EffectList& effects, uint64_t start_timestamp) {
+    if (!claims_.is_empty()) claims_.record_commit(effects, start_timestamp);
+  }
 
   bool has_work() const { return !arrived_.empty() || !woken_.empty() || overlay_.has_notified_keys(); }
   uint64_t get_piece_count() const { return piece_count_; }
@@ -59,6 +68,11 @@ class Scheduler {
   bool postpone_piece(Piece& piece, Evaluation& evaluation);
   // Returns false if no intent delays `piece`.
   bool wait_for_intent(Piece& piece, const Evaluation& evaluation);
+  // Returns false if no claim delays `piece`.
+  bool wait_for_claim(Piece& piece, const Evaluation& evaluation);
+  // Makes `piece` wait for the interactive transaction that has read `key`, until `wakeup_time` at most.
+  void wait_for_reader(Piece& piece, const Evaluation& evaluation, Key& key, Time wakeup_time);
+  Duration get_claim_lifetime() const { return 2 * get_grace_period(); }
   // Returns the time for a holder to wait for a batch of other holders, or for a remote client to read and
   // then write.
   Duration get_grace_period() const;
@@ -71,6 +85,8 @@ class Scheduler {
   // Returns when the longest holder that conflicts with `mode` is overdue, or Time::max().
   Time get_overdue_time(const KeyLocks& locks, LockMode mode) const;
   void wait_for_holders(Piece& piece, const Evaluation& evaluation);
+  // A reader delays `piece`. Counts that once for each partition that the piece writes.
+  void record_delay_by_reader(Piece& piece);
   WaitState& begin_wait(Piece& piece, Cause timeout_cause, Time wakeup_time);
   void abort_on_conflict(Piece& piece, Time conflict_end);
   void destroy_piece(Piece& piece);
@@ -82,8 +98,10 @@ class Scheduler {
   Overlay& overlay_;
   Evaluator& evaluator_;
   WriteIntents intents_;
+  AgeClaims claims_;
   PieceLoader& loader_;
   LoadBudget& load_budget_;
+  HotPartitions& hot_partitions_;
 
   // Owns all pieces.
   IntrusiveList<Piece, Piece> pieces_;

@@ -53,7 +53,9 @@ struct HotPartition {
   uint64_t partition_hash = 0;
   uint32_t exact_accesses_per_second = 0;
   bool has_cross_shard_reads = false;
-  TIDELINE_FIELDS(partition_hash, exact_accesses_per_second, has_cross_shard_reads)
+  // Cross-shard reads are frequent, and delay more writers than their own number. They then start in batches.
+  bool batches_reads = false;
+  TIDELINE_FIELDS(partition_hash, exact_accesses_per_second, has_cross_shard_reads, batches_reads)
 };
 
 // Replaces the shard's earlier list.

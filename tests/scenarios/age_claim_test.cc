@@ -1,0 +1,62 @@
+// An old interactive transaction wins a key against younger ones, also if it is slower than an intent lasts.
+#include "scenarios/scenario.h"
+
+namespace tideline::sim {
+namespace {
+
+class AgeClaim : public Scenario {
+ protected:
+  static constexpr uint64_t kOldAge = 1;
+
+  SendHandle submit_read(NodeId gateway, uint64_t age) {
+    return cluster_->submit_transaction(
+        gateway, {.age = age, .operations = {make_get(tokyo_wallet_)}, .intends_to_write = age != 0});
+  }
+  static Operations make_increment(const SendHandle& read, Key key) {
+    const int64_t balance = std::stoll(get_provisional_answer(read).substr(std::strlen("committed ")));
+    return {make_check_equals(key, balance), make_put(key, balance + 1)};
+  }
+  // Every 20 ms for `duration`, a new transaction in Tokyo reads the wallet and tries to increment it.
+  void run_young_transactions(Duration duration) {
+    run_sends(static_cast<int>(duration / 20ms), 15ms, [&](int) {
+      const SendHandle read = submit_read(kTokyo, 0);
+      run_for(5ms);
+      return read->provisional.has_value() ? submit_transaction(kTokyo, make_increment(read, tokyo_wallet_))
+                                           : read;
+    });
+  }
+};
+
+TEST_F(AgeClaim, SlowTransactionCommitsBeforeYoungerOnes) {
+  const SendHandle read = submit_read(kVirginia, kOldAge);
+  run_young_transactions(900ms);
+  const SendHandle commit =
+      cluster_->submit_transaction(kVirginia, {"old", kOldAge, make_increment(read, tokyo_wallet_)});
+  run_young_transactions(200ms);
+  EXPECT_EQ(await_answer(commit), "committed");
+}
+
+TEST_F(AgeClaim, EndsWithTheCommitOfItsTransaction) {
+  const SendHandle read = submit_read(kTokyo, kOldAge);
+  await_answer(read);
+  Operations operations = make_increment(read, tokyo_wallet_);
+  operations.push_back(make_add(singapore_wallet_, 1));
+  ASSERT_EQ(await_answer(cluster_->submit_transaction(kTokyo, {"old", kOldAge, operations})), "committed");
+  const SendHandle young =
+      submit_transaction(kTokyo, {make_check_equals(tokyo_wallet_, 101), make_put(tokyo_wallet_, 0)});
+  EXPECT_EQ(await_answer(young), "committed");
+  EXPECT_LT(young->final->latency, 200ms);
+}
+
+TEST_F(AgeClaim, TransactionThatOnlyKeepsReadingDoesNotStarveOthers) {
+  SendHandle young;
+  run_sends(120, 50ms, [&](int index) {
+    if (index == 1)
+      young = submit_transaction(kTokyo, {make_check_equals(tokyo_wallet_, 100), make_put(tokyo_wallet_, 0)});
+    return submit_read(kTokyo, kOldAge);
+  });
+  EXPECT_EQ(await_answer(young), "committed");
+}
+
+}  // namespace
+}  // namespace tideline::sim
