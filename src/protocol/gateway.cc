@@ -6,6 +6,7 @@
 #include "base/hash.h"
 #include "model/anchor.h"
 #include "model/computed_operation.h"
+#include "protocol/commit/transaction_split.h"
 
 namespace tideline {
 
@@ -51,11 +52,13 @@ void Gateway::submit_transaction(ClientTag tag, ClientId client, ShardId start_s
   ReadMode read_mode{};
   std::string_view request_id;
   uint16_t operation_count = 0;
+  const uint64_t timestamp = context_.clock.wall_clock & ~kStoredResultsBit;
   if (!decoder.read(read_mode, request_id, send.start_timestamp, operation_count) ||
       send.start_timestamp == 0)
-    send.start_timestamp = context_.clock.wall_clock;
+    send.start_timestamp = timestamp;
   // A timestamp from the future would lose every lock conflict, in each resend.
-  send.start_timestamp = std::min(send.start_timestamp, context_.clock.wall_clock);
+  send.start_timestamp =
+      std::min(send.start_timestamp, timestamp | (send.start_timestamp & kStoredResultsBit));
   send.origin = context_.options.scheduling.nearest_origin
                     ? choose_origin(start_shard, operation_count, decoder)
                     : start_shard;
@@ -194,6 +197,7 @@ void Gateway::handle_report(const Report& report) {
       send.provisional_result_hash.has_value() &&
       send.provisional_result_hash != hash_keyed(verdict.results)) {
     // The origin did not have the request id. A send may commit only with its provisional results.
+    send.start_timestamp |= kStoredResultsBit;
     finish_send(send, make_abort_answer(Cause::kLockConflict));
     return;
   }

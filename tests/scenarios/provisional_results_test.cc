@@ -18,6 +18,18 @@ TEST_F(ProvisionalResults, AreLocalWhateverTheOrderOfOperations) {
   EXPECT_EQ(await_answer(submit_transaction(kVirginia, payment_, "payment")), "committed 90 (duplicate)");
 }
 
+TEST_F(ProvisionalResults, AreLocalForTheResendOfAnAbortedSend) {
+  get_node(kVirginia).set_stores_backlogged(true);
+  const SendHandle send = submit_transaction(kVirginia, payment_, "payment");
+  ASSERT_THAT(await_answer(send), StartsWith("aborted"));
+  get_node(kVirginia).set_stores_backlogged(false);
+  run_for(100ms);
+  const SendHandle resend =
+      cluster_->submit_transaction(kVirginia, {"payment", send->final->answer.age, payment_});
+  EXPECT_EQ(await_answer(resend), "committed 90");
+  EXPECT_LT(resend->provisional.value().latency, 10ms);
+}
+
 // With its first partition as id_partition, a send stores the row that the first release stored.
 TEST_F(ProvisionalResults, AreNeverConfirmedWithTheResultsOfAnEarlierSend) {
   ASSERT_EQ(await_answer(

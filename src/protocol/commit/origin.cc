@@ -266,10 +266,10 @@ bool Origin::can_answer_provisionally(const OriginPiece& piece, const Evaluation
     return split.has_first_partition && !piece.progress.has_provisional_answer;
   // A request id that only a remote shard stores would answer with the results of an earlier send. If an
   // earlier release or another id_partition has left out the rows here, the gateway aborts the send, and its
-  // resend has an age.
+  // resend has kStoredResultsBit.
   const bool stores_id = piece.content.has_primary_rows() || piece.content.secondary_row_count > 0;
-  const bool are_results_final =
-      evaluation.verdict.results.empty() || split.has_first_partition || (stores_id && !split.has_age);
+  const bool are_results_final = evaluation.verdict.results.empty() || split.has_first_partition ||
+                                 (stores_id && !split.has_stored_results);
   const bool passes = evaluation.has_passed() || evaluation.waits_only_for_readers;
   return passes && split.are_remote_pieces_predictable && are_results_final &&
          (evaluation.fits_reservations || piece.progress.has_provisional_answer);

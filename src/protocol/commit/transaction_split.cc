@@ -165,7 +165,7 @@ bool split_transaction(std::string_view transaction, ShardId origin, const Topol
   if (!decoder.read_all(id_partition, split.discards_rejection, split.intends_to_write, split.reject_reason,
                         split.failed_operation))
     return false;
-  split.has_age = age != 0;
+  split.has_stored_results = (age & kStoredResultsBit) != 0;
   split.intends_to_write &= !split.is_write;
 
   if (split.is_write) {

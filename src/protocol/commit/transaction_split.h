@@ -27,6 +27,10 @@ struct RemotePiece {
 };
 
 // What the origin must know about the transaction, besides its own piece.
+// A gateway sets this bit in the age of a send that it aborts because its request id is stored with other
+// results than the provisional ones. It clears the bit in the timestamps that it takes from its clock.
+constexpr uint64_t kStoredResultsBit = 1;
+
 struct TransactionSplit {
   absl::InlinedVector<RemotePiece, 2> remote_pieces;
   bool is_write = false;
@@ -43,8 +47,8 @@ struct TransactionSplit {
   uint16_t failed_operation = 0;
   // The origin has the first operation's partition.
   bool has_first_partition = true;
-  // Transaction::age is set, so an earlier send was aborted.
-  bool has_age = false;
+  // Transaction::age has kStoredResultsBit.
+  bool has_stored_results = false;
   // An expression of a remote piece reads a get of the origin.
   bool exports_results = false;
   // A provisional answer can assume that the remote pieces pass and return nothing.
