@@ -9,9 +9,10 @@ operation's partition could rule out a resend.
 
 **Fix.** Any origin that stores the id can rule it out, and since bug 17 that is any origin that writes. Its row is missing only if an
 earlier release, or a send with another `id_partition`, stored the id. The gateway then sees a duplicate with other results than it has
-sent, and aborts the send. The resend has an `age`, and gets no such provisional answer.
+sent, and aborts the send. The lowest bit of that answer's `age` says so, and the resend gets no such provisional answer. At first any `age` had that
+effect, which also delayed the resends of all other aborts.
 
 An origin that stores no row still waits: one that only reads, or that `id_partition` leaves out. It could answer too, but then every
-resend through it would be aborted once.
+resend through it would be aborted once, after a wrong provisional answer, and a client that does not pass `age` on would never get its stored outcome.
 
 **Tests:** `tests/scenarios/provisional_results_test.cc`. **Cost:** one abort for such a resend of an old id on a stream.
