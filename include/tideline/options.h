@@ -68,8 +68,8 @@ struct RequestOptions {
   // If false, the request is sent at most once, and ends with that send.
   bool allow_resend = true;
   // The id is stored in the partition of the first operation and in this one, which is copied by the call.
-  // Empty means the lowest partition with a negative add, or else the lowest written one. Set it if a retry
-  // may debit another partition.
+  // Empty means every written partition. Set it if ids are unique only per payer, or if a retry may share no
+  // written partition with the first send.
   std::string_view id_partition;
   // This and the following apply only to Client::execute, submit and try_submit.
   ReadMode read_mode = ReadMode::kStrict;

@@ -56,8 +56,8 @@ class AsyncClient:
         """Execute `transaction`, and wait until its outcome is confirmed or `timeout` seconds have passed.
 
         Without `request_id`, the library generates one. The id is stored in the partition of the first
-        operation and in `id_partition`, which defaults to the lowest partition with a negative add, or else
-        the lowest written one. Set it if a retry may debit another partition.
+        operation and in `id_partition`, or by default in every written partition. Set it if ids are unique
+        only per payer, or if a retry may share no written partition with the first send.
 
         `on_provisional` gets each provisional answer, and `on_rollback` is called when the last one no longer
         holds. They run on the event loop.

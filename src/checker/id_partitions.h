@@ -18,12 +18,13 @@ inline std::vector<std::string_view> list_storing_partitions(const Transaction& 
   return partitions;
 }
 
-// Returns the partitions in which it looks for its id. The first is that of the first operation.
+// Returns the partitions in which it looks for its id. The first is that of the first operation. The
+// exception for payers with their own id_partition is left out, so in a history those must not share an id.
 inline std::vector<std::string_view> list_checked_partitions(const Transaction& transaction) {
-  if (!transaction.id_partition.empty()) return list_storing_partitions(transaction);
   std::vector<std::string_view> partitions;
-  partitions.reserve(transaction.operations.size());
+  partitions.reserve(transaction.operations.size() + 1);
   for (const Operation& operation : transaction.operations) partitions.push_back(operation.partition);
+  if (!transaction.id_partition.empty()) partitions.push_back(transaction.id_partition);
   return partitions;
 }
 

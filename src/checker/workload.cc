@@ -282,7 +282,9 @@ class Workload::Implementation {
     // If a rival has taken the id, it may be stored in other partitions than these payloads use.
     if (choice > 9) {
       const auto make_payload = choice < 12 ? make_overlapping_payload : make_reading_payload;
-      request = history_.add_request(make_payload(transaction, draw_storing_partition(transaction)));
+      Transaction payload = make_payload(transaction, draw_storing_partition(transaction));
+      if (choice == 13) payload.id_partition = payload.operations.front().partition;
+      request = history_.add_request(payload);
     }
     if (random_.draw_chance(25)) return deferred_requests_.push_back(request);
     add_verification(request,

@@ -1,4 +1,4 @@
-// Without id_partition, every written partition stores a request id, and every touched one is checked.
+// Every touched partition is checked for a request id. Without id_partition, every written one stores it.
 #include "model/limits.h"
 #include "protocol/records/effects.h"
 #include "scenarios/request_id_scenario.h"
@@ -8,9 +8,10 @@ namespace {
 
 class RequestIdScope : public RequestIdScenario {
  protected:
-  void expect_conflict(const Operations& operations, const std::string& stored_answer) {
+  void expect_conflict(const Operations& operations, const std::string& stored_answer,
+                       std::string_view id_partition = {}) {
     for (NodeId gateway = 0; gateway < kSiteCount; ++gateway) {
-      ASSERT_EQ(send_once(gateway, {"payment", 0, operations}), "id_conflict");
+      ASSERT_EQ(send_once(gateway, {"payment", 0, operations, id_partition}), "id_conflict");
       EXPECT_EQ(get_stored_answer(), stored_answer);
     }
   }
@@ -83,10 +84,60 @@ TEST_F(RequestIdScope, IdPartitionLetsTwoPayersUseOneId) {
 }
 
 TEST_F(RequestIdScope, ResendIsADuplicateAlthoughAnotherRequestHasTheIdInOneOfItsPartitions) {
-  ASSERT_EQ(send_once(kOregon, {"payment", 0, other_payment_}), "committed");
   ASSERT_EQ(send_once(kVirginia, {"payment", 0, payment_, virginia_wallet_.partition}), "committed");
+  ASSERT_EQ(send_once(kOregon, {"payment", 0, other_payment_}), "committed");
   for (NodeId gateway = 0; gateway < kSiteCount; ++gateway)
     EXPECT_EQ(send_once(gateway, {"payment", 0, payment_}), "committed (duplicate)");
+}
+
+TEST_F(RequestIdScope, RetryThatStartsInAnAddedIdPartitionIsAConflict) {
+  ASSERT_EQ(send_once(kVirginia, {"payment", 0, payment_}), "committed");
+  restart_all_nodes();
+  heal_and_settle();
+  for (int site = 0; site < kSiteCount; ++site) {
+    const Key order = make_key(site, "order");
+    expect_conflict({make_get(order), payment_[0], payment_[1]}, "committed", order.partition);
+    expect_conflict({make_put(order, 1), make_put(virginia_wallet_, 80)}, "committed", order.partition);
+  }
+  expect_conflict(other_payment_, "committed", oregon_wallet_.partition);
+  expect_conflict(make_transfer(oregon_wallet_, tokyo_wallet_, 1000), "committed", oregon_wallet_.partition);
+  expect_conflict({other_payment_[0], make_get(virginia_wallet_)}, "committed", oregon_wallet_.partition);
+  EXPECT_EQ(read_values({virginia_wallet_, oregon_wallet_, tokyo_wallet_}), "90 100 110");
+}
+
+TEST_F(RequestIdScope, RetryThatChangesItsIdPartitionIsAConflict) {
+  ASSERT_EQ(send_once(kVirginia, {"payment", 0, payment_, virginia_wallet_.partition}), "committed");
+  for (int site = 0; site < kSiteCount; ++site) {
+    const Key order = make_key(site, "order");
+    expect_conflict({make_get(order), make_put(virginia_wallet_, 80)}, "committed", order.partition);
+    expect_conflict({make_put(order, 1), payment_[0], payment_[1]}, "committed", order.partition);
+  }
+  expect_conflict({payment_[1], payment_[0]}, "committed", tokyo_wallet_.partition);
+  EXPECT_EQ(read_values({virginia_wallet_, tokyo_wallet_}), "90 110");
+}
+
+TEST_F(RequestIdScope, PayersWithTheirOwnIdPartitionsPayEachOtherUnderOneId) {
+  const Key stock = virginia_wallet_.with_item("stock");
+  const std::vector<Operations> payments = {
+      payment_,
+      make_transfer(tokyo_wallet_, virginia_wallet_, 1),
+      {make_debit(oregon_wallet_, 2), make_add(virginia_wallet_, 2), make_add(stock, -1)},
+      {make_put(singapore_wallet_, 96), make_put(virginia_wallet_, 97)}};
+  for (const std::string_view expected : {"committed", "committed (duplicate)"}) {
+    for (const Operations& payment : payments)
+      EXPECT_EQ(send_once(kVirginia, {"payment", 0, payment, payment[0].partition}), expected);
+  }
+  EXPECT_EQ(read_values({virginia_wallet_, tokyo_wallet_, stock}), "97 109 -1");
+}
+
+TEST_F(RequestIdScope, IdPartitionOutranksAnotherRequestInATouchedPartition) {
+  ASSERT_EQ(send_once(kVirginia, {"payment", 0, payment_, virginia_wallet_.partition}), "committed");
+  ASSERT_EQ(send_once(kOregon, {"payment", 0, make_transfer(oregon_wallet_, tokyo_wallet_, 1000)}),
+            "rejected below_min at 0");
+  expect_conflict(make_transfer(virginia_wallet_, tokyo_wallet_, 5), "committed", virginia_wallet_.partition);
+  for (NodeId gateway = 0; gateway < kSiteCount; ++gateway)
+    EXPECT_EQ(send_once(gateway, {"payment", 0, payment_, virginia_wallet_.partition}),
+              "committed (duplicate)");
 }
 
 TEST_F(RequestIdScope, RetryThatAddsAnIdPartitionStoresTheOutcomeThere) {

@@ -55,7 +55,7 @@ void Decider::start_own_attempt(const Attempt& attempt, const Piece& piece, bool
       .attempt = attempt,
       .piece = {operations, {content.request_id, content.digest_input}, {}, piece.lock_plan.intends_to_write},
       .discards_rejection = discards_rejection};
-  request.piece.claim.covers_operations = content.has_operation_rows;
+  request.piece.claim.scope = content.id_scope;
   for (const RequestRow& row : content.request_rows) {
     if (row.role == RequestRow::Role::kPrimary)
       request.piece.claim.partitions.push_back(row.partition_name.name);
@@ -182,7 +182,8 @@ void Decider::decide_attempt(PendingAttempt& pending, const Piece& piece, Evalua
   // An attempt has one decision, which needs every vote.
   TIDELINE_CHECK(!fences_.contains(attempt.id) && attempt.decider_term == first_position_.term &&
                  tally.get_vote_count() >= attempt.vote_count);
-  tally.add_verdict(evaluation.verdict, evaluation.status == Evaluation::Status::kStored);
+  tally.add_verdict(evaluation.verdict, evaluation.status == Evaluation::Status::kStored,
+                    evaluation.is_outside_id_partitions);
   if (pending.refusal != Cause::kNone && !tally.is_stored()) return abort_attempt(pending, pending.refusal);
   tally.add_secondary_rows(piece.content.secondary_row_count);
   evaluation.verdict = tally.get_verdict();

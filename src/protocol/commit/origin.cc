@@ -201,11 +201,17 @@ void Origin::keep_request_claims(OriginPiece& piece, const Evaluation& evaluatio
   const bool is_stored = evaluation.status == Evaluation::Status::kStored;
   const bool is_conclusive =
       is_stored && (evaluation.verdict.outcome != Outcome::kIdConflict ||
-                    (piece.split.has_first_partition && !evaluation.is_from_secondary_row));
+                    (piece.split.has_first_partition && !evaluation.is_from_secondary_row &&
+                     !evaluation.is_outside_id_partitions));
+  // After an id conflict or a refusal, only a primary row can add to the answer. A discarded rejection
+  // settles nothing, so an optimistic loop with an id_partition repeats its attempt without asking the other
+  // rows.
+  const bool needs_only_primary_rows =
+      is_stored || piece.refusal != Cause::kNone ||
+      (piece.split.discards_rejection && piece.content.id_scope != IdScope::kGlobal);
   const auto is_unneeded = [&](const RemotePiece& remote) {
-    // After an id conflict or a refusal, only a primary row can add to the answer.
-    const bool lacks_rows = is_stored || piece.refusal != Cause::kNone ? remote.claim.partitions.empty()
-                                                                       : remote.claim.request_id.empty();
+    const bool lacks_rows =
+        needs_only_primary_rows ? remote.claim.partitions.empty() : remote.claim.request_id.empty();
     return is_conclusive || lacks_rows || is_planted(PlantedBug::reject_before_anchor);
   };
   remote_pieces.erase(std::remove_if(remote_pieces.begin(), remote_pieces.end(), is_unneeded),

@@ -43,7 +43,8 @@ Vote Participant::make_vote(const Evaluation& evaluation) const {
           .verdict = evaluation.verdict,
           .dependencies = evaluation.dependencies,
           .clock = builder_.get_clock(),
-          .is_stored = evaluation.status == Evaluation::Status::kStored};
+          .is_stored = evaluation.status == Evaluation::Status::kStored,
+          .is_outside_id_partitions = evaluation.is_outside_id_partitions};
 }
 
 void Participant::send_vote(const ParticipantPiece& piece, Evaluation& evaluation) {

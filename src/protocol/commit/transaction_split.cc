@@ -96,12 +96,13 @@ class Splitter {
   }
 
   // Adds the rows of the request id in all other partitions. It follows claim_primary_rows.
-  void claim_operation_rows(std::string_view request_id) {
+  void claim_operation_rows(std::string_view request_id, IdScope scope) {
+    content_.id_scope = scope;
     content_.request_id = request_id;
     content_.add_operation_rows();
     for (RemotePiece& remote : split_.remote_pieces) {
       remote.claim.request_id = request_id;
-      remote.claim.covers_operations = true;
+      remote.claim.scope = scope;
     }
   }
 
@@ -171,7 +172,7 @@ bool split_transaction(std::string_view transaction, ShardId origin, const Topol
   if (split.is_write) {
     if (request_id.empty()) return false;
     splitter.claim_primary_rows(request_id, id_partition, digest_input);
-    if (id_partition.empty()) splitter.claim_operation_rows(request_id);
+    splitter.claim_operation_rows(request_id, find_id_scope(digest_input, id_partition));
     if (split.reject_reason != RejectReason::kNone) content.operations.clear();
   } else if (!content.operations.empty() && content.operations[0].kind == OperationKind::kLookUp) {
     content.is_look_up = true;

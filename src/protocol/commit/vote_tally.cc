@@ -10,16 +10,17 @@ void VoteTally::add_vote(const Vote& vote) {
   if (vote.has_primary_rows) primary_id_holders_.push_back(vote.shard);
   if (vote.has_primary_rows || vote.secondary_row_count > 0) id_holders_.push_back(vote.shard);
   add_secondary_rows(vote.secondary_row_count);
-  add_verdict(vote.verdict, vote.is_stored);
+  add_verdict(vote.verdict, vote.is_stored, vote.is_outside_id_partitions);
 }
 
-void VoteTally::add_verdict(const Verdict& verdict, bool is_stored) {
+void VoteTally::add_verdict(const Verdict& verdict, bool is_stored, bool is_outside_id_partitions) {
   Standing standing = verdict.outcome == Outcome::kCommitted ? Standing::kPassed : Standing::kRejected;
   if (is_stored)
     standing = verdict.outcome == Outcome::kIdConflict ? Standing::kIdConflict : Standing::kDuplicate;
+  if (is_outside_id_partitions) standing = Standing::kOutsideIdConflict;
   // A secondary row may lack the results that another row of the same request has.
   const bool adds_stored_results =
-      standing == Standing::kIdConflict && standing_ == standing &&
+      verdict.outcome == Outcome::kIdConflict && standing_ == standing &&
       verdict.results.size() > results_.size() &&
       get_stored_verdict(verdict).stamp == get_stored_verdict(get_verdict()).stamp;
   if (standing > standing_ || adds_stored_results) {

@@ -13,7 +13,7 @@ class VoteTally {
   // `vote` is not an abort. The caller keeps its dependencies.
   void add_vote(const Vote& vote);
   // Adds the verdict of one piece. `is_stored` is true if it comes from a row of the request id.
-  void add_verdict(const Verdict& verdict, bool is_stored);
+  void add_verdict(const Verdict& verdict, bool is_stored, bool is_outside_id_partitions = false);
   // Counts those of the decider's piece.
   void add_secondary_rows(size_t row_count) { secondary_row_count_ += row_count; }
 
@@ -21,7 +21,7 @@ class VoteTally {
   // True while all pieces have passed.
   bool has_passed() const { return standing_ == Standing::kPassed; }
   // True if the request id already has an outcome, so that the attempt must write nothing.
-  bool is_stored() const { return standing_ >= Standing::kIdConflict; }
+  bool is_stored() const { return standing_ >= Standing::kOutsideIdConflict; }
   // It has no stamp unless is_stored(), and is valid until the next change.
   Verdict get_verdict() const;
   size_t get_result_bytes() const { return results_.size(); }
@@ -34,8 +34,9 @@ class VoteTally {
 
  private:
   // A verdict replaces those of lower standing. A row with the same digest proves that this request has run.
-  // A row with another digest shows the id to be in use, which explains any rejection.
-  enum class Standing : uint8_t { kPassed, kRejected, kIdConflict, kDuplicate };
+  // A row with another digest shows the id to be in use, which explains any rejection. One that
+  // Evaluation::is_outside_id_partitions may be another request's, so it answers only if no other row does.
+  enum class Standing : uint8_t { kPassed, kRejected, kOutsideIdConflict, kIdConflict, kDuplicate };
 
   uint16_t vote_count_ = 0;
   Standing standing_ = Standing::kPassed;

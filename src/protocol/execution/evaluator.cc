@@ -118,10 +118,13 @@ bool Evaluator::check_request_rows() {
     const Value value = key.versions.get_value();
     if (!is_look_up && is_planted(PlantedBug::ignore_request_id)) continue;
     if (!is_look_up && !value.is_present()) continue;
-    if (!observer_.observe_exact_write(key)) return false;
-    evaluation_->status = Status::kStored;
     StoredOutcome stored{.verdict = {.outcome = Outcome::kNotFound}};
     TIDELINE_CHECK(!value.is_present() || decode(value.bytes, stored));
+    const bool is_check_only = row.role == RequestRow::Role::kCheckOnly;
+    if (is_check_only && content_->id_scope == IdScope::kPayer && !stored.digest.has_global_scope()) continue;
+    if (!observer_.observe_exact_write(key)) return false;
+    evaluation_->status = Status::kStored;
+    evaluation_->is_outside_id_partitions = is_check_only && content_->id_scope != IdScope::kGlobal;
     if (is_look_up && stored.digest.is_conflict_marker()) stored.verdict = {.outcome = Outcome::kNotFound};
     evaluation_->verdict = stored.verdict;
     evaluation_->is_from_secondary_row = stored.digest.is_placeholder() || stored.digest.is_conflict_marker();
@@ -321,9 +324,10 @@ bool Evaluator::add_result(const PieceOperation& read, std::string_view entries)
 }
 
 void Evaluator::append_request_effects() {
-  const RequestDigest placeholder{.salt = digest_salt_};
+  const RequestDigest placeholder{.salt =
+                                      make_digest_salt(digest_salt_, content_->id_scope == IdScope::kGlobal)};
   const RequestDigest digest = content_->has_primary_rows()
-                                   ? compute_request_digest(content_->digest_input, digest_salt_)
+                                   ? compute_request_digest(content_->digest_input, placeholder.salt)
                                    : placeholder;
   for (const RequestRow& row : content_->request_rows) {
     if (row.role == RequestRow::Role::kCheckOnly) continue;

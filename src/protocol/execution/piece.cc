@@ -17,12 +17,12 @@ bool PieceContent::decode_operations(std::string_view bytes) {
 
 void PieceContent::add_operation_rows() {
   using Role = RequestRow::Role;
-  has_operation_rows = true;
   if (is_planted(PlantedBug::ignore_anchor) || is_planted(PlantedBug::ignore_written_partitions)) return;
   const size_t primary_row_count = request_rows.size();
   const auto get_name = [](const RequestRow& row) { return row.partition_name.name; };
   for (const PieceOperation& operation : operations) {
-    const Role role = operation.is_write() ? Role::kSecondary : Role::kCheckOnly;
+    const Role role =
+        operation.is_write() && id_scope == IdScope::kGlobal ? Role::kSecondary : Role::kCheckOnly;
     if (role == Role::kCheckOnly && is_planted(PlantedBug::ignore_read_partitions)) continue;
     if (std::ranges::count(std::span(request_rows).first(primary_row_count), operation.partition, get_name) >
         0)
@@ -59,7 +59,8 @@ bool Piece::decode_content(const PieceRequest& request, std::string_view fields)
   if (claim.partitions.size() > 2 || has_equal_rows ||
       !content.decode_operations(find_copy(request.operations, fields)))
     return false;
-  if (claim.covers_operations) content.add_operation_rows();
+  content.id_scope = claim.scope;
+  if (!claim.request_id.empty()) content.add_operation_rows();
   if (request.skips_operations) content.operations.clear();
   return true;
 }

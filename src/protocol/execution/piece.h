@@ -52,7 +52,7 @@ struct RequestRow {
     // Another written partition. The row is locked, and stores the verdict, with results up to
     // kMaxCopiedResultBytes. It needs no digest, because a resend also finds the first operation's row.
     kSecondary,
-    // A partition that is only read. The row is neither locked nor stored.
+    // A partition that is only read, or that id_partition leaves out. The row is neither locked nor stored.
     kCheckOnly,
   };
 
@@ -77,8 +77,7 @@ struct PieceContent {
   // The primary rows come first.
   absl::InlinedVector<RequestRow, 1> request_rows;
   uint16_t secondary_row_count = 0;
-  // RequestClaim::covers_operations.
-  bool has_operation_rows = false;
+  IdScope id_scope = IdScope::kGlobal;
   bool is_look_up = false;
   // The encoded operations of the whole transaction, whose digest the primary rows store.
   std::string_view digest_input;

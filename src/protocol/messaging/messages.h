@@ -17,6 +17,7 @@
 #include "protocol/durability/dependency_vector.h"
 #include "protocol/durability/tracker.h"
 #include "protocol/records/attempt.h"
+#include "protocol/records/id_scope.h"
 #include "protocol/records/term_history.h"
 
 namespace tideline {
@@ -356,12 +357,12 @@ struct RequestClaim {
   std::string_view digest_input;
   // The first operation's partition, the anchor, or both in that order.
   absl::InlinedVector<std::string_view, 2> partitions;
-  // The other partitions of the piece's operations have rows too (PieceContent::add_operation_rows).
-  bool covers_operations = false;
+  // It determines the rows of the piece's other partitions (PieceContent::add_operation_rows).
+  IdScope scope = IdScope::kGlobal;
 
   void visit_fields(auto& visit) {
     visit(request_id);
-    if (!request_id.empty()) visit(digest_input, partitions, covers_operations);
+    if (!request_id.empty()) visit(digest_input, partitions, scope);
   }
 };
 
@@ -401,11 +402,14 @@ struct Vote {
   uint16_t secondary_row_count = 0;
   // After a lock conflict: how long the origin should wait before it repeats the attempt.
   uint32_t retry_delay_us = 0;
+  // Evaluation::is_outside_id_partitions.
+  bool is_outside_id_partitions = false;
 
   void visit_fields(auto& visit) {
     visit(shard, verdict);
     if (verdict.outcome == Outcome::kAborted) return visit(retry_delay_us);
     visit(dependencies, clock, is_stored, is_prepared, has_primary_rows, secondary_row_count);
+    if (is_stored) visit(is_outside_id_partitions);
   }
 };
 
