@@ -64,7 +64,7 @@ def check_data_directories(cluster: LocalCluster) -> Iterator[str]:
     yield from check_command(cluster, ["rebuild", *arguments], 1, "lacks no directory")
     changes = [
         (r'cluster_id = ".*"', 'cluster_id = "other"', "belongs to cluster"),
-        (r"shard_count = \d+", "shard_count = 4095", "created with different"),
+        (r"shard_count = \d+", "shard_count = 97", "created with different"),
         (r'"tokyo/"', '"japan/"', "created with different"),
         (r"^", "# A comment\nshard_cuont = 3\n", r"cluster\.toml:2: unknown key"),
     ]

@@ -25,11 +25,16 @@ struct Account {
   explicit Account(Value base) { key.versions.set_base(base); }
   explicit Account(int64_t balance) : Account(Value::make_integer(balance)) {}
 
+  // The key has no overlay that could account for the memory of its locks.
+  KeyLocks& find_or_create_locks() {
+    if (key.locks == nullptr) key.locks = std::make_unique<KeyLocks>();
+    return *key.locks;
+  }
   void add_unconfirmed_delta(int64_t amount) {
     key.versions.append_write(writes.emplace_back(writes.size() + 1, Value::make_integer(amount), true));
   }
   void add_undecided_delta(int64_t amount, Interval permitted_values = {}) {
-    key.find_or_create_locks().add_holder(locks.emplace_back(Lock{
+    find_or_create_locks().add_holder(locks.emplace_back(Lock{
         .owner = &owner, .mode = LockMode::kDelta, .amount = amount, .permitted_values = permitted_values}));
   }
   EscrowResult test_add(const Operation& add) const {
@@ -91,7 +96,7 @@ TEST(Escrow, ExistenceTurnsOnTheDeltasThatCreateTheKey) {
 
 TEST(Escrow, ReservedAmountAffectsNoResult) {
   Account account(100);
-  account.key.find_or_create_locks().reserve_amount(-60);
+  account.find_or_create_locks().reserve_amount(-60);
   EXPECT_TRUE(fits_reservations(account.key, get_allowed_values(make_debit(40), 0)));
   EXPECT_FALSE(fits_reservations(account.key, get_allowed_values(make_debit(41), 0)));
   EXPECT_EQ(describe_result(account.test_add(make_debit(100))), "passes");

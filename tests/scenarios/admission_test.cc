@@ -68,12 +68,11 @@ TEST_F(AdmissionScenario, MissingLeaderNamesItsCause) {
 }
 
 TEST_F(AdmissionScenario, SendWaitsForABackloggedStoreAndThenNamesIt) {
-  // A follower with a working store would take over.
-  for (SimulatedNode& node : cluster_->get_nodes()) node.set_stores_backlogged(true);
+  set_all_stores_backlogged(true);
   EXPECT_EQ(await_cause(submit_transaction(kTokyo, {make_add(oregon_wallet_, 1)})), "store_backlog");
   const SendHandle send = submit_transaction(kTokyo, {make_add(oregon_wallet_, 1)});
   run_for(500ms);
-  for (SimulatedNode& node : cluster_->get_nodes()) node.set_stores_backlogged(false);
+  set_all_stores_backlogged(false);
   EXPECT_EQ(await_answer(send), "committed");
 }
 

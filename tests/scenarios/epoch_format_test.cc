@@ -23,14 +23,17 @@ class EpochFormatScenario : public Scenario {
 
 TEST_F(EpochFormatScenario, FollowerRefusesAnEpochThatItCannotRead) {
   const LinkFaultId fault = block_link(kVirginia, kOregon);
+  // The epochs that are in flight still arrive.
+  run_for(50ms);
   while (get_leader_status(kVirginia).last_index < get_status(kOregon, kVirginia).last_index + 1) {
     submit_transaction(kVirginia, {make_add(virginia_wallet_, 1)});
     run_for(100ms);
   }
   run_for(100ms);
   const EpochIndex index = get_status(kOregon, kVirginia).last_index + 1;
-  const std::string payload =
-      *get_node(kVirginia).get_disk().shards.at(kVirginia).epochs.find_epoch(index)->payload;
+  const Epoch* epoch = get_node(kVirginia).get_disk().shards.at(kVirginia).epochs.find_epoch(index);
+  ASSERT_NE(epoch, nullptr);
+  const std::string payload = *epoch->payload;
 
   EXPECT_FALSE(offer_epoch(encode(kRecordFormatVersion + 1) + payload.substr(1)));
   EXPECT_FALSE(offer_epoch(encode(kOldestRecordFormatVersion - 1) + payload.substr(1)));

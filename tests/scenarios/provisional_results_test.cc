@@ -19,10 +19,10 @@ TEST_F(ProvisionalResults, AreLocalWhateverTheOrderOfOperations) {
 }
 
 TEST_F(ProvisionalResults, AreLocalForTheResendOfAnAbortedSend) {
-  get_node(kVirginia).set_stores_backlogged(true);
+  set_all_stores_backlogged(true);
   const SendHandle send = submit_transaction(kVirginia, payment_, "payment");
   ASSERT_THAT(await_answer(send), StartsWith("aborted"));
-  get_node(kVirginia).set_stores_backlogged(false);
+  set_all_stores_backlogged(false);
   run_for(100ms);
   const SendHandle resend =
       cluster_->submit_transaction(kVirginia, {"payment", send->final->answer.age, payment_});

@@ -79,6 +79,10 @@ class Scenario : public ::testing::Test {
   void move_leader(ShardId shard, NodeId node);
   void heal_and_settle();
   void restart_all_nodes();
+  // Unlike a backlog of one node's stores, this moves no leader.
+  void set_all_stores_backlogged(bool is_backlogged) {
+    for (SimulatedNode& node : cluster_->get_nodes()) node.set_stores_backlogged(is_backlogged);
+  }
   // Sets the wall clocks of all nodes, and runs until their clock guards have followed.
   void set_wall_clock_offsets(Duration offset) {
     for (SimulatedNode& node : cluster_->get_nodes()) node.get_clock().set_wall_clock_offset(offset);

@@ -11,6 +11,8 @@ TEST(ManyReplicasTest, OneTransactionOnEachShardCausesNoCheckpoint) {
   constexpr ShardId kShardCount = 120;
   TestNode node;
   node.topology.shards.resize(kShardCount, node.topology.shards[0]);
+  node.config.location.directory += "-with-many-shards";
+  ASSERT_EQ(NodeStorage::create_storage(node.config.location, TestNode::kInitialRecord), absl::OkStatus());
   node.config.options.memory_budget_bytes = MemoryBudget::kMinTotalBytes;
   node.reopen();
   for (ShardId shard = 0; shard < kShardCount; ++shard) {
