@@ -11,6 +11,24 @@ A review of the project's records (by a model) listed them as K numbers. The rev
 | `ACompactionKeepsTheIdenticalTableOfAnotherRun` | **Restored.** Tables now contain their id, so the test's two were no longer identical. It rewrites them in format version 3 and asserts equal checksums. With the bug of `496d624` put back, it fails, and the previous test passed. The simulation's old stores get such tables too, and empty files no longer count as identical. |
 | The simulator's retry runs (`c967927`) | **No check was weakened.** No oracle, timeout or settling rule changed, and retry runs pass through all of them. They take 5% of the seeds, so those with all kinds of faults fall from 86% to 81%. They send no snapshot reads or pages. The extra random draw gives every seed another run, and each planted bug must still fail one of the first 1,000. |
 
+## Changed after `65a2e82`
+
+A second reader (a model), who had written none of these changes, compared each with its earlier version. The verdicts rest on reading, not on planted bugs.
+
+| Check | Verdict |
+|---|---|
+| `has_lost_rebuilt_epochs` | **Stricter than before.** It applies only with `has_kept_end`, so the unchanged bound must cover every lost epoch, the vote state must be whole, and the log must be damaged. |
+| `DamagedReplicaDoesNotFormAMajority…` | **As strict.** Clearing `discarded_epochs` gives the disk that the test had before. `tail_transfer_test.cc` has the other case. |
+| `SendWaitsForABackloggedStoreAndThenNamesIt` | **As strict.** The assertions are the same. All stores are backlogged, since a leader now leaves a backlogged store. |
+| `SlowTransferTest` of four times the retention | **As strict** without spare space. With spare space the limit is higher by design, and a new test bounds it. |
+| The pin in the admin's fake node | **Stricter.** The command now needs the pin, and a new test withholds it once. |
+| `RetryThatAddsAnIdPartitionStoresTheOutcomeThere` | **The old check was wrong** to expect a conflict to copy another send's commit. The changed retry has its own test, which still demands one payment. |
+| The libraries' tests of stored rejections, `OpenSslIsNotFreedAtExit`, `StampOrder` | **Stricter.** They assert the stored reason, initialize OpenSSL earlier, and turn an expected failure into an assertion. |
+| The simulated network | **No oracle changed.** Lanes share a link's rate, and three more lanes get faults. 40% of the loss faults now delay frames instead of dropping them, and one run in 14 has lasting faults instead of random ones. |
+
+The merge broke these fixtures, whose assertions are unchanged: `Escrow` (its keys have no overlay), `ManyReplicasTest` (its directory had another shard count),
+`EpochFormatScenario` (epochs in flight), `AreLocalForTheResendOfAnAbortedSend` (the backlog moves the leader), and the promise check's wrong `shard_count`, which exceeded the memory budget.
+
 ## The fault runs (K65)
 
 `tideline chaos` and the promise check no longer replace a corrupted disk: the node has to repair it. Both now damage or truncate the end of a log, restore

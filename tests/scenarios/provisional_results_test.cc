@@ -19,11 +19,14 @@ TEST_F(ProvisionalResults, AreLocalWhateverTheOrderOfOperations) {
 }
 
 TEST_F(ProvisionalResults, AreLocalForTheResendOfAnAbortedSend) {
-  set_all_stores_backlogged(true);
+  get_node(kVirginia).set_stores_backlogged(true);
   const SendHandle send = submit_transaction(kVirginia, payment_, "payment");
   ASSERT_THAT(await_answer(send), StartsWith("aborted"));
-  set_all_stores_backlogged(false);
-  run_for(100ms);
+  ASSERT_NE(send->final->answer.age, 0U);
+  get_node(kVirginia).set_stores_backlogged(false);
+  // The backlog has started a handover. The resend is local only once the leader has returned.
+  wait_for_new_leader(kVirginia, kVirginia);
+  heal_and_settle();
   const SendHandle resend =
       cluster_->submit_transaction(kVirginia, {"payment", send->final->answer.age, payment_});
   EXPECT_EQ(await_answer(resend), "committed 90");

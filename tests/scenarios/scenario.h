@@ -79,7 +79,7 @@ class Scenario : public ::testing::Test {
   void move_leader(ShardId shard, NodeId node);
   void heal_and_settle();
   void restart_all_nodes();
-  // Unlike a backlog of one node's stores, this moves no leader.
+  // Leaves no follower with a working store that could take over.
   void set_all_stores_backlogged(bool is_backlogged) {
     for (SimulatedNode& node : cluster_->get_nodes()) node.set_stores_backlogged(is_backlogged);
   }
