@@ -43,7 +43,7 @@ with Cluster(memory=f"{BUDGET_MIB}MiB", workers=2, round_trip_scale=1) as cluste
     execute = make_execute_method(open_channel(cluster))
     client = cluster.create_client()
     partitions = [
-        find_partition(client, prefix, shard).encode() for prefix in SHARDS for shard in SHARDS[prefix]
+        find_partition(client, prefix, shard)[0].encode() for prefix in SHARDS for shard in SHARDS[prefix]
     ]
     keys = [(partition, b"item-%d" % index) for partition in partitions for index in range(16)]
     for partition, item in keys:
