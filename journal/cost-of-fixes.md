@@ -17,3 +17,27 @@ the transactions are rejected, and the benchmark's bound for them is still the l
 
 With `--fault site-loss`, [the manual](../docs/benchmarks.md#results-of-020) has the figures of `69bd06c`: the overall p99 excess rose from 8.5 to 36 ms, and
 server CPU by about 7%. That the rejections explain all of the former is an inference from the rows above; no run isolated it.
+
+## From `65a2e82` to `fabc009`
+
+These are the later fixes of replication, links, failed shards, admission, memory and starvation. The same command ran three times on each commit, alternating, on a 32-core machine
+that ran nothing else: with `--duration 15`, and with `--fault site-loss --fault-duration 10 --duration 20`. Every run passed its audit and abandoned nothing.
+
+| Figure | `65a2e82` | `fabc009` |
+|---|---|---|
+| Server CPU per transaction, us | 40.0, 38.7, 38.4 | 40.9, 39.1, 39.6 |
+| Peak memory of the servers, GB | 20.2, 20.1, 20.1 | 20.1, 20.0, 20.1 |
+| Bytes written per transaction | 354, 349, 353 | 348, 352, 348 |
+| Bytes over the WAN per transaction | 238, 237, 238 | 244, 244, 244 |
+| Provisional p99, ms | 3.2, 3.1, 3.2 | 3.3, 3.3, 3.5 |
+| p50 excess, ms | 6.2, 6.0, 6.0 | 6.3, 6.1, 6.3 |
+| p99 excess, ms | 69, 69, 69 | 70, 70, 69 |
+| p99.9 excess, ms | 162, 162, 162 | 162, 162, 162 |
+| p99 excess of the reads, ms | 9.1, 8.8, 9.1 | 9.5, 10.0, 10.1 |
+| Site loss: server CPU per transaction, us | 42.5, 42.9, 41.6 | 42.3, 41.3, 41.6 |
+| Site loss: its shards confirm again after, ms | 1,095, 1,142, 1,096 | 1,098, 1,089, 1,123 |
+| Site loss: the others' p99 excess during it, ms (36 before it in all runs) | 52, 71, 53 | 61, 60, 76 |
+| Site loss: refused sends | 0, 0, 0 | 0, 0, 1,555 |
+
+The WAN carries 3% more, and the reads' p99 is up to 1 ms higher. Server CPU is 1 to 3% higher in each healthy pair, but the ranges overlap. Both commits miss the targets of 15 ms for the
+p99 excess and 100 ms for the p99.9. [Bug 53](bug-53-takeover-displaces-home-clients.md) has the cost to the clients of a failed site.

@@ -1,6 +1,6 @@
-# Three suspected bugs of memory and admission
+# Suspected bugs of memory and admission
 
-Independent testers (models) saw each once.
+Independent testers (models) saw each of the first three once.
 
 ## Writes fail with 200 shards and 256 MiB: fixed
 
@@ -26,3 +26,14 @@ replicas, whose nearly empty buffers exceed the old limit as above.
 
 At a load average of 280 on 20 cores, three runs of `65a2e82` had a p99 of 593 to 1,362 ms against the script's 300, and no deposit failed. A deposit waits for one transaction of
 20,000 puts in each iteration that it needs, so its latency grows with the time that the worker waits for a core. The shares themselves are tested without a clock, in `FairQueueTest` and `SlowWorkers`.
+
+## Other leads
+
+| Lead | Verdict |
+|---|---|
+| Snapshot chunks of many shards, and relayed results, have no memory limit | **Fixed** by `4ce88c6` and `8c7d127`: both wait for the pools of packets. |
+| K56: `SustainedLoadMemoryTest.WritesAndReads` failed once, at 265 MiB | **Reproduced** with the same load for one to two minutes, and **open** as [bug 58](bug-58-memory-budget-exceeded.md). |
+| K58: `bulk_loader_unfairness` | **No defect found**, as above. |
+| K51: 256 MiB does not hold 250,000/s | **Not run again.** The excess was refused, as the manual says, so it is a limit of capacity. |
+| K64: the memory tests are skipped under the sanitizers | **Kept.** A sanitizer replaces the allocator and adds shadow memory, so the resident size says nothing about the budget. |
+| K50: shards return to a server that lacks CPU time | **Open, not tried.** `suspected-bugs.md` has the case of a node that crashes, and the leads about disk space, K25 and K26. |
