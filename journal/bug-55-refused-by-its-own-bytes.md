@@ -15,7 +15,7 @@ appended values and 8 MiB of results.
 - A node remembers the send whose large piece it admitted last (`LargeSend`). That send's other pieces need no capacity in the pools.
   While they keep a pool full, no other send can take its place, so at most one exceeds the margin.
 - Rejections bound that one. Its results on the node are summed and tested against their limit of 8 MiB. Its appended values are tested
-  against a quarter of the memory for work in flight. This limit is new: 13 shards times 16 MiB cannot fit a budget of 256 MiB, and such a
+  against a part of the memory for work in flight, which [bug 58](bug-58-memory-budget-exceeded.md) derives. This limit is new: 13 shards times 16 MiB cannot fit a budget of 256 MiB, and such a
   request was refused for ever before.
 
 A larger margin was rejected, because all concurrent transactions together would use it.

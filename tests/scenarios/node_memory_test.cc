@@ -82,16 +82,30 @@ class SmallUnsyncedEpochs : public Scenario {
   void configure_cluster(ClusterSpec& spec) override {
     spec.options.memory_limits.unsynced_epoch_bytes = 1 << 10;
   }
+
+  SendHandle submit_large_put() {
+    std::mt19937 random;
+    std::string value(4 << 10, '\0');
+    for (char& byte : value) byte = static_cast<char>(random());
+    return submit_transaction(kOregon, {make_put(make_key(kOregon, "large"), value)});
+  }
 };
 
+TEST_F(SmallUnsyncedEpochs, LeaderWhoseDiskNeverSyncsALargerEpochIsReplaced) {
+  get_node(kOregon).set_disk_stalled(true);
+  submit_large_put();
+  run_for(3s);
+  const SendHandle small = submit_transaction(kVirginia, {make_put(oregon_wallet_, 1)});
+  run_for(1s);
+  EXPECT_EQ(get_final_answer(small), "committed");
+  get_node(kOregon).set_disk_stalled(false);
+}
+
 TEST_F(SmallUnsyncedEpochs, LargerEpochLeavesOnlyAfterTheLeadersSync) {
-  std::mt19937 random;
-  std::string value(4 << 10, '\0');
-  for (char& byte : value) byte = static_cast<char>(random());
   get_node(kOregon).set_disk_stalled(true);
   const SendHandle small = submit_transaction(kOregon, {make_put(oregon_wallet_, 1)});
   run_for(10ms);
-  const SendHandle large = submit_transaction(kOregon, {make_put(make_key(kOregon, "large"), value)});
+  const SendHandle large = submit_large_put();
   run_for(200ms);
   EXPECT_EQ(get_final_answer(small), "committed");
   EXPECT_EQ(get_final_answer(large), "none");

@@ -57,6 +57,15 @@ v1::Transaction make_existence_check(const std::vector<std::string>& partitions,
   return transaction;
 }
 
+// The appends produce nearly kMaxAppendedBytes if `partition` has 2 * kRowCount rows of kRowBytes.
+void add_largest_appends(v1::Transaction& transaction, const std::string& partition) {
+  for (int row = 0; row < 2 * kRowCount; ++row) {
+    v1::Operation& append = *transaction.add_operations() = make_put(partition, "x").operations(0);
+    append.set_kind(v1::Operation::APPEND);
+    append.set_item(std::to_string(row));
+  }
+}
+
 v1::Transaction make_largest_scan(const std::string& partition) {
   v1::Transaction transaction;
   v1::Operation& scan = *transaction.add_operations();
@@ -74,17 +83,18 @@ class MemoryBudgetTest : public testing::Test {
                                               .shard_count = get_shard_count(),
                                               .worker_threads = 2,
                                               .frontend_threads = 1,
-                                              .memory_budget_bytes = kBudgetBytes});
+                                              .memory_budget_bytes = get_budget_bytes()});
   }
 
   virtual int get_shard_count() const { return 10; }
+  virtual uint64_t get_budget_bytes() const { return kBudgetBytes; }
 
   void TearDown() override {
     for (NodeId node = 0; cluster_ != nullptr && node < kNodeCount; ++node) {
       const auto usage = bench::read_process_usage(cluster_->find_node_pid(node).value());
       RecordProperty(fmt::format("peak_mebibytes_{}", node),
                      static_cast<int>(usage.value().peak_memory_bytes >> 20));
-      EXPECT_LE(usage.value().peak_memory_bytes >> 20, kBudgetBytes >> 20) << "MiB on node " << node;
+      EXPECT_LE(usage.value().peak_memory_bytes >> 20, get_budget_bytes() >> 20) << "MiB on node " << node;
     }
   }
 
@@ -115,6 +125,18 @@ class MemoryBudgetTest : public testing::Test {
         write.mutable_operations(row)->set_item(std::to_string(first_row + row));
       commit_transaction(0, write);
     }
+  }
+
+  // Returns one partition on each of `shard_count` shards of `site`.
+  std::vector<std::string> find_partitions(std::string_view site, size_t shard_count) const {
+    std::vector<std::string> partitions;
+    std::set<ShardId> shards;
+    for (int index = 0; partitions.size() < shard_count; ++index) {
+      const std::string partition = fmt::format("{}/{}", site, index);
+      if (shards.insert(cluster_->get_topology().find_shard(partition)).second)
+        partitions.push_back(partition);
+    }
+    return partitions;
   }
 
   static void run_clients(int client_count, const std::function<void(int)>& run_client) {
@@ -174,11 +196,7 @@ TEST_F(MemoryBudgetTest, LargestAppendsWithLargestPuts) {
   fill_partition(partition, 2 * kRowCount);
   v1::Transaction transaction = make_largest_write(partition);
   for (v1::Operation& put : *transaction.mutable_operations()) put.set_item("new-" + put.item());
-  for (int row = 0; row < 2 * kRowCount; ++row) {
-    v1::Operation& append = *transaction.add_operations() = make_put(partition, "x").operations(0);
-    append.set_kind(v1::Operation::APPEND);
-    append.set_item(std::to_string(row));
-  }
+  add_largest_appends(transaction, partition);
   *transaction.add_operations() = make_put("tokyo/index", "x").operations(0);
   commit_transaction(0, transaction);
 }
@@ -198,6 +216,30 @@ TEST_F(MemoryBudgetTest, RequestLargerThanTheBudgetIsRefused) {
       try_execute(connect_to_node(0), make_put("virginia/1", std::string(kBudgetBytes * 5 / 4, 'v')));
   EXPECT_EQ(status.error_code(), grpc::StatusCode::RESOURCE_EXHAUSTED) << status.error_message();
   commit_transaction(0, make_put("virginia/1", "value"));
+}
+
+class AppendMemoryTest : public MemoryBudgetTest {
+ protected:
+  int get_shard_count() const override { return 20; }
+  uint64_t get_budget_bytes() const override { return 2 * kBudgetBytes; }
+};
+
+// Virginia leads a third of these appends, and follows the others.
+TEST_F(AppendMemoryTest, AppendsWhoseCopiesExceedTheBudgetAreRejected) {
+  v1::Transaction transaction;
+  transaction.set_request_id("appends");
+  for (const std::string_view site : {"virginia", "oregon", "frankfurt"}) {
+    for (const std::string& partition : find_partitions(site, 4)) {
+      fill_partition(partition, 2 * kRowCount);
+      add_largest_appends(transaction, partition);
+    }
+  }
+  v1::Answer answer;
+  ASSERT_TRUE(wait_until([&] {
+    answer = execute_transaction(connect_to_node(0), transaction);
+    return answer.outcome() == v1::COMMITTED || answer.outcome() == v1::REJECTED;
+  }));
+  EXPECT_EQ(answer.outcome(), v1::REJECTED);
 }
 
 // Clients resend without pause for some seconds, so that the pools stay full.
@@ -306,12 +348,7 @@ TEST_F(SustainedLoadMemoryTest, Scans) {
 
 TEST_F(SustainedLoadMemoryTest, ChecksOfTheReadLimit) {
   // kMaxReadBytes applies to each shard.
-  std::vector<std::string> partitions;
-  std::set<ShardId> shards;
-  for (int index = 0; partitions.size() < 4; ++index) {
-    const std::string partition = fmt::format("virginia/{}", index);
-    if (shards.insert(cluster_->get_topology().find_shard(partition)).second) partitions.push_back(partition);
-  }
+  const std::vector<std::string> partitions = find_partitions("virginia", 4);
   for (const std::string& partition : partitions) fill_partition(partition);
   // Its pieces on one node must neither deadlock on memory nor keep their values with their locks.
   const v1::Answer answer =

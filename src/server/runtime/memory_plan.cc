@@ -23,6 +23,11 @@ constexpr uint64_t kHeadroomBytes = 24 * kMaxTransactionBytes;
 constexpr uint64_t kMinInFlightBytes = uint64_t{32} << 20;
 // The write buffers of many replicas may exceed their share by this and a tenth of the budget.
 constexpr uint64_t kMinExtraWriteBufferBytes = uint64_t{16} << 20;
+// A node holds about six copies of the appended values that it leads, and three of those of each node that it
+// follows. With five nodes, it may follow four.
+constexpr uint64_t kAppendCopyCount = 6 + 4 * 3;
+// Every budget admits the largest appends on two shards of a node.
+constexpr uint64_t kMinAppendedBytes = 2 * kMaxAppendedBytes;
 constexpr uint64_t kMinGrpcBytes = 2 * kMaxRequestMessageBytes;
 constexpr uint64_t kMaxGrpcBytes = uint64_t{1} << 30;
 // The front end and the gateway use a quarter of this for each send, beside its request and results.
@@ -85,7 +90,7 @@ ProtocolOptions MemoryPlan::limit_options(ProtocolOptions options, size_t replic
   limits.control_packet_bytes = limits.retained_result_bytes = pooled_bytes_ / 8;
   limits.snapshot_read_bytes = limits.loaded_value_bytes = pooled_bytes_ / 8;
   limits.guaranteed_replica_bytes = limits.leader_bytes / replica_count;
-  limits.appended_bytes = std::max(in_flight_bytes_ / 4, kMaxAppendedBytes);
+  limits.appended_bytes = std::max(in_flight_bytes_ / kAppendCopyCount, kMinAppendedBytes);
   lower_limit(limits.held_message_bytes, in_flight_bytes_ / 8 / worker_count);
   lower_limit(options.queue_limits.max_bytes, pooled_bytes_ / 4 / worker_count);
   return options;
