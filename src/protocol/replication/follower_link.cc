@@ -139,8 +139,9 @@ void FollowerLink::send_epochs() {
   while (next_index_ <= replica_.log.get_last_index() && is_window_open() && !is_reading_log_) {
     const Epoch* epoch = replica_.log.find_epoch(next_index_);
     // A small budget does not hold the log's copy of such an epoch and those for both followers at once.
+    // If the disk is stalled, the handover needs the epoch on a follower.
     if (epoch != nullptr && epoch->payload->size() > context_.options.memory_limits.unsynced_epoch_bytes &&
-        next_index_ > replica_.log.get_synced_index())
+        next_index_ > replica_.log.get_synced_index() && !replica_.is_log_stalled())
       return;
     // The size of an epoch on disk is not known, and may be that of the largest transaction.
     if (!check_queue_capacity(epoch != nullptr ? epoch->payload->size() : kMaxTransactionBytes)) return;

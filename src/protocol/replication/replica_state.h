@@ -17,6 +17,7 @@ struct ReplicaState {
 
   // Returns what keeps this replica from leading well, apart from what only a leader can measure.
   Impairment find_impairment() const;
+  bool is_log_stalled() const;
   // False if the log or the store is too far behind for this replica to lead at all.
   bool can_lead() const { return !is_log_stalled() && !is_store_backlogged(); }
   void report_event(std::string_view event) const {
@@ -36,7 +37,6 @@ struct ReplicaState {
   ReplicaHealth health;
 
  private:
-  bool is_log_stalled() const;
   bool is_store_backlogged() const;
 };
 
