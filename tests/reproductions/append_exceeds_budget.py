@@ -31,9 +31,9 @@ def make_put(partition, item, byte_count):
     return Operation(kind=Operation.PUT, partition=partition, item=item, bytes_value=os.urandom(byte_count))
 
 
-def commit_operations(execute, operations):
+def execute_operations(execute, operations, expected_outcomes=(pb.COMMITTED,)):
     answer = commit_with_retries(execute, pb.Transaction(request_id=os.urandom(16), operations=operations))
-    if answer.outcome != pb.COMMITTED:
+    if answer.outcome not in expected_outcomes:
         raise SetupError(f"a transaction is {describe_answer(answer)}")
 
 
@@ -47,7 +47,7 @@ with Cluster(memory=f"{BUDGET_MIB}MiB", workers=2, round_trip_scale=1) as cluste
     ]
     keys = [(partition, b"item-%d" % index) for partition in partitions for index in range(16)]
     for partition, item in keys:
-        commit_operations(execute, [make_put(partition, item, MIB - 200)])
+        execute_operations(execute, [make_put(partition, item, MIB - 200)])
     for _ in range(3):
         operations = [
             Operation(kind=Operation.APPEND, partition=partition, item=item, bytes_value=b"x")
@@ -56,7 +56,9 @@ with Cluster(memory=f"{BUDGET_MIB}MiB", workers=2, round_trip_scale=1) as cluste
         if IS_CONTROL:
             operations.clear()
         operations += [make_put(partitions[0], b"new-%d" % index, MIB - 200) for index in range(8)]
-        commit_operations(execute, operations + [make_put(b"tokyo/index", b"", 1)])
+        operations.append(make_put(b"tokyo/index", b"", 1))
+        # After a leader change, one node may lead three of the shards, which exceeds its limit on appends.
+        execute_operations(execute, operations, (pb.COMMITTED, pb.REJECTED))
         time.sleep(2)
 exit_with_verdict(
     max(guard.peaks_mib.values()) > BUDGET_MIB,
