@@ -27,6 +27,18 @@ class FairQueueTest : public testing::Test, private SendConsumer {
     return static_cast<int>(std::ranges::count(started_, message));
   }
 
+  void expect_overload_to_end_before_pause() {
+    push_sends(3, {}, 1200, "burst");
+    run_iteration(101ms);
+    run_iteration();
+    push_sends(1, {}, 1200, "late");
+    for (int count = 0; count < 8; ++count) run_iteration();
+    push_sends(2, {}, 1200, "before pause");
+    run_iteration(20ms);
+    push_sends(1, {}, 1200, "after pause");
+    EXPECT_THAT(refused_, ElementsAre(Pair("late", Cause::kWorkerQueue)));
+  }
+
   Time now_{1h};
   FairQueue queue_{{.cost_per_iteration = 1200, .max_bytes = 1 << 20}, *this};
   std::map<ShardId, Cause> blocking_causes_;
@@ -105,28 +117,12 @@ TEST_F(FairQueueTest, BurstPassesButAnOverloadKeepsTheQueueShort) {
 }
 
 TEST_F(FairQueueTest, SpareTimeEndsAnOverloadSoThatAPauseCausesNoRefusal) {
-  push_sends(3, {}, 1200, "burst");
-  run_iteration(101ms);
-  run_iteration();
-  push_sends(1, {}, 1200, "late");
-  for (int count = 0; count < 8; ++count) run_iteration();
-  push_sends(2, {}, 1200, "before pause");
-  run_iteration(20ms);
-  push_sends(1, {}, 1200, "after pause");
-  EXPECT_THAT(refused_, ElementsAre(Pair("late", Cause::kWorkerQueue)));
+  expect_overload_to_end_before_pause();
 }
 
 TEST_F(FairQueueTest, BacklogOfAShardThatWasTakenOverDoesNotRenewTheOverloadOfAHomeShard) {
   push_sends(100, {.client = 1, .shard = 1, .is_taken_over = true}, 1200, "taken over");
-  push_sends(3, {}, 1200, "burst");
-  run_iteration(101ms);
-  run_iteration();
-  push_sends(1, {}, 1200, "late");
-  for (int count = 0; count < 8; ++count) run_iteration();
-  push_sends(2, {}, 1200, "before pause");
-  run_iteration(20ms);
-  push_sends(1, {}, 1200, "after pause");
-  EXPECT_THAT(refused_, ElementsAre(Pair("late", Cause::kWorkerQueue)));
+  expect_overload_to_end_before_pause();
 }
 
 TEST_F(FairQueueTest, BlockedShardDelaysNoOtherAndNamesItsCause) {
