@@ -27,12 +27,6 @@ SpaceLedger::Result SpaceLedger::Reservation::try_reserve_bytes(const Path& dire
   return Result::kGranted;
 }
 
-void SpaceLedger::Reservation::reserve_bytes(const Path& directory, uint64_t byte_count) {
-  const uint64_t device = get_device(directory);
-  const std::lock_guard lock(ledger_.mutex_);
-  set_bytes(device, byte_count);
-}
-
 void SpaceLedger::Reservation::release_bytes() {
   if (!is_held()) return;
   const std::lock_guard lock(ledger_.mutex_);

@@ -29,8 +29,6 @@ class SpaceLedger {
 
     // Replaces the reservation with all of `byte_count` on the volume of `directory`, or with nothing.
     Result try_reserve_bytes(const Path& directory, uint64_t byte_count, Headroom headroom);
-    // Replaces the reservation whatever the free space is.
-    void reserve_bytes(const Path& directory, uint64_t byte_count);
     void release_bytes();
     bool is_held() const { return byte_count_ > 0; }
 

@@ -64,9 +64,11 @@ struct StoreContext {
     return budget.filters / std::max({counters.filter_weight.load(), get_filter_weight(mode), size_t{1}}) *
            get_filter_weight(mode);
   }
-  // The free space that snapshot transfers and optional compactions leave to the log and to checkpoints.
+  // The free space below which no write is admitted.
+  uint64_t get_log_margin_bytes() const { return std::min(kMinFreeBytes, disk_reserve_bytes / 8); }
+  // The free space that snapshot transfers leave to the log and to checkpoints.
   uint64_t get_min_free_bytes() const {
-    return std::min(kMinFreeBytes, disk_reserve_bytes / 8) + checkpoint_scheduler.get_memory_bytes();
+    return get_log_margin_bytes() + checkpoint_scheduler.get_memory_bytes();
   }
   // Freeing buffers and filters takes too long for a worker.
   void release_in_background(std::shared_ptr<const void> object) {

@@ -22,6 +22,8 @@ constexpr size_t kBudgetPerConcatenatedByte = 8192;
 // Metadata has the open records of a shard, which can be as large as their transactions. It is needed only to
 // rewrite or send the manifest, so a larger one is read from the file then.
 constexpr size_t kMaxCachedMetadataBytes = size_t{256} << 10;
+// A compaction measures the free space after merging rows of this size.
+constexpr size_t kSpaceCheckIntervalBytes = size_t{1} << 20;
 constexpr std::string_view kManifestName = "manifest";
 
 Version make_version(const Manifest& manifest,
@@ -155,6 +157,8 @@ class VersionSet::RunBuilder {
       writer_.add_row(row.get_key(), row.get_value());
   }
 
+  RunWriter& get_writer() { return writer_; }
+
   // The run has no tables if there are no rows.
   const Run& finish_run() {
     for (const TableInfo& info : writer_.finish_run())
@@ -220,7 +224,7 @@ std::shared_ptr<const Version> VersionSet::get_version() const {
 
 bool VersionSet::record_usage(bool is_idle, uint64_t skipped_tombstone_count) {
   is_idle_ = is_idle;
-  bool is_due = false;
+  bool is_due = has_deferred_compaction_.exchange(false);
   for (const Family family : {kItemFamily, kStampedFamily}) {
     skipped_tombstone_counts_[family] += skipped_tombstone_count;
     is_due |= is_full_compaction_due(summarize_garbage(*get_version(), family));
@@ -343,13 +347,13 @@ void VersionSet::publish_version(Version version) {
   version.is_backlogged = false;
   for (const Family family : kFamilies) {
     // The compaction reserves its space again when it starts.
-    SpaceLedger::Reservation reservation(context_.space_ledger);
-    const RunWindow window = pick_window(version, family, reservation);
+    CompactionSpace space(context_, directory_);
+    const RunWindow window = pick_window(version, family, space);
     const auto overdue_count = static_cast<ptrdiff_t>(window.overdue_run_count);
     context_.compaction_pacer.add_overdue_runs(overdue_count -
                                                std::exchange(overdue_run_counts_[family], overdue_count));
     version.is_backlogged |= window.overdue_run_count > 0 && window.run_count >= kBackloggedRunCount;
-    if (window.run_count > 0 && !std::exchange(is_compacting_[family], true)) {
+    if (space.is_reserved() && !std::exchange(is_compacting_[family], true)) {
       context_.compaction_pool.post_task([this, family] { compact_family(family); });
     }
   }
@@ -393,8 +397,7 @@ void VersionSet::assign_filters(Version& version) const {
   }
 }
 
-RunWindow VersionSet::pick_window(const Version& version, Family family,
-                                  SpaceLedger::Reservation& reservation) const {
+RunWindow VersionSet::pick_window(const Version& version, Family family, CompactionSpace& space) {
   std::vector<RunSummary> summaries;
   for (const Run& run : version.runs[family]) {
     summaries.push_back({run.get_size(), run.get_first_key(), run.get_last_key()});
@@ -405,22 +408,33 @@ RunWindow VersionSet::pick_window(const Version& version, Family family,
     // A new leader has many such runs, and must not merge them at full speed.
     window.overdue_run_count = 0;
   }
-  if (window.run_count > 0) reservation.reserve_bytes(directory_, get_input_bytes(summaries, window));
-  if (window.run_count > 0 || family == kRequestFamily) return window;
-  // These compactions are optional, so they must not fill the disk, even beside the node's other ones.
-  const auto has_space = [&](uint64_t output_bytes) {
-    // They free space, so a small one may run on a volume that is almost full.
-    const uint64_t headroom_bytes = std::min(context_.get_min_free_bytes(), output_bytes / 2);
-    return reservation.try_reserve_bytes(directory_, output_bytes, {headroom_bytes, headroom_bytes}) ==
-           SpaceLedger::Result::kGranted;
+  SpaceLedger::Result result = SpaceLedger::Result::kGranted;
+  const auto reserve_output = [&](uint64_t output_bytes) {
+    result = space.try_reserve_output(output_bytes + estimate_correction_bytes_[family]);
+    if (!space.is_reserved()) has_deferred_compaction_ = true;
+    return space.is_reserved();
   };
-  const GarbageSummary garbage = summarize_garbage(version, family);
-  const uint64_t live_bytes = garbage.total_bytes - garbage.garbage_bytes;
-  // A quarter of the input is about three standard errors of a sample of 32 rows.
-  const uint64_t error_bytes = std::min({live_bytes, garbage.garbage_bytes, garbage.total_bytes / 4});
-  if (is_full_compaction_due(garbage) && has_space(live_bytes + error_bytes)) return {0, summaries.size()};
-  window = find_released_mixed_runs(version, family);
-  return window.run_count > 0 && has_space(get_input_bytes(summaries, window)) ? window : RunWindow();
+  if (window.run_count > 0 && reserve_output(get_input_bytes(summaries, window))) return window;
+  const bool waits_for_others = result == SpaceLedger::Result::kWaitForOthers;
+  if (family != kRequestFamily) {
+    const GarbageSummary garbage = summarize_garbage(version, family);
+    const uint64_t live_bytes = garbage.total_bytes - garbage.garbage_bytes;
+    // A quarter of the input is about three standard errors of a sample of 32 rows.
+    const uint64_t error_bytes = std::min({live_bytes, garbage.garbage_bytes, garbage.total_bytes / 4});
+    if (is_full_compaction_due(garbage) && reserve_output(live_bytes + error_bytes))
+      return {0, summaries.size()};
+    const RunWindow mixed_window = find_released_mixed_runs(version, family);
+    if (mixed_window.run_count > 0 && reserve_output(get_input_bytes(summaries, mixed_window)))
+      return mixed_window;
+  }
+  if (waits_for_others) return window;
+  // A part of the window may fit. It is not overdue, because a backlog would block the deletes that free
+  // space.
+  for (size_t run_count = window.run_count / 2; run_count >= 2; run_count /= 2) {
+    const RunWindow part{window.first_index, run_count};
+    if (reserve_output(get_input_bytes(summaries, part))) return part;
+  }
+  return {};
 }
 
 GarbageSummary VersionSet::summarize_garbage(const Version& version, Family family) const {
@@ -438,25 +452,46 @@ GarbageSummary VersionSet::summarize_garbage(const Version& version, Family fami
   return summary;
 }
 
-Run VersionSet::merge_runs(Family family, std::span<const Run> inputs, std::span<const Run> older_runs) {
+std::optional<Run> VersionSet::merge_runs(Family family, std::span<const Run> inputs,
+                                          std::span<const Run> older_runs, CompactionSpace& space) {
   CursorList cursors;
   for (const Run& run : inputs) cursors.push_back(run.make_sequential_cursor(family, kAllKeys));
   RunBuilder builder(*this, family, older_runs, &context_.compaction_pacer);
-  for (MergeCursor rows(std::move(cursors), /*is_reverse=*/false); rows.advance_row();) builder.add_row(rows);
+  size_t unchecked_bytes = 0;
+  for (MergeCursor rows(std::move(cursors), /*is_reverse=*/false); rows.advance_row();) {
+    builder.add_row(rows);
+    unchecked_bytes += rows.get_key().size() + rows.get_value().size();
+    if (unchecked_bytes < kSpaceCheckIntervalBytes) continue;
+    unchecked_bytes = 0;
+    if (!space.renew_reservation(builder.get_writer().get_written_bytes())) {
+      builder.get_writer().discard_run();
+      return std::nullopt;
+    }
+  }
   return builder.finish_run();
 }
 
 void VersionSet::compact_family(Family family) {
   std::unique_lock lock(commit_mutex_);
   std::vector<Run> initial_runs = get_version()->runs[family];
-  SpaceLedger::Reservation reservation(context_.space_ledger);
-  const RunWindow window = pick_window(*get_version(), family, reservation);
+  CompactionSpace space(context_, directory_);
+  RunWindow window = pick_window(*get_version(), family, space);
+  if (!space.is_reserved()) window = {};
   const uint64_t initial_snapshot_count = snapshot_count_;
   lock.unlock();
   const auto inputs = std::span(initial_runs).subspan(window.first_index, window.run_count);
   const auto older_runs = std::span(initial_runs).subspan(window.first_index + window.run_count);
-  Run output = merge_runs(family, inputs, older_runs);
-  reservation.release_bytes();
+  std::optional<Run> merged_run = merge_runs(family, inputs, older_runs, space);
+  space.release_reservation();
+  if (!merged_run) {
+    lock.lock();
+    is_compacting_[family] = false;
+    if (space.get_excess_bytes() > 0)
+      estimate_correction_bytes_[family] =
+          2 * (estimate_correction_bytes_[family] + space.get_excess_bytes());
+    return publish_version(*get_version());
+  }
+  Run& output = *merged_run;
   context_.counters.compacted_bytes += output.get_size();
 
   // Most reads for the sample precede the commit, so that they delay no checkpoint.
@@ -481,6 +516,7 @@ void VersionSet::compact_family(Family family) {
   const auto position = runs.erase(inputs_end - std::ssize(inputs), inputs_end);
   update_sample_from_disk(output, {runs.begin(), position - std::ssize(checked_runs)});
   if (!output.tables.empty()) runs.insert(position, output);
+  estimate_correction_bytes_[family] = 0;
   if (inputs.size() == initial_runs.size()) skipped_tombstone_counts_[family] = 0;
   commit_version(std::move(version));
   ++context_.counters.compaction_count;

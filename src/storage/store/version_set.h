@@ -8,6 +8,7 @@
 
 #include "storage/buffer/write_buffer.h"
 #include "storage/store/compaction_policy.h"
+#include "storage/store/compaction_space.h"
 #include "storage/store/garbage_tracking.h"
 #include "storage/store/version.h"
 
@@ -55,9 +56,12 @@ class VersionSet {
  private:
   class RunBuilder;
 
-  Run merge_runs(Family family, std::span<const Run> inputs, std::span<const Run> older_runs);
-  // Reserves the disk space for the output of the window in `reservation`.
-  RunWindow pick_window(const Version& version, Family family, SpaceLedger::Reservation& reservation) const;
+  // Returns none, and leaves no file, if the rest of the output no longer fits on the volume.
+  std::optional<Run> merge_runs(Family family, std::span<const Run> inputs, std::span<const Run> older_runs,
+                                CompactionSpace& space);
+  // Needs commit_mutex_. The window may be merged only if `space` is then reserved. Otherwise it waits for
+  // the volume's other writers.
+  RunWindow pick_window(const Version& version, Family family, CompactionSpace& space);
   GarbageSummary summarize_garbage(const Version& version, Family family) const;
   void compact_family(Family family);
   // These need commit_mutex_.
@@ -73,6 +77,8 @@ class VersionSet {
   const std::function<void(const Version&)> on_published_;
   std::atomic<StoreReadMode> read_mode_ = StoreReadMode::kNone;
   std::atomic<bool> is_idle_ = false;
+  // A compaction has lacked disk space since the last record_usage.
+  std::atomic<bool> has_deferred_compaction_ = false;
   // A scan does not know the family of a tombstone, so each counts for both families of items.
   std::array<std::atomic<uint64_t>, kFamilyCount> skipped_tombstone_counts_{};
   bool has_directory_ = false;
@@ -81,6 +87,8 @@ class VersionSet {
   mutable std::mutex commit_mutex_;
   bool has_marker_ = false;
   std::array<bool, kFamilyCount> is_compacting_{};
+  // Added to the estimates of outputs after one was too low, so that its compaction does not fail for ever.
+  std::array<uint64_t, kFamilyCount> estimate_correction_bytes_{};
   // The number of installed snapshots. Each invalidates the running compactions.
   uint64_t snapshot_count_ = 0;
   // As last reported to the pacer.

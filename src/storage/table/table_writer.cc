@@ -153,6 +153,7 @@ class RunWriter::TableWriter {
   }
 
   uint64_t get_file_id() const { return info_.file_id; }
+  uint64_t get_size() const { return output_.get_size(); }
   // Bounds the memory of the filter's hashes.
   bool is_full() const {
     return row_bytes_ >= std::min(kMaxTableRowBytes, context_.budget.total / 16) ||
@@ -235,6 +236,12 @@ void RunWriter::add_row(std::string_view key, std::string_view value) {
 std::vector<TableInfo> RunWriter::finish_run() {
   finish_open_table();
   return std::move(tables_);
+}
+
+uint64_t RunWriter::get_written_bytes() const {
+  uint64_t byte_count = table_writer_ ? table_writer_->get_size() : 0;
+  for (const TableInfo& info : tables_) byte_count += info.size;
+  return byte_count;
 }
 
 void RunWriter::discard_run() {

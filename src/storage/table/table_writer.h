@@ -26,6 +26,7 @@ class RunWriter {
   }
   // Returns the synced tables in key order. It does not sync the directory.
   std::vector<TableInfo> finish_run();
+  uint64_t get_written_bytes() const;
   // Removes the files of an unfinished run.
   void discard_run();
 
