@@ -4,6 +4,7 @@
 #include <list>
 
 #include "server/frontend/client_listener.h"
+#include "server/frontend/eviction_order.h"
 #include "server/tcp_listener.h"
 #include "server/test_client.h"
 #include "support/http_request.h"
@@ -74,6 +75,55 @@ TEST_F(ConnectionTest, ClosesConnectionsBeyondTheLimitAndThoseWithoutAHandshake)
   // The test keeps its ends open.
   ASSERT_TRUE(wait_until([&] { return fetch_metric(cluster, 0, "client_connections") == 1; }));
   EXPECT_EQ(execute_transaction(cluster.connect_to_node(0), make_get("a/1")).outcome(), v1::COMMITTED);
+}
+
+// The parameters are whether the node uses TLS, and how many bytes of a TLS hello each idle connection sends.
+class FullListenerTest : public ConnectionTest,
+                         public testing::WithParamInterface<std::tuple<bool, size_t>> {};
+
+TEST_P(FullListenerTest, NewClientReplacesAConnectionWithoutAHandshake) {
+  const auto [use_tls, byte_count] = GetParam();
+  TestCluster cluster({.use_tls = use_tls});
+  {
+    const ScopedDescriptorLimit limit(kDescriptorLimit / 2);
+    cluster.start_node(0);
+  }
+  const ScopedDescriptorLimit limit(4 * kDescriptorLimit);
+  cluster.start_all_nodes();
+  std::string hello("\x16\x03\x01\x02\x00", 5);
+  hello.resize(byte_count);
+  for (int count = 0; count < 140; ++count) {
+    open_idle_connections(cluster.get_config().nodes[0].client.listen, 1);
+    boost::system::error_code ignored_error;
+    sockets_.back().send(boost::asio::buffer(hello), 0, ignored_error);
+  }
+  ASSERT_TRUE(wait_until([&] { return fetch_metric(cluster, 0, "refused_connections_total") >= 12; }));
+  // Each open channel takes a slot, also one that a closed connection of start_all_nodes has left.
+  std::vector<std::shared_ptr<grpc::Channel>> channels;
+  for (int count = 0; count < 12; ++count) {
+    channels.push_back(cluster.connect_to_node(0));
+    v1::ClusterDescription description;
+    ASSERT_TRUE(
+        v1::Tideline::NewStub(channels.back())->Describe(make_context().get(), {}, &description).ok());
+  }
+  EXPECT_LE(fetch_metric(cluster, 0, "client_connections"), 128);
+}
+
+INSTANTIATE_TEST_SUITE_P(Inputs, FullListenerTest,
+                         testing::Values(std::tuple(false, 0), std::tuple(false, 1), std::tuple(true, 0),
+                                         std::tuple(true, 100)));
+
+TEST(EvictionOrderTest, PrefersTheLargestSourceThenSilenceThenAge) {
+  const auto client = boost::asio::ip::make_address("192.0.2.1");
+  const auto flood = boost::asio::ip::make_address("192.0.2.2");
+  const std::vector<EvictionOrder::Entry> entries = {
+      {client, 0, false}, {flood, 1, true}, {flood, 2, true}, {flood, 3, false}};
+  EvictionOrder order;
+  for (const EvictionOrder::Entry& entry : entries) order.add_entry(entry);
+  for (const uint64_t expected_id : {3, 1, 0, 2}) {
+    ASSERT_EQ(order.get_first_connection_id(), expected_id);
+    order.erase_entry(entries[expected_id]);
+  }
 }
 
 TEST_F(ConnectionTest, ListenerRecoversAfterTheProcessHadNoDescriptor) {

@@ -86,6 +86,19 @@ TEST_F(HandshakeBudgetTest, ConnectionWaitsUntilTheBudgetHasRefilled) {
   EXPECT_EQ(result.get(), grpc::StatusCode::UNIMPLEMENTED);
 }
 
+TEST_F(HandshakeBudgetTest, AuthenticatedConnectionsAreNotEvicted) {
+  std::vector<std::shared_ptr<grpc::Channel>> channels;
+  while (channels.size() < statistics_.max_count) {
+    channels.push_back(cluster_.connect_to_node(0, CertificateRole::kClient));
+    v1::ClusterDescription description;
+    const auto context = make_context();
+    context->set_wait_for_ready(true);
+    ASSERT_EQ(v1::Tideline::NewStub(channels.back())->Describe(context.get(), {}, &description).error_code(),
+              grpc::StatusCode::UNIMPLEMENTED);
+  }
+  EXPECT_EQ(call_on_new_connection(), grpc::StatusCode::UNAVAILABLE);
+}
+
 TEST(HandshakeQueueTest, SourcesTakeTurnsAndOldConnectionsExpire) {
   HandshakeQueue<int> queue;
   for (int index = 0; index < 100; ++index)

@@ -7,6 +7,7 @@
 #include <boost/asio/steady_timer.hpp>
 #include <unordered_map>
 
+#include "server/frontend/eviction_order.h"
 #include "server/frontend/handshake_queue.h"
 #include "server/logging.h"
 #include "server/tcp_listener.h"
@@ -21,15 +22,45 @@ constexpr size_t kMinDescriptorLimit = 512;
 constexpr size_t kMaxConnectionCount = 65'536;
 constexpr auto kCountInterval = std::chrono::seconds(1);
 constexpr auto kBudgetPollInterval = std::chrono::milliseconds(4);
-// A connection that has waited this long for the handshake budget is refused.
+// A connection that has waited this long for its first input and the handshake budget is refused.
 constexpr auto kMaxQueueDuration = std::chrono::seconds(10);
+// The size of the preface of HTTP/2. A client sends that, or a longer TLS hello, without waiting for the
+// node.
+constexpr int kFirstInputBytes = 24;
+// With fewer pending connections, clients that compete for the last slots would abort each other's
+// handshakes.
+constexpr size_t kMinPendingCountToAbortHandshake = 16;
+// Evicted connections that gRPC has yet to close use reserved descriptors.
+constexpr size_t kMaxClosingCount = 32;
+
+using FileIdentity = std::optional<std::pair<dev_t, ino_t>>;
+using FilesByDescriptor = std::unordered_map<int, FileIdentity>;
 
 // Identifies what `descriptor` refers to. Returns none if it is closed.
-std::optional<std::pair<dev_t, ino_t>> identify_file(int descriptor) {
+FileIdentity identify_file(int descriptor) {
   struct stat status {};
   if (fstat(descriptor, &status) != 0) return std::nullopt;
   return std::pair(status.st_dev, status.st_ino);
 }
+
+void erase_closed_files(FilesByDescriptor& files) {
+  std::erase_if(files, [](const auto& entry) { return identify_file(entry.first) != entry.second; });
+}
+
+// A connection whose client is not known to have authenticated or, without TLS, to have sent its first input.
+struct PendingConnection {
+  EvictionOrder::Entry entry;
+  Time accept_time;
+  // Open until gRPC takes the connection. The members below are set then.
+  TcpListener::Socket socket;
+  int descriptor = -1;
+  FileIdentity identity;
+  std::shared_ptr<const std::atomic<bool>> is_authenticated;
+
+  bool has_handshake_ended() const {
+    return !socket.is_open() && (*is_authenticated || identify_file(descriptor) != identity);
+  }
+};
 
 class LimitingListener final : public ClientListener {
  public:
@@ -49,23 +80,79 @@ class LimitingListener final : public ClientListener {
  private:
   void handle_connection(TcpListener::Socket socket) {
     connections_.erase(socket.native_handle());
-    if (count_open_connections() >= options_.max_connection_count) {
-      ++statistics_.refused_count;
-      return;
-    }
     boost::system::error_code error;
     const boost::asio::ip::address source = socket.remote_endpoint(error).address();
     if (error || !configure_socket(socket)) return;
-    queue_.push_connection(source, std::move(socket), read_monotonic_clock());
+    if (count_open_connections() >= options_.max_connection_count) {
+      ++statistics_.refused_count;
+      if (!evict_connection()) return;
+    }
+    const uint64_t id = ++last_connection_id_;
+    PendingConnection& connection =
+        pending_.emplace(id, PendingConnection{{source, id}, read_monotonic_clock(), std::move(socket)})
+            .first->second;
+    eviction_order_.add_entry(connection.entry);
+    ++held_socket_count_;
     statistics_.open_count = count_open_connections();
+    connection.socket.async_wait(TcpListener::Socket::wait_read,
+                                 [this, id](boost::system::error_code /*error*/) {
+                                   if (pending_.contains(id)) handle_first_input(pending_.at(id));
+                                 });
+  }
+
+  size_t count_open_connections() const { return connections_.size() + held_socket_count_; }
+
+  void handle_first_input(PendingConnection& connection) {
+    boost::system::error_code error;
+    connection.socket.set_option(TcpListener::Socket::receive_low_watermark(1), error);
+    // A readable socket without input is closed.
+    if (error || connection.socket.available(error) == 0) return erase_pending(connection);
+    eviction_order_.erase_entry(connection.entry);
+    connection.entry.has_input = true;
+    eviction_order_.add_entry(connection.entry);
+    queue_.push_connection(connection.entry.source, connection.entry.connection_id, read_monotonic_clock());
     if (queue_.get_size() == 1) start_handshakes();
   }
 
-  size_t count_open_connections() const { return connections_.size() + queue_.get_size(); }
+  // Closes the connection unless gRPC has it.
+  void erase_pending(const PendingConnection& connection) {
+    const EvictionOrder::Entry entry = connection.entry;
+    if (connection.socket.is_open()) --held_socket_count_;
+    eviction_order_.erase_entry(entry);
+    pending_.erase(entry.connection_id);
+  }
+
+  // Returns false if no connection may be evicted.
+  bool evict_connection() {
+    while (!pending_.empty()) {
+      const PendingConnection& connection = pending_.at(eviction_order_.get_first_connection_id());
+      if (connection.has_handshake_ended()) {
+        erase_pending(connection);
+        continue;
+      }
+      if (connection.entry.has_input && pending_.size() < kMinPendingCountToAbortHandshake) return false;
+      if (!connection.socket.is_open()) {
+        if (closing_.size() >= kMaxClosingCount) {
+          erase_closed_files(closing_);
+          if (closing_.size() >= kMaxClosingCount) return false;
+          continue;
+        }
+        // Only this thread accepts clients, so the descriptor cannot have passed to another one.
+        shutdown(connection.descriptor, SHUT_RDWR);
+        connections_.erase(connection.descriptor);
+        closing_[connection.descriptor] = connection.identity;
+      }
+      erase_pending(connection);
+      return true;
+    }
+    return false;
+  }
 
   void start_handshakes() {
-    while (queue_.get_size() > 0 && options_.handshake_budget->get_balance() > Duration(0))
-      start_handshake(queue_.pop_connection());
+    while (queue_.get_size() > 0 && options_.handshake_budget->get_balance() > Duration(0)) {
+      if (const uint64_t id = queue_.pop_connection(); pending_.contains(id))
+        start_handshake(pending_.at(id));
+    }
     if (queue_.get_size() == 0) return;
     budget_timer_.expires_after(kBudgetPollInterval);
     budget_timer_.async_wait([this](boost::system::error_code error) {
@@ -73,17 +160,34 @@ class LimitingListener final : public ClientListener {
     });
   }
 
-  void start_handshake(TcpListener::Socket socket) {
-    grpc::experimental::ExternalConnectionAcceptor::NewConnectionParameters parameters{.fd =
-                                                                                           socket.release()};
-    connections_[parameters.fd] = identify_file(parameters.fd);
-    meter_handshake(options_.handshake_budget, [&] { acceptor_->HandleNewConnection(&parameters); });
+  void start_handshake(PendingConnection& connection) {
+    connection.descriptor = connection.socket.release();
+    --held_socket_count_;
+    connection.identity = identify_file(connection.descriptor);
+    connections_[connection.descriptor] = connection.identity;
+    grpc::experimental::ExternalConnectionAcceptor::NewConnectionParameters parameters{
+        .fd = connection.descriptor};
+    connection.is_authenticated =
+        meter_handshake(options_.handshake_budget, [&] { acceptor_->HandleNewConnection(&parameters); });
+    if (connection.is_authenticated == nullptr) erase_pending(connection);
+  }
+
+  void expire_pending_connections() {
+    const Time min_time = read_monotonic_clock() - kMaxQueueDuration;
+    queue_.erase_connections_before(min_time);
+    for (auto next = pending_.begin(); next != pending_.end();) {
+      const PendingConnection& connection = (next++)->second;
+      const bool has_timed_out = connection.socket.is_open() && connection.accept_time < min_time;
+      if (has_timed_out) ++statistics_.refused_count;
+      if (has_timed_out || connection.has_handshake_ended()) erase_pending(connection);
+    }
   }
 
   bool configure_socket(TcpListener::Socket& socket) const {
     boost::system::error_code error;
     socket.non_blocking(true, error);
     if (!error) socket.set_option(boost::asio::ip::tcp::no_delay(true), error);
+    if (!error) socket.set_option(TcpListener::Socket::receive_low_watermark(kFirstInputBytes), error);
     const auto timeout_ms = static_cast<unsigned>(options_.acknowledgement_timeout.count());
     setsockopt(socket.native_handle(), IPPROTO_TCP, TCP_USER_TIMEOUT, &timeout_ms, sizeof timeout_ms);
     return !error;
@@ -92,8 +196,8 @@ class LimitingListener final : public ClientListener {
   // gRPC does not report that it has closed a connection, so this looks for the descriptors that are closed
   // or reused. In between, `connections_` may overcount but never undercounts.
   void count_connections(const std::shared_ptr<boost::asio::steady_timer>& timer) {
-    std::erase_if(connections_, [](const auto& entry) { return identify_file(entry.first) != entry.second; });
-    statistics_.refused_count += queue_.erase_connections_before(read_monotonic_clock() - kMaxQueueDuration);
+    erase_closed_files(connections_);
+    expire_pending_connections();
     statistics_.open_count = count_open_connections();
     if (const uint64_t refused_count = statistics_.refused_count; refused_count > logged_refusal_count_) {
       log_event("client connections refused", {{"connection_count", refused_count - logged_refusal_count_},
@@ -107,13 +211,20 @@ class LimitingListener final : public ClientListener {
   const ClientListenerOptions options_;
   const std::unique_ptr<grpc::experimental::ExternalConnectionAcceptor> acceptor_;
   ConnectionStatistics& statistics_;
-  // By descriptor.
-  std::unordered_map<int, std::optional<std::pair<dev_t, ino_t>>> connections_;
+  // Those that gRPC has.
+  FilesByDescriptor connections_;
+  FilesByDescriptor closing_;
+  EvictionOrder eviction_order_;
+  // The open sockets in `pending_`.
+  size_t held_socket_count_ = 0;
+  uint64_t last_connection_id_ = 0;
   uint64_t logged_refusal_count_ = 0;
   // Its thread uses the other members. The sockets and the timer below must not outlive its context.
   TcpListener listener_{"client-listener",
                         [this](TcpListener::Socket socket) { handle_connection(std::move(socket)); }};
-  HandshakeQueue<TcpListener::Socket> queue_;
+  std::map<uint64_t, PendingConnection> pending_;
+  // Keys of `pending_`, which may have been erased there.
+  HandshakeQueue<uint64_t> queue_;
   boost::asio::steady_timer budget_timer_{listener_.get_context()};
 };
 

@@ -19,7 +19,8 @@ absl::StatusOr<size_t> compute_connection_limit(size_t descriptor_limit);
 
 struct ClientListenerOptions {
   Address address;
-  // Further connections are closed at once, so that their clients fail over.
+  // A further connection replaces an unauthenticated one, or is closed at once, so that its client fails
+  // over.
   size_t max_connection_count = 0;
   // A connection ends if its client acknowledges no data for this long.
   std::chrono::milliseconds acknowledgement_timeout{0};

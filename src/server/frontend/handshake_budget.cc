@@ -19,6 +19,8 @@ class HandshakeMeter {
     add_cost(HandshakeBudget::kFixedCost);
   }
 
+  std::shared_ptr<const std::atomic<bool>> get_authentication_flag() const { return is_authenticated_; }
+
   static void observe_message(int is_outgoing, int /*version*/, int content_type, const void* bytes,
                               size_t size, SSL* connection, void* argument) {
     auto& meter = *static_cast<HandshakeMeter*>(argument);
@@ -32,6 +34,7 @@ class HandshakeMeter {
     } else if (message_type == SSL3_MT_FINISHED) {
       // OpenSSL reads this message only after it has verified the client's chain and signature.
       meter.add_cost(-meter.cost_);
+      *meter.is_authenticated_ = true;
       SSL_set_msg_callback(connection, nullptr);
       BIO_set_callback_ex(SSL_get_rbio(connection), nullptr);
     }
@@ -65,18 +68,25 @@ class HandshakeMeter {
   }
 
   const std::shared_ptr<HandshakeBudget> budget_;
+  const std::shared_ptr<std::atomic<bool>> is_authenticated_ = std::make_shared<std::atomic<bool>>(false);
   Duration cost_{0};
   std::optional<Duration> start_cpu_time_;
 };
 
+struct MeterRequest {
+  std::shared_ptr<HandshakeBudget> budget;
+  std::shared_ptr<const std::atomic<bool>> is_authenticated;
+};
+
 // Null outside meter_handshake.
-thread_local const std::shared_ptr<HandshakeBudget>* current_budget = nullptr;
+thread_local MeterRequest* current_request = nullptr;
 
 void register_meters() {
   const auto create_meter = [](void* parent, void* /*value*/, CRYPTO_EX_DATA* data, int index,
                                long /*number*/, void* /*pointer*/) {
-    if (current_budget == nullptr) return;
-    auto* const meter = new HandshakeMeter(*current_budget);
+    if (current_request == nullptr) return;
+    auto* const meter = new HandshakeMeter(current_request->budget);
+    current_request->is_authenticated = meter->get_authentication_flag();
     TIDELINE_CHECK(CRYPTO_set_ex_data(data, index, meter) == 1);
     SSL_set_msg_callback(static_cast<SSL*>(parent), HandshakeMeter::observe_message);
     SSL_set_msg_callback_arg(static_cast<SSL*>(parent), meter);
@@ -99,13 +109,15 @@ void HandshakeBudget::add_cost(Duration cost) {
   full_time_ = std::max(full_time_, read_clock_()) + kRefillDivisor * cost;
 }
 
-void meter_handshake(const std::shared_ptr<HandshakeBudget>& budget,
-                     const std::function<void()>& create_connection) {
+std::shared_ptr<const std::atomic<bool>> meter_handshake(const std::shared_ptr<HandshakeBudget>& budget,
+                                                         const std::function<void()>& create_connection) {
   static std::once_flag registration_flag;
   std::call_once(registration_flag, register_meters);
-  current_budget = &budget;
+  MeterRequest request{budget, nullptr};
+  current_request = &request;
   create_connection();
-  current_budget = nullptr;
+  current_request = nullptr;
+  return request.is_authenticated;
 }
 
 }  // namespace tideline

@@ -1,6 +1,7 @@
 // Bounds the CPU time that a node spends on the TLS handshakes of clients that have not authenticated.
 #pragma once
 
+#include <atomic>
 #include <functional>
 #include <memory>
 #include <mutex>
@@ -35,8 +36,9 @@ class HandshakeBudget {
 };
 
 // Calls `create_connection`, and charges the handshake of the TLS connection that it creates on this thread
-// to `budget`. The charge is refunded once the client has proved that it owns a valid certificate.
-void meter_handshake(const std::shared_ptr<HandshakeBudget>& budget,
-                     const std::function<void()>& create_connection);
+// to `budget`. The charge is refunded once the client has proved that it owns a valid certificate. Returns a
+// flag that is set at that time, or null if the connection has no TLS.
+std::shared_ptr<const std::atomic<bool>> meter_handshake(const std::shared_ptr<HandshakeBudget>& budget,
+                                                         const std::function<void()>& create_connection);
 
 }  // namespace tideline
