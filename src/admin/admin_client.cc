@@ -13,6 +13,7 @@
 #include "config/units.h"
 #include "net/certificates.h"
 #include "net/tls_context.h"
+#include "rpc/metadata_keys.h"
 
 namespace tideline {
 namespace {
@@ -188,11 +189,13 @@ NodeReport AdminClient::fetch_node_report(NodeReport node, Duration timeout) con
   const auto fetch_status = [&] {
     grpc::ClientContext context;
     context.set_deadline(deadline);
-    return connect_to_node(node.address)->GetStatus(&context, {}, &status);
+    grpc::Status result = connect_to_node(node.address)->GetStatus(&context, {}, &status);
+    node.has_unresponsive_worker = context.GetServerTrailingMetadata().contains(kUnresponsiveWorkerKey);
+    return result;
   };
   grpc::Status result = fetch_status();
   // gRPC 1.51 now and then fails a connection in progress with an unrelated errno, such as ENOENT.
-  if (result.error_code() == grpc::UNAVAILABLE) result = fetch_status();
+  if (result.error_code() == grpc::UNAVAILABLE && !node.has_unresponsive_worker) result = fetch_status();
   if (!result.ok()) {
     // The end of gRPC's message is the cause, such as "Connection refused".
     const std::string& message = result.error_message();

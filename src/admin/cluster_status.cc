@@ -50,6 +50,8 @@ void determine_leader(const std::vector<NodeReport>& nodes, ShardReport& shard) 
 }
 
 std::string describe_node_problem(const NodeReport& node) {
+  if (node.has_unresponsive_worker)
+    return fmt::format("has a worker thread that does not respond: {}", node.error);
   if (!node.status) return fmt::format("is unreachable at {}: {}", node.address, node.error);
   if (const auto& sites = node.status->conflicting_sites(); !sites.empty()) {
     return fmt::format("stays out of the cluster, because it has data that a restore has removed from {}",

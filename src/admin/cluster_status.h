@@ -19,6 +19,8 @@ struct NodeReport {
   // None if the node did not answer; `error` then has the cause.
   std::optional<v1::NodeStatus> status;
   std::string error;
+  // The node answered, but without a status, because a worker did not report in time.
+  bool has_unresponsive_worker = false;
 
   // Returns 0 for an unreachable node.
   uint64_t get_counter(const std::string& counter_name) const;

@@ -20,6 +20,7 @@ constexpr double kBytesPerMebibyte = 1 << 20;
 double convert_to_milliseconds(uint64_t microseconds) { return static_cast<double>(microseconds) / 1000; }
 
 std::string get_state_name(const NodeReport& node) {
+  if (node.has_unresponsive_worker) return "unresponsive";
   return node.status ? absl::AsciiStrToLower(v1::NodeStatus::State_Name(node.status->state()))
                      : "unreachable";
 }

@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include "rpc/metadata_keys.h"
 #include "server/frontend/call.h"
 #include "server/logging.h"
 #include "server/monitoring/node_status.h"
@@ -12,8 +13,16 @@ grpc::Status AdminService::GetStatus(grpc::ServerContext* context, const v1::Get
                                      v1::NodeStatus* response) {
   grpc::Status permission = authorizer_.check_caller(*context, CertificateRole::kAdmin).status;
   if (!permission.ok()) return permission;
-  absl::StatusOr<v1::NodeStatus> status = collect_node_status(monitor_);
-  if (status.ok()) response->Swap(&*status);
+  // The last quarter of the caller's time is for the answer's way back.
+  const auto remaining_time =
+      std::chrono::duration_cast<Duration>(context->deadline() - std::chrono::system_clock::now());
+  absl::StatusOr<v1::NodeStatus> status =
+      collect_node_status(monitor_, std::min(kStatusTimeout, remaining_time / 4 * 3));
+  if (status.ok()) {
+    response->Swap(&*status);
+  } else {
+    context->AddTrailingMetadata(kUnresponsiveWorkerKey, "1");
+  }
   return make_grpc_status(status.status());
 }
 

@@ -156,7 +156,7 @@ uint64_t measure_directory_size(const fs::path& directory) {
   return total_bytes;
 }
 
-absl::StatusOr<v1::NodeStatus> collect_node_status(const NodeMonitor& monitor) {
+absl::StatusOr<v1::NodeStatus> collect_node_status(const NodeMonitor& monitor, Duration timeout) {
   NodeRuntime& runtime = monitor.get_runtime();
   const NodeConfig& node = runtime.get_node_config();
   v1::NodeStatus status;
@@ -174,7 +174,7 @@ absl::StatusOr<v1::NodeStatus> collect_node_status(const NodeMonitor& monitor) {
         (*expiry - std::chrono::floor<std::chrono::seconds>(read_wall_clock())).count());
   }
 
-  const absl::StatusOr<std::vector<WorkerStatus>> workers = runtime.collect_worker_statuses();
+  const absl::StatusOr<std::vector<WorkerStatus>> workers = runtime.collect_worker_statuses(timeout);
   if (!workers.ok()) return workers.status();
   add_counters(*workers, monitor.get_frontends(), status);
   add_replicas(*workers, status);

@@ -10,8 +10,9 @@ namespace tideline {
 
 v1::ClusterDescription describe_cluster(const NodeRuntime& runtime);
 
-// Blocks until every worker has reported, and merges their views.
-absl::StatusOr<v1::NodeStatus> collect_node_status(const NodeMonitor& monitor);
+// Blocks until every worker has reported, and merges their views. Fails only if one has not within `timeout`.
+absl::StatusOr<v1::NodeStatus> collect_node_status(const NodeMonitor& monitor,
+                                                   Duration timeout = kStatusTimeout);
 
 // Returns the total size of the files below `directory`, without those that are unreadable or that are
 // deleted during the traversal.

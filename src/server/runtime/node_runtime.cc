@@ -14,7 +14,7 @@
 namespace tideline {
 namespace {
 
-constexpr Duration kStatusTimeout = std::chrono::seconds(5);
+constexpr Duration kStopPollInterval = std::chrono::milliseconds(50);
 constexpr Duration kDrainPollInterval = std::chrono::milliseconds(10);
 
 uint64_t generate_random_seed() {
@@ -44,9 +44,11 @@ ServerOptions limit_server_options(const ClusterConfig& config, ServerOptions op
   return options;
 }
 
-// Runs `query` in an iteration of each worker, and returns the results that are ready by `deadline`.
+// Runs `query` in an iteration of each worker, and returns the results that are ready by `deadline`, or when
+// `state` becomes kStopped.
 template <typename Result>
 std::vector<Result> query_workers(std::span<const std::unique_ptr<WorkerDriver>> workers, Time deadline,
+                                  const std::atomic<NodeState>& state,
                                   const std::function<Result(const Worker&)>& query) {
   std::vector<std::future<Result>> futures;
   for (const auto& driver : workers) {
@@ -56,7 +58,14 @@ std::vector<Result> query_workers(std::span<const std::unique_ptr<WorkerDriver>>
   }
   std::vector<Result> results;
   for (std::future<Result>& future : futures) {
-    if (future.wait_until(deadline) == std::future_status::ready) results.push_back(future.get());
+    const auto wait_for_result = [&] {
+      return future.wait_until(std::min(deadline, read_monotonic_clock() + kStopPollInterval)) ==
+             std::future_status::ready;
+    };
+    bool is_ready = wait_for_result();
+    while (!is_ready && read_monotonic_clock() < deadline && state != NodeState::kStopped)
+      is_ready = wait_for_result();
+    if (is_ready) results.push_back(future.get());
   }
   return results;
 }
@@ -145,19 +154,20 @@ void NodeRuntime::drain_and_stop_workers() {
 bool NodeRuntime::wait_until_drained(Time deadline) {
   while (read_monotonic_clock() < deadline) {
     std::this_thread::sleep_for(kDrainPollInterval);
-    const std::vector<bool> results =
-        query_workers<bool>(workers_, deadline, [](const Worker& worker) { return worker.is_drained(); });
+    const std::vector<bool> results = query_workers<bool>(
+        workers_, deadline, state_, [](const Worker& worker) { return worker.is_drained(); });
     if (std::ranges::count(results, true) == std::ssize(workers_)) return true;
   }
   return false;
 }
 
-absl::StatusOr<std::vector<WorkerStatus>> NodeRuntime::collect_worker_statuses() {
+absl::StatusOr<std::vector<WorkerStatus>> NodeRuntime::collect_worker_statuses(Duration timeout) {
   if (start_count_ == 0 || state_ == NodeState::kStopped) return std::vector<WorkerStatus>();
   std::vector<WorkerStatus> statuses =
-      query_workers<WorkerStatus>(workers_, read_monotonic_clock() + kStatusTimeout,
+      query_workers<WorkerStatus>(workers_, read_monotonic_clock() + timeout, state_,
                                   [](const Worker& worker) { return worker.get_status(); });
   if (statuses.size() == workers_.size()) return statuses;
+  if (state_ == NodeState::kStopped) return std::vector<WorkerStatus>();
   return absl::UnavailableError(
       fmt::format("only {} of {} workers reported their status", statuses.size(), workers_.size()));
 }

@@ -26,6 +26,9 @@ enum class NodeState : uint8_t {
   kStopped,
 };
 
+// A worker that takes longer to report its status is unresponsive.
+constexpr Duration kStatusTimeout = std::chrono::seconds(5);
+
 // All methods are thread-safe, except that only the owner calls `start_node` and `drain_and_stop_workers`.
 class NodeRuntime final : private WorkerOutputSink, private PeerListener, private PooledWorkers {
  public:
@@ -57,7 +60,7 @@ class NodeRuntime final : private WorkerOutputSink, private PeerListener, privat
   WorkerDriver& get_worker(size_t worker_index) { return *workers_[worker_index]; }
   AnswerQueue& get_answer_queue(size_t frontend_index) { return answer_queues_[frontend_index]; }
   // Returns the status of each worker, or none if the workers are not running. Fails if one is unresponsive.
-  absl::StatusOr<std::vector<WorkerStatus>> collect_worker_statuses();
+  absl::StatusOr<std::vector<WorkerStatus>> collect_worker_statuses(Duration timeout = kStatusTimeout);
 
  private:
   // Returns false at the deadline.
