@@ -7,8 +7,15 @@ two of three runs. It needs no certificate, since it starts no handshake. Open c
 
 **Cause.** At the limit the listener closes the newest connection. The handshake timeout frees slots, but whoever connects most often takes them.
 
-**Open; not attempted.** Closing the oldest connection that has sent nothing is defeated by one byte. The listener has to know which connections have
-authenticated, and gRPC 1.51 reveals that only at their first call. Left to try: let the front end report each caller's address to the listener, which then replaces the oldest
-connection without a call, preferably from the host that has most of them.
+**Fix.** The listener keeps a connection until it has sent 24 bytes, the size of the preface of HTTP/2, so silent ones use no handshake budget. With TLS, the
+meter of [bug 32](bug-32-expensive-hellos.md) then tells it when the client has authenticated. At the limit, a new connection replaces one that has not got
+that far: of the address that has most of them, a silent one first, and the oldest. With fewer than 16 pending, a handshake in progress is not replaced,
+because clients that compete for the last slots would abort each other.
 
-**Test.** `tests/reproductions/idle_connections_exclude_clients.py`, expected to fail.
+Rejected: closing only connections that have sent nothing, which one byte defeats, and closing those without a call, which would hit idle clients.
+
+**Tests.** `FullListenerTest`, `EvictionOrderTest` and `HandshakeBudgetTest.AuthenticatedConnectionsAreNotEvicted`.
+
+**Cost.** One more wakeup of the listener for each connection. A connection can hold a slot for 20 s instead of 10 while there are free ones.
+
+**Remains.** Before its handshake, only its address tells a client from a flood of handshakes. The README states that limit.

@@ -24,7 +24,7 @@ Three sites and one shard with a checkpoint. Frankfurt missed a deposit, all nod
 | K25: elections after a slow episode of the disk at 1,000,000/s; K26: a server falls behind after idleness, on separate machines | **Open, not tried.** Neither the rate nor separate machines were available. Neither report has a loss or a wrong answer. |
 | K27: one nearly full disk stops new data on its shards | **As documented**, and a limit in the README. `DiskFaultTest.FollowerWithLittleSpaceGetsOnlyNewDataRefused` and `LeaderWithFullDiskIsReplacedAndRejoins` show it. Bugs 30, 31 and 40 removed the ways in which a node filled its own disk. |
 | K32: cuts are never pruned | Growth **reproduced**, harm **not**: 300 leader moves added 800 bytes to the manifest, and the last move took no longer than the first. A year of one election a minute would add about 2 MB to each checkpoint and election. |
-| K37: a flood of connections | **Reproduced**, and open as [bug 120](bug-120-idle-connections.md). |
+| K37: a flood of connections | **Reproduced**, and fixed as [bug 120](bug-120-idle-connections.md). |
 | K38: whoever reads challenges and injects datagrams starves a handshake | **Open, not tried**; it needs an attacker on the path. `docs/network.md` promised too much, and now states that condition. |
 | K49: planned restarts abort sends if disks or the CPU stall | **Not reproduced** by CPU load alone: `RollingRestartAbortsNothing` passed 3 of 3 runs at a load average of 120 on 20 cores. Stalled disks were not tried again, and the manual's exception stays. |
 | K50: shards return to a node that keeps crashing | **Reproduced:** each of six crashes, 6 s apart, stopped the shard for 0.5 to 0.7 s. It is a limit in the README. A server without CPU time was not tried. |
@@ -38,7 +38,7 @@ Three sites and one shard with a checkpoint. Frankfurt missed a deposit, all nod
 | A slow follower filled a small volume | The likely cause is **fixed**: [bug 31](bug-31-snapshots-fill-disk.md). That run was not repeated. |
 | `present` under a mount point | **Fixed:** [bug 15](bug-15-unmounted-volume.md). |
 | `status` does not report low disk space | **Fixed**: it names the node. |
-| `status` shows a hung worker as unreachable | **True by reading, and open.** The command waits 2 s for a node, which waits 5 s for its workers. It names the right node and exits with 1. |
+| `status` shows a hung worker as unreachable | **Fixed:** `bug-hung-worker-shown-as-unreachable.md`. |
 | `compare-replicas` accepts digests of an interrupted comparison | **Fixed:** [bug 25](bug-25-false-replica-difference.md). |
 | A pause between the two clock readings of `publish_links` | **Not run.** By reading, it is one wrong sample of the node's own clock. That is one vote for the median, and moves stamps by at most the permitted second. `ClockGuardTest` covers wrong readings. |
 | Repeated `intends_to_write` reads starve writers | **Fixed:** `bug-renewed-intents-starve-writers.md`. |
