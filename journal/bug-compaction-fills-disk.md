@@ -15,5 +15,6 @@ A window that cannot fit is no backlog, because that would also block the delete
 Rejected: a larger reserve, which a snapshot or another program still uses up, and handling ENOSPC in the compaction, because the log can meet it first.
 
 **Tests.** `CompactionSpaceTest`. In the run above with the fix, the node merged a part of the window, and always had 20 MiB free.
+`FamilyTest.AMixedRunRevivesNoRowWhileOnlyOneFamilyHasCompactedIt` relied on a merge without free space. It now has space until that merge starts, and the same assertions.
 
 **Cost.** One `statvfs` and one `statx` per MiB of merged rows. On a volume that is short of space, a store has more runs, so its reads are slower, and an abandoned compaction has written in vain.

@@ -4,6 +4,7 @@
 
 #include "model/answer.h"
 #include "storage/io/checksum.h"
+#include "storage/store/compaction_policy.h"
 #include "storage/store/version.h"
 #include "storage/table/table_writer.h"
 #include "storage/test_node.h"
@@ -162,15 +163,27 @@ TEST_F(FamilyTest, AMixedRunRevivesNoRowWhileOnlyOneFamilyHasCompactedIt) {
     const std::string deleted_item = is_stamped ? make_stamped_item(1) : "balance";
     const std::string expected = encode_entry(is_stamped ? "balance" : make_stamped_item(1), "old") +
                                  encode_entry(make_stamped_item(2), "old");
-    // No optional compaction has space.
+    // No compaction has space.
     node_.file_system.available_bytes = 0;
     delete_item(deleted_item);
+    // With this row, the merge has a table to write.
+    node_.put_bytes("other", deleted_item, "new");
     const uint64_t digest = node_.compute_digest();
-    // Overlapping runs of equal size, until the family merges all of them and drops the tombstone.
-    while (node_.read_manifest().runs[family].back().at(0).is_mixed) {
+    // Overlapping runs of equal size, so that the family merges all of them and drops the tombstone.
+    for (size_t count = 0; count < get_tiering_rule(family, /*jitter=*/0).min_run_count; ++count) {
       delete_item(deleted_item);
       save_checkpoint();
     }
+    // The volume has space only until that merge has started.
+    const auto count_tables = [&] { return list_files(node_.get_store_directory(), ".sst").size(); };
+    const size_t table_count = count_tables();
+    node_.file_system.set_blocked_suffix(".sst");
+    node_.file_system.available_bytes = uint64_t{1} << 40;
+    node_.get_store().set_serving(true);
+    EXPECT_NO_THROW(wait_until([&] { return count_tables() > table_count; }));
+    node_.file_system.available_bytes = 0;
+    node_.file_system.set_blocked_suffix(std::nullopt);
+    wait_for_manifest([&](const Manifest& manifest) { return !manifest.runs[family].back().at(0).is_mixed; });
     for (int pass = 0; pass < 2; ++pass) {
       EXPECT_TRUE(path_exists(mixed_path_));
       EXPECT_EQ(scan_partition(), expected);
