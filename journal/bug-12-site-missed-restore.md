@@ -12,8 +12,12 @@ The tester's script expects the four nodes to confirm on a shard of the fifth wi
 
 **Test.** `TwoHistories.SiteThatMissedARestoreStaysOut`, `TwoHistories.WaivedSiteDoesNotEraseLaterCommits`.
 
-**Cost.** Up to about 300 bytes in each hello. A witness that has missed more than 16 starts of a node cannot compare. One that has seen less than a second of the discarded history may not have saved it.
+**Cost.** Up to about 300 bytes in each hello. A witness that has seen less than a second of the discarded history may not have saved it.
 
 **A second form.** An independent tester (a model) of this fix started the late site together with the others. It answered their starts as a witness of the
 discarded history, so all four took their intact disks for stale and recovered for ever. A disk is now stale only if two sites object, or one does and another has no
 record. With one objection the replicas are merely unverified, which is safe. `TwoHistories.SiteThatReturnsWhileTheOthersRestartMakesNoneOfThemRecover` shows it.
+
+**A third form.** Two independent testers (models) restarted the restored nodes 17 times before the late one returned. Its witness could no longer compare, and with an intact local witness
+it ran no survey. It served the discarded balance to local reads, and once became leader. Now every start compares the term ids of [bug 66](bug-66-directory-of-earlier-cluster.md): a replica follows,
+publishes and accepts votes only once a peer's history is known to fit its own. That costs a round trip after each restart. `TwoHistories.SiteThatReturnsAfterManyStartsNeitherFollowsNorLeads` shows it.

@@ -18,4 +18,8 @@ that lacks its last durable epoch, and takes no bound from a peer with another h
 
 **Test.** `DiskOfAnotherHistory.*`, `EpochLog.ConflictsOnlyWithAnotherLeaderOfATermOrAnotherDurableEpoch`, `.UnverifiedReplicaIsNotElectedWithoutTheDurableEpochOfItsPeers`.
 
-**Cost.** Record format 4: 5 bytes per term. After a reboot, a replica follows a round trip later. Peers that rebooted beside such a disk wait until it is replaced. Two histories whose terms are all from earlier releases have no ids, and are told apart only by their terms.
+**Cost.** Record format 4: 5 bytes per term. After a reboot, a replica follows a round trip later. Peers that rebooted beside such a disk wait until it is replaced.
+
+**A second form.** An independent tester (a model) of recovery ran both clusters on `2334fa5`, whose terms have no ids, and put the trial's directory back after the upgrade. It was served again. Nothing in such a directory
+tells it from a backup of the right cluster, so a node now exits if its disk is from before the upgrade and a witness has seen it run since. Such a backup of one node needs `rebuild` instead.
+`DiskVerification.DisksFromBeforeTheFirstStartAreRefusedAndLeaveTheRealOnesIntact` shows it. A directory that is swapped before the upgrade's first start is still judged only by its start count and its terms, as `2334fa5` did.

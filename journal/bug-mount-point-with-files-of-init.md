@@ -12,4 +12,19 @@ If the log has all of a shard's epochs, the upgrade has no sign of a missing vol
 
 **Test.** `FileIdentityTest.AMountPointWithTheLogOfInitIsRefusedUntilItsLossIsDeclared`, `UpgradeTest.AMountPointWithTheFileOfInitIsRefused`, `.AVolumeThatIsMountedOnlyAfterTheUpgradeIsRefused`.
 
-**Cost.** One more sync at a start. An older copy of a used directory under a mount point still looks like a restore.
+**Cost.** One more sync at a start.
+
+## An older copy under the mount point
+
+Found by a developer (a model), by reading. An operator who moves a used directory to a volume may leave its files behind. Without the volume, the node took them for a restore. A start now
+marks each mount point with a file beside it, and refuses a marked directory that is none. Moving files off a volume therefore needs one `rebuild`.
+`FileIdentityTest.AMountPointWithAnOlderCopyIsRefusedUntilItsLossIsDeclared` shows it.
+
+## The whole data directory
+
+An independent tester (a model) of recovery mounted the volume at `data_directory` itself, so nothing outside it has a mark. Two nodes started on the files of `init` and registered a new
+start. That made their intact volumes stale, and their shared shards recovered for ever. A node on such a disk now exits before it registers, as soon as one witness has seen it run.
+`DiskVerification.DisksFromBeforeTheFirstStartAreRefusedAndLeaveTheRealOnesIntact` shows it.
+
+The cost is that one node with files of an earlier cluster keeps the nodes of a new one from starting; the message names it. If all nodes start without their volumes after a reboot, every byte that they can
+read is that of a new cluster, so no check can refuse it. The manual says to leave no copy there.

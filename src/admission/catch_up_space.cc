@@ -9,17 +9,18 @@ namespace {
 
 // An epoch takes space in the log and in a table, and a measurement does not show it at once.
 constexpr uint64_t kSpacePerCreditByte = 4;
-constexpr uint64_t kSpacePerAllowanceByte = 16;
 
 }  // namespace
 
+// A node that is short of space may still use a quarter of it. So it gets over a downtime, and then receives
+// the deletes that free its disk.
 void CatchUpSpace::record_usage(uint64_t available_bytes, uint64_t reserve_bytes) {
-  const uint64_t min_bytes =
-      std::min(available_bytes, reserve_bytes - std::min(kDiskMarginBytes, reserve_bytes / 2));
-  const auto credit_bytes = static_cast<int64_t>((available_bytes - min_bytes) / kSpacePerCreditByte);
-  const auto allowance_bytes = static_cast<int64_t>(min_bytes / kSpacePerAllowanceByte);
-  credit_bytes_ = credit_bytes;
-  if (credit_bytes > 0 || allowance_bytes < allowance_bytes_) allowance_bytes_ = allowance_bytes;
+  const uint64_t working_bytes = reserve_bytes - std::min(kDiskMarginBytes, reserve_bytes / 2);
+  if (available_bytes > working_bytes) charged_bytes_ = 0;
+  initial_available_bytes_ = std::clamp(initial_available_bytes_, available_bytes,
+                                        available_bytes + kSpacePerCreditByte * charged_bytes_);
+  const uint64_t min_bytes = std::min({available_bytes, working_bytes, initial_available_bytes_ / 4 * 3});
+  credit_bytes_ = static_cast<int64_t>((available_bytes - min_bytes) / kSpacePerCreditByte);
 }
 
 }  // namespace tideline

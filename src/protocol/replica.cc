@@ -4,8 +4,7 @@ namespace tideline {
 
 bool Replica::follow_leader(NodeId sender, Term term) {
   // The epochs of another history must never be applied to this replica's rows.
-  is_history_known_ = is_history_known_ || !state_.election.needs_survey() || state_.election.can_vote() ||
-                      state_.survey.shares_history(sender);
+  is_history_known_ = is_history_known_ || state_.survey.shares_history(sender);
   if (sender == state_.context.node || !is_history_known_ || !state_.election.accept_leader(sender, term))
     return false;
   synchronize_role();
@@ -18,20 +17,28 @@ void Replica::route_message(NodeId sender, const LeaderStatus& status) {
     follower_.send_status(sender);
 }
 
+void Replica::route_message(NodeId sender, const VoteReply& reply) {
+  // The voter has compared only the ends of the logs, which says nothing across histories.
+  if (is_history_known_ || state_.survey.continues_history(sender))
+    state_.election.handle_vote_reply(sender, reply);
+}
+
 void Replica::route_message(NodeId sender, const SurveyQuery& query) {
   state_.election.observe_term(query.min_term);
   state_.survey.answer_query(sender, query, state_.election.is_rebuilding());
 }
 
 void Replica::route_message(NodeId sender, const SurveyReply& reply) {
-  if (!state_.election.needs_survey()) return;
+  if (!needs_survey()) return;
   const bool had_conflict = state_.survey.has_conflict();
-  const auto bound = state_.survey.handle_reply(sender, reply);
+  const auto bound = state_.survey.handle_reply(sender, reply, state_.election.is_unverified());
   if (state_.survey.has_conflict() && !had_conflict) {
     state_.report_event("has another history than " + state_.context.topology.nodes[sender].name +
                         ", so one of the two has files of an earlier cluster or from before a restore");
   }
-  if (bound && state_.election.is_unverified()) state_.election.accept_survey(*bound);
+  if (!bound) return;
+  is_history_known_ = true;
+  state_.election.accept_survey(*bound);
 }
 
 void Replica::route_message(NodeId sender, const FollowerStatus& status) {
@@ -78,6 +85,7 @@ void Replica::synchronize_role() {
   }
   if (leader_ == nullptr && is_leader) {
     leader_ = std::make_unique<Leader>(services_, state_, pinned_term_ == election.get_term());
+    is_history_known_ = true;
     state_.report_event("became leader");
   }
 }
@@ -93,7 +101,7 @@ void Replica::update_health() {
 void Replica::on_heartbeat() {
   update_health();
   state_.survey.record_connections();
-  if (state_.election.needs_survey()) state_.survey.send_queries();
+  if (needs_survey()) state_.survey.send_queries();
   state_.election.on_heartbeat();
   follower_.on_heartbeat();
   tail_transfer_.on_heartbeat();
@@ -158,7 +166,8 @@ std::optional<Position> Replica::take_publication(bool repeats) {
   const Term term = state_.election.get_term();
   if (index == publication_.index && term == publication_.term && !repeats) return std::nullopt;
   // An epoch of an earlier term can be on a majority and still be replaced.
-  if (index == 0 || log.get_term(index) != term || !state_.election.can_vote()) return std::nullopt;
+  if (index == 0 || log.get_term(index) != term || !state_.election.can_vote() || !is_history_known_)
+    return std::nullopt;
   publication_ = {state_.shard, term, index};
   return publication_;
 }
@@ -169,7 +178,7 @@ ReplicaStatus Replica::get_status() const {
                        .term = state_.election.get_term(),
                        .is_recovering = state_.election.is_rebuilding(),
                        .is_unverified = state_.election.is_unverified(),
-                       .has_history_conflict = state_.election.needs_survey() && state_.survey.has_conflict(),
+                       .has_history_conflict = needs_survey() && state_.survey.has_conflict(),
                        .is_receiving_snapshot = follower_.is_receiving_snapshot(),
                        .impairment = state_.health.get_impairment(),
                        .last_index = state_.log.get_last_index(),

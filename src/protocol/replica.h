@@ -68,9 +68,7 @@ class Replica {
   void route_message(NodeId sender, const VoteRequest& request) {
     state_.election.handle_vote_request(sender, request);
   }
-  void route_message(NodeId sender, const VoteReply& reply) {
-    state_.election.handle_vote_reply(sender, reply);
-  }
+  void route_message(NodeId sender, const VoteReply& reply);
   void route_message(NodeId sender, const SurveyQuery& query);
   void route_message(NodeId sender, const SurveyReply& reply);
   void route_message(NodeId sender, const TailRequest& request) {
@@ -103,6 +101,7 @@ class Replica {
     if (event.index > digest_.index) digest_ = event;
   }
   void update_health();
+  bool needs_survey() const { return !is_history_known_ || state_.election.needs_survey(); }
   // Returns false if `term` is over, or if the sender may have another history.
   bool follow_leader(NodeId sender, Term term);
   // Creates or destroys leader_ to match the election's role.
@@ -115,7 +114,8 @@ class Replica {
   TailTransfer tail_transfer_;
   AgeProber age_prober_;
   std::unique_ptr<Leader> leader_;
-  // The durable epochs of this replica are known to be those of the shard.
+  // The durable epochs of this replica are known to be those of the shard. An intact disk does not show that,
+  // since the others may have been restored and have continued without it.
   bool is_history_known_ = false;
   // The term that an operator's handover gave to this replica.
   Term pinned_term_ = 0;

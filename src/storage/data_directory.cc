@@ -94,7 +94,8 @@ void DataDirectory::initialize_contents(std::string_view record) {
 }
 
 void DataDirectory::declare_loss() {
-  if (load_owner() && !find_missing_directory()) {
+  MountMarkers markers = get_mount_markers();
+  if (load_owner() && !find_missing_directory() && !markers.find_unmounted_directory()) {
     throw_refusal("lacks no directory; to rebuild all of its data, empty it first");
   }
   const bool has_data = has_log() || std::ranges::any_of(shards_, [&](ShardId shard) {
@@ -106,6 +107,7 @@ void DataDirectory::declare_loss() {
     const File marker(file_system_, get_store_directory(shard) / kCheckpointMarkerName, O_WRONLY | O_CREAT);
   }
   complete_layout();
+  markers.update_markers();
   // Otherwise the next start may have files to upgrade.
   if (!has_data) commit_identity();
   if (has_log()) return;
@@ -117,6 +119,10 @@ void DataDirectory::declare_loss() {
 
 void DataDirectory::check_contents() {
   if (!load_owner()) throw_missing(directory_);
+  for (const ShardId shard : shards_) {
+    if (owner_.is_upgrading)
+      check_manifest(file_system_, get_store_directory(shard) / "manifest", topology_, shard);
+  }
   check_subdirectories();
   for (const ShardId shard : shards_) {
     const Path path = get_store_directory(shard) / "manifest";
@@ -135,13 +141,30 @@ void DataDirectory::check_subdirectories() const {
   if (const std::optional<Path> path = find_missing_directory()) throw_missing(*path);
 }
 
+MountMarkers DataDirectory::get_mount_markers() const {
+  std::vector<Path> directories = {directory_ / "data", get_log_directory()};
+  for (const ShardId shard : shards_) directories.push_back(get_store_directory(shard));
+  return {file_system_, std::move(directories)};
+}
+
+void DataDirectory::check_mounts() const {
+  if (const std::optional<Path> path = get_mount_markers().find_unmounted_directory()) {
+    throw_refusal(
+        fmt::format("had a volume at {}, which is not mounted. If its files were moved into that directory, "
+                    "or the volume is lost for good, run `tideline rebuild` for node {}",
+                    path->string(), owner_.identity.node.node_name));
+  }
+}
+
 std::optional<std::string> DataDirectory::recover_record() {
   check_contents();
+  check_mounts();
   std::optional<std::string> record;
   for (const Path& directory : get_copy_directories()) {
     if (!record) record = read_record(directory);
   }
   complete_layout();
+  get_mount_markers().update_markers();
   if (record) {
     // The previous process may have stopped before this version was durable.
     write_record(*record);
@@ -181,17 +204,27 @@ void DataDirectory::check_files_exist() const {
 }
 
 void DataDirectory::write_waiver(const std::vector<SiteId>& sites) {
-  write_envelope_file(file_system_, directory_ / kWaiverName, encode(Waiver{sites, generate_unique_id()}));
+  Waiver waiver = read_waiver();
+  for (const SiteId site : sites) {
+    if (std::ranges::count(waiver.sites, site) == 0) waiver.sites.push_back(site);
+  }
+  waiver.id = generate_unique_id();
+  write_envelope_file(file_system_, directory_ / kWaiverName, encode(waiver));
+}
+
+Waiver DataDirectory::read_waiver() const {
+  const std::optional<std::string> bytes = read_intact_file(directory_ / kWaiverName);
+  Waiver waiver;
+  return bytes && decode(*bytes, waiver) ? waiver : Waiver();
 }
 
 Waiver DataDirectory::take_waiver() {
   const Path path = directory_ / kWaiverName;
   if (!path_exists(path)) return {};
-  const std::optional<std::string> bytes = read_intact_file(path);
+  Waiver waiver = read_waiver();
   remove_path(path);
   sync_directory(file_system_, directory_);
-  Waiver waiver;
-  return bytes && decode(*bytes, waiver) ? waiver : Waiver();
+  return waiver;
 }
 
 void DataDirectory::report_damage(std::string_view cause) {
@@ -199,6 +232,7 @@ void DataDirectory::report_damage(std::string_view cause) {
   lock_file_->check_path();
   if (!read_owner()) throw_missing(directory_);
   check_subdirectories();
+  check_mounts();
   write_envelope_file(file_system_, directory_ / kMarkerName, cause);
 }
 
@@ -360,10 +394,7 @@ std::optional<Path> DataDirectory::find_missing_directory() const {
 
 void DataDirectory::complete_layout() {
   if (owner_.is_upgrading) {
-    for (const ShardId shard : shards_) {
-      check_table_formats(file_system_, get_store_directory(shard));
-      check_manifest(file_system_, get_store_directory(shard) / "manifest", topology_, shard);
-    }
+    for (const ShardId shard : shards_) check_table_formats(file_system_, get_store_directory(shard));
     check_epoch_formats(file_system_, get_log_directory());
   }
   // With the current format version in it, an older program refuses the directory instead of discarding it.

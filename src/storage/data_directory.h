@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "storage/io/file_owner.h"
+#include "storage/mount_markers.h"
 #include "storage/node_storage.h"
 
 namespace tideline {
@@ -58,6 +59,7 @@ class DataDirectory {
   // Throws if a copy of the identity or of the record is missing.
   void check_files_exist() const;
 
+  // Adds `sites` to the waiver of the next start.
   void write_waiver(const std::vector<SiteId>& sites);
   // Removes the waiver durably. The result has no sites if there is none.
   Waiver take_waiver();
@@ -93,7 +95,10 @@ class DataDirectory {
   // Sets owner_ from the disk, and returns false if the directory is empty.
   bool load_owner();
   void write_identity(const Path& directory);
+  Waiver read_waiver() const;
   void check_subdirectories() const;
+  MountMarkers get_mount_markers() const;
+  void check_mounts() const;
   std::optional<Path> find_missing_directory() const;
   bool has_log() const;
   // Returns the shards that have no checkpoint, although they are known to have had one.

@@ -46,6 +46,25 @@ TEST_F(CatchUpSpaceScenario, LargeBacklogWaitsForSpace) {
   wait_until([&] { return get_lag() == 0; });
 }
 
+TEST_F(CatchUpSpaceScenario, BacklogThatLeavesTheSpaceFreeDoesNotWait) {
+  miss_epochs(40);
+  for (int measurement = 0; measurement < 40; ++measurement) {
+    report_free_bytes(kReserveBytes / 4);
+    run_for(1s);
+  }
+  EXPECT_LE(get_lag(), 1U);
+}
+
+TEST_F(CatchUpSpaceScenario, BacklogStopsAfterAQuarterOfTheFreeSpace) {
+  miss_epochs(40);
+  for (int measurement = 0; measurement < 40; ++measurement) {
+    report_free_bytes(kReserveBytes / 4 * 3 / 4);
+    run_for(1s);
+  }
+  EXPECT_GT(get_lag(), 35U);
+  report_free_bytes(4 * kReserveBytes);
+}
+
 TEST_F(CatchUpSpaceScenario, SmallBacklogAndNewEpochsDoNotWait) {
   miss_epochs(1);
   for (int count = 0; count < 20; ++count) write_document();

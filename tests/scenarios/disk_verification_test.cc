@@ -219,6 +219,32 @@ TEST_F(DiskVerification, ReplicaWithoutItsStoreElectsTheLastIntactCopy) {
   EXPECT_EQ(read_values({virginia_wallet_}), "100");
 }
 
+TEST_F(DiskVerification, DisksFromBeforeTheFirstStartAreRefusedAndLeaveTheRealOnesIntact) {
+  const Topology& topology = cluster_->get_topology();
+  const std::string initial_record = PeerSessions::create_record(topology);
+  // A record of version 1 is converted to this.
+  const NodeRecord upgraded_record{.start_count = 1,
+                                   .witnessed = std::vector<WitnessRecord>(topology.nodes.size()),
+                                   .history = {.starts = {{{1}}}}};
+  for (const std::string& record : {initial_record, encode(upgraded_record)}) {
+    std::map<NodeId, Disk> volumes;
+    for (const NodeId node : {kVirginia, kOregon}) {
+      get_node(node).crash_process();
+      volumes[node] = get_node(node).get_disk();
+      get_node(node).replace_disk({.node_record = record});
+      get_node(node).start_process();
+    }
+    run_for(5s);
+    for (const auto& [node, volume] : volumes) {
+      EXPECT_TRUE(get_node(node).get_process()->is_start_refused());
+      get_node(node).replace_disk(volume);
+    }
+    heal_and_settle();
+    expect_deposit_to_commit();
+  }
+  EXPECT_EQ(get_counters().replicas_recovered, 0U);
+}
+
 class TwoHistories : public DiskVerification {
  protected:
   // Sets all disks but Virginia's back to a backup, which lacks a deposit of 50 and `start_count` starts.
@@ -284,6 +310,31 @@ TEST_F(TwoHistories, SiteThatReturnsWhileTheOthersRestartMakesNoneOfThemRecover)
   EXPECT_THAT(get_node(kVirginia).get_process()->get_conflicting_sites(), Not(IsEmpty()));
   EXPECT_EQ(read_values({virginia_wallet_}), "101");
   get_node(kVirginia).replace_disk({});
+}
+
+// The witnesses keep too few starts to notice.
+TEST_F(TwoHistories, SiteThatReturnsAfterManyStartsNeitherFollowsNorLeads) {
+  restore_other_sites();
+  start_nodes(other_nodes_, /*waived_sites=*/{kVirginia});
+  expect_deposit_to_commit();
+  for (int start = 0; start < 20; ++start) {
+    for (const NodeId node : other_nodes_) get_node(node).crash_process();
+    start_nodes(other_nodes_);
+  }
+  Disk disk = get_node(kVirginia).get_disk();
+  const LogEnd log_end = disk.shards.at(kVirginia).log_end;
+  // The monitor would object as soon as the node applied one of these.
+  for (auto& [shard, shard_disk] : disk.shards) shard_disk.epochs = {};
+  get_node(kVirginia).replace_disk(disk);
+  get_node(kVirginia).start_process();
+  run_for(10s);
+  EXPECT_FALSE(get_status(kVirginia, kVirginia).is_unverified);
+  EXPECT_TRUE(get_status(kVirginia, kVirginia).has_history_conflict);
+  EXPECT_EQ(get_node(kVirginia).get_disk().shards.at(kVirginia).log_end, log_end);
+  expect_deposit_to_commit();
+  get_node(kVirginia).replace_disk({});
+  heal_and_settle();
+  EXPECT_EQ(read_values({virginia_wallet_}), "102");
 }
 
 // The witnesses cannot compare such a disk with the cluster's history, because it precedes their last starts.

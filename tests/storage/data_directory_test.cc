@@ -153,6 +153,13 @@ TEST_F(DataDirectoryTest, AWaiverAppliesToOneStart) {
   EXPECT_THAT(node_.storage->get_waived_sites(), ::testing::IsEmpty());
 }
 
+TEST_F(DataDirectoryTest, ASecondWaiverAddsItsSites) {
+  ASSERT_EQ(NodeStorage::waive_sites(node_.config.location, {2}), absl::OkStatus());
+  ASSERT_EQ(NodeStorage::waive_sites(node_.config.location, {1}), absl::OkStatus());
+  node_.reopen();
+  EXPECT_THAT(node_.storage->get_waived_sites(), ::testing::ElementsAre(2, 1));
+}
+
 TEST_F(DataDirectoryTest, AFailedRecordSyncStopsTheNodeAndKeepsTheOldRecord) {
   node_.reopen();
   node_.file_system.fail_sync("record.tmp", EIO);

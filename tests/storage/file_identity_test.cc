@@ -114,6 +114,22 @@ TEST_F(FileIdentityTest, AMountPointWithTheFilesOfInitIsRefusedUntilItsLossIsDec
   }
 }
 
+TEST_F(FileIdentityTest, AMountPointWithAnOlderCopyIsRefusedUntilItsLossIsDeclared) {
+  const Path hidden_copy = directory_.string() + ".hidden";
+  for (const char* name : {"data", "data/log", "data/shard-0"}) {
+    const Path path = directory_ / name;
+    replace_with_copy(path, hidden_copy);
+    node_.file_system.mount_point = path;
+    expect_intact_node();
+    swap_paths(path, hidden_copy);
+    node_.file_system.mount_point.clear();
+    EXPECT_THAT(node_.try_open().ToString(), HasSubstr(std::string(name) + ", which is not mounted"));
+    swap_paths(path, hidden_copy);
+    ASSERT_EQ(NodeStorage::declare_loss(node_.config.location), absl::OkStatus());
+    expect_intact_node();
+  }
+}
+
 // The node is set back to a backup, and gets the store that it had before that, at once or after a start.
 TEST_F(FileIdentityTest, AStoreOfADiscardedHistoryIsDamaged) {
   const Path backup = directory_.string() + ".backup";

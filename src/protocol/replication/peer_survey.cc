@@ -44,6 +44,11 @@ bool PeerSurvey::shares_history(NodeId node) const {
   return log_.get_last_index() == 0 || peer_states_[get_peer_index(node)].has_durable_epoch;
 }
 
+bool PeerSurvey::continues_history(NodeId node) const {
+  const PeerState& peer = peer_states_[get_peer_index(node)];
+  return peer.durable_epoch && !peer.has_conflict && log_.contains_epoch(*peer.durable_epoch);
+}
+
 void PeerSurvey::send_queries() {
   for (const NodeId node : peers_)
     context_.outbox.send_message(
@@ -61,20 +66,19 @@ bool PeerSurvey::is_reply_complete(NodeId sender, const SurveyReply& reply) cons
 // One round is not enough. A peer may have sent an epoch and lost it in a crash, and the epoch may reach the
 // other peer after that one has answered. Once the restarted peer is connected to the other, or the other has
 // a later term, such an epoch has arrived or never will, so the next round covers it.
-std::optional<PeerSurvey::Bound> PeerSurvey::handle_reply(NodeId sender, const SurveyReply& reply) {
+std::optional<PeerSurvey::Bound> PeerSurvey::handle_reply(NodeId sender, const SurveyReply& reply,
+                                                          bool needs_bound) {
   const size_t index = get_peer_index(sender);
   PeerState& peer = peer_states_[index];
   peer.term = reply.term;
-  // A recovering replica needs no bound.
-  const bool needs_fence =
-      !reply.was_connected_to_other && !log_.get_vote_state().needs_recovery(context_.start.recovery_start);
-  peer.required_term = needs_fence ? reply.fencing_term : 0;
+  peer.required_term = needs_bound && !reply.was_connected_to_other ? reply.fencing_term : 0;
+  peer.durable_epoch = reply.history.durable_epoch;
   peer.has_conflict = reply.has_conflict || log_.conflicts_with(reply.history, applier_.get_durable_index());
   peer.has_durable_epoch = !peer.has_conflict && (peer.has_durable_epoch || reply.has_durable_epoch);
   peer.is_rolled_back = reply.is_rolled_back;
   peer.is_rebuilding = reply.is_rebuilding;
   const bool is_other_waived = is_waived(peers_[1 - index]);
-  if (reply.round != round_ || peer.has_conflict || !is_reply_complete(sender, reply) ||
+  if (!needs_bound || reply.round != round_ || peer.has_conflict || !is_reply_complete(sender, reply) ||
       (get_other_state(sender).term < peer.required_term && !is_other_waived)) {
     return std::nullopt;
   }

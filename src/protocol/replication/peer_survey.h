@@ -3,7 +3,8 @@
 // An acknowledgement has an effect only together with a peer's. So every epoch that was confirmed with this
 // replica's help is in a peer's log, and every term in which its vote elected a leader is known to a peer.
 //
-// The survey also compares histories, because such a disk may be from an earlier cluster or a discarded past.
+// At every start, the survey also compares histories: a disk may be from an earlier cluster or a discarded
+// past.
 #pragma once
 
 #include <array>
@@ -29,12 +30,15 @@ class PeerSurvey {
              const Applier& applier);
 
   void send_queries();
-  // Returns a bound if the reply completes a round, from the second round on. Each bound holds by itself.
-  std::optional<Bound> handle_reply(NodeId sender, const SurveyReply& reply);
+  // If `needs_bound`, it returns one whenever the reply completes a round after the first. Each holds by
+  // itself.
+  std::optional<Bound> handle_reply(NodeId sender, const SurveyReply& reply, bool needs_bound);
   // True if the last reply of a peer showed another history. Such a peer's replies give no bound.
   bool has_conflict() const { return peer_states_[0].has_conflict || peer_states_[1].has_conflict; }
   // True if the log of `node` is known to continue the durable epochs of this replica.
   bool shares_history(NodeId node) const;
+  // True if the log of this replica is known to continue the durable epochs of `node`.
+  bool continues_history(NodeId node) const;
   // True if the peer other than `node` has lost epochs, and this replica's log is not known to have.
   bool is_faulty_disk_elsewhere(NodeId node) const {
     return get_other_state(node).is_rebuilding && !log_.get_vote_state().is_rolled_back();
@@ -50,6 +54,7 @@ class PeerSurvey {
     Term term = 0;
     // The other peer must reach this term before the replies of this one count.
     Term required_term = 0;
+    std::optional<EpochIdentity> durable_epoch;
     bool has_conflict = false;
     bool has_durable_epoch = false;
     bool is_rolled_back = false;

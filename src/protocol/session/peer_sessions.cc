@@ -226,6 +226,11 @@ class Sessions final : public PeerSessions {
   void handle_reply(NodeId node, const FrameSender& sender, const HelloReply& reply, bool counts_as_answer,
                     Time now) {
     if (reply.requester != identity_) return;
+    if (phase_ == Phase::kComparing && precedes_first_start(reply.record)) {
+      has_conflict_ = true;
+      host_.refuse_start(node);
+      return;
+    }
     Peer& peer = peers_[node];
     if (reply.record.identity != identity_) {
       // The witness has given up this start for another one that ran, so that one has replaced this process.
@@ -257,6 +262,17 @@ class Sessions final : public PeerSessions {
       peer.has_answered |= counts_as_answer && peer.has_accepted_history;
     }
     advance_phase(now);
+  }
+
+  // True if the disk is as `init` or an earlier release has left it, although the node has run since. It may
+  // lie under a mount point, whose volume a start would make stale. And its terms have no ids, so nothing
+  // would show that it is from another cluster.
+  bool precedes_first_start(const WitnessRecord& witness_record) const {
+    if (is_disk_empty_) return false;
+    if (record_.start_count == 0) return witness_record.progress != DiskProgress();
+    return witness_record.progress_nonce != 0 &&
+           std::ranges::all_of(record_.history.starts,
+                               [](const PastStart& start) { return start.identity.nonce == 0; });
   }
 
   // A witness has registered another start with the same or a higher count.

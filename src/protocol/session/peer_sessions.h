@@ -42,6 +42,9 @@ class SessionHost {
   // Called at most once. The disks at `sites` were restored, and the cluster has continued from them without
   // what this node has seen. From then on, the node exchanges no frames, so that both histories are kept.
   virtual void report_history_conflict(const std::vector<SiteId>& sites) = 0;
+  // `witness` has seen this node run, but the disk is from before its first start with this node record
+  // version.
+  virtual void refuse_start(NodeId witness) = 0;
 };
 
 struct SessionConfig {

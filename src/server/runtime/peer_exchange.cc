@@ -23,6 +23,7 @@ PeerExchange::PeerExchange(NodeStorage& storage, PeerListener& listener, const S
 
 absl::Status PeerExchange::start_exchange(const SessionConfig& session_config,
                                           TransportOptions transport_options) {
+  topology_ = session_config.topology;
   links_.resize(session_config.topology->nodes.size());
   auto sessions = PeerSessions::create_sessions(session_config, *this, read_monotonic_clock());
   if (!sessions.ok()) return sessions.status();
@@ -89,6 +90,18 @@ void PeerExchange::report_history_conflict(const std::vector<SiteId>& sites) {
       "other sites were restored to an earlier state and have continued without this node's data, so it "
       "stays "
       "out of the cluster. Keep a copy of its data directory, empty it, and run `tideline rebuild`");
+}
+
+void PeerExchange::refuse_start(NodeId witness) {
+  spdlog::critical(
+      "the data directory is as `tideline init` or an earlier release has left it, but {} has seen this node "
+      "run since. "
+      "Check that its volume is mounted, and that {} has no files of an earlier cluster. If the data is lost "
+      "for good, "
+      "empty the directory and run `tideline rebuild`",
+      topology_->nodes[witness].name, topology_->nodes[witness].name);
+  flush_logs();
+  std::_Exit(EXIT_FAILURE);
 }
 
 Duration PeerExchange::get_clock_error() const {

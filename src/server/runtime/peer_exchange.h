@@ -77,10 +77,12 @@ class PeerExchange final : private SessionHost {
   void update_links(std::span<const LinkState> links, const ClusterClock& clock) override;
   uint64_t get_wall_clock() const override { return read_wall_clock().count(); }
   void report_history_conflict(const std::vector<SiteId>& sites) override;
+  void refuse_start(NodeId witness) override;
 
   NodeStorage& storage_;
   PeerListener& listener_;
   const ServerLimits limits_;
+  const Topology* topology_ = nullptr;
 
   // Used only by the transport's callbacks, which run one at a time.
   std::optional<FrameScheduler> scheduler_;

@@ -20,6 +20,7 @@ class SimulatedProcess final : private SessionHost {
   // Has a value once the workers have started.
   const std::optional<NodeStart>& get_start() const { return start_; }
   const std::vector<SiteId>& get_conflicting_sites() const { return conflicting_sites_; }
+  bool is_start_refused() const { return is_start_refused_; }
   const NodeMemory& get_memory() const { return *memory_; }
   void set_suspended(bool is_paused, bool is_disk_stalled);
   // Completes a random part of the unsynced writes, just before a crash.
@@ -41,6 +42,7 @@ class SimulatedProcess final : private SessionHost {
   void update_links(std::span<const LinkState> links, const ClusterClock& clock) override;
   uint64_t get_wall_clock() const override { return clock_.get_wall_clock(); }
   void report_history_conflict(const std::vector<SiteId>& sites) override { conflicting_sites_ = sites; }
+  void refuse_start(NodeId /*witness*/) override { is_start_refused_ = true; }
 
   void process_frame(NodeId sender, std::string_view frame);
   void route_packet(size_t worker_index, NodeId receiver, Lane lane, std::string_view packet);
@@ -57,6 +59,7 @@ class SimulatedProcess final : private SessionHost {
   std::optional<std::string> unsynced_record_;
   std::optional<NodeStart> start_;
   std::vector<SiteId> conflicting_sites_;
+  bool is_start_refused_ = false;
   std::vector<uint16_t> worker_indexes_;
   std::shared_ptr<NodeMemory> memory_;
   std::deque<SimulatedWorker> workers_;

@@ -67,6 +67,13 @@ uint64_t FileSystem::get_available_bytes(const Path& path) {
   return uint64_t{status.f_bavail} * status.f_frsize;
 }
 
+bool FileSystem::is_mount_point(const Path& path) {
+  if (!path_exists(path)) return false;
+  struct statx status {};
+  check_result(statx(AT_FDCWD, path.c_str(), 0, STATX_TYPE, &status), "stat", path);
+  return (status.stx_attributes & STATX_ATTR_MOUNT_ROOT) != 0;
+}
+
 char* AlignedBuffer::reserve_bytes(size_t size) {
   if (size > capacity_ || !memory_) {
     capacity_ = round_up_to_page(std::max({size, kPageBytes, capacity_ + capacity_ / 2}));

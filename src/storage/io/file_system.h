@@ -32,6 +32,8 @@ class FileSystem {
   virtual int sync_file(const Path& path, int descriptor, bool is_directory);
   // The free space of the volume of `path`. Throws StorageError.
   virtual uint64_t get_available_bytes(const Path& path);
+  // False also if `path` does not exist.
+  virtual bool is_mount_point(const Path& path);
 };
 
 // Page-aligned memory for O_DIRECT.
