@@ -56,6 +56,22 @@ tables, and never compared, passed three runs of 240 s with 13 damaged tables an
 | K66: the simulator's conditions | The waiver is **gone** (`voting-rule.md`). **Left:** the pause of the clocks, which lets the replicas be compared at one index but also hides a follower that catches up only with an idle log (bug 38), and the unconditional request to return home (bug 62). |
 | K67: 40 ms instead of 16 ms | **Not restored.** The delay is exactly 40 ms, the interval of parity that `docs/network.md` states, against a round trip of 200 ms. The two probes of `limits.py` had been tightened again (`promise-check.md`). **Still no test** installs the package, runs its unit or uses a real cgroup, as `docs/guarantees.md` says of the first two. |
 
+## The conditions of K66, after the fixes of bugs 38 and 62
+
+Both stay. With running clocks, 9 of the first 1,000 seeds did not recover every replica and return every leader home within 60 s. The simulated log keeps no epochs for a
+follower that receives a snapshot, so it lacks the fix of bug 38; that this explains all nine is not shown. Without the unconditional request all 1,000 passed,
+but a shard may still be in a requested move away from its home, which is no defect.
+
+## The testers' original scripts, after the merge of the fixes
+
+Of 124 scripts, 117 exited with 0. One of them needed a second run, because another cluster had taken the port of its stopped node. The history tests were not run.
+
+| Script | Reason |
+|---|---|
+| `k11_reordered_retry_of_old_id`, `k12_transact_reports_other_request`, `k43_largest_transactions_memory`, `k4_restore_of_running_copies` | Known issues 18, 24, 58 and 61. |
+| `late_site_after_restore` | Its setup fails: the restored sites elect no leader while one site is absent. The manual asks to restore every directory before any node starts. |
+| `election_storm`, `write_buffer_deadlock` | A node now refuses 2,458 replicas with 1 GiB. The nodes with 768 replicas and 256 MiB, which is also above that limit, do not start either. `2334fa5` ran both. |
+
 ## Documents
 
 | Item | Verdict |
