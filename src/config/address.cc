@@ -6,6 +6,7 @@
 #include <fmt/core.h>
 
 #include <algorithm>
+#include <array>
 
 namespace tideline {
 namespace {
@@ -22,6 +23,11 @@ std::optional<in6_addr> parse_ipv6(const std::string& host) {
   return address;
 }
 
+std::string format_ipv6(const in6_addr& address) {
+  std::array<char, INET6_ADDRSTRLEN> text{};
+  return inet_ntop(AF_INET6, &address, text.data(), text.size());
+}
+
 }  // namespace
 
 std::optional<Address> parse_address(std::string_view text) {
@@ -32,6 +38,8 @@ std::optional<Address> parse_address(std::string_view text) {
     const bool has_brackets = host.starts_with('[') && host.ends_with(']');
     address.host = has_brackets ? host.substr(1, host.size() - 2) : host;
     if (has_brackets ? !parse_ipv6(address.host) : !is_host_name(host)) return std::nullopt;
+    // gRPC compares the host with the canonical text of a certificate's addresses.
+    if (const std::optional<in6_addr> ipv6 = parse_ipv6(address.host)) address.host = format_ipv6(*ipv6);
     text.remove_prefix(colon + 1);
   }
   uint32_t port = 0;

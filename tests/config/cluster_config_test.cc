@@ -272,5 +272,9 @@ TEST(AddressTest, ClassifiesHosts) {
   }
 }
 
+TEST(AddressTextTest, Ipv6HostIsCanonical) {
+  EXPECT_EQ(parse_address("[2001:0DB8:0:0:0:0:0:1]:7400")->to_string(), "[2001:db8::1]:7400");
+}
+
 }  // namespace
 }  // namespace tideline
