@@ -30,6 +30,7 @@ from ._result import (
     Invalid,
     OtherResult,
     Rejected,
+    RejectReason,
     RequestCounts,
     Result,
     Unknown,
@@ -221,7 +222,7 @@ class AttemptLoop(Generic[T]):
         [result] = await self._execute_all([contradiction], submission)
         if not isinstance(result, Rejected):
             return cast(OtherResult, result)
-        if rejection is not None and result.reason is not rejection.reason:
+        if result.reason is not (RejectReason.CHECK_FAILED if rejection is None else rejection.reason):
             return replace(result, is_from_other_run=True)
         return None
 

@@ -29,6 +29,8 @@ _RECONNECT_INTERVAL = 0.1
 _LOOK_UPS_PER_PROBE = 4
 # A stream that delivers no message for this many failover timeouts is replaced, even with no alternative.
 _MAX_SILENT_TIMEOUTS = 10
+# The connections for probes of later endpoints stay open for this many failover timeouts.
+_MAX_UNUSED_TIMEOUTS = 5
 
 
 @dataclass(eq=False)
@@ -41,6 +43,9 @@ class Endpoint:
     unconfirmed_since: float = math.inf
     silent_since: float = math.inf
     confirmation_time: float = -math.inf
+    connect_time: float = -math.inf
+    # For how long after connect_time an update has seen the stream not yet open.
+    setup_duration: float = 0.0
     next_connect_time: float = -math.inf
     next_probe_time: float = -math.inf
     # Why a stream has ended since the last confirmation.
@@ -121,6 +126,7 @@ class EndpointSet:
         self._cluster_id = options.cluster_id
         self._listener = listener
         self._probe_all_until = -math.inf
+        self._last_probe_all_time = -math.inf
         self._last_request_time = -math.inf
         # An idle client opens no connection. grpcio wakes every event loop of the process for each attempt,
         # so many clients of a stopped cluster would starve it.
@@ -169,13 +175,20 @@ class EndpointSet:
             bool(self.current.error) or now - self.current.unconfirmed_since >= self._probe_interval
         )
         should_probe_all = is_current_suspect or now < self._probe_all_until
+        if should_probe_all:
+            self._last_probe_all_time = now
+        unused_duration = now - self._last_probe_all_time
+        needs_later_endpoints = unused_duration < _MAX_UNUSED_TIMEOUTS * self._failover_timeout
         current_index = self._endpoints.index(self.current)
         for index, endpoint in enumerate(self._endpoints):
-            if self._is_unused_fallback(endpoint):
+            is_unused = index > current_index and not endpoint.sends and not needs_later_endpoints
+            if is_unused or self._is_unused_fallback(endpoint):
                 for connection in (endpoint, self._second_connections[index]):
                     if connection.stream is not None:
-                        self._handle_stream_end(connection, "the stream ended", False)
+                        self._handle_stream_end(connection, connection.error, False)
                 continue
+            if endpoint.stream is not None and not endpoint.is_open():
+                endpoint.setup_duration = now - endpoint.connect_time
             self._end_stream_if_stalled(endpoint, now)
             if index <= current_index or should_probe_all:
                 self._connect_if_due(endpoint, now)
@@ -208,6 +221,14 @@ class EndpointSet:
     def _is_confirming(self, endpoint: Endpoint, now: float) -> bool:
         return endpoint.is_open() and now - endpoint.confirmation_time < self._failover_timeout
 
+    def _is_transferring(self, endpoint: Endpoint, now: float) -> bool:
+        second = endpoint.second_connection
+        if second is None or second.stream is None:
+            return False
+        # Its handshakes take about as long as those of the first connection did, and do not count as a stall.
+        is_starting = now - second.connect_time < self._probe_interval + 3 * endpoint.setup_duration
+        return (is_starting or self._is_confirming(second, now)) and endpoint.has_long_transfer()
+
     def _choose_current(self, now: float) -> None:
         has_failed = self._is_failed(self.current, now)
         eligible = self._endpoints if has_failed else self._endpoints[: self._endpoints.index(self.current)]
@@ -222,8 +243,7 @@ class EndpointSet:
     def _end_stream_if_stalled(self, endpoint: Endpoint, now: float) -> None:
         blocks_requests = endpoint is not self.current and endpoint.sends and self._is_stalled(endpoint, now)
         is_silent = now - endpoint.silent_since >= _MAX_SILENT_TIMEOUTS * self._failover_timeout
-        second = endpoint.second_connection
-        if second is not None and self._is_confirming(second, now) and endpoint.has_long_transfer():
+        if self._is_transferring(endpoint, now):
             if blocks_requests:
                 self._listener.end_short_sends(endpoint)
         elif blocks_requests or is_silent:
@@ -241,7 +261,8 @@ class EndpointSet:
         )
         self._stream_tasks.add(endpoint.stream.task)
         endpoint.stream.task.add_done_callback(self._stream_tasks.discard)
-        endpoint.next_probe_time = now
+        endpoint.connect_time = endpoint.next_probe_time = now
+        endpoint.setup_duration = 0.0
         endpoint.expect_answer()
 
     def _check_cluster_id(self, cluster_id: str) -> None:

@@ -99,14 +99,19 @@ class Attempt:
         # that the body never reads needs no check.
         self._started_reads: dict[Read, None] = {}
         self._checked_reads: list[Read] = []
-        # The tasks and threads that have used the transaction.
+        # The tasks and threads that have used the transaction, and the one that runs the body. A single
+        # worker of a pool thus counts as concurrent, since another run may get several.
         self._callers: set[object] = set()
+        self._record_caller()
         self._recording_reads = Transaction()
         self._replayed_reads: deque[Value | list[Row]] | None = None
         self._replayed_order: OperationOrder | None = None
         self._replayed_reads_by_digest: dict[bytes, Value | list[Row]] = {}
         self._check_indexes: dict[Key, int] = {}
         self._observed_scans: dict[tuple[bytes, ScanRange], list[Row]] = {}
+        # The limit and the rows of the first page of each partition, start, end and direction. A scan over
+        # buffered deletes continues after those pages, so the commit checks each deleted row once.
+        self._first_pages: dict[tuple[bytes, bytes, bytes, bool], tuple[int, list[Row]]] = {}
 
     @contextlib.contextmanager
     def lock_for_call(self) -> Iterator[None]:
@@ -205,28 +210,43 @@ class Attempt:
     async def read_rows(self, partition: bytes, scan_range: ScanRange) -> list[Row]:
         start, end, reverse = encode_text(scan_range.start), encode_text(scan_range.end), scan_range.reverse
         limit = operator.index(scan_range.limit)
-        if limit == 0:
+        if limit <= 0:
             stored_rows = await self._read_stored_rows(partition, replace(scan_range, start=start, end=end))
             return _merge_writes(stored_rows, self._get_writes_in(partition, start, end), reverse)
-        # Each buffered delete may hide one stored row. The node refuses a limit that is too large.
-        delete_count = sum(write.is_delete() for _, write in self._get_writes_in(partition, start, end))
-        page_limit = max(limit, min(limit + delete_count, _MAX_SCAN_LIMIT))
-        rows: list[Row] = []
-        has_more = True
-        while has_more and len(rows) < limit:
-            stored_rows = await self._read_stored_rows(
-                partition, replace(scan_range, start=start, end=end, limit=page_limit)
-            )
+        deleted_items = self._get_deleted_items(partition, start, end)
+        reuses_pages = limit <= _MAX_SCAN_LIMIT and bool(deleted_items)
+        stored_rows = []
+        visible_count = 0
+        page_start, page_end = start, end
+        while visible_count < limit:
+            bounds = partition, page_start, page_end, reverse
+            if reuses_pages and bounds in self._first_pages:
+                page_limit, page = self._first_pages[bounds]
+            else:
+                # Each buffered delete may hide one stored row. The node refuses a limit that is too large.
+                delete_count = len(self._get_deleted_items(partition, page_start, page_end))
+                page_limit = max(limit, min(limit + delete_count, _MAX_SCAN_LIMIT))
+                page = await self._read_stored_rows(
+                    partition, ScanRange(page_start, page_end, page_limit, reverse)
+                )
+                self._first_pages.setdefault(bounds, (page_limit, page))
+                # Another task may have written during the read.
+                deleted_items = self._get_deleted_items(partition, start, end)
+                visible_count = sum(row.item not in deleted_items for row in stored_rows)
+            stored_rows += page
+            visible_count += sum(row.item not in deleted_items for row in page)
             # An empty end means no bound, so a reverse scan that reached the empty item cannot be continued.
-            has_more = len(stored_rows) == page_limit and not (reverse and stored_rows[-1].item == b"")
-            page_start, page_end = start, end
-            if has_more and reverse:
-                page_start = end = stored_rows[-1].item
-            elif has_more:
-                page_end = start = stored_rows[-1].item + b"\0"
-            writes = self._get_writes_in(partition, page_start, page_end)
-            rows += _merge_writes(stored_rows, writes, reverse) if writes else stored_rows
-        return rows[:limit]
+            if len(page) != page_limit or (reverse and page[-1].item == b""):
+                break
+            if reverse:
+                page_end = page[-1].item
+            else:
+                page_start = page[-1].item + b"\0"
+        # A buffered write beyond the pages follows `limit` visible rows, so it is cut off.
+        return _merge_writes(stored_rows, self._get_writes_in(partition, start, end), reverse)[:limit]
+
+    def _get_deleted_items(self, partition: bytes, start: bytes, end: bytes) -> set[bytes]:
+        return {item for item, write in self._get_writes_in(partition, start, end) if write.is_delete()}
 
     def _get_writes_in(
         self, partition: bytes, start: bytes, end: bytes

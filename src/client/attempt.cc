@@ -11,18 +11,6 @@ namespace {
 // The recorded reads stay stored for as long as the request id.
 constexpr size_t kMaxRecordedBytes = size_t{1} << 20;
 
-// Splits `range` after `last_item`, in scan order. `range` becomes the second part, and the first is
-// returned.
-OwnedRange split_range(OwnedRange& range, const std::string& last_item) {
-  OwnedRange first = range;
-  if (range.is_reverse) {
-    first.start = range.end = last_item;
-  } else {
-    first.end = range.start = last_item + '\0';
-  }
-  return first;
-}
-
 }  // namespace
 
 Value BufferedWrite::apply_to(const Value& stored_value) const {
@@ -136,6 +124,11 @@ auto Attempt::get_writes_in(const OwnedRange& range) const {
                    buffered_writes_.lower_bound(end_key));
 }
 
+size_t Attempt::count_deletes_in(const OwnedRange& range) const {
+  const auto [first_write, writes_end] = get_writes_in(range);
+  return std::count_if(first_write, writes_end, [](const auto& write) { return write.second.is_delete(); });
+}
+
 void Attempt::append_merged_rows(const OwnedRange& range, const std::vector<Row>& stored_rows,
                                  std::vector<Row>& rows) const {
   std::map<std::string_view, Value> values;
@@ -160,21 +153,32 @@ std::optional<std::vector<Row>> Attempt::try_scan(const OwnedRange& range) {
     append_merged_rows(range, *stored_rows, rows);
     return rows;
   }
+  const bool reuses_pages = limit <= kMaxScanLimit && count_deletes_in(range) > 0;
+  const auto is_visible = [&](const Row& row) {
+    const auto write = buffered_writes_.find({range.partition, row.item});
+    return write == buffered_writes_.end() || !write->second.is_delete();
+  };
+  std::vector<Row> visible_rows;
   OwnedRange remainder = range;
-  // Each buffered delete may hide one stored row. A limit that is too large is left for the node to refuse.
-  const auto [first_write, writes_end] = get_writes_in(range);
-  const size_t delete_count =
-      std::count_if(first_write, writes_end, [](const auto& write) { return write.second.is_delete(); });
-  remainder.limit = std::max(limit, std::min(limit + delete_count, kMaxScanLimit));
-  for (bool has_more = true; has_more && rows.size() < limit;) {
-    const std::vector<Row>* stored_rows = find_or_queue_scan(remainder);
-    if (stored_rows == nullptr) return std::nullopt;
+  bool has_more = true;
+  while (has_more && visible_rows.size() < limit) {
+    remainder.limit = 0;
+    const auto [first_limit, is_new] = first_page_limits_.try_emplace(remainder);
+    // Each buffered delete may hide one stored row. A limit that is too large is left for the node to refuse.
+    remainder.limit = reuses_pages && !is_new
+                          ? first_limit->second
+                          : std::max(limit, std::min(limit + count_deletes_in(remainder), kMaxScanLimit));
+    if (is_new) first_limit->second = remainder.limit;
+    const std::vector<Row>* page = find_or_queue_scan(remainder);
+    if (page == nullptr) return std::nullopt;
+    std::ranges::copy_if(*page, std::back_inserter(visible_rows), is_visible);
     // An empty end means no bound, so a reverse scan that reached the empty item cannot be continued.
-    has_more =
-        stored_rows->size() == remainder.limit && !(range.is_reverse && stored_rows->back().item.empty());
-    append_merged_rows(has_more ? split_range(remainder, stored_rows->back().item) : remainder, *stored_rows,
-                       rows);
+    has_more = page->size() == remainder.limit && !(range.is_reverse && page->back().item.empty());
+    if (has_more && range.is_reverse) remainder.end = page->back().item;
+    if (has_more && !range.is_reverse) remainder.start = page->back().item + '\0';
   }
+  // A buffered write beyond the pages follows `limit` visible rows, so it is cut off.
+  append_merged_rows(range, visible_rows, rows);
   if (rows.size() > limit) rows.resize(limit);
   return rows;
 }

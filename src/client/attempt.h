@@ -111,6 +111,7 @@ class Attempt {
   const std::vector<Row>* find_or_queue_scan(const OwnedRange& range);
   // Returns the pair of iterators that bounds the buffered writes to the items of `range`.
   auto get_writes_in(const OwnedRange& range) const;
+  size_t count_deletes_in(const OwnedRange& range) const;
   void append_merged_rows(const OwnedRange& range, const std::vector<Row>& stored_rows,
                           std::vector<Row>& rows) const;
   void store_reads(const QueuedRead& read, const Result& result);
@@ -119,6 +120,9 @@ class Attempt {
   Submission read_submission_;
   std::map<Key, StoredValue> values_;
   std::map<OwnedRange, StoredRows> scans_;
+  // The limit of the first page that was read of each range, whose own limit is 0 here. A scan over buffered
+  // deletes continues after those pages, so the commit checks each deleted row once.
+  std::map<OwnedRange, uint64_t> first_page_limits_;
   // By partition.
   std::map<std::string, QueuedRead> queued_reads_;
   std::optional<Result> failure_;

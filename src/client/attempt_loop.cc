@@ -163,9 +163,10 @@ void AttemptLoop::end_with_failure(Result result, const std::exception_ptr& exce
   auto handle_rejection = [this, result, exception](Result rejection) {
     if (rejection.outcome == Outcome::kIdConflict) return handle_id_conflict(rejection);
     if (rejection.outcome != Outcome::kRejected) return end_loop(rejection);
-    exception_ = exception;
-    rejection.is_from_other_run =
-        result.outcome == Outcome::kRejected && rejection.reject_reason != result.reject_reason;
+    const RejectReason own_reason =
+        result.outcome == Outcome::kRejected ? result.reject_reason : RejectReason::kCheckFailed;
+    rejection.is_from_other_run = rejection.reject_reason != own_reason;
+    if (!rejection.is_from_other_run) exception_ = exception;
     end_loop(exception || rejection.is_from_other_run ? rejection : result);
   };
   Submission submission = make_write_submission(/*discards_rejection=*/false);

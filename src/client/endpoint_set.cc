@@ -13,6 +13,8 @@ constexpr size_t kMaxSendBytes = size_t{48} << 20;
 constexpr int kLookUpsPerProbe = 4;
 // A stream that delivers no message for this many failover timeouts is replaced, even with no alternative.
 constexpr int kMaxSilentTimeouts = 10;
+// The connections for probes of later endpoints stay open for this many failover timeouts.
+constexpr int kMaxUnusedTimeouts = 5;
 
 bool has_elapsed(const std::optional<Clock::time_point>& start, Clock::duration duration,
                  Clock::time_point now) {
@@ -63,20 +65,23 @@ Clock::time_point EndpointSet::update_endpoints(Clock::time_point now) {
   const bool is_current_suspect =
       is_failed(current, now) || has_elapsed(current.unconfirmed_since, probe_interval_, now);
   const bool should_probe_all = is_current_suspect || now < probe_all_until_;
+  if (should_probe_all) last_probe_all_time_ = now;
+  const bool needs_later_endpoints = now - last_probe_all_time_ < kMaxUnusedTimeouts * failover_timeout_;
   bool is_idle = current_index_ == 0 && !should_probe_all;
   for (int index = 0; index < candidate_count_; ++index) {
-    if (is_unused_fallback(index)) {
-      for (const int connection : {index, candidate_count_ + index}) {
-        if (endpoints_[connection].stream) record_stream_end(connection, grpc::Status::OK, now);
-      }
+    Endpoint& endpoint = endpoints_[index];
+    if (is_unused_fallback(index) ||
+        (index > current_index_ && endpoint.send_count == 0 && !needs_later_endpoints)) {
+      for (const int connection : {index, candidate_count_ + index}) close_unused_stream(connection, now);
       continue;
     }
+    if (endpoint.stream && !endpoint.is_open()) endpoint.setup_duration = now - endpoint.connect_time;
     end_stream_if_stalled(index, now);
     if (index <= current_index_ || should_probe_all) connect_if_due(index, now);
     const bool is_overdue = has_elapsed(endpoints_[index].unconfirmed_since, probe_interval_, now);
     if (index < current_index_ || should_probe_all || is_overdue) probe_if_due(index, now);
     update_second_connection(index, is_overdue, now);
-    is_idle &= endpoints_[index].send_count == 0;
+    is_idle &= endpoint.send_count == 0 && (!endpoint.stream || endpoint.is_open());
   }
   return now +
          (is_idle ? probe_interval_ : std::min<Clock::duration>(probe_interval_ / 4, kReconnectInterval));
@@ -94,6 +99,24 @@ bool EndpointSet::is_confirming(const Endpoint& endpoint, Clock::time_point now)
 bool EndpointSet::is_unused_fallback(int index) const {
   return index >= address_count_ && index != current_index_ && endpoints_[index].send_count == 0 &&
          endpoints_[index - address_count_].long_transfer_count == 0;
+}
+
+bool EndpointSet::is_transferring(int index, Clock::time_point now) const {
+  const Endpoint& endpoint = endpoints_[index];
+  if (endpoint.long_transfer_count == 0) return false;
+  const Endpoint& second = endpoints_[candidate_count_ + index];
+  // Its handshakes take about as long as those of the first connection did, and do not count as a stall.
+  const bool is_starting =
+      second.stream && now - second.connect_time < probe_interval_ + 3 * endpoint.setup_duration;
+  return is_starting || is_confirming(second, now);
+}
+
+void EndpointSet::close_unused_stream(int index, Clock::time_point now) {
+  Endpoint& endpoint = endpoints_[index];
+  if (!endpoint.stream) return;
+  std::string error = endpoint.error;
+  record_stream_end(index, grpc::Status::OK, now);
+  endpoint.error = std::move(error);
 }
 
 void EndpointSet::choose_current(Clock::time_point now) {
@@ -119,9 +142,7 @@ void EndpointSet::end_stream_if_stalled(int index, Clock::time_point now) {
   if (!endpoint.stream) return;
   const bool blocks_requests = index != current_index_ && endpoint.send_count > 0 &&
                                has_elapsed(endpoint.unconfirmed_since, failover_timeout_, now);
-  const bool is_transferring =
-      endpoint.long_transfer_count > 0 && is_confirming(endpoints_[candidate_count_ + index], now);
-  if (is_transferring) {
+  if (is_transferring(index, now)) {
     if (blocks_requests && endpoint.send_count > endpoint.long_transfer_count)
       listener_.end_short_sends(index);
   } else if (blocks_requests ||
@@ -147,7 +168,8 @@ void EndpointSet::connect_if_due(int index, Clock::time_point now) {
   if (endpoint.stream || now < endpoint.next_connect_time) return;
   endpoint.stream =
       std::make_unique<Stream>(endpoint.address, channel_settings_, cluster_id_, queue_, index, listener_);
-  endpoint.next_probe_time = now;
+  endpoint.connect_time = endpoint.next_probe_time = now;
+  endpoint.setup_duration = {};
   endpoint.expect_answer(now);
 }
 

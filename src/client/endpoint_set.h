@@ -73,6 +73,9 @@ class EndpointSet {
     std::optional<Clock::time_point> unconfirmed_since;
     std::optional<Clock::time_point> silent_since;
     std::optional<Clock::time_point> confirmation_time;
+    Clock::time_point connect_time;
+    // For how long after connect_time update_endpoints has seen the stream not yet open.
+    Clock::duration setup_duration{};
     Clock::time_point next_connect_time;
     Clock::time_point next_probe_time;
     // Why a stream has ended since the last confirmation.
@@ -86,6 +89,8 @@ class EndpointSet {
   bool is_failed(const Endpoint& endpoint, Clock::time_point now) const;
   bool is_confirming(const Endpoint& endpoint, Clock::time_point now) const;
   bool is_unused_fallback(int index) const;
+  bool is_transferring(int index, Clock::time_point now) const;
+  void close_unused_stream(int index, Clock::time_point now);
   void choose_current(Clock::time_point now);
   void end_stream_if_stalled(int index, Clock::time_point now);
   void update_second_connection(int index, bool is_overdue, Clock::time_point now);
@@ -108,6 +113,7 @@ class EndpointSet {
   std::vector<std::unique_ptr<Stream>> ended_streams_;
   int current_index_ = 0;
   Clock::time_point probe_all_until_;
+  Clock::time_point last_probe_all_time_;
   std::minstd_rand generator_{std::random_device{}()};
 };
 

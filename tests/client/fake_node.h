@@ -1,6 +1,7 @@
 // A gRPC server on a free loopback port that answers sends as a script says.
 #pragma once
 
+#include <absl/cleanup/cleanup.h>
 #include <grpcpp/grpcpp.h>
 
 #include <atomic>
@@ -72,6 +73,9 @@ class FakeNode final : public v1::Tideline::Service {
   void set_mode(Mode mode) { mode_ = mode; }
   // As on a slow link, each batch with a send then blocks its stream for `delay`.
   void set_transfer_delay(std::chrono::milliseconds delay) { transfer_delay_ = delay; }
+  // As for a distant client, each connection then takes `delay` to open.
+  void set_setup_delay(std::chrono::milliseconds delay) { setup_delay_ = delay; }
+  int get_stream_count() const { return stream_count_; }
   void set_cluster_id(std::string cluster_id) {
     const std::lock_guard lock(mutex_);
     cluster_id_ = std::move(cluster_id);
@@ -91,6 +95,7 @@ class FakeNode final : public v1::Tideline::Service {
 
   grpc::Status Describe(grpc::ServerContext* /*context*/, const v1::DescribeRequest* /*request*/,
                         v1::ClusterDescription* description) override {
+    std::this_thread::sleep_for(setup_delay_.load());
     if (mode_ == Mode::kDenying) return make_denial();
     const std::lock_guard lock(mutex_);
     description->set_cluster_id(cluster_id_);
@@ -103,6 +108,8 @@ class FakeNode final : public v1::Tideline::Service {
 
   grpc::Status ExecuteStream(grpc::ServerContext* /*context*/,
                              grpc::ServerReaderWriter<v1::AnswerBatch, v1::ExecuteBatch>* stream) override {
+    ++stream_count_;
+    const absl::Cleanup count_stream_end = [this] { --stream_count_; };
     bool is_dropping = false;
     for (v1::ExecuteBatch batch; stream->Read(&batch); ++batch_count_) {
       // As on a dead connection, the first stream with a send gives no further answer. Other streams work.
@@ -141,6 +148,8 @@ class FakeNode final : public v1::Tideline::Service {
   std::unique_ptr<grpc::Server> server_;
   std::atomic<Mode> mode_ = Mode::kServing;
   std::atomic<std::chrono::milliseconds> transfer_delay_{};
+  std::atomic<std::chrono::milliseconds> setup_delay_{};
+  std::atomic<int> stream_count_ = 0;
   std::atomic<size_t> batch_count_ = 0;
   mutable std::mutex mutex_;
   std::string cluster_id_ = "payments";

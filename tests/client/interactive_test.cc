@@ -232,6 +232,13 @@ TEST(InteractiveTest, ChosenIdIsUnknownUnlessItsOutcomeIsStored) {
   }
 }
 
+TEST(InteractiveTest, StoredRejectionOfAnotherRunReplacesException) {
+  FakeNode node({make_read({1}), {kCommitted}, {make_rejection(0, v1::ABOVE_MAX)}});
+  const Result result = Client(make_options({node.get_address()})).transact(throw_balance, kChosenId);
+  EXPECT_EQ(result.reject_reason, RejectReason::kAboveMax);
+  EXPECT_TRUE(result.is_from_other_run);
+}
+
 TEST(InteractiveTest, RunsThousandsOfCoroutines) {
   FakeNode node([](const v1::Transaction& send, size_t) {
     return send.request_id().empty() && !send.final_only() ? make_read({1}) : Answers{kCommitted};
@@ -341,6 +348,26 @@ TEST(InteractiveTest, OnlyDeletesWidenScan) {
   };
   EXPECT_TRUE(Client(make_options({node.get_address()})).transact(write_and_scan).is_committed());
   EXPECT_EQ(node.get_sends().at(0).operations(0).limit(), 11);
+}
+
+TEST(InteractiveTest, ScansBetweenDeletesCheckEachRowOnce) {
+  Model stored;
+  for (int index = 0; index < 40; ++index) stored[std::to_string(100 + index)] = index;
+  for (const bool is_reverse : {false, true}) {
+    FakeNode node(make_model_script(stored));
+    const auto take_rows = [&](InteractiveTransaction& transaction) {
+      for (const Row& expected : scan_model(stored, {.limit = 30, .is_reverse = is_reverse})) {
+        EXPECT_THAT(transaction.scan("p", {.limit = 1, .is_reverse = is_reverse}), ElementsAre(expected));
+        transaction.remove("p", expected.item);
+      }
+    };
+    ASSERT_TRUE(Client(make_options({node.get_address()})).transact(take_rows).is_committed());
+    const v1::Transaction commit = node.get_sends().back();
+    int checked_row_count = 0;
+    for (const v1::Operation& operation : commit.operations())
+      checked_row_count += operation.expected_entries_size();
+    EXPECT_EQ(checked_row_count, 30);
+  }
 }
 
 TEST(InteractiveTest, EmptyScanHasNoValue) {

@@ -15,6 +15,25 @@ TEST(SlowLinkTest, UploadAndDownloadCompleteWithSeveralEndpoints) {
   }
 }
 
+TEST(SlowLinkTest, UploadCompletesIfConnectionsOpenSlowly) {
+  FakeNode nodes[2];
+  for (FakeNode& node : nodes) {
+    node.set_transfer_delay(3s);
+    node.set_setup_delay(500ms);
+  }
+  Client client(make_options({nodes[0].get_address(), nodes[1].get_address()}));
+  EXPECT_EQ(client.execute(make_upload()).to_string(), "committed");
+}
+
+TEST(SlowLinkTest, ConnectionsOfProbesAreClosed) {
+  FakeNode nodes[2];
+  nodes[0].set_mode(FakeNode::Mode::kSilent);
+  Client client(make_options({nodes[0].get_address(), nodes[1].get_address()}));
+  ASSERT_EQ(client.execute(make_write()).to_string(), "committed");
+  nodes[0].set_mode(FakeNode::Mode::kServing);
+  EXPECT_TRUE(wait_until([&] { return nodes[1].get_stream_count() == 0; }));
+}
+
 TEST(SlowLinkTest, TransferOutlastsLimitOnSilence) {
   FakeNode node;
   node.set_transfer_delay(4s);

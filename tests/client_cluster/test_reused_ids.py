@@ -2,6 +2,7 @@
 
 import asyncio
 import itertools
+from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
@@ -91,6 +92,43 @@ def test_repeat_does_not_depend_on_interleaving_of_tasks(cluster, client, repeat
     assert (stored.values[0], stored.rows[1]) == (3, [(b"balance", 88), (b"fee", 2)])
 
 
+def test_repeat_of_tasks_that_one_pool_thread_ran_is_committed(client):
+    def double_values(items):
+        def run_body(transaction):
+            def double_value(item):
+                transaction.put("virginia/pool", item, 2 * transaction.get("virginia/pool", item))
+
+            with ThreadPoolExecutor(1) as pool:
+                list(pool.map(double_value, items))
+
+        return client.transact(run_body, request_id="pool", id_partition="virginia/pool").require_commit()
+
+    client.execute(Transaction().put("virginia/pool", "a", 1).put("virginia/pool", "b", 5)).require_commit()
+    assert [double_values(items).is_from_other_run for items in ("ab", "ba")] == [False, True]
+
+
+@pytest.mark.parametrize("reverse", [False, True])
+def test_scans_between_deletes_commit_and_repeat(client, reverse):
+    queue, items = f"virginia/queue-{reverse}", [b"%03d" % index for index in range(150)]
+    expected = sorted(items, reverse=reverse)
+
+    def take_rows(transaction):
+        taken_items = []
+        for index in range(50):
+            for row in transaction.scan(queue, ScanRange(limit=1 + index % 2, reverse=reverse)):
+                transaction.delete(queue, row.item)
+                taken_items.append(row.item)
+        return taken_items
+
+    rows = Transaction()
+    for item in items:
+        rows.put(queue, item, bytes(8000))
+    client.execute(rows).require_commit()
+    options = {"request_id": "take", "id_partition": queue}
+    assert client.transact(take_rows, **options).require_commit().return_value == expected[:75]
+    assert client.transact(take_rows, **options).require_commit().is_from_other_run
+
+
 def test_other_order_of_writes_to_one_key_conflicts(cluster):
     async def put_values(values):
         async def run_body(transaction):
@@ -127,6 +165,20 @@ def test_rejected_write_is_stored_with_the_reported_reason(cluster, allow_resend
 
     # Without allow_resend, an aborted send makes a call unknown.
     assert any(isinstance(result, Rejected) for result in asyncio.run(pay_orders()))
+
+
+def test_stored_rejection_of_another_run_replaces_exception(client):
+    def read_documents(transaction):
+        transaction.scan("virginia/replaced")
+
+    def raise_error(transaction):
+        raise ArithmeticError("the balance has changed")
+
+    for index in range(9):
+        client.execute(Transaction().put("virginia/replaced", str(index), bytes(1 << 20))).require_commit()
+    options = {"request_id": "replaced", "id_partition": "virginia/replaced"}
+    first, repeat = (client.transact(body, **options) for body in (read_documents, raise_error))
+    assert isinstance(repeat, Rejected) and (repeat.reason, repeat.is_from_other_run) == (first.reason, True)
 
 
 def test_rejected_read_is_stored_with_the_reported_reason(client):

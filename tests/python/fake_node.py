@@ -45,6 +45,9 @@ class FakeNode:
         self.has_dropped_send = threading.Event()
         # As on a slow link, each batch with a send blocks its stream for this many seconds.
         self.transfer_delay = 0.0
+        # As for a distant client, each connection takes this many seconds to open.
+        self.setup_delay = 0.0
+        self.has_stream_ended = threading.Event()
         self.cluster_id = "payments"
         self.address = "127.0.0.1:0"
         self._script = script or ([COMMITTED],)
@@ -76,12 +79,14 @@ class FakeNode:
             context.abort(grpc.StatusCode.PERMISSION_DENIED, "the certificate lacks the role client")
 
     def _describe_cluster(self, request: bytes, context: Any) -> bytes:
+        time.sleep(self.setup_delay)
         self._check_role(context)
         return proto.ClusterDescription(cluster_id=self.cluster_id).SerializeToString()
 
     def _serve_stream(
         self, batches: Iterator[proto.ExecuteBatch], context: Any
     ) -> Iterator[proto.AnswerBatch]:
+        context.add_callback(self.has_stream_ended.set)
         is_dropping = False
         for batch in batches:
             if self.mode is Mode.DROPPING_AFTER_SEND and batch.transactions[0].tag != 0:

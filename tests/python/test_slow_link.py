@@ -18,6 +18,23 @@ def test_transfer_completes_with_several_endpoints(transaction):
             client.execute(transaction).require_commit()
 
 
+def test_upload_completes_if_connections_open_slowly():
+    with FakeNode() as first, FakeNode() as second:
+        first.transfer_delay = second.transfer_delay = 3
+        first.setup_delay = second.setup_delay = 0.5
+        with Client([first.address, second.address], OPTIONS) as client:
+            client.execute(UPLOAD).require_commit()
+
+
+def test_connections_of_probes_are_closed():
+    with FakeNode() as first, FakeNode() as second:
+        first.mode = Mode.SILENT
+        with Client([first.address, second.address], OPTIONS) as client:
+            client.execute(Transaction().add("alice", "balance", 1)).require_commit()
+            first.mode = Mode.SERVING
+            assert second.has_stream_ended.wait(60)
+
+
 def test_transfer_outlasts_limit_on_silence():
     with FakeNode() as node, Client(node.address, OPTIONS) as client:
         node.transfer_delay = 4

@@ -58,5 +58,35 @@ TEST_F(AgeClaim, TransactionThatOnlyKeepsReadingDoesNotStarveOthers) {
   EXPECT_EQ(await_answer(young), "committed");
 }
 
+TEST_F(AgeClaim, PagingTransactionDoesNotStarveOthersWhileItsPartitionIsWritten) {
+  SendHandle young;
+  run_sends(120, 50ms, [&](int index) {
+    if (index == 1)
+      young = submit_transaction(kTokyo, {make_check_equals(tokyo_wallet_, 100), make_put(tokyo_wallet_, 0)});
+    submit_transaction(kTokyo, {make_put(tokyo_wallet_.with_item("last_seen"), index)});
+    const std::string start = fmt::format("history/{}", index);
+    return cluster_->submit_transaction(
+        kTokyo, {.age = kOldAge,
+                 .operations = {{OperationKind::kScan, tokyo_wallet_.partition, start}},
+                 .intends_to_write = true});
+  });
+  EXPECT_EQ(await_answer(young), "committed");
+}
+
+TEST_F(AgeClaim, IntentLastsUntilAnOriginHasDecided) {
+  // Frequent reads make Tokyo's shard the decider.
+  run_sends(300, 10ms, [&](int) {
+    return submit_transaction(kTokyo, {make_get(tokyo_wallet_), make_put(tokyo_wallet_, 100)});
+  });
+  submit_read(kTokyo, kOldAge);
+  run_for(5ms);
+  const SendHandle deposit = submit_transaction(kTokyo, {make_add(tokyo_wallet_, 1)});
+  run_for(5ms);
+  const Operations commit = {make_check_equals(tokyo_wallet_, 100), make_put(tokyo_wallet_, 90),
+                             make_add(singapore_wallet_, 10)};
+  EXPECT_EQ(await_answer(cluster_->submit_transaction(kTokyo, {"old", kOldAge, commit})), "committed");
+  EXPECT_EQ(await_answer(deposit), "committed");
+}
+
 }  // namespace
 }  // namespace tideline::sim

@@ -38,6 +38,20 @@ TEST_F(SmallestPools, ReadOfSeveralShardsSucceedsOrIsRejectedWithOneCopyOfEach) 
   EXPECT_THAT(read_snapshot(kOregon, kOptions, excessive_gets), StartsWith("rejected result_too_large"));
 }
 
+using RepeatedKeys = SnapshotReads;
+
+TEST_F(RepeatedKeys, CountOnceAndFailInTheOrderOfOperations) {
+  const Key document = make_key(kVirginia, "document");
+  commit_write(kVirginia, {make_put(document, std::string(kMaxValueBytes, 'x'))});
+  Operations checks(kMaxOperationCount, {OperationKind::kCheckExists, document.partition, document.item});
+  checks[100] = make_get(document);
+  EXPECT_THAT(read_snapshot(kVirginia, kFresh, checks).substr(0, 30), StartsWith("snapshot 'xxx"));
+  checks[300].kind = OperationKind::kCheckAbsent;
+  EXPECT_EQ(read_snapshot(kVirginia, kFresh, checks), "rejected check_failed at 300");
+  checks[200].item = "absent";
+  EXPECT_EQ(read_snapshot(kVirginia, kFresh, checks), "rejected check_failed at 200");
+}
+
 using Pins = FreshSnapshots;
 
 TEST_F(Pins, EveryGrantedPinIsReadableWhenAllSitesReachTheLimitTogether) {

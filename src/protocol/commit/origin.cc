@@ -151,6 +151,7 @@ void Origin::choose_decider(OriginPiece& piece, bool may_decide) const {
     }
   }
   plan.takes_locks = piece.decider != shard_;
+  plan.is_preliminary = !plan.takes_locks;
   plan.is_cross_shard_read = !piece.split.is_write;
 }
 

@@ -1,5 +1,7 @@
 #include "protocol/execution/age_claims.h"
 
+#include <absl/hash/hash.h>
+
 #include "base/check.h"
 
 namespace tideline {
@@ -41,9 +43,12 @@ void AgeClaims::renew_claims(const Piece& piece, Time now, Duration lifetime) {
     if (is_new && !piece.lock_plan.intends_to_write) continue;
     if (entry == keys_.end()) entry = keys_.emplace(&key, ClaimedKey{KeyRef(key)}).first;
     Claim& claim = entry->second.claims[start_timestamp];
-    if (is_new || claim.write_count != entry->second.write_count)
+    const size_t read_hash = absl::HashOf(operation.item, operation.end_item);
+    if (is_new) claim.first_read_hash = read_hash;
+    if (is_new || (claim.write_count != entry->second.write_count && claim.first_read_hash == read_hash)) {
       claim.max_expiry = now + kMaxLifetimeCount * lifetime;
-    claim.write_count = entry->second.write_count;
+      claim.write_count = entry->second.write_count;
+    }
     claim.expiry = now + lifetime;
     if (is_new) expiries_.push_back({claim.expiry, &key, start_timestamp});
   }

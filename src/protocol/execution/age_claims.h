@@ -39,6 +39,8 @@ class AgeClaims {
     Time max_expiry;
     // ClaimedKey::write_count when max_expiry was set.
     uint64_t write_count = 0;
+    // A hash of the bounds of the first read. A scan with other bounds continues an attempt.
+    size_t first_read_hash = 0;
   };
   struct ClaimedKey {
     KeyRef key;

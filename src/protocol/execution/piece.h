@@ -108,6 +108,8 @@ struct LockPlan {
   // If the piece passes, it holds locks for about lock_duration. A decider's piece takes none.
   bool takes_locks = false;
   Duration lock_duration{0};
+  // It is that of an origin that decides, which evaluates it again after the votes.
+  bool is_preliminary = false;
   // Other pieces of the transaction may hold locks, so its waits can deadlock.
   bool holds_locks_elsewhere = false;
   // The transaction has other pieces, and none writes.

@@ -79,7 +79,10 @@ void Scheduler::run_piece(Piece& piece) {
   } else if (evaluation.is_blocked()) {
     wait_for_key(piece, evaluation);
   } else if (!postpone_piece(piece, evaluation)) {
-    intents_.record_piece(piece, clock_.now + get_grace_period());
+    // A commit needs its intents until it has locks or a decision.
+    const bool keeps_intents =
+        piece.lock_plan.is_preliminary && !piece.lock_plan.intends_to_write && evaluation.has_passed();
+    if (!keeps_intents) intents_.record_piece(piece, clock_.now + get_grace_period());
     piece.on_evaluated(evaluation);
     destroy_piece(piece);
   }

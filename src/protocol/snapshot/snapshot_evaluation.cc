@@ -1,5 +1,7 @@
 #include "protocol/snapshot/snapshot_evaluation.h"
 
+#include <absl/container/flat_hash_map.h>
+
 #include <algorithm>
 
 #include "base/check.h"
@@ -40,11 +42,29 @@ bool SnapshotEvaluation::decode_operations(std::string_view bytes) {
     }
     operation.partition_hash = hash_bytes(operation.partition);
   }
+  if (operations_.size() > 1) link_repeated_keys();
   return !operations_.empty();
 }
 
+void SnapshotEvaluation::link_repeated_keys() {
+  absl::flat_hash_map<std::pair<std::string_view, std::string_view>, IndexedOperation*> last_operations;
+  for (size_t offset = 0; offset < operations_.size(); ++offset) {
+    IndexedOperation& operation = operations_[offset];
+    if (operation.is_range()) continue;
+    const auto [last, is_new] =
+        last_operations.try_emplace({operation.partition, operation.item}, &operation);
+    operation.repeats_key = !is_new;
+    if (operation.repeats_key && operation.is_check())
+      std::exchange(last->second, &operation)->next_check_offset = static_cast<uint16_t>(offset);
+  }
+}
+
 bool SnapshotEvaluation::can_start_operation() const {
-  if (verdict_.outcome != Outcome::kSnapshot || started_count_ == operations_.size()) return false;
+  if (verdict_.outcome == Outcome::kAborted || started_count_ == operations_.size()) return false;
+  // A check of a repeated key can fail before earlier operations have started.
+  if (verdict_.outcome == Outcome::kRejected &&
+      operations_[started_count_].index >= verdict_.failed_operation)
+    return false;
   if (pending_offsets_.empty()) return true;
   return pending_offsets_.size() < kMaxPendingReadCount && !operations_[started_count_].is_range() &&
          !operations_[pending_offsets_.front()].is_range();
@@ -55,6 +75,7 @@ size_t SnapshotEvaluation::start_operations(uint64_t clock, size_t max_count) {
   for (; count < max_count && can_start_operation(); ++count) {
     const auto offset = static_cast<uint16_t>(started_count_++);
     const IndexedOperation& operation = operations_[offset];
+    if (operation.repeats_key && operation.is_check()) continue;
     const RowKey key{RowKind::kItem, operation.partition, operation.item, operation.partition_hash};
     if (operation.is_range()) {
       reader_.start_scan(first_read_id_ + offset,
@@ -100,13 +121,18 @@ void SnapshotEvaluation::cancel_reads() {
 }
 
 void SnapshotEvaluation::finish_point_read(const IndexedOperation& operation, const Value& value) {
-  read_byte_count_ += value.bytes.size();
+  if (!operation.repeats_key) read_byte_count_ += value.bytes.size();
   if (read_byte_count_ > kMaxReadBytes) {
     reject_operation(operation, RejectReason::kResultTooLarge);
   } else if (operation.kind == OperationKind::kGet) {
     add_result(operation, encode(Entry{.value = value}));
   } else if (!operation.accepts_value(value)) {
     reject_operation(operation, RejectReason::kCheckFailed);
+  }
+  for (uint16_t offset = operation.next_check_offset; offset != 0;
+       offset = operations_[offset].next_check_offset) {
+    if (!operations_[offset].accepts_value(value))
+      reject_operation(operations_[offset], RejectReason::kCheckFailed);
   }
 }
 

@@ -16,6 +16,11 @@ class SnapshotEvaluation {
   struct IndexedOperation : Operation {
     // In the transaction.
     uint16_t index = 0;
+    // The first operation on a key reads it for all later checks of that key. This is the offset of the next
+    // one in get_operations(), or 0.
+    uint16_t next_check_offset = 0;
+    // An earlier operation has the same key. A get then reads it again, which kMaxResultBytes bounds.
+    bool repeats_key = false;
     uint64_t partition_hash = 0;
   };
   using Operations = absl::InlinedVector<IndexedOperation, 1>;
@@ -44,6 +49,7 @@ class SnapshotEvaluation {
   size_t get_byte_count() const { return operations_.size() * sizeof(IndexedOperation) + results_.size(); }
 
  private:
+  void link_repeated_keys();
   void finish_point_read(const IndexedOperation& operation, const Value& value);
   void finish_scan(const IndexedOperation& scan, std::string_view entries);
   void add_result(const IndexedOperation& operation, std::string_view entries);
