@@ -175,7 +175,7 @@ class EndpointSet:
             bool(self.current.error) or now - self.current.unconfirmed_since >= self._probe_interval
         )
         should_probe_all = is_current_suspect or now < self._probe_all_until
-        if should_probe_all:
+        if should_probe_all and not self._is_idle:
             self._last_probe_all_time = now
         unused_duration = now - self._last_probe_all_time
         needs_later_endpoints = unused_duration < _MAX_UNUSED_TIMEOUTS * self._failover_timeout

@@ -16,12 +16,11 @@ TEST(SlowLinkTest, UploadAndDownloadCompleteWithSeveralEndpoints) {
 }
 
 TEST(SlowLinkTest, UploadCompletesIfConnectionsOpenSlowly) {
-  FakeNode nodes[2];
-  for (FakeNode& node : nodes) {
-    node.set_transfer_delay(3s);
-    node.set_setup_delay(500ms);
-  }
-  Client client(make_options({nodes[0].get_address(), nodes[1].get_address()}));
+  FakeNode distant_node;
+  distant_node.set_transfer_delay(3s);
+  distant_node.set_setup_delay(500ms);
+  FakeNode other_node({Answers{make_answer(v1::UNKNOWN)}});
+  Client client(make_options({distant_node.get_address(), other_node.get_address()}));
   EXPECT_EQ(client.execute(make_upload()).to_string(), "committed");
 }
 

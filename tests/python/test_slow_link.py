@@ -1,7 +1,7 @@
 """Transfers that take longer than the failover timeout. Without a second connection they never complete."""
 
 import pytest
-from fake_node import FakeNode, Mode
+from fake_node import UNKNOWN, FakeNode, Mode
 
 from tideline import Client, ClientOptions, Transaction
 
@@ -19,9 +19,8 @@ def test_transfer_completes_with_several_endpoints(transaction):
 
 
 def test_upload_completes_if_connections_open_slowly():
-    with FakeNode() as first, FakeNode() as second:
-        first.transfer_delay = second.transfer_delay = 3
-        first.setup_delay = second.setup_delay = 0.5
+    with FakeNode() as first, FakeNode([UNKNOWN]) as second:
+        first.transfer_delay, first.setup_delay = 3, 0.5
         with Client([first.address, second.address], OPTIONS) as client:
             client.execute(UPLOAD).require_commit()
 
@@ -32,7 +31,12 @@ def test_connections_of_probes_are_closed():
         with Client([first.address, second.address], OPTIONS) as client:
             client.execute(Transaction().add("alice", "balance", 1)).require_commit()
             first.mode = Mode.SERVING
-            assert second.has_stream_ended.wait(60)
+            # An idle client would not return to the first node.
+            for _ in range(600):
+                client.execute(Transaction().add("alice", "balance", 1)).require_commit()
+                if second.has_stream_ended.wait(0.1):
+                    break
+            assert second.has_stream_ended.is_set()
 
 
 def test_transfer_outlasts_limit_on_silence():
