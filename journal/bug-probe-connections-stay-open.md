@@ -7,5 +7,6 @@
 **Cause.** Only fallbacks and second connections were closed.
 
 **Fix.** An endpoint after the current one is closed once it has no sends, and the client has not probed all endpoints for five failover timeouts.
+In Python that was not enough: the traceback of the cancelled stream held its connection until the next garbage collection.
 
 **Tests.** `SlowLinkTest.ConnectionsOfProbesAreClosed`, and its Python equivalent. **Cost.** A later failover opens its connections again, as the first one does.

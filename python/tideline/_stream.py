@@ -146,6 +146,11 @@ class Stream:
             is_denied = error.code() in (grpc.StatusCode.PERMISSION_DENIED, grpc.StatusCode.UNAUTHENTICATED)
         except ClusterIdError as error:
             cause = str(error)
+        except asyncio.CancelledError:
+            # A cancelled task keeps its traceback, and so the call and its connection, until the next
+            # garbage collection.
+            if not self._is_cancelled:
+                raise
         finally:
             self.is_open = False
             if not self._is_cancelled:
