@@ -181,12 +181,25 @@ TEST_F(MemoryBudgetTest, ManyStreamsThatDoNotReadSmallResults) {
   const v1::ExecuteBatch batch =
       make_batch(2000, [](uint64_t tag) { return make_get("virginia/small", tag); });
   std::deque<TestStream> streams;
-  for (int index = 0; index < 150; ++index) streams.emplace_back(connect_to_node(0)).write_batch(batch);
-  // The node works on all streams while this client reads one at a time.
-  for (TestStream& stream : streams) {
-    stream.finish_call();
-    stream.answers.clear();
+  // Each stream has its own connection, whose receive window does not grow to hold the answers.
+  grpc::ChannelArguments arguments;
+  arguments.SetInt(GRPC_ARG_USE_LOCAL_SUBCHANNEL_POOL, 1);
+  arguments.SetInt(GRPC_ARG_HTTP2_BDP_PROBE, 0);
+  arguments.SetInt(GRPC_ARG_ENABLE_HTTP_PROXY, 0);
+  const auto& address = cluster_->get_config().nodes[0].client.advertised;
+  for (int index = 0; index < 300; ++index) {
+    const auto channel = grpc::CreateCustomChannel(fmt::format("{}:{}", address.host, address.port),
+                                                   grpc::InsecureChannelCredentials(), arguments);
+    streams.emplace_back(channel).wait_until_accepted();
   }
+  run_clients(static_cast<int>(streams.size()), [&](int client) {
+    // The cancellation ends a write that blocks.
+    const std::jthread writer([&] {
+      for (int index = 0; index < 5; ++index) streams[client].write_batch(batch);
+    });
+    std::this_thread::sleep_for(std::chrono::seconds(5));
+    streams[client].cancel_call();
+  });
   EXPECT_EQ(commit_transaction(0, make_get("virginia/small")).results_size(), 1);
 }
 
