@@ -58,6 +58,7 @@ class Replica {
   ShardId get_shard() const { return state_.shard; }
   const LogState& get_applied_state() const { return state_.applier.get_state(); }
   const AgeTracker& get_age_tracker() const { return age_prober_.get_tracker(); }
+  const bool& is_history_known() const { return is_history_known_; }
   EpochLog& get_log() { return state_.log; }
   // Returns null unless this replica leads.
   Leader* get_leader() const { return leader_.get(); }

@@ -29,7 +29,7 @@ class Worker::State {
       replicas_by_shard_[id] =
           replicas.emplace_back(std::make_unique<Replica>(services, std::move(disk))).get();
       read_server.add_replica(id, replicas.back()->get_applied_state(), replicas.back()->get_age_tracker(),
-                              reader);
+                              reader, replicas.back()->is_history_known());
     }
   }
 

@@ -321,11 +321,8 @@ TEST_F(TwoHistories, SiteThatReturnsAfterManyStartsNeitherFollowsNorLeads) {
     for (const NodeId node : other_nodes_) get_node(node).crash_process();
     start_nodes(other_nodes_);
   }
-  Disk disk = get_node(kVirginia).get_disk();
-  const LogEnd log_end = disk.shards.at(kVirginia).log_end;
-  // The monitor would object as soon as the node applied one of these.
-  for (auto& [shard, shard_disk] : disk.shards) shard_disk.epochs = {};
-  get_node(kVirginia).replace_disk(disk);
+  const LogEnd log_end = get_node(kVirginia).get_disk().shards.at(kVirginia).log_end;
+  cluster_->get_monitor().set_foreign_node(kVirginia);
   get_node(kVirginia).start_process();
   run_for(10s);
   EXPECT_FALSE(get_status(kVirginia, kVirginia).is_unverified);
@@ -333,6 +330,7 @@ TEST_F(TwoHistories, SiteThatReturnsAfterManyStartsNeitherFollowsNorLeads) {
   EXPECT_EQ(get_node(kVirginia).get_disk().shards.at(kVirginia).log_end, log_end);
   expect_deposit_to_commit();
   get_node(kVirginia).replace_disk({});
+  cluster_->get_monitor().set_foreign_node(kNoNode);
   heal_and_settle();
   EXPECT_EQ(read_values({virginia_wallet_}), "102");
 }
@@ -348,8 +346,9 @@ class DiskOfAnotherHistory : public DiskVerification, public ::testing::WithPara
   }
 
   // Returns Virginia's disk from a history with the balance 150 and GetParam() further starts. The cluster
-  // continues from before that, and has the balance 101.
-  Disk discard_history() {
+  // continues from before that, and has the balance 101. The clocks jump by `clock_offset` before the last
+  // write of that history.
+  Disk discard_history(Duration clock_offset = {}) {
     std::vector<Disk> backups;
     for (SimulatedNode& node : cluster_->get_nodes()) {
       node.crash_process();
@@ -359,17 +358,21 @@ class DiskOfAnotherHistory : public DiskVerification, public ::testing::WithPara
     restart_cluster(1);
     EXPECT_EQ(execute_request(kVirginia, {make_add(virginia_wallet_, 50)}), "committed");
     restart_cluster(GetParam());
+    set_wall_clock_offsets(clock_offset);
+    EXPECT_EQ(execute_request(kVirginia, {make_put(make_key(kVirginia, "other"), 1)}), "committed");
     run_for(1s);
     for (SimulatedNode& node : cluster_->get_nodes()) node.crash_process();
     run_for(1s);
     Disk disk = get_node(kVirginia).get_disk();
-    // The monitor would object as soon as the node applied one of these.
-    for (auto& [shard, shard_disk] : disk.shards) shard_disk.epochs = {};
-    for (SimulatedNode& node : cluster_->get_nodes()) node.replace_disk(backups[node.get_id()]);
+    for (SimulatedNode& node : cluster_->get_nodes()) {
+      node.replace_disk(backups[node.get_id()]);
+      node.get_clock().set_wall_clock_offset({});
+    }
     cluster_->get_monitor().restore_state(monitor);
     restart_cluster(1);
     expect_deposit_to_commit();
     restart_cluster(GetParam() + 20);
+    cluster_->get_monitor().set_foreign_node(kVirginia);
     return disk;
   }
 
@@ -377,6 +380,7 @@ class DiskOfAnotherHistory : public DiskVerification, public ::testing::WithPara
     EXPECT_TRUE(get_status(kVirginia, kVirginia).has_history_conflict);
     EXPECT_EQ(get_node(kVirginia).get_disk().shards.at(kVirginia).log_end, disk.shards.at(kVirginia).log_end);
     get_node(kVirginia).replace_disk({});
+    cluster_->get_monitor().set_foreign_node(kNoNode);
     heal_and_settle();
     EXPECT_EQ(read_values({virginia_wallet_}), "101");
   }
@@ -402,6 +406,25 @@ TEST_P(DiskOfAnotherHistory, DoesNotWinAfterAPowerLossOfAllNodes) {
   expect_conflict_until_rebuild(disk);
 }
 
+// A store cannot be read at a clock before its checkpoint.
+class LogOfAnotherHistory : public DiskOfAnotherHistory {
+  void configure_cluster(ClusterSpec& spec) override { spec.disk.checkpoint_interval = 24h; }
+};
+
+TEST_P(LogOfAnotherHistory, ServesNoSnapshotAlthoughItsClockIsAhead) {
+  const Disk disk = discard_history(/*clock_offset=*/1h);
+  get_node(kVirginia).replace_disk(disk);
+  start_nodes({kVirginia});
+  const auto reads = run_sends(20, 200ms, [&](int) {
+    return cluster_->submit_transaction(
+        kVirginia, {.operations = {make_get(virginia_wallet_)}, .read_options = {.mode = ReadMode::kFresh}});
+  });
+  EXPECT_THAT(await_answers(reads), Each(Not("snapshot 150")));
+  EXPECT_EQ(get_final_answer(reads.back()), "snapshot 101");
+  expect_conflict_until_rebuild(disk);
+}
+
+INSTANTIATE_TEST_SUITE_P(StartCount, LogOfAnotherHistory, ::testing::Values(0));
 INSTANTIATE_TEST_SUITE_P(StartCount, DiskOfAnotherHistory, ::testing::Values(0, 3));
 
 class ThreeSites : public ::testing::TestWithParam<int> {};

@@ -31,8 +31,9 @@ PageContent get_page_content(PageKind kind) {
 struct ReadServer::Shard : ReplicaSource {
   using Progress = std::tuple<uint64_t, uint64_t, Duration>;
 
-  Shard(ShardId shard, const LogState& state, const AgeTracker& ages, VersionedReader& reader)
-      : ReplicaSource(shard, state, reader), ages(ages) {}
+  Shard(ShardId shard, const LogState& state, const AgeTracker& ages, VersionedReader& reader,
+        const bool& is_history_known)
+      : ReplicaSource(shard, state, reader), ages(ages), is_history_known(is_history_known) {}
 
   // Changes whenever the resolved clock or the age may have.
   Progress get_progress() const {
@@ -40,6 +41,7 @@ struct ReadServer::Shard : ReplicaSource {
   }
 
   const AgeTracker& ages;
+  const bool& is_history_known;
   std::vector<uint64_t> waiting_ids;
   // get_progress when the waiting reads were last examined.
   Progress examined_progress;
@@ -94,8 +96,8 @@ ReadServer::~ReadServer() {
 }
 
 void ReadServer::add_replica(ShardId shard, const LogState& state, const AgeTracker& ages,
-                             VersionedReader& reader) {
-  shards_[shard] = std::make_unique<Shard>(shard, state, ages, reader);
+                             VersionedReader& reader, const bool& is_history_known) {
+  shards_[shard] = std::make_unique<Shard>(shard, state, ages, reader, is_history_known);
   pins_.add_source(*shards_[shard]);
 }
 
@@ -169,6 +171,7 @@ std::optional<AgeBound> ReadServer::find_required_bound(const Read& read) {
 }
 
 bool ReadServer::is_far_behind(const Read& read) {
+  if (!read.shard.is_history_known) return true;
   if (read.is_local() && read.shard.ages.get_newest_time() < read.min_time - Duration(kMaxNormalLagUs))
     return true;
   const uint64_t min_clock = find_required_bound(read).value_or(AgeBound{.clock = read.request.clock}).clock;
@@ -191,6 +194,8 @@ uint64_t ReadServer::compute_partition_clock(Shard& shard, uint64_t partition_ha
 }
 
 bool ReadServer::is_resolved(Read& read) {
+  // The log of another history can have any clock.
+  if (!read.shard.is_history_known) return false;
   if (read.request.kind == Kind::kPage)
     return pins_.get_state(read.request.clock, read.shard.shard) != PinTable::State::kUnresolved;
   const std::optional<AgeBound> bound = find_required_bound(read);

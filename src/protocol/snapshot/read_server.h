@@ -27,7 +27,8 @@ class ReadServer {
   ~ReadServer();
 
   // `state`, `ages` and `reader` must outlive the server.
-  void add_replica(ShardId shard, const LogState& state, const AgeTracker& ages, VersionedReader& reader);
+  void add_replica(ShardId shard, const LogState& state, const AgeTracker& ages, VersionedReader& reader,
+                   const bool& is_history_known);
 
   // Returns false if `request` is malformed.
   bool handle_request(ShardId shard, const ReplicaRead& request);

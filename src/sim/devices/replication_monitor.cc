@@ -41,6 +41,7 @@ void ReplicationMonitor::forget_votes(NodeId node) {
 }
 
 void ReplicationMonitor::record_applied_epoch(NodeId node, ShardId shard, const Epoch& epoch) {
+  if (node == foreign_node_) return;
   ShardRecord& record = shards_[shard];
   const Term applied_term = record.applied_terms.try_emplace(epoch.index, epoch.term).first->second;
   require_condition(applied_term == epoch.term,
@@ -52,6 +53,7 @@ void ReplicationMonitor::record_applied_epoch(NodeId node, ShardId shard, const 
 }
 
 void ReplicationMonitor::record_rows(NodeId node, ShardId shard, EpochIndex index, uint64_t digest) {
+  if (node == foreign_node_) return;
   require_condition(shards_[shard].row_digests.try_emplace(index, digest).first->second == digest,
                     "the rows of node {} differ from another replica's at shard {} index {}", node, shard,
                     index);

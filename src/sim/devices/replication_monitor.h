@@ -29,6 +29,9 @@ class ReplicationMonitor {
   void forget_votes(NodeId node);
   // The whole cluster is restored from backups that were taken when `earlier` was copied.
   void restore_state(const ReplicationMonitor& earlier) { shards_ = earlier.shards_; }
+  // The disk of `node` is of another history, so its applied epochs and rows are not compared. kNoNode ends
+  // that.
+  void set_foreign_node(NodeId node) { foreign_node_ = node; }
   // Every replica applies the same epoch at one index, and only after a majority has synced it.
   void record_applied_epoch(NodeId node, ShardId shard, const Epoch& epoch);
   // Every replica has the same rows at one index.
@@ -64,6 +67,7 @@ class ReplicationMonitor {
 
   const Topology& topology_;
   std::vector<ShardRecord> shards_;
+  NodeId foreign_node_ = kNoNode;
 };
 
 }  // namespace tideline::sim
