@@ -28,6 +28,9 @@ Rejected:
 **Cost.** A send with `id_partition` reads one more row in each other partition, normally from a Bloom filter. Its stored rejection needs the shards of those partitions.
 A payer with `id_partition` conflicts with an earlier payer of the same id without one. The salt has 31 random bits, as before.
 
+**A gap of the fix.** An independent tester (a model) of request ids paid twice with a body that used `asyncio.gather`. The library's own put in `id_partition` counted as a possible debit.
+`find_id_scope` now ignores the libraries' items, at no cost. `GuardItemOfALibraryIsNoDebitOfTheIdPartition` shows it.
+
 ## What no fix can reach
 
 The first send names the partition `wallet`. The retry debits `card`, starts there and names it. Take a second history, in which `card` belongs to another

@@ -116,6 +116,12 @@ TEST_F(RequestIdScope, RetryThatChangesItsIdPartitionIsAConflict) {
   EXPECT_EQ(read_values({virginia_wallet_, tokyo_wallet_}), "90 110");
 }
 
+TEST_F(RequestIdScope, GuardItemOfALibraryIsNoDebitOfTheIdPartition) {
+  ASSERT_EQ(send_once(kVirginia, {"payment", 0, payment_, virginia_wallet_.partition}), "committed");
+  const Key guard = make_key(kOregon, "order").with_item("\xFFtideline/request/payment");
+  expect_conflict({make_put(guard, 1), make_put(virginia_wallet_, 80)}, "committed", guard.partition);
+}
+
 TEST_F(RequestIdScope, PayersWithTheirOwnIdPartitionsPayEachOtherUnderOneId) {
   const Key stock = virginia_wallet_.with_item("stock");
   const std::vector<Operations> payments = {

@@ -21,6 +21,9 @@ enum class IdScope : uint8_t {
   kLast = kPayer,
 };
 
+// The libraries write such items in the id_partition of an interactive transaction. They hold no balance.
+constexpr std::string_view kGuardItemPrefix = "\xFFtideline/request/";
+
 // `operations` is a valid encoding of Transaction::operations.
 inline IdScope find_id_scope(std::string_view operations, std::string_view id_partition) {
   if (id_partition.empty()) return IdScope::kGlobal;
@@ -37,7 +40,7 @@ inline IdScope find_id_scope(std::string_view operations, std::string_view id_pa
       debits_other_partition |= is_debit(operation);
     } else if (is_debit(operation)) {
       return IdScope::kPayer;
-    } else if (operation.is_write()) {
+    } else if (operation.is_write() && !operation.item.starts_with(kGuardItemPrefix)) {
       may_debit_id_partition |= operation.kind != OperationKind::kAdd || operation.amount == 0;
     }
   }
