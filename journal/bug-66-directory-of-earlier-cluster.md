@@ -23,3 +23,6 @@ that lacks its last durable epoch, and takes no bound from a peer with another h
 **A second form.** An independent tester (a model) of recovery ran both clusters on `2334fa5`, whose terms have no ids, and put the trial's directory back after the upgrade. It was served again. Nothing in such a directory
 tells it from a backup of the right cluster, so a node now exits if its disk is from before the upgrade and a witness has seen it run since. Such a backup of one node needs `rebuild` instead.
 `DiskVerification.DisksFromBeforeTheFirstStartAreRefusedAndLeaveTheRealOnesIntact` shows it. A directory that is swapped before the upgrade's first start is still judged only by its start count and its terms, as `2334fa5` did.
+
+**Snapshots.** The same tester suspected that such a disk still serves reads at a given clock, if its log's clock is in the future. A scenario returned the discarded balance. A replica now serves no
+snapshot until its history is known, which is a round trip after its start. `LogOfAnotherHistory.ServesNoSnapshotAlthoughItsClockIsAhead` shows it.
