@@ -24,6 +24,7 @@ A second reader (a model), who had written none of these changes, compared each 
 | The pin in the admin's fake node | **Stricter.** The command now needs the pin, and a new test withholds it once. |
 | `RetryThatAddsAnIdPartitionStoresTheOutcomeThere` | **The old check was wrong** to expect a conflict to copy another send's commit. The changed retry has its own test, which still demands one payment. |
 | The libraries' tests of stored rejections, `OpenSslIsNotFreedAtExit`, `StampOrder` | **Stricter.** They assert the stored reason, initialize OpenSSL earlier, and turn an expected failure into an assertion. |
+| `AMixedRunRevivesNoRow…`, `ResendIsADuplicateAlthoughAnotherRequest…` | **As strict.** Their setups relied on a merge without free space and on bug 100. The assertions are the same. |
 | The simulated network | **No oracle changed.** Lanes share a link's rate, and three more lanes get faults. 40% of the loss faults now delay frames instead of dropping them, and one run in 14 has lasting faults instead of random ones. |
 
 The merge broke these fixtures, whose assertions are unchanged: `Escrow` (its keys have no overlay), `ManyReplicasTest` (its directory had another shard count),
@@ -70,7 +71,7 @@ Of 124 scripts, 117 exited with 0. One of them needed a second run, because anot
 |---|---|
 | `k11_reordered_retry_of_old_id`, `k12_transact_reports_other_request`, `k43_largest_transactions_memory`, `k4_restore_of_running_copies` | Known issues 18, 24, 58 and 61. |
 | `late_site_after_restore` | Its setup fails: the restored sites elect no leader while one site is absent. The manual asks to restore every directory before any node starts. |
-| `election_storm`, `write_buffer_deadlock` | A node now refuses 2,458 replicas with 1 GiB. The nodes with 768 replicas and 256 MiB, which is also above that limit, do not start either. `2334fa5` ran both. |
+| `election_storm`, `write_buffer_deadlock` | A new limit on the replicas of a budget refused their clusters, which `2334fa5` had run. The limit is removed. |
 
 ## Documents
 

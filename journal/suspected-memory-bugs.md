@@ -9,12 +9,12 @@ The report had 247 failures among 2,588 writes at 200 a second. On five nodes, s
 | Shards, budget | `65a2e82` | Now |
 |---|---|---|
 | 200, 256 MiB; 2,600 writes | No failure, but 1,962 table files on one node | No failure, and fewer than 120 table files |
-| 200, 64 MiB; 1,000 writes | 148 refused as `store_backlog` | Refused at the start |
-| 1,000, 256 MiB; 1,000 writes | 106 refused as `store_backlog` | Refused at the start |
+| 200, 64 MiB; 1,000 writes | 148 refused as `store_backlog` | Not measured |
+| 1,000, 256 MiB; 1,000 writes | 106 refused as `store_backlog` | Not measured |
 
 A write buffer with one row has two to four blocks of 64 KiB, and all buffers had 8 MiB. With 120 replicas they were over their limit when nearly empty, so
-almost every write caused a checkpoint, and any slow sync refused writes. The buffers now get at least 384 KiB per replica, and a budget that cannot afford that is refused.
-`ManyReplicasTest` and `MemoryPlanTest.BudgetMustHoldTheWriteBuffersOfAllReplicas` test the two parts. The cost is up to 16 MiB plus a tenth of the budget, out of the
+almost every write caused a checkpoint, and any slow sync refused writes. The buffers now get at least 384 KiB per replica, as far as the budget affords it. A first version refused to start beyond that, which stopped clusters that `2334fa5` had run.
+`ManyReplicasTest` and `MemoryPlanTest.BudgetLimitsTheReplicasThatEnlargeTheWriteBuffers` test the two parts. The cost is up to 16 MiB plus a tenth of the budget, out of the
 headroom for large transactions; the largest loads were not run with that many replicas. Smaller blocks were rejected, because the row caches and indexes share their size.
 
 ## 2,500 table files with 64 shards and 64 MiB: not reproduced at that size, and the likely cause is fixed

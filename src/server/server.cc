@@ -11,7 +11,6 @@
 #include "server/logging.h"
 #include "server/monitoring/metrics.h"
 #include "server/monitoring/metrics_endpoint.h"
-#include "server/runtime/memory_plan.h"
 #include "server/runtime/node_runtime.h"
 #include "server/runtime/process_allocator.h"
 
@@ -103,7 +102,6 @@ absl::StatusOr<std::unique_ptr<Server>> start_server(const ClusterConfig& config
 absl::Status run_server(const ClusterConfig& config, ServerOptions options) {
   const NodeConfig& node = config.nodes[options.node];
   check_memory_budget(node, read_cgroup_limits());
-  check_replica_count(node, config.make_topology().count_replicas(options.node));
   configure_process_allocator(node.resources.memory_budget_bytes);
   raise_descriptor_limit();
   const sigset_t signals = configure_signals();

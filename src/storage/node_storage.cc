@@ -30,7 +30,8 @@ class DiskNodeStorage final : public NodeStorage {
         stop_signal_([this](const StorageError& error) { report_failure(error); }),
         context_(get_file_system(config.file_system), stop_signal_,
                  MemoryBudget(config.options.memory_budget_bytes,
-                              config.location.topology->count_replicas(config.location.node))),
+                              std::min(config.location.topology->count_replicas(config.location.node),
+                                       config.options.max_buffered_replica_count))),
         record_pool_({.thread_name = "node-record"}, stop_signal_) {
     directory_.check_contents();
     FileOwner& owner = context_.file_owner = directory_.get_owner();

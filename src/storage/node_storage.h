@@ -36,6 +36,8 @@ struct StorageLocation {
 struct StorageOptions {
   // Write buffers, caches, filters and log buffers together. Memory is allocated as it is needed.
   size_t memory_budget_bytes = size_t{4} << 30;
+  // The write buffers grow beyond their share of the budget for up to this many replicas.
+  size_t max_buffered_replica_count = SIZE_MAX;
   // The log keeps this much for slow followers, and more only while a checkpoint is outstanding or a follower
   // catches up.
   size_t log_retention_bytes = size_t{2} << 30;

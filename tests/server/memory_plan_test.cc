@@ -2,7 +2,6 @@
 
 #include <gmock/gmock.h>
 
-#include "config/config_error.h"
 #include "storage/memory_budget.h"
 
 namespace tideline {
@@ -20,18 +19,11 @@ TEST(MemoryPlanTest, StorageAndAllReplicasFitTheBudget) {
   }
 }
 
-TEST(MemoryPlanTest, BudgetMustHoldTheWriteBuffersOfAllReplicas) {
-  const auto check_budget = [](uint64_t mebibytes, size_t replica_count) {
-    check_replica_count({.name = "a-1", .resources = {.memory_budget_bytes = mebibytes * kMebibyte}},
-                        replica_count);
-  };
-  EXPECT_NO_THROW(check_budget(64, 64));
-  EXPECT_NO_THROW(check_budget(256, 120));
-  EXPECT_NO_THROW(check_budget(8192, 4096));
-  EXPECT_THAT([&] { check_budget(256, 600); }, testing::ThrowsMessage<ConfigError>(testing::HasSubstr(
-                                                   "memory_budget of node a-1 is 256MiB, which is too small "
-                                                   "for its 600 shard replicas; raise it to 1GiB")));
-  EXPECT_NO_THROW(check_budget(1024, 600));
+TEST(MemoryPlanTest, BudgetLimitsTheReplicasThatEnlargeTheWriteBuffers) {
+  EXPECT_EQ(MemoryPlan(64 * kMebibyte).get_max_replica_count(), 81U);
+  EXPECT_EQ(MemoryPlan(256 * kMebibyte).get_max_replica_count(), 133U);
+  EXPECT_EQ(MemoryPlan(1024 * kMebibyte).get_max_replica_count(), 637U);
+  EXPECT_GE(MemoryPlan(8192 * kMebibyte).get_max_replica_count(), 4096U);
 }
 
 TEST(MemoryPlanTest, LowerConfiguredLimitsStay) {

@@ -1,11 +1,7 @@
 #include "server/runtime/memory_plan.h"
 
-#include <fmt/core.h>
-
 #include <algorithm>
 
-#include "config/config_error.h"
-#include "config/units.h"
 #include "model/limits.h"
 #include "storage/memory_budget.h"
 
@@ -57,19 +53,6 @@ size_t MemoryPlan::get_max_replica_count() const {
   const uint64_t extra_bytes = kMinExtraWriteBufferBytes + budget_bytes_ / 10;
   return (MemoryBudget(get_storage_bytes()).write_buffers + extra_bytes) /
          MemoryBudget::kMinWriteBufferBytesPerReplica;
-}
-
-void check_replica_count(const NodeConfig& node, size_t replica_count) {
-  uint64_t required_bytes = node.resources.memory_budget_bytes;
-  if (replica_count <= MemoryPlan(required_bytes).get_max_replica_count()) return;
-  required_bytes -= required_bytes % kMinMemoryBudgetBytes;
-  do {
-    required_bytes += kMinMemoryBudgetBytes;
-  } while (replica_count > MemoryPlan(required_bytes).get_max_replica_count());
-  throw ConfigError(fmt::format(
-      "memory_budget of node {} is {}, which is too small for its {} shard replicas; raise it to {}",
-      node.name, format_byte_count(node.resources.memory_budget_bytes), replica_count,
-      format_byte_count(required_bytes)));
 }
 
 uint64_t MemoryPlan::get_free_block_bytes() const { return pooled_bytes_ / 8; }

@@ -4,7 +4,6 @@
 
 #include <cstdint>
 
-#include "config/cluster_config.h"
 #include "protocol/options.h"
 #include "server/server_limits.h"
 
@@ -35,8 +34,5 @@ class MemoryPlan {
   // The part of in_flight_bytes_ that the limits of the pools add up to.
   const uint64_t pooled_bytes_;
 };
-
-// Throws ConfigError if the memory budget of `node` is too small for `replica_count` replicas.
-void check_replica_count(const NodeConfig& node, size_t replica_count);
 
 }  // namespace tideline

@@ -109,9 +109,11 @@ NodeRuntime::~NodeRuntime() {
 
 absl::Status NodeRuntime::start_node() {
   const NodeResources& resources = get_node_config().resources;
+  const MemoryPlan plan(resources.memory_budget_bytes);
   auto storage = NodeStorage::open_storage({
       .location = make_storage_location(config_, topology_, options_.node),
-      .options = {.memory_budget_bytes = MemoryPlan(resources.memory_budget_bytes).get_storage_bytes(),
+      .options = {.memory_budget_bytes = plan.get_storage_bytes(),
+                  .max_buffered_replica_count = plan.get_max_replica_count(),
                   .log_retention_bytes = resources.log_retention_bytes},
       .worker_count = static_cast<uint16_t>(workers_.size()),
       .wake_worker = [this](uint16_t worker_index) { worker_pool_.wake_worker(worker_index); },
