@@ -48,3 +48,17 @@ Three sites and one shard with a checkpoint. Frankfurt missed a deposit, all nod
 | `execute` reads `00001500` as octal | **Fixed:** it is refused. |
 
 The leads about clients, memory and the network are not part of this file.
+
+## Leads in the fixes
+
+Independent testers (models) of recovery and of the fixes left these from reading. None has been tried.
+
+- A verified replica with another history still votes.
+- `shares_history` compares only the durable epoch that is known after a restart. If that precedes the divergence, a late node may truncate its log.
+- `rebuild` for one lost volume clears the markers of all unmounted ones.
+- Each restart grants a node that is short of space another quarter of it for a catch-up.
+- `estimate_correction_bytes_` is reset only by a successful compaction, so it may block small ones.
+- `evict_connection` examines only its first candidate.
+- Deleting the first log segment of a start may discard every store that was checkpointed since.
+- A failover may be slow on a large upgraded store, whose tables are read whole at their first use.
+- If all stores are backlogged, leaders hand over to equally backlogged followers.

@@ -94,12 +94,11 @@ void PeerExchange::report_history_conflict(const std::vector<SiteId>& sites) {
 
 void PeerExchange::refuse_start(NodeId witness) {
   spdlog::critical(
-      "the data directory is as `tideline init` or an earlier release has left it, but {} has seen this node "
-      "run since. "
-      "Check that its volume is mounted, and that {} has no files of an earlier cluster. If the data is lost "
-      "for good, "
-      "empty the directory and run `tideline rebuild`",
-      topology_->nodes[witness].name, topology_->nodes[witness].name);
+      "the data directory is as `tideline init` or an earlier release has left it, but {0} has seen this "
+      "node run since. Check that its volume is mounted. If {0} has missed a restore of the whole cluster, "
+      "or has files of an earlier cluster, stop it. If this node's data is lost for good, empty the "
+      "directory and run `tideline rebuild`",
+      topology_->nodes[witness].name);
   flush_logs();
   std::_Exit(EXIT_FAILURE);
 }
