@@ -61,4 +61,4 @@ Independent testers (models) of recovery and of the fixes left these from readin
 - `evict_connection` examines only its first candidate.
 - Deleting the first log segment of a start may discard every store that was checkpointed since.
 - A failover may be slow on a large upgraded store, whose tables are read whole at their first use.
-- If all stores are backlogged, leaders hand over to equally backlogged followers.
+- If all stores are backlogged, leaders hand over to equally backlogged followers. **Reproduced and fixed:** [bug 121](bug-121-handover-to-backlogged-follower.md).

@@ -45,6 +45,25 @@ TEST_F(ImpairedLeader, StoreThatTakesNoWritesEndsInAHandover) {
   wait_until([&] { return cluster_->find_leader(kVirginia) == kVirginia; });
 }
 
+// The parameter is the time from the start of the leader's backlog to that of its followers'.
+class SharedBacklog : public ImpairedLeader, public testing::WithParamInterface<int> {};
+
+TEST_P(SharedBacklog, MovesNoShardAndEndsWithTheBacklog) {
+  const Term term = get_leader_status(kVirginia).term;
+  get_node(kVirginia).set_stores_backlogged(true);
+  run_for(GetParam() * 1ms);
+  for (const NodeId node : {kOregon, kFrankfurt}) get_node(node).set_stores_backlogged(true);
+  for (int count = 0; count < 100; ++count) {
+    run_for(100ms);
+    ASSERT_EQ(get_status(kVirginia, kVirginia).role, Role::kLeader) << count;
+  }
+  for (const NodeId node : {kVirginia, kOregon, kFrankfurt}) get_node(node).set_stores_backlogged(false);
+  EXPECT_THAT(await_answers(run_deposits(1s)), Each("committed"));
+  EXPECT_EQ(get_leader_status(kVirginia).term, term);
+}
+
+INSTANTIATE_TEST_SUITE_P(Delays, SharedBacklog, testing::Values(0, 100, 200, 300, 600, 1200));
+
 TEST_F(ImpairedLeader, StoreThatTakesWritesBetweenBacklogsKeepsItsShard) {
   const Term term = get_leader_status(kVirginia).term;
   for (int count = 0; count < 10; ++count) {

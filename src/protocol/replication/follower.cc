@@ -36,6 +36,12 @@ bool Follower::is_congested() const {
           !context_.memory.followers.has_capacity(replica_.shard));
 }
 
+// The limit is below that of can_campaign, so a backlog that all copies share moves no shard, and cannot make
+// the target of a handover decline after its leader has stepped down.
+bool Follower::accepts_leadership() const {
+  return can_campaign() && replica_.applier.get_store_stall_duration() < context_.options.election_timeout;
+}
+
 void Follower::handle_append(const Append& append) {
   synchronize_term();
   EpochLog& log = replica_.log;
@@ -84,7 +90,7 @@ void Follower::send_status(NodeId leader) {
                                               .conflict_term = replica_.log.get_term(conflict_index_),
                                               .recovery_nonce = is_recovering ? recovery_nonce_ : 0,
                                               .is_congested = is_congested(),
-                                              .accepts_leadership = can_campaign(),
+                                              .accepts_leadership = accepts_leadership(),
                                               .is_fit = replica_.health.is_fit(context_.clock.now),
                                               .heartbeat_delay_us = static_cast<uint32_t>(
                                                   context_.heartbeat_delay.get_average().count())});

@@ -39,6 +39,7 @@ class Follower {
   // Forgets what was learned from the leader of an earlier term.
   void synchronize_term();
   bool is_congested() const;
+  bool accepts_leadership() const;
   void request_chunk();
   bool has_recovery_epoch();
 
