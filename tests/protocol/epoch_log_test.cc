@@ -37,7 +37,7 @@ TEST(EpochLog, ConflictsOnlyWithAnotherLeaderOfATermOrAnotherDurableEpoch) {
   const EpochLog log(0, worker.services.replication.log, {{{1, 2}}, {11}},
                      {{.term = 3}, {make_epoch(3, 3, 1, 33), make_epoch(4, 3, 3)}});
   const auto conflicts = [&](const EpochIdentity& durable_epoch, const EpochIdentity& last_epoch) {
-    return log.conflicts_with({durable_epoch, last_epoch}, /*durable_index=*/3);
+    return log.conflicts_with({durable_epoch, {last_epoch}}, /*durable_index=*/3);
   };
   EXPECT_FALSE(conflicts({}, {}));
   EXPECT_FALSE(conflicts({1, 11, 2}, {2, 22, 9}));
@@ -46,6 +46,21 @@ TEST(EpochLog, ConflictsOnlyWithAnotherLeaderOfATermOrAnotherDurableEpoch) {
   EXPECT_TRUE(conflicts({1, 0, 9}, {1, 0, 9}));
   EXPECT_TRUE(conflicts({1, 11, 2}, {3, 34, 3}));
   EXPECT_TRUE(conflicts({2, 22, 3}, {2, 22, 3}));
+}
+
+// Log matching would keep the epoch of term 2, although another leader has written it.
+TEST(EpochLog, ConflictsWithAnotherLeaderOfATermBetweenTheDurableAndTheLastEpoch) {
+  TestWorker worker;
+  const auto make_log = [&](TermId second_term_id, Term last_term) {
+    return EpochLog(
+        0, worker.services.replication.log, {{{1, 2}}, {11}},
+        {{.term = last_term}, {make_epoch(3, 2, 1, second_term_id), make_epoch(4, last_term, 2, 99)}});
+  };
+  const EpochLog log = make_log(22, /*last_term=*/4);
+  for (const TermId term_id : {22, 23}) {
+    const HistorySummary summary = make_log(term_id, /*last_term=*/3).summarize_history(/*durable_index=*/2);
+    EXPECT_EQ(log.conflicts_with(summary, /*durable_index=*/4), term_id != 22);
+  }
 }
 
 // The peers know term 2 to be durable. This log ends later, but in a term of another history.

@@ -329,6 +329,10 @@ TEST_F(TwoHistories, SiteThatReturnsAfterManyStartsNeitherFollowsNorLeads) {
   EXPECT_TRUE(get_status(kVirginia, kVirginia).has_history_conflict);
   EXPECT_EQ(get_node(kVirginia).get_disk().shards.at(kVirginia).log_end, log_end);
   expect_deposit_to_commit();
+  // Its vote may elect Frankfurt, but it counts as no copy.
+  get_node(kOregon).crash_process();
+  expect_no_confirmed_read();
+  EXPECT_EQ(get_node(kVirginia).get_disk().shards.at(kVirginia).log_end, log_end);
   get_node(kVirginia).replace_disk({});
   cluster_->get_monitor().set_foreign_node(kNoNode);
   heal_and_settle();

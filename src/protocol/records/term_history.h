@@ -29,9 +29,10 @@ struct EpochIdentity {
 // What a replica tells its peers, so that they can compare its history with theirs.
 struct HistorySummary {
   EpochIdentity durable_epoch;
-  EpochIdentity last_epoch;
+  // The last epoch of each term that has epochs after durable_epoch.
+  std::vector<EpochIdentity> later_epochs;
 
-  TIDELINE_FIELDS(durable_epoch, last_epoch)
+  TIDELINE_FIELDS(durable_epoch, later_epochs)
 };
 
 }  // namespace tideline

@@ -77,12 +77,21 @@ bool EpochLog::contains_epoch(const EpochIdentity& epoch) const {
          (get_term(epoch.index) == epoch.term && find_term_id(epoch.term) == epoch.term_id);
 }
 
+HistorySummary EpochLog::summarize_history(EpochIndex durable_index) const {
+  HistorySummary summary{.durable_epoch = get_epoch_identity(durable_index)};
+  // Log matching compares only the numbers of terms, so each term that it could accept needs its id compared.
+  for (auto cut = std::ranges::upper_bound(cuts_, durable_index, {}, &Cut::last_index); cut != cuts_.end();
+       ++cut)
+    summary.later_epochs.push_back(get_epoch_identity(cut->last_index));
+  return summary;
+}
+
 // In one history, a term has one leader, and an index has one durable epoch.
 bool EpochLog::conflicts_with(const HistorySummary& other, EpochIndex durable_index) const {
   const auto has_other_leader = [this](const EpochIdentity& epoch) {
     return find_term_id(epoch.term).value_or(epoch.term_id) != epoch.term_id;
   };
-  return has_other_leader(other.durable_epoch) || has_other_leader(other.last_epoch) ||
+  return has_other_leader(other.durable_epoch) || std::ranges::any_of(other.later_epochs, has_other_leader) ||
          (other.durable_epoch.index <= durable_index && !contains_epoch(other.durable_epoch));
 }
 

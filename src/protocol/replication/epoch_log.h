@@ -31,6 +31,7 @@ class EpochLog {
   // `index` is at most the last one.
   EpochIdentity get_epoch_identity(EpochIndex index) const;
   bool contains_epoch(const EpochIdentity& epoch) const;
+  HistorySummary summarize_history(EpochIndex durable_index) const;
   // True if this log, which is durable up to `durable_index`, cannot be of the same history as `other`.
   bool conflicts_with(const HistorySummary& other, EpochIndex durable_index) const;
   // Returns null unless the epoch is in memory.

@@ -36,8 +36,7 @@ bool PeerSurvey::is_site_waived(NodeId node) const {
 }
 
 HistorySummary PeerSurvey::summarize_history() const {
-  return {log_.get_epoch_identity(applier_.get_durable_index()),
-          log_.get_epoch_identity(log_.get_last_index())};
+  return log_.summarize_history(applier_.get_durable_index());
 }
 
 bool PeerSurvey::shares_history(NodeId node) const {
