@@ -1,5 +1,7 @@
 #include "sim/driver/disk_faults.h"
 
+#include "protocol/session/node_record.h"
+
 namespace tideline::sim {
 
 void DiskFaults::take_backup(NodeId node) { backups_[node] = cluster_.get_node(node).get_disk(); }
@@ -32,6 +34,14 @@ bool DiskFaults::restore_log(NodeId node) {
   Disk disk = backups_.at(node);
   disk.node_record = cluster_.get_node(node).get_disk().node_record;
   return replace_disk(node, disk);
+}
+
+void DiskFaults::replace_refused_backups() {
+  for (const auto& [node, backup] : backups_) {
+    const auto record = decode_node_record(cluster_.get_node(node).get_disk().node_record.value_or(""));
+    if (cluster_.get_topology().nodes[node].site == damaged_site_ && record && record->start_count == 0)
+      wipe_disk(node);
+  }
 }
 
 bool DiskFaults::replace_disk(NodeId node, const Disk& disk) {

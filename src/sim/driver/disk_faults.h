@@ -27,6 +27,9 @@ class DiskFaults {
   // Like restore_backup, but the node record stays, as when the log silently loses its last frames.
   bool restore_log(NodeId node);
 
+  // A node refuses a backup from before its first start, and its operator then gives it an empty disk.
+  void replace_refused_backups();
+
  private:
   bool replace_disk(NodeId node, const Disk& disk);
 

@@ -75,6 +75,7 @@ void FaultInjector::run_with_faults(Duration duration) {
   is_active_ = false;
   cluster_.get_observers().on_replica_event = nullptr;
   environment_.scheduler.cancel_group(tasks_);
+  disk_faults_.replace_refused_backups();
   cluster_.heal_faults();
 }
 
