@@ -69,7 +69,7 @@ class Worker::State {
     do {
       execute_transactions();
       announce_stamps();
-      for (const auto& replica : replicas) replica->advance_replica();
+      advance_replicas();
       read_server.wake_reads();
     } while (has_work());
     services.clock.request_wakeup(submit_queue_.finish_iteration());
@@ -128,6 +128,12 @@ class Worker::State {
   }
 
   bool is_shard(ShardId shard) const { return shard < replicas_by_shard_.size(); }
+  // The replicas share the memory for packets. In a fixed order, the first would take all that is freed.
+  void advance_replicas() {
+    ++replica_rotation_;
+    for (size_t offset = 0; offset < replicas.size(); ++offset)
+      replicas[(replica_rotation_ + offset) % replicas.size()]->advance_replica();
+  }
   bool is_replica(ShardId shard, NodeId node) const {
     return is_shard(shard) && services.topology.find_replica_index(shard, node) >= 0;
   }
@@ -339,6 +345,7 @@ class Worker::State {
   // The packet that is being received came through a relay.
   bool is_relayed_ = false;
   Time next_heartbeat_;
+  size_t replica_rotation_ = 0;
   uint64_t announced_stamp_clock_ = 0;
   // The results of background reads that this iteration has taken from the stores.
   size_t iteration_read_bytes_ = 0;

@@ -25,5 +25,34 @@ TEST_F(SnapshotChunkMemory, LeaderReadsNoChunkWhileThePoolIsFull) {
   wait_until([&] { return get_status(kFrankfurt, kVirginia).applied_index >= written_index; }, 10s);
 }
 
+// The pool holds a packet for a round trip, which limits each link to about 3 MiB/s.
+class SaturatedLink : public Scenario {
+ protected:
+  void configure_cluster(ClusterSpec& spec) override {
+    spec.options.memory_limits.guaranteed_replica_bytes = 16 << 10;
+    spec.options.memory_limits.epoch_packet_bytes = 256 << 10;
+  }
+
+  SendHandle submit_large_put(Site shard) {
+    std::string value(100 << 10, '\0');
+    for (char& byte : value) byte = static_cast<char>(environment_.random.draw_index(256));
+    return submit_transaction(kOregon, {make_put(make_key(shard, "large"), value)});
+  }
+};
+
+TEST_F(SaturatedLink, BacklogOfOneShardDoesNotStarveALaterShardOfItsWorker) {
+  move_leader(kVirginia, kOregon);
+  get_node(kTokyo).crash_process();
+  run_for(2s);
+  SendHandle write;
+  run_sends(200, 10ms, [&](int index) {
+    if (index == 50) write = submit_large_put(kOregon);
+    return submit_large_put(kVirginia);
+  });
+  EXPECT_EQ(get_final_answer(write), "committed");
+  cluster_->heal_faults();
+  move_leader(kVirginia, kVirginia);
+}
+
 }  // namespace
 }  // namespace tideline::sim
