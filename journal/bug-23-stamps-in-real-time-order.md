@@ -37,6 +37,10 @@ Both mechanisms used only the direct link from A to B. Now each also takes other
   publication, which goes to all nodes, and a later transaction through the same gateway brings the stamp itself.
 - **A hello reply has the highest clock that its sender samples**, so B follows A through any common peer. An estimate is passed on once, so no error circulates.
 
+The first claim was wrong for a later transaction: the announcement took the control lane, and the transaction could overtake it. A scenario failed when an unrelated change
+altered its jitter. Now a worker also takes the stamp from each report, and repeats a new one before its next message to a leader, in that message's lane. That costs about
+12 bytes per packet of transactions. `StampOrder.RespectsRealTimeThroughOneGateway*` fail without it.
+
 Rejected: passing a stamp on at once. One commit on an idle cluster would make every worker broadcast.
 
 ## What remains, and why

@@ -24,5 +24,8 @@ that lacks its last durable epoch, and takes no bound from a peer with another h
 tells it from a backup of the right cluster, so a node now exits if its disk is from before the upgrade and a witness has seen it run since. Such a backup of one node needs `rebuild` instead.
 `DiskVerification.DisksFromBeforeTheFirstStartAreRefusedAndLeaveTheRealOnesIntact` shows it. A directory that is swapped before the upgrade's first start is still judged only by its start count and its terms, as `2334fa5` did.
 
+**A third form,** found by reading. The survey compared only the ids of the durable and the last epoch, so log matching could keep a foreign term between them. It now has the id of every term after the
+durable epoch. `EpochLog.ConflictsWithAnotherLeaderOfATermBetweenTheDurableAndTheLastEpoch` fails without that.
+
 **Snapshots.** The same tester suspected that such a disk still serves reads at a given clock, if its log's clock is in the future. A scenario returned the discarded balance. A replica now serves no
 snapshot until its history is known, which is a round trip after its start. `LogOfAnotherHistory.ServesNoSnapshotAlthoughItsClockIsAhead` shows it.

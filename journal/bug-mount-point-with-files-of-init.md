@@ -27,4 +27,5 @@ start. That made their intact volumes stale, and their shared shards recovered f
 `DiskVerification.DisksFromBeforeTheFirstStartAreRefusedAndLeaveTheRealOnesIntact` shows it.
 
 The cost is that one node with files of an earlier cluster keeps the nodes of a new one from starting; the message names it. If all nodes start without their volumes after a reboot, every byte that they can
-read is that of a new cluster, so no check can refuse it. The manual says to leave no copy there.
+read is that of a new cluster, so no check can refuse it. The same holds for a used copy under the mount point of the whole directory: its bytes are those of a restored backup, so it is
+treated as one, which is safe at one site. The manual says to leave no copy there.

@@ -50,6 +50,12 @@ until `waive-site`.
 - All machines lose power, and one does not return.
 - A new or upgraded cluster, or a local one after `cluster down`, starts without one of its nodes.
 
+Three more cases wait, although all nodes run:
+
+- A restored disk beside an empty one, also in a restore of the whole cluster, until `waive-site` ([bug 80](bug-80-empty-and-restored-disk.md)).
+- Rebooted peers of a disk of another history, until that disk is replaced ([bug 66](bug-66-directory-of-earlier-cluster.md)).
+- A node whose volume is not mounted, or whose disk is from before its first start or the upgrade, exits until the volume is mounted or `rebuild` is run.
+
 The loss of one site, a restart of any processes, and a power loss of all nodes that all return need no operator. With three sites, less waits than before.
 
 ## Evidence

@@ -216,7 +216,7 @@ class Worker::State {
   }
 
   bool route_message(NodeId /*sender*/, const StampAnnouncement& announcement) {
-    services.clock.highest_stamp_clock = std::max(services.clock.highest_stamp_clock, announcement.clock);
+    record_stamp(announcement.clock);
     return true;
   }
 
@@ -245,6 +245,7 @@ class Worker::State {
   }
 
   bool route_message(NodeId /*sender*/, const Report& report) {
+    record_stamp(report.answer.verdict.stamp.clock);
     gateway.handle_report(report);
     return true;
   }
@@ -285,6 +286,11 @@ class Worker::State {
       }
     }
     if (!publications_.positions.empty()) services.outbox.broadcast_message(publications_);
+  }
+
+  void record_stamp(uint64_t clock) {
+    services.clock.highest_stamp_clock = std::max(services.clock.highest_stamp_clock, clock);
+    services.outbox.pass_on_stamp(clock);
   }
 
   // A stamp of another worker is passed on with this one's next messages. So it reaches a leader over any

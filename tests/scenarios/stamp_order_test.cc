@@ -77,6 +77,18 @@ TEST_F(StampOrder, RespectsRealTimeIfAClockIsSetWhileItsLinkIsSlow) {
   EXPECT_TRUE(is_ordered(kOregon, kVirginia, kTokyo));
 }
 
+TEST_F(StampOrder, RespectsRealTimeThroughOneGatewayIfNoAnnouncementReachesTheSecondLeader) {
+  add_link_fault({.receivers = {kTokyo}, .lane = Lane::kControl, .delay = 200ms});
+  get_node(kVirginia).get_clock().set_wall_clock_offset(800ms);
+  EXPECT_TRUE(is_ordered(kOregon, kVirginia, kTokyo));
+}
+
+TEST_F(StampOrder, RespectsRealTimeThroughOneGatewayIfNoAnnouncementReachesIt) {
+  add_link_fault({.senders = {kVirginia}, .lane = Lane::kControl, .delay = 200ms});
+  get_node(kVirginia).get_clock().set_wall_clock_offset(800ms);
+  EXPECT_TRUE(is_ordered(kTokyo, kVirginia, kSingapore));
+}
+
 TEST_F(StampOrder, RespectsRealTimeIfAClockIsSetAsItsLinkFails) {
   block_link(kVirginia, kTokyo);
   block_link(kTokyo, kVirginia);

@@ -28,7 +28,8 @@ class Outbox {
         worker_index_(worker_index),
         shard_workers_(std::move(shard_workers)),
         packets_(node_count),
-        relayed_packets_(node_count) {}
+        relayed_packets_(node_count),
+        passed_stamp_clocks_(node_count) {}
 
   // `target` is as in Envelope.
   template <typename Message>
@@ -55,6 +56,9 @@ class Outbox {
   void send_to_all_workers(NodeId receiver, const Message& message) {
     send_to_all_workers(receiver, {get_message_type<Message>(), 0}, encode(message));
   }
+  // Lanes overtake each other, so the next message of a transaction to each node follows a StampAnnouncement
+  // in its own lane.
+  void pass_on_stamp(uint64_t clock) { heard_stamp_clock_ = std::max(heard_stamp_clock_, clock); }
   // Sends a Report to the gateway of `address`.
   void send_report(const SendAddress& address, const Answer& answer,
                    const DependencyVector& dependencies = {});
@@ -108,8 +112,14 @@ class Outbox {
   }
   ByteBuffer& get_packet(NodeId receiver, const Envelope& envelope, Lane lane) {
     if (receiver == node_ && is_for_this_worker(envelope)) return loopback_;
-    if (needs_relay(receiver, envelope)) return get_relayed_packet(receiver, lane);
-    return get_open_packet(receiver, lane);
+    ByteBuffer& packet = needs_relay(receiver, envelope) ? get_relayed_packet(receiver, lane)
+                                                         : get_open_packet(receiver, lane);
+    if (lane == Lane::kTransaction && is_for_leader(envelope.type) &&
+        std::exchange(passed_stamp_clocks_[receiver], heard_stamp_clock_) < heard_stamp_clock_) {
+      append_delimited(packet, Envelope{get_message_type<StampAnnouncement>(), 0},
+                       StampAnnouncement{heard_stamp_clock_});
+    }
+    return packet;
   }
   ByteBuffer& get_open_packet(NodeId receiver, Lane lane) {
     return packets_[receiver][static_cast<size_t>(lane)];
@@ -136,6 +146,9 @@ class Outbox {
   std::vector<LanePackets> relayed_packets_;
   std::deque<std::shared_ptr<LargePacket>> closed_loopback_;
   ByteBuffer loopback_;
+  uint64_t heard_stamp_clock_ = 0;
+  // By receiver.
+  std::vector<uint64_t> passed_stamp_clocks_;
 };
 
 }  // namespace tideline
