@@ -107,8 +107,11 @@ class Dispatcher:
                 if request is not None and outcome in _EXECUTED_OUTCOMES:
                     self._handle_provisional_answer(request, answer)
                 continue
-            # A snapshot is none: a node that is cut off from the other sites can still serve local reads.
-            has_confirmation = has_confirmation or outcome in (*_EXECUTED_OUTCOMES, proto.NOT_FOUND)
+            # A node that is cut off from the other sites can still serve local reads, and reject them.
+            if outcome == proto.REJECTED:
+                has_confirmation |= request is not None and not request.submission.read_options
+            else:
+                has_confirmation |= outcome in (proto.COMMITTED, proto.NOT_FOUND)
             if request is not None:
                 self._handle_final_answer(request, answer)
         return has_confirmation

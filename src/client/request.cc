@@ -34,6 +34,7 @@ void Request::assign_submission(const Transaction& transaction, const Submission
                                 Callbacks&& new_callbacks) {
   kind = submission.kind;
   has_writes = transaction.has_writes();
+  is_snapshot_read = submission.read_mode != v1::ReadOptions::STRICT;
   const bool needs_id = has_writes || kind == RequestKind::kLookUp;
   is_sole_sender = kind != RequestKind::kLookUp && (!needs_id || submission.request_id.empty());
   std::string_view request_id = needs_id ? submission.request_id : std::string_view();

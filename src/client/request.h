@@ -69,6 +69,7 @@ class alignas(64) Request {
   int endpoint_index = kNoEndpoint;
   RequestKind kind = RequestKind::kTransaction;
   bool has_writes = false;
+  bool is_snapshot_read = false;
   bool allow_resend = true;
   // No other client can send this request id.
   bool is_sole_sender = false;

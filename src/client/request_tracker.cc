@@ -15,9 +15,12 @@ constexpr size_t kPrefetchCount = 32;
 constexpr size_t kMaxBatchRequestCount = 65'536;
 constexpr auto kMinExpiryInterval = std::chrono::milliseconds(10);
 
-// A snapshot is none, because a node that is cut off from the other sites can still serve local reads.
-bool is_confirmation(const AnswerView& answer) {
-  return !answer.is_provisional && (answer.is_executed() || answer.outcome == v1::NOT_FOUND);
+// A node that is cut off from the other sites can still serve local reads, and reject them. `request` is null
+// if it has ended.
+bool is_confirmation(const AnswerView& answer, const Request* request) {
+  if (answer.is_provisional) return false;
+  if (answer.outcome == v1::REJECTED) return request != nullptr && !request->is_snapshot_read;
+  return answer.outcome == v1::COMMITTED || answer.outcome == v1::NOT_FOUND;
 }
 
 void withdraw_provisional_answer(Request& request) {
@@ -138,8 +141,8 @@ void RequestTracker::handle_answers(int endpoint_index, const AnswerBatch& batch
         prefetch_request(next.tag);
     }
     const AnswerView& answer = answers[index];
-    has_confirmation |= is_confirmation(answer);
     Request* request = find_request(answer.tag);
+    has_confirmation |= is_confirmation(answer, request);
     if (request == nullptr || request->endpoint_index != endpoint_index) continue;
     if (answer.is_provisional) {
       handle_provisional_answer(*request, batch, answer);

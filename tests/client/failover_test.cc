@@ -80,6 +80,18 @@ TEST(EndpointTest, RequestThatOneNodeCannotServeMovesToAnother) {
   EXPECT_TRUE(client.execute(make_write()).is_committed());
 }
 
+TEST(EndpointTest, RejectedLocalReadsDoNotKeepAClientOnACutOffNode) {
+  FakeNode first_node({Answers{make_rejection(0)}});
+  FakeNode second_node({Answers{make_rejection(0)}});
+  first_node.set_mode(FakeNode::Mode::kCutOff);
+  Client client(make_options({first_node.get_address(), second_node.get_address()}));
+  const Transaction read = Transaction().check_exists("alice", "balance");
+  EXPECT_TRUE(wait_until([&] {
+    return client.execute(read, {.read_mode = ReadMode::kLocal}).outcome == Outcome::kRejected &&
+           !second_node.get_sends().empty();
+  }));
+}
+
 TEST(EndpointTest, UnreachableEndpointIsNamedInResult) {
   FakeNode node;
   node.stop_server();

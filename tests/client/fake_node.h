@@ -138,7 +138,8 @@ class FakeNode final : public v1::Tideline::Service {
     const size_t send_index = sends_.size();
     if (!is_probe && records_sends_) sends_.push_back(send);
     if (mode_ == Mode::kSilent) return {};
-    if (mode_ == Mode::kCutOff) return {make_answer(v1::COMMITTED, true), make_abort(v1::UNAVAILABLE)};
+    if (mode_ == Mode::kCutOff && send.read_options().mode() != v1::ReadOptions::LOCAL)
+      return {make_answer(v1::COMMITTED, true), make_abort(v1::UNAVAILABLE)};
     return is_probe ? Answers{make_answer(v1::NOT_FOUND)} : script_(send, send_index);
   }
 

@@ -114,7 +114,7 @@ class FakeNode:
             self.sends.append(send)
         if self.mode is Mode.SILENT:
             return []
-        if self.mode is Mode.CUT_OFF:
+        if self.mode is Mode.CUT_OFF and send.read_options.mode != proto.ReadOptions.LOCAL:
             return [PROVISIONAL, UNAVAILABLE]
         if is_probe:
             return [proto.Answer(outcome=proto.NOT_FOUND)]

@@ -256,6 +256,14 @@ def test_request_that_one_node_cannot_serve_moves_to_another() -> None:
             client.execute(WRITE).require_commit()
 
 
+def test_rejected_local_reads_do_not_keep_a_client_on_a_cut_off_node() -> None:
+    with FakeNode([make_rejection(0)]) as first, FakeNode([make_rejection(0)]) as second:
+        first.mode = Mode.CUT_OFF
+        with Client([first.address, second.address], OPTIONS) as client:
+            read = Transaction().check_exists("alice", "balance")
+            wait_until(lambda: isinstance(client.read_snapshot(read), Rejected) and second.sends)
+
+
 def test_unreachable_endpoint_is_named_in_result() -> None:
     node = FakeNode()
     node.stop_server()
