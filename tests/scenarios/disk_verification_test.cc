@@ -453,6 +453,31 @@ TEST_P(ThreeSites, NodeRestartsWhileASiteIsDown) {
   EXPECT_EQ(get_final_answer(write), "committed");
 }
 
+// The empty disk takes its start count from a witness that has missed a start, so that count is used twice.
+TEST(WaiverOnAnEmptyDisk, DoesNotExpelTheWaivedSite) {
+  Environment environment(1);
+  SimulatedCluster cluster(environment, make_cluster_spec(3, /*nodes_per_site=*/1, /*shard_count=*/1));
+  wait_until_settled(cluster);
+  cluster.get_node(kOregon).cut_power();
+  cluster.get_node(kVirginia).crash_process();
+  cluster.get_node(kVirginia).start_process();
+  cluster.run_for(5s);
+  cluster.get_node(kFrankfurt).crash_process();
+  cluster.get_node(kVirginia).replace_disk({});
+  for (int start = 0; start < 2; ++start) {
+    for (const NodeId node : {kVirginia, kOregon}) {
+      cluster.get_node(node).crash_process();
+      cluster.get_node(node).start_process(start == 0 ? std::vector<SiteId>()
+                                                      : std::vector<SiteId>{kFrankfurt});
+    }
+    cluster.run_for(5s);
+  }
+  cluster.get_node(kFrankfurt).start_process();
+  cluster.run_for(5s);
+  ASSERT_THAT(cluster.get_node(kFrankfurt).get_process()->get_conflicting_sites(), IsEmpty());
+  wait_until_settled(cluster);
+}
+
 INSTANTIATE_TEST_SUITE_P(NodesPerSite, ThreeSites, ::testing::Values(1, 2));
 
 }  // namespace

@@ -216,6 +216,13 @@ class Sessions final : public PeerSessions {
 
   SiteId get_site(size_t node) const { return topology_.nodes[node].site; }
 
+  bool has_witnessed_site(SiteId site) const {
+    for (size_t node = 0; node < peers_.size(); ++node) {
+      if (get_site(node) == site && record_.witnessed[node].progress != DiskProgress()) return true;
+    }
+    return false;
+  }
+
   bool accept_data(NodeId sender, const DataHeader& header) {
     uint64_t& received_count = peers_[sender].received_counts[static_cast<size_t>(header.lane)];
     if (header.receiver_nonce != identity_.nonce || header.sequence <= received_count) return false;
@@ -329,7 +336,9 @@ class Sessions final : public PeerSessions {
     }
     record_.history.add_start(identity_, disk_progress_.synced_sequence);
     for (const SiteId site : waived_sites_) {
-      if (std::ranges::count(record_.history.waived_sites, site) == 0)
+      // A rebuilt node continues no shard of a site that it has yet to meet. That site may remember a start
+      // of the former disk with a count that the new one has used again.
+      if (has_witnessed_site(site) && std::ranges::count(record_.history.waived_sites, site) == 0)
         record_.history.waived_sites.push_back(site);
     }
     phase_ = Phase::kSavingStart;
