@@ -1,3 +1,5 @@
+#include "model/expression.h"
+#include "model/limits.h"
 #include "protocol/test_executor.h"
 
 namespace tideline {
@@ -128,6 +130,33 @@ TEST_F(OverdraftTest, OnlyLargeLoadsWaitForThePermit) {
   run_until_idle();
   EXPECT_EQ(check.summary, "passed");
   EXPECT_THAT(scan.summary, testing::StartsWith("passed 0:[large='vvv"));
+  EXPECT_TRUE(is_charge_released());
+}
+
+TEST_F(OverdraftTest, ValuesThatAPieceDoesNotUseDoNotAccumulate) {
+  constexpr int kDocumentCount = 160;
+  const std::string document(kMaxValueBytes, 'd');
+  const std::string false_guard = encode(Expression{ExpressionRole::kGuard, {{NodeKind::kConstant, 0}}});
+  std::list<std::string> items;
+  Operations operations;
+  for (int index = 0; index < kDocumentCount; ++index) {
+    operations.push_back(make_get(items.emplace_back("flag-" + std::to_string(index))));
+    const std::string& item = items.emplace_back("document-" + std::to_string(index));
+    store.write_row({RowKind::kItem, "0/p", item}, Value::make_bytes(document));
+    // Half of the documents are hidden by a put, and the checks of the others are skipped.
+    if (index % 2 == 0) operations.push_back(make_put(item, 1));
+    operations.push_back(make_operation(OperationKind::kCheckExists, item));
+    if (index % 2 == 1) operations.back().expressions = false_guard;
+  }
+  store.has_cache = false;
+  const PieceState& piece = start_piece(operations);
+  for (std::vector<ReadCompleted> reads; !(reads = store.take_reads()).empty() || executor.has_work();) {
+    for (ReadCompleted& read : reads) executor.finish_read(read);
+    ASSERT_FALSE(pool_.is_full(/*margin_bytes=*/kMaxReadBytes + 8 * kMaxValueBytes));
+    executor.run_pieces();
+  }
+  EXPECT_THAT(piece.summary, testing::StartsWith("passed"));
+  apply_epoch();
   EXPECT_TRUE(is_charge_released());
 }
 

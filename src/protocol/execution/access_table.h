@@ -15,6 +15,8 @@ struct Access {
   bool is_acquired = false;
   // If has_value, `value` is the value as the piece sees it now.
   bool has_value = false;
+  // `value` began as the key's value, and not as that of a write of the piece.
+  bool has_read_value = false;
   // A write has run. In LockMode::kWrite, guards may have skipped them all.
   bool is_written = false;
   Value value;

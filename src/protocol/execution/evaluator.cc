@@ -178,6 +178,11 @@ bool Evaluator::run_operation(const PieceOperation& operation) {
 // The loader has stopped early, or the write that hid the stored value has been rolled back.
 bool Evaluator::load_value(Key& key) {
   if (observer_.load_value(key)) return true;
+  // Values of skipped operations, and those that the piece has overwritten, count against no limit.
+  for (const PieceOperation& earlier : std::span(content_->operations).first(operation_position_)) {
+    const Access* access = accesses_.find_access(*earlier.key);
+    if (access == nullptr || !access->has_read_value) Overlay::unload_key(*earlier.key);
+  }
   content_->loaded_operation_count = operation_position_;
   content_->loaded_byte_count = read_byte_count_;
   return false;
@@ -188,6 +193,7 @@ bool Evaluator::read_value(const PieceOperation& operation, Access& access) {
   access.has_value = true;
   if (!operation.reads_item()) return observer_.check_earlier_writes(key);
   if (!load_value(key) || !observer_.observe_value(key)) return false;
+  access.has_read_value = true;
   access.value = key.versions.get_value();
   read_byte_count_ += access.value.bytes.size();
   return read_byte_count_ <= kMaxReadBytes ||

@@ -155,12 +155,16 @@ void Overlay::store_loaded_value(Key& key, const Value& value, bool is_admitted)
   if (key.is_charged) budget_.add_bytes(key.stored_byte_count);
 }
 
+void Overlay::unload_key(Key& key) {
+  if (!key.is_charged || !key.versions.unload_base()) return;
+  key.is_charged = false;
+  key.partition->overlay->budget_.remove_bytes(key.stored_byte_count);
+}
+
 void Overlay::release_overdraft() {
   for (const KeyRef& key : overdraft_keys_) {
     key->is_overdraft = false;
-    if (!key->is_charged || !key->versions.unload_base()) continue;
-    key->is_charged = false;
-    budget_.remove_bytes(key->stored_byte_count);
+    unload_key(*key);
   }
   overdraft_keys_.clear();
 }

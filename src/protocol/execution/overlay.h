@@ -183,6 +183,8 @@ class Overlay {
   bool load_key(Key& key);
   // Returns the key that `read` has loaded, or an empty reference if the read is not one of these.
   KeyRef finish_load(const ReadCompleted& read);
+  // Frees the base of `key` if it is a bytes value from the store. A piece that needs it loads it again.
+  static void unload_key(Key& key);
   // Frees the bytes values that were loaded with the overdraft permit.
   void release_overdraft();
 
