@@ -31,6 +31,21 @@ pid_t read_pid(const FileDescriptor& file) {
   return size > 0 && text[size - 1] == '\n' ? std::atoi(text) : 0;
 }
 
+void spawn_lock_holder(const std::filesystem::path& pid_file, const Command& command) {
+  // The stale pid is erased before the file is locked, under a lock that only starters take.
+  const FileDescriptor file(pid_file, O_RDWR | O_CREAT);
+  const FileDescriptor start_lock(pid_file, O_RDONLY);
+  start_lock.lock_exclusively();
+  if (is_locked(file)) return;
+  struct flock lock = {.l_type = F_WRLCK};
+  if (ftruncate(file.get_descriptor(), 0) != 0 || fcntl(file.get_descriptor(), F_OFD_SETLK, &lock) != 0) {
+    throw std::system_error(errno, std::generic_category(), "cannot lock " + pid_file.string());
+  }
+  Command launcher = command;
+  launcher.arguments.insert(launcher.arguments.begin(), {"/bin/sh", "-c", kLaunchScript, "sh"});
+  spawn_command(launcher, &file);
+}
+
 }  // namespace
 
 pid_t spawn_command(const Command& command, const FileDescriptor* input) {
@@ -79,18 +94,9 @@ bool run_command(const Command& command) {
 }
 
 void Process::start_exclusively(const std::filesystem::path& pid_file, const Command& command) {
-  // The stale pid is erased before the file is locked, under a lock that only starters take.
-  const FileDescriptor file(pid_file, O_RDWR | O_CREAT);
-  const FileDescriptor start_lock(pid_file, O_RDONLY);
-  start_lock.lock_exclusively();
-  if (is_locked(file)) return;
-  struct flock lock = {.l_type = F_WRLCK};
-  if (ftruncate(file.get_descriptor(), 0) != 0 || fcntl(file.get_descriptor(), F_OFD_SETLK, &lock) != 0) {
-    throw std::system_error(errno, std::generic_category(), "cannot lock " + pid_file.string());
-  }
-  Command launcher = command;
-  launcher.arguments.insert(launcher.arguments.begin(), {"/bin/sh", "-c", kLaunchScript, "sh"});
-  spawn_command(launcher, &file);
+  spawn_lock_holder(pid_file, command);
+  // This waits for the pid. A rename cannot publish the file instead, because the lock belongs to its inode.
+  find_lock_holder(pid_file);
 }
 
 std::optional<Process> Process::find_lock_holder(const std::filesystem::path& pid_file) {

@@ -34,7 +34,7 @@ bool run_command(const Command& command);
 // held, so a stale or copied file never leads to a signal.
 class Process {
  public:
-  // Does nothing if a process holds `pid_file`.
+  // Starts nothing if a process holds `pid_file`. Returns once that file has the pid.
   static void start_exclusively(const std::filesystem::path& pid_file, const Command& command);
   static std::optional<Process> find_lock_holder(const std::filesystem::path& pid_file);
 

@@ -6,6 +6,7 @@
 
 #include "admin/admin_client.h"
 #include "cluster/program_fixture.h"
+#include "config/files.h"
 #include "support/wait_until.h"
 
 namespace tideline {
@@ -143,6 +144,18 @@ TEST_F(LocalClusterTest, IgnoresACopiedPidFile) {
   EXPECT_FALSE(Process::find_lock_holder(scratch_.get_path() / "copy.pid"));
   terminate_processes(processes, SIGTERM, kTimeout);
   EXPECT_FALSE(Process::find_lock_holder(pid_file));
+}
+
+TEST_F(LocalClusterTest, PidFileIsCompleteWhenAStartReturns) {
+  const fs::path pid_file = scratch_.get_path() / "sleep.pid";
+  for (int start = 0; start < 20; ++start) {
+    Process::start_exclusively(pid_file, {{"/bin/sleep", "600"}, "/"});
+    const std::string content = read_file(pid_file);
+    std::vector<Process> processes;
+    processes.push_back(Process::find_lock_holder(pid_file).value());
+    terminate_processes(processes, SIGTERM, kTimeout);
+    ASSERT_EQ(content, std::to_string(processes[0].get_pid()) + "\n");
+  }
 }
 
 TEST_F(LocalClusterTest, TemporaryClusterEndsWithItsObject) {
