@@ -7,11 +7,17 @@ namespace {
 
 using namespace std::chrono_literals;
 
-// Returns what keeps `replica` from being settled, or null.
-const char* find_replica_problem(const ReplicaStatus& replica, const ReplicaStatus& home) {
+// Returns what keeps `replica` from following its home replica, or null.
+const char* find_recovery_problem(const ReplicaStatus& replica, const ReplicaStatus& home) {
   if (replica.is_recovering || replica.is_unverified || replica.is_receiving_snapshot)
     return "has not recovered";
   if (home.role != Role::kLeader) return "is not led from its home";
+  return nullptr;
+}
+
+// Returns what keeps `replica` from being settled, or null.
+const char* find_replica_problem(const ReplicaStatus& replica, const ReplicaStatus& home) {
+  if (const char* problem = find_recovery_problem(replica, home)) return problem;
   if (replica.term != home.term || replica.last_index != home.last_index)
     return "differs from its leader's log";
   if (replica.applied_index != replica.last_index) return "has unapplied epochs";
@@ -56,6 +62,29 @@ std::string find_problem(const SimulatedCluster& cluster) {
   return {};
 }
 
+// Returns what keeps the replicas from having caught up, or an empty string. They must apply each shard's log
+// through `target_indexes`, to which this adds the end of the log once the shard has recovered.
+std::string find_catch_up_problem(const SimulatedCluster& cluster,
+                                  std::map<ShardId, EpochIndex>& target_indexes) {
+  const auto& shards = cluster.get_topology().shards;
+  for (const SimulatedNode& node : cluster.get_nodes()) {
+    if (!node.has_workers()) return fmt::format("node {} has not started", node.get_id());
+  }
+  for (ShardId shard = 0; shard < shards.size(); ++shard) {
+    const ReplicaStatus home = cluster.get_node(shards[shard].replicas[0]).get_replica_status(shard).value();
+    for (const NodeId node : shards[shard].replicas) {
+      const ReplicaStatus replica = cluster.get_node(node).get_replica_status(shard).value();
+      if (const char* problem = find_recovery_problem(replica, home)) {
+        target_indexes.erase(shard);
+        return fmt::format("shard {} on node {} {}", shard, node, problem);
+      }
+      if (replica.applied_index < target_indexes.try_emplace(shard, home.last_index).first->second)
+        return fmt::format("shard {} on node {} lags behind its leader", shard, node);
+    }
+  }
+  return {};
+}
+
 // Returns true if the replicas of `shard` have digests of one index that is at least `min_index`.
 bool compare_digests(const SimulatedCluster& cluster, ShardId shard, EpochIndex min_index) {
   const auto& nodes = cluster.get_topology().shards[shard].replicas;
@@ -70,6 +99,22 @@ bool compare_digests(const SimulatedCluster& cluster, ShardId shard, EpochIndex 
 }
 
 }  // namespace
+
+void wait_until_caught_up(SimulatedCluster& cluster, Duration timeout) {
+  std::map<ShardId, EpochIndex> target_indexes;
+  uint64_t snapshot_count = 0;
+  std::string problem;
+  const auto is_caught_up = [&] {
+    // A replica that reaches its target by a snapshot may need the next one at once.
+    const uint64_t previous_count = std::exchange(snapshot_count, cluster.get_counters().snapshots_installed);
+    if (snapshot_count != previous_count) target_indexes.clear();
+    problem = find_catch_up_problem(cluster, target_indexes);
+    return problem.empty();
+  };
+  if (cluster.run_until(is_caught_up, timeout, 50ms)) return;
+  throw Violation(fmt::format("the replicas did not catch up within {} s: {}\n{}",
+                              convert_to_seconds(timeout), problem, cluster.describe_replicas()));
+}
 
 void wait_until_settled(SimulatedCluster& cluster, Duration timeout) {
   const ClockPause pause(cluster);

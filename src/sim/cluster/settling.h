@@ -18,6 +18,10 @@ class ClockPause {
   SimulatedCluster& cluster_;
 };
 
+// Runs, without pausing the clocks, until every shard is led from its home, and its replicas have recovered
+// and follow its log without snapshots. Throws Violation after `timeout`.
+void wait_until_caught_up(SimulatedCluster& cluster, Duration timeout = std::chrono::seconds(60));
+
 // Runs until every send is answered, every shard is led from its home, its replicas have applied the same
 // epochs, and no speculative state remains. Throws Violation after `timeout`.
 void wait_until_settled(SimulatedCluster& cluster, Duration timeout = std::chrono::seconds(60));

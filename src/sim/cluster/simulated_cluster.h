@@ -41,6 +41,8 @@ class SimulatedCluster {
   void cancel_read(const SendHandle& send);
   // Sets the free space that `node` reports until it restarts.
   void set_disk_space(NodeId node, DiskSpace space);
+  // See DiskProfile::catch_up_timeout.
+  void set_catch_up_timeout(Duration timeout) { spec_.disk.catch_up_timeout = timeout; }
   // See ClockPause.
   void set_clocks_paused(bool are_paused);
   // These are sent once, to the leader of `shard` if there is one, and may be lost.

@@ -30,6 +30,9 @@ struct DiskProfile {
   // A truncation keeps this many epochs before the checkpoint, as the real log keeps a number of bytes.
   EpochIndex retained_epoch_count = 0;
   size_t snapshot_chunk_bytes = 4096;
+  // A truncation also keeps the epochs that a follower has needed within this time. Zero models a log that
+  // has no spare disk space for them.
+  Duration catch_up_timeout{0};
 };
 
 // Consecutive epochs of one shard.

@@ -62,6 +62,19 @@ bool NodeLog::has_unreported_epochs(ShardId shard) const {
   return tail != tails_.end() && tail->second.epochs.get_last_index() > tail->second.applied_index;
 }
 
+void NodeLog::retain_epochs(ShardId shard, EpochIndex first_index) {
+  tails_[shard].retention_times[first_index] = context_.environment.get_time();
+}
+
+void NodeLog::truncate_epochs(ShardId shard, EpochIndex index) {
+  std::map<EpochIndex, Time>& retention_times = tails_[shard].retention_times;
+  std::erase_if(retention_times, [&](const auto& entry) {
+    return context_.environment.get_time() - entry.second >= context_.profile.catch_up_timeout;
+  });
+  if (!retention_times.empty()) index = std::min(index, retention_times.begin()->first - 1);
+  context_.disk.shards[shard].epochs.truncate_through(index);
+}
+
 void NodeLog::start_sync() {
   context_.schedule_write(context_.profile.max_sync_time, [this, batch_count = unsynced_batches_.size()] {
     persist_batches(batch_count);
@@ -110,6 +123,7 @@ LogSequence SimulatedLog::submit_batch() {
 
 void SimulatedLog::start_read(ShardId shard, EpochIndex first_index, size_t max_bytes) {
   context_.schedule_read([this, shard, first_index, max_bytes] {
+    node_log_.retain_epochs(shard, first_index);
     LogRead& read = completed_reads_.emplace_back(LogRead{shard, first_index, {}});
     const ShardDisk& disk = context_.disk.shards[shard];
     const EpochRun& epochs = disk.discarded_epochs.get_last_index() > 0 ? disk.discarded_epochs : disk.epochs;

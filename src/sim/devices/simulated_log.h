@@ -36,11 +36,18 @@ class NodeLog {
   // True if the shard has epochs, synced or not, past those that were reported as applied.
   bool has_unreported_epochs(ShardId shard) const;
 
+  // A follower will need the shard's epochs from `first_index` on.
+  void retain_epochs(ShardId shard, EpochIndex first_index);
+  // Removes the epochs through `index` from the disk, except those that are retained.
+  void truncate_epochs(ShardId shard, EpochIndex index);
+
  private:
   // A shard's log as its replica sees it, with the unsynced epochs.
   struct ShardTail {
     EpochRun epochs;
     EpochIndex applied_index = 0;
+    // The time of the last retain_epochs with each index.
+    std::map<EpochIndex, Time> retention_times = {};
   };
 
   void start_sync();

@@ -152,8 +152,8 @@ void SimulatedStore::persist_checkpoint(const Checkpoint& checkpoint, const Writ
   for (const auto& [key, value] : writes) disk_.rows.write_row(key, value);
   disk_.checkpoint = checkpoint;
   if (context_.environment.random.draw_bool(context_.profile.truncation_rate)) {
-    disk_.epochs.truncate_through(checkpoint.index -
-                                  std::min(checkpoint.index, context_.profile.retained_epoch_count));
+    log_.truncate_epochs(
+        shard_, checkpoint.index - std::min(checkpoint.index, context_.profile.retained_epoch_count));
   }
   serve_waiting_requests();
 }
@@ -163,6 +163,7 @@ void SimulatedStore::serve_waiting_requests() {
     std::optional<std::string> chunk = snapshot_source_.read_chunk(disk_, waiting.min_index, waiting.request,
                                                                    context_.profile.snapshot_chunk_bytes);
     if (chunk) {
+      log_.retain_epochs(shard_, get_snapshot_index(*chunk) + 1);
       context_.schedule_read(
           [this, event = SnapshotChunkRead{follower, std::move(*chunk)}] { push_event(event); });
     } else {

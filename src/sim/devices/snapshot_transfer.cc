@@ -48,6 +48,12 @@ std::optional<std::string> SnapshotSource::read_chunk(const ShardDisk& disk, Epo
                               std::string_view(image->bytes).substr(offset, chunk_bytes)});
 }
 
+EpochIndex get_snapshot_index(std::string_view chunk) {
+  SnapshotChunk decoded;
+  require_condition(decode(chunk, decoded), "a snapshot chunk of {} bytes is malformed", chunk.size());
+  return decoded.index;
+}
+
 std::string make_snapshot_request(const ShardDisk& disk) {
   return encode(SnapshotRequest{disk.partial_snapshot.id, disk.partial_snapshot.bytes.size()});
 }

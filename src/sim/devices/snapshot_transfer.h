@@ -28,6 +28,8 @@ class SnapshotSource {
   std::deque<Image> images_;
 };
 
+// Returns the checkpoint index of the snapshot to which a chunk of read_chunk belongs.
+EpochIndex get_snapshot_index(std::string_view chunk);
 std::string make_snapshot_request(const ShardDisk& disk);
 // Returns true if `chunk` completed a snapshot, which has then replaced the checkpoint and rows on `disk`.
 bool persist_snapshot_chunk(ShardDisk& disk, EpochIndex min_index, std::string_view chunk);

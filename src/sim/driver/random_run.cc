@@ -15,10 +15,10 @@ using namespace std::chrono_literals;
 constexpr uint64_t kRollbackRunInterval = 7;
 constexpr uint64_t kLastingFaultRunInterval = 2 * kRollbackRunInterval;
 constexpr double kRetryRunProbability = 0.05;
+// The default of StorageOptions::snapshot_timeout.
+constexpr Duration kCatchUpTimeout = 30s;
 
 void move_leaders_home(SimulatedCluster& cluster, const std::set<ShardId>& shards) {
-  // With the most eager truncation, a follower catches up only with a log that stands still.
-  const ClockPause pause(cluster);
   // A shard that is led from its home may be in the middle of a move away from it.
   for (const ShardId shard : shards)
     cluster.request_leader_move(shard, cluster.get_topology().shards[shard].replicas[0]);
@@ -82,7 +82,10 @@ RunStatistics run_random_simulation(Environment& environment) {
     injector.run_with_faults(random.draw_duration(3s, 9s));
   }
   const checker::CheckStatistics history = driver.finish_and_check();
+  // During the faults the logs keep nothing for followers, which causes the most snapshots.
+  cluster.set_catch_up_timeout(kCatchUpTimeout);
   move_leaders_home(cluster, injector.get_moved_shards());
+  wait_until_caught_up(cluster);
   wait_until_settled(cluster);
   check_replica_digests(cluster);
   check_idle_reads(cluster);
