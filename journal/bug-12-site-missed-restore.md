@@ -10,7 +10,8 @@
 
 The tester's script expects the four nodes to confirm on a shard of the fifth without a waiver. That cannot be allowed. Their disks are the same as after a crash in which the fifth and one other node confirmed more, and only that other node was restored. So the script now ends in its setup. With `waive-site` added, it shows the fault on `2334fa5` and passes now.
 
-**Test.** `TwoHistories.SiteThatMissedARestoreStaysOut`, `TwoHistories.WaivedSiteDoesNotEraseLaterCommits`.
+**Test.** `TwoHistories.SiteThatMissedARestoreStaysOut`, `TwoHistories.WaivedSiteDoesNotEraseLaterCommits`. `DiskFaultTest.WaivedSiteThatMissedARestoreErasesNoLaterCommit` is the script with
+`waive-site`, on real processes. It fails with the server of `2334fa5`: the late site takes its shard back, and both other copies exit on an invariant of the applier.
 
 **Cost.** Up to about 300 bytes in each hello. A witness that has seen less than a second of the discarded history may not have saved it.
 

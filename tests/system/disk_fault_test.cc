@@ -1,6 +1,7 @@
 // Wiped, missing, damaged, stale, torn and full disks, and replicas that need a snapshot.
 #include <fstream>
 
+#include "cluster/process.h"
 #include "system/system_fixture.h"
 
 namespace tideline {
@@ -72,6 +73,46 @@ TEST_F(DiskFaultTest, StaleReplicaFormsNoMajority) {
   confirm_deposit_without_frankfurt();
   cluster_->restore_disk(kOregon);
   expect_shard_waits_for_virginia();
+}
+
+TEST_F(DiskFaultTest, WaivedSiteThatMissedARestoreErasesNoLaterCommit) {
+  start_cluster();
+  // The restore would discard confirmed writes of the load.
+  load_.reset();
+  const LocalCluster::NodeSet restored_nodes = {kOregon, kFrankfurt, kTokyo, kSingapore};
+  ASSERT_THAT(execute_at(kVirginia, make_deposit("virginia/alice", 1000)), is_committed());
+  cluster_->kill_nodes(cluster_->find_nodes("all"), InFlightData::kDrop);
+  for (const NodeId node : restored_nodes) cluster_->save_disk(node);
+  heal_cluster();
+  for (int count = 0; count < 50; ++count)
+    ASSERT_THAT(execute_at(kVirginia, make_deposit("virginia/alice", 1)), is_committed());
+  cluster_->kill_nodes(cluster_->find_nodes("all"), InFlightData::kDrop);
+
+  for (const NodeId node : restored_nodes) {
+    cluster_->restore_disk(node);
+    ASSERT_TRUE(run_command({{TIDELINE_PROGRAM, "waive-site", "virginia", "--config",
+                              LocalCluster::find_config_file(cluster_->get_directory()), "--node",
+                              cluster_->get_config().nodes[node].name},
+                             cluster_->get_directory()}));
+  }
+  for (const NodeId node : restored_nodes) cluster_->start_node(node);
+  ASSERT_THAT(execute_at(kOregon, make_deposit("virginia/alice", 5000)), is_committed());
+  ASSERT_EQ(read_balance(kOregon, "virginia/alice"), 6000);
+
+  cluster_->start_node(kVirginia);
+  // If the witnesses have saved too little of the discarded history, only the replicas notice it.
+  const auto names_conflict = testing::Contains(
+      testing::AnyOf(HasSubstr("stays out of the cluster"), HasSubstr("has another history")));
+  wait_until("the status names the conflict or is healthy", [&] {
+    const std::vector<std::string> problems = admin_->collect_status().list_problems();
+    return problems.empty() || testing::Value(problems, names_conflict);
+  });
+  std::this_thread::sleep_for(kObservationTime);
+  ASSERT_EQ(read_balance(kOregon, "virginia/alice"), 6000);
+  EXPECT_THAT(admin_->collect_status().list_problems(), names_conflict);
+  cluster_->wipe_disk(kVirginia);
+  heal_cluster();
+  EXPECT_EQ(read_balance(kVirginia, "virginia/alice"), 6000);
 }
 
 TEST_F(DiskFaultTest, WholeSiteIsRebuiltFromEmptyDisks) {
