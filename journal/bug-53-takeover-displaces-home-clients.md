@@ -46,7 +46,7 @@ With `fabc009`, latency was normal 3.3, 3.6 and 7.1 s after `site-rejoin`, and 4
 ## Tests and cost
 
 `TakeoverWithSlowWorkers` replaces a reproduction that needed a quiet machine, and skipped otherwise. `FairQueueTest` has one test for each change.
-The scenario also passes if no shard is marked as taken over, so it does not yet guard the fix.
+Its first test also passes if no shard is marked as taken over. `HomeShardGetsSevenEighthsOfASaturatedWorker` saturates the worker with both loads, and fails without the mark or without the weight.
 
 The failed site's clients lose the difference: in `node-crash` they abandoned 22,000 to 31,000 requests, against 14,000 to 26,000. While a node's home shards are overloaded,
 a shard that an operator has moved to it gets the lower share too.

@@ -30,6 +30,20 @@ A second reader (a model), who had written none of these changes, compared each 
 The merge broke these fixtures, whose assertions are unchanged: `Escrow` (its keys have no overlay), `ManyReplicasTest` (its directory had another shard count),
 `EpochFormatScenario` (epochs in flight), `AreLocalForTheResendOfAnAbortedSend` (the backlog moves the leader), and the promise check's wrong `shard_count`, which exceeded the memory budget.
 
+## Changed from `fabc009` to `f21ade6`
+
+The reader (a model) had written none of these changes.
+
+| Check | Verdict |
+|---|---|
+| `MemoryPlanTest.BudgetLimitsTheReplicas…` (`9752a6c`) | **The old check was wrong** to refuse clusters that `2334fa5` ran. But the new one was **looser**: it checks only a number, and nothing checked that the storage obeys it. `ManyReplicasTest.ReplicasBeyondTheLimitDoNotEnlargeTheWriteBuffers` now does, and fails without the limit. No test measures the memory of a node with more replicas than that. |
+| `ManyStreamsThatDoNotReadSmallResults` (`a4cb61d`) | **Stricter:** twice the streams and five times the batches, under the same limit. It peaks at 141 MiB, and at 416 MiB without the fix. So it also replaces `unread_streams_memory.py`. |
+| The removal of `bulk_load_exceeds_budget.py` (`d5c7c24`) | **Looser, and restored.** Its replacement is a scenario that measures no memory. `SustainedLoadMemoryTest.BulkLoadOfSmallRows` runs such a load on real processes. It peaks at 198 MiB, and at 325 MiB without the fix. |
+| The removal of `returning_site_displaces_healthy_clients.py` (`d5c7c24`) | **Looser, and restored.** Its replacement passed without the fix; see [bug 53](bug-53-takeover-displaces-home-clients.md). |
+| `append_exceeds_budget.py` accepts a rejection (`3e42e87`) | **Looser.** If all three transactions are rejected, it reports that the budget holds. That is harmless while it is expected to fail, but a test of a fix must demand a commit. |
+| `AppendMemoryTest`, `SmallUnsyncedEpochs` (`2e69862`), `FairQueueTest` (`bc5ad94`) | **As strict.** They add tests and share code. The other fixtures keep their budget of 256 MiB. |
+| The tests of slow links (`0c194da`) | **As strict.** The upload must now complete on its first node, since the second answers `UNKNOWN`. The test of probes now sends while it waits, so it no longer covers an idle client, which `test_idle_client.py` does. |
+
 ## The fault runs (K65)
 
 `tideline chaos` and the promise check no longer replace a corrupted disk: the node has to repair it. Both now damage or truncate the end of a log, restore
@@ -54,14 +68,23 @@ tables, and never compared, passed three runs of 240 s with 13 damaged tables an
 | K61: `check_withdrawals`, `check_hot_reads` | The first **was wrong**: a provisional answer precedes the other shards' check of the id. `check_stable_outcomes` still forbids an id conflict for an id's original operations, and `check_id_conflicts` demands the stored outcome. The second is **unchanged**, and detects only a hang; a bound in seconds would be a timed test. Slow reads of hot accounts are bug 54. |
 | K62: what the promise check does not cover | **Partly closed**: reboots, and lost ends of logs, which is what unsynced pages amount to. Clock errors, failed syncs, pins and the libraries have tests only in other suites. The limits of the history checker are unchanged; it reports inconclusive searches, and had none in the fault runs above. |
 | K64: skipped under sanitizers | **Left.** A sanitizer's own memory would fail any budget, and those tests run in `make test`. The two suppressions name gRPC's own code, which is not instrumented. Only the coverage-guided fuzzer turns off leak detection; the mutation runs keep it under `make test-asan`. |
-| K66: the simulator's conditions | The waiver is **gone** (`voting-rule.md`). **Left:** the pause of the clocks, which lets the replicas be compared at one index but also hides a follower that catches up only with an idle log (bug 38), and the unconditional request to return home (bug 62). |
+| K66: the simulator's conditions | The waiver is **gone** (`voting-rule.md`). The pause of the clocks and the unconditional request to return home are below. |
 | K67: 40 ms instead of 16 ms | **Not restored.** The delay is exactly 40 ms, the interval of parity that `docs/network.md` states, against a round trip of 200 ms. The two probes of `limits.py` had been tightened again (`promise-check.md`). **Still no test** installs the package, runs its unit or uses a real cgroup, as `docs/guarantees.md` says of the first two. |
 
 ## The conditions of K66, after the fixes of bugs 38 and 62
 
-Both stay. With running clocks, 9 of the first 1,000 seeds did not recover every replica and return every leader home within 60 s. The simulated log keeps no epochs for a
-follower that receives a snapshot, so it lacks the fix of bug 38; that this explains all nine is not shown. Without the unconditional request all 1,000 passed,
-but a shard may still be in a requested move away from its home, which is no defect.
+The unconditional request to return home stays. Without it seeds 1 to 1,000 passed, but a shard may still be in a requested move away from its home, which is no defect.
+
+The pause of the clocks no longer hides a follower that catches up only with an idle log. With running clocks, 9 of the first 1,000 seeds of `8491697` had not recovered
+within 60 s. The cause was the simulated log, which kept no epochs for a follower that receives a snapshot, so each snapshot needed the next. It now keeps them for 30 s after each
+chunk or read, as the real log does. Every run must then catch up and return its leaders home with running clocks (`wait_until_caught_up`). The pause remains only for comparing the replicas at one index.
+
+| Seeds 1 to 1,000 with the new check | Failures |
+|---|---|
+| The log keeps nothing for followers | 15, among them seven of those nine |
+| The log keeps their epochs | 0 |
+
+The log keeps them only once the faults and the load have ended. So each seed has the same faults and snapshots as before. A catch-up under load is left to `RetainedLog` and `SlowTransferTest`.
 
 ## The testers' original scripts, after the merge of the fixes
 
@@ -70,7 +93,7 @@ Of 124 scripts, 117 exited with 0. One of them needed a second run, because anot
 | Script | Reason |
 |---|---|
 | `k11_reordered_retry_of_old_id`, `k12_transact_reports_other_request`, `k43_largest_transactions_memory`, `k4_restore_of_running_copies` | Known issues 18, 24, 58 and 61. |
-| `late_site_after_restore` | Its setup fails: the restored sites elect no leader while one site is absent. The manual asks to restore every directory before any node starts. |
+| `late_site_after_restore` | Its setup fails: the restored sites elect no leader while one site is absent. The manual asks to restore every directory before any node starts. `DiskFaultTest.WaivedSiteThatMissedARestoreErasesNoLaterCommit` is its variant with `waive-site`. |
 | `election_storm`, `write_buffer_deadlock` | A new limit on the replicas of a budget refused their clusters, which `2334fa5` had run. The limit is removed. |
 
 ## Documents

@@ -70,7 +70,7 @@ class TestWorker final : private WorkerHost, private Log {
  public:
   static constexpr Duration kRoundTrip = std::chrono::milliseconds(70);
 
-  explicit TestWorker(uint64_t recovery_start = 0);
+  explicit TestWorker(uint64_t recovery_start = 0, const std::vector<SiteId>& waived_sites = {});
 
   void advance_time(Duration duration) { services.clock.now += duration; }
   // Removes and returns the sent messages of one type, each with its receiver. Their bytes stay valid.
@@ -88,6 +88,7 @@ class TestWorker final : private WorkerHost, private Log {
 
   const Topology topology;
   WorkerServices services;
+  size_t log_read_count = 0;
 
  private:
   void receive_packets();
@@ -105,7 +106,9 @@ class TestWorker final : private WorkerHost, private Log {
   LogSequence submit_batch() override { return 0; }
   LogSequence get_synced_sequence() const override { return 0; }
   Duration get_sync_latency() const override { return {}; }
-  void start_read(ShardId /*shard*/, EpochIndex /*first_index*/, size_t /*max_bytes*/) override {}
+  void start_read(ShardId /*shard*/, EpochIndex /*first_index*/, size_t /*max_bytes*/) override {
+    ++log_read_count;
+  }
   std::vector<LogRead> take_completed_reads() override { return {}; }
 
   std::deque<std::string> packets_;

@@ -135,6 +135,33 @@ TEST_P(TakeoverWithSlowWorkers, BacklogForTheFailedSitesShardDoesNotDisplaceLoca
   EXPECT_THAT(causes, testing::ElementsAre("none", "worker_queue"));
 }
 
+// Each of the two loads exceeds the worker by itself, so the commits show their shares.
+TEST_P(TakeoverWithSlowWorkers, HomeShardGetsSevenEighthsOfASaturatedWorker) {
+  get_node(kVirginia).crash_process();
+  ASSERT_EQ(wait_for_new_leader(kVirginia, kVirginia), kOregon);
+  run_for(3s);
+  std::vector<SendHandle> local;
+  std::vector<SendHandle> backlog;
+  const auto run_load = [&](int millisecond_count) {
+    for (; millisecond_count > 0; --millisecond_count) {
+      for (int count = 0; count < 10; ++count) {
+        local.push_back(submit_transaction(kOregon, {make_add(oregon_wallet_, 1)}));
+        backlog.push_back(submit_transaction(GetParam(), {make_add(virginia_wallet_, 1)}));
+      }
+      run_for(1ms);
+    }
+  };
+  const auto count_commits = [](const std::vector<SendHandle>& sends) {
+    return static_cast<double>(std::ranges::count(sends, "committed", get_final_answer));
+  };
+  run_load(500);
+  const double initial_local_count = count_commits(local);
+  const double initial_backlog_count = count_commits(backlog);
+  run_load(1000);
+  EXPECT_NEAR((count_commits(local) - initial_local_count) / (count_commits(backlog) - initial_backlog_count),
+              7, 1);
+}
+
 INSTANTIATE_TEST_SUITE_P(Gateways, TakeoverWithSlowWorkers, testing::Values(kOregon, kTokyo));
 
 }  // namespace

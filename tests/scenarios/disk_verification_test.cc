@@ -351,8 +351,8 @@ class DiskOfAnotherHistory : public DiskVerification, public ::testing::WithPara
 
   // Returns Virginia's disk from a history with the balance 150 and GetParam() further starts. The cluster
   // continues from before that, and has the balance 101. The clocks jump by `clock_offset` before the last
-  // write of that history.
-  Disk discard_history(Duration clock_offset = {}) {
+  // write of that history. The first terms after the restore last for `term_duration`.
+  Disk discard_history(Duration clock_offset = {}, Duration term_duration = {}) {
     std::vector<Disk> backups;
     for (SimulatedNode& node : cluster_->get_nodes()) {
       node.crash_process();
@@ -375,6 +375,7 @@ class DiskOfAnotherHistory : public DiskVerification, public ::testing::WithPara
     cluster_->get_monitor().restore_state(monitor);
     restart_cluster(1);
     expect_deposit_to_commit();
+    run_for(term_duration);
     restart_cluster(GetParam() + 20);
     cluster_->get_monitor().set_foreign_node(kVirginia);
     return disk;
@@ -410,6 +411,20 @@ TEST_P(DiskOfAnotherHistory, DoesNotWinAfterAPowerLossOfAllNodes) {
   expect_conflict_until_rebuild(disk);
 }
 
+// The cluster's log has the term and the index of every epoch of that disk, so only the term ids differ.
+class HistoryWithEqualTerms : public DiskOfAnotherHistory {};
+
+TEST_P(HistoryWithEqualTerms, NeitherFollowsNorLeads) {
+  // The discarded history then starts with a survey, as the restored one does, and reaches the same term.
+  for (SimulatedNode& node : cluster_->get_nodes()) node.cut_power();
+  const Disk disk = discard_history(/*clock_offset=*/{}, /*term_duration=*/10s);
+  get_node(kVirginia).replace_disk(disk);
+  start_nodes({kVirginia});
+  run_for(10s);
+  EXPECT_EQ(read_values({virginia_wallet_}), "101");
+  expect_conflict_until_rebuild(disk);
+}
+
 // A store cannot be read at a clock before its checkpoint.
 class LogOfAnotherHistory : public DiskOfAnotherHistory {
   void configure_cluster(ClusterSpec& spec) override { spec.disk.checkpoint_interval = 24h; }
@@ -428,6 +443,7 @@ TEST_P(LogOfAnotherHistory, ServesNoSnapshotAlthoughItsClockIsAhead) {
   expect_conflict_until_rebuild(disk);
 }
 
+INSTANTIATE_TEST_SUITE_P(StartCount, HistoryWithEqualTerms, ::testing::Values(0));
 INSTANTIATE_TEST_SUITE_P(StartCount, LogOfAnotherHistory, ::testing::Values(0));
 INSTANTIATE_TEST_SUITE_P(StartCount, DiskOfAnotherHistory, ::testing::Values(0, 3));
 

@@ -326,6 +326,30 @@ TEST_F(SustainedLoadMemoryTest, CrossShardWrites) { run_load(20, 0); }
 TEST_F(SustainedLoadMemoryTest, Reads) { run_load(0, 20); }
 TEST_F(SustainedLoadMemoryTest, WritesAndReads) { run_load(20, 20); }
 
+TEST_F(SustainedLoadMemoryTest, BulkLoadOfSmallRows) {
+  std::atomic<int> commit_count = 0;
+  const auto deadline = std::chrono::steady_clock::now() + std::chrono::seconds(10);
+  run_clients(16 * kNodeCount, [&](int client) {
+    const auto channel = connect_to_node(client % kNodeCount);
+    for (int round = 0; std::chrono::steady_clock::now() < deadline; ++round) {
+      v1::ExecuteBatch batch;
+      v1::Transaction& transaction = *batch.add_transactions();
+      transaction.set_request_id(fmt::format("{}-{}", client, round));
+      for (int row = 0; row < 20'000; ++row)
+        *transaction.add_operations() =
+            make_put(fmt::format("virginia/{}-{}-{}", client, round, row), "1").operations(0);
+      TestStream stream(channel);
+      stream.write_batch(batch);
+      stream.finish_call();
+      for (const auto& [tag, answers] : stream.answers)
+        commit_count += answers.back().outcome() == v1::COMMITTED;
+      std::this_thread::sleep_for(std::chrono::milliseconds(500));
+    }
+  });
+  RecordProperty("write_count", commit_count);
+  EXPECT_GT(commit_count, 0);
+}
+
 // The leader of the writes has no follower, so it confirms none of them.
 TEST_F(SustainedLoadMemoryTest, SmallWritesToAStalledShard) {
   cluster_->isolate_nodes({0});

@@ -7,24 +7,42 @@
 namespace tideline {
 namespace {
 
-TEST(ManyReplicasTest, OneTransactionOnEachShardCausesNoCheckpoint) {
-  constexpr ShardId kShardCount = 120;
-  TestNode node;
-  node.topology.shards.resize(kShardCount, node.topology.shards[0]);
-  node.config.location.directory += "-with-many-shards";
-  ASSERT_EQ(NodeStorage::create_storage(node.config.location, TestNode::kInitialRecord), absl::OkStatus());
-  node.config.options.memory_budget_bytes = MemoryBudget::kMinTotalBytes;
-  node.reopen();
-  for (ShardId shard = 0; shard < kShardCount; ++shard) {
-    ShardStore& store = node.get_store(shard);
-    store.set_serving(true);
-    for (const RowKind kind : {RowKind::kItem, RowKind::kRequest})
-      store.write_row(make_key("partition", "name", kind), Value::make_bytes("value"), {});
+class ManyReplicasTest : public testing::Test {
+ protected:
+  static constexpr ShardId kShardCount = 120;
+
+  void write_to_each_shard() {
+    node_.topology.shards.resize(kShardCount, node_.topology.shards[0]);
+    node_.config.location.directory += "-with-many-shards";
+    ASSERT_EQ(NodeStorage::create_storage(node_.config.location, TestNode::kInitialRecord), absl::OkStatus());
+    node_.config.options.memory_budget_bytes = MemoryBudget::kMinTotalBytes;
+    node_.reopen();
+    for (ShardId shard = 0; shard < kShardCount; ++shard) {
+      ShardStore& store = node_.get_store(shard);
+      store.set_serving(true);
+      for (const RowKind kind : {RowKind::kItem, RowKind::kRequest})
+        store.write_row(make_key("partition", "name", kind), Value::make_bytes("value"), {});
+    }
   }
+
+  TestNode node_;
+};
+
+TEST_F(ManyReplicasTest, OneTransactionOnEachShardCausesNoCheckpoint) {
+  ASSERT_NO_FATAL_FAILURE(write_to_each_shard());
   for (ShardId shard = 0; shard < kShardCount; ++shard) {
-    ASSERT_FALSE(node.get_store(shard).is_checkpoint_due()) << shard;
-    ASSERT_FALSE(node.get_store(shard).is_backlogged()) << shard;
+    ASSERT_FALSE(node_.get_store(shard).is_checkpoint_due()) << shard;
+    ASSERT_FALSE(node_.get_store(shard).is_backlogged()) << shard;
   }
+}
+
+TEST_F(ManyReplicasTest, ReplicasBeyondTheLimitDoNotEnlargeTheWriteBuffers) {
+  node_.config.options.max_buffered_replica_count = kShardCount / 4;
+  ASSERT_NO_FATAL_FAILURE(write_to_each_shard());
+  int due_count = 0;
+  for (ShardId shard = 0; shard < kShardCount; ++shard)
+    due_count += node_.get_store(shard).is_checkpoint_due() ? 1 : 0;
+  EXPECT_GT(due_count, 0);
 }
 
 }  // namespace

@@ -1,0 +1,38 @@
+# Tests run without their fixes
+
+These tests had never been seen to fail. A second reader (a model) put each part of each fix behind a temporary switch, and ran the tests with one part off at a time.
+With all parts on, they pass. Seven parts had no test that failed. Their new tests are marked, and were seen to fail.
+
+| Bug | Disabled | Tests that fail |
+|---|---|---|
+| 12 | The witnesses' comparison of starts | `TwoHistories.SiteThatMissedARestoreStaysOut`, `.WaivedSiteDoesNotEraseLaterCommits` |
+| 12 | The need for two objections | `TwoHistories.SiteThatReturnsWhileTheOthersRestartMakesNoneOfThemRecover` |
+| 12 | The history check at every start | `TwoHistories.SiteThatReturnsAfterManyStartsNeitherFollowsNorLeads` |
+| 12 | That check, only for votes; only for publications | **New:** `HistoryCheck.VoteCountsOnlyIfTheVoterHasTheSameHistory`; `.ReplicaPublishesOnlyAfterAPeerHasShownTheSameHistory` |
+| 12 | The terms that a waiver skips | **New:** `HistoryCheck.WaiverSkipsTheTermsThatTheWaivedPeerMayHaveSeen` |
+| 15 | The check against an old log; the mark outside the volume; empty mount points | `UpgradeTest.AnUnmountedShardVolumeOfVersionTwoIsRefused`; `FileIdentityTest.AMountPointWithTheFilesOfInit…`; `.InitAndRebuildAcceptVolumes…` |
+| Mount points | The check of a log of `init`; the mount markers | `FileIdentityTest.AMountPointWithTheLogOfInit…`; `.AMountPointWithAnOlderCopy…` |
+| Mount points | The upgrade's check despite `present`; its note of empty shards | `UpgradeTest.AMountPointWithTheFileOfInitIsRefused`; `.AVolumeThatIsMountedOnlyAfterTheUpgradeIsRefused` |
+| Mount points, 66 | The refused start, for a disk of `init`; for one of an earlier release | `DiskVerification.DisksFromBeforeTheFirstStart…`, for each |
+| 35 | The store's stall as an impairment | `ImpairedLeader.StoreThatTakesNoWritesEndsInAHandover` |
+| 38 | The spare space of the log | `SlowTransferTest.TheLogKeepsTheEpochsAfterTheSnapshot…` |
+| 48 | The sync time in both limits; in that of saturation; its measurement | `SlowSyncs.OnAllNodesAreNeitherLagNorOverload`, for the first two; `SyncLatency.IsMeasuredByTheLog` |
+| 53 | The weight; the spare time | `FairQueueTest.ShardsThatWereTakenOver…`; `.BacklogOfAShardThatWasTakenOver…` |
+| 53 | The mark of a shard as taken over | **New:** `TakeoverWithSlowWorkers.HomeShardGetsSevenEighthsOfASaturatedWorker` |
+| 62 | The cancellation of a return home; the wait for `is_pinned` | `LeaderMove.CancelsAReturnHomeThatHasBegun`; `AdminPollingTest.RepeatsAMoveToTheCurrentLeader…` |
+| 65 | The check of the start id; the previous id in the manifest | `FileIdentityTest.AStoreOfADiscardedHistoryIsDamaged`; `.AStoreStaysValidIfStartsEnd…` |
+| 66 | The detection of a conflict | `DiskOfAnotherHistory.*`, `EpochLog.ConflictsOnlyWith…` |
+| 66 | The comparison of term ids; the durable epoch as a condition of verification | `EpochLog.ConflictsOnlyWith…`; `.UnverifiedReplicaIsNotElected…` |
+| 66 | The leader's random term id | **New:** `HistoryWithEqualTerms.NeitherFollowsNorLeads`. The histories of the other scenarios differ in their terms too. |
+| 66 | No bound from another history | **New:** `HistoryCheck.UnverifiedReplicaTakesNoBoundFromAnotherHistory` |
+| 66 | No snapshot before the history is known | `LogOfAnotherHistory.ServesNoSnapshotAlthoughItsClockIsAhead` |
+| 67 | The verification of old tables over 128 KiB | `FileIdentityTest.ALargeTableOfAnEarlierVersion…` |
+| 68 | The request for the tail; the need for a greater end; for a continued log | `TailTransferScenario.*`; `.IntactCopyReplacesItsUnconfirmedEpochs`, for the last two |
+| 68 | Reads of discarded epochs | `FileIdentityTest.TheEpochsOfADamagedStoreStayReadableUntilTheNextAppend` |
+| 68 | The condition for an unverified replica's epochs | **New:** `HistoryCheck.UnverifiedReplicaOffersItsLostEpochsOnlyIfTheThirdDiskIsFaulty` |
+| 80 | The refusal of a rebuilding peer's answer; the local witness's proof | `DiskVerification.RestoredDiskBesideAnEmptyOne…`; `LocalWitnessTest.NoticesALogThatLacksItsLastSync` |
+| 100 | The exception for the libraries' items | `RequestIdScope.GuardItemOfALibraryIsNoDebitOfTheIdPartition` |
+| Second waiver | The merge of the sites | `DataDirectoryTest.ASecondWaiverAddsItsSites` |
+| Waiver in a backup | Its id; the witnesses' objection | `LocalWitnessTest.IgnoresAWaiverThatABackupBringsBack`; `DiskVerification.WaiverInABackupDoesNotVouchForItsRestore` |
+
+Each of bugs 1 to 63 has a file here that names at least one existing test or reproduction, and no name of a test in those files is stale. A script compared the names with the sources.
