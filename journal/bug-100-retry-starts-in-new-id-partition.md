@@ -19,7 +19,7 @@ Rejected:
 - Checking only debited partitions. It misses a retry from another wallet and one that writes with puts. And a buyer who lowers a shop's stock would conflict with the shop's own ids.
 - Checking all rows alike. If ids count from 1 per payer, Bob could not pay Alice.
 - Storing the id in all written partitions despite `id_partition`. Alice's row in Bob's partition would take the key of Bob's own id, and rows are never replaced.
-  So a send with `id_partition` still protects only its two partitions, also against a delayed earlier send.
+  [Bug 105](bug-105-second-retry-with-same-id-partition-pays-twice.md) later added rows under another key, against a delayed earlier send.
 
 **Tests.** In `RequestIdScope`: `RetryThatStartsInAnAddedIdPartitionIsAConflict` and `RetryThatChangesItsIdPartitionIsAConflict` fail without the fix.
 `PayersWithTheirOwnIdPartitionsPayEachOtherUnderOneId` and `IdPartitionOutranksAnotherRequestInATouchedPartition` hold what it must not change. The checker's workload sends such retries.

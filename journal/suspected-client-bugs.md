@@ -11,7 +11,8 @@ Earlier reviews and testers (models) left these leads without a reproduction.
 | K18: a scan stops silently at 1,000 rows between versions | Confirmed by reading, and no node can change it. The libraries of `496d624` send `limit = 1000` as their default, which a node cannot tell from a caller's limit, and its nodes take 0 for 1,000. The changelog has the upgrade step. |
 | K18: `scan --paged` shows part of a write | By design, and listed in the README's limits. `export` reads one snapshot. |
 | K19: Node's `@grpc/proto-loader` decodes a string key as base64, and drops a misspelt field | Not run. Both happen in that library before the request is encoded, so the node gets a valid request for another key. docs/api.md now warns of both. |
-| An id conflict names a partition that does not store the id | It holds. The field repeats the caller's own partition, and [the header says so](bug-added-id-partition-lacks-results.md). The outcome is in `stored_result`. |
+| An id conflict names a partition that does not store the id | Fixed as [bug 106](bug-106-conflict-names-wrong-partition.md). |
+| `Gateway::start_id_copy` starts another `send_timeout` | Reproduced, and fixed as [bug 107](bug-107-second-send-timeout.md). |
 | `transact` without `allow_resend` reports another reason than the stored one | Fixed with [bug 81](bug-81-stored-rejection-differs.md), whose test covers it. |
 | The `.proto` describes reverse paging wrongly | Corrected: it lacked that an empty last item ends the range. |
 

@@ -18,6 +18,7 @@ from collections.abc import Awaitable, Callable
 from dataclasses import replace
 from typing import Generic, TypeVar, cast
 
+from ._id_rejection import GUARD_ITEM_PREFIX, make_id_rejection
 from ._interactive import Attempt, Key
 from ._rejected_write import RejectedWrite, find_rejected_write
 from ._request import RequestKind, Submission, draw_backoff, run_callback
@@ -64,7 +65,7 @@ class AttemptLoop(Generic[T]):
                     "an interactive transaction with a request_id needs an id_partition, because each run of "
                     "its body may use other partitions; neither may be empty"
                 )
-            guard_item = b"\xfftideline/request/" + encode_text(submission.request_id)
+            guard_item = GUARD_ITEM_PREFIX + encode_text(submission.request_id)
             self._guard_key = encode_text(submission.id_partition), guard_item
         self._counts = RequestCounts(attempt_count=0)
         self._start_microseconds = time.time_ns() // 1000
@@ -83,7 +84,7 @@ class AttemptLoop(Generic[T]):
                 break
             self._read_delay = draw_backoff(self._counts.attempt_count)
         if isinstance(result, IdConflict) and self._guard_key is not None:
-            result = await self._resolve_id_conflict(result)
+            result = await self._resolve_id_conflict(result, self._guard_key[0])
         if self._guard_key is not None:
             result.request_id = encode_text(self._submission.request_id or b"")
             if isinstance(result, Aborted):
@@ -126,8 +127,8 @@ class AttemptLoop(Generic[T]):
             if attempt.failure is None:
                 validation = await self._validate_reads(attempt)
                 if not isinstance(validation, Committed):
-                    return await self._handle_validation_failure(validation)
-                if (other_result := await self._reject_request_id()) is None:
+                    return await self._handle_validation_failure(attempt, validation)
+                if (other_result := await self._reject_request_id(attempt)) is None:
                     raise
                 return other_result
         if isinstance(attempt.failure, (Rejected, Invalid)):
@@ -190,7 +191,7 @@ class AttemptLoop(Generic[T]):
             return await self._confirm_failure(attempt, result, write)
         validation = await self._validate_reads(attempt, write)
         if not isinstance(validation, Committed):
-            return await self._handle_validation_failure(validation)
+            return await self._handle_validation_failure(attempt, validation)
         # With the commit's operations, a repeat of the call finds the rejection as its duplicate.
         return await self._commit_attempt(attempt, return_value, result)
 
@@ -200,37 +201,42 @@ class AttemptLoop(Generic[T]):
         """`failure` is the result of a request that stored nothing under the caller's id."""
         validation = await self._validate_reads(attempt, write)
         if not isinstance(validation, Committed):
-            return await self._handle_validation_failure(validation)
-        other_result = await self._reject_request_id(failure if isinstance(failure, Rejected) else None)
+            return await self._handle_validation_failure(attempt, validation)
+        rejection = failure if isinstance(failure, Rejected) else None
+        other_result = await self._reject_request_id(attempt, rejection)
         return failure if other_result is None else other_result
 
-    async def _handle_validation_failure(self, validation: OtherResult | None) -> Result[T] | None:
-        other_result = await self._reject_request_id() if isinstance(validation, Invalid) else None
+    async def _handle_validation_failure(
+        self, attempt: Attempt, validation: OtherResult | None
+    ) -> Result[T] | None:
+        other_result = await self._reject_request_id(attempt) if isinstance(validation, Invalid) else None
         return validation if other_result is None else other_result
 
-    async def _reject_request_id(self, rejection: Rejected | None = None) -> Result[T] | None:
+    async def _reject_request_id(
+        self, attempt: Attempt, rejection: Rejected | None = None
+    ) -> Result[T] | None:
         """Store a rejection under the caller's id, if any. Return None, or the result that prevents it.
 
         The stored reason is that of `rejection`, or else CHECK_FAILED.
         """
         if (key := self._guard_key) is None:
             return None
-        contradiction = Transaction().check_exists(*key).check_absent(*key).delete(*key)
         submission = replace(self._submission, on_provisional=None, on_rollback=None)
         if rejection is not None:
             submission.rejection = replace(rejection, failed_operation=0)
-        [result] = await self._execute_all([contradiction], submission)
+        [result] = await self._execute_all([make_id_rejection(key, attempt)], submission)
         if not isinstance(result, Rejected):
             return cast(OtherResult, result)
         if result.reason is not (RejectReason.CHECK_FAILED if rejection is None else rejection.reason):
             return replace(result, is_from_other_run=True)
         return None
 
-    async def _resolve_id_conflict(self, conflict: IdConflict) -> Result[T]:
+    async def _resolve_id_conflict(self, conflict: IdConflict, id_partition: bytes) -> Result[T]:
+        # An outcome that id_partition does not store may be that of another payer.
+        if conflict.stored_result is None or conflict.stored_result.id_partition != id_partition:
+            return conflict
         if isinstance(conflict.stored_result, Rejected):
             return replace(conflict.stored_result, failed_operation=0, is_from_other_run=True)
-        if conflict.stored_result is None:
-            return conflict
         attempt = self._begin_attempt()
         attempt.replay_reads(conflict.stored_result)
         try:

@@ -27,7 +27,7 @@ Key = tuple[bytes, bytes]
 _ExecuteReads = Callable[[list[Transaction]], Awaitable[list[Result[None]]]]
 _MAX_SCAN_LIMIT = 10_000
 _MAX_SCAN_COUNT = 1000
-_MAX_OPERATION_COUNT = 20_000
+MAX_OPERATION_COUNT = 20_000
 # The recorded reads stay stored for as long as the request id.
 _MAX_RECORDED_BYTES = 1 << 20
 
@@ -179,7 +179,7 @@ class Attempt:
         parts = self.checks, reads, self.writes
         fits = (
             # A commit without writes gets one more operation.
-            sum(map(len, parts)) < _MAX_OPERATION_COUNT
+            sum(map(len, parts)) < MAX_OPERATION_COUNT
             and sum(len(part.encode_operations()) for part in parts) <= MAX_TRANSACTION_BYTES
             and 2 * len(self._observed_scans) <= _MAX_SCAN_COUNT
             and len(self.checks.encode_operations()) <= _MAX_RECORDED_BYTES

@@ -30,7 +30,7 @@ from ._wire import Bytes, encode_field, encode_text, encode_varint, make_bytes_k
 from .v1 import tideline_pb2 as proto
 
 _MAX_REQUEST_ID_BYTES = 255
-_MAX_PARTITION_BYTES = 1024
+MAX_PARTITION_BYTES = 1024
 MAX_TRANSACTION_BYTES = 8 << 20
 # A node accepts messages of 16 MiB. The remainder is for the request id and the other fields.
 _MAX_ENCODED_BYTES = (16 << 20) - 2048
@@ -195,8 +195,8 @@ class Request:
         """Return why the request cannot be sent without breaking the stream."""
         if len(self.request_id) > _MAX_REQUEST_ID_BYTES:
             return f"request_id has {len(self.request_id)} bytes; the limit is {_MAX_REQUEST_ID_BYTES}"
-        if self.submission.id_partition is not None and len(self.id_partition) > _MAX_PARTITION_BYTES:
-            return f"id_partition has {len(self.id_partition)} bytes; the limit is {_MAX_PARTITION_BYTES}"
+        if self.submission.id_partition is not None and len(self.id_partition) > MAX_PARTITION_BYTES:
+            return f"id_partition has {len(self.id_partition)} bytes; the limit is {MAX_PARTITION_BYTES}"
         if len(self.encoded_operations) > _MAX_ENCODED_BYTES:
             return (
                 f"transaction has {len(self.encoded_operations)} bytes; the limit is {MAX_TRANSACTION_BYTES}"
@@ -283,6 +283,8 @@ class Request:
             conflict.stored_result = self.decode_answer(answer.stored_answer)
             conflict.stored_result.is_duplicate = True
             conflict.stored_result.token = answer.token
+            if answer.HasField("id_partition"):
+                conflict.stored_result.id_partition = answer.id_partition
         return conflict
 
     def make_unknown(self, message: str) -> Unknown:

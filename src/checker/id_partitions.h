@@ -2,6 +2,7 @@
 #pragma once
 
 #include <string_view>
+#include <utility>
 #include <vector>
 
 #include "model/transaction.h"
@@ -16,6 +17,13 @@ inline std::vector<std::string_view> list_storing_partitions(const Transaction& 
     if (operation.is_write()) partitions.push_back(operation.partition);
   }
   return partitions;
+}
+
+// Returns the partitions in which `transaction` leaves its id only for sends without id_partition. They may
+// include some that store it.
+inline std::vector<std::string_view> list_shadow_partitions(Transaction transaction) {
+  if (std::exchange(transaction.id_partition, {}).empty()) return {};
+  return list_storing_partitions(transaction);
 }
 
 // Returns the partitions in which it looks for its id. The first is that of the first operation. The

@@ -189,7 +189,7 @@ struct RequestClass {
 
 std::vector<RequestClass> classify_requests(const History& history) {
   std::vector<RequestClass> classes;
-  absl::flat_hash_map<std::pair<std::string_view, std::string_view>, RequestIndex> groups;
+  absl::flat_hash_map<std::pair<std::string_view, std::string_view>, RequestIndex> groups, shadow_groups;
   for (RequestIndex request = 0; request < history.get_request_count(); ++request) {
     const Transaction transaction = history.get_transaction(request);
     if (transaction.read_options.is_snapshot()) {
@@ -205,7 +205,12 @@ std::vector<RequestClass> classify_requests(const History& history) {
       for (const std::string_view partition : list_checked_partitions(transaction)) {
         if (const auto row = groups.find({partition, transaction.request_id}); row != groups.end())
           group = std::min(group, row->second);
+        if (const auto row = shadow_groups.find({partition, transaction.request_id});
+            row != shadow_groups.end() && transaction.id_partition.empty())
+          group = std::min(group, row->second);
       }
+      for (const std::string_view partition : list_shadow_partitions(transaction))
+        shadow_groups.try_emplace({partition, transaction.request_id}, group);
       classes.push_back({RequestKind::kWrite, group});
       for (const std::string_view partition : list_storing_partitions(transaction))
         groups.try_emplace({partition, transaction.request_id}, group);

@@ -57,6 +57,14 @@ Transaction make_overlapping_payload(const Transaction& original, std::string_vi
   return {.request_id = original.request_id, .operations = {{OperationKind::kDelete, partition, "unused"}}};
 }
 
+// The same, but it starts in an id_partition that nothing else uses, so `partition` gets only a shadow row.
+Transaction make_payload_with_id_partition(const Transaction& original, std::string_view partition) {
+  return {.request_id = original.request_id,
+          .operations = {{OperationKind::kDelete, original.request_id, "unused"},
+                         {OperationKind::kDelete, partition, "unused"}},
+          .id_partition = original.request_id};
+}
+
 // Only reads `partition`, and writes a partition that nothing else uses.
 Transaction make_reading_payload(const Transaction& original, std::string_view partition) {
   return {.request_id = original.request_id,
@@ -256,10 +264,10 @@ class Workload::Implementation {
       if (choice < 50) remove_request(request);
     } else if (choice < 10 && !rival_ids_.contains(transaction.request_id)) {
       remove_request(request);
+      const auto make_payload = choice < 5 ? make_overlapping_payload : make_payload_with_id_partition;
       const RequestIndex fence = history_.add_request(
-          random_.draw_chance(50)
-              ? make_fence(transaction)
-              : make_overlapping_payload(transaction, draw_storing_partition(transaction)));
+          random_.draw_chance(50) ? make_fence(transaction)
+                                  : make_payload(transaction, draw_storing_partition(transaction)));
       pending_[fence] = {.purpose = Purpose::kFence, .fenced_request = request};
       schedule_send(fence, now + random_.draw_duration({}, milliseconds(1000)));
     } else if (choice < 15) {

@@ -73,6 +73,9 @@ bool AnswerBatch::parse_answer(std::string_view bytes) {
       case make_bytes_key(v1::Answer::kStoredAnswerFieldNumber):
         answer.stored_answer = fields.get_bytes();
         break;
+      case make_bytes_key(v1::Answer::kIdPartitionFieldNumber):
+        answer.id_partition = fields.get_bytes();
+        break;
       case make_bytes_key(v1::Answer::kTokenFieldNumber):
         answer.token = fields.get_bytes();
         break;

@@ -3,6 +3,7 @@
 
 #include <cstdint>
 #include <cstring>
+#include <optional>
 #include <string>
 #include <string_view>
 #include <vector>
@@ -28,6 +29,7 @@ struct AnswerView {
   std::string_view error_message;
   // A serialized v1::Answer.
   std::string_view stored_answer;
+  std::optional<std::string_view> id_partition;
   // A serialized v1::Page.
   std::string_view page;
   // The range of this answer's results in its AnswerBatch.

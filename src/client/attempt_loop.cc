@@ -4,7 +4,9 @@
 #include <stdexcept>
 #include <utility>
 
+#include "client/id_rejection.h"
 #include "client/rejected_write.h"
+#include "model/limits.h"
 
 namespace tideline::client {
 namespace {
@@ -34,7 +36,7 @@ AttemptLoop::AttemptLoop(Dispatcher& dispatcher, const RequestOptions& options, 
   }
 }
 
-std::string AttemptLoop::get_guard_item() const { return "\xFFtideline/request/" + request_id_; }
+std::string AttemptLoop::get_guard_item() const { return std::string(kGuardItemPrefix) + request_id_; }
 
 Submission AttemptLoop::make_write_submission(bool discards_rejection) const {
   Submission submission = commit_submission_;
@@ -171,12 +173,8 @@ void AttemptLoop::end_with_failure(Result result, const std::exception_ptr& exce
   };
   Submission submission = make_write_submission(/*discards_rejection=*/false);
   submission.reject_reason = result.reject_reason;
-  const std::string item = get_guard_item();
-  dispatcher_.submit_request(Transaction()
-                                 .check_exists(id_partition_, item)
-                                 .check_absent(id_partition_, item)
-                                 .remove(id_partition_, item),
-                             submission, {.on_final = std::move(handle_rejection)});
+  dispatcher_.submit_request(make_id_rejection(id_partition_, get_guard_item(), *attempt_), submission,
+                             {.on_final = std::move(handle_rejection)});
 }
 
 void AttemptLoop::end_replay(bool has_body_failed) {
@@ -193,7 +191,8 @@ void AttemptLoop::end_replay(bool has_body_failed) {
 }
 
 void AttemptLoop::handle_id_conflict(const Result& conflict) {
-  if (!conflict.stored_result) return end_loop(conflict);
+  // An outcome that id_partition does not store may be that of another payer.
+  if (!conflict.stored_result || conflict.id_partition != id_partition_) return end_loop(conflict);
   if (conflict.stored_result->is_committed()) {
     id_conflict_ = conflict;
     return notify_end();
@@ -233,7 +232,7 @@ void AttemptLoop::end_loop(Result result) {
   result.reads.clear();
   if (has_request_id()) {
     result.request_id = request_id_;
-    result.id_partition = id_partition_;
+    if (result.outcome != Outcome::kIdConflict) result.id_partition = id_partition_;
   }
   result_ = std::move(result);
   notify_end();

@@ -177,6 +177,7 @@ std::shared_ptr<const Result> Request::decode_stored_result(const AnswerView& co
   fill_result(*result, batch, batch.get_answers()[0]);
   result->is_duplicate = true;
   result->token = conflict.token;
+  if (conflict.id_partition) result->id_partition = *conflict.id_partition;
   return result;
 }
 

@@ -183,6 +183,7 @@ void RequestTracker::handle_final_answer(Request& request, const AnswerBatch& ba
       request.fill_result(result_, Outcome::kIdConflict,
                           "the request id is stored with different operations");
       result_.stored_result = request.decode_stored_result(answer);
+      if (answer.id_partition) result_.id_partition = *answer.id_partition;
       result_.token = answer.token;
       return deliver_result(request);
     case v1::INVALID:

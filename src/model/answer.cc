@@ -28,7 +28,13 @@ void append_stamp_suffix(std::string& output, const Stamp& stamp, uint16_t opera
 
 Verdict get_stored_verdict(const Verdict& conflict) {
   Verdict stored;
-  return decode(conflict.results, stored) ? stored : Verdict();
+  return Decoder(conflict.results).read(stored) ? stored : Verdict();
+}
+
+ConflictSource get_conflict_source(const Verdict& conflict) {
+  Verdict stored;
+  ConflictSource source;
+  return decode(conflict.results, stored, source) ? source : ConflictSource();
 }
 
 bool decode_results(std::string_view bytes, std::vector<OperationResult>& results) {

@@ -3,6 +3,7 @@
 
 #include <cstddef>
 #include <cstdint>
+#include <string_view>
 
 namespace tideline {
 
@@ -13,6 +14,8 @@ constexpr size_t kMaxStampedPrefixBytes = 1024;
 constexpr size_t kMaxItemBytes = kMaxStampedPrefixBytes + kStampSuffixBytes;
 constexpr size_t kMaxValueBytes = size_t{1} << 20;
 constexpr size_t kMaxRequestIdBytes = 255;
+// The libraries reserve such items in the id_partition of an interactive transaction. They hold no balance.
+constexpr std::string_view kGuardItemPrefix = "\xFFtideline/request/";
 constexpr size_t kMaxOperationCount = 20'000;
 constexpr size_t kMaxTransactionBytes = size_t{8} << 20;
 // In all expressions of one operation.

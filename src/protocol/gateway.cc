@@ -45,6 +45,17 @@ Gateway::Send& Gateway::create_send(ClientTag tag) {
   return send;
 }
 
+// The successor has another id, so no late report about `send` can end it.
+Gateway::Send& Gateway::create_successor(Send& send) {
+  Send& successor = create_send(send.tag);
+  successor.start_timestamp = send.start_timestamp;
+  successor.deadline = send.deadline;
+  successor.id_copy = std::move(send.id_copy);
+  successor.is_successor = true;
+  successor_deadlines_.emplace(successor.deadline, successor.id);
+  return successor;
+}
+
 void Gateway::submit_transaction(ClientTag tag, ClientId client, ShardId start_shard,
                                  std::string_view transaction) {
   Send& send = create_send(tag);
@@ -84,20 +95,39 @@ std::unique_ptr<Gateway::IdCopy> Gateway::find_id_copy(ClientId client, std::str
     if (is_debit(operation)) debited_partitions.push_back(operation.partition);
   }
   std::string_view id_partition;
-  if (!is_write || !decoder.read(id_partition) || id_partition.empty() || id_partition == first_partition)
-    return nullptr;
+  if (!is_write || !decoder.read(id_partition) || id_partition.empty()) return nullptr;
   return std::make_unique<IdCopy>(IdCopy{client, std::string(request_id), std::string(id_partition),
-                                         std::ranges::count(debited_partitions, id_partition) > 0});
+                                         std::ranges::count(debited_partitions, id_partition) > 0,
+                                         id_partition == first_partition});
+}
+
+bool Gateway::needs_id_copy(const IdCopy& copy, const Answer& answer) {
+  if (answer.verdict.outcome == Outcome::kIdConflict)
+    return get_conflict_source(answer.verdict).partition != copy.id_partition;
+  return answer.is_duplicate && !copy.starts_in_id_partition;
+}
+
+Answer Gateway::choose_answer_after_copy(const IdCopy& copy, const Answer& answer) {
+  if (answer.verdict.outcome == Outcome::kAborted) return answer;
+  Answer withheld_answer;
+  TIDELINE_CHECK(decode(copy.withheld_answer, withheld_answer));
+  if (answer.verdict.outcome != Outcome::kIdConflict) return withheld_answer;
+  // For one outcome, the first row is at least as useful: that of id_partition may be a marker.
+  const Verdict first = get_stored_verdict(withheld_answer.verdict);
+  const Verdict second = get_stored_verdict(answer.verdict);
+  return first.outcome == second.outcome && first.stamp == second.stamp ? withheld_answer : answer;
 }
 
 void Gateway::start_id_copy(Send& send) {
-  Send& successor = create_send(send.tag);
-  successor.id_copy = std::move(send.id_copy);
+  Send& successor = create_successor(send);
   IdCopy& copy = *successor.id_copy;
   copy.withheld_answer = encode(send.answer);
-  successor.start_timestamp = send.start_timestamp;
   successor.origin = context_.topology.find_shard(copy.id_partition);
-  const std::string stored_verdict = encode(send.answer.verdict);
+  const bool is_other_payer = send.answer.verdict.outcome == Outcome::kIdConflict &&
+                              copy.debits_id_partition &&
+                              !get_conflict_source(send.answer.verdict).has_global_scope;
+  const std::string stored_verdict =
+      encode(is_other_payer ? Verdict{.outcome = Outcome::kNotFound} : send.answer.verdict);
   const std::string look_up =
       encode(Transaction{.operations = {{OperationKind::kLookUp, copy.id_partition, copy.request_id}}});
   erase_send(send);
@@ -122,15 +152,11 @@ void Gateway::keep_submit(const Submit& submit) {
   send->returned_submit = std::make_unique<std::string>(std::move(fields));
 }
 
-// The successor has another id, so no late report about the aborted attempts can end it.
 void Gateway::resubmit_send(Send& send) {
-  Send& successor = create_send(send.tag);
+  Send& successor = create_successor(send);
   successor.origin = send.origin;
   successor.has_provisional_answer = send.has_provisional_answer;
   successor.provisional_result_hash = send.provisional_result_hash;
-  successor.start_timestamp = send.start_timestamp;
-  successor.deadline = send.deadline;
-  successor.id_copy = std::move(send.id_copy);
   Submit submit;
   TIDELINE_CHECK(decode(*send.returned_submit, submit));
   submit.send.id = successor.id;
@@ -233,14 +259,11 @@ void Gateway::settle_send(Send& send, Durability durability) {
   if (durability == Durability::kDurable) {
     if (send.returned_submit != nullptr && can_follow_handover(send.answer.verdict))
       return resubmit_send(send);
-    Answer answer = send.answer;
-    if (send.id_copy != nullptr) {
-      const bool is_conflict = answer.verdict.outcome == Outcome::kIdConflict;
-      if (is_conflict ? !send.id_copy->debits_id_partition : answer.is_duplicate) return start_id_copy(send);
-      if (answer.verdict.outcome == Outcome::kNotFound)
-        TIDELINE_CHECK(decode(send.id_copy->withheld_answer, answer));
-    }
-    finish_send(send, answer);
+    const IdCopy* copy = send.id_copy.get();
+    if (copy != nullptr && !copy->withheld_answer.empty())
+      return finish_send(send, choose_answer_after_copy(*copy, send.answer));
+    if (copy != nullptr && needs_id_copy(*copy, send.answer)) return start_id_copy(send);
+    finish_send(send, send.answer);
   } else {
     // A presumed abort whose record is lost may have come from a deposed leader, about a forgotten commit.
     const bool is_presumed_abort = send.answer.verdict.outcome == Outcome::kAborted;
@@ -264,6 +287,7 @@ void Gateway::finish_send(Send& send, Answer answer) {
 
 void Gateway::erase_send(Send& send) {
   --pending_count_;
+  if (send.is_successor) successor_deadlines_.erase({send.deadline, send.id});
   if (send.id_copy != nullptr && send.id_copy->withheld_answer.size() > kSmallOutputBytes)
     result_pool_.remove_bytes(send.origin, send.id_copy->withheld_answer.size());
   if (send.results.size() > kSmallOutputBytes) result_pool_.remove_bytes(send.origin, send.results.size());
@@ -301,6 +325,8 @@ Time Gateway::run_timers() {
     }
     return true;
   });
+  while (!successor_deadlines_.empty() && successor_deadlines_.begin()->first <= context_.clock.now)
+    finish_send(*find_send(successor_deadlines_.begin()->second), make_unknown_answer(Cause::kSendTimeout));
   for (; !sends_.empty(); sends_.pop_front(), ++first_id_) {
     if (sends_.front() == nullptr) continue;
     if (sends_.front()->deadline > context_.clock.now) break;

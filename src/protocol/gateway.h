@@ -1,6 +1,8 @@
 // Forwards each send to its origin, and answers the client when the verdict's dependencies settle.
 #pragma once
 
+#include <absl/container/btree_set.h>
+
 #include <memory>
 #include <optional>
 #include <span>
@@ -39,13 +41,15 @@ class Gateway {
  private:
   // A send that finds its id stored writes nothing, so an id_partition that the earlier send did not have
   // would lack the id. The gateway has the outcome stored there before it answers. After an id conflict, that
-  // outcome may be another payer's, so the row is a conflict marker.
+  // outcome may be another payer's, so the row is a conflict marker. If id_partition has a row by then, an id
+  // conflict reports the outcome of that row. journal/request-id-rule.md has the whole rule.
   struct IdCopy {
     ClientId client = 0;
     std::string request_id;
     std::string id_partition;
-    // Its id is then one per payer, so an id conflict is with another payer and leaves no marker.
+    // Its id is then one per payer, so an id conflict with another payer's row leaves no marker.
     bool debits_id_partition = false;
+    bool starts_in_id_partition = false;
     // The encoded Answer for the client, once the send is the one that stores the copy.
     std::string withheld_answer;
   };
@@ -59,13 +63,15 @@ class Gateway {
     ShardId origin = 0;
     bool has_provisional_answer = false;
     bool is_decided = false;
+    // It is in successor_deadlines_.
+    bool is_successor = false;
     // Set after a provisional commit with results.
     std::optional<uint64_t> provisional_result_hash;
     uint64_t start_timestamp = 0;
     Time deadline;
     Answer answer;
     std::string results;
-    // Null unless the transaction has an id_partition other than that of its first operation.
+    // Null unless the transaction has an id_partition.
     std::unique_ptr<IdCopy> id_copy;
     // The encoded Submit of a ReturnedSubmit, or null.
     std::unique_ptr<std::string> returned_submit;
@@ -78,11 +84,17 @@ class Gateway {
   };
 
   Send& create_send(ClientTag tag);
+  // Creates the send that continues `send`, and keeps its deadline.
+  Send& create_successor(Send& send);
   // Returns null if the send has been answered.
   Send* find_send(uint64_t id);
   // Returns the value for Send::id_copy. `decoder` is at the first operation.
   static std::unique_ptr<IdCopy> find_id_copy(ClientId client, std::string_view request_id,
                                               uint16_t operation_count, Decoder decoder);
+  // True if `answer`, which is confirmed, may come from another row than that of the id_partition.
+  static bool needs_id_copy(const IdCopy& copy, const Answer& answer);
+  // Returns the answer for the client. `answer` is that of the send that start_id_copy has created.
+  static Answer choose_answer_after_copy(const IdCopy& copy, const Answer& answer);
   // Replaces `send`, whose stored outcome is confirmed, by one that stores it in the id_partition.
   void start_id_copy(Send& send);
   // Replaces `send`, which is aborted, by one with its returned_submit.
@@ -102,6 +114,8 @@ class Gateway {
   // report for an earlier start of this node matches none.
   RingQueue<std::unique_ptr<Send>> sends_;
   uint64_t first_id_;
+  // The deadlines and ids of successors. Only their deadlines can precede those of sends with lower ids.
+  absl::btree_set<std::pair<Time, uint64_t>> successor_deadlines_;
   uint64_t pending_count_ = 0;
   MemoryPool& result_pool_;
   std::vector<TermChange> term_changes_;

@@ -6,7 +6,7 @@ from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
-from tideline import AsyncClient, ClientOptions, IdConflict, Rejected, ScanRange, Transaction
+from tideline import AsyncClient, ClientOptions, IdConflict, Rejected, ScanRange, Transaction, Unknown
 
 
 def pay_once(client, order, payee="tokyo/bob", amount=10):
@@ -192,3 +192,58 @@ def test_rejected_read_is_stored_with_the_reported_reason(client):
     reported = client.transact(read_documents, request_id="large", id_partition="tokyo/documents")
     stored = client.look_up("tokyo/documents", "large")
     assert reported.reason.name == stored.reason.name == "RESULT_TOO_LARGE"
+
+
+def test_rejection_of_another_payer_is_a_conflict_also_for_the_repeat(client):
+    alice, bob, card = "tokyo/rejected-alice", "virginia/rejected-bob", "oregon/rejected-card"
+
+    def pay_alice(transaction):
+        transaction.add(bob if transaction.get(bob, "balance") else card, "balance", -10)
+        transaction.add(alice, "balance", 10)
+
+    overdraft = Transaction().add(alice, "balance", -99, min=0)
+    assert isinstance(client.execute(overdraft, request_id="7", id_partition=alice), Rejected)
+    first = client.transact(pay_alice, request_id="7", id_partition=bob)
+    client.execute(Transaction().add(bob, "balance", 50)).require_commit()
+    repeat = client.transact(pay_alice, request_id="7", id_partition=bob)
+    assert isinstance(first, IdConflict) and isinstance(repeat, IdConflict)
+    assert (first.stored_result.id_partition, repeat.stored_result.id_partition) == (alice.encode(), b"")
+    assert client.execute(Transaction().get(alice, "balance")).require_commit().values == {0: None}
+
+
+@pytest.mark.parametrize("failure", ["exception", "invalid_write", "rejected_write"])
+def test_failed_retry_finds_the_commit_in_a_partition_of_its_body(client, failure):
+    wallet, order = f"virginia/spent-{failure}", f"oregon/order-{failure}"
+
+    def pay_again(transaction):
+        if failure == "rejected_write":
+            transaction.add(order, "absent", 1, must_exist=True)
+            transaction.add(wallet, "balance", -10)
+        elif transaction.get(wallet, "balance") < 0 and failure == "exception":
+            raise ArithmeticError("the wallet is empty")
+        else:
+            transaction.put("", "balance", 1)
+
+    payment = Transaction().add("tokyo/shop", failure, 10).add(wallet, "balance", -10)
+    first = client.execute(payment, request_id=failure).require_commit()
+    options = {"request_id": failure, "id_partition": order, "allow_resend": failure != "rejected_write"}
+    while isinstance(retry := client.transact(pay_again, **options), Unknown):
+        pass
+    assert isinstance(retry, IdConflict) and retry.stored_result.stamp == first.stamp
+    assert client.look_up(retry.stored_result.id_partition, failure).require_commit().stamp == first.stamp
+    assert isinstance(client.look_up(order, failure), Unknown)
+
+
+def test_exception_is_not_hidden_by_the_equal_id_of_a_payer_that_the_body_reads(client):
+    alice, bob = "tokyo/raising-alice", "virginia/raising-bob"
+
+    def raise_error(transaction):
+        transaction.get(alice, "balance")
+        raise ArithmeticError("the offer has ended")
+
+    debit = Transaction().add(alice, "balance", -1)
+    client.execute(debit, request_id="8", id_partition=alice).require_commit()
+    for _ in range(2):
+        with pytest.raises(ArithmeticError):
+            client.transact(raise_error, request_id="8", id_partition=bob)
+    assert isinstance(client.look_up(bob, "8"), Rejected)

@@ -80,9 +80,10 @@ class PaymentWorker:
 
     def run_steps(self) -> None:
         builders = [self._build_recipe, self._build_reordered_forms, self._build_unrelated_forms,
-                    self._build_attempts, self._build_other_payer_forms]
+                    self._build_attempts, self._build_other_payer_forms,
+                    self._build_forms_with_added_id_partition]
         for step in range(STEPS_PER_WORKER):
-            forms = self._generator.choices(builders, weights=[6, 2, 2, 1, 2])[0]()
+            forms = self._generator.choices(builders, weights=[6, 2, 2, 1, 2, 1])[0]()
             for form in forms:
                 form.request_id = f"<{self._name}.{step}>".encode()
             self._send_discarding_forms(forms)
@@ -112,6 +113,12 @@ class PaymentWorker:
         payee, *payers = self._generator.sample(self._group.partitions, 3)
         amount = self._generator.randint(1, 30)
         return [api.Transaction(operations=make_transfer(payer, payee, amount)) for payer in payers]
+
+    def _build_forms_with_added_id_partition(self) -> list[Message]:
+        """The forms share only the payee. The second adds an id_partition, so it stores no id there."""
+        forms = self._build_other_payer_forms()
+        forms[1].id_partition = forms[1].operations[0].partition
+        return forms
 
     def _build_unrelated_forms(self) -> list[Message]:
         """The forms may share no partition but id_partition, which may have no operation."""

@@ -33,15 +33,17 @@ TEST_F(ProvisionalResults, AreLocalForTheResendOfAnAbortedSend) {
   EXPECT_LT(resend->provisional.value().latency, 10ms);
 }
 
-// With its first partition as id_partition, a send stores the row that the first release stored.
+// The first send leaves no row in Virginia that one with another id_partition finds, as the first release
+// did.
 TEST_F(ProvisionalResults, AreNeverConfirmedWithTheResultsOfAnEarlierSend) {
   ASSERT_EQ(await_answer(
                 cluster_->submit_transaction(kVirginia, {"payment", 0, payment_, tokyo_wallet_.partition})),
             "committed 90");
-  const SendHandle send = submit_transaction(kVirginia, payment_, "payment");
+  Transaction retry{"payment", 0, payment_, virginia_wallet_.partition};
+  const SendHandle send = cluster_->submit_transaction(kVirginia, retry);
   ASSERT_THAT(await_answer(send), StartsWith("aborted"));
-  const SendHandle resend =
-      cluster_->submit_transaction(kVirginia, {"payment", send->final->answer.age, payment_});
+  retry.age = send->final->answer.age;
+  const SendHandle resend = cluster_->submit_transaction(kVirginia, retry);
   EXPECT_EQ(await_answer(resend), "committed 90 (duplicate)");
   EXPECT_EQ(get_provisional_answer(resend), "committed 90");
 }

@@ -53,12 +53,13 @@ TEST_F(RequestIdScope, RejectionIsAnsweredLocallyAndStoredInEveryWrittenPartitio
   expect_conflict(other_payment_, "rejected below_min at 0");
 }
 
-// With its first partition as id_partition, a send stores the row that the first release stored.
+// With its first partition as id_partition, a send stores its id only there, as the first release did.
 TEST_F(RequestIdScope, RetryFindsAnIdInAnyPartitionThatItTouches) {
   ASSERT_EQ(send_once(kTokyo, {"payment", 0, {payment_[1], payment_[0]}, tokyo_wallet_.partition}),
             "committed");
   expect_conflict(payment_, "committed");
   expect_conflict({payment_[0], make_get(tokyo_wallet_)}, "committed");
+  expect_conflict({other_payment_[0], make_get(tokyo_wallet_)}, "committed");
   EXPECT_EQ(read_values({virginia_wallet_, tokyo_wallet_}), "90 110");
 }
 
@@ -85,7 +86,8 @@ TEST_F(RequestIdScope, IdPartitionLetsTwoPayersUseOneId) {
 
 TEST_F(RequestIdScope, ResendIsADuplicateAlthoughAnotherRequestHasTheIdInOneOfItsPartitions) {
   ASSERT_EQ(send_once(kVirginia, {"payment", 0, payment_, virginia_wallet_.partition}), "committed");
-  ASSERT_EQ(send_once(kOregon, {"payment", 0, other_payment_}), "committed");
+  ASSERT_EQ(send_once(kOregon, {"payment", 0, {make_debit(tokyo_wallet_, 1)}, tokyo_wallet_.partition}),
+            "committed");
   for (NodeId gateway = 0; gateway < kSiteCount; ++gateway)
     EXPECT_EQ(send_once(gateway, {"payment", 0, payment_}), "committed (duplicate)");
 }
@@ -137,13 +139,44 @@ TEST_F(RequestIdScope, PayersWithTheirOwnIdPartitionsPayEachOtherUnderOneId) {
 }
 
 TEST_F(RequestIdScope, IdPartitionOutranksAnotherRequestInATouchedPartition) {
-  ASSERT_EQ(send_once(kVirginia, {"payment", 0, payment_, virginia_wallet_.partition}), "committed");
+  const Operations payment = {payment_[0], make_check_equals(tokyo_wallet_, 100)};
+  ASSERT_EQ(send_once(kVirginia, {"payment", 0, payment, virginia_wallet_.partition}), "committed");
   ASSERT_EQ(send_once(kOregon, {"payment", 0, make_transfer(oregon_wallet_, tokyo_wallet_, 1000)}),
             "rejected below_min at 0");
   expect_conflict(make_transfer(virginia_wallet_, tokyo_wallet_, 5), "committed", virginia_wallet_.partition);
+  expect_conflict({payment_[1], payment_[0]}, "committed", virginia_wallet_.partition);
   for (NodeId gateway = 0; gateway < kSiteCount; ++gateway)
-    EXPECT_EQ(send_once(gateway, {"payment", 0, payment_, virginia_wallet_.partition}),
+    EXPECT_EQ(send_once(gateway, {"payment", 0, payment, virginia_wallet_.partition}),
               "committed (duplicate)");
+}
+
+TEST_F(RequestIdScope, DelayedFirstSendFindsARetryThatHasAddedAnIdPartition) {
+  const Key order = make_key(kFrankfurt, "order");
+  const std::string id(kMaxRequestIdBytes, 'x');
+  ASSERT_EQ(send_once(kOregon, {id, 0, {make_get(order), other_payment_[0], payment_[1]}, order.partition}),
+            "committed absent");
+  restart_all_nodes();
+  heal_and_settle();
+  for (NodeId gateway = 0; gateway < kSiteCount; ++gateway) {
+    ASSERT_EQ(send_once(gateway, {id, 0, payment_}), "id_conflict");
+    EXPECT_EQ(get_stored_answer(), "committed absent");
+  }
+  EXPECT_EQ(read_values({virginia_wallet_, oregon_wallet_, tokyo_wallet_}), "100 90 110");
+}
+
+TEST_F(RequestIdScope, ConflictNeedsDiskSpaceForItsMarker) {
+  const Key order = make_key(kOregon, "order");
+  const Transaction retry{"payment", 0, {payment_[1], payment_[0]}, order.partition};
+  ASSERT_EQ(send_once(kVirginia, {"payment", 0, payment_}), "committed");
+  cluster_->set_disk_space(kOregon, DiskSpace::kExhausted);
+  run_for(500ms);
+  EXPECT_THAT(send_once(kTokyo, retry), StartsWith("aborted overloaded"));
+  cluster_->set_disk_space(kOregon, DiskSpace::kLow);
+  run_for(500ms);
+  EXPECT_EQ(send_once(kTokyo, retry), "id_conflict");
+  cluster_->set_disk_space(kOregon, DiskSpace::kAmple);
+  run_for(500ms);
+  expect_conflict(make_transfer(oregon_wallet_, singapore_wallet_, 10), "committed", order.partition);
 }
 
 TEST_F(RequestIdScope, RetryThatAddsAnIdPartitionStoresTheOutcomeThere) {
@@ -238,6 +271,37 @@ TEST_F(UncachedRequestIds, IdIsCheckedInTheMaximumNumberOfPartitions) {
     puts.push_back(make_put(make_key(kOregon, fmt::format("payee-{}", index)), 1));
   ASSERT_EQ(send_once(kOregon, {"payment", 0, puts}), "committed");
   expect_conflict({puts[kMaxOperationCount / 2]}, "committed");
+}
+
+TEST_F(UncachedRequestIds, PayerIgnoresOtherPayersInTheMaximumNumberOfPartitions) {
+  Operations payout(1);
+  for (size_t index = 1; index < kMaxOperationCount; ++index)
+    payout.push_back(make_add(make_key(kOregon, fmt::format("payee-{}", index)), 1));
+  for (const std::string_view payer : {"first", "second"}) {
+    payout[0] = make_add(make_key(kOregon, payer), -1);
+    ASSERT_EQ(send_once(kOregon, {"payment", 0, payout, payout[0].partition}), "committed");
+    restart_all_nodes();
+    heal_and_settle();
+  }
+}
+
+class ShortSendTimeout : public RequestIdScope {
+ protected:
+  void configure_cluster(ClusterSpec& spec) override { spec.options.send_timeout = 1s; }
+};
+
+TEST_F(ShortSendTimeout, CoversTheCopyToTheIdPartition) {
+  const Key order = make_key(kSingapore, "order");
+  ASSERT_EQ(send_once(kVirginia, {"payment", 0, payment_}), "committed");
+  block_replication(kSingapore);
+  delay_link(kVirginia, kOregon, 250ms);
+  delay_link(kVirginia, kFrankfurt, 250ms);
+  const SendHandle retry = cluster_->submit_transaction(kVirginia, {"payment", 0, payment_, order.partition});
+  run_for(250ms);
+  // This send precedes the copy in the gateway's queue, and has a later deadline.
+  submit_transaction(kVirginia, {make_put(order, 1)});
+  EXPECT_THAT(await_answer(retry), StartsWith("unknown"));
+  EXPECT_LT(retry->final->latency, 1150ms);
 }
 
 }  // namespace

@@ -112,5 +112,32 @@ TEST_F(InteractiveIdTest, RejectionAndExceptionArePermanent) {
   EXPECT_EQ(count_payments(), 0);
 }
 
+TEST_F(InteractiveIdTest, OutcomesOutsideTheIdPartitionAreConflicts) {
+  start_cluster();
+  client::Client& client = get_client(kVirginia);
+  const auto read_and_throw = [](InteractiveTransaction& transaction) {
+    transaction.get("tokyo/bob", "balance");
+    throw std::range_error("the wallet is empty");
+  };
+  client::RequestOptions options{.request_id = kOrder.request_id, .timeout = kTimeout};
+  ASSERT_THAT(client.execute(make_deposit("tokyo/bob", 1), options), is_committed());
+  const client::Result retry = client.transact(read_and_throw, kOrder);
+  ASSERT_THAT(retry, HasOutcome(client::Outcome::kIdConflict));
+  EXPECT_THAT(*retry.stored_result, is_committed());
+  EXPECT_EQ(retry.id_partition, "tokyo/bob");
+  EXPECT_EQ(retry.stored_result->id_partition, "tokyo/bob");
+
+  // Another payer's request with the id 7 is rejected.
+  options = {.request_id = "7", .timeout = kTimeout, .id_partition = "tokyo/bob"};
+  ASSERT_THAT(client.execute(client::Transaction().add("tokyo/bob", "balance", -9, {.min = 0}), options),
+              HasOutcome(client::Outcome::kRejected));
+  options.id_partition = "virginia/alice";
+  for (int run = 0; run < 2; ++run)
+    EXPECT_THAT(client.transact(pay_order, options), HasOutcome(client::Outcome::kIdConflict));
+  options.id_partition = "oregon/dave";
+  EXPECT_THROW(static_cast<void>(client.transact(read_and_throw, options)), std::range_error);
+  EXPECT_EQ(count_payments(), 1);
+}
+
 }  // namespace
 }  // namespace tideline

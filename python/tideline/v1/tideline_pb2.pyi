@@ -56,13 +56,14 @@ VALUE_TOO_LARGE: RejectReason
 WRONG_TYPE: RejectReason
 
 class Answer(_message.Message):
-    __slots__ = ["abort_reason", "age", "cause", "duplicate", "error_message", "failed_operation", "outcome", "page", "provisional", "reject_reason", "results", "retry_after_ms", "stamp", "stored_answer", "tag", "token"]
+    __slots__ = ["abort_reason", "age", "cause", "duplicate", "error_message", "failed_operation", "id_partition", "outcome", "page", "provisional", "reject_reason", "results", "retry_after_ms", "stamp", "stored_answer", "tag", "token"]
     ABORT_REASON_FIELD_NUMBER: _ClassVar[int]
     AGE_FIELD_NUMBER: _ClassVar[int]
     CAUSE_FIELD_NUMBER: _ClassVar[int]
     DUPLICATE_FIELD_NUMBER: _ClassVar[int]
     ERROR_MESSAGE_FIELD_NUMBER: _ClassVar[int]
     FAILED_OPERATION_FIELD_NUMBER: _ClassVar[int]
+    ID_PARTITION_FIELD_NUMBER: _ClassVar[int]
     OUTCOME_FIELD_NUMBER: _ClassVar[int]
     PAGE_FIELD_NUMBER: _ClassVar[int]
     PROVISIONAL_FIELD_NUMBER: _ClassVar[int]
@@ -79,6 +80,7 @@ class Answer(_message.Message):
     duplicate: bool
     error_message: str
     failed_operation: int
+    id_partition: bytes
     outcome: Outcome
     page: Page
     provisional: bool
@@ -89,7 +91,7 @@ class Answer(_message.Message):
     stored_answer: Answer
     tag: int
     token: bytes
-    def __init__(self, tag: _Optional[int] = ..., outcome: _Optional[_Union[Outcome, str]] = ..., provisional: bool = ..., results: _Optional[_Iterable[_Union[Result, _Mapping]]] = ..., stamp: _Optional[bytes] = ..., duplicate: bool = ..., reject_reason: _Optional[_Union[RejectReason, str]] = ..., failed_operation: _Optional[int] = ..., abort_reason: _Optional[_Union[AbortReason, str]] = ..., age: _Optional[int] = ..., retry_after_ms: _Optional[int] = ..., error_message: _Optional[str] = ..., stored_answer: _Optional[_Union[Answer, _Mapping]] = ..., cause: _Optional[_Union[Cause, str]] = ..., token: _Optional[bytes] = ..., page: _Optional[_Union[Page, _Mapping]] = ...) -> None: ...
+    def __init__(self, tag: _Optional[int] = ..., outcome: _Optional[_Union[Outcome, str]] = ..., provisional: bool = ..., results: _Optional[_Iterable[_Union[Result, _Mapping]]] = ..., stamp: _Optional[bytes] = ..., duplicate: bool = ..., reject_reason: _Optional[_Union[RejectReason, str]] = ..., failed_operation: _Optional[int] = ..., abort_reason: _Optional[_Union[AbortReason, str]] = ..., age: _Optional[int] = ..., retry_after_ms: _Optional[int] = ..., error_message: _Optional[str] = ..., stored_answer: _Optional[_Union[Answer, _Mapping]] = ..., cause: _Optional[_Union[Cause, str]] = ..., token: _Optional[bytes] = ..., page: _Optional[_Union[Page, _Mapping]] = ..., id_partition: _Optional[bytes] = ...) -> None: ...
 
 class AnswerBatch(_message.Message):
     __slots__ = ["answers"]

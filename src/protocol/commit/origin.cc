@@ -72,6 +72,10 @@ bool Origin::submit_piece(const Submit& submit, std::string_view fields, SendPro
       !(piece->content.is_look_up &&
         decode(piece->find_copy(submit.verdict_to_store, fields), piece->verdict_to_store.emplace())))
     return false;
+  if (const std::optional<Verdict>& verdict = piece->verdict_to_store) {
+    piece->content.reports_conflict =
+        verdict->outcome == Outcome::kIdConflict || verdict->outcome == Outcome::kNotFound;
+  }
   piece->lock_plan.intends_to_write = piece->split.intends_to_write;
   // A decider evaluates its piece again, and could then get other results than the client or another shard
   // has seen.
@@ -221,14 +225,19 @@ void Origin::keep_request_claims(OriginPiece& piece, const Evaluation& evaluatio
   if (!remote_pieces.empty()) choose_decider(piece, /*may_decide=*/false);
 }
 
-// A full disk must not keep the resend from its answer, so it only leaves the row out.
+// The answer promises that later sends with this id_partition find the id, so it needs the row. A low disk
+// accepts that row as it does the one of a delete.
 void Origin::store_verdict(OriginPiece& piece, Evaluation& evaluation) {
   // A look-up does not report a conflict marker, but no row of a request id may be replaced.
-  if (evaluation.verdict.outcome == Outcome::kNotFound && !evaluation.is_from_secondary_row &&
-      !admission_.lacks_disk_space(shard_, /*adds_data=*/true))
+  const bool is_absent =
+      evaluation.verdict.outcome == Outcome::kNotFound && !evaluation.is_from_secondary_row;
+  if (is_absent && piece.verdict_to_store->outcome != Outcome::kNotFound) {
+    if (admission_.lacks_disk_space(shard_, /*adds_data=*/false)) return piece.on_aborted({Cause::kDiskFull});
     executor_.store_verdict(piece.content, *piece.verdict_to_store, evaluation);
-  // The gateway has its answer, and waits only for the dependencies.
-  evaluation.verdict = {.outcome = Outcome::kNotFound};
+  }
+  // Otherwise the gateway has its answer, and waits only for the dependencies.
+  if (evaluation.verdict.outcome != Outcome::kIdConflict)
+    evaluation.verdict = {.outcome = Outcome::kNotFound};
   finish_locally(piece, evaluation);
 }
 
@@ -274,7 +283,8 @@ bool Origin::can_answer_provisionally(const OriginPiece& piece, const Evaluation
   // A request id that only a remote shard stores would answer with the results of an earlier send. If an
   // earlier release or another id_partition has left out the rows here, the gateway aborts the send, and its
   // resend has kStoredResultsBit.
-  const bool stores_id = piece.content.has_primary_rows() || piece.content.secondary_row_count > 0;
+  const bool stores_id = piece.content.has_primary_rows() || (piece.content.secondary_row_count > 0 &&
+                                                              piece.content.id_scope == IdScope::kGlobal);
   const bool are_results_final = evaluation.verdict.results.empty() || split.has_first_partition ||
                                  (stores_id && !split.has_stored_results);
   const bool passes = evaluation.has_passed() || evaluation.waits_only_for_readers;

@@ -21,7 +21,7 @@ void VoteTally::add_verdict(const Verdict& verdict, bool is_stored, bool is_outs
   // A secondary row may lack the results that another row of the same request has.
   const bool adds_stored_results =
       verdict.outcome == Outcome::kIdConflict && standing_ == standing &&
-      verdict.results.size() > results_.size() &&
+      get_stored_verdict(verdict).results.size() > get_stored_verdict(get_verdict()).results.size() &&
       get_stored_verdict(verdict).stamp == get_stored_verdict(get_verdict()).stamp;
   if (standing > standing_ || adds_stored_results) {
     standing_ = standing;

@@ -67,7 +67,8 @@ struct Evaluation {
   bool waits_only_for_readers = false;
   // With kStored: the row may lack the results (RequestRow::Role::kSecondary).
   bool is_from_secondary_row = false;
-  // With kStored: the send has an id_partition, and the row is neither there nor in its first partition.
+  // With kStored: the send has an id_partition, and the row is neither there nor in its first partition. Or
+  // it is a shadow row.
   bool is_outside_id_partitions = false;
 
   Verdict verdict;

@@ -123,15 +123,21 @@ bool Evaluator::check_request_rows() {
     const bool is_check_only = row.role == RequestRow::Role::kCheckOnly;
     if (is_check_only && content_->id_scope == IdScope::kPayer && !stored.digest.has_global_scope()) continue;
     if (!observer_.observe_exact_write(key)) return false;
+    if (row.role == RequestRow::Role::kShadow) continue;
     evaluation_->status = Status::kStored;
-    evaluation_->is_outside_id_partitions = is_check_only && content_->id_scope != IdScope::kGlobal;
-    if (is_look_up && stored.digest.is_conflict_marker()) stored.verdict = {.outcome = Outcome::kNotFound};
-    evaluation_->verdict = stored.verdict;
-    evaluation_->is_from_secondary_row = stored.digest.is_placeholder() || stored.digest.is_conflict_marker();
-    if (!is_look_up && (row.role != RequestRow::Role::kPrimary ||
-                        !matches_request_digest(content_->digest_input, stored.digest))) {
-      results_ = encode(stored.verdict);
+    evaluation_->is_outside_id_partitions =
+        row.is_shadow() || (is_check_only && content_->id_scope != IdScope::kGlobal);
+    const bool is_marker = row.is_shadow() || stored.digest.is_conflict_marker();
+    evaluation_->is_from_secondary_row = stored.digest.is_placeholder() || is_marker;
+    const bool is_conflict = is_look_up ? content_->reports_conflict && value.is_present()
+                                        : row.role != RequestRow::Role::kPrimary ||
+                                              !matches_request_digest(content_->digest_input, stored.digest);
+    if (is_conflict) {
+      results_ = encode(stored.verdict,
+                        ConflictSource{row.partition_name.name, is_marker, stored.digest.has_global_scope()});
       evaluation_->verdict = {.outcome = Outcome::kIdConflict, .results = results_};
+    } else {
+      evaluation_->verdict = is_marker ? Verdict{.outcome = Outcome::kNotFound} : stored.verdict;
     }
   }
   return evaluation_->status != Status::kStored;
@@ -336,7 +342,8 @@ void Evaluator::append_request_effects() {
                                    ? compute_request_digest(content_->digest_input, placeholder.salt)
                                    : placeholder;
   for (const RequestRow& row : content_->request_rows) {
-    if (row.role == RequestRow::Role::kCheckOnly) continue;
+    if (row.role == RequestRow::Role::kCheckOnly || row.role == RequestRow::Role::kShadowCheck) continue;
+    if (row.role == RequestRow::Role::kShadow && row.key->versions.get_value().is_present()) continue;
     append_effect(*row.key, {.kind = EffectKind::kRequest,
                              .digest = row.role == RequestRow::Role::kPrimary ? digest : placeholder});
   }

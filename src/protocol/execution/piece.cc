@@ -21,8 +21,7 @@ void PieceContent::add_operation_rows() {
   const size_t primary_row_count = request_rows.size();
   const auto get_name = [](const RequestRow& row) { return row.partition_name.name; };
   for (const PieceOperation& operation : operations) {
-    const Role role =
-        operation.is_write() && id_scope == IdScope::kGlobal ? Role::kSecondary : Role::kCheckOnly;
+    const Role role = operation.is_write() ? Role::kSecondary : Role::kCheckOnly;
     if (role == Role::kCheckOnly && is_planted(PlantedBug::ignore_read_partitions)) continue;
     if (std::ranges::count(std::span(request_rows).first(primary_row_count), operation.partition, get_name) >
         0)
@@ -41,6 +40,15 @@ void PieceContent::add_operation_rows() {
                      request_rows.end());
   secondary_row_count =
       static_cast<uint16_t>(std::ranges::count(request_rows, Role::kSecondary, &RequestRow::role));
+  for (size_t index = 0, row_count = request_rows.size(); index < row_count; ++index) {
+    const PartitionName name = request_rows[index].partition_name;
+    if (id_scope == IdScope::kGlobal) {
+      request_rows.push_back({name, Role::kShadowCheck});
+    } else if (request_rows[index].role == Role::kSecondary) {
+      request_rows[index].role = Role::kCheckOnly;
+      request_rows.push_back({name, Role::kShadow});
+    }
+  }
 }
 
 Piece::Piece() = default;

@@ -54,7 +54,14 @@ struct RequestRow {
     kSecondary,
     // A partition that is only read, or that id_partition leaves out. The row is neither locked nor stored.
     kCheckOnly,
+    // A written partition that id_partition leaves out also has this row, under the id and kShadowSuffix. If
+    // it is absent, it is locked and stored like a secondary row. It never answers this send.
+    kShadow,
+    // The same row for a send without id_partition, which checks it in every touched partition.
+    kShadowCheck,
   };
+
+  bool is_shadow() const { return role == Role::kShadow || role == Role::kShadowCheck; }
 
   PartitionName partition_name;
   Role role = Role::kPrimary;
@@ -66,7 +73,7 @@ struct PieceContent {
   // Decodes concatenated pairs of an index and an Operation, which must outlive the piece.
   [[nodiscard]] bool decode_operations(std::string_view bytes);
   bool has_writes() const { return std::ranges::any_of(operations, &Operation::is_write); }
-  // Adds a row for each partition of `operations` that has no primary row.
+  // Adds a row for each partition of `operations` that has no primary row, and then the shadow rows.
   void add_operation_rows();
   bool has_primary_rows() const {
     return !request_rows.empty() && request_rows[0].role == RequestRow::Role::kPrimary;
@@ -75,10 +82,13 @@ struct PieceContent {
   absl::InlinedVector<PieceOperation, 4> operations;
   std::string_view request_id;
   // The primary rows come first.
-  absl::InlinedVector<RequestRow, 1> request_rows;
+  absl::InlinedVector<RequestRow, 2> request_rows;
+  // With the role kSecondary or kShadow.
   uint16_t secondary_row_count = 0;
   IdScope id_scope = IdScope::kGlobal;
   bool is_look_up = false;
+  // For a look-up: any row, also a conflict marker, is reported as an id conflict.
+  bool reports_conflict = false;
   // The encoded operations of the whole transaction, whose digest the primary rows store.
   std::string_view digest_input;
   std::vector<ImportedResult> imports;
@@ -87,7 +97,7 @@ struct PieceContent {
   // PieceLoader maintains the rest.
   bool is_bound = false;
   bool has_expressions = false;
-  // The request rows before this index are in memory, and were absent.
+  // The request rows before this index are in memory, and did not answer the send.
   uint32_t loaded_request_row_count = 0;
   // The operations before this index have their rows in memory, and read about loaded_byte_count bytes.
   uint32_t loaded_operation_count = 0;

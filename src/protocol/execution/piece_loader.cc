@@ -60,9 +60,11 @@ const Partition* PieceLoader::bind_keys(PieceContent& content) {
           *partition, KeySpace::kPrefix, operation.item.substr(0, operation.item.size() - kStampSuffixBytes));
     }
   }
+  const bool has_shadow_rows = !content.request_rows.empty() && content.request_rows.back().is_shadow();
+  if (has_shadow_rows) shadow_id_.assign(content.request_id).append(kShadowSuffix);
   for (RequestRow& row : content.request_rows) {
     row.key = Overlay::find_or_create_key(find_partition(row.partition_name), KeySpace::kRequest,
-                                          content.request_id);
+                                          row.is_shadow() ? shadow_id_ : content.request_id);
   }
   choose_lock_modes(content);
   if (has_scans) create_scan_buffers(content);
@@ -117,12 +119,17 @@ Key* PieceLoader::load_request_rows(PieceContent& content) {
   int load_count = 0;
   for (size_t index = content.loaded_request_row_count;
        index < content.request_rows.size() && load_count < max_load_count; ++index) {
-    Key& key = *content.request_rows[index].key;
+    const RequestRow& row = content.request_rows[index];
+    Key& key = *row.key;
+    // Such a row may be another payer's in each partition, and the evaluation then continues.
+    const bool may_be_ignored =
+        row.role == RequestRow::Role::kShadow ||
+        (row.role == RequestRow::Role::kCheckOnly && content.id_scope == IdScope::kPayer);
     if (!key.versions.has_value() && !overlay_.load_key(key)) {
       loading_key = &key;
       ++load_count;
       if (budget_.has_refused_load()) break;
-    } else if (key.versions.get_value().is_present()) {
+    } else if (key.versions.get_value().is_present() && !may_be_ignored) {
       break;
     } else if (loading_key == nullptr) {
       content.loaded_request_row_count = static_cast<uint32_t>(index + 1);

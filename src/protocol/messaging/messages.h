@@ -343,6 +343,8 @@ struct Submit {
   uint32_t cost = 0;
   std::string_view transaction;
   // Only for a look-up: an encoded, confirmed Verdict, which the row of the request id gets if it is absent.
+  // An id conflict becomes a marker, and kNotFound stores nothing. With these two, a row that is present is
+  // reported as an id conflict.
   std::string_view verdict_to_store;
   // After a ReturnedSubmit: the encoded Verdict of the provisional answer that the client has, if any.
   std::string_view provisional_verdict;

@@ -5,6 +5,7 @@
 #include <string_view>
 
 #include "model/anchor.h"
+#include "model/limits.h"
 
 namespace tideline {
 
@@ -13,7 +14,7 @@ enum class IdScope : uint8_t {
   // partition is its own.
   kGlobal,
   // It stores its id only in id_partition and in the first operation's partition. Any row in a touched
-  // partition is its own.
+  // partition is its own. The other written partitions get a shadow row, which only kGlobal sends find.
   kPartition,
   // As kPartition, but id_partition may be the payer's. In the other touched partitions, only the rows of
   // kGlobal sends are its own, because the rest may be those of other payers.
@@ -21,8 +22,9 @@ enum class IdScope : uint8_t {
   kLast = kPayer,
 };
 
-// The libraries write such items in the id_partition of an interactive transaction. They hold no balance.
-constexpr std::string_view kGuardItemPrefix = "\xFFtideline/request/";
+// Follows the request id in the key of a shadow row. That leaves the id's own key free for the request of a
+// payer who owns the partition.
+constexpr std::string_view kShadowSuffix = "\xFF\xFEshadow";
 
 // `operations` is a valid encoding of Transaction::operations.
 inline IdScope find_id_scope(std::string_view operations, std::string_view id_partition) {

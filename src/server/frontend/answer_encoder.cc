@@ -99,6 +99,8 @@ void AnswerEncoder::put_fields(auto& fields) const {
       put_outcome(stored_fields, get_stored_verdict(verdict));
       put_commit(stored_fields);
     });
+    const ConflictSource source = get_conflict_source(verdict);
+    fields.put_bytes(v1::Answer::kIdPartitionFieldNumber, source.is_marker ? "" : source.partition);
   } else if (verdict.outcome == Outcome::kAborted) {
     fields.put_nonzero(v1::Answer::kAbortReasonFieldNumber, static_cast<int>(verdict.abort_reason));
     fields.put_nonzero(v1::Answer::kAgeFieldNumber, answer_->age);
