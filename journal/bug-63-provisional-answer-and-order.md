@@ -12,7 +12,10 @@ earlier release, or a send with another `id_partition`, stored the id. The gatew
 sent, and aborts the send. The lowest bit of that answer's `age` says so, and the resend gets no such provisional answer. At first any `age` had that
 effect, which also delayed the resends of all other aborts.
 
-An origin that stores no row still waits: one that only reads, or that `id_partition` leaves out. It could answer too, but then every
+An origin that stores no row waited at first: one that only reads, or that `id_partition` leaves out. It could simply answer, but then every
 resend through it would be aborted once, after a wrong provisional answer, and a client that does not pass `age` on would never get its stored outcome.
 
-**Tests:** `tests/scenarios/provisional_results_test.cc`. **Cost:** one abort for such a resend of an old id on a stream.
+Such a shard now gets a **resend hint**, a row under another key that causes no id conflict. Only a shard with all reads, checks and bounds of a transaction can answer alone, and that
+follows from the operations. So every send stores the hint there, whatever its origin is. If the hint is absent, the send is the first. If it is present, perhaps from another payer, the send waits as before.
+
+**Tests:** `tests/scenarios/provisional_results_test.cc`. **Cost:** one abort for such a resend of an old id on a stream. One more row, kept forever, for each transaction of that form.

@@ -8,5 +8,5 @@
 
 **Cost.** A body whose first scan has other bounds in each attempt keeps its claim for three lifetimes only.
 
-That tester's leads, from the code alone and not followed up: a commit on three or more shards lowers its timestamp, so its claims end only when they expire; and
+That tester's leads, from the code alone, became bugs 109 and 107: a commit on three or more shards lowers its timestamp, so its claims end only when they expire; and
 `Gateway::start_id_copy` starts another `send_timeout`.

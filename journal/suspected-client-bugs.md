@@ -12,6 +12,7 @@ Earlier reviews and testers (models) left these leads without a reproduction.
 | K18: `scan --paged` shows part of a write | By design, and listed in the README's limits. `export` reads one snapshot. |
 | K19: Node's `@grpc/proto-loader` decodes a string key as base64, and drops a misspelt field | Not run. Both happen in that library before the request is encoded, so the node gets a valid request for another key. docs/api.md now warns of both. |
 | An id conflict names a partition that does not store the id | Fixed as [bug 106](bug-106-conflict-names-wrong-partition.md). |
+| Claims remain after a commit on three or more shards | Reproduced, and fixed as [bug 109](bug-109-claims-outlast-wide-commit.md). |
 | `Gateway::start_id_copy` starts another `send_timeout` | Reproduced, and fixed as [bug 107](bug-107-second-send-timeout.md). |
 | `transact` without `allow_resend` reports another reason than the stored one | Fixed with [bug 81](bug-81-stored-rejection-differs.md), whose test covers it. |
 | The `.proto` describes reverse paging wrongly | Corrected: it lacked that an empty last item ends the range. |

@@ -48,6 +48,27 @@ TEST_F(AgeClaim, EndsWithTheCommitOfItsTransaction) {
   EXPECT_LT(young->final->latency, 200ms);
 }
 
+TEST_F(AgeClaim, EndsWithACommitOnThreeShards) {
+  const std::vector<Key> wallets = {tokyo_wallet_, singapore_wallet_, oregon_wallet_};
+  const uint64_t age = 1'000'000;
+  Operations operations;
+  for (const Key& wallet : wallets) {
+    cluster_->submit_transaction(kTokyo,
+                                 {.age = age, .operations = {make_get(wallet)}, .intends_to_write = true});
+    operations.insert(operations.end(), {make_check_equals(wallet, 100), make_put(wallet, 101)});
+  }
+  run_for(100ms);
+  ASSERT_EQ(await_answer(cluster_->submit_transaction(kTokyo, {"old", age, operations})), "committed");
+  run_for(100ms);
+  std::vector<SendHandle> young_sends;
+  for (const Site site : {kTokyo, kSingapore, kOregon}) {
+    const Key wallet = make_key(site, "wallet");
+    young_sends.push_back(submit_transaction(site, {make_check_equals(wallet, 101), make_put(wallet, 0)}));
+  }
+  EXPECT_THAT(await_answers(young_sends), Each("committed"));
+  EXPECT_LT(get_max_latency(young_sends), 150ms);
+}
+
 TEST_F(AgeClaim, TransactionThatOnlyKeepsReadingDoesNotStarveOthers) {
   SendHandle young;
   run_sends(120, 50ms, [&](int index) {

@@ -18,6 +18,35 @@ TEST_F(ProvisionalResults, AreLocalWhateverTheOrderOfOperations) {
   EXPECT_EQ(await_answer(submit_transaction(kVirginia, payment_, "payment")), "committed 90 (duplicate)");
 }
 
+TEST_F(ProvisionalResults, AreLocalIfTheNearestShardStoresNoId) {
+  const Operations deposit = {make_add(tokyo_wallet_, 10), make_get(virginia_wallet_)};
+  const Operations transfer = {deposit[0], make_add(virginia_wallet_, 0), deposit[1]};
+  for (const Transaction& transaction :
+       {Transaction{"deposit", 0, deposit}, Transaction{"transfer", 0, transfer, tokyo_wallet_.partition}}) {
+    const SendHandle send = cluster_->submit_transaction(kVirginia, transaction);
+    EXPECT_EQ(await_answer(send), "committed 100");
+    EXPECT_EQ(get_provisional_answer(send), "committed 100");
+    EXPECT_LT(send->provisional.value().latency, 10ms);
+  }
+}
+
+TEST_F(ProvisionalResults, AreTheStoredOnesForAResendThroughAShardThatIsOnlyRead) {
+  const Operations deposit = {make_add(tokyo_wallet_, 10), make_get(virginia_wallet_)};
+  for (NodeId gateway = 0; gateway < kSiteCount; ++gateway) {
+    const std::string id = fmt::format("deposit-{}", gateway);
+    const std::string expected = fmt::format("committed {}", 100 + gateway);
+    ASSERT_EQ(await_answer(submit_transaction(gateway, deposit, id)), expected);
+    ASSERT_EQ(execute_request(kVirginia, {make_add(virginia_wallet_, 1)}), "committed");
+    const SendHandle resend = submit_transaction(kVirginia, deposit, id);
+    EXPECT_EQ(await_answer(resend), expected + " (duplicate)");
+    EXPECT_EQ(get_provisional_answer(resend), expected);
+  }
+  // Another request with one of these ids only reads the same partition.
+  EXPECT_EQ(
+      await_answer(submit_transaction(kVirginia, {make_add(oregon_wallet_, 1), deposit[1]}, "deposit-0")),
+      "committed 105");
+}
+
 TEST_F(ProvisionalResults, AreLocalForTheResendOfAnAbortedSend) {
   get_node(kVirginia).set_stores_backlogged(true);
   const SendHandle send = submit_transaction(kVirginia, payment_, "payment");

@@ -56,6 +56,8 @@ void Decider::start_own_attempt(const Attempt& attempt, const Piece& piece, bool
       .piece = {operations, {content.request_id, content.digest_input}, {}, piece.lock_plan.intends_to_write},
       .discards_rejection = discards_rejection};
   request.piece.claim.scope = content.id_scope;
+  request.piece.claim.can_answer_alone = content.can_answer_alone;
+  request.piece.priority_boost_us = piece.lock_plan.priority_boost_us;
   for (const RequestRow& row : content.request_rows) {
     if (row.role == RequestRow::Role::kPrimary)
       request.piece.claim.partitions.push_back(row.partition_name.name);
@@ -81,7 +83,8 @@ bool Decider::add_piece(const DecideRequest& request, std::string_view fields, R
   piece->lock_plan = {.priority = {attempt.start_timestamp, attempt.id},
                       .holds_locks_elsewhere = true,
                       .is_cross_shard_read = attempt.is_read_only,
-                      .intends_to_write = request.piece.intends_to_write};
+                      .intends_to_write = request.piece.intends_to_write,
+                      .priority_boost_us = request.piece.priority_boost_us};
   piece->reservation = std::move(reservation);
   pending->piece = std::move(piece);
   pending->discards_rejection = request.discards_rejection;
@@ -198,7 +201,7 @@ void Decider::decide_attempt(PendingAttempt& pending, const Piece& piece, Evalua
     const bool stores_results =
         piece.content.has_primary_rows() || (piece.content.secondary_row_count > 0 && tally.copies_results());
     executor_.commit_evaluation(evaluation, stores_results, touched_shards);
-    executor_.record_commit(evaluation.verdict, evaluation.effects, attempt.start_timestamp);
+    executor_.record_commit(evaluation.verdict, evaluation.effects, piece.lock_plan.get_original_timestamp());
   } else {
     executor_.order_evaluation(evaluation);
   }

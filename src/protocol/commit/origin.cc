@@ -90,7 +90,9 @@ bool Origin::submit_piece(const Submit& submit, std::string_view fields, SendPro
   if (piece->split.remote_pieces.size() > 1 && piece->split.has_remote_exact_access &&
       !piece->split.intends_to_write) {
     uint64_t& timestamp = piece->lock_plan.priority.start_timestamp;
-    timestamp -= std::min<uint64_t>(timestamp, 3 * context_.directory.get_max_normal_round_trip().count());
+    piece->lock_plan.priority_boost_us = static_cast<uint32_t>(
+        std::min<uint64_t>(timestamp, 3 * context_.directory.get_max_normal_round_trip().count()));
+    timestamp -= piece->lock_plan.priority_boost_us;
   }
   if (const uint64_t period_us = get_batch_period(*piece).count(); period_us > 0) {
     const Duration delay(period_us - context_.clock.wall_clock % period_us);
@@ -245,7 +247,7 @@ void Origin::finish_locally(OriginPiece& piece, Evaluation& evaluation) {
   const bool is_stored = evaluation.status == Evaluation::Status::kStored;
   if (piece.split.is_write && !is_stored && (evaluation.has_passed() || !piece.split.discards_rejection)) {
     executor_.commit_evaluation(evaluation, /*stores_results=*/true, get_shard_bit(shard_));
-    executor_.record_commit(evaluation.verdict, evaluation.effects, piece.lock_plan.priority.start_timestamp);
+    executor_.record_commit(evaluation.verdict, evaluation.effects, piece.lock_plan.get_original_timestamp());
   } else {
     executor_.order_evaluation(evaluation);
   }
@@ -280,14 +282,18 @@ bool Origin::can_answer_provisionally(const OriginPiece& piece, const Evaluation
   // Without a row in the first operation's partition, the other shards can only find an id conflict.
   if (evaluation.status == Evaluation::Status::kExecuted && evaluation.verdict.outcome == Outcome::kRejected)
     return split.has_first_partition && !piece.progress.has_provisional_answer;
+  const bool passes = evaluation.has_passed() || evaluation.waits_only_for_readers;
   // A request id that only a remote shard stores would answer with the results of an earlier send. If an
   // earlier release or another id_partition has left out the rows here, the gateway aborts the send, and its
   // resend has kStoredResultsBit.
-  const bool stores_id = piece.content.has_primary_rows() || (piece.content.secondary_row_count > 0 &&
-                                                              piece.content.id_scope == IdScope::kGlobal);
-  const bool are_results_final = evaluation.verdict.results.empty() || split.has_first_partition ||
-                                 (stores_id && !split.has_stored_results);
-  const bool passes = evaluation.has_passed() || evaluation.waits_only_for_readers;
+  const auto is_absent_hint = [](const RequestRow& row) {
+    return row.role == RequestRow::Role::kResendHint && !row.key->versions.get_value().is_present();
+  };
+  const bool is_first_send =
+      passes && !split.has_stored_results &&
+      (piece.content.has_answering_rows() || std::ranges::any_of(piece.content.request_rows, is_absent_hint));
+  const bool are_results_final =
+      evaluation.verdict.results.empty() || split.has_first_partition || is_first_send;
   return passes && split.are_remote_pieces_predictable && are_results_final &&
          (evaluation.fits_reservations || piece.progress.has_provisional_answer);
 }
@@ -325,7 +331,7 @@ void Origin::start_attempt(OriginPiece& piece, Evaluation& evaluation) {
                         .start_timestamp = piece.lock_plan.priority.start_timestamp,
                         .send = piece.send};
   const auto make_prepare_request = [&](const RemotePiece& remote) {
-    return PrepareRequest{attempt, remote.make_request(split.intends_to_write),
+    return PrepareRequest{attempt, remote.make_request(piece.lock_plan),
                           static_cast<uint32_t>(piece.lock_plan.lock_duration.count())};
   };
   if (decides) {
@@ -339,7 +345,7 @@ void Origin::start_attempt(OriginPiece& piece, Evaluation& evaluation) {
   Participant::Prepared& prepared = participant_.prepare_piece(attempt, piece, evaluation, request.vote);
   for (const RemotePiece& remote : split.remote_pieces) {
     if (remote.shard == piece.decider) {
-      request.piece = remote.make_request(split.intends_to_write);
+      request.piece = remote.make_request(piece.lock_plan);
     } else {
       participant_.send_after_prepare(prepared, remote.shard, make_prepare_request(remote));
     }

@@ -33,7 +33,8 @@ bool Participant::handle_prepare_request(const PrepareRequest& request, std::str
                                                 Duration(request.longest_round_trip_us) - elapsed_time),
                       .holds_locks_elsewhere = attempt.vote_count > 1,
                       .is_cross_shard_read = attempt.is_read_only,
-                      .intends_to_write = request.piece.intends_to_write};
+                      .intends_to_write = request.piece.intends_to_write,
+                      .priority_boost_us = request.piece.priority_boost_us};
   executor_.submit_piece(std::move(piece));
   return true;
 }
@@ -75,6 +76,7 @@ Participant::Prepared& Participant::prepare_piece(const Attempt& attempt, const 
   Prepared& prepared =
       take_locks(builder_.open_record(record), record, evaluation.sole_use, piece.lock_plan.lock_duration);
   prepared.position = builder_.take_position();
+  prepared.priority_boost_us = piece.lock_plan.priority_boost_us;
   vote = make_vote(evaluation);
   vote.dependencies.add_position(prepared.position);
   vote.is_prepared = true;
@@ -146,7 +148,8 @@ void Participant::apply_decision(const Prepared& prepared, const Decision& decis
     executor_.install_writes(
         record, *prepared.locks,
         get_shard_bit(shard_) | get_shard_bit(decision.decider) | get_shard_bit(decision.attempt.origin));
-    executor_.record_commit(decision.verdict, prepared.effects, prepared.attempt.start_timestamp);
+    executor_.record_commit(decision.verdict, prepared.effects,
+                            prepared.attempt.start_timestamp + prepared.priority_boost_us);
   } else {
     builder_.append_record(CloseRecord{prepared.record});
   }

@@ -26,6 +26,8 @@ class Participant {
     RecordId record = 0;
     // That of the record, if this leader logged it.
     Position position;
+    // That of the piece's LockPlan. It is 0 on a new leader, which has no claims to end.
+    uint32_t priority_boost_us = 0;
     ArenaBytes<LockSet> effect_bytes;
     EffectList effects;
     std::optional<LockSet> locks;

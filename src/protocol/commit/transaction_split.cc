@@ -54,13 +54,15 @@ class Splitter {
       first_partition_ = partition_;
       split_.has_first_partition = remote_ == nullptr;
     }
+    const bool is_predictable = operation.is_write() && !operation.has_min && !operation.has_max;
+    if (!is_predictable) record_unpredictable_operation();
     if (remote_ == nullptr) {
       operation.partition_name = partition_;
       return true;
     }
     if (remote_->operations.empty()) remote_->operations.reserve(kTypicalPieceBytes);
     append_encoded(remote_->operations, index, operation);
-    split_.are_remote_pieces_predictable &= operation.is_write() && !operation.has_min && !operation.has_max;
+    split_.are_remote_pieces_predictable &= is_predictable;
     split_.has_remote_exact_access |= operation.is_exact();
     if (!operation.expressions.empty()) record_remote_expressions(operation);
     const bool is_misrouted_look_up = operation.kind == OperationKind::kLookUp;
@@ -99,14 +101,27 @@ class Splitter {
   void claim_operation_rows(std::string_view request_id, IdScope scope) {
     content_.id_scope = scope;
     content_.request_id = request_id;
+    content_.can_answer_alone = can_answer_alone(origin_);
     content_.add_operation_rows();
     for (RemotePiece& remote : split_.remote_pieces) {
       remote.claim.request_id = request_id;
       remote.claim.scope = scope;
+      remote.claim.can_answer_alone = can_answer_alone(remote.shard);
     }
   }
 
  private:
+  void record_unpredictable_operation() {
+    const ShardId shard = remote_ == nullptr ? origin_ : remote_->shard;
+    if (unpredictable_shards_.empty() || (unpredictable_shards_.size() == 1 && !can_answer_alone(shard)))
+      unpredictable_shards_.push_back(shard);
+  }
+
+  // See PieceContent::can_answer_alone.
+  bool can_answer_alone(ShardId shard) const {
+    return unpredictable_shards_.size() == 1 && unpredictable_shards_[0] == shard;
+  }
+
   // `operation` is the last of content_.operations, and the others are the origin's.
   void record_remote_expressions(const Operation& operation) {
     remote_->has_expressions = true;
@@ -139,6 +154,8 @@ class Splitter {
   TransactionSplit& split_;
 
   AnchorFinder anchor_finder_;
+  // Up to two of the shards with a read, a check or a bound.
+  absl::InlinedVector<ShardId, 2> unpredictable_shards_;
   PartitionName first_partition_;
   PartitionName partition_;
   RemotePiece* remote_ = nullptr;

@@ -21,8 +21,10 @@ struct RemotePiece {
   // Set by export_results.
   std::vector<ImportedResult> imports;
 
-  PieceRequest make_request(bool intends_to_write) const {
-    return {operations, claim, imports, intends_to_write, skips_operations};
+  PieceRequest make_request(const LockPlan& origin_plan) const {
+    return {operations,       claim,
+            imports,          origin_plan.intends_to_write,
+            skips_operations, origin_plan.priority_boost_us};
   }
 };
 

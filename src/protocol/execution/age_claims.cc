@@ -35,7 +35,7 @@ std::optional<AgeClaims::Blocker> AgeClaims::find_blocker(const Piece& piece, Ti
 }
 
 void AgeClaims::renew_claims(const Piece& piece, Time now, Duration lifetime) {
-  const uint64_t start_timestamp = piece.lock_plan.priority.start_timestamp;
+  const uint64_t start_timestamp = piece.lock_plan.get_original_timestamp();
   for (const PieceOperation& operation : piece.content.operations) {
     Key& key = *operation.key;
     auto entry = keys_.find(&key);

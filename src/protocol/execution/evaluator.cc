@@ -123,11 +123,12 @@ bool Evaluator::check_request_rows() {
     const bool is_check_only = row.role == RequestRow::Role::kCheckOnly;
     if (is_check_only && content_->id_scope == IdScope::kPayer && !stored.digest.has_global_scope()) continue;
     if (!observer_.observe_exact_write(key)) return false;
-    if (row.role == RequestRow::Role::kShadow) continue;
+    if (row.is_stored_if_absent()) continue;
+    const bool is_shadow = row.role == RequestRow::Role::kShadowCheck;
     evaluation_->status = Status::kStored;
     evaluation_->is_outside_id_partitions =
-        row.is_shadow() || (is_check_only && content_->id_scope != IdScope::kGlobal);
-    const bool is_marker = row.is_shadow() || stored.digest.is_conflict_marker();
+        is_shadow || (is_check_only && content_->id_scope != IdScope::kGlobal);
+    const bool is_marker = is_shadow || stored.digest.is_conflict_marker();
     evaluation_->is_from_secondary_row = stored.digest.is_placeholder() || is_marker;
     const bool is_conflict = is_look_up ? content_->reports_conflict && value.is_present()
                                         : row.role != RequestRow::Role::kPrimary ||
@@ -343,7 +344,7 @@ void Evaluator::append_request_effects() {
                                    : placeholder;
   for (const RequestRow& row : content_->request_rows) {
     if (row.role == RequestRow::Role::kCheckOnly || row.role == RequestRow::Role::kShadowCheck) continue;
-    if (row.role == RequestRow::Role::kShadow && row.key->versions.get_value().is_present()) continue;
+    if (row.is_stored_if_absent() && row.key->versions.get_value().is_present()) continue;
     append_effect(*row.key, {.kind = EffectKind::kRequest,
                              .digest = row.role == RequestRow::Role::kPrimary ? digest : placeholder});
   }

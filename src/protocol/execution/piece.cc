@@ -49,6 +49,11 @@ void PieceContent::add_operation_rows() {
       request_rows.push_back({name, Role::kShadow});
     }
   }
+  if (!can_answer_alone || has_answering_rows()) return;
+  const auto* first_read = std::ranges::find_if(operations, [](const Operation& operation) {
+    return operation.kind == OperationKind::kGet || operation.kind == OperationKind::kScan;
+  });
+  if (first_read != operations.end()) request_rows.push_back({first_read->partition_name, Role::kResendHint});
 }
 
 Piece::Piece() = default;
@@ -68,6 +73,7 @@ bool Piece::decode_content(const PieceRequest& request, std::string_view fields)
       !content.decode_operations(find_copy(request.operations, fields)))
     return false;
   content.id_scope = claim.scope;
+  content.can_answer_alone = claim.can_answer_alone;
   if (!claim.request_id.empty()) content.add_operation_rows();
   if (request.skips_operations) content.operations.clear();
   return true;

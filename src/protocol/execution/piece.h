@@ -59,9 +59,18 @@ struct RequestRow {
     kShadow,
     // The same row for a send without id_partition, which checks it in every touched partition.
     kShadowCheck,
+    // Stored like kShadow, by a piece with can_answer_alone that has no row which each resend would find. Its
+    // absence rules out a resend, whose results would be the stored ones. It answers no send.
+    kResendHint,
   };
 
-  bool is_shadow() const { return role == Role::kShadow || role == Role::kShadowCheck; }
+  // Returns what follows the request id in the key of the row.
+  std::string_view get_key_suffix() const {
+    if (role == Role::kResendHint) return kResendHintSuffix;
+    return role == Role::kShadow || role == Role::kShadowCheck ? kShadowSuffix : std::string_view();
+  }
+  // Such a row may be that of another request, and does not keep the send from executing.
+  bool is_stored_if_absent() const { return role == Role::kShadow || role == Role::kResendHint; }
 
   PartitionName partition_name;
   Role role = Role::kPrimary;
@@ -78,6 +87,10 @@ struct PieceContent {
   bool has_primary_rows() const {
     return !request_rows.empty() && request_rows[0].role == RequestRow::Role::kPrimary;
   }
+  // True if an earlier send of the same form has left a row here that answers this one.
+  bool has_answering_rows() const {
+    return has_primary_rows() || (secondary_row_count > 0 && id_scope == IdScope::kGlobal);
+  }
 
   absl::InlinedVector<PieceOperation, 4> operations;
   std::string_view request_id;
@@ -86,6 +99,8 @@ struct PieceContent {
   // With the role kSecondary or kShadow.
   uint16_t secondary_row_count = 0;
   IdScope id_scope = IdScope::kGlobal;
+  // All other pieces only write without bounds, so as the origin this one can answer provisionally.
+  bool can_answer_alone = false;
   bool is_look_up = false;
   // For a look-up: any row, also a conflict marker, is reported as an id conflict.
   bool reports_conflict = false;
@@ -114,6 +129,9 @@ struct PieceContent {
 
 // How a piece takes part in two-phase locking.
 struct LockPlan {
+  // Identifies the transaction's claims (AgeClaims).
+  uint64_t get_original_timestamp() const { return priority.start_timestamp + priority_boost_us; }
+
   Priority priority;
   // If the piece passes, it holds locks for about lock_duration. A decider's piece takes none.
   bool takes_locks = false;
@@ -126,6 +144,8 @@ struct LockPlan {
   bool is_cross_shard_read = false;
   // Transaction::intends_to_write.
   bool intends_to_write = false;
+  // By how much the origin has lowered priority.start_timestamp.
+  uint32_t priority_boost_us = 0;
 };
 
 // Why the scheduler gave up on a piece.

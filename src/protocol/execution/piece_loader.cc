@@ -60,11 +60,11 @@ const Partition* PieceLoader::bind_keys(PieceContent& content) {
           *partition, KeySpace::kPrefix, operation.item.substr(0, operation.item.size() - kStampSuffixBytes));
     }
   }
-  const bool has_shadow_rows = !content.request_rows.empty() && content.request_rows.back().is_shadow();
-  if (has_shadow_rows) shadow_id_.assign(content.request_id).append(kShadowSuffix);
   for (RequestRow& row : content.request_rows) {
-    row.key = Overlay::find_or_create_key(find_partition(row.partition_name), KeySpace::kRequest,
-                                          row.is_shadow() ? shadow_id_ : content.request_id);
+    const std::string_view suffix = row.get_key_suffix();
+    const std::string_view item =
+        suffix.empty() ? content.request_id : suffixed_id_.assign(content.request_id).append(suffix);
+    row.key = Overlay::find_or_create_key(find_partition(row.partition_name), KeySpace::kRequest, item);
   }
   choose_lock_modes(content);
   if (has_scans) create_scan_buffers(content);
@@ -122,9 +122,8 @@ Key* PieceLoader::load_request_rows(PieceContent& content) {
     const RequestRow& row = content.request_rows[index];
     Key& key = *row.key;
     // Such a row may be another payer's in each partition, and the evaluation then continues.
-    const bool may_be_ignored =
-        row.role == RequestRow::Role::kShadow ||
-        (row.role == RequestRow::Role::kCheckOnly && content.id_scope == IdScope::kPayer);
+    const bool may_be_ignored = row.is_stored_if_absent() || (row.role == RequestRow::Role::kCheckOnly &&
+                                                              content.id_scope == IdScope::kPayer);
     if (!key.versions.has_value() && !overlay_.load_key(key)) {
       loading_key = &key;
       ++load_count;

@@ -36,8 +36,8 @@ class PieceLoader {
   ScanLoader& scan_loader_;
   const LoadBudget& budget_;
   AccessTable accesses_;
-  // The buffer for the key of a shadow row.
-  std::string shadow_id_;
+  // The buffer for a request id with RequestRow::get_key_suffix.
+  std::string suffixed_id_;
 };
 
 // Frees the rows that the scans of `content` hold. Its next evaluation loads them again.

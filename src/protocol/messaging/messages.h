@@ -361,10 +361,12 @@ struct RequestClaim {
   absl::InlinedVector<std::string_view, 2> partitions;
   // It determines the rows of the piece's other partitions (PieceContent::add_operation_rows).
   IdScope scope = IdScope::kGlobal;
+  // PieceContent::can_answer_alone.
+  bool can_answer_alone = false;
 
   void visit_fields(auto& visit) {
     visit(request_id);
-    if (!request_id.empty()) visit(digest_input, partitions, scope);
+    if (!request_id.empty()) visit(digest_input, partitions, scope, can_answer_alone);
   }
 };
 
@@ -386,7 +388,9 @@ struct PieceRequest {
   bool intends_to_write = false;
   // The origin's piece has not passed, so `operations` only name the partitions of `claim`.
   bool skips_operations = false;
-  TIDELINE_FIELDS(operations, claim, imports, intends_to_write, skips_operations)
+  // LockPlan::priority_boost_us.
+  uint32_t priority_boost_us = 0;
+  TIDELINE_FIELDS(operations, claim, imports, intends_to_write, skips_operations, priority_boost_us)
 };
 
 // The result of a participant's piece.
