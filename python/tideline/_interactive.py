@@ -223,9 +223,12 @@ class Attempt:
             if reuses_pages and bounds in self._first_pages:
                 page_limit, page = self._first_pages[bounds]
             else:
-                # Each buffered delete may hide one stored row. The node refuses a limit that is too large.
+                # A buffered delete may lie beyond the scan, so pages grow only with the rows that were hidden.
+                # The node refuses a limit that is too large.
                 delete_count = len(self._get_deleted_items(partition, page_start, page_end))
-                page_limit = max(limit, min(limit + delete_count, _MAX_SCAN_LIMIT))
+                extra_count = min(delete_count, len(stored_rows) - visible_count)
+                missing_count = limit - visible_count
+                page_limit = max(missing_count, min(missing_count + extra_count, _MAX_SCAN_LIMIT))
                 page = await self._read_stored_rows(
                     partition, ScanRange(page_start, page_end, page_limit, reverse)
                 )

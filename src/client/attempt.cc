@@ -161,16 +161,21 @@ std::optional<std::vector<Row>> Attempt::try_scan(const OwnedRange& range) {
   std::vector<Row> visible_rows;
   OwnedRange remainder = range;
   bool has_more = true;
+  size_t stored_count = 0;
   while (has_more && visible_rows.size() < limit) {
     remainder.limit = 0;
     const auto [first_limit, is_new] = first_page_limits_.try_emplace(remainder);
-    // Each buffered delete may hide one stored row. A limit that is too large is left for the node to refuse.
+    // A buffered delete may lie beyond the scan, so pages grow only with the rows that were hidden. A limit
+    // that is too large is left for the node to refuse.
+    const size_t extra_count = std::min(count_deletes_in(remainder), stored_count - visible_rows.size());
+    const size_t missing_count = limit - visible_rows.size();
     remainder.limit = reuses_pages && !is_new
                           ? first_limit->second
-                          : std::max(limit, std::min(limit + count_deletes_in(remainder), kMaxScanLimit));
+                          : std::max(missing_count, std::min(missing_count + extra_count, kMaxScanLimit));
     if (is_new) first_limit->second = remainder.limit;
     const std::vector<Row>* page = find_or_queue_scan(remainder);
     if (page == nullptr) return std::nullopt;
+    stored_count += page->size();
     std::ranges::copy_if(*page, std::back_inserter(visible_rows), is_visible);
     // An empty end means no bound, so a reverse scan that reached the empty item cannot be continued.
     has_more = page->size() == remainder.limit && !(range.is_reverse && page->back().item.empty());

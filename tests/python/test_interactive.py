@@ -100,7 +100,7 @@ def test_rejected_write_leaves_only_after_reads_are_confirmed() -> None:
     assert (result.failed_operation, result.counts.attempt_count) == (0, 2)
 
 
-def test_only_deletes_widen_scan() -> None:
+def test_writes_that_hide_no_row_do_not_widen_scan() -> None:
     def write_and_scan(transaction: InteractiveTransaction) -> None:
         transaction.put("p", "a", "value")
         transaction.add("p", "b", 1)
@@ -110,7 +110,7 @@ def test_only_deletes_widen_scan() -> None:
     no_rows = proto.Answer(outcome=proto.COMMITTED, results=[proto.Result(is_scan=True)])
     with FakeNode([no_rows], [COMMITTED]) as node, Client(node.address, OPTIONS) as client:
         client.transact(write_and_scan).require_commit()
-    assert node.sends[0].operations[0].limit == 11
+    assert node.sends[0].operations[0].limit == 10
 
 
 def test_chosen_id_needs_partition() -> None:
