@@ -18,4 +18,4 @@ Rejected: closing only connections that have sent nothing, which one byte defeat
 
 **Cost.** One more wakeup of the listener for each connection. A connection can hold a slot for 20 s instead of 10 while there are free ones.
 
-**Remains.** Before its handshake, only its address tells a client from a flood of handshakes. The README states that limit.
+**Remains.** Before its handshake, only its address tells a client from a flood of handshakes. [Bug 125](bug-125-floods-and-eviction.md) narrows that limit.

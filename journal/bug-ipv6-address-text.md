@@ -6,6 +6,7 @@
 
 **Cause.** gRPC compares the host's text with the canonical text of the certificate's addresses.
 
-**Fix.** `parse_address` stores the canonical text. It costs nothing. Endpoints that a program passes to a client library do not go through it.
+**Fix.** `parse_address` stores the canonical text. It costs nothing. Endpoints that a program passes to a client library do not go through it,
+and failed in the same way, so both libraries now convert them when they open a channel.
 
-**Test.** `AddressTextTest.Ipv6HostIsCanonical`.
+**Test.** `AddressTextTest.Ipv6HostIsCanonical`, `Ipv6ConnectionTest.LibraryConnectsToAnAddressInLongForm` and `tests/client_cluster/test_ipv6.py`.

@@ -12,8 +12,8 @@ Earlier reviews and testers (models) left these leads about the transport, TLS a
 | Resumed sessions outlive a certificate until a restart | **Fixed:** [bug 33](bug-33-expired-client-certificate.md). No session is resumed. |
 | With two authorities in `ca.crt`, the wrong expiry is reported | **Fixed by reading, not run:** since [bug 44](bug-44-certificate-rules.md), the expiry is that of the verified chain. |
 | `certificates` issues under an expired authority | **Fixed by reading, not run:** `create_certificates` refuses it. |
-| An IPv6 address in long form fails with TLS | **Reproduced**, and [**fixed**](bug-ipv6-address-text.md) for the cluster file. **Open, not tried** for endpoints that are passed directly. |
-| `client_listen = "0.0.0.0:PORT"` also binds IPv6 | **Reproduced:** a connection to `::1` succeeded. **Unchanged**, and now in the manual: binding only IPv4 would cut off the IPv6 clients of existing clusters. |
+| An IPv6 address in long form fails with TLS | **Reproduced**, and [**fixed**](bug-ipv6-address-text.md) for the cluster file. **Reproduced and fixed** there too for endpoints that are passed to a library. |
+| `client_listen = "0.0.0.0:PORT"` also binds IPv6 | **Reproduced:** a connection to `::1` succeeded. **Fixed:** [bug 126](bug-126-ipv4-wildcard-binds-ipv6.md). |
 | A hung worker shows as unreachable; a status query delays a stop by 5 s | **Reproduced** in tests, and [**fixed**](bug-hung-worker-shown-as-unreachable.md). |
 | A handshake's reply can exceed 1,200 bytes | **Open, not tried.** The socket permits fragmentation, so by reading it needs a path with a small MTU that also drops fragments. |
 | Two unresolved neighbors fill the shared UDP send buffer | **Open, not tried.** It needs a link with address resolution, which loopback lacks. |

@@ -5,6 +5,7 @@ It opens only after a Describe call on that connection has returned the expected
 
 import asyncio
 import contextlib
+import socket
 from collections.abc import Callable
 from pathlib import Path
 from typing import Any
@@ -16,6 +17,17 @@ from ._process import record_grpc_object
 from .v1 import tideline_pb2 as proto
 
 _WRITE_ERRORS = (grpc.aio.BaseError, grpc.RpcError, asyncio.InvalidStateError)
+
+
+def _make_channel_target(endpoint: str) -> str:
+    """Return `endpoint` with its IPv6 address in the text that gRPC compares with a certificate's."""
+    prefix, _, remainder = endpoint.partition("[")
+    host, bracket, suffix = remainder.partition("]")
+    try:
+        host = socket.inet_ntop(socket.AF_INET6, socket.inet_pton(socket.AF_INET6, host))
+    except (OSError, ValueError):
+        return endpoint
+    return f"{prefix}[{host}{bracket}{suffix}"
 
 
 class ChannelFactory:
@@ -45,7 +57,7 @@ class ChannelFactory:
     def open_channel(self, address: str) -> grpc.aio.Channel:
         if self._credentials is None:
             return grpc.aio.insecure_channel(address, self._arguments)
-        return grpc.aio.secure_channel(address, self._credentials, self._arguments)
+        return grpc.aio.secure_channel(_make_channel_target(address), self._credentials, self._arguments)
 
 
 def _find_grpc_tasks() -> set[asyncio.Task[Any]]:

@@ -6,6 +6,7 @@
 #include <sstream>
 #include <stdexcept>
 
+#include "rpc/channel_target.h"
 #include "rpc/message_buffer.h"
 
 namespace tideline::client {
@@ -57,7 +58,8 @@ Stream::Stream(const std::string& address, const ChannelSettings& settings, std:
       listener_(&listener),
       cluster_id_(cluster_id),
       queue_(queue),
-      stub_(grpc::CreateCustomChannel(address, settings.credentials, settings.arguments)) {
+      stub_(
+          grpc::CreateCustomChannel(make_channel_target(address), settings.credentials, settings.arguments)) {
   call_ = stub_.PrepareCall(&context_, "/tideline.v1.Tideline/ExecuteStream", &queue);
   call_->StartCall(begin_operation(start_completion_));
 }

@@ -13,6 +13,6 @@ function(add_python_test name)
                                                          ENVIRONMENT "${environment}")
 endfunction()
 
-foreach(suite IN ITEMS cluster_id commands documentation expressions failover python_library request_ids reused_ids snapshots)
+foreach(suite IN ITEMS cluster_id commands documentation expressions failover ipv6 python_library request_ids reused_ids snapshots)
   add_python_test(${suite} test_${suite}.py)
 endforeach()

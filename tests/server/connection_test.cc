@@ -8,6 +8,7 @@
 #include "server/tcp_listener.h"
 #include "server/test_client.h"
 #include "support/http_request.h"
+#include "tideline/client.h"
 
 namespace tideline {
 namespace {
@@ -148,6 +149,43 @@ TEST_F(ConnectionTest, ListensOnAHostNameAndOnEitherWildcard) {
     cluster.get_config().nodes[0].client.listen.host = host;
     cluster.start_node(0);
     EXPECT_EQ(cluster.get_status(0).node_name(), "a-1") << host;
+    cluster.stop_node(0);
+  }
+}
+
+class Ipv6ConnectionTest : public ConnectionTest {
+ protected:
+  void SetUp() override {
+    boost::system::error_code error;
+    tcp::acceptor probe(context_);
+    probe.open(tcp::v6(), error);
+    if (!error) probe.bind({boost::asio::ip::address_v6::loopback(), 0}, error);
+    if (error) GTEST_SKIP() << "cannot bind ::1: " << error.message();
+  }
+};
+
+TEST_F(Ipv6ConnectionTest, LibraryConnectsToAnAddressInLongForm) {
+  TestCluster cluster({.use_tls = true});
+  Address& address = cluster.get_config().nodes[0].client.listen;
+  address.host = "::";
+  cluster.start_all_nodes();
+  const TlsFiles files =
+      get_tls_files(cluster.get_config().tls_directory, {CertificateRole::kClient, "test"});
+  Client client({.endpoints = {"[0:0:0:0:0:0:0:0001]:" + std::to_string(address.port)},
+                 .tls = TlsOptions{files.ca_certificate, files.certificate, files.private_key},
+                 .timeout = kTestTimeout});
+  EXPECT_NO_THROW(client.execute(Transaction().put("a/1", "item", 1)).require_commit());
+}
+
+TEST_F(Ipv6ConnectionTest, OnlyTheIpv6WildcardAcceptsIpv6) {
+  TestCluster cluster({.use_tls = true});
+  Address& address = cluster.get_config().nodes[0].client.listen;
+  for (const std::string host : {"0.0.0.0", "::"}) {
+    address.host = host;
+    cluster.start_node(0);
+    boost::system::error_code error;
+    tcp::socket(context_).connect(make_endpoint({"::1", address.port}), error);
+    EXPECT_EQ(!error, host == "::") << host;
     cluster.stop_node(0);
   }
 }

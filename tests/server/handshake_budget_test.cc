@@ -1,7 +1,9 @@
 // The cost of TLS handshakes on the client port. The budget's clock advances only when a test says so.
 #include "server/frontend/handshake_budget.h"
 
+#include <boost/asio/ip/tcp.hpp>
 #include <future>
+#include <list>
 
 #include "server/frontend/client_listener.h"
 #include "server/frontend/handshake_queue.h"
@@ -42,6 +44,30 @@ class HandshakeBudgetTest : public testing::Test {
         .error_code();
   }
 
+  void open_channels(size_t channel_count) {
+    while (channels_.size() < channel_count) {
+      channels_.push_back(cluster_.connect_to_node(0, CertificateRole::kClient));
+      v1::ClusterDescription description;
+      const auto context = make_context();
+      context->set_wait_for_ready(true);
+      ASSERT_EQ(
+          v1::Tideline::NewStub(channels_.back())->Describe(context.get(), {}, &description).error_code(),
+          grpc::StatusCode::UNIMPLEMENTED);
+    }
+  }
+
+  // Connects from 127.1.0.1 plus `source_index`. The hello is incomplete.
+  void open_socket(uint32_t source_index, bool sends_hello) {
+    using boost::asio::ip::tcp;
+    const Address& address = cluster_.get_config().nodes[0].client.listen;
+    tcp::socket& socket = sockets_.emplace_back(
+        context_, tcp::endpoint(boost::asio::ip::address_v4(0x7f010001 + source_index), 0));
+    socket.connect({boost::asio::ip::make_address(address.host), address.port});
+    boost::system::error_code ignored_error;
+    const std::string hello = std::string("\x16\x03\x01\x02\x00", 5) + std::string(95, '\0');
+    if (sends_hello) socket.send(boost::asio::buffer(hello), 0, ignored_error);
+  }
+
   // The client's chain becomes that of another authority, with many certificates.
   void replace_client_certificate() {
     const CertificateIdentity identity{CertificateRole::kClient, "test"};
@@ -62,6 +88,9 @@ class HandshakeBudgetTest : public testing::Test {
   v1::Tideline::Service service_;
   std::unique_ptr<grpc::Server> server_;
   std::unique_ptr<ClientListener> listener_;
+  std::vector<std::shared_ptr<grpc::Channel>> channels_;
+  boost::asio::io_context context_;
+  std::list<boost::asio::ip::tcp::socket> sockets_;
 };
 
 TEST_F(HandshakeBudgetTest, AuthenticatedHandshakeCostsNothing) {
@@ -87,16 +116,33 @@ TEST_F(HandshakeBudgetTest, ConnectionWaitsUntilTheBudgetHasRefilled) {
 }
 
 TEST_F(HandshakeBudgetTest, AuthenticatedConnectionsAreNotEvicted) {
-  std::vector<std::shared_ptr<grpc::Channel>> channels;
-  while (channels.size() < statistics_.max_count) {
-    channels.push_back(cluster_.connect_to_node(0, CertificateRole::kClient));
-    v1::ClusterDescription description;
-    const auto context = make_context();
-    context->set_wait_for_ready(true);
-    ASSERT_EQ(v1::Tideline::NewStub(channels.back())->Describe(context.get(), {}, &description).error_code(),
-              grpc::StatusCode::UNIMPLEMENTED);
-  }
+  open_channels(statistics_.max_count);
   EXPECT_EQ(call_on_new_connection(), grpc::StatusCode::UNAVAILABLE);
+}
+
+TEST_F(HandshakeBudgetTest, SilentConnectionIsEvictedIfTheFirstCandidateIsInItsHandshake) {
+  open_channels(statistics_.max_count - 3);
+  for (int count = 0; count < 2; ++count) open_socket(/*source_index=*/0, /*sends_hello=*/true);
+  open_socket(/*source_index=*/1, /*sends_hello=*/false);
+  ASSERT_TRUE(wait_until([&] {
+    return budget_->get_balance() <= HandshakeBudget::kMaxBalance - 2 * HandshakeBudget::kFixedCost;
+  }));
+  EXPECT_EQ(call_on_new_connection(), grpc::StatusCode::UNIMPLEMENTED);
+}
+
+TEST_F(HandshakeBudgetTest, AddressThatHasAuthenticatedGetsThroughAFloodFromManyAddresses) {
+  ASSERT_EQ(call_on_new_connection(), grpc::StatusCode::UNIMPLEMENTED);
+  ASSERT_TRUE(wait_until([&] { return statistics_.open_count == 0; }));
+  budget_->add_cost(HandshakeBudget::kMaxBalance);
+  std::future<grpc::StatusCode> result =
+      std::async(std::launch::async, [&] { return call_on_new_connection(); });
+  ASSERT_TRUE(wait_until([&] { return statistics_.open_count > 0; }));
+  for (uint32_t index = 0; index < 300; ++index) open_socket(index, /*sends_hello=*/true);
+  ASSERT_TRUE(wait_until([&] { return statistics_.refused_count >= 200; }));
+  EXPECT_EQ(result.wait_for(300ms), std::future_status::timeout);
+  // The budget then covers two handshakes.
+  *now_ = now_->load() + 2 * HandshakeBudget::kFixedCost * HandshakeBudget::kRefillDivisor;
+  EXPECT_EQ(result.get(), grpc::StatusCode::UNIMPLEMENTED);
 }
 
 TEST(HandshakeQueueTest, SourcesTakeTurnsAndOldConnectionsExpire) {

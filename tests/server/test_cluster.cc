@@ -15,7 +15,7 @@ void create_test_certificates(const ClusterConfig& config) {
                                               {{CertificateRole::kAdmin, "test"}},
                                               {{CertificateRole::kNode, "test"}}};
   for (const NodeConfig& node : config.nodes)
-    requests.push_back({{CertificateRole::kNode, node.name}, {"127.0.0.1"}});
+    requests.push_back({{CertificateRole::kNode, node.name}, {"127.0.0.1", "::1"}});
   throw_on_error(create_certificates(config.tls_directory, requests).status());
 }
 

@@ -4,11 +4,14 @@
 #include <netinet/tcp.h>
 #include <sys/stat.h>
 
+#include <algorithm>
+#include <array>
 #include <boost/asio/steady_timer.hpp>
 #include <unordered_map>
 
 #include "server/frontend/eviction_order.h"
 #include "server/frontend/handshake_queue.h"
+#include "server/frontend/known_sources.h"
 #include "server/logging.h"
 #include "server/tcp_listener.h"
 
@@ -50,6 +53,8 @@ void erase_closed_files(FilesByDescriptor& files) {
 // A connection whose client is not known to have authenticated or, without TLS, to have sent its first input.
 struct PendingConnection {
   EvictionOrder::Entry entry;
+  // Whether KnownSources had its source when it was accepted.
+  bool has_known_source = false;
   Time accept_time;
   // Open until gRPC takes the connection. The members below are set then.
   TcpListener::Socket socket;
@@ -60,6 +65,14 @@ struct PendingConnection {
   bool has_handshake_ended() const {
     return !socket.is_open() && (*is_authenticated || identify_file(descriptor) != identity);
   }
+};
+
+// The pending connections of known sources form one group, and all others a second. The groups share the
+// slots and the handshake budget equally, however many addresses a flood has.
+struct SourceGroup {
+  EvictionOrder eviction_order;
+  // Keys of pending connections, which may have been erased.
+  HandshakeQueue<uint64_t> queue;
 };
 
 class LimitingListener final : public ClientListener {
@@ -74,7 +87,8 @@ class LimitingListener final : public ClientListener {
     statistics_.max_count = options_.max_connection_count;
     count_connections(std::make_shared<boost::asio::steady_timer>(listener_.get_context()));
     const Address& address = options_.address;
-    return listener_.start_listening(address.is_wildcard() ? "" : address.host, address.port);
+    // An empty host binds both IPv6 and IPv4.
+    return listener_.start_listening(address.host == "::" ? "" : address.host, address.port);
   }
 
  private:
@@ -88,10 +102,13 @@ class LimitingListener final : public ClientListener {
       if (!evict_connection()) return;
     }
     const uint64_t id = ++last_connection_id_;
-    PendingConnection& connection =
-        pending_.emplace(id, PendingConnection{{source, id}, read_monotonic_clock(), std::move(socket)})
-            .first->second;
-    eviction_order_.add_entry(connection.entry);
+    PendingConnection& connection = pending_
+                                        .emplace(id, PendingConnection{{source, id},
+                                                                       known_sources_.contains_source(source),
+                                                                       read_monotonic_clock(),
+                                                                       std::move(socket)})
+                                        .first->second;
+    get_group(connection).eviction_order.add_entry(connection.entry);
     ++held_socket_count_;
     statistics_.open_count = count_open_connections();
     connection.socket.async_wait(TcpListener::Socket::wait_read,
@@ -102,35 +119,49 @@ class LimitingListener final : public ClientListener {
 
   size_t count_open_connections() const { return connections_.size() + held_socket_count_; }
 
+  size_t count_queued_connections() const {
+    return groups_[0].queue.get_size() + groups_[1].queue.get_size();
+  }
+  SourceGroup& get_group(const PendingConnection& connection) {
+    return groups_[connection.has_known_source ? 1 : 0];
+  }
+
   void handle_first_input(PendingConnection& connection) {
     boost::system::error_code error;
     connection.socket.set_option(TcpListener::Socket::receive_low_watermark(1), error);
     // A readable socket without input is closed.
     if (error || connection.socket.available(error) == 0) return erase_pending(connection);
-    eviction_order_.erase_entry(connection.entry);
+    SourceGroup& group = get_group(connection);
+    group.eviction_order.erase_entry(connection.entry);
     connection.entry.has_input = true;
-    eviction_order_.add_entry(connection.entry);
-    queue_.push_connection(connection.entry.source, connection.entry.connection_id, read_monotonic_clock());
-    if (queue_.get_size() == 1) start_handshakes();
+    group.eviction_order.add_entry(connection.entry);
+    group.queue.push_connection(connection.entry.source, connection.entry.connection_id,
+                                read_monotonic_clock());
+    if (count_queued_connections() == 1) start_handshakes();
   }
 
   // Closes the connection unless gRPC has it.
   void erase_pending(const PendingConnection& connection) {
     const EvictionOrder::Entry entry = connection.entry;
     if (connection.socket.is_open()) --held_socket_count_;
-    eviction_order_.erase_entry(entry);
+    if (connection.is_authenticated != nullptr && *connection.is_authenticated)
+      known_sources_.add_source(entry.source);
+    get_group(connection).eviction_order.erase_entry(entry);
     pending_.erase(entry.connection_id);
   }
 
   // Returns false if no connection may be evicted.
   bool evict_connection() {
     while (!pending_.empty()) {
-      const PendingConnection& connection = pending_.at(eviction_order_.get_first_connection_id());
+      const SourceGroup& group = *std::ranges::max_element(
+          groups_, {}, [](const SourceGroup& candidate) { return candidate.eviction_order.get_size(); });
+      const PendingConnection& connection = pending_.at(group.eviction_order.get_first_connection_id());
       if (connection.has_handshake_ended()) {
         erase_pending(connection);
         continue;
       }
-      if (connection.entry.has_input && pending_.size() < kMinPendingCountToAbortHandshake) return false;
+      if (connection.entry.has_input && pending_.size() < kMinPendingCountToAbortHandshake)
+        return evict_silent_connection();
       if (!connection.socket.is_open()) {
         if (closing_.size() >= kMaxClosingCount) {
           erase_closed_files(closing_);
@@ -148,12 +179,26 @@ class LimitingListener final : public ClientListener {
     return false;
   }
 
+  // Returns false if every pending connection has input.
+  bool evict_silent_connection() {
+    const auto oldest =
+        std::ranges::find_if(pending_, [](const auto& entry) { return !entry.second.entry.has_input; });
+    if (oldest == pending_.end()) return false;
+    erase_pending(oldest->second);
+    return true;
+  }
+
   void start_handshakes() {
-    while (queue_.get_size() > 0 && options_.handshake_budget->get_balance() > Duration(0)) {
-      if (const uint64_t id = queue_.pop_connection(); pending_.contains(id))
-        start_handshake(pending_.at(id));
+    while (count_queued_connections() > 0 && options_.handshake_budget->get_balance() > Duration(0)) {
+      HandshakeQueue<uint64_t>& queue = groups_[++turn_count_ % groups_.size()].queue;
+      while (queue.get_size() > 0) {
+        const auto entry = pending_.find(queue.pop_connection());
+        if (entry == pending_.end()) continue;
+        start_handshake(entry->second);
+        break;
+      }
     }
-    if (queue_.get_size() == 0) return;
+    if (count_queued_connections() == 0) return;
     budget_timer_.expires_after(kBudgetPollInterval);
     budget_timer_.async_wait([this](boost::system::error_code error) {
       if (!error) start_handshakes();
@@ -174,7 +219,7 @@ class LimitingListener final : public ClientListener {
 
   void expire_pending_connections() {
     const Time min_time = read_monotonic_clock() - kMaxQueueDuration;
-    queue_.erase_connections_before(min_time);
+    for (SourceGroup& group : groups_) group.queue.erase_connections_before(min_time);
     for (auto next = pending_.begin(); next != pending_.end();) {
       const PendingConnection& connection = (next++)->second;
       const bool has_timed_out = connection.socket.is_open() && connection.accept_time < min_time;
@@ -214,7 +259,9 @@ class LimitingListener final : public ClientListener {
   // Those that gRPC has.
   FilesByDescriptor connections_;
   FilesByDescriptor closing_;
-  EvictionOrder eviction_order_;
+  KnownSources known_sources_{kMaxConnectionCount};
+  std::array<SourceGroup, 2> groups_;
+  size_t turn_count_ = 0;
   // The open sockets in `pending_`.
   size_t held_socket_count_ = 0;
   uint64_t last_connection_id_ = 0;
@@ -223,8 +270,6 @@ class LimitingListener final : public ClientListener {
   TcpListener listener_{"client-listener",
                         [this](TcpListener::Socket socket) { handle_connection(std::move(socket)); }};
   std::map<uint64_t, PendingConnection> pending_;
-  // Keys of `pending_`, which may have been erased there.
-  HandshakeQueue<uint64_t> queue_;
   boost::asio::steady_timer budget_timer_{listener_.get_context()};
 };
 

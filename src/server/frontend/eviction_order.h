@@ -22,13 +22,14 @@ class EvictionOrder {
     std::set<Rank>& ranks = ranks_by_source_[entry.source];
     if (!ranks.empty()) source_ranks_.erase(get_source_rank(ranks));
     ranks.emplace(entry.has_input, entry.connection_id);
+    ++size_;
     source_ranks_.insert(get_source_rank(ranks));
   }
 
   void erase_entry(const Entry& entry) {
     std::set<Rank>& ranks = ranks_by_source_.at(entry.source);
     source_ranks_.erase(get_source_rank(ranks));
-    ranks.erase({entry.has_input, entry.connection_id});
+    size_ -= ranks.erase({entry.has_input, entry.connection_id});
     if (ranks.empty()) {
       ranks_by_source_.erase(entry.source);
     } else {
@@ -36,6 +37,7 @@ class EvictionOrder {
     }
   }
 
+  size_t get_size() const { return size_; }
   // Returns that source's oldest connection without input, or else its oldest. There must be an entry.
   uint64_t get_first_connection_id() const { return source_ranks_.begin()->second.second; }
 
@@ -50,6 +52,7 @@ class EvictionOrder {
 
   std::map<Source, std::set<Rank>> ranks_by_source_;
   std::set<SourceRank> source_ranks_;
+  size_t size_ = 0;
 };
 
 }  // namespace tideline
