@@ -2,6 +2,7 @@
 
 #include <fstream>
 #include <set>
+#include <thread>
 
 #include "storage/row/stored_key.h"
 #include "storage/store/snapshot_format.h"
@@ -161,6 +162,48 @@ TEST_F(GarbageSpaceTest, DeletesFreeAVolumeThatHasRoomForOneCompaction) {
     node_.get_store().write_row(make_key("p", item), Value{});
   }
   EXPECT_NO_THROW(wait_for_table_bytes(0.9 * kRowCount * kValueBytes));
+}
+
+TEST(CompactionEstimateTest, AnOutputThatExceededItsEstimateDoesNotBlockASmallerOne) {
+  // These rows dominate the sample but take little space, so their removal hides the size of the others.
+  TestNode node;
+  node.config.options.memory_budget_bytes = 1024 * kMebibyte;
+  node.config.options.snapshot_timeout = std::chrono::milliseconds(40);
+  node.reopen();
+  constexpr int kCompressibleRowCount = 1600;
+  for (int index = 0; index < kCompressibleRowCount; ++index)
+    node.put_bytes("zeros", std::to_string(index), std::string(kValueBytes, '\0'));
+  write_rows(node, 0);
+  const uint64_t table_bytes = sum_file_bytes(node.get_store_directory());
+  node.file_system.available_bytes = table_bytes + 3 * kMebibyte;
+  node.file_system.subtracts_files = true;
+  const auto delete_rows = [&](std::string_view partition, int row_count, EpochIndex checkpoint_index) {
+    for (int index = 0; index < row_count; ++index)
+      node.get_store().write_row(make_key(partition, std::to_string(index)), Value{});
+    node.save_checkpoint(checkpoint_index);
+  };
+  delete_rows("zeros", kCompressibleRowCount, 2);
+  for (int review = 0; review < 100; ++review) {
+    node.poll_store();
+    std::this_thread::sleep_for(std::chrono::milliseconds(10));
+  }
+  ASSERT_EQ(node.get_statistic("store_compactions_total"), 0);
+  delete_rows("p", kRowCount - 4, 3);
+  EXPECT_NO_THROW(wait_until([&] {
+    node.poll_store();
+    return node.get_statistic("store_table_bytes") < kMebibyte;
+  }));
+}
+
+TEST_F(GarbageSpaceTest, BelowTheDiskReserveABusyStoreFreesGarbageLikeAnIdleOne) {
+  node_.config.options.snapshot_timeout = std::chrono::hours(1);
+  node_.reopen();
+  node_.storage->set_disk_reserve(200 * kMebibyte);
+  node_.file_system.available_bytes = 100 * kMebibyte;
+  for (int index = 0; index < kRowCount; ++index)
+    node_.put_bytes("p", std::to_string(index), make_random_bytes(kValueBytes, kRowCount + index));
+  node_.save_checkpoint(2);
+  EXPECT_NO_THROW(wait_for_table_bytes(1.5 * kRowCount * kValueBytes));
 }
 
 TEST_F(GarbageSpaceTest, AnIdleStoreFreesLargeValuesThatSmallOnesHaveReplaced) {

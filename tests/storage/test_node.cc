@@ -104,6 +104,14 @@ RowKey make_key(std::string_view partition, std::string_view item, RowKind kind)
   return {kind, partition, item, hash_bytes(partition)};
 }
 
+uint64_t FaultyFileSystem::get_available_bytes(const Path& path) {
+  uint64_t byte_count = available_bytes;
+  if (!subtracts_files) return byte_count;
+  for (const std::string& name : list_directory(path))
+    byte_count -= std::min(byte_count, get_path_status(path / name).value_or(PathStatus{}).size);
+  return byte_count;
+}
+
 TestNode::TestNode()
     : topology{.sites = {{"a"}, {"b"}, {"c"}},
                .nodes = {{"a-1", 0}, {"b-1", 1}, {"c-1", 2}},

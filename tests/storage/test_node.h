@@ -28,10 +28,12 @@ class FaultyFileSystem final : public FileSystem {
 
   ssize_t write_bytes(const Path& path, int descriptor, std::string_view bytes, uint64_t offset) override;
   int sync_file(const Path& path, int descriptor, bool is_directory) override;
-  uint64_t get_available_bytes(const Path& /*path*/) override { return available_bytes; }
+  uint64_t get_available_bytes(const Path& path) override;
   bool is_mount_point(const Path& path) override { return path == mount_point; }
 
   std::atomic<uint64_t> available_bytes = uint64_t{1} << 40;
+  // If true, get_available_bytes subtracts the files in the directory that it is asked about.
+  std::atomic<bool> subtracts_files = false;
   Path mount_point;
 
  private:

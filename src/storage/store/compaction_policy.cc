@@ -64,8 +64,8 @@ bool is_full_compaction_due(const GarbageSummary& summary) {
   // Only a compaction gives a run a sample.
   const uint64_t garbage_bytes = summary.garbage_bytes + (summary.is_idle ? summary.unsampled_bytes : 0);
   const uint64_t live_bytes = summary.total_bytes - garbage_bytes;
-  return summary.is_idle ? garbage_bytes > live_bytes / 2 + kMinIdleGarbageBytes
-                         : garbage_bytes > 2 * live_bytes + kMinBusyGarbageBytes;
+  return summary.is_idle || summary.is_disk_low ? garbage_bytes > live_bytes / 2 + kMinIdleGarbageBytes
+                                                : garbage_bytes > 2 * live_bytes + kMinBusyGarbageBytes;
 }
 
 }  // namespace tideline

@@ -54,6 +54,8 @@ struct GarbageSummary {
   // How often scans have passed a tombstone of a run since the last merge of all runs.
   uint64_t skipped_tombstone_count = 0;
   bool is_idle = false;
+  // The volume is below its reserve, so waiting for more garbage could leave no room for the compaction.
+  bool is_disk_low = false;
 };
 
 // Returns true if merging all runs of a family is worth its cost, which is then proportional to the space

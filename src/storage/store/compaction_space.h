@@ -3,10 +3,24 @@
 #pragma once
 
 #include <algorithm>
+#include <chrono>
 
 #include "storage/context/store_context.h"
 
 namespace tideline {
+
+// What a compaction that ran out of space has shown about its output, so that it is not repeated in vain.
+struct OutputBound {
+  // Returns a lower bound of the output of a compaction of `byte_count` bytes. More input may contain
+  // deletes, so for that the bound only limits the rate of attempts.
+  uint64_t get_min_output_bytes(uint64_t byte_count, std::chrono::steady_clock::time_point now) const {
+    return byte_count == input_bytes || (byte_count > input_bytes && now < expiry) ? output_bytes : 0;
+  }
+
+  uint64_t input_bytes = 0;
+  uint64_t output_bytes = 0;
+  std::chrono::steady_clock::time_point expiry;
+};
 
 class CompactionSpace {
  public:
@@ -26,8 +40,8 @@ class CompactionSpace {
   }
   void release_reservation() { reservation_.release_bytes(); }
   bool is_reserved() const { return reservation_.is_held(); }
-  // By how much the output has exceeded its estimate.
-  uint64_t get_excess_bytes() const { return written_bytes_ - std::min(written_bytes_, estimated_bytes_); }
+  bool has_exceeded_estimate() const { return written_bytes_ > estimated_bytes_; }
+  uint64_t get_written_bytes() const { return written_bytes_; }
 
  private:
   // Compactions free space, so a small one may run on a volume that is almost full.

@@ -24,6 +24,8 @@ constexpr size_t kBudgetPerConcatenatedByte = 8192;
 constexpr size_t kMaxCachedMetadataBytes = size_t{256} << 10;
 // A compaction measures the free space after merging rows of this size.
 constexpr size_t kSpaceCheckIntervalBytes = size_t{1} << 20;
+// A compaction that ran out of space waits this many times its duration before it tries with further runs.
+constexpr int kRetryDelayFactor = 10;
 constexpr std::string_view kManifestName = "manifest";
 
 Version make_version(const Manifest& manifest,
@@ -409,30 +411,34 @@ RunWindow VersionSet::pick_window(const Version& version, Family family, Compact
     window.overdue_run_count = 0;
   }
   SpaceLedger::Result result = SpaceLedger::Result::kGranted;
-  const auto reserve_output = [&](uint64_t output_bytes) {
-    result = space.try_reserve_output(output_bytes + estimate_correction_bytes_[family]);
+  const auto reserve_output = [&](const RunWindow& inputs, std::optional<uint64_t> output_bytes = {}) {
+    const uint64_t input_bytes = get_input_bytes(summaries, inputs);
+    result = space.try_reserve_output(
+        std::max(output_bytes.value_or(input_bytes),
+                 output_bounds_[family].get_min_output_bytes(input_bytes, std::chrono::steady_clock::now())));
     if (!space.is_reserved()) has_deferred_compaction_ = true;
     return space.is_reserved();
   };
-  if (window.run_count > 0 && reserve_output(get_input_bytes(summaries, window))) return window;
+  if (window.run_count > 0 && reserve_output(window)) return window;
   const bool waits_for_others = result == SpaceLedger::Result::kWaitForOthers;
   if (family != kRequestFamily) {
-    const GarbageSummary garbage = summarize_garbage(version, family);
+    GarbageSummary garbage = summarize_garbage(version, family);
+    garbage.is_disk_low = garbage.garbage_bytes > 0 &&
+                          context_.file_system.get_available_bytes(directory_) < context_.disk_reserve_bytes;
     const uint64_t live_bytes = garbage.total_bytes - garbage.garbage_bytes;
     // A quarter of the input is about three standard errors of a sample of 32 rows.
     const uint64_t error_bytes = std::min({live_bytes, garbage.garbage_bytes, garbage.total_bytes / 4});
-    if (is_full_compaction_due(garbage) && reserve_output(live_bytes + error_bytes))
+    if (is_full_compaction_due(garbage) && reserve_output({0, summaries.size()}, live_bytes + error_bytes))
       return {0, summaries.size()};
     const RunWindow mixed_window = find_released_mixed_runs(version, family);
-    if (mixed_window.run_count > 0 && reserve_output(get_input_bytes(summaries, mixed_window)))
-      return mixed_window;
+    if (mixed_window.run_count > 0 && reserve_output(mixed_window)) return mixed_window;
   }
   if (waits_for_others) return window;
   // A part of the window may fit. It is not overdue, because a backlog would block the deletes that free
   // space.
   for (size_t run_count = window.run_count / 2; run_count >= 2; run_count /= 2) {
     const RunWindow part{window.first_index, run_count};
-    if (reserve_output(get_input_bytes(summaries, part))) return part;
+    if (reserve_output(part)) return part;
   }
   return {};
 }
@@ -481,14 +487,19 @@ void VersionSet::compact_family(Family family) {
   lock.unlock();
   const auto inputs = std::span(initial_runs).subspan(window.first_index, window.run_count);
   const auto older_runs = std::span(initial_runs).subspan(window.first_index + window.run_count);
+  const auto start_time = std::chrono::steady_clock::now();
   std::optional<Run> merged_run = merge_runs(family, inputs, older_runs, space);
   space.release_reservation();
   if (!merged_run) {
     lock.lock();
     is_compacting_[family] = false;
-    if (space.get_excess_bytes() > 0)
-      estimate_correction_bytes_[family] =
-          2 * (estimate_correction_bytes_[family] + space.get_excess_bytes());
+    if (space.has_exceeded_estimate()) {
+      const auto now = std::chrono::steady_clock::now();
+      OutputBound& bound = output_bounds_[family];
+      bound = {.output_bytes = space.get_written_bytes() + kSpaceCheckIntervalBytes,
+               .expiry = now + kRetryDelayFactor * (now - start_time)};
+      for (const Run& run : inputs) bound.input_bytes += run.get_size();
+    }
     return publish_version(*get_version());
   }
   Run& output = *merged_run;
@@ -516,7 +527,6 @@ void VersionSet::compact_family(Family family) {
   const auto position = runs.erase(inputs_end - std::ssize(inputs), inputs_end);
   update_sample_from_disk(output, {runs.begin(), position - std::ssize(checked_runs)});
   if (!output.tables.empty()) runs.insert(position, output);
-  estimate_correction_bytes_[family] = 0;
   if (inputs.size() == initial_runs.size()) skipped_tombstone_counts_[family] = 0;
   commit_version(std::move(version));
   ++context_.counters.compaction_count;

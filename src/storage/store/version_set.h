@@ -87,8 +87,7 @@ class VersionSet {
   mutable std::mutex commit_mutex_;
   bool has_marker_ = false;
   std::array<bool, kFamilyCount> is_compacting_{};
-  // Added to the estimates of outputs after one was too low, so that its compaction does not fail for ever.
-  std::array<uint64_t, kFamilyCount> estimate_correction_bytes_{};
+  std::array<OutputBound, kFamilyCount> output_bounds_{};
   // The number of installed snapshots. Each invalidates the running compactions.
   uint64_t snapshot_count_ = 0;
   // As last reported to the pacer.
