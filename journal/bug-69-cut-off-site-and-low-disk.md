@@ -8,11 +8,14 @@
 
 **Fix.** A bound now has two clocks. A read of one shard needs only the clock that was logged at the proof. A read of several still waits for the probe's.
 
-**What remains.** A read of several shards needs one clock that all of them have logged, and it must cover the other shards' recent writes. A cut-off copy cannot
-prove that an idle shard has no write below that clock. Left to try: log the clock at a low rate on a low disk. That was not done, because those epochs would use
-up the reserve that deletes need.
+**Several shards.** Such a read needs one clock that all of them have logged, and a cut-off copy cannot prove that an idle shard has no write below a clock that
+it has not logged. Leaders had stopped logging it only because those epochs made the log grow into the space of deletes. Since [bug 124](bug-124-reads-fill-disk.md) the log
+reuses its segments, so leaders log their clocks while a disk is low or exhausted. A lower rate was rejected: it shortens `max_staleness`, and still fills the volume in hours.
 
-**Tests.** `Staleness.IsolatedSiteServesAShardThatHasLoggedNoClockForLackOfDiskSpace`. `tests/reproductions/cut_off_site_with_low_disk_serves_no_reads.py` now
-reads several shards, and is expected to fail.
+**What remains.** With less than 16 MiB free (less on a small volume), the clock still stops, because reuse needs a few MiB and a failed write ends the node.
+Tideline's own writes stop at four times that level or more, so it takes another program that fills the volume.
+
+**Tests.** `Staleness.IsolatedSiteServesSeveralShardsThatAreShortOfDiskSpace` and `.IsolatedSiteServesAShardThatHasLoggedNoClockForLackOfDiskSpace`.
+The second, and `LocalReads.FullDiskGetsClockEpochsOnlyWhileItsShardIsRead`, now use the level at which the clock stops, with the same assertions.
 
 **Cost.** The token of a local read of one idle shard can be older than before. It still covers all that the read saw.

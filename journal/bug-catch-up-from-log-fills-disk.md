@@ -13,4 +13,4 @@
 **Cost.** Such a node stays behind until its volume is enlarged or its disk replaced.
 
 **A bug of the first fix.** An independent tester (a model) of recovery found a follower with 830 MiB free that never caught up on 100 MiB. The allowance of a node that is short of space counted received bytes, and was never renewed.
-It now counts the measured space: such a node continues until a quarter of what was free is gone. `CatchUpSpaceScenario.BacklogThatLeavesTheSpaceFreeDoesNotWait` and `.BacklogStopsAfterAQuarterOfTheFreeSpace` show both sides.
+The second fix counted the measured space, and let such a node use a quarter of it. [Bug 122](bug-122-catch-up-uses-a-quarter.md) replaces both rules.

@@ -58,9 +58,9 @@ Independent testers (models) of recovery and of the fixes left these from readin
 - `shares_history` compares only the durable epoch that is known after a restart. If that precedes the divergence, a late node may truncate its log. **Partly fixed** as the third form of
   [bug 66](bug-66-directory-of-earlier-cluster.md). The rest is harmless by reading: the node has applied none of those epochs, and they are from the last round trip of the history that the operator has discarded.
 - `rebuild` for one lost volume clears the markers of all unmounted ones. **As documented,** by reading: it declares every missing directory of the node lost, which is one faulty disk. It deletes nothing.
-- Each restart grants a node that is short of space another quarter of it for a catch-up.
-- `estimate_correction_bytes_` is reset only by a successful compaction, so it may block small ones.
-- `evict_connection` examines only its first candidate.
+- Each restart grants a node that is short of space another quarter of it for a catch-up. **Reproduced and fixed:** [bug 122](bug-122-catch-up-uses-a-quarter.md).
+- `estimate_correction_bytes_` is reset only by a successful compaction, so it may block small ones. **Reproduced and fixed:** [bug 123](bug-123-estimate-blocks-compactions.md).
+- `evict_connection` examines only its first candidate. **Reproduced and fixed:** [bug 125](bug-125-floods-and-eviction.md).
 - Deleting the first log segment of a start may discard every store that was checkpointed since. **Not run.** By reading, it costs that node a rebuild from its peers, and no data ([bug 65](bug-65-store-of-discarded-history.md)).
 - A failover may be slow on a large upgraded store, whose tables are read whole at their first use.
 - If all stores are backlogged, leaders hand over to equally backlogged followers. **Reproduced and fixed:** [bug 121](bug-121-handover-to-backlogged-follower.md).

@@ -2,6 +2,7 @@
 // because those writes were admitted while the node was away. It is thread-safe.
 #pragma once
 
+#include <algorithm>
 #include <atomic>
 #include <cstdint>
 
@@ -9,21 +10,23 @@ namespace tideline {
 
 class CatchUpSpace {
  public:
-  // Follows each measurement of the disk, on one thread. `reserve_bytes` is that of get_disk_reserve_bytes.
-  void record_usage(uint64_t available_bytes, uint64_t reserve_bytes);
-  bool has_space() const { return credit_bytes_ > 0; }
-  void charge_bytes(uint64_t byte_count) {
-    credit_bytes_ -= static_cast<int64_t>(byte_count);
-    charged_bytes_ += byte_count;
+  // Follows each measurement of the disk. `usable_bytes` is that of get_usable_disk_bytes, and
+  // `unapplied_bytes` is the size of the accepted epochs that no write buffer holds yet.
+  void record_usage(uint64_t usable_bytes, uint64_t unapplied_bytes) {
+    credit_bytes_ = static_cast<int64_t>(
+        (usable_bytes - std::min(usable_bytes, unapplied_bytes * kCopyCount)) / kSpacePerCreditByte);
   }
+  bool has_space(uint64_t byte_count) const { return credit_bytes_ >= static_cast<int64_t>(byte_count); }
+  void charge_bytes(uint64_t byte_count) { credit_bytes_ -= static_cast<int64_t>(byte_count); }
 
  private:
+  // An epoch takes space in the log and in a table.
+  static constexpr uint64_t kCopyCount = 2;
+  // The next measurement may not show an epoch yet.
+  static constexpr uint64_t kSpacePerCreditByte = 2 * kCopyCount;
+
   // What may arrive until the next measurement.
   std::atomic<int64_t> credit_bytes_ = INT64_MAX;
-  // What has arrived since the node became short of space.
-  std::atomic<uint64_t> charged_bytes_ = 0;
-  // The free space without those bytes. It follows a decrease that they cannot explain.
-  uint64_t initial_available_bytes_ = 0;
 };
 
 }  // namespace tideline

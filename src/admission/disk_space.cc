@@ -7,15 +7,27 @@ namespace {
 
 constexpr Duration kReportLifetime = std::chrono::seconds(3);
 
+// Returns the free space below which a node is kExhausted.
+uint64_t get_exhaustion_bytes(const DiskUsage& usage) {
+  return std::min(get_disk_reserve_bytes(usage) / 8, kDiskMarginBytes / 4);
+}
+
 }  // namespace
 
 uint64_t get_disk_reserve_bytes(const DiskUsage& usage) {
   return std::min(usage.working_bytes + kDiskMarginBytes, usage.capacity_bytes / 2);
 }
 
+uint64_t get_usable_disk_bytes(const DiskUsage& usage, uint64_t pending_bytes) {
+  // A node that is kExhausted also has to get over a restart.
+  const uint64_t min_free_bytes = pending_bytes + get_exhaustion_bytes(usage) / 2;
+  return usage.available_bytes - std::min(usage.available_bytes, min_free_bytes);
+}
+
 DiskSpace classify_disk_space(const DiskUsage& usage, DiskSpace previous) {
   const uint64_t reserve_bytes = get_disk_reserve_bytes(usage);
-  if (usage.available_bytes < std::min(reserve_bytes / 8, kDiskMarginBytes / 4)) return DiskSpace::kExhausted;
+  if (usage.available_bytes < get_exhaustion_bytes(usage) / 8) return DiskSpace::kFull;
+  if (usage.available_bytes < get_exhaustion_bytes(usage)) return DiskSpace::kExhausted;
   const uint64_t min_bytes =
       previous == DiskSpace::kAmple ? reserve_bytes : reserve_bytes + reserve_bytes / 8;
   return usage.available_bytes < min_bytes ? DiskSpace::kLow : DiskSpace::kAmple;

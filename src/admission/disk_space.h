@@ -19,7 +19,9 @@ enum class DiskSpace : uint8_t {
   kLow,
   // Most of the reserve is used. Even a delete takes space until it is compacted, so no write is admitted.
   kExhausted,
-  kLast = kExhausted,
+  // The log has little room left even for reuse of its segments, so an idle leader does not log its clock.
+  kFull,
+  kLast = kFull,
 };
 
 struct DiskUsage {
@@ -31,6 +33,9 @@ struct DiskUsage {
 
 // Returns the free space below which a node is kLow.
 uint64_t get_disk_reserve_bytes(const DiskUsage& usage);
+// Returns the free space that missed epochs may take. `pending_bytes` is what write buffers, compactions and
+// snapshot transfers have yet to write to the volume.
+uint64_t get_usable_disk_bytes(const DiskUsage& usage, uint64_t pending_bytes);
 // Leaving kLow takes more free space than entering it, so that the state does not alternate with each
 // compaction.
 DiskSpace classify_disk_space(const DiskUsage& usage, DiskSpace previous);

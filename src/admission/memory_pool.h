@@ -34,6 +34,7 @@ class MemoryPool {
   bool is_full(size_t margin_bytes = 0) const {
     return total_bytes_ >= limit_bytes_ + static_cast<int64_t>(margin_bytes);
   }
+  size_t get_total_bytes() const { return total_bytes_; }
   size_t get_limit_bytes() const { return limit_bytes_; }
 
   void add_bytes(size_t holder, size_t byte_count) { change_bytes(holder, static_cast<int64_t>(byte_count)); }

@@ -179,8 +179,7 @@ void Leader::on_heartbeat() {
     context_.outbox.broadcast_message(*list);
   handover_.on_heartbeat();
   advance_clock();
-  const bool lacks_disk_space = admission_.lacks_disk_space(replica_.shard, /*adds_data=*/true);
-  if (idle_schedule_.advance_schedule(context_.clock.now, lacks_disk_space) &&
+  if (idle_schedule_.advance_schedule(context_.clock.now, admission_.has_full_disk()) &&
       builder_.has_unlogged_clock() && !is_planted(PlantedBug::skip_idle_epochs))
     builder_.take_position();
   broadcast_status();

@@ -383,8 +383,9 @@ void Worker::cancel_reads(std::span<const uint64_t> requests) {
 
 void Worker::set_disk_space(DiskSpace space) { state_->disk_space = space; }
 
-void Worker::record_disk_usage(uint64_t available_bytes, uint64_t reserve_bytes) {
-  state_->services.memory->catch_up_space.record_usage(available_bytes, reserve_bytes);
+void Worker::record_disk_usage(uint64_t usable_bytes) {
+  NodeMemory& memory = *state_->services.memory;
+  memory.catch_up_space.record_usage(usable_bytes, memory.followers.get_total_bytes());
 }
 
 void Worker::receive_packet(NodeId sender, std::string_view packet) {

@@ -95,6 +95,10 @@ class DiskNodeStorage final : public NodeStorage {
 
   void set_disk_reserve(uint64_t byte_count) override { context_.disk_reserve_bytes = byte_count; }
 
+  uint64_t get_pending_disk_bytes(uint64_t device) const override {
+    return scheduler_.get_memory_bytes() + context_.space_ledger.get_reserved_bytes(device);
+  }
+
   uint64_t get_working_disk_bytes() const override {
     std::vector<uint64_t> store_sizes;
     for (const auto& [shard, store] : stores_) {
@@ -276,6 +280,7 @@ class DiskNodeStorage final : public NodeStorage {
         .retention_bytes = config_.options.log_retention_bytes,
         .catch_up_timeout = config_.options.snapshot_timeout,
         .get_spare_bytes = [this] { return get_spare_log_bytes(); },
+        .is_volume_nearly_full = [this] { return is_log_volume_nearly_full(); },
         .worker_count = config_.worker_count,
         .wake_worker = [this](uint16_t index) { wake_worker(index); },
         .request_checkpoint = [this](ShardId shard,
@@ -292,6 +297,12 @@ class DiskNodeStorage final : public NodeStorage {
   uint64_t get_spare_log_bytes() const {
     const uint64_t available_bytes = context_.file_system.get_available_bytes(directory_.get_log_directory());
     return available_bytes - std::min(available_bytes, 2 * context_.disk_reserve_bytes);
+  }
+
+  // Above the reserve's margin of 512 MiB, the reserve covers the growth of the log.
+  bool is_log_volume_nearly_full() const {
+    return context_.file_system.get_available_bytes(directory_.get_log_directory()) <
+           std::min<uint64_t>(context_.disk_reserve_bytes, 4 * StoreContext::kMinFreeBytes);
   }
 
   void wake_worker(uint16_t worker_index) const {

@@ -119,6 +119,9 @@ class NodeStorage {
   virtual size_t request_checkpoints() = 0;
   // Returns the disk space that the log, checkpoints and compactions may take without any new rows.
   virtual uint64_t get_working_disk_bytes() const = 0;
+  // Returns what the write buffers, and the compactions and snapshot transfers on `device`, have yet to
+  // write.
+  virtual uint64_t get_pending_disk_bytes(uint64_t device) const = 0;
   // Sets the free space below which writes are refused. Pins keep their distance from it.
   virtual void set_disk_reserve(uint64_t byte_count) = 0;
   // Always returns the same names in the same order.

@@ -17,12 +17,26 @@ TEST(DiskSpaceTest, ReserveCoversTheStoragesWorkAndLiftsWithHysteresis) {
   EXPECT_EQ(classify_mebibytes(100'000, 2303, DiskSpace::kLow), DiskSpace::kLow);
   EXPECT_EQ(classify_mebibytes(100'000, 2304, DiskSpace::kLow), DiskSpace::kAmple);
   EXPECT_EQ(classify_mebibytes(100'000, 127), DiskSpace::kExhausted);
+  EXPECT_EQ(classify_mebibytes(100'000, 16), DiskSpace::kExhausted);
+  EXPECT_EQ(classify_mebibytes(100'000, 15), DiskSpace::kFull);
   EXPECT_EQ(classify_mebibytes(100'000, 128, DiskSpace::kExhausted), DiskSpace::kLow);
 }
 
 TEST(DiskSpaceTest, HalfOfASmallFileSystemIsUsable) {
   EXPECT_EQ(classify_mebibytes(1024, 512), DiskSpace::kAmple);
   EXPECT_EQ(classify_mebibytes(1024, 511), DiskSpace::kLow);
+}
+
+TEST(DiskSpaceTest, MissedEpochsLeaveThePendingBytesAndAMargin) {
+  const auto get_usable_mebibytes = [](uint64_t available, uint64_t pending) {
+    return get_usable_disk_bytes({100'000 * kMebibyte, available * kMebibyte, 1536 * kMebibyte},
+                                 pending * kMebibyte) /
+           kMebibyte;
+  };
+  EXPECT_EQ(get_usable_mebibytes(1000, 0), 936U);
+  EXPECT_EQ(get_usable_mebibytes(1000, 900), 36U);
+  EXPECT_EQ(get_usable_mebibytes(1000, 2000), 0U);
+  EXPECT_EQ(get_usable_mebibytes(100, 0), 36U);
 }
 
 }  // namespace

@@ -1,4 +1,5 @@
 // A follower returns with less free disk space than the epochs that it has missed need.
+#include "admission/disk_space.h"
 #include "scenarios/scenario.h"
 
 namespace tideline::sim {
@@ -12,7 +13,7 @@ class CatchUpSpaceScenario : public Scenario {
 
   void report_free_bytes(uint64_t byte_count) {
     get_node(kFrankfurt).get_process()->get_workers().front().post_input([=](Worker& worker) {
-      worker.record_disk_usage(byte_count, kReserveBytes);
+      worker.record_disk_usage(get_usable_disk_bytes({2 * kReserveBytes, byte_count}, /*pending_bytes=*/0));
     });
   }
 
@@ -55,10 +56,20 @@ TEST_F(CatchUpSpaceScenario, BacklogThatLeavesTheSpaceFreeDoesNotWait) {
   EXPECT_LE(get_lag(), 1U);
 }
 
-TEST_F(CatchUpSpaceScenario, BacklogStopsAfterAQuarterOfTheFreeSpace) {
+TEST_F(CatchUpSpaceScenario, BacklogMayUseMostOfTheFreeSpace) {
   miss_epochs(40);
   for (int measurement = 0; measurement < 40; ++measurement) {
-    report_free_bytes(kReserveBytes / 4 * 3 / 4);
+    report_free_bytes(kReserveBytes / 8);
+    run_for(1s);
+  }
+  EXPECT_LE(get_lag(), 1U);
+}
+
+TEST_F(CatchUpSpaceScenario, EpochThatDoesNotFitWaits) {
+  miss_epochs(40);
+  for (int measurement = 0; measurement < 40; ++measurement) {
+    // The margin is a sixteenth of the reserve, and an epoch is written twice.
+    report_free_bytes(kReserveBytes / 16 + (100 << 10));
     run_for(1s);
   }
   EXPECT_GT(get_lag(), 35U);

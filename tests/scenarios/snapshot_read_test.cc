@@ -142,7 +142,7 @@ TEST_F(LocalReads, ReadFailsOverWhenItsCopyCrashes) {
 }
 
 TEST_F(LocalReads, FullDiskGetsClockEpochsOnlyWhileItsShardIsRead) {
-  cluster_->set_disk_space(kOregon, DiskSpace::kExhausted);
+  cluster_->set_disk_space(kOregon, DiskSpace::kFull);
   run_for(1s);
   const EpochIndex last_index = get_leader_status(kVirginia).last_index;
   run_for(5s);

@@ -79,12 +79,26 @@ TEST_F(Staleness, ReadWaitsForTheDecisionOfAConfirmedTransferWhileTheClocksStand
 }
 
 TEST_F(Staleness, IsolatedSiteServesAShardThatHasLoggedNoClockForLackOfDiskSpace) {
-  cluster_->set_disk_space(kOregon, DiskSpace::kLow);
+  cluster_->set_disk_space(kOregon, DiskSpace::kFull);
   run_for(8s);
   isolate_node(kVirginia);
   EXPECT_EQ(read_wallet(kVirginia, 6000), "snapshot 100");
   run_for(6s);
   EXPECT_EQ(read_wallet(kVirginia, 6000), "too_stale");
+}
+
+TEST_F(Staleness, IsolatedSiteServesSeveralShardsThatAreShortOfDiskSpace) {
+  for (const DiskSpace space : {DiskSpace::kLow, DiskSpace::kExhausted}) {
+    cluster_->set_disk_space(kOregon, space);
+    run_for(8s);
+    const LinkFaultId fault = isolate_node(kVirginia);
+    run_for(4s);
+    EXPECT_EQ(read_snapshot(kVirginia, {.mode = ReadMode::kLocal, .max_staleness_ms = 6000},
+                            {make_get(virginia_wallet_), make_get(oregon_wallet_)}),
+              "snapshot 100 100");
+    remove_link_fault(fault);
+    run_for(8s);
+  }
 }
 
 }  // namespace

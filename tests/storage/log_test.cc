@@ -68,6 +68,36 @@ class LogTest : public ::testing::Test {
   std::array<EpochIndex, TestNode::kShardCount> applied_indexes_{};
 };
 
+TEST_F(LogTest, ReusesItsSegmentsInsteadOfGrowingOnANearlyFullVolume) {
+  constexpr uint64_t kMebibyte = uint64_t{1} << 20;
+  node_.config.options.memory_budget_bytes = 1024 * kMebibyte;
+  node_.config.options.log_retention_bytes = 2048 * kMebibyte;
+  node_.reopen();
+  node_.storage->set_disk_reserve(200 * kMebibyte);
+  write_traffic(1, 1);
+  // Shard 2 never applies this epoch.
+  node_.append_epoch(2, 1, 1, "unapplied");
+  write_traffic(0, 256, /*should_checkpoint=*/false);
+  node_.file_system.available_bytes = 150 * kMebibyte;
+  // 25 MiB of frames, after 5 MiB.
+  for (int count = 0; count < 1280; ++count) {
+    write_traffic(0, 1, /*should_checkpoint=*/false);
+    for (const ShardId shard : {0, 1}) {
+      if (node_.get_store(shard).is_checkpoint_due())
+        node_.save_checkpoint(applied_indexes_[shard], "", shard);
+    }
+  }
+  node_.close();
+  uint64_t file_bytes = 0;
+  for (const std::string& name : list_directory(node_.get_log_directory()))
+    file_bytes += get_file_size(node_.get_log_directory() / name);
+  EXPECT_LT(file_bytes, 15 * kMebibyte);
+  node_.reopen();
+  EXPECT_THAT(get_recovered_epochs(2), ElementsAre("1/1/unapplied"));
+  EXPECT_FALSE(node_.is_rebuilt());
+  EXPECT_EQ(node_.replicas[0].checkpoint.index + node_.replicas[0].log.epochs.size(), applied_indexes_[0]);
+}
+
 TEST_F(LogTest, HeldBatchesShareTheNextRequestedSync) {
   const auto far_deadline = std::chrono::steady_clock::now() + std::chrono::hours(1);
   node_.append_epoch(0, 1, 1, "a");

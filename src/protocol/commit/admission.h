@@ -57,6 +57,11 @@ class Admission {
                (adds_data ? DiskSpace::kLow : DiskSpace::kExhausted);
   }
 
+  bool has_full_disk() const {
+    return context_.disk_space.get_shard_space(context_.topology.shards[shard_], context_.clock.now) ==
+           DiskSpace::kFull;
+  }
+
   // Each admit method returns Cause::kNone if it admits the work.
   // Admits a new transaction of `byte_count` at its origin. One that is not admitted waits in the FairQueue.
   Cause admit_transaction(size_t byte_count) {

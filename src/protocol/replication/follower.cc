@@ -30,7 +30,7 @@ void Follower::synchronize_term() {
 
 bool Follower::is_congested() const {
   const size_t backlog_bytes = replica_.applier.get_backlog_bytes();
-  return (is_catching_up_ && !context_.memory.catch_up_space.has_space()) ||
+  return (is_catching_up_ && !context_.memory.catch_up_space.has_space(offered_bytes_)) ||
          backlog_bytes > context_.options.max_unconfirmed_bytes ||
          (backlog_bytes + offered_bytes_ > context_.options.memory_limits.guaranteed_replica_bytes &&
           !context_.memory.followers.has_capacity(replica_.shard));

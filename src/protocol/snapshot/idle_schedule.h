@@ -19,9 +19,9 @@ class IdleSchedule {
       : interval_(heartbeat_interval * ((shard_count + kEpochsPerHeartbeat - 1) / kEpochsPerHeartbeat)) {}
 
   void record_demand(Time now) { demand_end_ = now + 3 * kClockDemandInterval; }
-  // Returns whether the leader logs its clock at this heartbeat. Only reads may use up a disk's reserve.
-  bool advance_schedule(Time now, bool lacks_disk_space) {
-    if (now < next_epoch_ || lacks_disk_space) return now < demand_end_;
+  // Returns whether the leader logs its clock at this heartbeat. On a full disk, it does so only for reads.
+  bool advance_schedule(Time now, bool has_full_disk) {
+    if (now < next_epoch_ || has_full_disk) return now < demand_end_;
     // All leaders of a node choose the same heartbeat, so their epochs share syncs, packets and wakeups.
     next_epoch_ = now + interval_ - now.time_since_epoch() % interval_;
     return true;

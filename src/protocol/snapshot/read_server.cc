@@ -164,7 +164,7 @@ std::optional<AgeBound> ReadServer::find_required_bound(const Read& read) {
   if (!read.is_local()) return AgeBound{.clock = read.request.clock};
   const AgeBound* bound = read.shard.ages.find_bound(read.min_time);
   if (bound == nullptr) return std::nullopt;
-  // A shard that is short of disk space may never log the shared clock.
+  // A shard with a full disk may never log the shared clock.
   const uint64_t clock = read.request.kind == Kind::kNewest ? bound->clock : bound->shared_clock;
   return AgeBound{bound->time, std::max({clock, read.request.clock, read.shard.reader.get_oldest_clock()}),
                   bound->next_record_id};

@@ -15,7 +15,7 @@ DataVolumes::DataVolumes(const fs::path& data_directory) {
     struct stat status {};
     if (stat(directory.c_str(), &status) == 0 && S_ISDIR(status.st_mode) &&
         devices.insert(status.st_dev).second)
-      volumes_.push_back({{directory}, has_data});
+      volumes_.push_back({{directory}, has_data, status.st_dev});
   };
   std::error_code error;
   for (fs::directory_iterator entry(data_directory / "data", error); entry != end(entry);
@@ -27,7 +27,7 @@ DataVolumes::DataVolumes(const fs::path& data_directory) {
 }
 
 VolumeReport DataVolumes::measure_volumes(uint64_t working_bytes) {
-  for (auto& [report, has_data] : volumes_) {
+  for (auto& [report, has_data, device] : volumes_) {
     std::error_code error;
     const fs::space_info info = fs::space(report.directory, error);
     // The storage stops the node if its directory is unusable.
@@ -44,6 +44,21 @@ VolumeReport DataVolumes::measure_volumes(uint64_t working_bytes) {
                       static_cast<int64_t>(report.reserve_bytes - report.available_bytes));
   });
   return worst == volumes_.end() ? VolumeReport() : worst->report;
+}
+
+uint64_t DataVolumes::measure_usable_bytes(
+    uint64_t working_bytes, const std::function<uint64_t(uint64_t device)>& get_pending_bytes) const {
+  uint64_t usable_bytes = UINT64_MAX;
+  for (const auto& [report, has_data, device] : volumes_) {
+    // In this order, bytes that are written meanwhile count twice instead of not at all.
+    const uint64_t pending_bytes = get_pending_bytes(device);
+    std::error_code error;
+    const fs::space_info info = fs::space(report.directory, error);
+    if (error || !has_data) continue;
+    usable_bytes = std::min(
+        usable_bytes, get_usable_disk_bytes({info.capacity, info.available, working_bytes}, pending_bytes));
+  }
+  return usable_bytes;
 }
 
 }  // namespace tideline

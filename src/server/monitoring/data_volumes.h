@@ -3,6 +3,7 @@
 #pragma once
 
 #include <filesystem>
+#include <functional>
 #include <vector>
 
 #include "admission/disk_space.h"
@@ -24,12 +25,16 @@ class DataVolumes {
   // Measures all volumes, and returns the one that is shortest of space. Each volume with data must have room
   // for all of `working_bytes`.
   VolumeReport measure_volumes(uint64_t working_bytes);
+  // Measures the volumes with data, and returns their least get_usable_disk_bytes.
+  uint64_t measure_usable_bytes(uint64_t working_bytes,
+                                const std::function<uint64_t(uint64_t device)>& get_pending_bytes) const;
 
  private:
   struct Volume {
     VolumeReport report;
     // False if it has only the few small files at the top of the data directory.
     bool has_data = false;
+    uint64_t device = 0;
   };
 
   std::vector<Volume> volumes_;

@@ -10,6 +10,7 @@ constexpr Duration kMeasurementInterval = std::chrono::milliseconds(100);
 
 std::string_view describe_space(DiskSpace space) {
   if (space == DiskSpace::kAmple) return "disk space suffices, accepting all writes";
+  if (space == DiskSpace::kFull) return "disk is full, refusing all writes and logging no idle clock";
   return space == DiskSpace::kLow ? "disk space is low, refusing writes except deletes"
                                   : "disk space is exhausted, refusing all writes";
 }
@@ -30,12 +31,16 @@ DiskSpaceMonitor::~DiskSpaceMonitor() {
 }
 
 void DiskSpaceMonitor::measure_space() {
-  const VolumeReport volume = volumes_.measure_volumes(runtime_.get_storage().get_working_disk_bytes());
+  NodeStorage& storage = runtime_.get_storage();
+  const uint64_t working_bytes = storage.get_working_disk_bytes();
+  const VolumeReport volume = volumes_.measure_volumes(working_bytes);
   available_bytes_ = volume.available_bytes;
   reserve_bytes_ = volume.reserve_bytes;
-  runtime_.get_storage().set_disk_reserve(volume.reserve_bytes);
+  storage.set_disk_reserve(volume.reserve_bytes);
+  const uint64_t usable_bytes = volumes_.measure_usable_bytes(
+      working_bytes, [&](uint64_t device) { return storage.get_pending_disk_bytes(device); });
   runtime_.get_worker(0).post_task(
-      [volume](Worker& worker) { worker.record_disk_usage(volume.available_bytes, volume.reserve_bytes); });
+      [usable_bytes](Worker& worker) { worker.record_disk_usage(usable_bytes); });
   const DiskSpace space = volume.space;
   if (space_.exchange(space) == space) return;
   log_event(describe_space(space), {{"available_bytes", volume.available_bytes},

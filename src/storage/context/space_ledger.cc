@@ -40,4 +40,10 @@ void SpaceLedger::Reservation::set_bytes(uint64_t device, uint64_t byte_count) {
   byte_count_ = byte_count;
 }
 
+uint64_t SpaceLedger::get_reserved_bytes(uint64_t device) const {
+  const std::lock_guard lock(mutex_);
+  const auto entry = reserved_bytes_by_device_.find(device);
+  return entry == reserved_bytes_by_device_.end() ? 0 : entry->second;
+}
+
 }  // namespace tideline

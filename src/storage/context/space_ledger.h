@@ -43,9 +43,11 @@ class SpaceLedger {
 
   explicit SpaceLedger(FileSystem& file_system) : file_system_(file_system) {}
 
+  uint64_t get_reserved_bytes(uint64_t device) const;
+
  private:
   FileSystem& file_system_;
-  std::mutex mutex_;
+  mutable std::mutex mutex_;
   std::map<uint64_t, uint64_t> reserved_bytes_by_device_;
 };
 

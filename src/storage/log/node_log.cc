@@ -19,6 +19,8 @@ constexpr auto kIdleFrameDelay = std::chrono::milliseconds(200);
 constexpr auto kStopPollInterval = std::chrono::milliseconds(20);
 constexpr size_t kMinSegmentBytes = size_t{64} << 10;
 constexpr size_t kMaxSegmentBytes = size_t{64} << 20;
+// On a nearly full volume, a segment's file grows by at most this much.
+constexpr size_t kSpaceCheckBytes = size_t{1} << 20;
 constexpr size_t kMaxGroupBytes = size_t{4} << 20;
 constexpr size_t kMaxRelocatedBytes = size_t{1} << 30;
 // Bounds the memory of the write buffers and the time of a restart, whatever the retention and the budget.
@@ -103,7 +105,7 @@ void NodeLog::run_writer() {
     write_batches(batches);
     idle_deadline = batches.empty() ? std::nullopt : std::optional(Clock::now() + kIdleFrameDelay);
     if (unpaced_bytes_ >= checkpoint_period_bytes_ / kPacingStepsPerPeriod) pace_checkpoints();
-    if (writer_.get_end_offset() >= segment_bytes_) roll_segment();
+    if (is_roll_due()) roll_segment();
   }
 }
 
@@ -166,7 +168,21 @@ void NodeLog::write_frame(LogSequence sequence, bool is_relocation) {
   has_synced_.notify_all();
 }
 
+// On a nearly full volume the log reuses its oldest segments instead of growing, so the epochs of reads and
+// of idle leaders do not use up the space that deletes need.
+bool NodeLog::is_roll_due() {
+  const uint64_t end_offset = writer_.get_end_offset();
+  if (end_offset >= segment_bytes_) return true;
+  if (end_offset < std::max(space_check_offset_, kSpaceCheckBytes)) return false;
+  // A recycled file is used to its end.
+  space_check_offset_ = writer_.get_file_bytes();
+  if (space_check_offset_ > end_offset) return false;
+  space_check_offset_ = end_offset + kSpaceCheckBytes;
+  return config_.is_volume_nearly_full();
+}
+
 void NodeLog::roll_segment() {
+  space_check_offset_ = 0;
   std::unique_lock lock(index_mutex_);
   const SegmentHeader header = index_.make_next_segment_header();
   lock.unlock();
@@ -177,7 +193,8 @@ void NodeLog::roll_segment() {
   index_.add_segment(header.number, writer_.get_salt(), end_offset);
   lock.unlock();
   // The set of shards is constant.
-  for (const auto& [shard, log] : index_.shards) release_old_epochs(shard);
+  const bool needs_oldest_segment = config_.is_volume_nearly_full();
+  for (const auto& [shard, log] : index_.shards) release_old_epochs(shard, needs_oldest_segment);
   start_retirement();
 }
 
@@ -205,21 +222,25 @@ void NodeLog::pace_checkpoints() {
 
 // Asks again for a checkpoint of a shard that pins too much of the log. If that has not helped, because the
 // shard cannot apply its epochs, copies them to the end of the log.
-void NodeLog::release_old_epochs(ShardId shard) {
+void NodeLog::release_old_epochs(ShardId shard, bool needs_oldest_segment) {
   std::unique_lock lock(index_mutex_);
   const ShardLog& log = index_.shards[shard];
   const EpochIndex first_index = log.checkpoint_index + 1;
   const EpochLocation* location = log.find_location(first_index);
   if (location == nullptr) return;
   const uint64_t pinned_bytes = index_.get_distance_to_end(*location);
-  if (pinned_bytes > max_pinned_bytes_) config_.request_checkpoint(shard, first_index);
-  if (pinned_bytes < 2 * max_pinned_bytes_) return;
+  const bool blocks_reuse =
+      needs_oldest_segment && &index_.get_segment(*location) == &index_.segments.front();
+  if (pinned_bytes > max_pinned_bytes_ || blocks_reuse) config_.request_checkpoint(shard, first_index);
+  const bool is_overdue = pinned_bytes >= 2 * max_pinned_bytes_;
+  if (!is_overdue && (!blocks_reuse || std::exchange(blocking_indexes_[shard], first_index) != first_index))
+    return;
   size_t body_size = 0;
   for (EpochIndex index = first_index; index <= log.last_index; ++index) {
     body_size += log.find_location(index)->size;
   }
   // Copying must release much more than it writes.
-  if (body_size > std::min<size_t>(pinned_bytes / 4, kMaxRelocatedBytes)) return;
+  if (body_size > std::min<size_t>(pinned_bytes / (is_overdue ? 4 : 16), kMaxRelocatedBytes)) return;
   lock.unlock();
   // If a new checkpoint has released the epochs meanwhile, nothing is read, and the frame is empty.
   const std::vector<std::string> records = read_records(shard, first_index, SIZE_MAX);
@@ -243,12 +264,14 @@ void NodeLog::retire_segments() {
   while (!is_closing_) {
     // Retiring the spare file early, and no other before it is taken, saves removing and growing files.
     const size_t advance_bytes = path_exists(spare_path) ? 0 : segment_bytes_;
+    const bool needs_spare_file = advance_bytes > 0 && config_.is_volume_nearly_full();
+    const uint64_t retention_bytes = needs_spare_file ? 0 : config_.retention_bytes;
     const uint64_t catch_up_bytes =
         kCatchUpRetentionFactor * config_.retention_bytes + config_.get_spare_bytes();
     std::unique_lock retirement_lock(retirement_mutex_);
     std::unique_lock lock(index_mutex_);
     const uint64_t max_bytes =
-        Clock::now() < index_.segments.front().needed_until ? catch_up_bytes : config_.retention_bytes;
+        Clock::now() < index_.segments.front().needed_until ? catch_up_bytes : retention_bytes;
     const bool is_over_limit = index_.get_retained_bytes() + advance_bytes > max_bytes ||
                                index_.get_memory_bytes() > config_.budget.log_index;
     if (!is_over_limit || index_.is_oldest_segment_pinned()) return;

@@ -38,6 +38,8 @@ struct NodeLogConfig {
   std::chrono::milliseconds catch_up_timeout{0};
   // Returns the free space of the log's volume that nothing else needs.
   std::function<uint64_t()> get_spare_bytes;
+  // True if the log's volume has no room for the log to grow to its retention.
+  std::function<bool()> is_volume_nearly_full;
   uint16_t worker_count = 1;
   std::function<void(uint16_t worker_index)> wake_worker;
   // Asks for a checkpoint of `shard` if none that covers `index` has started.
@@ -103,14 +105,19 @@ class NodeLog {
   std::vector<LogBatch> take_batches(std::optional<std::chrono::steady_clock::time_point> idle_deadline);
   void write_batches(const std::vector<LogBatch>& batches);
   void write_frame(LogSequence sequence, bool is_relocation = false);
+  bool is_roll_due();
   void roll_segment();
   void pace_checkpoints();
-  void release_old_epochs(ShardId shard);
+  void release_old_epochs(ShardId shard, bool needs_oldest_segment);
   void retire_segments();
   std::vector<std::string> read_records(ShardId shard, EpochIndex first_index, size_t max_bytes);
 
   const NodeLogConfig config_;
   const size_t segment_bytes_;
+  // Only the writer thread uses it. is_roll_due looks at the volume again when the segment has this size.
+  uint64_t space_check_offset_ = 0;
+  // Only the writer thread uses it. The last epoch of each shard that kept the oldest segment from reuse.
+  std::map<ShardId, EpochIndex> blocking_indexes_;
   // The approximate limit of the bytes that a restart replays.
   const size_t max_pinned_bytes_;
   // Each shard with writes is checkpointed once in this many bytes of the log.

@@ -40,11 +40,15 @@ void SegmentWriter::publish_segment() {
   file_ = std::make_unique<File>(file_system_, path_, O_RDWR | O_DIRECT);
 }
 
-void SegmentWriter::check_size() const {
+uint64_t SegmentWriter::get_file_bytes() const {
   const std::optional<PathStatus> status = get_path_status(path_);
   if (!status) throw_removal(path_);
-  if (status->size < end_offset_)
-    throw_corruption("{} was truncated from {} to {} bytes", path_.string(), end_offset_, status->size);
+  return status->size;
+}
+
+void SegmentWriter::check_size() const {
+  if (const uint64_t file_bytes = get_file_bytes(); file_bytes < end_offset_)
+    throw_corruption("{} was truncated from {} to {} bytes", path_.string(), end_offset_, file_bytes);
 }
 
 void SegmentWriter::check_earlier_frames() {

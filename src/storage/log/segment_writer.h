@@ -29,6 +29,8 @@ class SegmentWriter {
   Frame write_frame(LogSequence sequence);
   Frame write_frame(std::string_view body, LogSequence sequence);
   uint64_t get_end_offset() const { return end_offset_; }
+  // Exceeds the end offset while a recycled file has room.
+  uint64_t get_file_bytes() const;
   uint64_t get_salt() const { return salt_; }
   const FileOwner& get_owner() const { return owner_; }
 
