@@ -171,10 +171,11 @@ TEST_F(Ipv6ConnectionTest, LibraryConnectsToAnAddressInLongForm) {
   cluster.start_all_nodes();
   const TlsFiles files =
       get_tls_files(cluster.get_config().tls_directory, {CertificateRole::kClient, "test"});
-  Client client({.endpoints = {"[0:0:0:0:0:0:0:0001]:" + std::to_string(address.port)},
-                 .tls = TlsOptions{files.ca_certificate, files.certificate, files.private_key},
-                 .timeout = kTestTimeout});
-  EXPECT_NO_THROW(client.execute(Transaction().put("a/1", "item", 1)).require_commit());
+  client::Client library(
+      {.endpoints = {"[0:0:0:0:0:0:0:0001]:" + std::to_string(address.port)},
+       .tls = client::TlsOptions{files.ca_certificate, files.certificate, files.private_key},
+       .timeout = kTestTimeout});
+  EXPECT_TRUE(library.execute(client::Transaction().put("a/1", "item", "value")).is_committed());
 }
 
 TEST_F(Ipv6ConnectionTest, OnlyTheIpv6WildcardAcceptsIpv6) {
