@@ -166,7 +166,8 @@ class AsyncClient:
             loop.call_soon(self._dispatcher.admit_request, request)
 
         request, budget = Request(transaction, submission, set_result), self._dispatcher.budget
-        if (waiter := budget.acquire_capacity(request)) is None:
+        may_wait = submission.kind is not RequestKind.PIN_RENEWAL
+        if (waiter := budget.acquire_capacity(request, may_wait)) is None:
             self._dispatcher.admit_request(request)
         else:
             timer = loop.call_later(submission.deadline - time.monotonic(), budget.stop_waiting, request)

@@ -23,6 +23,7 @@ _MAX_BATCH_BYTES = 1 << 20
 _MAX_BATCH_REQUEST_COUNT = 65_536
 _MIN_EXPIRY_INTERVAL = 0.02
 _EXECUTED_OUTCOMES = (proto.COMMITTED, proto.REJECTED)
+_PINNED_KINDS = (RequestKind.PINNED_READ, RequestKind.PIN_RENEWAL)
 
 
 class Dispatcher:
@@ -149,6 +150,8 @@ class Dispatcher:
 
     def _queue_request(self, request: Request) -> None:
         self._queued_requests[request] = None
+        if request.submission.kind is RequestKind.PIN_RENEWAL:
+            self._queued_requests.move_to_end(request, last=False)
         # The requests of one iteration of the event loop share a batch.
         if not self._is_send_scheduled:
             self._is_send_scheduled = True
@@ -217,7 +220,7 @@ class Dispatcher:
         request.cause = Cause(answer.cause)
         request.age = answer.age or request.age
         request.retry_after = answer.retry_after_ms / 1000
-        if request.cause is Cause.SNAPSHOT_EXPIRED and request.submission.kind is RequestKind.PINNED_READ:
+        if request.cause is Cause.SNAPSHOT_EXPIRED and request.submission.kind in _PINNED_KINDS:
             return self._end_unsettled(request, "the pinned snapshot has expired")
         if request.abort_reason is AbortReason.OVERLOADED:
             counts.refusal_count += 1

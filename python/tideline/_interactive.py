@@ -223,7 +223,7 @@ class Attempt:
             if reuses_pages and bounds in self._first_pages:
                 page_limit, page = self._first_pages[bounds]
             else:
-                # A buffered delete may lie beyond the scan, so pages grow only with the rows that were hidden.
+                # A buffered delete may lie beyond the scan, so pages grow only by the rows that were hidden.
                 # The node refuses a limit that is too large.
                 delete_count = len(self._get_deleted_items(partition, page_start, page_end))
                 extra_count = min(delete_count, len(stored_rows) - visible_count)

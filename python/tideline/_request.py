@@ -91,6 +91,8 @@ class RequestKind(Enum):
     PROVISIONAL_READ = auto()
     # A read of a pinned snapshot, which is not resent once that has expired.
     PINNED_READ = auto()
+    # Such a read without a page. It passes the client's backlog, which may outlast the pin's lease.
+    PIN_RENEWAL = auto()
 
 
 @dataclass(slots=True)

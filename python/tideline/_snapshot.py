@@ -124,7 +124,8 @@ class _Pin(Generic[F]):
     def _start_read(self, query: _Query | None) -> F:
         options = _Options(mode=_Options.PINNED, token=self.token, page=query)
         encoded = encode_field(_OPTIONS_KEY, options.SerializeToString())
-        submission = Submission(self._get_deadline(), kind=RequestKind.PINNED_READ, read_options=encoded)
+        kind = RequestKind.PIN_RENEWAL if query is None else RequestKind.PINNED_READ
+        submission = Submission(self._get_deadline(), kind=kind, read_options=encoded)
         return self._start_request(submission)
 
 

@@ -200,8 +200,11 @@ std::optional<int> EndpointSet::find_alternative(Clock::time_point now) {
 }
 
 bool EndpointSet::can_send(int index) const {
-  const Endpoint& endpoint = endpoints_[index];
-  return endpoint.stream && endpoint.stream->is_writable() && endpoint.send_bytes < kMaxSendBytes;
+  return is_writable(index) && endpoints_[index].send_bytes < kMaxSendBytes;
+}
+
+bool EndpointSet::is_writable(int index) const {
+  return endpoints_[index].stream && endpoints_[index].stream->is_writable();
 }
 
 void EndpointSet::write_batch(int index, rpc::MessageBuffer& batch, Clock::time_point now) {

@@ -45,6 +45,8 @@ class EndpointSet {
   std::optional<int> find_alternative(Clock::time_point now);
   // Whether write_batch may be called. A node refuses sends beyond 64 MiB, so they wait here instead.
   bool can_send(int index) const;
+  // Like can_send, but without the limit on the bytes that await an answer.
+  bool is_writable(int index) const;
   // Sends the ExecuteBatch in `batch`, and leaves that empty.
   void write_batch(int index, rpc::MessageBuffer& batch, Clock::time_point now);
 

@@ -25,6 +25,8 @@ enum class RequestKind : uint8_t {
   kInteractiveCommit,
   // A read of a pinned snapshot, which is not resent once that has expired.
   kPinnedRead,
+  // Such a read without a page. It passes the client's backlog, which may outlast the pin's lease.
+  kPinRenewal,
 };
 
 struct Submission {

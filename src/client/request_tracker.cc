@@ -44,8 +44,13 @@ void RequestTracker::admit_request(Request& request, Clock::time_point now) {
   } else if (request.first_send_time > now) {
     delayed_sends_.emplace(request.first_send_time, request.tag);
   } else {
-    queued_tags_.push_back(request.tag);
+    queue_request(request);
   }
+}
+
+void RequestTracker::queue_request(const Request& request) {
+  request.kind == RequestKind::kPinRenewal ? queued_tags_.push_front(request.tag)
+                                           : queued_tags_.push_back(request.tag);
 }
 
 Request* RequestTracker::find_request(uint64_t tag) const {
@@ -64,7 +69,7 @@ void RequestTracker::run_timers(Clock::time_point now) {
   if (now >= next_expiry_time_) expire_requests(now);
   for (; !delayed_sends_.empty() && delayed_sends_.top().first <= now; delayed_sends_.pop()) {
     Request* request = find_request(delayed_sends_.top().second);
-    if (request != nullptr && !resend_to_alternative(*request, now)) queued_tags_.push_back(request->tag);
+    if (request != nullptr && !resend_to_alternative(*request, now)) queue_request(*request);
   }
 }
 
@@ -102,11 +107,13 @@ bool RequestTracker::resend_to_alternative(Request& request, Clock::time_point n
 
 size_t RequestTracker::send_batch(Clock::time_point now) {
   const int endpoint_index = endpoints_.get_current_index();
-  if (queued_tags_.empty() || !endpoints_.can_send(endpoint_index)) return 0;
+  if (queued_tags_.empty() || !endpoints_.is_writable(endpoint_index)) return 0;
+  const bool has_window = endpoints_.can_send(endpoint_index);
   size_t request_count = 0;
   for (; !queued_tags_.empty() && request_count < kMaxBatchRequestCount; queued_tags_.pop_front()) {
     Request* request = find_request(queued_tags_.front());
     if (request == nullptr || request->deadline <= now) continue;
+    if (!has_window && request->kind != RequestKind::kPinRenewal) break;
     if (request_count > 0 && batch_.get_size() + request->get_size() > kMaxBatchBytes) break;
     start_send(*request, endpoint_index, now);
     ++request_count;
@@ -201,7 +208,8 @@ void RequestTracker::handle_abort(Request& request, const AnswerView& answer, Cl
   request.retry_after_ms = answer.retry_after_ms;
   if (answer.age != 0) request.age = answer.age;
   if (on_abort_) on_abort_(answer.abort_reason);
-  if (answer.cause == Cause::kSnapshotExpired && request.kind == RequestKind::kPinnedRead)
+  if (answer.cause == Cause::kSnapshotExpired &&
+      (request.kind == RequestKind::kPinnedRead || request.kind == RequestKind::kPinRenewal))
     return end_unsettled(request, "the pinned snapshot has expired");
   if (answer.abort_reason == AbortReason::kOverloaded) {
     ++request.counts.refusal_count;

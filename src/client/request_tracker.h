@@ -46,6 +46,7 @@ class RequestTracker final : public EndpointSet::Listener {
   Request* find_request(uint64_t tag) const;
   void prefetch_request(uint64_t tag) const;
   void expire_requests(Clock::time_point now);
+  void queue_request(const Request& request);
   bool resend_to_alternative(Request& request, Clock::time_point now);
   void start_send(Request& request, int endpoint_index, Clock::time_point now);
   void end_send(Request& request);

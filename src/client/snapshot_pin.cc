@@ -35,7 +35,8 @@ std::shared_ptr<const SnapshotPin> SnapshotPin::hold_pin(Dispatcher& dispatcher,
 }
 
 void SnapshotPin::submit_read(std::string_view page_query, Callbacks callbacks) const {
-  Submission submission = dispatcher.make_submission(RequestKind::kPinnedRead, {.timeout = timeout});
+  const RequestKind kind = page_query.empty() ? RequestKind::kPinRenewal : RequestKind::kPinnedRead;
+  Submission submission = dispatcher.make_submission(kind, {.timeout = timeout});
   submission.read_mode = v1::ReadOptions::PINNED;
   submission.token = token;
   submission.page_query = page_query;

@@ -130,5 +130,24 @@ TEST(SnapshotTest, IdleSnapshotRenewsItsLease) {
   EXPECT_EQ(node.get_sends().back().read_options().ShortDebugString(), R"(mode: PINNED token: "token")");
 }
 
+TEST(SnapshotTest, RenewalPassesTheRequestsThatWaitForTheStream) {
+  const FakeNode::Script paging_script = make_paging_script(1);
+  std::atomic<bool> is_renewed = false;
+  FakeNode node(
+      [&](const v1::Transaction& send, size_t send_index) {
+        if (send.read_options().mode() == v1::ReadOptions::PINNED) is_renewed = true;
+        return send.has_read_options() ? paging_script(send, send_index) : Answers();
+      },
+      /*records_sends=*/false);
+  ClientOptions options = make_options({node.get_address()});
+  options.timeout = 1h;
+  options.failover_timeout = 1h;
+  Client client(options);
+  const Snapshot snapshot = client.pin_snapshot();
+  const Transaction write = Transaction().put("p", "i", std::string(1 << 20, 'v'));
+  for (int count = 0; count < 60; ++count) client.submit(write, Callbacks());
+  EXPECT_TRUE(wait_until([&] { return is_renewed.load(); }));
+}
+
 }  // namespace
 }  // namespace tideline::client

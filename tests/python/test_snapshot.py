@@ -1,11 +1,21 @@
 """Snapshot reads against a scripted node."""
 
+import asyncio
 import time
 
 import pytest
 from fake_node import FakeNode
 
-from tideline import Cause, Client, ClientOptions, Committed, SnapshotError, SnapshotRead, Transaction
+from tideline import (
+    AsyncClient,
+    Cause,
+    Client,
+    ClientOptions,
+    Committed,
+    SnapshotError,
+    SnapshotRead,
+    Transaction,
+)
 from tideline.v1 import tideline_pb2 as proto
 
 OPTIONS = ClientOptions(timeout=60)
@@ -80,3 +90,17 @@ def test_lease_is_renewed_only_while_the_snapshot_exists() -> None:
         send_count = len(node.sends)
         time.sleep(5)
         assert len(node.sends) == send_count
+
+
+def test_renewal_passes_the_requests_that_wait_for_capacity() -> None:
+    async def pin_and_write(node: FakeNode) -> None:
+        async with AsyncClient(node.address, ClientOptions(timeout=3600, max_pending_requests=1)) as client:
+            snapshot = await client.pin_snapshot()
+            write = asyncio.ensure_future(client.execute(Transaction().put("p", "i", 1)))
+            async with asyncio.timeout(60):
+                while not any(send.read_options.token == snapshot.token for send in node.sends):
+                    await asyncio.sleep(0.05)
+            assert not write.done()
+
+    with FakeNode([PIN], []) as node:
+        asyncio.run(pin_and_write(node))
