@@ -160,6 +160,52 @@ TEST_F(OverdraftTest, ValuesThatAPieceDoesNotUseDoNotAccumulate) {
   EXPECT_TRUE(is_charge_released());
 }
 
+// In the order of arrival, a long queue would serve each send only when it is about to expire.
+TEST_F(OverdraftTest, OldestTransactionGetsThePermitFirst) {
+  store.has_cache = false;
+  queue_.add_request(kOtherShard);
+  const PieceState& young = run_piece({check_}, {.start_timestamp = 20});
+  const PieceState& old = run_piece({check_}, {.start_timestamp = 10});
+  queue_.remove_request(kOtherShard);
+  while (young.summary == "waiting" && old.summary == "waiting") {
+    for (ReadCompleted& read : store.take_reads()) executor.finish_read(read);
+    executor.run_pieces();
+  }
+  EXPECT_EQ(old.summary, "passed");
+  EXPECT_EQ(young.summary, "waiting");
+}
+
+// Each single read restarts the evaluation, which would take quadratic time.
+TEST_F(SchedulerTest, KeysAreReadInBatchesUpToTheLimitOnValues) {
+  constexpr int kSmallKeyCount = 1000;
+  const std::string document(1'000'000, 'd');
+  std::list<std::string> items;
+  Operations operations = {make_scan("scanned-", "scanned.")};
+  const auto store_document = [&](std::string item) -> std::string_view {
+    store.write_row({RowKind::kItem, "0/p", items.emplace_back(std::move(item))},
+                    Value::make_bytes(document));
+    return items.back();
+  };
+  for (int index = 0; index < 7; ++index) store_document("scanned-" + std::to_string(index));
+  for (int index = 0; index < 66; ++index)
+    operations.push_back(make_operation(OperationKind::kCheckExists, store_document(std::to_string(index))));
+  const Operation repeated_check = operations.back();
+  for (int index = 0; index < kSmallKeyCount; ++index) {
+    operations.push_back(make_get(items.emplace_back("small-" + std::to_string(index))));
+    operations.push_back(repeated_check);
+  }
+  store.has_cache = false;
+  const PieceState& piece = start_piece(operations);
+  int batch_count = 0;
+  for (std::vector<ReadCompleted> reads; !(reads = store.take_reads()).empty() || executor.has_work();) {
+    for (ReadCompleted& read : reads) executor.finish_read(read);
+    executor.run_pieces();
+    batch_count += reads.empty() ? 0 : 1;
+  }
+  EXPECT_THAT(piece.summary.substr(0, 32), testing::StartsWith("passed"));
+  EXPECT_LT(batch_count, kSmallKeyCount / 3);
+}
+
 TEST_F(OverdraftTest, TimeoutNamesTheCauseAndLeavesTheQueue) {
   queue_.add_request(kOtherShard);
   const PieceState& check = run_piece({check_});

@@ -29,6 +29,8 @@ struct PieceOperation : Operation {
   uint16_t index;
   // The lock that the piece needs on `key`, for all its operations on that key together.
   LockMode mode = LockMode::kRead;
+  // An earlier operation without expressions has read or replaced the key's value.
+  bool is_value_known = false;
   PartitionName partition_name;
   KeyRef key;
   // The prefix of the stamped puts that could create this item, if it is long enough.

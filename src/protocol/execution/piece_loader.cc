@@ -73,9 +73,11 @@ const Partition* PieceLoader::bind_keys(PieceContent& content) {
 
 void PieceLoader::choose_lock_modes(PieceContent& content) {
   accesses_.clear();
-  for (const PieceOperation& operation : content.operations) {
+  for (PieceOperation& operation : content.operations) {
     const LockMode mode = get_own_mode(operation);
     Access& access = accesses_.find_or_create_access(*operation.key, mode);
+    operation.is_value_known = access.has_value;
+    access.has_value |= operation.expressions.empty();
     if (access.mode != mode) access.mode = LockMode::kWrite;
     if (operation.kind != OperationKind::kAdd) continue;
     // Adds form one delta only if their total is known to fit in one.
@@ -144,7 +146,11 @@ Key* PieceLoader::load_rows(PieceContent& content) {
   int key_load_count = 0;
   int scan_load_count = 0;
   for (size_t index = content.loaded_operation_count; index < content.operations.size(); ++index) {
-    if (byte_count + buffered_byte_count > kMaxReadBytes || key_load_count == kMaxConcurrentKeyLoads ||
+    const PieceOperation& operation = content.operations[index];
+    // Scanned rows do not count against the limit on values. If they stopped the loads of keys, the
+    // evaluation would restart for each key.
+    const size_t counted_bytes = byte_count + (operation.is_range() ? buffered_byte_count : 0);
+    if (counted_bytes > kMaxReadBytes || key_load_count == kMaxConcurrentKeyLoads ||
         scan_load_count == kMaxConcurrentScanLoads) {
       break;
     }
@@ -152,10 +158,8 @@ Key* PieceLoader::load_rows(PieceContent& content) {
       if (budget_.has_refused_load()) break;
       // No result of an overdraft is discarded, so each load counts with its maximum size.
       const size_t pending_bytes = key_load_count * kMaxValueBytes + scan_load_count * kMaxScanPageBytes;
-      if (budget_.has_overdraft() && byte_count + buffered_byte_count + pending_bytes >= kMaxOverdraftBytes)
-        break;
+      if (budget_.has_overdraft() && counted_bytes + pending_bytes >= kMaxOverdraftBytes) break;
     }
-    const PieceOperation& operation = content.operations[index];
     Key& key = *operation.key;
     if (ScanBuffer* buffer = operation.scan_buffer) {
       const ItemRange range = operation.get_range();
@@ -166,7 +170,7 @@ Key* PieceLoader::load_rows(PieceContent& content) {
         loading_key = &key;
         ++scan_load_count;
       }
-    } else if (operation.reads_item()) {
+    } else if (operation.reads_item() && !operation.is_value_known) {
       if (key.versions.has_value() || overlay_.load_key(key)) {
         byte_count += key.versions.get_exact_value().bytes.size();
       } else {

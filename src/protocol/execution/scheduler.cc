@@ -94,8 +94,12 @@ void Scheduler::grant_overdraft() {
   if (overdraft_piece_ != nullptr) return;
   if (overdraft_waiters_.empty()) return load_budget_.release_permit();
   if (!load_budget_.poll_permit()) return clock_.request_wakeup(clock_.now + kPermitPollInterval);
-  overdraft_piece_ = &static_cast<Piece&>(overdraft_waiters_.front());
-  overdraft_waiters_.pop_front();
+  // In the order of arrival, each piece of a long queue would get the permit when it is about to expire.
+  const auto oldest = std::ranges::min_element(overdraft_waiters_, {}, [](const Waiter& waiter) {
+    return static_cast<const Piece&>(waiter).lock_plan.priority.start_timestamp;
+  });
+  overdraft_piece_ = &static_cast<Piece&>(*oldest);
+  overdraft_waiters_.erase(oldest);
   woken_.push_back(*overdraft_piece_);
 }
 

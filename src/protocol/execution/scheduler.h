@@ -76,7 +76,7 @@ class Scheduler {
   // Returns the time for a holder to wait for a batch of other holders, or for a remote client to read and
   // then write.
   Duration get_grace_period() const;
-  // Wakes the first piece that waits for the overdraft permit, if this shard has it.
+  // Wakes the oldest piece that waits for the overdraft permit, if this shard has it.
   void grant_overdraft();
   void release_overdraft();
   void wait_for_key(Piece& piece, const Evaluation& evaluation);
