@@ -39,6 +39,15 @@ def test_connections_of_probes_are_closed():
             assert second.has_stream_ended.is_set()
 
 
+def test_connections_of_probes_are_closed_while_the_client_is_idle():
+    with FakeNode() as first, FakeNode() as second:
+        first.mode = second.mode = Mode.CUT_OFF
+        with Client([first.address, second.address], OPTIONS) as client:
+            while second.batch_count == 0:
+                client.execute(Transaction().get("alice", "balance"), timeout=2)
+            assert second.has_stream_ended.wait(30)
+
+
 def test_transfer_outlasts_limit_on_silence():
     with FakeNode() as node, Client(node.address, OPTIONS) as client:
         node.transfer_delay = 4
