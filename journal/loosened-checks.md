@@ -42,7 +42,7 @@ The reader (a model) had written none of these changes.
 | The removal of `returning_site_displaces_healthy_clients.py` (`d5c7c24`) | **Looser, and restored.** Its replacement passed without the fix; see [bug 53](bug-53-takeover-displaces-home-clients.md). |
 | `append_exceeds_budget.py` accepts a rejection (`3e42e87`) | **Looser.** If all three transactions are rejected, it reports that the budget holds. That is harmless while it is expected to fail, but a test of a fix must demand a commit. |
 | `AppendMemoryTest`, `SmallUnsyncedEpochs` (`2e69862`), `FairQueueTest` (`bc5ad94`) | **As strict.** They add tests and share code. The other fixtures keep their budget of 256 MiB. |
-| The tests of slow links (`0c194da`) | **As strict.** The upload must now complete on its first node, since the second answers `UNKNOWN`. The test of probes now sends while it waits, so it no longer covers an idle client, which `test_idle_client.py` does. |
+| The tests of slow links (`0c194da`) | **One as strict, one restored.** The upload must now complete on its first node, since the second answers `UNKNOWN`. The test of probes now sends while it waits, so nothing covered that commit's own fix for idle clients. `test_connections_of_probes_are_closed_while_the_client_is_idle` now does, and fails without it. |
 
 ## The fault runs (K65)
 

@@ -64,5 +64,15 @@ The simulator used to restore a backup only after the witnesses had seen later w
 reboots machines, restores backups of any age, and drops the end of a log as all nodes crash. The planted bug `unverified_replica_votes` is the behavior of
 `2334fa5`, and failed 10 of the first 763 seeds. `forget_lost_epochs` failed 9 of 1,000.
 
+A second reader (a model) then added only the new faults to the sources of `2334fa5` itself, which have the same oracles:
+
+| Run on `2334fa5` | Result |
+|---|---|
+| Its simulator, with lost log ends and backups of any age, seeds 1 to 1,000 | 5 fail. In four a replica applies another epoch at an index that was applied, and in one a node votes twice. |
+| Its `chaos`, with the faults of `73d9147`, two runs of 240 s | Both pass. They had five damaged log ends. |
+| The same, with a damaged log end beside a lagging copy in every episode, three runs of 150 s | One fails, after 34 such faults in all: the final read lacks a confirmed transfer. |
+
+So both oracles detect the loss, but a short run of `chaos` rarely causes it. The promise check aims better ([K65](loosened-checks.md#the-fault-runs-k65)).
+
 A wrong guess: the first test of two histories restored four disks at the instant of their crash. Hellos of the dead processes were still in flight,
 and told the restored nodes that all of them were stale.
