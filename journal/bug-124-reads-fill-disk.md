@@ -10,6 +10,9 @@
 and reuses that. Epochs that a shard cannot apply are copied to the end of the log. So the log keeps about its size.
 Dropping all checkpointed segments was rejected: the freed space would admit writes, which make the log grow again, and followers would need snapshots sooner.
 
-**Test.** `LogTest.ReusesItsSegmentsInsteadOfGrowingOnANearlyFullVolume`.
+**A second form,** from the same tester: during a slow rebuild, a leader kept up to four times `log_retention` for the follower, whatever its free space, and exited too.
+It now keeps nothing for a follower below twice the level that refuses all writes. That follower's snapshot then starts again.
 
-**Cost.** One `statvfs` per MiB of a growing log. On such a volume, checkpoints are more frequent, and a follower that is behind needs a snapshot sooner. The log still grows while a follower reads it.
+**Tests.** `LogTest.ReusesItsSegmentsInsteadOfGrowingOnANearlyFullVolume` and `.KeepsEpochsForAFollowerOnlyWhileTheVolumeHasRoom`. In the first run, 77,000 reads now take 3 MiB.
+
+**Cost.** One `statvfs` per MiB of a growing log. On such a volume, checkpoints are more frequent, and a follower that is behind needs a snapshot sooner.

@@ -11,4 +11,4 @@ Verifying all tables at a start was rejected, because it delays the hot ones too
 
 **Test.** `FileIdentityTest.ALargeTableOfAnEarlierVersionWithTheContentOfAnotherIsCorrupt`.
 
-**Cost.** After each start, the first read of each such table waits for a read of up to 256 MiB, until a compaction has replaced it. Not measured on a large store.
+**Cost.** After each start, the first read of each such table waits for a read of up to 256 MiB, until a compaction has replaced it. [Bug 127](bug-127-slow-reads-of-upgraded-store.md) measures and shortens that.

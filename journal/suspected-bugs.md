@@ -62,5 +62,5 @@ Independent testers (models) of recovery and of the fixes left these from readin
 - `estimate_correction_bytes_` is reset only by a successful compaction, so it may block small ones. **Reproduced and fixed:** [bug 123](bug-123-estimate-blocks-compactions.md).
 - `evict_connection` examines only its first candidate. **Reproduced and fixed:** [bug 125](bug-125-floods-and-eviction.md).
 - Deleting the first log segment of a start may discard every store that was checkpointed since. **Not run.** By reading, it costs that node a rebuild from its peers, and no data ([bug 65](bug-65-store-of-discarded-history.md)).
-- A failover may be slow on a large upgraded store, whose tables are read whole at their first use.
+- A failover may be slow on a large upgraded store, whose tables are read whole at their first use. **Reproduced and partly fixed:** [bug 127](bug-127-slow-reads-of-upgraded-store.md).
 - If all stores are backlogged, leaders hand over to equally backlogged followers. **Reproduced and fixed:** [bug 121](bug-121-handover-to-backlogged-follower.md).

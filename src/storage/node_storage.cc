@@ -46,6 +46,7 @@ class DiskNodeStorage final : public NodeStorage {
     take_waiver();
     start_removal_detector();
     start_scrubber();
+    for (auto& [shard, store] : stores_) store.start_identification();
     timer_thread_ = std::jthread([this](const std::stop_token& stop_token) { run_timer(stop_token); });
   }
 
@@ -281,6 +282,8 @@ class DiskNodeStorage final : public NodeStorage {
         .catch_up_timeout = config_.options.snapshot_timeout,
         .get_spare_bytes = [this] { return get_spare_log_bytes(); },
         .is_volume_nearly_full = [this] { return is_log_volume_nearly_full(); },
+        .can_retain_epochs =
+            [this] { return get_available_log_bytes() >= 2 * context_.get_log_margin_bytes(); },
         .worker_count = config_.worker_count,
         .wake_worker = [this](uint16_t index) { wake_worker(index); },
         .request_checkpoint = [this](ShardId shard,
@@ -293,15 +296,19 @@ class DiskNodeStorage final : public NodeStorage {
     }
   }
 
+  uint64_t get_available_log_bytes() const {
+    return context_.file_system.get_available_bytes(directory_.get_log_directory());
+  }
+
   // Twice the reserve leaves room for pins and incoming snapshots.
   uint64_t get_spare_log_bytes() const {
-    const uint64_t available_bytes = context_.file_system.get_available_bytes(directory_.get_log_directory());
+    const uint64_t available_bytes = get_available_log_bytes();
     return available_bytes - std::min(available_bytes, 2 * context_.disk_reserve_bytes);
   }
 
   // Above the reserve's margin of 512 MiB, the reserve covers the growth of the log.
   bool is_log_volume_nearly_full() const {
-    return context_.file_system.get_available_bytes(directory_.get_log_directory()) <
+    return get_available_log_bytes() <
            std::min<uint64_t>(context_.disk_reserve_bytes, 4 * StoreContext::kMinFreeBytes);
   }
 

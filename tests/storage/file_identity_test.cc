@@ -312,6 +312,21 @@ TEST_F(FileIdentityTest, ALargeTableOfAnEarlierVersionWithTheContentOfAnotherIsC
   EXPECT_THAT(node_.wait_for_failure().ToString(), HasSubstr("checksum mismatch in " + tables[1].string()));
 }
 
+TEST_F(FileIdentityTest, ALargeTableOfAnEarlierVersionIsVerifiedBeforeAReadNeedsIt) {
+  node_.reopen();
+  node_.put_bytes("p", "document", make_random_bytes(1 << 20, 1));
+  node_.save_checkpoint(2);
+  node_.close();
+  Manifest manifest = node_.read_manifest();
+  TableInfo& table = manifest.runs[kItemFamily].at(0).at(0);
+  table.has_stored_id = false;
+  node_.write_manifest(encode_manifest(manifest));
+  const Path path = get_table_path(node_.get_store_directory(), table.file_id);
+  flip_byte(path, 1 << 19);
+  node_.reopen();
+  EXPECT_THAT(node_.wait_for_failure().ToString(), HasSubstr("checksum mismatch in " + path.string()));
+}
+
 TEST_F(FileIdentityTest, NoSyncCountsAfterTheOpenSegmentWasTruncated) {
   node_.reopen();
   fs::resize_file(get_last_segment(), 0);

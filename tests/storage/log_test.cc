@@ -98,6 +98,21 @@ TEST_F(LogTest, ReusesItsSegmentsInsteadOfGrowingOnANearlyFullVolume) {
   EXPECT_EQ(node_.replicas[0].checkpoint.index + node_.replicas[0].log.epochs.size(), applied_indexes_[0]);
 }
 
+TEST_F(LogTest, KeepsEpochsForAFollowerOnlyWhileTheVolumeHasRoom) {
+  constexpr uint64_t kMebibyte = uint64_t{1} << 20;
+  node_.config.options.snapshot_timeout = std::chrono::hours(1);
+  node_.reopen();
+  node_.storage->set_disk_reserve(200 * kMebibyte);
+  node_.file_system.available_bytes = 150 * kMebibyte;
+  write_traffic(0, 1);
+  ASSERT_EQ(node_.read_log(0, 1).size(), 1U);
+  write_traffic(0, 100);
+  EXPECT_FALSE(node_.read_log(0, 1, /*max_bytes=*/1).empty());
+  node_.file_system.available_bytes = 40 * kMebibyte;
+  write_traffic(0, 20);
+  EXPECT_NO_THROW(wait_for_log_size(node_.config.options.log_retention_bytes));
+}
+
 TEST_F(LogTest, HeldBatchesShareTheNextRequestedSync) {
   const auto far_deadline = std::chrono::steady_clock::now() + std::chrono::hours(1);
   node_.append_epoch(0, 1, 1, "a");

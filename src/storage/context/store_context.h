@@ -113,6 +113,8 @@ struct StoreContext {
   ThreadPool removal_pool;
   // Delays the next request of snapshot transfers that wait for disk space.
   ThreadPool retry_pool;
+  // The first verification of tables without an id.
+  ThreadPool identification_pool;
 
  private:
   std::mutex sort_memory_mutex_;

@@ -267,7 +267,9 @@ void NodeLog::retire_segments() {
     const bool needs_spare_file = advance_bytes > 0 && config_.is_volume_nearly_full();
     const uint64_t retention_bytes = needs_spare_file ? 0 : config_.retention_bytes;
     const uint64_t catch_up_bytes =
-        kCatchUpRetentionFactor * config_.retention_bytes + config_.get_spare_bytes();
+        config_.can_retain_epochs()
+            ? kCatchUpRetentionFactor * config_.retention_bytes + config_.get_spare_bytes()
+            : retention_bytes;
     std::unique_lock retirement_lock(retirement_mutex_);
     std::unique_lock lock(index_mutex_);
     const uint64_t max_bytes =

@@ -40,6 +40,8 @@ struct NodeLogConfig {
   std::function<uint64_t()> get_spare_bytes;
   // True if the log's volume has no room for the log to grow to its retention.
   std::function<bool()> is_volume_nearly_full;
+  // False if the volume has so little space that retain_epochs must have no effect.
+  std::function<bool()> can_retain_epochs;
   uint16_t worker_count = 1;
   std::function<void(uint16_t worker_index)> wake_worker;
   // Asks for a checkpoint of `shard` if none that covers `index` has started.

@@ -282,6 +282,23 @@ void VersionSet::refresh_version() {
   publish_version(*get_version());
 }
 
+void VersionSet::start_identification() {
+  std::vector<std::weak_ptr<Table>> tables;
+  get_version()->visit_tables([&](const auto& table) {
+    if (!table->is_identified()) tables.emplace_back(table);
+  });
+  if (tables.empty() || is_identifying_.exchange(true)) return;
+  context_.identification_pool.post_task([this, tables = std::move(tables)] {
+    for (const std::weak_ptr<Table>& weak_table : tables) {
+      if (const std::shared_ptr<Table> table = weak_table.lock())
+        table->open_file(/*should_keep_open=*/false);
+    }
+    // Their filters can be loaded now.
+    refresh_version();
+    is_identifying_ = false;
+  });
+}
+
 void VersionSet::verify_files(absl::FunctionRef<void(size_t)> on_read) const {
   // The pass is slow, so it must not keep the files that compactions replace meanwhile.
   std::vector<std::weak_ptr<Table>> tables;

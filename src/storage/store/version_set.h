@@ -50,6 +50,9 @@ class VersionSet {
                         absl::FunctionRef<std::shared_ptr<Table>(const TableInfo&)> get_table);
   // Loads or releases filters after set_read_mode, and starts the compactions that are due.
   void refresh_version();
+  // Starts to verify the tables without an id, so that a read after a failover does not have to. It does not
+  // use the disk on the calling thread.
+  void start_identification();
   // Reads the manifest and the tables from the disk. Passes the size of each read of a table to `on_read`.
   void verify_files(absl::FunctionRef<void(size_t)> on_read) const;
 
@@ -77,6 +80,7 @@ class VersionSet {
   const std::function<void(const Version&)> on_published_;
   std::atomic<StoreReadMode> read_mode_ = StoreReadMode::kNone;
   std::atomic<bool> is_idle_ = false;
+  std::atomic<bool> is_identifying_ = false;
   // A compaction has lacked disk space since the last record_usage.
   std::atomic<bool> has_deferred_compaction_ = false;
   // A scan does not know the family of a tombstone, so each counts for both families of items.
