@@ -70,7 +70,7 @@ A second reader (a model) then added only the new faults to the sources of `2334
 |---|---|
 | Its simulator, with lost log ends and backups of any age, seeds 1 to 1,000 | 5 fail. In four a replica applies another epoch at an index that was applied, and in one a node votes twice. |
 | Its `chaos`, with the faults of `73d9147`, two runs of 240 s | Both pass. They had five damaged log ends. |
-| The same, with a damaged log end beside a lagging copy in every episode, three runs of 150 s | One fails, after 34 such faults in all: the final read lacks a confirmed transfer. |
+| The same, with a damaged log end beside a lagging copy in every episode, three runs of 150 s | One fails, after 34 such faults in all: the final read lacks a confirmed transfer. The fixed code passes those three runs, which had 22 such faults. |
 
 So both oracles detect the loss, but a short run of `chaos` rarely causes it. The promise check aims better ([K65](loosened-checks.md#the-fault-runs-k65)).
 
