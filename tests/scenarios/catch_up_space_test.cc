@@ -9,7 +9,10 @@ constexpr uint64_t kReserveBytes = uint64_t{8} << 20;
 
 class CatchUpSpaceScenario : public Scenario {
  protected:
-  void configure_cluster(ClusterSpec& spec) override { spec.disk.truncation_rate = 0; }
+  void configure_cluster(ClusterSpec& spec) override {
+    spec.disk.truncation_rate = 0;
+    spec.disk.has_snapshot_space = false;
+  }
 
   void report_free_bytes(uint64_t byte_count) {
     get_node(kFrankfurt).get_process()->get_workers().front().post_input([=](Worker& worker) {
@@ -81,6 +84,17 @@ TEST_F(CatchUpSpaceScenario, SmallBacklogAndNewEpochsDoNotWait) {
   for (int count = 0; count < 20; ++count) write_document();
   run_for(1s);
   EXPECT_LE(get_lag(), 1U);
+}
+
+class CatchUpWithSnapshotSpace : public CatchUpSpaceScenario {
+  void configure_cluster(ClusterSpec& spec) override { spec.disk.truncation_rate = 0; }
+};
+
+// The missed epochs overwrite one document, so the snapshot is much smaller.
+TEST_F(CatchUpWithSnapshotSpace, FollowerThatWaitsForSpaceGetsASnapshot) {
+  miss_epochs(40);
+  wait_until([&] { return get_lag() == 0; });
+  EXPECT_EQ(get_counters().snapshots_installed, 1U);
 }
 
 }  // namespace

@@ -213,13 +213,15 @@ struct FollowerStatus {
   // If not 0, the follower is recovering and asks for a RecoveryPoint.
   uint64_t recovery_nonce = 0;
   bool is_congested = false;
+  // The missed epochs do not fit on the follower's disk, but a snapshot may.
+  bool requests_snapshot = false;
   bool accepts_leadership = false;
   // ReplicaHealth::is_fit.
   bool is_fit = false;
   // HeartbeatDelay::get_average.
   uint32_t heartbeat_delay_us = 0;
   TIDELINE_FIELDS(term, match_index, rejected_stream, conflict_index, conflict_term, recovery_nonce,
-                  is_congested, accepts_leadership, is_fit, heartbeat_delay_us)
+                  is_congested, requests_snapshot, accepts_leadership, is_fit, heartbeat_delay_us)
 };
 
 // The leader sealed epoch `index` after it first saw recovery_nonce.

@@ -5,6 +5,8 @@ namespace {
 
 constexpr Duration kOfferLifetime = std::chrono::seconds(2);
 constexpr Duration kChunkTimeout = std::chrono::seconds(1);
+// Shorter waits end with the next measurement of the disk, or with a checkpoint.
+constexpr Duration kMaxSpaceWait = std::chrono::seconds(5);
 constexpr int kMaxChunkBackoffExponent = 4;
 
 }  // namespace
@@ -30,8 +32,7 @@ void Follower::synchronize_term() {
 
 bool Follower::is_congested() const {
   const size_t backlog_bytes = replica_.applier.get_backlog_bytes();
-  return (is_catching_up_ && !context_.memory.catch_up_space.has_space(offered_bytes_)) ||
-         backlog_bytes > context_.options.max_unconfirmed_bytes ||
+  return lacks_catch_up_space() || backlog_bytes > context_.options.max_unconfirmed_bytes ||
          (backlog_bytes + offered_bytes_ > context_.options.memory_limits.guaranteed_replica_bytes &&
           !context_.memory.followers.has_capacity(replica_.shard));
 }
@@ -66,6 +67,7 @@ void Follower::handle_append(const Append& append) {
   if (std::exchange(is_catching_up_, false))
     context_.memory.catch_up_space.charge_bytes(append.payload.size());
   offered_bytes_ = 0;
+  space_wait_start_ = context_.clock.now;
   if (log.get_term(index) != append.epoch_term) {
     // No leader replaces an epoch that it has matched or that is durable.
     if (index <= std::max(match_index_, replica_.applier.get_applied_index())) return;
@@ -82,6 +84,8 @@ void Follower::send_status(NodeId leader) {
   synchronize_term();
   unreported_bytes_ = 0;
   const bool is_recovering = replica_.election.is_recovering();
+  if (!lacks_catch_up_space()) space_wait_start_ = context_.clock.now;
+  const bool requests_snapshot = context_.clock.now > space_wait_start_ + kMaxSpaceWait;
   context_.outbox.send_message(leader, replica_.shard,
                                FollowerStatus{.term = term_,
                                               .match_index = match_index_,
@@ -90,6 +94,7 @@ void Follower::send_status(NodeId leader) {
                                               .conflict_term = replica_.log.get_term(conflict_index_),
                                               .recovery_nonce = is_recovering ? recovery_nonce_ : 0,
                                               .is_congested = is_congested(),
+                                              .requests_snapshot = requests_snapshot,
                                               .accepts_leadership = accepts_leadership(),
                                               .is_fit = replica_.health.is_fit(context_.clock.now),
                                               .heartbeat_delay_us = static_cast<uint32_t>(
@@ -163,6 +168,8 @@ void Follower::on_snapshot_installed(const SnapshotInstalled& event) {
   is_storing_chunk_ = false;
   offer_expiry_ = context_.clock.now;
   chunk_deadline_ = context_.clock.now;
+  is_catching_up_ = false;
+  offered_bytes_ = 0;
   replica_.applier.restart_from_snapshot(event.checkpoint);
   match_index_ = std::max(match_index_, event.checkpoint.index);
   ++context_.counters.snapshots_installed;

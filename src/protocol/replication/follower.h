@@ -38,6 +38,9 @@ class Follower {
  private:
   // Forgets what was learned from the leader of an earlier term.
   void synchronize_term();
+  bool lacks_catch_up_space() const {
+    return is_catching_up_ && !context_.memory.catch_up_space.has_space(offered_bytes_);
+  }
   bool is_congested() const;
   bool accepts_leadership() const;
   void request_chunk();
@@ -58,6 +61,8 @@ class Follower {
   size_t offered_bytes_ = 0;
   // Append::is_missed of that epoch.
   bool is_catching_up_ = false;
+  // The last status without lacks_catch_up_space, or the last accepted epoch.
+  Time space_wait_start_;
   EpochIndex recovery_index_ = 0;
 
   Time offer_expiry_;

@@ -37,6 +37,7 @@ FollowerLink::FollowerLink(ReplicaState& replica, NodeId node)
 }
 
 void FollowerLink::handle_follower_status(const FollowerStatus& status, EpochBuilder& builder) {
+  const bool is_request_changed = status.requests_snapshot != status_.requests_snapshot;
   status_ = status;
   // A follower that does not hear its leader still sends statuses.
   if (context_.directory.is_connected(node_)) last_contact_ = context_.clock.now;
@@ -49,11 +50,12 @@ void FollowerLink::handle_follower_status(const FollowerStatus& status, EpochBui
     const EpochIndex common_index =
         std::min(status.conflict_index, replica_.log.find_last_index(status.conflict_term));
     restart_stream(std::max(common_index, match_index_) + 1);
-  } else if (match_index_ >= next_index_) {
+  } else if (match_index_ >= next_index_ || is_request_changed) {
     restart_stream(match_index_ + 1);
   } else if (mode_ == Mode::kCatchingUp) {
     advance_catch_up(previous_in_flight_bytes - in_flight_bytes_);
   }
+  needs_snapshot_ |= status.requests_snapshot;
   if (status.recovery_nonce == 0) return;
   if (status.recovery_nonce != recovery_point_.recovery_nonce) {
     recovery_point_ = {term_, status.recovery_nonce, builder.take_position().index};

@@ -30,6 +30,8 @@ struct DiskProfile {
   // A truncation keeps this many epochs before the checkpoint, as the real log keeps a number of bytes.
   EpochIndex retained_epoch_count = 0;
   size_t snapshot_chunk_bytes = 4096;
+  // If false, a store takes no chunk of a snapshot, like a real one that waits for disk space.
+  bool has_snapshot_space = true;
   // A truncation also keeps the epochs that a follower has needed within this time. Zero models a log that
   // has no spare disk space for them.
   Duration catch_up_timeout{0};

@@ -94,7 +94,8 @@ void SimulatedStore::serve_snapshot_request(NodeId follower, EpochIndex min_inde
 void SimulatedStore::store_snapshot_chunk(EpochIndex min_index, std::string_view chunk) {
   ++pending_chunk_count_;
   enqueue_disk_write(context_.profile.max_sync_time, [this, min_index, chunk = std::string(chunk)] {
-    if (!persist_snapshot_chunk(disk_, min_index, chunk)) return push_event(SnapshotChunkStored{});
+    if (!context_.profile.has_snapshot_space || !persist_snapshot_chunk(disk_, min_index, chunk))
+      return push_event(SnapshotChunkStored{});
     rows_ = disk_.rows;
     versioned_reader_.discard_versions();
     writes_since_checkpoint_.clear();

@@ -1,0 +1,14 @@
+# Bug 91: a follower that waited for space never got the snapshot that would fit
+
+**Found by** an independent tester (a model) of recovery.
+
+**Symptom.** A node returned with too little space for what it had missed. The operator deleted every row, but the node stayed behind, and its low disk refused all new data until it was restarted.
+
+**Cause.** A leader offered a snapshot only when a read of its log failed, and it does not read for a congested follower.
+
+**Fix.** After 5 s without space for the next missed epoch, the follower asks for a snapshot. The transfer waits if that does not fit either, and the request ends when the epoch fits.
+
+**Test.** `CatchUpWithSnapshotSpace.FollowerThatWaitsForSpaceGetsASnapshot` fails without the fix. The simulated stores of `CatchUpSpaceScenario` now lack space for a snapshot too, so its
+unchanged assertions cover the return to the log.
+
+**Cost.** One byte in each status of a follower, and a checkpoint at the leader for each such wait.
