@@ -8,10 +8,10 @@
 
 **Fix.** They count only deletes. Rows that the body has deleted must still be read, because the commit checks the whole range that it saw.
 
-Another tester then deleted the oldest 2,000 rows and read the newest, with the same result: a delete may lie beyond the scan. So the first page now has the scan's own limit, and a
-later one grows by at most the rows that were hidden so far.
+Another tester then deleted the oldest 2,000 rows and read the newest, with the same result: a delete may lie beyond the scan. So a page now grows by at most 64 rows, or by as many as
+were hidden so far. The first version began without any widening. A tester of that fix made 150 scans after a few deletes each, whose pages exceeded the limit of 1,000 scans. With 64, the
+20,000 operations of a transaction cause at most about 300 further pages.
 
-**Tests.** `InteractiveTest.WritesThatHideNoRowDoNotWidenScan`, `.PagesOfAScanDoubleWhileTheirRowsAreDeleted`, and the former's twin in `tests/python/test_interactive.py`. That test used to expect a page
-of 11 rows for a limit of 10 and one delete, which is this bug; it now expects 10.
+**Tests.** `InteractiveTest.OnlyDeletesWidenScan` and `.PagesOfAScanDoubleWhileTheirRowsAreDeleted`, and their twins in `tests/python/test_interactive.py`.
 
-**Cost.** A scan past n deleted rows takes about log2(n) more round trips, and each page counts against the limit of 1,000 scans.
+**Cost.** A scan past n deleted rows takes about log2(n / 64) more round trips. The 64 further rows still count against the limit on results, as the manual says.

@@ -26,6 +26,8 @@ T = TypeVar("T")
 Key = tuple[bytes, bytes]
 _ExecuteReads = Callable[[list[Transaction]], Awaitable[list[Result[None]]]]
 _MAX_SCAN_LIMIT = 10_000
+# A scan takes a further page only after this many hidden rows, which keeps pages within _MAX_SCAN_COUNT.
+_MIN_WIDENING_ROW_COUNT = 64
 _MAX_SCAN_COUNT = 1000
 MAX_OPERATION_COUNT = 20_000
 # The recorded reads stay stored for as long as the request id.
@@ -223,10 +225,11 @@ class Attempt:
             if reuses_pages and bounds in self._first_pages:
                 page_limit, page = self._first_pages[bounds]
             else:
-                # A buffered delete may lie beyond the scan, so pages grow only by the rows that were hidden.
+                # A buffered delete may lie beyond the scan, so pages grow with the rows that were hidden.
                 # The node refuses a limit that is too large.
                 delete_count = len(self._get_deleted_items(partition, page_start, page_end))
-                extra_count = min(delete_count, len(stored_rows) - visible_count)
+                hidden_count = len(stored_rows) - visible_count
+                extra_count = min(delete_count, max(hidden_count, _MIN_WIDENING_ROW_COUNT))
                 missing_count = limit - visible_count
                 page_limit = max(missing_count, min(missing_count + extra_count, _MAX_SCAN_LIMIT))
                 page = await self._read_stored_rows(

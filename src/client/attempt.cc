@@ -145,6 +145,9 @@ void Attempt::append_merged_rows(const OwnedRange& range, const std::vector<Row>
 }
 
 std::optional<std::vector<Row>> Attempt::try_scan(const OwnedRange& range) {
+  // A scan takes a further page only after this many hidden rows, which keeps a transaction's pages within
+  // its limit of scans.
+  constexpr size_t kMinWideningRowCount = 64;
   std::vector<Row> rows;
   const size_t limit = range.limit;
   if (limit == 0) {
@@ -165,9 +168,10 @@ std::optional<std::vector<Row>> Attempt::try_scan(const OwnedRange& range) {
   while (has_more && visible_rows.size() < limit) {
     remainder.limit = 0;
     const auto [first_limit, is_new] = first_page_limits_.try_emplace(remainder);
-    // A buffered delete may lie beyond the scan, so pages grow only with the rows that were hidden. A limit
+    // A buffered delete may lie beyond the scan, so pages grow with the rows that were hidden. A limit
     // that is too large is left for the node to refuse.
-    const size_t extra_count = std::min(count_deletes_in(remainder), stored_count - visible_rows.size());
+    const size_t extra_count = std::min(count_deletes_in(remainder),
+                                        std::max(stored_count - visible_rows.size(), kMinWideningRowCount));
     const size_t missing_count = limit - visible_rows.size();
     remainder.limit = reuses_pages && !is_new
                           ? first_limit->second

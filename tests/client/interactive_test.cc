@@ -338,7 +338,7 @@ TEST(InteractiveTest, ReadsSeeEarlierWrites) {
   }
 }
 
-TEST(InteractiveTest, WritesThatHideNoRowDoNotWidenScan) {
+TEST(InteractiveTest, OnlyDeletesWidenScan) {
   FakeNode node({make_read({0}), {kCommitted}});
   const auto write_and_scan = [](InteractiveTransaction& transaction) {
     transaction.put("p", "a", "value");
@@ -347,23 +347,23 @@ TEST(InteractiveTest, WritesThatHideNoRowDoNotWidenScan) {
     transaction.scan("p", {.limit = 10});
   };
   EXPECT_TRUE(Client(make_options({node.get_address()})).transact(write_and_scan).is_committed());
-  EXPECT_EQ(node.get_sends().at(0).operations(0).limit(), 10);
+  EXPECT_EQ(node.get_sends().at(0).operations(0).limit(), 11);
 }
 
 TEST(InteractiveTest, PagesOfAScanDoubleWhileTheirRowsAreDeleted) {
   Model stored;
-  for (int index = 0; index < 40; ++index) stored[std::to_string(100 + index)] = index;
+  for (int index = 0; index < 400; ++index) stored[std::to_string(100 + index)] = index;
   FakeNode node(make_model_script(stored));
   const auto delete_and_scan = [](InteractiveTransaction& transaction) {
-    for (int index = 0; index < 20; ++index) transaction.remove("p", std::to_string(100 + index));
-    EXPECT_EQ(transaction.scan("p", {.limit = 1}).at(0).item, "120");
+    for (int index = 0; index < 300; ++index) transaction.remove("p", std::to_string(100 + index));
+    EXPECT_EQ(transaction.scan("p", {.limit = 1}).at(0).item, "400");
   };
   ASSERT_TRUE(Client(make_options({node.get_address()})).transact(delete_and_scan).is_committed());
   std::vector<uint64_t> limits;
   for (const v1::Transaction& send : node.get_sends()) {
     if (send.operations(0).kind() == v1::Operation::SCAN) limits.push_back(send.operations(0).limit());
   }
-  EXPECT_THAT(limits, ElementsAre(1, 2, 4, 8, 6));
+  EXPECT_THAT(limits, ElementsAre(65, 66, 132, 38));
 }
 
 TEST(InteractiveTest, ScansBetweenDeletesCheckEachRowOnce) {

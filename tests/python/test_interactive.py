@@ -100,7 +100,7 @@ def test_rejected_write_leaves_only_after_reads_are_confirmed() -> None:
     assert (result.failed_operation, result.counts.attempt_count) == (0, 2)
 
 
-def test_writes_that_hide_no_row_do_not_widen_scan() -> None:
+def test_only_deletes_widen_scan() -> None:
     def write_and_scan(transaction: InteractiveTransaction) -> None:
         transaction.put("p", "a", "value")
         transaction.add("p", "b", 1)
@@ -110,7 +110,23 @@ def test_writes_that_hide_no_row_do_not_widen_scan() -> None:
     no_rows = proto.Answer(outcome=proto.COMMITTED, results=[proto.Result(is_scan=True)])
     with FakeNode([no_rows], [COMMITTED]) as node, Client(node.address, OPTIONS) as client:
         client.transact(write_and_scan).require_commit()
-    assert node.sends[0].operations[0].limit == 10
+    assert node.sends[0].operations[0].limit == 11
+
+
+def test_pages_of_a_scan_double_while_their_rows_are_deleted() -> None:
+    def delete_and_scan(transaction: InteractiveTransaction) -> None:
+        for number in range(100, 400):
+            transaction.delete("p", str(number))
+        assert transaction.scan("p", ScanRange(limit=1))[0].item == b"400"
+
+    def make_page(start: int, row_count: int) -> list[proto.Answer]:
+        entries = [proto.Entry(item=b"%d" % (start + offset), integer_value=0) for offset in range(row_count)]
+        return [proto.Answer(outcome=proto.COMMITTED, results=[proto.Result(is_scan=True, entries=entries)])]
+
+    pages = [make_page(100, 65), make_page(165, 66), make_page(231, 132), make_page(363, 38)]
+    with FakeNode(*pages, [COMMITTED]) as node, Client(node.address, OPTIONS) as client:
+        client.transact(delete_and_scan).require_commit()
+    assert [send.operations[0].limit for send in node.sends[:-1]] == [65, 66, 132, 38]
 
 
 def test_chosen_id_needs_partition() -> None:
