@@ -95,6 +95,7 @@ class DiskNodeStorage final : public NodeStorage {
   }
 
   void set_disk_reserve(uint64_t byte_count) override { context_.disk_reserve_bytes = byte_count; }
+  void set_disk_space_low(bool is_low) override { context_.is_disk_space_low = is_low; }
 
   uint64_t get_pending_disk_bytes(uint64_t device) const override {
     return scheduler_.get_memory_bytes() + context_.space_ledger.get_reserved_bytes(device);

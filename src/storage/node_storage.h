@@ -124,6 +124,8 @@ class NodeStorage {
   virtual uint64_t get_pending_disk_bytes(uint64_t device) const = 0;
   // Sets the free space below which writes are refused. Pins keep their distance from it.
   virtual void set_disk_reserve(uint64_t byte_count) = 0;
+  // While the volumes are short of space, busy stores free their garbage as early as idle ones.
+  virtual void set_disk_space_low(bool is_low) = 0;
   // Always returns the same names in the same order.
   virtual std::vector<StorageStatistic> get_statistics() const = 0;
 };

@@ -198,12 +198,25 @@ TEST(CompactionEstimateTest, AnOutputThatExceededItsEstimateDoesNotBlockASmaller
 TEST_F(GarbageSpaceTest, BelowTheDiskReserveABusyStoreFreesGarbageLikeAnIdleOne) {
   node_.config.options.snapshot_timeout = std::chrono::hours(1);
   node_.reopen();
-  node_.storage->set_disk_reserve(200 * kMebibyte);
-  node_.file_system.available_bytes = 100 * kMebibyte;
+  node_.storage->set_disk_space_low(true);
   for (int index = 0; index < kRowCount; ++index)
     node_.put_bytes("p", std::to_string(index), make_random_bytes(kValueBytes, kRowCount + index));
   node_.save_checkpoint(2);
   EXPECT_NO_THROW(wait_for_table_bytes(1.5 * kRowCount * kValueBytes));
+}
+
+TEST_F(GarbageSpaceTest, BelowTheDiskReserveABusyStoreFlushesItsDeletesAtTheNextReview) {
+  node_.config.options.snapshot_timeout = std::chrono::seconds(8);
+  node_.reopen();
+  node_.storage->set_disk_space_low(true);
+  // A busy store with enough space waits for 40 reviews, which outlast wait_until.
+  EXPECT_NO_THROW(wait_until([&] {
+    // More writes would make a checkpoint due by their memory.
+    std::this_thread::sleep_for(std::chrono::milliseconds(200));
+    node_.get_store().write_row(make_key("p", "0"), Value{});
+    node_.poll_store();
+    return node_.get_store().is_checkpoint_due();
+  }));
 }
 
 TEST_F(GarbageSpaceTest, AnIdleStoreFreesLargeValuesThatSmallOnesHaveReplaced) {

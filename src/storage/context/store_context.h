@@ -88,6 +88,8 @@ struct StoreContext {
   StoreCounters counters;
   // See NodeStorage::set_disk_reserve.
   std::atomic<uint64_t> disk_reserve_bytes = 0;
+  // See NodeStorage::set_disk_space_low.
+  std::atomic<bool> is_disk_space_low = false;
   SpaceLedger space_ledger{file_system};
   BlockPool block_pool;
   CheckpointScheduler checkpoint_scheduler{budget.write_buffers};

@@ -54,7 +54,7 @@ struct GarbageSummary {
   // How often scans have passed a tombstone of a run since the last merge of all runs.
   uint64_t skipped_tombstone_count = 0;
   bool is_idle = false;
-  // The volume is below its reserve, so waiting for more garbage could leave no room for the compaction.
+  // Writes are refused until space is freed, and waiting could leave no room for the compaction.
   bool is_disk_low = false;
 };
 

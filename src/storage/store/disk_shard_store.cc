@@ -345,7 +345,7 @@ void DiskShardStore::review_garbage() {
   const bool may_hide_garbage =
       has_buffered_tombstone_ || (has_buffered_item_ && item_bytes > kMinIdleGarbageBytes);
   garbage_review_count_ += may_hide_garbage ? 1 : 0;
-  if (garbage_review_count_ > kMaxGarbageReviewCount ||
+  if (garbage_review_count_ > (context_.is_disk_space_low ? 0 : kMaxGarbageReviewCount) ||
       (is_idle && (may_hide_garbage || scheduler_member_.open_buffer_bytes >= kMinIdleFlushBytes))) {
     is_garbage_checkpoint_due_ = true;
     hooks_.wake_worker();

@@ -439,9 +439,7 @@ RunWindow VersionSet::pick_window(const Version& version, Family family, Compact
   if (window.run_count > 0 && reserve_output(window)) return window;
   const bool waits_for_others = result == SpaceLedger::Result::kWaitForOthers;
   if (family != kRequestFamily) {
-    GarbageSummary garbage = summarize_garbage(version, family);
-    garbage.is_disk_low = garbage.garbage_bytes > 0 &&
-                          context_.file_system.get_available_bytes(directory_) < context_.disk_reserve_bytes;
+    const GarbageSummary garbage = summarize_garbage(version, family);
     const uint64_t live_bytes = garbage.total_bytes - garbage.garbage_bytes;
     // A quarter of the input is about three standard errors of a sample of 32 rows.
     const uint64_t error_bytes = std::min({live_bytes, garbage.garbage_bytes, garbage.total_bytes / 4});
@@ -461,7 +459,9 @@ RunWindow VersionSet::pick_window(const Version& version, Family family, Compact
 }
 
 GarbageSummary VersionSet::summarize_garbage(const Version& version, Family family) const {
-  GarbageSummary summary{.skipped_tombstone_count = skipped_tombstone_counts_[family], .is_idle = is_idle_};
+  GarbageSummary summary{.skipped_tombstone_count = skipped_tombstone_counts_[family],
+                         .is_idle = is_idle_,
+                         .is_disk_low = context_.is_disk_space_low};
   for (const Run& run : version.runs[family]) {
     const uint64_t size = run.get_size();
     const uint64_t row_count = run.sample->row_count;
