@@ -1,6 +1,8 @@
 // The interface between one replica and the store of its confirmed rows.
 #pragma once
 
+#include <absl/strings/cord.h>
+
 #include <optional>
 #include <string>
 #include <string_view>
@@ -20,6 +22,9 @@ struct Checkpoint {
   EpochIndex index = 0;
   // Opaque to the store.
   std::string metadata;
+  // Continues `metadata` in the argument of start_checkpoint, with bytes that the store need not copy. In a
+  // Checkpoint that the store returns, `metadata` is complete.
+  absl::Cord metadata_suffix;
 };
 
 struct ReadCompleted {

@@ -73,7 +73,7 @@ TEST_F(ResolvedClockTest, CheckpointKeepsTheClockOfAPrepare) {
   builder_.open_record(make_prepare("written"));
   apply_epoch(200);
   LogState restored;
-  ASSERT_TRUE(restored.decode_state(state_.encode_state(), kRecordFormatVersion));
+  ASSERT_TRUE(restored.decode_state(std::string(state_.encode_state()), kRecordFormatVersion));
   EXPECT_EQ(ResolvedClock(restored).compute_partition_clock(hash_bytes("written")), 100U);
 }
 

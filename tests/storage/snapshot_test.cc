@@ -63,6 +63,19 @@ class SnapshotTest : public ::testing::Test {
   Checkpoint checkpoint_;
 };
 
+TEST_F(SnapshotTest, CarriesTheSuffixOfTheMetadata) {
+  EpochIndex index = 1;
+  // The store keeps the smaller one in memory, and reads the larger one from its manifest.
+  for (const size_t suffix_bytes : {size_t{100}, size_t{1} << 20}) {
+    const std::string suffix(suffix_bytes, 's');
+    leader_.put_bytes("p", "item", "value");
+    leader_.get_store().start_checkpoint({++index, "prefix", absl::Cord(suffix)});
+    finish_transfer(leader_, index);
+    EXPECT_TRUE(checkpoint_.metadata == "prefix" + suffix);
+    EXPECT_TRUE(leader_.read_manifest().metadata == "prefix" + suffix);
+  }
+}
+
 TEST_F(SnapshotTest, ReplacesTheRowsAndTheCheckpointDurably) {
   add_rows(leader_, 7, 10);
   add_rows(follower_, 2, 10);

@@ -178,19 +178,24 @@ void LogState::visit_pending_writes(RecordId min_id,
   open_records_.visit_all(visit_record, min_id);
 }
 
-std::string LogState::encode_state() const {
+absl::Cord LogState::encode_state() const {
+  absl::Cord state;
   std::string bytes = encode(next_record_id_, clock_, epoch_decoder_.encode_state());
-  const auto visit_records = [&](const auto& visit) {
-    open_records_.visit_all([&](RecordId id, const OpenRecord& open_record) {
-      visit(id, open_record.record.get_view(), open_record.prepare.get_view(), open_record.preceding_clock);
-    });
-  };
-  // Growing would copy records of many megabytes.
-  size_t byte_count = bytes.size();
-  visit_records([&](const auto&... fields) { byte_count += get_encoded_size(fields...); });
-  bytes.reserve(byte_count);
-  visit_records([&](const auto&... fields) { append_encoded(bytes, fields...); });
-  return bytes;
+  open_records_.visit_all([&](RecordId id, const OpenRecord& open_record) {
+    append_encoded(bytes, id);
+    for (const RecordBytes* record : {&open_record.record, &open_record.prepare}) {
+      if (record->is_shared()) {
+        append_encoded(bytes, record->get_view().size());
+        state.Append(std::exchange(bytes, {}));
+        state.Append(record->share_bytes());
+      } else {
+        append_encoded(bytes, record->get_view());
+      }
+    }
+    append_encoded(bytes, open_record.preceding_clock);
+  });
+  state.Append(std::move(bytes));
+  return state;
 }
 
 bool LogState::decode_state(std::string_view bytes, uint32_t format_version) {

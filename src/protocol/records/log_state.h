@@ -10,9 +10,9 @@
 #include <utility>
 #include <vector>
 
-#include "base/object_memory.h"
 #include "ports/log.h"
 #include "protocol/records/epoch_decoder.h"
+#include "protocol/records/record_bytes.h"
 #include "protocol/records/record_window.h"
 #include "protocol/records/records.h"
 
@@ -51,7 +51,8 @@ class LogState {
   // Returns the lowest id of the prepares that a WritesRecord has closed since the last call, or UINT64_MAX.
   RecordId take_lowest_committed_prepare() { return std::exchange(lowest_committed_prepare_, UINT64_MAX); }
 
-  std::string encode_state() const;
+  // The result shares the bytes of large records.
+  absl::Cord encode_state() const;
   [[nodiscard]] bool decode_state(std::string_view bytes, uint32_t format_version);
 
   RecordId get_next_record_id() const { return next_record_id_; }
@@ -62,9 +63,6 @@ class LogState {
   size_t get_open_record_count() const { return open_records_.get_size(); }
 
  private:
-  // Records are copied out of their epochs, so that those that are read again together stand together.
-  using RecordBytes = ArenaBytes<LogState>;
-
   // Encodings, from the kind on.
   struct OpenRecord {
     RecordBytes record;

@@ -88,10 +88,12 @@ void Applier::apply_epochs() {
 }
 
 void Applier::start_checkpoint() {
-  const std::string log_state = state_.encode_state();
-  store_.start_checkpoint(
-      {applied_index_,
-       encode(CheckpointMetadata{.terms = log_.get_term_history(applied_index_), .log_state = log_state})});
+  // These are the fields of CheckpointMetadata, whose encoding would copy the open records.
+  const TermHistory terms = log_.get_term_history(applied_index_);
+  absl::Cord suffix = state_.encode_state();
+  std::string metadata = encode(kRecordFormatVersion, terms.cuts, suffix.size());
+  suffix.Append(encode(terms.term_ids));
+  store_.start_checkpoint({applied_index_, std::move(metadata), std::move(suffix)});
 }
 
 void Applier::start_digest() {

@@ -68,6 +68,7 @@ bool SimulatedStore::is_checkpoint_due() const {
 
 void SimulatedStore::start_checkpoint(Checkpoint checkpoint) {
   check_contract(pending_chunk_count_ == 0, "start_checkpoint while a snapshot chunk is being stored");
+  checkpoint.metadata += std::string(std::exchange(checkpoint.metadata_suffix, {}));
   log_.record_applied(shard_, checkpoint.index);
   versioned_reader_.record_checkpoint();
   context_.monitor.record_rows(context_.node, shard_, checkpoint.index, rows_.get_digest());

@@ -30,11 +30,10 @@ uint32_t extend_crc32c(uint32_t checksum, std::string_view bytes) {
   return ~crc32_iscsi(data, static_cast<int>(bytes.size()), ~checksum);
 }
 
-// The envelope's payload is `payload` followed by `suffix`.
-std::string encode_envelope_header(uint32_t version, std::string_view payload, std::string_view suffix = {}) {
-  const uint32_t version_checksum =
-      compute_crc32c({reinterpret_cast<const char*>(&version), sizeof(version)});
-  const EnvelopeHeader header{extend_crc32c(extend_crc32c(version_checksum, payload), suffix), version};
+std::string encode_envelope_header(uint32_t version, const absl::Cord& payload) {
+  EnvelopeHeader header{compute_crc32c({reinterpret_cast<const char*>(&version), sizeof(version)}), version};
+  for (const auto chunk : payload.Chunks())
+    header.checksum = extend_crc32c(header.checksum, {chunk.data(), chunk.size()});
   return {reinterpret_cast<const char*>(&header), sizeof(header)};
 }
 
@@ -53,7 +52,7 @@ uint64_t generate_unique_id() {
 }
 
 std::string wrap_in_envelope(std::string_view payload, uint32_t version) {
-  std::string envelope = encode_envelope_header(version, payload);
+  std::string envelope = encode_envelope_header(version, make_cord_reference(payload));
   envelope += payload;
   return envelope;
 }
@@ -76,16 +75,18 @@ std::string_view unwrap_envelope(std::string_view envelope, std::string_view des
   return envelope.substr(sizeof(header));
 }
 
-void write_envelope_file(FileSystem& file_system, const Path& path, std::string_view payload,
-                         std::string_view suffix) {
+void write_envelope_file(FileSystem& file_system, const Path& path, const absl::Cord& payload) {
   const Path temporary_path = path.string() + ".tmp";
   // In a copy made with hard links, a leftover file may be the original's current one.
   if (has_other_links(temporary_path)) remove_path(temporary_path);
   File file(file_system, temporary_path, O_WRONLY | O_CREAT | O_TRUNC);
-  const std::string header = encode_envelope_header(kStorageFormatVersion, payload, suffix);
+  const std::string header = encode_envelope_header(kStorageFormatVersion, payload);
   file.write_bytes(header, 0);
-  file.write_bytes(payload, header.size());
-  file.write_bytes(suffix, header.size() + payload.size());
+  size_t offset = header.size();
+  for (const auto chunk : payload.Chunks()) {
+    file.write_bytes({chunk.data(), chunk.size()}, offset);
+    offset += chunk.size();
+  }
   file.sync_data();
   rename_durably(file_system, temporary_path, path);
 }

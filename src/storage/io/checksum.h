@@ -6,6 +6,7 @@
 #include <string>
 #include <string_view>
 
+#include "base/cords.h"
 #include "storage/io/file_system.h"
 
 namespace tideline {
@@ -27,9 +28,10 @@ std::string wrap_in_envelope(std::string_view payload, uint32_t version = kStora
 std::string_view unwrap_envelope(std::string_view envelope, std::string_view description);
 
 // Replaces `path` with an envelope of `payload`, atomically and durably.
-// The payload continues with `suffix`. Neither is copied.
-void write_envelope_file(FileSystem& file_system, const Path& path, std::string_view payload,
-                         std::string_view suffix = {});
+void write_envelope_file(FileSystem& file_system, const Path& path, const absl::Cord& payload);
+inline void write_envelope_file(FileSystem& file_system, const Path& path, std::string_view payload) {
+  write_envelope_file(file_system, path, make_cord_reference(payload));
+}
 // Returns the payload on the disk, or none if `path` does not exist. Sets `version` unless it is null.
 std::optional<std::string> read_envelope_file(FileSystem& file_system, const Path& path,
                                               uint32_t* version = nullptr);

@@ -41,12 +41,11 @@ void FileOwner::check_owner(const std::optional<DirectoryIdentity>& stored, cons
 }
 
 void FileOwner::write_file(FileSystem& file_system, const Path& path, std::string_view role,
-                           std::string_view payload, const std::vector<uint64_t>& start_ids) const {
+                           absl::Cord payload, const std::vector<uint64_t>& start_ids) const {
   const std::string trailer = encode(identity, role, start_ids);
   const auto trailer_size = static_cast<TrailerSize>(trailer.size());
-  write_envelope_file(
-      file_system, path, payload,
-      trailer + std::string(reinterpret_cast<const char*>(&trailer_size), sizeof(trailer_size)));
+  payload.Append(trailer + std::string(reinterpret_cast<const char*>(&trailer_size), sizeof(trailer_size)));
+  write_envelope_file(file_system, path, payload);
 }
 
 std::optional<std::string> FileOwner::read_file(FileSystem& file_system, const Path& path,

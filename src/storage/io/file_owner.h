@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "base/codec.h"
+#include "base/cords.h"
 #include "storage/io/file_system.h"
 
 namespace tideline {
@@ -41,8 +42,12 @@ struct FileOwner {
 
   // Like write_envelope_file and read_envelope_file. `role` tells apart the files of one owner, as in
   // "the manifest of shard-3", and a file with another role is refused. The file also stores `start_ids`.
-  void write_file(FileSystem& file_system, const Path& path, std::string_view role, std::string_view payload,
+  void write_file(FileSystem& file_system, const Path& path, std::string_view role, absl::Cord payload,
                   const std::vector<uint64_t>& start_ids = {}) const;
+  void write_file(FileSystem& file_system, const Path& path, std::string_view role, std::string_view payload,
+                  const std::vector<uint64_t>& start_ids = {}) const {
+    write_file(file_system, path, role, make_cord_reference(payload), start_ids);
+  }
   std::optional<std::string> read_file(FileSystem& file_system, const Path& path, std::string_view role,
                                        std::vector<uint64_t>* start_ids = nullptr) const;
 

@@ -117,7 +117,7 @@ std::optional<std::string> read_manifest_file(const StoreContext& context, const
   return bytes;
 }
 
-void write_manifest_file(const StoreContext& context, const Path& directory, std::string_view manifest) {
+void write_manifest_file(const StoreContext& context, const Path& directory, const absl::Cord& manifest) {
   context.file_owner.write_file(context.file_system, directory / kManifestName, get_manifest_role(directory),
                                 manifest, {context.file_owner.start_id});
 }
@@ -318,15 +318,19 @@ void VersionSet::ensure_marker() {
   sync_directory(context_.file_system, directory_);
 }
 
-std::string VersionSet::encode_complete_manifest(const Version& version) const {
+absl::Cord VersionSet::encode_complete_manifest(const Version& version) const {
   const Manifest manifest = version.make_manifest();
-  if (!version.is_metadata_on_disk) return encode_manifest(manifest, version.checkpoint->metadata);
+  if (!version.is_metadata_on_disk) {
+    absl::Cord metadata = make_cord_reference(version.checkpoint->metadata, version.checkpoint);
+    metadata.Append(version.checkpoint->metadata_suffix);
+    return encode_manifest(manifest, metadata);
+  }
   const Path path = directory_ / kManifestName;
   Manifest stored_manifest;
   if (const std::optional<std::string> bytes = read_manifest_file(context_, directory_);
       !bytes || !decode_manifest(*bytes, stored_manifest) || stored_manifest.index != manifest.index)
     throw_corruption("{} is missing, malformed or not at index {}", path.string(), manifest.index);
-  return encode_manifest(manifest, stored_manifest.metadata);
+  return encode_manifest(manifest, absl::Cord(std::move(stored_manifest.metadata)));
 }
 
 std::pair<std::shared_ptr<const Version>, std::string> VersionSet::read_manifest() const {
@@ -336,7 +340,7 @@ std::pair<std::shared_ptr<const Version>, std::string> VersionSet::read_manifest
     lock.lock();
     version = get_version();
   }
-  return {version, encode_complete_manifest(*version)};
+  return {version, std::string(encode_complete_manifest(*version))};
 }
 
 void VersionSet::commit_version(Version version) {
@@ -351,7 +355,9 @@ void VersionSet::commit_version(Version version) {
   // The checkpoint with which the store was opened stays in memory, because its replica may not have read it
   // yet.
   const bool is_new_checkpoint = version.flushed_buffer_count > 0 || snapshot_count_ > 0;
-  if (is_new_checkpoint && version.checkpoint->metadata.size() > kMaxCachedMetadataBytes) {
+  const size_t metadata_bytes =
+      version.checkpoint->metadata.size() + version.checkpoint->metadata_suffix.size();
+  if (is_new_checkpoint && metadata_bytes > kMaxCachedMetadataBytes) {
     version.checkpoint = std::make_shared<const Checkpoint>(Checkpoint{.index = version.checkpoint->index});
     version.is_metadata_on_disk = true;
   }

@@ -18,7 +18,7 @@ namespace tideline {
 // store and the start. A manifest of another start than the log's is corrupt, because a restore may have
 // discarded the epochs that it covers.
 std::optional<std::string> read_manifest_file(const StoreContext& context, const Path& directory);
-void write_manifest_file(const StoreContext& context, const Path& directory, std::string_view manifest);
+void write_manifest_file(const StoreContext& context, const Path& directory, const absl::Cord& manifest);
 // Removes the tables in `directory` that its manifest does not name, without writing a file. Does nothing if
 // the store is damaged. The store must not be open.
 void remove_unreferenced_tables(const StoreContext& context, const Path& directory);
@@ -69,7 +69,7 @@ class VersionSet {
   void compact_family(Family family);
   // These need commit_mutex_.
   void ensure_marker();
-  std::string encode_complete_manifest(const Version& version) const;
+  absl::Cord encode_complete_manifest(const Version& version) const;
   void commit_version(Version version);
   void publish_version(Version version);
   void assign_filters(Version& version) const;

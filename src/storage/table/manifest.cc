@@ -46,7 +46,7 @@ bool decode_extension(Decoder& decoder, Manifest& manifest) {
 
 }  // namespace
 
-std::string encode_manifest(const Manifest& manifest, std::string_view metadata) {
+absl::Cord encode_manifest(const Manifest& manifest, const absl::Cord& metadata) {
   std::string bytes;
   for (const auto& runs : manifest.runs) append_encoded(bytes, runs);
   visit_table_infos(manifest, [&](const TableInfo& table) {
@@ -54,11 +54,10 @@ std::string encode_manifest(const Manifest& manifest, std::string_view metadata)
   });
   for (const std::vector<RunSample>& samples : manifest.samples) append_encoded(bytes, samples);
   visit_table_infos(manifest, [&](const TableInfo& table) { append_encoded(bytes, table.has_stored_id); });
-  // The metadata can have tens of megabytes, so it is copied only once.
-  std::string encoding;
-  encoding.reserve(get_encoded_size(manifest.index, manifest.snapshot_index, metadata) + bytes.size());
-  append_encoded(encoding, manifest.index, manifest.snapshot_index, metadata);
-  encoding += bytes;
+  // The metadata can have tens of megabytes, so it is not copied.
+  absl::Cord encoding(encode(manifest.index, manifest.snapshot_index, metadata.size()));
+  encoding.Append(metadata);
+  encoding.Append(std::move(bytes));
   return encoding;
 }
 

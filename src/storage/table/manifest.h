@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "base/codec.h"
+#include "base/cords.h"
 #include "storage/row/family.h"
 
 namespace tideline {
@@ -68,9 +69,9 @@ void visit_table_infos(auto& manifest, auto visit) {
 }
 
 // Encodes `metadata` in place of manifest.metadata.
-std::string encode_manifest(const Manifest& manifest, std::string_view metadata);
+absl::Cord encode_manifest(const Manifest& manifest, const absl::Cord& metadata);
 inline std::string encode_manifest(const Manifest& manifest) {
-  return encode_manifest(manifest, manifest.metadata);
+  return std::string(encode_manifest(manifest, make_cord_reference(manifest.metadata)));
 }
 // Returns false if `bytes` is malformed, or if a run is empty or out of order.
 [[nodiscard]] bool decode_manifest(std::string_view bytes, Manifest& manifest);

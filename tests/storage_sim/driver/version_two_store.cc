@@ -33,9 +33,10 @@ size_t rewrite_store_as_version_two(const Path& directory) {
   if (item_runs.empty()) return 0;
   sync_directory(file_system, directory);
   const Manifest manifest = version->make_manifest();
-  write_manifest_file(context, directory,
-                      encode(manifest.index, manifest.snapshot_index, version->checkpoint->metadata,
-                             item_runs, manifest.runs[kRequestFamily]));
+  write_manifest_file(
+      context, directory,
+      absl::Cord(encode(manifest.index, manifest.snapshot_index, version->checkpoint->metadata, item_runs,
+                        manifest.runs[kRequestFamily])));
   return item_runs.size();
 }
 
