@@ -67,9 +67,12 @@ class ByteBuffer {
  private:
   static constexpr size_t kMinBytes = 256;
   static constexpr size_t kMaxRetainedBytes = size_t{1} << 20;
+  static constexpr size_t kLargeSlackBytes = size_t{64} << 10;
 
   [[gnu::noinline]] void grow_capacity(size_t min_capacity) {
-    capacity_ = std::max({min_capacity, 2 * capacity_, kMinBytes});
+    // With the slack, a few small appends after a large one do not copy it.
+    const size_t slack_bytes = min_capacity > kMaxRetainedBytes ? kLargeSlackBytes : 0;
+    capacity_ = std::max({min_capacity + slack_bytes, 2 * capacity_, kMinBytes});
     auto bytes = std::make_unique_for_overwrite<char[]>(capacity_);  // NOLINT(modernize-avoid-c-arrays)
     copy_bytes(bytes.get(), get_view());
     bytes_ = std::move(bytes);

@@ -89,6 +89,20 @@ struct BasicMemorySink {
   void put_bytes(std::string_view bytes) { cursor = copy_bytes(cursor, bytes); }
 };
 
+// Appends to `output`, but leaves out the string at the address of `omitted_bytes`.
+struct OmittingSink {
+  ByteBuffer* output = nullptr;
+  std::string_view omitted_bytes;
+  size_t omitted_offset = 0;
+  void put_varint(uint64_t value) const {
+    output->set_end(write_varint(output->reserve_tail(kMaxVarintBytes), value));
+  }
+  void put_bytes(std::string_view bytes) {
+    if (bytes.data() != omitted_bytes.data()) return output->append_bytes(bytes);
+    omitted_offset = output->get_size();
+  }
+};
+
 using MemorySink = BasicMemorySink<true>;
 using PaddedSink = BasicMemorySink<false>;
 
@@ -135,6 +149,13 @@ void append_delimited(std::string& output, const auto&... values) {
   if (char* actual_start = prefix + get_varint_size(size); actual_start != start)
     std::memmove(actual_start, start, size);
   output.set_end(write_varint(prefix, size) + size);
+}
+
+// Like append_delimited, but without the bytes of `field`, which is one of the strings in `values` and not
+// empty. Returns the offset in `output` at which they belong.
+size_t append_delimited_without(ByteBuffer& output, std::string_view field, const auto&... values) {
+  return run_encoder(codec_internal::OmittingSink{&output, field}, get_encoded_size(values...), values...)
+      .omitted_offset;
 }
 
 std::string encode(const auto&... values) {

@@ -13,7 +13,7 @@
 #include <string>
 #include <vector>
 
-#include "base/byte_buffer.h"
+#include "base/shared_packet.h"
 #include "base/time.h"
 #include "model/ids.h"
 #include "net/tls_files.h"
@@ -61,10 +61,16 @@ struct OutgoingFrame {
   std::string header;
   std::string body;
   // Replaces `body` unless it is null. It is released when the frame is acknowledged or dropped.
-  std::shared_ptr<const ByteBuffer> shared_body;
+  std::shared_ptr<const SharedPacket> shared_body;
 
-  std::string_view get_body() const { return shared_body != nullptr ? shared_body->get_view() : body; }
-  size_t get_size() const { return header.size() + get_body().size(); }
+  // The body is their concatenation. Only a SharedPacket with a payload has more than the last one.
+  std::array<std::string_view, 3> get_body_parts() const {
+    return shared_body != nullptr ? shared_body->get_parts()
+                                  : std::array<std::string_view, 3>{{{}, {}, body}};
+  }
+  size_t get_size() const {
+    return header.size() + (shared_body != nullptr ? shared_body->get_size() : body.size());
+  }
 };
 
 struct IncomingFrame {

@@ -5,7 +5,7 @@
 #include <string>
 #include <string_view>
 
-#include "base/byte_buffer.h"
+#include "base/shared_packet.h"
 #include "model/answer.h"
 #include "model/ids.h"
 #include "ports/network.h"
@@ -28,7 +28,7 @@ class WorkerHost {
   virtual void send_packet(NodeId receiver, Lane lane, std::string packet) = 0;
   // Like send_packet, but spares a copy. `packet` counts against NodeMemory until the host releases it.
   virtual void send_large_packet(NodeId receiver, Lane lane,
-                                 const std::shared_ptr<const ByteBuffer>& packet) = 0;
+                                 const std::shared_ptr<const SharedPacket>& packet) = 0;
   // The bytes of `answer` are valid only during the call.
   virtual void send_answer(ClientTag tag, const Answer& answer) = 0;
   // Reports a rare event of one replica, such as "became leader", for the operator's log.

@@ -29,8 +29,8 @@ class OutboxTest : public testing::Test, protected WorkerHost {
 
   void send_packet(NodeId /*receiver*/, Lane /*lane*/, std::string packet) override { sent_bytes_ += packet; }
   void send_large_packet(NodeId /*receiver*/, Lane /*lane*/,
-                         const std::shared_ptr<const ByteBuffer>& packet) override {
-    sent_bytes_ += packet->get_view();
+                         const std::shared_ptr<const SharedPacket>& packet) override {
+    sent_bytes_ += packet->join_parts();
     large_packets_.push_back(packet);
   }
   void send_answer(ClientTag /*tag*/, const Answer& /*answer*/) override {}
@@ -41,7 +41,7 @@ class OutboxTest : public testing::Test, protected WorkerHost {
   Directory directory_{kNodeCount, 1, std::chrono::seconds(1)};
   Outbox outbox_{directory_, memory_, limits_, kNodeCount, 0, 0, {0}};
   std::string sent_bytes_;
-  std::vector<std::shared_ptr<const ByteBuffer>> large_packets_;
+  std::vector<std::shared_ptr<const SharedPacket>> large_packets_;
 };
 
 TEST_F(OutboxTest, KeepsTheOrderOfSmallAndLargeMessages) {
@@ -58,6 +58,22 @@ TEST_F(OutboxTest, KeepsTheOrderOfSmallAndLargeMessages) {
     offset = sent_bytes_.find(message, offset);
     ASSERT_NE(offset, std::string::npos) << "message " << message[0];
   }
+}
+
+TEST_F(OutboxTest, LargeEpochIsSentWithoutACopy) {
+  const auto payload = std::make_shared<const std::string>(limits_.open_packet_bytes + 1, 'p');
+  const Append append{.term = 3, .previous_index = 7, .payload = *payload, .is_missed = true};
+  outbox_.send_message(1, 0, Append{.term = 2}, Lane::kReplication);
+  outbox_.send_epoch(1, 0, append, payload, Lane::kReplication);
+  outbox_.send_packets(*this);
+
+  std::string expected_bytes;
+  for (const Append& message : {Append{.term = 2}, append})
+    append_delimited(expected_bytes, Envelope{get_message_type<Append>(), 0}, message);
+  EXPECT_TRUE(sent_bytes_ == expected_bytes);
+  ASSERT_EQ(large_packets_.size(), 1);
+  EXPECT_EQ(large_packets_[0]->payload, payload);
+  EXPECT_GE(memory_->epoch_packets.get_total_bytes(), limits_.open_packet_bytes);
 }
 
 TEST_F(OutboxTest, LargeMessageCountsFromItsQueueingUntilTheHostReleasesIt) {

@@ -95,8 +95,8 @@ class TestWorker final : private WorkerHost, private Log {
 
   void send_packet(NodeId receiver, Lane lane, std::string packet) override;
   void send_large_packet(NodeId receiver, Lane lane,
-                         const std::shared_ptr<const ByteBuffer>& packet) override {
-    send_packet(receiver, lane, std::string(packet->get_view()));
+                         const std::shared_ptr<const SharedPacket>& packet) override {
+    send_packet(receiver, lane, packet->join_parts());
   }
   void send_answer(ClientTag /*tag*/, const Answer& /*answer*/) override {}
   void report_event(ShardId /*shard*/, Term /*term*/, std::string_view /*event*/) override {}

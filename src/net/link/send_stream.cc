@@ -56,8 +56,9 @@ void SendStream::copy_range(StreamRange range, char* output) const {
   uint64_t skipped_size = range.offset - frame->get_offset();
   for (uint64_t remaining_size = range.size; remaining_size > 0; ++frame) {
     const std::string_view prefix(reinterpret_cast<const char*>(&frame->length), sizeof frame->length);
+    const auto body = frame->contents.get_body_parts();
     for (const std::string_view part :
-         {prefix, std::string_view(frame->contents.header), frame->contents.get_body()}) {
+         {prefix, std::string_view(frame->contents.header), body[0], body[1], body[2]}) {
       const size_t start = std::min<uint64_t>(skipped_size, part.size());
       const size_t size = part.copy(output, remaining_size, start);
       skipped_size -= start;

@@ -10,7 +10,6 @@ using Status = Evaluation::Status;
 
 void Evaluator::release_large_buffers() {
   effects_.clear();
-  if (appended_byte_count_ > kMaxRetainedBufferBytes) appended_values_.clear();
   for (std::string* buffer : {&results_, &entry_}) {
     if (buffer->capacity() > kMaxRetainedBufferBytes) std::string().swap(*buffer);
   }
@@ -25,7 +24,6 @@ void Evaluator::begin_evaluation(PieceContent& content, const LockPlan& lock_pla
   accesses_.clear();
   effects_.clear();
   results_.clear();
-  appended_values_.clear();
   appended_byte_count_ = 0;
   read_byte_count_ = 0;
 }
@@ -41,6 +39,8 @@ Evaluation& Evaluator::evaluate_piece(PieceContent& content, const LockPlan& loc
   if (evaluation_->status == Status::kExecuted) append_request_effects();
   evaluation_->effects = effects_.get_list();
   evaluation_->appended_byte_count = appended_byte_count_;
+  // The effects have a copy, and logging them makes more.
+  appended_values_.clear();
   observer_.finish_evaluation();
   return *evaluation_;
 }

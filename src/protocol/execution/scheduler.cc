@@ -83,6 +83,8 @@ void Scheduler::run_piece(Piece& piece) {
     const bool keeps_intents =
         piece.lock_plan.is_preliminary && !piece.lock_plan.intends_to_write && evaluation.has_passed();
     if (!keeps_intents) intents_.record_piece(piece, clock_.now + get_grace_period());
+    // The output is about to be copied several times. Only a stored outcome points into a loaded value.
+    if (has_permit && evaluation.status == Status::kExecuted) loader_.release_overdraft(piece.content);
     piece.on_evaluated(evaluation);
     destroy_piece(piece);
   }

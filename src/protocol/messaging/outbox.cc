@@ -7,16 +7,16 @@
 namespace tideline {
 
 struct Outbox::LargePacket {
-  LargePacket(const Outbox& outbox, NodeId receiver, Lane lane, ByteBuffer packet)
+  LargePacket(const Outbox& outbox, NodeId receiver, Lane lane, SharedPacket packet)
       : receiver(receiver),
         lane(lane),
-        bytes(std::move(packet)),
+        packet(std::move(packet)),
         memory(outbox.memory_),
-        charge(outbox.get_pool(lane), receiver, bytes.get_size()) {}
+        charge(outbox.get_pool(lane), receiver, this->packet.get_size()) {}
 
   NodeId receiver;
   Lane lane;
-  ByteBuffer bytes;
+  SharedPacket packet;
   // The host may keep the packet after the worker is destroyed.
   std::shared_ptr<NodeMemory> memory;
   MemoryCharge charge;
@@ -25,13 +25,24 @@ struct Outbox::LargePacket {
 void Outbox::close_packet(ByteBuffer& packet, NodeId receiver, Lane lane) {
   // After a copy, `packet` keeps its capacity for the next iteration.
   auto closed = std::make_shared<LargePacket>(
-      *this, receiver, lane, packet.get_size() > max_open_bytes_ ? std::exchange(packet, {}) : packet);
+      *this, receiver, lane,
+      SharedPacket{packet.get_size() > max_open_bytes_ ? std::exchange(packet, {}) : packet});
   packet.clear();
   if (&packet == &loopback_) {
     closed_loopback_.push_back(std::move(closed));
   } else {
     large_packets_.push_back(std::move(closed));
   }
+}
+
+void Outbox::send_epoch(NodeId receiver, ShardId shard, const Append& append,
+                        const std::shared_ptr<const std::string>& payload, Lane lane) {
+  static_assert(!is_relayable(get_message_type<Append>()));
+  if (payload->size() <= max_open_bytes_) return send_message(receiver, shard, append, lane);
+  SharedPacket packet{std::exchange(get_open_packet(receiver, lane), {}), payload};
+  packet.payload_offset = append_delimited_without(packet.bytes, append.payload,
+                                                   Envelope{get_message_type<Append>(), shard}, append);
+  large_packets_.push_back(std::make_shared<LargePacket>(*this, receiver, lane, std::move(packet)));
 }
 
 void Outbox::append_message(ByteBuffer& packet, NodeId receiver, Lane lane, const Envelope& envelope,
@@ -102,13 +113,13 @@ void Outbox::send_report(const SendAddress& address, const Answer& answer,
 }
 
 size_t Outbox::get_loopback_bytes() const {
-  return (closed_loopback_.empty() ? loopback_ : closed_loopback_.front()->bytes).get_size();
+  return (closed_loopback_.empty() ? loopback_ : closed_loopback_.front()->packet.bytes).get_size();
 }
 
 void Outbox::take_loopback_messages(ByteBuffer& packet) {
   packet.clear();
   if (closed_loopback_.empty()) return packet.swap(loopback_);
-  packet.swap(closed_loopback_.front()->bytes);
+  packet.swap(closed_loopback_.front()->packet.bytes);
   closed_loopback_.pop_front();
 }
 
@@ -153,7 +164,7 @@ void Outbox::send_packets(WorkerHost& host) {
 
 void Outbox::send_large_packets(WorkerHost& host) {
   for (const std::shared_ptr<LargePacket>& packet : large_packets_)
-    host.send_large_packet(packet->receiver, packet->lane, {packet, &packet->bytes});
+    host.send_large_packet(packet->receiver, packet->lane, {packet, &packet->packet});
   large_packets_.clear();
 }
 

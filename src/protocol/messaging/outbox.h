@@ -40,6 +40,9 @@ class Outbox {
     append_delimited(packet, envelope, message);
     close_if_full(packet, receiver, lane);
   }
+  // `payload` has the bytes of append.payload, and is not copied if it is large. `receiver` is another node.
+  void send_epoch(NodeId receiver, ShardId shard, const Append& append,
+                  const std::shared_ptr<const std::string>& payload, Lane lane);
   // Passes on the packet of another node. Drops a large one if the node has no memory to queue it.
   void forward_packet(const RelayedPacket& relayed);
   // Sends a message whose fields are already encoded.

@@ -126,6 +126,7 @@ void FollowerLink::send_append(const Epoch* epoch) {
     append.is_missed = epoch->index <= replica_.applier.get_applied_index();
     in_flight_.push_back({next_index_++, append.payload.size(), context_.clock.now});
     in_flight_bytes_ += append.payload.size();
+    return context_.outbox.send_epoch(node_, replica_.shard, append, epoch->payload, get_lane());
   }
   context_.outbox.send_message(node_, replica_.shard, append, get_lane());
 }

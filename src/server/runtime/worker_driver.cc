@@ -110,8 +110,9 @@ void WorkerDriver::publish_outputs() {
   if (!local_packets_.empty()) {
     auto batch = std::make_shared<PacketBatch>();
     batch->local_frames.swap(local_packets_);
+    // Only packets for other nodes have a shared payload.
     for (const OutgoingFrame& frame : batch->local_frames)
-      batch->packets.push_back({config_.node, frame.get_body()});
+      batch->packets.push_back({config_.node, frame.get_body_parts().back()});
     sink_.send_to_other_workers(config_.worker_index, std::move(batch));
   }
   for (size_t index = 0; index < answer_batches_.size(); ++index) {
@@ -135,7 +136,7 @@ void WorkerDriver::send_packet(NodeId receiver, Lane lane, std::string packet) {
 }
 
 void WorkerDriver::send_large_packet(NodeId receiver, Lane lane,
-                                     const std::shared_ptr<const ByteBuffer>& packet) {
+                                     const std::shared_ptr<const SharedPacket>& packet) {
   queue_packet({.receiver = receiver, .lane = lane, .shared_body = packet});
 }
 

@@ -63,7 +63,7 @@ class WorkerDriver final : private WorkerHost {
 
   void send_packet(NodeId receiver, Lane lane, std::string packet) override;
   void send_large_packet(NodeId receiver, Lane lane,
-                         const std::shared_ptr<const ByteBuffer>& packet) override;
+                         const std::shared_ptr<const SharedPacket>& packet) override;
   void send_answer(ClientTag tag, const Answer& answer) override;
   void report_event(ShardId shard, Term term, std::string_view event) override;
 

@@ -34,8 +34,8 @@ void SimulatedWorker::send_packet(NodeId receiver, Lane lane, std::string packet
 }
 
 void SimulatedWorker::send_large_packet(NodeId receiver, Lane lane,
-                                        const std::shared_ptr<const ByteBuffer>& packet) {
-  send_packet(receiver, lane, std::string(packet->get_view()));
+                                        const std::shared_ptr<const SharedPacket>& packet) {
+  send_packet(receiver, lane, packet->join_parts());
   // Like the transport, which releases a packet when it is acknowledged.
   cluster_.environment.scheduler.schedule_task(cluster_.spec.round_trips[node_][receiver], [packet] {});
 }
