@@ -12,8 +12,8 @@ struct MemoryBudget {
   static constexpr size_t kMinTotalBytes = size_t{32} << 20;
   static constexpr size_t kMaxCompletedReadBytes = size_t{16} << 20;
   static constexpr size_t kBytesPerScanThread = size_t{64} << 20;
-  // A write buffer with one item and one request id has up to four blocks of 64 KiB, and open buffers may use
-  // three quarters of `write_buffers`. With less, nearly every write would cause a checkpoint.
+  // Four blocks of 64 KiB, for the rows and the indexes of items and of request ids. Open buffers may use
+  // three quarters of `write_buffers`. With less, checkpoints write very small tables.
   static constexpr size_t kMinWriteBufferBytesPerReplica = size_t{384} << 10;
 
   explicit MemoryBudget(size_t total_bytes, size_t replica_count = 0) : total(total_bytes) {

@@ -12,6 +12,10 @@ constexpr size_t kMaxPendingRowCount = 64;
 constexpr size_t kMaxChainSearchLength = 16;
 // Bounds the time for which one search delays the worker.
 constexpr size_t kMaxKeyBatchCountPerSearch = 128;
+// The first extents of a tree double in size, so that the memory of many replicas is proportional to their
+// rows.
+constexpr size_t kFirstExtentBytes = 1024;
+constexpr size_t kSmallExtentCount = 5;
 
 // Chains whose hashes collide are merged.
 constexpr auto kMatchAnyChain = [](uint64_t /*reference*/) { return true; };
@@ -66,18 +70,22 @@ const BufferedRow& WriteBuffer::append_row(const RowKey& key, const Value& value
 void WriteBuffer::add_extent(TreeRows& rows, size_t row_size) {
   TIDELINE_CHECK((rows.extents.size() + 2) * BlockPool::kBlockBytes <= uint64_t{1}
                                                                            << ChainIndex::kReferenceBits);
-  const bool is_large = row_size > BlockPool::kBlockBytes / 4;
-  char* memory = is_large ? large_rows_.emplace_back(std::make_unique_for_overwrite<char[]>(row_size)).get()
-                          : blocks_.emplace_back(pool_.allocate_block());
-  large_row_bytes_ += is_large ? row_size : 0;
+  const bool is_in_pool = row_size <= BlockPool::kBlockBytes / 4 && rows.extents.size() >= kSmallExtentCount;
+  const size_t small_extent_bytes =
+      rows.extents.size() < kSmallExtentCount ? kFirstExtentBytes << rows.extents.size() : 0;
+  const size_t extent_bytes = is_in_pool ? BlockPool::kBlockBytes : std::max(row_size, small_extent_bytes);
+  char* memory = is_in_pool
+                     ? blocks_.emplace_back(pool_.allocate_block())
+                     : heap_extents_.emplace_back(std::make_unique_for_overwrite<char[]>(extent_bytes)).get();
+  heap_extent_bytes_ += is_in_pool ? 0 : extent_bytes;
   rows.extents.push_back({memory, memory});
-  rows.limit = memory + (is_large ? row_size : BlockPool::kBlockBytes);
+  rows.limit = memory + extent_bytes;
   rows.chains.reserve_entries(rows.expected_chain_count);
   update_memory_bytes();
 }
 
 void WriteBuffer::update_memory_bytes() {
-  size_t bytes = blocks_.size() * BlockPool::kBlockBytes + large_row_bytes_;
+  size_t bytes = blocks_.size() * BlockPool::kBlockBytes + heap_extent_bytes_;
   for (const TreeRows& rows : trees_) bytes += rows.chains.get_memory_bytes() + rows.keys.get_memory_bytes();
   // Whole blocks, because each report takes a lock.
   bytes += sorted_chains_.get_memory_bytes() / BlockPool::kBlockBytes * BlockPool::kBlockBytes;

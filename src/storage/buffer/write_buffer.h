@@ -126,8 +126,9 @@ class WriteBuffer {
   RetentionBudget::Account* retention_ = nullptr;
   std::array<TreeRows, kTreeCount> trees_;
   std::vector<char*> blocks_;
-  std::vector<std::unique_ptr<char[]>> large_rows_;
-  size_t large_row_bytes_ = 0;
+  // The first extents, and those of large rows.
+  std::vector<std::unique_ptr<char[]>> heap_extents_;
+  size_t heap_extent_bytes_ = 0;
   size_t memory_bytes_ = 0;
   uint64_t max_request_prefix_ = 0;
   uint64_t max_clock_ = 0;
