@@ -1,6 +1,6 @@
 // The reads of a shard that gives no results do not close a stream's window.
-#include "server/frontend/send_window.h"
-
+#include "server/frontend/deferred_reads.h"
+#include "server/frontend/read_pacer.h"
 #include "server/test_client.h"
 
 namespace tideline {
@@ -8,57 +8,122 @@ namespace {
 
 using namespace std::chrono_literals;
 
-constexpr ShardId kStalledShard = 3;
+using Decision = ReadPacer::Decision;
 
-void add_reads(SendWindow& window, ShardId origin, int count, Time now) {
-  for (int index = 0; index < count; ++index) {
-    window.add_send(10, /*has_results=*/true);
-    window.begin_result_wait(origin, now);
+constexpr ReadGroupId kHealthyGroup = 0;
+constexpr ReadGroupId kStalledGroup = 3;
+
+// A stream whose window is full with four reads, until it has seen results.
+class ReadPacerTest : public testing::Test {
+ protected:
+  // Starts reads until one is not started, or `max_count` are. Returns their count.
+  int start_reads(ReadGroupId id, Duration time, int max_count = 10'000) {
+    int count = 0;
+    for (; count < max_count && pacer_.decide_read(id) == Decision::kStart; ++count) {
+      window_.add_send(1, /*has_results=*/true);
+      pacer_.add_read(id, Time() + time);
+    }
+    return count;
   }
-}
-
-TEST(SendWindowTest, ExpectsNoResultsOfStalledShardUntilItsNextResult) {
-  SendWindow window({1000, 4000}, /*initial_result_bytes=*/1000);
-  const Time start;
-  add_reads(window, kStalledShard, 4, start);
-  window.mark_stalled_shards(start + 499ms);
-  EXPECT_TRUE(window.is_full());
-  window.mark_stalled_shards(start + 500ms);
-  EXPECT_FALSE(window.is_full());
-
-  // Aborts are no progress, also if they end all sends of the shard.
-  for (int index = 0; index < 4; ++index) {
-    window.end_result_wait(kStalledShard, /*is_executed=*/false, start + 1s);
-    window.remove_send(10, /*has_results=*/true);
+  void finish_read(ReadGroupId id, Duration time, Cause cause = Cause::kNone,
+                   ReadPacer::ReadState state = {}) {
+    pacer_.remove_read(id, state, cause, Time() + time);
+    window_.remove_send(1, /*has_results=*/true);
   }
-  add_reads(window, kStalledShard, 100, start + 1s);
-  EXPECT_FALSE(window.is_full());
 
-  window.end_result_wait(kStalledShard, /*is_executed=*/true, start + 2s);
-  window.mark_stalled_shards(start + 2s);
-  EXPECT_TRUE(window.is_full());
+  SendWindow window_{{1000, 40'000}, /*initial_result_bytes=*/10'000};
+  ReadPacer pacer_{window_};
+};
+
+TEST_F(ReadPacerTest, ExpectsNoResultsOfStalledGroupUntilItsNextResult) {
+  ASSERT_EQ(start_reads(kStalledGroup, 0ms), 4);
+  pacer_.mark_stalled_groups(Time() + 499ms);
+  EXPECT_EQ(pacer_.decide_read(kStalledGroup), Decision::kDefer);
+  pacer_.mark_stalled_groups(Time() + 500ms);
+  EXPECT_EQ(pacer_.decide_read(kStalledGroup), Decision::kStart);
+
+  // Aborts are no progress, also if they end all reads of the group.
+  for (int index = 0; index < 4; ++index) finish_read(kStalledGroup, 1s, Cause::kNoLeader);
+  EXPECT_EQ(start_reads(kStalledGroup, 1s, 100), 100);
+  EXPECT_FALSE(pacer_.is_pacing());
+
+  finish_read(kStalledGroup, 2s);
+  pacer_.mark_stalled_groups(Time() + 2s);
+  EXPECT_EQ(pacer_.decide_read(kStalledGroup), Decision::kDefer);
 }
 
-TEST(SendWindowTest, RepeatedAbortsDoNotPostponeStall) {
-  SendWindow window({1000, 4000}, /*initial_result_bytes=*/4000);
-  const Time start;
-  add_reads(window, kStalledShard, 1, start);
-  window.end_result_wait(kStalledShard, /*is_executed=*/false, start + 300ms);
-  window.remove_send(10, /*has_results=*/true);
-  add_reads(window, kStalledShard, 1, start + 300ms);
-  window.mark_stalled_shards(start + 500ms);
-  EXPECT_FALSE(window.is_full());
+TEST_F(ReadPacerTest, RepeatedAbortsDoNotPostponeStall) {
+  start_reads(kStalledGroup, 0ms, 1);
+  finish_read(kStalledGroup, 300ms, Cause::kNoLeader);
+  ASSERT_EQ(start_reads(kStalledGroup, 300ms), 4);
+  pacer_.mark_stalled_groups(Time() + 500ms);
+  EXPECT_EQ(pacer_.decide_read(kStalledGroup), Decision::kStart);
 }
 
-TEST(SendWindowTest, StillPacesOtherShards) {
-  SendWindow window({1000, 4000}, /*initial_result_bytes=*/1000);
-  const Time start;
-  add_reads(window, kStalledShard, 4, start);
-  window.mark_stalled_shards(start + 1s);
-  add_reads(window, 0, 3, start + 1s);
-  EXPECT_FALSE(window.is_full());
-  add_reads(window, 0, 1, start + 1s);
-  EXPECT_TRUE(window.is_full());
+TEST_F(ReadPacerTest, StillPacesOtherGroups) {
+  start_reads(kStalledGroup, 0ms);
+  pacer_.mark_stalled_groups(Time() + 1s);
+  EXPECT_EQ(start_reads(kHealthyGroup, 1s), 4);
+}
+
+TEST_F(ReadPacerTest, OtherGroupsUseTheReserveBeforeTheStallIsKnown) {
+  ASSERT_EQ(start_reads(kStalledGroup, 0ms), 4);
+  EXPECT_EQ(start_reads(kHealthyGroup, 0ms), 1);
+  finish_read(kHealthyGroup, 10ms);
+  // The reserve is four times the window.
+  EXPECT_EQ(start_reads(kHealthyGroup, 10ms), 12);
+}
+
+TEST_F(ReadPacerTest, UnconfirmedResultsPaceOnlyTheirOwnGroup) {
+  ASSERT_EQ(start_reads(kStalledGroup, 0ms), 4);
+  for (int index = 0; index < 3; ++index)
+    pacer_.record_provisional_answer(kStalledGroup, {}, /*retains_results=*/true);
+  finish_read(kStalledGroup, 0ms, Cause::kResultMemory);
+  EXPECT_EQ(pacer_.decide_read(kHealthyGroup), Decision::kDefer);
+  pacer_.mark_stalled_groups(Time() + 500ms);
+  EXPECT_EQ(pacer_.decide_read(kHealthyGroup), Decision::kStart);
+  EXPECT_EQ(pacer_.decide_read(kStalledGroup), Decision::kDefer);
+  finish_read(kStalledGroup, 1s, Cause::kNone, {.has_answer = true, .has_retained_results = true});
+  EXPECT_EQ(pacer_.decide_read(kStalledGroup), Decision::kStart);
+}
+
+TEST_F(ReadPacerTest, StalledReadsLeaveAnEighthOfTheSendLimit) {
+  start_reads(kStalledGroup, 0ms);
+  pacer_.mark_stalled_groups(Time() + 1s);
+  EXPECT_EQ(start_reads(kStalledGroup, 1s), 875 - 4);
+  EXPECT_EQ(pacer_.decide_read(kStalledGroup), Decision::kRefuse);
+  EXPECT_EQ(pacer_.decide_read(kHealthyGroup), Decision::kStart);
+  EXPECT_FALSE(window_.is_at_limit());
+}
+
+TEST(DeferredReadsTest, GroupsTakeTurnsAcrossCalls) {
+  DeferredReads reads;
+  for (const std::string_view read : {"a1", "a2", "a3", "b1", "c1", "c2"}) reads.add_read(read[0], read);
+  std::string order;
+  const auto take_unblocked_read = [&](ReadGroupId id, std::string_view read) {
+    if (id != 'b') order += read;
+    return id != 'b';
+  };
+  EXPECT_EQ(reads.take_reads(1, take_unblocked_read), 1);
+  EXPECT_EQ(reads.take_reads(10, take_unblocked_read), 4);
+  EXPECT_EQ(order, "a1c1a2c2a3");
+  EXPECT_EQ(reads.take_reads(10, [](ReadGroupId /*id*/, std::string_view read) { return read == "b1"; }), 1);
+  EXPECT_TRUE(reads.is_empty());
+  EXPECT_EQ(reads.get_byte_count(), 0);
+}
+
+// The node answers an invalid request as soon as it takes it from the stream.
+TEST(SendWindowTest, RequestBehindReadsThatFillTheWindowDoesNotWaitForThem) {
+  TestCluster cluster;
+  cluster.start_all_nodes();
+  TestStream stream(cluster.connect_to_node(0));
+  constexpr int kReadCount = 1000;
+  stream.write_batch(
+      make_batch(kReadCount + 1, [](uint64_t tag) { return make_get(tag < kReadCount ? "a/1" : "", tag); }));
+  ASSERT_TRUE(stream.finish_call().ok());
+  ASSERT_EQ(stream.answers.size(), kReadCount + 1);
+  EXPECT_EQ(stream.answers[kReadCount].back().outcome(), v1::INVALID);
+  EXPECT_EQ(stream.first_answer_tag, kReadCount);
 }
 
 TEST(SendWindowTest, NodeReadsStreamPastReadsThatDoNotStart) {

@@ -38,6 +38,7 @@ grpc::Status TestStream::finish_call() {
 
 grpc::Status TestStream::read_until_end() {
   for (v1::AnswerBatch batch; stream_->Read(&batch);) {
+    if (answers.empty() && batch.answers_size() > 0) first_answer_tag = batch.answers(0).tag();
     for (v1::Answer& answer : *batch.mutable_answers()) answers[answer.tag()].push_back(std::move(answer));
   }
   return stream_->Finish();

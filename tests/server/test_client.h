@@ -43,6 +43,7 @@ class TestStream {
 
   // By tag, in the order of arrival.
   std::map<uint64_t, std::vector<v1::Answer>> answers;
+  uint64_t first_answer_tag = 0;
 
  private:
   std::unique_ptr<grpc::ClientContext> context_ = make_context();

@@ -1,5 +1,7 @@
 #include "server/frontend/dispatcher.h"
 
+#include <absl/hash/hash.h>
+
 #include <algorithm>
 
 #include "base/check.h"
@@ -76,6 +78,15 @@ void Dispatcher::dispatch_transaction(std::string_view bytes, AnswerSink& sink, 
   const size_t small_request_bytes = bytes.size() > kMaxSmallRequestBytes ? 0 : bytes.size();
   const size_t reserve_bytes = small_request_bytes + (has_results ? kSmallResultBytes : 0);
   Cause cause = check_admission(origin, bytes.size(), sink);
+  ReadPacer* const pacer = has_results ? sink.get_read_pacer() : nullptr;
+  ReadGroupId read_group = 0;
+  if (pacer != nullptr) {
+    read_group =
+        static_cast<ReadGroupId>(absl::HashOf(find_shards(runtime_.get_topology(), transaction, origin)));
+    const ReadPacer::Decision decision = pacer->decide_read(read_group);
+    if (decision == ReadPacer::Decision::kDefer && sink.defer_read(read_group, bytes)) return;
+    if (cause == Cause::kNone && decision != ReadPacer::Decision::kStart) cause = Cause::kRequestMemory;
+  }
   if (cause == Cause::kNone && has_results && sink.exceeds_buffer_share()) cause = Cause::kResultMemory;
   ShardList reserve_shards;
   if (cause == Cause::kNone && window_.is_full()) {
@@ -95,6 +106,7 @@ void Dispatcher::dispatch_transaction(std::string_view bytes, AnswerSink& sink, 
           .tag = parser_.get_tag(),
           .arrival = now,
           .request_bytes = static_cast<uint32_t>(bytes.size()),
+          .read_group = read_group,
           .origin = origin,
           .is_final_only = parser_.is_final_only() || !sink.accepts_provisional_answers(),
           .has_write = std::ranges::any_of(transaction.operations, &Operation::is_write),
@@ -103,7 +115,7 @@ void Dispatcher::dispatch_transaction(std::string_view bytes, AnswerSink& sink, 
           .is_in_reserve = !reserve_shards.empty(),
           .page_kind = transaction.read_options.page.kind};
   sink.get_window().add_send(send.request_bytes, send.has_results);
-  if (send.has_results) sink.get_window().begin_result_wait(origin, now);
+  if (pacer != nullptr) pacer->add_read(read_group, now);
   if (send.is_in_reserve) {
     reserve_.add_send(slot, std::move(reserve_shards), reserve_bytes);
   } else {
@@ -134,7 +146,9 @@ Cause Dispatcher::check_admission(ShardId origin, size_t request_bytes, AnswerSi
   if (request_bytes > kMaxSmallRequestBytes &&
       !(large_request_pool_.has_capacity(origin) && large_request_pool_.allows_item(request_bytes)))
     return Cause::kRequestMemory;
-  return sink.get_window().is_full() ? Cause::kRequestMemory : Cause::kNone;
+  const SendWindow& window = sink.get_window();
+  return (sink.get_read_pacer() != nullptr ? window.is_at_limit() : window.is_full()) ? Cause::kRequestMemory
+                                                                                      : Cause::kNone;
 }
 
 void Dispatcher::cancel_abandoned_reads(Time now) {
@@ -193,10 +207,8 @@ void Dispatcher::route_answer(uint32_t slot, const Answer& answer, Time now) {
   TIDELINE_CHECK(slot < sends_.get_slot_count() && sends_[slot].sink != nullptr);
   PendingSend& send = sends_[slot];
   SendWindow& window = send.sink->get_window();
-  if (send.has_results && !send.has_answer) {
-    const Cause cause = answer.verdict.cause;
-    window.end_result_wait(send.origin, cause == Cause::kNone || cause == Cause::kResultMemory, now);
-  }
+  ReadPacer* const pacer = send.has_results ? send.sink->get_read_pacer() : nullptr;
+  const ReadPacer::ReadState read_state{send.has_answer, send.has_retained_results};
   send.has_answer = true;
   if (answer.verdict.cause == Cause::kResultMemory) {
     window.record_result_refusal();
@@ -206,15 +218,14 @@ void Dispatcher::route_answer(uint32_t slot, const Answer& answer, Time now) {
   }
   if (!answer.is_final) {
     statistics_.provisional_latency.record_latency(now - send.arrival);
-    if (answer.verdict.results.size() > kSmallResultBytes && !send.has_retained_results) {
-      send.has_retained_results = true;
-      window.add_retained_result();
-    }
+    if (answer.verdict.results.size() > kSmallResultBytes) send.has_retained_results = true;
+    if (pacer != nullptr)
+      pacer->record_provisional_answer(send.read_group, read_state, send.has_retained_results);
     if (!send.is_final_only) write_bounded_answer(send, answer);
     return;
   }
   statistics_.final_latency.record_latency(now - send.arrival);
-  if (send.has_retained_results) window.remove_retained_result();
+  if (pacer != nullptr) pacer->remove_read(send.read_group, read_state, answer.verdict.cause, now);
   window.remove_send(send.request_bytes, send.has_results);
   if (send.is_in_reserve) {
     reserve_.remove_send(slot);

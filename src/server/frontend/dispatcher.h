@@ -8,6 +8,7 @@
 
 #include "rpc/slot_ring.h"
 #include "server/frontend/answer_encoder.h"
+#include "server/frontend/read_pacer.h"
 #include "server/frontend/request_parser.h"
 #include "server/frontend/reserve_window.h"
 #include "server/frontend/send_window.h"
@@ -25,6 +26,10 @@ class AnswerSink {
   // True once the client has cancelled the call, its deadline has passed or its connection has closed.
   virtual bool is_abandoned() const = 0;
   virtual SendWindow& get_window() = 0;
+  // Null if the sink cannot defer reads. Its sends are then refused while its window is full.
+  virtual ReadPacer* get_read_pacer() { return nullptr; }
+  // Returns true if the sink keeps the serialized v1::Transaction `bytes`, and will dispatch it again.
+  virtual bool defer_read(ReadGroupId /*id*/, std::string_view /*bytes*/) { return false; }
   virtual bool accepts_provisional_answers() const = 0;
   virtual size_t get_unsent_bytes() const = 0;
   // True if the node is short of buffers, and the unsent bytes exceed an equal part for each open stream.
@@ -37,7 +42,8 @@ class Dispatcher {
  public:
   Dispatcher(NodeRuntime& runtime, uint16_t frontend_index, FrontendStatistics& statistics);
 
-  // Gives the serialized v1::Transaction `bytes` exactly one final answer, possibly before it returns.
+  // Gives the serialized v1::Transaction `bytes` exactly one final answer, possibly before it returns,
+  // unless `sink` defers it.
   void dispatch_transaction(std::string_view bytes, AnswerSink& sink, Time now);
   void answer_invalid(uint64_t tag, const absl::Status& cause, AnswerSink& sink);
   // Returns the id of a new stream. The ids of different threads differ.
@@ -58,14 +64,20 @@ class Dispatcher {
   }
   // True if the node has reached ServerLimits::node_buffer_bytes.
   bool is_short_of_buffers() const { return runtime_.get_buffer_pool().is_full(); }
+  // True if deferred reads may take more of those buffers. The rest is for answers.
+  bool has_buffers_for_deferred_reads() const {
+    return runtime_.get_buffer_pool().get_total_bytes() < limits_.node_buffer_bytes / 4;
+  }
 
  private:
-  struct alignas(32) PendingSend {
+  struct PendingSend {
     // Null if the slot is free.
     AnswerSink* sink = nullptr;
     uint64_t tag = 0;
     Time arrival;
     uint32_t request_bytes = 0;
+    // Set if it has results and its sink has a ReadPacer.
+    ReadGroupId read_group = 0;
     ShardId origin = 0;
     bool is_final_only : 1 = false;
     bool has_write : 1 = false;

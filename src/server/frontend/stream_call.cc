@@ -3,6 +3,7 @@
 #include <deque>
 
 #include "rpc/field_encoder.h"
+#include "server/frontend/deferred_reads.h"
 #include "server/frontend/request_message.h"
 
 namespace tideline {
@@ -14,6 +15,8 @@ constexpr size_t kMaxDispatchCount = 1024;
 constexpr size_t kMaxAnswerBatchBytes = size_t{1000} << 10;
 // Until a stream has seen results, it expects large ones.
 constexpr size_t kInitialResultBytes = size_t{256} << 10;
+// A search for stalled reads visits each of their groups.
+constexpr Duration kStallCheckInterval = std::chrono::milliseconds(20);
 
 // A queue of serialized AnswerBatch messages, which grow by one answer at a time.
 class AnswerBuffer {
@@ -79,14 +82,18 @@ class StreamCall final : public Call, private AnswerSink {
       begin_closing(check_serving(environment_.runtime));
     }
     close_if_access_expired();
-    if (window_.is_full()) window_.mark_stalled_shards(environment_.now);
+    if (environment_.now >= next_stall_check_) {
+      next_stall_check_ = environment_.now + kStallCheckInterval;
+      pacer_.mark_stalled_groups(environment_.now);
+    }
     consume_input();
     if (writing_bytes_ == 0 && answers_.get_byte_count() > 0) {
       const grpc::ByteBuffer message = answers_.pop_message();
       writing_bytes_ = message.Length();
       stream_.Write(message, begin_operation(CallEvent::kWritten));
     }
-    const bool is_idle = transactions_.empty() && pending_send_count_ == 0 && writing_bytes_ == 0;
+    const bool is_idle = transactions_.empty() && deferred_reads_.is_empty() && pending_send_count_ == 0 &&
+                         writing_bytes_ == 0;
     if (state_ == State::kClosing && is_idle) {
       state_ = State::kClosed;
       stream_.Finish(final_status_, begin_operation(CallEvent::kFinished));
@@ -109,6 +116,7 @@ class StreamCall final : public Call, private AnswerSink {
   void abandon_stream() {
     state_ = State::kClosed;
     answers_ = {};
+    deferred_reads_ = {};
     release_batch();
     if (pending_send_count_ > 0) environment_.dispatcher.on_sink_abandoned();
   }
@@ -142,22 +150,43 @@ class StreamCall final : public Call, private AnswerSink {
     batch_.release_memory();
   }
 
-  bool should_pause() const {
-    return window_.is_full() || window_.is_awaiting_memory() || exceeds_buffer_share() ||
-           get_unsent_bytes() >= environment_.limits.stream_pause_bytes;
+  bool can_start_sends() const {
+    return !window_.is_at_limit() && !exceeds_buffer_share() &&
+           get_unsent_bytes() < environment_.limits.stream_pause_bytes;
+  }
+  bool can_defer_reads() const {
+    return !deferred_reads_.is_full(environment_.limits.stream_pause_bytes) &&
+           environment_.dispatcher.has_buffers_for_deferred_reads();
+  }
+  // The next transaction may be a read of any group.
+  bool should_pause() const { return !can_start_sends() || (pacer_.is_pacing() && !can_defer_reads()); }
+
+  void dispatch_transaction(std::string_view bytes) {
+    ++pending_send_count_;
+    add_reference();
+    environment_.dispatcher.dispatch_transaction(bytes, *this, environment_.now);
+  }
+
+  // Returns false if it has stopped early.
+  bool dispatch_deferred_reads() {
+    if (!can_start_sends()) return true;
+    const auto take_read = [this](ReadGroupId id, std::string_view bytes) {
+      if (!can_start_sends() || pacer_.decide_read(id) == ReadPacer::Decision::kDefer) return false;
+      dispatch_transaction(bytes);
+      return true;
+    };
+    return deferred_reads_.take_reads(kMaxDispatchCount, take_read) < kMaxDispatchCount;
   }
 
   // Dispatches transactions of the current batch, and reads the next batch when none is left.
   void consume_input() {
-    Dispatcher& dispatcher = environment_.dispatcher;
+    if (!dispatch_deferred_reads()) schedule_flush();
     const size_t last_transaction = next_transaction_ + kMaxDispatchCount;
     for (; next_transaction_ < transactions_.size(); ++next_transaction_) {
       if (next_transaction_ == last_transaction) return schedule_flush();
       // A node that is short of buffers cannot hold the batch, and refuses what exceeds the window.
-      if (should_pause() && !dispatcher.is_short_of_buffers()) return;
-      ++pending_send_count_;
-      add_reference();
-      dispatcher.dispatch_transaction(transactions_[next_transaction_], *this, environment_.now);
+      if (should_pause() && !environment_.dispatcher.is_short_of_buffers()) return;
+      dispatch_transaction(transactions_[next_transaction_]);
     }
     release_batch();
     if (state_ != State::kOpen || is_reading_ || should_pause()) return;
@@ -165,11 +194,21 @@ class StreamCall final : public Call, private AnswerSink {
     stream_.Read(&read_buffer_, begin_operation(CallEvent::kRead));
   }
 
-  void update_buffered_bytes() { set_buffered_bytes(get_unsent_bytes() + batch_.get_view().size()); }
+  void update_buffered_bytes() {
+    set_buffered_bytes(get_unsent_bytes() + batch_.get_view().size() + deferred_reads_.get_byte_count());
+  }
 
   ClientId get_client_id() const override { return client_id_; }
   bool is_abandoned() const override { return state_ == State::kClosed; }
   SendWindow& get_window() override { return window_; }
+  ReadPacer* get_read_pacer() override { return &pacer_; }
+  bool defer_read(ReadGroupId id, std::string_view bytes) override {
+    if (!can_defer_reads()) return false;
+    deferred_reads_.add_read(id, bytes);
+    --pending_send_count_;
+    remove_reference();
+    return true;
+  }
   bool accepts_provisional_answers() const override { return true; }
   size_t get_unsent_bytes() const override { return answers_.get_byte_count() + writing_bytes_; }
   bool exceeds_buffer_share() const override {
@@ -199,6 +238,9 @@ class StreamCall final : public Call, private AnswerSink {
   std::vector<std::string_view> transactions_;
   size_t next_transaction_ = 0;
   SendWindow window_;
+  ReadPacer pacer_{window_};
+  DeferredReads deferred_reads_;
+  Time next_stall_check_;
   size_t pending_send_count_ = 0;
 
   AnswerBuffer answers_;
