@@ -2,6 +2,7 @@
 // the pools, which its own bytes may have filled. What they produce is limited by rejections instead.
 #pragma once
 
+#include <map>
 #include <mutex>
 #include <tuple>
 
@@ -24,19 +25,25 @@ class LargeSend {
     const std::lock_guard lock(mutex_);
     return send == send_;
   }
-  // Returns what the admitted pieces of the attempt have produced, if `send` is the holder.
-  Output get_output(const SendKey& send, const AttemptKey& attempt) const {
+  // Returns what the admitted pieces of the attempt have produced, if `send` is the holder: all results, and
+  // the appended values of the shards whose home is `home`.
+  Output get_output(const SendKey& send, const AttemptKey& attempt, NodeId home) const {
     const std::lock_guard lock(mutex_);
-    return continues_attempt(send, attempt) ? output_ : Output();
+    if (!continues_attempt(send, attempt)) return {};
+    const auto entry = appended_bytes_by_home_.find(home);
+    return {entry == appended_bytes_by_home_.end() ? 0 : entry->second, result_bytes_};
   }
   // Makes `send` the holder.
-  void add_output(const SendKey& send, const AttemptKey& attempt, const Output& output) {
+  void add_output(const SendKey& send, const AttemptKey& attempt, NodeId home, const Output& output) {
     const std::lock_guard lock(mutex_);
-    if (!continues_attempt(send, attempt)) output_ = {};
+    if (!continues_attempt(send, attempt)) {
+      appended_bytes_by_home_.clear();
+      result_bytes_ = 0;
+    }
     send_ = send;
     attempt_ = attempt;
-    output_.appended_bytes += output.appended_bytes;
-    output_.result_bytes += output.result_bytes;
+    if (output.appended_bytes > 0) appended_bytes_by_home_[home] += output.appended_bytes;
+    result_bytes_ += output.result_bytes;
   }
 
  private:
@@ -47,7 +54,8 @@ class LargeSend {
   mutable std::mutex mutex_;
   SendKey send_;
   AttemptKey attempt_;
-  Output output_;
+  std::map<NodeId, size_t> appended_bytes_by_home_;
+  size_t result_bytes_ = 0;
 };
 
 }  // namespace tideline

@@ -23,6 +23,8 @@ struct NodeMemoryLimits {
   size_t unsynced_epoch_bytes = MemoryPool::kUnlimitedBytes;
   // Large results that the gateways keep until they are confirmed.
   size_t retained_result_bytes = size_t{128} << 20;
+  // Large results of cross-shard writes, until the shards that store them under the request id have done so.
+  size_t write_result_bytes = MemoryPool::kUnlimitedBytes;
   // Snapshot reads that wait or run, with their results so far.
   size_t snapshot_read_bytes = size_t{128} << 20;
   // The values and scanned rows that leaders have loaded from their stores.
@@ -35,7 +37,8 @@ struct NodeMemoryLimits {
   size_t uncharged_packet_bytes = size_t{64} << 10;
   // A larger packet takes no further message, so it is never copied to grow.
   size_t open_packet_bytes = size_t{256} << 10;
-  // The values that the appends of one transaction produce on all leaders. Beyond this, it is rejected.
+  // The values that the appends of one transaction produce on the shards of one home node. Beyond this, it
+  // may be rejected.
   size_t appended_bytes = MemoryPool::kUnlimitedBytes;
 };
 
@@ -44,6 +47,7 @@ struct NodeMemory {
       : leaders(limits.leader_bytes, topology.shards.size()),
         followers(limits.follower_bytes, topology.shards.size()),
         retained_results(limits.retained_result_bytes, topology.shards.size()),
+        write_results(limits.write_result_bytes, topology.shards.size()),
         // The last holder stands for the gateways.
         snapshot_reads(limits.snapshot_read_bytes, topology.shards.size() + 1),
         loaded_values(limits.loaded_value_bytes, topology.shards.size()),
@@ -54,6 +58,7 @@ struct NodeMemory {
   MemoryPool leaders;
   MemoryPool followers;
   MemoryPool retained_results;
+  MemoryPool write_results;
   MemoryPool snapshot_reads;
   MemoryPool loaded_values;
   OverdraftQueue load_overdrafts;

@@ -31,7 +31,7 @@ Leader::Leader(WorkerServices& services, ReplicaState& replica, bool is_pinned)
                 replica.reader, builder_, *services.memory, draw_nonzero_integer(services.random)),
       admission_(services.admission, replica.shard, replica.store, executor_, lag_monitor_),
       open_attempts_(services.commit, replica.shard, get_term(), admission_),
-      retained_commits_(services.commit, builder_),
+      retained_commits_(services.commit, builder_, admission_),
       participant_(services.commit, builder_, lag_monitor_, executor_, admission_, open_attempts_),
       decider_(services.commit, builder_, executor_, admission_, open_attempts_, retained_commits_),
       origin_(services.commit, replica.shard, executor_, admission_, open_attempts_, participant_, decider_),

@@ -60,7 +60,7 @@ class DeciderTest : public testing::Test, protected TestExecutor {
   LagMonitor lag_monitor_{replica};
   Admission admission_{services.admission, 0, store, executor, lag_monitor_};
   OpenAttempts open_attempts_{services.commit, 0, 1, admission_};
-  RetainedCommits retained_commits_{services.commit, builder};
+  RetainedCommits retained_commits_{services.commit, builder, admission_};
   Decider decider_{services.commit, builder, executor, admission_, open_attempts_, retained_commits_};
 };
 

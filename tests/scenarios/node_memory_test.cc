@@ -56,6 +56,39 @@ TEST_F(SmallNodeMemory, GatewayRetainsOneResultPastItsLimit) {
   EXPECT_THAT(await_answer(sends[1]).substr(0, 32), StartsWith("aborted overloaded"));
 }
 
+// All other pools are unlimited.
+class SmallWriteResultPool : public SmallNodeMemory {
+ protected:
+  void configure_cluster(ClusterSpec& spec) override {
+    spec.options.memory_limits = {.write_result_bytes = kValueBytes};
+  }
+
+  // Sends two transactions from Virginia that add there and do `operations`. Returns their answers.
+  std::vector<std::string> send_two_writes(const Operations& operations) {
+    EXPECT_EQ(execute_request(kOregon, make_large_put()), "committed");
+    run_for(1s);
+    std::vector<std::string> answers = await_answers(run_sends(2, 5ms, [&](int) {
+      Operations write = operations;
+      write.insert(write.begin(), make_add(virginia_wallet_, 1));
+      return submit_transaction(kVirginia, write);
+    }));
+    for (std::string& answer : answers) answer.resize(std::min<size_t>(answer.size(), 32));
+    return answers;
+  }
+};
+
+TEST_F(SmallWriteResultPool, DeciderAdmitsOneResultPastTheLimit) {
+  EXPECT_THAT(send_two_writes({make_get(key_)}),
+              testing::ElementsAre(StartsWith("committed"), StartsWith("aborted overloaded")));
+  run_for(1s);
+  EXPECT_THAT(send_two_writes({make_get(key_)})[0], StartsWith("committed"));
+}
+
+TEST_F(SmallWriteResultPool, ParticipantAdmitsOneResultPastTheLimit) {
+  EXPECT_THAT(send_two_writes({make_get(key_), make_add(singapore_wallet_, 1)}),
+              testing::ElementsAre(StartsWith("committed"), StartsWith("aborted overloaded")));
+}
+
 TEST_F(SmallNodeMemory, ConcurrentLoadsPastTheLimitAllCommit) {
   constexpr int kTransactionCount = 4;
   std::vector<Operations> transactions(kTransactionCount);

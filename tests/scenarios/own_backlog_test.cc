@@ -49,10 +49,11 @@ class OwnPoolBytes : public Scenario {
   // Stores `row_count` large values on each of those shards, and returns their keys.
   std::vector<Key> put_large_rows(int row_count) {
     std::vector<Key> keys;
-    for (const Site shard : {kVirginia, kOregon, kFrankfurt}) {
+    for (const ShardId shard : row_shards_) {
       for (int index = 0; index < row_count; ++index) {
         keys.push_back(make_key(shard, fmt::format("log-{}", index)));
-        EXPECT_EQ(execute_request(shard, {make_put(keys.back(), std::string(kMaxValueBytes - 100, 'x'))}),
+        EXPECT_EQ(execute_request(shard % kSiteCount,
+                                  {make_put(keys.back(), std::string(kMaxValueBytes - 100, 'x'))}),
                   "committed");
       }
     }
@@ -67,11 +68,29 @@ class OwnPoolBytes : public Scenario {
     operations.push_back(make_add(singapore_wallet_, 1));
     return await_answer(submit_transaction(kVirginia, operations));
   }
+
+  std::vector<ShardId> row_shards_{kVirginia, kOregon, kFrankfurt};
 };
 
 TEST_F(OwnPoolBytes, AppendsOnSeveralShardsOfOneNodeCommit) { EXPECT_EQ(append_to_rows(12), "committed"); }
 
-TEST_F(OwnPoolBytes, AppendsBeyondTheLimitOfTheNodeAreRejected) {
+// Each shard has another home, whose limit it keeps to.
+TEST_F(OwnPoolBytes, AppendsAreNotRejectedBecauseTheirLeadersHaveMoved) {
+  EXPECT_EQ(append_to_rows(15), "committed");
+}
+
+class ShardsOfOneHome : public OwnPoolBytes {
+ protected:
+  void configure_cluster(ClusterSpec& spec) override {
+    spec = make_cluster_spec(kSiteCount, 1, 3 * kSiteCount);
+    OwnPoolBytes::configure_cluster(spec);
+    row_shards_ = {kVirginia, kVirginia + kSiteCount, kVirginia + 2 * kSiteCount};
+  }
+};
+
+TEST_F(ShardsOfOneHome, AppendsWithinTheLimitOfTheHomeCommit) { EXPECT_EQ(append_to_rows(12), "committed"); }
+
+TEST_F(ShardsOfOneHome, AppendsBeyondTheLimitOfTheHomeAreRejected) {
   EXPECT_THAT(append_to_rows(15), StartsWith("rejected value_too_large"));
 }
 

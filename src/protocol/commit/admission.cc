@@ -27,11 +27,12 @@ bool Admission::is_large_send(const SendAddress& send) const {
   return context_.memory.large_send.is_holder(get_send_key(send));
 }
 
-// The earlier pieces hold their locks, so the sums are those of one point in the serial order.
+// The earlier pieces hold their locks, so the sums are those of one point in the serial order. A rejection
+// is final, so appends are summed by the homes of their shards, which no change of leaders affects.
 void Admission::reject_excess(const Piece& piece, Evaluation& evaluation) {
   const LargeSend::Output own = get_piece_output(piece, evaluation);
   const LargeSend::Output earlier =
-      context_.memory.large_send.get_output(get_send_key(piece.send), get_attempt_key(piece));
+      context_.memory.large_send.get_output(get_send_key(piece.send), get_attempt_key(piece), get_home());
   if (own.result_bytes > 0 && earlier.result_bytes + own.result_bytes > kMaxResultBytes) {
     executor_.reject_evaluation(
         make_result_limit_rejection(earlier.result_bytes, evaluation.verdict.results));
@@ -57,7 +58,7 @@ Cause Admission::admit_large_output(const Piece& piece, const Evaluation& evalua
       !pool_.is_full(kPieceMarginBytes) && !context_.memory.control_packets.is_full(kResultMarginBytes);
   const Cause cause = admit_record(piece, evaluation);
   if (cause == Cause::kNone && (has_capacity || is_large_send(piece.send))) {
-    context_.memory.large_send.add_output(get_send_key(piece.send), get_attempt_key(piece),
+    context_.memory.large_send.add_output(get_send_key(piece.send), get_attempt_key(piece), get_home(),
                                           get_piece_output(piece, evaluation));
   }
   return cause;

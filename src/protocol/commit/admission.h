@@ -97,6 +97,22 @@ class Admission {
     return admit_large_output(piece, evaluation, own_bytes);
   }
 
+  // A cross-shard write takes its results to the shards of its request id, which cannot refuse them after the
+  // decision. So each node that produces or decides them admits them, before the piece's other output, and
+  // charges them to the attempt's `origin` for as long as it takes part.
+  Cause admit_write_results(const SendAddress& send, ShardId origin, size_t result_bytes) const {
+    const MemoryPool& pool = context_.memory.write_results;
+    return result_bytes <= kSmallOutputBytes ||
+                   (pool.has_capacity(origin) && pool.allows_item(result_bytes)) || is_large_send(send)
+               ? Cause::kNone
+               : Cause::kResultMemory;
+  }
+  // Returns null for small results.
+  std::unique_ptr<MemoryCharge> charge_write_results(ShardId origin, size_t result_bytes) {
+    if (result_bytes <= kSmallOutputBytes) return nullptr;
+    return std::make_unique<MemoryCharge>(context_.memory.write_results, origin, result_bytes);
+  }
+
   void update_charge() { charge_.set_bytes(get_pooled_bytes()); }
 
  private:
@@ -119,6 +135,7 @@ class Admission {
   static bool is_small(const Evaluation& evaluation) {
     return std::max(evaluation.effects.bytes.size(), evaluation.verdict.results.size()) <= kSmallOutputBytes;
   }
+  NodeId get_home() const { return context_.topology.shards[shard_].replicas[0]; }
   bool is_large_send(const SendAddress& send) const;
   void reject_excess(const Piece& piece, Evaluation& evaluation);
   Cause admit_large_output(const Piece& piece, const Evaluation& evaluation, size_t own_bytes);

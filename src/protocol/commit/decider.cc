@@ -18,7 +18,12 @@ struct Decider::DeciderPiece final : Piece, Recycled<DeciderPiece> {
     PendingAttempt* pending = owner.attempts_.find_object(id);
     if (pending == nullptr) return;
     const size_t own_bytes = pending->tally.get_result_bytes() + owner.open_attempts_.get_attempt_bytes(id);
-    const Cause cause = owner.admission_.admit_piece_output(*this, evaluation, own_bytes);
+    Cause cause = Cause::kNone;
+    if (!pending->attempt.is_read_only && pending->tally.has_passed() && evaluation.has_passed()) {
+      cause = owner.admission_.admit_write_results(
+          send, id.origin, pending->tally.get_result_bytes() + evaluation.verdict.results.size());
+    }
+    if (cause == Cause::kNone) cause = owner.admission_.admit_piece_output(*this, evaluation, own_bytes);
     if (cause != Cause::kNone) return on_aborted({cause});
     owner.decide_attempt(*pending, *this, evaluation);
   }

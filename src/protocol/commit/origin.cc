@@ -178,7 +178,10 @@ void Origin::execute_piece(OriginPiece& piece, Evaluation& evaluation) {
   // The resend of a stored request id writes nothing, so it gets its outcome even from a full disk.
   if (evaluation.status != Evaluation::Status::kStored && lacks_disk_space(piece))
     return refuse_unless_stored(piece, evaluation, Cause::kDiskFull);
-  const Cause cause = admission_.admit_transaction_output(piece, evaluation, piece.send.node);
+  Cause cause = Cause::kNone;
+  if (piece.split.is_write && !piece.split.remote_pieces.empty() && evaluation.has_passed())
+    cause = admission_.admit_write_results(piece.send, shard_, evaluation.verdict.results.size());
+  if (cause == Cause::kNone) cause = admission_.admit_transaction_output(piece, evaluation, piece.send.node);
   if (cause != Cause::kNone) return piece.on_aborted({cause});
   if (piece.progress.contradicts_provisional_answer(evaluation.verdict) &&
       !is_planted(PlantedBug::retry_with_other_results)) {

@@ -5,7 +5,11 @@ namespace tideline {
 struct Participant::ParticipantPiece final : Piece, Recycled<ParticipantPiece> {
   ParticipantPiece(Participant& owner, const Attempt& attempt) : owner(owner), attempt(attempt) {}
   void on_evaluated(Evaluation& evaluation) override {
-    const Cause cause = owner.admission_.admit_piece_output(*this, evaluation);
+    Cause cause = Cause::kNone;
+    if (!attempt.is_read_only && evaluation.has_passed())
+      cause =
+          owner.admission_.admit_write_results(send, attempt.id.origin, evaluation.verdict.results.size());
+    if (cause == Cause::kNone) cause = owner.admission_.admit_piece_output(*this, evaluation);
     if (cause != Cause::kNone) return on_aborted({cause});
     owner.send_vote(*this, evaluation);
   }
@@ -75,6 +79,9 @@ Participant::Prepared& Participant::prepare_piece(const Attempt& attempt, const 
   const PrepareRecord record{attempt, evaluation.effects};
   Prepared& prepared =
       take_locks(builder_.open_record(record), record, evaluation.sole_use, piece.lock_plan.lock_duration);
+  if (!attempt.is_read_only)
+    prepared.result_charge =
+        admission_.charge_write_results(attempt.id.origin, evaluation.verdict.results.size());
   prepared.position = builder_.take_position();
   prepared.priority_boost_us = piece.lock_plan.priority_boost_us;
   vote = make_vote(evaluation);

@@ -22,6 +22,7 @@ class Participant {
 
     Participant& owner;
     Admission::AttemptCharge charge;
+    std::unique_ptr<MemoryCharge> result_charge;
     Attempt attempt;
     RecordId record = 0;
     // That of the record, if this leader logged it.

@@ -17,6 +17,7 @@ void RetainedCommits::retain_commit(RecordId id, const CommitRecord& record) {
   commit->record = record;
   commit->results = record.verdict.results;
   commit->record.verdict.results = commit->results;
+  commit->result_charge = admission_.charge_write_results(record.attempt.origin, commit->results.size());
   await_acknowledgements(*commit);
   if (is_planted(PlantedBug::forget_commit_early)) context_.tracker.watch_dependencies(*commit);
   commits_.insert_object(std::move(commit));

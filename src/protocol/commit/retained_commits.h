@@ -4,6 +4,7 @@
 #include <memory>
 #include <string>
 
+#include "protocol/commit/admission.h"
 #include "protocol/commit/attempt_table.h"
 #include "protocol/commit/context.h"
 #include "protocol/records/epoch_builder.h"
@@ -16,8 +17,8 @@ Decision make_decision(const CommitRecord& record, const EpochBuilder& decider, 
 
 class RetainedCommits {
  public:
-  RetainedCommits(const CommitContext& context, EpochBuilder& builder)
-      : context_(context), builder_(builder) {}
+  RetainedCommits(const CommitContext& context, EpochBuilder& builder, Admission& admission)
+      : context_(context), builder_(builder), admission_(admission) {}
 
   // `record` is open in the log under `id`.
   void retain_commit(RecordId id, const CommitRecord& record);
@@ -38,6 +39,7 @@ class RetainedCommits {
     RecordId id = 0;
     CommitRecord record;
     std::string results;
+    std::unique_ptr<MemoryCharge> result_charge;
     ShardList unacknowledged;
     Time resend_deadline;
   };
@@ -48,6 +50,7 @@ class RetainedCommits {
 
   const CommitContext& context_;
   EpochBuilder& builder_;
+  Admission& admission_;
   AttemptTable<Commit> commits_;
   // The commits that lack an acknowledgement, in about the order of their deadlines.
   IntrusiveList<Commit, Commit> unacknowledged_;

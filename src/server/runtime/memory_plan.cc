@@ -19,10 +19,9 @@ constexpr uint64_t kHeadroomBytes = 24 * kMaxTransactionBytes;
 constexpr uint64_t kMinInFlightBytes = uint64_t{32} << 20;
 // The write buffers of many replicas may exceed their share by this and a tenth of the budget.
 constexpr uint64_t kMinExtraWriteBufferBytes = uint64_t{16} << 20;
-// A node holds about six copies of the appended values that it leads, and three of those of each node that it
-// follows. With five nodes, it may follow four.
-constexpr uint64_t kAppendCopyCount = 6 + 4 * 3;
-// Every budget admits the largest appends on two shards of a node.
+// A node stores the shards of three homes on average, and holds up to three copies of their appended values.
+constexpr uint64_t kAppendCopyCount = 9;
+// Every budget admits the largest appends on two shards of a home.
 constexpr uint64_t kMinAppendedBytes = 2 * kMaxAppendedBytes;
 constexpr uint64_t kMinGrpcBytes = 2 * kMaxRequestMessageBytes;
 constexpr uint64_t kMaxGrpcBytes = uint64_t{1} << 30;
@@ -71,6 +70,8 @@ ProtocolOptions MemoryPlan::limit_options(ProtocolOptions options, size_t replic
   limits.epoch_packet_bytes = pooled_bytes_ / 8;
   limits.unsynced_epoch_bytes = std::max(in_flight_bytes_ / 8, 2 * kMaxTransactionBytes);
   limits.control_packet_bytes = limits.retained_result_bytes = pooled_bytes_ / 8;
+  // The shard that stores such results holds several copies, and may get them from every node.
+  limits.write_result_bytes = pooled_bytes_ / 16;
   limits.snapshot_read_bytes = limits.loaded_value_bytes = pooled_bytes_ / 8;
   limits.guaranteed_replica_bytes = limits.leader_bytes / replica_count;
   limits.appended_bytes = std::max(in_flight_bytes_ / kAppendCopyCount, kMinAppendedBytes);

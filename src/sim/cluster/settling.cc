@@ -32,8 +32,8 @@ const char* find_replica_problem(const ReplicaStatus& replica, const ReplicaStat
 // Ignores the control packets, among which there are always heartbeats.
 bool has_charges(const NodeMemory& memory) {
   return !memory.leaders.is_empty() || !memory.followers.is_empty() || !memory.retained_results.is_empty() ||
-         !memory.snapshot_reads.is_empty() || !memory.loaded_values.is_empty() ||
-         !memory.epoch_packets.is_empty();
+         !memory.write_results.is_empty() || !memory.snapshot_reads.is_empty() ||
+         !memory.loaded_values.is_empty() || !memory.epoch_packets.is_empty();
 }
 
 // Returns what keeps the cluster from being settled, or an empty string.

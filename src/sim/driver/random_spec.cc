@@ -15,6 +15,7 @@ NodeMemoryLimits draw_memory_limits(Random& random) {
           .epoch_packet_bytes = random.draw_element<size_t>({2048, 16384}),
           .control_packet_bytes = random.draw_element<size_t>({2048, 16384}),
           .retained_result_bytes = 8192,
+          .write_result_bytes = 8192,
           .snapshot_read_bytes = random.draw_element<size_t>({4096, 4 << 20}),
           .loaded_value_bytes = random.draw_element<size_t>({0, 256}),
           .guaranteed_load_bytes = random.draw_element<size_t>({0, 64}),
