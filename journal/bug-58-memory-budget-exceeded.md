@@ -13,20 +13,31 @@
 | Bulk load | The pool counted a row's encoded bytes only. | It also counts keys, writes and locks. | 268 to 291; 208, 209, 209 | `SmallNodeMemory.KeysOfSmallRowsCountAgainstTheLeadersLimit` |
 | The tester's appends | Checkpoints, write sets and the log copied each open record repeatedly. | Fewer copies, and a huge epoch is synced before it is sent. | Over 256; 246, 245, 245 | `MemoryBudgetTest.LargestAppendsWithLargestPuts` |
 
-The limit on the appends of one transaction on one node was a quarter of the memory for work in flight. But a node holds about six copies of what it leads, and three of what it follows for
-each of up to four other nodes, so 64 MiB on each of three nodes took one to 529 of 512 MiB. It is now an eighteenth, and at least 32 MiB (`AppendMemoryTest`).
-
-The costs: a leader admits fewer small rows at a time, a huge epoch waits for one more sync, and appends between the two limits are rejected. The limit applies to the shards that a node
-leads at that moment, so a leader change can turn a commit into a rejection.
+The costs: a leader admits fewer small rows at a time, and a huge epoch waits for one more sync. [Bug 130](bug-130-append-limit-follows-leaders.md) has the limit on appends.
 
 Holding an epoch until its sync caused a new bug, which a developer found by reading: if the leader's disk hung, no follower got the epoch, and the shard stopped. A stalled log now releases
 it. `SmallUnsyncedEpochs.LeaderWhoseDiskNeverSyncsALargerEpochIsReplaced` tests that.
 
+## Shared buffers
+
+One transaction that appends to 32 MiB on each of two nodes, and puts 8 MiB, still reached 300 to 314 MiB. The stacks of the large blocks at the peak showed these copies:
+
+| Change, each on top of the last | MiB of the copies at the peak | Highest node, one run | Test |
+|---|---|---|---|
+| None | | 313 | |
+| A checkpoint refers to large open records (`RecordBytes`, `absl::Cord`) instead of copying them three times. The evaluator frees appended values before they are logged. | 124; 16 | 270 | `CheckpointSharingTest`, `SnapshotTest.CarriesTheSuffixOfTheMetadata` |
+| The packets for both followers share the epoch with the log. A small append no longer copies a large buffer. | 32 to 47; 16 | 238 | `OutboxTest.LargeEpochIsSentWithoutACopy` |
+
+A piece also frees the values of its overdraft before its output is logged. No format changes. An open record takes 32 bytes more; the effect on speed was not measured.
+
 ## What is open
 
-`tests/reproductions` has both loads. The largest reads and writes together reached 262, 259 and 262 MiB after 61 to 113 s. One transaction that appends to 32 MiB on each of two nodes
-reached 300, 307 and 314 MiB. With a budget of 512 MiB, the first load reached 454 MiB in one run of 80 s, and such appends on all five nodes 365, 353 and 385 MiB.
-A budget under 256 MiB does not hold one transaction of 8 MiB. No run filled the caches first.
+- Appends of 32 MiB at each of five sites reached 294 MiB of 256. Each node then stores 96 MiB, as a prepared record and again as a frame, an epoch, a log write or a write set. A lower limit would
+  reject transactions that `2334fa5` committed. Logging an append as its suffix would remove the cause, but followers would have to read their stores.
+- Under 256 MiB, the copies of one transaction of 8 MiB do not fit beside the program's 48 MiB and storage's 32. Refusing such a budget, or such a transaction, would stop clusters and
+  programs that `2334fa5` ran as documented.
+- The largest reads and writes together reached 262, 259 and 262 MiB after 61 to 113 s, before the shared buffers. These remove up to 38 MiB of checkpoint copies and the packets' copies from that load,
+  but prove no bound, and no quiet machine was available to measure it. No run filled the caches first.
 
 ## Cause
 
@@ -47,5 +58,5 @@ Each pool admits one largest item, and the copies outside the pools are bounded 
 It was not kept. Work that is already admitted makes most of the copies, so the peak fell by only about 17 MiB, and large reads starved. By reasoning, a transaction whose own loaded values
 exceed the limit would also be refused at every resend.
 
-A bound needs one reservation at admission that covers all later copies of a transaction, or reference-counted buffers instead of the copies. Neither was built. The test keeps its
-load and its limit, so it can still fail, most likely on a quiet machine.
+A bound needs one reservation that covers all later copies of a transaction on every node that it reaches, or reference-counted buffers in all stages. Only the two above are shared.
+`SustainedLoadMemoryTest.WritesAndReads` keeps its load and its limit, so a failure is not excluded, most likely on a quiet machine.

@@ -16,16 +16,8 @@ import time
 
 import grpc
 
-from harness import IS_CONTROL, MIB, Cluster, SetupError, exit_with_verdict
-from stress_grpc import (
-    MemoryGuard,
-    Operation,
-    commit_with_retries,
-    describe_answer,
-    make_execute_method,
-    open_channel,
-    pb,
-)
+from harness import IS_CONTROL, MIB, Cluster, exit_with_verdict
+from stress_grpc import MemoryGuard, Operation, make_execute_method, open_channel, pb, require_commit
 
 BUDGET_MIB = 256
 ROW_COUNT = 8
@@ -81,9 +73,7 @@ with Cluster(
 ) as cluster, MemoryGuard(cluster) as guard:
     execute = make_execute_method(open_channel(cluster))
     for partition in READ_PARTITIONS:
-        answer = commit_with_retries(execute, make_write([partition] * ROW_COUNT))
-        if answer.outcome != pb.COMMITTED:
-            raise SetupError(f"a write is {describe_answer(answer)}")
+        require_commit(execute, make_write([partition] * ROW_COUNT))
     start_time = time.monotonic()
 
     def should_stop():

@@ -9,7 +9,7 @@ from pathlib import Path
 
 import grpc
 
-from harness import MIB, BackgroundThread
+from harness import MIB, BackgroundThread, SetupError
 from tideline.v1 import tideline_pb2 as pb
 
 CHANNEL_OPTIONS = [
@@ -45,13 +45,12 @@ def describe_answer(answer):
     return f"{pb.Outcome.Name(answer.outcome)} {detail.get(answer.outcome, cause)}".strip()
 
 
-def commit_with_retries(execute, transaction, timeout_seconds=60):
-    """Resend `transaction` while it is aborted or unknown, and return the last answer."""
+def require_commit(execute, transaction, timeout_seconds=60):
+    """Resend `transaction` while it is aborted or unknown. Raise SetupError unless it commits."""
     deadline = time.monotonic() + timeout_seconds
-    while True:
-        answer = execute(transaction, timeout=30)
+    while (answer := execute(transaction, timeout=30)).outcome != pb.COMMITTED:
         if answer.outcome not in (pb.ABORTED, pb.UNKNOWN) or time.monotonic() > deadline:
-            return answer
+            raise SetupError(f"a transaction is {describe_answer(answer)}")
         time.sleep(0.05)
 
 
