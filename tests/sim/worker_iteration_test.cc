@@ -38,7 +38,8 @@ class MockStore : public ShardStore {
 class MockHost : public WorkerHost {
  public:
   MOCK_METHOD(void, send_packet, (NodeId, Lane, std::string), (override));
-  MOCK_METHOD(void, send_large_packet, (NodeId, Lane, const std::shared_ptr<const ByteBuffer>&), (override));
+  MOCK_METHOD(void, send_large_packet, (NodeId, Lane, const std::shared_ptr<const SharedPacket>&),
+              (override));
   MOCK_METHOD(void, send_answer, (ClientTag, const Answer&), (override));
   MOCK_METHOD(void, report_event, (ShardId, Term, std::string_view), (override));
 };
