@@ -4,15 +4,41 @@ While any channel or call exists, grpcio has a poller thread and descriptors for
 child has the descriptors but not the thread. Its calls would hang, and its events would crash the parent.
 """
 
+import contextlib
 import gc
 import os
 import sys
+import threading
 import weakref
+from collections.abc import Iterator
+
+_POLL_VARIABLE = "GRPC_POLL_STRATEGY"
 
 _grpc_objects: weakref.WeakSet[object] = weakref.WeakSet()
 _has_grpc_garbage = False
 _had_grpc_objects = False
 _is_grpc_inherited = False
+_is_poller_selected = False
+_poller_lock = threading.RLock()
+
+
+@contextlib.contextmanager
+def select_poller() -> Iterator[None]:
+    """Enclose the creation of a channel. The first one of a process fixes grpcio's way to wait for events.
+
+    Its default is an epoll instance that it never closes. Forked workers would take each other's events.
+    """
+    global _is_poller_selected
+    with _poller_lock:
+        sets_variable = not _is_poller_selected and _POLL_VARIABLE not in os.environ
+        _is_poller_selected = True
+        if sets_variable:
+            os.environ[_POLL_VARIABLE] = "poll"
+        try:
+            yield
+        finally:
+            if sets_variable:
+                del os.environ[_POLL_VARIABLE]
 
 
 def record_grpc_object(grpc_object: object) -> None:

@@ -13,7 +13,7 @@ from typing import Any
 import grpc
 
 from ._options import TlsOptions
-from ._process import record_grpc_object
+from ._process import record_grpc_object, select_poller
 from .v1 import tideline_pb2 as proto
 
 _WRITE_ERRORS = (grpc.aio.BaseError, grpc.RpcError, asyncio.InvalidStateError)
@@ -55,9 +55,10 @@ class ChannelFactory:
                 self._arguments.append(("grpc.ssl_target_name_override", tls.server_name))
 
     def open_channel(self, address: str) -> grpc.aio.Channel:
-        if self._credentials is None:
-            return grpc.aio.insecure_channel(address, self._arguments)
-        return grpc.aio.secure_channel(_make_channel_target(address), self._credentials, self._arguments)
+        with select_poller():
+            if self._credentials is None:
+                return grpc.aio.insecure_channel(address, self._arguments)
+            return grpc.aio.secure_channel(_make_channel_target(address), self._credentials, self._arguments)
 
 
 def _find_grpc_tasks() -> set[asyncio.Task[Any]]:

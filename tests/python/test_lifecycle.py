@@ -185,6 +185,20 @@ def test_worker_forked_right_after_async_close_creates_client(node):
     assert run_program(node, source) == (0, ["Committed"])
 
 
+def test_closed_client_leaves_no_epoll_instance_for_forked_workers_to_share(node):
+    source = """
+        with Client(ADDRESS) as client:
+            print_commit(client)
+        if os.fork() == 0:
+            paths = [entry.path for entry in os.scandir("/proc/self/fd")]
+            print([path for path in paths if os.path.lexists(path) and "eventpoll" in os.readlink(path)])
+            sys.exit(0)
+        os.wait()
+        print(os.environ.get("GRPC_POLL_STRATEGY"))
+    """
+    assert run_program(node, source) == (0, ["Committed", "[]", "None"])
+
+
 def test_fork_with_open_client_is_refused_in_child_and_spares_parent(node):
     source = """
         with Client(ADDRESS) as client:
