@@ -19,11 +19,16 @@ Rejected:
 A repeat that cannot be proved is an id conflict with the stored commit: that of a body that writes the time of day, of reads over 1 MiB, or
 of an id that an earlier library stored.
 
-**Not changed: an exception rejects the id.** The caller may report any exception as "not paid", while a concurrent run or the delayed send of a
-crashed one is still to commit. Only a stored rejection makes that report true, and an id has one outcome. The library cannot tell which exceptions are
-transient: programs raise `TimeoutError` for an expired offer, and HTTP clients raise types of their own. The repeat's answer, rejected, is true.
-It stays known issue 24, shown by `tests/reproductions/transient_exception_rejects_id.py`. Left to try: an exception type of the library, with which a body
-ends the call as unknown and leaves the id free. Programs would have to use it, so it repairs none that exists.
+**Transient exceptions.** The caller may report any exception as "not paid", and `2334fa5` promises that the id is then rejected for good. A concurrent run, or the delayed
+send of a crashed one, may still be on its way. So an exception may leave the call only after a stored rejection, and a call that leaves the id free must return unknown.
+
+The libraries do that for the exceptions that their languages define as failures of the network, also within a chain, as HTTP clients wrap them. Every program already handles unknown, by a repeat.
+`test_failure_of_the_network_leaves_the_id_free` and `InteractiveIdTest.FailureOfTheNetworkLeavesTheIdFree` show it. The cost is an upgrade step: a program that declines an expired offer
+with `TimeoutError` gets unknown until it raises another type.
+
+*No fix reaches the other exceptions.* Take two programs whose bodies raise the same `RuntimeError`, one for an HTTP status 503 and one for a lack of funds. The library sees the same in both.
+The second was promised the exception and a rejected id. If it got unknown, it would repeat the call for ever, and pay once funds arrive. If it got the exception with a free id, it would
+report a decline that another run can make false. So both get the rejection. That remains known issue 24, shown by `tests/reproductions/transient_exception_rejects_id.py`.
 
 **Tests.** `tests/client_cluster/test_reused_ids.py`, and `InteractiveIdTest` in `tests/system`. Three tests expected a commit for a body that
 differs from the committed one, which is this bug. They now expect the id conflict, and check the same stored commit.

@@ -57,7 +57,8 @@ class Client {
   //
   // All calls with one RequestOptions::request_id and id_partition have one outcome, whatever their bodies
   // do, so at most one commits. If another run has committed, `body` runs once more on what that run read,
-  // and the result is kIdConflict unless it then writes the same. An exception rejects the id. Throws
+  // and the result is kIdConflict unless it then writes the same. An exception rejects the id, unless it
+  // is a std::system_error of the network, which makes the result kUnknown. Throws
   // std::invalid_argument if `options` has a request_id but no id_partition.
   Result transact(const TransactionBody& body, const RequestOptions& options = {});
   // A coroutine would never start. Use transact_async.

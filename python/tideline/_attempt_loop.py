@@ -6,13 +6,15 @@ reads have been confirmed.
 
 Without a request id of the caller's, each attempt has a generated one. With one, all attempts carry it and
 ask the node to discard their rejections, so the first that commits takes the id. A call that fails stores a
-rejection under the id before it reports that. journal/interactive-request-ids.md has the reasons.
+rejection under the id before it reports that. journal/interactive-request-ids.md has the reasons. A failure of
+the network in the body is no such failure: it stores nothing, and makes the call unknown.
 
 A commit with that id also stores what its body read. A call that finds a commit of other operations replays
 its body on those reads. It is a repeat only if the node then finds the operations equal, and otherwise an id
 conflict.
 """
 
+import sys
 import time
 from collections.abc import Awaitable, Callable
 from dataclasses import replace
@@ -38,6 +40,7 @@ from ._result import (
     Value,
 )
 from ._transaction import Transaction
+from ._transient_error import is_transient_error
 from ._wire import encode_text
 
 # Most conflicts are accidents that a second attempt escapes, so it delays no other writer.
@@ -112,8 +115,13 @@ class AttemptLoop(Generic[T]):
         return attempt
 
     async def _run_body(self, attempt: Attempt) -> T:
+        outer_error = sys.exc_info()[1]
         try:
             return await self._body(attempt)
+        except Exception as error:
+            if self._guard_key and attempt.failure is None and is_transient_error(error, outer_error):
+                attempt.failure = Unknown(id_partition=self._guard_key[0], message=f"the body raised {error!r}")
+            raise
         finally:
             attempt.end_reads()
 
@@ -242,7 +250,7 @@ class AttemptLoop(Generic[T]):
         try:
             await self._run_body(attempt)
         except Exception:
-            return conflict
+            return attempt.failure if isinstance(attempt.failure, Unknown) else conflict
         if attempt.failure is not None:
             return conflict
         # The id is taken, so this commit has no effect.

@@ -4,6 +4,7 @@
 #include <stdexcept>
 #include <utility>
 
+#include "client/body_exception.h"
 #include "client/id_rejection.h"
 #include "client/rejected_write.h"
 #include "model/limits.h"
@@ -65,9 +66,12 @@ InteractiveTransaction& AttemptLoop::begin_attempt() {
 
 void AttemptLoop::end_attempt(const std::exception_ptr& exception, std::function<void()> on_end) {
   on_end_ = std::move(on_end);
-  if (id_conflict_) {
-    end_replay(exception || attempt_->get_failure());
-  } else if (const std::optional<Result>& failure = attempt_->get_failure()) {
+  std::optional<Result> failure = attempt_->get_failure();
+  const bool is_transient = has_request_id() && !failure && is_transient_error(exception);
+  if (is_transient) failure = Result{.message = describe_exception(exception)};
+  if (id_conflict_ && !is_transient) {
+    end_replay(exception || failure);
+  } else if (failure) {
     if (is_rejected_or_invalid(*failure)) return validate_reads(*failure, nullptr);
     // An empty commit sends nothing, and continues on the dispatcher's thread.
     dispatcher_.submit_request({}, commit_submission_, {.on_final = [this, cause = *failure](const Result&) {

@@ -1,6 +1,7 @@
 #include "tideline/client.h"
 
 #include "client/attempt_loop.h"
+#include "client/body_exception.h"
 #include "client/completion_flag.h"
 #include "client/dispatcher.h"
 #include "client/operation_encoder.h"
@@ -19,16 +20,6 @@ Result wait_for_result(const auto& submit_request) {
   }});
   flag.wait_until_complete();
   return final_result;
-}
-
-std::string describe_exception(const std::exception_ptr& exception) {
-  try {
-    std::rethrow_exception(exception);
-  } catch (const std::exception& error) {
-    return std::string("the body threw: ") + error.what();
-  } catch (...) {
-    return "the body threw an exception";
-  }
 }
 
 // The state of one call of transact_async. The pending callback of its current attempt owns it.

@@ -1,5 +1,7 @@
 """A request id of the caller's takes effect once, however the retry differs from the first call."""
 
+import errno
+import itertools
 import multiprocessing
 import os
 import random
@@ -19,6 +21,7 @@ from tideline import (
     Rejected,
     RejectReason,
     Transaction,
+    Unknown,
 )
 
 Body = Callable[[InteractiveTransaction], object]
@@ -205,3 +208,44 @@ def test_interactive_ids_of_different_id_partitions_are_independent(client: Clie
         ).require_commit()
         assert client.execute(Transaction().scan(id_partition)).require_commit().rows[0] == []
     assert count_payments(client, "shared") == 2
+
+
+def raise_wrapped_error():
+    try:
+        raise OSError(errno.EHOSTUNREACH, "no route to the rate service")
+    except OSError:
+        raise LookupError("no exchange rate")
+
+
+def raise_connection_error():
+    raise ConnectionResetError("no exchange rate")
+
+
+@pytest.mark.parametrize("raise_error", [raise_connection_error, raise_wrapped_error])
+def test_failure_of_the_network_leaves_the_id_free(client, raise_error):
+    payer = f"virginia/{raise_error.__name__}"
+    run_numbers = itertools.count()
+
+    def pay_order(transaction):
+        balance = transaction.get(payer, "balance") or 0
+        # The first call fails, and so does the replay of the third.
+        if next(run_numbers) in (0, 3):
+            raise_error()
+        transaction.put(payer, "balance", balance - 10)
+
+    results = [client.transact(pay_order, request_id="order", id_partition=payer) for _ in range(4)]
+    assert [isinstance(result, Unknown) for result in results] == [True, False, True, False]
+    assert "no exchange rate" in results[0].message
+    assert results[1].require_commit().stamp == results[3].require_commit().stamp
+
+
+def test_decline_rejects_the_id_while_the_caller_handles_a_failure_of_the_network(client):
+    def decline_order(transaction):
+        raise ArithmeticError("no funds")
+
+    try:
+        raise_connection_error()
+    except ConnectionError:
+        with pytest.raises(ArithmeticError):
+            client.transact(decline_order, request_id="order", id_partition="virginia/declined")
+    assert isinstance(client.look_up("virginia/declined", "order"), Rejected)

@@ -1,9 +1,9 @@
 """A transient exception in the body of `transact` rejects its request id for good.
 
-Input:    a body raises ConnectionError once, and the call is repeated under the same id. With --control the
-          body raises nothing.
+Input:    a body raises an error of its own type once, and the call is repeated under the same id. With
+          --control it raises ConnectionError.
 Expected: the repeat commits.
-Got:      Rejected with CHECK_FAILED. The library takes any exception for a declined payment.
+Got:      Rejected with CHECK_FAILED. The library cannot tell that error from a declined payment.
 """
 
 import contextlib
@@ -12,7 +12,7 @@ from harness import IS_CONTROL, Cluster, describe_result, exit_with_verdict
 from tideline import Committed
 
 PAYER = "virginia/alice"
-exceptions = [] if IS_CONTROL else [ConnectionError("no exchange rate")]
+exceptions = [(ConnectionError if IS_CONTROL else RuntimeError)("the rate service answered with 503")]
 
 
 def pay_order(transaction):
@@ -23,7 +23,7 @@ def pay_order(transaction):
 
 with Cluster(shards=5, memory="256MiB") as cluster:
     client = cluster.create_client()
-    with contextlib.suppress(ConnectionError):
+    with contextlib.suppress(RuntimeError):
         client.transact(pay_order, request_id="order", id_partition=PAYER)
     repeat = client.transact(pay_order, request_id="order", id_partition=PAYER)
 exit_with_verdict(not isinstance(repeat, Committed), f"the repeat is {describe_result(repeat)}")

@@ -139,5 +139,28 @@ TEST_F(InteractiveIdTest, OutcomesOutsideTheIdPartitionAreConflicts) {
   EXPECT_EQ(count_payments(), 1);
 }
 
+TEST_F(InteractiveIdTest, FailureOfTheNetworkLeavesTheIdFree) {
+  start_cluster();
+  client::Client& client = get_client(kVirginia);
+  const auto lose_connection = [](InteractiveTransaction&) {
+    throw std::system_error(ECONNRESET, std::system_category(), "no exchange rate");
+  };
+  const auto wrap_error = [&](InteractiveTransaction& transaction) {
+    try {
+      lose_connection(transaction);
+    } catch (const std::system_error&) {
+      std::throw_with_nested(std::range_error("no exchange rate"));
+    }
+  };
+  for (const client::TransactionBody& body :
+       std::vector<client::TransactionBody>{lose_connection, wrap_error}) {
+    const client::Result result = client.transact(body, kOrder);
+    EXPECT_THAT(result, HasOutcome(client::Outcome::kUnknown));
+    EXPECT_THAT(result.message, testing::HasSubstr("no exchange rate"));
+  }
+  EXPECT_THAT(client.transact(pay_order, kOrder), is_committed());
+  EXPECT_EQ(count_payments(), 1);
+}
+
 }  // namespace
 }  // namespace tideline
