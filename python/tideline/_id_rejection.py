@@ -18,7 +18,7 @@ def make_id_rejection(guard_key: Key, attempt: Attempt) -> Transaction:
     It touches the partitions of `attempt`, as far as the limits of a transaction allow, so that it finds an
     outcome of a send without id_partition there.
     """
-    id_partition = guard_key[0]
+    id_partition, guard_item = guard_key
     rejection = Transaction().check_exists(*guard_key).check_absent(*guard_key).delete(*guard_key)
     partitions = {
         operation.partition
@@ -30,10 +30,11 @@ def make_id_rejection(guard_key: Key, attempt: Attempt) -> Transaction:
         return rejection
     byte_count = _OWN_BYTE_COUNT
     for partition in sorted(partitions):
-        byte_count += len(partition) + len(GUARD_ITEM_PREFIX)
+        byte_count += len(partition) + len(guard_item)
         if len(rejection) + 1 == MAX_OPERATION_COUNT or byte_count > MAX_TRANSACTION_BYTES:
             break
-        rejection.check_absent(partition, GUARD_ITEM_PREFIX)
+        # As a write, it leaves a shadow row, which excludes a delayed send without id_partition.
+        rejection.delete(partition, guard_item)
     # The body may have failed before its debit. This write never runs, but makes the send name its payer
     # (docs/api.md, Request ids), so that it ignores the equal ids of other payers.
     return rejection.delete(id_partition, b"")

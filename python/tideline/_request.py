@@ -281,8 +281,11 @@ class Request:
 
     def decode_conflict(self, answer: proto.Answer) -> IdConflict:
         conflict = IdConflict(request_id=self.request_id, counts=self.counts, token=answer.token)
-        if answer.stored_answer.outcome in (proto.COMMITTED, proto.REJECTED):
-            conflict.stored_result = self.decode_answer(answer.stored_answer)
+        stored_answer = answer.stored_answer
+        if stored_answer.outcome == proto.ID_CONFLICT:
+            stored_answer = stored_answer.stored_answer
+        if stored_answer.outcome in (proto.COMMITTED, proto.REJECTED):
+            conflict.stored_result = self.decode_answer(stored_answer)
             conflict.stored_result.is_duplicate = True
             conflict.stored_result.token = answer.token
             if answer.HasField("id_partition"):

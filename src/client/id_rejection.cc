@@ -33,9 +33,10 @@ Transaction make_id_rejection(std::string_view id_partition, std::string_view gu
   if (partitions.empty()) return rejection;
   size_t byte_count = kOwnByteCount;
   for (const std::string& partition : partitions) {
-    byte_count += partition.size() + kGuardItemPrefix.size();
+    byte_count += partition.size() + guard_item.size();
     if (rejection.get_operation_count() + 1 == kMaxOperationCount || byte_count > kMaxTransactionBytes) break;
-    rejection.check_absent(partition, kGuardItemPrefix);
+    // As a write, it leaves a shadow row, which excludes a delayed send without id_partition.
+    rejection.remove(partition, guard_item);
   }
   // The body may have failed before its debit. This write never runs, but makes the send name its payer
   // (docs/api.md, Request ids), so that it ignores the equal ids of other payers.

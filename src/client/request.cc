@@ -172,9 +172,12 @@ void Request::fill_result(Result& result, const AnswerBatch& batch, const Answer
 
 std::shared_ptr<const Result> Request::decode_stored_result(const AnswerView& conflict) const {
   AnswerBatch batch;
-  if (!batch.parse_answer(conflict.stored_answer) || !batch.get_answers()[0].is_executed()) return nullptr;
+  if (!batch.parse_answer(conflict.stored_answer)) return nullptr;
+  const bool is_nested = batch.get_answers()[0].outcome == v1::ID_CONFLICT;
+  if (is_nested && !batch.parse_answer(batch.get_answers()[0].stored_answer)) return nullptr;
+  if (!batch.get_answers().back().is_executed()) return nullptr;
   auto result = std::make_shared<Result>();
-  fill_result(*result, batch, batch.get_answers()[0]);
+  fill_result(*result, batch, batch.get_answers().back());
   result->is_duplicate = true;
   result->token = conflict.token;
   if (conflict.id_partition) result->id_partition = *conflict.id_partition;

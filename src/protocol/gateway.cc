@@ -86,11 +86,15 @@ std::unique_ptr<Gateway::IdCopy> Gateway::find_id_copy(ClientId client, std::str
                                                        uint16_t operation_count, Decoder decoder) {
   std::string_view first_partition;
   bool is_write = false;
+  bool starts_with_guard = false;
   absl::InlinedVector<std::string_view, 2> debited_partitions;
   for (uint16_t index = 0; index < operation_count; ++index) {
     Operation operation;
     if (!decoder.read(operation)) return nullptr;
-    if (index == 0) first_partition = operation.partition;
+    if (index == 0) {
+      first_partition = operation.partition;
+      starts_with_guard = !operation.is_write() && operation.item.starts_with(kGuardItemPrefix);
+    }
     is_write |= operation.is_write();
     if (is_debit(operation)) debited_partitions.push_back(operation.partition);
   }
@@ -98,7 +102,7 @@ std::unique_ptr<Gateway::IdCopy> Gateway::find_id_copy(ClientId client, std::str
   if (!is_write || !decoder.read(id_partition) || id_partition.empty()) return nullptr;
   return std::make_unique<IdCopy>(IdCopy{client, std::string(request_id), std::string(id_partition),
                                          std::ranges::count(debited_partitions, id_partition) > 0,
-                                         id_partition == first_partition});
+                                         id_partition == first_partition, starts_with_guard});
 }
 
 bool Gateway::needs_id_copy(const IdCopy& copy, const Answer& answer) {
@@ -215,7 +219,9 @@ void Gateway::handle_report(const Report& report) {
   if (send.is_decided) return;
   const Verdict& verdict = report.answer.verdict;
   const bool has_large_results = verdict.results.size() > kSmallOutputBytes;
-  if (report.answer.is_final && has_large_results && !result_pool_.has_capacity(send.origin)) {
+  // The copy of an id has been admitted with its withheld answer, which may fill the pool by itself.
+  const bool is_id_copy = send.id_copy != nullptr && !send.id_copy->withheld_answer.empty();
+  if (report.answer.is_final && has_large_results && !is_id_copy && !result_pool_.has_capacity(send.origin)) {
     finish_send(send, make_dropped_result_answer(verdict));
     return;
   }
@@ -280,6 +286,16 @@ void Gateway::abort_if_prepare_is_lost(Send& send) {
 void Gateway::finish_send(Send& send, Answer answer) {
   answer.is_final = true;
   if (answer.verdict.outcome == Outcome::kAborted) answer.age = send.start_timestamp;
+  // The `transact` of 2334fa5 reports any stored outcome as its own, but not one within a second conflict.
+  std::string nested_conflict;
+  if (answer.verdict.outcome == Outcome::kIdConflict && send.id_copy != nullptr &&
+      send.id_copy->starts_with_guard) {
+    const ConflictSource source = get_conflict_source(answer.verdict);
+    if (source.is_marker || source.partition != send.id_copy->id_partition) {
+      nested_conflict = encode(answer.verdict, source);
+      answer.verdict.results = nested_conflict;
+    }
+  }
   context_.counters.count_answer(answer.verdict);
   host_.send_answer(send.tag, answer);
   erase_send(send);

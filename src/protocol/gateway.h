@@ -50,6 +50,8 @@ class Gateway {
     // Its id is then one per payer, so an id conflict with another payer's row leaves no marker.
     bool debits_id_partition = false;
     bool starts_in_id_partition = false;
+    // It starts with a check of a guard item, as the sends of a library's interactive transaction do.
+    bool starts_with_guard = false;
     // The encoded Answer for the client, once the send is the one that stores the copy.
     std::string withheld_answer;
   };

@@ -247,3 +247,31 @@ def test_exception_is_not_hidden_by_the_equal_id_of_a_payer_that_the_body_reads(
         with pytest.raises(ArithmeticError):
             client.transact(raise_error, request_id="8", id_partition=bob)
     assert isinstance(client.look_up(bob, "8"), Rejected)
+
+
+def test_exception_excludes_a_delayed_send_without_id_partition(client):
+    def raise_error(transaction):
+        transaction.get("tokyo/delayed", "balance")
+        raise ArithmeticError("no funds")
+
+    with pytest.raises(ArithmeticError):
+        client.transact(raise_error, request_id="delayed", id_partition="oregon/delayed")
+    delayed = client.execute(Transaction().add("tokyo/delayed", "balance", -1), request_id="delayed")
+    assert isinstance(delayed, IdConflict) and isinstance(delayed.stored_result, Rejected)
+
+
+def test_conflict_with_the_largest_results_is_answered(client):
+    reads = Transaction()
+    for item in "abcdefgh":
+        client.execute(Transaction().put("virginia/largest", item, bytes(1_000_000))).require_commit()
+        reads.get("virginia/largest", item)
+    first, retry = (
+        client.execute(
+            Transaction().extend(reads).add("tokyo/largest", "balance", amount),
+            request_id="largest",
+            id_partition="oregon/largest",
+            timeout=30,
+        )
+        for amount in (1, 2)
+    )
+    assert isinstance(retry, IdConflict) and retry.stored_result.stamp == first.require_commit().stamp

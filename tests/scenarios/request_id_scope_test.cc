@@ -124,6 +124,20 @@ TEST_F(RequestIdScope, GuardItemOfALibraryIsNoDebitOfTheIdPartition) {
   expect_conflict({make_put(guard, 1), make_put(virginia_wallet_, 80)}, "committed", guard.partition);
 }
 
+// The library of 2334fa5 would report the outcome of the outer conflict as that of its own call.
+TEST_F(RequestIdScope, InteractiveTransactionGetsAnOutcomeOutsideItsIdPartitionInASecondConflict) {
+  ASSERT_EQ(send_once(kVirginia, {"payment", 0, payment_}), "committed");
+  const Key guard = oregon_wallet_.with_item("\xFFtideline/request/payment");
+  const Operations commit = {make_operation(OperationKind::kCheckAbsent, guard), other_payment_[0],
+                             payment_[1]};
+  for (int run = 0; run < 2; ++run) {
+    ASSERT_EQ(send_once(kOregon, {"payment", 0, commit, guard.partition}), "id_conflict");
+    const Verdict nested = get_stored_verdict(last_send_->final->answer.verdict);
+    ASSERT_EQ(nested.outcome, Outcome::kIdConflict);
+    EXPECT_EQ(get_stored_verdict(nested).outcome, Outcome::kCommitted);
+  }
+}
+
 TEST_F(RequestIdScope, PayersWithTheirOwnIdPartitionsPayEachOtherUnderOneId) {
   const Key stock = virginia_wallet_.with_item("stock");
   const std::vector<Operations> payments = {

@@ -95,10 +95,22 @@ void AnswerEncoder::put_fields(auto& fields) const {
   } else if (verdict.outcome == Outcome::kCommitted || verdict.outcome == Outcome::kSnapshot) {
     put_commit(fields);
   } else if (verdict.outcome == Outcome::kIdConflict) {
-    fields.put_message(v1::Answer::kStoredAnswerFieldNumber, [&](auto& stored_fields) {
-      put_outcome(stored_fields, get_stored_verdict(verdict));
-      put_commit(stored_fields);
-    });
+    const Verdict stored = get_stored_verdict(verdict);
+    const bool is_nested = stored.outcome == Outcome::kIdConflict;
+    const auto put_stored_answer = [&](auto& outer_fields) {
+      outer_fields.put_message(v1::Answer::kStoredAnswerFieldNumber, [&](auto& stored_fields) {
+        put_outcome(stored_fields, is_nested ? get_stored_verdict(stored) : stored);
+        put_commit(stored_fields);
+      });
+    };
+    if (is_nested) {
+      fields.put_message(v1::Answer::kStoredAnswerFieldNumber, [&](auto& nested_fields) {
+        put_outcome(nested_fields, stored);
+        put_stored_answer(nested_fields);
+      });
+    } else {
+      put_stored_answer(fields);
+    }
     const ConflictSource source = get_conflict_source(verdict);
     fields.put_bytes(v1::Answer::kIdPartitionFieldNumber, source.is_marker ? "" : source.partition);
   } else if (verdict.outcome == Outcome::kAborted) {
@@ -116,8 +128,8 @@ void AnswerEncoder::set_answer(uint64_t tag, const Answer& answer, std::optional
   results_.clear();
   result_sizes_.clear();
   stamp_.clear();
-  const bool is_conflict = answer.verdict.outcome == Outcome::kIdConflict;
-  const Verdict verdict = is_conflict ? get_stored_verdict(answer.verdict) : answer.verdict;
+  Verdict verdict = answer.verdict;
+  while (verdict.outcome == Outcome::kIdConflict) verdict = get_stored_verdict(verdict);
   if (answer.clock != 0) token_ = token_codec_.encode_token(answer.clock);
   page_kind_ = verdict.outcome == Outcome::kSnapshot ? page_kind : std::nullopt;
   if (page_kind_) {
