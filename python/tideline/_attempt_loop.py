@@ -39,6 +39,7 @@ from ._result import (
     Unknown,
     Value,
 )
+from ._snapshot import make_snapshot_submission
 from ._transaction import Transaction
 from ._transient_error import is_transient_error
 from ._wire import encode_text
@@ -140,6 +141,8 @@ class AttemptLoop(Generic[T]):
                 if (other_result := await self._reject_request_id(attempt)) is None:
                     raise
                 return other_result
+        if isinstance(attempt.failure, Rejected) and attempt.has_reads():
+            return await self._confirm_rejected_read(attempt, attempt.failure)
         if isinstance(attempt.failure, (Rejected, Invalid)):
             return await self._confirm_failure(attempt, attempt.failure)
         if attempt.failure is not None:
@@ -214,6 +217,26 @@ class AttemptLoop(Generic[T]):
         rejection = failure if isinstance(failure, Rejected) else None
         other_result = await self._reject_request_id(attempt, rejection)
         return failure if other_result is None else other_result
+
+    async def _confirm_rejected_read(self, attempt: Attempt, rejection: Rejected) -> Result[T] | None:
+        """A strict rejection says nothing about the checks on other shards.
+
+        A snapshot evaluates all at one point, and names the first operation that fails.
+        """
+        submission = make_snapshot_submission(self._submission.deadline, fresh=True)
+        submission.allow_resend = self._submission.allow_resend
+        operations = Transaction().extend(attempt.checks).extend(attempt.failed_read)
+        [result] = await self._execute_all([operations], submission)
+        if isinstance(result, (Aborted, Unknown)):
+            return self._make_aborted(result)
+        if isinstance(result, Invalid):
+            return await self._handle_validation_failure(attempt, result)
+        if isinstance(result, Rejected) and result.failed_operation >= len(attempt.checks):
+            other_result = await self._reject_request_id(attempt, rejection)
+            return rejection if other_result is None else other_result
+        check_index = result.failed_operation if isinstance(result, Rejected) else len(attempt.checks)
+        self._record_conflict(attempt, check_index)
+        return None
 
     async def _handle_validation_failure(
         self, attempt: Attempt, validation: OtherResult | None

@@ -93,6 +93,8 @@ class Attempt:
         self.prefetch_keys: list[Key] = []
         # The result of the read that failed.
         self.failure: OtherResult | None = None
+        # The operations of the read that has failed.
+        self.failed_read = Transaction()
         self._lock = threading.Lock()
         self._has_ended = False
         self._execute_reads = execute_reads
@@ -308,7 +310,7 @@ class Attempt:
         for partition, result in zip(reads, read_results):
             if not isinstance(result, Committed):
                 # The loop reports this failure, whether or not the body catches the exception.
-                self.failure = result
+                self.failure, self.failed_read = result, reads[partition]
                 raise NotCommittedError(result)
             results[partition] = result
         for key, index in operation_indexes.items():

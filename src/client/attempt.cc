@@ -212,6 +212,7 @@ void Attempt::fetch_until(std::function<bool()> is_done, std::function<void()> o
 void Attempt::store_reads(const QueuedRead& read, const Result& result) {
   if (!result.is_committed()) {
     failure_ = result;
+    failed_read_ = read.operations;
   } else if (result.reads.size() != read.handlers.size()) {
     failure_ = Result{.message = "the node did not return one result for each read"};
   } else {

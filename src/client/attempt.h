@@ -65,6 +65,8 @@ class Attempt {
   void fetch_until(std::function<bool()> is_done, std::function<void()> on_end);
   // The result of the read that failed.
   const std::optional<Result>& get_failure() const { return failure_; }
+  // The operations of that read.
+  const Transaction& get_failed_read() const { return failed_read_; }
   Dispatcher& get_dispatcher() const { return dispatcher_; }
 
   // The caller appends each write to get_writes(), and describes it with one of these.
@@ -126,6 +128,7 @@ class Attempt {
   // By partition.
   std::map<std::string, QueuedRead> queued_reads_;
   std::optional<Result> failure_;
+  Transaction failed_read_;
   std::map<Key, BufferedWrite> buffered_writes_;
   Transaction checks_;
   Transaction recording_reads_;

@@ -72,6 +72,7 @@ void AttemptLoop::end_attempt(const std::exception_ptr& exception, std::function
   if (id_conflict_ && !is_transient) {
     end_replay(exception || failure);
   } else if (failure) {
+    if (failure->outcome == Outcome::kRejected && attempt_->has_reads()) return validate_rejected_read();
     if (is_rejected_or_invalid(*failure)) return validate_reads(*failure, nullptr);
     // An empty commit sends nothing, and continues on the dispatcher's thread.
     dispatcher_.submit_request({}, commit_submission_, {.on_final = [this, cause = *failure](const Result&) {
@@ -159,6 +160,24 @@ void AttemptLoop::validate_reads(Result result, const std::exception_ptr& except
     end_with_failure(result, exception);
   };
   dispatcher_.submit_request(checks, commit_submission_, {.on_final = std::move(handle_validation)});
+}
+
+// A strict rejection says nothing about the checks on other shards. A snapshot evaluates all at one point,
+// and names the first operation that fails.
+void AttemptLoop::validate_rejected_read() {
+  Transaction operations = attempt_->get_checks();
+  const size_t check_count = operations.get_operation_count();
+  operations.extend(attempt_->get_failed_read());
+  Submission submission = commit_submission_;
+  submission.read_mode = v1::ReadOptions::FRESH;
+  auto handle_validation = [this, check_count](const Result& validation) {
+    if (validation.is_snapshot()) return handle_conflict(check_count);
+    if (validation.outcome == Outcome::kInvalid) return end_with_failure(validation, nullptr);
+    if (validation.outcome != Outcome::kRejected) return end_without_effect(validation);
+    if (validation.failed_operation < check_count) return handle_conflict(validation.failed_operation);
+    end_with_failure(attempt_->get_failure().value(), nullptr);
+  };
+  dispatcher_.submit_request(operations, submission, {.on_final = std::move(handle_validation)});
 }
 
 void AttemptLoop::end_with_failure(Result result, const std::exception_ptr& exception) {

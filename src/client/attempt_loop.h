@@ -53,6 +53,7 @@ class AttemptLoop {
   // Ends the loop with `result` and `exception` if the attempt's reads are confirmed.
   void validate_reads(Result result, const std::exception_ptr& exception);
   // The same, if the caller's request id has no outcome yet. It then gets a rejection.
+  void validate_rejected_read();
   void end_with_failure(Result result, const std::exception_ptr& exception);
   void handle_id_conflict(const Result& conflict);
   void end_replay(bool has_body_failed);

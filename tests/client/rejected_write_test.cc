@@ -28,6 +28,26 @@ TEST(RejectedWriteTest, DebitThatPassesAtValidationIsRepeated) {
   }
 }
 
+TEST(RejectedReadTest, ScanMustFailInASnapshotInWhichTheEarlierReadsHold) {
+  const auto scan_current_partition = [](InteractiveTransaction& transaction) {
+    if (transaction.get("pointer", "partition").integer == 0) transaction.scan("large");
+  };
+  for (const auto& [validation, expected_outcome] :
+       {std::pair(make_rejection(1, v1::RESULT_TOO_LARGE), Outcome::kRejected),
+        std::pair(make_rejection(0), Outcome::kCommitted),
+        std::pair(make_answer(v1::SNAPSHOT), Outcome::kCommitted)}) {
+    FakeNode node({make_get_answer(0),
+                   {make_rejection(0, v1::RESULT_TOO_LARGE)},
+                   {validation},
+                   make_get_answer(1),
+                   {make_answer(v1::COMMITTED)}});
+    EXPECT_EQ(Client(make_options({node.get_address()})).transact(scan_current_partition).outcome,
+              expected_outcome);
+    EXPECT_EQ(node.get_sends().at(2).read_options().mode(), v1::ReadOptions::FRESH);
+    EXPECT_EQ(node.get_sends().at(2).operations_size(), 2);
+  }
+}
+
 TEST(RejectedWriteTest, EachReasonDependsOnStoredValueAndEarlierWrites) {
   struct Case {
     Transaction writes;

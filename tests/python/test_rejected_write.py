@@ -62,3 +62,23 @@ def test_limit_on_appended_bytes_is_reported_if_appends_can_reach_it(key_count, 
     script = make_get_answer(0), [rejection], make_get_answer(bytes(900_000), 1)
     with FakeNode(*script, make_get_answer(0), [COMMITTED]) as node, Client(node.address, OPTIONS) as client:
         assert isinstance(client.transact(append_to_statements), expected_type)
+
+
+@pytest.mark.parametrize(
+    "validation, expected_type",
+    [
+        (make_rejection(1, proto.RESULT_TOO_LARGE), Rejected),
+        (make_rejection(0), Committed),
+        (proto.Answer(outcome=proto.SNAPSHOT), Committed),
+    ],
+)
+def test_rejected_scan_must_fail_in_a_snapshot_in_which_the_earlier_reads_hold(validation, expected_type):
+    def scan_current_partition(transaction):
+        if transaction.get("pointer", "partition") == 0:
+            transaction.scan("large")
+
+    script = make_get_answer(0), [make_rejection(0, proto.RESULT_TOO_LARGE)], [validation], make_get_answer(1)
+    with FakeNode(*script, [COMMITTED]) as node, Client(node.address, OPTIONS) as client:
+        assert isinstance(client.transact(scan_current_partition), expected_type)
+    assert node.sends[2].read_options.mode == proto.ReadOptions.FRESH
+    assert [operation.partition for operation in node.sends[2].operations] == [b"pointer", b"large"]
