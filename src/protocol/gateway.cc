@@ -75,11 +75,13 @@ void Gateway::submit_transaction(ClientTag tag, ClientId client, ShardId start_s
                     : start_shard;
   if (!request_id.empty()) send.id_copy = find_id_copy(client, request_id, operation_count, decoder);
   ++context_.counters.sends;
-  context_.router.send_to_leader(send.origin, Submit{{context_.node, worker_index_, send.id},
-                                                     send.start_timestamp,
-                                                     client,
-                                                     estimate_cost(operation_count, transaction.size()),
-                                                     transaction});
+  context_.router.send_to_leader(send.origin,
+                                 Submit{.send = {context_.node, worker_index_, send.id},
+                                        .start_timestamp = send.start_timestamp,
+                                        .client = client,
+                                        .cost = estimate_cost(operation_count, transaction.size()),
+                                        .transaction = transaction,
+                                        .is_provisional_declined = tag.is_provisional_declined});
 }
 
 std::unique_ptr<Gateway::IdCopy> Gateway::find_id_copy(ClientId client, std::string_view request_id,
@@ -253,7 +255,7 @@ void Gateway::send_provisional_answer(Send& send, Answer answer) {
       (outcome != Outcome::kCommitted && outcome != Outcome::kRejected))
     return;
   send.has_provisional_answer = true;
-  if (!answer.is_final && !answer.verdict.results.empty())
+  if (!answer.is_final && !answer.verdict.results.empty() && !send.tag.is_provisional_declined)
     send.provisional_result_hash = hash_keyed(answer.verdict.results);
   answer.is_final = false;
   answer.verdict.stamp = {};

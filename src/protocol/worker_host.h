@@ -17,6 +17,8 @@ struct ClientTag {
   uint64_t request = 0;
   // The send's provisional answer is not passed to the host.
   bool is_final_only = false;
+  // The host does not pass it on to the client, so the final answer may have other results.
+  bool is_provisional_declined = false;
 };
 
 // These methods must not call back into the worker.

@@ -115,5 +115,17 @@ TEST_F(LockQueue, RetryWithOtherResultsWithdrawsItsProvisionalAnswer) {
   EXPECT_EQ(read_values({virginia_wallet_, tokyo_wallet_}), "105 100");
 }
 
+TEST_F(LockQueue, RetryWithOtherResultsCommitsIfTheClientHasDeclinedTheProvisionalAnswer) {
+  delay_link(kFrankfurt, kTokyo, 300ms);
+  submit_transaction(kTokyo, {make_get(tokyo_wallet_), make_get(frankfurt_wallet_)});
+  run_for(10ms);
+  const SendHandle payment = cluster_->submit_transaction(
+      kVirginia, {"payment", 0, {make_get(virginia_wallet_), make_add(tokyo_wallet_, 1)}}, /*on_update=*/{},
+      /*worker_shard=*/std::nullopt, /*client=*/0, /*is_provisional_declined=*/true);
+  run_for(5ms);
+  submit_transaction(kVirginia, {make_add(virginia_wallet_, 5)});
+  EXPECT_EQ(await_answer(payment), "committed 105");
+}
+
 }  // namespace
 }  // namespace tideline::sim

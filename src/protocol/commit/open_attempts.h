@@ -18,6 +18,8 @@ struct SendProgress {
   // When the send is aborted if it still waits for locks.
   Time deadline;
   uint16_t attempt_count = 0;
+  // As in ClientTag.
+  bool is_provisional_declined = false;
   // If it has been answered provisionally, it may commit only with these results.
   bool has_provisional_answer = false;
   ArenaBytes<SendProgress> provisional_results;
@@ -39,6 +41,7 @@ struct SendProgress {
             .failed_operation = provisional_rejection->second};
   }
   bool contradicts_provisional_answer(const Verdict& verdict) const {
+    if (is_provisional_declined) return false;
     if (verdict.outcome == Outcome::kRejected && provisional_rejection.has_value())
       return provisional_rejection != std::pair(verdict.reject_reason, verdict.failed_operation);
     return has_provisional_answer && verdict.outcome == Outcome::kCommitted &&

@@ -37,7 +37,8 @@ struct Origin::OriginPiece final : Piece, Recycled<OriginPiece> {
 
 bool Origin::handle_submit(const Submit& submit, std::string_view fields) {
   const Time now = context_.clock.now;
-  SendProgress progress{.deadline = now + context_.options.lock_timeout};
+  SendProgress progress{.deadline = now + context_.options.lock_timeout,
+                        .is_provisional_declined = submit.is_provisional_declined};
   if (!submit.provisional_verdict.empty()) {
     Verdict verdict;
     if (!decode(submit.provisional_verdict, verdict)) return false;

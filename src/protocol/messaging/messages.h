@@ -350,7 +350,10 @@ struct Submit {
   std::string_view verdict_to_store;
   // After a ReturnedSubmit: the encoded Verdict of the provisional answer that the client has, if any.
   std::string_view provisional_verdict;
-  TIDELINE_FIELDS(send, start_timestamp, client, cost, transaction, verdict_to_store, provisional_verdict)
+  // As in ClientTag.
+  bool is_provisional_declined = false;
+  TIDELINE_FIELDS(send, start_timestamp, client, cost, transaction, verdict_to_store, provisional_verdict,
+                  is_provisional_declined)
 };
 
 // The rows of a request id that one shard must check, lock and store. It is empty for a read.

@@ -126,8 +126,8 @@ void Dispatcher::dispatch_transaction(std::string_view bytes, AnswerSink& sink, 
   SendBatch& batch = open_batches_[worker_index];
   if (batch.sends.empty()) batch.sends.reserve(kSendBatchCapacity);
   // Even if the client declines it, a provisional answer tells the window the size of the results early.
-  append_encoded(batch.sends,
-                 SendHeader{slot, origin, sink.get_client_id(), !send.is_final_only || send.has_results});
+  append_encoded(batch.sends, SendHeader{slot, origin, sink.get_client_id(),
+                                         !send.is_final_only || send.has_results, send.is_final_only});
   append_delimited(batch.sends, transaction);
   prefetch_bytes(batch.sends.data() + batch.sends.size(), kPrefetchBytes);
   if (batch.sends.size() >= kMaxSendBatchBytes) submit_batch(worker_index);

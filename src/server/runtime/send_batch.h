@@ -17,8 +17,9 @@ struct SendHeader {
   ShardId origin = 0;
   ClientId client = 0;
   bool needs_provisional = false;
+  bool is_provisional_declined = false;
 
-  TIDELINE_FIELDS(slot, origin, client, needs_provisional)
+  TIDELINE_FIELDS(slot, origin, client, needs_provisional, is_provisional_declined)
 };
 
 struct SendBatch {

@@ -19,7 +19,8 @@ void submit_sends(Worker& worker, const SendBatch& batch) {
     SendHeader header;
     std::string_view transaction;
     TIDELINE_CHECK(decoder.read(header, transaction));
-    const ClientTag tag{make_request_key(batch.frontend_index, header.slot), !header.needs_provisional};
+    const ClientTag tag{make_request_key(batch.frontend_index, header.slot), !header.needs_provisional,
+                        header.is_provisional_declined};
     worker.submit_transaction(tag, header.client, header.origin, transaction);
   }
   if (batch.cancelled_slots.empty()) return;

@@ -32,7 +32,8 @@ bool SimulatedCluster::run_until(const std::function<bool()>& condition, Duratio
 
 SendHandle SimulatedCluster::submit_transaction(NodeId gateway, const Transaction& transaction,
                                                 std::function<void(const Send&)> on_update,
-                                                std::optional<ShardId> worker_shard, ClientId client) {
+                                                std::optional<ShardId> worker_shard, ClientId client,
+                                                bool is_provisional_declined) {
   const absl::Status status = validate_transaction(transaction);
   require_condition(status.ok(), "the client submitted an invalid transaction: {}", status.ToString());
   SendHandle send = sends_.start_send(gateway, transaction, std::move(on_update));
@@ -41,10 +42,11 @@ SendHandle SimulatedCluster::submit_transaction(NodeId gateway, const Transactio
     sends_.disconnect_send(send->id);
     return send;
   }
-  node.get_process()->post_input(
-      worker_shard.value_or(send->origin), [send, client, bytes = encode(transaction)](Worker& worker) {
-        worker.submit_transaction({.request = send->id}, client, send->origin, bytes);
-      });
+  const ClientTag tag{.request = send->id, .is_provisional_declined = is_provisional_declined};
+  node.get_process()->post_input(worker_shard.value_or(send->origin),
+                                 [send, tag, client, bytes = encode(transaction)](Worker& worker) {
+                                   worker.submit_transaction(tag, client, send->origin, bytes);
+                                 });
   return send;
 }
 

@@ -36,7 +36,8 @@ class SimulatedCluster {
   // Sends a valid transaction once. `worker_shard` selects the gateway's worker; the default is the origin's.
   SendHandle submit_transaction(NodeId gateway, const Transaction& transaction,
                                 std::function<void(const Send&)> on_update = {},
-                                std::optional<ShardId> worker_shard = std::nullopt, ClientId client = 0);
+                                std::optional<ShardId> worker_shard = std::nullopt, ClientId client = 0,
+                                bool is_provisional_declined = false);
   // Tells the gateway that nobody waits for `send`, which is read-only.
   void cancel_read(const SendHandle& send);
   // Sets the free space that `node` reports until it restarts.

@@ -41,6 +41,7 @@ void SimulatedWorker::send_large_packet(NodeId receiver, Lane lane,
 }
 
 void SimulatedWorker::send_answer(ClientTag tag, const Answer& answer) {
+  if (tag.is_provisional_declined && !answer.is_final) return;
   cluster_.sends.record_answer(node_, tag, answer);
   cluster_.stamps.check_stamp(answer.verdict.stamp);
 }
