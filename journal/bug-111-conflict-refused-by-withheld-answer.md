@@ -6,4 +6,4 @@
 
 **Cause.** Since [bug 105](bug-105-second-retry-with-same-id-partition-pays-twice.md), the copy to `id_partition` returns that row. The send's own withheld answer had filled the pool of results.
 
-**Fix.** The copy counts as admitted. **Test.** `test_conflict_with_the_largest_results_is_answered`. **Cost.** Such a send holds two results until its confirmation.
+**Fix.** The copy counts as admitted. **Test.** `RequestIdScopeWithSmallMemory.ConflictIsAnsweredAlthoughItsResultsFillThePool` fails without it. **Cost.** Such a send holds two results until its confirmation.

@@ -10,7 +10,8 @@
 
 Another tester then deleted the oldest 2,000 rows and read the newest, with the same result: a delete may lie beyond the scan. So a page now grows by at most 64 rows, or by as many as
 were hidden so far. The first version began without any widening. A tester of that fix made 150 scans after a few deletes each, whose pages exceeded the limit of 1,000 scans. With 64, the
-20,000 operations of a transaction cause at most about 300 further pages.
+20,000 operations of a transaction cause at most about 300 further pages. A later page also has at least 64 rows, or the scan's limit, since a loop of wide scans and single
+deletes would otherwise read one row each time (`InteractiveTest.WideScansBetweenSingleDeletesShareTheirPages`).
 
 **Tests.** `InteractiveTest.OnlyDeletesWidenScan` and `.PagesOfAScanDoubleWhileTheirRowsAreDeleted`, and their twins in `tests/python/test_interactive.py`.
 

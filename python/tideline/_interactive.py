@@ -232,7 +232,8 @@ class Attempt:
                 delete_count = len(self._get_deleted_items(partition, page_start, page_end))
                 hidden_count = len(stored_rows) - visible_count
                 extra_count = min(delete_count, max(hidden_count, _MIN_WIDENING_ROW_COUNT))
-                missing_count = limit - visible_count
+                # The next scan of a loop that deletes one row each time continues in this page.
+                missing_count = max(limit - visible_count, min(limit, _MIN_WIDENING_ROW_COUNT))
                 page_limit = max(missing_count, min(missing_count + extra_count, _MAX_SCAN_LIMIT))
                 page = await self._read_stored_rows(
                     partition, ScanRange(page_start, page_end, page_limit, reverse)

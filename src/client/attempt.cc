@@ -172,7 +172,8 @@ std::optional<std::vector<Row>> Attempt::try_scan(const OwnedRange& range) {
     // that is too large is left for the node to refuse.
     const size_t extra_count = std::min(count_deletes_in(remainder),
                                         std::max(stored_count - visible_rows.size(), kMinWideningRowCount));
-    const size_t missing_count = limit - visible_rows.size();
+    // The next scan of a loop that deletes one row each time continues in this page.
+    const size_t missing_count = std::max(limit - visible_rows.size(), std::min(limit, kMinWideningRowCount));
     remainder.limit = reuses_pages && !is_new
                           ? first_limit->second
                           : std::max(missing_count, std::min(missing_count + extra_count, kMaxScanLimit));

@@ -386,6 +386,21 @@ TEST(InteractiveTest, ScansBetweenDeletesCheckEachRowOnce) {
   }
 }
 
+TEST(InteractiveTest, WideScansBetweenSingleDeletesShareTheirPages) {
+  Model stored;
+  for (int index = 1000; index < 1400; ++index) stored[std::to_string(index)] = index;
+  FakeNode node(make_model_script(stored));
+  const auto take_rows = [](InteractiveTransaction& transaction) {
+    for (int index = 1000; index < 1200; ++index) {
+      const std::vector<Row> rows = transaction.scan("p", {.limit = 100});
+      ASSERT_EQ(rows.at(99).item, std::to_string(index + 99));
+      transaction.remove("p", rows[0].item);
+    }
+  };
+  ASSERT_TRUE(Client(make_options({node.get_address()})).transact(take_rows).is_committed());
+  EXPECT_LE(node.get_sends().size(), 12U);
+}
+
 TEST(InteractiveTest, EmptyScanHasNoValue) {
   FakeNode node(make_model_script({}));
   const Result result = Client(make_options({node.get_address()})).execute(Transaction().scan("p"));

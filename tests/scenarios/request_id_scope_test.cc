@@ -124,6 +124,25 @@ TEST_F(RequestIdScope, GuardItemOfALibraryIsNoDebitOfTheIdPartition) {
   expect_conflict({make_put(guard, 1), make_put(virginia_wallet_, 80)}, "committed", guard.partition);
 }
 
+class RequestIdScopeWithSmallMemory : public RequestIdScope {
+  void configure_cluster(ClusterSpec& spec) override {
+    RequestIdScope::configure_cluster(spec);
+    spec.options.memory_limits.retained_result_bytes = 64 << 10;
+  }
+};
+
+TEST_F(RequestIdScopeWithSmallMemory, ConflictIsAnsweredAlthoughItsResultsFillThePool) {
+  const Key document = virginia_wallet_.with_item("document");
+  ASSERT_EQ(execute_request(kVirginia, {make_put(document, std::string(200 << 10, 'd'))}), "committed");
+  const auto send_payment = [&](int64_t amount) {
+    const Operations payment = {make_get(document), make_add(tokyo_wallet_, amount)};
+    return send_once(kVirginia, {"payment", 0, payment, oregon_wallet_.partition}).substr(0, 32);
+  };
+  ASSERT_THAT(send_payment(1), StartsWith("committed"));
+  run_for(1s);
+  EXPECT_EQ(send_payment(2), "id_conflict");
+}
+
 // The library of 2334fa5 would report the outcome of the outer conflict as that of its own call.
 TEST_F(RequestIdScope, InteractiveTransactionGetsAnOutcomeOutsideItsIdPartitionInASecondConflict) {
   ASSERT_EQ(send_once(kVirginia, {"payment", 0, payment_}), "committed");
