@@ -128,8 +128,23 @@ class RequestIdScopeWithSmallMemory : public RequestIdScope {
   void configure_cluster(ClusterSpec& spec) override {
     RequestIdScope::configure_cluster(spec);
     spec.options.memory_limits.retained_result_bytes = 64 << 10;
+    // Every stored row needs the overdraft permit.
+    spec.options.memory_limits.loaded_value_bytes = spec.options.memory_limits.guaranteed_load_bytes = 0;
   }
 };
+
+TEST_F(RequestIdScopeWithSmallMemory, RejectionWithTheOverdraftPermitKeepsTheShadowRowOfAnotherPayer) {
+  const Key alice = make_key(kVirginia, "alice");
+  const Key bob = make_key(kVirginia, "bob");
+  const Operation credit = make_add(virginia_wallet_, 1);
+  ASSERT_EQ(send_once(kVirginia, {"payment", 0, {make_add(alice, -1), credit}, alice.partition}),
+            "committed");
+  run_for(1s);
+  Transaction declined{"payment", 0, {make_add(bob, -1), credit}, bob.partition};
+  declined.reject_reason = RejectReason::kBelowMin;
+  ASSERT_THAT(send_once(kVirginia, declined), StartsWith("rejected"));
+  expect_conflict({credit}, "committed");
+}
 
 TEST_F(RequestIdScopeWithSmallMemory, ConflictIsAnsweredAlthoughItsResultsFillThePool) {
   const Key document = virginia_wallet_.with_item("document");

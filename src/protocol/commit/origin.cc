@@ -291,7 +291,7 @@ bool Origin::can_answer_provisionally(const OriginPiece& piece, const Evaluation
   // earlier release or another id_partition has left out the rows here, the gateway aborts the send, and its
   // resend has kStoredResultsBit.
   const auto is_absent_hint = [](const RequestRow& row) {
-    return row.role == RequestRow::Role::kResendHint && !row.key->versions.get_value().is_present();
+    return row.role == RequestRow::Role::kResendHint && !row.is_present;
   };
   const bool is_first_send =
       passes && !split.has_stored_results &&

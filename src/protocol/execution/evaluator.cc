@@ -109,13 +109,14 @@ bool Evaluator::run_piece() {
 // precedes the others, where the id may belong to another request. Only a primary row can show a duplicate.
 bool Evaluator::check_request_rows() {
   const bool is_look_up = content_->is_look_up;
-  for (const RequestRow& row : content_->request_rows) {
+  for (RequestRow& row : content_->request_rows) {
     const bool has_outcome = evaluation_->status == Status::kStored;
     // The anchor may have the results that a secondary row lacks.
     if (has_outcome && !(evaluation_->is_from_secondary_row && row.role == RequestRow::Role::kPrimary)) break;
     Key& key = *row.key;
     if (!observer_.check_lock(key, LockMode::kWrite) || !observer_.load_value(key)) return false;
     const Value value = key.versions.get_value();
+    row.is_present = value.is_present();
     if (!is_look_up && is_planted(PlantedBug::ignore_request_id)) continue;
     if (!is_look_up && !value.is_present()) continue;
     StoredOutcome stored{.verdict = {.outcome = Outcome::kNotFound}};
@@ -344,7 +345,7 @@ void Evaluator::append_request_effects() {
                                    : placeholder;
   for (const RequestRow& row : content_->request_rows) {
     if (row.role == RequestRow::Role::kCheckOnly || row.role == RequestRow::Role::kShadowCheck) continue;
-    if (row.is_stored_if_absent() && row.key->versions.get_value().is_present()) continue;
+    if (row.is_stored_if_absent() && row.is_present) continue;
     append_effect(*row.key, {.kind = EffectKind::kRequest,
                              .digest = row.role == RequestRow::Role::kPrimary ? digest : placeholder});
   }

@@ -76,6 +76,8 @@ struct RequestRow {
 
   PartitionName partition_name;
   Role role = Role::kPrimary;
+  // As of the last evaluation. The key's value may have been freed since.
+  bool is_present = false;
   KeyRef key;
 };
 

@@ -5,6 +5,7 @@
 #include <memory>
 #include <string>
 
+#include "base/check.h"
 #include "model/value.h"
 #include "protocol/durability/tracker.h"
 #include "protocol/execution/delta_sums.h"
@@ -38,6 +39,7 @@ class VersionChain {
     return last_exact_write_ != nullptr ? last_exact_write_->value : base_;
   }
   Value get_value() const {
+    TIDELINE_CHECK(has_value());
     if (delta_count_ == 0) return get_exact_value();
     // Deltas resolve in any order, so the base may have wrapped around. The total has not.
     return Value::make_integer(
