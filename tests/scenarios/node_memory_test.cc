@@ -89,6 +89,30 @@ TEST_F(SmallWriteResultPool, ParticipantAdmitsOneResultPastTheLimit) {
               testing::ElementsAre(StartsWith("committed"), StartsWith("aborted overloaded")));
 }
 
+TEST_F(SmallWriteResultPool, ResultsThatWaitForAFailedShardRefuseNoWriteBetweenHealthyOnes) {
+  const Key document = make_key(kVirginia, "document");
+  const Key receipt = make_key(kVirginia, "receipt");
+  ASSERT_EQ(execute_request(kVirginia, {make_put(document, std::string(kValueBytes, 'd')),
+                                        make_put(receipt, std::string(8 << 10, 'r'))}),
+            "committed");
+  // Tokyo's shard first decides, and then takes part in a decision of Virginia's.
+  for (const NodeId gateway : {kVirginia, kTokyo}) {
+    run_for(2s);
+    submit_transaction(gateway, {make_get(document), make_add(make_key(kVirginia, "payer"), -1),
+                                 make_add(tokyo_wallet_, 1)});
+    run_for(20ms);
+    for (const NodeId node : {kTokyo, kSingapore}) get_node(node).crash_process();
+    run_for(1s);
+    const SendHandle send = submit_transaction(
+        kVirginia, {make_get(receipt), make_add(virginia_wallet_, -1), make_add(oregon_wallet_, 1)});
+    EXPECT_THAT(await_answer(send).substr(0, 32), StartsWith("committed"));
+    const SendHandle reverse_send = submit_transaction(
+        kOregon, {make_add(oregon_wallet_, -1), make_get(receipt), make_add(virginia_wallet_, 1)});
+    EXPECT_THAT(await_answer(reverse_send).substr(0, 32), StartsWith("committed"));
+    heal_and_settle();
+  }
+}
+
 TEST_F(SmallNodeMemory, ConcurrentLoadsPastTheLimitAllCommit) {
   constexpr int kTransactionCount = 4;
   std::vector<Operations> transactions(kTransactionCount);

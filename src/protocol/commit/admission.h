@@ -99,18 +99,18 @@ class Admission {
 
   // A cross-shard write takes its results to the shards of its request id, which cannot refuse them after the
   // decision. So each node that produces or decides them admits them, before the piece's other output, and
-  // charges them to the attempt's `origin` for as long as it takes part.
-  Cause admit_write_results(const SendAddress& send, ShardId origin, size_t result_bytes) const {
+  // charges them to the shard that it awaits, so that a failed one holds back only its own transactions.
+  Cause admit_write_results(const SendAddress& send, ShardId awaited_shard, size_t result_bytes) const {
     const MemoryPool& pool = context_.memory.write_results;
     return result_bytes <= kSmallOutputBytes ||
-                   (pool.has_capacity(origin) && pool.allows_item(result_bytes)) || is_large_send(send)
+                   (pool.has_capacity(awaited_shard) && pool.allows_item(result_bytes)) || is_large_send(send)
                ? Cause::kNone
                : Cause::kResultMemory;
   }
   // Returns null for small results.
-  std::unique_ptr<MemoryCharge> charge_write_results(ShardId origin, size_t result_bytes) {
+  std::unique_ptr<MemoryCharge> charge_write_results(ShardId awaited_shard, size_t result_bytes) {
     if (result_bytes <= kSmallOutputBytes) return nullptr;
-    return std::make_unique<MemoryCharge>(context_.memory.write_results, origin, result_bytes);
+    return std::make_unique<MemoryCharge>(context_.memory.write_results, awaited_shard, result_bytes);
   }
 
   void update_charge() { charge_.set_bytes(get_pooled_bytes()); }

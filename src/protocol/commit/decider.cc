@@ -20,8 +20,11 @@ struct Decider::DeciderPiece final : Piece, Recycled<DeciderPiece> {
     const size_t own_bytes = pending->tally.get_result_bytes() + owner.open_attempts_.get_attempt_bytes(id);
     Cause cause = Cause::kNone;
     if (!pending->attempt.is_read_only && pending->tally.has_passed() && evaluation.has_passed()) {
-      cause = owner.admission_.admit_write_results(
-          send, id.origin, pending->tally.get_result_bytes() + evaluation.verdict.results.size());
+      const size_t result_bytes = pending->tally.get_result_bytes() + evaluation.verdict.results.size();
+      for (const ShardId participant : pending->tally.get_participants()) {
+        if (cause == Cause::kNone)
+          cause = owner.admission_.admit_write_results(send, participant, result_bytes);
+      }
     }
     if (cause == Cause::kNone) cause = owner.admission_.admit_piece_output(*this, evaluation, own_bytes);
     if (cause != Cause::kNone) return on_aborted({cause});

@@ -181,7 +181,7 @@ void Origin::execute_piece(OriginPiece& piece, Evaluation& evaluation) {
     return refuse_unless_stored(piece, evaluation, Cause::kDiskFull);
   Cause cause = Cause::kNone;
   if (piece.split.is_write && !piece.split.remote_pieces.empty() && evaluation.has_passed())
-    cause = admission_.admit_write_results(piece.send, shard_, evaluation.verdict.results.size());
+    cause = admission_.admit_write_results(piece.send, piece.decider, evaluation.verdict.results.size());
   if (cause == Cause::kNone) cause = admission_.admit_transaction_output(piece, evaluation, piece.send.node);
   if (cause != Cause::kNone) return piece.on_aborted({cause});
   if (piece.progress.contradicts_provisional_answer(evaluation.verdict) &&

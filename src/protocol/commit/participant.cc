@@ -7,8 +7,7 @@ struct Participant::ParticipantPiece final : Piece, Recycled<ParticipantPiece> {
   void on_evaluated(Evaluation& evaluation) override {
     Cause cause = Cause::kNone;
     if (!attempt.is_read_only && evaluation.has_passed())
-      cause =
-          owner.admission_.admit_write_results(send, attempt.id.origin, evaluation.verdict.results.size());
+      cause = owner.admission_.admit_write_results(send, attempt.decider, evaluation.verdict.results.size());
     if (cause == Cause::kNone) cause = owner.admission_.admit_piece_output(*this, evaluation);
     if (cause != Cause::kNone) return on_aborted({cause});
     owner.send_vote(*this, evaluation);
@@ -81,7 +80,7 @@ Participant::Prepared& Participant::prepare_piece(const Attempt& attempt, const 
       take_locks(builder_.open_record(record), record, evaluation.sole_use, piece.lock_plan.lock_duration);
   if (!attempt.is_read_only)
     prepared.result_charge =
-        admission_.charge_write_results(attempt.id.origin, evaluation.verdict.results.size());
+        admission_.charge_write_results(attempt.decider, evaluation.verdict.results.size());
   prepared.position = builder_.take_position();
   prepared.priority_boost_us = piece.lock_plan.priority_boost_us;
   vote = make_vote(evaluation);

@@ -17,7 +17,6 @@ void RetainedCommits::retain_commit(RecordId id, const CommitRecord& record) {
   commit->record = record;
   commit->results = record.verdict.results;
   commit->record.verdict.results = commit->results;
-  commit->result_charge = admission_.charge_write_results(record.attempt.origin, commit->results.size());
   await_acknowledgements(*commit);
   if (is_planted(PlantedBug::forget_commit_early)) context_.tracker.watch_dependencies(*commit);
   commits_.insert_object(std::move(commit));
@@ -30,6 +29,8 @@ void RetainedCommits::await_acknowledgements(Commit& commit) {
 }
 
 void RetainedCommits::schedule_resend(Commit& commit) {
+  commit.result_charge =
+      admission_.charge_write_results(commit.unacknowledged.front(), commit.results.size());
   commit.resend_deadline = context_.get_resend_deadline(commit.unacknowledged.front());
   commit.ListHook<Commit>::unlink();
   unacknowledged_.push_back(commit);
