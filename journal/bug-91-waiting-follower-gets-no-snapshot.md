@@ -8,6 +8,10 @@
 
 **Fix.** After 5 s without space for the next missed epoch, the follower asks for a snapshot. The transfer waits if that does not fit either, and the request ends when the epoch fits.
 
+An independent tester (a model) of this fix showed that it did nothing on real processes. Missed epochs stop at half of the log's margin, and a transfer demanded all of it; the simulated store knew nothing of that.
+A transfer now leaves as much of the margin as its own size, and at least a quarter (`SnapshotSpaceTest.ASmallTransferFitsWhereMissedEpochsHaveStopped`). So up to a quarter of the margin fits after the log has taken the rest.
+A larger snapshot still waits, which is a limit in the README.
+
 **Test.** `CatchUpWithSnapshotSpace.FollowerThatWaitsForSpaceGetsASnapshot` fails without the fix. The simulated stores of `CatchUpSpaceScenario` now lack space for a snapshot too, so its
 unchanged assertions cover the return to the log.
 

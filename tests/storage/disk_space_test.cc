@@ -78,6 +78,15 @@ TEST_F(SnapshotSpaceTest, ATransferWaitsUntilAllOfItFits) {
   EXPECT_EQ(follower_.compute_digest(), leader_.compute_digest());
 }
 
+// Missed epochs stop at half of the margin of 64 MiB, and the follower then asks for a snapshot.
+TEST_F(SnapshotSpaceTest, ASmallTransferFitsWhereMissedEpochsHaveStopped) {
+  follower_.storage->set_disk_reserve(512 * kMebibyte);
+  follower_.file_system.available_bytes = 18 * kMebibyte;
+  EXPECT_FALSE(transfer_chunks(0, 5));
+  follower_.file_system.available_bytes = 32 * kMebibyte;
+  EXPECT_TRUE(transfer_chunks(0, 10));
+}
+
 TEST_F(SnapshotSpaceTest, ATransferWaitsForAnotherOnItsVolume) {
   follower_.file_system.available_bytes = 7 * kMebibyte;
   ASSERT_FALSE(transfer_chunks(0, 1));

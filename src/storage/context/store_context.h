@@ -66,9 +66,12 @@ struct StoreContext {
   }
   // The free space below which no write is admitted.
   uint64_t get_log_margin_bytes() const { return std::min(kMinFreeBytes, disk_reserve_bytes / 8); }
-  // The free space that snapshot transfers leave to the log and to checkpoints.
-  uint64_t get_min_free_bytes() const {
-    return get_log_margin_bytes() + checkpoint_scheduler.get_memory_bytes();
+  // The free space that a snapshot transfer of `transfer_bytes` leaves to the log and to checkpoints. A small
+  // one must also fit where missed epochs have stopped, which is at half of the margin.
+  uint64_t get_min_free_bytes(uint64_t transfer_bytes = UINT64_MAX) const {
+    const uint64_t margin_bytes = get_log_margin_bytes();
+    return std::clamp(transfer_bytes, margin_bytes / 4, margin_bytes) +
+           checkpoint_scheduler.get_memory_bytes();
   }
   // Freeing buffers and filters takes too long for a worker.
   void release_in_background(std::shared_ptr<const void> object) {

@@ -56,7 +56,7 @@ bool SnapshotReceiver::reserve_space() {
     missing_bytes += table.info.size - table.received_size;
   // The disk reserve has room for a second copy of a replica, so one transfer may use it. Others start only
   // above it, because the cluster refuses writes below it.
-  const uint64_t min_free_bytes = context_.get_min_free_bytes();
+  const uint64_t min_free_bytes = context_.get_min_free_bytes(missing_bytes);
   const uint64_t shared_bytes =
       reservation_.is_held() ? min_free_bytes : std::max(min_free_bytes, context_.disk_reserve_bytes.load());
   const SpaceLedger::Result result =
