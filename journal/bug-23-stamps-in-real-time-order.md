@@ -48,6 +48,9 @@ Rejected: passing a stamp on at once. One commit on an idle cluster would make e
 The order can still be wrong if the clocks differ and a client gets from A's gateway to B sooner than any chain of the nodes' messages: across a partition, or while
 all links into B are slow just after a clock is set.
 
+An independent tester (a model) of histories showed a second trigger. After all clocks had been an hour ahead, the stamps only count commits. A shard whose nodes were down during a commit, and
+whose peers have restarted since, continues from its own count. It is the partition below, with the restart in place of the cut: no running node knows the stamp, and waiting for its shard would let one failed shard stop all.
+
 No protocol closes this within the brief. Partition the sites into {A, F}, {B, G} and a fifth, with A and F a majority of one shard and B and G of another. The clocks
 of A and B then drift or step apart by d, up to the two seconds that the permitted errors add up to. A client confirms T1 at A, and then sends T2 to B.
 

@@ -103,3 +103,14 @@ Of 124 scripts, 117 exited with 0. One of them needed a second run, because anot
 | K16 | **Corrected** earlier: the README says that a provisional answer can end as a rejection or an id conflict without any failure. |
 | K52 | **Labelled** earlier: each figure names its commit. `zipf` and `fees` were not measured again. |
 | K55 | The release calls itself 0.2.0. The `.proto` still has no `go_package`, since the project has no Go module; `docs/api.md` names the option that replaces it. No Go stubs were generated to try it. |
+
+## Changed after `f21ade6`
+
+Testers (models) who had written none of these changes judged them by reading.
+
+| Check | Verdict |
+|---|---|
+| Three setups in `RequestIdScope`, the checker's shadow groups, the fake nodes, the reproductions of bugs 103 and 104 | **As strict.** |
+| `AreNeverConfirmedWithTheResultsOfAnEarlierSend` | **Narrower.** Its setup stood for an id of an old release, and now leaves a shadow row. It reaches the same abort through another `id_partition`, but no test resends an old id without one on a stream. |
+| `ReadPacerTest`, `ManyReplicasTest`, the tests of the outbox and of checkpoints | **As strict.** |
+| `AppendsBeyondTheLimitOfTheNodeAreRejected` | **Reversed on purpose** by bug 130. `ShardsOfOneHome` keeps the rejection. |
