@@ -17,3 +17,5 @@ A failing retry that changes `id_partition`, or adds one to an id of an earlier 
 
 **Cost.** The stored rejection needs those shards. A failing repeat that touches other partitions gets the stored rejection with `is_from_other_run`, instead of its exception.
 Partitions beyond the limits of one transaction are left out; such a body could hardly have committed.
+
+The partition of a read that failed was left out at first, as a tester saw by reading. `RejectedReadTest.StoredRejectionTouchesItsPartition` and its twin in Python cover it.

@@ -35,3 +35,5 @@ differs from the committed one, which is this bug. They now expect the id confli
 
 **Cost.** Only with a request id: one more operation for each read, and the values stay stored. A repeat whose reads have changed runs the body
 once more and takes one more confirmation.
+
+An independent tester (a model) found that an `ExceptionGroup`, as from an `asyncio.TaskGroup`, hid a lost connection. A group now counts if all its members do; `raise_error_group` in `tests/client_cluster/test_request_ids.py` tests it.

@@ -22,7 +22,7 @@ def make_id_rejection(guard_key: Key, attempt: Attempt) -> Transaction:
     rejection = Transaction().check_exists(*guard_key).check_absent(*guard_key).delete(*guard_key)
     partitions = {
         operation.partition
-        for part in (attempt.checks, attempt.writes)
+        for part in (attempt.checks, attempt.failed_read, attempt.writes)
         for operation in proto.Transaction.FromString(part.encode_operations()).operations
         if operation.partition != id_partition and 0 < len(operation.partition) <= MAX_PARTITION_BYTES
     }

@@ -18,6 +18,10 @@ def is_transient_error(error: BaseException | None, outer_error: BaseException |
             return True
         if isinstance(error, OSError) and error.errno in _TRANSIENT_ERRNOS:
             return True
+        # If any task has declined the request, that decision stands.
+        if isinstance(error, BaseExceptionGroup):
+            if all(is_transient_error(member, outer_error) for member in error.exceptions):
+                return True
         visited_ids.add(id(error))
         error = error.__cause__ if error.__suppress_context__ else error.__context__
     return False

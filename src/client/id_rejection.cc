@@ -21,7 +21,8 @@ Transaction make_id_rejection(std::string_view id_partition, std::string_view gu
       .check_absent(id_partition, guard_item)
       .remove(id_partition, guard_item);
   std::set<std::string> partitions;
-  for (const Transaction* part : {&attempt.get_checks(), &attempt.get_writes()}) {
+  for (const Transaction* part : std::initializer_list<const Transaction*>{
+           &attempt.get_checks(), &attempt.get_failed_read(), &attempt.get_writes()}) {
     v1::Transaction message;
     message.ParseFromString(std::string(part->get_encoded_operations()));
     for (const v1::Operation& operation : message.operations()) {

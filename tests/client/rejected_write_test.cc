@@ -48,6 +48,16 @@ TEST(RejectedReadTest, ScanMustFailInASnapshotInWhichTheEarlierReadsHold) {
   }
 }
 
+TEST(RejectedReadTest, StoredRejectionTouchesItsPartition) {
+  FakeNode node(
+      {{make_rejection(0, v1::RESULT_TOO_LARGE)}, {make_answer(v1::COMMITTED)}, {make_rejection(0)}});
+  std::ignore = Client(make_options({node.get_address()}))
+                    .transact([](InteractiveTransaction& transaction) { transaction.scan("large"); },
+                              {.request_id = "id", .id_partition = "order"});
+  EXPECT_THAT(node.get_sends().at(2).operations(),
+              testing::Contains(testing::Property(&v1::Operation::partition, "large")));
+}
+
 TEST(RejectedWriteTest, EachReasonDependsOnStoredValueAndEarlierWrites) {
   struct Case {
     Transaction writes;

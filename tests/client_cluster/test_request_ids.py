@@ -221,7 +221,13 @@ def raise_connection_error():
     raise ConnectionResetError("no exchange rate")
 
 
-@pytest.mark.parametrize("raise_error", [raise_connection_error, raise_wrapped_error])
+def raise_error_group():
+    raise ExceptionGroup("no exchange rate", [ConnectionResetError(), TimeoutError()])
+
+
+@pytest.mark.parametrize(
+    "raise_error", [raise_connection_error, raise_wrapped_error, raise_error_group]
+)
 def test_failure_of_the_network_leaves_the_id_free(client, raise_error):
     payer = f"virginia/{raise_error.__name__}"
     run_numbers = itertools.count()

@@ -82,3 +82,10 @@ def test_rejected_scan_must_fail_in_a_snapshot_in_which_the_earlier_reads_hold(v
         assert isinstance(client.transact(scan_current_partition), expected_type)
     assert node.sends[2].read_options.mode == proto.ReadOptions.FRESH
     assert [operation.partition for operation in node.sends[2].operations] == [b"pointer", b"large"]
+
+
+def test_stored_rejection_touches_the_partition_of_the_failed_read():
+    with FakeNode([make_rejection(0, proto.RESULT_TOO_LARGE)], [COMMITTED], [make_rejection(0)]) as node:
+        with Client(node.address, OPTIONS) as client:
+            client.transact(lambda body: body.scan("large"), request_id="id", id_partition="order")
+    assert {operation.partition for operation in node.sends[2].operations} == {b"order", b"large"}
