@@ -352,6 +352,23 @@ TEST_F(PinDiskSpaceTest, APinGivesUpTheTablesThatACompactionHasReplaced) {
   wait_until_dropped(1);
 }
 
+// A stalled replica has such a pin, and may be waiting for that space.
+TEST_F(PinDiskSpaceTest, AnUnsealedPinGivesUpTheTablesThatACompactionHasReplaced) {
+  add_amount(7, 1);
+  save_checkpoint();
+  ASSERT_TRUE(get_reader().create_pin(1, 1));
+  for (uint64_t clock = 2; node_.get_statistic("store_compactions_total") < 2; ++clock) {
+    add_amount(100, clock);
+    save_checkpoint();
+  }
+  node_.file_system.available_bytes = kReserveBytes;
+  wait_until([&] {
+    node_.poll_store();
+    return get_reader().get_oldest_clock() > 1;
+  });
+  EXPECT_FALSE(get_reader().seal_pin(1, 1));
+}
+
 TEST_F(VersionedReadTest, RetainedBuffersYieldToWritesAndDisplaceNoCachedRow) {
   node_.config.options.memory_budget_bytes = MemoryBudget::kMinTotalBytes;
   restart_node(0);

@@ -63,7 +63,13 @@ void DiskVersionedReader::review_pins() {
   const bool lacks_disk_space = lacks_disk_space_.exchange(false);
   const StoreView& view = views_.get_current_view();
   absl::flat_hash_set<const Table*> tables;
-  if (lacks_disk_space) view.version->visit_tables([&](const auto& table) { tables.insert(table.get()); });
+  if (lacks_disk_space) {
+    view.version->visit_tables([&](const auto& table) { tables.insert(table.get()); });
+    // Unsealed pins keep the earlier views, and with them the inputs of compactions.
+    views_.get_oldest_view().version->visit_tables([&](const auto& table) {
+      if (!tables.contains(table.get())) unsealed_pins_.clear();
+    });
+  }
   for (auto next = sealed_pins_.begin(); next != sealed_pins_.end();) {
     const auto& [id, rows] = *next++;
     if ((lacks_disk_space && rows->holds_disk_space(tables)) ||

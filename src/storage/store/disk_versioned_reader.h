@@ -27,7 +27,7 @@ class DiskVersionedReader final : public VersionedReader {
   // The store calls this in every iteration.
   void release_expired_versions() {
     if (views_.has_earlier_view()) views_.release_views(get_min_unsealed_clock());
-    if (!sealed_pins_.empty()) review_pins();
+    if (!sealed_pins_.empty() || (!unsealed_pins_.empty() && views_.has_earlier_view())) review_pins();
   }
 
   void set_checkpoint_clock(uint64_t clock) override { views_.reset_clock(clock); }
