@@ -56,7 +56,8 @@ void FaultInjector::backlog_stores(NodeId target, Duration duration) {
 }
 
 void FaultInjector::fill_disk(NodeId target, Duration duration) {
-  cluster_.set_disk_space(target, random_.draw_element({DiskSpace::kLow, DiskSpace::kExhausted}));
+  cluster_.set_disk_space(target,
+                          random_.draw_element({DiskSpace::kLow, DiskSpace::kExhausted, DiskSpace::kFull}));
   schedule_task(duration, [this, target] { cluster_.set_disk_space(target, DiskSpace::kAmple); });
 }
 
