@@ -16,4 +16,4 @@ The same run now catches up in 4 s and keeps 169 MiB. With 600 MiB missed, the n
 **Tests.** `CatchUpSpaceScenario.BacklogMayUseMostOfTheFreeSpace` and `.EpochThatDoesNotFitWaits` replace `.BacklogStopsAfterAQuarterOfTheFreeSpace`, which asserted the bug.
 `DiskSpaceTest.MissedEpochsLeaveThePendingBytesAndAMargin`, `GarbageSpaceTest.BelowTheDiskReserveABusyStoreFreesGarbageLikeAnIdleOne`.
 
-**Cost.** A follower does not know how much it has missed. If that does not fit, it ends near or below the level that refuses deletes too, until it is stopped or its volume is enlarged.
+**Cost.** A follower does not know how much it has missed. If that did not fit, it ended below the level that refuses deletes too, which [bug 96](bug-96-catch-up-leaves-only-garbage.md) corrects.

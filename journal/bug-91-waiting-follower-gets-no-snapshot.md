@@ -10,7 +10,7 @@
 
 An independent tester (a model) of this fix showed that it did nothing on real processes. Missed epochs stop at half of the log's margin, and a transfer demanded all of it; the simulated store knew nothing of that.
 A transfer now leaves as much of the margin as its own size, and at least a quarter (`SnapshotSpaceTest.ASmallTransferFitsWhereMissedEpochsHaveStopped`). So up to a quarter of the margin fits after the log has taken the rest.
-A larger snapshot still waits, which is a limit in the README.
+[Bug 96](bug-96-catch-up-leaves-only-garbage.md) keeps room for larger ones.
 
 **Test.** `CatchUpWithSnapshotSpace.FollowerThatWaitsForSpaceGetsASnapshot` fails without the fix. The simulated stores of `CatchUpSpaceScenario` now lack space for a snapshot too, so its
 unchanged assertions cover the return to the log.

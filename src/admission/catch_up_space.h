@@ -12,12 +12,25 @@ class CatchUpSpace {
  public:
   // Follows each measurement of the disk. `usable_bytes` is that of get_usable_disk_bytes, and
   // `unapplied_bytes` is the size of the accepted epochs that no write buffer holds yet.
-  void record_usage(uint64_t usable_bytes, uint64_t unapplied_bytes) {
+  void record_usage(uint64_t usable_bytes, uint64_t unapplied_bytes, uint64_t largest_store_bytes) {
+    usable_bytes_ = usable_bytes;
+    largest_store_bytes_ = largest_store_bytes;
     credit_bytes_ = static_cast<int64_t>(
         (usable_bytes - std::min(usable_bytes, unapplied_bytes * kCopyCount)) / kSpacePerCreditByte);
   }
   bool has_space(uint64_t byte_count) const { return credit_bytes_ >= static_cast<int64_t>(byte_count); }
-  void charge_bytes(uint64_t byte_count) { credit_bytes_ -= static_cast<int64_t>(byte_count); }
+  void charge_bytes(uint64_t byte_count) {
+    credit_bytes_ -= static_cast<int64_t>(byte_count);
+    charged_bytes_ += byte_count;
+  }
+  // True if the largest store can be compacted.
+  bool has_compaction_space() const { return usable_bytes_ > largest_store_bytes_; }
+  // The sum of all charges.
+  uint64_t get_charged_bytes() const { return charged_bytes_; }
+  // True if the epochs since get_charged_bytes returned `start_bytes` take half as much space as is left.
+  bool is_running_out(uint64_t start_bytes) const {
+    return (charged_bytes_ - start_bytes) * kCopyCount > usable_bytes_ / 2;
+  }
 
  private:
   // An epoch takes space in the log and in a table.
@@ -27,6 +40,9 @@ class CatchUpSpace {
 
   // What may arrive until the next measurement.
   std::atomic<int64_t> credit_bytes_ = INT64_MAX;
+  std::atomic<uint64_t> usable_bytes_ = UINT64_MAX;
+  std::atomic<uint64_t> largest_store_bytes_ = 0;
+  std::atomic<uint64_t> charged_bytes_ = 0;
 };
 
 }  // namespace tideline

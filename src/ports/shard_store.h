@@ -38,7 +38,10 @@ struct SnapshotChunkRead {
   std::string chunk;
 };
 // A chunk was stored or ignored, and get_snapshot_request names the next one.
-struct SnapshotChunkStored {};
+struct SnapshotChunkStored {
+  // The snapshot does not fit on the disk, so the chunk was dropped.
+  bool lacks_space = false;
+};
 // The snapshot has atomically and durably replaced the rows and the checkpoint.
 struct SnapshotInstalled {
   Checkpoint checkpoint;

@@ -44,7 +44,7 @@ class Worker {
   // Sets what worker 0 tells all nodes about this node's disk.
   void set_disk_space(DiskSpace space);
   // See CatchUpSpace::record_usage. It applies to all workers of the node.
-  void record_disk_usage(uint64_t usable_bytes);
+  void record_disk_usage(uint64_t usable_bytes, uint64_t largest_store_bytes);
   // Every worker of a node receives every packet for that node, and picks its own messages.
   void receive_packet(NodeId sender, std::string_view packet);
   // `links` is indexed by NodeId.

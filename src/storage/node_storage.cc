@@ -101,18 +101,11 @@ class DiskNodeStorage final : public NodeStorage {
     return scheduler_.get_memory_bytes() + context_.space_ledger.get_reserved_bytes(device);
   }
 
+  uint64_t get_largest_store_bytes() const override { return list_largest_store_sizes(1).front(); }
+
   uint64_t get_working_disk_bytes() const override {
-    std::vector<uint64_t> store_sizes;
-    for (const auto& [shard, store] : stores_) {
-      uint64_t& size = store_sizes.emplace_back();
-      const std::shared_ptr<const Version> version = store.get_durable_version();
-      for (const std::vector<Run>& runs : version->runs) {
-        for (const Run& run : runs) size += run.get_size();
-      }
-    }
     // Each thread may rewrite a whole store before it removes the inputs.
-    std::ranges::sort(store_sizes, std::greater());
-    store_sizes.resize(StoreContext::kCompactionThreadCount);
+    const std::vector<uint64_t> store_sizes = list_largest_store_sizes(StoreContext::kCompactionThreadCount);
     const uint64_t retention_bytes = config_.options.log_retention_bytes;
     const uint64_t log_growth_bytes =
         retention_bytes - std::min<uint64_t>(retention_bytes, log_->get_statistics().retained_bytes);
@@ -295,6 +288,21 @@ class DiskNodeStorage final : public NodeStorage {
     for (uint16_t index = 0; index < config_.worker_count; ++index) {
       worker_logs_.emplace_back(*log_, index, [this, index] { wake_worker(index); });
     }
+  }
+
+  // Returns `count` sizes in descending order, padded with zeros.
+  std::vector<uint64_t> list_largest_store_sizes(size_t count) const {
+    std::vector<uint64_t> store_sizes;
+    for (const auto& [shard, store] : stores_) {
+      uint64_t& size = store_sizes.emplace_back();
+      const std::shared_ptr<const Version> version = store.get_durable_version();
+      for (const std::vector<Run>& runs : version->runs) {
+        for (const Run& run : runs) size += run.get_size();
+      }
+    }
+    std::ranges::sort(store_sizes, std::greater());
+    store_sizes.resize(count);
+    return store_sizes;
   }
 
   uint64_t get_available_log_bytes() const {

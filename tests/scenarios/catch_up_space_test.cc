@@ -14,9 +14,10 @@ class CatchUpSpaceScenario : public Scenario {
     spec.disk.has_snapshot_space = false;
   }
 
-  void report_free_bytes(uint64_t byte_count) {
+  void report_free_bytes(uint64_t byte_count, uint64_t largest_store_bytes = 0) {
     get_node(kFrankfurt).get_process()->get_workers().front().post_input([=](Worker& worker) {
-      worker.record_disk_usage(get_usable_disk_bytes({2 * kReserveBytes, byte_count}, /*pending_bytes=*/0));
+      worker.record_disk_usage(get_usable_disk_bytes({2 * kReserveBytes, byte_count}, /*pending_bytes=*/0),
+                               largest_store_bytes);
     });
   }
 
@@ -68,6 +69,16 @@ TEST_F(CatchUpSpaceScenario, BacklogMayUseMostOfTheFreeSpace) {
   EXPECT_LE(get_lag(), 1U);
 }
 
+TEST_F(CatchUpSpaceScenario, LargeBacklogLeavesRoomForACompaction) {
+  miss_epochs(40);
+  for (int measurement = 0; measurement < 40; ++measurement) {
+    report_free_bytes(kReserveBytes / 4, /*largest_store_bytes=*/kReserveBytes / 4);
+    run_for(1s);
+  }
+  EXPECT_GT(get_lag(), 30U);
+  report_free_bytes(4 * kReserveBytes);
+}
+
 TEST_F(CatchUpSpaceScenario, EpochThatDoesNotFitWaits) {
   miss_epochs(40);
   for (int measurement = 0; measurement < 40; ++measurement) {
@@ -94,6 +105,20 @@ class CatchUpWithSnapshotSpace : public CatchUpSpaceScenario {
 TEST_F(CatchUpWithSnapshotSpace, FollowerThatWaitsForSpaceGetsASnapshot) {
   miss_epochs(40);
   wait_until([&] { return get_lag() == 0; });
+  EXPECT_EQ(get_counters().snapshots_installed, 1U);
+}
+
+// Missed overwrites would leave garbage, and no room for its compaction or for a snapshot.
+TEST_F(CatchUpWithSnapshotSpace, FollowerGetsASnapshotBeforeTheMissedEpochsHaveUsedItsSpace) {
+  const LinkFaultId fault = isolate_node(kFrankfurt);
+  for (int count = 0; count < 40; ++count) write_document();
+  report_free_bytes(kReserveBytes / 4);
+  remove_link_fault(fault);
+  for (int measurement = 0; measurement < 100 && get_lag() > 0; ++measurement) {
+    run_for(100ms);
+    report_free_bytes(kReserveBytes / 4);
+  }
+  EXPECT_EQ(get_lag(), 0U);
   EXPECT_EQ(get_counters().snapshots_installed, 1U);
 }
 

@@ -24,15 +24,28 @@ void Follower::synchronize_term() {
   rejected_stream_ = 0;
   offered_bytes_ = 0;
   is_catching_up_ = false;
+  if (early_snapshot_ == EarlySnapshot::kRequested) early_snapshot_ = EarlySnapshot::kUntried;
   recovery_index_ = 0;
   offer_expiry_ = context_.clock.now;
   chunk_deadline_ = context_.clock.now;
   chunk_timeout_count_ = 0;
 }
 
+void Follower::restart_space_accounting() {
+  start_charged_bytes_.reset();
+  early_snapshot_ = EarlySnapshot::kUntried;
+}
+
+bool Follower::lacks_catch_up_space() const {
+  const CatchUpSpace& space = context_.memory.catch_up_space;
+  return is_catching_up_ && (!space.has_space(offered_bytes_) ||
+                             (early_snapshot_ == EarlySnapshot::kTooLarge && !space.has_compaction_space()));
+}
+
 bool Follower::is_congested() const {
   const size_t backlog_bytes = replica_.applier.get_backlog_bytes();
-  return lacks_catch_up_space() || backlog_bytes > context_.options.max_unconfirmed_bytes ||
+  return lacks_catch_up_space() || early_snapshot_ == EarlySnapshot::kRequested ||
+         backlog_bytes > context_.options.max_unconfirmed_bytes ||
          (backlog_bytes + offered_bytes_ > context_.options.memory_limits.guaranteed_replica_bytes &&
           !context_.memory.followers.has_capacity(replica_.shard));
 }
@@ -64,8 +77,8 @@ void Follower::handle_append(const Append& append) {
   offered_bytes_ = append.payload.size();
   is_catching_up_ = append.is_missed;
   if (is_congested()) return;
-  if (std::exchange(is_catching_up_, false))
-    context_.memory.catch_up_space.charge_bytes(append.payload.size());
+  std::exchange(is_catching_up_, false) ? charge_missed_epoch(append.payload.size())
+                                        : restart_space_accounting();
   offered_bytes_ = 0;
   space_wait_start_ = context_.clock.now;
   if (log.get_term(index) != append.epoch_term) {
@@ -80,12 +93,21 @@ void Follower::handle_append(const Append& append) {
     send_status(replica_.election.get_leader());
 }
 
+void Follower::charge_missed_epoch(size_t byte_count) {
+  CatchUpSpace& space = context_.memory.catch_up_space;
+  if (!start_charged_bytes_) start_charged_bytes_ = space.get_charged_bytes();
+  space.charge_bytes(byte_count);
+  if (early_snapshot_ == EarlySnapshot::kUntried && space.is_running_out(*start_charged_bytes_))
+    early_snapshot_ = EarlySnapshot::kRequested;
+}
+
 void Follower::send_status(NodeId leader) {
   synchronize_term();
   unreported_bytes_ = 0;
   const bool is_recovering = replica_.election.is_recovering();
   if (!lacks_catch_up_space()) space_wait_start_ = context_.clock.now;
-  const bool requests_snapshot = context_.clock.now > space_wait_start_ + kMaxSpaceWait;
+  const bool requests_snapshot =
+      early_snapshot_ == EarlySnapshot::kRequested || context_.clock.now > space_wait_start_ + kMaxSpaceWait;
   context_.outbox.send_message(leader, replica_.shard,
                                FollowerStatus{.term = term_,
                                               .match_index = match_index_,
@@ -158,7 +180,9 @@ void Follower::handle_snapshot_chunk(const SnapshotChunk& chunk) {
   replica_.store.store_snapshot_chunk(replica_.applier.get_applied_index() + 1, chunk.chunk);
 }
 
-void Follower::on_snapshot_chunk_stored(const SnapshotChunkStored& /*event*/) {
+void Follower::on_snapshot_chunk_stored(const SnapshotChunkStored& event) {
+  if (event.lacks_space && early_snapshot_ == EarlySnapshot::kRequested)
+    early_snapshot_ = EarlySnapshot::kTooLarge;
   is_storing_chunk_ = false;
   if (is_receiving_snapshot()) request_chunk();
 }
@@ -170,6 +194,7 @@ void Follower::on_snapshot_installed(const SnapshotInstalled& event) {
   chunk_deadline_ = context_.clock.now;
   is_catching_up_ = false;
   offered_bytes_ = 0;
+  restart_space_accounting();
   replica_.applier.restart_from_snapshot(event.checkpoint);
   match_index_ = std::max(match_index_, event.checkpoint.index);
   ++context_.counters.snapshots_installed;

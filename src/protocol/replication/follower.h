@@ -36,11 +36,16 @@ class Follower {
   }
 
  private:
+  // Missed overwrites can leave so much garbage that neither a compaction nor a snapshot fits any more. So a
+  // catch-up that is running out of space tries a snapshot once, while there is still room. If that is too
+  // large, it goes on only while a compaction fits.
+  enum class EarlySnapshot : uint8_t { kUntried, kRequested, kTooLarge };
+
+  void charge_missed_epoch(size_t byte_count);
+  void restart_space_accounting();
   // Forgets what was learned from the leader of an earlier term.
   void synchronize_term();
-  bool lacks_catch_up_space() const {
-    return is_catching_up_ && !context_.memory.catch_up_space.has_space(offered_bytes_);
-  }
+  bool lacks_catch_up_space() const;
   bool is_congested() const;
   bool accepts_leadership() const;
   void request_chunk();
@@ -63,6 +68,9 @@ class Follower {
   bool is_catching_up_ = false;
   // The last status without lacks_catch_up_space, or the last accepted epoch.
   Time space_wait_start_;
+  // CatchUpSpace::get_charged_bytes at the first epoch of this catch-up.
+  std::optional<uint64_t> start_charged_bytes_;
+  EarlySnapshot early_snapshot_ = EarlySnapshot::kUntried;
   EpochIndex recovery_index_ = 0;
 
   Time offer_expiry_;

@@ -41,7 +41,9 @@ void DiskSpaceMonitor::measure_space() {
   const uint64_t usable_bytes = volumes_.measure_usable_bytes(
       working_bytes, [&](uint64_t device) { return storage.get_pending_disk_bytes(device); });
   runtime_.get_worker(0).post_task(
-      [usable_bytes](Worker& worker) { worker.record_disk_usage(usable_bytes); });
+      [usable_bytes, store_bytes = storage.get_largest_store_bytes()](Worker& worker) {
+        worker.record_disk_usage(usable_bytes, store_bytes);
+      });
   const DiskSpace space = volume.space;
   if (space_.exchange(space) == space) return;
   log_event(describe_space(space), {{"available_bytes", volume.available_bytes},

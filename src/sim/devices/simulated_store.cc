@@ -96,7 +96,7 @@ void SimulatedStore::store_snapshot_chunk(EpochIndex min_index, std::string_view
   ++pending_chunk_count_;
   enqueue_disk_write(context_.profile.max_sync_time, [this, min_index, chunk = std::string(chunk)] {
     if (!context_.profile.has_snapshot_space || !persist_snapshot_chunk(disk_, min_index, chunk))
-      return push_event(SnapshotChunkStored{});
+      return push_event(SnapshotChunkStored{!context_.profile.has_snapshot_space});
     rows_ = disk_.rows;
     versioned_reader_.discard_versions();
     writes_since_checkpoint_.clear();

@@ -277,9 +277,10 @@ void DiskShardStore::delay_chunk_event() {
     const std::lock_guard lock(inbox_mutex_);
     snapshot_request_ = receiver_.make_request();
   }
-  context_.retry_pool.post_task([this, deadline = std::chrono::steady_clock::now() + kSpaceRetryDelay] {
+  context_.retry_pool.post_task([this, event = SnapshotChunkStored{receiver_.lacks_space()},
+                                 deadline = std::chrono::steady_clock::now() + kSpaceRetryDelay] {
     std::this_thread::sleep_until(deadline);
-    post_to_worker([this] { inbox_.events.emplace_back(SnapshotChunkStored{}); });
+    post_to_worker([&] { inbox_.events.emplace_back(event); });
   });
 }
 

@@ -61,11 +61,12 @@ bool SnapshotReceiver::reserve_space() {
       reservation_.is_held() ? min_free_bytes : std::max(min_free_bytes, context_.disk_reserve_bytes.load());
   const SpaceLedger::Result result =
       reservation_.try_reserve_bytes(directory_, missing_bytes, {min_free_bytes, shared_bytes});
+  lacks_space_ = result == SpaceLedger::Result::kNoSpace;
   if (result == SpaceLedger::Result::kGranted) return true;
 
   const auto now = std::chrono::steady_clock::now();
   const bool has_files = !list_directory(directory_).empty();
-  if (result == SpaceLedger::Result::kNoSpace) {
+  if (lacks_space_) {
     if (!last_warning_time_ || now - *last_warning_time_ > kWarningInterval) {
       last_warning_time_ = now;
       spdlog::warn("the snapshot in {} waits for {} bytes of free disk space", directory_.string(),

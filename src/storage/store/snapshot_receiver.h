@@ -30,6 +30,8 @@ class SnapshotReceiver {
   std::string make_request() const;
   // True if the transfer lacks disk space. Its request then asks for no table.
   bool is_waiting_for_space() const { return is_waiting_; }
+  // Only while it waits: no running writer will free that space.
+  bool lacks_space() const { return lacks_space_; }
   // Releases the reservation of a transfer that has received nothing for `timeout`.
   void release_idle_reservation(std::chrono::milliseconds timeout);
   // Removes the files of a transfer that has received nothing for `timeout`. Returns true if it did.
@@ -72,6 +74,7 @@ class SnapshotReceiver {
   Transfer transfer_;
   SpaceLedger::Reservation reservation_;
   bool is_waiting_ = false;
+  bool lacks_space_ = false;
   std::optional<std::chrono::steady_clock::time_point> last_warning_time_;
   // None if there are no files to discard.
   std::optional<std::chrono::steady_clock::time_point> last_chunk_time_ = std::chrono::steady_clock::now();
