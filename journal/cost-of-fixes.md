@@ -41,3 +41,24 @@ that ran nothing else: with `--duration 15`, and with `--fault site-loss --fault
 
 The WAN carries 3% more, and the reads' p99 is up to 1 ms higher. Server CPU is 1 to 3% higher in each healthy pair, but the ranges overlap. Both commits miss the targets of 15 ms for the
 p99 excess and 100 ms for the p99.9. [Bug 53](bug-53-takeover-displaces-home-clients.md) has the cost to the clients of a failed site.
+
+## From `2334fa5` to `2273646`
+
+The same two commands ran three times on each commit, alternating. `2273646` adds shadow rows, shared buffers, deferred reads and the rotation of replicas. Every run passed its audit, and abandoned and refused nothing.
+The first pair had a contended host. The later fixes of catch-ups and of results that wait for a failed shard were not measured; that load reaches neither.
+
+| Figure | `2334fa5` | `2273646` |
+|---|---|---|
+| Server CPU per transaction, us | 36.2, 35.3, 32.6 | 41.8, 37.1, 38.2 |
+| Peak memory of the servers, GB | 19.3, 19.2, 19.1 | 20.2, 20.2, 20.1 |
+| Bytes written per transaction | 335, 342, 342 | 327, 355, 356 |
+| Bytes over the WAN per transaction | 218, 218, 218 | 240, 249, 251 |
+| Provisional p99, ms | 4.4, 3.1, 3.0 | 17.2, 3.0, 3.1 |
+| p50 excess, ms | 6.2, 5.9, 5.8 | 9.1, 5.9, 6.0 |
+| p99 excess, ms | 14, 9, 9 | 75, 69, 69 |
+| p99.9 excess, ms | 81, 79, 79 | 168, 160, 160 |
+| Site loss: server CPU per transaction, us | 40.0, 37.1, 37.9 | 45.4, 38.4, 42.0 |
+| Site loss: its shards confirm again after, ms | 1,079, 1,072, 1,056 | 1,129, 1,105, 1,079 |
+| Site loss: the others' p99 excess during it, ms | 18, 14, 13 | 77, 65, 59 |
+
+The tail is as on `fabc009`, and the WAN carries about 2% more than there.

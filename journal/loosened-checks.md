@@ -114,3 +114,7 @@ Testers (models) who had written none of these changes judged them by reading.
 | `AreNeverConfirmedWithTheResultsOfAnEarlierSend` | **Narrower.** Its setup stood for an id of an old release, and now leaves a shadow row. It reaches the same abort through another `id_partition`, but no test resends an old id without one on a stream. |
 | `ReadPacerTest`, `ManyReplicasTest`, the tests of the outbox and of checkpoints | **As strict.** |
 | `AppendsBeyondTheLimitOfTheNodeAreRejected` | **Reversed on purpose** by bug 130. `ShardsOfOneHome` keeps the rejection. |
+| The tests of bug 122 | **Justified,** but they no longer bound the space that a catch-up consumes. `LargeBacklogLeavesRoomForACompaction` does again. |
+| Two tests of bug 69, which now use `kFull` | **As strict,** but the random simulation no longer stopped an idle clock. It now draws that level too. |
+| `GarbageSpaceTest` | **Slightly weaker:** it sets the low-disk flag instead of limiting the space. |
+| `replace_refused_backups` in the simulator | **No check is weaker.** It does not assert the refusal, which a scenario does. |

@@ -64,3 +64,15 @@ Independent testers (models) of recovery and of the fixes left these from readin
 - Deleting the first log segment of a start may discard every store that was checkpointed since. **Not run.** By reading, it costs that node a rebuild from its peers, and no data ([bug 65](bug-65-store-of-discarded-history.md)).
 - A failover may be slow on a large upgraded store, whose tables are read whole at their first use. **Reproduced and partly fixed:** [bug 127](bug-127-slow-reads-of-upgraded-store.md).
 - If all stores are backlogged, leaders hand over to equally backlogged followers. **Reproduced and fixed:** [bug 121](bug-121-handover-to-backlogged-follower.md).
+
+## Leads of later testers
+
+None has been tried, except the first.
+
+- Simulator seed 3407328 on `2273646`: with a packet pool of 2 KiB and lasting link faults, one shard replicated too slowly for the check of progress. Its followers did advance. Whether the pool's share or the check is wrong is **open**.
+- A node whose log has already filled its volume cannot start. A catch-up overshot its margin of 32 MiB, once down to 6 MiB.
+- A send that a stream has set aside has no `send_timeout` until it starts.
+- A client that sends an old `age` may starve others of the overdraft permit.
+- `find_checkpointed_shards` may refuse an upgrade if the old log's last frame truncated a shard without a checkpoint.
+- A body that fails ignores a commit that an earlier release stored outside `id_partition`, and so reports a rejection.
+- A rebuild of 64 shards over a link of 2 MB/s moved 0.6 MB/s, on busy cores.
