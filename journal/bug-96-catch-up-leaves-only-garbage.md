@@ -12,6 +12,10 @@ unsealed pin of a stalled shard.
 - If that does not fit, it goes on only while the largest store could be compacted. It then waits, and asks again ([bug 91](bug-91-waiting-follower-gets-no-snapshot.md)).
 - An unsealed pin gives up replaced tables on a low disk, as a sealed one does.
 
+An independent tester (a model) of this fix stopped a shard twice, with the third copy down. The follower kept room for a compaction, or asked for a snapshot beyond the leader's last durable epoch,
+which needed the follower itself. Both rules now yield while the shard has confirmed nothing for a second. `CatchUpSpaceScenario.BacklogUsesTheRoomOfACompactionIfTheShardHasNoOtherFollower` and
+`CatchUpWithSnapshotSpace.RequestAtTheLastDurableEpochDoesNotStopTheShard` test that. With one site down, a catch-up of overwrites can therefore still use up its space.
+
 | Rejected | Why |
 |---|---|
 | The early snapshot alone | Built first. The leader's own tables had 1,100 MiB of garbage, so the snapshot did not fit either. |

@@ -79,6 +79,17 @@ TEST_F(CatchUpSpaceScenario, LargeBacklogLeavesRoomForACompaction) {
   report_free_bytes(4 * kReserveBytes);
 }
 
+TEST_F(CatchUpSpaceScenario, BacklogUsesTheRoomOfACompactionIfTheShardHasNoOtherFollower) {
+  miss_epochs(40);
+  get_node(kOregon).crash_process();
+  submit_transaction(kVirginia, {make_get(virginia_wallet_)});
+  for (int measurement = 0; measurement < 40; ++measurement) {
+    report_free_bytes(kReserveBytes / 4, /*largest_store_bytes=*/kReserveBytes / 4);
+    run_for(1s);
+  }
+  EXPECT_EQ(await_answer(submit_transaction(kVirginia, {make_get(virginia_wallet_)})), "committed 100");
+}
+
 TEST_F(CatchUpSpaceScenario, EpochThatDoesNotFitWaits) {
   miss_epochs(40);
   for (int measurement = 0; measurement < 40; ++measurement) {
@@ -106,6 +117,26 @@ TEST_F(CatchUpWithSnapshotSpace, FollowerThatWaitsForSpaceGetsASnapshot) {
   miss_epochs(40);
   wait_until([&] { return get_lag() == 0; });
   EXPECT_EQ(get_counters().snapshots_installed, 1U);
+}
+
+// A snapshot after the leader's last durable epoch would need this follower to make the next one durable.
+TEST_F(CatchUpWithSnapshotSpace, RequestAtTheLastDurableEpochDoesNotStopTheShard) {
+  const LinkFaultId fault = isolate_node(kFrankfurt);
+  run_for(1s);
+  write_document();
+  // Oregon gets no epoch after that of the second document.
+  schedule_task(2ms, [this] { block_link(kVirginia, kOregon); });
+  write_document();
+  get_node(kOregon).crash_process();
+  // Each document fits, and the second makes the follower ask for a snapshot.
+  const uint64_t free_bytes = kReserveBytes / 16 + (384 << 10);
+  report_free_bytes(free_bytes);
+  remove_link_fault(fault);
+  for (int measurement = 0; measurement < 100; ++measurement) {
+    run_for(100ms);
+    report_free_bytes(free_bytes);
+  }
+  EXPECT_EQ(await_answer(submit_transaction(kVirginia, {make_get(virginia_wallet_)})), "committed 100");
 }
 
 // Missed overwrites would leave garbage, and no room for its compaction or for a snapshot.

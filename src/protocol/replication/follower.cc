@@ -7,6 +7,7 @@ constexpr Duration kOfferLifetime = std::chrono::seconds(2);
 constexpr Duration kChunkTimeout = std::chrono::seconds(1);
 // Shorter waits end with the next measurement of the disk, or with a checkpoint.
 constexpr Duration kMaxSpaceWait = std::chrono::seconds(5);
+constexpr Duration kMaxShardStall = std::chrono::seconds(1);
 constexpr int kMaxChunkBackoffExponent = 4;
 
 }  // namespace
@@ -36,15 +37,28 @@ void Follower::restart_space_accounting() {
   early_snapshot_ = EarlySnapshot::kUntried;
 }
 
+void Follower::record_shard_progress() {
+  const LeaderStatus& status = context_.directory.get_leader(replica_.shard).status;
+  if (std::exchange(leader_durable_index_, status.durable_index) != status.durable_index ||
+      status.durable_index == status.last_index)
+    last_shard_progress_ = context_.clock.now;
+}
+
+Follower::EarlySnapshot Follower::get_early_snapshot() const {
+  return context_.clock.now > last_shard_progress_ + kMaxShardStall ? EarlySnapshot::kUntried
+                                                                    : early_snapshot_;
+}
+
 bool Follower::lacks_catch_up_space() const {
   const CatchUpSpace& space = context_.memory.catch_up_space;
-  return is_catching_up_ && (!space.has_space(offered_bytes_) ||
-                             (early_snapshot_ == EarlySnapshot::kTooLarge && !space.has_compaction_space()));
+  return is_catching_up_ &&
+         (!space.has_space(offered_bytes_) ||
+          (get_early_snapshot() == EarlySnapshot::kTooLarge && !space.has_compaction_space()));
 }
 
 bool Follower::is_congested() const {
   const size_t backlog_bytes = replica_.applier.get_backlog_bytes();
-  return lacks_catch_up_space() || early_snapshot_ == EarlySnapshot::kRequested ||
+  return lacks_catch_up_space() || get_early_snapshot() == EarlySnapshot::kRequested ||
          backlog_bytes > context_.options.max_unconfirmed_bytes ||
          (backlog_bytes + offered_bytes_ > context_.options.memory_limits.guaranteed_replica_bytes &&
           !context_.memory.followers.has_capacity(replica_.shard));
@@ -106,8 +120,8 @@ void Follower::send_status(NodeId leader) {
   unreported_bytes_ = 0;
   const bool is_recovering = replica_.election.is_recovering();
   if (!lacks_catch_up_space()) space_wait_start_ = context_.clock.now;
-  const bool requests_snapshot =
-      early_snapshot_ == EarlySnapshot::kRequested || context_.clock.now > space_wait_start_ + kMaxSpaceWait;
+  const bool requests_snapshot = get_early_snapshot() == EarlySnapshot::kRequested ||
+                                 context_.clock.now > space_wait_start_ + kMaxSpaceWait;
   context_.outbox.send_message(leader, replica_.shard,
                                FollowerStatus{.term = term_,
                                               .match_index = match_index_,
@@ -148,6 +162,7 @@ void Follower::advance_recovery() {
 }
 
 void Follower::on_heartbeat() {
+  record_shard_progress();
   const NodeId leader = replica_.election.get_leader();
   if (leader != kNoNode && leader != context_.node) send_status(leader);
 }

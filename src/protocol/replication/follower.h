@@ -45,6 +45,9 @@ class Follower {
   void restart_space_accounting();
   // Forgets what was learned from the leader of an earlier term.
   void synchronize_term();
+  void record_shard_progress();
+  // Returns kUntried while the shard confirms nothing, because it may be waiting for this replica.
+  EarlySnapshot get_early_snapshot() const;
   bool lacks_catch_up_space() const;
   bool is_congested() const;
   bool accepts_leadership() const;
@@ -71,6 +74,9 @@ class Follower {
   // CatchUpSpace::get_charged_bytes at the first epoch of this catch-up.
   std::optional<uint64_t> start_charged_bytes_;
   EarlySnapshot early_snapshot_ = EarlySnapshot::kUntried;
+  // As in the leader's last status, and when that index last advanced or had no epoch to wait for.
+  EpochIndex leader_durable_index_ = 0;
+  Time last_shard_progress_;
   EpochIndex recovery_index_ = 0;
 
   Time offer_expiry_;
