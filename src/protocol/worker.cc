@@ -128,9 +128,12 @@ class Worker::State {
   }
 
   bool is_shard(ShardId shard) const { return shard < replicas_by_shard_.size(); }
-  // The replicas share the memory for packets. In a fixed order, the first would take all that is freed.
+  // The leaders share the memory for packets, and the first takes all that is freed. So each is first in
+  // turn.
   void advance_replicas() {
-    ++replica_rotation_;
+    for (size_t count = 0; count < replicas.size(); ++count) {
+      if (replicas[++replica_rotation_ % replicas.size()]->get_leader() != nullptr) break;
+    }
     for (size_t offset = 0; offset < replicas.size(); ++offset)
       replicas[(replica_rotation_ + offset) % replicas.size()]->advance_replica();
   }

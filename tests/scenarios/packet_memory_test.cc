@@ -54,5 +54,24 @@ TEST_F(SaturatedLink, BacklogOfOneShardDoesNotStarveALaterShardOfItsWorker) {
   move_leader(kVirginia, kVirginia);
 }
 
+TEST_F(SaturatedLink, LeadersWithEqualBacklogsGetEqualShares) {
+  move_leader(kVirginia, kOregon);
+  get_node(kTokyo).crash_process();
+  run_for(2s);
+  const auto get_applied_index = [&](Site shard) { return get_leader_status(shard).applied_index; };
+  const EpochIndex virginia_start = get_applied_index(kVirginia);
+  const EpochIndex oregon_start = get_applied_index(kOregon);
+  run_sends(200, 10ms, [&](int /*index*/) {
+    submit_large_put(kOregon);
+    return submit_large_put(kVirginia);
+  });
+  const auto virginia_count = static_cast<double>(get_applied_index(kVirginia) - virginia_start);
+  const auto oregon_count = static_cast<double>(get_applied_index(kOregon) - oregon_start);
+  EXPECT_NEAR(virginia_count / oregon_count, 1, 0.25)
+      << virginia_count << " and " << oregon_count << " epochs";
+  cluster_->heal_faults();
+  move_leader(kVirginia, kVirginia);
+}
+
 }  // namespace
 }  // namespace tideline::sim
