@@ -13,6 +13,7 @@ F is the partition of the first operation, and P is `id_partition`.
 
 A send that finds a row has no effect on data. Before its answer, P gets a row if it has none: the outcome after a duplicate, and a marker after a conflict. If P has one, a conflict reports that outcome.
 The one exception is a send that debits P and finds, in F, the row of a send with another P. That is a second payer who has started at the shop ([bug 82](bug-82-conflict-copies-commit.md)), and P stays free.
+A send [locks what it checks](bug-98-id-checked-without-lock.md), so overlapping sends execute as they would in some order.
 
 ## Promises
 

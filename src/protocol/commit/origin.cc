@@ -76,6 +76,7 @@ bool Origin::submit_piece(const Submit& submit, std::string_view fields, SendPro
   if (const std::optional<Verdict>& verdict = piece->verdict_to_store) {
     piece->content.reports_conflict =
         verdict->outcome == Outcome::kIdConflict || verdict->outcome == Outcome::kNotFound;
+    piece->content.may_store_verdict = verdict->outcome != Outcome::kNotFound;
   }
   piece->lock_plan.intends_to_write = piece->split.intends_to_write;
   // A decider evaluates its piece again, and could then get other results than the client or another shard

@@ -19,6 +19,7 @@ void Evaluator::release_large_buffers() {
 void Evaluator::begin_evaluation(PieceContent& content, const LockPlan& lock_plan) {
   content_ = &content;
   takes_locks_ = lock_plan.takes_locks;
+  may_lock_request_id_ = lock_plan.takes_locks || lock_plan.is_preliminary;
   evaluation_ = &observer_.begin_evaluation(content, lock_plan);
   range_reader_.begin_evaluation(content);
   accesses_.clear();
@@ -114,7 +115,7 @@ bool Evaluator::check_request_rows() {
     // The anchor may have the results that a secondary row lacks.
     if (has_outcome && !(evaluation_->is_from_secondary_row && row.role == RequestRow::Role::kPrimary)) break;
     Key& key = *row.key;
-    if (!observer_.check_lock(key, LockMode::kWrite) || !observer_.load_value(key)) return false;
+    if (!observer_.check_lock(key, LockMode::kRead) || !observer_.load_value(key)) return false;
     const Value value = key.versions.get_value();
     row.is_present = value.is_present();
     if (!is_look_up && is_planted(PlantedBug::ignore_request_id)) continue;
@@ -142,7 +143,16 @@ bool Evaluator::check_request_rows() {
       evaluation_->verdict = is_marker ? Verdict{.outcome = Outcome::kNotFound} : stored.verdict;
     }
   }
-  return evaluation_->status != Status::kStored;
+  if (content_->may_store_verdict && !content_->request_rows.front().is_present) check_request_readers();
+  return evaluation_->status == Status::kExecuted && check_request_readers();
+}
+
+// A rejection stores its rows too, so unlike those of items, these readers block the piece before it runs.
+bool Evaluator::check_request_readers() {
+  return std::ranges::all_of(content_->request_rows, [&](const RequestRow& row) {
+    return !row.is_written() || !row.key->is_locked_against(LockMode::kWrite) ||
+           observer_.block_piece(Status::kLocked, *row.key);
+  });
 }
 
 // The gets that an expression reads have been observed, and stay locked until the decision. So an operation
@@ -344,8 +354,9 @@ void Evaluator::append_request_effects() {
                                    ? compute_request_digest(content_->digest_input, placeholder.salt)
                                    : placeholder;
   for (const RequestRow& row : content_->request_rows) {
-    if (row.role == RequestRow::Role::kCheckOnly || row.role == RequestRow::Role::kShadowCheck) continue;
-    if (row.is_stored_if_absent() && row.is_present) continue;
+    if (row.needs_read_lock && may_lock_request_id_)
+      append_effect(*row.key, {.kind = EffectKind::kReadRequest});
+    if (!row.is_written()) continue;
     append_effect(*row.key, {.kind = EffectKind::kRequest,
                              .digest = row.role == RequestRow::Role::kPrimary ? digest : placeholder});
   }

@@ -30,6 +30,7 @@ class Evaluator {
   bool load_later_scans();
   bool run_piece();
   bool check_request_rows();
+  bool check_request_readers();
   bool run_computed_operation(const PieceOperation& operation);
   bool run_operation(const PieceOperation& operation);
   bool read_value(const PieceOperation& operation, Access& access);
@@ -55,6 +56,8 @@ class Evaluator {
   // The state of the evaluation in progress.
   PieceContent* content_ = nullptr;
   bool takes_locks_ = false;
+  // An origin that was to decide locks its request id after all if it is rejected.
+  bool may_lock_request_id_ = false;
   Evaluation* evaluation_ = nullptr;
   // Where the running operation is in content_->operations.
   uint32_t operation_position_ = 0;

@@ -13,6 +13,8 @@ std::pair<KeySpace, LockMode> get_lock_type(EffectKind kind) {
       return {KeySpace::kPrefix, LockMode::kRead};
     case EffectKind::kReadRange:
       return {KeySpace::kRanges, LockMode::kRead};
+    case EffectKind::kReadRequest:
+      return {KeySpace::kRequest, LockMode::kRead};
     case EffectKind::kPut:
       return {KeySpace::kItem, LockMode::kWrite};
     case EffectKind::kAdd:

@@ -54,7 +54,7 @@ struct RequestRow {
     // Another written partition. The row is locked, and stores the verdict, with results up to
     // kMaxCopiedResultBytes. It needs no digest, because a resend also finds the first operation's row.
     kSecondary,
-    // A partition that is only read, or that id_partition leaves out. The row is neither locked nor stored.
+    // A partition that is only read, or that id_partition leaves out. The row is not stored.
     kCheckOnly,
     // A written partition that id_partition leaves out also has this row, under the id and kShadowSuffix. If
     // it is absent, it is locked and stored like a secondary row. It never answers this send.
@@ -73,9 +73,15 @@ struct RequestRow {
   }
   // Such a row may be that of another request, and does not keep the send from executing.
   bool is_stored_if_absent() const { return role == Role::kShadow || role == Role::kResendHint; }
+  // True if a piece that executes stores this row, as of the last evaluation.
+  bool is_written() const {
+    return role != Role::kCheckOnly && role != Role::kShadowCheck && !(is_stored_if_absent() && is_present);
+  }
 
   PartitionName partition_name;
   Role role = Role::kPrimary;
+  // The row is only checked, and no write lock on another row of the piece keeps other sends from storing it.
+  bool needs_read_lock = false;
   // As of the last evaluation. The key's value may have been freed since.
   bool is_present = false;
   KeyRef key;
@@ -108,6 +114,8 @@ struct PieceContent {
   bool is_look_up = false;
   // For a look-up: any row, also a conflict marker, is reported as an id conflict.
   bool reports_conflict = false;
+  // For a look-up: it stores a verdict if the row is absent.
+  bool may_store_verdict = false;
   // The encoded operations of the whole transaction, whose digest the primary rows store.
   std::string_view digest_input;
   std::vector<ImportedResult> imports;

@@ -25,7 +25,9 @@ enum class EffectKind : uint8_t {
   kAdd,
   // Stores the verdict under the request id `item`.
   kRequest,
-  kLast = kRequest,
+  // A lock only, on the row of the request id `item`. Since format version 4.
+  kReadRequest,
+  kLast = kReadRequest,
 };
 
 // No supported format version has the kind 4.

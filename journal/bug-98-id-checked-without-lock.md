@@ -1,0 +1,19 @@
+# Bug 98: overlapping sends of one id both paid
+
+**Found by** an independent tester (a model) of histories, without any fault.
+
+**Symptom.** A transfer and its reordered retry with another `id_partition` started 25 ms apart at two sites, and both committed. In sequence, the second is a conflict in either order.
+In a second form, another request stored the id in a partition that a payment only reads. The payment's identical resend got a conflict, and its first send then committed.
+
+**Cause.** A prepared piece locked only the rows of the id that it stores. Another send could store a row that the piece had found absent, before the decision.
+
+**Fix.** The piece holds a read lock on each row that it only checks (`EffectKind::kReadRequest`, logged with the prepare). Whatever would store such a row waits for it: a commit, a rejection, or the copy to `id_partition`.
+Later readers queue behind that writer.
+
+An exclusive lock would have been simpler, but all payers who use one id at one merchant would then take a round trip each.
+
+**Tests.** `RequestIdLock`. Three of its tests fail without the lock, and `OverlappingPayersStarveNoRequestThatStoresTheirId` without the queue. The tester's script failed in 12 of 12 trials of each form, and now in 0 of 6.
+
+**Cost.** A prepare logs the id once more for each partition that `id_partition` leaves out, and twice for one that a send without it only reads. A transfer without `id_partition` logs nothing more.
+
+**What remains.** A conflict waits for its copy to `id_partition`. If equal operations with another `id_partition` commit there meanwhile, the conflict reports that commit as its stored outcome. That is true, and nothing pays twice.
