@@ -29,6 +29,18 @@ void scan_log(FileSystem& file_system, const Path& log_directory,
               absl::FunctionRef<void(const LogRecord&, const Path&)> visit_record) {
   if (!path_exists(log_directory)) return;
   AlignedBuffer buffer;
+  // A start leaves the last frame out of its segment's header, and then repeats it. So each frame is visited
+  // only once what follows it is known.
+  struct PendingFrame {
+    Path path;
+    uint64_t offset = 0;
+    std::string body;
+  } pending_frame;
+  const auto visit_pending_frame = [&] {
+    Decoder records(pending_frame.body);
+    for (LogRecord record; records.read(record);) visit_record(record, pending_frame.path);
+    pending_frame.body.clear();
+  };
   for (const uint64_t number : list_segments(log_directory)) {
     const Path path = get_segment_path(log_directory, number);
     const File file(file_system, path, O_RDONLY | O_DIRECT);
@@ -37,13 +49,16 @@ void scan_log(FileSystem& file_system, const Path& log_directory,
     std::optional<Frame> frame = parse_frame(bytes, 0, std::nullopt);
     SegmentHeader header;
     if (!frame || !decode(frame->body, header)) continue;
+    if (pending_frame.offset == header.previous_end_offset) pending_frame.body.clear();
+    visit_pending_frame();
     if (!visit_header(header)) return;
     while ((frame = parse_frame(bytes, frame->header.offset + get_frame_size(frame->header.body_size),
                                 frame->header.salt))) {
-      Decoder records(frame->body);
-      for (LogRecord record; records.read(record);) visit_record(record, path);
+      visit_pending_frame();
+      pending_frame = {path, frame->header.offset, std::string(frame->body)};
     }
   }
+  visit_pending_frame();
 }
 
 // Returns none unless the file is an intact manifest without an owner.

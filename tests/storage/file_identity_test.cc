@@ -541,5 +541,30 @@ TEST_F(UpgradeTest, AnUnmountedShardVolumeOfVersionTwoIsRefused) {
   expect_upgraded_data();
 }
 
+// A start leaves the last frame out of its segment header, and repeats it. That frame has replaced epoch 2.
+TEST_F(UpgradeTest, ATruncationBeforeARestartIsNoSignOfACheckpoint) {
+  const auto shard = static_cast<ShardId>((shard_ + 1) % TestNode::kShardCount);
+  remove_path(get_store(shard));
+  fs::create_directory(get_store(shard));
+  std::ofstream(get_store(shard) / "present").flush();
+  const auto make_epoch = [&](EpochIndex index, Term term) {
+    return LogRecord{.shard = shard, .index = index, .term = term, .payload = "epoch"};
+  };
+  for (const Path& path : list_files(node_.get_log_directory(), ".log")) remove_path(path);
+  SegmentWriter writer(node_.file_system, node_.get_log_directory(), {});
+  writer.start_segment({.format_version = 3, .number = 1}, 0);
+  writer.write_frame(encode(make_epoch(1, 1), make_epoch(2, 1), make_epoch(3, 1)), 1);
+  const uint64_t end_offset = writer.get_end_offset();
+  writer.write_frame(encode(make_epoch(2, 2)), 2);
+  writer.publish_segment();
+  writer.start_segment(
+      {.format_version = 3, .number = 2, .previous_end_offset = end_offset, .shards = {{shard, {}, 3}}}, 1);
+  writer.write_frame(encode(make_epoch(2, 2)), 2);
+  writer.publish_segment();
+  ASSERT_EQ(node_.try_open(), absl::OkStatus());
+  node_.reopen();
+  EXPECT_EQ(node_.replicas[shard].log.epochs.size(), 2U);
+}
+
 }  // namespace
 }  // namespace tideline
