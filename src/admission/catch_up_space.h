@@ -8,12 +8,20 @@
 
 namespace tideline {
 
+// The least get_usable_disk_bytes of a node's volumes.
+struct UsableDiskBytes {
+  uint64_t on_all_volumes = UINT64_MAX;
+  // Without a volume that has only the log, which reuses its segments.
+  uint64_t on_store_volumes = UINT64_MAX;
+};
+
 class CatchUpSpace {
  public:
-  // Follows each measurement of the disk. `usable_bytes` is that of get_usable_disk_bytes, and
-  // `unapplied_bytes` is the size of the accepted epochs that no write buffer holds yet.
-  void record_usage(uint64_t usable_bytes, uint64_t unapplied_bytes, uint64_t largest_store_bytes) {
-    usable_bytes_ = usable_bytes;
+  // Follows each measurement of the disk. `unapplied_bytes` is the size of the accepted epochs that no write
+  // buffer holds yet.
+  void record_usage(UsableDiskBytes usable, uint64_t unapplied_bytes, uint64_t largest_store_bytes) {
+    const uint64_t usable_bytes = usable.on_all_volumes;
+    usable_bytes_ = usable.on_store_volumes;
     largest_store_bytes_ = largest_store_bytes;
     credit_bytes_ = static_cast<int64_t>(
         (usable_bytes - std::min(usable_bytes, unapplied_bytes * kCopyCount)) / kSpacePerCreditByte);
@@ -40,6 +48,7 @@ class CatchUpSpace {
 
   // What may arrive until the next measurement.
   std::atomic<int64_t> credit_bytes_ = INT64_MAX;
+  // For tables.
   std::atomic<uint64_t> usable_bytes_ = UINT64_MAX;
   std::atomic<uint64_t> largest_store_bytes_ = 0;
   std::atomic<uint64_t> charged_bytes_ = 0;

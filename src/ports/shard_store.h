@@ -98,6 +98,8 @@ class ShardStore {
   virtual void serve_snapshot_request(NodeId follower, EpochIndex min_index, std::string_view request) = 0;
   // Ignores a chunk of a snapshot whose index is less than `min_index`. Produces exactly one event.
   virtual void store_snapshot_chunk(EpochIndex min_index, std::string_view chunk) = 0;
+  // Frees the space of a snapshot that has not been received completely, if there is one.
+  virtual void discard_partial_snapshot() = 0;
 
   // Appends the pending events to `events`. The worker calls it once per iteration, after its reads, so
   // an implementation can pass them to other threads as one batch.

@@ -386,7 +386,7 @@ void Worker::cancel_reads(std::span<const uint64_t> requests) {
 
 void Worker::set_disk_space(DiskSpace space) { state_->disk_space = space; }
 
-void Worker::record_disk_usage(uint64_t usable_bytes, uint64_t largest_store_bytes) {
+void Worker::record_disk_usage(UsableDiskBytes usable_bytes, uint64_t largest_store_bytes) {
   NodeMemory& memory = *state_->services.memory;
   memory.catch_up_space.record_usage(usable_bytes, memory.followers.get_total_bytes(), largest_store_bytes);
 }

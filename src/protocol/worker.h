@@ -12,6 +12,7 @@
 #include <string_view>
 #include <vector>
 
+#include "admission/catch_up_space.h"
 #include "admission/disk_space.h"
 #include "base/time.h"
 #include "model/answer.h"
@@ -44,7 +45,7 @@ class Worker {
   // Sets what worker 0 tells all nodes about this node's disk.
   void set_disk_space(DiskSpace space);
   // See CatchUpSpace::record_usage. It applies to all workers of the node.
-  void record_disk_usage(uint64_t usable_bytes, uint64_t largest_store_bytes);
+  void record_disk_usage(UsableDiskBytes usable_bytes, uint64_t largest_store_bytes);
   // Every worker of a node receives every packet for that node, and picks its own messages.
   void receive_packet(NodeId sender, std::string_view packet);
   // `links` is indexed by NodeId.

@@ -47,6 +47,7 @@ class FakeStore : public ShardStore {
   MOCK_METHOD(std::string, get_snapshot_request, (), (override));
   MOCK_METHOD(void, serve_snapshot_request, (NodeId, EpochIndex, std::string_view), (override));
   MOCK_METHOD(void, store_snapshot_chunk, (EpochIndex, std::string_view), (override));
+  MOCK_METHOD(void, discard_partial_snapshot, (), (override));
   MOCK_METHOD(void, poll_events, (std::vector<StoreEvent>&), (override));
 
   std::vector<ReadCompleted> take_reads() { return std::exchange(reads_, {}); }

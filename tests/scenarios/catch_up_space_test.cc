@@ -15,8 +15,10 @@ class CatchUpSpaceScenario : public Scenario {
   }
 
   void report_free_bytes(uint64_t byte_count, uint64_t largest_store_bytes = 0) {
-    get_node(kFrankfurt).get_process()->get_workers().front().post_input([=](Worker& worker) {
-      worker.record_disk_usage(get_usable_disk_bytes({2 * kReserveBytes, byte_count}, /*pending_bytes=*/0),
+    get_node(kFrankfurt).get_process()->get_workers().front().post_input([=, this](Worker& worker) {
+      const uint64_t usable_bytes =
+          get_usable_disk_bytes({2 * kReserveBytes, byte_count}, /*pending_bytes=*/0);
+      worker.record_disk_usage({usable_bytes, has_log_volume_ ? 1000 * kReserveBytes : usable_bytes},
                                largest_store_bytes);
     });
   }
@@ -42,6 +44,8 @@ class CatchUpSpaceScenario : public Scenario {
   }
 
   std::mt19937_64 random_{1};
+  // The reported space is that of the log's own volume, and the stores have a large one.
+  bool has_log_volume_ = false;
 };
 
 TEST_F(CatchUpSpaceScenario, LargeBacklogWaitsForSpace) {
@@ -151,6 +155,41 @@ TEST_F(CatchUpWithSnapshotSpace, FollowerGetsASnapshotBeforeTheMissedEpochsHaveU
   }
   EXPECT_EQ(get_lag(), 0U);
   EXPECT_EQ(get_counters().snapshots_installed, 1U);
+}
+
+TEST_F(CatchUpWithSnapshotSpace, SmallVolumeOfTheLogCausesNoSnapshot) {
+  has_log_volume_ = true;
+  const LinkFaultId fault = isolate_node(kFrankfurt);
+  for (int count = 0; count < 40; ++count) write_document();
+  remove_link_fault(fault);
+  for (int measurement = 0; measurement < 300 && get_lag() > 0; ++measurement) {
+    report_free_bytes(kReserveBytes / 4, /*largest_store_bytes=*/kReserveBytes);
+    run_for(100ms);
+  }
+  EXPECT_EQ(get_lag(), 0U);
+  EXPECT_EQ(get_counters().snapshots_installed, 0U);
+}
+
+class CatchUpWithSlowSnapshot : public CatchUpSpaceScenario {
+  void configure_cluster(ClusterSpec& spec) override {
+    spec.disk.truncation_rate = 0;
+    spec.disk.snapshot_chunk_bytes = 256;
+  }
+};
+
+TEST_F(CatchUpWithSlowSnapshot, FollowerThatCatchesUpFromTheLogDiscardsItsPartialSnapshot) {
+  const auto has_partial_snapshot = [&] {
+    return !get_node(kFrankfurt).get_disk().shards.at(kVirginia).partial_snapshot.bytes.empty();
+  };
+  miss_epochs(40);
+  ASSERT_TRUE(has_partial_snapshot());
+  // The shard now needs Frankfurt, which therefore returns to the log.
+  get_node(kOregon).crash_process();
+  report_free_bytes(4 * kReserveBytes);
+  ASSERT_EQ(execute_request(kVirginia, {make_get(virginia_wallet_)}), "committed 100");
+  run_for(1s);
+  EXPECT_EQ(get_counters().snapshots_installed, 0U);
+  EXPECT_FALSE(has_partial_snapshot());
 }
 
 }  // namespace

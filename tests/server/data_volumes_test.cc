@@ -25,5 +25,21 @@ TEST(DataVolumesTest, MeasuresTheVolumeOfEveryDirectory) {
   }
 }
 
+TEST(DataVolumesTest, TheVolumeOfTheLogDoesNotLimitTheStores) {
+  for (const std::string name : {"data/log", "data/shard-0"}) {
+    const TemporaryDirectory directory;
+    const fs::path& root = directory.get_path();
+    for (const char* other_name : {"data/log", "data/shard-0", "data/shard-3"})
+      fs::create_directories(root / other_name);
+    fs::remove_all(root / name);
+    fs::create_directory_symlink("/proc/sys", root / name);
+    const UsableDiskBytes usable_bytes =
+        DataVolumes(root).measure_usable_bytes(/*working_bytes=*/0, [](uint64_t /*device*/) { return 0; });
+    EXPECT_EQ(usable_bytes.on_all_volumes, 0);
+    EXPECT_EQ(usable_bytes.on_store_volumes > 0, name == "data/log");
+    EXPECT_LT(usable_bytes.on_store_volumes, UINT64_MAX);
+  }
+}
+
 }  // namespace
 }  // namespace tideline

@@ -286,6 +286,17 @@ TEST_F(SlowTransferTest, TheLogShrinksAfterAnAbandonedTransfer) {
   wait_for_log_size(kRetentionBytes);
 }
 
+TEST_F(SnapshotTest, ADiscardedTransferLeavesNoTablesAndCanStartAgain) {
+  start_transfer();
+  const Path directory = follower_.get_store_directory() / "incoming";
+  ASSERT_FALSE(list_files(directory, ".sst").empty());
+  follower_.get_store().discard_partial_snapshot();
+  // The store handles both calls in order.
+  ASSERT_FALSE(store_chunk("malformed"));
+  EXPECT_TRUE(list_files(directory, ".sst").empty());
+  finish_transfer(leader_);
+}
+
 TEST_F(SnapshotTest, AFullDiskStopsTheFollowerWhichThenResumes) {
   start_transfer();
   follower_.file_system.fail_write(".sst", ENOSPC);

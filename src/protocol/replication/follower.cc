@@ -37,6 +37,11 @@ void Follower::restart_space_accounting() {
   early_snapshot_ = EarlySnapshot::kUntried;
 }
 
+void Follower::finish_catch_up() {
+  restart_space_accounting();
+  if (std::exchange(may_have_partial_snapshot_, false)) replica_.store.discard_partial_snapshot();
+}
+
 void Follower::record_shard_progress() {
   const LeaderStatus& status = context_.directory.get_leader(replica_.shard).status;
   if (std::exchange(leader_durable_index_, status.durable_index) != status.durable_index ||
@@ -91,8 +96,7 @@ void Follower::handle_append(const Append& append) {
   offered_bytes_ = append.payload.size();
   is_catching_up_ = append.is_missed;
   if (is_congested()) return;
-  std::exchange(is_catching_up_, false) ? charge_missed_epoch(append.payload.size())
-                                        : restart_space_accounting();
+  std::exchange(is_catching_up_, false) ? charge_missed_epoch(append.payload.size()) : finish_catch_up();
   offered_bytes_ = 0;
   space_wait_start_ = context_.clock.now;
   if (log.get_term(index) != append.epoch_term) {
@@ -190,6 +194,7 @@ void Follower::handle_snapshot_chunk(const SnapshotChunk& chunk) {
   synchronize_term();
   if (is_storing_chunk_ || !is_receiving_snapshot() || chunk.sequence != chunk_sequence_) return;
   is_storing_chunk_ = true;
+  may_have_partial_snapshot_ = true;
   ++chunk_sequence_;
   chunk_timeout_count_ = std::max(chunk_timeout_count_ - 1, 0);
   replica_.store.store_snapshot_chunk(replica_.applier.get_applied_index() + 1, chunk.chunk);

@@ -43,6 +43,8 @@ class Follower {
 
   void charge_missed_epoch(size_t byte_count);
   void restart_space_accounting();
+  // Follows each accepted epoch that was not missed.
+  void finish_catch_up();
   // Forgets what was learned from the leader of an earlier term.
   void synchronize_term();
   void record_shard_progress();
@@ -84,6 +86,8 @@ class Follower {
   Time chunk_deadline_;
   int chunk_timeout_count_ = 0;
   bool is_storing_chunk_ = false;
+  // One may be left from before the node's start.
+  bool may_have_partial_snapshot_ = true;
 };
 
 }  // namespace tideline

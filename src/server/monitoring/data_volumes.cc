@@ -13,9 +13,9 @@ DataVolumes::DataVolumes(const fs::path& data_directory) {
   std::set<dev_t> devices;
   const auto add_directory = [&](const fs::path& directory, bool has_data) {
     struct stat status {};
-    if (stat(directory.c_str(), &status) == 0 && S_ISDIR(status.st_mode) &&
-        devices.insert(status.st_dev).second)
-      volumes_.push_back({{directory}, has_data, status.st_dev});
+    if (stat(directory.c_str(), &status) != 0 || !S_ISDIR(status.st_mode)) return;
+    if (devices.insert(status.st_dev).second) volumes_.push_back({{directory}, has_data, status.st_dev});
+    if (has_data && directory.filename() != "log") store_devices_.insert(status.st_dev);
   };
   std::error_code error;
   for (fs::directory_iterator entry(data_directory / "data", error); entry != end(entry);
@@ -46,17 +46,20 @@ VolumeReport DataVolumes::measure_volumes(uint64_t working_bytes) {
   return worst == volumes_.end() ? VolumeReport() : worst->report;
 }
 
-uint64_t DataVolumes::measure_usable_bytes(
+UsableDiskBytes DataVolumes::measure_usable_bytes(
     uint64_t working_bytes, const std::function<uint64_t(uint64_t device)>& get_pending_bytes) const {
-  uint64_t usable_bytes = UINT64_MAX;
+  UsableDiskBytes usable_bytes;
   for (const auto& [report, has_data, device] : volumes_) {
     // In this order, bytes that are written meanwhile count twice instead of not at all.
     const uint64_t pending_bytes = get_pending_bytes(device);
     std::error_code error;
     const fs::space_info info = fs::space(report.directory, error);
     if (error || !has_data) continue;
-    usable_bytes = std::min(
-        usable_bytes, get_usable_disk_bytes({info.capacity, info.available, working_bytes}, pending_bytes));
+    const uint64_t byte_count =
+        get_usable_disk_bytes({info.capacity, info.available, working_bytes}, pending_bytes);
+    usable_bytes.on_all_volumes = std::min(usable_bytes.on_all_volumes, byte_count);
+    if (store_devices_.contains(device))
+      usable_bytes.on_store_volumes = std::min(usable_bytes.on_store_volumes, byte_count);
   }
   return usable_bytes;
 }

@@ -4,8 +4,10 @@
 
 #include <filesystem>
 #include <functional>
+#include <set>
 #include <vector>
 
+#include "admission/catch_up_space.h"
 #include "admission/disk_space.h"
 
 namespace tideline {
@@ -26,8 +28,8 @@ class DataVolumes {
   // for all of `working_bytes`.
   VolumeReport measure_volumes(uint64_t working_bytes);
   // Measures the volumes with data, and returns their least get_usable_disk_bytes.
-  uint64_t measure_usable_bytes(uint64_t working_bytes,
-                                const std::function<uint64_t(uint64_t device)>& get_pending_bytes) const;
+  UsableDiskBytes measure_usable_bytes(
+      uint64_t working_bytes, const std::function<uint64_t(uint64_t device)>& get_pending_bytes) const;
 
  private:
   struct Volume {
@@ -38,6 +40,7 @@ class DataVolumes {
   };
 
   std::vector<Volume> volumes_;
+  std::set<uint64_t> store_devices_;
 };
 
 }  // namespace tideline

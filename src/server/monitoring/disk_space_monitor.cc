@@ -38,7 +38,7 @@ void DiskSpaceMonitor::measure_space() {
   reserve_bytes_ = volume.reserve_bytes;
   storage.set_disk_reserve(volume.reserve_bytes);
   storage.set_disk_space_low(volume.space != DiskSpace::kAmple);
-  const uint64_t usable_bytes = volumes_.measure_usable_bytes(
+  const UsableDiskBytes usable_bytes = volumes_.measure_usable_bytes(
       working_bytes, [&](uint64_t device) { return storage.get_pending_disk_bytes(device); });
   runtime_.get_worker(0).post_task(
       [usable_bytes, store_bytes = storage.get_largest_store_bytes()](Worker& worker) {

@@ -39,6 +39,7 @@ class SimulatedStore final : public ShardStore {
   std::string get_snapshot_request() override { return make_snapshot_request(disk_); }
   void serve_snapshot_request(NodeId follower, EpochIndex min_index, std::string_view request) override;
   void store_snapshot_chunk(EpochIndex min_index, std::string_view chunk) override;
+  void discard_partial_snapshot() override { disk_.partial_snapshot = {}; }
   void poll_events(std::vector<StoreEvent>& events) override;
 
  private:

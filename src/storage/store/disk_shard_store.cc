@@ -271,6 +271,14 @@ void DiskShardStore::store_snapshot_chunk(EpochIndex min_index, std::string_view
   });
 }
 
+void DiskShardStore::discard_partial_snapshot() {
+  commit_queue_.post_task([this] {
+    receiver_.discard_tables();
+    const std::lock_guard lock(inbox_mutex_);
+    snapshot_request_ = receiver_.make_request();
+  });
+}
+
 // The follower sends its next request at the event.
 void DiskShardStore::delay_chunk_event() {
   {

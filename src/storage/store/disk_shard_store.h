@@ -57,6 +57,7 @@ class DiskShardStore final : public ShardStore {
   std::string get_snapshot_request() override;
   void serve_snapshot_request(NodeId follower, EpochIndex min_index, std::string_view request) override;
   void store_snapshot_chunk(EpochIndex min_index, std::string_view chunk) override;
+  void discard_partial_snapshot() override;
   void poll_events(std::vector<StoreEvent>& events) override;
 
  private:

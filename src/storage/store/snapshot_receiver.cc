@@ -201,10 +201,15 @@ Checkpoint SnapshotReceiver::install_snapshot() {
   return checkpoint;
 }
 
-void SnapshotReceiver::discard_transfer() {
+void SnapshotReceiver::discard_tables() {
   transfer_ = {};
   is_waiting_ = false;
   reservation_.release_bytes();
+  remove_incoming_tables(versions_.get_directory());
+}
+
+void SnapshotReceiver::discard_transfer() {
+  discard_tables();
   last_chunk_time_.reset();
   remove_path(directory_);
 }

@@ -36,6 +36,8 @@ class SnapshotReceiver {
   void release_idle_reservation(std::chrono::milliseconds timeout);
   // Removes the files of a transfer that has received nothing for `timeout`. Returns true if it did.
   bool discard_idle_transfer(std::chrono::milliseconds timeout);
+  // Ends the transfer, and calls remove_incoming_tables.
+  void discard_tables();
 
  private:
   struct IncomingTable {
