@@ -26,6 +26,8 @@ constexpr Duration kResendInterval = std::chrono::seconds(1);
 // Several times what an epoch needs to reach every store, at the longest round trip between two regions.
 constexpr Duration kCatchUpTimeout = std::chrono::seconds(2);
 constexpr size_t kMaxReportedCauseCount = 4;
+// The nodes of this version never set ReplicaStatus.is_pinned.
+constexpr std::string_view kVersionWithoutIsPinned = "0.1.0";
 
 std::shared_ptr<grpc::ChannelCredentials> make_credentials(const std::filesystem::path& tls_directory) {
   if (tls_directory.empty()) return grpc::InsecureChannelCredentials();
@@ -42,6 +44,10 @@ void check_not_refused(const grpc::Status& result, const NodeReport& node) {
       result.error_code() == grpc::DEADLINE_EXCEEDED)
     return;
   throw std::runtime_error(fmt::format("node {} refused the request: {}", node.name, result.error_message()));
+}
+
+std::string describe_unexpected_node(const v1::NodeStatus& status) {
+  return fmt::format("node {} of cluster {} answers there", status.node_name(), status.cluster_id());
 }
 
 // Calls `list_causes` until it returns no cause of further waiting.
@@ -86,6 +92,13 @@ const ShardReport& get_shard(const ClusterStatus& status, ShardId shard) {
   if (shard < status.shards.size()) return status.shards[shard];
   throw std::runtime_error(
       fmt::format("shard {} does not exist; expected 0 to {}", shard, status.shards.size() - 1));
+}
+
+// A leader that has not received the request may be about to return the shard to its home.
+bool has_accepted_move(const v1::NodeStatus& target, ShardId shard, bool is_request_sent) {
+  const auto replica = std::ranges::find(target.replicas(), uint32_t{shard}, &v1::ReplicaStatus::shard);
+  if (replica == target.replicas().end() || replica->role() != v1::ReplicaStatus::LEADER) return false;
+  return replica->is_pinned() || (is_request_sent && target.version() == kVersionWithoutIsPinned);
 }
 
 struct PendingComparison {
@@ -176,11 +189,15 @@ AdminClient::AdminClient(const std::vector<std::string>& endpoints,
 }
 
 // A new channel for each call avoids gRPC's reconnection backoff, which would hide a restarted node.
-std::unique_ptr<v1::Admin::Stub> AdminClient::connect_to_node(const std::string& address) const {
+std::shared_ptr<grpc::Channel> AdminClient::create_channel(const std::string& address) const {
   grpc::ChannelArguments arguments;
   arguments.SetInt(GRPC_ARG_USE_LOCAL_SUBCHANNEL_POOL, 1);
   arguments.SetInt(GRPC_ARG_ENABLE_HTTP_PROXY, 0);
-  return v1::Admin::NewStub(grpc::CreateCustomChannel(address, credentials_, arguments));
+  return grpc::CreateCustomChannel(address, credentials_, arguments);
+}
+
+std::unique_ptr<v1::Admin::Stub> AdminClient::connect_to_node(const std::string& address) const {
+  return v1::Admin::NewStub(create_channel(address));
 }
 
 NodeReport AdminClient::fetch_node_report(NodeReport node, Duration timeout) const {
@@ -203,13 +220,35 @@ NodeReport AdminClient::fetch_node_report(NodeReport node, Duration timeout) con
         result.error_code() == grpc::UNAVAILABLE ? message.rfind(": ") : std::string::npos;
     node.error = separator == std::string::npos ? message : message.substr(separator + 2);
   } else if (topology_ && (status.cluster_id() != cluster_id_ || status.node_name() != node.name)) {
-    node.error = fmt::format("node {} of cluster {} answers there", status.node_name(), status.cluster_id());
+    node.error = describe_unexpected_node(status);
   } else {
     node.name = status.node_name();
     node.site = status.site();
     node.status = std::move(status);
   }
   return node;
+}
+
+NodeReport AdminClient::find_node_report(const ClusterStatus& status, const std::string& node_name) const {
+  const auto known_node = std::ranges::find(status.nodes, node_name, &NodeReport::name);
+  if (known_node != status.nodes.end()) return *known_node;
+  for (const NodeReport& node : status.nodes) {
+    if (!node.status) continue;
+    grpc::ClientContext context;
+    context.set_deadline(std::chrono::system_clock::now() + kRequestTimeout);
+    v1::ClusterDescription description;
+    if (!v1::Tideline::NewStub(create_channel(node.address))->Describe(&context, {}, &description).ok())
+      continue;
+    const auto entry = std::ranges::find(description.nodes(), node_name, &v1::ClusterDescription::Node::name);
+    if (entry == description.nodes().end()) continue;
+    NodeReport report =
+        fetch_node_report({node_name, entry->site(), entry->client_address()}, kRequestTimeout);
+    if (!report.status || (report.name == node_name && report.status->cluster_id() == cluster_id_))
+      return report;
+    return {.name = node_name, .address = report.address, .error = describe_unexpected_node(*report.status)};
+  }
+  return {
+      .name = node_name, .address = "an unknown address", .error = "no endpoint has described the cluster"};
 }
 
 template <typename Request, typename Response>
@@ -242,10 +281,7 @@ ClusterStatus AdminClient::collect_status(Duration timeout) const {
     if (!node.status) continue;
     if (cluster_id_.empty()) cluster_id_ = node.status->cluster_id();
     if (node.status->cluster_id() == cluster_id_) continue;
-    node = {
-        .name = node.address,
-        .address = node.address,
-        .error = fmt::format("node {} of cluster {} answers there", node.name, node.status->cluster_id())};
+    node = {.name = node.address, .address = node.address, .error = describe_unexpected_node(*node.status)};
   }
   // Several endpoints can reach one node, whose replicas must count once.
   std::set<std::string> node_names;
@@ -297,16 +333,26 @@ void AdminClient::move_leader(ShardId shard, const std::string& node_name, Durat
   request.set_shard(shard);
   request.set_node_name(node_name);
   ResendTimer resend_timer;
+  bool is_request_sent = false;
   poll_until_done(timeout, fmt::format("node {} to lead shard {}", node_name, shard), [&] {
     const ClusterStatus status = collect_status();
     if (status.shards.empty()) return list_causes_of_missing_shards(status);
-    const ShardReport& report = get_shard(status, shard);
-    const std::string& leader = report.leader;
-    // A leader that has not received the request may be about to return the shard to its home.
-    if (leader == node_name && report.get_leader_status().is_pinned()) return std::vector<std::string>();
-    if (resend_timer.is_due() && send_request(status, request, &v1::Admin::Stub::MoveLeader))
-      resend_timer.record_send();
+    const std::string& leader = get_shard(status, shard).leader;
     std::vector<std::string> causes = status.list_problems();
+    if (leader == node_name) {
+      const NodeReport target = find_node_report(status, node_name);
+      if (target.status && has_accepted_move(*target.status, shard, is_request_sent))
+        return std::vector<std::string>();
+      if (!target.status) {
+        causes.insert(causes.begin(),
+                      fmt::format("node {} cannot confirm the move, because it is unreachable at {}: {}",
+                                  node_name, target.address, target.error));
+      }
+    }
+    if (resend_timer.is_due() && send_request(status, request, &v1::Admin::Stub::MoveLeader)) {
+      resend_timer.record_send();
+      is_request_sent = true;
+    }
     if (!leader.empty()) causes.insert(causes.begin(), "the leader is " + leader);
     return causes;
   });
@@ -352,11 +398,17 @@ std::vector<ReplicaComparison> AdminClient::compare_replicas(const std::vector<S
       entry = comparison ? pending.erase(entry) : std::next(entry);
     }
     std::vector<std::string> causes = status.list_problems();
+    const bool has_only_healthy_endpoints = !topology_ && causes.empty();
     DigestSlots slots(status, pending);
     for (auto& [shard, state] : pending) {
       causes.push_back(
           fmt::format("shard {} lacks a digest from one of its {} replicas", shard, kReplicaCount));
       const ShardReport& report = status.shards[shard];
+      if (has_only_healthy_endpoints && report.replicas.size() < kReplicaCount) {
+        throw std::runtime_error(fmt::format(
+            "the endpoints have {} of the {} replicas of shard {}; pass an --endpoint for each, or --config",
+            report.replicas.size(), kReplicaCount, shard));
+      }
       if (report.replicas.size() != kReplicaCount || is_computing_digest(report) ||
           !(state.is_requested ? state.resend_timer.is_due() : slots.has_slots(report)))
         continue;

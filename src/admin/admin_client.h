@@ -34,7 +34,7 @@ class AdminClient {
  public:
   // With TLS, the client authenticates with the admin certificate in config.tls_directory.
   explicit AdminClient(const ClusterConfig& config);
-  // Contacts only `endpoints` ("host:port"). `tls_directory` is empty without TLS.
+  // Contacts only `endpoints` ("host:port") and the target of a move. `tls_directory` is empty without TLS.
   AdminClient(const std::vector<std::string>& endpoints, const std::filesystem::path& tls_directory);
 
   // Asks all nodes in parallel. A node that does not answer within `timeout` is reported as unreachable.
@@ -52,7 +52,7 @@ class AdminClient {
       Duration timeout, LeaderRequirement requirement = LeaderRequirement::kPreferredNode,
       const std::function<void()>& on_poll = [] {}) const;
 
-  // Returns once the replica of `shard` on the node `node_name` leads.
+  // Returns once the replica of `shard` on the node `node_name` leads, and that node confirms the move.
   void move_leader(ShardId shard, const std::string& node_name, Duration timeout) const;
 
   // Has the three replicas of each of `shards` (empty: all shards) compute a new digest of their rows at one
@@ -63,8 +63,11 @@ class AdminClient {
   void flush_write_buffers(Duration timeout) const;
 
  private:
+  std::shared_ptr<grpc::Channel> create_channel(const std::string& address) const;
   std::unique_ptr<v1::Admin::Stub> connect_to_node(const std::string& address) const;
   NodeReport fetch_node_report(NodeReport node, Duration timeout) const;
+  // Queries a node that `status` lacks, at the address that the nodes in `status` have for it.
+  NodeReport find_node_report(const ClusterStatus& status, const std::string& node_name) const;
   // Sends a request to the leader of `shard`, or else to any serving node. Returns false if no node serves.
   // Only a refusal is an error.
   template <typename Request, typename Response>

@@ -22,16 +22,23 @@ using testing::IsEmpty;
 using testing::Return;
 using testing::ThrowsMessage;
 
+class FakeApi : public v1::Tideline::Service {
+ public:
+  MOCK_METHOD(grpc::Status, Describe,
+              (grpc::ServerContext*, const v1::DescribeRequest*, v1::ClusterDescription*), (override));
+};
+
 // Answers with the status that a test gives it.
 class FakeNode : public v1::Admin::Service {
  public:
   FakeNode() {
     grpc::ServerBuilder builder;
     builder.AddListeningPort("127.0.0.1:0", grpc::InsecureServerCredentials(), &port_);
-    server_ = builder.RegisterService(this).BuildAndStart();
+    server_ = builder.RegisterService(this).RegisterService(&api_).BuildAndStart();
   }
 
   uint16_t get_port() const { return port_; }
+  FakeApi& get_api() { return api_; }
   void stop() { server_->Shutdown(); }
   void edit_status(const std::function<void(v1::NodeStatus&)>& edit) {
     const std::lock_guard lock(mutex_);
@@ -59,6 +66,7 @@ class FakeNode : public v1::Admin::Service {
               (grpc::ServerContext*, const v1::MoveLeaderRequest*, v1::MoveLeaderResponse*), (override));
 
  private:
+  FakeApi api_;
   std::mutex mutex_;
   v1::NodeStatus status_;
   int status_request_count_ = 0;
@@ -323,6 +331,57 @@ TEST_F(AdminClientTest, RefusesAnUnknownShard) {
   const auto throws_shard_error = ThrowsMessage<std::runtime_error>(HasSubstr("shard 1 does not exist"));
   EXPECT_THAT([&] { AdminClient(config_).move_leader(1, "b", 60s); }, throws_shard_error);
   EXPECT_THAT([&] { AdminClient(config_).compare_replicas({1}, 60s); }, throws_shard_error);
+}
+
+// The client's only endpoint is node c.
+class SingleEndpointTest : public AdminClientTest {
+ protected:
+  SingleEndpointTest() {
+    EXPECT_CALL(nodes_[2].get_api(), Describe)
+        .WillRepeatedly([this](auto*, auto*, v1::ClusterDescription* description) {
+          for (const NodeConfig& node : config_.nodes) {
+            v1::ClusterDescription::Node& entry = *description->add_nodes();
+            entry.set_name(node.name);
+            entry.set_client_address(node.client.advertised.to_string());
+          }
+          return grpc::Status::OK;
+        });
+  }
+
+  const AdminClient client_{{config_.nodes[2].client.advertised.to_string()}, {}};
+};
+
+TEST_F(SingleEndpointTest, RepeatsAMoveUntilTheTargetHasAcceptedIt) {
+  EXPECT_CALL(nodes_[2], MoveLeader)
+      .WillOnce(Return(grpc::Status::OK))
+      .WillOnce([&] {
+        nodes_[0].edit_status(
+            [](v1::NodeStatus& status) { status.mutable_replicas(0)->set_is_pinned(true); });
+        return grpc::Status::OK;
+      })
+      .WillRepeatedly(Return(grpc::Status(grpc::INTERNAL, "the move is already complete")));
+  client_.move_leader(0, "a", 60s);
+}
+
+TEST_F(SingleEndpointTest, NamesATargetThatCannotConfirmTheMove) {
+  nodes_[0].stop();
+  EXPECT_CALL(nodes_[2], MoveLeader).WillRepeatedly(Return(grpc::Status::OK));
+  EXPECT_THAT([&] { client_.move_leader(0, "a", 0s); },
+              ThrowsMessage<std::runtime_error>(HasSubstr("node a cannot confirm the move")));
+}
+
+TEST_F(SingleEndpointTest, RefusesToCompareReplicasOnOtherNodes) {
+  EXPECT_THAT(
+      [&] { client_.compare_replicas({}, 0s); },
+      ThrowsMessage<std::runtime_error>(HasSubstr("the endpoints have 1 of the 3 replicas of shard 0")));
+}
+
+TEST_F(AdminClientTest, MovesToALeaderWhoseReleaseDoesNotReportPinning) {
+  nodes_[0].edit_status([](v1::NodeStatus& status) { status.set_version("0.1.0"); });
+  EXPECT_CALL(nodes_[0], MoveLeader)
+      .WillOnce(Return(grpc::Status::OK))
+      .WillRepeatedly(Return(grpc::Status(grpc::INTERNAL, "the move is already complete")));
+  AdminClient(config_).move_leader(0, "a", 60s);
 }
 
 // The parameter says whether the client has only endpoints, so that it learns the shards from the nodes.
