@@ -6,6 +6,7 @@
 
 #include "model/computed_operation.h"
 #include "model/limits.h"
+#include "model/request_id_suffixes.h"
 
 namespace tideline {
 namespace {
@@ -111,6 +112,12 @@ absl::Status validate_transaction(const Transaction& transaction) {
   if (transaction.request_id.size() > kMaxRequestIdBytes) {
     return absl::InvalidArgumentError(
         describe_excess("request_id", transaction.request_id.size(), kMaxRequestIdBytes));
+  }
+  // A look-up may have such an id, because earlier releases stored it.
+  if (transaction.request_id.ends_with(kShadowSuffix) ||
+      transaction.request_id.ends_with(kResendHintSuffix)) {
+    return absl::InvalidArgumentError(
+        R"(request_id ends in \xff\xfeshadow or \xff\xferesend, which are reserved)");
   }
   if (transaction.id_partition.size() > kMaxPartitionBytes) {
     return absl::InvalidArgumentError(

@@ -175,6 +175,17 @@ TEST_F(OperationsTest, AcceptsRequestsAtTheLimits) {
               EqualsText("outcome: REJECTED reject_reason: RESULT_TOO_LARGE"));
 }
 
+TEST_F(OperationsTest, RefusesAWriteButNoLookUpWithAReservedRequestId) {
+  for (const std::string suffix : {R"(\377\376shadow)", R"(\377\376resend)"}) {
+    const std::string id = "\"r" + suffix + "\"";
+    EXPECT_EQ(
+        execute_text("request_id: " + id + R"( operations { kind: DELETE partition: "b/1" })").outcome(),
+        v1::INVALID);
+    EXPECT_EQ(execute_text(R"(operations { kind: LOOK_UP partition: "b/1" item: )" + id + "}").outcome(),
+              v1::NOT_FOUND);
+  }
+}
+
 TEST_F(OperationsTest, RefusesRequestsPastTheLimits) {
   const v1::Answer answer =
       execute_transaction(channel_, make_put("a/1", std::string(kMaxValueBytes + 1, 'v')));

@@ -6,6 +6,7 @@
 
 #include "model/anchor.h"
 #include "model/limits.h"
+#include "model/request_id_suffixes.h"
 
 namespace tideline {
 
@@ -21,12 +22,6 @@ enum class IdScope : uint8_t {
   kPayer,
   kLast = kPayer,
 };
-
-// Follows the request id in the key of a shadow row. That leaves the id's own key free for the request of a
-// payer who owns the partition.
-constexpr std::string_view kShadowSuffix = "\xFF\xFEshadow";
-// The same for RequestRow::Role::kResendHint.
-constexpr std::string_view kResendHintSuffix = "\xFF\xFEresend";
 
 // `operations` is a valid encoding of Transaction::operations.
 inline IdScope find_id_scope(std::string_view operations, std::string_view id_partition) {
