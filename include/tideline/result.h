@@ -23,7 +23,8 @@ enum class Outcome : uint8_t {
   // The transaction may have taken effect, or may still do so. Resend it with the same request id.
   kUnknown,
   // The request is malformed, exceeds a limit or is not authorized. It wrote nothing, but an interactive
-  // transaction may have stored a rejection under its request id.
+  // transaction may have stored a rejection under its request id. A call with the caller's request id that is
+  // not authorized is kUnknown instead.
   kInvalid,
   // The request id is stored with different operations. This request had no effect, but the one that owns the
   // id may have committed: see Result::stored_result.

@@ -121,10 +121,10 @@ class Dispatcher:
         if is_denied and endpoint is self._endpoints.current:
             for request in list(self._queued_requests):
                 if request.counts.abort_count == request.counts.send_count:
-                    self._end_invalid(request, endpoint.error)
+                    self._end_denied_request(request, endpoint.error)
         for request in list(endpoint.sends.values()):
             if is_denied and request.counts.abort_count + 1 == request.counts.send_count:
-                self._end_invalid(request, endpoint.error)
+                self._end_denied_request(request, endpoint.error)
             else:
                 self._resend_or_end(request, 0)
 
@@ -238,6 +238,12 @@ class Dispatcher:
         if time.monotonic() + delay >= request.submission.deadline:
             return self._end_unsettled(request, "the timeout allows no further send")
         asyncio.get_running_loop().call_later(delay, self._end_backoff, request)
+
+    def _end_denied_request(self, request: Request, message: str) -> None:
+        if request.is_sole_sender:
+            return self._end_invalid(request, message)
+        # Another call with the caller's request id may have committed.
+        self._end_request(request, request.make_unknown(f"not authorized: {message}"))
 
     def _end_invalid(self, request: Request, message: str) -> None:
         self._end_request(

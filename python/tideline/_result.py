@@ -233,6 +233,8 @@ class Unknown(_Unsettled):
 class Invalid(_Failure):
     """The request is malformed, exceeds a limit or is not authorized.
 
+    A call with the caller's request id that is not authorized is Unknown instead.
+
     It wrote nothing, but an interactive transaction may have stored a rejection under its request id.
     """
 

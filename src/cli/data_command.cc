@@ -10,6 +10,7 @@
 #include "cli/shell_quoting.h"
 #include "cli/standard_streams.h"
 #include "cli/unit_flags.h"
+#include "client/denial.h"
 
 namespace tideline {
 namespace {
@@ -96,7 +97,9 @@ Result execute_write(const DataArguments& arguments, const client::Transaction& 
   options.id_partition = arguments.id_partition;
   Result result = make_client(arguments).execute(transaction, options);
   if (result.outcome == Outcome::kUnknown) {
-    if (is_generated && result.counts.abort_count == result.counts.send_count) {
+    if (is_generated && result.message.starts_with(client::kDenialMessagePrefix)) {
+      result.outcome = Outcome::kInvalid;
+    } else if (is_generated && result.counts.abort_count == result.counts.send_count) {
       result.outcome = Outcome::kAborted;
     } else {
       result.message += "; " + hint;

@@ -3,6 +3,7 @@
 #include <span>
 
 #include "base/prefetch.h"
+#include "client/denial.h"
 
 namespace tideline::client {
 namespace {
@@ -233,7 +234,7 @@ void RequestTracker::handle_stream_end(int endpoint_index, const grpc::Status& s
   for (Request* request : requests_) {
     if (request == nullptr || request->endpoint_index != endpoint_index) continue;
     if (is_denied && request->counts.abort_count + 1 == request->counts.send_count) {
-      end_request(*request, Outcome::kInvalid, status.error_message());
+      end_denied_request(*request, status.error_message());
     } else {
       resend_or_end(*request, {}, now);
     }
@@ -242,8 +243,14 @@ void RequestTracker::handle_stream_end(int endpoint_index, const grpc::Status& s
   for (const uint64_t tag : queued_tags_) {
     Request* request = find_request(tag);
     if (request != nullptr && request->counts.abort_count == request->counts.send_count)
-      end_request(*request, Outcome::kInvalid, status.error_message());
+      end_denied_request(*request, status.error_message());
   }
+}
+
+void RequestTracker::end_denied_request(Request& request, const std::string& message) {
+  if (request.is_sole_sender) return end_request(request, Outcome::kInvalid, message);
+  // Another call with the caller's request id may have committed.
+  end_request(request, Outcome::kUnknown, std::string(kDenialMessagePrefix) + message);
 }
 
 void RequestTracker::end_short_sends(int endpoint_index) {

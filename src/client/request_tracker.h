@@ -55,6 +55,7 @@ class RequestTracker final : public EndpointSet::Listener {
                            Clock::time_point now);
   void handle_abort(Request& request, const AnswerView& answer, Clock::time_point now);
   void resend_or_end(Request& request, Clock::duration min_delay, Clock::time_point now);
+  void end_denied_request(Request& request, const std::string& message);
   void end_unsettled(Request& request, std::string_view cause);
   void end_request(Request& request, Outcome outcome, std::string_view message);
   void end_request(Request& request, const AnswerBatch& batch, const AnswerView& answer);

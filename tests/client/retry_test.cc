@@ -222,6 +222,23 @@ TEST(RetryTest, DeniedCallIsInvalid) {
             "invalid: the certificate lacks the role client");
 }
 
+TEST(RetryTest, DeniedCallWithTheCallersIdIsUnknown) {
+  for (const bool is_connected : {false, true}) {
+    FakeNode node;
+    if (!is_connected) node.set_mode(FakeNode::Mode::kDenying);
+    Client client(make_options({node.get_address()}));
+    if (is_connected) {
+      ASSERT_TRUE(client.execute(make_write(), {.request_id = "id"}).is_committed());
+    }
+    node.set_mode(FakeNode::Mode::kDenying);
+    EXPECT_EQ(client.execute(make_write(), {.request_id = "id"}).to_string(),
+              "unknown: not authorized: the certificate lacks the role client");
+    EXPECT_EQ(client.look_up("p", "id").outcome, Outcome::kUnknown);
+    const auto body = [](InteractiveTransaction& transaction) { transaction.put("p", "i", "v"); };
+    EXPECT_EQ(client.transact(body, {.request_id = "id", .id_partition = "p"}).outcome, Outcome::kUnknown);
+  }
+}
+
 TEST(RetryTest, OversizedRequestIsInvalidWithoutSend) {
   FakeNode node;
   Client client(make_options({node.get_address()}));

@@ -182,6 +182,20 @@ def test_stream_error_ends_single_send(mode: Mode, expected_type: type) -> None:
     assert (type(result), result.counts.send_count) == (expected_type, 1)
 
 
+@pytest.mark.parametrize("is_connected", [False, True])
+def test_denied_call_with_callers_id_is_unknown(is_connected: bool) -> None:
+    with FakeNode() as node, Client(node.address, OPTIONS) as client:
+        if is_connected:
+            client.execute(WRITE, request_id="id").require_commit()
+        node.mode = Mode.DENYING
+        for result in (
+            client.execute(WRITE, request_id="id"),
+            client.look_up("p", "id"),
+            client.transact(lambda transaction: transaction.get("p", "i"), request_id="id", id_partition="p"),
+        ):
+            assert isinstance(result, Unknown) and "lacks the role" in result.message
+
+
 def test_oversized_request_is_invalid_without_send() -> None:
     with FakeNode() as node, Client(node.address, OPTIONS) as client:
         assert isinstance(client.execute(Transaction().put("p", "i", bytes(17 << 20))), Invalid)
