@@ -5,6 +5,8 @@
 #include <cstdint>
 #include <initializer_list>
 #include <string>
+#include <string_view>
+#include <vector>
 
 #include "tideline/integer.h"
 
@@ -84,6 +86,16 @@ class Expression {
 
  private:
   friend class ReadHandle;
+  friend class Transaction;
+
+  // A get that a transaction must have to use the expression.
+  struct RequiredGet {
+    uint32_t operation_index = 0;
+    std::string partition;
+    std::string item;
+
+    bool operator==(const RequiredGet&) const = default;
+  };
 
   // The field numbers of tideline.v1.Expression.
   enum class Operator : uint8_t {
@@ -107,23 +119,32 @@ class Expression {
 
   std::string encoded_message_;
   size_t node_count_ = 1;
+  std::vector<RequiredGet> required_gets_;
 };
 
 // A get of the transaction that the expression is used in; Transaction::read returns one. As an Expression it
 // is the integer that the get returns, and rejects the transaction if the key is absent or holds bytes.
+//
+// A transaction that lacks that get at the handle's index throws std::invalid_argument when it is given the
+// handle.
 class ReadHandle : public Expression {
  public:
+  // Refers to whichever get has `operation_index`, in any transaction.
   explicit ReadHandle(uint32_t operation_index)
       : Expression(Operator::kValueOf, operation_index), index_(operation_index) {}
 
   // For Result::get_value.
   uint32_t get_index() const { return index_; }
   // True if the key holds a value of either type.
-  Expression exists() const { return {Operator::kExists, index_}; }
+  Expression exists() const;
   // The integer, or `fallback` if the key is absent.
   Expression value_or(const Expression& fallback) const { return select(exists(), *this, fallback); }
 
  private:
+  friend class Transaction;
+
+  ReadHandle(uint32_t operation_index, std::string_view partition, std::string_view item);
+
   uint32_t index_;
 };
 

@@ -6,6 +6,7 @@
 #include <span>
 #include <string>
 #include <string_view>
+#include <vector>
 
 #include "tideline/expression.h"
 #include "tideline/value.h"
@@ -113,7 +114,14 @@ class Transaction {
  private:
   friend class OperationEncoder;
 
+  // Returns an empty view if there is no such operation.
+  std::string_view find_encoded_operation(size_t operation_index);
+  // Throws std::invalid_argument if `expression` has a handle of another transaction.
+  void check_handles(const Expression& expression);
+
   std::string encoded_operations_;
+  // The end offsets of the first operations, as far as find_encoded_operation has needed them.
+  std::vector<size_t> operation_end_offsets_;
   size_t operation_count_ = 0;
   size_t last_operation_offset_ = 0;
   size_t id_partition_offset_ = 0;

@@ -3,7 +3,7 @@
 import asyncio
 import time
 from collections.abc import Awaitable, Callable, Sequence
-from typing import Any, TypeVar
+from typing import Any, Self, TypeVar
 
 from ._attempt_loop import AttemptLoop
 from ._dispatcher import Dispatcher
@@ -28,6 +28,10 @@ class AsyncClient:
         """`endpoints` are "host:port" of nodes, nearest first."""
         self._dispatcher = Dispatcher(endpoints, options)
         self._loop: asyncio.AbstractEventLoop | None = None
+
+    def __copy__(self) -> Self:
+        """A separate object would share the connections, but not the binding to their event loop."""
+        return self
 
     async def __aenter__(self) -> "AsyncClient":
         return self

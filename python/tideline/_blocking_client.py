@@ -9,7 +9,7 @@ import time
 from collections import deque
 from collections.abc import Callable, Sequence
 from concurrent.futures import Future
-from typing import Any, TypeVar
+from typing import Any, Self, TypeVar
 
 from ._attempt_loop import AttemptLoop
 from ._dispatcher import Dispatcher
@@ -61,6 +61,10 @@ class Client:
         self._loop.set_exception_handler(_handle_loop_exception)
         self._thread = threading.Thread(target=self._run_loop, name="tideline-client", daemon=True)
         self._thread.start()
+
+    def __copy__(self) -> Self:
+        """A separate object would share the thread, but not the flags that wake and close it."""
+        return self
 
     def __enter__(self) -> "Client":
         return self

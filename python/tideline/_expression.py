@@ -15,6 +15,8 @@ _VALUE_OF_KEY = make_varint_key(_Message.VALUE_OF_FIELD_NUMBER)
 _EXISTS_KEY = make_varint_key(_Message.EXISTS_FIELD_NUMBER)
 
 Operand = Union["Expression", int]
+# The operation index, partition and item of each get that a transaction must have to use an expression.
+_RequiredGets = frozenset[tuple[int, bytes, bytes]]
 
 
 class Expression:
@@ -24,13 +26,18 @@ class Expression:
     expressions of one operation may have 64 nodes together: one for each constant, get and operator.
     """
 
-    __slots__ = ("encoded_message", "node_count")
+    __slots__ = ("encoded_message", "node_count", "required_gets")
+    # Makes a NumPy integer on the left of an operator defer to the reflected method of this class.
+    __array_ufunc__ = None
 
-    def __init__(self, encoded_message: bytes, node_count: int = 1) -> None:
+    def __init__(
+        self, encoded_message: bytes, node_count: int = 1, required_gets: _RequiredGets = frozenset()
+    ) -> None:
         """Expressions come from Transaction.read and from operators, not from this constructor."""
         # The serialized tideline.v1.Expression.
         self.encoded_message = encoded_message
         self.node_count = node_count
+        self.required_gets = required_gets
 
     def __bool__(self) -> NoReturn:
         raise TypeError(
@@ -100,12 +107,13 @@ class ReadHandle(Expression):
     """A get of the transaction that the expression is used in. Transaction.read returns one.
 
     As an Expression it is the integer that the get returns, and rejects the transaction if the key is absent
-    or holds bytes.
+    or holds bytes. A transaction that lacks that get at the handle's index refuses it with ValueError.
     """
 
     __slots__ = ("index",)
 
     def __init__(self, index: int) -> None:
+        """Refer to whichever get has `index`, in any transaction."""
         if not 0 <= index < 1 << 32:
             raise ValueError(f"index is {index}; it must be the operation index of a get")
         super().__init__(_VALUE_OF_KEY + encode_varint(index))
@@ -114,7 +122,7 @@ class ReadHandle(Expression):
 
     def exists(self) -> Expression:
         """Return a condition that is true if the key holds a value of either type."""
-        return Expression(_EXISTS_KEY + encode_varint(self.index))
+        return Expression(_EXISTS_KEY + encode_varint(self.index), required_gets=self.required_gets)
 
     def value_or(self, default: Operand) -> Expression:
         """Return the integer, or `default` if the key is absent."""
@@ -161,9 +169,11 @@ def _convert_operand(operand: Operand) -> Expression:
 def _apply_operator(field_number: int, *operands: Operand) -> Expression:
     key = make_bytes_key(field_number)
     encoded_message, node_count = b"", 1
+    required_gets: _RequiredGets = frozenset()
     for operand in map(_convert_operand, operands):
         encoded_message += encode_field(key, operand.encoded_message)
         node_count += operand.node_count
+        required_gets |= operand.required_gets
     if node_count > _MAX_NODE_COUNT:
         raise ValueError(f"the expression has {node_count} nodes; the limit is {_MAX_NODE_COUNT}")
-    return Expression(encoded_message, node_count)
+    return Expression(encoded_message, node_count, required_gets)

@@ -8,7 +8,7 @@ from collections.abc import AsyncIterator, Callable, Iterator
 from concurrent.futures import Future
 from dataclasses import dataclass, field
 from itertools import islice
-from typing import Generic, NamedTuple, TypeVar
+from typing import Generic, NamedTuple, Self, TypeVar
 
 from ._options import convert_seconds
 from ._request import RequestKind, Submission, decode_empty_value
@@ -108,6 +108,10 @@ class _Pin(Generic[F]):
         self._start_request = start_request
         self._loop = loop
         loop.call_soon_threadsafe(loop.call_later, _RENEWAL_INTERVAL, _Pin._renew_lease, weakref.ref(self))
+
+    def __copy__(self) -> Self:
+        """A separate object would lose the lease once this one is garbage."""
+        return self
 
     @staticmethod
     def _renew_lease(reference: "weakref.ref[_Pin[F]]") -> None:

@@ -2,6 +2,7 @@
 
 from collections.abc import Iterable
 from dataclasses import dataclass
+from typing import Self
 
 from ._expression import Expression, Operand, ReadHandle, encode_operand, shift_references
 from ._result import Row
@@ -82,6 +83,11 @@ class Transaction:
         self._has_expressions = False
         self.has_writes = False
 
+    def __copy__(self) -> Self:
+        duplicate = type(self).__new__(type(self))
+        vars(duplicate).update(vars(self), _encoded_parts=self._encoded_parts.copy())
+        return duplicate
+
     def __len__(self) -> int:
         return self._operation_count
 
@@ -94,7 +100,9 @@ class Transaction:
         An operation may use the gets of its own partition, and those of one other partition, which is the
         same for the whole transaction.
         """
-        return ReadHandle(len(self.get(partition, item)) - 1)
+        handle = ReadHandle(len(self.get(partition, item)) - 1)
+        handle.required_gets = frozenset([(handle.index, encode_text(partition), encode_text(item))])
+        return handle
 
     def scan(self, partition: Bytes, scan_range: ScanRange = ScanRange()) -> "Transaction":
         return self._add_range_operation(_Operation.SCAN, partition, scan_range, ())
@@ -157,7 +165,7 @@ class Transaction:
     def check(self, partition: Bytes, condition: Operand) -> "Transaction":
         """Reject the transaction if `condition` is 0. It is evaluated in `partition`."""
         self._has_expressions = True
-        arguments = encode_operand(_CONDITION_KEY, condition)
+        arguments = self._encode_operand(_CONDITION_KEY, condition)
         return self._add_operation(_Operation.CHECK_CONDITION, partition, b"", arguments)
 
     def only_if(self, guard: Operand) -> "Transaction":
@@ -167,7 +175,7 @@ class Transaction:
         head, tail = self._encoded_parts[-2:]
         if self._has_expressions and _Operation.FromString(head + tail).HasField("guard"):
             raise ValueError("only_if must follow an operation that has no guard")
-        tail += encode_operand(_GUARD_KEY, guard)
+        tail += self._encode_operand(_GUARD_KEY, guard)
         self._encoded_parts[-3:] = (encode_varint(len(head) + len(tail)), head, tail)
         self._has_expressions = True
         return self
@@ -201,11 +209,26 @@ class Transaction:
         """Return the message tideline.v1.Transaction with only its operations."""
         return b"".join(self._encoded_parts)
 
+    def _has_get(self, index: int, partition: bytes, item: bytes) -> bool:
+        if index >= self._operation_count:
+            return False
+        operation = _Operation.FromString(b"".join(self._encoded_parts[4 * index + 2 : 4 * index + 4]))
+        return (operation.kind, operation.partition, operation.item) == (_Operation.GET, partition, item)
+
+    def _encode_operand(self, key: bytes, operand: Operand) -> bytes:
+        for index, partition, item in operand.required_gets if isinstance(operand, Expression) else ():
+            if not self._has_get(index, partition, item):
+                raise ValueError(
+                    f"the expression has a ReadHandle of another transaction: operation {index} of this "
+                    f"transaction is not the get of partition {partition!r} and item {item!r}"
+                )
+        return encode_operand(key, operand)
+
     def _encode_integer(self, constant_key: bytes, expression_key: bytes, integer: Operand) -> bytes:
         if not isinstance(integer, Expression):
             return constant_key + encode_sint64(integer)
         self._has_expressions = True
-        return encode_operand(expression_key, integer)
+        return self._encode_operand(expression_key, integer)
 
     def _encode_value(self, value: Bytes | Operand) -> tuple[bytes, bytes]:
         """Return the field in two parts, so that a large value is not copied."""

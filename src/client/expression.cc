@@ -1,5 +1,6 @@
 #include "tideline/expression.h"
 
+#include <algorithm>
 #include <stdexcept>
 
 #include "model/limits.h"
@@ -28,6 +29,22 @@ Expression::Expression(Operator node, std::initializer_list<const Expression*> o
     for (const Expression* operand : operands)
       fields.put_bytes(static_cast<int>(node), operand->encoded_message_);
   });
+  for (const Expression* operand : operands) {
+    for (const RequiredGet& get : operand->required_gets_) {
+      if (std::ranges::find(required_gets_, get) == required_gets_.end()) required_gets_.push_back(get);
+    }
+  }
+}
+
+ReadHandle::ReadHandle(uint32_t operation_index, std::string_view partition, std::string_view item)
+    : ReadHandle(operation_index) {
+  required_gets_.push_back({operation_index, std::string(partition), std::string(item)});
+}
+
+Expression ReadHandle::exists() const {
+  Expression condition(Operator::kExists, index_);
+  condition.required_gets_ = required_gets_;
+  return condition;
 }
 
 }  // namespace tideline::client

@@ -58,6 +58,7 @@ class OperationEncoder {
   static Transaction& append_computed(Transaction& transaction, v1::Operation::Kind kind,
                                       std::string_view partition, std::string_view item, int field_number,
                                       const Expression& expression) {
+    transaction.check_handles(expression);
     transaction.has_expressions_ = true;
     return append_operation(transaction, kind, partition, item, [&](auto& fields) {
       fields.put_bytes(field_number, expression.get_encoded_message());

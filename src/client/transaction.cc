@@ -78,6 +78,19 @@ void shift_references(google::protobuf::Message& message, uint32_t offset) {
   }
 }
 
+bool is_get_of_key(std::string_view operation, std::string_view partition, std::string_view item) {
+  bool is_get = false;
+  std::string_view actual_partition;
+  std::string_view actual_item;
+  for (rpc::FieldReader fields(operation); fields.read_field();) {
+    const int field_number = fields.get_field_number();
+    if (field_number == Operation::kKindFieldNumber) is_get = fields.get_unsigned() == Operation::GET;
+    if (field_number == Operation::kPartitionFieldNumber) actual_partition = fields.get_bytes();
+    if (field_number == Operation::kItemFieldNumber) actual_item = fields.get_bytes();
+  }
+  return is_get && actual_partition == partition && actual_item == item;
+}
+
 }  // namespace
 
 std::string get_prefix_end(std::string_view prefix) {
@@ -152,7 +165,32 @@ Transaction& Transaction::check_range(std::string_view partition, const ScanRang
 }
 
 ReadHandle Transaction::read(std::string_view partition, std::string_view item) {
-  return ReadHandle(static_cast<uint32_t>(get(partition, item).operation_count_ - 1));
+  // The arguments may point into encoded_operations_, which get may reallocate.
+  ReadHandle handle(static_cast<uint32_t>(operation_count_), partition, item);
+  get(partition, item);
+  return handle;
+}
+
+std::string_view Transaction::find_encoded_operation(size_t operation_index) {
+  for (size_t index = std::min(operation_index, operation_end_offsets_.size());; ++index) {
+    rpc::FieldReader reader(
+        get_encoded_operations().substr(index == 0 ? 0 : operation_end_offsets_[index - 1]));
+    if (!reader.read_field()) return {};
+    const std::string_view operation = reader.get_bytes();
+    if (index == operation_index) return operation;
+    // only_if may still move the end of the last operation.
+    if (index + 1 >= operation_count_) return {};
+    operation_end_offsets_.push_back(operation.data() + operation.size() - encoded_operations_.data());
+  }
+}
+
+void Transaction::check_handles(const Expression& expression) {
+  for (const auto& [operation_index, partition, item] : expression.required_gets_) {
+    if (is_get_of_key(find_encoded_operation(operation_index), partition, item)) continue;
+    throw std::invalid_argument("the expression has a ReadHandle of another transaction: operation " +
+                                std::to_string(operation_index) +
+                                " of this transaction is not the get of that handle");
+  }
 }
 
 Transaction& Transaction::put_integer(std::string_view partition, std::string_view item,
@@ -169,6 +207,9 @@ Transaction& Transaction::put_stamped_integer(std::string_view partition, std::s
 
 Transaction& Transaction::add(std::string_view partition, std::string_view item, const Expression& amount,
                               const ComputedAddOptions& options) {
+  check_handles(amount);
+  if (options.min) check_handles(*options.min);
+  if (options.max) check_handles(*options.max);
   has_expressions_ = true;
   return OperationEncoder::append_operation(*this, Operation::ADD, partition, item, [&](auto& fields) {
     put_integer_argument(fields, Operation::kAmountFieldNumber, Operation::kAmountExpressionFieldNumber,
@@ -196,6 +237,7 @@ Transaction& Transaction::check(std::string_view partition, const Expression& co
 
 Transaction& Transaction::only_if(const Expression& guard) {
   if (operation_count_ == 0) throw std::logic_error("only_if must follow the operation that it guards");
+  check_handles(guard);
   rpc::FieldReader last_operation(get_encoded_operations().substr(last_operation_offset_));
   last_operation.read_field();
   const std::string operation(last_operation.get_bytes());
@@ -236,6 +278,7 @@ Transaction& Transaction::extend(const Transaction& other) {
 
 void Transaction::clear() {
   encoded_operations_.clear();
+  operation_end_offsets_.clear();
   operation_count_ = id_partition_offset_ = 0;
   has_writes_ = has_expressions_ = false;
 }

@@ -94,5 +94,39 @@ TEST(ExpressionTest, ExtendShiftsReferences) {
     {kind: GET partition: "s"}, {kind: DELETE partition: "t" guard {constant: 0}}])");
 }
 
+TEST(ExpressionTest, RefusesAHandleOfAnotherTransactionInEveryRole) {
+  const ReadHandle held = Transaction().read("payer", "hold");
+  Transaction other = Transaction().get("payer", "limit").remove("p", "i");
+  const std::string operations(other.get_encoded_operations());
+  for (const Expression& operand : std::vector<Expression>{held, held.exists(), 1 + held.value_or(0)}) {
+    EXPECT_THROW(other.add("p", "i", operand), std::invalid_argument);
+    EXPECT_THROW(other.add("p", "i", 1, {.min = operand}), std::invalid_argument);
+    EXPECT_THROW(other.add("p", "i", 1, {.max = operand}), std::invalid_argument);
+    EXPECT_THROW(other.put_integer("p", "i", operand), std::invalid_argument);
+    EXPECT_THROW(other.put_stamped_integer("p", "i", operand), std::invalid_argument);
+    EXPECT_THROW(other.check_equals("p", "i", operand), std::invalid_argument);
+    EXPECT_THROW(other.check("p", operand), std::invalid_argument);
+    EXPECT_THROW(other.only_if(operand), std::invalid_argument);
+    EXPECT_THROW(Transaction().check("p", operand), std::invalid_argument);
+  }
+  EXPECT_EQ(other.get_encoded_operations(), operations);
+}
+
+TEST(ExpressionTest, HandleIsValidWhereverItsGetKeepsItsIndex) {
+  Transaction original = Transaction().remove("p", "i").only_if(1);
+  const ReadHandle held = original.read("payer", "");
+  Transaction copy = original.check("p", held);
+  EXPECT_NO_THROW(copy.check("p", held));
+  EXPECT_NO_THROW(Transaction(std::move(copy)).check("p", held));
+  EXPECT_NO_THROW(Transaction().extend(original).extend(original).check("p", held));
+  EXPECT_THROW(Transaction().get("p", "a").get("p", "b").extend(original).check("p", held),
+               std::invalid_argument);
+  original.clear();
+  EXPECT_THROW(original.get("p", "long item").get("payer", "limit").check("p", held), std::invalid_argument);
+  EXPECT_NO_THROW(original.check("p", ReadHandle(1)));
+  original.clear();
+  EXPECT_NO_THROW(original.get("p", "a").get("payer", "").check("p", held));
+}
+
 }  // namespace
 }  // namespace tideline::client

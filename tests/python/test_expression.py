@@ -1,5 +1,8 @@
 """Building expressions. tests/client_cluster checks their values."""
 
+import copy
+import pickle
+
 import pytest
 
 from tideline import ReadHandle, Transaction
@@ -53,3 +56,41 @@ def test_guard_needs_an_operation() -> None:
 def test_second_guard_is_refused() -> None:
     with pytest.raises(ValueError, match="has no guard"):
         Transaction().delete("alice", "balance").only_if(0).only_if(1)
+
+
+def test_handle_of_another_transaction_is_refused_in_every_role() -> None:
+    held = Transaction().read("payer", "hold")
+    other = Transaction().get("payer", "limit").delete("p", "i")
+    operations = other.encode_operations()
+    for operand in (held, held.exists(), 1 + held.value_or(0)):
+        for misuse in (
+            lambda: other.add("p", "i", operand),
+            lambda: other.add("p", "i", 1, min=operand),
+            lambda: other.add("p", "i", 1, max=operand),
+            lambda: other.put("p", "i", operand),
+            lambda: other.put_stamped("p", "i", operand),
+            lambda: other.check_equals("p", "i", operand),
+            lambda: other.check("p", operand),
+            lambda: other.only_if(operand),
+            lambda: Transaction().check("p", operand),
+        ):
+            with pytest.raises(ValueError, match="another transaction"):
+                misuse()
+    assert other.encode_operations() == operations
+
+
+def test_handle_is_valid_wherever_its_get_keeps_its_index() -> None:
+    original = Transaction().delete("p", "i").only_if(1)
+    held = original.read("payer", "")
+    for copy_object in (copy.copy, copy.deepcopy, lambda value: pickle.loads(pickle.dumps(value))):
+        copy_object(original).check("p", held).check("p", copy_object(held))
+    Transaction().extend(original).extend(original).check("p", held)
+    Transaction().get("p", "a").extend(Transaction().get("payer", "").check("p", 1)).check("p", held)
+    shifted = Transaction().get("p", "a").get("p", "b").extend(original).check("p", ReadHandle(1))
+    with pytest.raises(ValueError, match="another transaction"):
+        shifted.check("p", held)
+
+
+def test_expression_opts_out_of_numpy_operators() -> None:
+    """NEP 13 specifies this attribute. NumPy is no dependency of the tests."""
+    assert ReadHandle.__array_ufunc__ is None and type(ReadHandle(0) + 1).__array_ufunc__ is None
