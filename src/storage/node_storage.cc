@@ -7,6 +7,7 @@
 
 #include "storage/data_directory.h"
 #include "storage/io/checksum.h"
+#include "storage/log/log_scan.h"
 #include "storage/log/worker_log.h"
 #include "storage/removal_detector.h"
 #include "storage/scrubber.h"
@@ -159,19 +160,45 @@ class DiskNodeStorage final : public NodeStorage {
     }
   }
 
-  // A start has to write files, so it first removes the temporary ones of the volumes that are full.
+  // A start has to write files, so it first removes the unneeded ones of the volumes that are full.
   void free_full_volumes() {
     const auto is_full = [this](const Path& path) {
       return path_exists(path) &&
              context_.file_system.get_available_bytes(path) < StoreContext::kMinFreeBytes;
     };
-    if (const Path path = directory_.get_log_directory(); is_full(path))
-      remove_path(NodeLog::get_retired_path(path));
+    const Path log_directory = directory_.get_log_directory();
+    const bool is_log_full = is_full(log_directory);
+    if (is_log_full) remove_path(NodeLog::get_retired_path(log_directory));
+    std::map<ShardId, EpochIndex> checkpoint_indexes;
     for (const ShardId shard : directory_.get_shards()) {
       const Path path = directory_.get_store_directory(shard);
       // An upgrade has yet to check that it can read the store.
-      if (!context_.file_owner.is_upgrading && is_full(path)) remove_unreferenced_tables(context_, path);
+      const bool needs_manifest = !context_.file_owner.is_upgrading && (is_log_full || is_full(path));
+      if (const std::optional<Manifest> manifest =
+              needs_manifest ? read_durable_manifest(context_, path) : std::nullopt) {
+        checkpoint_indexes[shard] = manifest->index;
+        remove_unreferenced_files(path, *manifest);
+      }
       if (is_full(path)) SnapshotReceiver::remove_incoming_tables(path);
+    }
+    if (!is_log_full) return;
+    remove_checkpointed_segments(checkpoint_indexes);
+    if (is_full(log_directory)) SegmentWriter::remove_unpublished_files(log_directory);
+  }
+
+  // Frees space for the start and for a checkpoint of the epochs that it replays. The other segments stay for
+  // followers.
+  void remove_checkpointed_segments(const std::map<ShardId, EpochIndex>& checkpoint_indexes) {
+    // Without that id, nothing shows that the manifests belong to this log.
+    if (context_.file_owner.previous_start_id == 0) return;
+    const Path directory = directory_.get_log_directory();
+    for (const uint64_t number :
+         find_checkpointed_segments(context_.file_system, directory, context_.file_owner, checkpoint_indexes,
+                                    LocalWitness::read_segment_salt(config_.local_witness_name))) {
+      if (get_available_log_bytes() >= StoreContext::kMinFreeBytes + context_.budget.write_buffers) return;
+      remove_path(get_segment_path(directory, number));
+      // A power loss must not leave a gap between segments.
+      sync_directory(context_.file_system, directory);
     }
   }
 

@@ -1,6 +1,5 @@
 #include "storage/upgrade_checks.h"
 
-#include <fcntl.h>
 #include <fmt/format.h>
 
 #include <map>
@@ -8,7 +7,7 @@
 #include "storage/io/checksum.h"
 #include "storage/io/file_owner.h"
 #include "storage/io/storage_error.h"
-#include "storage/log/log_format.h"
+#include "storage/log/log_scan.h"
 #include "storage/row/stored_key.h"
 #include "storage/table/manifest.h"
 
@@ -21,44 +20,6 @@ void check_format(std::string_view bytes, std::string_view description, const Pa
   throw StorageError(absl::StatusCode::kFailedPrecondition,
                      fmt::format("{} has {} of format version 1, which this program cannot read",
                                  path.string(), description));
-}
-
-// Visits the intact segment headers and records in order, until `visit_header` returns false.
-void scan_log(FileSystem& file_system, const Path& log_directory,
-              absl::FunctionRef<bool(const SegmentHeader&)> visit_header,
-              absl::FunctionRef<void(const LogRecord&, const Path&)> visit_record) {
-  if (!path_exists(log_directory)) return;
-  AlignedBuffer buffer;
-  // A start leaves the last frame out of its segment's header, and then repeats it. So each frame is visited
-  // only once what follows it is known.
-  struct PendingFrame {
-    Path path;
-    uint64_t offset = 0;
-    std::string body;
-  } pending_frame;
-  const auto visit_pending_frame = [&] {
-    Decoder records(pending_frame.body);
-    for (LogRecord record; records.read(record);) visit_record(record, pending_frame.path);
-    pending_frame.body.clear();
-  };
-  for (const uint64_t number : list_segments(log_directory)) {
-    const Path path = get_segment_path(log_directory, number);
-    const File file(file_system, path, O_RDONLY | O_DIRECT);
-    const size_t size = round_up_to_page(file.get_size());
-    const std::string_view bytes = file.read_into(buffer.reserve_bytes(size), size, 0);
-    std::optional<Frame> frame = parse_frame(bytes, 0, std::nullopt);
-    SegmentHeader header;
-    if (!frame || !decode(frame->body, header)) continue;
-    if (pending_frame.offset == header.previous_end_offset) pending_frame.body.clear();
-    visit_pending_frame();
-    if (!visit_header(header)) return;
-    while ((frame = parse_frame(bytes, frame->header.offset + get_frame_size(frame->header.body_size),
-                                frame->header.salt))) {
-      visit_pending_frame();
-      pending_frame = {path, frame->header.offset, std::string(frame->body)};
-    }
-  }
-  visit_pending_frame();
 }
 
 // Returns none unless the file is an intact manifest without an owner.

@@ -72,6 +72,14 @@ void LocalWitness::remove_witness(const std::string& name) {
   for (const std::string& object_name : {name, get_waiver_object_name(name)}) shm_unlink(object_name.c_str());
 }
 
+std::optional<uint64_t> LocalWitness::read_segment_salt(const std::string& name) {
+  const int descriptor = name.empty() ? -1 : shm_open(name.c_str(), O_RDONLY, 0);
+  if (descriptor < 0) return std::nullopt;
+  const std::optional<SyncPosition> position = read_position(descriptor);
+  close(descriptor);
+  return position ? std::optional(position->segment_salt) : std::nullopt;
+}
+
 bool LocalWitness::record_waiver(const std::string& name, uint64_t waiver_id) {
   if (name.empty()) return true;
   const int descriptor = shm_open(get_waiver_object_name(name).c_str(), O_RDWR | O_CREAT, S_IRUSR | S_IWUSR);

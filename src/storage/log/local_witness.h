@@ -3,6 +3,7 @@
 // which the disk cannot.
 #pragma once
 
+#include <optional>
 #include <span>
 #include <string>
 
@@ -22,6 +23,9 @@ class LocalWitness {
 
   // Frees the shared memory of a node that will not start again.
   static void remove_witness(const std::string& name);
+  // Returns the salt of the segment of the last recorded sync. A log without that segment counts as rolled
+  // back.
+  static std::optional<uint64_t> read_segment_salt(const std::string& name);
   // Returns false if the node has used the waiver `waiver_id` before on this machine.
   static bool record_waiver(const std::string& name, uint64_t waiver_id);
 

@@ -15,13 +15,19 @@ namespace {
 constexpr size_t kMaxRetainedBufferBytes = size_t{2} << 20;
 // Reading from the disk for every frame would double the time of a sync.
 constexpr std::chrono::milliseconds kFrameCheckInterval(200);
+constexpr std::string_view kUnpublishedName = "next";
 
 }  // namespace
+
+void SegmentWriter::remove_unpublished_files(const Path& directory) {
+  remove_path(get_spare_path(directory));
+  remove_path(directory / kUnpublishedName);
+}
 
 uint64_t SegmentWriter::start_segment(SegmentHeader header, LogSequence sequence) {
   header.owner = owner_.identity;
   header.start_id = owner_.start_id;
-  path_ = directory_ / "next";
+  path_ = directory_ / kUnpublishedName;
   number_ = header.number;
   salt_ = generate_unique_id();
   end_offset_ = 0;

@@ -15,6 +15,8 @@ class SegmentWriter {
 
   // A retired segment under this name is overwritten by the next one, whose syncs then change no metadata.
   static Path get_spare_path(const Path& directory) { return directory / "spare"; }
+  // Removes the spare file and an unpublished segment. The log must not be open.
+  static void remove_unpublished_files(const Path& directory);
 
   // Writes the header of a new segment, and returns the offset after it. Recovery ignores the segment until
   // publish_segment, so a published header is never torn.

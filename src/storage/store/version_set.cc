@@ -122,25 +122,33 @@ void write_manifest_file(const StoreContext& context, const Path& directory, con
                                 manifest, {context.file_owner.start_id});
 }
 
-void remove_unreferenced_tables(const StoreContext& context, const Path& directory) {
+std::optional<Manifest> read_durable_manifest(const StoreContext& context, const Path& directory) {
   Manifest manifest;
   try {
     const std::optional<std::string> bytes = read_manifest_file(context, directory);
-    if (bytes ? !decode_manifest(*bytes, manifest) : path_exists(directory / kCheckpointMarkerName)) return;
+    if (bytes ? !decode_manifest(*bytes, manifest) : path_exists(directory / kCheckpointMarkerName))
+      return std::nullopt;
   } catch (const StorageError& error) {
     if (!error.is_corruption()) throw;
-    return;
+    return std::nullopt;
   }
-  // Ordered, because the order of file operations must not depend on addresses.
+  bool has_all_tables = true;
+  visit_table_infos(manifest, [&](const TableInfo& info) {
+    has_all_tables &= path_exists(get_table_path(directory, info.file_id));
+  });
+  if (!has_all_tables) return std::nullopt;
+  // Otherwise a power loss could bring back an older manifest, which needs other tables and older epochs.
+  sync_directory(context.file_system, directory);
+  return manifest;
+}
+
+void remove_unreferenced_files(const Path& directory, const Manifest& manifest) {
   std::set<std::string> names;
   visit_table_infos(manifest, [&](const TableInfo& info) {
     names.insert(get_table_path(directory, info.file_id).filename());
   });
-  if (!std::ranges::all_of(names, [&](const std::string& name) { return path_exists(directory / name); }))
-    return;
-  // Otherwise a power loss could bring back an older manifest, which names the removed tables.
-  sync_directory(context.file_system, directory);
   remove_tables_except(directory, names);
+  remove_path((directory / kManifestName).concat(".tmp"));
 }
 
 // Writes one new run, and samples it unless it holds requests.

@@ -19,9 +19,12 @@ namespace tideline {
 // discarded the epochs that it covers.
 std::optional<std::string> read_manifest_file(const StoreContext& context, const Path& directory);
 void write_manifest_file(const StoreContext& context, const Path& directory, const absl::Cord& manifest);
-// Removes the tables in `directory` that its manifest does not name, without writing a file. Does nothing if
-// the store is damaged. The store must not be open.
-void remove_unreferenced_tables(const StoreContext& context, const Path& directory);
+// Returns the manifest of the store in `directory`, which is then durable, without writing a file. Returns
+// none if the store is damaged.
+std::optional<Manifest> read_durable_manifest(const StoreContext& context, const Path& directory);
+// Removes an unfinished manifest in `directory`, and the tables that the durable `manifest` does not name.
+// The store must not be open.
+void remove_unreferenced_files(const Path& directory, const Manifest& manifest);
 
 class VersionSet {
  public:
