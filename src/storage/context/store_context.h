@@ -120,6 +120,8 @@ struct StoreContext {
   ThreadPool retry_pool;
   // The first verification of tables without an id.
   ThreadPool identification_pool;
+  // Replaces those tables with ones that have an id.
+  ThreadPool rewrite_pool;
 
  private:
   std::mutex sort_memory_mutex_;

@@ -24,9 +24,12 @@ struct OutputBound {
 
 class CompactionSpace {
  public:
-  // `directory` must outlive this object.
-  CompactionSpace(StoreContext& context, const Path& directory)
-      : context_(context), directory_(directory), reservation_(context.space_ledger) {}
+  // `directory` must outlive this object. `extra_headroom_bytes` stay free too.
+  CompactionSpace(StoreContext& context, const Path& directory, uint64_t extra_headroom_bytes = 0)
+      : context_(context),
+        directory_(directory),
+        extra_headroom_bytes_(extra_headroom_bytes),
+        reservation_(context.space_ledger) {}
 
   SpaceLedger::Result try_reserve_output(uint64_t estimated_bytes) {
     estimated_bytes_ = estimated_bytes;
@@ -50,7 +53,8 @@ class CompactionSpace {
   }
 
   SpaceLedger::Result reserve_remainder(uint64_t margin_bytes) {
-    const uint64_t headroom_bytes = margin_bytes + context_.checkpoint_scheduler.get_memory_bytes();
+    const uint64_t headroom_bytes =
+        margin_bytes + extra_headroom_bytes_ + context_.checkpoint_scheduler.get_memory_bytes();
     // The ledger grants 0 bytes without checking the headroom.
     const uint64_t remaining_bytes =
         estimated_bytes_ > written_bytes_ ? estimated_bytes_ - written_bytes_ : 1;
@@ -59,6 +63,7 @@ class CompactionSpace {
 
   StoreContext& context_;
   const Path& directory_;
+  const uint64_t extra_headroom_bytes_;
   SpaceLedger::Reservation reservation_;
   uint64_t estimated_bytes_ = 0;
   uint64_t written_bytes_ = 0;

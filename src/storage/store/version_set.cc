@@ -2,12 +2,14 @@
 
 #include <absl/container/flat_hash_map.h>
 #include <fcntl.h>
+#include <spdlog/spdlog.h>
 
 #include <algorithm>
 #include <set>
 
 #include "storage/buffer/buffer_cursors.h"
 #include "storage/io/checksum.h"
+#include "storage/store/pinned_rows.h"
 #include "storage/table/table_writer.h"
 
 namespace tideline {
@@ -83,6 +85,20 @@ RunWindow find_released_mixed_runs(const Version& version, Family family) {
   const auto begin = std::ranges::find_if(runs, is_released);
   return {static_cast<size_t>(begin - runs.begin()),
           static_cast<size_t>(std::find_if_not(begin, runs.end(), is_released) - begin)};
+}
+
+// Returns the last table without an id, or null, and a family that has it. The first table of a run must be
+// rewritten last, because find_released_mixed_runs compares it.
+std::pair<std::shared_ptr<Table>, Family> find_table_without_id(const Version& version) {
+  std::pair<std::shared_ptr<Table>, Family> result;
+  for (const Family family : kFamilies) {
+    for (const Run& run : version.runs[family]) {
+      for (const RunTable& entry : run.tables) {
+        if (!entry.table->get_info().has_stored_id) result = {entry.table, family};
+      }
+    }
+  }
+  return result;
 }
 
 std::string get_manifest_role(const Path& directory) {
@@ -305,6 +321,63 @@ void VersionSet::start_identification() {
     refresh_version();
     is_identifying_ = false;
   });
+}
+
+void VersionSet::start_rewrite() {
+  if (is_identifying_ || !find_table_without_id(*get_version()).first || is_rewriting_.exchange(true)) return;
+  // One task for each table lets the stores take turns.
+  context_.rewrite_pool.post_task([this] {
+    const bool has_progress = rewrite_next_table();
+    is_rewriting_ = false;
+    if (has_progress) start_rewrite();
+  });
+}
+
+std::optional<std::array<Run, kFamilyCount>> VersionSet::copy_table(Family table_family,
+                                                                    const std::shared_ptr<Table>& table) {
+  Run input;
+  input.append_table(table);
+  std::array<Run, kFamilyCount> outputs;
+  for (const Family family : kFamilies) {
+    if (family != table_family && !(input.is_mixed && get_tree(family) == kItemTree)) continue;
+    CompactionSpace space(context_, directory_, get_pin_write_threshold(context_.disk_reserve_bytes));
+    if (space.try_reserve_output(input.get_size()) != SpaceLedger::Result::kGranted) return std::nullopt;
+    // With the input as an older run, the merge keeps every tombstone.
+    std::optional<Run> output = merge_runs(family, {&input, 1}, /*older_runs=*/{&input, 1}, space);
+    if (!output) return std::nullopt;
+    for (const RunTable& entry : output->tables) entry.table->set_obsolete(true);
+    context_.counters.compacted_bytes += output->get_size();
+    outputs[family] = std::move(*output);
+  }
+  // The file may have been replaced since its verification, and no later check would recognize the copy as
+  // wrong.
+  table->verify_checksum([this](size_t) { context_.stop_signal.throw_if_stopped(); });
+  return outputs;
+}
+
+bool VersionSet::rewrite_next_table() {
+  std::unique_lock lock(commit_mutex_);
+  const auto [table, table_family] = find_table_without_id(*get_version());
+  if (!table || std::ranges::count(is_compacting_, true) > 0) return false;
+  const uint64_t initial_snapshot_count = snapshot_count_;
+  lock.unlock();
+  const std::optional<std::array<Run, kFamilyCount>> outputs = copy_table(table_family, table);
+  lock.lock();
+  if (!outputs || snapshot_count_ != initial_snapshot_count) return false;
+  Version version = *get_version();
+  for (const Family family : kFamilies) {
+    std::vector<Run>& runs = version.runs[family];
+    for (Run& run : runs) run = run.replace_table(*table, (*outputs)[family].tables);
+    // A mixed table may have no row of this family. A running compaction finds its inputs by their positions.
+    if (std::erase_if(runs, [](const Run& run) { return run.tables.empty(); }) > 0 && is_compacting_[family])
+      return false;
+  }
+  // A commit that fails may still have replaced the manifest.
+  version.visit_tables([](const auto& live_table) { live_table->set_obsolete(false); });
+  commit_version(std::move(version));
+  if (!find_table_without_id(*get_version()).first)
+    spdlog::info("{} has no table of an earlier format version left", directory_.string());
+  return true;
 }
 
 void VersionSet::verify_files(absl::FunctionRef<void(size_t)> on_read) const {

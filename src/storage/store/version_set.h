@@ -56,6 +56,12 @@ class VersionSet {
   // Starts to verify the tables without an id, so that a read after a failover does not have to. It does not
   // use the disk on the calling thread.
   void start_identification();
+  // Starts to call rewrite_next_table until it returns false. It does not use the disk on the calling thread.
+  void start_rewrite();
+  // Replaces one table without an id with tables that have its rows and an id, which no later start has to
+  // read whole. Returns false if there is none, or if the rewrite yields to a compaction, a snapshot or a
+  // lack of space. One thread at a time may call it.
+  bool rewrite_next_table();
   // Reads the manifest and the tables from the disk. Passes the size of each read of a table to `on_read`.
   void verify_files(absl::FunctionRef<void(size_t)> on_read) const;
 
@@ -70,6 +76,10 @@ class VersionSet {
   RunWindow pick_window(const Version& version, Family family, CompactionSpace& space);
   GarbageSummary summarize_garbage(const Version& version, Family family) const;
   void compact_family(Family family);
+  // Returns the rows of `table` by family, or none if they do not fit. The new tables are obsolete until a
+  // commit.
+  std::optional<std::array<Run, kFamilyCount>> copy_table(Family table_family,
+                                                          const std::shared_ptr<Table>& table);
   // These need commit_mutex_.
   void ensure_marker();
   absl::Cord encode_complete_manifest(const Version& version) const;
@@ -84,6 +94,7 @@ class VersionSet {
   std::atomic<StoreReadMode> read_mode_ = StoreReadMode::kNone;
   std::atomic<bool> is_idle_ = false;
   std::atomic<bool> is_identifying_ = false;
+  std::atomic<bool> is_rewriting_ = false;
   // A compaction has lacked disk space since the last record_usage.
   std::atomic<bool> has_deferred_compaction_ = false;
   // A scan does not know the family of a tombstone, so each counts for both families of items.
