@@ -67,6 +67,8 @@ struct NodeMemory {
   MemoryPool epoch_packets;
   MemoryPool control_packets;
   CatchUpSpace catch_up_space;
+  // The open records of all replicas, which have yet to reach a write buffer. It only counts them.
+  MemoryPool open_records{MemoryPool::kUnlimitedBytes};
 };
 
 }  // namespace tideline

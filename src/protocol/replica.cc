@@ -147,6 +147,7 @@ void Replica::advance_replica() {
   synchronize_role();
   evict_epochs();
   follower_.update_charge(leader_ != nullptr);
+  open_record_charge_.set_bytes(state_.applier.get_state().get_open_record_bytes());
 }
 
 void Replica::evict_epochs() {

@@ -114,6 +114,7 @@ class Replica {
   Follower follower_;
   TailTransfer tail_transfer_;
   AgeProber age_prober_;
+  MemoryCharge open_record_charge_{state_.context.memory.open_records};
   std::unique_ptr<Leader> leader_;
   // The durable epochs of this replica are known to be those of the shard. An intact disk does not show that,
   // since the others may have been restored and have continued without it.

@@ -388,7 +388,10 @@ void Worker::set_disk_space(DiskSpace space) { state_->disk_space = space; }
 
 void Worker::record_disk_usage(UsableDiskBytes usable_bytes, uint64_t largest_store_bytes) {
   NodeMemory& memory = *state_->services.memory;
-  memory.catch_up_space.record_usage(usable_bytes, memory.followers.get_total_bytes(), largest_store_bytes);
+  // An open record is written twice too: to the next manifest, and to a table.
+  memory.catch_up_space.record_usage(
+      usable_bytes, memory.followers.get_total_bytes() + memory.open_records.get_total_bytes(),
+      largest_store_bytes);
 }
 
 void Worker::receive_packet(NodeId sender, std::string_view packet) {

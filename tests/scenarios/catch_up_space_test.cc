@@ -32,9 +32,14 @@ class CatchUpSpaceScenario : public Scenario {
     run_for(10s);
   }
 
-  void write_document() {
+  std::string make_document() {
     std::string bytes(64 << 10, '\0');
     for (char& byte : bytes) byte = static_cast<char>(random_());
+    return bytes;
+  }
+
+  void write_document() {
+    const std::string bytes = make_document();
     ASSERT_EQ(execute_request(kVirginia, {make_put(make_key(kVirginia, "document"), bytes)}), "committed");
   }
 
@@ -103,6 +108,31 @@ TEST_F(CatchUpSpaceScenario, EpochThatDoesNotFitWaits) {
   }
   EXPECT_GT(get_lag(), 35U);
   report_free_bytes(4 * kReserveBytes);
+}
+
+TEST_F(CatchUpSpaceScenario, OpenRecordsKeepTheSpaceForTheirCheckpoint) {
+  const LinkFaultId fault = isolate_node(kFrankfurt);
+  // Virginia's shard logs all prepares before the first decision, so none of their rows is in a write buffer.
+  for (int index = 0; index < 40; ++index) {
+    const std::string item = std::to_string(index);
+    submit_transaction(kVirginia, {make_put(make_key(kVirginia, item), make_document()),
+                                   make_put(make_key(kOregon, item), "value")});
+    run_for(1ms);
+  }
+  run_for(10s);
+  report_free_bytes(0);
+  remove_link_fault(fault);
+  for (int measurement = 0; measurement < 60; ++measurement) {
+    report_free_bytes(kReserveBytes / 2);
+    run_for(1s);
+  }
+  EXPECT_GT(get_lag(), 1U);
+  report_free_bytes(4 * kReserveBytes);
+  wait_until([&] { return get_lag() == 0; });
+
+  // Closed records take no space.
+  miss_epochs(1);
+  EXPECT_LE(get_lag(), 1U);
 }
 
 TEST_F(CatchUpSpaceScenario, SmallBacklogAndNewEpochsDoNotWait) {

@@ -22,11 +22,11 @@ class CompactionSpaceTest : public ::testing::Test {
   }
 
   // The last run makes a compaction of all of them due.
-  void write_runs() {
+  void write_runs(const std::string& metadata = "") {
     for (size_t index = 0; index < due_run_count_ * kRowsPerRun; ++index) {
       node_.put_bytes("p", std::to_string(index % kRowsPerRun) + "-" + std::to_string(index),
                       make_random_bytes(kValueBytes, index));
-      if ((index + 1) % kRowsPerRun == 0) node_.save_checkpoint(index);
+      if ((index + 1) % kRowsPerRun == 0) node_.save_checkpoint(index, metadata);
     }
   }
 
@@ -70,6 +70,13 @@ TEST_F(CompactionSpaceTest, ACompactionLeavesSpaceForTheWriteBuffers) {
                                  Value::make_bytes(make_random_bytes(kValueBytes, index)));
   }
   write_runs();
+  wait_for_compaction();
+  EXPECT_GT(count_runs(), 1);
+}
+
+TEST_F(CompactionSpaceTest, ACompactionLeavesSpaceForItsManifest) {
+  node_.file_system.available_bytes = (due_run_count_ + 2) * kRunBytes;
+  write_runs(/*metadata=*/std::string(3 * kRunBytes, 'm'));
   wait_for_compaction();
   EXPECT_GT(count_runs(), 1);
 }

@@ -78,6 +78,14 @@ TEST_F(SnapshotSpaceTest, ATransferWaitsUntilAllOfItFits) {
   EXPECT_EQ(follower_.compute_digest(), leader_.compute_digest());
 }
 
+TEST_F(SnapshotSpaceTest, ATransferWaitsUntilItsManifestFitsToo) {
+  leader_.save_checkpoint(2, std::string(2 * kMebibyte, 'm'));
+  follower_.file_system.available_bytes = 6 * kMebibyte;
+  ASSERT_FALSE(transfer_chunks(0, 15));
+  follower_.file_system.available_bytes = 8 * kMebibyte;
+  EXPECT_TRUE(transfer_chunks(0, 15));
+}
+
 // Missed epochs stop at half of the margin of 64 MiB, and the follower then asks for a snapshot.
 TEST_F(SnapshotSpaceTest, ASmallTransferFitsWhereMissedEpochsHaveStopped) {
   follower_.storage->set_disk_reserve(512 * kMebibyte);

@@ -36,11 +36,10 @@ bool LogState::apply_epoch(const Epoch& epoch, RowWriter write_row, absl::Functi
     switch (kind) {
       case RecordKind::kPrepare:
         // The epoch's own ClockRecord is its last record.
-        open_records_.insert_record(next_record_id_++,
-                                    {.record = RecordBytes(bytes), .preceding_clock = clock_});
+        add_open_record(next_record_id_++, {.record = RecordBytes(bytes), .preceding_clock = clock_});
         break;
       case RecordKind::kCommit:
-        open_records_.insert_record(next_record_id_++, {.record = RecordBytes(bytes)});
+        add_open_record(next_record_id_++, {.record = RecordBytes(bytes)});
         break;
       case RecordKind::kWrites:
         if (!open_writes(bytes, fields)) return false;
@@ -56,8 +55,7 @@ bool LogState::apply_epoch(const Epoch& epoch, RowWriter write_row, absl::Functi
           return false;
         break;
       case RecordKind::kClose:
-        if (CloseRecord record; !fields.read_all(record) || !open_records_.erase_record(record.record))
-          return false;
+        if (CloseRecord record; !fields.read_all(record) || !take_open_record(record.record)) return false;
         break;
       case RecordKind::kClock:
         if (!apply_clock(fields, first_id)) return false;
@@ -68,6 +66,20 @@ bool LogState::apply_epoch(const Epoch& epoch, RowWriter write_row, absl::Functi
     }
   }
   return true;
+}
+
+void LogState::add_open_record(RecordId id, OpenRecord open_record) {
+  open_record_bytes_ += open_record.get_size();
+  open_records_.insert_record(id, std::move(open_record));
+}
+
+std::optional<LogState::OpenRecord> LogState::take_open_record(RecordId id) {
+  OpenRecord* entry = open_records_.find_record(id);
+  if (entry == nullptr) return std::nullopt;
+  open_record_bytes_ -= entry->get_size();
+  std::optional<OpenRecord> open_record = std::move(*entry);
+  open_records_.erase_record(id);
+  return open_record;
 }
 
 bool LogState::apply_clock(Decoder& fields, RecordId first_id) {
@@ -84,13 +96,12 @@ bool LogState::open_writes(std::string_view bytes, Decoder& fields) {
   if (!fields.read(prepare_id)) return false;
   OpenRecord open_record{.record = RecordBytes(bytes)};
   if (prepare_id != 0) {
-    OpenRecord* prepare = open_records_.find_record(prepare_id);
-    if (prepare == nullptr) return false;
+    std::optional<OpenRecord> prepare = take_open_record(prepare_id);
+    if (!prepare) return false;
     open_record.prepare = std::move(prepare->record);
-    open_records_.erase_record(prepare_id);
     lowest_committed_prepare_ = std::min(lowest_committed_prepare_, prepare_id);
   }
-  open_records_.insert_record(next_record_id_++, std::move(open_record));
+  add_open_record(next_record_id_++, std::move(open_record));
   return true;
 }
 
@@ -108,7 +119,7 @@ bool LogState::resolve_writes(const ResolveRecord& record, RowWriter write_row) 
   WritesRecord writes;
   return entry != nullptr && decode_writes(*entry, writes) &&
          write_rows(writes.effects, writes.verdict, record.delta_results, write_row) &&
-         open_records_.erase_record(record.writes);
+         take_open_record(record.writes);
 }
 
 bool LogState::write_rows(const EffectList& effects, const Verdict& verdict,
@@ -201,6 +212,7 @@ absl::Cord LogState::encode_state() const {
 bool LogState::decode_state(std::string_view bytes, uint32_t format_version) {
   Decoder decoder(bytes);
   open_records_ = {};
+  open_record_bytes_ = 0;
   std::string_view epoch_decoder_state;
   if (!decoder.read(next_record_id_, clock_) ||
       (format_version >= kPackingVersion && !decoder.read(epoch_decoder_state)) ||
@@ -215,7 +227,7 @@ bool LogState::decode_state(std::string_view bytes, uint32_t format_version) {
     uint64_t preceding_clock = 0;
     if (format_version >= kPrecedingClockVersion && !decoder.read(preceding_clock)) return false;
     if (is_planted(PlantedBug::checkpoint_drops_prepare_clock)) preceding_clock = clock_;
-    open_records_.insert_record(id, {RecordBytes(record), RecordBytes(prepare), preceding_clock});
+    add_open_record(id, {RecordBytes(record), RecordBytes(prepare), preceding_clock});
   }
   return true;
 }

@@ -5,6 +5,7 @@
 #include <absl/functional/function_ref.h>
 
 #include <memory>
+#include <optional>
 #include <string>
 #include <string_view>
 #include <utility>
@@ -61,6 +62,7 @@ class LogState {
   // Returns the size of the records that this object has applied.
   uint64_t get_applied_bytes() const { return applied_bytes_; }
   size_t get_open_record_count() const { return open_records_.get_size(); }
+  uint64_t get_open_record_bytes() const { return open_record_bytes_; }
 
  private:
   // Encodings, from the kind on.
@@ -70,8 +72,13 @@ class LogState {
     RecordBytes prepare;
     // For a PrepareRecord: the clock that was logged before its epoch, which its vote has at least.
     uint64_t preceding_clock = 0;
+
+    size_t get_size() const { return record.get_view().size() + prepare.get_view().size(); }
   };
 
+  void add_open_record(RecordId id, OpenRecord open_record);
+  // Returns none if the record is not open.
+  std::optional<OpenRecord> take_open_record(RecordId id);
   bool apply_clock(Decoder& fields, RecordId first_id);
   bool open_writes(std::string_view bytes, Decoder& fields);
   bool write_rows(const EffectList& effects, const Verdict& verdict, const DeltaResults& delta_results,
@@ -83,6 +90,7 @@ class LogState {
 
   EpochDecoder epoch_decoder_;
   RecordWindow<OpenRecord> open_records_;
+  uint64_t open_record_bytes_ = 0;
   std::vector<RecordId> resolved_ids_;
   RecordId next_record_id_ = 1;
   RecordId lowest_committed_prepare_ = UINT64_MAX;

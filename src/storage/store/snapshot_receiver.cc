@@ -59,8 +59,11 @@ bool SnapshotReceiver::reserve_space() {
   const uint64_t min_free_bytes = context_.get_min_free_bytes(missing_bytes);
   const uint64_t shared_bytes =
       reservation_.is_held() ? min_free_bytes : std::max(min_free_bytes, context_.disk_reserve_bytes.load());
-  const SpaceLedger::Result result =
-      reservation_.try_reserve_bytes(directory_, missing_bytes, {min_free_bytes, shared_bytes});
+  // Without a missing table, the snapshot can only free space.
+  const auto headroom =
+      missing_bytes > 0 ? SpaceLedger::Headroom{min_free_bytes, shared_bytes} : SpaceLedger::Headroom{};
+  const uint64_t unwritten_bytes = missing_bytes + transfer_.manifest_size;
+  const SpaceLedger::Result result = reservation_.try_reserve_bytes(directory_, unwritten_bytes, headroom);
   lacks_space_ = result == SpaceLedger::Result::kNoSpace;
   if (result == SpaceLedger::Result::kGranted) return true;
 
@@ -70,7 +73,7 @@ bool SnapshotReceiver::reserve_space() {
     if (!last_warning_time_ || now - *last_warning_time_ > kWarningInterval) {
       last_warning_time_ = now;
       spdlog::warn("the snapshot in {} waits for {} bytes of free disk space", directory_.string(),
-                   missing_bytes + min_free_bytes);
+                   unwritten_bytes + headroom.exclusive_bytes);
     }
     // No running writer will free space. Transfers that kept their files could block each other for ever.
     if (has_files) discard_transfer();

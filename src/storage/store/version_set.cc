@@ -219,6 +219,7 @@ VersionSet::VersionSet(StoreContext& context, Path directory, size_t jitter,
   Manifest manifest;
   if (const std::optional<std::string> bytes = read_manifest_file(context_, directory_)) {
     if (!decode_manifest(*bytes, manifest)) throw_corruption("{} is malformed", manifest_path.string());
+    manifest_bytes_ = bytes->size();
     // The previous process may have stopped before this manifest was durable. The log names this start only
     // after every manifest does.
     const FileOwner& owner = context_.file_owner;
@@ -340,7 +341,8 @@ std::optional<std::array<Run, kFamilyCount>> VersionSet::copy_table(Family table
   std::array<Run, kFamilyCount> outputs;
   for (const Family family : kFamilies) {
     if (family != table_family && !(input.is_mixed && get_tree(family) == kItemTree)) continue;
-    CompactionSpace space(context_, directory_, get_pin_write_threshold(context_.disk_reserve_bytes));
+    CompactionSpace space(context_, directory_,
+                          manifest_bytes_ + get_pin_write_threshold(context_.disk_reserve_bytes));
     if (space.try_reserve_output(input.get_size()) != SpaceLedger::Result::kGranted) return std::nullopt;
     // With the input as an older run, the merge keeps every tombstone.
     std::optional<Run> output = merge_runs(family, {&input, 1}, /*older_runs=*/{&input, 1}, space);
@@ -432,7 +434,11 @@ void VersionSet::commit_version(Version version) {
   }
   // The names of new tables must be durable before the manifest that refers to them.
   sync_directory(context_.file_system, directory_);
-  write_manifest_file(context_, directory_, encode_complete_manifest(version));
+  {
+    const absl::Cord manifest = encode_complete_manifest(version);
+    manifest_bytes_ = manifest.size();
+    write_manifest_file(context_, directory_, manifest);
+  }
   // The checkpoint with which the store was opened stays in memory, because its replica may not have read it
   // yet.
   const bool is_new_checkpoint = version.flushed_buffer_count > 0 || snapshot_count_ > 0;
@@ -453,7 +459,7 @@ void VersionSet::publish_version(Version version) {
   version.is_backlogged = false;
   for (const Family family : kFamilies) {
     // The compaction reserves its space again when it starts.
-    CompactionSpace space(context_, directory_);
+    CompactionSpace space(context_, directory_, manifest_bytes_);
     const RunWindow window = pick_window(version, family, space);
     const auto overdue_count = static_cast<ptrdiff_t>(window.overdue_run_count);
     context_.compaction_pacer.add_overdue_runs(overdue_count -
@@ -584,7 +590,7 @@ std::optional<Run> VersionSet::merge_runs(Family family, std::span<const Run> in
 void VersionSet::compact_family(Family family) {
   std::unique_lock lock(commit_mutex_);
   std::vector<Run> initial_runs = get_version()->runs[family];
-  CompactionSpace space(context_, directory_);
+  CompactionSpace space(context_, directory_, manifest_bytes_);
   RunWindow window = pick_window(*get_version(), family, space);
   if (!space.is_reserved()) window = {};
   const uint64_t initial_snapshot_count = snapshot_count_;

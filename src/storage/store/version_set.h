@@ -100,6 +100,8 @@ class VersionSet {
   // A scan does not know the family of a tombstone, so each counts for both families of items.
   std::array<std::atomic<uint64_t>, kFamilyCount> skipped_tombstone_counts_{};
   bool has_directory_ = false;
+  // A commit writes the next manifest beside the current one, so a compaction leaves this much free.
+  std::atomic<uint64_t> manifest_bytes_ = 0;
 
   // Held from reading the current Version until its successor is published.
   mutable std::mutex commit_mutex_;
