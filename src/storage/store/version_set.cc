@@ -377,8 +377,6 @@ bool VersionSet::rewrite_next_table() {
   // A commit that fails may still have replaced the manifest.
   version.visit_tables([](const auto& live_table) { live_table->set_obsolete(false); });
   commit_version(std::move(version));
-  if (!find_table_without_id(*get_version()).first)
-    spdlog::info("{} has no table of an earlier format version left", directory_.string());
   return true;
 }
 
@@ -449,6 +447,8 @@ void VersionSet::commit_version(Version version) {
     version.is_metadata_on_disk = true;
   }
   ensure_marker();
+  if (find_table_without_id(*get_version()).first && !find_table_without_id(version).first)
+    spdlog::info("{} has no table of an earlier format version left", directory_.string());
   get_version()->visit_tables([](const auto& table) { table->set_obsolete(true); });
   version.visit_tables([](const auto& table) { table->set_obsolete(false); });
   publish_version(std::move(version));
