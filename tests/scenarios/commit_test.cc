@@ -96,6 +96,17 @@ TEST_F(ShortExpiry, AttemptDoesNotExecuteAfterItsExpiryIndex) {
   EXPECT_EQ(execute_request(kFrankfurt, transfer_, "transfer-id"), "committed");
 }
 
+// The decider seals more than 50 epochs while an attempt is on its way to it.
+TEST_F(ShortExpiry, ResendCommitsAtABusyDecider) {
+  for (Duration delay = 0ms; delay < 5s; delay += 1ms)
+    schedule_task(delay, [this] { submit_transaction(kTokyo, {make_add(make_key(kTokyo, "counter"), 1)}); });
+  run_for(500ms);
+  const Time start_time = environment_.get_time();
+  EXPECT_EQ(execute_request(kFrankfurt, transfer_), "committed");
+  EXPECT_LT(environment_.get_time() - start_time, 3s);
+  run_for(5s);
+}
+
 TEST_F(Commit, CommitOfALostPrepareDoesNotDecideAResend) {
   block_replication(kFrankfurt);
   const SendHandle first_send = submit_transaction(kOregon, transfer_, "transfer-id");

@@ -317,6 +317,18 @@ void Origin::send_early_answer(OriginPiece& piece, const Evaluation& evaluation)
   piece.reservation = evaluation.reserve_amounts();
 }
 
+// A busy decider may seal more than attempt_expiry_epochs in a round trip, and all attempts would expire. So
+// an attempt lasts at least as long as its request has already waited, up to the time that its votes need.
+uint64_t Origin::get_expiry_epoch_count(const OriginPiece& piece) const {
+  const ProtocolOptions& options = context_.options;
+  const uint64_t now_us = context_.clock.wall_clock;
+  const Duration age(now_us - std::min(now_us, piece.lock_plan.priority.start_timestamp));
+  const Duration max_duration =
+      2 * context_.directory.get_max_normal_round_trip() + options.heartbeat_interval;
+  return std::max<uint64_t>(options.attempt_expiry_epochs,
+                            std::min(age, max_duration) / options.epoch_interval);
+}
+
 void Origin::start_attempt(OriginPiece& piece, Evaluation& evaluation) {
   if (evaluation.has_passed()) export_results(evaluation.verdict.results, piece.split);
   const TransactionSplit& split = piece.split;
@@ -330,7 +342,7 @@ void Origin::start_attempt(OriginPiece& piece, Evaluation& evaluation) {
   const Attempt attempt{.id = open_attempts_.open_attempt(piece.get_fields(), std::move(piece.progress)),
                         .decider = piece.decider,
                         .decider_term = decider_status.term,
-                        .expiry_index = decider_index + context_.options.attempt_expiry_epochs,
+                        .expiry_index = decider_index + get_expiry_epoch_count(piece),
                         .vote_count = static_cast<uint16_t>(split.remote_pieces.size()),
                         .is_read_only = !split.is_write,
                         .start_timestamp = piece.lock_plan.priority.start_timestamp,

@@ -47,6 +47,7 @@ class Origin {
   void finish_locally(OriginPiece& piece, Evaluation& evaluation);
   // Arranges to run the transaction again, and returns true, if one of its shards cannot take part now.
   bool hold_if_unavailable(OriginPiece& piece);
+  uint64_t get_expiry_epoch_count(const OriginPiece& piece) const;
   void start_attempt(OriginPiece& piece, Evaluation& evaluation);
   bool can_answer_provisionally(const OriginPiece& piece, const Evaluation& evaluation) const;
   // Answers provisionally, if that is safe, for a piece that has passed but will run later.
