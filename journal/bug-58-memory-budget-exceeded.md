@@ -30,10 +30,33 @@ One transaction that appends to 32 MiB on each of two nodes, and puts 8 MiB, sti
 
 A piece also frees the values of its overdraft before its output is logged. No format changes. An open record takes 32 bytes more; the effect on speed was not measured.
 
+## A slow front-end thread, and the buffers of idle leaders
+
+`SustainedLoadMemoryTest.WritesAndReads` failed again in a full run beside other clusters, at 257 MiB. That run has no profile. A developer (a model) then slowed one resource at a time. Syncs delayed by up to
+200 ms gave 174 MiB, one or two cores 161 to 175, and workers paused for 0.6 s gave 181. Pauses of the front-end thread reproduced the excess.
+
+| Cause | Fix | Test |
+|---|---|---|
+| Nothing bounded the answers between the workers and the front end. Each read added its results twice. | `QueuedResultLimit` drops large results beyond the limit for unread answers, as the front end does, and provisional ones beyond half of it. | `QueuedResultTest` |
+| Each leader kept three buffers of up to 1 MiB after a write, in no pool: 22 MiB at one peak. | A shard frees such a buffer after contents of more than 64 KiB. | `LeaderMemoryTest.AppliedWriteLeavesNoLargeBuffer` |
+| A new leader copied each unapplied row twice: 143 MiB in one run of the appends. | The key refers to the write's bytes, as after any resolved write. | `LeaderMemoryTest.NewLeaderCopiesAnUnappliedRowOnce` |
+
+| Highest node in each run of that test, MiB | Before | After |
+|---|---|---|
+| Unchanged; the load average was over 120 before, and under 20 after | 184, 190, 186 | 174, 180, 168, 196, 181, 170, 167 |
+| Front-end threads paused for 1 s at a time; the same load averages | 226 | 172 |
+| Paused for 2 s at a time; a load average of 11 | 230, **437** | 185, 160 |
+
+So the test is no longer marked as an expected failure. The cost is an allocation for each epoch or piece over 64 KiB; its effect on speed was not measured.
+
 ## What is open
 
 - Appends of 32 MiB at each of five sites reached 294 MiB of 256. Each node then stores 96 MiB, as a prepared record and again as a frame, an epoch, a log write or a write set. A lower limit would
   reject transactions that `2334fa5` committed. Logging an append as its suffix would remove the cause, but followers would have to read their stores.
+  With puts of 8 MiB, `append_exceeds_budget.py` reached 309 MiB before the last three fixes and 281 after, in one run each. Of the latter, 32 MiB were two copies of an epoch that the log was relocating.
+  The script's transaction had exceeded the size limit by 1,204 bytes, so it failed in its setup; its puts are now 824 bytes smaller each.
+- Received frames that wait for a slow worker are in no pool. They had 43 MiB with five nodes on one core. A worker now frees each batch once it has read it, which no test shows. A bound needs flow control
+  between the workers and the transport, which was not tried.
 - Under 256 MiB, the copies of one transaction of 8 MiB do not fit beside the program's 48 MiB and storage's 32. Refusing such a budget, or such a transaction, would stop clusters and
   programs that `2334fa5` ran as documented.
 - The largest reads and writes together reached 262, 259 and 262 MiB after 61 to 113 s, before the shared buffers. These remove up to 38 MiB of checkpoint copies and the packets' copies from that load,
@@ -59,5 +82,4 @@ It was not kept. Work that is already admitted makes most of the copies, so the 
 exceed the limit would also be refused at every resend.
 
 A bound needs one reservation that covers all later copies of a transaction on every node that it reaches, or reference-counted buffers in all stages. Only the two above are shared.
-`SustainedLoadMemoryTest.WritesAndReads` has this load, and failed again in a full run, at 257 MiB. That run took 25 s beside other clusters; six further runs peaked at 178 to 201 MiB. The cause is this open bug, so an excess in that
-test now counts as an expected failure. Its load and its other assertions are unchanged, and `SustainedLoadWithLargerBudgetTest` holds the same load to a budget of 512 MiB. The fix of this bug must remove the mark.
+`SustainedLoadMemoryTest.WritesAndReads` keeps its load and its limit, so a failure is not excluded.

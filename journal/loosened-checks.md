@@ -118,5 +118,3 @@ Testers (models) who had written none of these changes judged them by reading.
 | Two tests of bug 69, which now use `kFull` | **As strict,** but the random simulation no longer stopped an idle clock. It now draws that level too. |
 | `GarbageSpaceTest` | **Slightly weaker:** it sets the low-disk flag instead of limiting the space. |
 | `replace_refused_backups` in the simulator | **No check is weaker.** It does not assert the refusal, which a scenario does. |
-
-`SustainedLoadMemoryTest.WritesAndReads` is **looser, and open.** It shows [bug 58](bug-58-memory-budget-exceeded.md) now and then, and is marked as an expected failure. No test holds that load to 256 MiB; a new one holds it to 512 MiB.

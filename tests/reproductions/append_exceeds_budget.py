@@ -38,7 +38,7 @@ with Cluster(memory=f"{BUDGET_MIB}MiB", workers=2, round_trip_scale=0.2) as clus
         Operation(kind=Operation.APPEND, partition=partition, item=item, bytes_value=b"x")
         for partition, item in ([] if IS_CONTROL else keys)
     ]
-    operations += [make_put(partitions[0], b"new-%d" % index, MIB - 200) for index in range(8)]
+    operations += [make_put(partitions[0], b"new-%d" % index, MIB - 1024) for index in range(8)]
     commit_operations(execute, operations)
     time.sleep(2)
 exit_with_verdict(

@@ -92,13 +92,9 @@ class MemoryBudgetTest : public testing::Test {
   void TearDown() override {
     for (NodeId node = 0; cluster_ != nullptr && node < kNodeCount; ++node) {
       const auto usage = bench::read_process_usage(cluster_->find_node_pid(node).value());
-      const uint64_t peak_mebibytes = usage.value().peak_memory_bytes >> 20;
-      RecordProperty(fmt::format("peak_mebibytes_{}", node), static_cast<int>(peak_mebibytes));
-      if (is_excess_expected_ && peak_mebibytes > get_budget_bytes() >> 20) {
-        fmt::print("expected failure, known issue 58: {} MiB on node {}\n", peak_mebibytes, node);
-        continue;
-      }
-      EXPECT_LE(peak_mebibytes, get_budget_bytes() >> 20) << "MiB on node " << node;
+      RecordProperty(fmt::format("peak_mebibytes_{}", node),
+                     static_cast<int>(usage.value().peak_memory_bytes >> 20));
+      EXPECT_LE(usage.value().peak_memory_bytes >> 20, get_budget_bytes() >> 20) << "MiB on node " << node;
     }
   }
 
@@ -150,8 +146,6 @@ class MemoryBudgetTest : public testing::Test {
   }
 
   std::unique_ptr<LocalCluster> cluster_;
-  // A node beyond its budget is then reported as an expected failure.
-  bool is_excess_expected_ = false;
 };
 
 TEST_F(MemoryBudgetTest, ConcurrentLargestWritesAllCommit) {
@@ -330,19 +324,7 @@ class SustainedLoadMemoryTest : public MemoryBudgetTest {
 
 TEST_F(SustainedLoadMemoryTest, CrossShardWrites) { run_load(20, 0); }
 TEST_F(SustainedLoadMemoryTest, Reads) { run_load(0, 20); }
-
-// This load is a trigger of known issue 58, which depends on timing.
-TEST_F(SustainedLoadMemoryTest, WritesAndReads) {
-  is_excess_expected_ = true;
-  run_load(20, 20);
-}
-
-// The least budget that known issue 58 does not affect.
-class SustainedLoadWithLargerBudgetTest : public SustainedLoadMemoryTest {
-  uint64_t get_budget_bytes() const override { return uint64_t{512} << 20; }
-};
-
-TEST_F(SustainedLoadWithLargerBudgetTest, WritesAndReads) { run_load(20, 20); }
+TEST_F(SustainedLoadMemoryTest, WritesAndReads) { run_load(20, 20); }
 
 TEST_F(SustainedLoadMemoryTest, BulkLoadOfSmallRows) {
   std::atomic<int> commit_count = 0;

@@ -74,6 +74,13 @@ class VersionChain {
   // Moves `write` into the base, and returns the new base. The base keeps the bytes of `write` until
   // release_write.
   const Value& resolve_write(Version& write);
+  // Frees the copy that set_base has made of the resolved `write`. The base keeps the bytes of `write` until
+  // release_write.
+  void share_base(const Version& write) {
+    base_ = write.value;
+    base_write_ = &write;
+    base_bytes_.reset();
+  }
   // Copies the base if it has the bytes of the resolved `write`, which is about to be destroyed.
   void release_write(const Version& write) {
     if (base_write_ == &write) set_base(write.value);

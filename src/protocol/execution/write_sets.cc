@@ -113,7 +113,7 @@ void WriteSets::install_record(WritesRecord& record, const SoleUse* sole_use, ui
     buffer_.clear();
     append_encoded(buffer_, record.verdict, record.effects);
     set->deferred_encoding = ArenaBytes<WriteSet>(buffer_.get_view());
-    buffer_.clear();
+    clear_shard_buffer(buffer_);
     set->delta_results = sole_use->delta_results;
     overlay_.defer_keys(*set, *sole_use);
   } else if (!is_lost) {
@@ -165,7 +165,7 @@ void WriteSets::create_writes(WriteSet& set, const EffectList& effects, const Ve
   } else {
     set.value_bytes = ArenaBytes<WriteSet>(buffer_.get_view());
   }
-  buffer_.clear();
+  clear_shard_buffer(buffer_);
   const char* bytes = (is_large ? set.large_value_bytes->get_view() : set.value_bytes.get_view()).data();
   for (Write& write : set.writes) {
     write.value.bytes = {bytes, write.value.bytes.size()};
@@ -195,6 +195,7 @@ void WriteSets::restore_resolved_row(const RowKey& key, const Value& value, Epoc
   write.value = {value.kind, value.integer, set->value_bytes.get_view()};
   write.is_resolved = true;
   overlay_.add_write(key, write);
+  if (!write.is_unindexed) write.key->versions.share_base(write);
   resolved_.push_back({resolved_index, std::move(set)});
 }
 

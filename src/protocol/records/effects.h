@@ -9,6 +9,7 @@
 #include "model/answer.h"
 #include "ports/shard_store.h"
 #include "protocol/records/request_digest.h"
+#include "protocol/records/shard_buffer.h"
 
 namespace tideline {
 
@@ -77,7 +78,7 @@ struct EffectList {
 class EffectWriter {
  public:
   void clear() {
-    bytes_.clear();
+    clear_shard_buffer(bytes_);
     count_ = 0;
     partition_ = {};
   }
@@ -169,8 +170,7 @@ class RowExpander {
         return;
       }
       visit(row);
-      // This also frees a large buffer.
-      buffer_.clear();
+      clear_shard_buffer(buffer_);
     });
   }
 

@@ -8,6 +8,7 @@
 #include "protocol/records/epoch_encoder.h"
 #include "protocol/records/log_state.h"
 #include "protocol/records/records.h"
+#include "protocol/records/shard_buffer.h"
 
 namespace tideline {
 
@@ -64,7 +65,7 @@ class EpochBuilder {
     logged_clock_ = clock_;
     Epoch epoch{position_.index++, position_.term,
                 std::make_shared<const std::string>(encoder_.encode_epoch(header_, records_))};
-    records_.clear();
+    clear_shard_buffer(records_);
     header_ = {.previous_term = position_.term, .durable_index = durable_index};
     is_needed_ = false;
     return epoch;

@@ -181,7 +181,8 @@ bool Dispatcher::deliver_answers(Time now) {
   const bool have_workers_stopped = runtime_.get_state() == NodeState::kStopped;
   runtime_.get_answer_queue(frontend_index_).pop_all(answer_batches_);
   const bool has_answers = !answer_batches_.empty();
-  for (const AnswerBatch& batch : answer_batches_) route_batch(batch, now);
+  // Each batch is freed before the next is copied, because its results then no longer count as queued.
+  for (AnswerBatch& batch : answer_batches_) route_batch(std::exchange(batch, {}), now);
   answer_batches_.clear();
   for (uint32_t slot = 0; have_workers_stopped && sends_.get_used_count() > 0; ++slot) {
     if (sends_[slot].sink != nullptr) route_answer(slot, make_unknown_answer(Cause::kNodeStopping), now);
@@ -200,7 +201,9 @@ void Dispatcher::route_batch(const AnswerBatch& batch, Time now) {
     Answer answer;
     TIDELINE_CHECK(decoder.read(answer));
     route_answer(slot, answer, now);
+    runtime_.get_queued_result_limit().release_results(answer);
   }
+  statistics_.dropped_results.add_amount(batch.dropped_result_count);
 }
 
 void Dispatcher::route_answer(uint32_t slot, const Answer& answer, Time now) {

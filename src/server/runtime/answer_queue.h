@@ -16,6 +16,8 @@ struct AnswerBatch {
   std::vector<uint32_t> slots;
   // Concatenated encoded Answers.
   ByteBuffer answers;
+  // The answers that the QueuedResultLimit has refused since the previous batch.
+  uint32_t dropped_result_count = 0;
 };
 
 // All methods are thread-safe.

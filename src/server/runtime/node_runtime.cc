@@ -91,12 +91,13 @@ NodeRuntime::NodeRuntime(ClusterConfig config, ServerOptions options)
       shard_workers_(topology_.assign_workers(options_.node, get_node_config().resources.worker_threads)),
       buffer_pool_(options_.limits.node_buffer_bytes),
       large_request_pool_(options_.limits.large_request_bytes, topology_.shards.size()),
+      queued_result_limit_(options_.limits.node_buffer_bytes),
       tick_clock_(options_.limits.min_tick_period, get_node_config().resources.worker_threads),
       answer_queues_(get_node_config().resources.frontend_threads),
       worker_pool_(get_node_config().resources.worker_threads, tick_clock_, *this) {
   WorkerOutputSink& sink = *this;
   for (int index = 0; index < get_node_config().resources.worker_threads; ++index) {
-    workers_.push_back(std::make_unique<WorkerDriver>(answer_queues_.size(), sink,
+    workers_.push_back(std::make_unique<WorkerDriver>(answer_queues_.size(), sink, queued_result_limit_,
                                                       [this, index] { worker_pool_.wake_worker(index); }));
   }
 }

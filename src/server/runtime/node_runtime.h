@@ -59,6 +59,7 @@ class NodeRuntime final : private WorkerOutputSink, private PeerListener, privat
   uint16_t get_worker_index(ShardId shard) const { return shard_workers_[shard]; }
   WorkerDriver& get_worker(size_t worker_index) { return *workers_[worker_index]; }
   AnswerQueue& get_answer_queue(size_t frontend_index) { return answer_queues_[frontend_index]; }
+  QueuedResultLimit& get_queued_result_limit() { return queued_result_limit_; }
   // Returns the status of each worker, or none if the workers are not running. Fails if one is unresponsive.
   absl::StatusOr<std::vector<WorkerStatus>> collect_worker_statuses(Duration timeout = kStatusTimeout);
 
@@ -85,6 +86,7 @@ class NodeRuntime final : private WorkerOutputSink, private PeerListener, privat
   const std::vector<uint16_t> shard_workers_;
   MemoryPool buffer_pool_;
   MemoryPool large_request_pool_;
+  QueuedResultLimit queued_result_limit_;
   TickClock tick_clock_;
   std::atomic<NodeState> state_ = NodeState::kStarting;
   std::atomic<uint64_t> start_count_ = 0;

@@ -41,8 +41,12 @@ std::vector<ReplicaDisk> take_disks(NodeStorage& storage, uint16_t worker_index)
 
 }  // namespace
 
-WorkerDriver::WorkerDriver(size_t frontend_count, WorkerOutputSink& sink, std::function<void()> wake_worker)
-    : sink_(sink), wake_worker_(std::move(wake_worker)), answer_batches_(frontend_count) {}
+WorkerDriver::WorkerDriver(size_t frontend_count, WorkerOutputSink& sink, QueuedResultLimit& result_limit,
+                           std::function<void()> wake_worker)
+    : sink_(sink),
+      result_limit_(result_limit),
+      wake_worker_(std::move(wake_worker)),
+      answer_batches_(frontend_count) {}
 
 void WorkerDriver::configure_worker(const WorkerConfig& config, NodeStorage& storage) {
   config_ = config;
@@ -94,9 +98,11 @@ Time WorkerDriver::run_iteration() {
 }
 
 void WorkerDriver::apply_inputs(Worker& worker) {
-  for (const SharedPacketBatch& batch : inputs_.packet_batches) {
+  for (SharedPacketBatch& batch : inputs_.packet_batches) {
     for (const PacketBatch::Packet& packet : batch->packets)
       worker.receive_packet(packet.sender, packet.bytes);
+    // The worker has copied what it keeps, so a backlog would otherwise be in memory twice.
+    batch.reset();
   }
   inputs_.packet_batches.clear();
   for (SendBatch& batch : inputs_.send_batches) submit_sends(worker, std::exchange(batch, {}));
@@ -124,6 +130,7 @@ void WorkerDriver::publish_outputs() {
     sink_.send_to_frontend(static_cast<uint16_t>(index), is_large ? std::exchange(batch, {}) : batch);
     batch.slots.clear();
     batch.answers.clear();
+    batch.dropped_result_count = 0;
   }
 }
 
@@ -144,6 +151,11 @@ void WorkerDriver::send_large_packet(NodeId receiver, Lane lane,
 void WorkerDriver::send_answer(ClientTag tag, const Answer& answer) {
   const auto frontend_index = static_cast<uint16_t>(tag.request >> 32);
   AnswerBatch& batch = answer_batches_[frontend_index];
+  if (!result_limit_.reserve_results(answer)) {
+    ++batch.dropped_result_count;
+    if (answer.is_final) send_answer(tag, make_dropped_result_answer(answer.verdict));
+    return;
+  }
   batch.slots.push_back(static_cast<uint32_t>(tag.request));
   append_encoded(batch.answers, answer);
   // The next answer would copy a large one to grow the batch.

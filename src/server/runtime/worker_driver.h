@@ -12,6 +12,7 @@
 #include "protocol/worker.h"
 #include "server/runtime/answer_queue.h"
 #include "server/runtime/packet_batch.h"
+#include "server/runtime/queued_result_limit.h"
 #include "server/runtime/send_batch.h"
 #include "storage/node_storage.h"
 
@@ -34,7 +35,8 @@ class WorkerDriver final : private WorkerHost {
   using Task = std::function<void(Worker&)>;
 
   // `wake_worker` is called after each post, and must cause a run_iteration.
-  WorkerDriver(size_t frontend_count, WorkerOutputSink& sink, std::function<void()> wake_worker);
+  WorkerDriver(size_t frontend_count, WorkerOutputSink& sink, QueuedResultLimit& result_limit,
+               std::function<void()> wake_worker);
   ~WorkerDriver() override { destroy_worker(); }
 
   // The first run_iteration constructs the Worker from these. Earlier inputs wait for it.
@@ -68,6 +70,7 @@ class WorkerDriver final : private WorkerHost {
   void report_event(ShardId shard, Term term, std::string_view event) override;
 
   WorkerOutputSink& sink_;
+  QueuedResultLimit& result_limit_;
   const std::function<void()> wake_worker_;
   std::mutex inputs_mutex_;
   Inputs pending_inputs_;
