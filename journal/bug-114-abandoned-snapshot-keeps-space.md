@@ -6,7 +6,7 @@
 
 **Cause.** Only a timeout removed the partial snapshot, whose files also left no room for a compaction.
 
-**Fix.** At its first epoch that it has not missed, a follower discards its partial snapshot, also one from before its start.
+**Fix.** When it accepts an epoch, a follower discards its partial snapshot, also one from before its start.
 
 **Tests.** `CatchUpWithSlowSnapshot.FollowerThatCatchesUpFromTheLogDiscardsItsPartialSnapshot` fails without it; `SnapshotTest.ADiscardedTransferLeavesNoTablesAndCanStartAgain`.
 

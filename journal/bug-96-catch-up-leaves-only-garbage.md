@@ -14,7 +14,7 @@ unsealed pin of a stalled shard.
 
 An independent tester (a model) of this fix stopped a shard twice, with the third copy down. The follower kept room for a compaction, or asked for a snapshot beyond the leader's last durable epoch,
 which needed the follower itself. Both rules now yield while the shard has confirmed nothing for a second. `CatchUpSpaceScenario.BacklogUsesTheRoomOfACompactionIfTheShardHasNoOtherFollower` and
-`CatchUpWithSnapshotSpace.RequestAtTheLastDurableEpochDoesNotStopTheShard` test that. With one site down, a catch-up of overwrites can therefore still use up its space.
+`CatchUpWithSnapshotSpace.RequestAtTheLastDurableEpochDoesNotStopTheShard` test that. That caused [bug 116](bug-116-catch-up-outruns-compaction.md).
 
 | Rejected | Why |
 |---|---|

@@ -13,6 +13,8 @@ struct UsableDiskBytes {
   uint64_t on_all_volumes = UINT64_MAX;
   // Without a volume that has only the log, which reuses its segments.
   uint64_t on_store_volumes = UINT64_MAX;
+  // A compaction is about to free space, or a checkpoint may make one due.
+  bool is_writing_tables = false;
 };
 
 class CatchUpSpace {
@@ -23,6 +25,7 @@ class CatchUpSpace {
     const uint64_t usable_bytes = usable.on_all_volumes;
     usable_bytes_ = usable.on_store_volumes;
     largest_store_bytes_ = largest_store_bytes;
+    is_writing_tables_ = usable.is_writing_tables;
     credit_bytes_ = static_cast<int64_t>(
         (usable_bytes - std::min(usable_bytes, unapplied_bytes * kCopyCount)) / kSpacePerCreditByte);
   }
@@ -33,6 +36,7 @@ class CatchUpSpace {
   }
   // True if the largest store can be compacted.
   bool has_compaction_space() const { return usable_bytes_ > largest_store_bytes_; }
+  bool is_writing_tables() const { return is_writing_tables_; }
   // The sum of all charges.
   uint64_t get_charged_bytes() const { return charged_bytes_; }
   // True if the epochs since get_charged_bytes returned `start_bytes` take half as much space as is left.
@@ -51,6 +55,7 @@ class CatchUpSpace {
   // For tables.
   std::atomic<uint64_t> usable_bytes_ = UINT64_MAX;
   std::atomic<uint64_t> largest_store_bytes_ = 0;
+  std::atomic<bool> is_writing_tables_ = false;
   std::atomic<uint64_t> charged_bytes_ = 0;
 };
 

@@ -103,6 +103,7 @@ class DiskNodeStorage final : public NodeStorage {
   }
 
   uint64_t get_largest_store_bytes() const override { return list_largest_store_sizes(1).front(); }
+  bool is_writing_tables() const override { return context_.counters.unfinished_table_job_count > 0; }
 
   uint64_t get_working_disk_bytes() const override {
     // Each thread may rewrite a whole store before it removes the inputs.

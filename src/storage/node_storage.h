@@ -120,6 +120,8 @@ class NodeStorage {
   // Returns the disk space that the log, checkpoints and compactions may take without any new rows.
   virtual uint64_t get_working_disk_bytes() const = 0;
   virtual uint64_t get_largest_store_bytes() const = 0;
+  // True if a checkpoint, or a compaction that fits on its volume, is queued or running.
+  virtual bool is_writing_tables() const = 0;
   // Returns what the write buffers, and the compactions and snapshot transfers on `device`, have yet to
   // write.
   virtual uint64_t get_pending_disk_bytes(uint64_t device) const = 0;

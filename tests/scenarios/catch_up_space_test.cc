@@ -18,8 +18,9 @@ class CatchUpSpaceScenario : public Scenario {
     get_node(kFrankfurt).get_process()->get_workers().front().post_input([=, this](Worker& worker) {
       const uint64_t usable_bytes =
           get_usable_disk_bytes({2 * kReserveBytes, byte_count}, /*pending_bytes=*/0);
-      worker.record_disk_usage({usable_bytes, has_log_volume_ ? 1000 * kReserveBytes : usable_bytes},
-                               largest_store_bytes);
+      worker.record_disk_usage(
+          {usable_bytes, has_log_volume_ ? 1000 * kReserveBytes : usable_bytes, is_writing_tables_},
+          largest_store_bytes);
     });
   }
 
@@ -51,6 +52,7 @@ class CatchUpSpaceScenario : public Scenario {
   std::mt19937_64 random_{1};
   // The reported space is that of the log's own volume, and the stores have a large one.
   bool has_log_volume_ = false;
+  bool is_writing_tables_ = false;
 };
 
 TEST_F(CatchUpSpaceScenario, LargeBacklogWaitsForSpace) {
@@ -97,6 +99,20 @@ TEST_F(CatchUpSpaceScenario, BacklogUsesTheRoomOfACompactionIfTheShardHasNoOther
     run_for(1s);
   }
   EXPECT_EQ(await_answer(submit_transaction(kVirginia, {make_get(virginia_wallet_)})), "committed 100");
+}
+
+TEST_F(CatchUpSpaceScenario, BacklogWaitsForARunningCompactionEvenIfTheShardHasNoOtherFollower) {
+  miss_epochs(40);
+  get_node(kOregon).crash_process();
+  submit_transaction(kVirginia, {make_get(virginia_wallet_)});
+  for (const bool is_writing_tables : {true, false}) {
+    is_writing_tables_ = is_writing_tables;
+    for (int measurement = 0; measurement < 20; ++measurement) {
+      report_free_bytes(kReserveBytes / 4, /*largest_store_bytes=*/kReserveBytes / 4);
+      run_for(1s);
+    }
+    EXPECT_EQ(get_lag() > 30, is_writing_tables);
+  }
 }
 
 TEST_F(CatchUpSpaceScenario, EpochThatDoesNotFitWaits) {
@@ -215,6 +231,11 @@ TEST_F(CatchUpWithSlowSnapshot, FollowerThatCatchesUpFromTheLogDiscardsItsPartia
   ASSERT_TRUE(has_partial_snapshot());
   // The shard now needs Frankfurt, which therefore returns to the log.
   get_node(kOregon).crash_process();
+  // Only a few more epochs fit.
+  report_free_bytes(kReserveBytes / 4);
+  run_for(3s);
+  EXPECT_GT(get_lag(), 20U);
+  EXPECT_FALSE(has_partial_snapshot());
   report_free_bytes(4 * kReserveBytes);
   ASSERT_EQ(execute_request(kVirginia, {make_get(virginia_wallet_)}), "committed 100");
   run_for(1s);

@@ -81,6 +81,40 @@ TEST_F(CompactionSpaceTest, ACompactionLeavesSpaceForItsManifest) {
   EXPECT_GT(count_runs(), 1);
 }
 
+// Half of the rows are garbage. The output takes one run, and the allowance for its error half of one.
+TEST_F(CompactionSpaceTest, ACompactionOfGarbageRunsIfOnlyItsEstimateFits) {
+  node_.file_system.available_bytes = kRunBytes * 5 / 4;
+  node_.storage->set_disk_space_low(true);
+  for (size_t index = 0; index < 2 * kRowsPerRun; ++index) {
+    node_.put_bytes("p", std::to_string(index % kRowsPerRun), make_random_bytes(kValueBytes, index));
+    if ((index + 1) % kRowsPerRun == 0) node_.save_checkpoint(index);
+  }
+  node_.get_store().set_serving(true);
+  wait_for_compaction();
+  EXPECT_EQ(count_runs(), 1);
+}
+
+TEST_F(CompactionSpaceTest, TheNodeReportsUnfinishedCheckpointsAndCompactions) {
+  node_.file_system.available_bytes = 0;
+  write_runs();
+  const auto expect_report = [&](const auto& start_job) {
+    wait_until([&] { return !node_.storage->is_writing_tables(); });
+    node_.file_system.set_blocked_suffix(".sst");
+    start_job();
+    EXPECT_NO_THROW(wait_until([&] { return node_.storage->is_writing_tables(); }));
+    node_.file_system.set_blocked_suffix(std::nullopt);
+    wait_until([&] { return !node_.storage->is_writing_tables(); });
+  };
+  expect_report([&] {
+    node_.file_system.available_bytes = 100 * kRunBytes;
+    node_.get_store().set_serving(true);
+  });
+  expect_report([&] {
+    node_.put_bytes("p", "item", "value");
+    node_.get_store().start_checkpoint({.index = 1000});
+  });
+}
+
 TEST_F(CompactionSpaceTest, ARunningCompactionRemovesItsOutputWhenTheSpaceIsGone) {
   node_.file_system.available_bytes = 0;
   write_runs();

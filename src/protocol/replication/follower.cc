@@ -37,11 +37,6 @@ void Follower::restart_space_accounting() {
   early_snapshot_ = EarlySnapshot::kUntried;
 }
 
-void Follower::finish_catch_up() {
-  restart_space_accounting();
-  if (std::exchange(may_have_partial_snapshot_, false)) replica_.store.discard_partial_snapshot();
-}
-
 void Follower::record_shard_progress() {
   const LeaderStatus& status = context_.directory.get_leader(replica_.shard).status;
   if (std::exchange(leader_durable_index_, status.durable_index) != status.durable_index ||
@@ -56,9 +51,12 @@ Follower::EarlySnapshot Follower::get_early_snapshot() const {
 
 bool Follower::lacks_catch_up_space() const {
   const CatchUpSpace& space = context_.memory.catch_up_space;
+  // Even if the shard waits, a large catch-up must not outrun the compactions that remove its garbage.
+  const bool needs_compaction_space =
+      get_early_snapshot() == EarlySnapshot::kTooLarge ||
+      (early_snapshot_ != EarlySnapshot::kUntried && space.is_writing_tables());
   return is_catching_up_ &&
-         (!space.has_space(offered_bytes_) ||
-          (get_early_snapshot() == EarlySnapshot::kTooLarge && !space.has_compaction_space()));
+         (!space.has_space(offered_bytes_) || (needs_compaction_space && !space.has_compaction_space()));
 }
 
 bool Follower::is_congested() const {
@@ -96,7 +94,10 @@ void Follower::handle_append(const Append& append) {
   offered_bytes_ = append.payload.size();
   is_catching_up_ = append.is_missed;
   if (is_congested()) return;
-  std::exchange(is_catching_up_, false) ? charge_missed_epoch(append.payload.size()) : finish_catch_up();
+  std::exchange(is_catching_up_, false) ? charge_missed_epoch(append.payload.size())
+                                        : restart_space_accounting();
+  // Its files and its reservation would leave no room to compact what the log brings instead.
+  if (std::exchange(may_have_partial_snapshot_, false)) replica_.store.discard_partial_snapshot();
   offered_bytes_ = 0;
   space_wait_start_ = context_.clock.now;
   if (log.get_term(index) != append.epoch_term) {

@@ -43,8 +43,6 @@ class Follower {
 
   void charge_missed_epoch(size_t byte_count);
   void restart_space_accounting();
-  // Follows each accepted epoch that was not missed.
-  void finish_catch_up();
   // Forgets what was learned from the leader of an earlier term.
   void synchronize_term();
   void record_shard_progress();

@@ -38,8 +38,9 @@ void DiskSpaceMonitor::measure_space() {
   reserve_bytes_ = volume.reserve_bytes;
   storage.set_disk_reserve(volume.reserve_bytes);
   storage.set_disk_space_low(volume.space != DiskSpace::kAmple);
-  const UsableDiskBytes usable_bytes = volumes_.measure_usable_bytes(
+  UsableDiskBytes usable_bytes = volumes_.measure_usable_bytes(
       working_bytes, [&](uint64_t device) { return storage.get_pending_disk_bytes(device); });
+  usable_bytes.is_writing_tables = storage.is_writing_tables();
   runtime_.get_worker(0).post_task(
       [usable_bytes, store_bytes = storage.get_largest_store_bytes()](Worker& worker) {
         worker.record_disk_usage(usable_bytes, store_bytes);

@@ -33,6 +33,7 @@ struct StoreCounters {
   std::atomic<uint64_t> snapshot_sent_bytes = 0;
   std::atomic<uint64_t> snapshot_install_count = 0;
   // Current values.
+  std::atomic<size_t> unfinished_table_job_count = 0;
   std::atomic<size_t> table_bytes = 0;
   std::atomic<size_t> open_table_count = 0;
   std::atomic<size_t> open_table_bytes = 0;

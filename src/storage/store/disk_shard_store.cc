@@ -174,10 +174,12 @@ void DiskShardStore::start_checkpoint(Checkpoint checkpoint) {
   ++started_checkpoint_count_;
   started_checkpoint_index_ = checkpoint.index;
   requested_checkpoint_index_ = 0;
+  ++context_.counters.unfinished_table_job_count;
   // Without the barrier, a crash could leave replaced epochs in the log below the checkpoint.
   commit_queue_.post_task([this, buffer = view_->buffers.front(), barrier = hooks_.make_log_barrier(),
                            checkpoint = std::make_shared<const Checkpoint>(std::move(checkpoint))] {
     versions_.flush_buffer(*buffer, checkpoint, barrier);
+    --context_.counters.unfinished_table_job_count;
   });
   replace_open_buffer(view_->buffers);
 }

@@ -466,7 +466,11 @@ void VersionSet::publish_version(Version version) {
                                                std::exchange(overdue_run_counts_[family], overdue_count));
     version.is_backlogged |= window.overdue_run_count > 0 && window.run_count >= kBackloggedRunCount;
     if (space.is_reserved() && !std::exchange(is_compacting_[family], true)) {
-      context_.compaction_pool.post_task([this, family] { compact_family(family); });
+      ++context_.counters.unfinished_table_job_count;
+      context_.compaction_pool.post_task([this, family] {
+        compact_family(family);
+        --context_.counters.unfinished_table_job_count;
+      });
     }
   }
   auto exchanged_version = std::make_shared<const Version>(std::move(version));
@@ -536,8 +540,12 @@ RunWindow VersionSet::pick_window(const Version& version, Family family, Compact
     const uint64_t live_bytes = garbage.total_bytes - garbage.garbage_bytes;
     // A quarter of the input is about three standard errors of a sample of 32 rows.
     const uint64_t error_bytes = std::min({live_bytes, garbage.garbage_bytes, garbage.total_bytes / 4});
-    if (is_full_compaction_due(garbage) && reserve_output({0, summaries.size()}, live_bytes + error_bytes))
-      return {0, summaries.size()};
+    const RunWindow all_runs{0, summaries.size()};
+    // An attempt that may run out of space is better than none.
+    if (is_full_compaction_due(garbage) &&
+        (reserve_output(all_runs, live_bytes + error_bytes) ||
+         (result == SpaceLedger::Result::kNoSpace && reserve_output(all_runs, live_bytes))))
+      return all_runs;
     const RunWindow mixed_window = find_released_mixed_runs(version, family);
     if (mixed_window.run_count > 0 && reserve_output(mixed_window)) return mixed_window;
   }
