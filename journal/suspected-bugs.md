@@ -67,12 +67,14 @@ Independent testers (models) of recovery and of the fixes left these from readin
 
 ## Leads of later testers
 
-None has been tried, except the first.
-
-- Simulator seed 3407328 on `2273646`: with a packet pool of 2 KiB and lasting link faults, one shard replicated too slowly for the check of progress. Its followers did advance. Whether the pool's share or the check is wrong is **open**.
-- A node whose log has already filled its volume cannot start. A catch-up overshot its margin of 32 MiB, once down to 6 MiB.
-- A send that a stream has set aside has no `send_timeout` until it starts.
-- A client that sends an old `age` may starve others of the overdraft permit.
-- `find_checkpointed_shards` may refuse an upgrade if the old log's last frame truncated a shard without a checkpoint.
-- A body that fails ignores a commit that an earlier release stored outside `id_partition`, and so reports a rejection.
-- A rebuild of 64 shards over a link of 2 MB/s moved 0.6 MB/s, on busy cores.
+- Simulator seed 3407328 on `2273646`, in which one shard replicated too slowly. **Fixed:** [bug 97](bug-97-unequal-shares-of-packet-memory.md).
+- A node whose log has already filled its volume cannot start. **Reproduced and fixed:** [bug 140](bug-140-start-on-full-log-volume.md).
+- A catch-up overshot its margin of 32 MiB. **Reproduced and fixed:** [bug 141](bug-141-manifests-not-counted.md). The one run that fell to 6 MiB was **not reproduced**.
+- A send that a stream has set aside has no `send_timeout` until it starts. **True by reading, and as before:** such a send used to wait unread in the stream. The client's timeout covers both.
+- A client that sends an old `age` may starve others of the overdraft permit. **True by reading, not run.** It needs a forged age, and reaches only the large reads of one shard, because the shards take turns.
+- `find_checkpointed_shards` may refuse an upgrade. **Reproduced and fixed:** [bug 99](bug-99-upgrade-refuses-intact-directory.md).
+- A body that fails ignores a commit that an earlier release stored outside `id_partition`, and so reports a rejection. **True by reading,** and part of known issue 100: [bug 104](bug-104-transact-rejects-committed-id.md) shows that another payer sends the same bytes.
+- A rebuild of 64 shards over a link of 2 MB/s moved 0.6 MB/s, on busy cores. **Open, not tried.**
+- With 440 MiB of rows in one shard on a volume of 1 GiB, overwrites were once refused for 60 s without a fault, and once, after a catch-up, until rows were deleted. **Open, not tried.** That volume is at its reserve with the rows alone.
+- A local read's token was once 356 ms old at a `max_staleness` of 300 ms, at a load average above 150. **Open, not tried.** The shared checker judges by the token's clock, which is not the age that [bug 22](bug-22-staleness-in-real-time.md) bounds.
+- A `transact` call of the shared history load got an id conflict at its repeat, in all 7 runs of one tester, who did not examine it. **Open.** That load predates [bug 24](bug-24-transact-reports-other-request.md). Another tester's 57,000 calls, checked against today's manual, showed no violation.
