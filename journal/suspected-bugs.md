@@ -77,4 +77,4 @@ Independent testers (models) of recovery and of the fixes left these from readin
 - A rebuild of 64 shards over a link of 2 MB/s moved 0.6 MB/s, on busy cores. **Open, not tried.**
 - With 440 MiB of rows in one shard on a volume of 1 GiB, overwrites were once refused for 60 s without a fault, and once, after a catch-up, until rows were deleted. **Open, not tried.** That volume is at its reserve with the rows alone.
 - A local read's token was once 356 ms old at a `max_staleness` of 300 ms, at a load average above 150. **Open, not tried.** The shared checker judges by the token's clock, which is not the age that [bug 22](bug-22-staleness-in-real-time.md) bounds.
-- A `transact` call of the shared history load got an id conflict at its repeat, in all 7 runs of one tester, who did not examine it. **Open.** That load predates [bug 24](bug-24-transact-reports-other-request.md). Another tester's 57,000 calls, checked against today's manual, showed no violation.
+- A `transact` call of the shared history load got an id conflict at its repeat, in all 7 runs of one tester. **As documented** since [bug 24](bug-24-transact-reports-other-request.md): each run of that body writes other random values. Another tester's 57,000 calls, checked against today's manual, showed no violation.
