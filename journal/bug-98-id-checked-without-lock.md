@@ -16,4 +16,10 @@ An exclusive lock would have been simpler, but all payers who use one id at one 
 
 **Cost.** A prepare logs the id once more for each partition that `id_partition` leaves out, and twice for one that a send without it only reads. A transfer without `id_partition` logs nothing more.
 
-**What remains.** A conflict waits for its copy to `id_partition`. If equal operations with another `id_partition` commit there meanwhile, the conflict reports that commit as its stored outcome. That is true, and nothing pays twice.
+For 20,000 read partitions and an id of 255 bytes, a tester saw the leader's peak rise from 149 to 247 MiB.
+
+**A bug of the fix.** An independent tester (a model) got such a transaction refused at every send with a budget of 256 MiB. Its prepare now exceeded twice the request, and so needed room in a pool that the piece's own keys had filled.
+Those no longer count against it. `SmallNodeMemoryWithColdCache.WideCrossShardWriteIsNotRefusedForItsOwnKeys` tests that.
+
+**What remains.** A conflict waits for its copy to `id_partition`. If equal operations with another `id_partition` commit there meanwhile, the conflict reports that commit as its stored outcome. Nothing pays twice, but the answer should be a duplicate. It is known issue 98.
+An abort instead would repeat for ever, because a resend can meet the same two rows. Left to try: send the operations with the copy, so that it can compare their digest.

@@ -48,6 +48,23 @@ TEST_F(SmallNodeMemory, KeysOfSmallRowsCountAgainstTheLeadersLimit) {
   EXPECT_GE(sends[1]->provisional.value().latency + 5ms, sends[0]->final->latency);
 }
 
+class SmallNodeMemoryWithColdCache : public SmallNodeMemory {
+  void configure_cluster(ClusterSpec& spec) override {
+    SmallNodeMemory::configure_cluster(spec);
+    spec.options.memory_limits.loaded_value_bytes = MemoryPool::kUnlimitedBytes;
+    spec.disk.cache_miss_rate = 1;
+  }
+};
+
+// Its prepare, with the read locks on the request id, is over twice as large as the request.
+TEST_F(SmallNodeMemoryWithColdCache, WideCrossShardWriteIsNotRefusedForItsOwnKeys) {
+  Operations operations{make_add(oregon_wallet_, 1), make_add(tokyo_wallet_, 1)};
+  while (operations.size() < kMaxOperationCount)
+    operations.push_back(make_get(make_key(kOregon, fmt::format("{:300}", operations.size()))));
+  EXPECT_THAT(await_answer(submit_transaction(kOregon, operations, std::string(200, 'i'))).substr(0, 32),
+              StartsWith("committed"));
+}
+
 TEST_F(SmallNodeMemory, GatewayRetainsOneResultPastItsLimit) {
   ASSERT_EQ(execute_request(kOregon, make_large_put()), "committed");
   run_for(1s);

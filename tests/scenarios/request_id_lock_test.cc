@@ -1,4 +1,6 @@
 // A prepared piece holds a read lock on each row of its request id that it checks and does not store.
+#include <gtest/gtest-spi.h>
+
 #include <deque>
 
 #include "scenarios/request_id_scenario.h"
@@ -66,10 +68,11 @@ TEST_F(RequestIdLock, ResendIsNoConflictIfItsFirstSendCommits) {
                            make_get(order)};
   const Key note{order.partition, "note"};
   for (const std::string_view id_partition : {std::string_view(), singapore_wallet_.partition}) {
-    // The other request commits, or stores a rejection.
-    for (const Operation& other_request : {make_put(note, 0), make_debit(note, 1)}) {
+    // In the order, the other request stores a commit, a rejection or a shadow row.
+    for (const Form& other_request : {Form{{make_put(note, 0)}}, Form{{make_debit(note, 1)}},
+                                      Form{{make_add(shop_, -1), make_put(note, 0)}, shop_.partition}}) {
       for (const auto& answers :
-           race_forms({{payment, id_partition}, {{other_request}}, {payment, id_partition}})) {
+           race_forms({{payment, id_partition}, other_request, {payment, id_partition}})) {
         const auto [first, second] = std::minmax(answers[0], answers[2]);
         ASSERT_FALSE(first.starts_with("committed") && second == "id_conflict");
       }
@@ -109,6 +112,24 @@ TEST_F(RequestIdLock, CopyOfAnIdWaitsForTheLock) {
   ASSERT_EQ(send_once(kVirginia, {"payment", 0, other_request, order.partition}), "committed (duplicate)");
   EXPECT_EQ(get_counters().lock_waits, 1);
   EXPECT_THAT(await_answer(payment), HasSubstr("committed"));
+}
+
+// A known issue. The first send conflicts with the shop's own request. The second names its payer, so it
+// ignores that request, and commits before the first has gone to the order with its marker.
+TEST_F(RequestIdLock, ExpectedFailureIfEqualOperationsCommitDuringAConflict) {
+  ASSERT_EQ(send_once(kVirginia, {"payment", 0, {make_add(shop_, -1)}, shop_.partition}), "committed");
+  const Key order = make_key(kVirginia, "order");
+  const Operations payment{make_get(order), make_add(virginia_wallet_, -1), make_add(shop_, 1)};
+  const SendHandle first_send =
+      cluster_->submit_transaction(kVirginia, {"payment", 0, payment, order.partition});
+  run_for(10ms);
+  ASSERT_THAT(send_once(kVirginia, {"payment", 0, payment, virginia_wallet_.partition}),
+              StartsWith("committed"));
+  const bool conflicts_with_equal_operations =
+      await_answer(first_send) == "id_conflict" &&
+      get_stored_verdict(first_send->final->answer.verdict).stamp == last_send_->final->answer.verdict.stamp;
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(conflicts_with_equal_operations), "conflicts_with_equal_operations");
+  EXPECT_EQ(read_values({virginia_wallet_}), "99");
 }
 
 }  // namespace

@@ -71,13 +71,14 @@ Cause Admission::admit_record(const Piece& piece, const Evaluation& evaluation) 
       evaluation.effects.bytes.size() + (piece.content.has_primary_rows() ? result_bytes : 0) +
       std::min(piece.content.secondary_row_count * result_bytes, kMaxCopiedResultBytes);
   const bool is_reserved = record_bytes <= 2 * piece.get_fields().size() + kSmallOutputBytes;
-  return is_reserved ? Cause::kNone : reserve_bytes(record_bytes, &piece.send);
+  // The pool counts the keys of a waiting piece twice: with the piece, and as objects of the overlay.
+  return is_reserved ? Cause::kNone : reserve_bytes(record_bytes, &piece.send, 2 * piece.get_memory_bytes());
 }
 
-Cause Admission::reserve_bytes(size_t byte_count, const SendAddress* begun_send) {
+Cause Admission::reserve_bytes(size_t byte_count, const SendAddress* begun_send, size_t own_bytes) {
   const size_t backlog_bytes = get_pooled_bytes();
   if (backlog_bytes + byte_count <= guaranteed_bytes_) return Cause::kNone;
-  if (begun_send != nullptr ? pool_.is_full(kPieceMarginBytes) && !is_large_send(*begun_send)
+  if (begun_send != nullptr ? pool_.is_full(kPieceMarginBytes + own_bytes) && !is_large_send(*begun_send)
                             : !(pool_.has_capacity(shard_) && pool_.allows_item(byte_count)))
     return Cause::kWriteMemory;
   charge_.set_bytes(backlog_bytes + kCopyCount * byte_count);

@@ -140,8 +140,8 @@ class Admission {
   void reject_excess(const Piece& piece, Evaluation& evaluation);
   Cause admit_large_output(const Piece& piece, const Evaluation& evaluation, size_t own_bytes);
   Cause admit_record(const Piece& piece, const Evaluation& evaluation);
-  // `begun_send` is null for a new transaction.
-  Cause reserve_bytes(size_t byte_count, const SendAddress* begun_send);
+  // `begun_send` is null for a new transaction. `own_bytes` of the pool are those of the piece that asks.
+  Cause reserve_bytes(size_t byte_count, const SendAddress* begun_send, size_t own_bytes = 0);
 
   AdmissionContext& context_;
   const ShardId shard_;

@@ -150,8 +150,10 @@ bool Evaluator::check_request_rows() {
 // A rejection stores its rows too, so unlike those of items, these readers block the piece before it runs.
 bool Evaluator::check_request_readers() {
   return std::ranges::all_of(content_->request_rows, [&](const RequestRow& row) {
-    return !row.is_written() || !row.key->is_locked_against(LockMode::kWrite) ||
-           observer_.block_piece(Status::kLocked, *row.key);
+    Key& key =
+        *(row.role == RequestRow::Role::kShadow ? content_->request_rows[row.checked_row_index] : row).key;
+    return !row.is_written() || !key.is_locked_against(LockMode::kWrite) ||
+           observer_.block_piece(Status::kLocked, key);
   });
 }
 
@@ -354,7 +356,7 @@ void Evaluator::append_request_effects() {
                                    ? compute_request_digest(content_->digest_input, placeholder.salt)
                                    : placeholder;
   for (const RequestRow& row : content_->request_rows) {
-    if (row.needs_read_lock && may_lock_request_id_)
+    if (row.role == RequestRow::Role::kCheckOnly && may_lock_request_id_)
       append_effect(*row.key, {.kind = EffectKind::kReadRequest});
     if (!row.is_written()) continue;
     append_effect(*row.key, {.kind = EffectKind::kRequest,

@@ -43,14 +43,11 @@ void PieceContent::add_operation_rows() {
   for (size_t index = 0, row_count = request_rows.size(); index < row_count; ++index) {
     const PartitionName name = request_rows[index].partition_name;
     if (id_scope == IdScope::kGlobal) {
-      request_rows.push_back({.partition_name = name,
-                              .role = Role::kShadowCheck,
-                              .needs_read_lock = request_rows[index].role == Role::kCheckOnly});
+      request_rows.push_back({name, Role::kShadowCheck});
     } else if (request_rows[index].role == Role::kSecondary) {
       request_rows[index].role = Role::kCheckOnly;
-      request_rows.push_back({name, Role::kShadow});
+      request_rows.push_back({name, Role::kShadow, static_cast<uint16_t>(index)});
     }
-    request_rows[index].needs_read_lock = request_rows[index].role == Role::kCheckOnly;
   }
   if (!can_answer_alone || has_answering_rows()) return;
   const auto* first_read = std::ranges::find_if(operations, [](const Operation& operation) {

@@ -54,7 +54,7 @@ struct RequestRow {
     // Another written partition. The row is locked, and stores the verdict, with results up to
     // kMaxCopiedResultBytes. It needs no digest, because a resend also finds the first operation's row.
     kSecondary,
-    // A partition that is only read, or that id_partition leaves out. The row is not stored.
+    // A partition that is only read, or that id_partition leaves out. The row gets a read lock.
     kCheckOnly,
     // A written partition that id_partition leaves out also has this row, under the id and kShadowSuffix. If
     // it is absent, it is locked and stored like a secondary row. It never answers this send.
@@ -80,8 +80,8 @@ struct RequestRow {
 
   PartitionName partition_name;
   Role role = Role::kPrimary;
-  // The row is only checked, and no write lock on another row of the piece keeps other sends from storing it.
-  bool needs_read_lock = false;
+  // For kShadow: the index of the kCheckOnly row of its partition, whose read locks also cover this row.
+  uint16_t checked_row_index = 0;
   // As of the last evaluation. The key's value may have been freed since.
   bool is_present = false;
   KeyRef key;
@@ -190,6 +190,8 @@ class Piece : public Waiter, public ListHook<Piece> {
   }
   const Envelope& get_envelope() const { return envelope_; }
   std::string_view get_fields() const { return fields_.get_view(); }
+  // Returns what the scheduler counts for this piece.
+  size_t get_memory_bytes() const { return memory_bytes_; }
   // Returns the copy of `part`, which is a part of the `fields` that keep_message copied.
   std::string_view find_copy(std::string_view part, std::string_view fields) const {
     return part.empty() ? std::string_view() : get_fields().substr(part.data() - fields.data(), part.size());
