@@ -62,3 +62,19 @@ The first pair had a contended host. The later fixes of catch-ups and of results
 | Site loss: the others' p99 excess during it, ms | 18, 14, 13 | 77, 65, 59 |
 
 The tail is as on `fabc009`, and the WAN carries about 2% more than there.
+
+## From `2334fa5` to `0a0016f`
+
+The same two commands again, three times on each commit. `0a0016f` adds the read locks on request ids, and the later fixes of disk space and of queued results. Every run exited with 0, which needs a passed audit, and abandoned nothing.
+CPU time and the duration of the failover were not recorded.
+
+| Figure, without the fault | `2334fa5` | `0a0016f` |
+|---|---|---|
+| Bytes written per transaction | 337, 341, 341 | 350, 347, 352 |
+| Bytes over the WAN per transaction | 218, 218, 218 | 250, 250, 250 |
+| Provisional p99, ms | 3.2, 3.2, 3.0 | 3.2, 3.3, 3.1 |
+| p50 excess, ms | 6.0, 5.9, 5.8 | 6.0, 6.5, 6.0 |
+| p99 excess, ms | 9.5, 9.0, 9.2 | 69, 70, 69 |
+| p99.9 excess, ms | 79, 79, 79 | 162, 162, 160 |
+
+These are the figures of `2273646`, so those fixes cost nothing measurable in this load.
