@@ -78,3 +78,6 @@ Independent testers (models) of recovery and of the fixes left these from readin
 - With 440 MiB of rows in one shard on a volume of 1 GiB, overwrites were once refused for 60 s without a fault, and once, after a catch-up, until rows were deleted. **Open, not tried.** That volume is at its reserve with the rows alone.
 - A local read's token was once 356 ms old at a `max_staleness` of 300 ms, at a load average above 150. **Open, not tried.** The shared checker judges by the token's clock, which is not the age that [bug 22](bug-22-staleness-in-real-time.md) bounds.
 - A `transact` call of the shared history load got an id conflict at its repeat, in all 7 runs of one tester. **As documented** since [bug 24](bug-24-transact-reports-other-request.md): each run of that body writes other random values. Another tester's 57,000 calls, checked against today's manual, showed no violation.
+- Simulator seed 6064266 on `27dc355`, the one failure in 100,000: two of three sites got an older disk 1.1 s apart, and the third never started again. **Open.** By reading, it had not yet cleared its mark of the first rollback,
+  and so stays out as [bug 12](bug-12-site-missed-restore.md) intends. If so, the simulator starts the second restore too early.
+- After a catch-up had made a disk low, new data stayed refused with free space just above the reserve, because that state ends only at 9/8 of it. Deletes were admitted, and ended it. **As designed.**
