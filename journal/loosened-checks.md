@@ -93,7 +93,7 @@ Of 124 scripts, 117 exited with 0. One of them needed a second run, because anot
 | Script | Reason |
 |---|---|
 | `k11_reordered_retry_of_old_id`, `k12_transact_reports_other_request`, `k43_largest_transactions_memory`, `k4_restore_of_running_copies` | Known issues 18, 24, 58 and 61. |
-| `late_site_after_restore` | Its setup fails: the restored sites elect no leader while one site is absent. The manual asks to restore every directory before any node starts. `DiskFaultTest.WaivedSiteThatMissedARestoreErasesNoLaterCommit` is its variant with `waive-site`. |
+| `late_site_after_restore` | Its setup fails: the restored sites elect no leader while one site is absent. The manual asks to restore every directory before any node starts. `DiskFaultTest.WaivedSiteThatMissedARestoreErasesNoLaterCommit` is its variant with `waive-site`. A reader (a model) agreed that the setup cannot pass, and asked for the script's pauses, credits and reads, which the test now has. |
 | `election_storm`, `write_buffer_deadlock` | A new limit on the replicas of a budget refused their clusters, which `2334fa5` had run. The limit is removed. |
 
 ## Documents

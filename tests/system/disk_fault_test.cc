@@ -84,6 +84,8 @@ TEST_F(DiskFaultTest, WaivedSiteThatMissedARestoreErasesNoLaterCommit) {
   cluster_->kill_nodes(cluster_->find_nodes("all"), InFlightData::kDrop);
   for (const NodeId node : restored_nodes) cluster_->save_disk(node);
   heal_cluster();
+  // The witnesses save their records once a second.
+  std::this_thread::sleep_for(std::chrono::seconds(2));
   for (int count = 0; count < 50; ++count)
     ASSERT_THAT(execute_at(kVirginia, make_deposit("virginia/alice", 1)), is_committed());
   cluster_->kill_nodes(cluster_->find_nodes("all"), InFlightData::kDrop);
@@ -96,7 +98,8 @@ TEST_F(DiskFaultTest, WaivedSiteThatMissedARestoreErasesNoLaterCommit) {
                              cluster_->get_directory()}));
   }
   for (const NodeId node : restored_nodes) cluster_->start_node(node);
-  ASSERT_THAT(execute_at(kOregon, make_deposit("virginia/alice", 5000)), is_committed());
+  for (int count = 0; count < 5; ++count)
+    ASSERT_THAT(execute_at(kOregon, make_deposit("virginia/alice", 1000)), is_committed());
   ASSERT_EQ(read_balance(kOregon, "virginia/alice"), 6000);
 
   cluster_->start_node(kVirginia);
@@ -107,8 +110,11 @@ TEST_F(DiskFaultTest, WaivedSiteThatMissedARestoreErasesNoLaterCommit) {
     const std::vector<std::string> problems = admin_->collect_status().list_problems();
     return problems.empty() || testing::Value(problems, names_conflict);
   });
-  std::this_thread::sleep_for(kObservationTime);
-  ASSERT_EQ(read_balance(kOregon, "virginia/alice"), 6000);
+  std::this_thread::sleep_for(std::chrono::seconds(10));
+  for (const NodeId node : restored_nodes) ASSERT_EQ(read_balance(node, "virginia/alice"), 6000);
+  const client::Result read = get_client(kVirginia).execute(
+      client::Transaction().get("virginia/alice", "balance"), {.timeout = kObservationTime});
+  EXPECT_TRUE(!read.is_committed() || read.get_value(0).integer == 6000) << read.to_string();
   EXPECT_THAT(admin_->collect_status().list_problems(), names_conflict);
   cluster_->wipe_disk(kVirginia);
   heal_cluster();
