@@ -21,5 +21,8 @@ For 20,000 read partitions and an id of 255 bytes, the leader's peak rose from 1
 **A bug of the fix.** An independent tester (a model) got such a transaction refused at every send with a budget of 256 MiB. Its prepare now exceeded twice the request, and so needed room in a pool that the piece's own keys had filled.
 Those no longer count against it. `SmallNodeMemoryWithColdCache.WideCrossShardWriteIsNotRefusedForItsOwnKeys` tests that.
 
-**What remains.** A conflict waits for its copy to `id_partition`. If equal operations with another `id_partition` commit there meanwhile, the conflict reports that commit as its stored outcome. Nothing pays twice, but the answer should be a duplicate. It is known issue 98.
-An abort instead would repeat for ever, because a resend can meet the same two rows. Left to try: send the operations with the copy, so that it can compare their digest.
+**A third form.** A conflict waits for its copy to `id_partition`. If equal operations with another `id_partition` committed there meanwhile, the conflict reported that commit as its stored outcome. Nothing paid twice, but the answer should have been a duplicate.
+
+Sending the operations with the copy would not have been enough, because the row may be the copy of a duplicate, which has no digest. Aborting whenever the two rows differ would repeat for ever, if the first is in the first operation's partition.
+But such a row proves that equal operations never execute. A row in any other partition answers only if `id_partition` has none. So the gateway aborts only then, and the resend finds the new row first.
+It costs that send one resend. Both tests of `CommitDuringIdConflict` fail without the abort, and `RequestIdRule` would not end if it repeated.

@@ -102,15 +102,15 @@ std::unique_ptr<Gateway::IdCopy> Gateway::find_id_copy(ClientId client, std::str
   }
   std::string_view id_partition;
   if (!is_write || !decoder.read(id_partition) || id_partition.empty()) return nullptr;
-  return std::make_unique<IdCopy>(IdCopy{client, std::string(request_id), std::string(id_partition),
-                                         std::ranges::count(debited_partitions, id_partition) > 0,
-                                         id_partition == first_partition, starts_with_guard});
+  return std::make_unique<IdCopy>(
+      IdCopy{client, std::string(request_id), std::string(id_partition), std::string(first_partition),
+             std::ranges::count(debited_partitions, id_partition) > 0, starts_with_guard});
 }
 
 bool Gateway::needs_id_copy(const IdCopy& copy, const Answer& answer) {
   if (answer.verdict.outcome == Outcome::kIdConflict)
     return get_conflict_source(answer.verdict).partition != copy.id_partition;
-  return answer.is_duplicate && !copy.starts_in_id_partition;
+  return answer.is_duplicate && copy.first_partition != copy.id_partition;
 }
 
 Answer Gateway::choose_answer_after_copy(const IdCopy& copy, const Answer& answer) {
@@ -121,7 +121,12 @@ Answer Gateway::choose_answer_after_copy(const IdCopy& copy, const Answer& answe
   // For one outcome, the first row is at least as useful: that of id_partition may be a marker.
   const Verdict first = get_stored_verdict(withheld_answer.verdict);
   const Verdict second = get_stored_verdict(answer.verdict);
-  return first.outcome == second.outcome && first.stamp == second.stamp ? withheld_answer : answer;
+  if (first.outcome == second.outcome && first.stamp == second.stamp) return withheld_answer;
+  // A conflict in the first partition proves that equal operations never execute. Any other one shows that
+  // id_partition had no row, so the new row may have their outcome. A resend checks both partitions first.
+  return get_conflict_source(withheld_answer.verdict).partition == copy.first_partition
+             ? answer
+             : make_abort_answer(Cause::kLockConflict);
 }
 
 void Gateway::start_id_copy(Send& send) {

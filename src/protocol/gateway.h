@@ -42,14 +42,14 @@ class Gateway {
   // A send that finds its id stored writes nothing, so an id_partition that the earlier send did not have
   // would lack the id. The gateway has the outcome stored there before it answers. After an id conflict, that
   // outcome may be another payer's, so the row is a conflict marker. If id_partition has a row by then, an id
-  // conflict reports the outcome of that row. journal/request-id-rule.md has the whole rule.
+  // conflict reports the outcome of that row, or is aborted. journal/request-id-rule.md has the whole rule.
   struct IdCopy {
     ClientId client = 0;
     std::string request_id;
     std::string id_partition;
+    std::string first_partition;
     // Its id is then one per payer, so an id conflict with another payer's row leaves no marker.
     bool debits_id_partition = false;
-    bool starts_in_id_partition = false;
     // It starts with a check of a guard item, as the sends of a library's interactive transaction do.
     bool starts_with_guard = false;
     // The encoded Answer for the client, once the send is the one that stores the copy.

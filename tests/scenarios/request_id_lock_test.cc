@@ -1,6 +1,4 @@
 // A prepared piece holds a read lock on each row of its request id that it checks and does not store.
-#include <gtest/gtest-spi.h>
-
 #include <deque>
 
 #include "scenarios/request_id_scenario.h"
@@ -114,22 +112,41 @@ TEST_F(RequestIdLock, CopyOfAnIdWaitsForTheLock) {
   EXPECT_THAT(await_answer(payment), HasSubstr("committed"));
 }
 
-// A known issue. The first send conflicts with the shop's own request. The second names its payer, so it
-// ignores that request, and commits before the first has gone to the order with its marker.
-TEST_F(RequestIdLock, ExpectedFailureIfEqualOperationsCommitDuringAConflict) {
-  ASSERT_EQ(send_once(kVirginia, {"payment", 0, {make_add(shop_, -1)}, shop_.partition}), "committed");
-  const Key order = make_key(kVirginia, "order");
-  const Operations payment{make_get(order), make_add(virginia_wallet_, -1), make_add(shop_, 1)};
-  const SendHandle first_send =
-      cluster_->submit_transaction(kVirginia, {"payment", 0, payment, order.partition});
-  run_for(10ms);
-  ASSERT_THAT(send_once(kVirginia, {"payment", 0, payment, virginia_wallet_.partition}),
-              StartsWith("committed"));
-  const bool conflicts_with_equal_operations =
-      await_answer(first_send) == "id_conflict" &&
-      get_stored_verdict(first_send->final->answer.verdict).stamp == last_send_->final->answer.verdict.stamp;
-  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(conflicts_with_equal_operations), "conflicts_with_equal_operations");
-  EXPECT_EQ(read_values({virginia_wallet_}), "99");
+// The send with the order as its id_partition conflicts with the shop's own request. Equal operations that
+// name their payer ignore that request, and commit before the conflict has reached the order.
+class CommitDuringIdConflict : public RequestIdLock {
+ protected:
+  void commit_during_conflict(const Operations& payment) {
+    ASSERT_EQ(send_once(kVirginia, {"payment", 0, {make_add(shop_, -1)}, shop_.partition}), "committed");
+    conflicting_send_ = cluster_->submit_transaction(kSingapore, {"payment", 0, payment, order_.partition});
+    // The send needs 110 ms to Virginia, and its copy arrives a round trip later.
+    run_for(130ms);
+    ASSERT_THAT(send_once(kVirginia, {"payment", 0, payment, virginia_wallet_.partition}),
+                StartsWith("committed"));
+  }
+
+  void expect_duplicate_after_abort(const Operations& payment) {
+    EXPECT_THAT(await_answer(conflicting_send_), StartsWith("aborted"));
+    EXPECT_THAT(send_once(kVirginia, {"payment", 0, payment, order_.partition}), HasSubstr("(duplicate)"));
+    EXPECT_EQ(read_values({virginia_wallet_}), "99");
+  }
+
+  const Key order_ = make_key(kVirginia, "order");
+  SendHandle conflicting_send_;
+};
+
+TEST_F(CommitDuringIdConflict, IsNotReportedFromItsOwnRow) {
+  const Operations payment{make_get(order_), make_add(virginia_wallet_, -1), make_add(shop_, 1)};
+  ASSERT_NO_FATAL_FAILURE(commit_during_conflict(payment));
+  expect_duplicate_after_abort(payment);
+}
+
+// The copy has no digest of the operations.
+TEST_F(CommitDuringIdConflict, IsNotReportedFromTheCopyOfADuplicate) {
+  const Operations payment{make_add(virginia_wallet_, -1), make_add(shop_, 1)};
+  ASSERT_NO_FATAL_FAILURE(commit_during_conflict(payment));
+  ASSERT_EQ(send_once(kVirginia, {"payment", 0, payment, order_.partition}), "committed (duplicate)");
+  expect_duplicate_after_abort(payment);
 }
 
 }  // namespace
