@@ -6,8 +6,8 @@
 
 **Cause.** That id is the key of the shadow row of `X`. The manual called it reserved, but nodes accepted it.
 
-**Fix.** A send whose id ends in `\xff\xfeshadow` or `\xff\xferesend` is `INVALID`. A look-up of such an id stays valid, so that what a release stored remains reachable. It therefore still returns the outcome of `X` where that has a shadow row.
+**Fix.** A send whose id ends in `\xff\xfeshadow` or `\xff\xferesend` is `INVALID`. A look-up of such an id stays valid, so that what a release stored remains reachable. It ignores the shadow row of `X`, which unlike those rows has no digest.
 
-**Test.** `OperationsTest.RefusesAWriteButNoLookUpWithAReservedRequestId`.
+**Tests.** `OperationsTest.RefusesAWriteButNoLookUpWithAReservedRequestId` and `RequestIdScope.LookUpOfAReservedIdFindsNoShadowRow`.
 
 **Cost.** A request that an earlier release stored under such an id must be settled by a look-up, because its resend is `INVALID`.

@@ -11,4 +11,8 @@ constexpr std::string_view kShadowSuffix = "\xFF\xFEshadow";
 // The same for RequestRow::Role::kResendHint.
 constexpr std::string_view kResendHintSuffix = "\xFF\xFEresend";
 
+constexpr bool is_reserved_request_id(std::string_view request_id) {
+  return request_id.ends_with(kShadowSuffix) || request_id.ends_with(kResendHintSuffix);
+}
+
 }  // namespace tideline

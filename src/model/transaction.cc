@@ -114,8 +114,7 @@ absl::Status validate_transaction(const Transaction& transaction) {
         describe_excess("request_id", transaction.request_id.size(), kMaxRequestIdBytes));
   }
   // A look-up may have such an id, because earlier releases stored it.
-  if (transaction.request_id.ends_with(kShadowSuffix) ||
-      transaction.request_id.ends_with(kResendHintSuffix)) {
+  if (is_reserved_request_id(transaction.request_id)) {
     return absl::InvalidArgumentError(
         R"(request_id ends in \xff\xfeshadow or \xff\xferesend, which are reserved)");
   }

@@ -1,5 +1,6 @@
 // Every touched partition is checked for a request id. Without id_partition, every written one stores it.
 #include "model/limits.h"
+#include "model/request_id_suffixes.h"
 #include "protocol/records/effects.h"
 #include "scenarios/request_id_scenario.h"
 
@@ -350,6 +351,15 @@ TEST_F(ShortSendTimeout, CoversTheCopyToTheIdPartition) {
   submit_transaction(kVirginia, {make_put(order, 1)});
   EXPECT_THAT(await_answer(retry), StartsWith("unknown"));
   EXPECT_LT(retry->final->latency, 1150ms);
+}
+
+TEST_F(RequestIdScope, LookUpOfAReservedIdFindsNoShadowRow) {
+  ASSERT_EQ(send_once(kVirginia, {"payment", 0, make_transfer(virginia_wallet_, singapore_wallet_, 1),
+                                  virginia_wallet_.partition}),
+            "committed");
+  const std::string reserved_id = fmt::format("payment{}", kShadowSuffix);
+  EXPECT_EQ(send_once(kVirginia, {.operations = {make_look_up(singapore_wallet_, reserved_id)}}),
+            "not_found");
 }
 
 }  // namespace

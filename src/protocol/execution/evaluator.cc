@@ -130,7 +130,10 @@ bool Evaluator::check_request_rows() {
     evaluation_->status = Status::kStored;
     evaluation_->is_outside_id_partitions =
         is_shadow || (is_check_only && content_->id_scope != IdScope::kGlobal);
-    const bool is_marker = is_shadow || stored.digest.is_conflict_marker();
+    // Under a reserved id, only the rows of earlier releases belong to a request, and those have a digest.
+    const bool is_internal_row =
+        stored.digest.is_placeholder() && is_reserved_request_id(content_->request_id);
+    const bool is_marker = is_shadow || is_internal_row || stored.digest.is_conflict_marker();
     evaluation_->is_from_secondary_row = stored.digest.is_placeholder() || is_marker;
     const bool is_conflict = is_look_up ? content_->reports_conflict && value.is_present()
                                         : row.role != RequestRow::Role::kPrimary ||
