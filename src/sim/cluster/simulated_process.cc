@@ -110,6 +110,12 @@ void SimulatedProcess::post_links() {
     worker.post_input([links = links_, clock](Worker& target) { target.set_links(links, clock); });
 }
 
+void SimulatedProcess::report_history_conflict(const std::vector<SiteId>& sites) {
+  cluster_.environment.print_trace("node {} stays out: {} sites lack progress that it has seen",
+                                   storage_.node, sites.size());
+  conflicting_sites_ = sites;
+}
+
 void SimulatedProcess::process_frame(NodeId sender, std::string_view frame) {
   const std::string_view packet = sessions_->receive_frame(sender, frame, clock_.get_time());
   if (cluster_.observers.on_frame) cluster_.observers.on_frame(sender, storage_.node, frame, packet);

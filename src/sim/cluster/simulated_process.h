@@ -41,7 +41,7 @@ class SimulatedProcess final : private SessionHost {
   void start_workers(const NodeStart& start) override;
   void update_links(std::span<const LinkState> links, const ClusterClock& clock) override;
   uint64_t get_wall_clock() const override { return clock_.get_wall_clock(); }
-  void report_history_conflict(const std::vector<SiteId>& sites) override { conflicting_sites_ = sites; }
+  void report_history_conflict(const std::vector<SiteId>& sites) override;
   void refuse_start(NodeId /*witness*/) override { is_start_refused_ = true; }
 
   void process_frame(NodeId sender, std::string_view frame);
