@@ -36,3 +36,16 @@ With all parts on, they pass. Seven parts had no test that failed. Their new tes
 | Waiver in a backup | Its id; the witnesses' objection | `LocalWitnessTest.IgnoresAWaiverThatABackupBringsBack`; `DiskVerification.WaiverInABackupDoesNotVouchForItsRestore` |
 
 Each of bugs 1 to 63 has a file here that names at least one existing test or reproduction, and no name of a test in those files is stale. A script compared the names with the sources.
+
+## Later tests
+
+A developer (a model) who had written none of these fixes reverted each in a copy of its source. Each test passes with the fix.
+
+| Reverted | Tests that fail |
+|---|---|
+| Bug 153: `Expression.__array_ufunc__` | `test_expression_opts_out_of_numpy_operators`. It checks only the attribute. With NumPy 1.24.2, by hand, all six comparisons raised or warned without it, and equalled those of an `int` with it. |
+| An `ExceptionGroup` of network failures as a transient error | `test_failure_of_the_network_leaves_the_id_free[raise_error_group]` |
+| The condition that all members of the group are such failures | **New:** `test_decline_rejects_the_id_in_a_group_with_a_failure_of_the_network` |
+| The partition of a failed read in the stored rejection, in C++; in Python | `RejectedReadTest.StoredRejectionTouchesItsPartition`; `test_stored_rejection_touches_the_partition_of_the_failed_read` |
+| The abort of a duplicate whose provisional results differ; `kStoredResultsBit` in its age | Both `ProvisionalResults.AreNeverConfirmedWithTheResultsOf…`, for each |
+| Bug 128: the storage's low-disk state | Both `GarbageSpaceTest.BelowTheDiskReserve…` |

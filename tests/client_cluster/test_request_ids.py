@@ -255,3 +255,12 @@ def test_decline_rejects_the_id_while_the_caller_handles_a_failure_of_the_networ
         with pytest.raises(ArithmeticError):
             client.transact(decline_order, request_id="order", id_partition="virginia/declined")
     assert isinstance(client.look_up("virginia/declined", "order"), Rejected)
+
+
+def test_decline_rejects_the_id_in_a_group_with_a_failure_of_the_network(client):
+    def decline_order(transaction):
+        raise ExceptionGroup("tasks failed", [ConnectionResetError(), ArithmeticError("no funds")])
+
+    with pytest.raises(ExceptionGroup):
+        client.transact(decline_order, request_id="order", id_partition="virginia/mixed_group")
+    assert isinstance(client.look_up("virginia/mixed_group", "order"), Rejected)

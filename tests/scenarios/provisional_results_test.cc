@@ -1,4 +1,6 @@
 // Provisional answers with results, from an origin that does not have the first operation.
+#include "base/hash.h"
+#include "protocol/records/effects.h"
 #include "scenarios/scenario.h"
 
 namespace tideline::sim {
@@ -6,6 +8,38 @@ namespace {
 
 class ProvisionalResults : public Scenario {
  protected:
+  // Commits payment_, and stores its outcome under `id` as the first release did: only in the partition of
+  // the first operation, with an unkeyed digest. No send of this version leaves that state.
+  void commit_payment_of_first_release(std::string_view id) {
+    const SendHandle send = submit_transaction(kVirginia, payment_);
+    ASSERT_EQ(await_answer(send), "committed 90");
+    const std::string row =
+        encode(StoredOutcome{{.value = hash_bytes(encode(payment_))}, send->final->answer.verdict});
+    const RowKey key{RowKind::kRequest, tokyo_wallet_.partition, id, hash_bytes(tokyo_wallet_.partition)};
+    // The monitor requires a confirmed id in the shard's log. A request in another partition logs it.
+    ASSERT_EQ(execute_request(kTokyo, {make_put(make_key(kTokyo, "other"), 0)}, std::string(id)),
+              "committed");
+    // All replicas must get the row at the same index.
+    const ClockPause pause(*cluster_);
+    run_for(2s);
+    for (const NodeId node : cluster_->get_topology().shards[kTokyo].replicas)
+      get_node(node).get_process()->get_worker(kTokyo).get_store(kTokyo).write_row(key,
+                                                                                   Value::make_bytes(row));
+    cluster_->get_monitor().forget_rows(kTokyo);
+  }
+
+  // Virginia executes `retry` again before it learns that Tokyo stores its id.
+  void expect_abort_and_then_stored_results(Transaction retry) {
+    const SendHandle send = cluster_->submit_transaction(kVirginia, retry);
+    ASSERT_THAT(await_answer(send), StartsWith("aborted"));
+    EXPECT_EQ(get_provisional_answer(send), "committed 80");
+    retry.age = send->final->answer.age;
+    const SendHandle resend = cluster_->submit_transaction(kVirginia, retry);
+    EXPECT_EQ(await_answer(resend), "committed 90 (duplicate)");
+    EXPECT_EQ(get_provisional_answer(resend), "committed 90");
+    EXPECT_EQ(read_values({virginia_wallet_, tokyo_wallet_}), "90 110");
+  }
+
   const Operations payment_ = {make_add(tokyo_wallet_, 10), make_debit(virginia_wallet_, 10),
                                make_get(virginia_wallet_)};
 };
@@ -62,19 +96,17 @@ TEST_F(ProvisionalResults, AreLocalForTheResendOfAnAbortedSend) {
   EXPECT_LT(resend->provisional.value().latency, 10ms);
 }
 
-// The first send leaves no row in Virginia that one with another id_partition finds, as the first release
-// did.
 TEST_F(ProvisionalResults, AreNeverConfirmedWithTheResultsOfAnEarlierSend) {
+  ASSERT_NO_FATAL_FAILURE(commit_payment_of_first_release("payment"));
+  expect_abort_and_then_stored_results({"payment", 0, payment_});
+}
+
+// The first send leaves no row in Virginia that one with another id_partition finds.
+TEST_F(ProvisionalResults, AreNeverConfirmedWithTheResultsOfASendWithAnotherIdPartition) {
   ASSERT_EQ(await_answer(
                 cluster_->submit_transaction(kVirginia, {"payment", 0, payment_, tokyo_wallet_.partition})),
             "committed 90");
-  Transaction retry{"payment", 0, payment_, virginia_wallet_.partition};
-  const SendHandle send = cluster_->submit_transaction(kVirginia, retry);
-  ASSERT_THAT(await_answer(send), StartsWith("aborted"));
-  retry.age = send->final->answer.age;
-  const SendHandle resend = cluster_->submit_transaction(kVirginia, retry);
-  EXPECT_EQ(await_answer(resend), "committed 90 (duplicate)");
-  EXPECT_EQ(get_provisional_answer(resend), "committed 90");
+  expect_abort_and_then_stored_results({"payment", 0, payment_, virginia_wallet_.partition});
 }
 
 }  // namespace

@@ -163,6 +163,13 @@ class GarbageSpaceTest : public ::testing::Test {
     });
   }
 
+  // Leaves half of the reserve free, and reports that to the storage as DiskSpaceMonitor does.
+  void limit_space_below_reserve() {
+    node_.file_system.available_bytes = 100 * kMebibyte;
+    node_.storage->set_disk_reserve(200 * kMebibyte);
+    node_.storage->set_disk_space_low(true);
+  }
+
   TestNode node_;
 };
 
@@ -215,7 +222,7 @@ TEST(CompactionEstimateTest, AnOutputThatExceededItsEstimateDoesNotBlockASmaller
 TEST_F(GarbageSpaceTest, BelowTheDiskReserveABusyStoreFreesGarbageLikeAnIdleOne) {
   node_.config.options.snapshot_timeout = std::chrono::hours(1);
   node_.reopen();
-  node_.storage->set_disk_space_low(true);
+  limit_space_below_reserve();
   for (int index = 0; index < kRowCount; ++index)
     node_.put_bytes("p", std::to_string(index), make_random_bytes(kValueBytes, kRowCount + index));
   node_.save_checkpoint(2);
@@ -225,7 +232,7 @@ TEST_F(GarbageSpaceTest, BelowTheDiskReserveABusyStoreFreesGarbageLikeAnIdleOne)
 TEST_F(GarbageSpaceTest, BelowTheDiskReserveABusyStoreFlushesItsDeletesAtTheNextReview) {
   node_.config.options.snapshot_timeout = std::chrono::seconds(8);
   node_.reopen();
-  node_.storage->set_disk_space_low(true);
+  limit_space_below_reserve();
   // A busy store with enough space waits for 40 reviews, which outlast wait_until.
   EXPECT_NO_THROW(wait_until([&] {
     // More writes would make a checkpoint due by their memory.

@@ -36,6 +36,8 @@ class ReplicationMonitor {
   void record_applied_epoch(NodeId node, ShardId shard, const Epoch& epoch);
   // Every replica has the same rows at one index.
   void record_rows(NodeId node, ShardId shard, EpochIndex index, uint64_t digest);
+  // A scenario has written a row directly to the stores of all replicas of `shard`, at one index.
+  void forget_rows(ShardId shard) { shards_[shard].row_digests.clear(); }
   // A majority of the origin's replicas has synced an epoch that contains the confirmed `request_id`.
   void check_confirmed_request(ShardId origin, std::string_view request_id) const;
   // Calls `visit` with the decoded records of each synced epoch, by shard and index.
