@@ -36,5 +36,18 @@ TEST_F(LeaderMove, DoesNotDelayTheHandoverOfAPlannedStop) {
   EXPECT_TRUE(cluster_->run_until(has_stopped, 3s, /*interval=*/20ms));
 }
 
+TEST_F(LeaderMove, EndsAnElectionTimeoutAfterItsTargetHasCrashed) {
+  cluster_->request_leader_move(kVirginia, kOregon);
+  run_for(20ms);
+  ASSERT_EQ(get_counters().handovers, 1U);
+  get_node(kOregon).crash_process();
+  run_for(1200ms);
+  // A leader ignores this request during a handover.
+  cluster_->request_leader_move(kVirginia, kFrankfurt);
+  run_for(1s);
+  EXPECT_EQ(cluster_->find_leader(kVirginia), kFrankfurt);
+  move_leader(kVirginia, kVirginia);
+}
+
 }  // namespace
 }  // namespace tideline::sim

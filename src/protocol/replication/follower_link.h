@@ -27,6 +27,9 @@ class FollowerLink {
   NodeId get_node() const { return node_; }
   EpochIndex get_match_index() const { return match_index_; }
   Time get_last_contact() const { return last_contact_; }
+  bool has_recent_contact() const {
+    return context_.clock.now - last_contact_ < context_.options.election_timeout;
+  }
   // True if the follower receives new epochs as they are sealed, and could take over.
   bool can_lead() const;
   Duration get_heartbeat_delay() const { return Duration(status_.heartbeat_delay_us); }
@@ -36,7 +39,7 @@ class FollowerLink {
   // True if the follower is well and has been sent all that it can take, whether or not that has arrived.
   bool awaits_epochs() const {
     return status_.accepts_leadership && status_.is_fit && !status_.is_congested && !needs_snapshot_ &&
-           mode_ == Mode::kLive && context_.clock.now - last_contact_ < context_.options.election_timeout;
+           mode_ == Mode::kLive && has_recent_contact();
   }
   // Returns how long can_lead has held at every heartbeat.
   Duration get_healthy_duration() const {

@@ -90,7 +90,7 @@ bool Handover::advance_handover(bool is_leader_idle) {
   if (!context_.clock.is_due(announced_at_ + round_trip + kAnnouncementSlack)) return false;
   const bool is_overdue = context_.clock.now >= announced_at_ + 4 * round_trip + kHandoverTimeout;
   if (target_->can_lead()) return is_overdue || (is_leader_idle && has_all_acknowledgements());
-  if (is_overdue) target_ = nullptr;
+  if (is_overdue || !target_->has_recent_contact()) target_ = nullptr;
   return false;
 }
 

@@ -22,7 +22,8 @@ class Handover {
   // Starts a handover if the leader is stopping or impaired, or if the shard can return home.
   void on_heartbeat();
   // Returns true if the leader must now send its last epochs and call transfer_leadership. Cancels the
-  // handover if its target stays behind. `is_leader_idle` is true if no attempt needs this term any more.
+  // handover if its target fails or stays behind. `is_leader_idle` is true if no attempt needs this term any
+  // more.
   bool advance_handover(bool is_leader_idle);
   // The replica steps down.
   void transfer_leadership();
