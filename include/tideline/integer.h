@@ -38,6 +38,24 @@ struct OptionalInteger : std::optional<int64_t> {
   constexpr OptionalInteger(const std::optional<T>& number) {
     if (number) emplace(convert_to_int64(*number));
   }
+
+  // The operators of std::optional would take an OptionalInteger for a value.
+  template <class T>
+  friend constexpr bool operator==(const OptionalInteger& left, const std::optional<T>& right) {
+    return static_cast<const optional&>(left) == right;
+  }
+  template <class T>
+  friend constexpr bool operator==(const std::optional<T>& left, const OptionalInteger& right) {
+    return right == left;
+  }
+  template <class T>
+  friend constexpr bool operator!=(const std::optional<T>& left, const OptionalInteger& right) {
+    return !(right == left);
+  }
+  template <std::same_as<OptionalInteger> T>
+  friend constexpr bool operator==(const T& left, const T& right) {
+    return left == static_cast<const optional&>(right);
+  }
 };
 
 }  // namespace tideline::client

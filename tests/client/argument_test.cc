@@ -82,5 +82,22 @@ constexpr bool kIsBlockingBody = requires(Client& client, Body body) {
 };
 static_assert(kIsBlockingBody<TransactionBody> && !kIsBlockingBody<AsyncTransactionBody>);
 
+TEST(OptionalIntegerTest, ComparesLikeAStandardOptional) {
+  const auto compare_values = [](const auto& left, const auto& right) {
+    return std::array{left == right, left != right};
+  };
+  const std::array<std::optional<int64_t>, 3> values{std::nullopt, -1, 1};
+  for (const auto& left : values) {
+    EXPECT_EQ(compare_values(OptionalInteger(left), 1), compare_values(left, 1));
+    EXPECT_EQ(compare_values(OptionalInteger(left), std::nullopt), compare_values(left, std::nullopt));
+    for (const auto& right : values) {
+      const auto expected = compare_values(left, right);
+      EXPECT_EQ(compare_values(OptionalInteger(left), OptionalInteger(right)), expected);
+      EXPECT_EQ(compare_values(OptionalInteger(left), right), expected);
+      EXPECT_EQ(compare_values(left, OptionalInteger(right)), expected);
+    }
+  }
+}
+
 }  // namespace
 }  // namespace tideline::client
