@@ -10,4 +10,4 @@
 
 **Test.** `LocalWitnessTest.IgnoresAWaiverThatABackupBringsBack`, `DiskVerification.WaiverInABackupDoesNotVouchForItsRestore`.
 
-**Cost.** An operator who knowingly waives a site for a restored disk may have to do so twice. After a reboot, with no witness of the later start in reach, the old waiver still counts.
+**Cost.** An operator who knowingly waives a site for a restored disk may have to do so twice. [Bug 118](bug-118-waiver-in-backup-after-reboot.md) is the same after a reboot.

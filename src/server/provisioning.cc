@@ -17,7 +17,8 @@ absl::Status declare_data_lost(const ClusterConfig& config, NodeId node) {
 
 absl::Status waive_witness_sites(const ClusterConfig& config, NodeId node, const std::vector<SiteId>& sites) {
   const Topology topology = config.make_topology();
-  return NodeStorage::waive_sites(make_storage_location(config, topology, node), sites);
+  return NodeStorage::waive_sites(make_storage_location(config, topology, node),
+                                  config.get_local_witness_name(node), sites);
 }
 
 }  // namespace tideline

@@ -203,8 +203,10 @@ void DataDirectory::check_files_exist() const {
   }
 }
 
-void DataDirectory::write_waiver(const std::vector<SiteId>& sites) {
+void DataDirectory::write_waiver(const std::vector<SiteId>& sites, const MachineState& machine_state) {
   Waiver waiver = read_waiver();
+  if (!waiver.machine_state.is_unchanged_in(machine_state)) waiver.sites.clear();
+  waiver.machine_state = machine_state;
   for (const SiteId site : sites) {
     if (std::ranges::count(waiver.sites, site) == 0) waiver.sites.push_back(site);
   }

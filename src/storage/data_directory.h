@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "storage/io/file_owner.h"
+#include "storage/log/local_witness.h"
 #include "storage/mount_markers.h"
 #include "storage/node_storage.h"
 
@@ -23,8 +24,10 @@ struct Waiver {
   std::vector<SiteId> sites;
   // Random. It reveals a waiver that a backup has brought back.
   uint64_t id = 0;
+  // At the time of the waiver, which counts only while that is unchanged.
+  MachineState machine_state;
 
-  TIDELINE_FIELDS(sites, id)
+  TIDELINE_FIELDS(sites, id, machine_state)
 };
 
 // The layout of a node's directory, and its small files: the identity, the node record, the waiver and the
@@ -60,7 +63,7 @@ class DataDirectory {
   void check_files_exist() const;
 
   // Adds `sites` to the waiver of the next start.
-  void write_waiver(const std::vector<SiteId>& sites);
+  void write_waiver(const std::vector<SiteId>& sites, const MachineState& machine_state);
   // Removes the waiver durably. The result has no sites if there is none.
   Waiver take_waiver();
 

@@ -38,13 +38,14 @@ class DiskNodeStorage final : public NodeStorage {
     FileOwner& owner = context_.file_owner = directory_.get_owner();
     owner.start_id = generate_unique_id();
     owner.previous_start_id = read_last_start_id(context_.file_system, directory_.get_log_directory(), owner);
+    const MachineState machine_state = LocalWitness::read_machine_state(config_.local_witness_name);
     free_full_volumes();
     record_ = directory_.recover_record();
     recover_replicas();
     directory_.mark_log_used();
     directory_.commit_identity();
     recovered_sequence_ = log_->get_synced_sequence();
-    take_waiver();
+    take_waiver(machine_state);
     start_removal_detector();
     start_scrubber();
     for (auto& [shard, store] : stores_) store.start_identification();
@@ -65,6 +66,7 @@ class DiskNodeStorage final : public NodeStorage {
   const std::optional<std::string>& get_recovered_record() const override { return record_; }
   LogSequence get_recovered_sequence() const override { return recovered_sequence_; }
   uint64_t get_continuity_id() const override { return log_->get_local_witness().get_continuity_id(); }
+  uint64_t renew_continuity_id() override { return log_->get_local_witness().renew_continuity_id(); }
   bool is_log_rolled_back() const override { return log_->get_local_witness().is_log_rolled_back(); }
   const std::vector<SiteId>& get_waived_sites() const override { return waived_sites_; }
   Log& get_log(uint16_t worker_index) override { return worker_logs_.at(worker_index); }
@@ -152,12 +154,16 @@ class DiskNodeStorage final : public NodeStorage {
   }
 
  private:
-  void take_waiver() {
+  // `machine_state` is from before this start has opened the log.
+  void take_waiver(const MachineState& machine_state) {
     const Waiver waiver = directory_.take_waiver();
-    if (waiver.sites.empty() || LocalWitness::record_waiver(config_.local_witness_name, waiver.id)) {
+    if (waiver.sites.empty() || (waiver.machine_state.is_unchanged_in(machine_state) &&
+                                 LocalWitness::record_waiver(config_.local_witness_name, waiver.id))) {
       waived_sites_ = waiver.sites;
     } else {
-      spdlog::warn("ignoring the waiver, because an earlier start has used it");
+      spdlog::warn(
+          "ignoring the waiver, because it is from before an earlier start or a reboot, or from another "
+          "machine");
     }
   }
 
@@ -445,10 +451,11 @@ absl::Status NodeStorage::declare_loss(const StorageLocation& location) {
                           [](DataDirectory& directory) { directory.declare_loss(); });
 }
 
-absl::Status NodeStorage::waive_sites(const StorageLocation& location, const std::vector<SiteId>& sites) {
+absl::Status NodeStorage::waive_sites(const StorageLocation& location, const std::string& local_witness_name,
+                                      const std::vector<SiteId>& sites) {
   return update_directory(location, DataDirectory::IfMissing::kRefuse, [&](DataDirectory& directory) {
     directory.check_contents();
-    directory.write_waiver(sites);
+    directory.write_waiver(sites, LocalWitness::read_machine_state(local_witness_name));
   });
 }
 

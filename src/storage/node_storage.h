@@ -91,8 +91,10 @@ class NodeStorage {
   // Accepts that the directory, or the subdirectories that it lacks, are lost, and creates them empty. The
   // replicas that depended on them will recover. Fails if nothing is missing.
   static absl::Status declare_loss(const StorageLocation& location);
-  // Saves `sites` for get_waived_sites of the next open_storage only.
-  static absl::Status waive_sites(const StorageLocation& location, const std::vector<SiteId>& sites);
+  // Saves `sites` for get_waived_sites of the next open_storage only. `local_witness_name` is as in
+  // StorageConfig.
+  static absl::Status waive_sites(const StorageLocation& location, const std::string& local_witness_name,
+                                  const std::vector<SiteId>& sites);
   // Locks and recovers the directory. Fails, and loses nothing, if another process holds it, if it or a file
   // in it belongs to another cluster, node, shard or topology, if its format version is unknown, or if it or
   // a subdirectory is missing or empty. The VoteState of a replica that has lost data to damage tells so.
@@ -106,6 +108,8 @@ class NodeStorage {
   virtual uint64_t get_continuity_id() const = 0;
   virtual bool is_log_rolled_back() const = 0;
   virtual const std::vector<SiteId>& get_waived_sites() const = 0;
+  // As in SessionHost.
+  virtual uint64_t renew_continuity_id() = 0;
   // Returns the replicas that `worker_index` owns, in shard order. Call it once per worker.
   virtual std::vector<StoredReplica> take_replicas(uint16_t worker_index) = 0;
   virtual Log& get_log(uint16_t worker_index) = 0;

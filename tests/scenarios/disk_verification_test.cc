@@ -1,4 +1,6 @@
 // A replica that cannot show that it holds what it has acknowledged, although no witness objects.
+#include <gtest/gtest-spi.h>
+
 #include "protocol/session/node_record.h"
 #include "scenarios/scenario.h"
 
@@ -107,6 +109,35 @@ TEST_F(DiskVerification, RestartOfAProcessDoesNotEndTheWaitOfARestoredDisk) {
   get_node(kVirginia).crash_process();
   start_nodes({kVirginia});
   expect_no_confirmed_read();
+}
+
+TEST_F(DiskVerification, OneObjectionOutweighsTheLocalWitnessOfAnEarlierMachine) {
+  get_node(kVirginia).crash_process();
+  const Disk earlier_disk = get_node(kVirginia).get_disk();
+  run_for(2s);
+  const std::array earlier_records{get_node(kTokyo).get_disk().node_record,
+                                   get_node(kSingapore).get_disk().node_record};
+  get_node(kVirginia).cut_power();
+  heal_and_settle();
+  confirm_without_witnesses();
+  run_for(1s);
+  // As with three sites, only Frankfurt can object.
+  for (const NodeId node : {kTokyo, kSingapore}) {
+    get_node(node).crash_process();
+    Disk disk = get_node(node).get_disk();
+    disk.node_record = earlier_records[node - kTokyo];
+    get_node(node).replace_disk(disk);
+  }
+  get_node(kVirginia).return_to_machine(earlier_disk);
+  // No witness objects to the second start.
+  for (int start = 0; start < 2; ++start) {
+    start_nodes({kVirginia, kTokyo, kSingapore});
+    expect_no_confirmed_read();
+    EXPECT_TRUE(get_status(kVirginia, kVirginia).is_unverified);
+    get_node(kVirginia).crash_process();
+  }
+  heal_and_settle();
+  EXPECT_EQ(read_values({virginia_wallet_}), "1");
 }
 
 TEST_F(DiskVerification, OlderLogIsStaleAfterAnInterruptedStart) {
@@ -492,6 +523,30 @@ TEST(WaiverOnAnEmptyDisk, DoesNotExpelTheWaivedSite) {
   cluster.run_for(5s);
   ASSERT_THAT(cluster.get_node(kFrankfurt).get_process()->get_conflicting_sites(), IsEmpty());
   wait_until_settled(cluster);
+}
+
+// Known issue 117. Frankfurt has missed Virginia's start on the other machine, so it cannot object.
+TEST(EarlierMachine, ExpectedFailureIfOnlyAWaivedSiteAnswersItsStart) {
+  Environment environment(1);
+  SimulatedCluster cluster(environment, make_cluster_spec(3, /*nodes_per_site=*/1, /*shard_count=*/1));
+  wait_until_settled(cluster);
+  cluster.get_node(kFrankfurt).crash_process();
+  SimulatedNode& virginia = cluster.get_node(kVirginia);
+  virginia.cut_power();
+  const Disk earlier_disk = virginia.get_disk();
+  virginia.start_process(/*waived_sites=*/{kFrankfurt});
+  cluster.run_for(10s);
+  const Key wallet = make_key(0, "wallet");
+  const SendHandle write = cluster.submit_transaction(kVirginia, {"id", 0, {make_put(wallet, 1)}});
+  cluster.run_for(1s);
+  ASSERT_EQ(get_final_answer(write), "committed");
+  cluster.get_node(kOregon).crash_process();
+  virginia.return_to_machine(earlier_disk);
+  cluster.run_for(1s);
+  for (const NodeId node : {kVirginia, kFrankfurt}) cluster.get_node(node).start_process();
+  ASSERT_TRUE(cluster.run_until([&] { return virginia.has_workers(); }, 10s, /*interval=*/10ms));
+  const bool is_unverified = virginia.get_replica_status(0).value_or(ReplicaStatus()).is_unverified;
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_unverified), "is_unverified");
 }
 
 INSTANTIATE_TEST_SUITE_P(NodesPerSite, ThreeSites, ::testing::Values(1, 2));

@@ -145,17 +145,22 @@ TEST_F(DataDirectoryTest, RefusesATinyMemoryBudget) {
 }
 
 TEST_F(DataDirectoryTest, AWaiverAppliesToOneStart) {
-  ASSERT_EQ(NodeStorage::waive_sites(node_.config.location, {2}), absl::OkStatus());
+  ASSERT_EQ(NodeStorage::waive_sites(node_.config.location, node_.config.local_witness_name, {2}),
+            absl::OkStatus());
   node_.reopen();
   EXPECT_THAT(node_.storage->get_waived_sites(), ::testing::ElementsAre(2));
-  EXPECT_THAT(NodeStorage::waive_sites(node_.config.location, {1}).ToString(), HasSubstr("is in use"));
+  EXPECT_THAT(
+      NodeStorage::waive_sites(node_.config.location, node_.config.local_witness_name, {1}).ToString(),
+      HasSubstr("is in use"));
   node_.reopen();
   EXPECT_THAT(node_.storage->get_waived_sites(), ::testing::IsEmpty());
 }
 
 TEST_F(DataDirectoryTest, ASecondWaiverAddsItsSites) {
-  ASSERT_EQ(NodeStorage::waive_sites(node_.config.location, {2}), absl::OkStatus());
-  ASSERT_EQ(NodeStorage::waive_sites(node_.config.location, {1}), absl::OkStatus());
+  ASSERT_EQ(NodeStorage::waive_sites(node_.config.location, node_.config.local_witness_name, {2}),
+            absl::OkStatus());
+  ASSERT_EQ(NodeStorage::waive_sites(node_.config.location, node_.config.local_witness_name, {1}),
+            absl::OkStatus());
   node_.reopen();
   EXPECT_THAT(node_.storage->get_waived_sites(), ::testing::ElementsAre(2, 1));
 }

@@ -390,6 +390,28 @@ TEST_F(LocalWitnessTest, ProvesNothingAfterAReboot) {
   EXPECT_FALSE(node_.storage->is_log_rolled_back());
 }
 
+TEST_F(LocalWitnessTest, KeepsARenewedContinuityIdAcrossACrash) {
+  const uint64_t previous_id = std::exchange(continuity_id_, node_.storage->renew_continuity_id());
+  EXPECT_NE(continuity_id_, previous_id);
+  node_.crash();
+  EXPECT_TRUE(reopen_and_compare());
+}
+
+TEST_F(LocalWitnessTest, DoesNotProveABackupAfterAStartUnderAnotherName) {
+  const uint64_t backup_continuity_id = continuity_id_;
+  node_.close();
+  replace_with_copy(directory_, backup_);
+  std::string& name = node_.config.local_witness_name;
+  const std::string earlier_name = std::exchange(name, name + "-moved");
+  ASSERT_FALSE(reopen_and_compare());
+  append_epoch();
+  node_.close();
+  LocalWitness::remove_witness(std::exchange(name, earlier_name));
+  replace_with_copy(backup_, directory_);
+  node_.reopen();
+  EXPECT_NE(node_.storage->get_continuity_id(), backup_continuity_id);
+}
+
 TEST_F(LocalWitnessTest, NoticesALogThatLacksItsLastSync) {
   const std::string content = read_file(get_last_segment());
   append_epoch();
@@ -403,7 +425,8 @@ TEST_F(LocalWitnessTest, NoticesALogThatLacksItsLastSync) {
 
 TEST_F(LocalWitnessTest, IgnoresAWaiverThatABackupBringsBack) {
   node_.close();
-  ASSERT_EQ(NodeStorage::waive_sites(node_.config.location, {2}), absl::OkStatus());
+  ASSERT_EQ(NodeStorage::waive_sites(node_.config.location, node_.config.local_witness_name, {2}),
+            absl::OkStatus());
   replace_with_copy(directory_, backup_);
   for (const size_t site_count : {1, 0}) {
     node_.reopen();
@@ -411,9 +434,36 @@ TEST_F(LocalWitnessTest, IgnoresAWaiverThatABackupBringsBack) {
     node_.close();
     replace_with_copy(backup_, directory_);
   }
-  ASSERT_EQ(NodeStorage::waive_sites(node_.config.location, {2}), absl::OkStatus());
+  ASSERT_EQ(NodeStorage::waive_sites(node_.config.location, node_.config.local_witness_name, {2}),
+            absl::OkStatus());
   node_.reopen();
   EXPECT_EQ(node_.storage->get_waived_sites().size(), 1U);
+}
+
+TEST_F(LocalWitnessTest, IgnoresAWaiverThatABackupBringsBackAfterTheSharedMemoryIsLost) {
+  const std::string& name = node_.config.local_witness_name;
+  node_.close();
+  ASSERT_EQ(NodeStorage::waive_sites(node_.config.location, name, {2}), absl::OkStatus());
+  replace_with_copy(directory_, backup_);
+  node_.reopen();
+  // A new waiver does not revive the sites of the old one.
+  for (const std::vector<SiteId>& new_sites : {std::vector<SiteId>(), {1}}) {
+    node_.close();
+    replace_with_copy(backup_, directory_);
+    LocalWitness::remove_witness(name);
+    if (!new_sites.empty()) {
+      ASSERT_EQ(NodeStorage::waive_sites(node_.config.location, name, new_sites), absl::OkStatus());
+    }
+    node_.reopen();
+    EXPECT_EQ(node_.storage->get_waived_sites(), new_sites);
+  }
+}
+
+TEST(MachineStateTest, ShowsARebootWithoutALocalWitness) {
+  const MachineState state = LocalWitness::read_machine_state("");
+  EXPECT_EQ(state.boot_id.size(), 36U);
+  EXPECT_TRUE(state.is_unchanged_in({state.boot_id, /*segment_salt=*/7}));
+  EXPECT_FALSE(state.is_unchanged_in({"another boot"}));
 }
 
 TEST_F(LocalWitnessTest, DoesNotProveADiskThatReturnsAfterAnotherHasRun) {

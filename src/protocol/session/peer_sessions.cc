@@ -306,6 +306,14 @@ class Sessions final : public PeerSessions {
     return sites.size() > 1 || has_shorter_log(record_.history, disk_progress_.synced_sequence);
   }
 
+  // The local witness misses the starts on another machine or with another peer address, so one objection
+  // outweighs it. That of a waived site does not, because accept_history keeps that site out.
+  bool is_local_witness_refuted() const {
+    return std::ranges::any_of(objecting_sites_, [&](SiteId site) {
+      return std::ranges::count(record_.history.waived_sites, site) == 0;
+    });
+  }
+
   void forget_answers() {
     for (Peer& peer : peers_) peer.has_answered = false;
   }
@@ -329,6 +337,7 @@ class Sessions final : public PeerSessions {
       send_hellos(now);
       return;
     }
+    if (is_local_witness_refuted()) continuity_id_ = host_.renew_continuity_id();
     if (is_disk_empty_ || is_disk_stale()) {
       record_.recovery_start = identity_.start_count;
       // Its replicas recover from both of their peers, so no witness needs to compare what preceded that.
@@ -403,7 +412,7 @@ class Sessions final : public PeerSessions {
 
   const Topology& topology_;
   const NodeId node_;
-  const uint64_t continuity_id_;
+  uint64_t continuity_id_;
   const bool is_log_rolled_back_;
   std::vector<SiteId> waived_sites_;
   SessionHost& host_;

@@ -93,6 +93,12 @@ void SimulatedNode::replace_disk(const Disk& disk) {
   disk_ = disk;
 }
 
+void SimulatedNode::return_to_machine(const Disk& disk) {
+  replace_disk(disk);
+  continuity_id_ = disk.shards.begin()->second.vote_state.verified_continuity_id;
+  is_log_rolled_back_ = false;
+}
+
 bool SimulatedNode::is_recovered() const {
   if (!has_workers()) return false;
   for (const WorkerStatus& status : get_worker_statuses()) {

@@ -33,6 +33,8 @@ class SimulatedNode {
   // Crashes the node and replaces its disk. Disk{} wipes it, and an earlier get_disk() restores a backup.
   // The local witness notices if the log is another one.
   void replace_disk(const Disk& disk);
+  // Crashes the node and returns it to a machine that has kept `disk`, and whose local witness matches that.
+  void return_to_machine(const Disk& disk);
 
   NodeId get_id() const { return id_; }
   const Disk& get_disk() const { return disk_; }

@@ -7,6 +7,8 @@
 #include <unistd.h>
 
 #include <algorithm>
+#include <filesystem>
+#include <fstream>
 #include <optional>
 #include <system_error>
 
@@ -37,6 +39,17 @@ std::optional<SyncPosition> read_position(int descriptor) {
 // That object has the id of each waiver that the node has used.
 std::string get_waiver_object_name(const std::string& name) { return name + "-waivers"; }
 
+// A node with a new peer address has left a witness under its earlier name, which would vouch for a backup.
+void remove_witnesses_of_segments(std::span<const uint64_t> segment_salts) {
+  std::error_code error;
+  for (const auto& entry : std::filesystem::directory_iterator("/dev/shm", error)) {
+    const std::string name = "/" + entry.path().filename().string();
+    if (!name.starts_with("/tideline-") || !entry.is_regular_file(error)) continue;
+    if (std::ranges::count(segment_salts, LocalWitness::read_segment_salt(name)) > 0)
+      shm_unlink(name.c_str());
+  }
+}
+
 }  // namespace
 
 LocalWitness::LocalWitness(const std::string& name, std::span<const uint64_t> segment_salts,
@@ -57,6 +70,7 @@ LocalWitness::LocalWitness(const std::string& name, std::span<const uint64_t> se
     // A new object is out of reach of a process that still runs on another copy of the data.
     shm_unlink(name.c_str());
   }
+  remove_witnesses_of_segments(segment_salts);
   descriptor_ = shm_open(name.c_str(), O_RDWR | O_CREAT | O_EXCL, S_IRUSR | S_IWUSR);
   if (descriptor_ >= 0 && posix_fallocate(descriptor_, 0, sizeof(SyncPosition)) == 0) return;
   spdlog::warn("cannot create the shared memory {}, so after a restart each replica needs both of its peers",
@@ -80,6 +94,12 @@ std::optional<uint64_t> LocalWitness::read_segment_salt(const std::string& name)
   return position ? std::optional(position->segment_salt) : std::nullopt;
 }
 
+MachineState LocalWitness::read_machine_state(const std::string& name) {
+  MachineState state{.segment_salt = read_segment_salt(name).value_or(0)};
+  std::ifstream("/proc/sys/kernel/random/boot_id") >> state.boot_id;
+  return state;
+}
+
 bool LocalWitness::record_waiver(const std::string& name, uint64_t waiver_id) {
   if (name.empty()) return true;
   const int descriptor = shm_open(get_waiver_object_name(name).c_str(), O_RDWR | O_CREAT, S_IRUSR | S_IWUSR);
@@ -93,7 +113,21 @@ bool LocalWitness::record_waiver(const std::string& name, uint64_t waiver_id) {
 }
 
 void LocalWitness::record_sync(uint64_t segment_salt, LogSequence sequence) {
-  const SyncPosition position{continuity_id_, segment_salt, sequence, is_log_rolled_back_ ? 1U : 0U};
+  const std::lock_guard lock(mutex_);
+  segment_salt_ = segment_salt;
+  sequence_ = sequence;
+  write_position();
+}
+
+uint64_t LocalWitness::renew_continuity_id() {
+  const std::lock_guard lock(mutex_);
+  continuity_id_ = generate_unique_id();
+  write_position();
+  return continuity_id_;
+}
+
+void LocalWitness::write_position() {
+  const SyncPosition position{continuity_id_, segment_salt_, sequence_, is_log_rolled_back_ ? 1U : 0U};
   if (descriptor_ < 0 || pwrite(descriptor_, &position, sizeof(position), 0) == sizeof(position)) return;
   throw StorageError(absl::StatusCode::kInternal, fmt::format("cannot write the shared memory {}: {}", name_,
                                                               std::generic_category().message(errno)));
