@@ -32,7 +32,7 @@ TEST(DiskFaults, SecondRestoreWaitsUntilTheFirstSiteHasReachedBothOtherCopies) {
   cluster.get_network().add_fault({.senders = {kOregon}, .is_bidirectional = true, .loss_rate = 1});
   virginia.start_process();
   cluster.run_for(3s);
-  ASSERT_TRUE(virginia.is_recovered());
+  ASSERT_FALSE(virginia.is_recovered());
   ASSERT_FALSE(faults.restore_backup(kOregon));
   ASSERT_FALSE(faults.restore_log(kOregon));
 

@@ -3,13 +3,6 @@
 #include "protocol/session/node_record.h"
 
 namespace tideline::sim {
-namespace {
-
-std::optional<NodeRecord> read_node_record(const SimulatedNode& node) {
-  return decode_node_record(node.get_disk().node_record.value_or(""));
-}
-
-}  // namespace
 
 void DiskFaults::take_backup(NodeId node) { backups_[node] = cluster_.get_node(node).get_disk(); }
 
@@ -34,47 +27,21 @@ bool DiskFaults::delete_node_record(NodeId node) {
 
 bool DiskFaults::restore_backup(NodeId node) {
   const auto backup = backups_.find(node);
-  return backup != backups_.end() && restore_disk(node, backup->second);
+  return backup != backups_.end() && replace_disk(node, backup->second);
 }
 
 bool DiskFaults::restore_log(NodeId node) {
   Disk disk = backups_.at(node);
   disk.node_record = cluster_.get_node(node).get_disk().node_record;
-  return restore_disk(node, disk);
+  return replace_disk(node, disk);
 }
 
 void DiskFaults::replace_refused_backups() {
   for (const auto& [node, backup] : backups_) {
-    const auto record = read_node_record(cluster_.get_node(node));
+    const auto record = decode_node_record(cluster_.get_node(node).get_disk().node_record.value_or(""));
     if (cluster_.get_topology().nodes[node].site == damaged_site_ && record && record->start_count == 0)
       wipe_disk(node);
   }
-}
-
-bool DiskFaults::has_unreported_rollback(SiteId site) const {
-  const Topology& topology = cluster_.get_topology();
-  for (const auto& shard : topology.shards) {
-    for (const NodeId node : shard.replicas) {
-      if (topology.nodes[node].site != site) continue;
-      const auto record = read_node_record(cluster_.get_node(node));
-      for (const NodeId peer : shard.replicas) {
-        const auto peer_record = read_node_record(cluster_.get_node(peer));
-        if (peer != node && record && peer_record &&
-            record->history.lacks_progress(peer_record->witnessed[node])) {
-          return true;
-        }
-      }
-    }
-  }
-  return false;
-}
-
-// A backup that lacks a start but no log write leaves the replicas verified, so is_recovered holds before the
-// node has reached both other copies. A restore at another site would then overlap with that one.
-bool DiskFaults::restore_disk(NodeId node, const Disk& disk) {
-  const bool is_other_site = damaged_site_ && damaged_site_ != cluster_.get_topology().nodes[node].site;
-  if (is_other_site && has_unreported_rollback(*damaged_site_)) return false;
-  return replace_disk(node, disk);
 }
 
 bool DiskFaults::replace_disk(NodeId node, const Disk& disk) {

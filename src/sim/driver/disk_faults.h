@@ -31,9 +31,6 @@ class DiskFaults {
   void replace_refused_backups();
 
  private:
-  // True if a node at `site` lacks progress that another copy of one of its shards still has on record.
-  bool has_unreported_rollback(SiteId site) const;
-  bool restore_disk(NodeId node, const Disk& disk);
   bool replace_disk(NodeId node, const Disk& disk);
 
   SimulatedCluster& cluster_;
