@@ -525,8 +525,10 @@ TEST(WaiverOnAnEmptyDisk, DoesNotExpelTheWaivedSite) {
   wait_until_settled(cluster);
 }
 
+class EarlierMachine : public ::testing::Test {};
+
 // Known issue 117. Frankfurt has missed Virginia's start on the other machine, so it cannot object.
-TEST(EarlierMachine, ExpectedFailureIfOnlyAWaivedSiteAnswersItsStart) {
+TEST_F(EarlierMachine, ExpectedFailureIfOnlyAWaivedSiteAnswersItsStart) {
   Environment environment(1);
   SimulatedCluster cluster(environment, make_cluster_spec(3, /*nodes_per_site=*/1, /*shard_count=*/1));
   wait_until_settled(cluster);

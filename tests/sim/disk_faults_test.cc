@@ -37,7 +37,7 @@ TEST(DiskFaults, SecondRestoreWaitsUntilTheFirstSiteHasReachedBothOtherCopies) {
   ASSERT_FALSE(faults.restore_log(kOregon));
 
   cluster.heal_faults();
-  cluster.run_for(1s);
+  ASSERT_TRUE(cluster.run_until([&] { return virginia.is_recovered(); }, 10s, /*interval=*/1ms));
   ASSERT_TRUE(faults.restore_backup(kOregon));
   cluster.heal_faults();
   wait_until_settled(cluster);
