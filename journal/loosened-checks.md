@@ -62,7 +62,9 @@ tables, and never compared, passed three runs of 240 s with 13 damaged tables an
 | Item | Verdict |
 |---|---|
 | K6: the model accepts that damage removes a recovery's mark | **Narrowed, and covered by the voting rule.** The excuse held after any damage to the log while the mark was set; now only if no batch has followed the mark. The storage alone cannot notice the loss of its newest segment. The local witness then disagrees or is gone, so the replica is unverified and asks both peers. |
+| K8: no simulation has both the real protocol and the real store, and no test cuts the power of a real disk | **Open.** `tideline chaos` and the promise check run both under disk faults (K65). The other gap is **closed**: the simulator restores a disk also if no witness has seen later writes. |
 | K17: a read below the checkpoint returns a replaced epoch | **The check was wrong.** After a loss of batches the log cannot know that they replaced an epoch, and its port leaves the comparison of terms to the reader. The excuse covers only indexes up to that recovery's checkpoint. The loss that followed from such epochs was [bug 3](bug-03-rebuilt-shard-drops-epochs.md), which is fixed. |
+| K57: `RollingRestartAbortsNothing` fails on a loaded machine | **Not reproduced** with CPU load: 9 of 9 runs passed on five cores that also ran five simulations. Heavy disk writes were not tried again, and the test [now runs alone](bug-k63-tests-on-a-starved-machine.md). K56 and K58 are in `suspected-memory-bugs.md`. |
 | K59: `check_lost_majorities` | **The old check was wrong**, since a second partition stores an outcome too. The new one demands more of every request that is first sent during the fault, and the fault sends such requests. It passes. |
 | K60: the storage simulation | The sanitizer run is **restored** to 150 seeds with the coverage check, which takes five minutes of CPU time. K6 and K17 are above. A directory without an intact `identity` is refused by design, since it may be another node's. The three undetected changes of the storage are **not tried again**; `storage-simulation.md` says why each is probably harmless. |
 | K61: `check_withdrawals`, `check_hot_reads` | The first **was wrong**: a provisional answer precedes the other shards' check of the id. `check_stable_outcomes` still forbids an id conflict for an id's original operations, and `check_id_conflicts` demands the stored outcome. The second is **unchanged**, and detects only a hang; a bound in seconds would be a timed test. Slow reads of hot accounts are bug 54. |
@@ -100,6 +102,7 @@ Of 124 scripts, 117 exited with 0. One of them needed a second run, because anot
 
 | Item | Verdict |
 |---|---|
+| The 24 contradictions within the manual, and with the project's goals | **Corrected,** by reading, most of them in `665d0c5`. Three remain as stated limits: a confirmation takes a wide-area round trip, a cross-shard transaction holds its locks for one, and the libraries report an abort under a caller's id as unknown. |
 | K16 | **Corrected** earlier: the README says that a provisional answer can end as a rejection or an id conflict without any failure. |
 | K52 | **Labelled** earlier: each figure names its commit. `zipf` and `fees` were not measured again. |
 | K55 | The release calls itself 0.2.0. The `.proto` still has no `go_package`, since the project has no Go module; `docs/api.md` names the option that replaces it. No Go stubs were generated to try it. |
@@ -111,10 +114,43 @@ Testers (models) who had written none of these changes judged them by reading.
 | Check | Verdict |
 |---|---|
 | Three setups in `RequestIdScope`, the checker's shadow groups, the fake nodes, the reproductions of bugs 103 and 104 | **As strict.** |
-| `AreNeverConfirmedWithTheResultsOfAnEarlierSend` | **Narrower.** Its setup stood for an id of an old release, and now leaves a shadow row. It reaches the same abort through another `id_partition`, but no test resends an old id without one on a stream. |
+| `AreNeverConfirmedWithTheResultsOfAnEarlierSend` | **Narrower, and restored.** Its setup stood for an id of an old release, but had come to leave a shadow row. It now writes the row of `496d624` to the stores, and resends without an `id_partition`. The narrower case stays as a second test. |
 | `ReadPacerTest`, `ManyReplicasTest`, the tests of the outbox and of checkpoints | **As strict.** |
 | `AppendsBeyondTheLimitOfTheNodeAreRejected` | **Reversed on purpose** by bug 130. `ShardsOfOneHome` keeps the rejection. |
 | The tests of bug 122 | **Justified,** but they no longer bound the space that a catch-up consumes. `LargeBacklogLeavesRoomForACompaction` does again. |
 | Two tests of bug 69, which now use `kFull` | **As strict,** but the random simulation no longer stopped an idle clock. It now draws that level too. |
-| `GarbageSpaceTest` | **Slightly weaker:** it sets the low-disk flag instead of limiting the space. |
+| `GarbageSpaceTest` | **Slightly weaker, and restored.** Both tests limit the free space to half of the reserve. They also set the low-disk state, since the server's `DiskSpaceMonitor` derives it, and the storage no longer does. They do not cover that call of the monitor. |
 | `replace_refused_backups` in the simulator | **No check is weaker.** It does not assert the refusal, which a scenario does. |
+
+## The simulator's second restore
+
+Seed 6064266 of `27dc355` was the one failure in 100,000. A trace of the witnesses' marks showed:
+
+| Time | Event |
+|---|---|
+| 4.55 s | Node 0 gets a backup that lacks its second start, but no log write. So its replicas stay verified. Node 1 is then cut off. |
+| 5.58 s | Node 2 marks node 0 as rolled back. It clears that mark only once it has links to both. |
+| 5.64 s | Node 0 starts its workers, and `is_recovered` holds at once, although it has not reached node 1. |
+| 5.65 s | Node 1 gets a backup too. |
+| 6.69 s | Node 2 finds the second rollback, and stays out. A power loss then leaves node 0 waiting for it too. |
+
+**The simulator was wrong:** the two restores overlapped, which the fault model excludes. A restore now waits while a copy of a shard has progress on record that the previously damaged site lacks. Other disk faults and all
+checks are unchanged. `DiskFaults.SecondRestoreWaitsUntilTheFirstSiteHasReachedBothOtherCopies` fails without that. The seed passes, and each planted bug is still found.
+
+| Seeds | Restores before | After |
+|---|---|---|
+| 1 to 300 | 121 | 121 |
+| 1 to 3,000 | 1,265 | 1,261 |
+
+Waiting until every mark is cleared was rejected, because it would hide [bug 160](bug-160-successive-restores.md).
+
+## Caveats that were added after a failure
+
+| Caveat | Verdict |
+|---|---|
+| K2, K3: damage during another copy's rebuild | See bugs [16](bug-16-small-damage-stops-shard.md) and [68](bug-68-damaged-replica-ahead.md). The caveat is narrower, and the rest is the README's limit of two lost copies. |
+| K5: a restore that no witness notices; K23: a restart waits for a witness | See bugs [11](bug-11-restored-disk-without-witness.md) and [39](bug-39-restart-waits-for-witness.md). A reboot beside a site that is down now waits, as the README says. |
+| K9: a retry with another payer | See [bug 17](bug-17-retry-with-other-payer.md). The rest is **open** as known issues 18 and 100. |
+| K43: the memory budget | **Open** as known issue 58. |
+| K44: interactive transactions starve | See [bug 54](bug-54-starvation-and-convoys.md). |
+| K16, K29, K49 | **They stay.** See above, `suspected-client-bugs.md` and `suspected-bugs.md`. |

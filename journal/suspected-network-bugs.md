@@ -10,8 +10,8 @@ Earlier reviews and testers (models) left these leads about the transport, TLS a
 | Snapshot chunks and relayed results have no memory limit | **Reproduced** in a scenario and in unit tests, and [**fixed**](bug-packets-without-memory-limit.md). |
 | Handshakes on the client port are as expensive as forged hellos | **Fixed** without a reproduction on real processes: [bug 32](bug-32-expensive-hellos.md). |
 | Resumed sessions outlive a certificate until a restart | **Fixed:** [bug 33](bug-33-expired-client-certificate.md). No session is resumed. |
-| With two authorities in `ca.crt`, the wrong expiry is reported | **Fixed by reading, not run:** since [bug 44](bug-44-certificate-rules.md), the expiry is that of the verified chain. |
-| `certificates` issues under an expired authority | **Fixed by reading, not run:** `create_certificates` refuses it. |
+| With two authorities in `ca.crt`, the wrong expiry is reported | **Fixed** by [bug 44](bug-44-certificate-rules.md). With an expired authority first in the file, a cluster was healthy and reported the expiry of its verified chain. |
+| `certificates` issues under an expired authority | **Fixed:** in a run, it exited with 1 and named the authority. |
 | An IPv6 address in long form fails with TLS | **Reproduced**, and [**fixed**](bug-ipv6-address-text.md) for the cluster file. **Reproduced and fixed** there too for endpoints that are passed to a library. |
 | `client_listen = "0.0.0.0:PORT"` also binds IPv6 | **Reproduced:** a connection to `::1` succeeded. **Fixed:** [bug 126](bug-126-ipv4-wildcard-binds-ipv6.md). |
 | A hung worker shows as unreachable; a status query delays a stop by 5 s | **Reproduced** in tests, and [**fixed**](bug-hung-worker-shown-as-unreachable.md). |
