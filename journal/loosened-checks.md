@@ -134,13 +134,8 @@ Seed 6064266 of `27dc355` was the one failure in 100,000. A trace of the witness
 | 5.65 s | Node 1 gets a backup too. |
 | 6.69 s | Node 2 finds the second rollback, and stays out. A power loss then leaves node 0 waiting for it too. |
 
-**The simulator was wrong:** the two restores overlapped, which the fault model excludes. A restore now waits while a copy of a shard has progress on record that the previously damaged site lacks. Other disk faults and all
-checks are unchanged. `DiskFaults.SecondRestoreWaitsUntilTheFirstSiteHasReachedBothOtherCopies` fails without that. The seed passes, and each planted bug is still found.
-
-| Seeds | Restores before | After |
-|---|---|---|
-| 1 to 300 | 121 | 121 |
-| 1 to 3,000 | 1,265 | 1,261 |
+The first guess was that the simulator was wrong, since the restores overlap, and it was made to delay the second one. But the system was: node 0 stayed verified against a witness's objection, which is
+[bug 117](bug-117-local-witness-of-earlier-address.md). With that fix the seed passes, so **the delay is removed again**. `DiskFaults.SecondRestoreWaitsUntilTheFirstSiteHasReachedBothOtherCopies` has the sequence.
 
 Waiting until every mark is cleared was rejected, because it would hide [bug 160](bug-160-successive-restores.md).
 
