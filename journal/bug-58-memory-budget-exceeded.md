@@ -49,14 +49,34 @@ A piece also frees the values of its overdraft before its output is logged. No f
 
 So the test is no longer marked as an expected failure. The cost is an allocation for each epoch or piece over 64 KiB; its effect on speed was not measured.
 
+## A stalled worker
+
+A developer (a model) stopped worker threads of one node with `ptrace`. The five nodes had 256 MiB, two workers and 20 shards, and eight clients wrote values of 200 KB through the other four.
+
+All workers of a node share each batch of received frames, which is freed when the last has read it. If all workers stall, the senders' windows close, and little but heartbeats follows. If only one stalls, the others
+keep acknowledging their epochs, and its queue kept all their traffic, without a bound.
+
+`PacketBacklog` now holds a worker's batches. While they exceed an eighth of the memory for work in flight, and at least 32 MiB, those older than two election timeouts, and at least 1 s, expire. The worker loses
+their packets from peers, as over a link that was down, and keeps a copy of its own messages from the node's other workers. The transport, the sessions and the other workers are unaffected.
+
+| Resident MiB of that node, one run each | Before: at 10, 30 and 50 s; peak | After: at 10, 30, 50 and 100 s; peak |
+|---|---|---|
+| One worker stalled | 126, 199, **294**; still growing | 111, 113, 113, 116; 127 |
+| Both stalled | 112, 146, 152; 195 | 95, 95, 96, 101; 101 |
+
+`PacketBacklogTest` tests it. Another run had three workers, and five stalls of 9 s, each of which lost packets. The counters matched its 4,603 transactions, and all replicas were equal.
+The cost: a send whose report was lost waits for its timeout, and each batch takes a reading of the clock per worker. The effect on speed was not measured.
+
 ## What is open
 
 - Appends of 32 MiB at each of five sites reached 294 MiB of 256. Each node then stores 96 MiB, as a prepared record and again as a frame, an epoch, a log write or a write set. A lower limit would
   reject transactions that `2334fa5` committed. Logging an append as its suffix would remove the cause, but followers would have to read their stores.
   With puts of 8 MiB, `append_exceeds_budget.py` reached 309 MiB before the last three fixes and 281 after, in one run each. Of the latter, 32 MiB were two copies of an epoch that the log was relocating.
   The script's transaction had exceeded the size limit by 1,204 bytes, so it failed in its setup; its puts are now 824 bytes smaller each.
-- Received frames that wait for a slow worker are in no pool. They had 43 MiB with five nodes on one core. A worker now frees each batch once it has read it, which no test shows. A bound needs flow control
-  between the workers and the transport, which was not tried.
+  Removing those copies would not suffice. A temporary build that never relocated peaked at 252, 280, 259, 262 and 253 MiB. The unchanged build, in alternation with it, reached 283, 265, 277, 261 and 249,
+  at a load average over 100. So the log was left as it is.
+- The received frames of the last second are in no pool, and only the senders' windows bound them. They had 43 MiB with five nodes on one core. Dropping them sooner would cost a healthy worker its largest
+  epochs, and flow control between the workers and the transport was not tried. A stalled worker also keeps its own messages from the node's other workers, and the updates of the links, without a limit.
 - Under 256 MiB, the copies of one transaction of 8 MiB do not fit beside the program's 48 MiB and storage's 32. Refusing such a budget, or such a transaction, would stop clusters and
   programs that `2334fa5` ran as documented.
 - The largest reads and writes together reached 262, 259 and 262 MiB after 61 to 113 s, before the shared buffers. These remove up to 38 MiB of checkpoint copies and the packets' copies from that load,

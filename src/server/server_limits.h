@@ -31,6 +31,8 @@ struct ServerLimits {
   Duration frame_spacing = std::chrono::microseconds(250);
   // A planned stop waits this long for handovers and answers.
   Duration drain_timeout = std::chrono::seconds(8);
+  // See PacketBacklog. The backlogs of all workers share their batches.
+  size_t packet_backlog_bytes = size_t{512} << 20;
 
   // At this limit the node stops reading the stream.
   InFlightLimit stream_in_flight{65'536, size_t{64} << 20};

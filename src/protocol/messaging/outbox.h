@@ -15,6 +15,14 @@
 
 namespace tideline {
 
+// True if a message with `envelope` is for `worker_index` of the node that has `shard_workers`.
+inline bool is_for_worker(const Envelope& envelope, uint16_t worker_index,
+                          const std::vector<uint16_t>& shard_workers) {
+  if (is_broadcast(envelope.type)) return true;
+  if (is_for_gateway(envelope.type)) return envelope.target == worker_index;
+  return envelope.target < shard_workers.size() && shard_workers[envelope.target] == worker_index;
+}
+
 class Outbox {
  public:
   // `shard_workers` is Topology::assign_workers for `node`.
@@ -72,9 +80,7 @@ class Outbox {
 
   // True if a message with `envelope` that arrives at this node is for this worker.
   bool is_for_this_worker(const Envelope& envelope) const {
-    if (is_broadcast(envelope.type)) return true;
-    if (is_for_gateway(envelope.type)) return envelope.target == worker_index_;
-    return envelope.target < shard_workers_.size() && shard_workers_[envelope.target] == worker_index_;
+    return is_for_worker(envelope, worker_index_, shard_workers_);
   }
   bool has_loopback_messages() const { return !loopback_.is_empty() || !closed_loopback_.empty(); }
   // Returns the size of the packet that take_loopback_messages would return.

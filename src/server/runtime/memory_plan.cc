@@ -23,6 +23,8 @@ constexpr uint64_t kMinExtraWriteBufferBytes = uint64_t{16} << 20;
 constexpr uint64_t kAppendCopyCount = 9;
 // Every budget admits the largest appends on two shards of a home.
 constexpr uint64_t kMinAppendedBytes = 2 * kMaxAppendedBytes;
+// Holds the largest epoch: the appends and the puts of one transaction on one shard.
+constexpr uint64_t kMinPacketBacklogBytes = kMaxAppendedBytes + 2 * kMaxTransactionBytes;
 constexpr uint64_t kMinGrpcBytes = 2 * kMaxRequestMessageBytes;
 constexpr uint64_t kMaxGrpcBytes = uint64_t{1} << 30;
 // The front end and the gateway use a quarter of this for each send, beside its request and results.
@@ -91,6 +93,7 @@ ServerLimits MemoryPlan::limit_frontend(ServerLimits limits) const {
   lower_limit(limits.stream_buffer_bytes, stream_bytes);
   // A stream gets each result twice.
   lower_limit(limits.stream_in_flight.result_bytes, stream_bytes / 2);
+  lower_limit(limits.packet_backlog_bytes, std::max(in_flight_bytes_ / 8, kMinPacketBacklogBytes));
   return limits;
 }
 

@@ -7,6 +7,7 @@
 #include <random>
 
 #include "net/certificates.h"
+#include "protocol/messaging/outbox.h"
 #include "protocol/session/node_record.h"
 #include "server/logging.h"
 #include "server/runtime/memory_plan.h"
@@ -97,7 +98,12 @@ NodeRuntime::NodeRuntime(ClusterConfig config, ServerOptions options)
       worker_pool_(get_node_config().resources.worker_threads, tick_clock_, *this) {
   WorkerOutputSink& sink = *this;
   for (int index = 0; index < get_node_config().resources.worker_threads; ++index) {
+    PacketBacklog backlog(options_.limits.packet_backlog_bytes, config_.protocol.election_timeout,
+                          [this, index](const Envelope& envelope) {
+                            return is_for_worker(envelope, static_cast<uint16_t>(index), shard_workers_);
+                          });
     workers_.push_back(std::make_unique<WorkerDriver>(answer_queues_.size(), sink, queued_result_limit_,
+                                                      std::move(backlog),
                                                       [this, index] { worker_pool_.wake_worker(index); }));
   }
 }

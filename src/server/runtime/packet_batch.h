@@ -24,4 +24,14 @@ struct PacketBatch {
 
 using SharedPacketBatch = std::shared_ptr<const PacketBatch>;
 
+// The receiver of `frames` is also their sender.
+inline SharedPacketBatch make_local_batch(std::vector<OutgoingFrame> frames) {
+  auto batch = std::make_shared<PacketBatch>();
+  batch->local_frames = std::move(frames);
+  // Only packets for other nodes have a shared payload.
+  for (const OutgoingFrame& frame : batch->local_frames)
+    batch->packets.push_back({frame.receiver, frame.get_body_parts().back()});
+  return batch;
+}
+
 }  // namespace tideline

@@ -1,5 +1,7 @@
 #include "server/runtime/worker_driver.h"
 
+#include <spdlog/spdlog.h>
+
 #include "base/check.h"
 #include "base/clock.h"
 #include "server/logging.h"
@@ -42,10 +44,11 @@ std::vector<ReplicaDisk> take_disks(NodeStorage& storage, uint16_t worker_index)
 }  // namespace
 
 WorkerDriver::WorkerDriver(size_t frontend_count, WorkerOutputSink& sink, QueuedResultLimit& result_limit,
-                           std::function<void()> wake_worker)
+                           PacketBacklog packet_backlog, std::function<void()> wake_worker)
     : sink_(sink),
       result_limit_(result_limit),
       wake_worker_(std::move(wake_worker)),
+      packet_backlog_(std::move(packet_backlog)),
       answer_batches_(frontend_count) {}
 
 void WorkerDriver::configure_worker(const WorkerConfig& config, NodeStorage& storage) {
@@ -67,7 +70,8 @@ void WorkerDriver::post_input(const auto& add_input) {
 }
 
 void WorkerDriver::post_packets(SharedPacketBatch batch) {
-  post_input([&](Inputs& inputs) { inputs.packet_batches.push_back(std::move(batch)); });
+  post_input(
+      [&](Inputs& /*inputs*/) { packet_backlog_.add_batch(std::move(batch), read_monotonic_clock()); });
 }
 
 void WorkerDriver::post_sends(SendBatch batch) {
@@ -86,10 +90,7 @@ Time WorkerDriver::run_iteration() {
     worker_.emplace(config_, host, storage_->get_log(index), take_disks(*storage_, index),
                     read_monotonic_clock());
   }
-  {
-    const std::lock_guard lock(inputs_mutex_);
-    std::swap(inputs_, pending_inputs_);
-  }
+  take_inputs();
   worker_->set_time(read_monotonic_clock(), read_wall_clock().count(), elapsed_clock_.read_time());
   apply_inputs(*worker_);
   const Time deadline = worker_->finish_iteration();
@@ -97,14 +98,25 @@ Time WorkerDriver::run_iteration() {
   return deadline;
 }
 
+void WorkerDriver::take_inputs() {
+  std::unique_lock lock(inputs_mutex_);
+  std::swap(inputs_, pending_inputs_);
+  const size_t lost_packet_count = packet_backlog_.take_batches(packet_batches_);
+  lock.unlock();
+  if (lost_packet_count > 0) {
+    spdlog::warn("worker {} was stalled, and has missed {} packets from peers that exceeded its backlog",
+                 config_.worker_index, lost_packet_count);
+  }
+}
+
 void WorkerDriver::apply_inputs(Worker& worker) {
-  for (SharedPacketBatch& batch : inputs_.packet_batches) {
+  for (SharedPacketBatch& batch : packet_batches_) {
     for (const PacketBatch::Packet& packet : batch->packets)
       worker.receive_packet(packet.sender, packet.bytes);
     // The worker has copied what it keeps, so a backlog would otherwise be in memory twice.
     batch.reset();
   }
-  inputs_.packet_batches.clear();
+  packet_batches_.clear();
   for (SendBatch& batch : inputs_.send_batches) submit_sends(worker, std::exchange(batch, {}));
   inputs_.send_batches.clear();
   // A task sees the effects of all inputs that were posted before it.
@@ -114,14 +126,8 @@ void WorkerDriver::apply_inputs(Worker& worker) {
 
 void WorkerDriver::publish_outputs() {
   if (!peer_packets_.empty()) sink_.send_to_peers(peer_packets_);
-  if (!local_packets_.empty()) {
-    auto batch = std::make_shared<PacketBatch>();
-    batch->local_frames.swap(local_packets_);
-    // Only packets for other nodes have a shared payload.
-    for (const OutgoingFrame& frame : batch->local_frames)
-      batch->packets.push_back({config_.node, frame.get_body_parts().back()});
-    sink_.send_to_other_workers(config_.worker_index, std::move(batch));
-  }
+  if (!local_packets_.empty())
+    sink_.send_to_other_workers(config_.worker_index, make_local_batch(std::exchange(local_packets_, {})));
   for (size_t index = 0; index < answer_batches_.size(); ++index) {
     AnswerBatch& batch = answer_batches_[index];
     if (batch.slots.empty()) continue;

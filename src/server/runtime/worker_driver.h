@@ -11,7 +11,7 @@
 #include "base/object_memory.h"
 #include "protocol/worker.h"
 #include "server/runtime/answer_queue.h"
-#include "server/runtime/packet_batch.h"
+#include "server/runtime/packet_backlog.h"
 #include "server/runtime/queued_result_limit.h"
 #include "server/runtime/send_batch.h"
 #include "storage/node_storage.h"
@@ -36,7 +36,7 @@ class WorkerDriver final : private WorkerHost {
 
   // `wake_worker` is called after each post, and must cause a run_iteration.
   WorkerDriver(size_t frontend_count, WorkerOutputSink& sink, QueuedResultLimit& result_limit,
-               std::function<void()> wake_worker);
+               PacketBacklog packet_backlog, std::function<void()> wake_worker);
   ~WorkerDriver() override { destroy_worker(); }
 
   // The first run_iteration constructs the Worker from these. Earlier inputs wait for it.
@@ -53,12 +53,12 @@ class WorkerDriver final : private WorkerHost {
  private:
   struct Inputs {
     std::vector<Task> tasks;
-    std::vector<SharedPacketBatch> packet_batches;
     std::vector<SendBatch> send_batches;
   };
 
   // Calls `add_input` with the pending Inputs.
   void post_input(const auto& add_input);
+  void take_inputs();
   void apply_inputs(Worker& worker);
   void publish_outputs();
   void queue_packet(OutgoingFrame packet);
@@ -74,10 +74,12 @@ class WorkerDriver final : private WorkerHost {
   const std::function<void()> wake_worker_;
   std::mutex inputs_mutex_;
   Inputs pending_inputs_;
+  PacketBacklog packet_backlog_;
 
   WorkerConfig config_;
   NodeStorage* storage_ = nullptr;
   Inputs inputs_;
+  std::vector<SharedPacketBatch> packet_batches_;
   std::vector<OutgoingFrame> peer_packets_;
   std::vector<OutgoingFrame> local_packets_;
   // Indexed by front-end thread.

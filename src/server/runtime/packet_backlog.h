@@ -1,0 +1,51 @@
+// The packets that wait for one worker. All workers of a node share each PacketBatch, so a stalled worker
+// would otherwise keep the traffic of the others in memory, which no sender's window limits.
+#pragma once
+
+#include <deque>
+#include <functional>
+#include <vector>
+
+#include "base/time.h"
+#include "protocol/messaging/messages.h"
+#include "server/runtime/packet_batch.h"
+
+namespace tideline {
+
+// While the backlog exceeds its limit, a batch expires after two election timeouts, and at least 1 s. So a
+// burst costs a worker nothing unless its peers already regard it as failed. An expired batch from peers is
+// lost, which ports/network.h allows. Messages between the workers of a node are never lost.
+// Reads no clock, and is not thread-safe.
+class PacketBacklog {
+ public:
+  using EnvelopeFilter = std::function<bool(const Envelope&)>;
+
+  PacketBacklog(size_t limit_bytes, Duration election_timeout, EnvelopeFilter is_for_worker);
+
+  void add_batch(SharedPacketBatch batch, Time now);
+  // Moves the backlog to the end of `batches`, in the order of each sender. Returns the number of packets
+  // that were lost since the last call.
+  size_t take_batches(std::vector<SharedPacketBatch>& batches);
+
+ private:
+  struct Entry {
+    SharedPacketBatch batch;
+    Time arrival_time;
+    size_t memory_bytes = 0;
+  };
+
+  void expire_batch(const PacketBatch& batch);
+  void copy_local_messages(const PacketBatch::Packet& packet);
+
+  size_t limit_bytes_;
+  Duration expiry_timeout_;
+  EnvelopeFilter is_for_worker_;
+  std::deque<Entry> entries_;
+  // The sum over entries_.
+  size_t memory_bytes_ = 0;
+  // Its body has this worker's messages from the expired batches of other workers.
+  OutgoingFrame local_frame_;
+  size_t lost_packet_count_ = 0;
+};
+
+}  // namespace tideline
