@@ -87,6 +87,7 @@ Independent testers (models) of recovery and of the fixes left these from readin
   After 45 MiB of overwrites, writes were refused for all 90 s that the run waited, because a store compacts only once its garbage is half of its live rows. `status` named the node, and writes resumed 17 s after half of the rows were deleted.
 - A local read's token was once 356 ms old at a `max_staleness` of 300 ms, at a load average above 150. **Reproduced, and no defect.** Under 234 pauses and isolations, 45,000 such reads were compared with the writers' confirmation times.
   Tokens were up to 737 ms old, but no read lacked a write that was older than 193 ms. The manual bounds only the latter ([bug 22](bug-22-staleness-in-real-time.md)). With a `max_staleness` of 2 s, the same check found missing writes of 1.1 s.
+  After a pause of all nodes, in which nothing can be written, a token was 4.3 s old.
 - A `transact` call of the shared history load got an id conflict at its repeat, in all 7 runs of one tester. **As documented** since [bug 24](bug-24-transact-reports-other-request.md): each run of that body writes other random values. Another tester's 57,000 calls, checked against today's manual, showed no violation.
 - Simulator seed 6064266 on `27dc355`, the one failure in 100,000: two of three sites got an older disk 1.1 s apart, and the third never started again. **Fixed** by bug 117, as [its trace](loosened-checks.md#the-simulators-second-restore) shows.
   A related sequence, in which the first site has recovered, is **open** as [bug 160](bug-160-successive-restores.md).
