@@ -237,9 +237,7 @@ class DiskNodeStorage final : public NodeStorage {
     uint64_t reserved_bytes = config_.options.log_retention_bytes;
     for (const ShardId shard : directory_.get_shards()) {
       if (!log_->has_lost_all_epochs(shard)) continue;
-      uint64_t store_bytes = 0;
-      stores_.at(shard).get_durable_version()->visit_tables(
-          [&](const auto& table) { store_bytes += table->get_info().size; });
+      const uint64_t store_bytes = stores_.at(shard).get_durable_version()->get_table_bytes();
       if (store_bytes == 0) continue;
       const Path path = directory_.get_store_directory(shard);
       if (reserved_bytes + store_bytes <= context_.file_system.get_available_bytes(path)) {
@@ -327,13 +325,8 @@ class DiskNodeStorage final : public NodeStorage {
   // Returns `count` sizes in descending order, padded with zeros.
   std::vector<uint64_t> list_largest_store_sizes(size_t count) const {
     std::vector<uint64_t> store_sizes;
-    for (const auto& [shard, store] : stores_) {
-      uint64_t& size = store_sizes.emplace_back();
-      const std::shared_ptr<const Version> version = store.get_durable_version();
-      for (const std::vector<Run>& runs : version->runs) {
-        for (const Run& run : runs) size += run.get_size();
-      }
-    }
+    for (const auto& [shard, store] : stores_)
+      store_sizes.push_back(store.get_durable_version()->get_table_bytes());
     std::ranges::sort(store_sizes, std::greater());
     store_sizes.resize(count);
     return store_sizes;

@@ -61,7 +61,7 @@ bool is_full_compaction_due(const GarbageSummary& summary) {
   if (summary.total_bytes > 0 &&
       summary.skipped_tombstone_count > summary.total_bytes + kMinSkippedTombstoneCount)
     return true;
-  // Only a compaction gives a run a sample.
+  // Only a compaction gives small runs a sample.
   const uint64_t garbage_bytes = summary.garbage_bytes + (summary.is_idle ? summary.unsampled_bytes : 0);
   const uint64_t live_bytes = summary.total_bytes - garbage_bytes;
   return summary.is_idle || summary.is_disk_low ? garbage_bytes > live_bytes / 2 + kMinIdleGarbageBytes

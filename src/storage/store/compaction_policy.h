@@ -49,7 +49,7 @@ struct GarbageSummary {
   uint64_t total_bytes = 0;
   // The estimated size of their tombstones and replaced rows.
   uint64_t garbage_bytes = 0;
-  // The size of the runs for which there is no estimate.
+  // The size of the runs that are too small for an estimate.
   uint64_t unsampled_bytes = 0;
   // How often scans have passed a tombstone of a run since the last merge of all runs.
   uint64_t skipped_tombstone_count = 0;

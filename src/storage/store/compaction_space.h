@@ -47,9 +47,10 @@ class CompactionSpace {
   uint64_t get_written_bytes() const { return written_bytes_; }
 
  private:
-  // Compactions free space, so a small one may run on a volume that is almost full.
+  // Compactions free space, so a small one may run on a volume that is almost full. The estimate of
+  // a large one can be 0.
   uint64_t get_margin_bytes() const {
-    return std::min(context_.get_log_margin_bytes(), estimated_bytes_ / 2);
+    return std::min(context_.get_log_margin_bytes(), std::max(estimated_bytes_, written_bytes_) / 2);
   }
 
   SpaceLedger::Result reserve_remainder(uint64_t margin_bytes) {

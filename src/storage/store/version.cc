@@ -1,5 +1,7 @@
 #include "storage/store/version.h"
 
+#include <absl/container/flat_hash_set.h>
+
 #include <algorithm>
 
 namespace tideline {
@@ -48,6 +50,8 @@ Run Run::replace_table(const Table& table, std::span<const RunTable> replacement
     for (const RunTable& new_entry : entry.table.get() == &table ? replacements : std::span(&entry, 1))
       run.append_table(new_entry.table, new_entry.filter);
   }
+  // The sample of a mixed run has rows of the other family.
+  if (is_mixed && !run.is_mixed) run.sample = std::make_shared<const RunSample>();
   return run;
 }
 
@@ -128,6 +132,15 @@ void Version::visit_tables(absl::FunctionRef<void(const std::shared_ptr<Table>&)
       for (const RunTable& entry : run.tables) visit(entry.table);
     }
   }
+}
+
+uint64_t Version::get_table_bytes() const {
+  absl::flat_hash_set<const Table*> counted_tables;
+  uint64_t byte_count = 0;
+  visit_tables([&](const auto& table) {
+    if (counted_tables.insert(table.get()).second) byte_count += table->get_info().size;
+  });
+  return byte_count;
 }
 
 void Version::prefetch_filters(Tree tree, std::string_view key, uint64_t hash) const {

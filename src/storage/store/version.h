@@ -78,6 +78,8 @@ struct Version {
   // A reader that keeps the copy for long then keeps no memory that the node has budgeted for newer tables.
   Version copy_without_filters() const;
   void visit_tables(absl::FunctionRef<void(const std::shared_ptr<Table>&)> visit) const;
+  // The size of the files. It counts a table once, even if several runs have it.
+  uint64_t get_table_bytes() const;
 
   // `hash` is hash_bytes(key) in these three. Only read_value uses the disk.
   void prefetch_filters(Tree tree, std::string_view key, uint64_t hash) const;

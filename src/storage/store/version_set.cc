@@ -28,6 +28,8 @@ constexpr size_t kMaxCachedMetadataBytes = size_t{256} << 10;
 constexpr size_t kSpaceCheckIntervalBytes = size_t{1} << 20;
 // A compaction that ran out of space waits this many times its duration before it tries with further runs.
 constexpr int kRetryDelayFactor = 10;
+// The space for the keys that one sample adds to the manifest.
+constexpr uint64_t kSampleReservationBytes = uint64_t{256} << 10;
 constexpr std::string_view kManifestName = "manifest";
 
 Version make_version(const Manifest& manifest,
@@ -72,14 +74,39 @@ void concatenate_disjoint_runs(std::vector<Run>& runs, uint64_t min_run_bytes) {
   }
 }
 
+Family get_other_item_family(Family family) { return family == kItemFamily ? kStampedFamily : kItemFamily; }
+
+// Returns the run of the other family of items that shares the files of `run`, or null.
+const Run* find_shared_run(const Version& version, Family family, const Run& run) {
+  if (!run.is_mixed) return nullptr;
+  for (const Run& other_run : version.runs[get_other_item_family(family)]) {
+    if (other_run.tables.front().table == run.tables.front().table) return &other_run;
+  }
+  return nullptr;
+}
+
+// Returns how many sampled rows of `run` are live. For a mixed run, each family's sample tracks that family's
+// rows, and none is live for a family that has compacted the run.
+size_t count_live_rows(const Version& version, Family family, const Run& run) {
+  const size_t key_count = run.sample->live_keys.size();
+  if (!run.is_mixed) return key_count;
+  const auto count_keys = [](const Run& mixed_run, Family key_family) -> size_t {
+    return std::ranges::count_if(mixed_run.sample->live_keys, [&](std::string_view key) {
+      return get_family(kItemTree, key) == key_family;
+    });
+  };
+  const Run* shared_run = find_shared_run(version, family, run);
+  if (shared_run == nullptr) return count_keys(run, family);
+  if (shared_run->sample->row_count != run.sample->row_count) return key_count;
+  return std::min(key_count,
+                  count_keys(run, family) + count_keys(*shared_run, get_other_item_family(family)));
+}
+
 // Returns the first mixed runs of `family` that the other family of items has compacted. Their files are
 // removed only when this family has done so too.
 RunWindow find_released_mixed_runs(const Version& version, Family family) {
-  const std::vector<Run>& other_runs = version.runs[family == kItemFamily ? kStampedFamily : kItemFamily];
   const auto is_released = [&](const Run& run) {
-    return run.is_mixed && std::ranges::none_of(other_runs, [&](const Run& other_run) {
-             return other_run.tables.front().table == run.tables.front().table;
-           });
+    return run.is_mixed && find_shared_run(version, family, run) == nullptr;
   };
   const std::vector<Run>& runs = version.runs[family];
   const auto begin = std::ranges::find_if(runs, is_released);
@@ -99,6 +126,20 @@ std::pair<std::shared_ptr<Table>, Family> find_table_without_id(const Version& v
     }
   }
   return result;
+}
+
+// Returns the family and the index of the first run that needs a sample.
+std::optional<std::pair<Family, size_t>> find_run_without_sample(const Version& version) {
+  for (const Family family : {kItemFamily, kStampedFamily}) {
+    const std::vector<Run>& runs = version.runs[family];
+    if (const auto run = std::ranges::find_if(runs, needs_sample); run != runs.end())
+      return std::pair(family, static_cast<size_t>(run - runs.begin()));
+  }
+  return std::nullopt;
+}
+
+bool has_same_tables(const Run& left, const Run& right) {
+  return std::ranges::equal(left.tables, right.tables, {}, &RunTable::table, &RunTable::table);
 }
 
 std::string get_manifest_role(const Path& directory) {
@@ -325,10 +366,12 @@ void VersionSet::start_identification() {
 }
 
 void VersionSet::start_rewrite() {
-  if (is_identifying_ || !find_table_without_id(*get_version()).first || is_rewriting_.exchange(true)) return;
+  const std::shared_ptr<const Version> version = get_version();
+  const bool has_work = find_table_without_id(*version).first || find_run_without_sample(*version);
+  if (is_identifying_ || !has_work || is_rewriting_.exchange(true)) return;
   // One task for each table lets the stores take turns.
   context_.rewrite_pool.post_task([this] {
-    const bool has_progress = rewrite_next_table();
+    const bool has_progress = rewrite_next_table() || sample_next_run();
     is_rewriting_ = false;
     if (has_progress) start_rewrite();
   });
@@ -376,6 +419,49 @@ bool VersionSet::rewrite_next_table() {
   }
   // A commit that fails may still have replaced the manifest.
   version.visit_tables([](const auto& live_table) { live_table->set_obsolete(false); });
+  commit_version(std::move(version));
+  return true;
+}
+
+bool VersionSet::sample_next_run() {
+  const auto has_space_for_manifest = [this] {
+    return CompactionSpace(context_, directory_, manifest_bytes_)
+               .try_reserve_output(kSampleReservationBytes) == SpaceLedger::Result::kGranted;
+  };
+  std::shared_ptr<const Version> initial_version = get_version();
+  const auto position = find_run_without_sample(*initial_version);
+  if (!position || !has_space_for_manifest()) return false;
+  const auto [family, index] = *position;
+  Run run = initial_version->runs[family][index];
+  // count_live_rows needs the same rows in the samples of both families.
+  if (const Run* shared_run = find_shared_run(*initial_version, family, run)) run.sample = shared_run->sample;
+  // The pass is slow, so it must not keep the other files that compactions replace meanwhile.
+  initial_version.reset();
+  if (needs_sample(run))
+    run.sample = std::make_shared<const RunSample>(read_sample(run, context_.stop_signal));
+
+  const auto is_sampled_run = [&](const Run& other_run) {
+    return needs_sample(other_run) && has_same_tables(other_run, run);
+  };
+  std::vector<Run> checked_runs;
+  // Returns false if `runs` no longer has the run.
+  const auto assign_sample = [&](std::vector<Run>& runs) {
+    const auto target = std::ranges::find_if(runs, is_sampled_run);
+    if (target == runs.end()) return false;
+    for (const Run& newer_run : std::span(runs.begin(), target)) {
+      if (std::ranges::any_of(checked_runs, std::bind_front(has_same_tables, std::cref(newer_run)))) continue;
+      update_sample_from_disk(run, {&newer_run, 1});
+      checked_runs.push_back(newer_run);
+    }
+    target->sample = run.sample;
+    return true;
+  };
+  // Most reads of newer runs precede the commit, so that they delay no checkpoint.
+  Version version = *get_version();
+  if (!assign_sample(version.runs[family])) return false;
+  const std::lock_guard lock(commit_mutex_);
+  version = *get_version();
+  if (!assign_sample(version.runs[family]) || !has_space_for_manifest()) return false;
   commit_version(std::move(version));
   return true;
 }
@@ -547,7 +633,12 @@ RunWindow VersionSet::pick_window(const Version& version, Family family, Compact
          (result == SpaceLedger::Result::kNoSpace && reserve_output(all_runs, live_bytes))))
       return all_runs;
     const RunWindow mixed_window = find_released_mixed_runs(version, family);
-    if (mixed_window.run_count > 0 && reserve_output(mixed_window)) return mixed_window;
+    const GarbageSummary mixed = summarize_garbage(version, family, mixed_window);
+    if (mixed_window.run_count > 0 &&
+        (reserve_output(mixed_window) ||
+         (result == SpaceLedger::Result::kNoSpace &&
+          reserve_output(mixed_window, mixed.total_bytes - mixed.garbage_bytes))))
+      return mixed_window;
   }
   if (waits_for_others) return window;
   // A part of the window may fit. It is not overdue, because a backlog would block the deletes that free
@@ -559,18 +650,21 @@ RunWindow VersionSet::pick_window(const Version& version, Family family, Compact
   return {};
 }
 
-GarbageSummary VersionSet::summarize_garbage(const Version& version, Family family) const {
+GarbageSummary VersionSet::summarize_garbage(const Version& version, Family family,
+                                             std::optional<RunWindow> window) const {
   GarbageSummary summary{.skipped_tombstone_count = skipped_tombstone_counts_[family],
                          .is_idle = is_idle_,
                          .is_disk_low = context_.is_disk_space_low};
-  for (const Run& run : version.runs[family]) {
+  const std::span<const Run> runs = version.runs[family];
+  for (const Run& run : window ? runs.subspan(window->first_index, window->run_count) : runs) {
     const uint64_t size = run.get_size();
     const uint64_t row_count = run.sample->row_count;
     summary.total_bytes += size;
     if (row_count == 0) {
-      summary.unsampled_bytes += size;
+      // A run that waits for sample_next_run counts as live.
+      if (!needs_sample(run)) summary.unsampled_bytes += size;
     } else {
-      summary.garbage_bytes += size * (row_count - run.sample->live_keys.size()) / row_count;
+      summary.garbage_bytes += size * (row_count - count_live_rows(version, family, run)) / row_count;
     }
   }
   return summary;
