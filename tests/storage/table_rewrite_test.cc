@@ -1,6 +1,7 @@
 // The background rewrite of the tables of earlier format versions.
 #include <fstream>
 #include <latch>
+#include <set>
 #include <thread>
 
 #include "model/answer.h"
@@ -82,13 +83,14 @@ class TableRewriteTest : public ::testing::Test {
     node_.close();
   }
 
+  // A table counts once, even if several runs have it.
   size_t count_tables(bool has_stored_id) {
-    size_t table_count = 0;
+    std::set<uint64_t> file_ids;
     const Manifest manifest = node_.read_manifest();
     visit_table_infos(manifest, [&](const TableInfo& table) {
-      table_count += table.has_stored_id == has_stored_id ? 1 : 0;
+      if (table.has_stored_id == has_stored_id) file_ids.insert(table.file_id);
     });
-    return table_count;
+    return file_ids.size();
   }
   size_t count_table_files() const { return list_files(node_.get_store_directory(), ".sst").size(); }
 
