@@ -153,5 +153,18 @@ TEST(FullCompactionPolicyTest, ABusyStoreToleratesMoreGarbageThanAnIdleOne) {
   EXPECT_TRUE(is_due(7, /*is_idle=*/false));
 }
 
+TEST(FullCompactionPolicyTest, AnIdleStoreOnALowDiskWaitsForNoFurtherGarbage) {
+  constexpr uint64_t kUnitBytes = uint64_t{1} << 30;
+  const auto is_due = [](uint64_t garbage_percent, bool is_idle) {
+    return is_full_compaction_due({.total_bytes = 100 * kUnitBytes,
+                                   .garbage_bytes = garbage_percent * kUnitBytes,
+                                   .is_idle = is_idle,
+                                   .is_disk_low = true});
+  };
+  EXPECT_TRUE(is_due(6, /*is_idle=*/true));
+  EXPECT_FALSE(is_due(5, /*is_idle=*/true));
+  EXPECT_FALSE(is_due(30, /*is_idle=*/false));
+}
+
 }  // namespace
 }  // namespace tideline

@@ -8,6 +8,8 @@ namespace {
 // Smaller runs count as this size, because the cost of their files exceeds that of their bytes.
 constexpr uint64_t kMinRunBytes = uint64_t{64} << 10;
 constexpr uint64_t kMinBusyGarbageBytes = uint64_t{16} << 20;
+// A sample of 32 rows cannot resolve much less garbage.
+constexpr uint64_t kMaxLiveBytesPerGarbageByte = 16;
 constexpr uint64_t kMinSkippedTombstoneCount = 1'000'000;
 
 // Returns the largest number of runs whose ranges contain one key.
@@ -64,6 +66,9 @@ bool is_full_compaction_due(const GarbageSummary& summary) {
   // Only a compaction gives small runs a sample.
   const uint64_t garbage_bytes = summary.garbage_bytes + (summary.is_idle ? summary.unsampled_bytes : 0);
   const uint64_t live_bytes = summary.total_bytes - garbage_bytes;
+  // While writes are refused, the garbage of an idle store cannot grow to the limits below.
+  if (summary.is_idle && summary.is_disk_low)
+    return garbage_bytes > live_bytes / kMaxLiveBytesPerGarbageByte + kMinIdleGarbageBytes;
   return summary.is_idle || summary.is_disk_low ? garbage_bytes > live_bytes / 2 + kMinIdleGarbageBytes
                                                 : garbage_bytes > 2 * live_bytes + kMinBusyGarbageBytes;
 }
