@@ -7,8 +7,10 @@
 **Cause.** The local witness is named by the address, so the old one still matched the backup. The same holds for a node that returns to a machine that it has left. The third site had seen the later start, but
 since [bug 12](bug-12-site-missed-restore.md) one objection made no disk stale, on the assumption that the replicas are then unverified.
 
-**Fix.** One objection replaces the continuity id, in shared memory and before the start is announced, because the witness forgets its objection then. The replicas need both peers, as after a reboot.
-A site that the disk has waived does not count: it stays out anyway, and would otherwise stop the shards that have continued without it.
+**Fix.** One objection changes the continuity id. The node record has that before the start is announced, because the witness forgets its objection then. The replicas need both peers, as after a reboot.
+A site that the disk has waived may have another history, and would stop the shards that have continued without it. So its objection only makes the start wait for the other sites.
+
+An independent tester (a model) of the first version lost the deposit in two more ways. That version kept the objection in shared memory, which a further move of the disk left behind. And it ignored a waived site's objection, but counted its answer.
 
 A start that creates a local witness also removes any other one of its log, so a change of address needs no objection. Naming it without the address was rejected: two clusters with one id on one machine would void each other's proof at every start.
 
@@ -16,6 +18,6 @@ A start that creates a local witness also removes any other one of its log, so a
 With several, any node of a site answers for it, so the fix relies on one of those having run at some time during that start. If none has, the running nodes see exactly what they see after a restart of a process while a site is down, which must proceed
 ([bug 39](bug-39-restart-waits-for-witness.md)): the earlier machine has not changed, and nobody in reach knows of the other one. `EarlierMachine.ExpectedFailureIfOnlyAWaivedSiteAnswersItsStart` shows it.
 
-**Tests.** `DiskVerification.OneObjectionOutweighsTheLocalWitnessOfAnEarlierMachine` loses the write without the fix. `LocalWitnessTest.KeepsARenewedContinuityIdAcrossACrash` and `DoesNotProveABackupAfterAStartUnderAnotherName`.
+**Tests.** `DiskVerification.OneObjectionOutweighsTheLocalWitnessOfAnEarlierMachine` loses the write without the fix. `EarlierMachine.WaitsForAnotherSiteIfOneThatItsDiskHasWaivedObjects` and `LocalWitnessTest.DoesNotProveABackupAfterAStartUnderAnotherName`.
 
-**Cost.** An uncontended mutex for each sync. A late site that was not waived makes a restart count as a reboot.
+**Cost.** A restart counts as a reboot beside a late site that was not waived, and after a copy of the node has started on its machine, which looks like a change of address.

@@ -10,4 +10,4 @@
 
 **Test.** `OptionalIntegerTest.ComparesLikeAStandardOptional`.
 
-**Cost.** `<` and `>` between a bound and another optional do not compile. The changelog has that upgrade step.
+**Cost.** An ordering of a bound and another optional does not compile. The changelog has that upgrade step.

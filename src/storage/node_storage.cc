@@ -66,7 +66,6 @@ class DiskNodeStorage final : public NodeStorage {
   const std::optional<std::string>& get_recovered_record() const override { return record_; }
   LogSequence get_recovered_sequence() const override { return recovered_sequence_; }
   uint64_t get_continuity_id() const override { return log_->get_local_witness().get_continuity_id(); }
-  uint64_t renew_continuity_id() override { return log_->get_local_witness().renew_continuity_id(); }
   bool is_log_rolled_back() const override { return log_->get_local_witness().is_log_rolled_back(); }
   const std::vector<SiteId>& get_waived_sites() const override { return waived_sites_; }
   Log& get_log(uint16_t worker_index) override { return worker_logs_.at(worker_index); }
@@ -162,8 +161,8 @@ class DiskNodeStorage final : public NodeStorage {
       waived_sites_ = waiver.sites;
     } else {
       spdlog::warn(
-          "ignoring the waiver, because it is from before an earlier start or a reboot, or from another "
-          "machine");
+          "ignoring the waiver, because it is from before an earlier start or a reboot, or from another peer "
+          "address or machine");
     }
   }
 

@@ -108,8 +108,6 @@ class NodeStorage {
   virtual uint64_t get_continuity_id() const = 0;
   virtual bool is_log_rolled_back() const = 0;
   virtual const std::vector<SiteId>& get_waived_sites() const = 0;
-  // As in SessionHost.
-  virtual uint64_t renew_continuity_id() = 0;
   // Returns the replicas that `worker_index` owns, in shard order. Call it once per worker.
   virtual std::vector<StoredReplica> take_replicas(uint16_t worker_index) = 0;
   virtual Log& get_log(uint16_t worker_index) = 0;

@@ -134,7 +134,9 @@ TEST_F(DiskVerification, OneObjectionOutweighsTheLocalWitnessOfAnEarlierMachine)
     start_nodes({kVirginia, kTokyo, kSingapore});
     expect_no_confirmed_read();
     EXPECT_TRUE(get_status(kVirginia, kVirginia).is_unverified);
+    // The objection must be on the disk, because the next start may use another local witness.
     get_node(kVirginia).crash_process();
+    get_node(kVirginia).return_to_machine(Disk(get_node(kVirginia).get_disk()));
   }
   heal_and_settle();
   EXPECT_EQ(read_values({virginia_wallet_}), "1");
@@ -525,30 +527,64 @@ TEST(WaiverOnAnEmptyDisk, DoesNotExpelTheWaivedSite) {
   wait_until_settled(cluster);
 }
 
-class EarlierMachine : public ::testing::Test {};
+// Three sites, of which Frankfurt is down.
+class EarlierMachine : public ::testing::Test {
+ protected:
+  EarlierMachine() {
+    wait_until_settled(cluster_);
+    cluster_.get_node(kFrankfurt).crash_process();
+  }
+
+  void reboot_with_waiver() {
+    virginia_.cut_power();
+    virginia_.start_process(/*waived_sites=*/{kFrankfurt});
+    cluster_.run_for(10s);
+  }
+  void commit_write() {
+    const SendHandle write = cluster_.submit_transaction(kVirginia, {"id", 0, {make_put(wallet_, 1)}});
+    cluster_.run_for(2s);
+    EXPECT_EQ(get_final_answer(write), "committed");
+  }
+  // Returns true if Virginia counts as a copy after a start on the machine with `disk`, while Oregon is down.
+  bool is_verified_after_return(const Disk& disk) {
+    cluster_.get_node(kOregon).crash_process();
+    virginia_.return_to_machine(disk);
+    cluster_.run_for(1s);
+    for (const NodeId node : {kVirginia, kFrankfurt}) cluster_.get_node(node).start_process();
+    return cluster_.run_until([&] { return virginia_.has_workers(); }, 10s, /*interval=*/10ms) &&
+           !virginia_.get_replica_status(0).value_or(ReplicaStatus()).is_unverified;
+  }
+
+  Environment environment_{1};
+  SimulatedCluster cluster_{environment_, make_cluster_spec(3, /*nodes_per_site=*/1, /*shard_count=*/1)};
+  SimulatedNode& virginia_ = cluster_.get_node(kVirginia);
+  const Key wallet_ = make_key(0, "wallet");
+};
+
+TEST_F(EarlierMachine, WaitsForAnotherSiteIfOneThatItsDiskHasWaivedObjects) {
+  reboot_with_waiver();
+  virginia_.cut_power();
+  const Disk earlier_disk = virginia_.get_disk();
+  cluster_.heal_faults();
+  wait_until_settled(cluster_);
+  cluster_.get_node(kOregon).crash_process();
+  commit_write();
+  ASSERT_FALSE(is_verified_after_return(earlier_disk));
+  cluster_.heal_faults();
+  wait_until_settled(cluster_);
+  const SendHandle read = cluster_.submit_transaction(kVirginia, {.operations = {make_get(wallet_)}});
+  cluster_.run_for(1s);
+  EXPECT_EQ(get_final_answer(read), "committed 1");
+}
 
 // Known issue 117. Frankfurt has missed Virginia's start on the other machine, so it cannot object.
 TEST_F(EarlierMachine, ExpectedFailureIfOnlyAWaivedSiteAnswersItsStart) {
-  Environment environment(1);
-  SimulatedCluster cluster(environment, make_cluster_spec(3, /*nodes_per_site=*/1, /*shard_count=*/1));
-  wait_until_settled(cluster);
-  cluster.get_node(kFrankfurt).crash_process();
-  SimulatedNode& virginia = cluster.get_node(kVirginia);
-  virginia.cut_power();
-  const Disk earlier_disk = virginia.get_disk();
-  virginia.start_process(/*waived_sites=*/{kFrankfurt});
-  cluster.run_for(10s);
-  const Key wallet = make_key(0, "wallet");
-  const SendHandle write = cluster.submit_transaction(kVirginia, {"id", 0, {make_put(wallet, 1)}});
-  cluster.run_for(1s);
-  ASSERT_EQ(get_final_answer(write), "committed");
-  cluster.get_node(kOregon).crash_process();
-  virginia.return_to_machine(earlier_disk);
-  cluster.run_for(1s);
-  for (const NodeId node : {kVirginia, kFrankfurt}) cluster.get_node(node).start_process();
-  ASSERT_TRUE(cluster.run_until([&] { return virginia.has_workers(); }, 10s, /*interval=*/10ms));
-  const bool is_unverified = virginia.get_replica_status(0).value_or(ReplicaStatus()).is_unverified;
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_unverified), "is_unverified");
+  virginia_.crash_process();
+  const Disk earlier_disk = virginia_.get_disk();
+  reboot_with_waiver();
+  commit_write();
+  const bool is_verified = is_verified_after_return(earlier_disk);
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(is_verified), "is_verified");
 }
 
 INSTANTIATE_TEST_SUITE_P(NodesPerSite, ThreeSites, ::testing::Values(1, 2));

@@ -390,13 +390,6 @@ TEST_F(LocalWitnessTest, ProvesNothingAfterAReboot) {
   EXPECT_FALSE(node_.storage->is_log_rolled_back());
 }
 
-TEST_F(LocalWitnessTest, KeepsARenewedContinuityIdAcrossACrash) {
-  const uint64_t previous_id = std::exchange(continuity_id_, node_.storage->renew_continuity_id());
-  EXPECT_NE(continuity_id_, previous_id);
-  node_.crash();
-  EXPECT_TRUE(reopen_and_compare());
-}
-
 TEST_F(LocalWitnessTest, DoesNotProveABackupAfterAStartUnderAnotherName) {
   const uint64_t backup_continuity_id = continuity_id_;
   node_.close();

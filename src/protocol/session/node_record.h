@@ -74,7 +74,8 @@ struct NodeRecord {
   // recovery_start 1.
   uint64_t start_count = 0;
   uint64_t recovery_start = 0;
-  // Indexed by NodeId.
+  // Indexed by NodeId. The node's own entry has only the identity of its last start that a witness has
+  // objected to, whose nonce changes the continuity id.
   std::vector<WitnessRecord> witnessed;
   StartHistory history;
 

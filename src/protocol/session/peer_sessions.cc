@@ -120,7 +120,10 @@ class Sessions final : public PeerSessions {
     is_covered[topology_.nodes[node_].site] = true;
     for (const SiteId site : waived_sites_) is_covered[site] = true;
     for (size_t node = 0; node < peers_.size(); ++node) {
-      if (peers_[node].has_answered) is_covered[topology_.nodes[node].site] = true;
+      const SiteId site = get_site(node);
+      const bool is_ignored =
+          phase_ == Phase::kComparing && objecting_sites_.contains(site) && is_waived_by_disk(site);
+      if (peers_[node].has_answered && !is_ignored) is_covered[site] = true;
     }
     std::vector<SiteId> sites;
     for (size_t site = 0; site < is_covered.size(); ++site) {
@@ -306,12 +309,14 @@ class Sessions final : public PeerSessions {
     return sites.size() > 1 || has_shorter_log(record_.history, disk_progress_.synced_sequence);
   }
 
-  // The local witness misses the starts on another machine or with another peer address, so one objection
-  // outweighs it. That of a waived site does not, because accept_history keeps that site out.
+  bool is_waived_by_disk(SiteId site) const {
+    return std::ranges::count(record_.history.waived_sites, site) > 0;
+  }
+
+  // The local witness misses the starts on another machine, so one objection outweighs it. A waived site may
+  // have another history, so its objection counts neither here nor as an answer.
   bool is_local_witness_refuted() const {
-    return std::ranges::any_of(objecting_sites_, [&](SiteId site) {
-      return std::ranges::count(record_.history.waived_sites, site) == 0;
-    });
+    return !std::ranges::all_of(objecting_sites_, [&](SiteId site) { return is_waived_by_disk(site); });
   }
 
   void forget_answers() {
@@ -331,13 +336,14 @@ class Sessions final : public PeerSessions {
       return;
     if (phase_ == Phase::kAnnouncing) {
       phase_ = Phase::kRunning;
-      host_.start_workers({identity_.start_count, record_.recovery_start, continuity_id_, waived_sites_,
-                           is_log_rolled_back_});
+      const uint64_t continuity_id = continuity_id_ ^ record_.witnessed[node_].identity.nonce;
+      host_.start_workers(
+          {identity_.start_count, record_.recovery_start, continuity_id, waived_sites_, is_log_rolled_back_});
       publish_links(now);
       send_hellos(now);
       return;
     }
-    if (is_local_witness_refuted()) continuity_id_ = host_.renew_continuity_id();
+    if (is_local_witness_refuted()) record_.witnessed[node_].identity = identity_;
     if (is_disk_empty_ || is_disk_stale()) {
       record_.recovery_start = identity_.start_count;
       // Its replicas recover from both of their peers, so no witness needs to compare what preceded that.
@@ -347,8 +353,7 @@ class Sessions final : public PeerSessions {
     for (const SiteId site : waived_sites_) {
       // A rebuilt node continues no shard of a site that it has yet to meet. That site may remember a start
       // of the former disk with a count that the new one has used again.
-      if (has_witnessed_site(site) && std::ranges::count(record_.history.waived_sites, site) == 0)
-        record_.history.waived_sites.push_back(site);
+      if (has_witnessed_site(site) && !is_waived_by_disk(site)) record_.history.waived_sites.push_back(site);
     }
     phase_ = Phase::kSavingStart;
     forget_answers();
@@ -412,7 +417,7 @@ class Sessions final : public PeerSessions {
 
   const Topology& topology_;
   const NodeId node_;
-  uint64_t continuity_id_;
+  const uint64_t continuity_id_;
   const bool is_log_rolled_back_;
   std::vector<SiteId> waived_sites_;
   SessionHost& host_;

@@ -45,8 +45,6 @@ class SessionHost {
   // `witness` has seen this node run, but the disk is from before its first start with this node record
   // version.
   virtual void refuse_start(NodeId witness) = 0;
-  // Replaces SessionConfig::continuity_id, also for the next start, and returns the new id.
-  virtual uint64_t renew_continuity_id() = 0;
 };
 
 struct SessionConfig {

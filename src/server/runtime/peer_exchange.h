@@ -78,7 +78,6 @@ class PeerExchange final : private SessionHost {
   uint64_t get_wall_clock() const override { return read_wall_clock().count(); }
   void report_history_conflict(const std::vector<SiteId>& sites) override;
   void refuse_start(NodeId witness) override;
-  uint64_t renew_continuity_id() override { return storage_.renew_continuity_id(); }
 
   NodeStorage& storage_;
   PeerListener& listener_;

@@ -107,7 +107,7 @@ bool SimulatedNode::is_recovered() const {
       if (replica.is_recovering || stored == disk_.shards.end()) return false;
       const VoteState& vote_state = stored->second.vote_state;
       if (vote_state.needs_recovery(process_->get_start()->recovery_start) ||
-          vote_state.verified_continuity_id != continuity_id_) {
+          vote_state.verified_continuity_id != process_->get_start()->continuity_id) {
         return false;
       }
     }

@@ -34,6 +34,7 @@ class SimulatedNode {
   // The local witness notices if the log is another one.
   void replace_disk(const Disk& disk);
   // Crashes the node and returns it to a machine that has kept `disk`, and whose local witness matches that.
+  // No witness may have objected to a start of `disk`.
   void return_to_machine(const Disk& disk);
 
   NodeId get_id() const { return id_; }

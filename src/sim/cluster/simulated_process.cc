@@ -3,11 +3,10 @@
 namespace tideline::sim {
 
 SimulatedProcess::SimulatedProcess(ClusterContext& cluster, NodeId node, Disk& disk, const NodeClock& clock,
-                                   uint64_t& continuity_id, bool is_log_rolled_back,
+                                   uint64_t continuity_id, bool is_log_rolled_back,
                                    const std::vector<SiteId>& waived_sites)
     : cluster_(cluster),
       clock_(clock),
-      continuity_id_(continuity_id),
       storage_{cluster.environment,
                cluster.monitor,
                cluster.spec.disk,

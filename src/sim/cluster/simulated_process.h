@@ -14,7 +14,7 @@ namespace tideline::sim {
 class SimulatedProcess final : private SessionHost {
  public:
   SimulatedProcess(ClusterContext& cluster, NodeId node, Disk& disk, const NodeClock& clock,
-                   uint64_t& continuity_id, bool is_log_rolled_back, const std::vector<SiteId>& waived_sites);
+                   uint64_t continuity_id, bool is_log_rolled_back, const std::vector<SiteId>& waived_sites);
   ~SimulatedProcess() override;
 
   // Has a value once the workers have started.
@@ -43,7 +43,6 @@ class SimulatedProcess final : private SessionHost {
   uint64_t get_wall_clock() const override { return clock_.get_wall_clock(); }
   void report_history_conflict(const std::vector<SiteId>& sites) override;
   void refuse_start(NodeId /*witness*/) override { is_start_refused_ = true; }
-  uint64_t renew_continuity_id() override { return ++continuity_id_; }
 
   void process_frame(NodeId sender, std::string_view frame);
   void route_packet(size_t worker_index, NodeId receiver, Lane lane, std::string_view packet);
@@ -53,7 +52,6 @@ class SimulatedProcess final : private SessionHost {
 
   ClusterContext& cluster_;
   const NodeClock& clock_;
-  uint64_t& continuity_id_;
   StorageContext storage_;
   NodeLog log_;
   Alarm session_alarm_;

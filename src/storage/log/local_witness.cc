@@ -113,21 +113,7 @@ bool LocalWitness::record_waiver(const std::string& name, uint64_t waiver_id) {
 }
 
 void LocalWitness::record_sync(uint64_t segment_salt, LogSequence sequence) {
-  const std::lock_guard lock(mutex_);
-  segment_salt_ = segment_salt;
-  sequence_ = sequence;
-  write_position();
-}
-
-uint64_t LocalWitness::renew_continuity_id() {
-  const std::lock_guard lock(mutex_);
-  continuity_id_ = generate_unique_id();
-  write_position();
-  return continuity_id_;
-}
-
-void LocalWitness::write_position() {
-  const SyncPosition position{continuity_id_, segment_salt_, sequence_, is_log_rolled_back_ ? 1U : 0U};
+  const SyncPosition position{continuity_id_, segment_salt, sequence, is_log_rolled_back_ ? 1U : 0U};
   if (descriptor_ < 0 || pwrite(descriptor_, &position, sizeof(position), 0) == sizeof(position)) return;
   throw StorageError(absl::StatusCode::kInternal, fmt::format("cannot write the shared memory {}: {}", name_,
                                                               std::generic_category().message(errno)));

@@ -3,8 +3,6 @@
 // which the disk cannot.
 #pragma once
 
-#include <atomic>
-#include <mutex>
 #include <optional>
 #include <span>
 #include <string>
@@ -28,7 +26,7 @@ struct MachineState {
   TIDELINE_FIELDS(boot_id, segment_salt)
 };
 
-// It is thread-safe.
+// One thread at a time may call it.
 class LocalWitness {
  public:
   // `name` is that of shm_open(3), and identifies the node. Nothing is recorded if it is empty. The recovered
@@ -47,26 +45,17 @@ class LocalWitness {
   // Returns false if the node has used the waiver `waiver_id` before on this machine.
   static bool record_waiver(const std::string& name, uint64_t waiver_id);
 
-  // These two are as in NodeStart.
+  // These two are as in NodeStart, and constant.
   uint64_t get_continuity_id() const { return continuity_id_; }
   bool is_log_rolled_back() const { return is_log_rolled_back_; }
   // Must precede every report of that sync. Throws StorageError.
   void record_sync(uint64_t segment_salt, LogSequence sequence);
-  // Withdraws the proof for the earlier starts, and returns the new id. Throws StorageError.
-  uint64_t renew_continuity_id();
 
  private:
-  // Requires mutex_.
-  void write_position();
-
   const std::string name_;
   int descriptor_ = -1;
-  std::atomic<uint64_t> continuity_id_ = 0;
+  uint64_t continuity_id_ = 0;
   bool is_log_rolled_back_ = false;
-  // Guards the shared memory and the arguments of the last record_sync.
-  std::mutex mutex_;
-  uint64_t segment_salt_ = 0;
-  LogSequence sequence_ = 0;
 };
 
 }  // namespace tideline

@@ -69,7 +69,7 @@ class NodeLog {
   static Path get_retired_path(const Path& directory) { return directory / "retired"; }
 
   RecoveredLog take_recovered_log(ShardId shard) { return std::move(recovered_logs_.at(shard)); }
-  LocalWitness& get_local_witness() { return *local_witness_; }
+  const LocalWitness& get_local_witness() const { return *local_witness_; }
   // True if the shard's replica has lost epochs, and has none in the log.
   bool has_lost_all_epochs(ShardId shard) const;
   LogSequence submit_batch(LogBatch batch);
