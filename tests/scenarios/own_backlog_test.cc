@@ -94,6 +94,13 @@ TEST_F(ShardsOfOneHome, AppendsBeyondTheLimitOfTheHomeAreRejected) {
   EXPECT_THAT(append_to_rows(15), StartsWith("rejected value_too_large"));
 }
 
+TEST_F(ShardsOfOneHome, AppendsBeyondTheLimitAreRejectedAlsoIfThreeNodesLeadThem) {
+  move_leader(row_shards_[1], kOregon);
+  move_leader(row_shards_[2], kFrankfurt);
+  EXPECT_THAT(append_to_rows(15), StartsWith("rejected value_too_large"));
+  for (const ShardId shard : row_shards_) move_leader(shard, kVirginia);
+}
+
 TEST_F(OwnPoolBytes, ResultsBeyondTheirLimitAreRejected) {
   Operations operations;
   for (const Key& key : put_large_rows(7)) operations.push_back(make_get(key));

@@ -17,6 +17,8 @@ struct Decider::DeciderPiece final : Piece, Recycled<DeciderPiece> {
   void on_evaluated(Evaluation& evaluation) override {
     PendingAttempt* pending = owner.attempts_.find_object(id);
     if (pending == nullptr) return;
+    if (pending->tally.has_passed() && evaluation.has_passed())
+      owner.reject_excess_appends(pending->tally, evaluation);
     const size_t own_bytes = pending->tally.get_result_bytes() + owner.open_attempts_.get_attempt_bytes(id);
     Cause cause = Cause::kNone;
     if (!pending->attempt.is_read_only && pending->tally.has_passed() && evaluation.has_passed()) {
@@ -184,6 +186,22 @@ void Decider::submit_piece(PendingAttempt& pending) {
   }
   pending.charge.set_bytes(pending.tally.get_result_bytes());
   executor_.submit_piece(std::move(pending.piece));
+}
+
+// Admission::reject_excess sees only the pieces that one node leads.
+void Decider::reject_excess_appends(const VoteTally& tally, const Evaluation& evaluation) {
+  if (tally.get_appends().empty()) return;
+  const auto get_home = [&](ShardId shard) { return context_.topology.shards[shard].replicas[0]; };
+  std::vector<uint64_t> bytes_by_home(context_.topology.nodes.size());
+  bytes_by_home[get_home(get_shard())] = evaluation.appended_byte_count;
+  for (const auto& [shard, byte_count, last_append, max_home_bytes] : tally.get_appends()) {
+    uint64_t& home_bytes = bytes_by_home[get_home(shard)];
+    home_bytes += byte_count;
+    if (home_bytes <= max_home_bytes) continue;
+    return executor_.reject_evaluation({.outcome = Outcome::kRejected,
+                                        .reject_reason = RejectReason::kValueTooLarge,
+                                        .failed_operation = last_append});
+  }
 }
 
 void Decider::decide_attempt(PendingAttempt& pending, const Piece& piece, Evaluation& evaluation) {

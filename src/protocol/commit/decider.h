@@ -80,6 +80,7 @@ class Decider {
   void await_votes(PendingAttempt& pending);
   void on_votes_settled(PendingAttempt& pending, Durability durability);
   void submit_piece(PendingAttempt& pending);
+  void reject_excess_appends(const VoteTally& tally, const Evaluation& evaluation);
   void decide_attempt(PendingAttempt& pending, const Piece& piece, Evaluation& evaluation);
   void abort_attempt(PendingAttempt& pending, Cause cause, Duration retry_delay = {});
   // Tells `participant`, which may be this shard as the origin, that `attempt` is aborted.

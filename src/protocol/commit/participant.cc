@@ -48,7 +48,10 @@ Vote Participant::make_vote(const Evaluation& evaluation) const {
           .dependencies = evaluation.dependencies,
           .clock = builder_.get_clock(),
           .is_stored = evaluation.status == Evaluation::Status::kStored,
-          .is_outside_id_partitions = evaluation.is_outside_id_partitions};
+          .is_outside_id_partitions = evaluation.is_outside_id_partitions,
+          .appended_byte_count = evaluation.appended_byte_count,
+          .last_append = evaluation.last_append,
+          .max_appended_bytes = context_.options.memory_limits.appended_bytes};
 }
 
 void Participant::send_vote(const ParticipantPiece& piece, Evaluation& evaluation) {

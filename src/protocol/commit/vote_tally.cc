@@ -9,6 +9,8 @@ void VoteTally::add_vote(const Vote& vote) {
   if (vote.is_prepared) participants_.push_back(vote.shard);
   if (vote.has_primary_rows) primary_id_holders_.push_back(vote.shard);
   if (vote.has_primary_rows || vote.secondary_row_count > 0) id_holders_.push_back(vote.shard);
+  if (vote.appended_byte_count > 0)
+    appends_.push_back({vote.shard, vote.appended_byte_count, vote.last_append, vote.max_appended_bytes});
   add_secondary_rows(vote.secondary_row_count);
   add_verdict(vote.verdict, vote.is_stored, vote.is_outside_id_partitions);
 }

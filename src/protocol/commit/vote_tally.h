@@ -2,6 +2,7 @@
 #pragma once
 
 #include <string>
+#include <vector>
 
 #include "protocol/messaging/messages.h"
 #include "protocol/records/effects.h"
@@ -10,6 +11,13 @@ namespace tideline {
 
 class VoteTally {
  public:
+  struct PieceAppends {
+    ShardId shard = 0;
+    uint64_t byte_count = 0;
+    uint16_t last_append = 0;
+    uint64_t max_home_bytes = 0;
+  };
+
   // `vote` is not an abort. The caller keeps its dependencies.
   void add_vote(const Vote& vote);
   // Adds the verdict of one piece. `is_stored` is true if it comes from a row of the request id.
@@ -25,6 +33,8 @@ class VoteTally {
   // It has no stamp unless is_stored(), and is valid until the next change.
   Verdict get_verdict() const;
   size_t get_result_bytes() const { return results_.size(); }
+  // Those of the voters that append.
+  const std::vector<PieceAppends>& get_appends() const { return appends_; }
   // The voters that hold locks.
   const ShardList& get_participants() const { return participants_; }
   // True if the secondary rows of the request id store the results.
@@ -42,6 +52,7 @@ class VoteTally {
   Standing standing_ = Standing::kPassed;
   Verdict verdict_{.outcome = Outcome::kCommitted};
   std::string results_;
+  std::vector<PieceAppends> appends_;
   ShardList participants_;
   ShardList id_holders_;
   ShardList primary_id_holders_;

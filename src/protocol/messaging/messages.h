@@ -415,12 +415,19 @@ struct Vote {
   uint32_t retry_delay_us = 0;
   // Evaluation::is_outside_id_partitions.
   bool is_outside_id_partitions = false;
+  // As in Evaluation.
+  uint64_t appended_byte_count = 0;
+  uint16_t last_append = 0;
+  // The voter's NodeMemoryLimits::appended_bytes. The decider may have a smaller budget.
+  uint64_t max_appended_bytes = 0;
 
   void visit_fields(auto& visit) {
     visit(shard, verdict);
     if (verdict.outcome == Outcome::kAborted) return visit(retry_delay_us);
-    visit(dependencies, clock, is_stored, is_prepared, has_primary_rows, secondary_row_count);
+    visit(dependencies, clock, is_stored, is_prepared, has_primary_rows, secondary_row_count,
+          appended_byte_count);
     if (is_stored) visit(is_outside_id_partitions);
+    if (appended_byte_count > 0) visit(last_append, max_appended_bytes);
   }
 };
 
