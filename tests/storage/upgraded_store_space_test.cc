@@ -1,8 +1,11 @@
 // The disk space of stores of format version 2, whose runs are mixed and have no sample.
 #include <fmt/format.h>
 
+#include <thread>
+
 #include "model/answer.h"
 #include "storage/store/compaction_space.h"
+#include "storage/store/version_set.h"
 #include "storage/table/table_writer.h"
 #include "storage/test_node.h"
 #include "storage/version_three_table.h"
@@ -148,6 +151,44 @@ TEST_P(UpgradedStoreSpaceTest, TheSecondFamilyNeedsSpaceOnlyForItsOwnRowsOfAMixe
     node_.put_bytes("q", make_item(other_family_, index), make_random_bytes(kValueBytes, index));
   delete_rows();
   expect_table_bytes_below(3 * kRunBytes + kRunBytes / 2);
+}
+
+// Two windows are due: all runs, and the mixed run, which the other family has compacted.
+TEST_P(UpgradedStoreSpaceTest, EachWindowWhoseOutputDoesNotFitIsAttemptedOnce) {
+  write_mixed_run();
+  node_.file_system.available_bytes = kRunBytes / 20;
+  restart_node(/*has_maintenance=*/false);
+  node_.put_bytes("q", make_large_item(0), "newer");
+  node_.save_checkpoint(++checkpoint_index_);
+  node_.close();
+  Manifest manifest = node_.read_manifest();
+  ASSERT_EQ(manifest.runs[GetParam()].size(), 2U);
+  manifest.runs[other_family_].clear();
+  manifest.samples[other_family_].clear();
+  // This sample has missed all live rows.
+  manifest.samples[GetParam()].back() = {32, {}};
+  node_.write_manifest(encode_manifest(manifest));
+
+  context_.file_owner = node_.read_owner();
+  context_.disk_reserve_bytes = 512 * kMebibyte;
+  context_.is_disk_space_low = true;
+  std::atomic<int> publication_count = 0;
+  VersionSet versions(context_, node_.get_store_directory(), /*jitter=*/0,
+                      [&](const Version&) { ++publication_count; });
+  // refresh_version publishes one Version, and so does each attempt.
+  const auto run_compaction_attempts = [&] {
+    versions.refresh_version();
+    wait_until([&] { return context_.counters.unfinished_table_job_count == 0; });
+    return publication_count.exchange(0) - 1;
+  };
+  const auto start_time = std::chrono::steady_clock::now();
+  EXPECT_EQ(run_compaction_attempts(), 2);
+  // Each OutputBound::expiry has passed after ten times the duration of the attempts.
+  std::this_thread::sleep_for(10 * (std::chrono::steady_clock::now() - start_time));
+  EXPECT_EQ(run_compaction_attempts(), 0);
+  node_.file_system.available_bytes = 10 * kRunBytes;
+  EXPECT_EQ(run_compaction_attempts(), 1);
+  EXPECT_EQ(versions.get_version()->runs[GetParam()].size(), 1U);
 }
 
 INSTANTIATE_TEST_SUITE_P(Families, UpgradedStoreSpaceTest, ::testing::Values(kItemFamily, kStampedFamily),

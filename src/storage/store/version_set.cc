@@ -707,10 +707,10 @@ void VersionSet::compact_family(Family family) {
     is_compacting_[family] = false;
     if (space.has_exceeded_estimate()) {
       const auto now = std::chrono::steady_clock::now();
-      OutputBound& bound = output_bounds_[family];
-      bound = {.output_bytes = space.get_written_bytes() + kSpaceCheckIntervalBytes,
-               .expiry = now + kRetryDelayFactor * (now - start_time)};
+      OutputBound bound{.output_bytes = space.get_written_bytes() + kSpaceCheckIntervalBytes,
+                        .expiry = now + kRetryDelayFactor * (now - start_time)};
       for (const Run& run : inputs) bound.input_bytes += run.get_size();
+      output_bounds_[family].set_bound(window, bound);
     }
     return publish_version(*get_version());
   }

@@ -113,7 +113,7 @@ class VersionSet {
   mutable std::mutex commit_mutex_;
   bool has_marker_ = false;
   std::array<bool, kFamilyCount> is_compacting_{};
-  std::array<OutputBound, kFamilyCount> output_bounds_{};
+  std::array<OutputBounds, kFamilyCount> output_bounds_{};
   // The number of installed snapshots. Each invalidates the running compactions.
   uint64_t snapshot_count_ = 0;
   // As last reported to the pacer.
