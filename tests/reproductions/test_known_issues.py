@@ -99,7 +99,7 @@ def test_table_lists_every_script_once():
 
 
 def test_scenarios_of_the_table_exist():
-    source = "".join(path.read_text() for path in SOURCE_DIRECTORY.glob("tests/scenarios/*.cc"))
+    source = "".join(path.read_text() for path in SOURCE_DIRECTORY.glob("tests/*/*.cc"))
     for name in sum(TABLE["scenarios"].values(), []):
         assert f"TEST_F({name.replace('.', ', ')})" in source
 

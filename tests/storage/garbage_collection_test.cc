@@ -2,6 +2,7 @@
 
 #include "storage/io/checksum.h"
 #include "storage/store/compaction_policy.h"
+#include "storage/store/version_set.h"
 #include "storage/table/manifest.h"
 #include "storage/test_node.h"
 
@@ -139,6 +140,31 @@ TEST_F(GarbageCollectionTest, ScansThatPassTombstonesCauseACompaction) {
     return node_.get_statistic("store_compactions_total") > 0;
   });
   EXPECT_EQ(node_.read_manifest().runs[kItemFamily].size(), 1U);
+}
+
+// Known issue 139. The deleted rows are 88% of the table, but 10% of its uncompressed bytes.
+// The compaction would start only if they were 70% of the sample.
+TEST_F(GarbageCollectionTest, ExpectedFailureIfDeletedRowsCompressWorseThanLiveRows) {
+  for (int index = 0; index < 9 * kRowCount; ++index)
+    node_.put_bytes("p", fmt::format("text-{}", index), std::string(kValueBytes, ' '));
+  write_rows();
+  node_.file_system.available_bytes = kRowCount * kValueBytes / 3;
+  for (int index = 0; index < kRowCount; ++index) delete_row("p", std::to_string(index));
+  node_.save_checkpoint(++checkpoint_index_);
+  node_.close();
+
+  StopSignal stop_signal([](const StorageError& error) { ADD_FAILURE() << error.what(); });
+  StoreContext context(node_.file_system, stop_signal, MemoryBudget(MemoryBudget::kMinTotalBytes));
+  context.file_owner = node_.read_owner();
+  context.is_disk_space_low = true;
+  VersionSet versions(context, node_.get_store_directory(), /*jitter=*/0, [](const Version&) {});
+  versions.record_usage(/*is_idle=*/true, /*skipped_tombstone_count=*/0);
+  versions.refresh_version();
+  wait_until([&] { return context.counters.unfinished_table_job_count == 0; });
+  const uint64_t run_bytes = versions.get_version()->runs[kItemFamily].back().get_size();
+  ASSERT_GT(run_bytes, kRowCount * kValueBytes) << "the deleted rows were freed: remove known issue 139";
+  // The live rows would fit twice.
+  EXPECT_LT(run_bytes - kRowCount * kValueBytes, node_.file_system.available_bytes / 2);
 }
 
 TEST(FullCompactionPolicyTest, ABusyStoreToleratesMoreGarbageThanAnIdleOne) {
