@@ -142,6 +142,21 @@ TEST_F(DiskVerification, OneObjectionOutweighsTheLocalWitnessOfAnEarlierMachine)
   EXPECT_EQ(read_values({virginia_wallet_}), "1");
 }
 
+TEST_F(DiskVerification, BackupThatHasWaivedASiteStartsWhileAnotherIsDown) {
+  for (const NodeId node : {kVirginia, kTokyo}) get_node(node).crash_process();
+  run_for(1s);
+  start_nodes({kVirginia}, /*waived_sites=*/{kTokyo});
+  const Disk backup = get_node(kVirginia).get_disk();
+  heal_and_settle();
+  expect_deposit_to_commit();
+  get_node(kSingapore).crash_process();
+  get_node(kVirginia).replace_disk(backup);
+  run_for(1s);
+  get_node(kVirginia).start_process();
+  run_for(5s);
+  EXPECT_TRUE(get_node(kVirginia).has_workers());
+}
+
 TEST_F(DiskVerification, OlderLogIsStaleAfterAnInterruptedStart) {
   Disk disk = get_node(kVirginia).get_disk();
   expect_deposit_to_commit();

@@ -121,8 +121,8 @@ class Sessions final : public PeerSessions {
     for (const SiteId site : waived_sites_) is_covered[site] = true;
     for (size_t node = 0; node < peers_.size(); ++node) {
       const SiteId site = get_site(node);
-      const bool is_ignored =
-          phase_ == Phase::kComparing && objecting_sites_.contains(site) && is_waived_by_disk(site);
+      const bool is_ignored = phase_ == Phase::kComparing && objecting_sites_.contains(site) &&
+                              !is_local_witness_refuted() && !is_disk_stale();
       if (peers_[node].has_answered && !is_ignored) is_covered[site] = true;
     }
     std::vector<SiteId> sites;
@@ -314,7 +314,7 @@ class Sessions final : public PeerSessions {
   }
 
   // The local witness misses the starts on another machine, so one objection outweighs it. A waived site may
-  // have another history, so its objection counts neither here nor as an answer.
+  // have another history, so its objection only makes the start wait for the other sites.
   bool is_local_witness_refuted() const {
     return !std::ranges::all_of(objecting_sites_, [&](SiteId site) { return is_waived_by_disk(site); });
   }
