@@ -38,8 +38,10 @@ Oregon's abandoned requests in three runs, with its refused sends in parentheses
 | The weight alone, on a contended host | 4,638 (24,690), 0 (0), 0 (11,659) | 0 (1,702), 0 (0), 0 (1,160) |
 | **Both changes** | 0 (10,232), 0 (6,726), 0 (423) | 0 (0), 0 (0), 0 (0) |
 | **`fabc009`**, which has both, on another quiet host | 0 (0), 0 (0), 0 (0) | 0 (0), 0 (0), 0 (0) |
+| `e504506`, on a host that lost three to five cores to other tenants | 0, 39,646, 0 | 16,416, 0, 38,460 |
+| **`90606a9`**, on a quiet host | 0, 0, 0 | 0, 0, 0 |
 
-The run that abandoned 4,638 lost three cores to other tenants, and the final code was not measured under such contention. In `site-rejoin`, Oregon's clients can still have sends refused, and
+The run that abandoned 4,638 lost three cores to other tenants. Oregon needs nearly all of its five cores for the backlog, so the fix does not hold under such contention, which the README's limits state. The last two rows did not record the refusals. In `site-rejoin`, Oregon's clients can still have sends refused, and
 resend them. The likely reason is the work of refusing the backlog, which no share covers. One run of the third row had no normal latency before its end.
 With `fabc009`, latency was normal 3.3, 3.6 and 7.1 s after `site-rejoin`, and 4.5, 7.0 and 4.3 s after `node-crash`, so two runs missed the target of 5 s.
 

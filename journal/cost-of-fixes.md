@@ -78,3 +78,8 @@ CPU time and the duration of the failover were not recorded.
 | p99.9 excess, ms | 79, 79, 79 | 162, 162, 160 |
 
 These are the figures of `2273646`, so those fixes cost nothing measurable in this load.
+
+## From `2334fa5` to `90606a9`
+
+The same two commands, three times on each commit, on a quiet host. [The manual](../docs/benchmarks.md#results-of-020) has the latencies, the CPU time and the failover. The WAN carried 250 to 251 bytes per transaction
+instead of 218 to 219, and the p99.9 excess was 162 ms instead of 79. The only later change of the source is a condition at a node's start.
