@@ -1,4 +1,4 @@
-// The new transactions that wait for the shards of one worker. See journal/admission.md.
+// The new transactions that wait for the shards of one worker. See journal/decisions/admission.md.
 //
 // A send waits here while the worker has spent its budget for the iteration, or while its shard lacks a
 // resource. So one rule covers every resource: a flow whose sends have waited too long has its next ones

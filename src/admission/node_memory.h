@@ -1,4 +1,4 @@
-// The bounds on the work in flight that all workers of a node share. See journal/memory-budget.md.
+// The bounds on the work in flight that all workers of a node share. See journal/decisions/memory-budget.md.
 #pragma once
 
 #include "admission/catch_up_space.h"

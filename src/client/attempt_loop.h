@@ -7,7 +7,8 @@
 //
 // Without a request id of the caller's, each attempt has a generated one. With one, all attempts carry it and
 // ask the node to discard their rejections, so the first that commits takes the id. A call that fails stores
-// a rejection under the id before it reports that. journal/interactive-request-ids.md has the reasons.
+// a rejection under the id before it reports that. journal/decisions/interactive-request-ids.md has the
+// reasons.
 //
 // A commit with that id also stores what its body read. A call that finds a commit of other operations
 // replays its body on those reads. It is a repeat only if the node then finds the operations equal, and

@@ -1,5 +1,5 @@
 // Limits the resends of refused requests, so that an overload leaves no backlog in the client.
-// journal/admission.md has the measurements. Not thread-safe.
+// journal/decisions/admission.md has the measurements. Not thread-safe.
 #pragma once
 
 #include <cstddef>

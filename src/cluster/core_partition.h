@@ -1,5 +1,5 @@
 // Divides this machine's cores among the sites of a local cluster, as if each site had its own machine.
-// Sharing all cores instead tripled the tail latency under load (journal/performance.md).
+// Sharing all cores instead tripled the tail latency under load (journal/decisions/performance.md).
 #pragma once
 
 #include <cstddef>

@@ -50,7 +50,7 @@ struct Endpoint {
 // Returns the default budget: at most 8 GiB, and a quarter of the memory remains for the kernel's buffers.
 uint64_t choose_memory_budget(uint64_t usable_memory_bytes);
 
-// The defaults suit a node that has its machine or its cgroup to itself. See journal/scale-out.md.
+// The defaults suit a node that has its machine or its cgroup to itself. See journal/decisions/scale-out.md.
 struct NodeResources {
   int worker_threads = std::clamp(count_cores() / 2, 1, kMaxThreadCount);
   int frontend_threads = std::clamp(count_cores() / 4, 1, kMaxThreadCount);

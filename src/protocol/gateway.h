@@ -42,7 +42,8 @@ class Gateway {
   // A send that finds its id stored writes nothing, so an id_partition that the earlier send did not have
   // would lack the id. The gateway has the outcome stored there before it answers. After an id conflict, that
   // outcome may be another payer's, so the row is a conflict marker. If id_partition has a row by then, an id
-  // conflict reports the outcome of that row, or is aborted. journal/request-id-rule.md has the whole rule.
+  // conflict reports the outcome of that row, or is aborted. journal/decisions/request-id-rule.md has the
+  // whole rule.
   struct IdCopy {
     ClientId client = 0;
     std::string request_id;

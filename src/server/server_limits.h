@@ -1,6 +1,7 @@
 // The bounds and periods of a node. MemoryPlan lowers the bounds to fit its memory budget.
 // tideline.proto states those that a client can observe.
-// journal/threading.md and journal/admission.md have the measurements behind the defaults.
+// journal/decisions/threading.md and journal/decisions/admission.md have the measurements behind the
+// defaults.
 #pragma once
 
 #include <cstddef>

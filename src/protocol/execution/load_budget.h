@@ -1,4 +1,5 @@
-// Bounds the values and scanned rows that one leader has loaded from its store. See journal/memory-budget.md.
+// Bounds the values and scanned rows that one leader has loaded from its store. See
+// journal/decisions/memory-budget.md.
 //
 // The size of a value is unknown until it has been read. So a read always starts, and its result is discarded
 // if the node's pool has no capacity. The piece then waits for the node's overdraft permit, with which it may

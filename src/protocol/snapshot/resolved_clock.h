@@ -1,5 +1,5 @@
 // Says up to which clock a replica's applied rows are complete: at or below the resolved clock, no write can
-// still arrive. See journal/snapshot-reads.md.
+// still arrive. See journal/decisions/snapshot-reads.md.
 #pragma once
 
 #include <absl/container/flat_hash_map.h>

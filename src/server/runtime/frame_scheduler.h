@@ -1,7 +1,7 @@
 // Concatenates the packets of a node's workers into frames, and limits the rate of frames to each peer.
 //
 // Every node publishes to every other node in each iteration, so without a limit the datagrams of a cluster
-// grow with the square of its node count. journal/scale-out.md has the measurements.
+// grow with the square of its node count. journal/decisions/scale-out.md has the measurements.
 #pragma once
 
 #include <array>

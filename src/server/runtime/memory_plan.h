@@ -1,5 +1,5 @@
 // Divides a node's memory budget between storage and the work in flight. docs/configuration.md lists the
-// shares, and journal/memory-budget.md has the measurements behind them.
+// shares, and journal/decisions/memory-budget.md has the measurements behind them.
 #pragma once
 
 #include <cstdint>

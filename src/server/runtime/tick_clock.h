@@ -3,7 +3,7 @@
 // A transaction crosses threads about ten times. With a timer of its own, each thread would add half a period
 // at each crossing. On a common clock, the front end and the transport read their sockets shortly before a
 // tick, the workers run at the tick, and the last of them flushes the frames and the log of all. No thread
-// has to wake another, except the log's. journal/threading.md has the measurements.
+// has to wake another, except the log's. journal/decisions/threading.md has the measurements.
 #pragma once
 
 #include <mutex>

@@ -1,5 +1,5 @@
 // Decides which thread runs which worker. Each wake-up of a thread costs about as much as five transactions,
-// so lightly loaded workers share threads. journal/threading.md has the measurements.
+// so lightly loaded workers share threads. journal/decisions/threading.md has the measurements.
 #pragma once
 
 #include <optional>

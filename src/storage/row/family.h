@@ -1,6 +1,6 @@
 // The rows of a store's tables form three families, each with runs and compactions of its own. A key alone
 // determines its family, however it was written, so all versions of a row meet in one family.
-// journal/history-tables.md explains the design.
+// journal/decisions/history-tables.md explains the design.
 #pragma once
 
 #include "model/limits.h"

@@ -30,7 +30,8 @@ struct TieringRule {
   size_t min_disjoint_run_count = 0;
 };
 
-// `jitter` staggers the compactions of stores. journal/history-tables.md has the costs of these rules.
+// `jitter` staggers the compactions of stores. journal/decisions/history-tables.md has the costs of these
+// rules.
 TieringRule get_tiering_rule(Family family, size_t jitter);
 // A scan reads a page of each run that has rows of its partition. So a serving store also merges stamped rows
 // by this earlier rule, as far as the pace of compactions permits.

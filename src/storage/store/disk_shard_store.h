@@ -1,7 +1,7 @@
 // The production ShardStore: a log-structured merge tree whose write-ahead log is the replicated log.
 //
 // Writes are appended to a WriteBuffer. A checkpoint hands the buffer to a background thread, which sorts it
-// into tables and commits them with the checkpoint. journal/storage-layout.md explains the design.
+// into tables and commits them with the checkpoint. journal/decisions/storage-layout.md explains the design.
 #pragma once
 
 #include <chrono>

@@ -1,4 +1,4 @@
-// The VersionedReader of a DiskShardStore. journal/row-versions.md explains the design.
+// The VersionedReader of a DiskShardStore. journal/decisions/row-versions.md explains the design.
 #pragma once
 
 #include <map>

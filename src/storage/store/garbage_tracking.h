@@ -1,5 +1,5 @@
 // Keeps the RunSamples of a store's item runs current, at the cost of one comparison for each written row.
-// journal/garbage-collection.md explains the design.
+// journal/decisions/garbage-collection.md explains the design.
 #pragma once
 
 #include <random>
