@@ -6,8 +6,8 @@ reads have been confirmed.
 
 Without a request id of the caller's, each attempt has a generated one. With one, all attempts carry it and
 ask the node to discard their rejections, so the first that commits takes the id. A call that fails stores a
-rejection under the id before it reports that. journal/decisions/interactive-request-ids.md has the reasons. A failure
-of the network in the body is no such failure: it stores nothing, and makes the call unknown.
+rejection under the id before it reports that. journal/decisions/interactive-request-ids.md has the reasons.
+A failure of the network in the body is no such failure: it stores nothing, and makes the call unknown.
 
 A commit with that id also stores what its body read. A call that finds a commit of other operations replays
 its body on those reads. It is a repeat only if the node then finds the operations equal, and otherwise an id

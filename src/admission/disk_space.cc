@@ -29,17 +29,17 @@ DiskSpace classify_disk_space(const DiskUsage& usage, DiskSpace previous) {
   if (usage.available_bytes < get_exhaustion_bytes(usage) / 8) return DiskSpace::kFull;
   if (usage.available_bytes < get_exhaustion_bytes(usage)) return DiskSpace::kExhausted;
   const uint64_t min_bytes =
-      previous == DiskSpace::kAmple ? reserve_bytes : reserve_bytes + reserve_bytes / 8;
-  return usage.available_bytes < min_bytes ? DiskSpace::kLow : DiskSpace::kAmple;
+      previous == DiskSpace::kSufficient ? reserve_bytes : reserve_bytes + reserve_bytes / 8;
+  return usage.available_bytes < min_bytes ? DiskSpace::kLow : DiskSpace::kSufficient;
 }
 
 void ClusterDiskSpace::record_report(NodeId node, DiskSpace space, Time now) {
   reports_[node] = {space, now + kReportLifetime};
-  if (space != DiskSpace::kAmple) last_expiry_ = reports_[node].expiry;
+  if (space != DiskSpace::kSufficient) last_expiry_ = reports_[node].expiry;
 }
 
 DiskSpace ClusterDiskSpace::get_shard_space(const Topology::Shard& shard, Time now) const {
-  DiskSpace space = DiskSpace::kAmple;
+  DiskSpace space = DiskSpace::kSufficient;
   for (const NodeId node : shard.replicas) {
     if (now < reports_[node].expiry) space = std::max(space, reports_[node].space);
   }

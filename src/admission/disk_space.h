@@ -14,7 +14,7 @@ namespace tideline {
 constexpr uint64_t kDiskMarginBytes = uint64_t{512} << 20;
 
 enum class DiskSpace : uint8_t {
-  kAmple,
+  kSufficient,
   // Less than the reserve is free. Of the writes, only deletes are admitted.
   kLow,
   // Most of the reserve is used. Even a delete takes space until it is compacted, so no write is admitted.
@@ -54,7 +54,7 @@ class ClusterDiskSpace {
 
  private:
   struct Report {
-    DiskSpace space = DiskSpace::kAmple;
+    DiskSpace space = DiskSpace::kSufficient;
     // A node that has stopped takes no writes, so it must not block those of the other replicas.
     Time expiry;
   };

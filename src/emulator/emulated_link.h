@@ -11,7 +11,7 @@
 
 namespace tideline::emulator {
 
-struct DelayedTrain {
+struct DelayedBatch {
   Time delivery_time;
   std::string bytes;
   size_t datagram_size = 0;
@@ -23,13 +23,13 @@ class EmulatedLink {
 
   // Datagrams in flight keep their delivery times, unless the link is now blocked.
   void set_conditions(const LinkConditions& conditions);
-  void add_train(const net::DatagramTrain& train, Time arrival_time);
+  void add_batch(const net::DatagramBatch& batch, Time arrival_time);
   // Returns Time::max() if nothing is in flight.
   Time get_next_delivery_time() const {
-    return trains_.empty() ? Time::max() : trains_.front().delivery_time;
+    return batches_.empty() ? Time::max() : batches_.front().delivery_time;
   }
-  // Requires a train in flight.
-  DelayedTrain take_train();
+  // Requires a batch in flight.
+  DelayedBatch take_batch();
 
  private:
   // Returns the time at which the last bit of a datagram leaves the queue, or none if the queue is full.
@@ -38,7 +38,7 @@ class EmulatedLink {
 
   LinkConditions conditions_;
   std::mt19937_64 random_;
-  std::deque<DelayedTrain> trains_;
+  std::deque<DelayedBatch> batches_;
   size_t bytes_in_flight_ = 0;
   std::chrono::steady_clock::time_point queue_empty_time_;
 };

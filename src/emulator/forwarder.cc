@@ -44,7 +44,7 @@ void Forwarder::apply_rules(std::span<const LinkRule> rules) {
   unpolled_duration_ = kMaxUnpolledDuration;
   for (Destination& destination : destinations_) {
     // Datagrams that were sent before the change get the old conditions.
-    receive_trains(destination);
+    receive_batches(destination);
     for (size_t sender = 0; sender < destination.links.size(); ++sender) {
       if (sender == destination.node_index) continue;
       const LinkConditions conditions =
@@ -61,7 +61,7 @@ void Forwarder::run_loop(const std::stop_token& stop) {
   for (Time receive_time; !stop.stop_requested();) {
     const Time period_end_time = read_monotonic_clock() + kBatchPeriod;
     std::unique_lock lock(mutex_);
-    Time next_delivery_time = deliver_trains();
+    Time next_delivery_time = deliver_batches();
     // Arrivals wait in their sockets while none of them can be due before the thread next runs.
     const auto can_ignore_arrivals = [&] {
       return std::max(next_delivery_time, period_end_time) < receive_time + unpolled_duration_;
@@ -69,8 +69,8 @@ void Forwarder::run_loop(const std::stop_token& stop) {
     bool has_arrivals = false;
     if (!can_ignore_arrivals()) {
       receive_time = read_monotonic_clock();
-      for (Destination& destination : destinations_) has_arrivals |= receive_trains(destination);
-      next_delivery_time = deliver_trains();
+      for (Destination& destination : destinations_) has_arrivals |= receive_batches(destination);
+      next_delivery_time = deliver_batches();
     }
     const bool needs_polling = !can_ignore_arrivals();
     lock.unlock();
@@ -84,37 +84,38 @@ void Forwarder::run_loop(const std::stop_token& stop) {
   }
 }
 
-Time Forwarder::deliver_trains() {
+Time Forwarder::deliver_batches() {
   Time next_delivery_time = Time::max();
   for (Destination& destination : destinations_)
-    next_delivery_time = std::min(next_delivery_time, deliver_trains(destination, read_monotonic_clock()));
+    next_delivery_time = std::min(next_delivery_time, deliver_batches(destination, read_monotonic_clock()));
   return next_delivery_time;
 }
 
-bool Forwarder::receive_trains(Destination& destination) {
+bool Forwarder::receive_batches(Destination& destination) {
   return 0 <
-         destination.proxy_socket.receive_trains([&](const net::DatagramTrain& train, Duration queue_time) {
-           const auto sender = std::ranges::find(listen_addresses_, train.address);
+         destination.proxy_socket.receive_batches([&](const net::DatagramBatch& batch, Duration queue_time) {
+           const auto sender = std::ranges::find(listen_addresses_, batch.address);
            if (sender == listen_addresses_.end()) return;
            const Time arrival_time =
                read_monotonic_clock() - std::clamp(queue_time, Duration::zero(), kMaxQueueTime);
-           destination.links[sender - listen_addresses_.begin()].add_train(train, arrival_time);
+           destination.links[sender - listen_addresses_.begin()].add_batch(batch, arrival_time);
          });
 }
 
-Time Forwarder::deliver_trains(Destination& destination, Time now) {
+Time Forwarder::deliver_batches(Destination& destination, Time now) {
   Time next_delivery_time = Time::max();
   for (EmulatedLink& link : destination.links) {
-    while (link.get_next_delivery_time() <= now) due_trains_.push_back(link.take_train());
+    while (link.get_next_delivery_time() <= now) due_batches_.push_back(link.take_batch());
     next_delivery_time = std::min(next_delivery_time, link.get_next_delivery_time());
   }
-  for (const DelayedTrain& train : due_trains_) {
-    prefetch_bytes(train.bytes.data(), train.bytes.size());
-    outgoing_trains_.push_back({listen_addresses_[destination.node_index], train.bytes, train.datagram_size});
+  for (const DelayedBatch& batch : due_batches_) {
+    prefetch_bytes(batch.bytes.data(), batch.bytes.size());
+    outgoing_batches_.push_back(
+        {listen_addresses_[destination.node_index], batch.bytes, batch.datagram_size});
   }
-  destination.proxy_socket.send_trains(outgoing_trains_);
-  outgoing_trains_.clear();
-  due_trains_.clear();
+  destination.proxy_socket.send_batches(outgoing_batches_);
+  outgoing_batches_.clear();
+  due_batches_.clear();
   return next_delivery_time;
 }
 

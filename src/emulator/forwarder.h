@@ -31,10 +31,10 @@ class Forwarder {
  private:
   void run_loop(const std::stop_token& stop);
   // Returns whether there were any.
-  bool receive_trains(Destination& destination);
+  bool receive_batches(Destination& destination);
   // Both return the next delivery time.
-  Time deliver_trains();
-  Time deliver_trains(Destination& destination, Time now);
+  Time deliver_batches();
+  Time deliver_batches(Destination& destination, Time now);
 
   const EmulatorOptions& options_;
   const std::vector<net::SocketAddress> listen_addresses_;
@@ -44,8 +44,8 @@ class Forwarder {
   // At most the lowest delay of a link.
   Duration unpolled_duration_{0};
   std::vector<Destination> destinations_;
-  std::vector<DelayedTrain> due_trains_;
-  std::vector<net::DatagramTrain> outgoing_trains_;
+  std::vector<DelayedBatch> due_batches_;
+  std::vector<net::DatagramBatch> outgoing_batches_;
   std::jthread thread_;
 };
 

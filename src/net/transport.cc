@@ -11,9 +11,9 @@
 
 #include "base/check.h"
 #include "base/cpu_time.h"
+#include "net/batch_writer.h"
 #include "net/link/peer_link.h"
 #include "net/poller.h"
-#include "net/train_writer.h"
 
 namespace tideline::net {
 namespace {
@@ -27,10 +27,10 @@ absl::Status check_options(const TransportOptions& options, const SocketAddress&
     return absl::InvalidArgumentError(
         fmt::format("node id {} is not below the node count {}", options.node, options.nodes.size()));
   }
-  if (options.max_datagram_bytes < kBaseDatagramBytes || options.max_datagram_bytes > kMaxTrainBytes) {
+  if (options.max_datagram_bytes < kBaseDatagramBytes || options.max_datagram_bytes > kMaxBatchBytes) {
     return absl::InvalidArgumentError(fmt::format("max_datagram_bytes is {}, expected {} to {}",
                                                   options.max_datagram_bytes, kBaseDatagramBytes,
-                                                  kMaxTrainBytes));
+                                                  kMaxBatchBytes));
   }
   if (!listen_address.is_loopback() && !options.tls && !options.insecure) {
     return absl::FailedPreconditionError(fmt::format(
@@ -181,7 +181,7 @@ class UdpTransport final : public Transport {
       writer_.set_destination(destinations_[peer]);
       next_write_time = std::min(next_write_time, links_[peer]->write_datagrams(now, writer_));
     }
-    writer_.flush_trains();
+    writer_.flush_batches();
     return next_write_time;
   }
 
@@ -194,12 +194,12 @@ class UdpTransport final : public Transport {
 
   // Returns whether there were any.
   bool receive_datagrams() {
-    const size_t byte_count = socket_.receive_trains([&](const DatagramTrain& train, Duration queue_time) {
+    const size_t byte_count = socket_.receive_batches([&](const DatagramBatch& batch, Duration queue_time) {
       // The kernel's timestamp keeps a stall of this thread out of the delivery rate and the round trip. It
       // comes from the system clock, so the limits keep arrival times in order when that clock steps.
       const Time now = read_monotonic_clock();
       arrival_time_ = std::clamp(now - queue_time, arrival_time_, now);
-      train.visit_datagrams([&](std::string_view datagram) { route_datagram(datagram, train.address); });
+      batch.visit_datagrams([&](std::string_view datagram) { route_datagram(datagram, batch.address); });
     });
     if (!received_frames_.empty()) handle_frames_(received_frames_);
     received_frames_.clear();
@@ -247,7 +247,7 @@ class UdpTransport final : public Transport {
   // poll. links_ is indexed by NodeId, and null for this node.
   std::mutex socket_mutex_;
   UdpSocket socket_;
-  TrainWriter writer_{socket_,
+  BatchWriter writer_{socket_,
                       [this](const SocketAddress& address, int error) { record_send_error(address, error); }};
   HelloLimiter hello_limiter_ = make_hello_limiter();
   std::vector<std::unique_ptr<PeerLink>> links_;

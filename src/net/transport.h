@@ -94,7 +94,7 @@ struct PeerStatistics {
   // Handshakes after the first, and recoveries from a peer_timeout.
   uint64_t reconnections = 0;
   uint64_t refused_handshakes = 0;
-  // Trains of datagrams for the peer that the kernel refused.
+  // Batches of datagrams for the peer that the kernel refused.
   uint64_t send_errors = 0;
   uint64_t retransmitted_bytes = 0;
   uint64_t parity_bytes = 0;

@@ -13,7 +13,7 @@ namespace {
 
 constexpr size_t kSendBatchSize = 32;
 constexpr size_t kReceiveBatchSize = 8;
-constexpr size_t kMaxReceiveBatches = 64;
+constexpr size_t kMaxReceiveCalls = 64;
 constexpr size_t kMaxReceivedBytes = size_t{2} << 20;
 constexpr size_t kReceiveSlotBytes = 65536;
 constexpr int kSocketBufferBytes = 32 << 20;
@@ -92,61 +92,61 @@ size_t UdpSocket::get_receive_buffer_bytes() const {
   return byte_count;
 }
 
-void UdpSocket::send_trains(std::span<const DatagramTrain> trains, ErrorHandler handle_error) {
-  while (!trains.empty()) {
-    const size_t sent_count = send_batch(trains.first(std::min(trains.size(), kSendBatchSize)));
-    const SocketAddress& address = trains[0].address;
+void UdpSocket::send_batches(std::span<const DatagramBatch> batches, ErrorHandler handle_error) {
+  while (!batches.empty()) {
+    const size_t sent_count = send_batch(batches.first(std::min(batches.size(), kSendBatchSize)));
+    const SocketAddress& address = batches[0].address;
     int error = sent_count == 0 ? errno : 0;
     // The kernel does not segment for a device without checksum offload, or above the MTU of the route.
     if (error == EIO || error == EINVAL || error == EMSGSIZE) {
       error = 0;
-      trains[0].visit_datagrams([&](std::string_view datagram) {
+      batches[0].visit_datagrams([&](std::string_view datagram) {
         if (sendto(get_descriptor(), datagram.data(), datagram.size(), 0, address.get_data(),
                    SocketAddress::kSize) < 0)
           error = errno;
       });
     }
     if (error != 0) handle_error(address, error);
-    trains = trains.subspan(std::max<size_t>(sent_count, 1));
+    batches = batches.subspan(std::max<size_t>(sent_count, 1));
   }
 }
 
 void UdpSocket::send_unfragmented(const SocketAddress& address, std::string_view datagram) {
   allow_fragmentation(get_descriptor(), false);
-  send_trains(std::array{DatagramTrain{address, datagram, datagram.size()}});
+  send_batches(std::array{DatagramBatch{address, datagram, datagram.size()}});
   allow_fragmentation(get_descriptor(), true);
 }
 
-size_t UdpSocket::send_batch(std::span<const DatagramTrain> trains) {
+size_t UdpSocket::send_batch(std::span<const DatagramBatch> batches) {
   std::array<MessageStorage, kSendBatchSize> storage;
   std::array<mmsghdr, kSendBatchSize> messages;
-  for (size_t index = 0; index < trains.size(); ++index) {
-    const DatagramTrain& train = trains[index];
-    const bool is_segmented = train.bytes.size() > train.datagram_size;
-    storage[index] = {{const_cast<char*>(train.bytes.data()), train.bytes.size()}, train.address};
+  for (size_t index = 0; index < batches.size(); ++index) {
+    const DatagramBatch& batch = batches[index];
+    const bool is_segmented = batch.bytes.size() > batch.datagram_size;
+    storage[index] = {{const_cast<char*>(batch.bytes.data()), batch.bytes.size()}, batch.address};
     messages[index] = {storage[index].make_header(is_segmented ? CMSG_SPACE(sizeof(uint16_t)) : 0)};
     if (!is_segmented) continue;
     cmsghdr* control = CMSG_FIRSTHDR(&messages[index].msg_hdr);
     *control = {.cmsg_len = CMSG_LEN(sizeof(uint16_t)), .cmsg_level = SOL_UDP, .cmsg_type = UDP_SEGMENT};
-    const auto segment_size = static_cast<uint16_t>(train.datagram_size);
+    const auto segment_size = static_cast<uint16_t>(batch.datagram_size);
     std::memcpy(CMSG_DATA(control), &segment_size, sizeof segment_size);
   }
-  return std::max(0, sendmmsg(get_descriptor(), messages.data(), trains.size(), 0));
+  return std::max(0, sendmmsg(get_descriptor(), messages.data(), batches.size(), 0));
 }
 
-size_t UdpSocket::receive_trains(TrainHandler handle_train) {
+size_t UdpSocket::receive_batches(BatchHandler handle_batch) {
   size_t byte_count = 0;
-  const auto count_and_handle = [&](const DatagramTrain& train, Duration queue_time) {
-    byte_count += train.bytes.size();
-    handle_train(train, queue_time);
+  const auto count_and_handle = [&](const DatagramBatch& batch, Duration queue_time) {
+    byte_count += batch.bytes.size();
+    handle_batch(batch, queue_time);
   };
-  for (size_t batch = 0; batch < kMaxReceiveBatches && byte_count < kMaxReceivedBytes; ++batch) {
+  for (size_t call_count = 0; call_count < kMaxReceiveCalls && byte_count < kMaxReceivedBytes; ++call_count) {
     if (receive_batch(count_and_handle) < kReceiveBatchSize) break;
   }
   return byte_count;
 }
 
-size_t UdpSocket::receive_batch(TrainHandler handle_train) {
+size_t UdpSocket::receive_batch(BatchHandler handle_batch) {
   std::array<MessageStorage, kReceiveBatchSize> storage;
   std::array<mmsghdr, kReceiveBatchSize> messages;
   for (size_t index = 0; index < kReceiveBatchSize; ++index) {
@@ -157,14 +157,14 @@ size_t UdpSocket::receive_batch(TrainHandler handle_train) {
   for (size_t index = 0; index < count; ++index) {
     msghdr& header = messages[index].msg_hdr;
     const size_t size = messages[index].msg_len;
-    DatagramTrain train{storage[index].address, {&receive_buffer_[index * kReceiveSlotBytes], size}, size};
+    DatagramBatch batch{storage[index].address, {&receive_buffer_[index * kReceiveSlotBytes], size}, size};
     Duration queue_time{0};
     for (cmsghdr* control = CMSG_FIRSTHDR(&header); control; control = CMSG_NXTHDR(&header, control)) {
-      if (control->cmsg_level == SOL_UDP) train.datagram_size = read_control_value<int>(control);
+      if (control->cmsg_level == SOL_UDP) batch.datagram_size = read_control_value<int>(control);
       if (control->cmsg_level == SOL_SOCKET)
         queue_time = get_time_since(read_control_value<timeval>(control));
     }
-    if (size > 0) handle_train(train, queue_time);
+    if (size > 0) handle_batch(batch, queue_time);
   }
   return count;
 }

@@ -1,5 +1,5 @@
 // A non-blocking UDP socket that moves many datagrams in each system call, with the kernel's segmentation and
-// receive offloads (GSO and GRO). On loopback, a train then costs as much as one datagram.
+// receive offloads (GSO and GRO). On loopback, a batch then costs as much as one datagram.
 #pragma once
 
 #include <absl/functional/function_ref.h>
@@ -15,11 +15,11 @@
 
 namespace tideline::net {
 
-constexpr size_t kMaxTrainBytes = 65000;
-constexpr size_t kMaxTrainDatagrams = 64;
+constexpr size_t kMaxBatchBytes = 65000;
+constexpr size_t kMaxBatchDatagrams = 64;
 
 // Consecutive datagrams to or from one address. All have `datagram_size` bytes, but the last may be shorter.
-struct DatagramTrain {
+struct DatagramBatch {
   SocketAddress address;
   std::string_view bytes;
   size_t datagram_size = 0;
@@ -34,8 +34,8 @@ struct DatagramTrain {
 // One thread at a time may use it.
 class UdpSocket {
  public:
-  // `queue_time` is how long the train waited in the socket, by the system clock.
-  using TrainHandler = absl::FunctionRef<void(const DatagramTrain& train, Duration queue_time)>;
+  // `queue_time` is how long the batch waited in the socket, by the system clock.
+  using BatchHandler = absl::FunctionRef<void(const DatagramBatch& batch, Duration queue_time)>;
   // `error` is an errno value.
   using ErrorHandler = absl::FunctionRef<void(const SocketAddress& address, int error)>;
 
@@ -45,19 +45,19 @@ class UdpSocket {
   SocketAddress get_local_address() const;
   size_t get_receive_buffer_bytes() const;
 
-  // A train that the kernel refuses is lost, as it could be on the network, and causes a call of
+  // A batch that the kernel refuses is lost, as it could be on the network, and causes a call of
   // `handle_error`.
-  void send_trains(
-      std::span<const DatagramTrain> trains, ErrorHandler handle_error = [](const SocketAddress&, int) {});
+  void send_batches(
+      std::span<const DatagramBatch> batches, ErrorHandler handle_error = [](const SocketAddress&, int) {});
   // Ignores errors, since the kernel refuses a datagram that exceeds the MTU of the route.
   void send_unfragmented(const SocketAddress& address, std::string_view datagram);
-  // Passes the waiting trains to `handle_train`, up to 512 of them or about 2 MB. Returns their bytes.
-  size_t receive_trains(TrainHandler handle_train);
+  // Passes the waiting batches to `handle_batch`, up to 512 of them or about 2 MB. Returns their bytes.
+  size_t receive_batches(BatchHandler handle_batch);
 
  private:
   explicit UdpSocket(FileDescriptor socket);
-  size_t send_batch(std::span<const DatagramTrain> trains);
-  size_t receive_batch(TrainHandler handle_train);
+  size_t send_batch(std::span<const DatagramBatch> batches);
+  size_t receive_batch(BatchHandler handle_batch);
 
   FileDescriptor socket_;
   std::unique_ptr<char[]> receive_buffer_;

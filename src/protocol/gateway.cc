@@ -182,9 +182,9 @@ Gateway::Send* Gateway::find_send(uint64_t id) {
 // The origin's replication overlaps the trip to the other shards only if the transaction starts at the
 // nearest one, whatever the order of its operations.
 ShardId Gateway::choose_origin(ShardId start_shard, uint16_t operation_count, Decoder decoder) const {
-  const Directory& directory = context_.directory;
+  const ClusterView& cluster_view = context_.cluster_view;
   ShardId origin = start_shard;
-  Duration round_trip = directory.get_round_trip_to_leader(origin);
+  Duration round_trip = cluster_view.get_round_trip_to_leader(origin);
   if (round_trip <= kSameSiteRoundTrip || operation_count < 2) return origin;
   absl::InlinedVector<Operation, 6> operations(operation_count);
   for (Operation& operation : operations) {
@@ -196,8 +196,8 @@ ShardId Gateway::choose_origin(ShardId start_shard, uint16_t operation_count, De
   for (const Operation& operation : operations) {
     if (std::exchange(partition, operation.partition) == operation.partition) continue;
     const ShardId shard = context_.topology.find_shard(partition);
-    const Duration shard_round_trip = directory.get_round_trip_to_leader(shard);
-    if (directory.is_available(shard, context_.clock.now) &&
+    const Duration shard_round_trip = cluster_view.get_round_trip_to_leader(shard);
+    if (cluster_view.is_available(shard, context_.clock.now) &&
         shard_round_trip + kSameSiteRoundTrip < round_trip) {
       origin = shard;
       round_trip = shard_round_trip;
@@ -321,7 +321,7 @@ void Gateway::erase_send(Send& send) {
 
 void Gateway::on_new_term(ShardId shard, bool follows_handover) {
   // A send that was held or forwarded during the change needs time to reach the new leader and its decider.
-  const Duration grace_period = 2 * context_.directory.get_max_normal_round_trip() +
+  const Duration grace_period = 2 * context_.cluster_view.get_max_normal_round_trip() +
                                 2 * context_.options.heartbeat_interval +
                                 (follows_handover ? context_.options.lock_timeout : Duration(0));
   term_changes_.push_back({shard, first_id_ + sends_.size(), context_.clock.now + grace_period});

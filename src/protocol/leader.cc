@@ -27,7 +27,7 @@ Leader::Leader(WorkerServices& services, ReplicaState& replica, bool is_pinned)
                 .durable_index = replica.applier.get_applied_index(),
                 .term_id = draw_nonzero_integer(services.random)}),
       lag_monitor_(replica),
-      executor_(services.options, services.clock, services.directory, services.tracker, services.counters,
+      executor_(services.options, services.clock, services.cluster_view, services.tracker, services.counters,
                 replica.reader, builder_, *services.memory, draw_nonzero_integer(services.random)),
       admission_(services.admission, replica.shard, replica.store, executor_, lag_monitor_),
       open_attempts_(services.commit, replica.shard, get_term(), admission_),
@@ -126,7 +126,7 @@ void Leader::replicate_epochs() {
 void Leader::advance_clock() {
   builder_.advance_clock(context_.clock.wall_clock);
   if (!is_planted(PlantedBug::ignore_heard_clock))
-    builder_.advance_clock(context_.directory.get_highest_clock());
+    builder_.advance_clock(context_.cluster_view.get_highest_clock());
 }
 
 LeaderClock Leader::take_clock() {
@@ -164,7 +164,7 @@ Impairment Leader::find_impairment() const {
   if (is_cut_off()) return Impairment::kReplicationStalled;
   // Without a follower that could do better, the fault is not this replica's.
   for (const FollowerLink& link : links_) {
-    if (!link.is_fit()) continue;
+    if (!link.is_handover_eligible()) continue;
     if (lag_monitor_.get_stall_duration() > get_stall_timeout(context_.options))
       return Impairment::kReplicationStalled;
     if (HeartbeatDelay::is_much_slower(context_.heartbeat_delay.get_average(), link.get_heartbeat_delay()))
@@ -190,7 +190,7 @@ void Leader::check_quorum() {
   const bool has_contact = std::ranges::any_of(links_, [&](const FollowerLink& link) {
     return context_.clock.now - link.get_last_contact() <
            kQuorumTimeoutFactor * context_.options.election_timeout +
-               2 * context_.directory.get_round_trip(link.get_node());
+               2 * context_.cluster_view.get_round_trip(link.get_node());
   });
   if (has_contact && !is_cut_off()) return;
   replica_.report_event(has_contact ? "cannot replicate to either follower"

@@ -76,9 +76,9 @@ void Replica::synchronize_role() {
   const bool is_leader = election.get_role() == Role::kLeader;
   if (leader_ != nullptr && (!is_leader || leader_->get_term() != election.get_term())) {
     const ReplicationContext& context = state_.context;
-    forwarding_deadline_ = context.clock.now + 3 * context.directory.get_max_normal_round_trip() +
+    forwarding_deadline_ = context.clock.now + 3 * context.cluster_view.get_max_normal_round_trip() +
                            context.options.heartbeat_interval;
-    services_.directory.forget_leader(state_.shard, leader_->get_term());
+    services_.cluster_view.forget_leader(state_.shard, leader_->get_term());
     leader_->forward_pieces();
     leader_.reset();
     state_.report_event("stopped leading");
@@ -107,7 +107,7 @@ void Replica::on_heartbeat() {
   tail_transfer_.on_heartbeat();
   if (leader_ != nullptr) leader_->on_heartbeat();
   synchronize_role();
-  age_prober_.send_probes();
+  staleness_prober_.send_probes();
 }
 
 void Replica::route_event(ReadCompleted& read) {
@@ -141,7 +141,7 @@ void Replica::advance_replica() {
       state_.applier.apply_epoch_batch();
     }
   }
-  age_prober_.advance_bounds();
+  staleness_prober_.advance_bounds();
   follower_.advance_recovery();
   if (leader_ != nullptr) leader_->replicate_epochs();
   synchronize_role();

@@ -7,7 +7,7 @@
 
 #include "protocol/leader.h"
 #include "protocol/replication/tail_transfer.h"
-#include "protocol/snapshot/age_prober.h"
+#include "protocol/snapshot/staleness_prober.h"
 
 namespace tideline {
 
@@ -18,7 +18,7 @@ class Replica {
         state_(services.replication, std::move(disk)),
         follower_(state_),
         tail_transfer_(state_, follower_),
-        age_prober_(services.commit, state_, services.random()) {}
+        staleness_prober_(services.commit, state_, services.random()) {}
 
   // Handles a message to this replica. `fields` is its encoding. Returns false if it is malformed.
   template <typename Message>
@@ -57,7 +57,7 @@ class Replica {
   }
   ShardId get_shard() const { return state_.shard; }
   const LogState& get_applied_state() const { return state_.applier.get_state(); }
-  const AgeTracker& get_age_tracker() const { return age_prober_.get_tracker(); }
+  const AgeTracker& get_age_tracker() const { return staleness_prober_.get_tracker(); }
   const bool& is_history_known() const { return is_history_known_; }
   EpochLog& get_log() { return state_.log; }
   // Returns null unless this replica leads.
@@ -90,8 +90,8 @@ class Replica {
   void route_message(NodeId sender, const SnapshotOffer& offer) {
     if (follow_leader(sender, offer.term)) follower_.handle_snapshot_offer(offer);
   }
-  void route_message(NodeId sender, const AgeProbe& probe) { age_prober_.handle_probe(sender, probe); }
-  void route_message(NodeId /*sender*/, const AgeReply& reply) { age_prober_.handle_reply(reply); }
+  void route_message(NodeId sender, const AgeProbe& probe) { staleness_prober_.handle_probe(sender, probe); }
+  void route_message(NodeId /*sender*/, const AgeReply& reply) { staleness_prober_.handle_reply(reply); }
   void route_event(ReadCompleted& read);
   void route_event(const SnapshotChunkRead& event) {
     if (leader_ != nullptr) leader_->on_snapshot_chunk_read(event);
@@ -113,7 +113,7 @@ class Replica {
   ReplicaState state_;
   Follower follower_;
   TailTransfer tail_transfer_;
-  AgeProber age_prober_;
+  StalenessProber staleness_prober_;
   MemoryCharge open_record_charge_{state_.context.memory.open_records};
   std::unique_ptr<Leader> leader_;
   // The durable epochs of this replica are known to be those of the shard. An intact disk does not show that,

@@ -88,7 +88,7 @@ class Worker::State {
   std::vector<std::unique_ptr<Replica>> replicas;
   ReadServer read_server;
   SnapshotGateway snapshot_gateway;
-  DiskSpace disk_space = DiskSpace::kAmple;
+  DiskSpace disk_space = DiskSpace::kSufficient;
 
  private:
   // Large reads can complete as fast as the worker takes them, which would postpone its heartbeats.
@@ -168,9 +168,9 @@ class Worker::State {
     Replica* own_replica = replicas_by_shard_[status.shard];
     if (own_replica != nullptr && sender != services.node && !is_relayed_)
       own_replica->receive_message(sender, status, {});
-    const LeaderStatus& previous = services.directory.get_leader(status.shard).status;
+    const LeaderStatus& previous = services.cluster_view.get_leader(status.shard).status;
     const bool follows_handover = previous.is_handing_over && previous.term + 1 == status.term;
-    const bool is_new_term = services.directory.record_leader(sender, status, services.clock.now);
+    const bool is_new_term = services.cluster_view.record_leader(sender, status, services.clock.now);
     if (is_new_term) gateway.on_new_term(status.shard, follows_handover);
     if (!is_new_term && !status.is_handing_over) return true;
     HandoverAcknowledgement acknowledgement{status.term};
@@ -194,7 +194,7 @@ class Worker::State {
 
   bool route_message(NodeId sender, const HotPartitionList& list) {
     if (!is_replica(list.shard, sender)) return false;
-    services.directory.record_hot_partitions(list);
+    services.cluster_view.record_hot_partitions(list);
     return true;
   }
 
@@ -270,7 +270,7 @@ class Worker::State {
     // The limit keeps one long pause from counting as a slow worker.
     services.heartbeat_delay.add_sample(std::min(services.clock.now - next_heartbeat_, interval));
     next_heartbeat_ = services.clock.now + interval - services.clock.now.time_since_epoch() % interval;
-    services.directory.recompute_highest_clock();
+    services.cluster_view.recompute_highest_clock();
     for (const auto& replica : replicas) replica->on_heartbeat();
     read_server.on_heartbeat();
     if (worker_index_ == 0) services.outbox.broadcast_message(DiskStatus{disk_space});
@@ -399,7 +399,7 @@ void Worker::receive_packet(NodeId sender, std::string_view packet) {
 }
 
 void Worker::set_links(std::span<const LinkState> links, const ClusterClock& clock) {
-  state_->services.directory.set_links(links);
+  state_->services.cluster_view.set_links(links);
   state_->cluster_clock = clock;
 }
 
@@ -427,8 +427,8 @@ WorkerStatus Worker::get_status() const {
                       .pin_count = state_->read_server.get_pins().get_count()};
   for (const auto& replica : state_->replicas) status.replicas.push_back(replica->get_status());
   for (ShardId shard = 0; shard < services.topology.shards.size(); ++shard) {
-    const Directory::Leader& leader = services.directory.get_leader(shard);
-    const bool is_available = services.directory.is_available(shard, services.clock.now);
+    const ClusterView::Leader& leader = services.cluster_view.get_leader(shard);
+    const bool is_available = services.cluster_view.is_available(shard, services.clock.now);
     ShardView& view =
         status.shards.emplace_back(ShardView{is_available ? leader.node : kNoNode, leader.status.term});
     services.tracker.describe_shard(shard, services.clock.now, view);

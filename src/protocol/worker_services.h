@@ -19,13 +19,14 @@ struct WorkerServices {
         random(config.random_seed),
         disk_space(topology.nodes.size()),
         tracker(topology.shards.size()),
-        directory(topology.nodes.size(), topology.shards.size(), options.election_timeout),
-        outbox(directory, memory, options.memory_limits, topology.nodes.size(), node, config.worker_index,
+        cluster_view(topology.nodes.size(), topology.shards.size(), options.election_timeout),
+        outbox(cluster_view, memory, options.memory_limits, topology.nodes.size(), node, config.worker_index,
                topology.assign_workers(node, config.worker_count)),
-        router(topology.shards.size(), directory, outbox, clock.now, options),
-        replication{topology, options, node, config.start, directory, tracker, heartbeat_delay, is_stopping,
-                    clock,    random,  log,  outbox,       host,      *memory, counters},
-        commit{topology, options, node, clock, directory, tracker, router, outbox, counters},
+        router(topology.shards.size(), cluster_view, outbox, clock.now, options),
+        replication{topology, options,         node,        config.start, cluster_view,
+                    tracker,  heartbeat_delay, is_stopping, clock,        random,
+                    log,      outbox,          host,        *memory,      counters},
+        commit{topology, options, node, clock, cluster_view, tracker, router, outbox, counters},
         admission{topology, options, clock, disk_space, outbox, *memory} {}
   WorkerServices(const WorkerServices&) = delete;
   WorkerServices& operator=(const WorkerServices&) = delete;
@@ -41,7 +42,7 @@ struct WorkerServices {
   Counters counters;
   ClusterDiskSpace disk_space;
   DurabilityTracker tracker;
-  Directory directory;
+  ClusterView cluster_view;
   Outbox outbox;
   LeaderRouter router;
 

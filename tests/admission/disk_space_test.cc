@@ -7,15 +7,16 @@ namespace {
 
 constexpr uint64_t kMebibyte = 1 << 20;
 
-DiskSpace classify_mebibytes(uint64_t capacity, uint64_t available, DiskSpace previous = DiskSpace::kAmple) {
+DiskSpace classify_mebibytes(uint64_t capacity, uint64_t available,
+                             DiskSpace previous = DiskSpace::kSufficient) {
   return classify_disk_space({capacity * kMebibyte, available * kMebibyte, 1536 * kMebibyte}, previous);
 }
 
 TEST(DiskSpaceTest, ReserveCoversTheStoragesWorkAndLiftsWithHysteresis) {
-  EXPECT_EQ(classify_mebibytes(100'000, 2048), DiskSpace::kAmple);
+  EXPECT_EQ(classify_mebibytes(100'000, 2048), DiskSpace::kSufficient);
   EXPECT_EQ(classify_mebibytes(100'000, 2047), DiskSpace::kLow);
   EXPECT_EQ(classify_mebibytes(100'000, 2303, DiskSpace::kLow), DiskSpace::kLow);
-  EXPECT_EQ(classify_mebibytes(100'000, 2304, DiskSpace::kLow), DiskSpace::kAmple);
+  EXPECT_EQ(classify_mebibytes(100'000, 2304, DiskSpace::kLow), DiskSpace::kSufficient);
   EXPECT_EQ(classify_mebibytes(100'000, 127), DiskSpace::kExhausted);
   EXPECT_EQ(classify_mebibytes(100'000, 16), DiskSpace::kExhausted);
   EXPECT_EQ(classify_mebibytes(100'000, 15), DiskSpace::kFull);
@@ -23,7 +24,7 @@ TEST(DiskSpaceTest, ReserveCoversTheStoragesWorkAndLiftsWithHysteresis) {
 }
 
 TEST(DiskSpaceTest, HalfOfASmallFileSystemIsUsable) {
-  EXPECT_EQ(classify_mebibytes(1024, 512), DiskSpace::kAmple);
+  EXPECT_EQ(classify_mebibytes(1024, 512), DiskSpace::kSufficient);
   EXPECT_EQ(classify_mebibytes(1024, 511), DiskSpace::kLow);
 }
 

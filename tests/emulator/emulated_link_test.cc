@@ -12,12 +12,12 @@ constexpr Time kStart{1000s};
 class EmulatedLinkTest : public testing::Test {
  protected:
   void add_datagrams(size_t count, Time time) {
-    link_.add_train({{}, std::string(count * 1000, 'x'), 1000}, time);
+    link_.add_batch({{}, std::string(count * 1000, 'x'), 1000}, time);
   }
 
   size_t take_datagrams(Time time) {
     size_t byte_count = 0;
-    while (link_.get_next_delivery_time() <= time) byte_count += link_.take_train().bytes.size();
+    while (link_.get_next_delivery_time() <= time) byte_count += link_.take_batch().bytes.size();
     return byte_count / 1000;
   }
 
@@ -37,10 +37,10 @@ TEST_F(EmulatedLinkTest, JitterSpansItsRangeAboveDelay) {
   EXPECT_NEAR(early_count, 500, 80);
 }
 
-TEST_F(EmulatedLinkTest, LossAppliesToEachDatagramOfTrain) {
+TEST_F(EmulatedLinkTest, LossAppliesToEachDatagramOfBatch) {
   link_.set_conditions({.loss_probability = 0.1});
   size_t delivered_count = 0;
-  for (int train = 0; train < 200; ++train) {
+  for (int batch = 0; batch < 200; ++batch) {
     add_datagrams(50, kStart);
     const size_t count = take_datagrams(kStart);
     ASSERT_GT(count, 30);
@@ -51,7 +51,7 @@ TEST_F(EmulatedLinkTest, LossAppliesToEachDatagramOfTrain) {
 
 TEST_F(EmulatedLinkTest, BandwidthLimitSpreadsDatagramsAndDropsOverflow) {
   link_.set_conditions({.delay = 5ms, .bytes_per_second = 1'000'000});
-  for (int train = 0; train < 10; ++train) add_datagrams(50, kStart);
+  for (int batch = 0; batch < 10; ++batch) add_datagrams(50, kStart);
   EXPECT_EQ(take_datagrams(kStart + 25ms), 20);
   EXPECT_EQ(take_datagrams(kStart + 10s), 81);
 }

@@ -26,13 +26,13 @@ class EmulatorTest : public testing::Test {
   void send_datagram(size_t sender, std::string_view bytes) {
     const SocketAddress address =
         SocketAddress::resolve_address(options_.nodes[1 - sender].proxy_address).value();
-    sockets_[sender].send_trains(std::array{DatagramTrain{address, bytes, bytes.size()}});
+    sockets_[sender].send_batches(std::array{DatagramBatch{address, bytes, bytes.size()}});
   }
 
   std::string receive_datagrams(size_t receiver) {
     std::string bytes;
     EXPECT_TRUE(wait_until([&] {
-      sockets_[receiver].receive_trains([&](const DatagramTrain& train, Duration) { bytes += train.bytes; });
+      sockets_[receiver].receive_batches([&](const DatagramBatch& batch, Duration) { bytes += batch.bytes; });
       return !bytes.empty();
     }));
     return bytes;

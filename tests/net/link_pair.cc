@@ -71,7 +71,7 @@ void LinkPair::run_for(Duration duration, const std::function<void()>& on_step) 
     on_step();
     for (const NodeId sender : {0, 1}) {
       emulator::EmulatedLink& link = nodes_[sender].outgoing_link;
-      while (link.get_next_delivery_time() <= now_) inject_datagram(1 - sender, link.take_train().bytes);
+      while (link.get_next_delivery_time() <= now_) inject_datagram(1 - sender, link.take_batch().bytes);
     }
     for (const NodeId sender : {0, 1}) write_datagrams(sender);
   }
@@ -86,7 +86,7 @@ void LinkPair::write_datagrams(NodeId sender) {
   for (std::string& datagram : list.datagrams) {
     ASSERT_LE(datagram.size(), node.options.max_datagram_bytes);
     intercept_datagram(sender, datagram);
-    if (!datagram.empty()) node.outgoing_link.add_train({{}, datagram, datagram.size()}, now_);
+    if (!datagram.empty()) node.outgoing_link.add_batch({{}, datagram, datagram.size()}, now_);
   }
 }
 

@@ -133,7 +133,7 @@ TEST_F(TransportTest, FlushSendsFramesWhileTheBusyThreadSleeps) {
 }
 
 TEST_F(TransportTest, DeliversLargestDatagrams) {
-  options_.max_datagram_bytes = kMaxTrainBytes;
+  options_.max_datagram_bytes = kMaxBatchBytes;
   configure_nodes(2);
   for (const NodeId node : {0, 1}) start_node(node);
   exchange_frames(Lane::kReplication, {1'000'000, 5});
@@ -187,7 +187,7 @@ TEST_F(TransportTest, IgnoresMalformedDatagrams) {
   const SocketAddress address = SocketAddress::resolve_address(options_.nodes[0].address).value();
   for (size_t size = 1; size < 500; ++size) {
     const std::string bytes = make_random_bytes(size, size);
-    socket.send_trains(std::array{DatagramTrain{address, bytes, size}});
+    socket.send_batches(std::array{DatagramBatch{address, bytes, size}});
   }
   exchange_frames(Lane::kControl, {100});
   EXPECT_THAT(log_.get_text(), testing::HasSubstr("is not a peer"));

@@ -14,7 +14,8 @@ class DeciderTest : public testing::Test, protected TestExecutor {
   DeciderTest() { record_leaders(); }
 
   void record_leaders() {
-    for (const int index : {0, 1, 2}) services.directory.record_leader(index, {index, 1}, services.clock.now);
+    for (const int index : {0, 1, 2})
+      services.cluster_view.record_leader(index, {index, 1}, services.clock.now);
   }
   static Vote make_vote(ShardId shard, Outcome outcome = Outcome::kCommitted) {
     return {.shard = shard,
@@ -175,7 +176,7 @@ TEST_F(DeciderTest, MissingVoteAbortsTheAttemptAtItsDeadline) {
 }
 
 TEST_F(DeciderTest, HotReadModifyWriteWaitsForDurableVotesAndAbortsIfOneIsLost) {
-  services.directory.record_hot_partitions({0, {{hash_bytes("0/p"), kChainAccessRate}}});
+  services.cluster_view.record_hot_partitions({0, {{hash_bytes("0/p"), kChainAccessRate}}});
   send_piece(make_operation(OperationKind::kAppend, "a", Value::make_bytes("x")));
   send_vote(make_vote(2));
   expect_no_decision();

@@ -21,7 +21,7 @@ class OutboxTest : public testing::Test, protected WorkerHost {
   void set_connected_nodes(std::initializer_list<NodeId> nodes) {
     std::vector<LinkState> links(kNodeCount);
     for (const NodeId node : nodes) links[node].is_connected = true;
-    directory_.set_links(links);
+    cluster_view_.set_links(links);
   }
   void queue_message(NodeId receiver, size_t size, char byte = 'x') {
     outbox_.send_encoded(receiver, {get_message_type<Submit>(), 0}, std::string(size, byte));
@@ -38,8 +38,8 @@ class OutboxTest : public testing::Test, protected WorkerHost {
 
   const NodeMemoryLimits limits_{.control_packet_bytes = kPoolBytes};
   const std::shared_ptr<NodeMemory> memory_ = std::make_shared<NodeMemory>(limits_, make_topology());
-  Directory directory_{kNodeCount, 1, std::chrono::seconds(1)};
-  Outbox outbox_{directory_, memory_, limits_, kNodeCount, 0, 0, {0}};
+  ClusterView cluster_view_{kNodeCount, 1, std::chrono::seconds(1)};
+  Outbox outbox_{cluster_view_, memory_, limits_, kNodeCount, 0, 0, {0}};
   std::string sent_bytes_;
   std::vector<std::shared_ptr<const SharedPacket>> large_packets_;
 };
@@ -102,7 +102,7 @@ TEST_F(OutboxTest, DisconnectedPeersDoNotBlockAConnectedOne) {
 TEST_F(OutboxTest, RelayedMessagesCountForTheirReceiver) {
   std::vector<LinkState> links(kNodeCount, {.is_connected = true});
   links[1] = {.relay = 2};
-  directory_.set_links(links);
+  cluster_view_.set_links(links);
   queue_message(1, kPoolBytes * 3 / 4);
   outbox_.send_packets(*this);
   EXPECT_FALSE(outbox_.has_capacity(1, Lane::kResult));

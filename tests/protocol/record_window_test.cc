@@ -14,7 +14,7 @@ TEST(RecordWindow, BehavesLikeAnOrderedMap) {
     std::map<uint64_t, uint64_t> model;
     uint64_t next_id = 1;
     for (const uint8_t choice : choices) {
-      // Most ids are erased at once, so those that stay become stragglers.
+      // Most ids are erased at once, so those that stay become sparse records.
       next_id += choice % 16 == 0 ? choice : 0;
       for (int count = 0; count <= choice; ++count, ++next_id) {
         window.insert_record(next_id, next_id * 3);

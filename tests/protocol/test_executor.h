@@ -69,8 +69,9 @@ class TestExecutor {
   testing::NiceMock<FakeStore> store;
   ReplicaState replica{services.replication, {.store = &store}};
   EpochBuilder builder{{0, 1, 1}, {}};
-  Executor executor{services.options, services.clock, services.directory, services.tracker, services.counters,
-                    replica.reader,   builder,        *services.memory,   /*digest_salt=*/1};
+  Executor executor{services.options, services.clock,    services.cluster_view,
+                    services.tracker, services.counters, replica.reader,
+                    builder,          *services.memory,  /*digest_salt=*/1};
 
  private:
   struct TestPiece;

@@ -71,7 +71,7 @@ TestWorker::TestWorker(uint64_t recovery_start, const std::vector<SiteId>& waive
       services({.topology = &topology, .start = {recovery_start + 1, recovery_start, 0, waived_sites}}, *this,
                *this, Time() + std::chrono::hours(1)) {
   services.clock.wall_clock = 1'700'000'000'000'000;
-  services.directory.set_links(std::array<LinkState, 3>{{{true}, {true, kRoundTrip}, {true, kRoundTrip}}});
+  services.cluster_view.set_links(std::array<LinkState, 3>{{{true}, {true, kRoundTrip}, {true, kRoundTrip}}});
 }
 
 void TestWorker::receive_packets() {

@@ -44,7 +44,7 @@ TEST_F(AdmissionScenario, FullDiskOfAFollowerRefusesOnlyNewDataOfItsShards) {
   EXPECT_EQ(await_cause(submit_transaction(kVirginia, {make_delete(virginia_wallet_)})), "disk_full");
   EXPECT_EQ(await_answer(submit_transaction(kVirginia, {make_get(virginia_wallet_)})), "committed 99");
 
-  set_disk_space(kFrankfurt, DiskSpace::kAmple);
+  set_disk_space(kFrankfurt, DiskSpace::kSufficient);
   EXPECT_EQ(await_answer(submit_transaction(kVirginia, transfer)), "committed");
 }
 

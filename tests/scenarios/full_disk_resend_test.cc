@@ -23,7 +23,7 @@ TEST_F(FullDiskResend, OriginWithoutTheIdAsksTheShardThatStoresIt) {
       EXPECT_EQ(get_provisional_answer(refused), "none");
     }
   }
-  cluster_->set_disk_space(kFrankfurt, DiskSpace::kAmple);
+  cluster_->set_disk_space(kFrankfurt, DiskSpace::kSufficient);
   run_for(500ms);
   EXPECT_EQ(await_answer(cluster_->submit_transaction(kTokyo, new_payment)), "committed");
   EXPECT_EQ(read_values({virginia_wallet_, tokyo_wallet_}), "98 102");

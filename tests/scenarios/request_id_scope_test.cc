@@ -223,7 +223,7 @@ TEST_F(RequestIdScope, ConflictNeedsDiskSpaceForItsMarker) {
   cluster_->set_disk_space(kOregon, DiskSpace::kLow);
   run_for(500ms);
   EXPECT_EQ(send_once(kTokyo, retry), "id_conflict");
-  cluster_->set_disk_space(kOregon, DiskSpace::kAmple);
+  cluster_->set_disk_space(kOregon, DiskSpace::kSufficient);
   run_for(500ms);
   expect_conflict(make_transfer(oregon_wallet_, singapore_wallet_, 10), "committed", order.partition);
 }

@@ -21,7 +21,7 @@ TEST(DataVolumesTest, MeasuresTheVolumeOfEveryDirectory) {
     fs::create_directory_symlink("/proc/sys", root / name);
     const VolumeReport report = DataVolumes(root).measure_volumes(/*working_bytes=*/0);
     // The temporary directory has priority if it is short of space itself.
-    EXPECT_TRUE(report.available_bytes == 0 || report.space != DiskSpace::kAmple) << name;
+    EXPECT_TRUE(report.available_bytes == 0 || report.space != DiskSpace::kSufficient) << name;
   }
 }
 

@@ -128,7 +128,7 @@ class Workload::Implementation {
           random_.draw_chance(50)
               ? make_reordered_payload(send.transaction, OperationKind::kCheckAbsent, "rival")
               : make_overlapping_payload(send.transaction, draw_storing_partition(send.transaction)));
-      rival_ids_.insert(send.transaction.request_id);
+      conflicting_request_ids_.insert(send.transaction.request_id);
       schedule_send(rival, now + random_.draw_duration({}, milliseconds(200)));
     }
     return send;
@@ -262,7 +262,7 @@ class Workload::Implementation {
     const int choice = random_.draw_integer(0, 99);
     if (transaction.request_id.empty()) {
       if (choice < 50) remove_request(request);
-    } else if (choice < 10 && !rival_ids_.contains(transaction.request_id)) {
+    } else if (choice < 10 && !conflicting_request_ids_.contains(transaction.request_id)) {
       remove_request(request);
       const auto make_payload = choice < 5 ? make_overlapping_payload : make_payload_with_id_partition;
       const RequestIndex fence = history_.add_request(
@@ -280,7 +280,8 @@ class Workload::Implementation {
     if (!random_.draw_chance(10)) return;
     const Transaction transaction = history_.get_transaction(request);
     if (transaction.request_id.empty()) return;
-    const int choice = random_.draw_integer(0, rival_ids_.contains(transaction.request_id) ? 9 : 13);
+    const int choice =
+        random_.draw_integer(0, conflicting_request_ids_.contains(transaction.request_id) ? 9 : 13);
     if (choice < 3) request = add_look_up(request);
     if (choice == 6 || choice == 7) {
       const OperationKind check = choice == 6 ? OperationKind::kCheckExists : OperationKind::kCheckAbsent;
@@ -372,7 +373,7 @@ class Workload::Implementation {
   // Verifications that wait for the final phase.
   std::vector<RequestIndex> deferred_requests_;
   // The request ids that two payloads compete for.
-  absl::btree_set<std::string_view> rival_ids_;
+  absl::btree_set<std::string_view> conflicting_request_ids_;
   bool is_final_phase_ = false;
   bool are_outcomes_known_ = false;
   bool are_final_reads_generated_ = false;

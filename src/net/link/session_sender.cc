@@ -259,7 +259,7 @@ size_t SessionSender::write_report(Report& report, char* output) {
 }
 
 size_t SessionSender::write_chunk(size_t lane, char* output, size_t capacity, SentDatagram& description) {
-  // Padding keeps the datagram at its full size, so that it does not end a train.
+  // Padding keeps the datagram at its full size, so that it does not end a batch.
   if (capacity <= sizeof(RecordHeader)) {
     std::memset(output, 0, capacity);
     return capacity;

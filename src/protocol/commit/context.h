@@ -13,20 +13,20 @@ struct CommitContext {
   // Returns when to stop waiting for a vote or a decision that involves `shard`. It is above the slowest
   // replication lag that a transaction outlasts.
   Time get_attempt_deadline(ShardId shard) const {
-    return clock.now + std::chrono::seconds(3) + 2 * directory.get_round_trip_to_leader(shard);
+    return clock.now + std::chrono::seconds(3) + 2 * cluster_view.get_round_trip_to_leader(shard);
   }
   // Returns when to repeat a message to `shard` that got no answer.
   Time get_resend_deadline(ShardId shard) const {
-    return clock.now + 4 * options.heartbeat_interval + 2 * directory.get_round_trip_to_leader(shard);
+    return clock.now + 4 * options.heartbeat_interval + 2 * cluster_view.get_round_trip_to_leader(shard);
   }
   // Returns the clock that the stamps of all shards have about reached.
-  uint64_t get_cluster_clock() const { return std::max(clock.wall_clock, directory.get_highest_clock()); }
+  uint64_t get_cluster_clock() const { return std::max(clock.wall_clock, cluster_view.get_highest_clock()); }
 
   const Topology& topology;
   const ProtocolOptions& options;
   const NodeId node;
   const WorkerClock& clock;
-  const Directory& directory;
+  const ClusterView& cluster_view;
   DurabilityTracker& tracker;
   LeaderRouter& router;
   Outbox& outbox;

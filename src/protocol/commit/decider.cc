@@ -36,7 +36,7 @@ struct Decider::DeciderPiece final : Piece, Recycled<DeciderPiece> {
     PendingAttempt* pending = owner.attempts_.find_object(id);
     if (pending == nullptr) return;
     owner.abort_attempt(*pending, abort.cause,
-                        get_retry_delay(owner.context_.directory, pending->attempt, abort));
+                        get_retry_delay(owner.context_.cluster_view, pending->attempt, abort));
   }
 
   Decider& owner;
@@ -66,7 +66,7 @@ void Decider::start_own_attempt(const Attempt& attempt, const Piece& piece, bool
       .piece = {operations, {content.request_id, content.digest_input}, {}, piece.lock_plan.intends_to_write},
       .discards_rejection = discards_rejection};
   request.piece.claim.scope = content.id_scope;
-  request.piece.claim.can_answer_alone = content.can_answer_alone;
+  request.piece.claim.are_other_pieces_unconditional = content.are_other_pieces_unconditional;
   request.piece.priority_boost_us = piece.lock_plan.priority_boost_us;
   for (const RequestRow& row : content.request_rows) {
     if (row.role == RequestRow::Role::kPrimary)
@@ -137,18 +137,18 @@ void Decider::advance_attempt(PendingAttempt& pending) {
   pending.charge.set_bytes(pending.tally.get_result_bytes() +
                            (pending.piece == nullptr ? 0 : pending.piece->get_fields().size()));
   if (pending.piece == nullptr || pending.tally.get_vote_count() != pending.attempt.vote_count) return;
-  if (pending.tally.has_passed() && is_chain(*pending.piece)) {
+  if (pending.tally.has_passed() && is_hot_read_modify_write(*pending.piece)) {
     await_votes(pending);
   } else {
     submit_piece(pending);
   }
 }
 
-bool Decider::is_chain(const Piece& piece) const {
+bool Decider::is_hot_read_modify_write(const Piece& piece) const {
   return context_.options.scheduling.durable_votes && piece.content.has_writes() &&
          std::ranges::any_of(piece.content.operations, [&](const PieceOperation& operation) {
            return operation.is_exact() && operation.reads_item() &&
-                  context_.directory.get_exact_access_rate(operation.partition_name.stored_hash) >=
+                  context_.cluster_view.get_exact_access_rate(operation.partition_name.stored_hash) >=
                       kChainAccessRate;
          });
 }
@@ -158,7 +158,7 @@ bool Decider::is_chain(const Piece& piece) const {
 // epochs too.
 void Decider::await_votes(PendingAttempt& pending) {
   pending.dependencies.erase_if([&](const Position& position) {
-    const Directory::Leader& leader = context_.directory.get_leader(position.shard);
+    const ClusterView::Leader& leader = context_.cluster_view.get_leader(position.shard);
     const bool is_colocated =
         leader.node == context_.node && leader.status.term == position.term && !leader.status.is_lagging;
     if (is_colocated) pending.colocated_dependencies.add_position(position);
@@ -244,7 +244,7 @@ void Decider::decide_attempt(PendingAttempt& pending, const Piece& piece, Evalua
   const Answer answer = make_final_answer(evaluation.verdict, tally.is_stored(), builder_.get_clock());
   if (is_origin(attempt)) {
     open_attempts_.report_answer(attempt, answer, evaluation.dependencies);
-  } else if (context_.directory.get_leader(attempt.id.origin).node != attempt.send.node) {
+  } else if (context_.cluster_view.get_leader(attempt.id.origin).node != attempt.send.node) {
     // The origin reports too, but that would be a detour.
     context_.outbox.send_report(attempt.send, answer, evaluation.dependencies);
   }

@@ -76,7 +76,7 @@ class Decider {
   PendingAttempt* find_or_create_attempt(const Attempt& attempt);
   void add_vote(PendingAttempt& pending, const Vote& vote);
   void advance_attempt(PendingAttempt& pending);
-  bool is_chain(const Piece& piece) const;
+  bool is_hot_read_modify_write(const Piece& piece) const;
   void await_votes(PendingAttempt& pending);
   void on_votes_settled(PendingAttempt& pending, Durability durability);
   void submit_piece(PendingAttempt& pending);

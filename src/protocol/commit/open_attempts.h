@@ -51,9 +51,10 @@ struct SendProgress {
 
 // Returns how long the origin of `attempt` should wait after it learns of `abort`, so that its retry reaches
 // this shard when the conflict ends.
-inline Duration get_retry_delay(const Directory& directory, const Attempt& attempt, const PieceAbort& abort) {
+inline Duration get_retry_delay(const ClusterView& cluster_view, const Attempt& attempt,
+                                const PieceAbort& abort) {
   return std::max(Duration(0),
-                  abort.conflict_duration - directory.get_round_trip_to_leader(attempt.id.origin));
+                  abort.conflict_duration - cluster_view.get_round_trip_to_leader(attempt.id.origin));
 }
 
 class OpenAttempts {

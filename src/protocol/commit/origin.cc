@@ -65,13 +65,13 @@ bool Origin::submit_piece(const Submit& submit, std::string_view fields, SendPro
   piece->send = submit.send;
   piece->lock_plan.priority.start_timestamp = submit.start_timestamp;
   piece->progress = std::move(progress);
-  if (!split_transaction(piece->find_copy(submit.transaction, fields), shard_, context_.topology,
-                         context_.directory, piece->content, piece->split)) {
+  if (!split_transaction(piece->rebase_view(submit.transaction, fields), shard_, context_.topology,
+                         context_.cluster_view, piece->content, piece->split)) {
     return false;
   }
   if (!submit.verdict_to_store.empty() &&
       !(piece->content.is_look_up &&
-        decode(piece->find_copy(submit.verdict_to_store, fields), piece->verdict_to_store.emplace())))
+        decode(piece->rebase_view(submit.verdict_to_store, fields), piece->verdict_to_store.emplace())))
     return false;
   if (const std::optional<Verdict>& verdict = piece->verdict_to_store) {
     piece->content.reports_conflict =
@@ -93,7 +93,7 @@ bool Origin::submit_piece(const Submit& submit, std::string_view fields, SendPro
       !piece->split.intends_to_write) {
     uint64_t& timestamp = piece->lock_plan.priority.start_timestamp;
     piece->lock_plan.priority_boost_us = static_cast<uint32_t>(
-        std::min<uint64_t>(timestamp, 3 * context_.directory.get_max_normal_round_trip().count()));
+        std::min<uint64_t>(timestamp, 3 * context_.cluster_view.get_max_normal_round_trip().count()));
     timestamp -= piece->lock_plan.priority_boost_us;
   }
   if (const uint64_t period_us = get_batch_period(*piece).count(); period_us > 0) {
@@ -115,27 +115,27 @@ Duration Origin::get_batch_period(const OriginPiece& piece) const {
   if (!piece.lock_plan.is_cross_shard_read || split.intends_to_write || !context_.options.scheduling.drain)
     return {};
   const auto batches_reads = [&](const PieceOperation& operation) {
-    return context_.directory.get_hot_partition(operation.partition_name.stored_hash).batches_reads;
+    return context_.cluster_view.get_hot_partition(operation.partition_name.stored_hash).batches_reads;
   };
   if (!split.has_remote_batched_reads && std::ranges::none_of(piece.content.operations, batches_reads))
     return {};
   // With powers of two, the starts also coincide at nodes that measure different round trips.
   const uint64_t period_us =
-      std::min(std::bit_ceil<uint64_t>(4 * context_.directory.get_max_normal_round_trip().count()),
+      std::min(std::bit_ceil<uint64_t>(4 * context_.cluster_view.get_max_normal_round_trip().count()),
                std::bit_floor<uint64_t>(context_.options.lock_timeout.count() / 4 + 1));
   return Duration(period_us);
 }
 
 void Origin::choose_decider(OriginPiece& piece, bool may_decide) const {
-  const Directory& directory = context_.directory;
+  const ClusterView& cluster_view = context_.cluster_view;
   // Only the decider takes no locks, so the hottest shard should decide. Among equals, the farthest one does:
   // its replication then overlaps the return of its decision.
   const auto get_rank = [&](ShardId shard, uint32_t exact_access_rate) {
     const bool is_lagging =
-        directory.get_leader(shard).status.is_lagging && exact_access_rate < kChainAccessRate;
-    return std::tuple(shard != shard_ || may_decide, directory.can_decide(shard, context_.clock.now),
+        cluster_view.get_leader(shard).status.is_lagging && exact_access_rate < kChainAccessRate;
+    return std::tuple(shard != shard_ || may_decide, cluster_view.can_decide(shard, context_.clock.now),
                       !is_lagging, context_.options.scheduling.hot_decider ? exact_access_rate : 0,
-                      shard != shard_, directory.get_round_trip_to_leader(shard));
+                      shard != shard_, cluster_view.get_round_trip_to_leader(shard));
   };
   // An origin that decides replicates only after the votes have returned, which costs a second round trip.
   // A delta lock delays each read that arrives during its round trip, by more than half of one. That costs
@@ -143,7 +143,7 @@ void Origin::choose_decider(OriginPiece& piece, bool may_decide) const {
   constexpr uint32_t kBreakEvenAccessRate = 5;
   uint32_t exact_access_rate = 0;
   for (const PieceOperation& operation : piece.content.operations) {
-    const HotPartition hot = directory.get_hot_partition(operation.partition_name.stored_hash);
+    const HotPartition hot = cluster_view.get_hot_partition(operation.partition_name.stored_hash);
     if (operation.is_exact() || hot.has_cross_shard_reads ||
         hot.exact_accesses_per_second >= kBreakEvenAccessRate)
       exact_access_rate = std::max(exact_access_rate, hot.exact_accesses_per_second);
@@ -152,7 +152,7 @@ void Origin::choose_decider(OriginPiece& piece, bool may_decide) const {
   auto best_rank = get_rank(shard_, exact_access_rate);
   LockPlan& plan = piece.lock_plan;
   for (const RemotePiece& remote : piece.split.remote_pieces) {
-    plan.lock_duration = std::max(plan.lock_duration, directory.get_round_trip_to_leader(remote.shard));
+    plan.lock_duration = std::max(plan.lock_duration, cluster_view.get_round_trip_to_leader(remote.shard));
     if (const auto rank = get_rank(remote.shard, remote.exact_access_rate); rank > best_rank) {
       best_rank = rank;
       piece.decider = remote.shard;
@@ -200,7 +200,7 @@ void Origin::refuse_unless_stored(OriginPiece& piece, Evaluation& evaluation, Ca
   piece.refusal = cause;
   evaluation.verdict = {.outcome = Outcome::kNotFound};
   evaluation.effects = {};
-  evaluation.sole_use.reset();
+  evaluation.exclusive_access.reset();
   keep_request_claims(piece, evaluation);
   if (piece.split.remote_pieces.empty()) return piece.on_aborted({cause});
   if (!hold_if_unavailable(piece)) start_attempt(piece, evaluation);
@@ -262,12 +262,13 @@ void Origin::finish_locally(OriginPiece& piece, Evaluation& evaluation) {
 }
 
 bool Origin::hold_if_unavailable(OriginPiece& piece) {
-  const Directory& directory = context_.directory;
+  const ClusterView& cluster_view = context_.cluster_view;
   const Time now = context_.clock.now;
   const auto& remote_pieces = piece.split.remote_pieces;
-  const auto* unavailable = std::ranges::find_if(
-      remote_pieces, [&](const RemotePiece& remote) { return !directory.is_available(remote.shard, now); });
-  if (unavailable == remote_pieces.end() && directory.can_decide(piece.decider, now)) return false;
+  const auto* unavailable = std::ranges::find_if(remote_pieces, [&](const RemotePiece& remote) {
+    return !cluster_view.is_available(remote.shard, now);
+  });
+  if (unavailable == remote_pieces.end() && cluster_view.can_decide(piece.decider, now)) return false;
   if (unavailable == remote_pieces.end() || !piece.can_forward()) {
     // The decider has announced a handover since it was chosen, or the send must stay on this leader.
     if (now + kLeaderPollInterval >= piece.progress.deadline) {
@@ -324,7 +325,7 @@ uint64_t Origin::get_expiry_epoch_count(const OriginPiece& piece) const {
   const uint64_t now_us = context_.clock.wall_clock;
   const Duration age(now_us - std::min(now_us, piece.lock_plan.priority.start_timestamp));
   const Duration max_duration =
-      2 * context_.directory.get_max_normal_round_trip() + options.heartbeat_interval;
+      2 * context_.cluster_view.get_max_normal_round_trip() + options.heartbeat_interval;
   return std::max<uint64_t>(options.attempt_expiry_epochs,
                             std::min(age, max_duration) / options.epoch_interval);
 }
@@ -336,7 +337,7 @@ void Origin::start_attempt(OriginPiece& piece, Evaluation& evaluation) {
   const bool answers_provisionally = !decides && can_answer_provisionally(piece, evaluation);
   if (decides) send_early_answer(piece, evaluation);
   if (answers_provisionally) piece.progress.record_provisional_answer(evaluation.verdict);
-  const LeaderStatus& decider_status = context_.directory.get_leader(piece.decider).status;
+  const LeaderStatus& decider_status = context_.cluster_view.get_leader(piece.decider).status;
   const EpochIndex decider_index =
       std::max(decider_status.last_index, context_.tracker.get_last_publication(piece.decider).index);
   const Attempt attempt{.id = open_attempts_.open_attempt(piece.get_fields(), std::move(piece.progress)),

@@ -28,11 +28,11 @@ bool Participant::handle_prepare_request(const PrepareRequest& request, std::str
   piece->keep_message({get_message_type<PrepareRequest>(), shard_}, fields);
   if (!piece->decode_content(request.piece, fields)) return false;
   piece->send = attempt.send;
-  const Directory& directory = context_.directory;
-  const Duration elapsed_time = directory.get_round_trip_to_leader(attempt.id.origin) / 2;
+  const ClusterView& cluster_view = context_.cluster_view;
+  const Duration elapsed_time = cluster_view.get_round_trip_to_leader(attempt.id.origin) / 2;
   piece->lock_plan = {.priority = {attempt.start_timestamp, attempt.id},
                       .takes_locks = true,
-                      .lock_duration = std::max(directory.get_round_trip_to_leader(attempt.decider),
+                      .lock_duration = std::max(cluster_view.get_round_trip_to_leader(attempt.decider),
                                                 Duration(request.longest_round_trip_us) - elapsed_time),
                       .holds_locks_elsewhere = attempt.vote_count > 1,
                       .is_cross_shard_read = attempt.is_read_only,
@@ -68,7 +68,7 @@ void Participant::send_vote(const ParticipantPiece& piece, Evaluation& evaluatio
 }
 
 void Participant::vote_to_abort(const Attempt& attempt, const PieceAbort& abort) {
-  const Duration retry_delay = get_retry_delay(context_.directory, attempt, abort);
+  const Duration retry_delay = get_retry_delay(context_.cluster_view, attempt, abort);
   context_.router.send_to_leader(
       attempt.decider, PrepareReply{attempt,
                                     {.shard = shard_,
@@ -79,8 +79,8 @@ void Participant::vote_to_abort(const Attempt& attempt, const PieceAbort& abort)
 Participant::Prepared& Participant::prepare_piece(const Attempt& attempt, const Piece& piece,
                                                   const Evaluation& evaluation, Vote& vote) {
   const PrepareRecord record{attempt, evaluation.effects};
-  Prepared& prepared =
-      take_locks(builder_.open_record(record), record, evaluation.sole_use, piece.lock_plan.lock_duration);
+  Prepared& prepared = take_locks(builder_.open_record(record), record, evaluation.exclusive_access,
+                                  piece.lock_plan.lock_duration);
   if (!attempt.is_read_only)
     prepared.result_charge =
         admission_.charge_write_results(attempt.decider, evaluation.verdict.results.size());
@@ -103,7 +103,8 @@ Participant::Prepared& Participant::prepare_piece(const Attempt& attempt, const 
 }
 
 Participant::Prepared& Participant::take_locks(RecordId id, const PrepareRecord& record,
-                                               std::optional<SoleUse> sole_use, Duration lock_duration) {
+                                               std::optional<ExclusivePartitionAccess> exclusive_access,
+                                               Duration lock_duration) {
   auto prepared = std::make_unique<Prepared>(*this);
   prepared->attempt = record.attempt;
   prepared->record = id;
@@ -112,7 +113,7 @@ Participant::Prepared& Participant::take_locks(RecordId id, const PrepareRecord&
   prepared->charge.set_bytes(sizeof(Prepared) + 2 * record.effects.bytes.size());
   prepared->effects = {record.effects.count, prepared->effect_bytes.get_view()};
   executor_.take_locks(
-      prepared->locks, prepared->effects, std::move(sole_use),
+      prepared->locks, prepared->effects, std::move(exclusive_access),
       {{record.attempt.start_timestamp, record.attempt.id}, context_.clock.now + lock_duration});
   return prepared_.insert_object(std::move(prepared));
 }
@@ -134,7 +135,7 @@ bool Participant::is_withholding_messages_for(ShardId decider) const {
 
 void Participant::restore_record(RecordId id, const PrepareRecord& record) {
   send_query(take_locks(id, record, std::nullopt,
-                        context_.directory.get_round_trip_to_leader(record.attempt.decider)));
+                        context_.cluster_view.get_round_trip_to_leader(record.attempt.decider)));
 }
 
 void Participant::handle_decision(const Decision& decision) {
@@ -182,7 +183,7 @@ void Participant::apply_decision(const Prepared& prepared, const Decision& decis
 
 void Participant::send_query(Prepared& prepared) {
   const ShardId decider = prepared.attempt.decider;
-  if (context_.directory.is_available(decider, context_.clock.now)) {
+  if (context_.cluster_view.is_available(decider, context_.clock.now)) {
     ++context_.counters.inquiries;
     context_.router.send_to_leader(decider, DecisionQuery{prepared.attempt, shard_});
   }

@@ -78,8 +78,8 @@ class Participant {
   struct ParticipantPiece;
   using PreparedList = IntrusiveList<Prepared, Prepared>;
 
-  Prepared& take_locks(RecordId id, const PrepareRecord& record, std::optional<SoleUse> sole_use,
-                       Duration lock_duration);
+  Prepared& take_locks(RecordId id, const PrepareRecord& record,
+                       std::optional<ExclusivePartitionAccess> exclusive_access, Duration lock_duration);
   Vote make_vote(const Evaluation& evaluation) const;
   void send_vote(const ParticipantPiece& piece, Evaluation& evaluation);
   void vote_to_abort(const Attempt& attempt, const PieceAbort& abort);

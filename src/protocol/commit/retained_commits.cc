@@ -74,7 +74,7 @@ void RetainedCommits::run_timers() {
   while (!unacknowledged_.empty() && unacknowledged_.front().resend_deadline <= context_.clock.now) {
     Commit& commit = unacknowledged_.front();
     for (const ShardId participant : commit.unacknowledged) {
-      if (context_.directory.is_available(participant, context_.clock.now))
+      if (context_.cluster_view.is_available(participant, context_.clock.now))
         resend_decision(commit.record.attempt, participant);
     }
     schedule_resend(commit);

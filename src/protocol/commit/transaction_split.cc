@@ -37,9 +37,9 @@ absl::flat_hash_map<uint16_t, Value> decode_get_results(std::string_view results
 
 class Splitter {
  public:
-  Splitter(ShardId origin, const Topology& topology, const Directory& directory, PieceContent& content,
+  Splitter(ShardId origin, const Topology& topology, const ClusterView& cluster_view, PieceContent& content,
            TransactionSplit& split)
-      : origin_(origin), topology_(topology), directory_(directory), content_(content), split_(split) {}
+      : origin_(origin), topology_(topology), cluster_view_(cluster_view), content_(content), split_(split) {}
 
   // Reads one operation, and adds it to the piece of its shard.
   bool read_operation(Decoder& decoder, uint16_t index, bool allows_look_up) {
@@ -101,24 +101,25 @@ class Splitter {
   void claim_operation_rows(std::string_view request_id, IdScope scope) {
     content_.id_scope = scope;
     content_.request_id = request_id;
-    content_.can_answer_alone = can_answer_alone(origin_);
+    content_.are_other_pieces_unconditional = are_other_pieces_unconditional(origin_);
     content_.add_operation_rows();
     for (RemotePiece& remote : split_.remote_pieces) {
       remote.claim.request_id = request_id;
       remote.claim.scope = scope;
-      remote.claim.can_answer_alone = can_answer_alone(remote.shard);
+      remote.claim.are_other_pieces_unconditional = are_other_pieces_unconditional(remote.shard);
     }
   }
 
  private:
   void record_unpredictable_operation() {
     const ShardId shard = remote_ == nullptr ? origin_ : remote_->shard;
-    if (unpredictable_shards_.empty() || (unpredictable_shards_.size() == 1 && !can_answer_alone(shard)))
+    if (unpredictable_shards_.empty() ||
+        (unpredictable_shards_.size() == 1 && !are_other_pieces_unconditional(shard)))
       unpredictable_shards_.push_back(shard);
   }
 
-  // See PieceContent::can_answer_alone.
-  bool can_answer_alone(ShardId shard) const {
+  // See PieceContent::are_other_pieces_unconditional.
+  bool are_other_pieces_unconditional(ShardId shard) const {
     return unpredictable_shards_.size() == 1 && unpredictable_shards_[0] == shard;
   }
 
@@ -142,14 +143,14 @@ class Splitter {
     remote_ = std::ranges::find(split_.remote_pieces, shard, &RemotePiece::shard);
     if (remote_ == split_.remote_pieces.end())
       remote_ = &split_.remote_pieces.emplace_back(RemotePiece{shard});
-    const HotPartition hot = directory_.get_hot_partition(partition_.stored_hash);
+    const HotPartition hot = cluster_view_.get_hot_partition(partition_.stored_hash);
     remote_->exact_access_rate = std::max(remote_->exact_access_rate, hot.exact_accesses_per_second);
     split_.has_remote_batched_reads |= hot.batches_reads;
   }
 
   const ShardId origin_;
   const Topology& topology_;
-  const Directory& directory_;
+  const ClusterView& cluster_view_;
   PieceContent& content_;
   TransactionSplit& split_;
 
@@ -164,7 +165,7 @@ class Splitter {
 }  // namespace
 
 bool split_transaction(std::string_view transaction, ShardId origin, const Topology& topology,
-                       const Directory& directory, PieceContent& content, TransactionSplit& split) {
+                       const ClusterView& cluster_view, PieceContent& content, TransactionSplit& split) {
   Decoder decoder(transaction);
   ReadMode read_mode{};
   std::string_view request_id;
@@ -174,7 +175,7 @@ bool split_transaction(std::string_view transaction, ShardId origin, const Topol
   uint16_t operation_count = 0;
   if (!decoder.read(operation_count) || operation_count == 0 || operation_count > kMaxOperationCount)
     return false;
-  Splitter splitter(origin, topology, directory, content, split);
+  Splitter splitter(origin, topology, cluster_view, content, split);
   for (uint16_t index = 0; index < operation_count; ++index) {
     if (!splitter.read_operation(decoder, index, /*allows_look_up=*/operation_count == 1)) return false;
   }

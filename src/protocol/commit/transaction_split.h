@@ -5,17 +5,17 @@
 
 #include "model/topology.h"
 #include "protocol/execution/piece.h"
-#include "protocol/messaging/directory.h"
+#include "protocol/messaging/cluster_view.h"
 
 namespace tideline {
 
 struct RemotePiece {
   ShardId shard = 0;
-  // That of its hottest partition, from Directory::get_exact_access_rate.
+  // That of its hottest partition, from ClusterView::get_exact_access_rate.
   uint32_t exact_access_rate = 0;
   // Concatenated pairs of an operation index and an Operation.
   std::string operations;
-  RequestClaim claim;
+  RequestIdRows claim;
   bool has_expressions = false;
   bool skips_operations = false;
   // Set by export_results.
@@ -60,7 +60,7 @@ struct TransactionSplit {
 // Fills `content` with the piece of `origin`, and `split` with the rest. Both point into `transaction`, an
 // encoded Transaction. Returns false if it is malformed.
 [[nodiscard]] bool split_transaction(std::string_view transaction, ShardId origin, const Topology& topology,
-                                     const Directory& directory, PieceContent& content,
+                                     const ClusterView& cluster_view, PieceContent& content,
                                      TransactionSplit& split);
 
 // Gives each remote piece the results that its expressions read, from the `results` of the origin's piece.

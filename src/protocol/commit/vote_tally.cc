@@ -16,17 +16,19 @@ void VoteTally::add_vote(const Vote& vote) {
 }
 
 void VoteTally::add_verdict(const Verdict& verdict, bool is_stored, bool is_outside_id_partitions) {
-  Standing standing = verdict.outcome == Outcome::kCommitted ? Standing::kPassed : Standing::kRejected;
+  VerdictPrecedence precedence =
+      verdict.outcome == Outcome::kCommitted ? VerdictPrecedence::kPassed : VerdictPrecedence::kRejected;
   if (is_stored)
-    standing = verdict.outcome == Outcome::kIdConflict ? Standing::kIdConflict : Standing::kDuplicate;
-  if (is_outside_id_partitions) standing = Standing::kOutsideIdConflict;
+    precedence = verdict.outcome == Outcome::kIdConflict ? VerdictPrecedence::kIdConflict
+                                                         : VerdictPrecedence::kDuplicate;
+  if (is_outside_id_partitions) precedence = VerdictPrecedence::kOutsideIdConflict;
   // A secondary row may lack the results that another row of the same request has.
   const bool adds_stored_results =
-      verdict.outcome == Outcome::kIdConflict && standing_ == standing &&
+      verdict.outcome == Outcome::kIdConflict && precedence_ == precedence &&
       get_stored_verdict(verdict).results.size() > get_stored_verdict(get_verdict()).results.size() &&
       get_stored_verdict(verdict).stamp == get_stored_verdict(get_verdict()).stamp;
-  if (standing > standing_ || adds_stored_results) {
-    standing_ = standing;
+  if (precedence > precedence_ || adds_stored_results) {
+    precedence_ = precedence;
     verdict_ = verdict;
     results_ = verdict.results;
   } else if (has_passed() && results_.append(verdict.results).size() > kMaxResultBytes) {

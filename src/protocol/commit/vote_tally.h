@@ -27,9 +27,9 @@ class VoteTally {
 
   uint16_t get_vote_count() const { return vote_count_; }
   // True while all pieces have passed.
-  bool has_passed() const { return standing_ == Standing::kPassed; }
+  bool has_passed() const { return precedence_ == VerdictPrecedence::kPassed; }
   // True if the request id already has an outcome, so that the attempt must write nothing.
-  bool is_stored() const { return standing_ >= Standing::kOutsideIdConflict; }
+  bool is_stored() const { return precedence_ >= VerdictPrecedence::kOutsideIdConflict; }
   // It has no stamp unless is_stored(), and is valid until the next change.
   Verdict get_verdict() const;
   size_t get_result_bytes() const { return results_.size(); }
@@ -43,13 +43,13 @@ class VoteTally {
   const ShardList& get_id_holders() const { return copies_results() ? id_holders_ : primary_id_holders_; }
 
  private:
-  // A verdict replaces those of lower standing. A row with the same digest proves that this request has run.
-  // A row with another digest shows the id to be in use, which explains any rejection. One that
+  // A verdict replaces those of lower precedence. A row with the same digest proves that this request has
+  // run. A row with another digest shows the id to be in use, which explains any rejection. One that
   // Evaluation::is_outside_id_partitions may be another request's, so it answers only if no other row does.
-  enum class Standing : uint8_t { kPassed, kRejected, kOutsideIdConflict, kIdConflict, kDuplicate };
+  enum class VerdictPrecedence : uint8_t { kPassed, kRejected, kOutsideIdConflict, kIdConflict, kDuplicate };
 
   uint16_t vote_count_ = 0;
-  Standing standing_ = Standing::kPassed;
+  VerdictPrecedence precedence_ = VerdictPrecedence::kPassed;
   Verdict verdict_{.outcome = Outcome::kCommitted};
   std::string results_;
   std::vector<PieceAppends> appends_;

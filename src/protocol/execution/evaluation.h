@@ -82,7 +82,7 @@ struct Evaluation {
   std::vector<std::pair<Key*, int64_t>> amounts;
   bool fits_reservations = true;
   // Only for a piece that has passed.
-  std::optional<SoleUse> sole_use;
+  std::optional<ExclusivePartitionAccess> exclusive_access;
 };
 
 }  // namespace tideline

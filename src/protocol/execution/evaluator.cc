@@ -51,7 +51,7 @@ void Evaluator::reject_evaluation(const Verdict& rejection) {
   append_request_effects();
   evaluation_->verdict = rejection;
   evaluation_->effects = effects_.get_list();
-  evaluation_->sole_use.reset();
+  evaluation_->exclusive_access.reset();
 }
 
 // A scan has lacked rows, because the overlay hides some. Each later scan that does so too would restart the
@@ -99,9 +99,10 @@ bool Evaluator::run_piece() {
   evaluation_->verdict.results = results_;
   if (!observer_.check_readers()) return false;
   if (sole_partition != nullptr && content_->has_writes()) {
-    SoleUse& sole_use = evaluation_->sole_use.emplace(SoleUse{sole_partition->table_hash});
+    ExclusivePartitionAccess& exclusive_access =
+        evaluation_->exclusive_access.emplace(ExclusivePartitionAccess{sole_partition->table_hash});
     for (const auto& [key, amount] : evaluation_->amounts)
-      sole_use.delta_results.push_back(key->versions.get_value().integer + amount);
+      exclusive_access.delta_results.push_back(key->versions.get_value().integer + amount);
   }
   return true;
 }

@@ -4,7 +4,7 @@
 
 namespace tideline {
 
-Executor::Executor(const ProtocolOptions& options, WorkerClock& clock, const Directory& directory,
+Executor::Executor(const ProtocolOptions& options, WorkerClock& clock, const ClusterView& cluster_view,
                    DurabilityTracker& tracker, Counters& counters, StoreReader& reader, EpochBuilder& builder,
                    NodeMemory& memory, uint32_t digest_salt)
     : options_(options),
@@ -15,9 +15,9 @@ Executor::Executor(const ProtocolOptions& options, WorkerClock& clock, const Dir
       write_sets_(clock, tracker, counters, overlay_, builder),
       scan_loader_(reader, load_budget_),
       piece_loader_(overlay_, reader, scan_loader_, load_budget_),
-      observer_(builder.get_shard(), options, clock, tracker, directory, overlay_, write_sets_),
+      observer_(builder.get_shard(), options, clock, tracker, cluster_view, overlay_, write_sets_),
       evaluator_(piece_loader_, observer_, digest_salt),
-      scheduler_(options, clock, directory, counters, overlay_, evaluator_, piece_loader_, load_budget_,
+      scheduler_(options, clock, cluster_view, counters, overlay_, evaluator_, piece_loader_, load_budget_,
                  hot_partitions_) {}
 
 void Executor::submit_piece(std::unique_ptr<Piece> piece, Time start_time, Time deadline) {
@@ -45,8 +45,9 @@ void Executor::commit_evaluation(Evaluation& evaluation, bool stores_results, ui
   WritesRecord record{
       .dependencies = evaluation.dependencies, .verdict = evaluation.verdict, .effects = evaluation.effects};
   if (!stores_results) record.verdict.results = {};
-  write_sets_.install_writes(record, evaluation.sole_use.has_value() ? &*evaluation.sole_use : nullptr,
-                             touched_shards);
+  write_sets_.install_writes(
+      record, evaluation.exclusive_access.has_value() ? &*evaluation.exclusive_access : nullptr,
+      touched_shards);
 }
 
 // The record depends on no other shard, so it is never open, and its old stamp holds back no snapshot.

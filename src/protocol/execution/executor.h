@@ -12,7 +12,7 @@ namespace tideline {
 class Executor {
  public:
   // Records go into the open epoch of `builder`. `digest_salt` is as in Evaluator.
-  Executor(const ProtocolOptions& options, WorkerClock& clock, const Directory& directory,
+  Executor(const ProtocolOptions& options, WorkerClock& clock, const ClusterView& cluster_view,
            DurabilityTracker& tracker, Counters& counters, StoreReader& reader, EpochBuilder& builder,
            NodeMemory& memory, uint32_t digest_salt);
 
@@ -35,13 +35,13 @@ class Executor {
   // `evaluation` is that of the look-up `content`, which has found nothing. Stores `verdict` in its row.
   void store_verdict(const PieceContent& content, const Verdict& verdict, Evaluation& evaluation);
   // Takes the locks of `effects`, whose bytes must outlive `locks`.
-  void take_locks(std::optional<LockSet>& locks, const EffectList& effects, std::optional<SoleUse> sole_use,
-                  const LockOwner& owner) {
-    locks.emplace(overlay_, effects, std::move(sole_use), owner);
+  void take_locks(std::optional<LockSet>& locks, const EffectList& effects,
+                  std::optional<ExclusivePartitionAccess> exclusive_access, const LockOwner& owner) {
+    locks.emplace(overlay_, effects, std::move(exclusive_access), owner);
   }
   // Installs the writes of a prepared piece, which still holds `locks`.
   void install_writes(WritesRecord& record, const LockSet& locks, uint64_t touched_shards) {
-    write_sets_.install_writes(record, locks.get_sole_use(), touched_shards);
+    write_sets_.install_writes(record, locks.get_exclusive_access(), touched_shards);
   }
 
   // Tells the scheduler that the transaction with `start_timestamp` has installed `effects`.

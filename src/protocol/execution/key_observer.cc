@@ -15,7 +15,7 @@ Evaluation& KeyObserver::begin_evaluation(const PieceContent& content, const Loc
   evaluation_.dependencies.clear();
   evaluation_.amounts.clear();
   evaluation_.fits_reservations = true;
-  evaluation_.sole_use.reset();
+  evaluation_.exclusive_access.reset();
   evaluation_.waits_only_for_readers = false;
   evaluation_.is_outside_id_partitions = false;
   read_locked_key_ = nullptr;
@@ -65,7 +65,7 @@ bool KeyObserver::check_earlier_writes(Key& key) {
 }
 
 bool KeyObserver::check_punctuality(Key& key, const Version& write) {
-  const Duration expected_delay = directory_.get_max_normal_round_trip() + options_.heartbeat_interval;
+  const Duration expected_delay = cluster_view_.get_max_normal_round_trip() + options_.heartbeat_interval;
   const bool is_old = clock_.now - write.source->installed_at > expected_delay;
   if (!limits_backlog_ && !(avoids_overdue_writes_ && is_old)) return true;
   // A chain of recent writes can lead back to an overdue one, which only the state of its shard shows.

@@ -6,7 +6,7 @@
 
 #include "protocol/execution/piece.h"
 #include "protocol/execution/write_sets.h"
-#include "protocol/messaging/directory.h"
+#include "protocol/messaging/cluster_view.h"
 #include "protocol/options.h"
 
 namespace tideline {
@@ -14,13 +14,13 @@ namespace tideline {
 class KeyObserver {
  public:
   KeyObserver(ShardId shard, const ProtocolOptions& options, const WorkerClock& clock,
-              const DurabilityTracker& tracker, const Directory& directory, Overlay& overlay,
+              const DurabilityTracker& tracker, const ClusterView& cluster_view, Overlay& overlay,
               const WriteSets& write_sets)
       : shard_(shard),
         options_(options),
         clock_(clock),
         tracker_(tracker),
-        directory_(directory),
+        cluster_view_(cluster_view),
         overlay_(overlay),
         write_sets_(write_sets) {}
 
@@ -70,7 +70,7 @@ class KeyObserver {
   const ProtocolOptions& options_;
   const WorkerClock& clock_;
   const DurabilityTracker& tracker_;
-  const Directory& directory_;
+  const ClusterView& cluster_view_;
   Overlay& overlay_;
   const WriteSets& write_sets_;
 

@@ -30,11 +30,11 @@ std::pair<KeySpace, LockMode> get_lock_type(EffectKind kind) {
 
 }  // namespace
 
-LockSet::LockSet(Overlay& overlay, const EffectList& effects, std::optional<SoleUse> sole_use,
-                 const LockOwner& owner)
-    : overlay_(overlay), effects_(effects), sole_use_(std::move(sole_use)), owner_(owner) {
-  if (sole_use_.has_value()) {
-    overlay.defer_keys(*this, *sole_use_);
+LockSet::LockSet(Overlay& overlay, const EffectList& effects,
+                 std::optional<ExclusivePartitionAccess> exclusive_access, const LockOwner& owner)
+    : overlay_(overlay), effects_(effects), exclusive_access_(std::move(exclusive_access)), owner_(owner) {
+  if (exclusive_access_.has_value()) {
+    overlay.defer_keys(*this, *exclusive_access_);
   } else {
     create_keys();
   }

@@ -10,12 +10,14 @@ namespace tideline {
 class LockSet final : public DeferredKeys {
  public:
   // The locks must not conflict with any holder, and the bytes of `effects` must outlive this object.
-  LockSet(Overlay& overlay, const EffectList& effects, std::optional<SoleUse> sole_use,
-          const LockOwner& owner);
+  LockSet(Overlay& overlay, const EffectList& effects,
+          std::optional<ExclusivePartitionAccess> exclusive_access, const LockOwner& owner);
   ~LockSet() override;
 
   // Returns null unless the piece is still alone in its partition.
-  const SoleUse* get_sole_use() const { return is_deferred() ? &*sole_use_ : nullptr; }
+  const ExclusivePartitionAccess* get_exclusive_access() const {
+    return is_deferred() ? &*exclusive_access_ : nullptr;
+  }
 
  private:
   struct HeldLock {
@@ -27,7 +29,7 @@ class LockSet final : public DeferredKeys {
 
   Overlay& overlay_;
   EffectList effects_;
-  std::optional<SoleUse> sole_use_;
+  std::optional<ExclusivePartitionAccess> exclusive_access_;
   LockOwner owner_;
   // Its capacity is reserved, so the locks do not move.
   ArenaVector<HeldLock, LockSet> locks_;

@@ -61,11 +61,11 @@ DeferredKeys* Overlay::take_deferred_keys(uint64_t table_hash) {
   return keys;
 }
 
-void Overlay::defer_keys(DeferredKeys& keys, const SoleUse& sole_use) {
-  take_deferred_keys(sole_use.table_hash);
-  deferred_keys_.insert_object(sole_use.table_hash, &keys);
+void Overlay::defer_keys(DeferredKeys& keys, const ExclusivePartitionAccess& exclusive_access) {
+  take_deferred_keys(exclusive_access.table_hash);
+  deferred_keys_.insert_object(exclusive_access.table_hash, &keys);
   keys.overlay_ = this;
-  keys.table_hash_ = sole_use.table_hash;
+  keys.table_hash_ = exclusive_access.table_hash;
 }
 
 void Overlay::add_write(const RowKey& key, Write& write) {

@@ -151,7 +151,7 @@ class DeferredKeys {
 };
 
 // A piece that writes is alone in its only partition, so its locks and writes can be deferred.
-struct SoleUse {
+struct ExclusivePartitionAccess {
   // PartitionName::table_hash.
   uint64_t table_hash = 0;
   // They hold as long as the keys stay deferred.
@@ -177,7 +177,7 @@ class Overlay {
 
   // Makes `keys` stand for the partition, in place of any other DeferredKeys. The partition's present keys,
   // if any, must be released before it is used again.
-  void defer_keys(DeferredKeys& keys, const SoleUse& sole_use);
+  void defer_keys(DeferredKeys& keys, const ExclusivePartitionAccess& exclusive_access);
 
   // Returns true if the key has its base. Otherwise a read is in progress, or the LoadBudget has refused it.
   bool load_key(Key& key);

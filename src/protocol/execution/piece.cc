@@ -49,7 +49,7 @@ void PieceContent::add_operation_rows() {
       request_rows.push_back({name, Role::kShadow, static_cast<uint16_t>(index)});
     }
   }
-  if (!can_answer_alone || has_answering_rows()) return;
+  if (!are_other_pieces_unconditional || has_answering_rows()) return;
   const auto* first_read = std::ranges::find_if(operations, [](const Operation& operation) {
     return operation.kind == OperationKind::kGet || operation.kind == OperationKind::kScan;
   });
@@ -60,20 +60,20 @@ Piece::Piece() = default;
 Piece::~Piece() = default;
 
 bool Piece::decode_content(const PieceRequest& request, std::string_view fields) {
-  const RequestClaim& claim = request.claim;
+  const RequestIdRows& claim = request.claim;
   content.imports = request.imports;
-  content.request_id = find_copy(claim.request_id, fields);
-  content.digest_input = find_copy(claim.digest_input, fields);
+  content.request_id = rebase_view(claim.request_id, fields);
+  content.digest_input = rebase_view(claim.digest_input, fields);
   for (const std::string_view partition : claim.partitions) {
     if (partition.empty() || claim.request_id.empty() || claim.digest_input.empty()) return false;
-    content.request_rows.push_back({PartitionName(find_copy(partition, fields))});
+    content.request_rows.push_back({PartitionName(rebase_view(partition, fields))});
   }
   const bool has_equal_rows = claim.partitions.size() == 2 && claim.partitions[0] == claim.partitions[1];
   if (claim.partitions.size() > 2 || has_equal_rows ||
-      !content.decode_operations(find_copy(request.operations, fields)))
+      !content.decode_operations(rebase_view(request.operations, fields)))
     return false;
   content.id_scope = claim.scope;
-  content.can_answer_alone = claim.can_answer_alone;
+  content.are_other_pieces_unconditional = claim.are_other_pieces_unconditional;
   if (!claim.request_id.empty()) content.add_operation_rows();
   if (request.skips_operations) content.operations.clear();
   return true;

@@ -61,7 +61,8 @@ struct RequestRow {
     kShadow,
     // The same row for a send without id_partition, which checks it in every touched partition.
     kShadowCheck,
-    // Stored like kShadow, by a piece with can_answer_alone that has no row which each resend would find. Its
+    // Stored like kShadow, by a piece with are_other_pieces_unconditional that has no row which each resend
+    // would find. Its
     // absence rules out a resend, whose results would be the stored ones. It answers no send.
     kResendHint,
   };
@@ -110,7 +111,7 @@ struct PieceContent {
   uint16_t secondary_row_count = 0;
   IdScope id_scope = IdScope::kGlobal;
   // All other pieces only write without bounds, so as the origin this one can answer provisionally.
-  bool can_answer_alone = false;
+  bool are_other_pieces_unconditional = false;
   bool is_look_up = false;
   // For a look-up: any row, also a conflict marker, is reported as an id conflict.
   bool reports_conflict = false;
@@ -141,7 +142,7 @@ struct PieceContent {
 
 // How a piece takes part in two-phase locking.
 struct LockPlan {
-  // Identifies the transaction's claims (AgeClaims).
+  // Identifies the transaction's claims (PriorityReservations).
   uint64_t get_original_timestamp() const { return priority.start_timestamp + priority_boost_us; }
 
   Priority priority;
@@ -193,7 +194,7 @@ class Piece : public Waiter, public ListHook<Piece> {
   // Returns what the scheduler counts for this piece.
   size_t get_memory_bytes() const { return memory_bytes_; }
   // Returns the copy of `part`, which is a part of the `fields` that keep_message copied.
-  std::string_view find_copy(std::string_view part, std::string_view fields) const {
+  std::string_view rebase_view(std::string_view part, std::string_view fields) const {
     return part.empty() ? std::string_view() : get_fields().substr(part.data() - fields.data(), part.size());
   }
   // Fills `content` from a part of the message with `fields`, which keep_message has copied. Returns false if

@@ -148,7 +148,7 @@ bool Scheduler::postpone_piece(Piece& piece, Evaluation& evaluation) {
 }
 
 Duration Scheduler::get_grace_period() const {
-  return 2 * directory_.get_max_normal_round_trip() + kDecisionSlack;
+  return 2 * cluster_view_.get_max_normal_round_trip() + kDecisionSlack;
 }
 
 bool Scheduler::wait_for_intent(Piece& piece, const Evaluation& evaluation) {

@@ -8,7 +8,7 @@
 //    outranks, and behind a queued piece only for a limited time. Otherwise it aborts, and its origin
 //    retries.
 //  - A write waits for an older interactive transaction that has read its key (write_intents.h,
-//  age_claims.h).
+//  priority_reservations.h).
 //  - A piece that lacks memory for its loads waits for the overdraft permit (load_budget.h).
 //  - A piece that waits for an overdue holder leaves the queues and frees its scanned rows, and the memory of
 //    such pieces is limited, so that a fault delays nobody else.
@@ -19,22 +19,22 @@
 #include <memory>
 #include <vector>
 
-#include "protocol/execution/age_claims.h"
 #include "protocol/execution/evaluator.h"
 #include "protocol/execution/hot_partitions.h"
 #include "protocol/execution/lock_queue.h"
+#include "protocol/execution/priority_reservations.h"
 #include "protocol/execution/write_intents.h"
 
 namespace tideline {
 
 class Scheduler {
  public:
-  Scheduler(const ProtocolOptions& options, WorkerClock& clock, const Directory& directory,
+  Scheduler(const ProtocolOptions& options, WorkerClock& clock, const ClusterView& cluster_view,
             Counters& counters, Overlay& overlay, Evaluator& evaluator, PieceLoader& loader,
             LoadBudget& load_budget, HotPartitions& hot_partitions)
       : options_(options),
         clock_(clock),
-        directory_(directory),
+        cluster_view_(cluster_view),
         counters_(counters),
         overlay_(overlay),
         evaluator_(evaluator),
@@ -52,7 +52,7 @@ class Scheduler {
   void run_timers();
   // Destroys the pieces for which `take_piece` returns true.
   void remove_pieces(absl::FunctionRef<bool(Piece&)> take_piece);
-  // See AgeClaims::record_commit.
+  // See PriorityReservations::record_commit.
   void record_commit(const EffectList& effects, uint64_t start_timestamp) {
     if (!claims_.is_empty()) claims_.record_commit(effects, start_timestamp);
   }
@@ -93,12 +93,12 @@ class Scheduler {
 
   const ProtocolOptions& options_;
   WorkerClock& clock_;
-  const Directory& directory_;
+  const ClusterView& cluster_view_;
   Counters& counters_;
   Overlay& overlay_;
   Evaluator& evaluator_;
   WriteIntents intents_;
-  AgeClaims claims_;
+  PriorityReservations claims_;
   PieceLoader& loader_;
   LoadBudget& load_budget_;
   HotPartitions& hot_partitions_;

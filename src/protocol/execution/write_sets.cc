@@ -57,8 +57,9 @@ WriteSets::~WriteSets() {
 //    that is late for the earlier write would otherwise hold back the other keys, and their later writes.
 //  - The secondary rows of the request id, if their copies of the results would be too large.
 // All records are in one epoch and have the same dependencies, so all survive or none does.
-void WriteSets::install_writes(WritesRecord& record, const SoleUse* sole_use, uint64_t touched_shards) {
-  if (sole_use != nullptr) return install_record(record, sole_use, touched_shards);
+void WriteSets::install_writes(WritesRecord& record, const ExclusivePartitionAccess* exclusive_access,
+                               uint64_t touched_shards) {
+  if (exclusive_access != nullptr) return install_record(record, exclusive_access, touched_shards);
   const bool is_committed = record.verdict.outcome == Outcome::kCommitted;
   std::vector<Effect> blocked_writes;
   size_t secondary_row_count = 0;
@@ -104,18 +105,19 @@ bool WriteSets::follows_unresolved_write(const Effect& effect, uint64_t partitio
   return key->versions.find_blocking_write(effect.kind == EffectKind::kAdd) != nullptr;
 }
 
-void WriteSets::install_record(WritesRecord& record, const SoleUse* sole_use, uint64_t touched_shards) {
+void WriteSets::install_record(WritesRecord& record, const ExclusivePartitionAccess* exclusive_access,
+                               uint64_t touched_shards) {
   auto set = std::make_unique<WriteSet>(*this, builder_.get_next_record_id(), record.effects.bytes.size());
   set->touched_shards = touched_shards;
   const bool is_lost = tracker_.prune_vector(record.dependencies) == Durability::kLost;
-  if (!is_lost && sole_use != nullptr && record.verdict.outcome == Outcome::kCommitted &&
+  if (!is_lost && exclusive_access != nullptr && record.verdict.outcome == Outcome::kCommitted &&
       record.effects.bytes.size() <= kMaxSmallSetBytes) {
     buffer_.clear();
     append_encoded(buffer_, record.verdict, record.effects);
     set->deferred_encoding = ArenaBytes<WriteSet>(buffer_.get_view());
     clear_shard_buffer(buffer_);
-    set->delta_results = sole_use->delta_results;
-    overlay_.defer_keys(*set, *sole_use);
+    set->delta_results = exclusive_access->delta_results;
+    overlay_.defer_keys(*set, *exclusive_access);
   } else if (!is_lost) {
     create_writes(*set, record.effects, record.verdict);
   }

@@ -55,8 +55,9 @@ class WriteSets {
   ~WriteSets();
 
   // Logs and installs the rows of `record`, which always has its effects. If there are none or they are
-  // already lost, it only closes record.prepare. `sole_use` may be null.
-  void install_writes(WritesRecord& record, const SoleUse* sole_use, uint64_t touched_shards);
+  // already lost, it only closes record.prepare. `exclusive_access` may be null.
+  void install_writes(WritesRecord& record, const ExclusivePartitionAccess* exclusive_access,
+                      uint64_t touched_shards);
   // For a new leader: installs an open record, and a row that is resolved in an epoch that is not applied.
   void restore_record(RecordId id, const WritesRecord& record);
   void restore_resolved_row(const RowKey& key, const Value& value, EpochIndex resolved_index);
@@ -82,7 +83,8 @@ class WriteSets {
 
   // True if `effect` is a write that could not resolve before the present writes of its key.
   bool follows_unresolved_write(const Effect& effect, uint64_t partition_hash);
-  void install_record(WritesRecord& record, const SoleUse* sole_use, uint64_t touched_shards);
+  void install_record(WritesRecord& record, const ExclusivePartitionAccess* exclusive_access,
+                      uint64_t touched_shards);
   // Adds the rows to the overlay.
   void create_writes(WriteSet& set, const EffectList& effects, const Verdict& verdict);
   void await_durability(std::unique_ptr<WriteSet> set, const DependencyVector& dependencies);

@@ -3,8 +3,8 @@
 namespace tideline {
 
 void LeaderRouter::forward_message(const Envelope& envelope, std::string_view fields) {
-  if (directory_.is_available(envelope.target, now_)) {
-    outbox_.send_encoded(directory_.get_leader(envelope.target).node, envelope, fields);
+  if (cluster_view_.is_available(envelope.target, now_)) {
+    outbox_.send_encoded(cluster_view_.get_leader(envelope.target).node, envelope, fields);
   } else {
     hold_message(envelope.target, envelope, std::string(fields));
   }
@@ -22,7 +22,7 @@ void LeaderRouter::hold_message(ShardId awaited_shard, const Envelope& envelope,
 
 void LeaderRouter::release_messages() {
   for (ShardId shard = 0; held_bytes_ > 0 && shard < queues_.size(); ++shard) {
-    release_queue(queues_[shard], directory_.is_available(shard, now_));
+    release_queue(queues_[shard], cluster_view_.is_available(shard, now_));
   }
 }
 

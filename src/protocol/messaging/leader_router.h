@@ -6,7 +6,7 @@
 #include <string>
 #include <vector>
 
-#include "protocol/messaging/directory.h"
+#include "protocol/messaging/cluster_view.h"
 #include "protocol/messaging/outbox.h"
 #include "protocol/options.h"
 
@@ -15,9 +15,9 @@ namespace tideline {
 class LeaderRouter {
  public:
   // `now` is the worker's current time.
-  LeaderRouter(size_t shard_count, const Directory& directory, Outbox& outbox, const Time& now,
+  LeaderRouter(size_t shard_count, const ClusterView& cluster_view, Outbox& outbox, const Time& now,
                const ProtocolOptions& options)
-      : directory_(directory),
+      : cluster_view_(cluster_view),
         outbox_(outbox),
         now_(now),
         max_held_bytes_(options.memory_limits.held_message_bytes),
@@ -27,8 +27,8 @@ class LeaderRouter {
 
   template <typename Message>
   void send_to_leader(ShardId shard, const Message& message) {
-    if (directory_.is_available(shard, now_)) {
-      outbox_.send_message(directory_.get_leader(shard).node, shard, message);
+    if (cluster_view_.is_available(shard, now_)) {
+      outbox_.send_message(cluster_view_.get_leader(shard).node, shard, message);
     } else {
       hold_message(shard, {get_message_type<Message>(), shard}, encode(message));
     }
@@ -53,7 +53,7 @@ class LeaderRouter {
   // A discarded Submit is reported as aborted. The commit protocol recovers from the loss of other messages.
   void discard_message(const HeldMessage& message, Cause cause);
 
-  const Directory& directory_;
+  const ClusterView& cluster_view_;
   Outbox& outbox_;
   const Time& now_;
   const size_t max_held_bytes_;

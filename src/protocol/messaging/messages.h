@@ -68,7 +68,7 @@ struct HotPartitionList {
 
 // The sender repeats this with every heartbeat.
 struct DiskStatus {
-  DiskSpace space = DiskSpace::kAmple;
+  DiskSpace space = DiskSpace::kSufficient;
   TIDELINE_FIELDS(space)
 };
 
@@ -216,12 +216,13 @@ struct FollowerStatus {
   // The missed epochs do not fit on the follower's disk, but a snapshot may.
   bool requests_snapshot = false;
   bool accepts_leadership = false;
-  // ReplicaHealth::is_fit.
-  bool is_fit = false;
+  // ReplicaHealth::is_handover_eligible.
+  bool is_handover_eligible = false;
   // HeartbeatDelay::get_average.
   uint32_t heartbeat_delay_us = 0;
   TIDELINE_FIELDS(term, match_index, rejected_stream, conflict_index, conflict_term, recovery_nonce,
-                  is_congested, requests_snapshot, accepts_leadership, is_fit, heartbeat_delay_us)
+                  is_congested, requests_snapshot, accepts_leadership, is_handover_eligible,
+                  heartbeat_delay_us)
 };
 
 // The leader sealed epoch `index` after it first saw recovery_nonce.
@@ -264,7 +265,7 @@ struct CutRequest {
   void visit_fields(auto& /*visit*/) {}
 };
 
-// From the leader to a follower, or the reverse. See AgeProber.
+// From the leader to a follower, or the reverse. See StalenessProber.
 struct AgeProbe {
   uint64_t nonce = 0;
   // The sender's WorkerClock::elapsed_time.
@@ -357,7 +358,7 @@ struct Submit {
 };
 
 // The rows of a request id that one shard must check, lock and store. It is empty for a read.
-struct RequestClaim {
+struct RequestIdRows {
   std::string_view request_id;
   // If there are `partitions`: the encoded operations of the whole transaction. A stored digest can only be
   // compared by computing it again with its own salt.
@@ -366,12 +367,12 @@ struct RequestClaim {
   absl::InlinedVector<std::string_view, 2> partitions;
   // It determines the rows of the piece's other partitions (PieceContent::add_operation_rows).
   IdScope scope = IdScope::kGlobal;
-  // PieceContent::can_answer_alone.
-  bool can_answer_alone = false;
+  // PieceContent::are_other_pieces_unconditional.
+  bool are_other_pieces_unconditional = false;
 
   void visit_fields(auto& visit) {
     visit(request_id);
-    if (!request_id.empty()) visit(digest_input, partitions, scope, can_answer_alone);
+    if (!request_id.empty()) visit(digest_input, partitions, scope, are_other_pieces_unconditional);
   }
 };
 
@@ -387,7 +388,7 @@ struct ImportedResult {
 struct PieceRequest {
   // Concatenated pairs of an operation index and an Operation.
   std::string_view operations;
-  RequestClaim claim;
+  RequestIdRows claim;
   std::vector<ImportedResult> imports;
   // Transaction::intends_to_write.
   bool intends_to_write = false;

@@ -70,13 +70,13 @@ bool Outbox::has_link_capacity(NodeId receiver, Lane lane) const {
   if (uncharged_bytes >= pool.get_limit_bytes() / 2) return false;
   if (pool.has_capacity(receiver)) return true;
   // The host keeps the packets for a failed peer for seconds, and those of two peers can fill the pool.
-  return directory_.is_connected(receiver) && pool.has_capacity(receiver, count_disconnected_bytes(pool));
+  return cluster_view_.is_connected(receiver) && pool.has_capacity(receiver, count_disconnected_bytes(pool));
 }
 
 size_t Outbox::count_disconnected_bytes(const MemoryPool& pool) const {
   size_t byte_count = 0;
   for (size_t peer = 0; peer < packets_.size(); ++peer) {
-    if (!directory_.is_connected(static_cast<NodeId>(peer))) byte_count += pool.get_counted_bytes(peer);
+    if (!cluster_view_.is_connected(static_cast<NodeId>(peer))) byte_count += pool.get_counted_bytes(peer);
   }
   return byte_count;
 }

@@ -9,7 +9,7 @@
 
 #include "admission/node_memory.h"
 #include "ports/network.h"
-#include "protocol/messaging/directory.h"
+#include "protocol/messaging/cluster_view.h"
 #include "protocol/messaging/lanes.h"
 #include "protocol/worker_host.h"
 
@@ -26,9 +26,9 @@ inline bool is_for_worker(const Envelope& envelope, uint16_t worker_index,
 class Outbox {
  public:
   // `shard_workers` is Topology::assign_workers for `node`.
-  Outbox(const Directory& directory, std::shared_ptr<NodeMemory> memory, const NodeMemoryLimits& limits,
+  Outbox(const ClusterView& cluster_view, std::shared_ptr<NodeMemory> memory, const NodeMemoryLimits& limits,
          size_t node_count, NodeId node, uint16_t worker_index, std::vector<uint16_t> shard_workers)
-      : directory_(directory),
+      : cluster_view_(cluster_view),
         memory_(std::move(memory)),
         max_uncharged_bytes_(limits.uncharged_packet_bytes),
         max_open_bytes_(limits.open_packet_bytes),
@@ -117,7 +117,7 @@ class Outbox {
   void send_relayed_packets();
   void send_large_packets(WorkerHost& host);
   bool needs_relay(NodeId receiver, const Envelope& envelope) const {
-    return is_relayable(envelope.type) && directory_.get_relay(receiver) != kNoNode;
+    return is_relayable(envelope.type) && cluster_view_.get_relay(receiver) != kNoNode;
   }
   ByteBuffer& get_packet(NodeId receiver, const Envelope& envelope, Lane lane) {
     if (receiver == node_ && is_for_this_worker(envelope)) return loopback_;
@@ -138,12 +138,12 @@ class Outbox {
   }
   // Returns the node whose link carries the relayable messages for `receiver`.
   NodeId get_next_hop(NodeId receiver) const {
-    const NodeId relay = directory_.get_relay(receiver);
+    const NodeId relay = cluster_view_.get_relay(receiver);
     return relay == kNoNode ? receiver : relay;
   }
   void send_to_all_workers(NodeId receiver, const Envelope& envelope, std::string_view fields);
 
-  const Directory& directory_;
+  const ClusterView& cluster_view_;
   std::shared_ptr<NodeMemory> memory_;
   const size_t max_uncharged_bytes_;
   const size_t max_open_bytes_;

@@ -23,20 +23,20 @@ class RecordWindow {
     window_.push_back(std::move(value));
     ++size_;
     // A few long-lived values must not keep the window from moving.
-    while (window_.size() > kMinRetiringSize + 8 * (size_ - stragglers_.size())) retire_first();
+    while (window_.size() > kMinRetiringSize + 8 * (size_ - sparse_records_.size())) retire_first();
   }
   T* find_record(uint64_t id) { return const_cast<T*>(std::as_const(*this).find_record(id)); }
   const T* find_record(uint64_t id) const {
     if (id >= first_id_)
       return id - first_id_ < window_.size() && window_[id - first_id_] ? &*window_[id - first_id_] : nullptr;
-    const auto entry = stragglers_.find(id);
-    return entry == stragglers_.end() ? nullptr : &entry->second;
+    const auto entry = sparse_records_.find(id);
+    return entry == sparse_records_.end() ? nullptr : &entry->second;
   }
   // Returns false if there is no such id.
   bool erase_record(uint64_t id) {
     if (find_record(id) == nullptr) return false;
     --size_;
-    if (id < first_id_) return stragglers_.erase(id) > 0;
+    if (id < first_id_) return sparse_records_.erase(id) > 0;
     window_[id - first_id_].reset();
     while (!window_.empty() && !window_.front()) retire_first();
     return true;
@@ -46,7 +46,7 @@ class RecordWindow {
   }
   // Calls `visit` with each id from `min_id` on and its value, in order.
   void visit_all(const auto& visit, uint64_t min_id = 0) const {
-    for (auto entry = stragglers_.lower_bound(min_id); entry != stragglers_.end(); ++entry)
+    for (auto entry = sparse_records_.lower_bound(min_id); entry != sparse_records_.end(); ++entry)
       visit(entry->first, entry->second);
     for (size_t offset = std::max(min_id, first_id_) - first_id_; offset < window_.size(); ++offset) {
       if (const std::optional<T>& value = window_[offset]) visit(first_id_ + offset, *value);
@@ -58,12 +58,12 @@ class RecordWindow {
   static constexpr size_t kMinRetiringSize = 64;
 
   void retire_first() {
-    if (std::optional<T>& value = window_.front()) stragglers_.emplace(first_id_, std::move(*value));
+    if (std::optional<T>& value = window_.front()) sparse_records_.emplace(first_id_, std::move(*value));
     window_.pop_front();
     ++first_id_;
   }
 
-  absl::btree_map<uint64_t, T> stragglers_;
+  absl::btree_map<uint64_t, T> sparse_records_;
   uint64_t first_id_ = 0;
   RingQueue<std::optional<T>> window_;
   size_t size_ = 0;

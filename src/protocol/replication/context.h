@@ -19,7 +19,7 @@ struct ReplicationContext {
   const ProtocolOptions& options;
   const NodeId node;
   const NodeStart start;
-  const Directory& directory;
+  const ClusterView& cluster_view;
   const DurabilityTracker& tracker;
   const HeartbeatDelay& heartbeat_delay;
   // The node has begun a planned stop.

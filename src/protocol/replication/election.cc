@@ -96,12 +96,13 @@ Time Election::compute_deadline(const Timer& timer) const {
   const Duration election_timeout = context_.options.election_timeout;
   if (timer.leader != kNoNode) {
     // A retransmission silences a link for longer than its round trip.
-    const Duration timeout = std::max(election_timeout, 2 * context_.directory.get_round_trip(timer.leader));
+    const Duration timeout =
+        std::max(election_timeout, 2 * context_.cluster_view.get_round_trip(timer.leader));
     return timer.start_time + timeout + timeout / 16 * timer.jitter / kJitterStepCount;
   }
   Duration round_trip{0};
   for (const NodeId node : context_.topology.shards[shard_].replicas) {
-    round_trip = std::max(round_trip, context_.directory.get_round_trip(node));
+    round_trip = std::max(round_trip, context_.cluster_view.get_round_trip(node));
   }
   const Duration timeout = (election_timeout + 2 * round_trip) * (1 << timer.backoff_exponent);
   return timer.start_time + timeout + timeout / 2 * timer.jitter / kJitterStepCount;

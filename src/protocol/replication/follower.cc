@@ -38,7 +38,7 @@ void Follower::restart_space_accounting() {
 }
 
 void Follower::record_shard_progress() {
-  const LeaderStatus& status = context_.directory.get_leader(replica_.shard).status;
+  const LeaderStatus& status = context_.cluster_view.get_leader(replica_.shard).status;
   if (std::exchange(leader_durable_index_, status.durable_index) != status.durable_index ||
       status.durable_index == status.last_index)
     last_shard_progress_ = context_.clock.now;
@@ -127,19 +127,20 @@ void Follower::send_status(NodeId leader) {
   if (!lacks_catch_up_space()) space_wait_start_ = context_.clock.now;
   const bool requests_snapshot = get_early_snapshot() == EarlySnapshot::kRequested ||
                                  context_.clock.now > space_wait_start_ + kMaxSpaceWait;
-  context_.outbox.send_message(leader, replica_.shard,
-                               FollowerStatus{.term = term_,
-                                              .match_index = match_index_,
-                                              .rejected_stream = rejected_stream_,
-                                              .conflict_index = conflict_index_,
-                                              .conflict_term = replica_.log.get_term(conflict_index_),
-                                              .recovery_nonce = is_recovering ? recovery_nonce_ : 0,
-                                              .is_congested = is_congested(),
-                                              .requests_snapshot = requests_snapshot,
-                                              .accepts_leadership = accepts_leadership(),
-                                              .is_fit = replica_.health.is_fit(context_.clock.now),
-                                              .heartbeat_delay_us = static_cast<uint32_t>(
-                                                  context_.heartbeat_delay.get_average().count())});
+  context_.outbox.send_message(
+      leader, replica_.shard,
+      FollowerStatus{
+          .term = term_,
+          .match_index = match_index_,
+          .rejected_stream = rejected_stream_,
+          .conflict_index = conflict_index_,
+          .conflict_term = replica_.log.get_term(conflict_index_),
+          .recovery_nonce = is_recovering ? recovery_nonce_ : 0,
+          .is_congested = is_congested(),
+          .requests_snapshot = requests_snapshot,
+          .accepts_leadership = accepts_leadership(),
+          .is_handover_eligible = replica_.health.is_handover_eligible(context_.clock.now),
+          .heartbeat_delay_us = static_cast<uint32_t>(context_.heartbeat_delay.get_average().count())});
 }
 
 void Follower::handle_recovery_point(const RecoveryPoint& point) {
@@ -185,7 +186,7 @@ void Follower::handle_snapshot_offer(const SnapshotOffer& offer) {
 void Follower::request_chunk() {
   const NodeId leader = replica_.election.get_leader();
   if (leader == kNoNode || leader == context_.node) return;
-  chunk_deadline_ = context_.clock.now + (kChunkTimeout + 2 * context_.directory.get_round_trip(leader)) *
+  chunk_deadline_ = context_.clock.now + (kChunkTimeout + 2 * context_.cluster_view.get_round_trip(leader)) *
                                              (1 << std::min(chunk_timeout_count_, kMaxChunkBackoffExponent));
   const std::string request = replica_.store.get_snapshot_request();
   context_.outbox.send_message(leader, replica_.shard, SnapshotRequest{chunk_sequence_, request});

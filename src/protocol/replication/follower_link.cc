@@ -40,7 +40,7 @@ void FollowerLink::handle_follower_status(const FollowerStatus& status, EpochBui
   const bool is_request_changed = status.requests_snapshot != status_.requests_snapshot;
   status_ = status;
   // A follower that does not hear its leader still sends statuses.
-  if (context_.directory.is_connected(node_)) last_contact_ = context_.clock.now;
+  if (context_.cluster_view.is_connected(node_)) last_contact_ = context_.clock.now;
   match_index_ = std::min(status.match_index, replica_.log.get_last_index());
   const size_t previous_in_flight_bytes = in_flight_bytes_;
   for (; !in_flight_.empty() && in_flight_.front().index <= match_index_; in_flight_.pop_front()) {
@@ -82,7 +82,7 @@ void FollowerLink::start_catch_up() {
 }
 
 void FollowerLink::advance_catch_up(size_t acknowledged_bytes) {
-  const Time latest_acknowledged_time = context_.clock.now - context_.directory.get_round_trip(node_);
+  const Time latest_acknowledged_time = context_.clock.now - context_.cluster_view.get_round_trip(node_);
   const Duration queue_delay =
       in_flight_.empty() ? Duration(0)
                          : std::max(latest_acknowledged_time - in_flight_.front().send_time, Duration(0));

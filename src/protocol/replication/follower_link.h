@@ -35,11 +35,11 @@ class FollowerLink {
   Duration get_heartbeat_delay() const { return Duration(status_.heartbeat_delay_us); }
   bool accepts_leadership() const { return status_.accepts_leadership; }
   // True if the follower could take over, and has had no impairment for a while.
-  bool is_fit() const { return can_lead() && status_.is_fit; }
+  bool is_handover_eligible() const { return can_lead() && status_.is_handover_eligible; }
   // True if the follower is well and has been sent all that it can take, whether or not that has arrived.
   bool awaits_epochs() const {
-    return status_.accepts_leadership && status_.is_fit && !status_.is_congested && !needs_snapshot_ &&
-           mode_ == Mode::kLive && has_recent_contact();
+    return status_.accepts_leadership && status_.is_handover_eligible && !status_.is_congested &&
+           !needs_snapshot_ && mode_ == Mode::kLive && has_recent_contact();
   }
   // Returns how long can_lead has held at every heartbeat.
   Duration get_healthy_duration() const {

@@ -45,17 +45,18 @@ FollowerLink* Handover::choose_target() const {
   const NodeId home = context_.topology.shards[replica_.shard].replicas[0];
   const Duration delay = context_.heartbeat_delay.get_average();
   for (FollowerLink& link : links_) {
-    if (!link.is_fit()) continue;
+    if (!link.is_handover_eligible()) continue;
     // A fault that all copies share shows in the follower's status only a round trip later.
     const bool is_status_current =
         replica_.health.get_impaired_duration(context_.clock.now) >=
-        context_.directory.get_round_trip(link.get_node()) + 2 * context_.options.heartbeat_interval;
-    const bool is_useless = impairment == Impairment::kWorkerLate &&
-                            !HeartbeatDelay::is_much_slower(delay, link.get_heartbeat_delay());
+        context_.cluster_view.get_round_trip(link.get_node()) + 2 * context_.options.heartbeat_interval;
+    const bool is_follower_also_delayed = impairment == Impairment::kWorkerLate &&
+                                          !HeartbeatDelay::is_much_slower(delay, link.get_heartbeat_delay());
     const bool returns_home =
         link.get_node() == home && !is_pinned_ && link.get_healthy_duration() >= kMinHealthyDuration &&
         !HeartbeatDelay::is_much_slower(link.get_heartbeat_delay(), delay, HeartbeatDelay::kSlowDelay / 4);
-    if (returns_home || context_.is_stopping || (must_leave && is_status_current && !is_useless))
+    if (returns_home || context_.is_stopping ||
+        (must_leave && is_status_current && !is_follower_also_delayed))
       return &link;
   }
   // Any follower that can lead is better than a leader that is about to exit or cannot write.
@@ -77,7 +78,8 @@ void Handover::start_handover(FollowerLink& target, bool pins_target) {
 bool Handover::has_all_acknowledgements() {
   for (; first_awaited_shard_ < acknowledgements_.size(); ++first_awaited_shard_) {
     const auto shard = static_cast<ShardId>(first_awaited_shard_);
-    if (!acknowledgements_[shard] && context_.directory.is_available(shard, context_.clock.now)) return false;
+    if (!acknowledgements_[shard] && context_.cluster_view.is_available(shard, context_.clock.now))
+      return false;
   }
   return true;
 }
@@ -86,7 +88,7 @@ bool Handover::advance_handover(bool is_leader_idle) {
   // An attempt that names this term as its decider could not be decided in the next one. Each origin's
   // acknowledgement follows its last such attempt. An origin that is changing its own leader sends none, but
   // its attempts arrive within a round trip.
-  const Duration round_trip = context_.directory.get_max_normal_round_trip();
+  const Duration round_trip = context_.cluster_view.get_max_normal_round_trip();
   if (!context_.clock.is_due(announced_at_ + round_trip + kAnnouncementSlack)) return false;
   const bool is_overdue = context_.clock.now >= announced_at_ + 4 * round_trip + kHandoverTimeout;
   if (target_->can_lead()) return is_overdue || (is_leader_idle && has_all_acknowledgements());

@@ -14,12 +14,12 @@ bool LagMonitor::update_lag(EpochIndex watermark, bool may_lag) {
   for (; !undurable_epochs_.empty() && undurable_epochs_.front().index <= watermark;
        undurable_epochs_.pop_front())
     last_progress_ = clock_.now;
-  const Directory& directory = replica_.context.directory;
+  const ClusterView& cluster_view = replica_.context.cluster_view;
   // A write waits for the running sync, and then for its own.
   const Duration normal_sync_delay = 2 * replica_.context.log.get_sync_latency();
   const Duration normal_lag =
-      normal_sync_delay + std::max(directory.get_normal_round_trip(replica_.peers[0]),
-                                   directory.get_normal_round_trip(replica_.peers[1]));
+      normal_sync_delay + std::max(cluster_view.get_normal_round_trip(replica_.peers[0]),
+                                   cluster_view.get_normal_round_trip(replica_.peers[1]));
   is_disk_saturated_ = replica_.log.get_sync_delay(clock_.now) > normal_sync_delay + kMaxSyncDelay &&
                        get_lag() > normal_lag + kMaxSyncDelay;
   const bool is_lagging = may_lag && get_lag() > normal_lag + kLagSlack;
@@ -27,9 +27,9 @@ bool LagMonitor::update_lag(EpochIndex watermark, bool may_lag) {
 }
 
 Duration LagMonitor::get_stall_duration() const {
-  const Directory& directory = replica_.context.directory;
-  const Duration round_trip =
-      std::max(directory.get_round_trip(replica_.peers[0]), directory.get_round_trip(replica_.peers[1]));
+  const ClusterView& cluster_view = replica_.context.cluster_view;
+  const Duration round_trip = std::max(cluster_view.get_round_trip(replica_.peers[0]),
+                                       cluster_view.get_round_trip(replica_.peers[1]));
   return undurable_epochs_.empty() ? Duration(0) : clock_.now - last_progress_ - 2 * round_trip;
 }
 

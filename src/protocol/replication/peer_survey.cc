@@ -116,7 +116,7 @@ void PeerSurvey::answer_query(NodeId sender, const SurveyQuery& query, bool is_r
 
 void PeerSurvey::record_connections() {
   for (const NodeId node : peers_)
-    was_connected_[get_peer_index(node)] |= context_.directory.is_connected(node);
+    was_connected_[get_peer_index(node)] |= context_.cluster_view.is_connected(node);
 }
 
 }  // namespace tideline

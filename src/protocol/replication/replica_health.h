@@ -16,32 +16,35 @@ class ReplicaHealth {
     if (impairment != Impairment::kNone && impairment_ == Impairment::kNone) {
       // A replica may be well only because it does not lead. So it stays away for twice as long each time
       // that it fails again soon after it got the shard back.
-      const bool is_relapse = is_leader && now < fit_time_ + kMaxProbation;
+      const bool is_repeated_impairment = is_leader && now < fit_time_ + kMaxLeadershipBackoff;
       // An impairment that returns before the replica is fit is still the same one.
-      if (now >= fit_time_) probation_ = is_relapse ? std::min(2 * probation_, kMaxProbation) : kMinProbation;
+      if (now >= fit_time_)
+        leadership_backoff_ = is_repeated_impairment
+                                  ? std::min(2 * leadership_backoff_, kMaxLeadershipBackoff)
+                                  : kMinLeadershipBackoff;
       impaired_since_ = now;
       was_leader_ = is_leader || has_failed_as_leader(now);
     }
     impairment_ = impairment;
-    if (impairment != Impairment::kNone) fit_time_ = std::max(fit_time_, now + probation_);
+    if (impairment != Impairment::kNone) fit_time_ = std::max(fit_time_, now + leadership_backoff_);
   }
 
   Impairment get_impairment() const { return impairment_; }
   Duration get_impaired_duration(Time now) const {
     return impairment_ == Impairment::kNone ? Duration(0) : now - impaired_since_;
   }
-  bool is_fit(Time now) const { return impairment_ == Impairment::kNone && now >= fit_time_; }
+  bool is_handover_eligible(Time now) const { return impairment_ == Impairment::kNone && now >= fit_time_; }
   // True until it is fit again, if its last impairment began while it led.
-  bool has_failed_as_leader(Time now) const { return was_leader_ && !is_fit(now); }
+  bool has_failed_as_leader(Time now) const { return was_leader_ && !is_handover_eligible(now); }
 
  private:
-  static constexpr Duration kMinProbation = std::chrono::seconds(4);
-  static constexpr Duration kMaxProbation = std::chrono::seconds(64);
+  static constexpr Duration kMinLeadershipBackoff = std::chrono::seconds(4);
+  static constexpr Duration kMaxLeadershipBackoff = std::chrono::seconds(64);
 
   Impairment impairment_ = Impairment::kNone;
   Time impaired_since_;
   bool was_leader_ = false;
-  Duration probation_{0};
+  Duration leadership_backoff_{0};
   Time fit_time_ = Time::min();
 };
 

@@ -45,10 +45,10 @@ Impairment ReplicaState::find_impairment() const {
   if (is_log_stalled()) return Impairment::kLogStalled;
   if (is_store_backlogged()) return Impairment::kStoreBacklogged;
   if (reader.get_stall_duration() >= get_stall_timeout(context.options)) return Impairment::kReadsStalled;
-  const Directory& directory = context.directory;
+  const ClusterView& cluster_view = context.cluster_view;
   const bool has_slow_links = std::ranges::all_of(peers, [&](NodeId peer) {
-    const Duration excess = directory.get_round_trip(peer) - directory.get_normal_round_trip(peer);
-    return directory.is_connected(peer) && excess > context.options.election_timeout;
+    const Duration excess = cluster_view.get_round_trip(peer) - cluster_view.get_normal_round_trip(peer);
+    return cluster_view.is_connected(peer) && excess > context.options.election_timeout;
   });
   return has_slow_links ? Impairment::kSlowLinks : Impairment::kNone;
 }

@@ -33,7 +33,7 @@ uint64_t ClockPoller::try_finish_round(Round& round) const {
     const bool is_durable = context_.tracker.classify_position(position) == Durability::kDurable;
     if (position.term == 0 || !(is_durable || is_planted(PlantedBug::fresh_without_epoch))) return 0;
   }
-  uint64_t clock = std::max(context_.directory.get_highest_clock(), kMaxClockAgeUs + 1) - kMaxClockAgeUs;
+  uint64_t clock = std::max(context_.cluster_view.get_highest_clock(), kMaxClockAgeUs + 1) - kMaxClockAgeUs;
   for (size_t shard = 0; shard < required_count; ++shard) clock = std::max(clock, round.answers[shard].clock);
   return clock;
 }
@@ -58,7 +58,7 @@ Time ClockPoller::advance_rounds(Callback finish_request) {
     if (round.next_broadcast <= now) {
       context_.outbox.broadcast_message(ClockRequest{worker_index_, entry->first});
       round.next_broadcast =
-          now + 2 * context_.options.heartbeat_interval + context_.directory.get_max_normal_round_trip();
+          now + 2 * context_.options.heartbeat_interval + context_.cluster_view.get_max_normal_round_trip();
     }
     ++entry;
   }

@@ -6,17 +6,17 @@
 #include <array>
 
 #include "model/topology.h"
-#include "protocol/messaging/directory.h"
+#include "protocol/messaging/cluster_view.h"
 
 namespace tideline {
 
 class CopySelector {
  public:
-  CopySelector(const Topology::Shard& shard, const Directory& directory, NodeId own_node) {
+  CopySelector(const Topology::Shard& shard, const ClusterView& cluster_view, NodeId own_node) {
     for (size_t index = 0; index < copies_.size(); ++index) copies_[index].node = shard.replicas[index];
     std::ranges::sort(copies_, {}, [&](const Copy& copy) {
-      return std::tuple(copy.node != own_node, !directory.is_connected(copy.node),
-                        directory.get_round_trip(copy.node), copy.node);
+      return std::tuple(copy.node != own_node, !cluster_view.is_connected(copy.node),
+                        cluster_view.get_round_trip(copy.node), copy.node);
     });
   }
 

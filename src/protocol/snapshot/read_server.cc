@@ -136,7 +136,7 @@ bool ReadServer::handle_request(ShardId shard_id, const ReplicaRead& request) {
 
 void ReadServer::demand_clock(Shard& shard) {
   const Time now = context_.clock.now;
-  if (now < shard.next_demand || !context_.directory.is_available(shard.shard, now)) return;
+  if (now < shard.next_demand || !context_.cluster_view.is_available(shard.shard, now)) return;
   shard.next_demand = now + kClockDemandInterval;
   context_.router.send_to_leader(shard.shard, ClockDemand());
 }
@@ -189,7 +189,7 @@ Cause ReadServer::get_lag_cause(const Read& read) {
 uint64_t ReadServer::compute_partition_clock(Shard& shard, uint64_t partition_hash) const {
   const uint64_t clock = shard.resolved_clock.compute_partition_clock(partition_hash);
   if (is_planted(PlantedBug::resolve_from_heartbeat) && clock == shard.state.get_clock())
-    return std::max(clock, context_.directory.get_leader(shard.shard).status.clock);
+    return std::max(clock, context_.cluster_view.get_leader(shard.shard).status.clock);
   return clock;
 }
 

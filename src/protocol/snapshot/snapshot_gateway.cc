@@ -88,7 +88,7 @@ void SnapshotGateway::submit_read(ClientTag tag, ClientId client, std::string_vi
 }
 
 void SnapshotGateway::add_part(Send& send, ShardId shard) const {
-  send.parts.push_back({shard, {context_.topology.shards[shard], context_.directory, context_.node}});
+  send.parts.push_back({shard, {context_.topology.shards[shard], context_.cluster_view, context_.node}});
 }
 
 void SnapshotGateway::split_operations(Send& send) {
@@ -143,8 +143,8 @@ void SnapshotGateway::broadcast_lease(uint64_t clock) {
 }
 
 bool SnapshotGateway::is_reachable(NodeId node) const {
-  const Directory& directory = context_.directory;
-  return node == context_.node || directory.is_connected(node) || directory.get_relay(node) != kNoNode;
+  const ClusterView& cluster_view = context_.cluster_view;
+  return node == context_.node || cluster_view.is_connected(node) || cluster_view.get_relay(node) != kNoNode;
 }
 
 void SnapshotGateway::ask_all_shards(Send& send) {
@@ -172,7 +172,7 @@ bool SnapshotGateway::ask_next_copy(Send& send, Part& part) {
                                              part.body,
                                              send.max_staleness_ms});
     part.last_request_time = context_.clock.now;
-    part.failover_time = context_.clock.now + context_.directory.get_round_trip(node) +
+    part.failover_time = context_.clock.now + context_.cluster_view.get_round_trip(node) +
                          (send.kind == Kind::kPage ? kPageFailoverDelay : kReadFailoverDelay);
     send.has_failed_over |= is_failover;
     context_.counters.snapshot_failovers += is_failover ? 1 : 0;
@@ -201,7 +201,7 @@ bool SnapshotGateway::resume_postponed_part(Send& send) {
   Part& part = *std::ranges::find_if(send.parts, &Part::is_postponed);
   part.is_postponed = false;
   part.is_alone = true;
-  part.copies = {context_.topology.shards[part.shard], context_.directory, context_.node};
+  part.copies = {context_.topology.shards[part.shard], context_.cluster_view, context_.node};
   return ask_next_copy(send, part);
 }
 

@@ -14,7 +14,7 @@ namespace tideline {
 
 struct VolumeReport {
   std::filesystem::path directory;
-  DiskSpace space = DiskSpace::kAmple;
+  DiskSpace space = DiskSpace::kSufficient;
   uint64_t available_bytes = 0;
   uint64_t reserve_bytes = 0;
 };

@@ -9,7 +9,7 @@ namespace {
 constexpr Duration kMeasurementInterval = std::chrono::milliseconds(100);
 
 std::string_view describe_space(DiskSpace space) {
-  if (space == DiskSpace::kAmple) return "disk space suffices, accepting all writes";
+  if (space == DiskSpace::kSufficient) return "disk space suffices, accepting all writes";
   if (space == DiskSpace::kFull) return "disk is full, refusing all writes and logging no idle clock";
   return space == DiskSpace::kLow ? "disk space is low, refusing writes except deletes"
                                   : "disk space is exhausted, refusing all writes";
@@ -37,7 +37,7 @@ void DiskSpaceMonitor::measure_space() {
   available_bytes_ = volume.available_bytes;
   reserve_bytes_ = volume.reserve_bytes;
   storage.set_disk_reserve(volume.reserve_bytes);
-  storage.set_disk_space_low(volume.space != DiskSpace::kAmple);
+  storage.set_disk_space_low(volume.space != DiskSpace::kSufficient);
   UsableDiskBytes usable_bytes = volumes_.measure_usable_bytes(
       working_bytes, [&](uint64_t device) { return storage.get_pending_disk_bytes(device); });
   usable_bytes.is_writing_tables = storage.is_writing_tables();

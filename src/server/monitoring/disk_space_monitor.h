@@ -28,7 +28,7 @@ class DiskSpaceMonitor {
   NodeRuntime& runtime_;
   DataVolumes volumes_;
   std::atomic<uint64_t> available_bytes_ = 0;
-  std::atomic<DiskSpace> space_ = DiskSpace::kAmple;
+  std::atomic<DiskSpace> space_ = DiskSpace::kSufficient;
   std::atomic<uint64_t> reserve_bytes_ = 0;
   std::promise<void> stop_request_;
   std::thread thread_;

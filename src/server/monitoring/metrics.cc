@@ -218,7 +218,7 @@ void add_health_metrics(const NodeMonitor& monitor, MetricList& list) {
                  "Free space below which the node's shards refuse writes except deletes",
                  disk.get_reserve_bytes());
   list.add_value("is_disk_space_low", "1 while the node's shards refuse writes for lack of space",
-                 disk.get_space() != DiskSpace::kAmple);
+                 disk.get_space() != DiskSpace::kSufficient);
   if (const auto expiry = monitor.get_certificate_expiry()) {
     list.add_value("certificate_expiry_timestamp_seconds",
                    "Unix time at which the node's certificate or its authority's expires", expiry->count());

@@ -185,7 +185,7 @@ absl::StatusOr<v1::NodeStatus> collect_node_status(const NodeMonitor& monitor, D
   status.set_is_clock_wrong(is_clock_wrong(clock_error));
   add_resource_usage(node.data_directory, status);
   status.set_disk_available_bytes(monitor.get_disk_monitor().get_available_bytes());
-  status.set_is_disk_space_low(monitor.get_disk_monitor().get_space() != DiskSpace::kAmple);
+  status.set_is_disk_space_low(monitor.get_disk_monitor().get_space() != DiskSpace::kSufficient);
   return status;
 }
 

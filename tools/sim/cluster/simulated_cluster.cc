@@ -87,7 +87,7 @@ void SimulatedCluster::heal_faults() {
     node.set_paused(false);
     node.set_disk_stalled(false);
     node.set_stores_backlogged(false);
-    set_disk_space(node.get_id(), DiskSpace::kAmple);
+    set_disk_space(node.get_id(), DiskSpace::kSufficient);
     node.get_clock().set_rate_percent(100);
     node.start_process();
   }

@@ -58,7 +58,7 @@ void FaultInjector::backlog_stores(NodeId target, Duration duration) {
 void FaultInjector::fill_disk(NodeId target, Duration duration) {
   cluster_.set_disk_space(target,
                           random_.draw_element({DiskSpace::kLow, DiskSpace::kExhausted, DiskSpace::kFull}));
-  schedule_task(duration, [this, target] { cluster_.set_disk_space(target, DiskSpace::kAmple); });
+  schedule_task(duration, [this, target] { cluster_.set_disk_space(target, DiskSpace::kSufficient); });
 }
 
 void FaultInjector::skew_clocks(NodeId target, Duration duration) {

@@ -4,7 +4,7 @@
 namespace tideline::sim {
 namespace {
 
-class AgeClaim : public Scenario {
+class PriorityReservation : public Scenario {
  protected:
   static constexpr uint64_t kOldAge = 1;
 
@@ -27,7 +27,7 @@ class AgeClaim : public Scenario {
   }
 };
 
-TEST_F(AgeClaim, SlowTransactionCommitsBeforeYoungerOnes) {
+TEST_F(PriorityReservation, SlowTransactionCommitsBeforeYoungerOnes) {
   const SendHandle read = submit_read(kVirginia, kOldAge);
   run_young_transactions(900ms);
   const SendHandle commit =
@@ -36,7 +36,7 @@ TEST_F(AgeClaim, SlowTransactionCommitsBeforeYoungerOnes) {
   EXPECT_EQ(await_answer(commit), "committed");
 }
 
-TEST_F(AgeClaim, EndsWithTheCommitOfItsTransaction) {
+TEST_F(PriorityReservation, EndsWithTheCommitOfItsTransaction) {
   const SendHandle read = submit_read(kTokyo, kOldAge);
   await_answer(read);
   Operations operations = make_increment(read, tokyo_wallet_);
@@ -48,7 +48,7 @@ TEST_F(AgeClaim, EndsWithTheCommitOfItsTransaction) {
   EXPECT_LT(young->final->latency, 200ms);
 }
 
-TEST_F(AgeClaim, EndsWithACommitOnThreeShards) {
+TEST_F(PriorityReservation, EndsWithACommitOnThreeShards) {
   const std::vector<Key> wallets = {tokyo_wallet_, singapore_wallet_, oregon_wallet_};
   const uint64_t age = 1'000'000;
   Operations operations;
@@ -69,7 +69,7 @@ TEST_F(AgeClaim, EndsWithACommitOnThreeShards) {
   EXPECT_LT(get_max_latency(young_sends), 150ms);
 }
 
-TEST_F(AgeClaim, TransactionThatOnlyKeepsReadingDoesNotStarveOthers) {
+TEST_F(PriorityReservation, TransactionThatOnlyKeepsReadingDoesNotStarveOthers) {
   SendHandle young;
   run_sends(120, 50ms, [&](int index) {
     if (index == 1)
@@ -79,7 +79,7 @@ TEST_F(AgeClaim, TransactionThatOnlyKeepsReadingDoesNotStarveOthers) {
   EXPECT_EQ(await_answer(young), "committed");
 }
 
-TEST_F(AgeClaim, PagingTransactionDoesNotStarveOthersWhileItsPartitionIsWritten) {
+TEST_F(PriorityReservation, PagingTransactionDoesNotStarveOthersWhileItsPartitionIsWritten) {
   SendHandle young;
   run_sends(120, 50ms, [&](int index) {
     if (index == 1)
@@ -94,7 +94,7 @@ TEST_F(AgeClaim, PagingTransactionDoesNotStarveOthersWhileItsPartitionIsWritten)
   EXPECT_EQ(await_answer(young), "committed");
 }
 
-TEST_F(AgeClaim, IntentLastsUntilAnOriginHasDecided) {
+TEST_F(PriorityReservation, IntentLastsUntilAnOriginHasDecided) {
   // Frequent reads make Tokyo's shard the decider.
   run_sends(300, 10ms, [&](int) {
     return submit_transaction(kTokyo, {make_get(tokyo_wallet_), make_put(tokyo_wallet_, 100)});

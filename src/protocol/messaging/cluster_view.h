@@ -12,7 +12,7 @@
 
 namespace tideline {
 
-class Directory {
+class ClusterView {
  public:
   struct Leader {
     // kNoNode if the leader of status.term is known to have stepped down.
@@ -22,7 +22,7 @@ class Directory {
   };
 
   // A leader that is silent for `silence_timeout` counts as unavailable.
-  Directory(size_t node_count, size_t shard_count, Duration silence_timeout);
+  ClusterView(size_t node_count, size_t shard_count, Duration silence_timeout);
 
   // Returns true if `status` starts a term.
   bool record_leader(NodeId sender, const LeaderStatus& status, Time now);

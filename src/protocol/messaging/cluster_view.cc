@@ -1,4 +1,4 @@
-#include "protocol/messaging/directory.h"
+#include "protocol/messaging/cluster_view.h"
 
 #include <algorithm>
 
@@ -12,14 +12,14 @@ constexpr Duration kMaxNormalIncreasePerUpdate = std::chrono::microseconds(200);
 
 }  // namespace
 
-Directory::Directory(size_t node_count, size_t shard_count, Duration silence_timeout)
+ClusterView::ClusterView(size_t node_count, size_t shard_count, Duration silence_timeout)
     : silence_timeout_(silence_timeout),
       leaders_(shard_count),
       hot_partitions_(shard_count),
       links_(node_count),
       normal_round_trips_(node_count) {}
 
-bool Directory::record_leader(NodeId sender, const LeaderStatus& status, Time now) {
+bool ClusterView::record_leader(NodeId sender, const LeaderStatus& status, Time now) {
   Leader& leader = leaders_[status.shard];
   const bool is_new_term = status.term > leader.status.term;
   if (is_new_term || (status.term == leader.status.term && leader.node == sender)) {
@@ -29,19 +29,19 @@ bool Directory::record_leader(NodeId sender, const LeaderStatus& status, Time no
   return is_new_term;
 }
 
-void Directory::recompute_highest_clock() {
+void ClusterView::recompute_highest_clock() {
   highest_clock_ = 0;
   for (const Leader& leader : leaders_) highest_clock_ = std::max(highest_clock_, leader.status.clock);
 }
 
-void Directory::forget_leader(ShardId shard, Term term) {
+void ClusterView::forget_leader(ShardId shard, Term term) {
   Leader& leader = leaders_[shard];
   if (leader.status.term > term) return;
   leader.node = kNoNode;
   leader.status.term = term;
 }
 
-void Directory::record_hot_partitions(const HotPartitionList& list) {
+void ClusterView::record_hot_partitions(const HotPartitionList& list) {
   for (const HotPartition& partition : hot_partitions_[list.shard]) {
     hot_partitions_by_hash_.erase(partition.partition_hash);
   }
@@ -51,7 +51,7 @@ void Directory::record_hot_partitions(const HotPartitionList& list) {
   }
 }
 
-void Directory::set_links(std::span<const LinkState> links) {
+void ClusterView::set_links(std::span<const LinkState> links) {
   TIDELINE_CHECK(links.size() == links_.size());
   links_.assign(links.begin(), links.end());
   for (size_t node = 0; node < links_.size(); ++node) {

@@ -1,4 +1,4 @@
-#include "protocol/execution/age_claims.h"
+#include "protocol/execution/priority_reservations.h"
 
 #include <absl/hash/hash.h>
 
@@ -17,8 +17,8 @@ bool checks_written_key(const PieceOperation& operation) {
 
 }  // namespace
 
-std::optional<AgeClaims::Blocker> AgeClaims::find_blocker(const Piece& piece, Time now,
-                                                          Duration lifetime) const {
+std::optional<PriorityReservations::Blocker> PriorityReservations::find_blocker(const Piece& piece, Time now,
+                                                                                Duration lifetime) const {
   for (const PieceOperation& operation : piece.content.operations) {
     if (!checks_written_key(operation)) continue;
     for (Key* key : {operation.key.get(), operation.key->partition->range_key}) {
@@ -34,7 +34,7 @@ std::optional<AgeClaims::Blocker> AgeClaims::find_blocker(const Piece& piece, Ti
   return std::nullopt;
 }
 
-void AgeClaims::renew_claims(const Piece& piece, Time now, Duration lifetime) {
+void PriorityReservations::renew_claims(const Piece& piece, Time now, Duration lifetime) {
   const uint64_t start_timestamp = piece.lock_plan.get_original_timestamp();
   for (const PieceOperation& operation : piece.content.operations) {
     Key& key = *operation.key;
@@ -54,7 +54,7 @@ void AgeClaims::renew_claims(const Piece& piece, Time now, Duration lifetime) {
   }
 }
 
-void AgeClaims::record_commit(const EffectList& effects, uint64_t start_timestamp) {
+void PriorityReservations::record_commit(const EffectList& effects, uint64_t start_timestamp) {
   TIDELINE_CHECK(visit_effects(effects, [&](const Effect& effect, uint64_t partition_hash) {
     if (effect.kind != EffectKind::kPut) return;
     const KeyRef key = Overlay::find_or_create_key(
@@ -68,7 +68,7 @@ void AgeClaims::record_commit(const EffectList& effects, uint64_t start_timestam
   }));
 }
 
-void AgeClaims::remove_expired_claims(Time now) {
+void PriorityReservations::remove_expired_claims(Time now) {
   for (; !expiries_.empty() && expiries_.front().time <= now; expiries_.pop_front()) {
     const Expiry expiry = expiries_.front();
     const auto entry = keys_.find(expiry.key);

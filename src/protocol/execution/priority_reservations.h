@@ -13,14 +13,14 @@
 
 namespace tideline {
 
-class AgeClaims {
+class PriorityReservations {
  public:
   struct Blocker {
     Key* key = nullptr;
     Time expiry;
   };
 
-  explicit AgeClaims(Overlay& overlay) : overlay_(overlay) {}
+  explicit PriorityReservations(Overlay& overlay) : overlay_(overlay) {}
 
   // Returns a claim that `piece` must wait for. It is older than the piece by more than `lifetime`.
   std::optional<Blocker> find_blocker(const Piece& piece, Time now, Duration lifetime) const;

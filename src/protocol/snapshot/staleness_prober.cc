@@ -1,10 +1,10 @@
-#include "protocol/snapshot/age_prober.h"
+#include "protocol/snapshot/staleness_prober.h"
 
 #include "protocol/planted_bug.h"
 
 namespace tideline {
 
-void AgeProber::send_probes() {
+void StalenessProber::send_probes() {
   const Election& election = replica_.election;
   // A replica that cannot vote may have forgotten a later term.
   if (!election.can_vote()) return;
@@ -21,7 +21,7 @@ void AgeProber::send_probes() {
   if (is_planted(PlantedBug::age_without_round_trip)) handle_reply({probe});
 }
 
-void AgeProber::handle_probe(NodeId sender, AgeProbe probe) {
+void StalenessProber::handle_probe(NodeId sender, AgeProbe probe) {
   const Election& election = replica_.election;
   if (probe.term != election.get_term() || !election.can_vote() || probe.is_from_leader == is_leader())
     return;
@@ -32,7 +32,7 @@ void AgeProber::handle_probe(NodeId sender, AgeProbe probe) {
   context_.outbox.send_message(sender, replica_.shard, AgeReply{probe});
 }
 
-void AgeProber::handle_reply(const AgeReply& reply) {
+void StalenessProber::handle_reply(const AgeReply& reply) {
   const AgeProbe& probe = reply.probe;
   const Duration time(probe.elapsed_time_us);
   if (probe.nonce != nonce_ || time < Duration(0) || time > context_.clock.elapsed_time) return;
@@ -40,7 +40,7 @@ void AgeProber::handle_reply(const AgeReply& reply) {
                      is_planted(PlantedBug::age_without_round_trip) ? 0 : probe.clock);
 }
 
-void AgeProber::advance_bounds() {
+void StalenessProber::advance_bounds() {
   Applier& applier = replica_.applier;
   tracker_.advance_bounds(applier.get_applied_index(), applier.get_state(),
                           applier.take_lowest_committed_prepare());

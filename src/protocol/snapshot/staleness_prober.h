@@ -10,10 +10,10 @@
 
 namespace tideline {
 
-class AgeProber {
+class StalenessProber {
  public:
   // `nonce` is random, so that a reply to an earlier start of this node matches no probe.
-  AgeProber(const CommitContext& context, ReplicaState& replica, uint64_t nonce)
+  StalenessProber(const CommitContext& context, ReplicaState& replica, uint64_t nonce)
       : context_(context), replica_(replica), nonce_(nonce) {}
 
   // The replica calls this at every heartbeat.

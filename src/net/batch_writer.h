@@ -8,32 +8,32 @@
 
 namespace tideline::net {
 
-// Collects datagrams into trains, and sends the trains of all destinations together.
-class TrainWriter final : public DatagramSink {
+// Collects datagrams into batches, and sends the batches of all destinations together.
+class BatchWriter final : public DatagramSink {
  public:
   // Like UdpSocket::ErrorHandler.
   using ErrorHandler = std::function<void(const SocketAddress& address, int error)>;
 
-  TrainWriter(UdpSocket& socket, ErrorHandler handle_error);
+  BatchWriter(UdpSocket& socket, ErrorHandler handle_error);
 
   // Applies to the following datagrams. They are dropped if `address` is default-constructed.
   void set_destination(const SocketAddress& address);
   char* reserve_datagram(size_t max_size) override;
   void commit_datagram(size_t size) override;
   void commit_unfragmented_datagram(size_t size) override;
-  void flush_trains();
+  void flush_batches();
 
  private:
-  bool can_extend_train(size_t size) const;
+  bool can_extend_batch(size_t size) const;
 
   UdpSocket& socket_;
   ErrorHandler handle_error_;
   std::vector<char> buffer_;
   size_t used_size_ = 0;
-  std::vector<DatagramTrain> trains_;
+  std::vector<DatagramBatch> batches_;
   SocketAddress destination_;
-  // The last train has the current destination, and none of its datagrams is short.
-  bool is_train_open_ = false;
+  // The last batch has the current destination, and none of its datagrams is short.
+  bool is_batch_open_ = false;
 };
 
 }  // namespace tideline::net
