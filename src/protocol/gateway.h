@@ -14,6 +14,7 @@
 #include "base/ring_queue.h"
 #include "model/transaction.h"
 #include "protocol/commit/context.h"
+#include "protocol/messages/commit.h"
 
 namespace tideline {
 

@@ -1,6 +1,7 @@
 #include "protocol/leader.h"
 
 #include "base/check.h"
+#include "protocol/messages/durability.h"
 
 namespace tideline {
 namespace {

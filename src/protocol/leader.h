@@ -4,6 +4,9 @@
 #include <array>
 
 #include "protocol/commit/origin.h"
+#include "protocol/messages/commit.h"
+#include "protocol/messages/replication.h"
+#include "protocol/messages/snapshot_read.h"
 #include "protocol/replication/handover.h"
 #include "protocol/snapshot/idle_schedule.h"
 #include "protocol/worker_services.h"

@@ -6,6 +6,10 @@
 #include <vector>
 
 #include "protocol/leader.h"
+#include "protocol/messages/durability.h"
+#include "protocol/messages/replication.h"
+#include "protocol/messages/snapshot_read.h"
+#include "protocol/messages/status.h"
 #include "protocol/replication/tail_transfer.h"
 #include "protocol/snapshot/staleness_prober.h"
 
@@ -23,15 +27,14 @@ class Replica {
   // Handles a message to this replica. `fields` is its encoding. Returns false if it is malformed.
   template <typename Message>
   bool receive_message(NodeId sender, const Message& message, std::string_view fields) {
-    constexpr uint8_t kType = get_message_type<Message>();
-    if constexpr (!is_for_leader(kType)) {
+    if constexpr (Message::kSchema.route != Route::kLeader) {
       const bool is_cut_request = std::is_same_v<Message, CutRequest>;
       if (!is_cut_request && state_.context.topology.find_replica_index(state_.shard, sender) < 0)
         return false;
       route_message(sender, message);
       synchronize_role();
     } else if (leader_ == nullptr) {
-      services_.router.forward_message({kType, state_.shard}, fields);
+      services_.router.forward_message({get_message_type<Message>(), state_.shard}, fields);
     } else {
       return leader_->route_message(message, fields);
     }

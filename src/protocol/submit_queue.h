@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "admission/fair_queue.h"
+#include "protocol/messages/commit.h"
 #include "protocol/replica.h"
 
 namespace tideline {

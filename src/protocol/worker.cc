@@ -1,6 +1,7 @@
 #include "protocol/worker.h"
 
 #include "protocol/gateway.h"
+#include "protocol/messages/registry.h"
 #include "protocol/replica.h"
 #include "protocol/snapshot/read_server.h"
 #include "protocol/snapshot/snapshot_gateway.h"
@@ -106,12 +107,12 @@ class Worker::State {
     Decoder decoder(bytes);
     Envelope envelope;
     if (!decoder.read(envelope)) return false;
-    if (is_relayed_ && !is_relayable(envelope.type)) return false;
+    if (is_relayed_ && envelope.get_schema().relay == Relay::kNever) return false;
     if (!services.outbox.is_for_this_worker(envelope)) return true;
     const std::string_view fields = decoder.get_remainder();
     return dispatch_message(envelope.type, fields, [&]<typename Message>(Message& message) {
-      if constexpr (is_broadcast(get_message_type<Message>()) ||
-                    is_for_gateway(get_message_type<Message>())) {
+      if constexpr (Message::kSchema.route == Route::kAllWorkers ||
+                    Message::kSchema.route == Route::kGateway) {
         return route_message(sender, message);
       } else if constexpr (std::is_same_v<Message, ReplicaRead>) {
         return read_server.handle_request(envelope.target, message);

@@ -2,6 +2,10 @@
 
 #include <gtest/gtest.h>
 
+#include "protocol/messages/commit.h"
+#include "protocol/messages/relay.h"
+#include "protocol/messages/replication.h"
+
 namespace tideline {
 namespace {
 

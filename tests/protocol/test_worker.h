@@ -9,6 +9,7 @@
 #include <tuple>
 #include <vector>
 
+#include "protocol/messages/schema.h"
 #include "protocol/worker_services.h"
 
 namespace tideline {

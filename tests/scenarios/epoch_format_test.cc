@@ -1,6 +1,6 @@
 #include "protocol/records/epoch_format.h"
 
-#include "protocol/messaging/messages.h"
+#include "protocol/messages/replication.h"
 #include "scenarios/scenario.h"
 
 namespace tideline::sim {

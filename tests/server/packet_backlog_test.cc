@@ -1,6 +1,7 @@
 // The packets that wait for a worker which does not run.
 #include "server/runtime/packet_backlog.h"
 
+#include "protocol/messages/commit.h"
 #include "server/runtime/node_runtime.h"
 #include "server/test_client.h"
 

@@ -12,6 +12,7 @@
 #include "protocol/commit/retained_commits.h"
 #include "protocol/commit/vote_tally.h"
 #include "protocol/execution/executor.h"
+#include "protocol/messages/commit.h"
 
 namespace tideline {
 

@@ -5,6 +5,7 @@
 #include "protocol/commit/decider.h"
 #include "protocol/commit/participant.h"
 #include "protocol/commit/transaction_split.h"
+#include "protocol/messages/commit.h"
 
 namespace tideline {
 

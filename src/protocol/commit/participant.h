@@ -9,6 +9,7 @@
 #include "protocol/commit/attempt_table.h"
 #include "protocol/commit/open_attempts.h"
 #include "protocol/execution/executor.h"
+#include "protocol/messages/commit.h"
 #include "protocol/replication/lag_monitor.h"
 
 namespace tideline {

@@ -7,6 +7,7 @@
 #include "protocol/commit/admission.h"
 #include "protocol/commit/attempt_table.h"
 #include "protocol/commit/context.h"
+#include "protocol/messages/commit.h"
 #include "protocol/records/epoch_builder.h"
 
 namespace tideline {

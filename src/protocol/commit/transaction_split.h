@@ -5,6 +5,7 @@
 
 #include "model/topology.h"
 #include "protocol/execution/piece.h"
+#include "protocol/messages/commit.h"
 #include "protocol/messaging/cluster_view.h"
 
 namespace tideline {

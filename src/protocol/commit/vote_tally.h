@@ -4,7 +4,7 @@
 #include <string>
 #include <vector>
 
-#include "protocol/messaging/messages.h"
+#include "protocol/messages/commit.h"
 #include "protocol/records/effects.h"
 
 namespace tideline {

@@ -6,6 +6,7 @@
 #include "protocol/execution/lock_set.h"
 #include "protocol/execution/scheduler.h"
 #include "protocol/execution/write_sets.h"
+#include "protocol/messages/status.h"
 
 namespace tideline {
 

@@ -5,7 +5,7 @@
 #include <bit>
 #include <optional>
 
-#include "protocol/messaging/messages.h"
+#include "protocol/messages/status.h"
 
 namespace tideline {
 

@@ -7,7 +7,7 @@
 #include "model/transaction.h"
 #include "protocol/execution/evaluation.h"
 #include "protocol/execution/scan_buffer.h"
-#include "protocol/messaging/messages.h"
+#include "protocol/messages/commit.h"
 
 namespace tideline {
 

@@ -8,7 +8,7 @@
 #include <vector>
 
 #include "ports/network.h"
-#include "protocol/messaging/messages.h"
+#include "protocol/messages/status.h"
 
 namespace tideline {
 

@@ -1,5 +1,7 @@
 #include "protocol/messaging/leader_router.h"
 
+#include "protocol/messages/commit.h"
+
 namespace tideline {
 
 void LeaderRouter::forward_message(const Envelope& envelope, std::string_view fields) {

@@ -6,6 +6,7 @@
 #include <string>
 #include <vector>
 
+#include "protocol/messages/schema.h"
 #include "protocol/messaging/cluster_view.h"
 #include "protocol/messaging/outbox.h"
 #include "protocol/options.h"

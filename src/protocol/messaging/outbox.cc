@@ -2,6 +2,9 @@
 
 #include <algorithm>
 
+#include "protocol/messages/commit.h"
+#include "protocol/messages/relay.h"
+#include "protocol/messages/replication.h"
 #include "protocol/options.h"
 
 namespace tideline {
@@ -37,7 +40,7 @@ void Outbox::close_packet(ByteBuffer& packet, NodeId receiver, Lane lane) {
 
 void Outbox::send_epoch(NodeId receiver, ShardId shard, const Append& append,
                         const std::shared_ptr<const std::string>& payload, Lane lane) {
-  static_assert(!is_relayable(get_message_type<Append>()));
+  static_assert(Append::kSchema.relay == Relay::kNever);
   if (payload->size() <= max_open_bytes_) return send_message(receiver, shard, append, lane);
   SharedPacket packet{std::exchange(get_open_packet(receiver, lane), {}), payload};
   packet.payload_offset = append_delimited_without(packet.bytes, append.payload,
@@ -50,6 +53,11 @@ void Outbox::append_message(ByteBuffer& packet, NodeId receiver, Lane lane, cons
   append_encoded(packet, get_encoded_size(envelope) + fields.size(), envelope);
   packet.append_bytes(fields);
   close_if_full(packet, receiver, lane);
+}
+
+void Outbox::append_stamp_announcement(ByteBuffer& packet) const {
+  append_delimited(packet, Envelope{get_message_type<StampAnnouncement>(), 0},
+                   StampAnnouncement{heard_stamp_clock_});
 }
 
 bool Outbox::has_capacity(NodeId receiver, Lane lane) const {
@@ -82,12 +90,12 @@ size_t Outbox::count_disconnected_bytes(const MemoryPool& pool) const {
 }
 
 void Outbox::send_encoded(NodeId receiver, const Envelope& envelope, std::string_view fields) {
-  const Lane lane = get_default_lane(envelope.type);
+  const Lane lane = envelope.get_schema().default_lane;
   append_message(get_packet(receiver, envelope, lane), receiver, lane, envelope, fields);
 }
 
 void Outbox::send_to_all_workers(NodeId receiver, const Envelope& envelope, std::string_view fields) {
-  const Lane lane = get_default_lane(envelope.type);
+  const Lane lane = envelope.get_schema().default_lane;
   if (receiver == node_) append_message(loopback_, receiver, lane, envelope, fields);
   // A link may work in this direction only, so it still gets the message.
   if (needs_relay(receiver, envelope))

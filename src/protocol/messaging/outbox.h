@@ -8,18 +8,25 @@
 #include <vector>
 
 #include "admission/node_memory.h"
+#include "model/answer.h"
 #include "ports/network.h"
+#include "protocol/durability/dependency_vector.h"
+#include "protocol/messages/schema.h"
 #include "protocol/messaging/cluster_view.h"
-#include "protocol/messaging/lanes.h"
+#include "protocol/records/attempt.h"
 #include "protocol/worker_host.h"
 
 namespace tideline {
 
+struct Append;
+struct RelayedPacket;
+
 // True if a message with `envelope` is for `worker_index` of the node that has `shard_workers`.
 inline bool is_for_worker(const Envelope& envelope, uint16_t worker_index,
                           const std::vector<uint16_t>& shard_workers) {
-  if (is_broadcast(envelope.type)) return true;
-  if (is_for_gateway(envelope.type)) return envelope.target == worker_index;
+  const Route route = envelope.get_schema().route;
+  if (route == Route::kAllWorkers) return true;
+  if (route == Route::kGateway) return envelope.target == worker_index;
   return envelope.target < shard_workers.size() && shard_workers[envelope.target] == worker_index;
 }
 
@@ -42,7 +49,7 @@ class Outbox {
   // `target` is as in Envelope.
   template <typename Message>
   void send_message(NodeId receiver, uint16_t target, const Message& message,
-                    Lane lane = get_default_lane(get_message_type<Message>())) {
+                    Lane lane = Message::kSchema.default_lane) {
     const Envelope envelope{get_message_type<Message>(), target};
     ByteBuffer& packet = get_packet(receiver, envelope, lane);
     append_delimited(packet, envelope, message);
@@ -114,19 +121,19 @@ class Outbox {
   }
   void append_message(ByteBuffer& packet, NodeId receiver, Lane lane, const Envelope& envelope,
                       std::string_view fields);
+  void append_stamp_announcement(ByteBuffer& packet) const;
   void send_relayed_packets();
   void send_large_packets(WorkerHost& host);
   bool needs_relay(NodeId receiver, const Envelope& envelope) const {
-    return is_relayable(envelope.type) && cluster_view_.get_relay(receiver) != kNoNode;
+    return envelope.get_schema().relay == Relay::kAllowed && cluster_view_.get_relay(receiver) != kNoNode;
   }
   ByteBuffer& get_packet(NodeId receiver, const Envelope& envelope, Lane lane) {
     if (receiver == node_ && is_for_this_worker(envelope)) return loopback_;
     ByteBuffer& packet = needs_relay(receiver, envelope) ? get_relayed_packet(receiver, lane)
                                                          : get_open_packet(receiver, lane);
-    if (lane == Lane::kTransaction && is_for_leader(envelope.type) &&
+    if (lane == Lane::kTransaction && envelope.get_schema().route == Route::kLeader &&
         std::exchange(passed_stamp_clocks_[receiver], heard_stamp_clock_) < heard_stamp_clock_) {
-      append_delimited(packet, Envelope{get_message_type<StampAnnouncement>(), 0},
-                       StampAnnouncement{heard_stamp_clock_});
+      append_stamp_announcement(packet);
     }
     return packet;
   }

@@ -6,6 +6,7 @@
 
 #include <optional>
 
+#include "protocol/messages/replication.h"
 #include "protocol/replication/context.h"
 #include "protocol/replication/epoch_log.h"
 #include "protocol/replication/peer_survey.h"

@@ -1,6 +1,7 @@
 // The receiving side of replication: epochs, snapshots, and recovery after the loss of a disk.
 #pragma once
 
+#include "protocol/messages/replication.h"
 #include "protocol/replication/replica_state.h"
 
 namespace tideline {

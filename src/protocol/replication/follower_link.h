@@ -6,6 +6,7 @@
 
 #include <deque>
 
+#include "protocol/messages/replication.h"
 #include "protocol/records/epoch_builder.h"
 #include "protocol/replication/replica_state.h"
 

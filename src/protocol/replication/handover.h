@@ -4,6 +4,8 @@
 
 #include <span>
 
+#include "protocol/messages/commit.h"
+#include "protocol/messages/replication.h"
 #include "protocol/replication/follower_link.h"
 
 namespace tideline {

@@ -10,6 +10,7 @@
 #include <array>
 #include <optional>
 
+#include "protocol/messages/replication.h"
 #include "protocol/replication/applier.h"
 
 namespace tideline {

@@ -4,6 +4,7 @@
 // being rebuilt, the shard has no leader until the intact copy has those epochs.
 #pragma once
 
+#include "protocol/messages/replication.h"
 #include "protocol/replication/follower.h"
 
 namespace tideline {

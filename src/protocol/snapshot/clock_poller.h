@@ -11,6 +11,7 @@
 #include <vector>
 
 #include "protocol/commit/context.h"
+#include "protocol/messages/snapshot_read.h"
 
 namespace tideline {
 

@@ -11,6 +11,8 @@
 #include <vector>
 
 #include "protocol/commit/context.h"
+#include "protocol/messages/commit.h"
+#include "protocol/messages/snapshot_read.h"
 #include "protocol/snapshot/age_tracker.h"
 #include "protocol/snapshot/pin_table.h"
 #include "protocol/snapshot/snapshot_evaluation.h"

@@ -13,6 +13,7 @@
 #include <vector>
 
 #include "model/transaction.h"
+#include "protocol/messages/snapshot_read.h"
 #include "protocol/snapshot/clock_poller.h"
 #include "protocol/snapshot/pin_table.h"
 

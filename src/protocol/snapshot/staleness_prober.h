@@ -5,6 +5,7 @@
 #pragma once
 
 #include "protocol/commit/context.h"
+#include "protocol/messages/snapshot_read.h"
 #include "protocol/replication/replica_state.h"
 #include "protocol/snapshot/age_tracker.h"
 

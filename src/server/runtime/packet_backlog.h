@@ -7,7 +7,7 @@
 #include <vector>
 
 #include "base/time.h"
-#include "protocol/messaging/messages.h"
+#include "protocol/messages/schema.h"
 #include "server/runtime/packet_batch.h"
 
 namespace tideline {

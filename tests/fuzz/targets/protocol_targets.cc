@@ -1,7 +1,10 @@
 // The parsers of the protocol core.
+#include <map>
+#include <set>
+
 #include "fuzz/targets/fuzz_target.h"
 #include "fuzz/targets/shared_cluster.h"
-#include "protocol/messaging/messages.h"
+#include "protocol/messages/relay.h"
 
 namespace tideline::fuzz {
 namespace {
@@ -32,12 +35,11 @@ bool decode_delivery(std::string_view input, Delivery& delivery) {
   return delivery.is_valid();
 }
 
-// Returns one bit for each message type in `packet`.
-uint64_t get_message_types(std::string_view packet) {
-  uint64_t types = 0;
+std::set<uint8_t> get_message_types(std::string_view packet) {
+  std::set<uint8_t> types;
   Decoder messages(packet);
   for (std::string_view message; messages.read(message);) {
-    if (Envelope envelope; Decoder(message).read(envelope)) types |= uint64_t{1} << envelope.type;
+    if (Envelope envelope; Decoder(message).read(envelope)) types.insert(envelope.type);
   }
   return types;
 }
@@ -46,7 +48,7 @@ uint64_t get_message_types(std::string_view packet) {
 template <bool kIncludesSessionHeader>
 Corpus record_traffic() {
   Corpus corpus;
-  std::map<uint64_t, int> frame_counts;
+  std::map<std::set<uint8_t>, int> frame_counts;
   BusyCluster busy;
   busy.cluster.get_observers().on_frame = [&](NodeId sender, NodeId receiver, std::string_view frame,
                                               std::string_view packet) {
@@ -56,9 +58,9 @@ Corpus record_traffic() {
     corpus.push_back(encode_delivery({sender, receiver, bytes}));
   };
   busy.run_all_protocols();
-  uint64_t recorded_types = 0;
-  for (const auto& [types, count] : frame_counts) recorded_types |= types;
-  sim::require_condition((recorded_types >> get_message_type<RelayedPacket>() & 1) != 0,
+  std::set<uint8_t> recorded_types;
+  for (const auto& [types, count] : frame_counts) recorded_types.insert(types.begin(), types.end());
+  sim::require_condition(recorded_types.contains(get_message_type<RelayedPacket>()),
                          "the corpus has no relayed packet");
   return corpus;
 }

@@ -1,0 +1,258 @@
+// The messages of a strictly serializable transaction, from its gateway to the leaders and back.
+#pragma once
+
+#include <absl/container/inlined_vector.h>
+
+#include <algorithm>
+#include <string_view>
+#include <vector>
+
+#include "admission/fair_queue.h"
+#include "model/answer.h"
+#include "protocol/durability/dependency_vector.h"
+#include "protocol/messages/schema.h"
+#include "protocol/records/attempt.h"
+#include "protocol/records/id_scope.h"
+
+namespace tideline {
+
+// From a gateway to the origin.
+struct Submit {
+  static constexpr MessageSchema kSchema{56, Route::kLeader, Lane::kTransaction, Relay::kAllowed, kVersion5};
+
+  SendAddress send;
+  // Priority::start_timestamp.
+  uint64_t start_timestamp = 0;
+  ClientId client = 0;
+  // From estimate_cost.
+  uint32_t cost = 0;
+  std::string_view transaction;
+  // Only for a look-up: an encoded, confirmed Verdict, which the row of the request id gets if it is absent.
+  // An id conflict becomes a marker, and kNotFound stores nothing. With these two, a row that is present is
+  // reported as an id conflict.
+  std::string_view verdict_to_store;
+  // After a ReturnedSubmit: the encoded Verdict of the provisional answer that the client has, if any.
+  std::string_view provisional_verdict;
+  // As in ClientTag.
+  bool is_provisional_declined = false;
+  TIDELINE_FIELDS(send, start_timestamp, client, cost, transaction, verdict_to_store, provisional_verdict,
+                  is_provisional_declined)
+};
+
+// Nobody waits for these read-only sends of the sender's gateway `worker`. Pieces that have not run are
+// aborted.
+struct CancelledSends {
+  static constexpr MessageSchema kSchema{57, Route::kAllWorkers, Lane::kTransaction, Relay::kAllowed,
+                                         kVersion5};
+
+  uint16_t worker = 0;
+  // Ascending values of SendAddress::id.
+  std::vector<uint64_t> ids;
+
+  bool contains_send(NodeId sender, const SendAddress& send) const {
+    return send.node == sender && send.worker == worker && std::ranges::binary_search(ids, send.id);
+  }
+  TIDELINE_FIELDS(worker, ids)
+};
+
+// The rows of a request id that one shard must check, lock and store. It is empty for a read.
+struct RequestIdRows {
+  std::string_view request_id;
+  // If there are `partitions`: the encoded operations of the whole transaction. A stored digest can only be
+  // compared by computing it again with its own salt.
+  std::string_view digest_input;
+  // The first operation's partition, the anchor, or both in that order.
+  absl::InlinedVector<std::string_view, 2> partitions;
+  // It determines the rows of the piece's other partitions (PieceContent::add_operation_rows).
+  IdScope scope = IdScope::kGlobal;
+  // PieceContent::are_other_pieces_unconditional.
+  bool are_other_pieces_unconditional = false;
+
+  void visit_fields(auto& visit) {
+    visit(request_id);
+    if (!request_id.empty()) visit(digest_input, partitions, scope, are_other_pieces_unconditional);
+  }
+};
+
+// The result of a get on the origin, for the expressions of another shard. A bytes value comes without its
+// bytes.
+struct ImportedResult {
+  uint16_t operation_index = 0;
+  Value value;
+  TIDELINE_FIELDS(operation_index, value)
+};
+
+// What the origin asks of another shard.
+struct PieceRequest {
+  // Concatenated pairs of an operation index and an Operation.
+  std::string_view operations;
+  RequestIdRows claim;
+  std::vector<ImportedResult> imports;
+  // Transaction::intends_to_write.
+  bool intends_to_write = false;
+  // The origin's piece has not passed, so `operations` only name the partitions of `claim`.
+  bool skips_operations = false;
+  // LockPlan::priority_boost_us.
+  uint32_t priority_boost_us = 0;
+  TIDELINE_FIELDS(operations, claim, imports, intends_to_write, skips_operations, priority_boost_us)
+};
+
+// The result of a participant's piece.
+struct Vote {
+  ShardId shard = 0;
+  Verdict verdict;
+  DependencyVector dependencies;
+  uint64_t clock = 0;
+  // The verdict comes from a row of the request id.
+  bool is_stored = false;
+  // The participant has logged a PrepareRecord, and needs the decision.
+  bool is_prepared = false;
+  // See RequestRow::Role.
+  bool has_primary_rows = false;
+  uint16_t secondary_row_count = 0;
+  // After a lock conflict: how long the origin should wait before it repeats the attempt.
+  uint32_t retry_delay_us = 0;
+  // Evaluation::is_outside_id_partitions.
+  bool is_outside_id_partitions = false;
+  // As in Evaluation.
+  uint64_t appended_byte_count = 0;
+  uint16_t last_append = 0;
+  // The voter's NodeMemoryLimits::appended_bytes. The decider may have a smaller budget.
+  uint64_t max_appended_bytes = 0;
+
+  void visit_fields(auto& visit) {
+    visit(shard, verdict);
+    if (verdict.outcome == Outcome::kAborted) return visit(retry_delay_us);
+    visit(dependencies, clock, is_stored, is_prepared, has_primary_rows, secondary_row_count,
+          appended_byte_count);
+    if (is_stored) visit(is_outside_id_partitions);
+    if (appended_byte_count > 0) visit(last_append, max_appended_bytes);
+  }
+};
+
+// From the origin to a participant.
+struct PrepareRequest {
+  static constexpr MessageSchema kSchema{58, Route::kLeader, Lane::kTransaction, Relay::kAllowed, kVersion5};
+
+  Attempt attempt;
+  PieceRequest piece;
+  // The origin's longest round trip to a shard of the attempt, which the decision cannot precede.
+  uint32_t longest_round_trip_us = 0;
+  TIDELINE_FIELDS(attempt, piece, longest_round_trip_us)
+};
+
+// From the origin to the decider.
+struct DecideRequest {
+  static constexpr MessageSchema kSchema{59, Route::kLeader, Lane::kTransaction, Relay::kAllowed, kVersion5};
+
+  Attempt attempt;
+  PieceRequest piece;
+  // Transaction::discards_rejection.
+  bool discards_rejection = false;
+  // The origin's, unless it is the decider.
+  Vote vote;
+  // If set, the attempt only looks for the request id, and is aborted with this cause unless that is stored.
+  Cause refusal = Cause::kNone;
+  TIDELINE_FIELDS(attempt, piece, discards_rejection, vote, refusal)
+};
+
+// From a participant other than the origin to the decider.
+struct PrepareReply {
+  static constexpr MessageSchema kSchema{60, Route::kLeader, Lane::kTransaction, Relay::kAllowed, kVersion5};
+
+  Attempt attempt;
+  Vote vote;
+  TIDELINE_FIELDS(attempt, vote)
+};
+
+// From a participant without a decision to the decider.
+struct DecisionQuery {
+  static constexpr MessageSchema kSchema{61, Route::kLeader, Lane::kTransaction, Relay::kAllowed, kVersion5};
+
+  Attempt attempt;
+  ShardId participant = 0;
+  TIDELINE_FIELDS(attempt, participant)
+};
+
+// From the decider to a participant.
+struct Decision {
+  static constexpr MessageSchema kSchema{62, Route::kLeader, Lane::kTransaction, Relay::kAllowed, kVersion5};
+
+  enum class Kind : uint8_t {
+    // The participant must install its writes. The decider keeps the commit until it is acknowledged.
+    kCommit,
+    // The attempt has a verdict but writes nothing: it only reads, or its rejection is discarded.
+    kNoWrites,
+    // The verdict comes from a row of the request id, and the attempt writes nothing.
+    kStored,
+    kAbort,
+    // The decider has no commit of the attempt, but may have forgotten one.
+    kPresumedAbort,
+    kLast = kPresumedAbort,
+  };
+
+  AttemptId attempt;
+  ShardId decider = 0;
+  Kind kind = Kind::kAbort;
+  // The decider's.
+  uint64_t clock = 0;
+  Verdict verdict;
+  DependencyVector dependencies;
+  // As in Vote.
+  uint32_t retry_delay_us = 0;
+  TIDELINE_FIELDS(attempt, decider, kind, clock, verdict, dependencies, retry_delay_us)
+};
+
+// The participant position.shard has logged the decision at or before `position`.
+struct Acknowledgement {
+  static constexpr MessageSchema kSchema{63, Route::kLeader, Lane::kTransaction, Relay::kAllowed, kVersion5};
+
+  AttemptId attempt;
+  Position position;
+  TIDELINE_FIELDS(attempt, position)
+};
+
+// The leaders of `origins` have seen the announced handover of `term`, and have already sent every attempt
+// that names that term as its decider.
+struct HandoverAcknowledgement {
+  static constexpr MessageSchema kSchema{64, Route::kLeader, Lane::kTransaction, Relay::kAllowed, kVersion5};
+
+  Term term = 0;
+  std::vector<ShardId> origins;
+  TIDELINE_FIELDS(term, origins)
+};
+
+// The highest stamp that the sender knows of. It leaves before the epochs can be durable, so it usually
+// reaches a leader before any transaction that began after that stamp was confirmed.
+struct StampAnnouncement {
+  static constexpr MessageSchema kSchema{65, Route::kAllWorkers, Lane::kControl, Relay::kAllowed, kVersion5};
+
+  uint64_t clock = 0;
+  TIDELINE_FIELDS(clock)
+};
+
+// If answer.is_final, the answer holds once `dependencies` is durable. Otherwise it is provisional, and
+// `dependencies` has the position of the origin's prepare, if it has logged one.
+struct Report {
+  static constexpr MessageSchema kSchema{66, Route::kGateway, Lane::kTransaction, Relay::kAllowed, kVersion5};
+
+  uint64_t send_id = 0;
+  Answer answer;
+  DependencyVector dependencies;
+  TIDELINE_FIELDS(send_id, answer, dependencies)
+};
+
+// The origin's leader has stepped down after an attempt of the send, which the next leader cannot repeat. If
+// the send is aborted, the gateway submits it again.
+struct ReturnedSubmit {
+  static constexpr MessageSchema kSchema{67, Route::kGateway, Lane::kTransaction, Relay::kAllowed, kVersion5};
+
+  Submit submit;
+  TIDELINE_FIELDS(submit)
+};
+
+using CommitMessages =
+    MessageList<Submit, CancelledSends, PrepareRequest, DecideRequest, PrepareReply, DecisionQuery, Decision,
+                Acknowledgement, HandoverAcknowledgement, StampAnnouncement, Report, ReturnedSubmit>;
+
+}  // namespace tideline

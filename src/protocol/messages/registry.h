@@ -1,0 +1,71 @@
+// All messages between workers. Only code that must handle every message includes this header.
+#pragma once
+
+#include <algorithm>
+#include <array>
+#include <string_view>
+
+#include "protocol/messages/commit.h"
+#include "protocol/messages/durability.h"
+#include "protocol/messages/relay.h"
+#include "protocol/messages/replication.h"
+#include "protocol/messages/snapshot_read.h"
+#include "protocol/messages/status.h"
+
+namespace tideline {
+namespace registry_internal {
+
+template <uint8_t kFirstType, uint8_t kLastType, typename... Messages>
+constexpr MessageList<Messages...> assign_types(MessageList<Messages...> messages) {
+  static_assert(((Messages::kSchema.type >= kFirstType && Messages::kSchema.type <= kLastType) && ...),
+                "a message's type is outside the range of its subsystem");
+  return messages;
+}
+
+template <typename... Messages>
+constexpr auto join_lists(MessageList<Messages...> messages) {
+  return messages;
+}
+
+template <typename... First, typename... Second>
+constexpr auto join_lists(MessageList<First...> /*first*/, MessageList<Second...> /*second*/,
+                          auto... others) {
+  return join_lists(MessageList<First..., Second...>(), others...);
+}
+
+// The types from 96 on are unassigned. Those below 128 take one byte.
+constexpr auto kAllMessages = join_lists(assign_types<1, 3>(RelayMessages()),          //
+                                         assign_types<4, 15>(StatusMessages()),        //
+                                         assign_types<16, 23>(DurabilityMessages()),   //
+                                         assign_types<24, 55>(ReplicationMessages()),  //
+                                         assign_types<56, 79>(CommitMessages()),       //
+                                         assign_types<80, 95>(SnapshotReadMessages()));
+
+template <typename Message>
+bool decode_and_handle(std::string_view fields, const auto& handle) {
+  Message message;
+  return decode(fields, message) && handle(message);
+}
+
+}  // namespace registry_internal
+
+using AllMessages = std::remove_const_t<decltype(registry_internal::kAllMessages)>;
+
+template <typename... Messages>
+constexpr bool has_unique_types(MessageList<Messages...> /*messages*/) {
+  std::array types{Messages::kSchema.type...};
+  std::ranges::sort(types);
+  return std::ranges::adjacent_find(types) == types.end();
+}
+static_assert(has_unique_types(AllMessages()), "two messages have the same type");
+
+// Decodes `fields` as a message of `type` and passes it to `handle`. Returns false if either fails.
+bool dispatch_message(uint8_t type, std::string_view fields, const auto& handle) {
+  return [&]<typename... Messages>(MessageList<Messages...>) {
+    return (
+        (type == Messages::kSchema.type && registry_internal::decode_and_handle<Messages>(fields, handle)) ||
+        ...);
+  }(AllMessages());
+}
+
+}  // namespace tideline

@@ -1,0 +1,197 @@
+// The messages between the replicas of a shard, and an operator's requests to its leader.
+#pragma once
+
+#include <string_view>
+#include <vector>
+
+#include "ports/log.h"
+#include "protocol/messages/schema.h"
+#include "protocol/records/term_history.h"
+
+namespace tideline {
+
+struct VoteRequest {
+  static constexpr MessageSchema kSchema{24, Route::kReplica, Lane::kControl, Relay::kNever, kVersion5};
+
+  // For a pre-vote, the term that the candidate would take.
+  Term term = 0;
+  bool is_pre_vote = false;
+  Term last_term = 0;
+  EpochIndex last_index = 0;
+  TIDELINE_FIELDS(term, is_pre_vote, last_term, last_index)
+};
+
+struct VoteReply {
+  static constexpr MessageSchema kSchema{25, Route::kReplica, Lane::kControl, Relay::kNever, kVersion5};
+
+  Term requested_term = 0;
+  bool is_pre_vote = false;
+  bool is_granted = false;
+  Term voter_term = 0;
+  TIDELINE_FIELDS(requested_term, is_pre_vote, is_granted, voter_term)
+};
+
+// From an unverified or recovering replica to its peers.
+struct SurveyQuery {
+  static constexpr MessageSchema kSchema{26, Route::kReplica, Lane::kControl, Relay::kNever, kVersion5};
+
+  uint64_t round = 0;
+  HistorySummary history;
+  // The receiver must take this term, so that it refuses the epochs of the third replica's earlier processes.
+  Term min_term = 0;
+  TIDELINE_FIELDS(round, history, min_term)
+};
+
+struct SurveyReply {
+  static constexpr MessageSchema kSchema{27, Route::kReplica, Lane::kControl, Relay::kNever, kVersion5};
+
+  uint64_t round = 0;
+  Term term = 0;
+  // Zero if the replier is recovering.
+  LogEnd log_end;
+  // The replier's process has been connected to the third replica.
+  bool was_connected_to_other = false;
+  // No earlier process of the replier has led in this term or a later one.
+  Term fencing_term = 0;
+  // The replier lacks epochs that it may have acknowledged.
+  bool is_rebuilding = false;
+  // The replier's log was rolled back before its start, and has not grown since.
+  bool is_rolled_back = false;
+  HistorySummary history;
+  // These two compare the replier's log with the history in the query.
+  bool has_conflict = false;
+  bool has_durable_epoch = false;
+  TIDELINE_FIELDS(round, term, log_end, was_connected_to_other, fencing_term, is_rebuilding, is_rolled_back,
+                  history, has_conflict, has_durable_epoch)
+};
+
+// From a candidate that gets no vote. See TailTransfer.
+struct TailRequest {
+  static constexpr MessageSchema kSchema{28, Route::kReplica, Lane::kControl, Relay::kNever, kVersion5};
+
+  EpochIndex first_index = 0;
+  LogEnd log_end;
+  TIDELINE_FIELDS(first_index, log_end)
+};
+
+struct TailEpoch {
+  Term term = 0;
+  std::string_view payload;
+  TIDELINE_FIELDS(term, payload)
+};
+
+struct TailReply {
+  static constexpr MessageSchema kSchema{29, Route::kReplica, Lane::kControl, Relay::kNever, kVersion5};
+
+  EpochIndex first_index = 0;
+  std::vector<TailEpoch> epochs;
+  TIDELINE_FIELDS(first_index, epochs)
+};
+
+// Carries the epoch after previous_index. With an empty payload, it only tests that the logs match.
+struct Append {
+  static constexpr MessageSchema kSchema{30, Route::kReplica, Lane::kControl, Relay::kNever, kVersion5};
+
+  Term term = 0;
+  // Changes whenever the leader rewinds, so that it reacts to one gap once.
+  uint32_t stream = 0;
+  EpochIndex previous_index = 0;
+  Term previous_term = 0;
+  Term epoch_term = 0;
+  std::string_view payload;
+  // The leader has applied the epoch, so the follower has missed it.
+  bool is_missed = false;
+  TIDELINE_FIELDS(term, stream, previous_index, previous_term, epoch_term, payload, is_missed)
+};
+
+// Serves flow control only: durability follows from publications.
+struct FollowerStatus {
+  static constexpr MessageSchema kSchema{31, Route::kReplica, Lane::kControl, Relay::kNever, kVersion5};
+
+  Term term = 0;
+  EpochIndex match_index = 0;
+  // If not 0, an Append of this stream did not match. The logs can agree up to conflict_index at most, where
+  // the follower has conflict_term.
+  uint32_t rejected_stream = 0;
+  EpochIndex conflict_index = 0;
+  Term conflict_term = 0;
+  // If not 0, the follower is recovering and asks for a RecoveryPoint.
+  uint64_t recovery_nonce = 0;
+  bool is_congested = false;
+  // The missed epochs do not fit on the follower's disk, but a snapshot may.
+  bool requests_snapshot = false;
+  bool accepts_leadership = false;
+  // ReplicaHealth::is_handover_eligible.
+  bool is_handover_eligible = false;
+  // HeartbeatDelay::get_average.
+  uint32_t heartbeat_delay_us = 0;
+  TIDELINE_FIELDS(term, match_index, rejected_stream, conflict_index, conflict_term, recovery_nonce,
+                  is_congested, requests_snapshot, accepts_leadership, is_handover_eligible,
+                  heartbeat_delay_us)
+};
+
+// The leader sealed epoch `index` after it first saw recovery_nonce.
+struct RecoveryPoint {
+  static constexpr MessageSchema kSchema{32, Route::kReplica, Lane::kControl, Relay::kNever, kVersion5};
+
+  Term term = 0;
+  uint64_t recovery_nonce = 0;
+  EpochIndex index = 0;
+  TIDELINE_FIELDS(term, recovery_nonce, index)
+};
+
+// The leader has stepped down, and the receiver should campaign if it has the log up to last_index.
+struct TakeOver {
+  static constexpr MessageSchema kSchema{33, Route::kReplica, Lane::kControl, Relay::kNever, kVersion5};
+
+  Term term = 0;
+  EpochIndex last_index = 0;
+  // An operator chose the receiver, so it does not return the shard to its home.
+  bool is_pinned = false;
+  TIDELINE_FIELDS(term, last_index, is_pinned)
+};
+
+// The leader no longer has epoch missing_index.
+struct SnapshotOffer {
+  static constexpr MessageSchema kSchema{34, Route::kReplica, Lane::kControl, Relay::kNever, kVersion5};
+
+  Term term = 0;
+  EpochIndex missing_index = 0;
+  TIDELINE_FIELDS(term, missing_index)
+};
+
+struct SnapshotRequest {
+  static constexpr MessageSchema kSchema{35, Route::kReplica, Lane::kControl, Relay::kNever, kVersion5};
+
+  uint64_t sequence = 0;
+  std::string_view request;
+  TIDELINE_FIELDS(sequence, request)
+};
+
+struct SnapshotChunk {
+  static constexpr MessageSchema kSchema{36, Route::kReplica, Lane::kControl, Relay::kNever, kVersion5};
+
+  uint64_t sequence = 0;
+  std::string_view chunk;
+  TIDELINE_FIELDS(sequence, chunk)
+};
+
+struct MoveRequest {
+  static constexpr MessageSchema kSchema{37, Route::kLeader, Lane::kControl, Relay::kAllowed, kVersion5};
+
+  NodeId node = 0;
+  TIDELINE_FIELDS(node)
+};
+
+struct DigestRequest {
+  static constexpr MessageSchema kSchema{38, Route::kLeader, Lane::kControl, Relay::kAllowed, kVersion5};
+
+  void visit_fields(auto& /*visit*/) {}
+};
+
+using ReplicationMessages =
+    MessageList<VoteRequest, VoteReply, SurveyQuery, SurveyReply, TailRequest, TailReply, Append,
+                FollowerStatus, RecoveryPoint, TakeOver, SnapshotOffer, SnapshotRequest, SnapshotChunk,
+                MoveRequest, DigestRequest>;
+
+}  // namespace tideline

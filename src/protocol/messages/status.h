@@ -1,0 +1,54 @@
+// The messages that keep each worker's view of the cluster current.
+#pragma once
+
+#include <vector>
+
+#include "admission/disk_space.h"
+#include "protocol/messages/schema.h"
+
+namespace tideline {
+
+// A leader's heartbeat.
+struct LeaderStatus {
+  static constexpr MessageSchema kSchema{4, Route::kAllWorkers, Lane::kControl, Relay::kAllowed, kVersion5};
+
+  ShardId shard = 0;
+  Term term = 0;
+  EpochIndex last_index = 0;
+  // The watermark of `term`, or 0.
+  EpochIndex durable_index = 0;
+  bool is_handing_over = false;
+  bool is_lagging = false;
+  uint64_t clock = 0;
+  TIDELINE_FIELDS(shard, term, last_index, durable_index, is_handing_over, is_lagging, clock)
+};
+
+struct HotPartition {
+  uint64_t partition_hash = 0;
+  uint32_t exact_accesses_per_second = 0;
+  bool has_cross_shard_reads = false;
+  // Cross-shard reads are frequent, and delay more writers than their own number. They then start in batches.
+  bool batches_reads = false;
+  TIDELINE_FIELDS(partition_hash, exact_accesses_per_second, has_cross_shard_reads, batches_reads)
+};
+
+// Replaces the shard's earlier list.
+struct HotPartitionList {
+  static constexpr MessageSchema kSchema{5, Route::kAllWorkers, Lane::kControl, Relay::kNever, kVersion5};
+
+  ShardId shard = 0;
+  std::vector<HotPartition> partitions;
+  TIDELINE_FIELDS(shard, partitions)
+};
+
+// The sender repeats this with every heartbeat.
+struct DiskStatus {
+  static constexpr MessageSchema kSchema{6, Route::kAllWorkers, Lane::kControl, Relay::kAllowed, kVersion5};
+
+  DiskSpace space = DiskSpace::kSufficient;
+  TIDELINE_FIELDS(space)
+};
+
+using StatusMessages = MessageList<LeaderStatus, HotPartitionList, DiskStatus>;
+
+}  // namespace tideline
