@@ -1,31 +1,39 @@
 # Entry points. Each installs the Debian packages that it lacks; CMake and Ninja do the building.
 JOBS ?= $(shell scripts/count-jobs.sh)
-# Many tests run a whole cluster, so fewer tests than compilers run at once.
-TEST_JOBS ?= $(shell echo $$(($(JOBS) / 3 + 2)))
+# Many real-time tests run a whole cluster, so fewer of them than compilers run at once.
+TEST_JOBS ?= $(shell echo $$(($(JOBS) / 2 + 1)))
 PREFIX ?= /usr/local
 comma := ,
 
-# The test programs that run under each sanitizer, by their CTest labels.
+# Suites are CTest labels. The deterministic ones read no real clock, so they may saturate the machine.
+DETERMINISTIC_SUITES = admission checker config fuzz protocol scenarios sim storage_sim
 ASAN_SUITES = checker config fuzz net scenarios storage storage_sim
 TSAN_SUITES = admin client emulator net server storage
 ASAN_SEED_COUNT = 200
 
-.PHONY: all demo test lint test-asan test-tsan install package clean packages
+.PHONY: all demo test lint test-asan test-tsan test-programs asan-programs tsan-programs install package clean \
+	packages lint-packages
 .NOTPARALLEL:
 
 # $(call configure,DIRECTORY,SANITIZER)
 configure = test -f $(1)/build.ninja || cmake -S . -B $(1) -G Ninja -DTIDELINE_SANITIZER=$(2)
 # $(call build,DIRECTORY,TARGETS)
 build = cmake --build $(1) --parallel $(JOBS) --target $(2)
-# $(call run_tests,DIRECTORY,LABELS); without LABELS, all tests but the reproductions of known issues.
-run_tests = ctest --test-dir $(1) --parallel $(TEST_JOBS) --output-on-failure --no-tests=error \
-	$(if $(2),--label-regex "^($$(echo $(2) | tr ' ' '|'))$$",--label-exclude reproductions)
+# $(call match_suites,SUITES) is the regular expression for exactly these labels.
+match_suites = "^($$(echo $(1) | tr ' ' '|'))$$"
+# $(call run_ctest,DIRECTORY,JOB_COUNT)
+run_ctest = ctest --test-dir $(1) --parallel $(2) --output-on-failure --no-tests=error --max-width 100
+# $(call run_suites,DIRECTORY,JOB_COUNT,SUITES)
+run_suites = $(call run_ctest,$(1),$(2)) --label-regex $(call match_suites,$(3))
 
 all: build/build.ninja
 	$(call build,build,tideline tideline-sim)
 
 packages:
 	@scripts/install-packages.sh scripts/debian-packages.txt
+
+lint-packages:
+	@scripts/install-packages.sh scripts/debian-lint-packages.txt
 
 build/build.ninja: | packages
 	$(call configure,build)
@@ -34,29 +42,37 @@ demo: build/build.ninja
 	$(call build,build,tideline)
 	build/tideline demo
 
-test: build/build.ninja
+test-programs: build/build.ninja
 	$(call build,build,all)
-	$(call run_tests,build)
-	$(call run_tests,build,reproductions) --verbose
 
-lint: build/build.ninja
-	@scripts/install-packages.sh scripts/debian-lint-packages.txt
-	$(call build,build,tideline_proto tideline_health_proto)
-	scripts/lint.sh build $(JOBS)
+test: test-programs
+	$(call run_suites,build,$(JOBS),$(DETERMINISTIC_SUITES))
+	$(call run_ctest,build,$(TEST_JOBS)) --label-exclude $(call match_suites,$(DETERMINISTIC_SUITES) reproductions)
+	$(call run_suites,build,1,reproductions) --verbose
 
-test-asan: packages
+# The linters have their own directory for the compile commands and generated headers, to run beside a build.
+lint: packages lint-packages
+	$(call configure,build-lint)
+	$(call build,build-lint,proto/all)
+	scripts/lint.sh build-lint $(JOBS)
+
+asan-programs: packages
 	$(call configure,build-asan,address$(comma)undefined)
 	$(call build,build-asan,tideline-sim $(ASAN_SUITES:=_test))
-	$(call run_tests,build-asan,$(ASAN_SUITES))
-	build-asan/tideline-sim --seed 1 --count $(ASAN_SEED_COUNT)
+
+test-asan: asan-programs
+	$(call run_suites,build-asan,$(TEST_JOBS),$(ASAN_SUITES))
+	build-asan/tideline-sim --seed 1 --count $(ASAN_SEED_COUNT) --jobs $(JOBS)
+
+tsan-programs: packages
+	$(call configure,build-tsan,thread)
+	$(call build,build-tsan,$(TSAN_SUITES:=_test))
 
 # Debian's gRPC is not instrumented, so ThreadSanitizer cannot see its synchronization.
 test-tsan: export TSAN_OPTIONS = ignore_noninstrumented_modules=1 halt_on_error=1 \
 	suppressions='$(CURDIR)/.ci/tsan-suppressions.txt'
-test-tsan: packages
-	$(call configure,build-tsan,thread)
-	$(call build,build-tsan,$(TSAN_SUITES:=_test))
-	$(call run_tests,build-tsan,$(TSAN_SUITES))
+test-tsan: tsan-programs
+	$(call run_suites,build-tsan,$(TEST_JOBS),$(TSAN_SUITES))
 
 install: build/build.ninja
 	$(call build,build,tideline tideline_client)
@@ -68,4 +84,4 @@ package: build/build.ninja
 	cd build && cpack
 
 clean:
-	rm -rf build build-asan build-tsan
+	rm -rf build build-lint build-asan build-tsan

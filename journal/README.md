@@ -1,0 +1,56 @@
+# Journal
+
+Why Tideline is built as it is: each problem, the options that were tried with their numbers, and the wrong guesses.
+Entries describe the code of their time. [The manual](../README.md#documentation) describes the present.
+
+- [decisions/](decisions) has one file for each design decision, and the patches of designs that lost.
+- [bugs/](bugs) has one file for each bug, named by its number, if it has one, and its symptom. Each gives the
+  cause, the fix, its test and its cost. `suspected-*.md` list leads and their verdicts.
+
+## Decisions
+
+- [Admission control and slow clients](decisions/admission.md)
+- [Baseline](decisions/baseline.md)
+- [Keeping the benchmark away from live data](decisions/benchmark-safety.md)
+- [Client libraries](decisions/client-library.md)
+- [The clock guard](decisions/clock-guard.md)
+- [Column pages](decisions/column-pages.md)
+- [What the fixes cost](decisions/cost-of-fixes.md)
+- [The disk at 1,000,000/s](decisions/disk-contention.md)
+- [Damaged, missing and deleted files](decisions/disk-damage.md)
+- [The encoding of epochs](decisions/epoch-encoding.md)
+- [Expressions and snapshots in the API](decisions/expression-and-snapshot-api.md)
+- [Fuzzing the parsers that need a cluster](decisions/fuzzing.md)
+- [Deleted rows, wide partitions and expensive scans](decisions/garbage-collection.md)
+- [Replicas that run but cannot work](decisions/gray-failures.md)
+- [The history checker](decisions/history-checker.md)
+- [Tables for history and for time-ordered ids](decisions/history-tables.md)
+- [Request ids of interactive transactions](decisions/interactive-request-ids.md)
+- [Links that fail while they look connected](decisions/link-failures.md)
+- [The load generator and its audit](decisions/load-generator.md)
+- [Controlling the processes of a local cluster](decisions/local-cluster.md)
+- [Lock queues, retries at the origin, and the choice of origin and decider](decisions/lock-queues.md)
+- [The write-ahead log](decisions/log.md)
+- [Checks that were loosened, or that avoided a fault](decisions/loosened-checks.md)
+- [Keeping to the memory budget](decisions/memory-budget.md)
+- [Connections, logs and health of a node](decisions/node-operation.md)
+- [CPU per transaction on the way to 1,000,000/s](decisions/performance.md)
+- [Epoch watermarks, dependency tracking and the consistent cut, beside published work](decisions/prior-art.md)
+- [Checking the documented promises from outside](decisions/promise-check.md)
+- [The protocol core: where it departs from the first design](decisions/protocol-core.md)
+- [The rule of request ids](decisions/request-id-rule.md)
+- [The scope and the digest of a request id](decisions/request-ids.md)
+- [Reading rows at an earlier clock](decisions/row-versions.md)
+- [Scaling out to 40 machines](decisions/scale-out.md)
+- [Scans, and rejections for size](decisions/scans-and-limits.md)
+- [Scheduling rules and the alternative designs](decisions/scheduling.md)
+- [The deterministic simulator](decisions/simulator.md)
+- [Snapshot reads](decisions/snapshot-reads.md)
+- [Clients that lack CPU time](decisions/starved-clients.md)
+- [Statements from the disk](decisions/statements-from-disk.md)
+- [The layout of the store](decisions/storage-layout.md)
+- [Storage simulation](decisions/storage-simulation.md)
+- [Tests run without their fixes](decisions/tests-without-their-fixes.md)
+- [Threads of a node](decisions/threading.md)
+- [The peer transport](decisions/transport.md)
+- [When a replica may vote](decisions/voting-rule.md)
