@@ -2,7 +2,7 @@
 
 1,000,000/s allows about 28 us of CPU per transaction, and less if the p99 excess is to stay within 25 ms. `d941184` needed 36 us
 at 700,000/s and saturated near 740,000/s. After the changes below, 1,000,000/s costs about 19 us.
-[Benchmarks](../docs/benchmarks.md) has the current figures.
+[Benchmarks](../../docs/performance/benchmarks.md) has the current figures.
 
 Two kinds of 32-core virtual machine were used. A **quiet** one ran nothing else. The **development** one had 3-5% steal time
 even when idle, and often other work, so its figures only compare runs that were made alternately.

@@ -3,7 +3,7 @@
 ## Problem
 
 On one machine, five nodes talk over loopback. The goal on separate machines was 2,500,000 `payments` a second on 40
-servers. [docs/scaling.md](../docs/scaling.md) has the hardware and the final figures. The figures here are single
+servers. [docs/scaling.md](../../docs/performance/scaling.md) has the hardware and the final figures. The figures here are single
 10 s trials on machines whose steal time changed by the minute, so only large differences mean anything.
 
 ## What did not work at first

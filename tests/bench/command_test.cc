@@ -162,7 +162,7 @@ TEST_F(LiveCluster, TheOverwriteFlagIsNeededOnce) {
 }
 
 TEST(BenchCommand, TheManualsWorkloadFileRuns) {
-  const std::string manual = read_file(TIDELINE_SOURCE_DIRECTORY "/docs/benchmarks.md");
+  const std::string manual = read_file(TIDELINE_SOURCE_DIRECTORY "/docs/performance/benchmarks.md");
   const size_t start = manual.find('\n', manual.find("```toml"));
   const MemoryFile workload_file;
   write_file(workload_file.get_path(), manual.substr(start, manual.find("```", start) - start));

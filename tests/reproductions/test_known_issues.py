@@ -82,9 +82,9 @@ def test_promise_holds(script, script_runs):
         pytest.skip(f"{script}: {description}")
 
 
-def test_readme_lists_the_issues_of_the_table():
-    section = (SOURCE_DIRECTORY / "README.md").read_text().split("\n## Known issues\n")[1].split("\n## ")[0]
-    rows = [line.strip("|").split("|") for line in section.splitlines() if re.match(r"\| \d", line)]
+def test_manual_lists_the_issues_of_the_table():
+    page = (SOURCE_DIRECTORY / "docs/reference/known-issues.md").read_text()
+    rows = [line.strip("|").split("|") for line in page.splitlines() if re.match(r"\| \d", line)]
     assert [row[0].strip() for row in rows] == sorted({*SCRIPTS_BY_ISSUE, *TABLE["scenarios"]}, key=int)
     for row in rows:
         assert len(row) == 4 and all(map(str.strip, row)), "expected a trigger, an effect and a workaround"
