@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Runs the benchmarks of docs/benchmarks.md, writes their JSON results, and prints one line for each."""
+"""Runs the benchmarks of docs/performance/results.md, writes their JSON, and prints one line for each."""
 
 import argparse
 import concurrent.futures

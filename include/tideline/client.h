@@ -1,4 +1,4 @@
-// The Tideline client. docs/clients.md has examples.
+// The Tideline client. docs/applications/cpp-and-python.md has examples.
 #pragma once
 
 #include <memory>

@@ -50,8 +50,8 @@ enum class RejectReason : uint8_t {
 
 enum class AbortReason : uint8_t { kNone, kRolledBack, kConflict, kOverloaded, kUnavailable };
 
-// What exactly ended a send as aborted or unknown. docs/admission.md explains each. A later release of the
-// server may send other values.
+// What exactly ended a send as aborted or unknown. docs/reference/causes.md explains each. A later release of
+// the server may send other values.
 enum class Cause : uint8_t {
   kNone,
   kDependencyLost,

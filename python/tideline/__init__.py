@@ -1,4 +1,4 @@
-"""The Python client of Tideline. docs/clients.md has examples."""
+"""The Python client of Tideline. docs/applications/cpp-and-python.md has examples."""
 
 from ._async_client import AsyncClient
 from ._blocking_client import Client

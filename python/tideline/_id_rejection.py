@@ -36,5 +36,5 @@ def make_id_rejection(guard_key: Key, attempt: Attempt) -> Transaction:
         # As a write, it leaves a shadow row, which excludes a delayed send without id_partition.
         rejection.delete(partition, guard_item)
     # The body may have failed before its debit. This write never runs, but makes the send name its payer
-    # (docs/api.md, Request ids), so that it ignores the equal ids of other payers.
+    # (docs/applications/request-ids.md), so that it ignores the equal ids of other payers.
     return rejection.delete(id_partition, b"")

@@ -47,7 +47,7 @@ class AbortReason(Enum):
 
 
 class Cause(Enum):
-    """What exactly ended a send as aborted or unknown. docs/admission.md explains each."""
+    """What exactly ended a send as aborted or unknown. docs/reference/causes.md explains each."""
 
     UNSPECIFIED = proto.CAUSE_UNSPECIFIED
     DEPENDENCY_LOST = proto.CAUSE_DEPENDENCY_LOST

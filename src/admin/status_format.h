@@ -1,4 +1,4 @@
-// The output of `tideline status`. docs/operations.md explains the columns and fields.
+// The output of `tideline status`. docs/operations/monitoring.md explains the columns and fields.
 #pragma once
 
 #include <string>

@@ -1,4 +1,4 @@
-// Writes rows as JSON Lines, in the export format of docs/api.md. Equal rows have equal lines.
+// Writes rows as JSON Lines, as in docs/applications/snapshot-reads.md. Equal rows have equal lines.
 #pragma once
 
 #include <fmt/format.h>

@@ -40,7 +40,7 @@ Transaction make_id_rejection(std::string_view id_partition, std::string_view gu
     rejection.remove(partition, guard_item);
   }
   // The body may have failed before its debit. This write never runs, but makes the send name its payer
-  // (docs/api.md, Request ids), so that it ignores the equal ids of other payers.
+  // (docs/applications/request-ids.md), so that it ignores the equal ids of other payers.
   rejection.remove(id_partition, "");
   return rejection;
 }

@@ -1,4 +1,4 @@
-// The cluster file: sites, nodes, shards and settings. docs/configuration.md describes the TOML format.
+// The cluster file: sites, nodes, shards and settings. docs/reference/configuration.md has the TOML format.
 #pragma once
 
 #include <algorithm>

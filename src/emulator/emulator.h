@@ -1,4 +1,4 @@
-// The link emulator: a UDP proxy between nodes that delays, limits and drops datagrams. See docs/network.md.
+// The link emulator: a UDP proxy that delays, limits and drops datagrams. See docs/internals/network.md.
 //
 // Each node has one proxy address, to which all other nodes send. The emulator identifies the sender by its
 // source address, which is its listen address.

@@ -1,4 +1,4 @@
-// Limits on requests and results. docs/api.md states them for users.
+// Limits on requests and results. docs/reference/limits.md states them for users.
 #pragma once
 
 #include <cstddef>

@@ -1,4 +1,4 @@
-// Carries frames between the nodes of a cluster, over one UDP socket for each node. See docs/network.md.
+// Carries frames between nodes, over one UDP socket for each node. See docs/internals/network.md.
 //
 // The frames of one lane arrive in order, at most once and intact. A frame is lost only if its lane's queue
 // is full, if either node restarts or its certificate expires, or if the peer has acknowledged nothing for

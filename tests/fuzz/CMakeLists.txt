@@ -5,7 +5,7 @@ target_link_libraries(tideline_fuzz_targets PUBLIC tideline_sim tideline_protoco
 
 add_component_test(fuzz tideline_fuzz_targets)
 
-# Other builds only compile the libFuzzer entry points. docs/testing.md has the commands.
+# Other builds only compile the libFuzzer entry points. docs/contributing/testing.md has the commands.
 add_library(tideline_fuzz_main OBJECT programs/fuzz_main.cc)
 target_link_libraries(tideline_fuzz_main PUBLIC tideline_fuzz_targets)
 if(TIDELINE_SANITIZER MATCHES "fuzzer-no-link")

@@ -1,4 +1,4 @@
-"""A client on the generated stubs that follows the retry rule of docs/api.md and records every send."""
+"""A client on the generated stubs that follows docs/applications/retries.md and records every send."""
 
 import itertools
 import random

@@ -1,4 +1,4 @@
-"""Checks what docs/api.md, configuration.md, operations.md and formats.md promise of the commands."""
+"""Checks what the manual promises of the commands."""
 
 import re
 import shutil

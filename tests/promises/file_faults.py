@@ -1,4 +1,4 @@
-"""Faults of the files in a data directory, by the layout of docs/formats.md."""
+"""Faults of the files in a data directory, by the layout of docs/internals/formats.md."""
 
 import os
 import shutil

@@ -17,7 +17,7 @@ HOT_GROUP_PREFIX = b"hot"
 
 
 def list_id_partitions(transaction: Message) -> list[bytes]:
-    """Returns the partitions that store the id of a write, by docs/api.md. The first two have its digest."""
+    """Returns the partitions that store the id of a write, by the manual. The first two have its digest."""
     first_partition = transaction.operations[0].partition
     if transaction.id_partition:
         return [first_partition, transaction.id_partition]

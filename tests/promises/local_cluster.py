@@ -1,4 +1,4 @@
-"""Drives a local five-site cluster through the commands of docs/operations.md."""
+"""Drives a local five-site cluster through the commands of docs/operations/local-cluster.md."""
 
 import http.client
 import subprocess

@@ -1,4 +1,4 @@
-"""Checks that two leaders without a link commit together, as the fault model of docs/guarantees.md says."""
+"""Checks that two leaders without a link commit together, as docs/fault-model.md says."""
 
 import time
 from collections.abc import Iterator

@@ -1,4 +1,4 @@
-"""Checks what docs/operations.md promises of certificates and metrics."""
+"""Checks what docs/operations/security.md promises of certificates and metrics."""
 
 import subprocess
 import time

@@ -1,4 +1,4 @@
-"""Generates the Python stubs from tideline.proto at import, with the command of docs/api.md."""
+"""Generates the Python stubs from tideline.proto at import, as in docs/applications/grpc.md."""
 
 import importlib
 import shutil

@@ -54,7 +54,7 @@ def get_epoch_lag(cluster, shard, node):
 
 
 def limit_bandwidth(cluster, source, destination, bytes_per_second):
-    """Set an emulator rule (docs/network.md), because `tideline cluster fault` has no flag for bandwidth."""
+    """Set an emulator rule, because `tideline cluster fault` has no flag for bandwidth."""
     rule = {
         "name": f"bandwidth {source} {destination}",
         "from": source,

@@ -1,4 +1,4 @@
-"""Runs the reproduction of each known issue as an expected failure. docs/testing.md describes the results."""
+"""Runs the reproduction of each known issue as an expected failure. See docs/contributing/testing.md."""
 
 import concurrent.futures
 import os

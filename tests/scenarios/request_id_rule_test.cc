@@ -1,4 +1,4 @@
-// Checks the promises of docs/api.md (Request ids) on all short sequences of sends of one id.
+// Checks the promises of docs/applications/request-ids.md on all short sequences of sends of one id.
 #include <set>
 
 #include "scenarios/scenario.h"

@@ -1,4 +1,4 @@
-// The scope of a request id, as docs/api.md states it. It shares no code with the protocol's rows.
+// The scope of a request id (docs/applications/request-ids.md). It shares no code with the protocol's rows.
 #pragma once
 
 #include <string_view>

@@ -1,4 +1,4 @@
-// The datagram formats. Fixed-width integers are little-endian. docs/network.md describes their use.
+// The datagram formats. Fixed-width integers are little-endian. docs/internals/network.md has their use.
 #pragma once
 
 #include <array>

@@ -1,4 +1,4 @@
-// Which stored rows of a request id belong to the request of a send (docs/api.md, Request ids).
+// Which stored rows of a request id belong to the request of a send (docs/applications/request-ids.md).
 #pragma once
 
 #include <cstdint>

@@ -1,6 +1,6 @@
 // A template describes the bytes of similar records: the constants that they share, and how each varying
 // field is coded. Packing a record leaves only those fields. A template knows no kind of record, and packs a
-// record only if unpacking restores exactly its bytes. docs/formats.md specifies the format.
+// record only if unpacking restores exactly its bytes. docs/internals/formats.md specifies the format.
 #pragma once
 
 #include <array>

@@ -1,7 +1,7 @@
 // Raft's leader election with pre-vote, for one of three replicas. One vote besides its own elects a replica.
 //
 // A replica votes and counts as a copy only if it knows a bound of all that it has ever acknowledged, and it
-// elects no log that ends before that bound. docs/architecture.md has the argument.
+// elects no log that ends before that bound. docs/internals/replication.md has the argument.
 #pragma once
 
 #include <optional>

@@ -1,5 +1,5 @@
-// Divides a node's memory budget between storage and the work in flight. docs/configuration.md lists the
-// shares, and journal/decisions/memory-budget.md has the measurements behind them.
+// Divides a node's memory budget between storage and the work in flight. docs/reference/configuration.md
+// lists the shares, and journal/decisions/memory-budget.md has the measurements behind them.
 #pragma once
 
 #include <cstdint>

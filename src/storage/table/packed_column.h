@@ -1,6 +1,6 @@
 // A column is a short list of short byte strings. Similar strings of one size share a shape, which records
 // the bits in which all of them agree. So each string stores only its other bits, and is decoded without its
-// neighbors. docs/formats.md has the format, and journal/decisions/column-pages.md the alternatives.
+// neighbors. docs/internals/formats.md has the format, and journal/decisions/column-pages.md the options.
 #pragma once
 
 #include <absl/container/inlined_vector.h>

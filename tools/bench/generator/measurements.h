@@ -10,7 +10,7 @@
 namespace tideline::bench {
 
 // X(name) for every count. Each arrival is in exactly one of commits, rejections, reads, abandoned,
-// unknown_outcomes and dropped. docs/benchmarks.md defines them all.
+// unknown_outcomes and dropped. docs/performance/benchmarks.md defines them all.
 #define TIDELINE_BENCH_COUNTS(X) \
   X(arrivals)                    \
   X(commits)                     \

@@ -33,8 +33,8 @@ struct RunOutcome {
   double audit_seconds = 0;
 };
 
-// docs/benchmarks.md lists the fields. An infinite latency is the string "infinite", and a figure that has no
-// data is null. A run that failed its audit has only its parameters and the audit.
+// docs/performance/benchmarks.md lists the fields. An infinite latency is the string "infinite", and a figure
+// that has no data is null. A run that failed its audit has only its parameters and the audit.
 Json summarize_run(const ClusterConfig& config, const RunOutcome& outcome);
 
 // Convert between a number and its JSON form: "infinite" for infinity, and null for NaN.

@@ -1,4 +1,4 @@
-// The description of a benchmark's traffic. docs/benchmarks.md describes the TOML format.
+// The description of a benchmark's traffic. docs/performance/benchmarks.md describes the TOML format.
 #pragma once
 
 #include <algorithm>

@@ -1,4 +1,4 @@
-// The program tideline-storage-sim. docs/testing.md describes it.
+// The program tideline-storage-sim. docs/contributing/testing.md describes it.
 #include <sys/mman.h>
 
 #include <CLI/CLI.hpp>
