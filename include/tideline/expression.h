@@ -100,7 +100,7 @@ class Expression {
   // The field numbers of tideline.v1.Expression.
   enum class Operator : uint8_t {
     kConstant = 1,
-    kValueOf,
+    kResultOf,
     kExists,
     kAdd,
     kSubtract,
@@ -131,7 +131,7 @@ class ReadHandle : public Expression {
  public:
   // Refers to whichever get has `operation_index`, in any transaction.
   explicit ReadHandle(uint32_t operation_index)
-      : Expression(Operator::kValueOf, operation_index), index_(operation_index) {}
+      : Expression(Operator::kResultOf, operation_index), index_(operation_index) {}
 
   // For Result::get_value.
   uint32_t get_index() const { return index_; }

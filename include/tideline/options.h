@@ -75,7 +75,8 @@ struct RequestOptions {
   ReadMode read_mode = ReadMode::kStrict;
   // A Result::token, copied by the call. The snapshot then has all that the token's request wrote or saw.
   std::string_view token;
-  // ReadMode::kLocal: the snapshot is at most this much older than the request. The default is 2 s.
+  // ReadMode::kLocal: the snapshot has every write to its partitions that was confirmed more than this long
+  // before the request. The default is 2 s.
   std::optional<std::chrono::milliseconds> max_staleness;
 };
 

@@ -84,7 +84,7 @@ class AsyncClient:
     ) -> SnapshotResult:
         """Execute the gets, scans and checks of `transaction` on a snapshot, which takes no locks.
 
-        By default it reads the nearest copies, which are at most `max_staleness` seconds old (2 if None) and
+        By default it reads the nearest copies, which lack at most `max_staleness` seconds (2 if None) and
         have all that the request behind `token` wrote or saw. A `fresh` snapshot has everything that was
         confirmed before the call.
         """

@@ -11,7 +11,7 @@ _Message = proto.Expression
 
 _MAX_NODE_COUNT = 64
 _CONSTANT_KEY = make_varint_key(_Message.CONSTANT_FIELD_NUMBER)
-_VALUE_OF_KEY = make_varint_key(_Message.VALUE_OF_FIELD_NUMBER)
+_RESULT_OF_KEY = make_varint_key(_Message.RESULT_OF_FIELD_NUMBER)
 _EXISTS_KEY = make_varint_key(_Message.EXISTS_FIELD_NUMBER)
 
 Operand = Union["Expression", int]
@@ -116,7 +116,7 @@ class ReadHandle(Expression):
         """Refer to whichever get has `index`, in any transaction."""
         if not 0 <= index < 1 << 32:
             raise ValueError(f"index is {index}; it must be the operation index of a get")
-        super().__init__(_VALUE_OF_KEY + encode_varint(index))
+        super().__init__(_RESULT_OF_KEY + encode_varint(index))
         # The key of the get's value in a result's `values`.
         self.index = index
 

@@ -61,7 +61,7 @@ void put_integer_argument(auto& fields, int constant_field, int expression_field
 // NOLINTNEXTLINE(misc-no-recursion): an Expression has at most 64 nodes.
 void shift_references(google::protobuf::Message& message, uint32_t offset) {
   if (auto* expression = google::protobuf::DynamicCastToGenerated<v1::Expression>(&message)) {
-    if (expression->has_value_of()) expression->set_value_of(expression->value_of() + offset);
+    if (expression->has_result_of()) expression->set_result_of(expression->result_of() + offset);
     if (expression->has_exists()) expression->set_exists(expression->exists() + offset);
   }
   const google::protobuf::Reflection& reflection = *message.GetReflection();

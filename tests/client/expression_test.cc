@@ -19,16 +19,16 @@ void expect_message(std::string_view bytes, const std::string& expected_text) {
 
 TEST(ExpressionTest, EncodesEveryOperator) {
   const ReadHandle read(2);
-  const std::string read_first = ": [{value_of: 2}, {constant: -5}]";
-  const std::string read_last = ": [{constant: -5}, {value_of: 2}]";
+  const std::string read_first = ": [{result_of: 2}, {constant: -5}]";
+  const std::string read_last = ": [{constant: -5}, {result_of: 2}]";
   const std::pair<Expression, std::string> cases[] = {
       {0, "constant: 0"},
       {INT64_MIN, "constant: -9223372036854775808"},
       {read + -5, "add" + read_first},
       {-5 - read, "subtract" + read_last},
-      {-read, "subtract: [{constant: 0}, {value_of: 2}]"},
-      {read * 3, "multiply_divide: [{value_of: 2}, {constant: 3}, {constant: 1}]"},
-      {read / 3, "multiply_divide: [{value_of: 2}, {constant: 1}, {constant: 3}]"},
+      {-read, "subtract: [{constant: 0}, {result_of: 2}]"},
+      {read * 3, "multiply_divide: [{result_of: 2}, {constant: 3}, {constant: 1}]"},
+      {read / 3, "multiply_divide: [{result_of: 2}, {constant: 1}, {constant: 3}]"},
       {min(read, -5), "min" + read_first},
       {max(-5, read), "max" + read_last},
       {read == -5, "equal" + read_first},
@@ -37,12 +37,12 @@ TEST(ExpressionTest, EncodesEveryOperator) {
       {read > -5, "less" + read_last},
       {read <= -5, "less_or_equal" + read_first},
       {read >= -5, "less_or_equal" + read_last},
-      {!read, "equal: [{value_of: 2}, {constant: 0}]"},
+      {!read, "equal: [{result_of: 2}, {constant: 0}]"},
       {read.exists() && read,
-       "select: [{exists: 2}, {not_equal: [{value_of: 2}, {constant: 0}]}, {constant: 0}]"},
+       "select: [{exists: 2}, {not_equal: [{result_of: 2}, {constant: 0}]}, {constant: 0}]"},
       {read.exists() || read,
-       "select: [{exists: 2}, {constant: 1}, {not_equal: [{value_of: 2}, {constant: 0}]}]"},
-      {read.value_or(7), "select: [{exists: 2}, {value_of: 2}, {constant: 7}]"},
+       "select: [{exists: 2}, {constant: 1}, {not_equal: [{result_of: 2}, {constant: 0}]}]"},
+      {read.value_or(7), "select: [{exists: 2}, {result_of: 2}, {constant: 7}]"},
   };
   for (const auto& [expression, text] : cases)
     expect_message<v1::Expression>(expression.get_encoded_message(), text);
@@ -63,12 +63,12 @@ TEST(ExpressionTest, EncodesEveryRole) {
   transaction.check_equals("p", "e", read).check("p", read);
   expect_message<v1::Transaction>(transaction.get_encoded_operations(), R"(operations: [
     {kind: GET partition: "p" item: "i"},
-    {kind: ADD partition: "p" item: "a" amount_expression {value_of: 0} min: 0 max_expression {value_of: 0} must_exist: true},
-    {kind: ADD partition: "p" item: "b" amount: -1 min_expression {value_of: 0}},
-    {kind: PUT partition: "p" item: "c" value_expression {value_of: 0} guard {exists: 0}},
-    {kind: STAMPED_PUT partition: "p" item: "d" value_expression {value_of: 0}},
-    {kind: CHECK_EQUALS partition: "p" item: "e" value_expression {value_of: 0}},
-    {kind: CHECK_CONDITION partition: "p" condition {value_of: 0}}])");
+    {kind: ADD partition: "p" item: "a" amount_expression {result_of: 0} min: 0 max_expression {result_of: 0} must_exist: true},
+    {kind: ADD partition: "p" item: "b" amount: -1 min_expression {result_of: 0}},
+    {kind: PUT partition: "p" item: "c" value_expression {result_of: 0} guard {exists: 0}},
+    {kind: STAMPED_PUT partition: "p" item: "d" value_expression {result_of: 0}},
+    {kind: CHECK_EQUALS partition: "p" item: "e" value_expression {result_of: 0}},
+    {kind: CHECK_CONDITION partition: "p" condition {result_of: 0}}])");
 }
 
 TEST(ExpressionTest, GuardKeepsTheIdPartitionWhenTheLengthOfTheOperationGrows) {
@@ -90,7 +90,7 @@ TEST(ExpressionTest, ExtendShiftsReferences) {
   EXPECT_EQ(whole.get_operation_count(), 6);
   expect_message<v1::Transaction>(whole.get_encoded_operations(), R"(operations: [
     {kind: GET partition: "r"}, {kind: GET partition: "q"}, {kind: GET partition: "p" item: "i"},
-    {kind: PUT partition: "p" item: "j" value_expression {add: [{value_of: 2}, {constant: 1}]} guard {exists: 2}},
+    {kind: PUT partition: "p" item: "j" value_expression {add: [{result_of: 2}, {constant: 1}]} guard {exists: 2}},
     {kind: GET partition: "s"}, {kind: DELETE partition: "t" guard {constant: 0}}])");
 }
 

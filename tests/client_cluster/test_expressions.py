@@ -184,7 +184,7 @@ def test_execute_prints_results_and_applies_an_id_once(cluster: LocalCluster, tm
     "text, status, message",
     [
         ('operations {kind: CHECK_CONDITION partition: "p" condition {constant: 0}}', 2, "check failed"),
-        ('operations {kind: CHECK_CONDITION partition: "p" condition {value_of: 0}}', 1, "an earlier get"),
+        ('operations {kind: CHECK_CONDITION partition: "p" condition {result_of: 0}}', 1, "an earlier get"),
         ('operations {kind: GET partition: "p"}\noperations {knd: GET}', 1, "line 2"),
         ('operations {kind: DELETE partition: "p"} discard_rejection: true', 1, "may set only"),
         ('operations {kind: DELETE partition: "p"} request_id: "other"', 1, "--id differs"),

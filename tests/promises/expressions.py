@@ -26,7 +26,7 @@ def make_expression(name: str, *operands: Message | int) -> Message:
 
 def make_reference(operation_index: int, default: int | None = None) -> Message:
     """Returns the integer of a GET, or `default` if that is set and the key is absent."""
-    value = api.Expression(value_of=operation_index)
+    value = api.Expression(result_of=operation_index)
     if default is None:
         return value
     return make_expression("select", api.Expression(exists=operation_index), value, default)
@@ -44,7 +44,7 @@ def evaluate_expression(expression: Message, results: Mapping[int, object]) -> i
             value = argument
         case "exists":
             value = results[argument] is not None
-        case "value_of":
+        case "result_of":
             value = results[argument]
             if not isinstance(value, int):
                 raise ExpressionError(api.MISSING_KEY if value is None else api.WRONG_TYPE)

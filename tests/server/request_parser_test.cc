@@ -32,6 +32,7 @@ TEST(RequestParserTest, NamesTheCauseOfAMalformedOperation) {
       {"kind: PUT", "value is not set"},
       {"kind: PUT bytes_value: '' integer_value: 0", "both bytes_value and integer_value are set"},
       {"kind: PUT integer_value: 1 must_exist: true", "PUT does not use the field must_exist"},
+      {"kind: ADD min: 0", "ADD sets neither amount nor amount_expression"},
       {"kind: ADD integer_value: 1", "ADD does not use the field integer_value"},
       {"kind: GET min: 0", "GET does not use the field min"},
       {"kind: DELETE end_item: 'z'", "DELETE does not use the field end_item"},
@@ -55,7 +56,7 @@ TEST(RequestParserTest, NamesTheCauseOfAMalformedExpression) {
       {"kind: CHECK_CONDITION condition {}", "an Expression sets no field"},
       {"kind: CHECK_CONDITION condition { constant: 1 exists: 0 }", "an Expression sets more than one field"},
       {"kind: CHECK_CONDITION condition { add { constant: 1 } }", "add takes 2 operands, but has 1"},
-      {"kind: CHECK_CONDITION condition { value_of: 1 }",
+      {"kind: CHECK_CONDITION condition { result_of: 1 }",
        "refers to operation 1, which is not an earlier get"},
       {"kind: CHECK_CONDITION condition { exists: 65536 }", "refers to operation 65536"},
       {"kind: GET guard { constant: 1 }", "the guard expression does not apply"},
@@ -74,8 +75,8 @@ TEST(RequestParserTest, NamesTheCauseOfAMalformedExpression) {
 TEST(RequestParserTest, ConvertsExpressionTreesToPostfixOrder) {
   const std::string bytes = parse_text<v1::Transaction>(R"(request_id: 'r'
       operations { kind: GET partition: 'p' }
-      operations { kind: ADD partition: 'q' guard { exists: 0 }
-                   max_expression { subtract: [{ constant: -7 }, { value_of: 0 }] } })")
+      operations { kind: ADD partition: 'q' amount: 0 guard { exists: 0 }
+                   max_expression { subtract: [{ constant: -7 }, { result_of: 0 }] } })")
                                 .SerializeAsString();
   TransactionParser parser = make_parser();
   ASSERT_TRUE(parser.parse_transaction(bytes).ok());

@@ -48,6 +48,8 @@ struct OperationOutline {
   // The value and expected_entries fields that occur.
   uint32_t field_mask = 0;
   bool has_expressions = false;
+  // `amount` or amount_expression occurs.
+  bool has_amount = false;
 };
 
 uint32_t get_optional_field_mask(const Operation& operation, const OperationOutline& outline) {
@@ -82,6 +84,7 @@ bool store_operation_field(const FieldReader& fields, Operation& operation, Oper
       return true;
     case make_varint_key(Message::kAmountFieldNumber):
       operation.amount = fields.get_signed();
+      outline.has_amount = true;
       return true;
     case make_varint_key(Message::kMinFieldNumber):
       operation.min = fields.get_signed();
@@ -106,9 +109,11 @@ bool store_operation_field(const FieldReader& fields, Operation& operation, Oper
     case make_bytes_key(Message::kExpectedEntriesFieldNumber):
       outline.field_mask |= make_field_mask(Message::kExpectedEntriesFieldNumber);
       return true;
+    case make_bytes_key(Message::kAmountExpressionFieldNumber):
+      outline.has_amount = true;
+      [[fallthrough]];
     case make_bytes_key(Message::kGuardFieldNumber):
     case make_bytes_key(Message::kConditionFieldNumber):
-    case make_bytes_key(Message::kAmountExpressionFieldNumber):
     case make_bytes_key(Message::kMinExpressionFieldNumber):
     case make_bytes_key(Message::kMaxExpressionFieldNumber):
     case make_bytes_key(Message::kValueExpressionFieldNumber):
@@ -269,6 +274,9 @@ absl::Status TransactionParser::parse_operation(std::string_view bytes, Operatio
   if ((outline.field_mask & kValueFieldMask) == kValueFieldMask) {
     return absl::InvalidArgumentError("both bytes_value and integer_value are set");
   }
+  // Some protobuf libraries drop a misspelt field, which would otherwise add 0.
+  if (operation.kind == OperationKind::kAdd && !outline.has_amount)
+    return absl::InvalidArgumentError("ADD sets neither amount nor amount_expression");
   if (outline.has_expressions) {
     std::string& expressions = converted_fields_.emplace_back();
     if (absl::Status status = convert_expressions(bytes, expressions); !status.ok()) return status;

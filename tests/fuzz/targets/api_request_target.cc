@@ -35,13 +35,13 @@ Corpus make_api_requests() {
               operations { kind: ADD partition: 'p' item: 'i' amount: -200 min: 0 max: 9 must_exist: true }
               operations { kind: CHECK_RANGE partition: 'p' limit: 5 expected_entries { integer_value: 1 } })",
            R"(request_id: 'r' operations { kind: GET partition: 'p' } operations { kind: GET partition: 'p' }
-              operations { kind: ADD partition: 'q' guard { less: [{ constant: 0 }, { value_of: 1 }] }
-                           amount_expression { multiply_divide: [{ value_of: 0 }, { constant: 3 }, { constant: 7 }] }
-                           max_expression { select: [{ exists: 0 }, { value_of: 0 }, { constant: -1 }] } })",
+              operations { kind: ADD partition: 'q' guard { less: [{ constant: 0 }, { result_of: 1 }] }
+                           amount_expression { multiply_divide: [{ result_of: 0 }, { constant: 3 }, { constant: 7 }] }
+                           max_expression { select: [{ exists: 0 }, { result_of: 0 }, { constant: -1 }] } })",
            R"(request_id: 'r' operations { kind: GET partition: 'p' }
               operations { kind: CHECK_CONDITION partition: 'p' condition { exists: 0 } }
               operations { kind: PUT partition: 'p'
-                           value_expression { min: [{ add: [{ value_of: 0 }, { constant: 1 }] }, { constant: 5 }] } })",
+                           value_expression { min: [{ add: [{ result_of: 0 }, { constant: 1 }] }, { constant: 5 }] } })",
            "operations { kind: SCAN partition: 'p' } read_options { mode: LOCAL max_staleness_ms: 500 }",
            "read_options { mode: PINNED page { kind: SUM shard: 3 partition_prefix: 'p' item: 'i' cursor: "
            "'c' } }"}) {
