@@ -243,8 +243,9 @@ class Sessions final : public PeerSessions {
     }
     Peer& peer = peers_[node];
     if (reply.record.identity != identity_) {
-      // The witness has given up this start for another one that ran, so that one has replaced this process.
-      is_replaced_ |= peer.has_accepted_start && reply.record.progress.start_count > identity_.start_count;
+      // A later start has run, so it has replaced this process. The witness may have missed this start.
+      is_replaced_ |= (peer.has_accepted_start || phase_ == Phase::kRunning) &&
+                      reply.record.progress.start_count > identity_.start_count;
       take_higher_start_count(reply.record, now);
       return;
     }
@@ -343,7 +344,11 @@ class Sessions final : public PeerSessions {
       send_hellos(now);
       return;
     }
-    if (is_local_witness_refuted()) record_.witnessed[node_].identity = identity_;
+    if (is_local_witness_refuted()) {
+      record_.witnessed[node_].identity = identity_;
+      // The waivers of a backup say nothing about the sites that the cluster has continued with since.
+      record_.history.waived_sites.clear();
+    }
     if (is_disk_empty_ || is_disk_stale()) {
       record_.recovery_start = identity_.start_count;
       // Its replicas recover from both of their peers, so no witness needs to compare what preceded that.
