@@ -1,6 +1,8 @@
-"""Runs the index and the hold expiry of docs/applications/recipes.md."""
+"""Runs the index and the hold expiry of docs/applications/recipes.md, and the program of the README."""
 
 import importlib
+import subprocess
+import sys
 
 import pytest
 from documentation import BLOCKS
@@ -44,3 +46,10 @@ def test_index_is_unique_and_follows_changes(client):
     assert client.execute(index.set_email("virginia/ann", "first", "second"))
     assert read_value(client, index.find_account("first")) is None
     assert read_value(client, index.find_account("second")) == b"virginia/ann"
+
+
+def test_readme_program_pays_once(cluster, client):
+    assert client.execute(Transaction().put("virginia/alice", "balance", 100))
+    for _ in range(2):
+        subprocess.run([sys.executable, "-c", BLOCKS["readme.py"], *cluster.endpoints], check=True)
+    assert read_value(client, Transaction().get("tokyo/bob", "balance")) == 30
