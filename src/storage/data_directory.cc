@@ -9,15 +9,10 @@
 #include "storage/io/storage_error.h"
 #include "storage/log/log_recovery.h"
 #include "storage/table/manifest.h"
-#include "storage/table/table_file.h"
-#include "storage/upgrade_checks.h"
 
 namespace tideline {
 namespace {
 
-constexpr std::string_view kIdentityName = "identity";
-constexpr std::string_view kRecordName = "record";
-constexpr std::string_view kRecordRole = "the node record";
 constexpr std::string_view kWaiverName = "waiver";
 constexpr std::string_view kMarkerName = "corrupt";
 // An empty file that distinguishes a store without a checkpoint from a mount point without its volume.
@@ -29,24 +24,16 @@ constexpr std::string_view kIncomingName = "incoming";
 // Present on a newly formatted volume.
 constexpr std::string_view kVolumeEntryName = "lost+found";
 
-// A missing directory has no entries.
-std::vector<std::string> list_entries(const Path& directory) {
-  if (!path_exists(directory)) return {};
-  std::vector<std::string> names = list_directory(directory);
-  std::erase(names, kVolumeEntryName);
-  return names;
-}
-
 // Returns an entry below `directory` that is not an empty mount point of the layout, or an empty path.
 Path find_content(const Path& directory) {
-  for (const std::string& name : list_entries(directory)) {
+  for (const std::string& name : list_volume_entries(directory)) {
     // An interrupted `init` or `rebuild` may leave it.
     if (name == "identity.tmp") continue;
     if (name != "data") return name;
-    for (const std::string& data_name : list_entries(directory / name)) {
+    for (const std::string& data_name : list_volume_entries(directory / name)) {
       const bool is_mount_point =
           data_name == "log" || (data_name.starts_with("shard-") && !Path(data_name).has_extension());
-      if (!is_mount_point || !list_entries(directory / name / data_name).empty())
+      if (!is_mount_point || !list_volume_entries(directory / name / data_name).empty())
         return Path(name) / data_name;
     }
   }
@@ -64,6 +51,13 @@ std::optional<std::string> read_unless_corrupt(absl::FunctionRef<std::optional<s
 }
 
 }  // namespace
+
+std::vector<std::string> list_volume_entries(const Path& directory) {
+  if (!path_exists(directory)) return {};
+  std::vector<std::string> names = list_directory(directory);
+  std::erase(names, kVolumeEntryName);
+  return names;
+}
 
 DataDirectory::DataDirectory(const StorageLocation& location, FileSystem& file_system, IfMissing if_missing)
     : directory_(std::filesystem::absolute(location.directory)),
@@ -88,28 +82,19 @@ void DataDirectory::initialize_contents(std::string_view record) {
   if (const Path content = find_content(directory_); !content.empty())
     throw_refusal(fmt::format("is not empty: it contains {:?}", content.string()));
   complete_layout();
-  commit_identity();
   write_record(record);
   create_log(file_system_, get_log_directory(), owner_, {});
 }
 
 void DataDirectory::declare_loss() {
-  MountMarkers markers = get_mount_markers();
-  if (load_owner() && !find_missing_directory() && !markers.find_unmounted_directory()) {
-    throw_refusal("lacks no directory; to rebuild all of its data, empty it first");
-  }
-  const bool has_data = has_log() || std::ranges::any_of(shards_, [&](ShardId shard) {
-                          return !list_entries(get_store_directory(shard)).empty();
-                        });
+  if (load_owner()) check_loss(find_missing_directory());
   // With this file and no manifest, the next start finds the store damaged, and records what it has lost.
   for (const ShardId shard : find_missing_checkpoints()) {
     create_directory(file_system_, get_store_directory(shard));
     const File marker(file_system_, get_store_directory(shard) / kCheckpointMarkerName, O_WRONLY | O_CREAT);
   }
   complete_layout();
-  markers.update_markers();
-  // Otherwise the next start may have files to upgrade.
-  if (!has_data) commit_identity();
+  get_mount_markers().update_markers();
   if (has_log()) return;
   remove_path(get_segment_path(get_log_directory(), 1));
   create_directory(file_system_, get_log_directory());
@@ -117,24 +102,28 @@ void DataDirectory::declare_loss() {
   create_log(file_system_, get_log_directory(), owner_, /*damaged_shards=*/shards_);
 }
 
+void DataDirectory::check_loss(const std::optional<Path>& missing_directory) const {
+  if (!missing_directory && !get_mount_markers().find_unmounted_directory())
+    throw_refusal("lacks no directory; to rebuild all of its data, empty it first");
+}
+
 void DataDirectory::check_contents() {
   if (!load_owner()) throw_missing(directory_);
-  for (const ShardId shard : shards_) {
-    if (owner_.is_upgrading)
-      check_manifest(file_system_, get_store_directory(shard) / "manifest", topology_, shard);
-  }
   check_subdirectories();
   for (const ShardId shard : shards_) {
-    const Path path = get_store_directory(shard) / "manifest";
-    if (owner_.is_upgrading || !path_exists(get_upgrade_marker_path(shard)) ||
-        !is_unowned_manifest(file_system_, path))
-      continue;
-    throw_refusal(
-        fmt::format("was upgraded without {}, so that volume was not mounted. The shard's current files are "
-                    "under its mount "
-                    "point: replace the files of the volume with them",
-                    path.string()));
+    if (const Path path = get_store_directory(shard) / kManifestName;
+        has_earlier_version(file_system_, path)) {
+      throw_misplaced_file(path,
+                           "predates the migration of its data directory, so it is from a backup, or its "
+                           "volume was not mounted "
+                           "then and the shard's current files are under its mount point");
+    }
   }
+}
+
+void DataDirectory::check_node_identity(const NodeIdentity& stored) const {
+  if (const std::string difference = stored.describe_difference(owner_.identity.node); !difference.empty())
+    throw_refusal(difference);
 }
 
 void DataDirectory::check_subdirectories() const {
@@ -173,8 +162,6 @@ std::optional<std::string> DataDirectory::recover_record() {
   }
   return record;
 }
-
-void DataDirectory::commit_identity() { write_identity(directory_ / "data"); }
 
 void DataDirectory::mark_log_used() {
   const File marker(file_system_, get_log_directory() / kUsedLogName, O_WRONLY | O_CREAT);
@@ -229,30 +216,30 @@ Waiver DataDirectory::take_waiver() {
   return waiver;
 }
 
-void DataDirectory::report_damage(std::string_view cause) {
+void DataDirectory::report_damage(const StorageError& error) {
   // Files also seem to be missing if their directory was moved or unmounted, and may then return intact.
   lock_file_->check_path();
-  if (!read_owner()) throw_missing(directory_);
+  if (!read_identity()) throw_missing(directory_);
   check_subdirectories();
   check_mounts();
-  write_envelope_file(file_system_, directory_ / kMarkerName, cause);
+  // The path is relative, because the directory may be moved before the next start.
+  write_envelope_file(
+      file_system_, directory_ / kMarkerName,
+      encode(error.get_corrupt_path().lexically_relative(directory_).string(), std::string(error.what())));
 }
 
 ReportedDamage DataDirectory::read_reported_damage() const {
-  const std::string cause = read_intact_file(directory_ / kMarkerName).value_or("");
-  // The directory may have been moved since, so only the end of the path counts.
-  const size_t path_offset = cause.rfind("/data/");
-  if (path_offset == std::string::npos) return {};
+  std::string relative_path;
+  std::string cause;
+  if (!decode(read_intact_file(directory_ / kMarkerName).value_or(""), relative_path, cause)) return {};
   spdlog::error("the previous process stopped with: {}", cause);
-  const auto names_path = [&](const Path& path) {
-    return cause.substr(path_offset + 1).starts_with(path.lexically_relative(directory_).string());
-  };
+  const Path path = directory_ / relative_path;
   ReportedDamage damage;
   for (const ShardId shard : shards_) {
-    if (names_path(get_store_directory(shard) / "")) damage.shard = shard;
+    if (path.parent_path() == get_store_directory(shard)) damage.shard = shard;
   }
   for (const uint64_t number : list_segments(get_log_directory())) {
-    if (names_path(get_segment_path(get_log_directory(), number))) damage.segment_number = number;
+    if (path == get_segment_path(get_log_directory(), number)) damage.segment_number = number;
   }
   return damage;
 }
@@ -270,25 +257,12 @@ Path DataDirectory::get_expectation_path(ShardId shard) const {
   return get_store_directory(shard).replace_extension(kCheckpointMarkerName);
 }
 
-Path DataDirectory::get_upgrade_marker_path(ShardId shard) const {
-  return get_store_directory(shard).replace_extension("upgraded-empty");
-}
-
 std::vector<ShardId> DataDirectory::find_missing_checkpoints() const {
   std::vector<ShardId> shards;
-  std::optional<std::set<ShardId>> checkpointed_shards;
   for (const ShardId shard : shards_) {
     const Path directory = get_store_directory(shard);
-    if (path_exists(directory / "manifest") || path_exists(directory / kCheckpointMarkerName)) continue;
-    // An earlier format version has no note outside the volume, so only its log tells.
-    const bool may_be_mount_point =
-        owner_.is_upgrading &&
-        list_entries(directory).size() == (path_exists(directory / kPlaceholderName) ? 1U : 0U);
-    if (may_be_mount_point && !checkpointed_shards)
-      checkpointed_shards = find_checkpointed_shards(file_system_, get_log_directory());
-    if (path_exists(get_expectation_path(shard)) ||
-        (may_be_mount_point && checkpointed_shards->contains(shard)))
-      shards.push_back(shard);
+    if (path_exists(directory / kManifestName) || path_exists(directory / kCheckpointMarkerName)) continue;
+    if (expects_checkpoint(shard)) shards.push_back(shard);
   }
   return shards;
 }
@@ -302,9 +276,9 @@ void DataDirectory::discard_store(ShardId shard) {
   // Without this file, the directory might be empty after the rebuild's transfer is abandoned.
   const File placeholder(file_system_, directory / kPlaceholderName, O_WRONLY | O_CREAT);
   // The manifest goes last: until then, a restart finds the store damaged and continues here.
-  std::vector<std::string> names = list_entries(directory);
+  std::vector<std::string> names = list_volume_entries(directory);
   std::stable_partition(names.begin(), names.end(),
-                        [](const std::string& name) { return name != "manifest"; });
+                        [](const std::string& name) { return name != kManifestName; });
   for (const std::string& name : names) {
     if (name != kPlaceholderName && name != kIncomingName) rename_path(directory / name, destination / name);
   }
@@ -338,31 +312,25 @@ std::optional<std::string> DataDirectory::read_record(const Path& directory) con
 }
 
 bool DataDirectory::load_owner() {
-  const std::optional<FileOwner> stored = read_owner();
-  if (!stored) return false;
-  owner_.is_upgrading = stored->is_upgrading;
-  if (stored->identity.incarnation != 0) owner_.identity = stored->identity;
-  return true;
+  const std::optional<DirectoryIdentity> stored = read_identity();
+  if (stored) owner_.identity = *stored;
+  return stored.has_value();
 }
 
 void DataDirectory::write_identity(const Path& directory) {
   write_envelope_file(file_system_, directory / kIdentityName, encode(owner_.identity));
 }
 
-std::optional<FileOwner> DataDirectory::read_owner() const {
-  std::optional<FileOwner> owner;
+std::optional<DirectoryIdentity> DataDirectory::read_identity() const {
+  std::optional<DirectoryIdentity> identity;
   for (const Path& directory : get_copy_directories()) {
-    const std::string bytes = read_intact_file(directory / kIdentityName).value_or("");
     DirectoryIdentity stored;
-    if (!decode(bytes, stored) && !decode(bytes, stored.node)) continue;
-    if (const std::string difference = stored.node.describe_difference(owner_.identity.node);
-        !difference.empty())
-      throw_refusal(difference);
-    // An upgrade writes the copy in data/ last. That copy counts, because the other files are beside it.
-    if (!owner || owner->identity.incarnation == 0)
-      owner = {stored, /*is_upgrading=*/directory == directory_ || stored.incarnation == 0};
+    if (!decode(read_intact_file(directory / kIdentityName).value_or(""), stored)) continue;
+    check_node_identity(stored.node);
+    // The copy in data/ counts, because the other files are beside it.
+    if (!identity) identity = std::move(stored);
   }
-  if (owner) return owner;
+  if (identity) return identity;
   if (const Path content = find_content(directory_); !content.empty())
     throw_refusal(fmt::format("has no intact identity file, but contains {:?}", content.string()));
   return std::nullopt;
@@ -382,42 +350,36 @@ bool DataDirectory::has_log() const {
 
 std::optional<Path> DataDirectory::find_missing_directory() const {
   const Path data_directory = directory_ / "data";
-  if (list_entries(data_directory).empty()) return data_directory;
+  if (list_volume_entries(data_directory).empty()) return data_directory;
   if (!has_log()) return get_log_directory();
   if (const std::vector<ShardId> shards = find_missing_checkpoints(); !shards.empty())
     return get_store_directory(shards.front());
-  // Before format version 3, which added this file, a store had no directory until its first checkpoint.
-  if (!path_exists(data_directory / kIdentityName)) return std::nullopt;
   for (const ShardId shard : shards_) {
-    if (list_entries(get_store_directory(shard)).empty()) return get_store_directory(shard);
+    if (list_volume_entries(get_store_directory(shard)).empty()) return get_store_directory(shard);
   }
   return std::nullopt;
 }
 
 void DataDirectory::complete_layout() {
-  if (owner_.is_upgrading) {
-    for (const ShardId shard : shards_) check_table_formats(file_system_, get_store_directory(shard));
-    check_epoch_formats(file_system_, get_log_directory());
-  }
-  // With the current format version in it, an older program refuses the directory instead of discarding it.
   write_identity(directory_);
+  create_store_directories(shards_);
+  write_identity(directory_ / "data");
+}
+
+void DataDirectory::create_store_directories(const std::vector<ShardId>& shards) {
   std::vector<Path> new_directories;
-  for (const ShardId shard : shards_) {
+  for (const ShardId shard : shards) {
     const Path directory = get_store_directory(shard);
     if (!path_exists(directory / kPlaceholderName)) new_directories.push_back(directory);
   }
   // Syncing after all creations takes one commit of the file system's journal instead of one for each shard.
   create_directory(file_system_, directory_ / "data");
-  for (const ShardId shard : shards_) {
-    if (!owner_.is_upgrading || path_exists(get_store_directory(shard) / "manifest")) continue;
-    const File marker(file_system_, get_upgrade_marker_path(shard), O_WRONLY | O_CREAT);
-  }
   for (const Path& directory : new_directories) {
     create_unsynced_directory(directory);
     const File placeholder(file_system_, directory / kPlaceholderName, O_WRONLY | O_CREAT);
   }
   // An existing placeholder may be that of a process that stopped before this sync.
-  for (const ShardId shard : shards_) sync_directory(file_system_, get_store_directory(shard));
+  for (const ShardId shard : shards) sync_directory(file_system_, get_store_directory(shard));
   sync_directory(file_system_, directory_ / "data");
 }
 

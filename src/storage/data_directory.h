@@ -8,11 +8,19 @@
 #include <vector>
 
 #include "storage/io/file_owner.h"
+#include "storage/io/storage_error.h"
 #include "storage/log/local_witness.h"
 #include "storage/mount_markers.h"
 #include "storage/node_storage.h"
 
 namespace tideline {
+
+constexpr std::string_view kIdentityName = "identity";
+constexpr std::string_view kRecordName = "record";
+constexpr std::string_view kRecordRole = "the node record";
+
+// Returns the names in `directory`, which may be missing, except those of a newly formatted volume.
+std::vector<std::string> list_volume_entries(const Path& directory);
 
 // The file in which the previous process found corruption, if it was one of a store or of the log.
 struct ReportedDamage {
@@ -48,12 +56,18 @@ class DataDirectory {
   void declare_loss();
   // Refuses the directory if it has another owner or lacks a subdirectory. Changes nothing.
   void check_contents();
+  // Refuses the directory if `stored` is the identity of another node.
+  void check_node_identity(const NodeIdentity& stored) const;
+  // Refuses the directory if a volume of its last start is not mounted.
+  void check_mounts() const;
+  // Refuses to declare a loss if there is no `missing_directory` and every volume is mounted.
+  void check_loss(const std::optional<Path>& missing_directory) const;
+  [[noreturn]] void throw_missing(const Path& path) const;
+  // Durably creates the directories of the stores of `shards`, unless they exist.
+  void create_store_directories(const std::vector<ShardId>& shards);
 
   // Checks the contents, repairs the identity and the record, and returns the durable record.
   std::optional<std::string> recover_record();
-  // Writes the second copy of the identity. It follows recover_record once the manifests and the last log
-  // segment name their owner, because from then on a file without one counts as damaged.
-  void commit_identity();
   // Notes in the log's directory that it is more than what `init` has left under a mount point.
   void mark_log_used();
   void write_record(std::string_view record);
@@ -67,20 +81,22 @@ class DataDirectory {
   // Removes the waiver durably. The result has no sites if there is none.
   Waiver take_waiver();
 
-  // Saves `cause`, the message of a corruption error, for the next start.
-  void report_damage(std::string_view cause);
+  // Saves a corruption error for the next start.
+  void report_damage(const StorageError& error);
   ReportedDamage read_reported_damage() const;
   void clear_reported_damage();
 
   // Notes outside the store's volume that it has a checkpoint. Without one, its directory then counts as a
   // mount point without its volume.
   void expect_checkpoint(ShardId shard);
+  bool expects_checkpoint(ShardId shard) const { return path_exists(get_expectation_path(shard)); }
   // Empties a store. Its files stay until a leader's snapshot arrives or remove_discarded_store is called,
   // because they may be the last ones if the other replicas are damaged too.
   void discard_store(ShardId shard);
   void remove_discarded_store(ShardId shard);
   bool has_discarded_store(ShardId shard) const;
 
+  const Path& get_path() const { return directory_; }
   const FileOwner& get_owner() const { return owner_; }
   const std::vector<ShardId>& get_shards() const { return shards_; }
   // The two directories that have a copy of the identity and of the record. The first copy is written first.
@@ -92,27 +108,22 @@ class DataDirectory {
   // Returns none if the file is missing or damaged.
   std::optional<std::string> read_intact_file(const Path& path) const;
   std::optional<std::string> read_record(const Path& directory) const;
-  // Refuses another node's directory. Returns none if it has no intact identity and no data, and the
-  // incarnation 0 for a directory of an earlier format version.
-  std::optional<FileOwner> read_owner() const;
+  // Refuses another node's directory. Returns none if it has no intact identity and no data.
+  std::optional<DirectoryIdentity> read_identity() const;
   // Sets owner_ from the disk, and returns false if the directory is empty.
   bool load_owner();
   void write_identity(const Path& directory);
   Waiver read_waiver() const;
   void check_subdirectories() const;
   MountMarkers get_mount_markers() const;
-  void check_mounts() const;
   std::optional<Path> find_missing_directory() const;
   bool has_log() const;
   // Returns the shards that have no checkpoint, although they are known to have had one.
   std::vector<ShardId> find_missing_checkpoints() const;
-  // Exists if the shard had no checkpoint at the upgrade.
-  Path get_upgrade_marker_path(ShardId shard) const;
   Path get_expectation_path(ShardId shard) const;
-  // Writes the first copy of the identity, and creates the directories of the stores.
+  // Writes the identity, and creates the directories of the stores.
   void complete_layout();
   Path get_discarded_store_directory(ShardId shard) const;
-  [[noreturn]] void throw_missing(const Path& path) const;
   [[noreturn]] void throw_refusal(std::string_view reason) const;
 
   const Path directory_;

@@ -43,12 +43,10 @@ class DiskNodeStorage final : public NodeStorage {
     record_ = directory_.recover_record();
     recover_replicas();
     directory_.mark_log_used();
-    directory_.commit_identity();
     recovered_sequence_ = log_->get_synced_sequence();
     take_waiver(machine_state);
     start_removal_detector();
     start_scrubber();
-    for (auto& [shard, store] : stores_) store.start_identification();
     timer_thread_ = std::jthread([this](const std::stop_token& stop_token) { run_timer(stop_token); });
   }
 
@@ -178,8 +176,7 @@ class DiskNodeStorage final : public NodeStorage {
     std::map<ShardId, EpochIndex> checkpoint_indexes;
     for (const ShardId shard : directory_.get_shards()) {
       const Path path = directory_.get_store_directory(shard);
-      // An upgrade has yet to check that it can read the store.
-      const bool needs_manifest = !context_.file_owner.is_upgrading && (is_log_full || is_full(path));
+      const bool needs_manifest = is_log_full || is_full(path);
       if (const std::optional<Manifest> manifest =
               needs_manifest ? read_durable_manifest(context_, path) : std::nullopt) {
         checkpoint_indexes[shard] = manifest->index;
@@ -391,7 +388,7 @@ class DiskNodeStorage final : public NodeStorage {
 
   void report_failure(const StorageError& error) {
     try {
-      if (error.is_corruption()) directory_.report_damage(error.what());
+      if (error.is_corruption()) directory_.report_damage(error);
     } catch (const StorageError& marker_error) {
       spdlog::error("cannot record the corruption: {}", marker_error.what());
     }

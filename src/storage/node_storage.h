@@ -96,7 +96,7 @@ class NodeStorage {
   static absl::Status waive_sites(const StorageLocation& location, const std::string& local_witness_name,
                                   const std::vector<SiteId>& sites);
   // Locks and recovers the directory. Fails, and loses nothing, if another process holds it, if it or a file
-  // in it belongs to another cluster, node, shard or topology, if its format version is unknown, or if it or
+  // in it belongs to another cluster, node, shard or topology, if it has another format version, or if it or
   // a subdirectory is missing or empty. The VoteState of a replica that has lost data to damage tells so.
   static absl::StatusOr<std::unique_ptr<NodeStorage>> open_storage(StorageConfig config);
   // Stops the storage threads. The workers must have stopped.

@@ -3,8 +3,6 @@
 #include <fstream>
 
 #include "storage/io/checksum.h"
-#include "storage/log/segment_writer.h"
-#include "storage/table/manifest.h"
 #include "storage/test_node.h"
 
 namespace tideline {
@@ -89,48 +87,6 @@ TEST_F(DataDirectoryTest, RefusesAnUnknownFormatVersionAndKeepsTheData) {
   std::ofstream(directory_ / "identity") << wrap_in_envelope("", kStorageFormatVersion + 1);
   EXPECT_THAT(get_open_error(), HasSubstr(fmt::format("has format version {}", kStorageFormatVersion + 1)));
   EXPECT_TRUE(path_exists(directory_ / "record"));
-}
-
-TEST_F(DataDirectoryTest, RefusesFormatVersionOneAndChangesNothing) {
-  const std::string identity(unwrap_envelope(read_file(directory_ / "identity"), "identity"));
-  remove_path(directory_ / "data" / "identity");
-  // The footer of a RocksDB table, which a directory of version 2 may have kept.
-  const std::string table = std::string(8, '.') + "\xF7\xCF\xF4\x85\xB7\x41\xE2\x88";
-  std::ofstream(node_.get_store_directory() / "1.sst") << table;
-  for (const uint32_t version : {1, 2}) {
-    std::ofstream(directory_ / "identity") << wrap_in_envelope(identity, version);
-    EXPECT_THAT(get_open_error(),
-                HasSubstr(version == 1 ? "identity has format version 1" : "1.sst has format version 1"));
-    EXPECT_EQ(read_file(directory_ / "identity"), wrap_in_envelope(identity, version));
-    EXPECT_EQ(read_file(node_.get_store_directory() / "1.sst"), table);
-    EXPECT_FALSE(path_exists(directory_ / "data" / "identity"));
-  }
-}
-
-TEST_F(DataDirectoryTest, RefusesEpochsAndCheckpointsOfVersionOneAndChangesNothing) {
-  const std::string identity =
-      wrap_in_envelope(unwrap_envelope(read_file(directory_ / "identity"), "identity"), 2);
-  remove_path(directory_ / "data" / "identity");
-  std::ofstream(directory_ / "identity") << identity;
-  const Path log_directory = directory_ / "data" / "log";
-  const uint64_t number = list_segments(log_directory).at(0);
-  SegmentWriter writer(node_.file_system, log_directory, {});
-  writer.start_segment({.format_version = 2, .number = number}, 0);
-  writer.write_frame(encode(LogRecord{.index = 1, .term = 1, .payload = "\2 epoch"}), 1);
-  writer.write_frame(encode(LogRecord{.index = 2, .term = 1, .payload = "\1 epoch"}), 2);
-  writer.publish_segment();
-  const std::string segment = read_file(get_segment_path(log_directory, number));
-  EXPECT_THAT(get_open_error(), HasSubstr(".log has an epoch of format version 1"));
-
-  const std::string manifest = wrap_in_envelope(encode_manifest({.index = 1, .metadata = "\1 state"}), 2);
-  std::ofstream(node_.get_store_directory() / "manifest") << manifest;
-  EXPECT_THAT(get_open_error(), HasSubstr("manifest has a checkpoint of format version 1"));
-
-  EXPECT_EQ(read_file(directory_ / "identity"), identity);
-  EXPECT_FALSE(path_exists(directory_ / "data" / "identity"));
-  EXPECT_EQ(read_file(node_.get_store_directory() / "manifest"), manifest);
-  EXPECT_EQ(list_segments(log_directory), std::vector{number});
-  EXPECT_EQ(read_file(get_segment_path(log_directory, number)), segment);
 }
 
 TEST_F(DataDirectoryTest, RefusesADirectoryWithUnrelatedFiles) {

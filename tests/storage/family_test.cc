@@ -63,25 +63,10 @@ class FamilyTest : public ::testing::Test {
     node_.poll_store();
   }
 
-  // Replaces the store with one run of format version 2, which has the items `balance`, `stamped 1` and
-  // `stamped 2`.
-  void install_mixed_run() {
-    save_checkpoint();
-    node_.close();
-    RunWriter writer(context_, node_.get_store_directory(), {kItemFamily});
-    for (const std::string& item : {std::string("balance"), make_stamped_item(1), make_stamped_item(2)})
-      writer.add_row(encode_item_key("p", item), encode(Value::make_bytes("old")));
-    const std::vector<std::vector<TableInfo>> runs = {writer.finish_run()};
-    mixed_path_ = get_table_path(node_.get_store_directory(), runs[0][0].file_id);
-    node_.write_manifest(encode(checkpoint_index_, 0U, std::string(), runs, decltype(runs)()));
-    node_.reopen();
-  }
-
   TestNode node_;
   StopSignal stop_signal_{[](const StorageError& error) { ADD_FAILURE() << error.what(); }};
   StoreContext context_{node_.file_system, stop_signal_, MemoryBudget(size_t{64} << 20)};
   EpochIndex checkpoint_index_ = 0;
-  Path mixed_path_;
 };
 
 TEST_F(FamilyTest, OtherItemsAreCompactedWithoutTheStampedOnes) {
@@ -154,55 +139,6 @@ TEST_F(FamilyTest, AVisitOfOneItemReadsOnlyItsFamily) {
   EXPECT_EQ(read_values("balance"), encode(Value::make_integer(kItemFamily)));
   EXPECT_EQ(read_values(make_stamped_item(1)), encode(Value::make_integer(kStampedFamily)));
   EXPECT_EQ(read_values(std::nullopt), read_values("balance") + read_values(make_stamped_item(1)));
-}
-
-TEST_F(FamilyTest, AMixedRunRevivesNoRowWhileOnlyOneFamilyHasCompactedIt) {
-  for (const Family family : {kItemFamily, kStampedFamily}) {
-    install_mixed_run();
-    const bool is_stamped = family == kStampedFamily;
-    const std::string deleted_item = is_stamped ? make_stamped_item(1) : "balance";
-    const std::string expected = encode_entry(is_stamped ? "balance" : make_stamped_item(1), "old") +
-                                 encode_entry(make_stamped_item(2), "old");
-    // No compaction has space.
-    node_.file_system.available_bytes = 0;
-    delete_item(deleted_item);
-    // With this row, the merge has a table to write.
-    node_.put_bytes("other", deleted_item, "new");
-    const uint64_t digest = node_.compute_digest();
-    // Overlapping runs of equal size, so that the family merges all of them and drops the tombstone.
-    for (size_t count = 0; count < get_tiering_rule(family, /*jitter=*/0).min_run_count; ++count) {
-      delete_item(deleted_item);
-      save_checkpoint();
-    }
-    // The volume has space only until that merge has started.
-    const auto count_tables = [&] { return list_files(node_.get_store_directory(), ".sst").size(); };
-    const size_t table_count = count_tables();
-    node_.file_system.set_blocked_suffix(".sst");
-    node_.file_system.available_bytes = uint64_t{1} << 40;
-    node_.get_store().set_serving(true);
-    EXPECT_NO_THROW(wait_until([&] { return count_tables() > table_count; }));
-    node_.file_system.available_bytes = 0;
-    node_.file_system.set_blocked_suffix(std::nullopt);
-    wait_for_manifest([&](const Manifest& manifest) { return !manifest.runs[family].back().at(0).is_mixed; });
-    for (int pass = 0; pass < 2; ++pass) {
-      EXPECT_TRUE(path_exists(mixed_path_));
-      EXPECT_EQ(scan_partition(), expected);
-      EXPECT_EQ(node_.read_row(make_key("p", deleted_item)), encode(Value{}));
-      EXPECT_EQ(node_.compute_digest(), digest);
-      node_.reopen();
-    }
-
-    node_.close();
-    node_.file_system.available_bytes = uint64_t{1} << 40;
-    node_.reopen();
-    save_checkpoint();
-    wait_until([&] {
-      node_.poll_store();
-      return !path_exists(mixed_path_);
-    });
-    EXPECT_EQ(scan_partition(), expected);
-    EXPECT_EQ(node_.compute_digest(), digest);
-  }
 }
 
 TEST_F(FamilyTest, RunsOfTimeOrderedRequestsAreConcatenatedWithoutACompaction) {

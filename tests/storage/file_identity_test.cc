@@ -3,7 +3,6 @@
 
 #include "storage/io/checksum.h"
 #include "storage/log/local_witness.h"
-#include "storage/log/segment_writer.h"
 #include "storage/table/table.h"
 #include "storage/table/table_format.h"
 #include "storage/test_node.h"
@@ -280,53 +279,6 @@ TEST_F(FileIdentityTest, ABlockOfAnotherTableIsCorrupt) {
   expect_corruption_on_read();
 }
 
-TEST_F(FileIdentityTest, ASmallTableOfAnEarlierVersionWithTheContentOfAnotherIsCorrupt) {
-  const auto [older_table, newer_table] = add_second_table();
-  Manifest manifest = node_.read_manifest();
-  visit_table_infos(manifest, [](TableInfo& table) { table.has_stored_id = false; });
-  node_.write_manifest(encode_manifest(manifest));
-  std::ofstream(newer_table) << read_file(older_table);
-  expect_corruption_on_read();
-}
-
-TEST_F(FileIdentityTest, ALargeTableOfAnEarlierVersionWithTheContentOfAnotherIsCorrupt) {
-  std::vector<Path> tables;
-  for (const EpochIndex index : {2, 3}) {
-    node_.reopen();
-    node_.put_bytes("p", "balance", std::to_string(index));
-    node_.put_bytes("p", "document", make_random_bytes(1 << 20, index));
-    node_.save_checkpoint(index);
-    node_.close();
-    tables.push_back(get_table_path(node_.get_store_directory(),
-                                    node_.read_manifest().runs[kItemFamily].at(0).at(0).file_id));
-  }
-  ASSERT_EQ(get_file_size(tables[0]), get_file_size(tables[1]));
-  Manifest manifest = node_.read_manifest();
-  TableInfo& newer_table = manifest.runs[kItemFamily].at(0).at(0);
-  newer_table.has_stored_id = false;
-  node_.write_manifest(encode_manifest(manifest));
-  std::ofstream(tables[1]) << read_file(tables[0]);
-  node_.reopen();
-  node_.get_store().start_read(1, make_key("p", "balance"));
-  node_.poll_store();
-  EXPECT_THAT(node_.wait_for_failure().ToString(), HasSubstr("checksum mismatch in " + tables[1].string()));
-}
-
-TEST_F(FileIdentityTest, ALargeTableOfAnEarlierVersionIsVerifiedBeforeAReadNeedsIt) {
-  node_.reopen();
-  node_.put_bytes("p", "document", make_random_bytes(1 << 20, 1));
-  node_.save_checkpoint(2);
-  node_.close();
-  Manifest manifest = node_.read_manifest();
-  TableInfo& table = manifest.runs[kItemFamily].at(0).at(0);
-  table.has_stored_id = false;
-  node_.write_manifest(encode_manifest(manifest));
-  const Path path = get_table_path(node_.get_store_directory(), table.file_id);
-  flip_byte(path, 1 << 19);
-  node_.reopen();
-  EXPECT_THAT(node_.wait_for_failure().ToString(), HasSubstr("checksum mismatch in " + path.string()));
-}
-
 TEST_F(FileIdentityTest, NoSyncCountsAfterTheOpenSegmentWasTruncated) {
   node_.reopen();
   fs::resize_file(get_last_segment(), 0);
@@ -470,143 +422,6 @@ TEST_F(LocalWitnessTest, DoesNotProveADiskThatReturnsAfterAnotherHasRun) {
   node_.close();
   swap_paths(directory_, backup_);
   EXPECT_FALSE(reopen_and_compare());
-}
-
-// A directory as format version 3 leaves it, whose log starts behind the checkpoint of shard 0.
-class UpgradeTest : public FileIdentityTest {
- protected:
-  UpgradeTest() {
-    // The partition of the fixture's row.
-    shard_ = node_.topology.find_shard("p");
-    Manifest manifest = node_.read_manifest();
-    visit_table_infos(manifest, [](TableInfo& table) { table.has_stored_id = false; });
-    const std::string identity = encode(node_.read_owner().identity.node);
-    for (const Path& directory : {directory_, directory_ / "data"}) {
-      std::ofstream(directory / "identity") << wrap_in_envelope(identity, 3);
-      std::ofstream(directory / "record") << wrap_in_envelope(TestNode::kInitialRecord, 3);
-    }
-    std::ofstream(node_.get_store_directory() / "manifest") << wrap_in_envelope(encode_manifest(manifest), 3);
-    remove_path(directory_ / "data/shard-0.checkpointed");
-    if (shard_ != 0) swap_paths(get_store(0), get_store(shard_));
-    for (const Path& path : list_files(node_.get_log_directory(), ".log")) remove_path(path);
-    SegmentWriter writer(node_.file_system, node_.get_log_directory(), {});
-    writer.start_segment({.format_version = 3, .number = 7, .shards = {{shard_, {}, 1}}}, 1);
-    writer.write_frame(encode(LogRecord{.kind = LogRecordKind::kVersionThreeVoteState,
-                                        .shard = shard_,
-                                        .vote_state = {kTerm, 1}},
-                              LogRecord{.shard = shard_, .index = 2, .term = kTerm, .payload = "epoch"}),
-                       2);
-    writer.publish_segment();
-    replace_with_copy(directory_, backup_);
-  }
-
-  Path get_store(int shard) const { return directory_ / "data" / ("shard-" + std::to_string(shard)); }
-  void downgrade_to_version_two() {
-    remove_path(directory_ / "data/identity");
-    remove_path(directory_ / "data/record");
-    for (ShardId shard = 0; shard < TestNode::kShardCount; ++shard) {
-      if (shard != shard_) remove_path(get_store(shard));
-    }
-  }
-  void expect_upgraded_data() {
-    node_.reopen();
-    const StoredReplica& replica = node_.replicas[shard_];
-    EXPECT_EQ(encode(replica.log.vote_state), encode(VoteState{kTerm, 1}));
-    EXPECT_EQ(replica.checkpoint.index, 1U);
-    EXPECT_EQ(replica.log.epochs.size(), 1U);
-    EXPECT_EQ(node_.storage->get_recovered_record(), TestNode::kInitialRecord);
-    node_.close();
-  }
-
-  const Path backup_ = directory_.string() + ".backup";
-  ShardId shard_ = 0;
-};
-
-TEST_F(UpgradeTest, SurvivesAStopAtEverySync) {
-  size_t sync_count = 0;
-  for (bool is_complete = false; !is_complete; ++sync_count) {
-    ASSERT_LT(sync_count, 1000U);
-    SCOPED_TRACE(sync_count);
-    replace_with_copy(backup_, directory_);
-    node_.file_system.set_remaining_sync_count(sync_count);
-    is_complete = node_.try_open().ok();
-    node_.file_system.set_remaining_sync_count(SIZE_MAX);
-    for (int start = 0; start < 2; ++start) expect_upgraded_data();
-  }
-  EXPECT_GT(sync_count, 10U);
-}
-
-TEST_F(UpgradeTest, FilesFromBeforeTheUpgradeAreDamagedAfterIt) {
-  expect_upgraded_data();
-  replace_with_copy(backup_ / get_store(shard_).lexically_relative(directory_), get_store(shard_));
-  replace_with_copy(backup_ / "data/log", node_.get_log_directory());
-  node_.reopen();
-  EXPECT_TRUE(node_.replicas[shard_].log.vote_state.is_damaged());
-  EXPECT_EQ(node_.replicas[shard_].checkpoint.index, 0U);
-  EXPECT_TRUE(node_.replicas[shard_].log.epochs.empty());
-}
-
-TEST_F(UpgradeTest, SwappedShardDirectoriesGetNoIdentity) {
-  const Path other_store = get_store((shard_ + 1) % TestNode::kShardCount);
-  swap_paths(get_store(shard_), other_store);
-  EXPECT_THAT(node_.try_open().ToString(), HasSubstr("has items of shard " + std::to_string(shard_)));
-  swap_paths(get_store(shard_), other_store);
-  expect_upgraded_data();
-}
-
-TEST_F(UpgradeTest, AMountPointWithTheFileOfInitIsRefused) {
-  const Path volume = directory_.string() + ".volume";
-  replace_with_copy(get_store((shard_ + 1) % TestNode::kShardCount), volume);
-  swap_paths(get_store(shard_), volume);
-  EXPECT_THAT(node_.try_open().ToString(), HasSubstr("is missing or has no data"));
-  swap_paths(get_store(shard_), volume);
-  expect_upgraded_data();
-}
-
-// The log shows no checkpoint of the other shard, so the upgrade cannot miss it.
-TEST_F(UpgradeTest, AVolumeThatIsMountedOnlyAfterTheUpgradeIsRefused) {
-  expect_upgraded_data();
-  const Path store = get_store((shard_ + 1) % TestNode::kShardCount);
-  std::ofstream(store / "manifest") << wrap_in_envelope(encode_manifest({.index = 1}), 3);
-  EXPECT_THAT(node_.try_open().ToString(), HasSubstr("so that volume was not mounted"));
-  remove_path(store / "manifest");
-  expect_upgraded_data();
-}
-
-TEST_F(UpgradeTest, AnUnmountedShardVolumeOfVersionTwoIsRefused) {
-  downgrade_to_version_two();
-  const Path volume = directory_.string() + ".volume";
-  fs::rename(get_store(shard_), volume);
-  fs::create_directory(get_store(shard_));
-  EXPECT_THAT(node_.try_open().ToString(),
-              HasSubstr(get_store(shard_).string() + " is missing or has no data"));
-  fs::rename(volume, get_store(shard_));
-  expect_upgraded_data();
-}
-
-// A start leaves the last frame out of its segment header, and repeats it. That frame has replaced epoch 2.
-TEST_F(UpgradeTest, ATruncationBeforeARestartIsNoSignOfACheckpoint) {
-  const auto shard = static_cast<ShardId>((shard_ + 1) % TestNode::kShardCount);
-  remove_path(get_store(shard));
-  fs::create_directory(get_store(shard));
-  std::ofstream(get_store(shard) / "present").flush();
-  const auto make_epoch = [&](EpochIndex index, Term term) {
-    return LogRecord{.shard = shard, .index = index, .term = term, .payload = "epoch"};
-  };
-  for (const Path& path : list_files(node_.get_log_directory(), ".log")) remove_path(path);
-  SegmentWriter writer(node_.file_system, node_.get_log_directory(), {});
-  writer.start_segment({.format_version = 3, .number = 1}, 0);
-  writer.write_frame(encode(make_epoch(1, 1), make_epoch(2, 1), make_epoch(3, 1)), 1);
-  const uint64_t end_offset = writer.get_end_offset();
-  writer.write_frame(encode(make_epoch(2, 2)), 2);
-  writer.publish_segment();
-  writer.start_segment(
-      {.format_version = 3, .number = 2, .previous_end_offset = end_offset, .shards = {{shard, {}, 3}}}, 1);
-  writer.write_frame(encode(make_epoch(2, 2)), 2);
-  writer.publish_segment();
-  ASSERT_EQ(node_.try_open(), absl::OkStatus());
-  node_.reopen();
-  EXPECT_EQ(node_.replicas[shard].log.epochs.size(), 2U);
 }
 
 }  // namespace

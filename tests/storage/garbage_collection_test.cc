@@ -101,19 +101,6 @@ TEST_F(GarbageCollectionTest, RowsThatAreReplacedDuringACompactionCountAsGarbage
   wait_for_table_bytes(0);
 }
 
-TEST_F(GarbageCollectionTest, AnIdleStoreCompactsTheRunsOfFormatVersionTwo) {
-  for (int pass = 0; pass < 2; ++pass) write_rows();
-  node_.close();
-  const Manifest manifest = node_.read_manifest();
-  node_.write_manifest(encode(manifest.index, manifest.snapshot_index, manifest.metadata,
-                              manifest.runs[kItemFamily], manifest.runs[kRequestFamily]));
-  restart_node(std::chrono::milliseconds(40));
-  wait_for_table_bytes(1.1 * kLiveBytes);
-  const RunSample sample = node_.read_manifest().samples[kItemFamily].at(0);
-  EXPECT_GE(sample.row_count, 32U);
-  EXPECT_EQ(sample.live_keys.size(), sample.row_count);
-}
-
 TEST_F(GarbageCollectionTest, AFlushKeepsOnlyTheTombstonesThatOlderRunsMayNeed) {
   node_.get_store().set_serving(true);
   for (const char* item : {"-", "5", "z"}) node_.put_bytes("p", item, "value");

@@ -1,7 +1,6 @@
 #include "storage/store/snapshot_format.h"
 #include "storage/table/table.h"
 #include "storage/test_node.h"
-#include "storage/version_three_table.h"
 
 namespace tideline {
 namespace {
@@ -18,23 +17,13 @@ class TableIdentityTest : public ::testing::Test {
     node.save_checkpoint(++index_);
   }
 
-  // The large run keeps the first of two identical tables out of the compaction of the second. Only the
-  // tables of earlier releases can be identical, since they contain no id.
+  // The large run keeps the first of two tables with equal rows out of the compaction of the second.
   void write_identical_tables(TestNode& node) {
     write_probe(node);
     node.put_bytes("ledger", "a", make_random_bytes(1 << 20, 1));
     node.save_checkpoint(++index_);
     write_probe(node);
-    node.close();
-    Manifest manifest = node.read_manifest();
-    visit_table_infos(manifest, [&](TableInfo& table) {
-      rewrite_table_as_version_three(node.file_system, node.get_store_directory(), table);
-    });
-    const auto& runs = manifest.runs[kItemFamily];
-    ASSERT_EQ(runs.size(), 3U);
-    ASSERT_EQ(runs.front().at(0).checksum, runs.back().at(0).checksum);
-    node.write_manifest(encode_manifest(manifest));
-    node.reopen();
+    ASSERT_EQ(node.read_manifest().runs[kItemFamily].size(), 3U);
   }
 
   void transfer_snapshot() {
@@ -72,18 +61,6 @@ class TableIdentityTest : public ::testing::Test {
 TEST_F(TableIdentityTest, ACompactionKeepsTheIdenticalTableOfAnotherRun) {
   write_identical_tables(leader_);
   transfer_snapshot();
-  check_compaction();
-}
-
-TEST_F(TableIdentityTest, ACompactionKeepsAFileThatAManifestOfVersionTwoNamesTwice) {
-  write_identical_tables(follower_);
-  follower_.close();
-  Manifest manifest = follower_.read_manifest();
-  auto& runs = manifest.runs[kItemFamily];
-  runs.front() = runs.back();
-  follower_.write_manifest(encode(manifest.index, manifest.snapshot_index, manifest.metadata, runs,
-                                  manifest.runs[kRequestFamily]));
-  follower_.reopen();
   check_compaction();
 }
 

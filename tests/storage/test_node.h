@@ -84,7 +84,6 @@ class TestNode {
   Path get_store_directory() const { return config.location.directory / "data" / "shard-0"; }
   FileOwner read_owner();
   Manifest read_manifest();
-  // `manifest` may be encoded as in an earlier format version.
   void write_manifest(std::string_view manifest);
 
   Log& get_log() const { return storage->get_log(0); }

@@ -17,20 +17,24 @@ std::optional<std::string_view> EpochDecoder::decode_epoch(std::string_view payl
   Decoder decoder(payload);
   EpochHeader header;
   if (!decoder.read(header) || !is_known_record_format(header.format_version)) return std::nullopt;
-  expanded_body.clear();
-  std::optional<std::string_view> body = decoder.get_remainder();
-  if (header.expanded_size != 0)
-    body = decompress_lz4_block(*body, header.expanded_size, get_expansion_memory);
-  if (!body.has_value() || header.packing_number == 0) return body;
+  return decode_body(decoder.get_remainder(), header.expanded_size, header.packing_number);
+}
 
-  if (header.packing_number == kFirstPackingNumber) {
+std::optional<std::string_view> EpochDecoder::decode_body(std::string_view bytes, uint32_t expanded_size,
+                                                          uint8_t packing_number) {
+  expanded_body.clear();
+  std::optional<std::string_view> body = bytes;
+  if (expanded_size != 0) body = decompress_lz4_block(*body, expanded_size, get_expansion_memory);
+  if (!body.has_value() || packing_number == 0) return body;
+
+  if (packing_number == kFirstPackingNumber) {
     counters_.assign(kCounterCount, 0);
     templates_.assign(kMaxTemplateCount, std::nullopt);
-  } else if (header.packing_number != get_next_packing_number(packing_number_)) {
+  } else if (packing_number != get_next_packing_number(packing_number_)) {
     return std::nullopt;
   }
-  packing_number_ = header.packing_number;
-  if (header.expanded_size == 0) {
+  packing_number_ = packing_number;
+  if (expanded_size == 0) {
     char* padded_body = get_expansion_memory(body->size());
     body = {padded_body, copy_bytes(padded_body, *body)};
   }

@@ -16,6 +16,9 @@ class EpochDecoder {
   // Returns the length-prefixed records of `payload`, which are valid until the thread's next call. Returns
   // none if it is malformed or does not follow the previous one; the state is then unusable.
   std::optional<std::string_view> decode_epoch(std::string_view payload);
+  // Like decode_epoch, for the bytes after an EpochHeader with these fields.
+  std::optional<std::string_view> decode_body(std::string_view bytes, uint32_t expanded_size,
+                                              uint8_t packing_number);
 
   // The initial state is the empty string.
   std::string encode_state() const;

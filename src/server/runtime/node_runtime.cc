@@ -11,6 +11,7 @@
 #include "protocol/session/node_record.h"
 #include "server/logging.h"
 #include "server/runtime/memory_plan.h"
+#include "storage/migration/migration.h"
 
 namespace tideline {
 namespace {
@@ -117,7 +118,7 @@ NodeRuntime::~NodeRuntime() {
 absl::Status NodeRuntime::start_node() {
   const NodeResources& resources = get_node_config().resources;
   const MemoryPlan plan(resources.memory_budget_bytes);
-  auto storage = NodeStorage::open_storage({
+  const StorageConfig storage_config{
       .location = make_storage_location(config_, topology_, options_.node),
       .options = {.memory_budget_bytes = plan.get_storage_bytes(),
                   .max_buffered_replica_count = plan.get_max_replica_count(),
@@ -125,7 +126,9 @@ absl::Status NodeRuntime::start_node() {
       .worker_count = static_cast<uint16_t>(workers_.size()),
       .wake_worker = [this](uint16_t worker_index) { worker_pool_.wake_worker(worker_index); },
       .local_witness_name = config_.get_local_witness_name(options_.node),
-  });
+  };
+  if (absl::Status status = migrate_data_directory(storage_config); !status.ok()) return status;
+  auto storage = NodeStorage::open_storage(storage_config);
   if (!storage.ok()) return storage.status();
   storage_ = *std::move(storage);
 

@@ -22,9 +22,7 @@ StoreContext::StoreContext(FileSystem& file_system, StopSignal& stop_signal, Mem
       page_pool({"store-page", kPageThreadCount, 5}, stop_signal),
       maintenance_pool({"store-maintain", 4, 5}, stop_signal),
       removal_pool({"store-remove", 1, 5}, stop_signal),
-      retry_pool({"store-retry", 1, 5}, stop_signal),
-      identification_pool({"store-identify", 1, 5}, stop_signal),
-      rewrite_pool({"store-rewrite", 1, 10}, stop_signal) {}
+      retry_pool({"store-retry", 1, 5}, stop_signal) {}
 
 SortMemory StoreContext::take_sort_memory() {
   const std::lock_guard lock(sort_memory_mutex_);
@@ -40,9 +38,9 @@ void StoreContext::recycle_sort_memory(SortMemory memory) {
 
 void StoreContext::stop_threads() {
   completed_reads.stop_waiting();
-  for (ThreadPool* pool : {&read_pool, &scan_pool, &long_scan_pool, &unlimited_scan_pool, &flush_pool,
-                           &compaction_pool, &digest_pool, &page_pool, &maintenance_pool, &removal_pool,
-                           &retry_pool, &identification_pool, &rewrite_pool})
+  for (ThreadPool* pool :
+       {&read_pool, &scan_pool, &long_scan_pool, &unlimited_scan_pool, &flush_pool, &compaction_pool,
+        &digest_pool, &page_pool, &maintenance_pool, &removal_pool, &retry_pool})
     pool->stop_threads();
 }
 

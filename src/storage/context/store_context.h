@@ -119,10 +119,6 @@ struct StoreContext {
   ThreadPool removal_pool;
   // Delays the next request of snapshot transfers that wait for disk space.
   ThreadPool retry_pool;
-  // The first verification of tables without an id.
-  ThreadPool identification_pool;
-  // Replaces those tables with ones that have an id.
-  ThreadPool rewrite_pool;
 
  private:
   std::mutex sort_memory_mutex_;

@@ -60,27 +60,29 @@ std::string wrap_in_envelope(std::string_view payload, uint32_t version) {
 std::string_view unwrap_envelope(std::string_view envelope, std::string_view description) {
   EnvelopeHeader header;
   if (envelope.size() < sizeof(header) || envelope.size() > INT_MAX) {
-    throw_corruption("{} has an invalid size of {} bytes", description, envelope.size());
+    throw_corruption(description, "{} has an invalid size of {} bytes", envelope.size());
   }
   std::memcpy(&header, envelope.data(), sizeof(header));
   if (header.checksum != compute_crc32c(envelope.substr(sizeof(header.checksum)))) {
-    throw_corruption("checksum mismatch in {}", description);
+    throw_corruption(description, "checksum mismatch in {}");
   }
-  if (header.version < kMinStorageFormatVersion || header.version > kStorageFormatVersion) {
-    throw StorageError(
-        absl::StatusCode::kFailedPrecondition,
-        fmt::format("{} has format version {}, but this program supports versions {} to {}", description,
-                    header.version, kMinStorageFormatVersion, kStorageFormatVersion));
+  if (header.version < kStorageFormatVersion)
+    throw_corruption(description, "{} has format version {}, not {}", header.version, kStorageFormatVersion);
+  if (header.version > kStorageFormatVersion) {
+    throw StorageError(absl::StatusCode::kFailedPrecondition,
+                       fmt::format("{} has format version {}, but this program supports versions up to {}",
+                                   description, header.version, kStorageFormatVersion));
   }
   return envelope.substr(sizeof(header));
 }
 
-void write_envelope_file(FileSystem& file_system, const Path& path, const absl::Cord& payload) {
+void write_envelope_file(FileSystem& file_system, const Path& path, const absl::Cord& payload,
+                         uint32_t version) {
   const Path temporary_path = path.string() + ".tmp";
   // In a copy made with hard links, a leftover file may be the original's current one.
   if (has_other_links(temporary_path)) remove_path(temporary_path);
   File file(file_system, temporary_path, O_WRONLY | O_CREAT | O_TRUNC);
-  const std::string header = encode_envelope_header(kStorageFormatVersion, payload);
+  const std::string header = encode_envelope_header(version, payload);
   file.write_bytes(header, 0);
   size_t offset = header.size();
   for (const auto chunk : payload.Chunks()) {
@@ -91,14 +93,20 @@ void write_envelope_file(FileSystem& file_system, const Path& path, const absl::
   rename_durably(file_system, temporary_path, path);
 }
 
-std::optional<std::string> read_envelope_file(FileSystem& file_system, const Path& path, uint32_t* version) {
+std::optional<std::string> read_envelope_file(FileSystem& file_system, const Path& path) {
   if (!path_exists(path)) return std::nullopt;
   DirectReader reader(file_system, path, 0);
-  const std::string_view envelope = reader.read_bytes(0, reader.get_file_size());
-  const std::string_view payload = unwrap_envelope(envelope, path.string());
-  if (version != nullptr)
-    std::memcpy(version, envelope.data() + offsetof(EnvelopeHeader, version), sizeof(*version));
-  return std::string(payload);
+  return std::string(unwrap_envelope(reader.read_bytes(0, reader.get_file_size()), path.string()));
+}
+
+bool has_earlier_version(FileSystem& file_system, const Path& path) {
+  if (!path_exists(path) || get_file_size(path) < sizeof(EnvelopeHeader)) return false;
+  DirectReader reader(file_system, path, 0);
+  EnvelopeHeader header;
+  reader.read_bytes(0, sizeof(header)).copy(reinterpret_cast<char*>(&header), sizeof(header));
+  return header.version < kStorageFormatVersion && reader.get_file_size() <= INT_MAX &&
+         header.checksum ==
+             compute_crc32c(reader.read_bytes(sizeof(header.checksum), reader.get_file_size()));
 }
 
 }  // namespace tideline

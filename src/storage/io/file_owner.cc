@@ -29,15 +29,11 @@ std::string NodeIdentity::describe_difference(const NodeIdentity& expected) cons
   return {};
 }
 
-void FileOwner::check_owner(const std::optional<DirectoryIdentity>& stored, const Path& path) const {
-  if (!stored) {
-    if (!is_upgrading) throw_corruption("{} predates the upgrade of its data directory", path.string());
-    return;
-  }
-  if (const std::string difference = stored->node.describe_difference(identity.node); !difference.empty())
+void FileOwner::check_owner(const DirectoryIdentity& stored, const Path& path) const {
+  if (const std::string difference = stored.node.describe_difference(identity.node); !difference.empty())
     throw_misplaced_file(path, difference);
-  if (stored->incarnation != identity.incarnation)
-    throw_corruption("{} is from another data directory of this node", path.string());
+  if (stored.incarnation != identity.incarnation)
+    throw_corruption(path, "{} is from another data directory of this node");
 }
 
 void FileOwner::write_file(FileSystem& file_system, const Path& path, std::string_view role,
@@ -51,13 +47,8 @@ void FileOwner::write_file(FileSystem& file_system, const Path& path, std::strin
 std::optional<std::string> FileOwner::read_file(FileSystem& file_system, const Path& path,
                                                 std::string_view role,
                                                 std::vector<uint64_t>* start_ids) const {
-  uint32_t version = 0;
-  std::optional<std::string> bytes = read_envelope_file(file_system, path, &version);
+  std::optional<std::string> bytes = read_envelope_file(file_system, path);
   if (!bytes) return std::nullopt;
-  if (version < kOwnedFormatVersion) {
-    check_owner(std::nullopt, path);
-    return bytes;
-  }
   TrailerSize trailer_size = 0;
   take_suffix(*bytes, sizeof(trailer_size))
       .copy(reinterpret_cast<char*>(&trailer_size), sizeof(trailer_size));
@@ -65,7 +56,7 @@ std::optional<std::string> FileOwner::read_file(FileSystem& file_system, const P
   std::string stored_role;
   std::vector<uint64_t> stored_start_ids;
   if (!decode(take_suffix(*bytes, trailer_size), stored_identity, stored_role, stored_start_ids))
-    throw_corruption("{} is malformed", path.string());
+    throw_corruption(path, "{} is malformed");
   if (stored_role != role) throw_misplaced_file(path, fmt::format("is {:?}, not {:?}", stored_role, role));
   check_owner(stored_identity, path);
   if (start_ids != nullptr) *start_ids = std::move(stored_start_ids);

@@ -12,9 +12,6 @@
 
 namespace tideline {
 
-// The first format version whose files name their owner.
-constexpr uint32_t kOwnedFormatVersion = 4;
-
 struct NodeIdentity {
   std::string cluster_id;
   std::string node_name;
@@ -28,7 +25,7 @@ struct NodeIdentity {
 
 struct DirectoryIdentity {
   NodeIdentity node;
-  // Random for each data directory that `init`, `rebuild` or an upgrade sets up.
+  // Random for each data directory that `init`, `rebuild` or a migration sets up.
   uint64_t incarnation = 0;
 
   TIDELINE_FIELDS(node, incarnation)
@@ -37,8 +34,8 @@ struct DirectoryIdentity {
 // Methods throw StorageError.
 struct FileOwner {
   // Refuses the file at `path` if `stored` is another node, because that node may need it. Throws corruption
-  // if it is an earlier incarnation of this node, or none although the upgrade is complete.
-  void check_owner(const std::optional<DirectoryIdentity>& stored, const Path& path) const;
+  // if it is an earlier incarnation of this node.
+  void check_owner(const DirectoryIdentity& stored, const Path& path) const;
 
   // Like write_envelope_file and read_envelope_file. `role` tells apart the files of one owner, as in
   // "the manifest of shard-3", and a file with another role is refused. The file also stores `start_ids`.
@@ -52,8 +49,6 @@ struct FileOwner {
                                        std::vector<uint64_t>* start_ids = nullptr) const;
 
   DirectoryIdentity identity;
-  // The directory had an earlier format version at this start, so its files may lack an owner.
-  bool is_upgrading = false;
   // Random for each start. Its log segments and manifests name it.
   uint64_t start_id = 0;
   // The start_id of the last log segment that this start found, or 0 if the log tells none.

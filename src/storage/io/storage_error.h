@@ -5,6 +5,7 @@
 #include <fmt/format.h>
 
 #include <atomic>
+#include <filesystem>
 #include <functional>
 #include <stdexcept>
 #include <string>
@@ -13,20 +14,27 @@ namespace tideline {
 
 class StorageError : public std::runtime_error {
  public:
-  StorageError(absl::StatusCode code, const std::string& message) : runtime_error(message), code_(code) {}
+  StorageError(absl::StatusCode code, const std::string& message, std::filesystem::path corrupt_path = {})
+      : runtime_error(message), code_(code), corrupt_path_(std::move(corrupt_path)) {}
 
   absl::Status get_status() const { return {code_, what()}; }
   bool is_corruption() const { return code_ == absl::StatusCode::kDataLoss; }
+  // The damaged file, which tells the next start what to rebuild. Empty unless is_corruption.
+  const std::filesystem::path& get_corrupt_path() const { return corrupt_path_; }
 
  private:
   absl::StatusCode code_;
+  std::filesystem::path corrupt_path_;
 };
 
-// The message must have the path of the damaged file, which tells the next start what to rebuild.
+// `path` is the damaged file, and also the first argument of `format`.
 template <typename... Arguments>
-[[noreturn]] void throw_corruption(fmt::format_string<Arguments...> format, Arguments&&... arguments) {
-  throw StorageError(absl::StatusCode::kDataLoss,
-                     "corrupt data: " + fmt::format(format, std::forward<Arguments>(arguments)...));
+[[noreturn]] void throw_corruption(const std::filesystem::path& path,
+                                   fmt::format_string<std::string, Arguments...> format,
+                                   Arguments&&... arguments) {
+  throw StorageError(
+      absl::StatusCode::kDataLoss,
+      "corrupt data: " + fmt::format(format, path.string(), std::forward<Arguments>(arguments)...), path);
 }
 
 // Stops all storage work of a node at the first error, or when the node closes. Thread-safe.

@@ -49,7 +49,7 @@ std::optional<Frame> parse_frame(std::string_view segment, size_t offset, std::o
 void verify_segment(FileSystem& file_system, const Path& path, uint64_t end_offset,
                     absl::FunctionRef<void(size_t)> on_read) {
   constexpr size_t kWindowBytes = size_t{256} << 10;
-  if (!path_exists(path)) throw_corruption("{} is missing", path.string());
+  if (!path_exists(path)) throw_corruption(path, "{} is missing");
   DirectReader reader(file_system, path, kWindowBytes);
   std::optional<uint64_t> salt;
   for (uint64_t offset = 0; offset < end_offset;) {
@@ -57,7 +57,7 @@ void verify_segment(FileSystem& file_system, const Path& path, uint64_t end_offs
     reader.read_bytes(offset, sizeof(header)).copy(reinterpret_cast<char*>(&header), sizeof(header));
     const size_t size = std::min(get_frame_size(header.body_size), end_offset - offset);
     if (!parse_frame_bytes(reader.read_bytes(offset, size), offset, salt)) {
-      throw_corruption("invalid frame at offset {} of {}", offset, path.string());
+      throw_corruption(path, "invalid frame at offset {1} of {0}", offset);
     }
     salt = header.salt;
     offset += size;

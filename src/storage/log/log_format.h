@@ -45,24 +45,14 @@ std::optional<Frame> parse_frame(std::string_view segment, size_t offset, std::o
 void verify_segment(FileSystem& file_system, const Path& path, uint64_t end_offset,
                     absl::FunctionRef<void(size_t)> on_read);
 
-// Visits the fields that a vote state has before format version 4.
-void visit_version_three_fields(VoteState& vote_state, auto& visit) {
-  visit(vote_state.term, vote_state.voted_for, vote_state.recovered_start);
-}
-
 struct ShardSummary {
   ShardId shard = 0;
   VoteState vote_state;
   EpochIndex last_index = 0;
-  // 0 if it is unknown, as before format version 4.
+  // 0 if it is unknown.
   Term last_term = 0;
 
-  // The fields of format version 3. SegmentHeader appends the others separately.
-  void visit_fields(auto& visit) {
-    visit(shard);
-    visit_version_three_fields(vote_state, visit);
-    visit(last_index);
-  }
+  TIDELINE_FIELDS(shard, vote_state, last_index, last_term)
 };
 
 // The body of a segment's first frame.
@@ -79,19 +69,11 @@ struct SegmentHeader {
   // See FileOwner. It is 0 in the segment of a new log.
   uint64_t start_id = 0;
 
-  bool has_owner() const { return format_version >= kOwnedFormatVersion; }
-  void visit_fields(auto& visit) {
-    visit(format_version, number, previous_end_offset, shards);
-    if (!has_owner()) return;
-    visit(previous_salt, owner, start_id);
-    for (ShardSummary& summary : shards)
-      visit(summary.vote_state.verified_continuity_id, summary.vote_state.min_log_end, summary.last_term);
-  }
+  TIDELINE_FIELDS(format_version, number, previous_end_offset, shards, previous_salt, owner, start_id)
 };
 
 enum class LogRecordKind : uint8_t {
   kEpoch,
-  kVersionThreeVoteState,
   kDiscardEpochs,
   kVoteState,
   kLast = kVoteState,
@@ -109,12 +91,9 @@ struct LogRecord {
   void visit_fields(auto& visit) {
     visit(kind, shard);
     if (kind == LogRecordKind::kEpoch) visit(index, term, payload);
-    if (kind == LogRecordKind::kVersionThreeVoteState) visit_version_three_fields(vote_state, visit);
     if (kind == LogRecordKind::kVoteState) visit(vote_state);
   }
-  bool has_vote_state() const {
-    return kind == LogRecordKind::kVoteState || kind == LogRecordKind::kVersionThreeVoteState;
-  }
+  bool has_vote_state() const { return kind == LogRecordKind::kVoteState; }
   Epoch copy_epoch() const { return {index, term, std::make_shared<const std::string>(payload)}; }
 };
 

@@ -23,7 +23,8 @@ void LogIndex::add_segment(uint64_t number, uint64_t salt, uint64_t end_offset) 
   segments.push_back({number, salt, segments.empty() ? 0 : get_end_position(), end_offset});
 }
 
-void LogIndex::add_frame(const Frame& frame, absl::FunctionRef<void(const LogRecord&)> on_record) {
+void LogIndex::add_frame(const Path& directory, const Frame& frame,
+                         absl::FunctionRef<void(const LogRecord&)> on_record) {
   Segment& segment = segments.back();
   for (Decoder decoder(frame.body); !decoder.is_empty();) {
     std::string_view bytes = decoder.get_remainder();
@@ -31,7 +32,8 @@ void LogIndex::add_frame(const Frame& frame, absl::FunctionRef<void(const LogRec
     LogRecord record;
     const auto shard = decoder.read(record) ? shards.find(record.shard) : shards.end();
     if (shard == shards.end()) {
-      throw_corruption("invalid record at offset {} of log segment {}", offset, segment.number);
+      throw_corruption(get_segment_path(directory, segment.number), "invalid record at offset {1} of {0}",
+                       offset);
     }
     bytes.remove_suffix(decoder.get_remainder().size());
     if (record.has_vote_state()) {

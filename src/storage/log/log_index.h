@@ -70,7 +70,9 @@ struct LogIndex {
 
   void add_segment(uint64_t number, uint64_t salt, uint64_t end_offset);
   // Adds the records of the next frame of the last segment, and passes each to `on_record`.
-  void add_frame(const Frame& frame, absl::FunctionRef<void(const LogRecord&)> on_record);
+  // `directory` is that of the segments.
+  void add_frame(const Path& directory, const Frame& frame,
+                 absl::FunctionRef<void(const LogRecord&)> on_record);
   // Returns the number of the removed segment.
   uint64_t remove_oldest_segment();
   // Sets needed_until of the segment with the shard's epoch `index`, or of the last if it is yet to be

@@ -17,9 +17,7 @@ struct LoadedSegment {
   SegmentHeader header;
 
   bool is_successor_of(const LoadedSegment& previous) const {
-    return header.number == previous.header.number + 1 &&
-           (header.has_owner() ? header.previous_salt == previous.first_frame.salt
-                               : !previous.header.has_owner());
+    return header.number == previous.header.number + 1 && header.previous_salt == previous.first_frame.salt;
   }
 };
 
@@ -32,14 +30,13 @@ bool read_segment(FileSystem& file_system, const Path& directory, uint64_t numbe
   if (!frame) return false;
   segment.first_frame = frame->header;
   return decode(frame->body, segment.header) && segment.header.number == number &&
-         segment.header.format_version <= kStorageFormatVersion;
+         segment.header.format_version == kStorageFormatVersion;
 }
 
 // Throws if the segment is another node's.
 bool is_own_segment(const Path& directory, const FileOwner& owner, const SegmentHeader& header) {
   try {
-    owner.check_owner(header.has_owner() ? std::optional(header.owner) : std::nullopt,
-                      get_segment_path(directory, header.number));
+    owner.check_owner(header.owner, get_segment_path(directory, header.number));
     return true;
   } catch (const StorageError& error) {
     if (!error.is_corruption()) throw;
@@ -93,15 +90,6 @@ class LogRecovery {
     }
     is_tail_lost_ = segment.bytes.empty() || segment.header.number != numbers.back() ||
                     known_damage_.segment_number == numbers.back();
-    // A segment without an owner counts only as the predecessor of one that has it.
-    if (segment.bytes.empty() || has_right_owner(segment.header)) return;
-    is_tail_lost_ = true;
-    segment.bytes = {};
-    logs_.clear();
-    index_.segments.clear();
-    index_.sequence = 0;
-    for (auto& [shard, log] : index_.shards)
-      log = {.checkpoint_index = log.checkpoint_index, .snapshot_index = log.snapshot_index};
   }
 
   bool load_segment(uint64_t number, LoadedSegment& segment) const {
@@ -110,11 +98,7 @@ class LogRecovery {
                     get_segment_path(directory_, number).string());
       return false;
     }
-    return !segment.header.has_owner() || has_right_owner(segment.header);
-  }
-
-  bool has_right_owner(const SegmentHeader& header) const {
-    return is_own_segment(directory_, owner_, header);
+    return is_own_segment(directory_, owner_, segment.header);
   }
 
   void restart_replay(const SegmentHeader& header) {
@@ -122,7 +106,9 @@ class LogRecovery {
     index_.segments.clear();
     for (const ShardSummary& summary : header.shards) {
       const auto shard = index_.shards.find(summary.shard);
-      if (shard == index_.shards.end()) throw_corruption("the log has the unknown shard {}", summary.shard);
+      if (shard == index_.shards.end())
+        throw_corruption(get_segment_path(directory_, header.number), "{} has the unknown shard {}",
+                         summary.shard);
       shard->second.vote_state = summary.vote_state;
       shard->second.last_index = summary.last_index;
       shard->second.last_term = summary.last_term;
@@ -199,7 +185,7 @@ class LogRecovery {
       if (is_store_lost || has_gap) {
         append_encoded(records, LogRecord{.kind = LogRecordKind::kDiscardEpochs, .shard = shard});
         vote_state.min_log_end = std::max(vote_state.min_log_end, LogEnd{log.last_term, log.last_index});
-        // The log may have no epoch behind a snapshot, and before format version 4 no term.
+        // The log may have no epoch behind a snapshot, and after a migration no term.
         const bool is_end_known = log.last_index > 0 ? log.last_term != 0 : vote_state.min_log_end.term != 0;
         if (!is_end_known) vote_state.recovered_start = VoteState::kDamaged;
       } else if (!are_all_damaged) {
@@ -212,7 +198,7 @@ class LogRecovery {
   }
 
   void replay_frame(const Frame& frame) {
-    index_.add_frame(frame, [this](const LogRecord& record) {
+    index_.add_frame(directory_, frame, [this](const LogRecord& record) {
       if (record.has_vote_state()) return;
       std::vector<Epoch>& epochs = logs_[record.shard].epochs;
       if (record.kind == LogRecordKind::kDiscardEpochs) return epochs.clear();

@@ -23,7 +23,7 @@ void create_log(FileSystem& file_system, const Path& directory, const FileOwner&
                 const std::vector<ShardId>& damaged_shards);
 
 // Returns the start id of the last segment of `directory`, which is then durable. Returns 0 if that segment
-// is damaged, of another directory or of an earlier format version. Refuses a segment of another node.
+// is damaged or of another directory. Refuses a segment of another node.
 uint64_t read_last_start_id(FileSystem& file_system, const Path& directory, const FileOwner& owner);
 
 // Replays the segments of `directory` into `index`, whose shards have their checkpoint indexes set, and

@@ -3,22 +3,23 @@
 #include <fcntl.h>
 
 namespace tideline {
+namespace {
 
+// Visits the intact segment headers and records in order, until `visit_header` returns false.
 void scan_log(FileSystem& file_system, const Path& log_directory,
               absl::FunctionRef<bool(const SegmentHeader&)> visit_header,
-              absl::FunctionRef<void(const LogRecord&, const Path&)> visit_record) {
+              absl::FunctionRef<void(const LogRecord&)> visit_record) {
   if (!path_exists(log_directory)) return;
   AlignedBuffer buffer;
   // A start leaves the last frame out of its segment's header, and then repeats it. So each frame is visited
   // only once what follows it is known.
   struct PendingFrame {
-    Path path;
     uint64_t offset = 0;
     std::string body;
   } pending_frame;
   const auto visit_pending_frame = [&] {
     Decoder records(pending_frame.body);
-    for (LogRecord record; records.read(record);) visit_record(record, pending_frame.path);
+    for (LogRecord record; records.read(record);) visit_record(record);
     pending_frame.body.clear();
   };
   for (const uint64_t number : list_segments(log_directory)) {
@@ -35,11 +36,13 @@ void scan_log(FileSystem& file_system, const Path& log_directory,
     while ((frame = parse_frame(bytes, frame->header.offset + get_frame_size(frame->header.body_size),
                                 frame->header.salt))) {
       visit_pending_frame();
-      pending_frame = {path, frame->header.offset, std::string(frame->body)};
+      pending_frame = {frame->header.offset, std::string(frame->body)};
     }
   }
   visit_pending_frame();
 }
+
+}  // namespace
 
 std::vector<uint64_t> find_checkpointed_segments(FileSystem& file_system, const Path& log_directory,
                                                  const FileOwner& owner,
@@ -51,7 +54,7 @@ std::vector<uint64_t> find_checkpointed_segments(FileSystem& file_system, const 
   scan_log(
       file_system, log_directory,
       [&](const SegmentHeader& header) {
-        if (header.has_owner() && header.owner.incarnation != owner.identity.incarnation) return false;
+        if (header.owner.incarnation != owner.identity.incarnation) return false;
         if (previous_number) {
           if (has_needed_epoch || header.number != *previous_number + 1 ||
               header.previous_salt == retained_salt)
@@ -61,7 +64,7 @@ std::vector<uint64_t> find_checkpointed_segments(FileSystem& file_system, const 
         previous_number = header.number;
         return true;
       },
-      [&](const LogRecord& record, const Path& /*path*/) {
+      [&](const LogRecord& record) {
         if (record.kind != LogRecordKind::kEpoch) return;
         const auto entry = checkpoint_indexes.find(record.shard);
         has_needed_epoch |= entry == checkpoint_indexes.end() || record.index > entry->second;

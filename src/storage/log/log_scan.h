@@ -1,4 +1,4 @@
-// Passes over a log that is not open. They write no file, and throw StorageError.
+// A pass over a log that is not open. It writes no file, and throws StorageError.
 #pragma once
 
 #include <map>
@@ -6,11 +6,6 @@
 #include "storage/log/log_format.h"
 
 namespace tideline {
-
-// Visits the intact segment headers and records in order, until `visit_header` returns false.
-void scan_log(FileSystem& file_system, const Path& log_directory,
-              absl::FunctionRef<bool(const SegmentHeader&)> visit_header,
-              absl::FunctionRef<void(const LogRecord&, const Path&)> visit_record);
 
 // Returns the numbers of the oldest segments whose epochs are all at or below the `checkpoint_indexes` of
 // their shards, in ascending order. The header of the next segment has the rest of their state. The result

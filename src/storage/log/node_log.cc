@@ -5,6 +5,7 @@
 
 #include <algorithm>
 
+#include "base/check.h"
 #include "storage/io/checksum.h"
 #include "storage/io/direct_reader.h"
 #include "storage/log/checkpoint_pacing.h"
@@ -156,7 +157,7 @@ void NodeLog::write_frame(LogSequence sequence, bool is_relocation) {
   stop_signal_.throw_if_stopped();
   {
     const std::lock_guard lock(index_mutex_);
-    index_.add_frame(frame, [&](const LogRecord& record) {
+    index_.add_frame(config_.directory, frame, [&](const LogRecord& record) {
       if (!is_relocation) ++index_.shards[record.shard].synced_record_count;
     });
     statistics_.written_bytes += get_frame_size(frame.body.size());
@@ -301,7 +302,8 @@ void NodeLog::start_read(ShardId shard, EpochIndex first_index, size_t max_bytes
     LogRead read{shard, first_index, {}};
     for (const std::string& bytes : read_records(shard, first_index, max_bytes)) {
       LogRecord record;
-      if (!decode(bytes, record)) throw_corruption("invalid log record of shard {}", shard);
+      // The index has decoded these bytes, and read_records has compared their checksum with its own.
+      TIDELINE_CHECK(decode(bytes, record));
       read.epochs.push_back(record.copy_epoch());
     }
     on_read(std::move(read));
@@ -341,7 +343,7 @@ std::vector<std::string> NodeLog::read_records(ShardId shard, EpochIndex first_i
       // The page cache need not be coherent with O_DIRECT writes, so only the disk proves corruption.
       records.back() = DirectReader(file_system_, path, 0).read_bytes(location.offset, location.size);
       if (compute_crc32c(records.back()) != location.checksum) {
-        throw_corruption("checksum mismatch at offset {} of {}", location.offset, path.string());
+        throw_corruption(path, "checksum mismatch at offset {1} of {0}", location.offset);
       }
     }
   }

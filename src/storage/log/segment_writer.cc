@@ -54,7 +54,7 @@ uint64_t SegmentWriter::get_file_bytes() const {
 
 void SegmentWriter::check_size() const {
   if (const uint64_t file_bytes = get_file_bytes(); file_bytes < end_offset_)
-    throw_corruption("{} was truncated from {} to {} bytes", path_.string(), end_offset_, file_bytes);
+    throw_corruption(path_, "{} was truncated from {} to {} bytes", end_offset_, file_bytes);
 }
 
 void SegmentWriter::check_earlier_frames() {
@@ -66,7 +66,7 @@ void SegmentWriter::check_earlier_frames() {
     file_->read_into(check_buffer_.reserve_bytes(kPageBytes), kPageBytes, offset)
         .copy(reinterpret_cast<char*>(&header), sizeof(header));
     if (header.salt != salt_ || header.offset != offset)
-      throw_corruption("the frame at offset {} of {} was overwritten", offset, path_.string());
+      throw_corruption(path_, "the frame at offset {1} of {0} was overwritten", offset);
   }
 }
 

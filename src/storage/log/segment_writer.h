@@ -34,6 +34,7 @@ class SegmentWriter {
   // Exceeds the end offset while a recycled file has room.
   uint64_t get_file_bytes() const;
   uint64_t get_salt() const { return salt_; }
+  const Path& get_directory() const { return directory_; }
   const FileOwner& get_owner() const { return owner_; }
 
  private:

@@ -58,9 +58,6 @@ void DiskShardStore::request_checkpoint(EpochIndex index) {
 
 void DiskShardStore::run_maintenance(std::chrono::milliseconds snapshot_timeout) {
   post_to_worker([this] { inbox_.is_review_due = true; });
-  // A snapshot may have brought tables without an id.
-  versions_.start_identification();
-  versions_.start_rewrite();
   sender_queue_.post_task([this, snapshot_timeout] { sender_.release_idle_snapshots(snapshot_timeout); });
   commit_queue_.post_task([this, snapshot_timeout] {
     receiver_.release_idle_reservation(snapshot_timeout);

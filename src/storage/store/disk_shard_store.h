@@ -39,7 +39,6 @@ class DiskShardStore final : public ShardStore {
   // The node calls this at a fixed interval. It releases idle snapshots, and has the worker review garbage.
   void run_maintenance(std::chrono::milliseconds snapshot_timeout);
   // A Scrubber::Task.
-  void start_identification() { versions_.start_identification(); }
   void verify_files(absl::FunctionRef<void(size_t)> on_read) const { versions_.verify_files(on_read); }
 
   void set_serving(bool is_serving) override;

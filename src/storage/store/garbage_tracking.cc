@@ -2,16 +2,12 @@
 
 #include <algorithm>
 
-#include "storage/io/checksum.h"
-#include "storage/io/processor_yield.h"
-
 namespace tideline {
 namespace {
 
 // A sample has about half this many rows or more, unless its run is small. The manifest stores their keys.
 constexpr size_t kMaxSampleRowCount = 64;
 constexpr uint64_t kInitialDrawDistance = 4096;
-constexpr uint64_t kMinSampledRunBytes = 16 * kInitialDrawDistance;
 
 KeyProbe make_probe(std::string_view key) { return {kItemTree, key, hash_bytes(key)}; }
 
@@ -83,27 +79,6 @@ void RunSampler::update_sample(Run& older_run, const Run& new_run) const {
     return entry != watched_keys_.end() && entry->key == key ? entry->is_replaced
                                                              : contains_key(new_run, key);
   });
-}
-
-bool needs_sample(const Run& run) {
-  return run.sample->row_count == 0 && run.get_size() >= kMinSampledRunBytes;
-}
-
-RunSample read_sample(const Run& run, const StopSignal& stop_signal) {
-  TableList tables;
-  for (const RunTable& entry : run.tables) tables.push_back(entry.table.get());
-  // With `run` as an older run, the sampler accepts every tombstone.
-  RunSampler sampler({&run, 1}, generate_unique_id());
-  for (const auto rows = make_table_cursor(std::move(tables), kAllKeys, /*is_sequential=*/true);
-       rows->advance_row();) {
-    stop_signal.throw_if_stopped();
-    yield_processor_periodically();
-    sampler.accept_row(rows->get_key(), rows->get_value());
-  }
-  RunSample sample = sampler.make_sample();
-  // A run of many tiny tables may have too few rows for a draw.
-  if (sample.row_count == 0) sample = {1, {std::string(run.get_first_key())}};
-  return sample;
 }
 
 void update_sample_from_disk(Run& run, std::span<const Run> newer_runs) {

@@ -63,12 +63,6 @@ class RunSampler {
   uint64_t next_draw_offset_ = 0;
 };
 
-// Returns true if `run`, of a family of items, has no sample although it is large enough for one. It then
-// stems from format version 2.
-bool needs_sample(const Run& run);
-// Reads all of `run`, and returns a sample that ignores newer runs and is not empty. That of a mixed run has
-// the rows of both families, because its files are freed only when both have written their rows again.
-RunSample read_sample(const Run& run, const StopSignal& stop_signal);
 // Updates the sample of `run` for `newer_runs`, which it reads from the disk.
 void update_sample_from_disk(Run& run, std::span<const Run> newer_runs);
 

@@ -56,7 +56,7 @@ std::string SnapshotSender::read_range(const PinnedSnapshot& snapshot, const Fil
   const Table& table = *entry->second;
   const size_t size = std::min<uint64_t>(max_bytes, table.get_info().size - range.offset);
   std::string bytes = File(context_.file_system, table.get_path(), O_RDONLY).read_string(size, range.offset);
-  if (bytes.size() != size) throw_corruption("{} is truncated", table.get_path().string());
+  if (bytes.size() != size) throw_corruption(table.get_path(), "{} is truncated");
   verify_piece(table, range.offset, bytes);
   return bytes;
 }
@@ -69,7 +69,7 @@ void SnapshotSender::verify_piece(const Table& table, uint64_t offset, std::stri
   size = offset + bytes.size();
   if (size < table.get_info().size) return;
   if (checksum != table.get_info().checksum) {
-    throw_corruption("checksum mismatch in {}", table.get_path().string());
+    throw_corruption(table.get_path(), "checksum mismatch in {}");
   }
   verified_prefixes_.erase(table.get_info().table_id);
 }

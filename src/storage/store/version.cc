@@ -1,7 +1,5 @@
 #include "storage/store/version.h"
 
-#include <absl/container/flat_hash_set.h>
-
 #include <algorithm>
 
 namespace tideline {
@@ -26,7 +24,7 @@ void prefetch_run_filters(const std::vector<Run>& runs, std::string_view key, ui
 
 void append_family_cursors(const Version& version, Family family, const KeyRange& range,
                            CursorList& cursors) {
-  for (const Run& run : version.runs[family]) cursors.push_back(run.make_sequential_cursor(family, range));
+  for (const Run& run : version.runs[family]) cursors.push_back(run.make_sequential_cursor(range));
 }
 
 }  // namespace
@@ -37,22 +35,10 @@ KeyProbe::KeyProbe(Tree tree, std::string_view key, uint64_t hash)
       filter_hash(family == kStampedFamily ? hash_bytes(get_partition_prefix(key)) : hash) {}
 
 void Run::append_table(std::shared_ptr<Table> table, std::shared_ptr<const BloomFilter> filter) {
-  is_mixed |= table->get_info().is_mixed;
   stamp_clocks.add_range(table->get_info().stamp_clocks);
   tables.push_back({std::move(table), std::move(filter)});
   first_prefix = load_key_prefix(get_first_key());
   last_prefix = load_key_prefix(get_last_key());
-}
-
-Run Run::replace_table(const Table& table, std::span<const RunTable> replacements) const {
-  Run run{.sample = sample};
-  for (const RunTable& entry : tables) {
-    for (const RunTable& new_entry : entry.table.get() == &table ? replacements : std::span(&entry, 1))
-      run.append_table(new_entry.table, new_entry.filter);
-  }
-  // The sample of a mixed run has rows of the other family.
-  if (is_mixed && !run.is_mixed) run.sample = std::make_shared<const RunSample>();
-  return run;
 }
 
 uint64_t Run::get_size() const {
@@ -85,12 +71,11 @@ std::optional<std::string> Run::find_value(const KeyProbe& probe) const {
   return std::string(cursor->get_value());
 }
 
-std::unique_ptr<RowCursor> Run::make_sequential_cursor(Family family, const KeyRange& range) const {
+std::unique_ptr<RowCursor> Run::make_sequential_cursor(const KeyRange& range) const {
   TableList selected_tables;
   for (auto entry = find_first_table(tables, range.begin); entry != tables.end(); ++entry)
     selected_tables.push_back(entry->table.get());
-  auto cursor = make_table_cursor(std::move(selected_tables), range, /*is_sequential=*/true);
-  return is_mixed ? make_family_cursor(std::move(cursor), family) : std::move(cursor);
+  return make_table_cursor(std::move(selected_tables), range, /*is_sequential=*/true);
 }
 
 TableList Run::select_tables(const KeyRange& range, uint64_t partition_hash) const {
@@ -135,11 +120,8 @@ void Version::visit_tables(absl::FunctionRef<void(const std::shared_ptr<Table>&)
 }
 
 uint64_t Version::get_table_bytes() const {
-  absl::flat_hash_set<const Table*> counted_tables;
   uint64_t byte_count = 0;
-  visit_tables([&](const auto& table) {
-    if (counted_tables.insert(table.get()).second) byte_count += table->get_info().size;
-  });
+  visit_tables([&](const auto& table) { byte_count += table->get_info().size; });
   return byte_count;
 }
 
@@ -172,8 +154,7 @@ void Version::append_scan_cursors(const KeyRange& range, std::string_view partit
       TableList tables = run.select_tables(range, partition_hash);
       if (tables.empty()) continue;
       auto cursor = make_deferred_cursor(std::move(tables), range, partition_prefix, item_range);
-      if (!cursor) continue;
-      cursors.push_back(run.is_mixed ? make_family_cursor(std::move(cursor), family) : std::move(cursor));
+      if (cursor) cursors.push_back(std::move(cursor));
     }
   }
 }

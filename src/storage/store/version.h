@@ -33,15 +33,12 @@ struct Run {
   // The load_key_prefix of the first and the last key, which exclude most keys without a cache miss.
   uint64_t first_prefix = 0;
   uint64_t last_prefix = 0;
-  // These two summarize the TableInfos.
-  bool is_mixed = false;
+  // Covers those of the tables.
   ClockRange stamp_clocks;
   // Empty in a run of requests, which are never replaced.
   std::shared_ptr<const RunSample> sample = std::make_shared<const RunSample>();
 
   void append_table(std::shared_ptr<Table> table, std::shared_ptr<const BloomFilter> filter = nullptr);
-  // Returns a copy in which `replacements`, which have the same rows, stand for `table`. It may be empty.
-  Run replace_table(const Table& table, std::span<const RunTable> replacements) const;
   std::string_view get_first_key() const { return tables.front().table->get_info().first_key; }
   std::string_view get_last_key() const { return tables.back().table->get_info().last_key; }
   uint64_t get_size() const;
@@ -53,9 +50,9 @@ struct Run {
   // Returns the tables that may have rows of `range`, which is within the partition whose prefix has the hash
   // `partition_hash`.
   TableList select_tables(const KeyRange& range, uint64_t partition_hash) const;
-  // Returns an input for a MergeCursor, with the rows of `family` in the forward `range`. The run and `range`
+  // Returns an input for a MergeCursor, with the rows of the forward `range`. The run and `range`
   // must outlive the cursor.
-  std::unique_ptr<RowCursor> make_sequential_cursor(Family family, const KeyRange& range) const;
+  std::unique_ptr<RowCursor> make_sequential_cursor(const KeyRange& range) const;
 
  private:
   const Table* find_candidate_table(const KeyProbe& probe) const;
@@ -78,7 +75,6 @@ struct Version {
   // A reader that keeps the copy for long then keeps no memory that the node has budgeted for newer tables.
   Version copy_without_filters() const;
   void visit_tables(absl::FunctionRef<void(const std::shared_ptr<Table>&)> visit) const;
-  // The size of the files. It counts a table once, even if several runs have it.
   uint64_t get_table_bytes() const;
 
   // `hash` is hash_bytes(key) in these three. Only read_value uses the disk.

@@ -1,8 +1,6 @@
 #include "storage/store/version_set.h"
 
-#include <absl/container/flat_hash_map.h>
 #include <fcntl.h>
-#include <spdlog/spdlog.h>
 
 #include <algorithm>
 #include <set>
@@ -28,9 +26,6 @@ constexpr size_t kMaxCachedMetadataBytes = size_t{256} << 10;
 constexpr size_t kSpaceCheckIntervalBytes = size_t{1} << 20;
 // A compaction that ran out of space waits this many times its duration before it tries with further runs.
 constexpr int kRetryDelayFactor = 10;
-// The space for the keys that one sample adds to the manifest.
-constexpr uint64_t kSampleReservationBytes = uint64_t{256} << 10;
-constexpr std::string_view kManifestName = "manifest";
 
 Version make_version(const Manifest& manifest,
                      absl::FunctionRef<std::shared_ptr<Table>(const TableInfo&)> get_table) {
@@ -74,74 +69,6 @@ void concatenate_disjoint_runs(std::vector<Run>& runs, uint64_t min_run_bytes) {
   }
 }
 
-Family get_other_item_family(Family family) { return family == kItemFamily ? kStampedFamily : kItemFamily; }
-
-// Returns the run of the other family of items that shares the files of `run`, or null.
-const Run* find_shared_run(const Version& version, Family family, const Run& run) {
-  if (!run.is_mixed) return nullptr;
-  for (const Run& other_run : version.runs[get_other_item_family(family)]) {
-    if (other_run.tables.front().table == run.tables.front().table) return &other_run;
-  }
-  return nullptr;
-}
-
-// Returns how many sampled rows of `run` are live. For a mixed run, each family's sample tracks that family's
-// rows, and none is live for a family that has compacted the run.
-size_t count_live_rows(const Version& version, Family family, const Run& run) {
-  const size_t key_count = run.sample->live_keys.size();
-  if (!run.is_mixed) return key_count;
-  const auto count_keys = [](const Run& mixed_run, Family key_family) -> size_t {
-    return std::ranges::count_if(mixed_run.sample->live_keys, [&](std::string_view key) {
-      return get_family(kItemTree, key) == key_family;
-    });
-  };
-  const Run* shared_run = find_shared_run(version, family, run);
-  if (shared_run == nullptr) return count_keys(run, family);
-  if (shared_run->sample->row_count != run.sample->row_count) return key_count;
-  return std::min(key_count,
-                  count_keys(run, family) + count_keys(*shared_run, get_other_item_family(family)));
-}
-
-// Returns the first mixed runs of `family` that the other family of items has compacted. Their files are
-// removed only when this family has done so too.
-RunWindow find_released_mixed_runs(const Version& version, Family family) {
-  const auto is_released = [&](const Run& run) {
-    return run.is_mixed && find_shared_run(version, family, run) == nullptr;
-  };
-  const std::vector<Run>& runs = version.runs[family];
-  const auto begin = std::ranges::find_if(runs, is_released);
-  return {static_cast<size_t>(begin - runs.begin()),
-          static_cast<size_t>(std::find_if_not(begin, runs.end(), is_released) - begin)};
-}
-
-// Returns the last table without an id, or null, and a family that has it. The first table of a run must be
-// rewritten last, because find_released_mixed_runs compares it.
-std::pair<std::shared_ptr<Table>, Family> find_table_without_id(const Version& version) {
-  std::pair<std::shared_ptr<Table>, Family> result;
-  for (const Family family : kFamilies) {
-    for (const Run& run : version.runs[family]) {
-      for (const RunTable& entry : run.tables) {
-        if (!entry.table->get_info().has_stored_id) result = {entry.table, family};
-      }
-    }
-  }
-  return result;
-}
-
-// Returns the family and the index of the first run that needs a sample.
-std::optional<std::pair<Family, size_t>> find_run_without_sample(const Version& version) {
-  for (const Family family : {kItemFamily, kStampedFamily}) {
-    const std::vector<Run>& runs = version.runs[family];
-    if (const auto run = std::ranges::find_if(runs, needs_sample); run != runs.end())
-      return std::pair(family, static_cast<size_t>(run - runs.begin()));
-  }
-  return std::nullopt;
-}
-
-bool has_same_tables(const Run& left, const Run& right) {
-  return std::ranges::equal(left.tables, right.tables, {}, &RunTable::table, &RunTable::table);
-}
-
 std::string get_manifest_role(const Path& directory) {
   return "the manifest of " + directory.filename().string();
 }
@@ -150,14 +77,6 @@ uint64_t get_input_bytes(std::span<const RunSummary> runs, const RunWindow& wind
   uint64_t input_bytes = 0;
   for (const RunSummary& run : runs.subspan(window.first_index, window.run_count)) input_bytes += run.size;
   return input_bytes;
-}
-
-// `names` is a set or a map of file names.
-void remove_tables_except(const Path& directory, const auto& names) {
-  if (!path_exists(directory)) return;
-  for (const std::string& name : list_directory(directory)) {
-    if (name.ends_with(".sst") && !names.contains(name)) remove_path(directory / name);
-  }
 }
 
 }  // namespace
@@ -170,7 +89,7 @@ std::optional<std::string> read_manifest_file(const StoreContext& context, const
       owner.read_file(context.file_system, path, get_manifest_role(directory), &start_ids);
   const auto is_expected = [&](uint64_t id) { return id == owner.previous_start_id || id == owner.start_id; };
   if (bytes && owner.previous_start_id != 0 && std::ranges::none_of(start_ids, is_expected))
-    throw_corruption("{} is from another start of this node than its log", path.string());
+    throw_corruption(path, "{} is from another start of this node than its log");
   return bytes;
 }
 
@@ -200,11 +119,14 @@ std::optional<Manifest> read_durable_manifest(const StoreContext& context, const
 }
 
 void remove_unreferenced_files(const Path& directory, const Manifest& manifest) {
+  if (!path_exists(directory)) return;
   std::set<std::string> names;
   visit_table_infos(manifest, [&](const TableInfo& info) {
     names.insert(get_table_path(directory, info.file_id).filename());
   });
-  remove_tables_except(directory, names);
+  for (const std::string& name : list_directory(directory)) {
+    if (name.ends_with(".sst") && !names.contains(name)) remove_path(directory / name);
+  }
   remove_path((directory / kManifestName).concat(".tmp"));
 }
 
@@ -259,7 +181,7 @@ VersionSet::VersionSet(StoreContext& context, Path directory, size_t jitter,
   const Path manifest_path = directory_ / kManifestName;
   Manifest manifest;
   if (const std::optional<std::string> bytes = read_manifest_file(context_, directory_)) {
-    if (!decode_manifest(*bytes, manifest)) throw_corruption("{} is malformed", manifest_path.string());
+    if (!decode_manifest(*bytes, manifest)) throw_corruption(manifest_path, "{} is malformed");
     manifest_bytes_ = bytes->size();
     // The previous process may have stopped before this manifest was durable. The log names this start only
     // after every manifest does.
@@ -268,21 +190,14 @@ VersionSet::VersionSet(StoreContext& context, Path directory, size_t jitter,
                      {owner.previous_start_id, owner.start_id});
     ensure_marker();
   } else if (path_exists(directory_ / kCheckpointMarkerName)) {
-    throw_corruption("{} is missing", manifest_path.string());
+    throw_corruption(manifest_path, "{} is missing");
   }
-  // A manifest may name a file twice. Its one Table then lives until no run needs it.
-  absl::flat_hash_map<std::string, std::shared_ptr<Table>> tables_by_name;
   version_ = std::make_shared<const Version>(make_version(manifest, [&](const TableInfo& info) {
-    const Path path = get_table_path(directory_, info.file_id);
-    if (!path_exists(path) || get_file_size(path) != info.size) {
-      throw_corruption("{} is missing, or its size is not {} bytes", path.string(), info.size);
-    }
-    if (info.has_stored_id) check_table_id(context_.file_system, path, info.table_id);
-    std::shared_ptr<Table>& table = tables_by_name[path.filename().string()];
-    if (!table) table = std::make_shared<Table>(context_, directory_, info);
-    return table;
+    check_table_size(directory_, info);
+    check_table_id(context_.file_system, get_table_path(directory_, info.file_id), info.table_id);
+    return std::make_shared<Table>(context_, directory_, info);
   }));
-  remove_tables_except(directory_, tables_by_name);
+  remove_unreferenced_files(directory_, manifest);
 }
 
 std::shared_ptr<const Version> VersionSet::get_version() const {
@@ -348,131 +263,13 @@ void VersionSet::refresh_version() {
   publish_version(*get_version());
 }
 
-void VersionSet::start_identification() {
-  std::vector<std::weak_ptr<Table>> tables;
-  get_version()->visit_tables([&](const auto& table) {
-    if (!table->is_identified()) tables.emplace_back(table);
-  });
-  if (tables.empty() || is_identifying_.exchange(true)) return;
-  context_.identification_pool.post_task([this, tables = std::move(tables)] {
-    for (const std::weak_ptr<Table>& weak_table : tables) {
-      if (const std::shared_ptr<Table> table = weak_table.lock())
-        table->open_file(/*should_keep_open=*/false);
-    }
-    // Their filters can be loaded now.
-    refresh_version();
-    is_identifying_ = false;
-  });
-}
-
-void VersionSet::start_rewrite() {
-  const std::shared_ptr<const Version> version = get_version();
-  const bool has_work = find_table_without_id(*version).first || find_run_without_sample(*version);
-  if (is_identifying_ || !has_work || is_rewriting_.exchange(true)) return;
-  // One task for each table lets the stores take turns.
-  context_.rewrite_pool.post_task([this] {
-    const bool has_progress = rewrite_next_table() || sample_next_run();
-    is_rewriting_ = false;
-    if (has_progress) start_rewrite();
-  });
-}
-
-std::optional<std::array<Run, kFamilyCount>> VersionSet::copy_table(Family table_family,
-                                                                    const std::shared_ptr<Table>& table) {
-  Run input;
-  input.append_table(table);
-  std::array<Run, kFamilyCount> outputs;
-  for (const Family family : kFamilies) {
-    if (family != table_family && !(input.is_mixed && get_tree(family) == kItemTree)) continue;
-    CompactionSpace space(context_, directory_,
-                          manifest_bytes_ + get_pin_write_threshold(context_.disk_reserve_bytes));
-    if (space.try_reserve_output(input.get_size()) != SpaceLedger::Result::kGranted) return std::nullopt;
-    // With the input as an older run, the merge keeps every tombstone.
-    std::optional<Run> output = merge_runs(family, {&input, 1}, /*older_runs=*/{&input, 1}, space);
-    if (!output) return std::nullopt;
-    for (const RunTable& entry : output->tables) entry.table->set_obsolete(true);
-    context_.counters.compacted_bytes += output->get_size();
-    outputs[family] = std::move(*output);
-  }
-  // The file may have been replaced since its verification, and no later check would recognize the copy as
-  // wrong.
-  table->verify_checksum([this](size_t) { context_.stop_signal.throw_if_stopped(); });
-  return outputs;
-}
-
-bool VersionSet::rewrite_next_table() {
-  std::unique_lock lock(commit_mutex_);
-  const auto [table, table_family] = find_table_without_id(*get_version());
-  if (!table || std::ranges::count(is_compacting_, true) > 0) return false;
-  const uint64_t initial_snapshot_count = snapshot_count_;
-  lock.unlock();
-  const std::optional<std::array<Run, kFamilyCount>> outputs = copy_table(table_family, table);
-  lock.lock();
-  if (!outputs || snapshot_count_ != initial_snapshot_count) return false;
-  Version version = *get_version();
-  for (const Family family : kFamilies) {
-    std::vector<Run>& runs = version.runs[family];
-    for (Run& run : runs) run = run.replace_table(*table, (*outputs)[family].tables);
-    // A mixed table may have no row of this family. A running compaction finds its inputs by their positions.
-    if (std::erase_if(runs, [](const Run& run) { return run.tables.empty(); }) > 0 && is_compacting_[family])
-      return false;
-  }
-  // A commit that fails may still have replaced the manifest.
-  version.visit_tables([](const auto& live_table) { live_table->set_obsolete(false); });
-  commit_version(std::move(version));
-  return true;
-}
-
-bool VersionSet::sample_next_run() {
-  const auto has_space_for_manifest = [this] {
-    return CompactionSpace(context_, directory_, manifest_bytes_)
-               .try_reserve_output(kSampleReservationBytes) == SpaceLedger::Result::kGranted;
-  };
-  std::shared_ptr<const Version> initial_version = get_version();
-  const auto position = find_run_without_sample(*initial_version);
-  if (!position || !has_space_for_manifest()) return false;
-  const auto [family, index] = *position;
-  Run run = initial_version->runs[family][index];
-  // count_live_rows needs the same rows in the samples of both families.
-  if (const Run* shared_run = find_shared_run(*initial_version, family, run)) run.sample = shared_run->sample;
-  // The pass is slow, so it must not keep the other files that compactions replace meanwhile.
-  initial_version.reset();
-  if (needs_sample(run))
-    run.sample = std::make_shared<const RunSample>(read_sample(run, context_.stop_signal));
-
-  const auto is_sampled_run = [&](const Run& other_run) {
-    return needs_sample(other_run) && has_same_tables(other_run, run);
-  };
-  std::vector<Run> checked_runs;
-  // Returns false if `runs` no longer has the run.
-  const auto assign_sample = [&](std::vector<Run>& runs) {
-    const auto target = std::ranges::find_if(runs, is_sampled_run);
-    if (target == runs.end()) return false;
-    for (const Run& newer_run : std::span(runs.begin(), target)) {
-      if (std::ranges::any_of(checked_runs, std::bind_front(has_same_tables, std::cref(newer_run)))) continue;
-      update_sample_from_disk(run, {&newer_run, 1});
-      checked_runs.push_back(newer_run);
-    }
-    target->sample = run.sample;
-    return true;
-  };
-  // Most reads of newer runs precede the commit, so that they delay no checkpoint.
-  Version version = *get_version();
-  if (!assign_sample(version.runs[family])) return false;
-  const std::lock_guard lock(commit_mutex_);
-  version = *get_version();
-  if (!assign_sample(version.runs[family]) || !has_space_for_manifest()) return false;
-  commit_version(std::move(version));
-  return true;
-}
-
 void VersionSet::verify_files(absl::FunctionRef<void(size_t)> on_read) const {
   // The pass is slow, so it must not keep the files that compactions replace meanwhile.
   std::vector<std::weak_ptr<Table>> tables;
   get_version()->visit_tables([&](const auto& table) { tables.emplace_back(table); });
   const Path manifest_path = directory_ / kManifestName;
   if (!read_manifest_file(context_, directory_) && !tables.empty()) {
-    throw_corruption("{} is missing", manifest_path.string());
+    throw_corruption(manifest_path, "{} is missing");
   }
   for (const std::weak_ptr<Table>& weak_table : tables) {
     if (const std::shared_ptr<Table> table = weak_table.lock()) table->verify_checksum(on_read);
@@ -496,7 +293,7 @@ absl::Cord VersionSet::encode_complete_manifest(const Version& version) const {
   Manifest stored_manifest;
   if (const std::optional<std::string> bytes = read_manifest_file(context_, directory_);
       !bytes || !decode_manifest(*bytes, stored_manifest) || stored_manifest.index != manifest.index)
-    throw_corruption("{} is missing, malformed or not at index {}", path.string(), manifest.index);
+    throw_corruption(path, "{} is missing, malformed or not at index {}", manifest.index);
   return encode_manifest(manifest, absl::Cord(std::move(stored_manifest.metadata)));
 }
 
@@ -533,8 +330,6 @@ void VersionSet::commit_version(Version version) {
     version.is_metadata_on_disk = true;
   }
   ensure_marker();
-  if (find_table_without_id(*get_version()).first && !find_table_without_id(version).first)
-    spdlog::info("{} has no table of an earlier format version left", directory_.string());
   get_version()->visit_tables([](const auto& table) { table->set_obsolete(true); });
   version.visit_tables([](const auto& table) { table->set_obsolete(false); });
   publish_version(std::move(version));
@@ -587,10 +382,7 @@ void VersionSet::assign_filters(Version& version) const {
   std::ranges::stable_sort(tables_by_cost, {}, &std::pair<uint64_t, RunTable*>::first);
   for (const auto& [cost, entry] : tables_by_cost) {
     const size_t size = entry->table->get_info().filter_size;
-    // Reading every large table of an earlier format version here would stop the checkpoints.
-    const bool needs_long_read =
-        !entry->table->is_identified() && entry->table->get_info().size > context_.budget.read_window;
-    if (size > available_bytes || needs_long_read) {
+    if (size > available_bytes) {
       entry->filter = nullptr;
       continue;
     }
@@ -632,13 +424,6 @@ RunWindow VersionSet::pick_window(const Version& version, Family family, Compact
         (reserve_output(all_runs, live_bytes + error_bytes) ||
          (result == SpaceLedger::Result::kNoSpace && reserve_output(all_runs, live_bytes))))
       return all_runs;
-    const RunWindow mixed_window = find_released_mixed_runs(version, family);
-    const GarbageSummary mixed = summarize_garbage(version, family, mixed_window);
-    if (mixed_window.run_count > 0 &&
-        (reserve_output(mixed_window) ||
-         (result == SpaceLedger::Result::kNoSpace &&
-          reserve_output(mixed_window, mixed.total_bytes - mixed.garbage_bytes))))
-      return mixed_window;
   }
   if (waits_for_others) return window;
   // A part of the window may fit. It is not overdue, because a backlog would block the deletes that free
@@ -650,21 +435,18 @@ RunWindow VersionSet::pick_window(const Version& version, Family family, Compact
   return {};
 }
 
-GarbageSummary VersionSet::summarize_garbage(const Version& version, Family family,
-                                             std::optional<RunWindow> window) const {
+GarbageSummary VersionSet::summarize_garbage(const Version& version, Family family) const {
   GarbageSummary summary{.skipped_tombstone_count = skipped_tombstone_counts_[family],
                          .is_idle = is_idle_,
                          .is_disk_low = context_.is_disk_space_low};
-  const std::span<const Run> runs = version.runs[family];
-  for (const Run& run : window ? runs.subspan(window->first_index, window->run_count) : runs) {
+  for (const Run& run : version.runs[family]) {
     const uint64_t size = run.get_size();
     const uint64_t row_count = run.sample->row_count;
     summary.total_bytes += size;
     if (row_count == 0) {
-      // A run that waits for sample_next_run counts as live.
-      if (!needs_sample(run)) summary.unsampled_bytes += size;
+      summary.unsampled_bytes += size;
     } else {
-      summary.garbage_bytes += size * (row_count - count_live_rows(version, family, run)) / row_count;
+      summary.garbage_bytes += size * (row_count - run.sample->live_keys.size()) / row_count;
     }
   }
   return summary;
@@ -673,7 +455,7 @@ GarbageSummary VersionSet::summarize_garbage(const Version& version, Family fami
 std::optional<Run> VersionSet::merge_runs(Family family, std::span<const Run> inputs,
                                           std::span<const Run> older_runs, CompactionSpace& space) {
   CursorList cursors;
-  for (const Run& run : inputs) cursors.push_back(run.make_sequential_cursor(family, kAllKeys));
+  for (const Run& run : inputs) cursors.push_back(run.make_sequential_cursor(kAllKeys));
   RunBuilder builder(*this, family, older_runs, &context_.compaction_pacer);
   size_t unchecked_bytes = 0;
   for (MergeCursor rows(std::move(cursors), /*is_reverse=*/false); rows.advance_row();) {

@@ -53,19 +53,6 @@ class VersionSet {
                         absl::FunctionRef<std::shared_ptr<Table>(const TableInfo&)> get_table);
   // Loads or releases filters after set_read_mode, and starts the compactions that are due.
   void refresh_version();
-  // Starts to verify the tables without an id, so that a read after a failover does not have to. It does not
-  // use the disk on the calling thread.
-  void start_identification();
-  // Starts to call rewrite_next_table and sample_next_run until both return false. It does not use the disk
-  // on the calling thread.
-  void start_rewrite();
-  // Replaces one table without an id with tables that have its rows and an id, which no later start has to
-  // read whole. Returns false if there is none, or if the rewrite yields to a compaction, a snapshot or a
-  // lack of space. One thread at a time may call it.
-  bool rewrite_next_table();
-  // Gives one run of format version 2 a sample, which writes only the manifest. Returns false if no run needs
-  // one, if the run was replaced meanwhile, or if the manifest does not fit.
-  bool sample_next_run();
   // Reads the manifest and the tables from the disk. Passes the size of each read of a table to `on_read`.
   void verify_files(absl::FunctionRef<void(size_t)> on_read) const;
 
@@ -78,14 +65,8 @@ class VersionSet {
   // Needs commit_mutex_. The window may be merged only if `space` is then reserved. Otherwise it waits for
   // the volume's other writers.
   RunWindow pick_window(const Version& version, Family family, CompactionSpace& space);
-  // Without `window`, it covers all runs of `family`.
-  GarbageSummary summarize_garbage(const Version& version, Family family,
-                                   std::optional<RunWindow> window = {}) const;
+  GarbageSummary summarize_garbage(const Version& version, Family family) const;
   void compact_family(Family family);
-  // Returns the rows of `table` by family, or none if they do not fit. The new tables are obsolete until a
-  // commit.
-  std::optional<std::array<Run, kFamilyCount>> copy_table(Family table_family,
-                                                          const std::shared_ptr<Table>& table);
   // These need commit_mutex_.
   void ensure_marker();
   absl::Cord encode_complete_manifest(const Version& version) const;

@@ -1,5 +1,7 @@
 #include "storage/table/manifest.h"
 
+#include <absl/container/flat_hash_set.h>
+
 namespace tideline {
 namespace {
 
@@ -17,43 +19,22 @@ bool has_ordered_runs(const Manifest& manifest) {
   return true;
 }
 
-// Completes a manifest of format version 2, which has one list of runs for all items.
-void upgrade_manifest(Manifest& manifest) {
-  visit_table_infos(manifest, [](TableInfo& table) { table.table_id = table.file_id; });
-  for (std::vector<TableInfo>& run : manifest.runs[kItemFamily]) {
-    for (TableInfo& table : run) {
-      table.is_mixed = true;
-      table.stamp_clocks = {0, UINT64_MAX};
-    }
-  }
-  manifest.runs[kStampedFamily] = manifest.runs[kItemFamily];
-}
-
-bool decode_extension(Decoder& decoder, Manifest& manifest) {
-  bool is_valid = decoder.read(manifest.runs[kStampedFamily]);
-  visit_table_infos(manifest, [&](TableInfo& table) {
-    is_valid &= decoder.read(table.table_id, table.is_mixed, table.stamp_clocks);
+bool has_unique_ids(const Manifest& manifest) {
+  absl::flat_hash_set<uint64_t> file_ids;
+  absl::flat_hash_set<uint64_t> table_ids;
+  bool are_unique = true;
+  visit_table_infos(manifest, [&](const TableInfo& table) {
+    are_unique &= file_ids.insert(table.file_id).second && table_ids.insert(table.table_id).second;
   });
-  for (std::vector<RunSample>& samples : manifest.samples) {
-    is_valid &= decoder.read(samples);
-    for (const RunSample& sample : samples) is_valid &= sample.live_keys.size() <= sample.row_count;
-  }
-  // A manifest of format version 3 ends here.
-  if (!decoder.is_empty())
-    visit_table_infos(manifest, [&](TableInfo& table) { is_valid &= decoder.read(table.has_stored_id); });
-  return is_valid && decoder.is_empty();
+  return are_unique;
 }
 
 }  // namespace
 
 absl::Cord encode_manifest(const Manifest& manifest, const absl::Cord& metadata) {
   std::string bytes;
-  for (const auto& runs : manifest.runs) append_encoded(bytes, runs);
-  visit_table_infos(manifest, [&](const TableInfo& table) {
-    append_encoded(bytes, table.table_id, table.is_mixed, table.stamp_clocks);
-  });
-  for (const std::vector<RunSample>& samples : manifest.samples) append_encoded(bytes, samples);
-  visit_table_infos(manifest, [&](const TableInfo& table) { append_encoded(bytes, table.has_stored_id); });
+  for (const Family family : kFamilies)
+    append_encoded(bytes, manifest.runs[family], manifest.samples[family]);
   // The metadata can have tens of megabytes, so it is not copied.
   absl::Cord encoding(encode(manifest.index, manifest.snapshot_index, metadata.size()));
   encoding.Append(metadata);
@@ -64,17 +45,15 @@ absl::Cord encode_manifest(const Manifest& manifest, const absl::Cord& metadata)
 bool decode_manifest(std::string_view bytes, Manifest& manifest) {
   manifest = {};
   Decoder decoder(bytes);
-  if (!decoder.read(manifest.index, manifest.snapshot_index, manifest.metadata, manifest.runs[kItemFamily],
-                    manifest.runs[kRequestFamily])) {
-    return false;
+  if (!decoder.read(manifest.index, manifest.snapshot_index, manifest.metadata)) return false;
+  for (const Family family : kFamilies) {
+    std::vector<RunSample>& samples = manifest.samples[family];
+    if (!decoder.read(manifest.runs[family], samples) || samples.size() != manifest.runs[family].size() ||
+        std::ranges::any_of(samples,
+                            [](const auto& sample) { return sample.live_keys.size() > sample.row_count; }))
+      return false;
   }
-  if (decoder.is_empty()) {
-    upgrade_manifest(manifest);
-  } else if (!decode_extension(decoder, manifest)) {
-    return false;
-  }
-  for (const Family family : kFamilies) manifest.samples[family].resize(manifest.runs[family].size());
-  return has_ordered_runs(manifest);
+  return decoder.is_empty() && has_ordered_runs(manifest) && has_unique_ids(manifest);
 }
 
 }  // namespace tideline

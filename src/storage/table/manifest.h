@@ -12,6 +12,7 @@
 
 namespace tideline {
 
+constexpr std::string_view kManifestName = "manifest";
 // An empty file that distinguishes a store that has lost its manifest from one that never had one. The log
 // cannot tell, because it lacks the epochs that came in a snapshot.
 constexpr std::string_view kCheckpointMarkerName = "checkpointed";
@@ -28,21 +29,15 @@ struct TableInfo {
   // Identifies the table across replicas. It is the random file_id under which the table was first written,
   // because users could choose rows for which a checksum collides.
   uint64_t table_id = 0;
-  // A table of format version 2 may have rows of both families of items. It is in the runs of both, until
-  // each has compacted it, and each ignores the rows of the other.
-  bool is_mixed = false;
   ClockRange stamp_clocks;
-  // From format version 4 on, the footer and the checksum of each block name table_id.
-  bool has_stored_id = false;
 
-  // The fields of format version 2. encode_manifest appends the others separately.
-  TIDELINE_FIELDS(file_id, size, checksum, filter_size, first_key, last_key)
+  TIDELINE_FIELDS(file_id, size, checksum, filter_size, first_key, last_key, table_id, stamp_clocks)
 };
 
 // Rows of a run, drawn in proportion to their sizes. They estimate the part of the run that is garbage:
 // tombstones, and rows that a newer run replaces.
 struct RunSample {
-  // 0 if the run is very small, or of format version 2.
+  // 0 if the run is very small.
   uint32_t row_count = 0;
   // The keys of the drawn rows that are not garbage, in ascending order. A large row may occur several times.
   std::vector<std::string> live_keys;
@@ -73,7 +68,7 @@ absl::Cord encode_manifest(const Manifest& manifest, const absl::Cord& metadata)
 inline std::string encode_manifest(const Manifest& manifest) {
   return std::string(encode_manifest(manifest, make_cord_reference(manifest.metadata)));
 }
-// Returns false if `bytes` is malformed, or if a run is empty or out of order.
+// Returns false if `bytes` is malformed, if a run is empty or out of order, or if two tables have one id.
 [[nodiscard]] bool decode_manifest(std::string_view bytes, Manifest& manifest);
 
 }  // namespace tideline

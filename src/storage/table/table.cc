@@ -9,6 +9,12 @@ Path get_table_path(const Path& directory, uint64_t file_id) {
   return directory / fmt::format("{:016x}.sst", file_id);
 }
 
+void check_table_size(const Path& directory, const TableInfo& info) {
+  const Path path = get_table_path(directory, info.file_id);
+  if (!path_exists(path) || get_file_size(path) != info.size)
+    throw_corruption(path, "{} is missing, or its size is not {} bytes", info.size);
+}
+
 Table::Table(StoreContext& context, const Path& directory, TableInfo info)
     : context_(context), path_(get_table_path(directory, info.file_id)), info_(std::move(info)) {
   context_.counters.table_bytes += info_.size;
@@ -29,14 +35,13 @@ Table::~Table() {
 std::shared_ptr<const TableFile> Table::open_file(bool should_keep_open) const {
   const std::lock_guard lock(mutex_);
   if (file_) return file_;
-  if (!is_identified()) verify_checksum([this](size_t) { context_.stop_signal.throw_if_stopped(); });
   StoreCounters& counters = context_.counters;
   should_keep_open = should_keep_open && counters.open_table_count < context_.max_open_table_count;
   // Resident indexes may take half of the budget. Each saves one of the two reads of a look-up.
   const size_t index_budget = should_keep_open ? context_.budget.open_tables / 2 : 0;
   auto file = std::make_shared<TableFile>(
       context_, path_, index_budget - std::min(counters.open_table_bytes.load(), index_budget),
-      info_.has_stored_id ? info_.table_id : 0);
+      info_.table_id);
   if (should_keep_open &&
       counters.open_table_bytes + file->get_memory_bytes() <= context_.budget.open_tables) {
     counters.open_table_bytes += file->get_memory_bytes();
@@ -51,7 +56,7 @@ std::shared_ptr<const TableFile> Table::open_file(bool should_keep_open) const {
 std::shared_ptr<const BloomFilter> Table::read_filter() const {
   const std::string bytes = open_file(/*should_keep_open=*/false)->read_filter_bytes();
   if (bytes.size() != info_.filter_size || !BloomFilter::is_valid_size(info_.filter_size)) {
-    throw_corruption("invalid filter in {}", path_.string());
+    throw_corruption(path_, "invalid filter in {}");
   }
   context_.counters.filter_bytes += info_.filter_size;
   return {new BloomFilter(bytes), [&total_bytes = context_.counters.filter_bytes](const BloomFilter* filter) {
@@ -61,7 +66,7 @@ std::shared_ptr<const BloomFilter> Table::read_filter() const {
 }
 
 void Table::verify_checksum(absl::FunctionRef<void(size_t)> on_read) const {
-  if (!path_exists(path_)) throw_corruption("{} is missing", path_.string());
+  if (!path_exists(path_)) throw_corruption(path_, "{} is missing");
   const size_t window_bytes = context_.budget.read_window;
   DirectReader reader(context_.file_system, path_, window_bytes);
   uint64_t checksum = 0;
@@ -70,8 +75,7 @@ void Table::verify_checksum(absl::FunctionRef<void(size_t)> on_read) const {
     checksum = extend_crc64(checksum, bytes);
     on_read(bytes.size());
   }
-  if (checksum != info_.checksum) throw_corruption("checksum mismatch in {}", path_.string());
-  is_verified_ = true;
+  if (checksum != info_.checksum) throw_corruption(path_, "checksum mismatch in {}");
 }
 
 }  // namespace tideline

@@ -12,6 +12,8 @@
 namespace tideline {
 
 Path get_table_path(const Path& directory, uint64_t file_id);
+// Throws corruption unless the file of `info` is in `directory` and has its size.
+void check_table_size(const Path& directory, const TableInfo& info);
 
 // Thread-safe. The methods that use the disk throw StorageError.
 class Table {
@@ -25,8 +27,6 @@ class Table {
   const Path& get_path() const { return path_; }
   // The destructor removes the file of an obsolete table, which no durable manifest names.
   void set_obsolete(bool is_obsolete) { is_obsolete_ = is_obsolete; }
-  // A table without its id is recognized only by its checksum, so its first use reads the whole file.
-  bool is_identified() const { return info_.has_stored_id || is_verified_; }
 
   // With `should_keep_open`, the file stays open for later calls if the node's limits permit.
   std::shared_ptr<const TableFile> open_file(bool should_keep_open) const;
@@ -41,7 +41,6 @@ class Table {
   const TableInfo info_;
   std::atomic<bool> is_obsolete_ = false;
   mutable std::mutex mutex_;
-  mutable std::atomic<bool> is_verified_ = false;
   mutable std::shared_ptr<const TableFile> file_;
 };
 

@@ -78,7 +78,7 @@ class PageReader {
   }
 
   [[noreturn]] void throw_invalid_page() const {
-    throw_corruption("invalid page in {}", tables_.back()->get_path().string());
+    throw_corruption(tables_.back()->get_path(), "invalid page in {}");
   }
 
   // The remaining tables. The last is the current one.
@@ -214,22 +214,6 @@ class DeferredCursor final : public RowCursor {
   const std::unique_ptr<RowCursor> rows_;
 };
 
-class FamilyCursor final : public RowCursor {
- public:
-  FamilyCursor(std::unique_ptr<RowCursor> rows, Family family) : rows_(std::move(rows)), family_(family) {}
-
-  bool advance_row() override {
-    if (!rows_->advance_row()) return false;
-    key_ = rows_->get_key();
-    value_ = get_family(kItemTree, key_) == family_ ? rows_->get_value() : std::string_view();
-    return true;
-  }
-
- private:
-  const std::unique_ptr<RowCursor> rows_;
-  const Family family_;
-};
-
 std::unique_ptr<TableCursor> make_cursor(TableList tables, const KeyRange& range, bool is_sequential) {
   if (range.is_reverse) return std::make_unique<ReverseCursor>(std::move(tables), range, is_sequential);
   return std::make_unique<ForwardCursor>(std::move(tables), range, is_sequential);
@@ -251,10 +235,6 @@ std::unique_ptr<RowCursor> make_deferred_cursor(TableList tables, const KeyRange
   const std::optional<std::string_view> bound = summary->find_bound(item_range);
   if (!bound) return nullptr;
   return std::make_unique<DeferredCursor>(fmt::format("{}{}", partition_prefix, *bound), std::move(rows));
-}
-
-std::unique_ptr<RowCursor> make_family_cursor(std::unique_ptr<RowCursor> rows, Family family) {
-  return std::make_unique<FamilyCursor>(std::move(rows), family);
 }
 
 }  // namespace tideline

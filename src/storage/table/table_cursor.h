@@ -20,8 +20,4 @@ std::unique_ptr<RowCursor> make_deferred_cursor(TableList tables, const KeyRange
                                                 std::string_view partition_prefix,
                                                 const KeyRange& item_range);
 
-// Yields the rows of `family` in `rows`, and a bound for each other row. So a MergeCursor does not wait for
-// it to pass a long sequence of other rows.
-std::unique_ptr<RowCursor> make_family_cursor(std::unique_ptr<RowCursor> rows, Family family);
-
 }  // namespace tideline

@@ -7,9 +7,6 @@
 namespace tideline {
 namespace {
 
-// Ends a table of format version 1, which RocksDB wrote.
-constexpr uint64_t kVersionOneMagic = 0x88E241B785F4CFF7;
-
 // Returns zeros for the bytes that precede the file.
 TableFooter read_footer(const File& file, uint64_t file_size) {
   TableFooter footer{0, 0, 0};
@@ -20,11 +17,11 @@ TableFooter read_footer(const File& file, uint64_t file_size) {
 
 void check_footer(const TableFooter& footer, const Path& path, uint64_t expected_table_id) {
   if (footer.magic != TableFooter::kMagic || footer.table_id != expected_table_id)
-    throw_corruption("{} does not end with the id of its table", path.string());
+    throw_corruption(path, "{} does not end with the id of its table");
 }
 
 const Path& require_file(const Path& path) {
-  if (!path_exists(path)) throw_corruption("{} is missing", path.string());
+  if (!path_exists(path)) throw_corruption(path, "{} is missing");
   return path;
 }
 
@@ -38,10 +35,10 @@ size_t find_first_index(const auto& entries, const KeyRange& range) {
 
 }  // namespace
 
-TableFile::TableFile(StoreContext& context, Path path, size_t max_index_bytes, uint64_t expected_table_id)
-    : context_(context), path_(std::move(path)) {
+TableFile::TableFile(StoreContext& context, Path path, size_t max_index_bytes, uint64_t table_id)
+    : context_(context), path_(std::move(path)), table_id_(table_id) {
   open_descriptor(file_);
-  read_root(expected_table_id);
+  read_root();
   check_extent(root_.index);
   if (root_.index.size <= max_index_bytes) index_ = file_->read_string(root_.index.size, root_.index.offset);
   read_item_summary();
@@ -52,21 +49,12 @@ const File& TableFile::open_descriptor(std::optional<File>& file) const {
   return *file;
 }
 
-void TableFile::read_root(uint64_t expected_table_id) {
+void TableFile::read_root() {
   const uint64_t file_size = file_->get_size();
   const TableFooter footer = read_footer(*file_, file_size);
-  size_t footer_size = sizeof(footer);
-  if (footer.magic == TableFooter::kMagic) {
-    table_id_ = footer.table_id;
-  } else {
-    footer_size -= sizeof(footer.table_id);
-  }
-  if (file_size < footer_size || (table_id_ == 0 && footer.magic != TableFooter::kVersionThreeMagic &&
-                                  footer.magic != TableFooter::kVersionTwoMagic)) {
-    throw_corruption("invalid footer in {}", path_.string());
-  }
-  if (expected_table_id != 0) check_footer(footer, path_, expected_table_id);
-  const uint64_t root_end = file_size - footer_size;
+  if (file_size < sizeof(footer)) throw_corruption(path_, "invalid footer in {}");
+  check_footer(footer, path_, table_id_);
+  const uint64_t root_end = file_size - sizeof(footer);
   if (footer.root_size > std::min<uint64_t>(root_end, UINT32_MAX)) throw_invalid_index();
   root_offset_ = root_end - footer.root_size;
   std::string buffer;
@@ -77,7 +65,7 @@ void TableFile::read_root(uint64_t expected_table_id) {
   root_.index_blocks.shrink_to_fit();
 }
 
-void TableFile::throw_invalid_index() const { throw_corruption("invalid index in {}", path_.string()); }
+void TableFile::throw_invalid_index() const { throw_corruption(path_, "invalid index in {}"); }
 
 std::string TableFile::read_filter_bytes() const {
   DirectReader reader(context_.file_system, path_, 0);
@@ -187,18 +175,6 @@ bool PageSource::move_backward() {
 void check_table_id(FileSystem& file_system, const Path& path, uint64_t expected_table_id) {
   const File file(file_system, path, O_RDONLY);
   check_footer(read_footer(file, file.get_size()), path, expected_table_id);
-}
-
-void check_table_formats(FileSystem& file_system, const Path& directory) {
-  if (!path_exists(directory)) return;
-  for (const std::string& name : list_directory(directory)) {
-    if (!name.ends_with(".sst")) continue;
-    const File file(file_system, directory / name, O_RDONLY);
-    if (read_footer(file, file.get_size()).magic != kVersionOneMagic) continue;
-    throw StorageError(
-        absl::StatusCode::kFailedPrecondition,
-        fmt::format("{} has format version 1, which this program cannot read", (directory / name).string()));
-  }
 }
 
 }  // namespace tideline

@@ -21,9 +21,8 @@ struct BlockBuffer {
 // Thread-safe. Methods throw StorageError.
 class TableFile {
  public:
-  // Keeps the index in memory if that takes at most `max_index_bytes`. Unless `expected_table_id` is 0, a
-  // file without that id is corrupt.
-  TableFile(StoreContext& context, Path path, size_t max_index_bytes, uint64_t expected_table_id);
+  // Keeps the index in memory if that takes at most `max_index_bytes`. A file without `table_id` is corrupt.
+  TableFile(StoreContext& context, Path path, size_t max_index_bytes, uint64_t table_id);
 
   // Each later read then opens the file for itself, so that a merge of many tables holds few descriptors. No
   // other thread may use the object yet.
@@ -45,15 +44,14 @@ class TableFile {
   // Reads through `direct_reader`, or through the page cache if it is null. The result is valid until the
   // next use of that reader or of `buffer`.
   BlockContent read_block(const BlockExtent& extent, DirectReader* direct_reader, BlockBuffer& buffer) const;
-  void read_root(uint64_t expected_table_id);
+  void read_root();
   void read_item_summary();
   std::string_view read_index_block(const BlockExtent& extent, BlockBuffer& buffer) const;
 
   StoreContext& context_;
   const Path path_;
   std::optional<File> file_;
-  // That of the footer, or 0 if it has none.
-  uint64_t table_id_ = 0;
+  const uint64_t table_id_;
   uint64_t root_offset_ = 0;
   std::string root_bytes_;
   // Points into root_bytes_.
@@ -97,8 +95,5 @@ class PageSource {
 
 // Throws corruption unless the footer of the table at `path` has that id.
 void check_table_id(FileSystem& file_system, const Path& path, uint64_t expected_table_id);
-// Throws an error that is no corruption if `directory`, which may be missing, has a table of format
-// version 1. It changes nothing.
-void check_table_formats(FileSystem& file_system, const Path& directory);
 
 }  // namespace tideline

@@ -6,7 +6,6 @@
 #include "base/lz4_block.h"
 #include "storage/io/checksum.h"
 #include "storage/io/storage_error.h"
-#include "storage/table/row_delta.h"
 
 namespace tideline {
 namespace {
@@ -17,9 +16,6 @@ std::optional<std::string_view> decode_payload(const BlockHeader& header, std::s
     case BlockCodec::kPlain:
     case BlockCodec::kColumns:
       if (payload.size() == header.content_size) return payload;
-      break;
-    case BlockCodec::kRowDelta:
-      if (decode_row_deltas(payload, header.content_size, buffer)) return buffer;
       break;
     case BlockCodec::kLz4:
       return decompress_lz4_block(payload, header.content_size, [&](size_t size) {
@@ -37,7 +33,7 @@ uint32_t BlockAddress::get_checksum_mask() const {
 }
 
 std::string_view BlockEncoder::encode_block(std::string_view content, BlockCodec codec) {
-  TIDELINE_CHECK(content.size() <= kMaxLz4InputBytes && codec != BlockCodec::kRowDelta);
+  TIDELINE_CHECK(content.size() <= kMaxLz4InputBytes);
   const size_t payload_size =
       codec == BlockCodec::kLz4
           ? compress_lz4_block(content, [this](size_t size) { return reserve_payload(size); }).size()
@@ -59,16 +55,16 @@ BlockContent decode_block(std::string_view block, const Path& path, std::string&
                           const BlockAddress& address) {
   BlockHeader header;
   if (block.size() < sizeof(header) || block.size() > kMaxLz4InputBytes) {
-    throw_corruption("a block of {} has an invalid size of {} bytes", path.string(), block.size());
+    throw_corruption(path, "a block of {} has an invalid size of {} bytes", block.size());
   }
   std::memcpy(&header, block.data(), sizeof(header));
   if ((header.checksum ^ address.get_checksum_mask()) !=
       compute_crc32c(block.substr(sizeof(header.checksum)))) {
-    throw_corruption("checksum mismatch in a block of {}", path.string());
+    throw_corruption(path, "checksum mismatch in a block of {}");
   }
   const std::optional<std::string_view> content =
       decode_payload(header, block.substr(sizeof(header)), buffer);
-  if (!content) throw_corruption("a block of {} cannot be decoded", path.string());
+  if (!content) throw_corruption(path, "a block of {} cannot be decoded");
   return {*content, header.codec};
 }
 

@@ -16,9 +16,7 @@ constexpr size_t kMaxItemSummaryBytes = size_t{128} << 10;
 
 enum class BlockCodec : uint8_t {
   kPlain,
-  // Only in tables of format version 2.
-  kRowDelta,
-  kLz4,
+  kLz4 = 2,
   // The content is stored as it is, and is a column page instead of a sequence of rows.
   kColumns,
 };
@@ -32,7 +30,6 @@ struct __attribute__((packed)) BlockHeader {
 
 // Where a block belongs. A block that is read from another table or offset fails its checksum.
 struct BlockAddress {
-  // 0 before format version 4.
   uint64_t table_id = 0;
   uint64_t offset = 0;
 
@@ -76,12 +73,9 @@ struct TableRoot {
 
 // The last bytes of the file. The root precedes them.
 struct TableFooter {
-  // "TIDETBL4", whose last character is the format version.
+  // "TIDETBL4", whose last character is the first format version with these tables.
   static constexpr uint64_t kMagic = 0x344C425445444954;
-  static constexpr uint64_t kVersionThreeMagic = 0x334C425445444954;
-  static constexpr uint64_t kVersionTwoMagic = 0x324C425445444954;
 
-  // Earlier format versions lack this field.
   uint64_t table_id = 0;
   uint64_t root_size = 0;
   uint64_t magic = kMagic;
@@ -90,7 +84,7 @@ struct TableFooter {
 // Encodes blocks into reused memory.
 class BlockEncoder {
  public:
-  // `codec` is not kRowDelta. The result is valid until the next call, and its checksum has no mask yet.
+  // The result is valid until the next call, and its checksum has no mask yet.
   std::string_view encode_block(std::string_view content, BlockCodec codec = BlockCodec::kPlain);
 
  private:

@@ -192,7 +192,6 @@ class RunWriter::TableWriter {
     info_.filter_size = filter.get_bytes().size();
     info_.last_key = page_.get_last_key();
     info_.table_id = info_.file_id;
-    info_.has_stored_id = true;
     return info_;
   }
 

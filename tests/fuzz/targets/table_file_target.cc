@@ -52,7 +52,7 @@ void read_table(const Table& table) {
     }
     CursorList cursors;
     if (auto cursor = make_deferred_cursor({&table}, range, "1", {"-05", "", range.is_reverse}))
-      cursors.push_back(make_family_cursor(std::move(cursor), kItemFamily));
+      cursors.push_back(std::move(cursor));
     for (MergeCursor rows(std::move(cursors), range.is_reverse); rows.advance_row();)
       TIDELINE_CHECK(!rows.is_bound());
   }
@@ -66,10 +66,8 @@ bool run_table_file(std::string_view bytes) {
       std::filesystem::temp_directory_path() / fmt::format("tideline-fuzz-table-{}", getpid());
   std::filesystem::create_directory(directory);
   const std::string file = build_table(blocks);
-  const TableInfo info{.size = file.size(),
-                       .filter_size = BloomFilter({}, 0).get_bytes().size(),
-                       .table_id = kTableId,
-                       .has_stored_id = true};
+  const TableInfo info{
+      .size = file.size(), .filter_size = BloomFilter({}, 0).get_bytes().size(), .table_id = kTableId};
   std::ofstream(get_table_path(directory, info.file_id), std::ios::binary) << file;
   bool is_accepted = true;
   try {
@@ -82,20 +80,9 @@ bool run_table_file(std::string_view bytes) {
   return is_accepted;
 }
 
-// The row ("0-00", 1) as row deltas, which only format version 2 wrote.
-std::string make_row_delta_block() {
-  constexpr std::string_view kPayload(
-      "\x08\xFE\x04"
-      "0-00\x02\x02\0\0\0\0\0\0\0\0",
-      17);
-  const BlockHeader header{0, 8, BlockCodec::kRowDelta};
-  return std::string(reinterpret_cast<const char*>(&header), sizeof(header)).append(kPayload);
-}
-
 // Page 0 has one row, page 1 has similar small rows, and page 2 has repetitive values, so each gets another
 // codec.
 std::string encode_page(int page_index, int row_count) {
-  if (page_index == 0 && row_count % 4 != 0) return make_row_delta_block();
   PageBuilder page;
   for (int index = 0; index < (page_index == 0 ? 1 : row_count); ++index) {
     const std::string key = fmt::format("{}-{:02}", page_index, index);
@@ -140,17 +127,17 @@ Blocks make_table(int row_count, size_t first_page_count) {
 
 Corpus make_tables() {
   Corpus corpus;
-  std::set<char> codecs;
+  std::set<BlockCodec> codecs;
   for (const int row_count : {2, 4, 24}) {
     for (const size_t first_page_count : {1, 2}) {
       const Blocks blocks = make_table(row_count, first_page_count);
       for (const std::string& block : blocks)
-        codecs.insert(block[offsetof(BlockHeader, codec) - kChecksumBytes]);
+        codecs.insert(static_cast<BlockCodec>(block[offsetof(BlockHeader, codec) - kChecksumBytes]));
       corpus.push_back(encode(blocks));
       TIDELINE_CHECK(run_table_file(corpus.back()));
     }
   }
-  TIDELINE_CHECK(std::ssize(codecs) == static_cast<int>(BlockCodec::kColumns) + 1);
+  TIDELINE_CHECK(codecs == std::set({BlockCodec::kPlain, BlockCodec::kLz4, BlockCodec::kColumns}));
   return corpus;
 }
 

@@ -3,8 +3,6 @@
 #include <future>
 #include <thread>
 
-#include "storage_sim/driver/version_two_store.h"
-
 namespace tideline::storage_sim {
 namespace {
 
@@ -111,7 +109,6 @@ StorageLocation SimulatedNode::get_location() const {
 }
 
 void SimulatedNode::run_process(Process& process) {
-  if (!cluster_.is_settling && !damage_.has_damage() && context_.random.draw_chance(10)) downgrade_stores();
   if (!open_storage(process)) return;
   std::vector<std::vector<StoredReplica>> replicas_by_worker;
   std::vector<StoredReplica> replicas;
@@ -129,20 +126,6 @@ void SimulatedNode::run_process(Process& process) {
   context_.record_event("node {}: has stopped", node_);
   ++context_.coverage.clean_stops;
   end_process();
-}
-
-// The start that follows, and the faults after it, then test the upgrade.
-void SimulatedNode::downgrade_stores() {
-  for (const auto& [path, inode] : disk_.get_tree().list_files()) {
-    if (path.filename() != "manifest" || !path.parent_path().filename().string().starts_with("shard-"))
-      continue;
-    context_.record_event("node {}: rewrites {} as format version 2", node_, path.string());
-    try {
-      context_.coverage.mixed_runs += rewrite_store_as_version_two(path.parent_path());
-    } catch (const StorageError& error) {
-      context_.record_event("node {}: the rewrite fails with {}", node_, error.what());
-    }
-  }
 }
 
 bool SimulatedNode::open_storage(Process& process) {

@@ -46,7 +46,6 @@ class SimulatedNode {
 
   StorageLocation get_location() const;
   void run_process(Process& process);
-  void downgrade_stores();
   bool open_storage(Process& process);
   void declare_loss(Process& process);
   void run_workers(Process& process, const std::vector<std::vector<StoredReplica>>& replicas);

@@ -28,7 +28,6 @@
   X(truncated_log_reads, "Log reads of epochs that the log no longer had")                         \
   X(checkpoints, "Completed checkpoints")                                                          \
   X(compactions, "Completed compactions")                                                          \
-  X(mixed_runs, "Runs of format version 2 that a start found")                                     \
   X(backlogs, "Iterations in which a backlogged store delayed an epoch")                           \
   X(snapshots, "Installed snapshots")                                                              \
   X(identical_tables, "Tables equal to another of their store when a snapshot was installed")      \

@@ -5,9 +5,9 @@
 #include <string>
 #include <string_view>
 
-namespace tideline {
+namespace tideline::legacy {
 
 // Returns false unless `input` is the encoding of `page_size` bytes.
 [[nodiscard]] bool decode_row_deltas(std::string_view input, size_t page_size, std::string& page);
 
-}  // namespace tideline
+}  // namespace tideline::legacy

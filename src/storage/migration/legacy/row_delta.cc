@@ -1,11 +1,11 @@
-#include "storage/table/row_delta.h"
+#include "storage/migration/legacy/row_delta.h"
 
 #include <array>
 #include <utility>
 
 #include "storage/table/bit_fields.h"
 
-namespace tideline {
+namespace tideline::legacy {
 namespace {
 
 // The codec handles whole words, so it reads and writes up to this many bytes after the rows.
@@ -49,4 +49,4 @@ bool decode_row_deltas(std::string_view input, size_t page_size, std::string& pa
   return position == input_end;
 }
 
-}  // namespace tideline
+}  // namespace tideline::legacy

@@ -1,8 +1,8 @@
-#include "storage/table/row_delta.h"
+#include "storage/migration/legacy/row_delta.h"
 
 #include <gtest/gtest.h>
 
-namespace tideline {
+namespace tideline::legacy {
 namespace {
 
 using namespace std::string_view_literals;
@@ -28,4 +28,4 @@ TEST(RowDeltaTest, RejectsATruncatedEncodingOrAnotherSize) {
 }
 
 }  // namespace
-}  // namespace tideline
+}  // namespace tideline::legacy

@@ -1,0 +1,45 @@
+#include "protocol/replication/applier.h"
+#include "protocol/session/node_record.h"
+#include "storage/migration/conversions.h"
+
+namespace tideline {
+
+EpochHeader convert_epoch_header(const legacy::EpochHeader& header, const Topology& /*topology*/,
+                                 ShardId /*shard*/) {
+  return {.format_version = std::max(header.format_version, kPackingVersion),
+          .previous_term = header.previous_term,
+          .durable_index = header.durable_index,
+          .term_id = header.term_id};
+}
+
+std::optional<std::string> convert_checkpoint(const legacy::CheckpointMetadata& metadata,
+                                              const Topology& /*topology*/, ShardId /*shard*/) {
+  // The fields of LogState::encode_state.
+  std::string log_state = encode(metadata.next_record_id, metadata.clock, EpochDecoder().encode_state());
+  for (const legacy::OpenRecord& entry : metadata.open_records) {
+    const std::optional<std::string> record = convert_record(entry.record);
+    const std::optional<std::string> prepare =
+        entry.prepare.empty() ? std::string() : convert_record(entry.prepare);
+    if (!record || !prepare) return std::nullopt;
+    append_encoded(log_state, entry.id, *record, *prepare, entry.preceding_clock);
+  }
+  CheckpointMetadata converted{.terms = {.term_ids = metadata.term_ids}, .log_state = log_state};
+  for (const auto& [term, index] : metadata.term_ends) converted.terms.cuts.push_back({term, index});
+  return encode(converted);
+}
+
+VoteState convert_vote_state(const legacy::VoteState& vote_state,
+                             const std::optional<legacy::NodeRecordHeader>& /*node_record*/) {
+  return {.term = vote_state.term,
+          .voted_for = vote_state.voted_for,
+          .recovered_start = vote_state.recovered_start,
+          .verified_continuity_id = vote_state.verified_continuity_id,
+          .min_log_end = {vote_state.min_log_end.term, vote_state.min_log_end.index}};
+}
+
+std::optional<std::string> convert_node_record(std::string_view record, const Topology& /*topology*/) {
+  const std::optional<NodeRecord> converted = decode_node_record(record);
+  return converted ? std::optional(encode(*converted)) : std::nullopt;
+}
+
+}  // namespace tideline
