@@ -5,7 +5,7 @@
 On the development machine, `tideline bench payments --rate 100000 --duration 8 --accounts 4000000` passed its audit with a
 provisional p50 of 3.0 ms and a p50 excess of 9.3 ms (one run).
 
-[The benchmarks](../../docs/performance/results.md#payments) have the latest comparison.
+[The benchmarks](measurements-until-0.2.0.md#payments) have the latest comparison.
 
 ## Comparison with `52f7846`
 
@@ -33,7 +33,7 @@ host as a share of their CPU time, over the run and the benchmarks that followed
 ## Long runs at 1,000,000/s
 
 All have 40 million accounts and passed their audits. Only the run of 70 s has a finite p99 excess, of 19.2 ms.
-[disk-contention.md](disk-contention.md) has the causes that were found later, and [the benchmarks](../../docs/performance/results.md#payments) the current runs.
+[disk-contention.md](disk-contention.md) has the causes that were found later, and [the benchmarks](measurements-until-0.2.0.md#payments) the current runs.
 
 | Commit | Duration | Wait | Confirmed/s | Worst second | Elections | Memory |
 |---|---|---|---|---|---|---|

@@ -15,7 +15,7 @@ disks, request ids, clocks and clients, but not those of disk space. The first p
 The last row is the price of [the scope of request ids](../bugs/17-retry-with-other-payer.md). A rejection's final answer now needs the payee's shard, which may have the id. About 3% of
 the transactions are rejected, and the benchmark's bound for them is still the local one. The fixes were not measured one by one.
 
-With `--fault site-loss`, [the manual](../../docs/performance/results.md#results-of-020) has the figures of `69bd06c`: the overall p99 excess rose from 8.5 to 36 ms, and
+With `--fault site-loss`, [the record of measurements](measurements-until-0.2.0.md#results-of-020) has the figures of `69bd06c`: the overall p99 excess rose from 8.5 to 36 ms, and
 server CPU by about 7%. That the rejections explain all of the former is an inference from the rows above; no run isolated it.
 
 ## From `65a2e82` to `fabc009`
@@ -81,5 +81,5 @@ These are the figures of `2273646`, so those fixes cost nothing measurable in th
 
 ## From `2334fa5` to `90606a9`
 
-The same two commands, three times on each commit, on a quiet host. [The manual](../../docs/performance/results.md#results-of-020) has the latencies, the CPU time and the failover. The WAN carried 250 to 251 bytes per transaction
+The same two commands, three times on each commit, on a quiet host. [The record of measurements](measurements-until-0.2.0.md#results-of-020) has the latencies, the CPU time and the failover. The WAN carried 250 to 251 bytes per transaction
 instead of 218 to 219, and the p99.9 excess was 162 ms instead of 79. The only later change of the source is a condition at a node's start.
