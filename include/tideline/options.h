@@ -71,9 +71,10 @@ struct RequestOptions {
   // Empty means every written partition. Set it if ids are unique only per payer, or if a retry may share no
   // written partition with the first send.
   std::string_view id_partition;
-  // This and the following apply only to Client::execute, submit and try_submit.
+  // This and max_staleness apply only to Client::execute, submit and try_submit.
   ReadMode read_mode = ReadMode::kStrict;
-  // A Result::token, copied by the call. The snapshot then has all that the token's request wrote or saw.
+  // A Result::token, copied by the call. A snapshot then has all that the token's request wrote or saw, and a
+  // write is stamped above that. A write needs it only for the result of another Client.
   std::string_view token;
   // ReadMode::kLocal: the snapshot has every write to its partitions that was confirmed more than this long
   // before the request. The default is 2 s.

@@ -63,9 +63,31 @@ of A and B then drift or step apart by d, up to the two seconds that the permitt
 
 Strict transactions are not affected, since they use no stamp for their order. A reader that needs T1 passes its token, or starts a fresh snapshot after its confirmation.
 
+## Tokens on writes
+
+In every remaining case the client itself is the fastest path, so it now carries the clock. `Transaction.tokens` takes the tokens of earlier answers, and the
+libraries add their greatest one to each write. The origin raises its shard's clock to the token, its vote takes that to the decider, and the stamp exceeds it.
+What remains is a pair of clients that order their requests outside the cluster, and pass no token.
+
+A token is not authenticated, and a shard's clock never runs backwards. So the origin adopts a token only once its time of day, or a clock that it has heard from
+another node, has reached it. Until then the piece waits without locks, for half of `lock_timeout` at most, and is then aborted as `token_timeout`.
+
+| Rejected | Why |
+|---|---|
+| Adopt any token | One forged or corrupt token would move all later stamps. |
+| Adopt a token within a margin of the shard's clock | Repeated forgeries would add up. |
+| Adopt one within 2 s of the time of day | Any client could hold all stamps 2 s ahead. Waiting costs only that client, and only under the two faults. |
+| Sign tokens | It needs a cluster secret, its rotation and a MAC for each answer and write. |
+| Let the gateway announce the token as a heard stamp | It needs no new field between nodes, but a link that resets can lose the announcement and still deliver a later send. |
+| One token, the greater of the caller's and the library's | A malformed or foreign token that sorts lower would be ignored silently. |
+
+Nodes of earlier releases refuse unknown fields, so the libraries send their token only if `ClusterDescription.api_version` is at least 1.
+A write is 19 bytes longer from the client, and about 8 between nodes. The expected failure `StampOrder.ExpectedFailureIfAClockIsSetWhileAllLinksToALeaderAreSlow`
+became the two tests of `StampOrderBehindSlowLinks`, with and without a token.
+
 ## Tests and cost
 
-`tests/scenarios/stamp_order_test.cc`, whose last test is expected to fail and shows the remainder, and `ClockGuardTest.FollowsTheHighestClockThatIsNotWrong`.
+`tests/scenarios/stamp_order_test.cc` and `ClockGuardTest.FollowsTheHighestClockThatIsNotWrong`.
 One expectation of `ReplacesReadingThatJumpsBetweenSamples` changed: a reading that is a second slow is now raised to the peers' time.
 
 Each iteration that commits broadcasts about 12 bytes more, which under light load can be a packet of its own, and so does the next iteration of each other worker that sends anything. A hello reply has about 8 bytes more. Not measured at 250,000/s. Stamps follow the fastest permitted clock,

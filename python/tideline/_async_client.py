@@ -52,6 +52,7 @@ class AsyncClient:
         *,
         request_id: Bytes | None = None,
         id_partition: Bytes | None = None,
+        token: bytes = b"",
         timeout: float | None = None,
         allow_resend: bool = True,
         on_provisional: ProvisionalCallback | None = None,
@@ -63,12 +64,14 @@ class AsyncClient:
         operation and in `id_partition`, or by default in every written partition. Set it if ids are unique
         only per payer, or if a retry may share no written partition with the first send.
 
+        A write is stamped above all earlier results of this client, and above the result behind `token`.
+
         `on_provisional` gets each provisional answer, and `on_rollback` is called when the last one no longer
         holds. They run on the event loop.
         """
         deadline = self._dispatcher.get_deadline(timeout)
         submission = Submission(
-            deadline, request_id, allow_resend, on_provisional, on_rollback, id_partition=id_partition
+            deadline, request_id, allow_resend, on_provisional, on_rollback, id_partition, token
         )
         future: asyncio.Future[Result[None]] = self._start_request(transaction, submission)
         return await future
@@ -117,6 +120,7 @@ class AsyncClient:
         *,
         request_id: Bytes | None = None,
         id_partition: Bytes | None = None,
+        token: bytes = b"",
         timeout: float | None = None,
         allow_resend: bool = True,
         on_provisional: ProvisionalCallback | None = None,
@@ -133,7 +137,7 @@ class AsyncClient:
         """
         deadline = self._dispatcher.get_deadline(timeout)
         submission = Submission(
-            deadline, request_id, allow_resend, on_provisional, on_rollback, id_partition=id_partition
+            deadline, request_id, allow_resend, on_provisional, on_rollback, id_partition, token
         )
         loop = AttemptLoop(
             self._execute_all, lambda attempt: body(AsyncInteractiveTransaction(attempt)), submission

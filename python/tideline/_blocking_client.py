@@ -90,14 +90,14 @@ class Client:
         *,
         request_id: Bytes | None = None,
         id_partition: Bytes | None = None,
+        token: bytes = b"",
         timeout: float | None = None,
         allow_resend: bool = True,
     ) -> Result[None]:
         """Execute `transaction`, and block until its outcome is confirmed or `timeout` seconds pass."""
         deadline = self._dispatcher.get_deadline(timeout)
-        return self._wait_for_result(
-            transaction, Submission(deadline, request_id, allow_resend, id_partition=id_partition)
-        )
+        submission = Submission(deadline, request_id, allow_resend, id_partition=id_partition, token=token)
+        return self._wait_for_result(transaction, submission)
 
     def submit(
         self,
@@ -105,6 +105,7 @@ class Client:
         *,
         request_id: Bytes | None = None,
         id_partition: Bytes | None = None,
+        token: bytes = b"",
         timeout: float | None = None,
         allow_resend: bool = True,
         on_provisional: ProvisionalCallback | None = None,
@@ -113,7 +114,7 @@ class Client:
         """Start `transaction`. While the bounds on pending requests are reached, it first blocks."""
         deadline = self._dispatcher.get_deadline(timeout)
         submission = Submission(
-            deadline, request_id, allow_resend, on_provisional, on_rollback, id_partition=id_partition
+            deadline, request_id, allow_resend, on_provisional, on_rollback, id_partition, token
         )
         return self._start_request(transaction, submission)
 
@@ -166,6 +167,7 @@ class Client:
         *,
         request_id: Bytes | None = None,
         id_partition: Bytes | None = None,
+        token: bytes = b"",
         timeout: float | None = None,
         allow_resend: bool = True,
         on_provisional: ProvisionalCallback | None = None,
@@ -187,7 +189,7 @@ class Client:
 
         deadline = self._dispatcher.get_deadline(timeout)
         submission = Submission(
-            deadline, request_id, allow_resend, on_provisional, on_rollback, id_partition=id_partition
+            deadline, request_id, allow_resend, on_provisional, on_rollback, id_partition, token
         )
         return run_without_loop(AttemptLoop(execute_all, run_body, submission).run_attempts())
 

@@ -1,6 +1,6 @@
 """The life of requests on an event loop: sends, answers, resends, timeouts and callbacks.
 
-It holds the retry rule of docs/api.md, for both the blocking and the asyncio client.
+It holds the retry rule of docs/applications/retries.md, for both the blocking and the asyncio client.
 """
 
 import asyncio
@@ -38,6 +38,8 @@ class Dispatcher:
         self._queued_requests: OrderedDict[Request, None] = OrderedDict()
         self._is_send_scheduled = False
         self._last_tag = 0
+        # Among all final answers. Later writes are stamped above it.
+        self._highest_token = b""
         self._is_closed = False
         # There is no timer per request: all requests are scanned when the earliest deadline may have passed.
         self._expiry_time = math.inf
@@ -183,7 +185,7 @@ class Dispatcher:
         request.tag = self._last_tag
         request.sends = endpoint.sends
         endpoint.sends[request.tag] = request
-        return request.encode_send()
+        return request.encode_send(self._highest_token if endpoint.has_current_api else b"")
 
     def _handle_provisional_answer(self, request: Request, answer: proto.Answer) -> None:
         if request.submission.kind is RequestKind.PROVISIONAL_READ and answer.outcome == proto.COMMITTED:
@@ -192,6 +194,8 @@ class Dispatcher:
         run_callback(request.submission.on_provisional, request.decode_answer(answer))
 
     def _handle_final_answer(self, request: Request, answer: proto.Answer) -> None:
+        if (token := answer.token) > self._highest_token:
+            self._highest_token = token
         outcome = answer.outcome
         if outcome in _EXECUTED_OUTCOMES:
             self._resend_budget.record_confirmation()

@@ -25,6 +25,8 @@ from ._request import Request
 from ._stream import ChannelFactory, ClusterIdError, Stream
 from .v1 import tideline_pb2 as proto
 
+# ClusterDescription.api_version of this release. A node refuses the fields of a later version.
+_API_VERSION = 1
 _RECONNECT_INTERVAL = 0.1
 _LOOK_UPS_PER_PROBE = 4
 # A stream that delivers no message for this many failover timeouts is replaced, even with no alternative.
@@ -37,6 +39,8 @@ _MAX_UNUSED_TIMEOUTS = 5
 class Endpoint:
     address: str
     stream: Stream | None = None
+    # The node of the open stream accepts all fields of _API_VERSION.
+    has_current_api: bool = False
     # The requests that await their final answer, by tag.
     sends: dict[int, Request] = field(default_factory=dict)
     # Since when a confirmation is due, and since when any message is. Infinity means that none is.
@@ -254,7 +258,7 @@ class EndpointSet:
             return
         endpoint.stream = Stream(
             self._channel_factory.open_channel(endpoint.address),
-            self._check_cluster_id,
+            partial(self._handle_description, endpoint),
             self._listener.send_queued_requests,
             partial(self._handle_answers, endpoint),
             partial(self._handle_stream_end, endpoint),
@@ -265,7 +269,9 @@ class EndpointSet:
         endpoint.setup_duration = 0.0
         endpoint.expect_answer()
 
-    def _check_cluster_id(self, cluster_id: str) -> None:
+    def _handle_description(self, endpoint: Endpoint, description: proto.ClusterDescription) -> None:
+        endpoint.has_current_api = description.api_version >= _API_VERSION
+        cluster_id = description.cluster_id
         self._cluster_id = self._cluster_id or cluster_id
         if cluster_id != self._cluster_id:
             raise ClusterIdError(f"the node belongs to cluster {cluster_id}, not {self._cluster_id}")

@@ -39,6 +39,7 @@ _MIN_LONG_TRANSFER_BYTES = 64 << 10
 _TRANSACTION_KEY = make_bytes_key(proto.ExecuteBatch.TRANSACTIONS_FIELD_NUMBER)
 _REQUEST_ID_KEY = make_bytes_key(proto.Transaction.REQUEST_ID_FIELD_NUMBER)
 _ID_PARTITION_KEY = make_bytes_key(proto.Transaction.ID_PARTITION_FIELD_NUMBER)
+_TOKENS_KEY = make_bytes_key(proto.Transaction.TOKENS_FIELD_NUMBER)
 _AGE_KEY = make_varint_key(proto.Transaction.AGE_FIELD_NUMBER)
 _TAG_KEY = make_varint_key(proto.Transaction.TAG_FIELD_NUMBER)
 _DISCARD_REJECTION_FIELD = proto.Transaction(discard_rejection=True).SerializeToString()
@@ -56,6 +57,12 @@ def generate_request_id() -> bytes:
     uuid[6] = uuid[6] & 0x0F | 0x70
     uuid[8] = uuid[8] & 0x3F | 0x80
     return bytes(uuid)
+
+
+def check_token(token: bytes) -> bytes:
+    if not isinstance(token, bytes):
+        raise TypeError(f"token is {type(token).__name__}; expected bytes")
+    return token
 
 
 def draw_backoff(failure_count: int) -> float:
@@ -103,10 +110,12 @@ class Submission:
     allow_resend: bool = True
     on_provisional: ProvisionalCallback | None = None
     on_rollback: RollbackCallback | None = None
+    id_partition: Bytes | None = None
+    # The caller's element of v1.Transaction.tokens.
+    token: bytes = b""
     kind: RequestKind = RequestKind.TRANSACTION
     # The minimum time before the first send.
     delay: float = 0.0
-    id_partition: Bytes | None = None
     # v1.Transaction.discard_rejection.
     discards_rejection: bool = False
     # Its reason and failed_operation are those of v1.Transaction.
@@ -152,6 +161,8 @@ class Request:
         self.submission = submission
         self.on_final = on_final
         self.encoded_operations = transaction.encode_operations() + submission.read_options
+        if submission.token != b"":
+            self.encoded_operations += encode_field(_TOKENS_KEY, check_token(submission.token))
         self.has_writes = transaction.has_writes
         self.request_id = b""
         # No other client can send this request id.
@@ -205,8 +216,11 @@ class Request:
             )
         return None
 
-    def encode_send(self) -> tuple[bytes, ...]:
-        """Return the parts of an encoded ExecuteBatch with the current send. Batches can be concatenated."""
+    def encode_send(self, session_token: bytes) -> tuple[bytes, ...]:
+        """Return the parts of an encoded ExecuteBatch with the current send. Batches can be concatenated.
+
+        A write carries `session_token`, unless that is empty.
+        """
         submission = self.submission
         needs_provisional = (
             submission.kind is RequestKind.PROVISIONAL_READ
@@ -216,6 +230,8 @@ class Request:
         header = _TAG_KEY + encode_varint(self.tag)
         if self.has_writes:
             header += encode_field(_REQUEST_ID_KEY, self.request_id)
+            if session_token:
+                header += encode_field(_TOKENS_KEY, session_token)
             if submission.id_partition is not None:
                 header += encode_field(_ID_PARTITION_KEY, self.id_partition)
             if submission.discards_rejection:

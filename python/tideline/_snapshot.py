@@ -11,7 +11,7 @@ from itertools import islice
 from typing import Generic, NamedTuple, Self, TypeVar
 
 from ._options import convert_seconds
-from ._request import RequestKind, Submission, decode_empty_value
+from ._request import RequestKind, Submission, check_token, decode_empty_value
 from ._result import SnapshotResult
 from ._wire import Bytes, encode_field, encode_text, encode_varint, make_bytes_key, make_varint_key
 from .v1 import tideline_pb2 as proto
@@ -50,9 +50,7 @@ class ItemSum:
 def make_snapshot_submission(
     deadline: float, fresh: bool, token: bytes = b"", max_staleness: float | None = None
 ) -> Submission:
-    if not isinstance(token, bytes):
-        raise TypeError(f"token is {type(token).__name__}; expected bytes")
-    options = (_FRESH_FIELD if fresh else _LOCAL_FIELD) + encode_field(_TOKEN_KEY, token)
+    options = (_FRESH_FIELD if fresh else _LOCAL_FIELD) + encode_field(_TOKEN_KEY, check_token(token))
     if max_staleness is not None:
         if not max_staleness > 0:
             raise ValueError(f"max_staleness is {max_staleness}; it must be positive")

@@ -18,6 +18,8 @@ from .v1 import tideline_pb2 as proto
 
 _WRITE_ERRORS = (grpc.aio.BaseError, grpc.RpcError, asyncio.InvalidStateError)
 
+DescriptionCallback = Callable[[proto.ClusterDescription], None]
+
 
 def _make_channel_target(endpoint: str) -> str:
     """Return `endpoint` with its IPv6 address in the text that gRPC compares with a certificate's."""
@@ -99,12 +101,12 @@ class Stream:
     def __init__(
         self,
         channel: grpc.aio.Channel,
-        check_cluster_id: Callable[[str], None],
+        on_description: DescriptionCallback,
         on_writable: Callable[[], None],
         on_answers: Callable[[proto.AnswerBatch], None],
         on_end: Callable[[str, bool], None],
     ) -> None:
-        """`check_cluster_id` takes that of the node, and raises ClusterIdError to end the stream.
+        """`on_description` raises ClusterIdError to end the stream.
 
         `on_end` takes the cause, and whether the node denied the call before it read any send.
         """
@@ -116,7 +118,7 @@ class Stream:
         self._write_task: asyncio.Task[None] | None = None
         self._grpc_tasks: set[asyncio.Task[Any]] = set()
         self._call = _start_call(channel, "ExecuteStream", proto.AnswerBatch.FromString, self._grpc_tasks)
-        self._connection_task = asyncio.create_task(self._verify_node(channel, check_cluster_id))
+        self._connection_task = asyncio.create_task(self._verify_node(channel, on_description))
         self.task = asyncio.create_task(self._run_call(channel))
 
     def is_writable(self) -> bool:
@@ -133,7 +135,7 @@ class Stream:
         # wait_for_connection never returns if the call is cancelled before it has connected.
         self._connection_task.cancel()
 
-    async def _verify_node(self, channel: grpc.aio.Channel, check_cluster_id: Callable[[str], None]) -> None:
+    async def _verify_node(self, channel: grpc.aio.Channel, on_description: DescriptionCallback) -> None:
         # Describe starts after the stream has its connection. It uses another only if the stream has ended.
         await self._call.wait_for_connection()
         # The task of a unary call could not be awaited after a cancellation. On the wire the two are equal.
@@ -148,7 +150,7 @@ class Stream:
             call.cancel()
         if not isinstance(description, proto.ClusterDescription) or not description.cluster_id:
             raise ClusterIdError("the node sent a malformed ClusterDescription")
-        check_cluster_id(description.cluster_id)
+        on_description(description)
 
     async def _run_call(self, channel: grpc.aio.Channel) -> None:
         cause, is_denied = "the stream ended", False

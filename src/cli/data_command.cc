@@ -45,6 +45,14 @@ std::string parse_token(const std::string& text) {
   return absl::HexStringToBytes(text);
 }
 
+CLI::Option* add_token_option(CLI::App& command, DataArguments& arguments) {
+  return command
+      .add_option_function<std::string>(
+          "--token", [&arguments](const std::string& text) { arguments.token = parse_token(text); },
+          "Order this request after the write that printed this token")
+      ->type_name("TOKEN");
+}
+
 }  // namespace
 
 void exit_with_message(ExitStatus status, const std::string& message) {
@@ -95,6 +103,7 @@ Result execute_write(const DataArguments& arguments, const client::Transaction& 
   install_interrupt_handler(hint);
   options.request_id = request_id;
   options.id_partition = arguments.id_partition;
+  options.token = arguments.token;
   Result result = make_client(arguments).execute(transaction, options);
   if (result.outcome == Outcome::kUnknown) {
     if (is_generated && result.message.starts_with(client::kDenialMessagePrefix)) {
@@ -158,6 +167,7 @@ CommandBuilder& CommandBuilder::add_write_options() {
       ->add_option("--id-partition", arguments_->id_partition,
                    "Partition to which the id is unique, such as the payer's")
       ->type_name("NAME");
+  add_token_option(*command_, *arguments_);
   command_->add_flag("--print-token", arguments_->prints_token,
                      "Print a value for --token instead of the outcome");
   return *this;
@@ -167,18 +177,15 @@ CommandBuilder& CommandBuilder::add_read_options() {
   DataArguments& arguments = *arguments_;
   CLI::Option* const local_flag = command_->add_flag(
       "--local", arguments.is_local, "Read a snapshot of the nearest copy, which may lack recent commits");
-  command_
-      ->add_option_function<std::string>(
-          "--token", [&arguments](const std::string& text) { arguments.token = parse_token(text); },
-          "Wait until the snapshot has the write that printed this token")
-      ->type_name("TOKEN")
-      ->needs(local_flag);
+  // A strict read needs no token.
+  if (command_->get_option_no_throw("--token") == nullptr)
+    add_token_option(*command_, arguments)->needs(local_flag);
   add_duration_option(
       *command_, "--max-staleness",
       [&arguments](Duration value) {
         arguments.max_staleness = std::chrono::ceil<std::chrono::milliseconds>(value);
       },
-      "Maximum age of the snapshot (default: 2s)")
+      "Maximum age of the writes that the snapshot lacks (default: 2s)")
       ->needs(local_flag);
   return *this;
 }

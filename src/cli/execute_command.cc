@@ -82,7 +82,7 @@ v1::Transaction parse_message(const std::string& input) {
   const v1::ReadOptions& options = message.read_options();
   if (message.age() != 0 || message.tag() != 0 || message.final_only() || message.discard_rejection() ||
       message.intends_to_write() || message.reject_reason() != 0 || message.failed_operation() != 0 ||
-      options.has_page() || options.mode() < v1::ReadOptions::STRICT ||
+      !message.tokens().empty() || options.has_page() || options.mode() < v1::ReadOptions::STRICT ||
       options.mode() > v1::ReadOptions::FRESH) {
     throw std::runtime_error(
         "FILE may set only operations, request_id, id_partition, and read_options of the mode LOCAL or "

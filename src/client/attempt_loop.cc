@@ -29,7 +29,9 @@ AttemptLoop::AttemptLoop(Dispatcher& dispatcher, const RequestOptions& options, 
                                      {.timeout = options.timeout, .allow_resend = options.allow_resend})),
       request_id_(options.request_id),
       id_partition_(options.id_partition),
+      token_(std::make_unique<std::string>(options.token)),
       callbacks_(std::move(callbacks)) {
+  commit_submission_.token = *token_;
   if (has_request_id() && id_partition_.empty()) {
     throw std::invalid_argument(
         "an interactive transaction with a request_id needs an id_partition, because each run of its body "

@@ -69,6 +69,8 @@ class AttemptLoop {
   const std::chrono::system_clock::time_point start_time_ = std::chrono::system_clock::now();
   const std::string request_id_;
   const std::string id_partition_;
+  // commit_submission_ points into it, so it must not move with this object.
+  std::unique_ptr<std::string> token_;
   const Callbacks callbacks_;
   std::optional<Attempt> attempt_;
   std::optional<InteractiveTransaction> transaction_;

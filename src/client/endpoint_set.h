@@ -47,6 +47,8 @@ class EndpointSet {
   bool can_send(int index) const;
   // Like can_send, but without the limit on the bytes that await an answer.
   bool is_writable(int index) const;
+  // See Stream::has_current_api.
+  bool has_current_api(int index) const { return endpoints_[index].stream->has_current_api(); }
   // Sends the ExecuteBatch in `batch`, and leaves that empty.
   void write_batch(int index, rpc::MessageBuffer& batch, Clock::time_point now);
 

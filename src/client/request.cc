@@ -18,6 +18,8 @@ void put_options(auto& transaction_fields, const Submission& submission) {
   transaction_fields.put_nonzero(v1::Transaction::kRejectReasonFieldNumber,
                                  static_cast<uint64_t>(submission.reject_reason));
   transaction_fields.put_nonzero(v1::Transaction::kFailedOperationFieldNumber, submission.failed_operation);
+  if (submission.read_mode == v1::ReadOptions::STRICT && !submission.token.empty())
+    transaction_fields.put_bytes(v1::Transaction::kTokensFieldNumber, submission.token);
   if (!submission.has_read_options()) return;
   transaction_fields.put_message(v1::Transaction::kReadOptionsFieldNumber, [&](auto& fields) {
     fields.put_nonzero(v1::ReadOptions::kModeFieldNumber, submission.read_mode);
@@ -109,7 +111,7 @@ Outcome Request::get_unsettled_outcome() const {
   return is_sole_sender && counts.abort_count == counts.send_count ? Outcome::kAborted : Outcome::kUnknown;
 }
 
-void Request::append_send(rpc::MessageBuffer& batch) const {
+void Request::append_send(rpc::MessageBuffer& batch, std::string_view session_token) const {
   const bool needs_provisional =
       kind == RequestKind::kProvisionalRead || callbacks.on_provisional || callbacks.on_rollback;
   const bool shares_operations = operations_size_ >= kMinSharedBytes;
@@ -119,6 +121,8 @@ void Request::append_send(rpc::MessageBuffer& batch) const {
       fields.put_bytes(v1::Transaction::kIdPartitionFieldNumber,
                        {get_bytes() + id_partition_offset_, id_partition_size_});
     }
+    if (has_writes && !session_token.empty())
+      fields.put_bytes(v1::Transaction::kTokensFieldNumber, session_token);
     fields.put_nonzero(v1::Transaction::kDiscardRejectionFieldNumber, discards_rejection);
     fields.put_nonzero(v1::Transaction::kIntendsToWriteFieldNumber, intends_to_write);
     fields.put_nonzero(v1::Transaction::kAgeFieldNumber, age);

@@ -46,15 +46,14 @@ struct Submission {
   bool intends_to_write = false;
   // The minimum time before the first send.
   Clock::duration delay{};
-  // The fields of v1::ReadOptions. `page_query` is serialized.
+  // The fields of v1::ReadOptions. `page_query` is serialized. A strict request has `token` in
+  // v1::Transaction::tokens.
   v1::ReadOptions::Mode read_mode = v1::ReadOptions::STRICT;
   uint32_t max_staleness_ms = 0;
   std::string_view token;
   std::string_view page_query;
 
-  bool has_read_options() const {
-    return read_mode != v1::ReadOptions::STRICT || max_staleness_ms != 0 || !token.empty();
-  }
+  bool has_read_options() const { return read_mode != v1::ReadOptions::STRICT || max_staleness_ms != 0; }
 };
 
 // Objects are reused, and a typical request allocates nothing. An answer touches only the first
@@ -108,8 +107,8 @@ class alignas(64) Request {
   // Returns the outcome to report if the request ends without a settling answer.
   Outcome get_unsettled_outcome() const;
 
-  // Appends the next send to an ExecuteBatch.
-  void append_send(rpc::MessageBuffer& batch) const;
+  // Appends the next send to an ExecuteBatch. A write carries `session_token`, unless that is empty.
+  void append_send(rpc::MessageBuffer& batch, std::string_view session_token) const;
   // These overwrite every field of `result`.
   void fill_result(Result& result, Outcome outcome, std::string_view message) const;
   // `answer` is COMMITTED, REJECTED or SNAPSHOT.

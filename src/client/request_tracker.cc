@@ -128,7 +128,8 @@ void RequestTracker::start_send(Request& request, int endpoint_index, Clock::tim
       endpoints_.record_send_start(endpoint_index, request.get_size(), request.may_take_long(), now);
   if (request.counts.send_count++ == 0) request.first_send_time = now;
   request.endpoint_index = endpoint_index;
-  request.append_send(batch_);
+  request.append_send(batch_,
+                      endpoints_.has_current_api(endpoint_index) ? highest_token_ : std::string_view());
 }
 
 void RequestTracker::end_send(Request& request) {
@@ -174,6 +175,7 @@ void RequestTracker::handle_provisional_answer(Request& request, const AnswerBat
 
 void RequestTracker::handle_final_answer(Request& request, const AnswerBatch& batch, const AnswerView& answer,
                                          Clock::time_point now) {
+  if (answer.token > highest_token_) highest_token_ = answer.token;
   if (answer.cause != Cause::kNone) {
     request.cause = answer.cause;
     if (on_failed_send_) on_failed_send_(answer.cause);

@@ -1,5 +1,5 @@
 // The life of requests on the dispatcher's thread: sends, answers, resends, timeouts and callbacks. It holds
-// the retry rule of docs/api.md. Not thread-safe.
+// the retry rule of docs/applications/retries.md. Not thread-safe.
 #pragma once
 
 #include <deque>
@@ -76,6 +76,8 @@ class RequestTracker final : public EndpointSet::Listener {
   Clock::time_point next_expiry_time_ = Clock::time_point::max();
   std::vector<Request*> ended_requests_;
   rpc::MessageBuffer batch_;
+  // Among all final answers. Later writes are stamped above it.
+  std::string highest_token_;
   // Passed to every callback, so that its buffers are reused.
   Result result_;
 };

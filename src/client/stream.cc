@@ -6,6 +6,7 @@
 #include <sstream>
 #include <stdexcept>
 
+#include "rpc/api_version.h"
 #include "rpc/channel_target.h"
 #include "rpc/message_buffer.h"
 
@@ -115,6 +116,7 @@ grpc::Status Stream::check_description() {
       description.cluster_id().empty()) {
     return {grpc::INTERNAL, "the node sent a malformed ClusterDescription"};
   }
+  has_current_api_ = description.api_version() >= kApiVersion;
   if (cluster_id_.empty()) cluster_id_ = description.cluster_id();
   if (description.cluster_id() == cluster_id_) return grpc::Status::OK;
   return {grpc::FAILED_PRECONDITION,

@@ -38,6 +38,8 @@ class Stream {
   static void handle_event(void* tag, bool is_ok);
 
   bool is_open() const { return is_open_; }
+  // Whether the node accepts all fields of kApiVersion. The stream must be open.
+  bool has_current_api() const { return has_current_api_; }
   bool is_writable() const { return is_open_ && !is_writing_; }
   // Sends an encoded ExecuteBatch. The stream must be writable.
   void write_batch(const grpc::ByteBuffer& batch);
@@ -82,6 +84,7 @@ class Stream {
   Completion finish_completion_{this, &Stream::handle_finish};
   int pending_operation_count_ = 0;
   bool is_open_ = false;
+  bool has_current_api_ = false;
   bool is_finishing_ = false;
   bool is_writing_ = false;
 };

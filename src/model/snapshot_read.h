@@ -81,7 +81,8 @@ struct ReadOptions {
   // From a token. kLocal: the snapshot's clock is at least this, which may be 0. kPinned: it is exactly this.
   // kFresh ignores it.
   uint64_t clock = 0;
-  // kLocal: the snapshot is at most this much older than the request. 0 means kDefaultMaxStalenessMs.
+  // kLocal: the snapshot may lack only the writes of this long before the request. 0 means
+  // kDefaultMaxStalenessMs.
   uint32_t max_staleness_ms = 0;
   // Only with kPinned.
   PageQuery page;

@@ -63,6 +63,8 @@ std::string find_read_options_error(const Transaction& transaction) {
   const ReadOptions& options = transaction.read_options;
   const PageQuery& page = options.page;
   if (options.clock != 0 && !options.is_snapshot()) return "a token requires a snapshot read mode";
+  if (transaction.token_clock != 0 && options.is_snapshot())
+    return "a snapshot read takes its token in read_options, not in tokens";
   if (options.clock == 0 && options.mode == ReadMode::kPinned) return "a pinned read requires a token";
   if (options.max_staleness_ms != 0 && options.mode != ReadMode::kLocal)
     return "max_staleness requires the local read mode";

@@ -123,10 +123,12 @@ struct Transaction {
   // values. They are not part of the digest.
   RejectReason reject_reason = RejectReason::kNone;
   uint16_t failed_operation = 0;
+  // The highest clock among the client's tokens, or 0. The stamp exceeds it. It is not part of the digest.
+  uint64_t token_clock = 0;
 
   // `read_options` comes first, so that a worker can route the encoding.
   TIDELINE_FIELDS(read_options, request_id, age, operations, id_partition, discards_rejection,
-                  intends_to_write, reject_reason, failed_operation)
+                  intends_to_write, reject_reason, failed_operation, token_clock)
 };
 
 // Returns the shard whose worker is the fastest gateway for the valid `transaction`.

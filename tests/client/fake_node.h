@@ -75,6 +75,7 @@ class FakeNode final : public v1::Tideline::Service {
   void set_transfer_delay(std::chrono::milliseconds delay) { transfer_delay_ = delay; }
   // As for a distant client, each connection then takes `delay` to open.
   void set_setup_delay(std::chrono::milliseconds delay) { setup_delay_ = delay; }
+  void set_api_version(uint32_t version) { api_version_ = version; }
   int get_stream_count() const { return stream_count_; }
   void set_cluster_id(std::string cluster_id) {
     const std::lock_guard lock(mutex_);
@@ -99,6 +100,7 @@ class FakeNode final : public v1::Tideline::Service {
     if (mode_ == Mode::kDenying) return make_denial();
     const std::lock_guard lock(mutex_);
     description->set_cluster_id(cluster_id_);
+    description->set_api_version(api_version_);
     return grpc::Status::OK;
   }
 
@@ -150,6 +152,7 @@ class FakeNode final : public v1::Tideline::Service {
   std::atomic<Mode> mode_ = Mode::kServing;
   std::atomic<std::chrono::milliseconds> transfer_delay_{};
   std::atomic<std::chrono::milliseconds> setup_delay_{};
+  std::atomic<uint32_t> api_version_ = 1;
   std::atomic<int> stream_count_ = 0;
   std::atomic<size_t> batch_count_ = 0;
   mutable std::mutex mutex_;

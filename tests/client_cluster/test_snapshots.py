@@ -14,6 +14,7 @@ from local_cluster import BUILD_DIRECTORY, LocalCluster
 
 from tideline import (
     AsyncClient,
+    Cause,
     Client,
     ClientOptions,
     IdConflict,
@@ -221,3 +222,19 @@ def test_export_that_loses_the_cluster_fails_without_a_trailer(
     cluster.run_command("cluster", "up")
     assert '"row_count"' not in output and "not read to its end" in errors
     assert process.returncode in (3, 4)
+
+
+def test_write_is_stamped_above_its_token(cluster: LocalCluster, client: Client) -> None:
+    write = Transaction().put("token-order", "item", 1)
+    token = client.execute(write).require_commit().token
+
+    def shift_token(seconds: int) -> bytes:
+        return token[:-8] + (int.from_bytes(token[-8:]) + seconds * 10**6).to_bytes(8)
+
+    assert client.execute(write, token=shift_token(1)).require_commit().stamp[:8] > shift_token(1)[-8:]
+    output = cluster.run_command("delete", "p", "absent", "--token", shift_token(3).hex(), "--print-token")
+    assert bytes.fromhex(output) > shift_token(3)
+    assert client.execute(write, token=shift_token(86_400), allow_resend=False).cause is Cause.TOKEN_TIMEOUT
+    assert "another cluster" in client.execute(write, token=token[:1] + bytes(8) + token[-8:]).message
+    assert "malformed" in client.execute(write, token=b"\0").message
+    assert client.execute(write).require_commit().token < shift_token(3600)

@@ -49,6 +49,7 @@ class FakeNode:
         self.setup_delay = 0.0
         self.has_stream_ended = threading.Event()
         self.cluster_id = "payments"
+        self.api_version = 1
         self.address = "127.0.0.1:0"
         self._script = script or ([COMMITTED],)
         self.start_server()
@@ -81,7 +82,8 @@ class FakeNode:
     def _describe_cluster(self, request: bytes, context: Any) -> bytes:
         time.sleep(self.setup_delay)
         self._check_role(context)
-        return proto.ClusterDescription(cluster_id=self.cluster_id).SerializeToString()
+        description = proto.ClusterDescription(cluster_id=self.cluster_id, api_version=self.api_version)
+        return description.SerializeToString()
 
     def _serve_stream(
         self, batches: Iterator[proto.ExecuteBatch], context: Any

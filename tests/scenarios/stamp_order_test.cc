@@ -1,6 +1,4 @@
 // A snapshot is a prefix of the stamps' order, so it respects real time exactly if the stamps do.
-#include <gtest/gtest-spi.h>
-
 #include "scenarios/snapshot_reads.h"
 
 namespace tideline::sim {
@@ -22,6 +20,17 @@ class StampOrder : public SnapshotReads {
     EXPECT_EQ(await_answer(first_send), "committed");
     EXPECT_EQ(await_answer(second_send), "committed");
     return get_token(first_send) < get_token(second_send);
+  }
+  SendHandle submit_with_token(NodeId gateway, const Operations& operations, uint64_t token) {
+    const std::string id = fmt::format("ordered-{}.", ++pair_count_);
+    return cluster_->submit_transaction(gateway,
+                                        {.request_id = id, .operations = operations, .token_clock = token});
+  }
+  // Returns the clock of the stamp.
+  uint64_t commit_with_token(NodeId gateway, const Operations& operations, uint64_t token) {
+    const SendHandle send = submit_with_token(gateway, operations, token);
+    EXPECT_EQ(await_answer(send), "committed");
+    return send->final.value().answer.verdict.stamp.clock;
   }
   void expect_all_pairs_ordered() {
     for (int index = 0; index < kSiteCount * kSiteCount * kSiteCount; ++index) {
@@ -108,13 +117,53 @@ TEST_F(StampOrder, RespectsRealTimeForAFastClientIfTheHighestClockIsNotHeard) {
   }
 }
 
-// A known issue: the client reaches Tokyo sooner than any message of a node can tell it of the step.
-TEST_F(StampOrder, ExpectedFailureIfAClockIsSetWhileAllLinksToALeaderAreSlow) {
-  for (const Site site : {kVirginia, kOregon, kFrankfurt, kSingapore}) delay_link(site, kTokyo, 300ms);
-  get_node(kVirginia).get_clock().set_wall_clock_offset(800ms);
+// The client reaches Tokyo sooner than any message of a node can tell it of the step.
+class StampOrderBehindSlowLinks : public StampOrder {
+ protected:
+  uint64_t commit_after_clock_step() {
+    for (const Site site : {kVirginia, kOregon, kFrankfurt, kSingapore}) delay_link(site, kTokyo, 300ms);
+    get_node(kVirginia).get_clock().set_wall_clock_offset(800ms);
+    return commit_write(kVirginia, {make_put(virginia_wallet_, 1)});
+  }
+};
+
+TEST_F(StampOrderBehindSlowLinks, WriteIsStampedAboveItsToken) {
+  const uint64_t token = commit_after_clock_step();
+  EXPECT_GT(commit_with_token(kTokyo, {make_put(tokyo_wallet_, 1)}, token), token);
+}
+
+// The remainder that docs/guarantees.md states. It also shows that the previous test needs its token.
+TEST_F(StampOrderBehindSlowLinks, WriteWithoutTokenIsStampedLower) {
+  const uint64_t token = commit_after_clock_step();
+  EXPECT_LT(commit_with_token(kTokyo, {make_put(tokyo_wallet_, 1)}, /*token=*/0), token);
+}
+
+TEST_F(StampOrder, CrossShardWriteIsStampedAboveATokenThatNoNodeKnows) {
+  const uint64_t token = commit_write(kTokyo, {make_put(tokyo_wallet_, 1)}) + Duration(2s).count();
+  EXPECT_GT(commit_with_token(kTokyo, {make_put(tokyo_wallet_, 2), make_put(oregon_wallet_, 2)}, token),
+            token);
+}
+
+TEST_F(StampOrder, KnownTokenDelaysNoWriteWhileStampsAreAheadOfEveryWallClock) {
+  set_wall_clock_offsets(1h);
+  set_wall_clock_offsets(0h);
   const uint64_t token = commit_write(kVirginia, {make_put(virginia_wallet_, 1)});
-  const bool is_pair_ordered = token < commit_write(kTokyo, {make_put(tokyo_wallet_, 1)});
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_pair_ordered), "is_pair_ordered");
+  const SendHandle send = submit_with_token(kVirginia, {make_put(oregon_wallet_, 1)}, token);
+  EXPECT_EQ(await_answer(send), "committed");
+  EXPECT_LT(get_max_latency({send}), 300ms);
+}
+
+TEST_F(StampOrder, ForgedTokenAdvancesNoClockAndDelaysNoOtherWrite) {
+  for (const uint64_t lead_us : {uint64_t{5'000'000}, uint64_t{1} << 63}) {
+    const uint64_t start_clock = commit_write(kTokyo, {make_put(tokyo_wallet_, 1)});
+    const SendHandle forged_send =
+        submit_with_token(kTokyo, {make_put(tokyo_wallet_, 2)}, start_clock + lead_us);
+    run_for(10ms);
+    EXPECT_LT(commit_write(kTokyo, {make_put(tokyo_wallet_, 3)}), start_clock + Duration(500ms).count());
+    EXPECT_THAT(await_answer(forged_send), StartsWith("aborted"));
+    EXPECT_EQ(read_values({tokyo_wallet_}), "3");
+    EXPECT_LT(commit_write(kTokyo, {make_put(tokyo_wallet_, 4)}), start_clock + Duration(4s).count());
+  }
 }
 
 }  // namespace

@@ -100,7 +100,7 @@ class AnswerBatch(_message.Message):
     def __init__(self, answers: _Optional[_Iterable[_Union[Answer, _Mapping]]] = ...) -> None: ...
 
 class ClusterDescription(_message.Message):
-    __slots__ = ["cluster_id", "node_name", "nodes", "shards", "sites", "version"]
+    __slots__ = ["api_version", "cluster_id", "node_name", "nodes", "shards", "sites", "version"]
     class Node(_message.Message):
         __slots__ = ["client_address", "name", "site"]
         CLIENT_ADDRESS_FIELD_NUMBER: _ClassVar[int]
@@ -115,19 +115,21 @@ class ClusterDescription(_message.Message):
         REPLICAS_FIELD_NUMBER: _ClassVar[int]
         replicas: _containers.RepeatedScalarFieldContainer[str]
         def __init__(self, replicas: _Optional[_Iterable[str]] = ...) -> None: ...
+    API_VERSION_FIELD_NUMBER: _ClassVar[int]
     CLUSTER_ID_FIELD_NUMBER: _ClassVar[int]
     NODES_FIELD_NUMBER: _ClassVar[int]
     NODE_NAME_FIELD_NUMBER: _ClassVar[int]
     SHARDS_FIELD_NUMBER: _ClassVar[int]
     SITES_FIELD_NUMBER: _ClassVar[int]
     VERSION_FIELD_NUMBER: _ClassVar[int]
+    api_version: int
     cluster_id: str
     node_name: str
     nodes: _containers.RepeatedCompositeFieldContainer[ClusterDescription.Node]
     shards: _containers.RepeatedCompositeFieldContainer[ClusterDescription.Shard]
     sites: _containers.RepeatedScalarFieldContainer[str]
     version: str
-    def __init__(self, cluster_id: _Optional[str] = ..., node_name: _Optional[str] = ..., sites: _Optional[_Iterable[str]] = ..., nodes: _Optional[_Iterable[_Union[ClusterDescription.Node, _Mapping]]] = ..., shards: _Optional[_Iterable[_Union[ClusterDescription.Shard, _Mapping]]] = ..., version: _Optional[str] = ...) -> None: ...
+    def __init__(self, cluster_id: _Optional[str] = ..., node_name: _Optional[str] = ..., sites: _Optional[_Iterable[str]] = ..., nodes: _Optional[_Iterable[_Union[ClusterDescription.Node, _Mapping]]] = ..., shards: _Optional[_Iterable[_Union[ClusterDescription.Shard, _Mapping]]] = ..., version: _Optional[str] = ..., api_version: _Optional[int] = ...) -> None: ...
 
 class DescribeRequest(_message.Message):
     __slots__ = []
@@ -527,7 +529,7 @@ class ShardView(_message.Message):
     def __init__(self, shard: _Optional[int] = ..., leader: _Optional[str] = ..., term: _Optional[int] = ..., durable_index: _Optional[int] = ..., waiter_count: _Optional[int] = ..., stalled_for_us: _Optional[int] = ...) -> None: ...
 
 class Transaction(_message.Message):
-    __slots__ = ["age", "discard_rejection", "failed_operation", "final_only", "id_partition", "intends_to_write", "operations", "read_options", "reject_reason", "request_id", "tag"]
+    __slots__ = ["age", "discard_rejection", "failed_operation", "final_only", "id_partition", "intends_to_write", "operations", "read_options", "reject_reason", "request_id", "resend_timeout_ms", "tag", "tokens"]
     AGE_FIELD_NUMBER: _ClassVar[int]
     DISCARD_REJECTION_FIELD_NUMBER: _ClassVar[int]
     FAILED_OPERATION_FIELD_NUMBER: _ClassVar[int]
@@ -538,7 +540,9 @@ class Transaction(_message.Message):
     READ_OPTIONS_FIELD_NUMBER: _ClassVar[int]
     REJECT_REASON_FIELD_NUMBER: _ClassVar[int]
     REQUEST_ID_FIELD_NUMBER: _ClassVar[int]
+    RESEND_TIMEOUT_MS_FIELD_NUMBER: _ClassVar[int]
     TAG_FIELD_NUMBER: _ClassVar[int]
+    TOKENS_FIELD_NUMBER: _ClassVar[int]
     age: int
     discard_rejection: bool
     failed_operation: int
@@ -549,8 +553,10 @@ class Transaction(_message.Message):
     read_options: ReadOptions
     reject_reason: RejectReason
     request_id: bytes
+    resend_timeout_ms: int
     tag: int
-    def __init__(self, request_id: _Optional[bytes] = ..., operations: _Optional[_Iterable[_Union[Operation, _Mapping]]] = ..., age: _Optional[int] = ..., tag: _Optional[int] = ..., final_only: bool = ..., id_partition: _Optional[bytes] = ..., discard_rejection: bool = ..., read_options: _Optional[_Union[ReadOptions, _Mapping]] = ..., intends_to_write: bool = ..., reject_reason: _Optional[_Union[RejectReason, str]] = ..., failed_operation: _Optional[int] = ...) -> None: ...
+    tokens: _containers.RepeatedScalarFieldContainer[bytes]
+    def __init__(self, request_id: _Optional[bytes] = ..., operations: _Optional[_Iterable[_Union[Operation, _Mapping]]] = ..., age: _Optional[int] = ..., tag: _Optional[int] = ..., final_only: bool = ..., id_partition: _Optional[bytes] = ..., discard_rejection: bool = ..., read_options: _Optional[_Union[ReadOptions, _Mapping]] = ..., intends_to_write: bool = ..., reject_reason: _Optional[_Union[RejectReason, str]] = ..., failed_operation: _Optional[int] = ..., tokens: _Optional[_Iterable[bytes]] = ..., resend_timeout_ms: _Optional[int] = ...) -> None: ...
 
 class Outcome(int, metaclass=_enum_type_wrapper.EnumTypeWrapper):
     __slots__ = []

@@ -3,6 +3,7 @@
 #include <bit>
 
 #include "base/check.h"
+#include "protocol/commit/token_order.h"
 
 namespace tideline {
 namespace {
@@ -103,6 +104,8 @@ bool Origin::submit_piece(const Submit& submit, std::string_view fields, SendPro
     uint64_t& timestamp = piece->lock_plan.priority.start_timestamp;
     timestamp -= std::min(timestamp, 2 * period_us);
   }
+  if (const uint64_t clock = piece->split.token_clock; !try_advance_to_token(context_, executor_, clock))
+    start_time = std::max(start_time, context_.clock.now + get_token_delay(context_, clock));
   const Time deadline = piece->progress.deadline;
   executor_.submit_piece(std::move(piece), start_time, deadline);
   return true;
@@ -171,6 +174,8 @@ bool Origin::lacks_disk_space(const OriginPiece& piece) const {
 }
 
 void Origin::execute_piece(OriginPiece& piece, Evaluation& evaluation) {
+  if (!try_advance_to_token(context_, executor_, piece.split.token_clock))
+    return piece.on_aborted({Cause::kTokenTimeout});
   if (piece.verdict_to_store.has_value()) return store_verdict(piece, evaluation);
   if (piece.split.reject_reason != RejectReason::kNone && evaluation.has_passed()) {
     executor_.reject_evaluation({.outcome = Outcome::kRejected,

@@ -182,7 +182,7 @@ bool split_transaction(std::string_view transaction, ShardId origin, const Topol
   digest_input.remove_suffix(decoder.get_remainder().size());
   std::string_view id_partition;
   if (!decoder.read_all(id_partition, split.discards_rejection, split.intends_to_write, split.reject_reason,
-                        split.failed_operation))
+                        split.failed_operation, split.token_clock))
     return false;
   split.has_stored_results = (age & kStoredResultsBit) != 0;
   split.intends_to_write &= !split.is_write;

@@ -48,6 +48,8 @@ struct TransactionSplit {
   // Those of Transaction. With a reason, the origin's piece has only the rows of the request id.
   RejectReason reject_reason = RejectReason::kNone;
   uint16_t failed_operation = 0;
+  // Transaction::token_clock.
+  uint64_t token_clock = 0;
   // The origin has the first operation's partition.
   bool has_first_partition = true;
   // Transaction::age has kStoredResultsBit.

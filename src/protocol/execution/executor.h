@@ -74,6 +74,7 @@ class Executor {
   }
 
   uint64_t get_clock() const { return builder_.get_clock(); }
+  void advance_clock(uint64_t clock) { builder_.advance_clock(clock); }
   // Returns the memory of the open epoch and of the writes in the overlay.
   size_t get_executed_bytes() const { return builder_.get_size() + write_sets_.get_memory_bytes(); }
   size_t get_object_bytes() const { return overlay_.get_object_bytes(); }

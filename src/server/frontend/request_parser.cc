@@ -187,10 +187,11 @@ absl::Status TransactionParser::parse_transaction(std::string_view bytes) {
 }
 
 absl::Status TransactionParser::read_top_level_fields(std::string_view bytes) {
-  tag_ = transaction_.age = 0;
+  tag_ = transaction_.age = transaction_.token_clock = 0;
   is_final_only_ = transaction_.discards_rejection = transaction_.intends_to_write = false;
   transaction_.request_id = transaction_.id_partition = {};
   transaction_.read_options = {};
+  resend_timeout_ = {};
   transaction_.failed_operation = 0;
   uint64_t reject_reason = 0;
   serialized_operations_.clear();
@@ -224,6 +225,15 @@ absl::Status TransactionParser::read_top_level_fields(std::string_view bytes) {
         break;
       case make_varint_key(v1::Transaction::kAgeFieldNumber):
         transaction_.age = fields.get_unsigned();
+        break;
+      case make_bytes_key(v1::Transaction::kTokensFieldNumber): {
+        const absl::StatusOr<uint64_t> clock = token_codec_.decode_token(fields.get_bytes());
+        options_status.Update(clock.status());
+        transaction_.token_clock = std::max(transaction_.token_clock, clock.value_or(0));
+        break;
+      }
+      case make_varint_key(v1::Transaction::kResendTimeoutMsFieldNumber):
+        resend_timeout_ = std::chrono::milliseconds(static_cast<uint32_t>(fields.get_unsigned()));
         break;
       case make_varint_key(v1::Transaction::kTagFieldNumber):
         tag_ = fields.get_unsigned();

@@ -3,6 +3,7 @@
 
 #include <absl/status/statusor.h>
 
+#include <chrono>
 #include <deque>
 #include <string>
 #include <string_view>
@@ -31,6 +32,7 @@ class TransactionParser {
   // Valid after a failure too, if the top-level fields were readable.
   uint64_t get_tag() const { return tag_; }
   bool is_final_only() const { return is_final_only_; }
+  std::chrono::milliseconds get_resend_timeout() const { return resend_timeout_; }
   const Transaction& get_transaction() const { return transaction_; }
 
  private:
@@ -42,6 +44,7 @@ class TransactionParser {
   const size_t shard_count_;
   uint64_t tag_ = 0;
   bool is_final_only_ = false;
+  std::chrono::milliseconds resend_timeout_{0};
   Transaction transaction_;
   std::vector<std::string_view> serialized_operations_;
   // The expected entries and the expressions, which the model encodes differently.

@@ -6,6 +6,8 @@
 #include <algorithm>
 #include <fstream>
 
+#include "rpc/api_version.h"
+
 namespace tideline {
 namespace {
 
@@ -128,6 +130,7 @@ v1::ClusterDescription describe_cluster(const NodeRuntime& runtime) {
   description.set_cluster_id(config.cluster_id);
   description.set_node_name(runtime.get_node_config().name);
   description.set_version(TIDELINE_VERSION);
+  description.set_api_version(kApiVersion);
   for (const SiteConfig& site : config.sites) description.add_sites(site.name);
   for (const NodeConfig& node : config.nodes) {
     v1::ClusterDescription::Node& target = *description.add_nodes();

@@ -1,0 +1,50 @@
+// The tokens that writes carry.
+#include "client/test_support.h"
+
+namespace tideline::client {
+namespace {
+
+using testing::ElementsAre;
+using testing::IsEmpty;
+using testing::UnorderedElementsAre;
+
+Answers make_commit_with_token(const std::string& token) {
+  v1::Answer answer = make_answer(v1::COMMITTED);
+  answer.set_token(token);
+  return {answer};
+}
+
+TEST(TokenTest, WriteCarriesBytewiseGreatestTokenOfEarlierResults) {
+  FakeNode node({make_commit_with_token("a"), make_commit_with_token("\x80"), make_commit_with_token("b")});
+  Client client(make_options({node.get_address()}));
+  client.execute(make_write());
+  client.execute(Transaction().check_exists("alice", "balance"));
+  client.execute(make_write());
+  client.execute(make_write());
+  const std::vector<v1::Transaction> sends = node.get_sends();
+  EXPECT_THAT(sends.at(0).tokens(), IsEmpty());
+  EXPECT_THAT(sends.at(1).tokens(), IsEmpty());
+  EXPECT_THAT(sends.at(3).tokens(), ElementsAre("\x80"));
+}
+
+TEST(TokenTest, TokenOfCallerAppliesOnlyToItsRequest) {
+  FakeNode node({make_commit_with_token("a")});
+  Client client(make_options({node.get_address()}));
+  client.execute(make_write(), {.token = "z"});
+  client.transact([](InteractiveTransaction& transaction) { transaction.add("p", "i", 1); }, {.token = "y"});
+  EXPECT_THAT(node.get_sends().at(0).tokens(), ElementsAre("z"));
+  EXPECT_FALSE(node.get_sends().at(0).has_read_options());
+  EXPECT_THAT(node.get_sends().at(1).tokens(), UnorderedElementsAre("a", "y"));
+}
+
+TEST(TokenTest, NodeOfEarlierReleaseGetsNoToken) {
+  FakeNode node({make_commit_with_token("a")});
+  node.set_api_version(0);
+  Client client(make_options({node.get_address()}));
+  client.execute(make_write());
+  client.execute(make_write());
+  EXPECT_THAT(node.get_sends().at(1).tokens(), IsEmpty());
+}
+
+}  // namespace
+}  // namespace tideline::client

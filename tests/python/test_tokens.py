@@ -1,0 +1,35 @@
+"""The tokens that writes carry."""
+
+from fake_node import FakeNode
+
+from tideline import Client, ClientOptions, Transaction
+from tideline.v1 import tideline_pb2 as proto
+
+OPTIONS = ClientOptions(timeout=60, failover_timeout=60)
+WRITE = Transaction().add("alice", "balance", 1)
+
+
+def make_node(*tokens):
+    return FakeNode(*([proto.Answer(outcome=proto.COMMITTED, token=token)] for token in tokens))
+
+
+def test_write_carries_bytewise_greatest_token_of_earlier_results():
+    with make_node(b"a", b"\x80", b"b") as node, Client(node.address, OPTIONS) as client:
+        for transaction in (WRITE, Transaction().check_exists("alice", "balance"), WRITE, WRITE):
+            client.execute(transaction)
+    assert [send.tokens for send in node.sends] == [[], [], [b"\x80"], [b"\x80"]]
+
+
+def test_token_of_caller_applies_only_to_its_request():
+    with make_node(b"a") as node, Client(node.address, OPTIONS) as client:
+        client.execute(WRITE, token=b"z")
+        client.transact(lambda transaction: transaction.add("p", "i", 1), token=b"y")
+    assert [sorted(send.tokens) for send in node.sends] == [[b"z"], [b"a", b"y"]]
+
+
+def test_node_of_earlier_release_gets_no_token():
+    with make_node(b"a") as node, Client(node.address, OPTIONS) as client:
+        node.api_version = 0
+        client.execute(WRITE)
+        client.execute(WRITE)
+    assert [send.tokens for send in node.sends] == [[], []]
