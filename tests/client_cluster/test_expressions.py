@@ -27,7 +27,7 @@ from tideline import (
     select,
 )
 
-# The functions of docs/expressions.md.
+# The functions of docs/applications/recipes.md.
 RECIPES: dict[str, Any] = {}
 exec(BLOCKS["recipes.py"], RECIPES)
 

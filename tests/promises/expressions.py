@@ -1,4 +1,4 @@
-"""Builds and evaluates expressions, as docs/expressions.md and tideline.proto define them."""
+"""Builds and evaluates expressions, as docs/applications/expressions.md and tideline.proto define them."""
 
 import operator
 from collections.abc import Callable, Mapping

@@ -11,7 +11,7 @@
 
 namespace tideline {
 
-// The version of the formats in docs/formats.md. storage/migration converts earlier ones.
+// The version of the formats in docs/internals/formats.md. storage/migration converts earlier ones.
 constexpr uint32_t kStorageFormatVersion = 5;
 
 uint32_t compute_crc32c(std::string_view bytes);

@@ -1,5 +1,5 @@
 // Converts a data directory of an earlier release to the current format, before NodeStorage opens it. No code
-// outside this module reads earlier formats. docs/formats.md describes the steps.
+// outside this module reads earlier formats. docs/internals/formats.md describes the steps.
 #pragma once
 
 #include "storage/node_storage.h"

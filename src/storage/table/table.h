@@ -1,4 +1,4 @@
-// An immutable file of sorted rows. docs/formats.md describes its bytes.
+// An immutable file of sorted rows. docs/internals/formats.md describes its bytes.
 #pragma once
 
 #include <absl/functional/function_ref.h>

@@ -1,5 +1,6 @@
-// The bytes of a table file, as docs/formats.md describes them: pages of rows, index blocks, the Bloom
-// filter, the item summary, the root and the footer. Everything before the footer is a block with a checksum.
+// The bytes of a table file, as docs/internals/formats.md describes them: pages of rows, index blocks, the
+// Bloom filter, the item summary, the root and the footer. Everything before the footer is a block with a
+// checksum.
 #pragma once
 
 #include <string>

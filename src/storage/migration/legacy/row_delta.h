@@ -1,5 +1,5 @@
 // Reads the pages of small rows in tables of format version 2. Each row is stored as the bytes in which it
-// differs from the previous row of the same size. docs/formats.md has the format.
+// differs from the previous row of the same size. docs/internals/formats.md has the format.
 #pragma once
 
 #include <string>
