@@ -18,3 +18,4 @@ endfunction()
 
 add_proto_library(tideline_proto tideline/v1/tideline)
 add_proto_library(tideline_health_proto grpc/health/v1/health)
+add_proto_library(tideline_replica_proto tideline/v1/replica)

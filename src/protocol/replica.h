@@ -59,6 +59,7 @@ class Replica {
     return leader_ != nullptr ? leader_->has_successor() : state_.context.clock.now < forwarding_deadline_;
   }
   ShardId get_shard() const { return state_.shard; }
+  ReplicaState& get_state() { return state_; }
   const LogState& get_applied_state() const { return state_.applier.get_state(); }
   const AgeTracker& get_age_tracker() const { return staleness_prober_.get_tracker(); }
   const bool& is_history_known() const { return is_history_known_; }

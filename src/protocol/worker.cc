@@ -53,6 +53,7 @@ class Worker::State {
   size_t get_pending_send_count() const {
     return gateway.get_pending_count() + snapshot_gateway.get_pending_count();
   }
+  Replica& get_replica(ShardId shard) { return *replicas_by_shard_[shard]; }
   size_t get_queued_send_count() const { return submit_queue_.get_send_count(); }
 
   Time finish_iteration() {
@@ -411,6 +412,8 @@ void Worker::request_leader_move(ShardId shard, NodeId node) {
 }
 
 void Worker::request_digest(ShardId shard) { state_->services.router.send_to_leader(shard, DigestRequest()); }
+
+Replica& Worker::get_replica(ShardId shard) { return state_->get_replica(shard); }
 
 void Worker::begin_shutdown() { state_->services.is_stopping = true; }
 

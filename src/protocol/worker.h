@@ -25,6 +25,8 @@
 
 namespace tideline {
 
+class Replica;
+
 class Worker {
  public:
   // The topology, `host`, `log` and the stores must outlive the worker.
@@ -63,6 +65,8 @@ class Worker {
   // True when the worker has handed over every shard that it can, and has answered every send.
   bool is_drained() const;
   WorkerStatus get_status() const;
+  // For export_epochs. The worker must own a replica of `shard`.
+  Replica& get_replica(ShardId shard);
 
  private:
   class State;

@@ -10,6 +10,7 @@
 #include "storage/log/log_scan.h"
 #include "storage/log/worker_log.h"
 #include "storage/removal_detector.h"
+#include "storage/replica_exporter.h"
 #include "storage/scrubber.h"
 #include "storage/store/disk_shard_store.h"
 
@@ -113,6 +114,8 @@ class DiskNodeStorage final : public NodeStorage {
     return std::accumulate(store_sizes.begin(), store_sizes.end(),
                            log_growth_bytes + scheduler_.get_memory_bytes());
   }
+
+  ReplicaExporter& get_replica_exporter() override { return replica_exporter_; }
 
   std::vector<StorageStatistic> get_statistics() const override {
     const NodeLog::Statistics log = log_->get_statistics();
@@ -352,6 +355,7 @@ class DiskNodeStorage final : public NodeStorage {
     const std::chrono::milliseconds timeout = config_.options.snapshot_timeout;
     while (sleep_unless_stopped(stop_token, timeout / 4)) {
       for (auto& [shard, store] : stores_) store.run_maintenance(timeout);
+      replica_exporter_.release_checkpoints(timeout);
       log_->start_retirement();
     }
   }
@@ -414,6 +418,7 @@ class DiskNodeStorage final : public NodeStorage {
   ThreadPool record_pool_;
   std::unique_ptr<RemovalDetector> removal_detector_;
   std::unique_ptr<Scrubber> scrubber_;
+  ReplicaExporter replica_exporter_{context_, stores_, log_};
   std::jthread timer_thread_;
 };
 

@@ -20,6 +20,7 @@
 namespace tideline {
 
 class FileSystem;
+class ReplicaExporter;
 
 // Names a data directory and its owner. The directory records the cluster id, the node's name and a
 // fingerprint of the topology's routes and placement.
@@ -131,6 +132,7 @@ class NodeStorage {
   virtual void set_disk_reserve(uint64_t byte_count) = 0;
   // While the volumes are short of space, busy stores free their garbage as early as idle ones.
   virtual void set_disk_space_low(bool is_low) = 0;
+  virtual ReplicaExporter& get_replica_exporter() = 0;
   // Always returns the same names in the same order.
   virtual std::vector<StorageStatistic> get_statistics() const = 0;
 };

@@ -82,6 +82,7 @@ void Applier::apply_epochs() {
           store_.write_row(key, value, version);
         },
         [&] { has_digest_record = true; }));
+    epoch_cache_.add_epoch(epoch, context_.clock.now);
     if (has_digest_record) start_digest();
   }
   if (applied_index_ > 0 && store_.is_checkpoint_due()) start_checkpoint();

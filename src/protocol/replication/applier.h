@@ -4,6 +4,7 @@
 #include <optional>
 
 #include "protocol/records/log_state.h"
+#include "protocol/replication/applied_epoch_cache.h"
 #include "protocol/replication/context.h"
 #include "protocol/replication/epoch_log.h"
 
@@ -47,6 +48,7 @@ class Applier {
   EpochIndex get_durable_index() const { return durable_index_; }
   EpochIndex get_started_digest_index() const { return started_digest_index_; }
   const LogState& get_state() const { return state_; }
+  AppliedEpochCache& get_epoch_cache() { return epoch_cache_; }
   RecordId take_lowest_committed_prepare() { return state_.take_lowest_committed_prepare(); }
   size_t get_unapplied_bytes() const { return log_.get_bytes_after(applied_index_); }
   // Returns the bytes that are durable but not applied.
@@ -74,6 +76,7 @@ class Applier {
   EpochIndex started_digest_index_ = 0;
   Time next_batch_time_;
   std::optional<Time> store_stall_start_;
+  AppliedEpochCache epoch_cache_;
 };
 
 }  // namespace tideline

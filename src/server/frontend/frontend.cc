@@ -8,6 +8,7 @@
 
 #include "config/files.h"
 #include "server/frontend/reflection_limit.h"
+#include "server/frontend/replica_service.h"
 #include "server/runtime/memory_plan.h"
 
 namespace tideline {
@@ -92,6 +93,8 @@ absl::Status Frontend::start_serving() {
   auto acceptor = builder.experimental().AddExternalConnectionAcceptor(
       grpc::ServerBuilder::experimental_type::ExternalConnectionType::FROM_FD, *credentials);
   builder.RegisterService(&services_.api).RegisterService(&services_.health).RegisterService(&admin_service_);
+  replica_service_ = make_replica_service(runtime_, services_.authorizer);
+  builder.RegisterService(replica_service_.get());
   while (queues_.size() < statistics.size()) queues_.push_back(builder.AddCompletionQueue());
   server_ = builder.BuildAndStart();
   if (server_ == nullptr)

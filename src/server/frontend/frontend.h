@@ -28,6 +28,7 @@ class Frontend {
   NodeMonitor& monitor_;
   FrontendServices services_;
   AdminService admin_service_;
+  std::unique_ptr<grpc::Service> replica_service_;
   std::vector<std::unique_ptr<grpc::ServerCompletionQueue>> queues_;
   std::unique_ptr<grpc::Server> server_;
   std::vector<std::unique_ptr<FrontendThread>> threads_;

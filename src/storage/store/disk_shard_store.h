@@ -41,6 +41,9 @@ class DiskShardStore final : public ShardStore {
   // A Scrubber::Task.
   void verify_files(absl::FunctionRef<void(size_t)> on_read) const { versions_.verify_files(on_read); }
 
+  // Thread-safe. It may use the disk.
+  auto read_manifest() const { return versions_.read_manifest(); }
+
   void set_serving(bool is_serving) override;
   void prefetch_row(const RowKey& key) override;
   std::optional<Value> read_cached(const RowKey& key) override;

@@ -1,0 +1,173 @@
+#include "server/frontend/replica_service.h"
+
+#include <absl/cleanup/cleanup.h>
+#include <fmt/format.h>
+
+#include "protocol/replication/epoch_export.h"
+#include "server/frontend/authorization.h"
+#include "server/frontend/call.h"
+#include "storage/replica_exporter.h"
+#include "tideline/v1/replica.grpc.pb.h"
+
+namespace tideline {
+namespace {
+
+constexpr size_t kMaxEpochBytes = size_t{1} << 20;
+constexpr size_t kMaxTableBytes = size_t{2} << 20;
+// The epoch caches of all replicas together take at most the memory budget divided by this.
+constexpr size_t kCacheBudgetDivisor = 64;
+// Half of gRPC's synchronous threads remain for the service Admin.
+constexpr size_t kMaxCallCount = 32;
+// The responses in flight must stay well within gRPC's share of the memory budget.
+constexpr size_t kBudgetBytesPerCall = size_t{64} << 20;
+constexpr Duration kStopPollInterval = std::chrono::milliseconds(50);
+
+class ReplicaService final : public v1::Replica::Service {
+ public:
+  ReplicaService(NodeRuntime& runtime, Authorizer& authorizer)
+      : runtime_(runtime),
+        authorizer_(authorizer),
+        budget_bytes_(runtime.get_node_config().resources.memory_budget_bytes),
+        replica_count_(runtime.get_topology().count_replicas(runtime.get_options().node)) {}
+
+  grpc::Status ReadEpochs(grpc::ServerContext* context, const v1::ReadEpochsRequest* request,
+                          v1::ReadEpochsResponse* response) override {
+    return serve_call(*context, request->replica(),
+                      [&](ShardId shard) { return read_epochs(*context, shard, *request, *response); });
+  }
+
+  grpc::Status OpenCheckpoint(grpc::ServerContext* context, const v1::OpenCheckpointRequest* request,
+                              v1::OpenCheckpointResponse* response) override {
+    return serve_call(*context, request->replica(), [&](ShardId shard) {
+      // A replica that is behind would write a useless checkpoint for each call.
+      const absl::StatusOr<EpochExport> position = query_replica(*context, shard, EpochIdentity(), 0);
+      if (!position.ok()) return position.status();
+      if (position->applied_index < request->min_index()) return make_lag_error(shard, request->min_index());
+      return take_bytes(get_exporter().open_checkpoint(shard, request->min_index()),
+                        *response->mutable_manifest());
+    });
+  }
+
+  grpc::Status ReadTable(grpc::ServerContext* context, const v1::ReadTableRequest* request,
+                         v1::ReadTableResponse* response) override {
+    return serve_call(*context, request->replica(), [&](ShardId shard) {
+      return take_bytes(
+          get_exporter().read_table(shard, request->table_id(), request->offset(), kMaxTableBytes),
+          *response->mutable_data());
+    });
+  }
+
+ private:
+  static absl::Status take_bytes(absl::StatusOr<std::string> result, std::string& output) {
+    if (result.ok()) output.swap(*result);
+    return result.status();
+  }
+
+  static absl::Status make_lag_error(ShardId shard, EpochIndex index) {
+    return absl::UnavailableError(
+        fmt::format("the replica of shard {} has not caught up with epoch {}", shard, index));
+  }
+
+  ReplicaExporter& get_exporter() { return runtime_.get_storage().get_replica_exporter(); }
+
+  grpc::Status serve_call(const grpc::ServerContext& context, const v1::ReplicaName& replica,
+                          absl::FunctionRef<absl::Status(ShardId)> serve) {
+    grpc::Status status = authorizer_.check_caller(context, CertificateRole::kAdmin).status;
+    if (status.ok()) status = check_replica_name(replica);
+    if (status.ok()) status = check_serving(runtime_);
+    if (!status.ok()) return status;
+    const absl::Cleanup end_call = [this] { --call_count_; };
+    const size_t max_call_count = std::clamp<size_t>(budget_bytes_ / kBudgetBytesPerCall, 2, kMaxCallCount);
+    if (++call_count_ > max_call_count) {
+      return {
+          grpc::StatusCode::RESOURCE_EXHAUSTED,
+          fmt::format("the node is serving its limit of {} calls of the service Replica", max_call_count)};
+    }
+    return make_grpc_status(serve(static_cast<ShardId>(replica.shard())));
+  }
+
+  grpc::Status check_replica_name(const v1::ReplicaName& replica) const {
+    const Topology& topology = runtime_.get_topology();
+    const std::string& cluster_id = runtime_.get_config().cluster_id;
+    if (replica.cluster_id() == cluster_id && replica.shard() < topology.shards.size() &&
+        topology.find_replica_index(static_cast<ShardId>(replica.shard()), runtime_.get_options().node) >=
+            0) {
+      return grpc::Status::OK;
+    }
+    return {grpc::StatusCode::INVALID_ARGUMENT,
+            fmt::format("node {} of cluster {} has no replica of shard {} of cluster {:.64}",
+                        runtime_.get_node_config().name, cluster_id, replica.shard(), replica.cluster_id())};
+  }
+
+  template <typename Result>
+  absl::StatusOr<Result> wait_for_result(const grpc::ServerContext& context,
+                                         std::future<Result> future) const {
+    while (future.wait_for(kStopPollInterval) != std::future_status::ready) {
+      if (context.IsCancelled() || runtime_.get_state() == NodeState::kStopped)
+        return absl::UnavailableError("the call was cancelled, or the node has stopped");
+    }
+    return future.get();
+  }
+
+  absl::StatusOr<EpochExport> query_replica(const grpc::ServerContext& context, ShardId shard,
+                                            std::optional<EpochIdentity> after, size_t max_bytes) {
+    const EpochExportRequest request{after, max_bytes, budget_bytes_ / kCacheBudgetDivisor / replica_count_};
+    auto promise = std::make_shared<std::promise<EpochExport>>();
+    std::future<EpochExport> future = promise->get_future();
+    runtime_.get_worker(runtime_.get_worker_index(shard)).post_task([=](Worker& worker) {
+      promise->set_value(export_epochs(worker.get_replica(shard), request));
+    });
+    absl::StatusOr<EpochExport> result = wait_for_result(context, std::move(future));
+    if (!result.ok() || result->result == EpochExport::Result::kServed) return result;
+    const EpochIndex index = after ? after->index : 1;
+    if (result->result == EpochExport::Result::kBehind) return make_lag_error(shard, index);
+    return absl::FailedPreconditionError(
+        fmt::format("epoch {} is from another history of shard {}", index, shard));
+  }
+
+  absl::Status read_epochs(const grpc::ServerContext& context, ShardId shard,
+                           const v1::ReadEpochsRequest& request, v1::ReadEpochsResponse& response) {
+    std::optional<EpochIdentity> after;
+    if (request.has_after())
+      after = {request.after().term(), request.after().term_id(), request.after().index()};
+    absl::StatusOr<EpochExport> result = query_replica(context, shard, after, kMaxEpochBytes);
+    if (!result.ok()) return result.status();
+
+    if (after && after->index < result->applied_index && result->epochs.empty()) {
+      // Followers that catch up share the log's read thread, and so wait behind one of these reads at most.
+      const std::lock_guard lock(log_read_mutex_);
+      if (context.IsCancelled()) return absl::CancelledError();
+      absl::StatusOr<LogRead> read =
+          wait_for_result(context, get_exporter().start_log_read(shard, after->index + 1, kMaxEpochBytes));
+      if (!read.ok()) return read.status();
+      result->add_stored_epochs(std::move(read->epochs));
+      if (result->epochs.empty())
+        return absl::OutOfRangeError(
+            fmt::format("the log of shard {} no longer has epoch {}", shard, after->index + 1));
+    }
+
+    response.set_applied_index(result->applied_index);
+    response.set_metadata(std::move(result->metadata));
+    for (const Epoch& epoch : result->epochs) {
+      v1::ReadEpochsResponse::Epoch& entry = *response.add_epochs();
+      entry.set_term(epoch.term);
+      entry.set_payload(*epoch.payload);
+    }
+    return absl::OkStatus();
+  }
+
+  NodeRuntime& runtime_;
+  Authorizer& authorizer_;
+  const size_t budget_bytes_;
+  const size_t replica_count_;
+  std::atomic<size_t> call_count_ = 0;
+  std::mutex log_read_mutex_;
+};
+
+}  // namespace
+
+std::unique_ptr<grpc::Service> make_replica_service(NodeRuntime& runtime, Authorizer& authorizer) {
+  return std::make_unique<ReplicaService>(runtime, authorizer);
+}
+
+}  // namespace tideline

@@ -1,0 +1,56 @@
+// Gives the checkpoints and the stored epochs of a node's replicas to readers outside the cluster.
+#pragma once
+
+#include <absl/status/statusor.h>
+
+#include <chrono>
+#include <deque>
+#include <future>
+#include <map>
+#include <mutex>
+
+#include "ports/log.h"
+
+namespace tideline {
+
+class DiskShardStore;
+class NodeLog;
+class Table;
+struct StoreContext;
+
+// Thread-safe. Each `shard` must have a replica on the node. Workers must not call it, since it uses the
+// disk.
+class ReplicaExporter {
+ public:
+  ReplicaExporter(StoreContext& context, std::map<ShardId, DiskShardStore>& stores,
+                  const std::unique_ptr<NodeLog>& log)
+      : context_(context), stores_(stores), log_(log) {}
+
+  // See Log::start_read.
+  std::future<LogRead> start_log_read(ShardId shard, EpochIndex first_index, size_t max_bytes);
+  // Returns the encoded manifest of the last checkpoint, and pins its tables. If that is before `min_index`,
+  // it requests a checkpoint and returns an empty string.
+  absl::StatusOr<std::string> open_checkpoint(ShardId shard, EpochIndex min_index);
+  // Fails with NotFound unless the table is pinned.
+  absl::StatusOr<std::string> read_table(ShardId shard, uint64_t table_id, uint64_t offset, size_t max_bytes);
+  // Releases the checkpoints that have not been read for `timeout`, or all if the disk is short of space.
+  void release_checkpoints(std::chrono::milliseconds timeout);
+
+ private:
+  struct Pin {
+    // By table_id.
+    std::map<uint64_t, std::shared_ptr<Table>> tables;
+    Time last_read_time;
+  };
+
+  std::shared_ptr<Table> find_table(ShardId shard, uint64_t table_id);
+
+  StoreContext& context_;
+  std::map<ShardId, DiskShardStore>& stores_;
+  const std::unique_ptr<NodeLog>& log_;
+  std::mutex mutex_;
+  // Oldest first.
+  std::map<ShardId, std::deque<Pin>> pins_;
+};
+
+}  // namespace tideline

@@ -1,0 +1,84 @@
+#include <gmock/gmock.h>
+#include <gtest/gtest.h>
+
+#include "protocol/replication/applier.h"
+#include "server/test_cluster.h"
+#include "storage/table/manifest.h"
+#include "support/wait_until.h"
+#include "tideline/v1/replica.grpc.pb.h"
+
+namespace tideline {
+namespace {
+
+class ReplicaServiceTest : public testing::Test {
+ protected:
+  ReplicaServiceTest() {
+    cluster.start_all_nodes();
+    request.mutable_replica()->set_cluster_id(cluster.get_config().cluster_id);
+    EXPECT_TRUE(wait_until([&] { return read_epochs(0) == grpc::OK; }));
+    LogState state;
+    const TermHistory terms =
+        decode_checkpoint({response.applied_index(), response.metadata()}, state).value();
+    request.mutable_after()->set_term(terms.cuts.back().term);
+    request.mutable_after()->set_term_id(terms.term_ids.back());
+    request.mutable_after()->set_index(response.applied_index());
+  }
+
+  grpc::StatusCode read_epochs(NodeId node, CertificateRole role = CertificateRole::kAdmin) {
+    return v1::Replica::NewStub(cluster.connect_to_node(node, role))
+        ->ReadEpochs(make_context().get(), request, &response)
+        .error_code();
+  }
+
+  TestCluster cluster{{.use_tls = true}};
+  v1::ReadEpochsRequest request;
+  v1::ReadEpochsResponse response;
+};
+
+// The first node answers from its cache, and the others from their disks.
+TEST_F(ReplicaServiceTest, ServesTheSameAppliedEpochsFromEveryReplica) {
+  std::vector<std::string> logs;
+  for (NodeId node = 0; node < TestCluster::kNodeCount; ++node) {
+    ASSERT_TRUE(wait_until([&] { return read_epochs(node) == grpc::OK && response.epochs_size() >= 2; }));
+    EXPECT_LE(request.after().index() + response.epochs_size(), response.applied_index());
+    logs.push_back(response.epochs(0).SerializeAsString() + response.epochs(1).SerializeAsString());
+  }
+  EXPECT_THAT(logs, testing::Each(logs[0]));
+}
+
+TEST_F(ReplicaServiceTest, RefusesOtherRolesHistoriesShardsAndClusters) {
+  EXPECT_EQ(read_epochs(0, CertificateRole::kClient), grpc::PERMISSION_DENIED);
+  request.mutable_after()->set_term_id(request.after().term_id() + 1);
+  EXPECT_EQ(read_epochs(0), grpc::FAILED_PRECONDITION);
+  request.mutable_after()->set_term(1'000'000);
+  request.mutable_after()->set_index(UINT64_MAX);
+  EXPECT_EQ(read_epochs(0), grpc::UNAVAILABLE);
+  request.mutable_replica()->set_shard(1 << 16);
+  EXPECT_EQ(read_epochs(0), grpc::INVALID_ARGUMENT);
+  request.mutable_replica()->set_shard(0);
+  request.mutable_replica()->set_cluster_id("other");
+  EXPECT_EQ(read_epochs(0), grpc::INVALID_ARGUMENT);
+}
+
+TEST_F(ReplicaServiceTest, WritesACheckpointOnDemand) {
+  const auto stub = v1::Replica::NewStub(cluster.connect_to_node(0));
+  v1::OpenCheckpointRequest open_request;
+  *open_request.mutable_replica() = request.replica();
+  open_request.set_min_index(request.after().index());
+  v1::OpenCheckpointResponse checkpoint;
+  ASSERT_TRUE(wait_until([&] {
+    return stub->OpenCheckpoint(make_context().get(), open_request, &checkpoint).ok() &&
+           !checkpoint.manifest().empty();
+  }));
+  Manifest manifest;
+  ASSERT_TRUE(decode_manifest(checkpoint.manifest(), manifest));
+  EXPECT_GE(manifest.index, open_request.min_index());
+
+  v1::ReadTableRequest table_request;
+  *table_request.mutable_replica() = request.replica();
+  v1::ReadTableResponse table;
+  EXPECT_EQ(stub->ReadTable(make_context().get(), table_request, &table).error_code(), grpc::NOT_FOUND);
+}
+
+}  // namespace
+}  // namespace tideline
