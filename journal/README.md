@@ -28,6 +28,7 @@ Entries describe the code of their time. [The manual](../README.md#documentation
 - [Request ids of interactive transactions](decisions/interactive-request-ids.md)
 - [Links that fail while they look connected](decisions/link-failures.md)
 - [The load generator and its audit](decisions/load-generator.md)
+- [One migration module](decisions/migration.md)
 - [Controlling the processes of a local cluster](decisions/local-cluster.md)
 - [Lock queues, retries at the origin, and the choice of origin and decider](decisions/lock-queues.md)
 - [The write-ahead log](decisions/log.md)

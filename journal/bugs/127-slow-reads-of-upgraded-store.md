@@ -23,3 +23,5 @@ On real processes, stores of each release with items, deletes, stamped rows and 
 
 **What remains** is known issue 127: until the rewrite has ended, a node that leads before the pass of its start has ended is slow. Right after the upgrade above, the first transactions took 9.8 s instead of 0.4.
 The rewrite takes at least 43 s for each GiB of a node, and pauses with less than 1.5 times the disk reserve free.
+
+**Closed** by [the migration module](../decisions/migration.md), which converts all tables before the node serves.

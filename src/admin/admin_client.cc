@@ -26,8 +26,6 @@ constexpr Duration kResendInterval = std::chrono::seconds(1);
 // Several times what an epoch needs to reach every store, at the longest round trip between two regions.
 constexpr Duration kCatchUpTimeout = std::chrono::seconds(2);
 constexpr size_t kMaxReportedCauseCount = 4;
-// The nodes of this version never set ReplicaStatus.is_pinned.
-constexpr std::string_view kVersionWithoutIsPinned = "0.1.0";
 
 std::shared_ptr<grpc::ChannelCredentials> make_credentials(const std::filesystem::path& tls_directory) {
   if (tls_directory.empty()) return grpc::InsecureChannelCredentials();
@@ -95,10 +93,10 @@ const ShardReport& get_shard(const ClusterStatus& status, ShardId shard) {
 }
 
 // A leader that has not received the request may be about to return the shard to its home.
-bool has_accepted_move(const v1::NodeStatus& target, ShardId shard, bool is_request_sent) {
+bool has_accepted_move(const v1::NodeStatus& target, ShardId shard) {
   const auto replica = std::ranges::find(target.replicas(), uint32_t{shard}, &v1::ReplicaStatus::shard);
   if (replica == target.replicas().end() || replica->role() != v1::ReplicaStatus::LEADER) return false;
-  return replica->is_pinned() || (is_request_sent && target.version() == kVersionWithoutIsPinned);
+  return replica->is_pinned();
 }
 
 struct PendingComparison {
@@ -333,7 +331,6 @@ void AdminClient::move_leader(ShardId shard, const std::string& node_name, Durat
   request.set_shard(shard);
   request.set_node_name(node_name);
   ResendTimer resend_timer;
-  bool is_request_sent = false;
   poll_until_done(timeout, fmt::format("node {} to lead shard {}", node_name, shard), [&] {
     const ClusterStatus status = collect_status();
     if (status.shards.empty()) return list_causes_of_missing_shards(status);
@@ -341,8 +338,7 @@ void AdminClient::move_leader(ShardId shard, const std::string& node_name, Durat
     std::vector<std::string> causes = status.list_problems();
     if (leader == node_name) {
       const NodeReport target = find_node_report(status, node_name);
-      if (target.status && has_accepted_move(*target.status, shard, is_request_sent))
-        return std::vector<std::string>();
+      if (target.status && has_accepted_move(*target.status, shard)) return std::vector<std::string>();
       if (!target.status) {
         causes.insert(causes.begin(),
                       fmt::format("node {} cannot confirm the move, because it is unreachable at {}: {}",
@@ -351,7 +347,6 @@ void AdminClient::move_leader(ShardId shard, const std::string& node_name, Durat
     }
     if (resend_timer.is_due() && send_request(status, request, &v1::Admin::Stub::MoveLeader)) {
       resend_timer.record_send();
-      is_request_sent = true;
     }
     if (!leader.empty()) causes.insert(causes.begin(), "the leader is " + leader);
     return causes;

@@ -36,7 +36,7 @@ constexpr Option<size_t> kByteOptions[] = {
 };
 
 TableReader::Names get_protocol_keys() {
-  TableReader::Names keys = {"dependency_mode", "scheduling"};
+  TableReader::Names keys = {"scheduling"};
   for (const auto& option : kDurationOptions) keys.emplace_back(option.key);
   for (const auto& option : kCountOptions) keys.emplace_back(option.key);
   for (const auto& option : kByteOptions) keys.emplace_back(option.key);
@@ -71,8 +71,6 @@ const std::map<std::string, bool SchedulingRules::*>& get_scheduling_rule_names(
 ProtocolOptions read_protocol_table(const TableReader& root) {
   const TableReader table = root.get_table("protocol", get_protocol_keys());
   ProtocolOptions options;
-  // Version 1 of the cluster file has this key, of which only the default value remains.
-  table.get_choice<bool>("dependency_mode", {{"per-key", true}}, true);
   options.scheduling = read_scheduling_table(table);
   for (const auto& [key, member, min, max] : kDurationOptions) {
     options.*member = table.get_duration(key, min, max, options.*member);

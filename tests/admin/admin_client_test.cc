@@ -376,14 +376,6 @@ TEST_F(SingleEndpointTest, RefusesToCompareReplicasOnOtherNodes) {
       ThrowsMessage<std::runtime_error>(HasSubstr("the endpoints have 1 of the 3 replicas of shard 0")));
 }
 
-TEST_F(AdminClientTest, MovesToALeaderWhoseReleaseDoesNotReportPinning) {
-  nodes_[0].edit_status([](v1::NodeStatus& status) { status.set_version("0.1.0"); });
-  EXPECT_CALL(nodes_[0], MoveLeader)
-      .WillOnce(Return(grpc::Status::OK))
-      .WillRepeatedly(Return(grpc::Status(grpc::INTERNAL, "the move is already complete")));
-  AdminClient(config_).move_leader(0, "a", 60s);
-}
-
 // The parameter says whether the client has only endpoints, so that it learns the shards from the nodes.
 class AdminPollingTest : public AdminClientTest, public testing::WithParamInterface<bool> {
  protected:

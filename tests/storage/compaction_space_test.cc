@@ -1,4 +1,6 @@
 // Compactions on a volume with little free space.
+#include "storage/store/compaction_space.h"
+
 #include <thread>
 
 #include "storage/store/compaction_policy.h"
@@ -128,6 +130,19 @@ TEST_F(CompactionSpaceTest, ARunningCompactionRemovesItsOutputWhenTheSpaceIsGone
   wait_until([&] { return count_table_files() <= due_run_count_; });
   EXPECT_EQ(count_runs(), due_run_count_);
   EXPECT_EQ(node_.compute_digest(), digest);
+}
+
+TEST(CompactionMarginTest, TheMarginGrowsWithAnOutputThatExceedsItsEstimate) {
+  TestNode node;
+  StopSignal stop_signal([](const StorageError& error) { ADD_FAILURE() << error.what(); });
+  StoreContext context(node.file_system, stop_signal, MemoryBudget(MemoryBudget::kMinTotalBytes));
+  context.disk_reserve_bytes = 512 << 20;
+  CompactionSpace space(context, node.config.location.directory);
+  ASSERT_EQ(space.try_reserve_output(0), SpaceLedger::Result::kGranted);
+  node.file_system.available_bytes = 11 << 20;
+  EXPECT_TRUE(space.renew_reservation(40 << 20));
+  node.file_system.available_bytes = 10 << 20;
+  EXPECT_FALSE(space.renew_reservation(41 << 20));
 }
 
 }  // namespace

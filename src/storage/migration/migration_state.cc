@@ -7,12 +7,24 @@ namespace {
 
 constexpr uint32_t kUnfinishedVersion = 1000 + kStorageFormatVersion;
 
+// Refuses a version that this program can neither open nor migrate.
+std::optional<legacy::Envelope> read_identity_file(FileSystem& file_system, const Path& directory) {
+  const Path path = directory / kIdentityName;
+  std::optional<legacy::Envelope> envelope = legacy::read_envelope(file_system, path);
+  if (!envelope || envelope->version == kUnfinishedVersion ||
+      (envelope->version >= legacy::kOldestVersion && envelope->version <= kStorageFormatVersion))
+    return envelope;
+  throw StorageError(
+      absl::StatusCode::kFailedPrecondition,
+      fmt::format("{} has format version {}, but this program supports versions {} to {}", path.string(),
+                  envelope->version, legacy::kOldestVersion, kStorageFormatVersion));
+}
+
 std::optional<MigrationState> decode_state(const legacy::Envelope& envelope) {
   MigrationState state{.source_version = envelope.version};
   if (envelope.version == kUnfinishedVersion)
     return decode(envelope.payload, state) ? std::optional(state) : std::nullopt;
-  if (envelope.version < legacy::kOldestVersion || envelope.version > legacy::kNewestVersion)
-    return std::nullopt;
+  if (envelope.version > legacy::kNewestVersion) return std::nullopt;
   const std::optional<legacy::Identity> identity = legacy::decode_identity(envelope.payload);
   if (!identity) return std::nullopt;
   state.owner = {identity->convert_identity(), /*accepts_unowned_files=*/true};
@@ -33,11 +45,8 @@ void write_identity_files(FileSystem& file_system, const DataDirectory& director
 
 std::optional<MigrationState> read_migration_state(FileSystem& file_system, const DataDirectory& directory) {
   const auto [data_directory, outer_directory] = directory.get_copy_directories();
-  const auto data_copy = legacy::read_envelope(file_system, data_directory / kIdentityName);
-  const auto outer_copy = legacy::read_envelope(file_system, outer_directory / kIdentityName);
-  // NodeStorage refuses the directory of a later release.
-  if (outer_copy && outer_copy->version > kStorageFormatVersion && outer_copy->version != kUnfinishedVersion)
-    return std::nullopt;
+  const auto data_copy = read_identity_file(file_system, data_directory);
+  const auto outer_copy = read_identity_file(file_system, outer_directory);
   const std::optional<MigrationState> outer_state = outer_copy ? decode_state(*outer_copy) : std::nullopt;
   // The copy in data/ counts, because the other files are beside it.
   std::optional<MigrationState> state = data_copy ? decode_state(*data_copy) : outer_state;

@@ -80,7 +80,7 @@ StoreMigration::StoreMigration(StoreContext& context, const MigrationState& stat
       read_old_manifest(state);
       check_shard();
       if (state.has_begun()) read_progress();
-      check_table_sizes();
+      check_tables();
     } catch (const StorageError& error) {
       if (!error.is_corruption()) throw;
       mark_damaged(error.what());
@@ -135,9 +135,12 @@ void StoreMigration::write_progress() const {
                                  encode(entries));
 }
 
-void StoreMigration::check_table_sizes() const {
+void StoreMigration::check_tables() const {
   const Manifest manifest = make_manifest();
-  visit_table_infos(manifest, [&](const TableInfo& table) { check_table_size(directory_, table); });
+  visit_table_infos(manifest, [&](const TableInfo& table) {
+    check_table_size(directory_, table);
+    legacy::check_table_format(context_.file_system, get_table_path(directory_, table.file_id));
+  });
 }
 
 std::map<uint64_t, StoreMigration::PendingTable> StoreMigration::list_pending_tables() const {

@@ -45,7 +45,7 @@ class StoreMigration {
   // These three throw corruption if the store is damaged.
   void read_old_manifest(const MigrationState& state);
   void read_progress();
-  void check_table_sizes() const;
+  void check_tables() const;
   void check_shard() const;
   // The keys are file ids.
   std::map<uint64_t, PendingTable> list_pending_tables() const;

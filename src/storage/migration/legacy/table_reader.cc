@@ -124,6 +124,16 @@ class TableParser {
 
 }  // namespace
 
+void check_table_format(FileSystem& file_system, const Path& path) {
+  constexpr std::string_view kVersionOneMagic = "\xF7\xCF\xF4\x85\xB7\x41\xE2\x88";
+  const File file(file_system, path, O_RDONLY);
+  const uint64_t offset =
+      std::max<uint64_t>(file.get_size(), kVersionOneMagic.size()) - kVersionOneMagic.size();
+  if (file.read_string(kVersionOneMagic.size(), offset) != kVersionOneMagic) return;
+  throw StorageError(absl::StatusCode::kFailedPrecondition,
+                     fmt::format("{} has format version 1, which this program cannot read", path.string()));
+}
+
 void read_table_rows(FileSystem& file_system, const Path& path, const TableInfo& table, RowVisitor visit) {
   if (!path_exists(path)) throw_corruption(path, "{} is missing");
   DirectReader reader(file_system, path, 0);
