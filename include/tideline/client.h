@@ -57,9 +57,9 @@ class Client {
   //
   // All calls with one RequestOptions::request_id and id_partition have one outcome, whatever their bodies
   // do, so at most one commits. If another run has committed, `body` runs once more on what that run read,
-  // and the result is kIdConflict unless it then writes the same. An exception rejects the id, unless it
-  // is a std::system_error of the network, which makes the result kUnknown. Throws
-  // std::invalid_argument if `options` has a request_id but no id_partition.
+  // and the result is kIdConflict unless it then writes the same. A Decline rejects the id for good before it
+  // propagates. Any other exception stores nothing and does not propagate: the result is kUnknown, with
+  // Result::exception. Throws std::invalid_argument if `options` has a request_id but no id_partition.
   Result transact(const TransactionBody& body, const RequestOptions& options = {});
   // A coroutine would never start. Use transact_async.
   template <typename Body>
@@ -67,8 +67,9 @@ class Client {
   transact(Body&& body, const RequestOptions& options = {})
   = delete;
   // Like transact, for a coroutine, which runs on the client's thread after its first read. The callbacks
-  // describe the commit. If the body throws, `on_exception` is called instead of on_final; if `on_exception`
-  // is empty, the final result has the exception's message, and is kAborted, or kRejected with a request id.
+  // describe the commit. Where transact would throw, `on_exception` is called instead of on_final; if
+  // `on_exception` is empty, the final result has the exception's message, and is kAborted, or kRejected with
+  // a request id.
   void transact_async(AsyncTransactionBody body, Callbacks callbacks, const RequestOptions& options = {},
                       std::function<void(std::exception_ptr)> on_exception = {});
 

@@ -5,6 +5,7 @@
 #include <exception>
 #include <functional>
 #include <optional>
+#include <stdexcept>
 #include <string>
 #include <string_view>
 #include <vector>
@@ -14,6 +15,13 @@
 namespace tideline::client {
 
 class Attempt;
+
+// A body throws this, or a subclass, to refuse its request, as for insufficient funds. Only this exception
+// rejects a request id.
+class Decline : public std::runtime_error {
+ public:
+  using std::runtime_error::runtime_error;
+};
 
 // The operand of co_await that InteractiveTransaction::get_async and scan_async return.
 template <typename T>

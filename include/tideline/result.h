@@ -3,6 +3,7 @@
 
 #include <chrono>
 #include <cstdint>
+#include <exception>
 #include <memory>
 #include <string>
 #include <string_view>
@@ -144,6 +145,9 @@ struct [[nodiscard]] Result {
   std::string token;
   // Only class Snapshot requests this: the serialized tideline.v1.Page.
   std::string encoded_page;
+  // kUnknown, from Client::transact with a request id: the exception other than Decline that the body threw,
+  // or null.
+  std::exception_ptr exception;
 
   // Both are false for kUnknown, kIdConflict and kSnapshot, so neither is the negation of the other.
   bool is_committed() const { return outcome == Outcome::kCommitted; }

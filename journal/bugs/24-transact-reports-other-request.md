@@ -22,18 +22,27 @@ of an id that an earlier library stored.
 **Transient exceptions.** The caller may report any exception as "not paid", and `2334fa5` promises that the id is then rejected for good. A concurrent run, or the delayed
 send of a crashed one, may still be on its way. So an exception may leave the call only after a stored rejection, and a call that leaves the id free must return unknown.
 
-The libraries do that for the exceptions that their languages define as failures of the network, also within a chain, as HTTP clients wrap them. Every program already handles unknown, by a repeat.
-`test_failure_of_the_network_leaves_the_id_free` and `InteractiveIdTest.FailureOfTheNetworkLeavesTheIdFree` show it. The cost is an upgrade step: a program that declines an expired offer
-with `TimeoutError` gets unknown until it raises another type.
+Release 0.2.0 did that for a list of network errors, also within chains and groups. The list could not be complete: the library sees the same `RuntimeError` for an HTTP status 503
+and for a lack of funds. So the program must say which it means, and the default must be the one that can be corrected later.
 
-*No fix reaches the other exceptions.* Take two programs whose bodies raise the same `RuntimeError`, one for an HTTP status 503 and one for a lack of funds. The library sees the same in both.
-The second was promised the exception and a rejected id. If it got unknown, it would repeat the call for ever, and pay once funds arrive. If it got the exception with a free id, it would
-report a decline that another run can make false. So both get the rejection. That remains known issue 24, shown by `tests/reproductions/transient_exception_rejects_id.py`.
+Now only `Decline` stores a rejection and propagates. Any other exception makes the call unknown, with the exception in the result. The list is deleted. A program that
+declines with another type has an upgrade step; until then it gets unknown, never a wrong answer. Two steps precede that result:
+
+- The reads are validated, because the exception may come from an inconsistent view. The body then runs again.
+- The id is looked up. A repeat of a committed capture finds no hold and fails with a `TypeError`. The rejection used to find that commit, and without a look-up each repeat would be unknown.
+
+| Rejected | Why |
+|---|---|
+| Propagate the exception and store nothing | The caller would report "not paid", which another run can make false. |
+| Store nothing for an invalid write | It is a failed limit on confirmed reads, not a transient fault, and `Invalid` counts as a failure. |
+| An id conflict if the replay throws | A transient fault would then call a true repeat another request. |
+
+`test_exception_other_than_decline_leaves_the_id_free` and `InteractiveIdTest.ExceptionOtherThanDeclineLeavesTheIdFree` replace the two tests of network errors and the expected failure
+`transient_exception_rejects_id.py`. Tests that declined with `ArithmeticError` or `std::range_error` use `Decline`, with the same assertions. The test of a decline inside
+a handler of `ConnectionError` went with the code that followed exception chains.
 
 **Tests.** `tests/client_cluster/test_reused_ids.py`, and `InteractiveIdTest` in `tests/system`. Three tests expected a commit for a body that
 differs from the committed one, which is this bug. They now expect the id conflict, and check the same stored commit.
 
 **Cost.** Only with a request id: one more operation for each read, and the values stay stored. A repeat whose reads have changed runs the body
 once more and takes one more confirmation.
-
-An independent tester (a model) found that an `ExceptionGroup`, as from an `asyncio.TaskGroup`, hid a lost connection. A group now counts if all its members do; `raise_error_group` in `tests/client_cluster/test_request_ids.py` tests it.

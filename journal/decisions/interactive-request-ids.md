@@ -42,7 +42,7 @@ attempt that finds the id taken gets the stored outcome with the id conflict, an
   which stores the reason. If that commits after all, it is a valid commit. If a check fails in between, the id is rejected
   with `CHECK_FAILED`, which only reruns see. After an exception or an invalid write it sends two contradictory checks.
 - **An exception therefore rejects the id**, also a transient one. Leaving the id open would be more convenient, but
-  programs use exceptions for "insufficient funds", and that answer must stay true. [Bug 24](../bugs/24-transact-reports-other-request.md) later made a failure of the network unknown.
+  programs use exceptions for "insufficient funds", and that answer must stay true. [Bug 24](../bugs/24-transact-reports-other-request.md) later confined that to `Decline`.
 - **A call that stores nothing is unknown**, never aborted, as for `execute` with a caller's id.
 - **The body's output is not stored.** The rerun's own return value describes another state, such as the next ticket
   number, so Python raises on access and C++ sets `is_from_other_run`. Equal operations mean equal reads and writes, and

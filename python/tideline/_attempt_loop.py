@@ -5,16 +5,16 @@ provisional reads (a return value, an exception, a rejected or invalid write) le
 reads have been confirmed.
 
 Without a request id of the caller's, each attempt has a generated one. With one, all attempts carry it and
-ask the node to discard their rejections, so the first that commits takes the id. A call that fails stores a
-rejection under the id before it reports that. journal/decisions/interactive-request-ids.md has the reasons.
-A failure of the network in the body is no such failure: it stores nothing, and makes the call unknown.
+ask the node to discard their rejections, so the first that commits takes the id. A call that is declined,
+rejected or invalid stores a rejection under the id before it reports that. Any other exception of the body
+stores nothing, so the call is unknown unless the id has an outcome.
+journal/decisions/interactive-request-ids.md has the reasons.
 
 A commit with that id also stores what its body read. A call that finds a commit of other operations replays
 its body on those reads. It is a repeat only if the node then finds the operations equal, and otherwise an id
 conflict.
 """
 
-import sys
 import time
 from collections.abc import Awaitable, Callable
 from dataclasses import replace
@@ -29,6 +29,7 @@ from ._result import (
     AbortReason,
     Committed,
     CommittedByOtherRun,
+    Decline,
     IdConflict,
     Invalid,
     OtherResult,
@@ -40,8 +41,7 @@ from ._result import (
     Value,
 )
 from ._snapshot import make_snapshot_submission
-from ._transaction import Transaction
-from ._transient_error import is_transient_error
+from ._transaction import Transaction, make_look_up
 from ._wire import encode_text
 
 # Most conflicts are accidents that a second attempt escapes, so it delays no other writer.
@@ -50,6 +50,17 @@ _ATTEMPTS_WITHOUT_INTENTS = 2
 T = TypeVar("T")
 # Executes transactions concurrently, and returns their results in order.
 ExecuteAll = Callable[[list[Transaction], Submission], Awaitable[list[Result[None]]]]
+
+
+def _is_decline(error: Exception) -> bool:
+    # If any task of the body has declined the request, that decision stands.
+    if isinstance(error, ExceptionGroup):
+        return error.subgroup(Decline) is not None
+    return isinstance(error, Decline)
+
+
+def _make_unknown(error: Exception, id_partition: bytes) -> Unknown:
+    return Unknown(id_partition=id_partition, message=f"the body raised {error!r}", exception=error)
 
 
 class AttemptLoop(Generic[T]):
@@ -116,14 +127,8 @@ class AttemptLoop(Generic[T]):
         return attempt
 
     async def _run_body(self, attempt: Attempt) -> T:
-        outer_error = sys.exc_info()[1]
         try:
             return await self._body(attempt)
-        except Exception as error:
-            if self._guard_key and attempt.failure is None and is_transient_error(error, outer_error):
-                message = f"the body raised {error!r}"
-                attempt.failure = Unknown(id_partition=self._guard_key[0], message=message)
-            raise
         finally:
             attempt.end_reads()
 
@@ -133,9 +138,11 @@ class AttemptLoop(Generic[T]):
         attempt = self._begin_attempt()
         try:
             return_value = await self._run_body(attempt)
-        except Exception:
+        except Exception as error:
             if attempt.failure is None:
                 validation = await self._validate_reads(attempt)
+                if validation is not None and self._guard_key is not None and not _is_decline(error):
+                    return await self._look_up_outcome(error, self._guard_key[0])
                 if not isinstance(validation, Committed):
                     return await self._handle_validation_failure(attempt, validation)
                 if (other_result := await self._reject_request_id(attempt)) is None:
@@ -263,6 +270,15 @@ class AttemptLoop(Generic[T]):
             return replace(result, is_from_other_run=True)
         return None
 
+    async def _look_up_outcome(self, error: Exception, id_partition: bytes) -> IdConflict | Unknown:
+        """A repeat of a committed call may raise `error` because it reads the effects of that commit."""
+        request_id = self._submission.request_id or b""
+        submission = replace(self._make_read_submission(), request_id=request_id, kind=RequestKind.LOOK_UP)
+        [stored] = await self._execute_all([make_look_up(id_partition, request_id)], submission)
+        if isinstance(stored, (Committed, Rejected)):
+            return IdConflict(stored_result=stored, token=stored.token)
+        return _make_unknown(error, id_partition)
+
     async def _resolve_id_conflict(self, conflict: IdConflict, id_partition: bytes) -> Result[T]:
         # An outcome that id_partition does not store may be that of another payer.
         if conflict.stored_result is None or conflict.stored_result.id_partition != id_partition:
@@ -273,8 +289,10 @@ class AttemptLoop(Generic[T]):
         attempt.replay_reads(conflict.stored_result)
         try:
             await self._run_body(attempt)
-        except Exception:
-            return attempt.failure if isinstance(attempt.failure, Unknown) else conflict
+        except Exception as error:
+            if attempt.failure is None and not _is_decline(error):
+                return _make_unknown(error, id_partition)
+            return conflict
         if attempt.failure is not None:
             return conflict
         # The id is taken, so this commit has no effect.

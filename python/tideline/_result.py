@@ -227,6 +227,8 @@ class Unknown(_Unsettled):
     retry_after: float = 0.0
     # The last cause that a node named.
     cause: Cause = Cause.UNSPECIFIED
+    # From transact with a request id: the exception other than Decline that the body raised.
+    exception: Exception | None = None
 
 
 @dataclass(slots=True, kw_only=True)
@@ -266,6 +268,13 @@ class SnapshotError(Exception):
         self.result = result
 
 
+class Decline(Exception):
+    """A body of transact raises this, or a subclass, to refuse its request, as for insufficient funds.
+
+    Only this exception rejects a request id.
+    """
+
+
 class NotCommittedError(Exception):
     """Raised by require_commit if the transaction certainly had no effect."""
 
@@ -283,6 +292,8 @@ class UnsettledError(Exception):
     def __init__(self, result: Unknown | IdConflict) -> None:
         super().__init__(result)
         self.result = result
+        if isinstance(result, Unknown) and result.exception is not None:
+            self.__cause__ = result.exception
 
     def __str__(self) -> str:
         return f"the request id may have committed: {self.result!r}"

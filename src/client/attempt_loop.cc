@@ -6,6 +6,7 @@
 
 #include "client/body_exception.h"
 #include "client/id_rejection.h"
+#include "client/operation_encoder.h"
 #include "client/rejected_write.h"
 #include "model/limits.h"
 
@@ -69,9 +70,10 @@ InteractiveTransaction& AttemptLoop::begin_attempt() {
 void AttemptLoop::end_attempt(const std::exception_ptr& exception, std::function<void()> on_end) {
   on_end_ = std::move(on_end);
   std::optional<Result> failure = attempt_->get_failure();
-  const bool is_transient = has_request_id() && !failure && is_transient_error(exception);
-  if (is_transient) failure = Result{.message = describe_exception(exception)};
-  if (id_conflict_ && !is_transient) {
+  body_error_ = has_request_id() && !failure && exception && !is_decline(exception) ? exception : nullptr;
+  // The reads of a replay need no validation.
+  if (id_conflict_ && body_error_) failure.emplace();
+  if (id_conflict_ && !body_error_) {
     end_replay(exception || failure);
   } else if (failure) {
     if (failure->outcome == Outcome::kRejected && attempt_->has_reads()) return validate_rejected_read();
@@ -183,6 +185,7 @@ void AttemptLoop::validate_rejected_read() {
 }
 
 void AttemptLoop::end_with_failure(Result result, const std::exception_ptr& exception) {
+  if (body_error_) return look_up_outcome();
   if (!has_request_id()) {
     exception_ = exception;
     return end_loop(std::move(result));
@@ -200,6 +203,22 @@ void AttemptLoop::end_with_failure(Result result, const std::exception_ptr& exce
   submission.reject_reason = result.reject_reason;
   dispatcher_.submit_request(make_id_rejection(id_partition_, get_guard_item(), *attempt_), submission,
                              {.on_final = std::move(handle_rejection)});
+}
+
+void AttemptLoop::look_up_outcome() {
+  auto handle_outcome = [this](const Result& stored) {
+    if (!stored.is_committed() && stored.outcome != Outcome::kRejected) return end_without_effect({});
+    handle_id_conflict({.outcome = Outcome::kIdConflict,
+                        .id_partition = id_partition_,
+                        .message = kIdConflictMessage,
+                        .stored_result = std::make_shared<Result>(stored),
+                        .token = stored.token});
+  };
+  Submission submission = commit_submission_;
+  submission.kind = RequestKind::kLookUp;
+  submission.request_id = request_id_;
+  dispatcher_.submit_request(make_look_up(id_partition_, request_id_), submission,
+                             {.on_final = std::move(handle_outcome)});
 }
 
 void AttemptLoop::end_replay(bool has_body_failed) {
@@ -243,13 +262,15 @@ void AttemptLoop::handle_conflict(size_t check_index) {
 }
 
 void AttemptLoop::end_without_effect(const Result& cause) {
-  const bool had_conflict = cause.abort_reason == AbortReason::kNone && counts_.attempt_count > 1;
+  const bool had_conflict =
+      !body_error_ && cause.abort_reason == AbortReason::kNone && counts_.attempt_count > 1;
   // Another call with the caller's request id may have committed.
   end_loop({.outcome = has_request_id() ? Outcome::kUnknown : Outcome::kAborted,
             .abort_reason = had_conflict ? AbortReason::kConflict : cause.abort_reason,
             .cause = cause.cause,
-            .message = cause.message,
-            .retry_after = cause.retry_after});
+            .message = body_error_ ? describe_exception(body_error_) : cause.message,
+            .retry_after = cause.retry_after,
+            .exception = body_error_});
 }
 
 void AttemptLoop::end_loop(Result result) {

@@ -6,9 +6,10 @@
 // been confirmed.
 //
 // Without a request id of the caller's, each attempt has a generated one. With one, all attempts carry it and
-// ask the node to discard their rejections, so the first that commits takes the id. A call that fails stores
-// a rejection under the id before it reports that. journal/decisions/interactive-request-ids.md has the
-// reasons.
+// ask the node to discard their rejections, so the first that commits takes the id. A call that is declined,
+// rejected or invalid stores a rejection under the id before it reports that. Any other exception of the body
+// stores nothing, so the call is unknown unless the id has an outcome.
+// journal/decisions/interactive-request-ids.md has the reasons.
 //
 // A commit with that id also stores what its body read. A call that finds a commit of other operations
 // replays its body on those reads. It is a repeat only if the node then finds the operations equal, and
@@ -53,9 +54,12 @@ class AttemptLoop {
   void handle_commit_result(Result result, bool stores_rejection);
   // Ends the loop with `result` and `exception` if the attempt's reads are confirmed.
   void validate_reads(Result result, const std::exception_ptr& exception);
-  // The same, if the caller's request id has no outcome yet. It then gets a rejection.
   void validate_rejected_read();
+  // Ends the loop with `result` and `exception`, if the caller's request id has no outcome yet. It then gets
+  // a rejection.
   void end_with_failure(Result result, const std::exception_ptr& exception);
+  // A repeat of a committed call may throw because it reads the effects of that commit.
+  void look_up_outcome();
   void handle_id_conflict(const Result& conflict);
   void end_replay(bool has_body_failed);
   void handle_conflict(size_t check_index);
@@ -80,6 +84,9 @@ class AttemptLoop {
   Attempt::Values reused_values_;
   // Set once the id is known to have a commit of other operations. The last attempt then replays its reads.
   std::optional<Result> id_conflict_;
+  // With a request id: what the body threw in this attempt, unless that was a Decline or followed a failed
+  // read.
+  std::exception_ptr body_error_;
   // In the last commit.
   uint32_t first_write_index_ = 0;
   bool has_provisional_answer_ = false;

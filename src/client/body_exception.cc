@@ -1,18 +1,8 @@
 #include "client/body_exception.h"
 
-#include <algorithm>
-#include <array>
-#include <system_error>
+#include "tideline/interactive.h"
 
 namespace tideline::client {
-namespace {
-
-constexpr std::array kTransientErrors = {std::errc::connection_refused,  std::errc::connection_reset,
-                                         std::errc::connection_aborted,  std::errc::broken_pipe,
-                                         std::errc::timed_out,           std::errc::network_down,
-                                         std::errc::network_unreachable, std::errc::host_unreachable};
-
-}  // namespace
 
 std::string describe_exception(const std::exception_ptr& exception) {
   try {
@@ -24,16 +14,11 @@ std::string describe_exception(const std::exception_ptr& exception) {
   }
 }
 
-bool is_transient_error(const std::exception_ptr& exception) {
-  if (!exception) return false;
+bool is_decline(const std::exception_ptr& exception) {
   try {
     std::rethrow_exception(exception);
-  } catch (const std::exception& error) {
-    const auto* system_error = dynamic_cast<const std::system_error*>(&error);
-    const auto has_code = [&](std::errc code) { return system_error->code() == code; };
-    if (system_error != nullptr && std::ranges::any_of(kTransientErrors, has_code)) return true;
-    const auto* nested = dynamic_cast<const std::nested_exception*>(&error);
-    return nested != nullptr && is_transient_error(nested->nested_ptr());
+  } catch (const Decline&) {
+    return true;
   } catch (...) {
     return false;
   }

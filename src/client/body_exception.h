@@ -1,4 +1,4 @@
-// The exceptions of the body of an interactive transaction.
+// Examines what the body of an interactive transaction has thrown. `exception` must not be null.
 #pragma once
 
 #include <exception>
@@ -7,7 +7,6 @@
 namespace tideline::client {
 
 std::string describe_exception(const std::exception_ptr& exception);
-// True if `exception`, or one that is nested in it, is a std::system_error of the network.
-bool is_transient_error(const std::exception_ptr& exception);
+bool is_decline(const std::exception_ptr& exception);
 
 }  // namespace tideline::client

@@ -15,6 +15,8 @@
 
 namespace tideline::client {
 
+constexpr const char* kIdConflictMessage = "the request id is stored with different operations";
+
 enum class RequestKind : uint8_t {
   kTransaction,
   // Submission::request_id is the id that is looked up.

@@ -190,8 +190,7 @@ void RequestTracker::handle_final_answer(Request& request, const AnswerBatch& ba
       return end_request(request, Outcome::kUnknown, "no outcome is stored under the request id");
     case v1::ID_CONFLICT:
       withdraw_provisional_answer(request);
-      request.fill_result(result_, Outcome::kIdConflict,
-                          "the request id is stored with different operations");
+      request.fill_result(result_, Outcome::kIdConflict, kIdConflictMessage);
       result_.stored_result = request.decode_stored_result(answer);
       if (answer.id_partition) result_.id_partition = *answer.id_partition;
       result_.token = answer.token;

@@ -23,7 +23,7 @@ void double_balance(InteractiveTransaction& transaction) {
 
 void throw_balance(InteractiveTransaction& transaction) {
   transaction.remove("bob", "balance");
-  throw std::range_error(std::to_string(transaction.get("alice", "balance").integer));
+  throw Decline(std::to_string(transaction.get("alice", "balance").integer));
 }
 
 TEST(InteractiveTest, RepeatsAfterConflictWithNewId) {
@@ -107,7 +107,7 @@ TEST(InteractiveTest, ExceptionLeavesOnlyAfterReadsAreConfirmed) {
   FakeNode node({make_read({1}), {make_rejection(0)}, make_read({2}), {kCommitted}});
   Client client(make_options({node.get_address()}));
   EXPECT_THAT([&] { static_cast<void>(client.transact(throw_balance)); },
-              testing::ThrowsMessage<std::range_error>(testing::StrEq("2")));
+              testing::ThrowsMessage<Decline>(testing::StrEq("2")));
   EXPECT_EQ(node.get_sends().at(3).operations_size(), 1);
 }
 

@@ -1,6 +1,5 @@
 """A request id of the caller's takes effect once, however the retry differs from the first call."""
 
-import errno
 import itertools
 import multiprocessing
 import os
@@ -16,6 +15,7 @@ from tideline import (
     Client,
     ClientOptions,
     Committed,
+    Decline,
     IdConflict,
     InteractiveTransaction,
     Rejected,
@@ -159,15 +159,15 @@ def overdraw_account(transaction: InteractiveTransaction) -> None:
     transaction.add("tokyo/empty", "balance", -1, min=0)
 
 
-def raise_error(transaction: InteractiveTransaction) -> None:
-    raise ArithmeticError(transaction.get("oregon/settings", "limit"))
+def decline_request(transaction: InteractiveTransaction) -> None:
+    raise Decline(transaction.get("oregon/settings", "limit"))
 
 
 @pytest.mark.parametrize(
     "rerun_body",
     [
         overdraw_account,
-        raise_error,
+        decline_request,
         lambda transaction: None,
         lambda transaction: transaction.get("oregon/settings", "limit"),
         lambda transaction: transaction.put("", "invalid partition", 1),
@@ -183,13 +183,13 @@ def test_other_body_conflicts_with_commit_whatever_it_does(client: Client, rerun
     assert result.stored_result.stamp == first.stamp
 
 
-def test_interactive_rejection_and_exception_are_permanent(client: Client) -> None:
+def test_interactive_rejection_and_decline_are_permanent(client: Client) -> None:
     for is_duplicate in (False, True):
         result = client.transact(overdraw_account, request_id="overdrawn", id_partition="virginia/orders")
         assert isinstance(result, Rejected)
         assert (result.failed_operation, result.is_duplicate) == (1, is_duplicate)
-    with pytest.raises(ArithmeticError):
-        client.transact(raise_error, request_id="raised", id_partition="virginia/orders")
+    with pytest.raises(Decline):
+        client.transact(decline_request, request_id="raised", id_partition="virginia/orders")
     for order, reason in (("overdrawn", RejectReason.BELOW_MIN), ("raised", RejectReason.CHECK_FAILED)):
         rerun = client.transact(
             lambda transaction: pay_order(transaction, order),
@@ -210,56 +210,48 @@ def test_interactive_ids_of_different_id_partitions_are_independent(client: Clie
     assert count_payments(client, "shared") == 2
 
 
-def raise_wrapped_error():
-    try:
-        raise OSError(errno.EHOSTUNREACH, "no route to the rate service")
-    except OSError:
-        raise LookupError("no exchange rate")
-
-
-def raise_connection_error():
-    raise ConnectionResetError("no exchange rate")
-
-
-def raise_error_group():
-    raise ExceptionGroup("no exchange rate", [ConnectionResetError(), TimeoutError()])
-
-
 @pytest.mark.parametrize(
-    "raise_error", [raise_connection_error, raise_wrapped_error, raise_error_group]
+    "error",
+    [
+        RuntimeError("no exchange rate: HTTP status 503"),
+        ConnectionResetError("no exchange rate"),
+        ExceptionGroup("no exchange rate", [LookupError(), TimeoutError()]),
+    ],
 )
-def test_failure_of_the_network_leaves_the_id_free(client, raise_error):
-    payer = f"virginia/{raise_error.__name__}"
+def test_exception_other_than_decline_leaves_the_id_free(client, error):
+    payer = f"virginia/{type(error).__name__}"
     run_numbers = itertools.count()
 
     def pay_order(transaction):
         balance = transaction.get(payer, "balance") or 0
         # The first call fails, and so does the replay of the third.
         if next(run_numbers) in (0, 3):
-            raise_error()
+            raise error
         transaction.put(payer, "balance", balance - 10)
 
     results = [client.transact(pay_order, request_id="order", id_partition=payer) for _ in range(4)]
     assert [isinstance(result, Unknown) for result in results] == [True, False, True, False]
     assert "no exchange rate" in results[0].message
+    assert results[0].exception is results[2].exception is error
     assert results[1].require_commit().stamp == results[3].require_commit().stamp
 
 
-def test_decline_rejects_the_id_while_the_caller_handles_a_failure_of_the_network(client):
+def test_repeat_that_raises_on_the_effects_of_its_commit_is_committed(client):
+    payer = "virginia/captured"
+    client.execute(Transaction().put(payer, "hold", 5)).require_commit()
+
+    def capture_hold(transaction):
+        # This raises TypeError once the hold is absent.
+        transaction.add(payer, "spent", transaction.get(payer, "hold"))
+        transaction.delete(payer, "hold")
+
+    first, repeat = [client.transact(capture_hold, request_id="order", id_partition=payer) for _ in range(2)]
+    assert first.require_commit().stamp == repeat.require_commit().stamp
+
+
+def test_decline_rejects_the_id_in_a_group_with_another_exception(client):
     def decline_order(transaction):
-        raise ArithmeticError("no funds")
-
-    try:
-        raise_connection_error()
-    except ConnectionError:
-        with pytest.raises(ArithmeticError):
-            client.transact(decline_order, request_id="order", id_partition="virginia/declined")
-    assert isinstance(client.look_up("virginia/declined", "order"), Rejected)
-
-
-def test_decline_rejects_the_id_in_a_group_with_a_failure_of_the_network(client):
-    def decline_order(transaction):
-        raise ExceptionGroup("tasks failed", [ConnectionResetError(), ArithmeticError("no funds")])
+        raise ExceptionGroup("tasks failed", [ConnectionResetError(), Decline("no funds")])
 
     with pytest.raises(ExceptionGroup):
         client.transact(decline_order, request_id="order", id_partition="virginia/mixed_group")

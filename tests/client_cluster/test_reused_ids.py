@@ -6,14 +6,23 @@ from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
-from tideline import AsyncClient, ClientOptions, IdConflict, Rejected, ScanRange, Transaction, Unknown
+from tideline import (
+    AsyncClient,
+    ClientOptions,
+    Decline,
+    IdConflict,
+    Rejected,
+    ScanRange,
+    Transaction,
+    Unknown,
+)
 
 
 def pay_once(client, order, payee="tokyo/bob", amount=10):
     def run_body(transaction):
         transaction.prefetch("oregon/settings", "unused")
         if transaction.scan("singapore/payments", ScanRange.from_prefix(order, limit=5)):
-            raise ArithmeticError("the order is paid")
+            raise Decline("the order is paid")
         transaction.put("virginia/alice", order, (transaction.get("virginia/alice", order) or 0) - amount)
         transaction.add(payee, order, amount)
         transaction.put("singapore/payments", order, 1)
@@ -171,13 +180,13 @@ def test_stored_rejection_of_another_run_replaces_exception(client):
     def read_documents(transaction):
         transaction.scan("virginia/replaced")
 
-    def raise_error(transaction):
-        raise ArithmeticError("the balance has changed")
+    def decline_request(transaction):
+        raise Decline("the balance has changed")
 
     for index in range(9):
         client.execute(Transaction().put("virginia/replaced", str(index), bytes(1 << 20))).require_commit()
     options = {"request_id": "replaced", "id_partition": "virginia/replaced"}
-    first, repeat = (client.transact(body, **options) for body in (read_documents, raise_error))
+    first, repeat = (client.transact(body, **options) for body in (read_documents, decline_request))
     assert isinstance(repeat, Rejected) and (repeat.reason, repeat.is_from_other_run) == (first.reason, True)
 
 
@@ -220,7 +229,7 @@ def test_failed_retry_finds_the_commit_in_a_partition_of_its_body(client, failur
             transaction.add(order, "absent", 1, must_exist=True)
             transaction.add(wallet, "balance", -10)
         elif transaction.get(wallet, "balance") < 0 and failure == "exception":
-            raise ArithmeticError("the wallet is empty")
+            raise Decline("the wallet is empty")
         else:
             transaction.put("", "balance", 1)
 
@@ -237,25 +246,25 @@ def test_failed_retry_finds_the_commit_in_a_partition_of_its_body(client, failur
 def test_exception_is_not_hidden_by_the_equal_id_of_a_payer_that_the_body_reads(client):
     alice, bob = "tokyo/raising-alice", "virginia/raising-bob"
 
-    def raise_error(transaction):
+    def decline_request(transaction):
         transaction.get(alice, "balance")
-        raise ArithmeticError("the offer has ended")
+        raise Decline("the offer has ended")
 
     debit = Transaction().add(alice, "balance", -1)
     client.execute(debit, request_id="8", id_partition=alice).require_commit()
     for _ in range(2):
-        with pytest.raises(ArithmeticError):
-            client.transact(raise_error, request_id="8", id_partition=bob)
+        with pytest.raises(Decline):
+            client.transact(decline_request, request_id="8", id_partition=bob)
     assert isinstance(client.look_up(bob, "8"), Rejected)
 
 
 def test_exception_excludes_a_delayed_send_without_id_partition(client):
-    def raise_error(transaction):
+    def decline_request(transaction):
         transaction.get("tokyo/delayed", "balance")
-        raise ArithmeticError("no funds")
+        raise Decline("no funds")
 
-    with pytest.raises(ArithmeticError):
-        client.transact(raise_error, request_id="delayed", id_partition="oregon/delayed")
+    with pytest.raises(Decline):
+        client.transact(decline_request, request_id="delayed", id_partition="oregon/delayed")
     delayed = client.execute(Transaction().add("tokyo/delayed", "balance", -1), request_id="delayed")
     assert isinstance(delayed, IdConflict) and isinstance(delayed.stored_result, Rejected)
 

@@ -50,7 +50,7 @@ TEST_F(InteractiveIdTest, RerunsAfterConflictAndCrashesPayOnce) {
         pay_order(transaction);
       },
       [](InteractiveTransaction&) {},
-      [](InteractiveTransaction&) { throw std::range_error("the order is paid"); },
+      [](InteractiveTransaction&) { throw client::Decline("the order is paid"); },
       [](InteractiveTransaction& transaction) { transaction.add("tokyo/empty", "balance", -1, {.min = 0}); }};
   for (const client::TransactionBody& body : other_bodies) {
     const client::Result conflict = get_client(kFrankfurt).transact(body, kOrder);
@@ -76,7 +76,7 @@ TEST_F(InteractiveIdTest, RepeatIsCommittedAndOtherAmountConflicts) {
         [amount](InteractiveTransaction& transaction) -> client::BodyTask {
           transaction.prefetch("oregon/route", "balance");
           const std::vector<client::Row> payments = co_await transaction.scan_async("virginia/payments");
-          if (!payments.empty()) throw std::range_error("the order is paid");
+          if (!payments.empty()) throw client::Decline("the order is paid");
           const client::Value balance = co_await transaction.get_async("tokyo/bob", "balance");
           transaction.put_integer("tokyo/bob", "balance", balance.integer + amount);
           transaction.put_integer("virginia/payments", "order-1", amount);
@@ -92,7 +92,7 @@ TEST_F(InteractiveIdTest, RepeatIsCommittedAndOtherAmountConflicts) {
   EXPECT_EQ(count_payments(), 10);
 }
 
-TEST_F(InteractiveIdTest, RejectionAndExceptionArePermanent) {
+TEST_F(InteractiveIdTest, RejectionAndDeclineArePermanent) {
   start_cluster();
   client::Client& client = get_client(kVirginia);
   const auto overdraw_account = [](InteractiveTransaction& transaction) {
@@ -106,8 +106,8 @@ TEST_F(InteractiveIdTest, RejectionAndExceptionArePermanent) {
 
   client::RequestOptions second_order = kOrder;
   second_order.request_id = "order-2";
-  const auto throw_error = [](InteractiveTransaction&) { throw std::range_error("the order is cancelled"); };
-  EXPECT_THROW(static_cast<void>(client.transact(throw_error, second_order)), std::range_error);
+  const auto throw_error = [](InteractiveTransaction&) { throw client::Decline("the order is cancelled"); };
+  EXPECT_THROW(static_cast<void>(client.transact(throw_error, second_order)), client::Decline);
   EXPECT_THAT(client.transact(pay_order, second_order), HasOutcome(client::Outcome::kRejected));
   EXPECT_EQ(count_payments(), 0);
 }
@@ -117,7 +117,7 @@ TEST_F(InteractiveIdTest, OutcomesOutsideTheIdPartitionAreConflicts) {
   client::Client& client = get_client(kVirginia);
   const auto read_and_throw = [](InteractiveTransaction& transaction) {
     transaction.get("tokyo/bob", "balance");
-    throw std::range_error("the wallet is empty");
+    throw client::Decline("the wallet is empty");
   };
   client::RequestOptions options{.request_id = kOrder.request_id, .timeout = kTimeout};
   ASSERT_THAT(client.execute(make_deposit("tokyo/bob", 1), options), is_committed());
@@ -135,30 +135,26 @@ TEST_F(InteractiveIdTest, OutcomesOutsideTheIdPartitionAreConflicts) {
   for (int run = 0; run < 2; ++run)
     EXPECT_THAT(client.transact(pay_order, options), HasOutcome(client::Outcome::kIdConflict));
   options.id_partition = "oregon/dave";
-  EXPECT_THROW(static_cast<void>(client.transact(read_and_throw, options)), std::range_error);
+  EXPECT_THROW(static_cast<void>(client.transact(read_and_throw, options)), client::Decline);
   EXPECT_EQ(count_payments(), 1);
 }
 
-TEST_F(InteractiveIdTest, FailureOfTheNetworkLeavesTheIdFree) {
+TEST_F(InteractiveIdTest, ExceptionOtherThanDeclineLeavesTheIdFree) {
   start_cluster();
   client::Client& client = get_client(kVirginia);
-  const auto lose_connection = [](InteractiveTransaction&) {
-    throw std::system_error(ECONNRESET, std::system_category(), "no exchange rate");
+  const client::Result result =
+      client.transact([](InteractiveTransaction&) { throw std::domain_error("HTTP status 503"); }, kOrder);
+  EXPECT_EQ(result.to_string(), "unknown: the body threw: HTTP status 503");
+  ASSERT_TRUE(result.exception);
+  EXPECT_THROW(std::rethrow_exception(result.exception), std::domain_error);
+
+  // The repeat throws on the effects of the commit, and is still recognized.
+  const auto pay_once = [](InteractiveTransaction& transaction) {
+    if (transaction.get("virginia/payments", "order-1").is_present())
+      throw std::logic_error("the order is paid");
+    transaction.put_integer("virginia/payments", "order-1", 1);
   };
-  const auto wrap_error = [&](InteractiveTransaction& transaction) {
-    try {
-      lose_connection(transaction);
-    } catch (const std::system_error&) {
-      std::throw_with_nested(std::range_error("no exchange rate"));
-    }
-  };
-  for (const client::TransactionBody& body :
-       std::vector<client::TransactionBody>{lose_connection, wrap_error}) {
-    const client::Result result = client.transact(body, kOrder);
-    EXPECT_THAT(result, HasOutcome(client::Outcome::kUnknown));
-    EXPECT_THAT(result.message, testing::HasSubstr("no exchange rate"));
-  }
-  EXPECT_THAT(client.transact(pay_order, kOrder), is_committed());
+  for (int run = 0; run < 2; ++run) EXPECT_THAT(client.transact(pay_once, kOrder), is_committed());
   EXPECT_EQ(count_payments(), 1);
 }
 
