@@ -27,9 +27,11 @@ constexpr Duration kResendInterval = std::chrono::seconds(1);
 constexpr Duration kCatchUpTimeout = std::chrono::seconds(2);
 constexpr size_t kMaxReportedCauseCount = 4;
 
-std::shared_ptr<grpc::ChannelCredentials> make_credentials(const std::filesystem::path& tls_directory) {
+std::shared_ptr<grpc::ChannelCredentials> make_credentials(const std::filesystem::path& tls_directory,
+                                                           const std::string& identity) {
   if (tls_directory.empty()) return grpc::InsecureChannelCredentials();
-  const TlsFiles files = get_tls_files(tls_directory, {CertificateRole::kAdmin, "admin"});
+  const TlsFiles files =
+      get_tls_files(tls_directory, {CertificateRole::kAdmin, identity.empty() ? "admin" : identity});
   // gRPC would trust the authorities of the system in place of an empty file.
   throw_on_error(net::load_tls_context(files).status());
   return grpc::SslCredentials(
@@ -171,18 +173,18 @@ bool ReplicaComparison::are_equal() const {
                              [&](const auto& entry) { return entry.second == digests.begin()->second; });
 }
 
-AdminClient::AdminClient(const ClusterConfig& config)
+AdminClient::AdminClient(const ClusterConfig& config, const std::string& identity)
     : cluster_id_(config.cluster_id),
       topology_(config.make_topology()),
-      credentials_(make_credentials(config.tls_directory)) {
+      credentials_(make_credentials(config.tls_directory, identity)) {
   for (const NodeConfig& node : config.nodes) {
     nodes_.push_back({node.name, config.sites[node.site].name, node.client.advertised.to_string()});
   }
 }
 
 AdminClient::AdminClient(const std::vector<std::string>& endpoints,
-                         const std::filesystem::path& tls_directory)
-    : credentials_(make_credentials(tls_directory)) {
+                         const std::filesystem::path& tls_directory, const std::string& identity)
+    : credentials_(make_credentials(tls_directory, identity)) {
   for (const std::string& endpoint : endpoints) nodes_.push_back({endpoint, "", endpoint});
 }
 

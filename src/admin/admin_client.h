@@ -32,10 +32,12 @@ struct ReplicaComparison {
 
 class AdminClient {
  public:
-  // With TLS, the client authenticates with the admin certificate in config.tls_directory.
-  explicit AdminClient(const ClusterConfig& config);
+  // With TLS, the client authenticates with the admin certificate `identity` (empty: "admin") in
+  // config.tls_directory.
+  explicit AdminClient(const ClusterConfig& config, const std::string& identity = "");
   // Contacts only `endpoints` ("host:port") and the target of a move. `tls_directory` is empty without TLS.
-  AdminClient(const std::vector<std::string>& endpoints, const std::filesystem::path& tls_directory);
+  AdminClient(const std::vector<std::string>& endpoints, const std::filesystem::path& tls_directory,
+              const std::string& identity = "");
 
   // Asks all nodes in parallel. A node that does not answer within `timeout` is reported as unreachable.
   ClusterStatus collect_status(Duration timeout = std::chrono::seconds(2)) const;

@@ -21,9 +21,15 @@ void create_cluster_certificates(const ClusterConfig& config, const std::filesys
   throw_on_error(create_certificates(directory, make_certificate_requests(config)).status());
 }
 
-std::optional<client::TlsOptions> find_client_tls_options(const std::filesystem::path& tls_directory) {
+std::optional<client::TlsOptions> find_client_tls_options(const std::filesystem::path& tls_directory,
+                                                          const std::string& name) {
   if (tls_directory.empty()) return std::nullopt;
-  const TlsFiles files = get_tls_files(tls_directory, make_client_identity());
+  TlsFiles files =
+      get_tls_files(tls_directory, name.empty() ? make_client_identity()
+                                                : CertificateIdentity{CertificateRole::kClient, name});
+  if (const TlsFiles admin_files = get_tls_files(tls_directory, {CertificateRole::kAdmin, name});
+      !std::filesystem::exists(files.certificate) && std::filesystem::exists(admin_files.certificate))
+    files = admin_files;
   return client::TlsOptions{files.ca_certificate, files.certificate, files.private_key};
 }
 

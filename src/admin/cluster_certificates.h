@@ -17,7 +17,9 @@ std::vector<CertificateRequest> make_certificate_requests(const ClusterConfig& c
 // client certificate "client" and the admin certificate "admin". Throws std::runtime_error.
 void create_cluster_certificates(const ClusterConfig& config, const std::filesystem::path& directory);
 
-// Returns the files of the client certificate "client" in `tls_directory`, or none if that path is empty.
-std::optional<client::TlsOptions> find_client_tls_options(const std::filesystem::path& tls_directory);
+// Returns the files of the client certificate `name` (empty: "client") in `tls_directory`, or none if that
+// path is empty. An admin is a client too, so `name` may also be that of an admin certificate.
+std::optional<client::TlsOptions> find_client_tls_options(const std::filesystem::path& tls_directory,
+                                                          const std::string& name = "");
 
 }  // namespace tideline

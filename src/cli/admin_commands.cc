@@ -40,16 +40,25 @@ struct CompareFlags {
 
 AdminClient make_admin_client(const ConnectionFlags& flags) {
   ConnectionTarget target = flags.resolve_target();
-  if (!target.config) return {target.endpoints, target.tls_directory};
+  if (!target.config) return {target.endpoints, target.tls_directory, target.identity};
   target.config->tls_directory = target.tls_directory;
-  return AdminClient(*target.config);
+  return AdminClient(*target.config, target.identity);
+}
+
+ClusterStatus wait_until_healthy(const AdminClient& client, const StatusFlags& flags) {
+  try {
+    return client.wait_until_healthy(flags.wait_timeout, LeaderRequirement::kAnyNode);
+  } catch (const std::runtime_error&) {
+    if (flags.prints_json) fmt::print("{}", format_status_json(client.assess_health()));
+    flush_standard_output();
+    throw;
+  }
 }
 
 void run_status(const StatusFlags& flags) {
   const AdminClient client = make_admin_client(flags.connection);
-  ClusterStatus status = flags.wait_timeout > Duration::zero()
-                             ? client.wait_until_healthy(flags.wait_timeout, LeaderRequirement::kAnyNode)
-                             : client.assess_health();
+  ClusterStatus status =
+      flags.wait_timeout > Duration::zero() ? wait_until_healthy(client, flags) : client.assess_health();
   const bool clears_screen = flags.is_watching && !flags.prints_json && isatty(STDOUT_FILENO) != 0;
   while (true) {
     fmt::print(

@@ -26,6 +26,9 @@ void ConnectionFlags::add_options(CLI::App& command) {
                   "Directory with the certificates (default: from the cluster file)")
       ->type_name("DIR")
       ->check(CLI::ExistingDirectory.description(""));
+  command.add_option("--identity", identity, "Name of the certificate to use (default: client or admin)")
+      ->type_name("NAME")
+      ->check([](const std::string& name) { return name.empty() ? "the name is empty" : ""; });
 }
 
 bool ConnectionFlags::has_target() const {
@@ -49,6 +52,9 @@ ConnectionTarget ConnectionFlags::resolve_target() const {
     target.tls_directory = config.tls_directory;
   }
   if (!tls_directory.empty()) target.tls_directory = tls_directory;
+  if (!identity.empty() && target.tls_directory.empty())
+    throw std::runtime_error("--identity requires --tls-dir, or tls_directory in the cluster file");
+  target.identity = identity;
   return target;
 }
 

@@ -16,6 +16,8 @@ struct ConnectionTarget {
   std::vector<std::string> endpoints;
   // Holds the certificates. Empty without TLS.
   std::filesystem::path tls_directory;
+  // The name of the certificate. Empty means that of its role.
+  std::string identity;
   // Set with --dir or --config.
   std::optional<ClusterConfig> config;
 };
@@ -26,8 +28,10 @@ struct ConnectionFlags {
   std::string site;
   std::vector<std::string> endpoints;
   std::string tls_directory;
+  std::string identity;
 
-  // Registers --dir, --config, --site, --endpoint and --tls-dir. This object must outlive the parsing.
+  // Registers --dir, --config, --site, --endpoint, --tls-dir and --identity. This object must outlive the
+  // parsing.
   void add_options(CLI::App& command);
   // True if --dir, --config or --endpoint was given.
   bool has_target() const;

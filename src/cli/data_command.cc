@@ -60,15 +60,17 @@ void exit_with_message(ExitStatus status, const std::string& message) {
   throw CLI::RuntimeError(static_cast<int>(status));
 }
 
-Client make_client(const DataArguments& arguments) {
+client::ClientOptions make_client_options(const DataArguments& arguments) {
   const ConnectionTarget target = arguments.connection.resolve_target();
   client::ClientOptions options{.endpoints = target.endpoints,
-                                .tls = find_client_tls_options(target.tls_directory)};
+                                .tls = find_client_tls_options(target.tls_directory, target.identity)};
   if (target.config) options.cluster_id = target.config->cluster_id;
   options.timeout =
       std::chrono::ceil<std::chrono::milliseconds>(std::chrono::duration<double>(arguments.timeout_seconds));
-  return Client(std::move(options));
+  return options;
 }
+
+Client make_client(const DataArguments& arguments) { return Client(make_client_options(arguments)); }
 
 void exit_with_failure(Result result) {
   if (result.outcome == Outcome::kRejected) exit_with_message(ExitStatus::kRejected, result.to_string());
@@ -130,11 +132,11 @@ void print_commit(const DataArguments& arguments, const Result& result) {
 }
 
 CommandBuilder& CommandBuilder::add_command(const std::string& name, const std::string& description,
-                                            void (*run)(const DataArguments&)) {
+                                            std::function<void(const DataArguments&)> run) {
   command_ = app_.add_subcommand(name, description);
-  command_->callback([arguments = arguments_, run] { run(*arguments); });
+  command_->callback([arguments = arguments_, run = std::move(run)] { run(*arguments); });
   command_->footer(
-      "Exit status: 0 success, 1 error, 2 rejected, 3 aborted, 4 unknown outcome, 5 absent key (get).\n"
+      "Exit status: 0 success, 1 error, 2 rejected, 3 aborted, 4 unknown outcome, 5 no row (get, sum).\n"
       "Put -- before arguments that start with a dash.");
   arguments_->connection.add_options(*command_);
   command_

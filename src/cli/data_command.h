@@ -27,6 +27,7 @@ struct DataArguments {
   std::optional<std::chrono::milliseconds> max_staleness;
   bool is_local = false;
   bool prints_token = false;
+  bool prints_row_count = false;
   bool is_integer = false;
   bool is_reverse = false;
   bool is_paged = false;
@@ -40,6 +41,7 @@ struct DataArguments {
 // Returns only if `result` is a commit or a snapshot.
 void require_success(const client::Result& result);
 
+client::ClientOptions make_client_options(const DataArguments& arguments);
 client::Client make_client(const DataArguments& arguments);
 // Returns what the flags of CommandBuilder::add_read_options select. It points into `arguments`.
 client::RequestOptions get_read_options(const DataArguments& arguments);
@@ -63,7 +65,7 @@ class CommandBuilder {
 
   // Starts a command, to which the following calls apply.
   CommandBuilder& add_command(const std::string& name, const std::string& description,
-                              void (*run)(const DataArguments&));
+                              std::function<void(const DataArguments&)> run);
   CommandBuilder& add_positional(const std::string& name, std::string& value, const std::string& description);
   CommandBuilder& add_key();
   // --id, --id-partition and --print-token.

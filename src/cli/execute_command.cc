@@ -14,6 +14,7 @@
 
 #include "cli/commands.h"
 #include "cli/data_command.h"
+#include "cli/shell_quoting.h"
 #include "client/operation_encoder.h"
 
 namespace tideline {
@@ -37,6 +38,10 @@ class FirstErrorCollector final : public google::protobuf::io::ErrorCollector {
   std::string error_;
 };
 
+std::string describe_input(const std::string& path) {
+  return path == "-" ? "standard input" : quote_argument(path);
+}
+
 std::string read_input(const std::string& path) {
   std::ifstream file;
   if (path != "-") file.open(path, std::ios::binary);
@@ -45,8 +50,8 @@ std::string read_input(const std::string& path) {
   for (std::string block(size_t{64} << 10, '\0'); input && text.size() <= kMaxInputBytes;)
     text.append(block.data(), input.read(block.data(), std::ssize(block)).gcount());
   if (text.size() > kMaxInputBytes)
-    throw std::runtime_error(fmt::format("FILE has more than {} MiB", kMaxInputBytes >> 20));
-  if (!input.eof() || std::ferror(stdin) != 0) throw std::system_error(errno, std::generic_category(), path);
+    throw std::runtime_error(fmt::format("the input has more than {} MiB", kMaxInputBytes >> 20));
+  if (!input.eof() || std::ferror(stdin) != 0) throw std::system_error(errno, std::generic_category());
   return text;
 }
 
@@ -63,7 +68,7 @@ void refuse_octal_integers(const std::string& text) {
       continue;
     errors.AddError(token.line, token.column,
                     "an integer with a leading zero would be octal; remove the zero");
-    throw std::runtime_error("FILE: " + errors.get_error());
+    throw std::runtime_error(errors.get_error());
   }
 }
 
@@ -76,26 +81,36 @@ v1::Transaction parse_message(const std::string& input) {
   parser.RecordErrorsTo(&errors);
   parser.SetRecursionLimit(kMaxMessageDepth);
   v1::Transaction message;
-  if (!parser.ParseFromString(text, &message)) throw std::runtime_error("FILE: " + errors.get_error());
+  if (!parser.ParseFromString(text, &message)) throw std::runtime_error(errors.get_error());
   refuse_octal_integers(text);
-  if (message.operations().empty()) throw std::runtime_error("FILE has no operations");
+  if (message.operations().empty()) throw std::runtime_error("the transaction has no operations");
   const v1::ReadOptions& options = message.read_options();
   if (message.age() != 0 || message.tag() != 0 || message.final_only() || message.discard_rejection() ||
       message.intends_to_write() || message.reject_reason() != 0 || message.failed_operation() != 0 ||
-      !message.tokens().empty() || options.has_page() || options.mode() < v1::ReadOptions::STRICT ||
-      options.mode() > v1::ReadOptions::FRESH) {
+      !message.tokens().empty() || message.resend_timeout_ms() != 0 || options.has_page() ||
+      options.mode() < v1::ReadOptions::STRICT || options.mode() > v1::ReadOptions::FRESH) {
     throw std::runtime_error(
-        "FILE may set only operations, request_id, id_partition, and read_options of the mode LOCAL or "
+        "the transaction may set only operations, request_id, id_partition, and read_options of the mode "
+        "LOCAL or "
         "FRESH");
   }
   return message;
+}
+
+v1::Transaction read_message(const std::string& path) {
+  try {
+    return parse_message(read_input(path));
+  } catch (const std::runtime_error& error) {
+    throw std::runtime_error(fmt::format("{}: {}", describe_input(path), error.what()));
+  }
 }
 
 // It points into both arguments.
 client::RequestOptions get_request_options(const DataArguments& arguments, const v1::Transaction& message) {
   client::RequestOptions options = get_read_options(arguments);
   if (!message.has_read_options()) return options;
-  if (arguments.is_local) throw std::runtime_error("--local excludes read_options in FILE");
+  if (arguments.is_local)
+    throw std::runtime_error("--local excludes read_options in " + describe_input(arguments.value));
   const v1::ReadOptions& read_options = message.read_options();
   options.read_mode = static_cast<client::ReadMode>(read_options.mode());
   options.token = read_options.token();
@@ -124,18 +139,19 @@ std::string format_reads(const client::Result& result) {
 }
 
 // Sets `argument` to `field`, unless that is empty. Throws `conflict_message` if both are set and differ.
-void merge_field(std::string& argument, const std::string& field, const char* conflict_message) {
+void merge_field(std::string& argument, const std::string& field, const std::string& conflict_message) {
   if (field.empty()) return;
   if (!argument.empty() && argument != field) throw std::runtime_error(conflict_message);
   argument = field;
 }
 
 void run_execute(const DataArguments& command_arguments) {
-  const v1::Transaction message = parse_message(read_input(command_arguments.value));
+  const v1::Transaction message = read_message(command_arguments.value);
+  const std::string input_name = describe_input(command_arguments.value);
   DataArguments arguments = command_arguments;
-  merge_field(arguments.request_id, message.request_id(), "--id differs from request_id in FILE");
+  merge_field(arguments.request_id, message.request_id(), "--id differs from request_id in " + input_name);
   merge_field(arguments.id_partition, message.id_partition(),
-              "--id-partition differs from id_partition in FILE");
+              "--id-partition differs from id_partition in " + input_name);
   client::Transaction transaction;
   for (const v1::Operation& operation : message.operations())
     client::OperationEncoder::append_message(transaction, operation);

@@ -1,10 +1,12 @@
 // The commands that pass over one snapshot of the whole cluster: export and sum.
 #include <fmt/core.h>
+#include <unistd.h>
 
 #include "cli/commands.h"
 #include "cli/data_command.h"
 #include "cli/export_writer.h"
 #include "cli/shell_quoting.h"
+#include "cli/standard_streams.h"
 
 namespace tideline {
 namespace {
@@ -40,7 +42,17 @@ void run_sum(const DataArguments& arguments) {
                       quote_argument(arguments.item), sum.bytes_count, sum.bytes_count + sum.integer_count,
                       sum.format_total()));
     }
+    if (sum.integer_count == 0) {
+      const std::string scope =
+          arguments.partition.empty() ? "" : " with the prefix " + quote_argument(arguments.partition);
+      exit_with_message(ExitStatus::kAbsent, fmt::format("0 rows: no partition{} has the item {}", scope,
+                                                         quote_argument(arguments.item)));
+    }
+    if (arguments.prints_row_count) return fmt::print("{}\t{}\n", sum.format_total(), sum.integer_count);
     fmt::print("{}\n", sum.format_total());
+    flush_standard_output();
+    // A script may read both streams as the number.
+    if (isatty(STDERR_FILENO) != 0) fmt::print(stderr, "rows: {}\n", sum.integer_count);
   });
 }
 
@@ -58,6 +70,8 @@ void add_snapshot_commands(CLI::App& app) {
   add_prefix_option(
       builder.add_command("sum", "Print the sum of an item over all partitions, in one snapshot", run_sum)
           .add_positional("ITEM", arguments.item, "Item to add up, such as balance"));
+  builder.get_command().add_flag("--count", arguments.prints_row_count,
+                                 "Also print a tab and the number of rows");
 }
 
 }  // namespace tideline

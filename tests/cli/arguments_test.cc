@@ -70,7 +70,7 @@ TEST_F(ArgumentsTest, ExecuteReadsPastACommentWithAnyLineEnd) {
   for (const std::string line_end : {"\n", "\r\n", "\r"}) {
     replace_file(scratch_.get_path() / "file",
                  "\xEF\xBB\xBFoperations { kind: ADD } # comment" + line_end + "mistake: 1");
-    EXPECT_THAT(run_program({"execute", "file"}), is_failure("FILE: line 2"));
+    EXPECT_THAT(run_program({"execute", "file"}), is_failure("tideline: file: line 2"));
   }
 }
 

@@ -67,6 +67,27 @@ TEST_F(CommandsTest, MovesALeaderAndComparesReplicas) {
   EXPECT_THAT(run_on_cluster({"compare-replicas", "0"}), is_success("1 of 1 shards have equal replicas"));
 }
 
+TEST_F(CommandsTest, IdentitySelectsTheCertificate) {
+  ASSERT_THAT(run_on_cluster(
+                  {"cluster", "up", "--shards", "5", "--workers", "1", "--round-trip-scale", "0.1", "--tls"}),
+              is_success());
+  const std::filesystem::path tls_directory = std::filesystem::path(cluster_directory_) / "tls";
+  ASSERT_THAT(
+      run_program({"certificates", "--tls-dir", tls_directory, "--admin", "oncall", "--client", "shop"}),
+      is_success());
+  const std::string endpoint = get_status()["nodes"][0]["address"];
+  for (const char* name : {"admin-admin.crt", "client-client.crt"})
+    ASSERT_TRUE(std::filesystem::remove(tls_directory / name));
+  EXPECT_THAT(run_on_cluster({"status"}), is_failure("admin-admin.crt"));
+  EXPECT_THAT(run_on_cluster({"status", "--wait", "120s", "--identity", "oncall"}), is_success());
+  EXPECT_THAT(run_on_cluster({"status", "--identity", "shop"}), is_failure("admin-shop.crt"));
+  for (const char* name : {"shop", "oncall"})
+    EXPECT_THAT(run_on_cluster({"put", "a", "b", "c", "--timeout", "120", "--identity", name}), is_success());
+  EXPECT_THAT(run_on_cluster({"get", "a", "b", "--identity", "other"}), is_failure("client-other."));
+  EXPECT_THAT(run_program({"get", "a", "b", "--endpoint", endpoint, "--identity", "shop"}),
+              is_failure("--identity requires --tls-dir"));
+}
+
 TEST_F(CommandsTest, StatusFollowsFaults) {
   start_cluster();
   EXPECT_THAT(run_on_cluster({"cluster", "fault", "stop", "tokyo"}), is_success());
@@ -77,6 +98,8 @@ TEST_F(CommandsTest, StatusFollowsFaults) {
   EXPECT_THAT(run_program({"status", "--endpoint", endpoint, "--wait", "120s"}), is_success("virginia-1"));
   EXPECT_THAT(run_on_cluster({"cluster", "down"}), is_success());
   EXPECT_EQ(get_status()["nodes"][0]["state"], "unreachable");
+  EXPECT_THAT(run_on_cluster({"status", "--json", "--wait", "100ms"}),
+              testing::AllOf(testing::StartsWith("exit 1: {"), testing::HasSubstr(R"("unreachable")")));
   EXPECT_THAT(run_on_cluster({"status"}), is_failure("unknown: no node answered"));
   EXPECT_THAT(run_on_cluster({"status"}), testing::Not(testing::HasSubstr("has no leader")));
   EXPECT_THAT(run_on_cluster({"get", "a", "b", "--timeout", "0.2"}),

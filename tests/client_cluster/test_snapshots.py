@@ -172,7 +172,11 @@ def test_sum_is_exact_during_transfers(cluster: LocalCluster, client: Client) ->
         load.result()
     cluster.run_command("put", "tokyo/text", "funds", "many")
     assert "holds bytes in 1 of 51" in cluster.run_command("sum", "funds", expected_status=1)
-    assert cluster.run_command("sum", "funds", "--prefix", "none") == "0\n"
+    assert "prefix none has" in cluster.run_command("sum", "funds", "--prefix=none", expected_status=5)
+    assert "0 rows: no partition has the item Funds" in cluster.run_command("sum", "Funds", expected_status=5)
+    client.execute(Transaction().add("ledger/1", "net", 5).add("ledger/2", "net", -5)).require_commit()
+    assert cluster.run_command("sum", "net") == "0\n"
+    assert cluster.run_command("sum", "net", "--count") == "0\t2\n"
 
 
 def test_export_is_lossless_and_equal_at_every_site(cluster: LocalCluster, client: Client) -> None:

@@ -10,6 +10,8 @@ from local_cluster import LocalCluster
 from model import State, compute_row_weight
 from workload import BALANCE, COUNTER, Workload
 
+NO_ROW_STATUS = 5
+
 
 def decode_member(row: dict[str, str], name: str) -> bytes:
     return row[name].encode() if name in row else base64.b64decode(row[f"{name}_base64"])
@@ -33,6 +35,8 @@ def record_pass(cluster: LocalCluster, workload: Workload, item: bytes | None, s
     if process.returncode == 0:
         total = int(process.stdout) if item else compute_export_total(process.stdout)
         workload.client.history.passes.append(Pass(item, total, start_time, end_time))
+    elif item and process.returncode == NO_ROW_STATUS:
+        workload.client.history.passes.append(Pass(item, 0, start_time, end_time))
     else:
         print(f"tideline {' '.join(command)} failed: {process.stdout.splitlines()[-1:]}", flush=True)
 
