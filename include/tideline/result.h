@@ -94,7 +94,7 @@ struct ReadResult {
 };
 
 struct RequestCounts {
-  // How often the request was written to a connection.
+  // How often the request was written to a connection, or resent by its node.
   uint32_t send_count = 0;
   // Sends that certainly had no effect. If it equals send_count, no send of this call had any.
   uint32_t abort_count = 0;
@@ -136,7 +136,7 @@ struct [[nodiscard]] Result {
   std::string message;
 
   RequestCounts counts;
-  // With AbortReason::kOverloaded: the minimum delay that the node asked for before another send.
+  // After an aborted send: the minimum delay that the node asked for before another send.
   std::chrono::milliseconds retry_after{0};
   // kIdConflict: the result (kCommitted or kRejected) of the request that owns the id.
   std::shared_ptr<const Result> stored_result;

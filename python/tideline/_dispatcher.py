@@ -107,7 +107,7 @@ class Dispatcher:
             request = endpoint.sends.get(answer.tag)
             outcome = answer.outcome
             if answer.provisional:
-                if request is not None and outcome in _EXECUTED_OUTCOMES:
+                if request is not None:
                     self._handle_provisional_answer(request, answer)
                 continue
             # A node that is cut off from the other sites can still serve local reads, and reject them.
@@ -185,13 +185,21 @@ class Dispatcher:
         request.tag = self._last_tag
         request.sends = endpoint.sends
         endpoint.sends[request.tag] = request
-        return request.encode_send(self._highest_token if endpoint.has_current_api else b"")
+        if not endpoint.has_current_api:
+            return request.encode_send()
+        return request.encode_send(self._highest_token, request.get_resend_timeout_ms(now))
 
     def _handle_provisional_answer(self, request: Request, answer: proto.Answer) -> None:
-        if request.submission.kind is RequestKind.PROVISIONAL_READ and answer.outcome == proto.COMMITTED:
-            return self._end_request(request, request.decode_answer(answer))
-        request.provisional_outcome = answer.outcome
-        run_callback(request.submission.on_provisional, request.decode_answer(answer))
+        if answer.outcome == proto.ABORTED:
+            # The node resends it.
+            request.record_abort(answer)
+            request.counts.send_count += 1
+            request.withdraw_provisional_answer()
+        elif request.submission.kind is RequestKind.PROVISIONAL_READ and answer.outcome == proto.COMMITTED:
+            self._end_request(request, request.decode_answer(answer))
+        elif answer.outcome in _EXECUTED_OUTCOMES:
+            request.provisional_outcome = answer.outcome
+            run_callback(request.submission.on_provisional, request.decode_answer(answer))
 
     def _handle_final_answer(self, request: Request, answer: proto.Answer) -> None:
         if (token := answer.token) > self._highest_token:
@@ -219,9 +227,7 @@ class Dispatcher:
 
     def _handle_abort(self, request: Request, answer: proto.Answer) -> None:
         counts = request.counts
-        counts.abort_count += 1
-        request.abort_reason = AbortReason(answer.abort_reason)
-        request.cause = Cause(answer.cause)
+        request.record_abort(answer)
         request.age = answer.age or request.age
         request.retry_after = answer.retry_after_ms / 1000
         if request.cause is Cause.SNAPSHOT_EXPIRED and request.submission.kind in _PINNED_KINDS:
@@ -234,11 +240,12 @@ class Dispatcher:
                 return self._end_unsettled(request, "the cluster is overloaded, and resend_budget is used up")
         self._resend_or_end(request, request.retry_after)
 
-    def _resend_or_end(self, request: Request, min_delay: float) -> None:
+    def _resend_or_end(self, request: Request, retry_after: float) -> None:
+        """`retry_after` is the node's delay, or 0 if it gave none."""
         if not request.submission.allow_resend:
             return self._end_unsettled(request, "resends are disabled")
         request.end_send()
-        delay = min_delay + draw_backoff(request.counts.send_count)
+        delay = retry_after or draw_backoff(request.counts.send_count)
         if time.monotonic() + delay >= request.submission.deadline:
             return self._end_unsettled(request, "the timeout allows no further send")
         asyncio.get_running_loop().call_later(delay, self._end_backoff, request)

@@ -41,6 +41,7 @@ _REQUEST_ID_KEY = make_bytes_key(proto.Transaction.REQUEST_ID_FIELD_NUMBER)
 _ID_PARTITION_KEY = make_bytes_key(proto.Transaction.ID_PARTITION_FIELD_NUMBER)
 _TOKENS_KEY = make_bytes_key(proto.Transaction.TOKENS_FIELD_NUMBER)
 _AGE_KEY = make_varint_key(proto.Transaction.AGE_FIELD_NUMBER)
+_RESEND_TIMEOUT_KEY = make_varint_key(proto.Transaction.RESEND_TIMEOUT_MS_FIELD_NUMBER)
 _TAG_KEY = make_varint_key(proto.Transaction.TAG_FIELD_NUMBER)
 _DISCARD_REJECTION_FIELD = proto.Transaction(discard_rejection=True).SerializeToString()
 _INTENDS_TO_WRITE_FIELD = proto.Transaction(intends_to_write=True).SerializeToString()
@@ -216,7 +217,13 @@ class Request:
             )
         return None
 
-    def encode_send(self, session_token: bytes) -> tuple[bytes, ...]:
+    def get_resend_timeout_ms(self, now: float) -> int:
+        if not self.submission.allow_resend:
+            return 0
+        # The last quarter is for the answer to the node's last attempt.
+        return min(max(int((self.submission.deadline - now) * 750), 1), 0xFFFF_FFFF)
+
+    def encode_send(self, session_token: bytes = b"", resend_timeout_ms: int = 0) -> tuple[bytes, ...]:
         """Return the parts of an encoded ExecuteBatch with the current send. Batches can be concatenated.
 
         A write carries `session_token`, unless that is empty.
@@ -242,6 +249,8 @@ class Request:
                 ).SerializeToString()
         elif submission.intends_to_write:
             header += _INTENDS_TO_WRITE_FIELD
+        if resend_timeout_ms:
+            header += _RESEND_TIMEOUT_KEY + encode_varint(resend_timeout_ms)
         if self.age:
             header += _AGE_KEY + encode_varint(self.age)
         if not needs_provisional:
@@ -254,6 +263,14 @@ class Request:
         if self.sends is not None:
             del self.sends[self.tag]
             self.sends = None
+        self.withdraw_provisional_answer()
+
+    def record_abort(self, answer: proto.Answer) -> None:
+        self.counts.abort_count += 1
+        self.abort_reason = AbortReason(answer.abort_reason)
+        self.cause = Cause(answer.cause)
+
+    def withdraw_provisional_answer(self) -> None:
         if self.provisional_outcome is not None:
             self.provisional_outcome = None
             self.counts.rollback_count += 1

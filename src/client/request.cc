@@ -111,7 +111,15 @@ Outcome Request::get_unsettled_outcome() const {
   return is_sole_sender && counts.abort_count == counts.send_count ? Outcome::kAborted : Outcome::kUnknown;
 }
 
-void Request::append_send(rpc::MessageBuffer& batch, std::string_view session_token) const {
+uint32_t Request::get_resend_timeout_ms(Clock::time_point now) const {
+  if (!allow_resend) return 0;
+  // The last quarter is for the answer to the node's last attempt.
+  return static_cast<uint32_t>(
+      std::clamp<int64_t>((deadline - now) / std::chrono::milliseconds(1) * 3 / 4, 1, UINT32_MAX));
+}
+
+void Request::append_send(rpc::MessageBuffer& batch, std::string_view session_token,
+                          uint32_t resend_timeout_ms) const {
   const bool needs_provisional =
       kind == RequestKind::kProvisionalRead || callbacks.on_provisional || callbacks.on_rollback;
   const bool shares_operations = operations_size_ >= kMinSharedBytes;
@@ -126,6 +134,7 @@ void Request::append_send(rpc::MessageBuffer& batch, std::string_view session_to
     fields.put_nonzero(v1::Transaction::kDiscardRejectionFieldNumber, discards_rejection);
     fields.put_nonzero(v1::Transaction::kIntendsToWriteFieldNumber, intends_to_write);
     fields.put_nonzero(v1::Transaction::kAgeFieldNumber, age);
+    fields.put_nonzero(v1::Transaction::kResendTimeoutMsFieldNumber, resend_timeout_ms);
     fields.put_unsigned(v1::Transaction::kTagFieldNumber, tag);
     if (!needs_provisional) fields.put_unsigned(v1::Transaction::kFinalOnlyFieldNumber, 1);
     if (!shares_operations) fields.put_raw({get_bytes() + get_operations_offset(), operations_size_});

@@ -109,8 +109,11 @@ class alignas(64) Request {
   // Returns the outcome to report if the request ends without a settling answer.
   Outcome get_unsettled_outcome() const;
 
+  // Returns v1::Transaction::resend_timeout_ms for a send at `now`.
+  uint32_t get_resend_timeout_ms(Clock::time_point now) const;
   // Appends the next send to an ExecuteBatch. A write carries `session_token`, unless that is empty.
-  void append_send(rpc::MessageBuffer& batch, std::string_view session_token) const;
+  void append_send(rpc::MessageBuffer& batch, std::string_view session_token = {},
+                   uint32_t resend_timeout_ms = 0) const;
   // These overwrite every field of `result`.
   void fill_result(Result& result, Outcome outcome, std::string_view message) const;
   // `answer` is COMMITTED, REJECTED or SNAPSHOT.

@@ -128,8 +128,11 @@ void RequestTracker::start_send(Request& request, int endpoint_index, Clock::tim
       endpoints_.record_send_start(endpoint_index, request.get_size(), request.may_take_long(), now);
   if (request.counts.send_count++ == 0) request.first_send_time = now;
   request.endpoint_index = endpoint_index;
-  request.append_send(batch_,
-                      endpoints_.has_current_api(endpoint_index) ? highest_token_ : std::string_view());
+  if (endpoints_.has_current_api(endpoint_index)) {
+    request.append_send(batch_, highest_token_, request.get_resend_timeout_ms(now));
+  } else {
+    request.append_send(batch_);
+  }
 }
 
 void RequestTracker::end_send(Request& request) {
@@ -164,6 +167,12 @@ void RequestTracker::handle_answers(int endpoint_index, const AnswerBatch& batch
 
 void RequestTracker::handle_provisional_answer(Request& request, const AnswerBatch& batch,
                                                const AnswerView& answer) {
+  if (answer.outcome == v1::ABORTED) {
+    // The node resends it.
+    record_failed_send(request, answer);
+    ++request.counts.send_count;
+    return withdraw_provisional_answer(request);
+  }
   if (!answer.is_executed()) return;
   if (request.kind == RequestKind::kProvisionalRead && answer.outcome == v1::COMMITTED) {
     return end_request(request, batch, answer);
@@ -176,10 +185,7 @@ void RequestTracker::handle_provisional_answer(Request& request, const AnswerBat
 void RequestTracker::handle_final_answer(Request& request, const AnswerBatch& batch, const AnswerView& answer,
                                          Clock::time_point now) {
   if (answer.token > highest_token_) highest_token_ = answer.token;
-  if (answer.cause != Cause::kNone) {
-    request.cause = answer.cause;
-    if (on_failed_send_) on_failed_send_(answer.cause);
-  }
+  record_failed_send(request, answer);
   switch (answer.outcome) {
     case v1::COMMITTED:
     case v1::REJECTED:
@@ -204,12 +210,20 @@ void RequestTracker::handle_final_answer(Request& request, const AnswerBatch& ba
   }
 }
 
-void RequestTracker::handle_abort(Request& request, const AnswerView& answer, Clock::time_point now) {
+void RequestTracker::record_failed_send(Request& request, const AnswerView& answer) {
+  if (answer.cause != Cause::kNone) {
+    request.cause = answer.cause;
+    if (on_failed_send_) on_failed_send_(answer.cause);
+  }
+  if (answer.outcome != v1::ABORTED) return;
   ++request.counts.abort_count;
   request.abort_reason = answer.abort_reason;
+  if (on_abort_) on_abort_(answer.abort_reason);
+}
+
+void RequestTracker::handle_abort(Request& request, const AnswerView& answer, Clock::time_point now) {
   request.retry_after_ms = answer.retry_after_ms;
   if (answer.age != 0) request.age = answer.age;
-  if (on_abort_) on_abort_(answer.abort_reason);
   if (answer.cause == Cause::kSnapshotExpired &&
       (request.kind == RequestKind::kPinnedRead || request.kind == RequestKind::kPinRenewal))
     return end_unsettled(request, "the pinned snapshot has expired");
@@ -262,11 +276,12 @@ void RequestTracker::end_short_sends(int endpoint_index) {
   }
 }
 
-void RequestTracker::resend_or_end(Request& request, Clock::duration min_delay, Clock::time_point now) {
+void RequestTracker::resend_or_end(Request& request, Clock::duration retry_after, Clock::time_point now) {
   if (!request.allow_resend) return end_unsettled(request, "resends are disabled");
   end_send(request);
   withdraw_provisional_answer(request);
-  const Clock::time_point send_time = now + min_delay + draw_backoff(request.counts.send_count);
+  const Clock::time_point send_time =
+      now + (retry_after > Clock::duration::zero() ? retry_after : draw_backoff(request.counts.send_count));
   if (send_time >= request.deadline) return end_unsettled(request, "the timeout allows no further send");
   delayed_sends_.emplace(send_time, request.tag);
 }

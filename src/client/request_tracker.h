@@ -53,8 +53,11 @@ class RequestTracker final : public EndpointSet::Listener {
   void handle_provisional_answer(Request& request, const AnswerBatch& batch, const AnswerView& answer);
   void handle_final_answer(Request& request, const AnswerBatch& batch, const AnswerView& answer,
                            Clock::time_point now);
+  // Does nothing unless `answer` is aborted or unknown.
+  void record_failed_send(Request& request, const AnswerView& answer);
   void handle_abort(Request& request, const AnswerView& answer, Clock::time_point now);
-  void resend_or_end(Request& request, Clock::duration min_delay, Clock::time_point now);
+  // `retry_after` is the node's delay, or 0 if it gave none.
+  void resend_or_end(Request& request, Clock::duration retry_after, Clock::time_point now);
   void end_denied_request(Request& request, const std::string& message);
   void end_unsettled(Request& request, std::string_view cause);
   void end_request(Request& request, Outcome outcome, std::string_view message);

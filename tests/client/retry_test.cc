@@ -65,6 +65,29 @@ TEST(RetryTest, SendsIdPartitionOnlyIfSet) {
             "invalid: id_partition has 1025 bytes; the limit is 1024");
 }
 
+TEST(RetryTest, ReportsTheAttemptsThatTheNodeRepeats) {
+  v1::Answer revocation = make_abort(v1::ROLLED_BACK);
+  revocation.set_provisional(true);
+  FakeNode node({Answers{kProvisional, revocation, revocation, kProvisional, kCommitted}});
+  CallbackLog log;
+  Client client(make_options({node.get_address()}));
+  client.submit(make_write(), log.make_callbacks());
+  const RequestCounts counts = log.wait_for_result().counts;
+  EXPECT_THAT(log.events, ElementsAre("provisional committed", "rollback", "provisional committed"));
+  EXPECT_EQ(std::tuple(counts.send_count, counts.abort_count, counts.rollback_count), std::tuple(3U, 2U, 1U));
+  ASSERT_EQ(node.get_sends().size(), 1);
+  EXPECT_THAT(node.get_sends()[0].resend_timeout_ms(), testing::AllOf(testing::Gt(0), testing::Le(45'000)));
+  EXPECT_TRUE(client.execute(make_write(), {.allow_resend = false}).is_committed());
+  EXPECT_EQ(node.get_sends().at(1).resend_timeout_ms(), 0);
+}
+
+TEST(RetryTest, TimeoutDuringAnAttemptOfTheNodeIsUnknown) {
+  FakeNode node({Answers{kCommitted}, Answers{make_answer(v1::ABORTED, true)}});
+  Client client(make_options({node.get_address()}));
+  ASSERT_TRUE(client.execute(make_write()).is_committed());
+  EXPECT_EQ(client.execute(make_write(), {.timeout = 1s}).outcome, Outcome::kUnknown);
+}
+
 TEST(RetryTest, ResendsSameIdWithAgeAfterRetryHint) {
   FakeNode node({{make_abort(v1::OVERLOADED, 77, 200)}, {kUnknown}, {kCommitted}});
   Client client(make_options({node.get_address()}));

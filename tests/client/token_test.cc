@@ -17,10 +17,10 @@ Answers make_commit_with_token(const std::string& token) {
 TEST(TokenTest, WriteCarriesBytewiseGreatestTokenOfEarlierResults) {
   FakeNode node({make_commit_with_token("a"), make_commit_with_token("\x80"), make_commit_with_token("b")});
   Client client(make_options({node.get_address()}));
-  client.execute(make_write());
-  client.execute(Transaction().check_exists("alice", "balance"));
-  client.execute(make_write());
-  client.execute(make_write());
+  ASSERT_TRUE(client.execute(make_write()).is_committed());
+  ASSERT_TRUE(client.execute(Transaction().check_exists("alice", "balance")).is_committed());
+  ASSERT_TRUE(client.execute(make_write()).is_committed());
+  ASSERT_TRUE(client.execute(make_write()).is_committed());
   const std::vector<v1::Transaction> sends = node.get_sends();
   EXPECT_THAT(sends.at(0).tokens(), IsEmpty());
   EXPECT_THAT(sends.at(1).tokens(), IsEmpty());
@@ -30,20 +30,24 @@ TEST(TokenTest, WriteCarriesBytewiseGreatestTokenOfEarlierResults) {
 TEST(TokenTest, TokenOfCallerAppliesOnlyToItsRequest) {
   FakeNode node({make_commit_with_token("a")});
   Client client(make_options({node.get_address()}));
-  client.execute(make_write(), {.token = "z"});
-  client.transact([](InteractiveTransaction& transaction) { transaction.add("p", "i", 1); }, {.token = "y"});
+  ASSERT_TRUE(client.execute(make_write(), {.token = "z"}).is_committed());
+  ASSERT_TRUE(
+      client
+          .transact([](InteractiveTransaction& transaction) { transaction.add("p", "i", 1); }, {.token = "y"})
+          .is_committed());
   EXPECT_THAT(node.get_sends().at(0).tokens(), ElementsAre("z"));
   EXPECT_FALSE(node.get_sends().at(0).has_read_options());
   EXPECT_THAT(node.get_sends().at(1).tokens(), UnorderedElementsAre("a", "y"));
 }
 
-TEST(TokenTest, NodeOfEarlierReleaseGetsNoToken) {
+TEST(TokenTest, NodeOfEarlierReleaseGetsNoNewField) {
   FakeNode node({make_commit_with_token("a")});
   node.set_api_version(0);
   Client client(make_options({node.get_address()}));
-  client.execute(make_write());
-  client.execute(make_write());
+  ASSERT_TRUE(client.execute(make_write()).is_committed());
+  ASSERT_TRUE(client.execute(make_write()).is_committed());
   EXPECT_THAT(node.get_sends().at(1).tokens(), IsEmpty());
+  EXPECT_EQ(node.get_sends().at(1).resend_timeout_ms(), 0);
 }
 
 }  // namespace

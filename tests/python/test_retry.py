@@ -41,6 +41,22 @@ def wait_until(condition: Callable[[], object]) -> None:
         time.sleep(0.005)
 
 
+def test_reports_the_attempts_that_the_node_repeats():
+    revocation = proto.Answer(outcome=proto.ABORTED, abort_reason=proto.ROLLED_BACK, provisional=True)
+    events = []
+    with FakeNode([PROVISIONAL, revocation, revocation, PROVISIONAL, COMMITTED]) as node:
+        with Client(node.address, OPTIONS) as client:
+            result = client.submit(
+                WRITE,
+                on_provisional=lambda result: events.append("provisional"),
+                on_rollback=lambda: events.append("rollback"),
+            ).result()
+            client.execute(WRITE, allow_resend=False)
+    assert events == ["provisional", "rollback", "provisional"]
+    assert result.counts == RequestCounts(send_count=3, abort_count=2, rollback_count=1)
+    assert [0 < send.resend_timeout_ms <= 45_000 for send in node.sends] == [True, False]
+
+
 def test_reports_the_last_cause() -> None:
     refusal = proto.Answer(
         outcome=proto.ABORTED,

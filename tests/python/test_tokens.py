@@ -27,9 +27,9 @@ def test_token_of_caller_applies_only_to_its_request():
     assert [sorted(send.tokens) for send in node.sends] == [[b"z"], [b"a", b"y"]]
 
 
-def test_node_of_earlier_release_gets_no_token():
+def test_node_of_earlier_release_gets_no_new_field():
     with make_node(b"a") as node, Client(node.address, OPTIONS) as client:
         node.api_version = 0
         client.execute(WRITE)
         client.execute(WRITE)
-    assert [send.tokens for send in node.sends] == [[], []]
+    assert [(send.tokens, send.resend_timeout_ms) for send in node.sends] == [([], 0)] * 2

@@ -72,7 +72,6 @@ void Dispatcher::dispatch_transaction(std::string_view bytes, AnswerSink& sink, 
   const ShardId origin = transaction.read_options.is_snapshot()
                              ? find_first_shard(runtime_.get_topology(), transaction)
                              : runtime_.get_topology().find_shard(find_start_partition(transaction));
-  const uint16_t worker_index = runtime_.get_worker_index(origin);
   const bool has_results =
       std::ranges::any_of(transaction.operations, has_result) || transaction.read_options.has_page();
   const size_t small_request_bytes = bytes.size() > kMaxSmallRequestBytes ? 0 : bytes.size();
@@ -93,10 +92,13 @@ void Dispatcher::dispatch_transaction(std::string_view bytes, AnswerSink& sink, 
     reserve_shards = find_shards(runtime_.get_topology(), transaction, origin);
     if (!reserve_.has_capacity(reserve_shards, reserve_bytes)) cause = Cause::kRequestMemory;
   }
+  const Duration resend_timeout = parser_.get_resend_timeout();
   if (cause != Cause::kNone) {
     statistics_.admission_refusals.add_amount(get_abort_reason(cause) == AbortReason::kOverloaded);
     Answer refusal = make_abort_answer(cause);
     refusal.age = transaction.age;
+    if (resend_timeout > Duration(0))
+      refusal.retry_after_ms = resend_schedule_.draw_retry_after_ms(cause, now);
     return write_answer(parser_.get_tag(), refusal, sink);
   }
 
@@ -114,6 +116,12 @@ void Dispatcher::dispatch_transaction(std::string_view bytes, AnswerSink& sink, 
           .has_operations = !transaction.operations.empty(),
           .is_in_reserve = !reserve_shards.empty(),
           .page_kind = transaction.read_options.page.kind};
+  if (resend_timeout > Duration(0)) {
+    send.resend_deadline = now + resend_timeout;
+    // NOLINTNEXTLINE(modernize-avoid-c-arrays)
+    send.request = std::make_unique_for_overwrite<char[]>(bytes.size());
+    std::ranges::copy(bytes, send.request.get());
+  }
   sink.get_window().add_send(send.request_bytes, send.has_results);
   if (pacer != nullptr) pacer->add_read(read_group, now);
   if (send.is_in_reserve) {
@@ -121,16 +129,57 @@ void Dispatcher::dispatch_transaction(std::string_view bytes, AnswerSink& sink, 
   } else {
     window_.add_send(small_request_bytes, send.has_results);
   }
-  if (send.is_large()) large_request_pool_.add_bytes(origin, send.request_bytes);
+  if (send.is_large()) large_request_pool_.add_bytes(origin, send.get_pool_bytes());
+  start_attempt(slot, transaction);
+}
 
+void Dispatcher::start_attempt(uint32_t slot, const Transaction& transaction) {
+  const PendingSend& send = sends_[slot];
+  const uint16_t worker_index = runtime_.get_worker_index(send.origin);
   SendBatch& batch = open_batches_[worker_index];
   if (batch.sends.empty()) batch.sends.reserve(kSendBatchCapacity);
   // Even if the client declines it, a provisional answer tells the window the size of the results early.
-  append_encoded(batch.sends, SendHeader{slot, origin, sink.get_client_id(),
+  append_encoded(batch.sends, SendHeader{slot, send.origin, send.sink->get_client_id(),
                                          !send.is_final_only || send.has_results, send.is_final_only});
   append_delimited(batch.sends, transaction);
   prefetch_bytes(batch.sends.data() + batch.sends.size(), kPrefetchBytes);
   if (batch.sends.size() >= kMaxSendBatchBytes) submit_batch(worker_index);
+}
+
+bool Dispatcher::may_resend(const PendingSend& send) const {
+  return runtime_.get_state() == NodeState::kServing && !send.sink->is_abandoned();
+}
+
+bool Dispatcher::try_schedule_resend(uint32_t slot, const Answer& answer, Time now) {
+  PendingSend& send = sends_[slot];
+  if (!may_resend(send) || !resend_schedule_.try_schedule({slot, answer.verdict.cause, answer.age},
+                                                          ++send.abort_count, send.resend_deadline, now)) {
+    return false;
+  }
+  if (send.sink->accepts_provisional_answers()) {
+    write_answer(send.tag, {.verdict = answer.verdict}, *send.sink);
+  } else {
+    count_failure(answer.verdict);
+  }
+  return true;
+}
+
+void Dispatcher::start_resends(Time now) {
+  // A node that is stopping returns all of them to their clients at once.
+  const Time due_time = runtime_.get_state() == NodeState::kServing ? now : Time::max();
+  while (const std::optional<ResendSchedule::Resend> resend = resend_schedule_.take_due_resend(due_time)) {
+    const PendingSend& send = sends_[resend->slot];
+    if (!may_resend(send)) {
+      route_answer(resend->slot,
+                   make_abort_answer(send.sink->is_abandoned() ? Cause::kCancelled : Cause::kNodeStopping),
+                   now);
+      continue;
+    }
+    TIDELINE_CHECK(parser_.parse_transaction({send.request.get(), send.request_bytes}).ok());
+    Transaction transaction = parser_.get_transaction();
+    transaction.age = resend->age;
+    start_attempt(resend->slot, transaction);
+  }
 }
 
 void Dispatcher::answer_invalid(uint64_t tag, const absl::Status& cause, AnswerSink& sink) {
@@ -184,6 +233,7 @@ bool Dispatcher::deliver_answers(Time now) {
   // Each batch is freed before the next is copied, because its results then no longer count as queued.
   for (AnswerBatch& batch : answer_batches_) route_batch(std::exchange(batch, {}), now);
   answer_batches_.clear();
+  start_resends(now);
   for (uint32_t slot = 0; have_workers_stopped && sends_.get_used_count() > 0; ++slot) {
     if (sends_[slot].sink != nullptr) route_answer(slot, make_unknown_answer(Cause::kNodeStopping), now);
   }
@@ -206,9 +256,13 @@ void Dispatcher::route_batch(const AnswerBatch& batch, Time now) {
   statistics_.dropped_results.add_amount(batch.dropped_result_count);
 }
 
-void Dispatcher::route_answer(uint32_t slot, const Answer& answer, Time now) {
+void Dispatcher::route_answer(uint32_t slot, Answer answer, Time now) {
   TIDELINE_CHECK(slot < sends_.get_slot_count() && sends_[slot].sink != nullptr);
   PendingSend& send = sends_[slot];
+  if (answer.verdict.outcome == Outcome::kAborted && send.request != nullptr) {
+    if (try_schedule_resend(slot, answer, now)) return;
+    answer.retry_after_ms = resend_schedule_.draw_retry_after_ms(answer.verdict.cause, now);
+  }
   SendWindow& window = send.sink->get_window();
   ReadPacer* const pacer = send.has_results ? send.sink->get_read_pacer() : nullptr;
   const ReadPacer::ReadState read_state{send.has_answer, send.has_retained_results};
@@ -235,9 +289,10 @@ void Dispatcher::route_answer(uint32_t slot, const Answer& answer, Time now) {
   } else {
     window_.remove_send(send.is_large() ? 0 : send.request_bytes, send.has_results);
   }
-  if (send.is_large()) large_request_pool_.remove_bytes(send.origin, send.request_bytes);
+  if (send.is_large()) large_request_pool_.remove_bytes(send.origin, send.get_pool_bytes());
   write_bounded_answer(send, answer);
   send.sink = nullptr;
+  send.request.reset();
   sends_.release_slot(slot);
 }
 
@@ -255,12 +310,15 @@ void Dispatcher::write_bounded_answer(const PendingSend& send, const Answer& ans
   if (answer.is_final) write_answer(send.tag, make_dropped_result_answer(answer.verdict), *send.sink);
 }
 
+void Dispatcher::count_failure(const Verdict& verdict) {
+  if (verdict.cause == Cause::kNone) return;
+  auto& counts = verdict.outcome == Outcome::kAborted ? statistics_.aborts : statistics_.unknown_outcomes;
+  counts[static_cast<size_t>(verdict.cause)].add_amount(1);
+}
+
 void Dispatcher::write_answer(uint64_t tag, const Answer& answer, AnswerSink& sink,
                               std::optional<PageKind> page_kind) {
-  if (const Verdict& verdict = answer.verdict; verdict.cause != Cause::kNone) {
-    auto& counts = verdict.outcome == Outcome::kAborted ? statistics_.aborts : statistics_.unknown_outcomes;
-    counts[static_cast<size_t>(verdict.cause)].add_amount(1);
-  }
+  count_failure(answer.verdict);
   encoder_.set_answer(tag, answer, page_kind);
   sink.write_answer(encoder_);
 }

@@ -2,6 +2,7 @@
 // workers in batches, and routes the answers back to their calls.
 #pragma once
 
+#include <memory>
 #include <string>
 #include <string_view>
 #include <vector>
@@ -10,6 +11,7 @@
 #include "server/frontend/answer_encoder.h"
 #include "server/frontend/read_pacer.h"
 #include "server/frontend/request_parser.h"
+#include "server/frontend/resend_schedule.h"
 #include "server/frontend/reserve_window.h"
 #include "server/frontend/send_window.h"
 #include "server/monitoring/frontend_statistics.h"
@@ -57,6 +59,8 @@ class Dispatcher {
   // Routes the workers' answers. Once the workers have stopped, the remaining sends are answered as unknown.
   // Returns false if there was nothing to do.
   bool deliver_answers(Time now);
+  // Returns when deliver_answers has to start the next resend.
+  Time get_next_resend_time() const { return resend_schedule_.get_next_time(); }
   // Records a change of the memory that the calls hold on behalf of their clients.
   void add_buffered_bytes(int64_t difference) {
     statistics_.buffered_bytes.add_amount(difference);
@@ -75,7 +79,11 @@ class Dispatcher {
     AnswerSink* sink = nullptr;
     uint64_t tag = 0;
     Time arrival;
+    // With a resend timeout: its end, and a copy of the serialized v1::Transaction.
+    Time resend_deadline;
+    std::unique_ptr<char[]> request;  // NOLINT(modernize-avoid-c-arrays)
     uint32_t request_bytes = 0;
+    uint32_t abort_count = 0;
     // Set if it has results and its sink has a ReadPacer.
     ReadGroupId read_group = 0;
     ShardId origin = 0;
@@ -92,15 +100,23 @@ class Dispatcher {
     PageKind page_kind = PageKind::kNone;
 
     bool is_large() const { return request_bytes > kMaxSmallRequestBytes; }
+    // What a large send takes of large_request_pool_.
+    size_t get_pool_bytes() const { return size_t{request_bytes} * (request == nullptr ? 1 : 2); }
   };
 
   // Returns kNone if the send is admitted, provided that window_ or reserve_ has capacity.
   Cause check_admission(ShardId origin, size_t request_bytes, AnswerSink& sink);
   void cancel_abandoned_reads(Time now);
+  void start_attempt(uint32_t slot, const Transaction& transaction);
+  // Returns true if the send will run again after its final `answer`.
+  bool try_schedule_resend(uint32_t slot, const Answer& answer, Time now);
+  bool may_resend(const PendingSend& send) const;
+  void start_resends(Time now);
   void submit_batch(size_t worker_index);
   void route_batch(const AnswerBatch& batch, Time now);
-  void route_answer(uint32_t slot, const Answer& answer, Time now);
+  void route_answer(uint32_t slot, Answer answer, Time now);
   void write_bounded_answer(const PendingSend& send, const Answer& answer);
+  void count_failure(const Verdict& verdict);
   void write_answer(uint64_t tag, const Answer& answer, AnswerSink& sink,
                     std::optional<PageKind> page_kind = {});
 
@@ -120,6 +136,7 @@ class Dispatcher {
   AnswerEncoder encoder_;
   // Indexed by SendHeader::slot.
   rpc::SlotRing<PendingSend> sends_;
+  ResendSchedule resend_schedule_{std::random_device{}()};
   // Indexed by worker.
   std::vector<SendBatch> open_batches_;
   std::vector<AnswerBatch> answer_batches_;

@@ -72,8 +72,10 @@ void FrontendThread::wait_for_input() {
   if (!is_armed && !is_alarm_pending_) return;
   void* tag = nullptr;
   bool is_ok = false;
+  const Duration timeout = std::min<Duration>(
+      kTickInterval, environment_.dispatcher.get_next_resend_time() - read_monotonic_clock());
   const auto result =
-      environment_.queue.AsyncNext(&tag, &is_ok, gpr_time_from_micros(kTickInterval.count(), GPR_TIMESPAN));
+      environment_.queue.AsyncNext(&tag, &is_ok, gpr_time_from_micros(timeout.count(), GPR_TIMESPAN));
   if (is_armed) is_alarm_pending_ = answer_queue_.disarm_wakeup();
   if (result == grpc::CompletionQueue::GOT_EVENT) handle_event(tag, is_ok);
 }
