@@ -186,16 +186,18 @@ class GetStatusRequest(_message.Message):
     def __init__(self) -> None: ...
 
 class LinkStatus(_message.Message):
-    __slots__ = ["is_connected", "node_name", "round_trip_us", "sent_bytes"]
+    __slots__ = ["is_connected", "node_name", "refusal_cause", "round_trip_us", "sent_bytes"]
     IS_CONNECTED_FIELD_NUMBER: _ClassVar[int]
     NODE_NAME_FIELD_NUMBER: _ClassVar[int]
+    REFUSAL_CAUSE_FIELD_NUMBER: _ClassVar[int]
     ROUND_TRIP_US_FIELD_NUMBER: _ClassVar[int]
     SENT_BYTES_FIELD_NUMBER: _ClassVar[int]
     is_connected: bool
     node_name: str
+    refusal_cause: str
     round_trip_us: int
     sent_bytes: int
-    def __init__(self, node_name: _Optional[str] = ..., is_connected: bool = ..., round_trip_us: _Optional[int] = ..., sent_bytes: _Optional[int] = ...) -> None: ...
+    def __init__(self, node_name: _Optional[str] = ..., is_connected: bool = ..., round_trip_us: _Optional[int] = ..., sent_bytes: _Optional[int] = ..., refusal_cause: _Optional[str] = ...) -> None: ...
 
 class LookUpRequest(_message.Message):
     __slots__ = ["partition", "request_id"]
@@ -218,7 +220,7 @@ class MoveLeaderResponse(_message.Message):
     def __init__(self) -> None: ...
 
 class NodeStatus(_message.Message):
-    __slots__ = ["certificate_remaining_seconds", "clock_error_us", "cluster_id", "conflicting_sites", "counters", "cpu_time_us", "disk_available_bytes", "disk_used_bytes", "is_clock_wrong", "is_disk_space_low", "links", "missing_witness_sites", "node_name", "outage", "pending_send_count", "replicas", "resident_memory_bytes", "shards", "site", "start_count", "state", "uptime_us", "version", "worker_count"]
+    __slots__ = ["certificate_remaining_seconds", "clock_error_us", "cluster_id", "cluster_version", "conflicting_sites", "counters", "cpu_time_us", "disk_available_bytes", "disk_used_bytes", "is_clock_wrong", "is_disk_space_low", "links", "missing_witness_sites", "newest_cluster_version", "node_name", "oldest_cluster_version", "outage", "pending_send_count", "replicas", "resident_memory_bytes", "shards", "site", "start_count", "state", "uptime_us", "version", "worker_count"]
     class Outage(int, metaclass=_enum_type_wrapper.EnumTypeWrapper):
         __slots__ = []
     class State(int, metaclass=_enum_type_wrapper.EnumTypeWrapper):
@@ -233,6 +235,7 @@ class NodeStatus(_message.Message):
     CERTIFICATE_REMAINING_SECONDS_FIELD_NUMBER: _ClassVar[int]
     CLOCK_ERROR_US_FIELD_NUMBER: _ClassVar[int]
     CLUSTER_ID_FIELD_NUMBER: _ClassVar[int]
+    CLUSTER_VERSION_FIELD_NUMBER: _ClassVar[int]
     CONFLICTING_SITES_FIELD_NUMBER: _ClassVar[int]
     COUNTERS_FIELD_NUMBER: _ClassVar[int]
     CPU_TIME_US_FIELD_NUMBER: _ClassVar[int]
@@ -243,9 +246,11 @@ class NodeStatus(_message.Message):
     IS_DISK_SPACE_LOW_FIELD_NUMBER: _ClassVar[int]
     LINKS_FIELD_NUMBER: _ClassVar[int]
     MISSING_WITNESS_SITES_FIELD_NUMBER: _ClassVar[int]
+    NEWEST_CLUSTER_VERSION_FIELD_NUMBER: _ClassVar[int]
     NODE_NAME_FIELD_NUMBER: _ClassVar[int]
     NO_OUTAGE: NodeStatus.Outage
     NO_SHARD_AVAILABLE: NodeStatus.Outage
+    OLDEST_CLUSTER_VERSION_FIELD_NUMBER: _ClassVar[int]
     OUTAGE_FIELD_NUMBER: _ClassVar[int]
     PENDING_SEND_COUNT_FIELD_NUMBER: _ClassVar[int]
     REPLICAS_FIELD_NUMBER: _ClassVar[int]
@@ -265,6 +270,7 @@ class NodeStatus(_message.Message):
     certificate_remaining_seconds: int
     clock_error_us: int
     cluster_id: str
+    cluster_version: int
     conflicting_sites: _containers.RepeatedScalarFieldContainer[str]
     counters: _containers.ScalarMap[str, int]
     cpu_time_us: int
@@ -274,7 +280,9 @@ class NodeStatus(_message.Message):
     is_disk_space_low: bool
     links: _containers.RepeatedCompositeFieldContainer[LinkStatus]
     missing_witness_sites: _containers.RepeatedScalarFieldContainer[str]
+    newest_cluster_version: int
     node_name: str
+    oldest_cluster_version: int
     outage: NodeStatus.Outage
     pending_send_count: int
     replicas: _containers.RepeatedCompositeFieldContainer[ReplicaStatus]
@@ -286,7 +294,7 @@ class NodeStatus(_message.Message):
     uptime_us: int
     version: str
     worker_count: int
-    def __init__(self, cluster_id: _Optional[str] = ..., node_name: _Optional[str] = ..., site: _Optional[str] = ..., version: _Optional[str] = ..., state: _Optional[_Union[NodeStatus.State, str]] = ..., missing_witness_sites: _Optional[_Iterable[str]] = ..., start_count: _Optional[int] = ..., uptime_us: _Optional[int] = ..., worker_count: _Optional[int] = ..., counters: _Optional[_Mapping[str, int]] = ..., pending_send_count: _Optional[int] = ..., replicas: _Optional[_Iterable[_Union[ReplicaStatus, _Mapping]]] = ..., shards: _Optional[_Iterable[_Union[ShardView, _Mapping]]] = ..., links: _Optional[_Iterable[_Union[LinkStatus, _Mapping]]] = ..., resident_memory_bytes: _Optional[int] = ..., disk_used_bytes: _Optional[int] = ..., disk_available_bytes: _Optional[int] = ..., cpu_time_us: _Optional[int] = ..., clock_error_us: _Optional[int] = ..., is_clock_wrong: bool = ..., outage: _Optional[_Union[NodeStatus.Outage, str]] = ..., certificate_remaining_seconds: _Optional[int] = ..., conflicting_sites: _Optional[_Iterable[str]] = ..., is_disk_space_low: bool = ...) -> None: ...
+    def __init__(self, cluster_id: _Optional[str] = ..., node_name: _Optional[str] = ..., site: _Optional[str] = ..., version: _Optional[str] = ..., state: _Optional[_Union[NodeStatus.State, str]] = ..., missing_witness_sites: _Optional[_Iterable[str]] = ..., start_count: _Optional[int] = ..., uptime_us: _Optional[int] = ..., worker_count: _Optional[int] = ..., counters: _Optional[_Mapping[str, int]] = ..., pending_send_count: _Optional[int] = ..., replicas: _Optional[_Iterable[_Union[ReplicaStatus, _Mapping]]] = ..., shards: _Optional[_Iterable[_Union[ShardView, _Mapping]]] = ..., links: _Optional[_Iterable[_Union[LinkStatus, _Mapping]]] = ..., resident_memory_bytes: _Optional[int] = ..., disk_used_bytes: _Optional[int] = ..., disk_available_bytes: _Optional[int] = ..., cpu_time_us: _Optional[int] = ..., clock_error_us: _Optional[int] = ..., is_clock_wrong: bool = ..., outage: _Optional[_Union[NodeStatus.Outage, str]] = ..., certificate_remaining_seconds: _Optional[int] = ..., conflicting_sites: _Optional[_Iterable[str]] = ..., is_disk_space_low: bool = ..., cluster_version: _Optional[int] = ..., oldest_cluster_version: _Optional[int] = ..., newest_cluster_version: _Optional[int] = ...) -> None: ...
 
 class Operation(_message.Message):
     __slots__ = ["amount", "amount_expression", "bytes_value", "condition", "end_item", "expected_entries", "guard", "integer_value", "item", "kind", "limit", "max", "max_expression", "min", "min_expression", "must_exist", "partition", "reverse", "value_expression"]
