@@ -59,6 +59,14 @@ enum class ReadMode : uint8_t {
   kFresh,
 };
 
+// The requests among which a request id is unique.
+enum class IdScope : uint8_t {
+  // All requests of the cluster.
+  kGlobal,
+  // Those with the same RequestOptions::id_partition, which must be set.
+  kPartition,
+};
+
 struct RequestOptions {
   // At most 255 bytes, copied by the call. Empty means that the library generates one. Choose an id that
   // survives a crash of the application if the application repeats the request after a crash.
@@ -67,9 +75,8 @@ struct RequestOptions {
   std::optional<std::chrono::milliseconds> timeout;
   // If false, the request is sent at most once, and ends with that send.
   bool allow_resend = true;
-  // The id is stored in the partition of the first operation and in this one, which is copied by the call.
-  // Empty means every written partition. Set it if ids are unique only per payer, or if a retry may share no
-  // written partition with the first send.
+  // A partition that stores the id, copied by the call. Set it with IdScope::kPartition, or if a retry may
+  // share no written partition with the first send.
   std::string_view id_partition;
   // This and max_staleness apply only to Client::execute, submit and try_submit.
   ReadMode read_mode = ReadMode::kStrict;
@@ -79,6 +86,7 @@ struct RequestOptions {
   // ReadMode::kLocal: the snapshot has every write to its partitions that was confirmed more than this long
   // before the request. The default is 2 s.
   std::optional<std::chrono::milliseconds> max_staleness;
+  IdScope id_scope = IdScope::kGlobal;
 };
 
 // Callbacks run on the client's thread, one at a time. They may submit requests, but must not block, throw

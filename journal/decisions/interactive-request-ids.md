@@ -40,7 +40,8 @@ attempt that finds the id taken gets the stored outcome with the id conflict, an
   run, or a delayed send of a crashed one, commits. The first rejection of a write cannot be the stored one, because it may
   come from inconsistent reads. So the library confirms the reads, and sends the same commit again without the flag,
   which stores the reason. If that commits after all, it is a valid commit. If a check fails in between, the id is rejected
-  with `CHECK_FAILED`, which only reruns see. After an exception or an invalid write it sends two contradictory checks.
+  with `CHECK_FAILED`, which only reruns see. After an exception or an invalid write it sent two contradictory checks. Since 0.3.0 it sets
+  `reject_reason` instead, with one operation for each partition that must check the id.
 - **An exception therefore rejects the id**, also a transient one. Leaving the id open would be more convenient, but
   programs use exceptions for "insufficient funds", and that answer must stay true. [Bug 24](../bugs/24-transact-reports-other-request.md) later confined that to `Decline`.
 - **A call that stores nothing is unknown**, never aborted, as for `execute` with a caller's id.

@@ -4,7 +4,7 @@ from ._async_client import AsyncClient
 from ._blocking_client import Client
 from ._expression import Expression, ReadHandle, maximum, minimum, multiply_divide, select
 from ._interactive import AsyncInteractiveTransaction, InteractiveTransaction
-from ._options import ClientOptions, TlsOptions
+from ._options import ClientOptions, IdScope, TlsOptions
 from ._request import generate_request_id
 from ._result import (
     Aborted,
@@ -45,6 +45,7 @@ __all__ = [
     "Expression",
     "Failure",
     "IdConflict",
+    "IdScope",
     "InteractiveTransaction",
     "Invalid",
     "ItemSum",

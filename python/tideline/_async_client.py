@@ -8,7 +8,7 @@ from typing import Any, Self, TypeVar
 from ._attempt_loop import AttemptLoop
 from ._dispatcher import Dispatcher
 from ._interactive import AsyncInteractiveTransaction
-from ._options import ClientOptions
+from ._options import ClientOptions, IdScope
 from ._process import is_grpc_usable
 from ._request import ProvisionalCallback, Request, RequestKind, RollbackCallback, Submission
 from ._result import Result, SnapshotResult
@@ -52,6 +52,7 @@ class AsyncClient:
         *,
         request_id: Bytes | None = None,
         id_partition: Bytes | None = None,
+        id_scope: IdScope = IdScope.GLOBAL,
         token: bytes = b"",
         timeout: float | None = None,
         allow_resend: bool = True,
@@ -60,9 +61,9 @@ class AsyncClient:
     ) -> Result[None]:
         """Execute `transaction`, and wait until its outcome is confirmed or `timeout` seconds have passed.
 
-        Without `request_id`, the library generates one. The id is stored in the partition of the first
-        operation and in `id_partition`, or by default in every written partition. Set it if ids are unique
-        only per payer, or if a retry may share no written partition with the first send.
+        Without `request_id`, the library generates one. The id is also stored in `id_partition`. Set that if
+        a retry may share no written partition with the first send. If ids are unique only per payer, set it
+        to the payer's partition, and `id_scope` to IdScope.PARTITION.
 
         A write is stamped above all earlier results of this client, and above the result behind `token`.
 
@@ -71,7 +72,7 @@ class AsyncClient:
         """
         deadline = self._dispatcher.get_deadline(timeout)
         submission = Submission(
-            deadline, request_id, allow_resend, on_provisional, on_rollback, id_partition, token
+            deadline, request_id, allow_resend, on_provisional, on_rollback, id_partition, id_scope, token
         )
         future: asyncio.Future[Result[None]] = self._start_request(transaction, submission)
         return await future
@@ -120,6 +121,7 @@ class AsyncClient:
         *,
         request_id: Bytes | None = None,
         id_partition: Bytes | None = None,
+        id_scope: IdScope = IdScope.GLOBAL,
         token: bytes = b"",
         timeout: float | None = None,
         allow_resend: bool = True,
@@ -137,7 +139,7 @@ class AsyncClient:
         """
         deadline = self._dispatcher.get_deadline(timeout)
         submission = Submission(
-            deadline, request_id, allow_resend, on_provisional, on_rollback, id_partition, token
+            deadline, request_id, allow_resend, on_provisional, on_rollback, id_partition, id_scope, token
         )
         loop = AttemptLoop(
             self._execute_all, lambda attempt: body(AsyncInteractiveTransaction(attempt)), submission

@@ -20,7 +20,7 @@ from collections.abc import Awaitable, Callable
 from dataclasses import replace
 from typing import Generic, TypeVar, cast
 
-from ._id_rejection import GUARD_ITEM_PREFIX, make_id_rejection
+from ._id_rejection import make_id_rejection
 from ._interactive import Attempt, Key
 from ._rejected_write import RejectedWrite, find_rejected_write
 from ._request import RequestKind, Submission, draw_backoff, run_callback
@@ -46,6 +46,7 @@ from ._wire import encode_text
 
 # Most conflicts are accidents that a second attempt escapes, so it delays no other writer.
 _ATTEMPTS_WITHOUT_INTENTS = 2
+_GUARD_ITEM_PREFIX = b"\xfftideline/request/"
 
 T = TypeVar("T")
 # Executes transactions concurrently, and returns their results in order.
@@ -80,7 +81,7 @@ class AttemptLoop(Generic[T]):
                     "an interactive transaction with a request_id needs an id_partition, because each run of "
                     "its body may use other partitions; neither may be empty"
                 )
-            guard_item = GUARD_ITEM_PREFIX + encode_text(submission.request_id)
+            guard_item = _GUARD_ITEM_PREFIX + encode_text(submission.request_id)
             self._guard_key = encode_text(submission.id_partition), guard_item
         self._counts = RequestCounts(attempt_count=0)
         self._start_microseconds = time.time_ns() // 1000
@@ -261,12 +262,12 @@ class AttemptLoop(Generic[T]):
         if (key := self._guard_key) is None:
             return None
         submission = replace(self._submission, on_provisional=None, on_rollback=None)
-        if rejection is not None:
-            submission.rejection = replace(rejection, failed_operation=0)
-        [result] = await self._execute_all([make_id_rejection(key, attempt)], submission)
+        reason = RejectReason.CHECK_FAILED if rejection is None else rejection.reason
+        submission.rejection = Rejected(reason=reason, failed_operation=0)
+        [result] = await self._execute_all([make_id_rejection(key[0], attempt)], submission)
         if not isinstance(result, Rejected):
             return cast(OtherResult, result)
-        if result.reason is not (RejectReason.CHECK_FAILED if rejection is None else rejection.reason):
+        if result.reason is not reason:
             return replace(result, is_from_other_run=True)
         return None
 

@@ -14,7 +14,7 @@ from typing import Any, Self, TypeVar
 from ._attempt_loop import AttemptLoop
 from ._dispatcher import Dispatcher
 from ._interactive import Attempt, InteractiveTransaction, run_without_loop
-from ._options import ClientOptions
+from ._options import ClientOptions, IdScope
 from ._process import check_grpc_usable, is_grpc_usable
 from ._request import ProvisionalCallback, Request, RequestKind, RollbackCallback, Submission, run_callback
 from ._result import Result, SnapshotResult
@@ -90,13 +90,16 @@ class Client:
         *,
         request_id: Bytes | None = None,
         id_partition: Bytes | None = None,
+        id_scope: IdScope = IdScope.GLOBAL,
         token: bytes = b"",
         timeout: float | None = None,
         allow_resend: bool = True,
     ) -> Result[None]:
         """Execute `transaction`, and block until its outcome is confirmed or `timeout` seconds pass."""
         deadline = self._dispatcher.get_deadline(timeout)
-        submission = Submission(deadline, request_id, allow_resend, id_partition=id_partition, token=token)
+        submission = Submission(
+            deadline, request_id, allow_resend, id_partition=id_partition, id_scope=id_scope, token=token
+        )
         return self._wait_for_result(transaction, submission)
 
     def submit(
@@ -105,6 +108,7 @@ class Client:
         *,
         request_id: Bytes | None = None,
         id_partition: Bytes | None = None,
+        id_scope: IdScope = IdScope.GLOBAL,
         token: bytes = b"",
         timeout: float | None = None,
         allow_resend: bool = True,
@@ -114,7 +118,7 @@ class Client:
         """Start `transaction`. While the bounds on pending requests are reached, it first blocks."""
         deadline = self._dispatcher.get_deadline(timeout)
         submission = Submission(
-            deadline, request_id, allow_resend, on_provisional, on_rollback, id_partition, token
+            deadline, request_id, allow_resend, on_provisional, on_rollback, id_partition, id_scope, token
         )
         return self._start_request(transaction, submission)
 
@@ -167,6 +171,7 @@ class Client:
         *,
         request_id: Bytes | None = None,
         id_partition: Bytes | None = None,
+        id_scope: IdScope = IdScope.GLOBAL,
         token: bytes = b"",
         timeout: float | None = None,
         allow_resend: bool = True,
@@ -189,7 +194,7 @@ class Client:
 
         deadline = self._dispatcher.get_deadline(timeout)
         submission = Submission(
-            deadline, request_id, allow_resend, on_provisional, on_rollback, id_partition, token
+            deadline, request_id, allow_resend, on_provisional, on_rollback, id_partition, id_scope, token
         )
         return run_without_loop(AttemptLoop(execute_all, run_body, submission).run_attempts())
 

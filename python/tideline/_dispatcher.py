@@ -187,7 +187,7 @@ class Dispatcher:
         endpoint.sends[request.tag] = request
         if not endpoint.has_current_api:
             return request.encode_send()
-        return request.encode_send(self._highest_token, request.get_resend_timeout_ms(now))
+        return request.encode_send(request.encode_current_api_fields(self._highest_token, now))
 
     def _handle_provisional_answer(self, request: Request, answer: proto.Answer) -> None:
         if answer.outcome == proto.ABORTED:

@@ -3,6 +3,7 @@
 import math
 import operator
 from dataclasses import dataclass
+from enum import Enum
 from os import PathLike
 
 # A year. Longer waits overflow the timeouts of locks.
@@ -14,6 +15,15 @@ def convert_seconds(name: str, seconds: float) -> float:
     if math.isnan(seconds):
         raise ValueError(f"{name} is NaN; it must be a number of seconds")
     return min(max(float(seconds), 0.0), _MAX_SECONDS)
+
+
+class IdScope(Enum):
+    """The requests among which a request id is unique."""
+
+    # All requests of the cluster.
+    GLOBAL = "global"
+    # Those with the same id_partition, which must be set.
+    PARTITION = "partition"
 
 
 @dataclass(frozen=True)

@@ -11,6 +11,7 @@ from dataclasses import dataclass
 from enum import Enum, auto
 from typing import Any
 
+from ._options import IdScope
 from ._result import (
     Aborted,
     AbortReason,
@@ -45,6 +46,7 @@ _RESEND_TIMEOUT_KEY = make_varint_key(proto.Transaction.RESEND_TIMEOUT_MS_FIELD_
 _TAG_KEY = make_varint_key(proto.Transaction.TAG_FIELD_NUMBER)
 _DISCARD_REJECTION_FIELD = proto.Transaction(discard_rejection=True).SerializeToString()
 _INTENDS_TO_WRITE_FIELD = proto.Transaction(intends_to_write=True).SerializeToString()
+_PARTITION_SCOPE_FIELD = proto.Transaction(id_scope=proto.ID_SCOPE_PARTITION).SerializeToString()
 _FINAL_ONLY_FIELD = proto.Transaction(final_only=True).SerializeToString()
 
 ProvisionalCallback = Callable[[Committed[None] | Rejected], object]
@@ -112,6 +114,7 @@ class Submission:
     on_provisional: ProvisionalCallback | None = None
     on_rollback: RollbackCallback | None = None
     id_partition: Bytes | None = None
+    id_scope: IdScope = IdScope.GLOBAL
     # The caller's element of v1.Transaction.tokens.
     token: bytes = b""
     kind: RequestKind = RequestKind.TRANSACTION
@@ -181,6 +184,8 @@ class Request:
             self.id_partition = encode_text(submission.id_partition)
             if not self.id_partition:
                 raise ValueError("id_partition is empty")
+        if not isinstance(submission.id_scope, IdScope):
+            raise TypeError(f"id_scope is {type(submission.id_scope).__name__}; expected IdScope")
         self.counts = RequestCounts()
         self.age = submission.age
         self.retry_after = 0.0
@@ -217,28 +222,30 @@ class Request:
             )
         return None
 
-    def get_resend_timeout_ms(self, now: float) -> int:
-        if not self.submission.allow_resend:
-            return 0
-        # The last quarter is for the answer to the node's last attempt.
-        return min(max(int((self.submission.deadline - now) * 750), 1), 0xFFFF_FFFF)
+    def encode_current_api_fields(self, session_token: bytes, now: float) -> bytes:
+        """Return the fields that nodes of earlier releases refuse. Only a write carries `session_token`."""
+        fields = b""
+        if self.submission.allow_resend:
+            # The last quarter is for the answer to the node's last attempt.
+            resend_timeout_ms = min(max(int((self.submission.deadline - now) * 750), 1), 0xFFFF_FFFF)
+            fields = _RESEND_TIMEOUT_KEY + encode_varint(resend_timeout_ms)
+        if self.has_writes and session_token:
+            fields += encode_field(_TOKENS_KEY, session_token)
+        if self.has_writes and self.submission.id_scope is IdScope.PARTITION:
+            fields += _PARTITION_SCOPE_FIELD
+        return fields
 
-    def encode_send(self, session_token: bytes = b"", resend_timeout_ms: int = 0) -> tuple[bytes, ...]:
-        """Return the parts of an encoded ExecuteBatch with the current send. Batches can be concatenated.
-
-        A write carries `session_token`, unless that is empty.
-        """
+    def encode_send(self, current_api_fields: bytes = b"") -> tuple[bytes, ...]:
+        """Return the parts of an encoded ExecuteBatch with the current send. Batches can be concatenated."""
         submission = self.submission
         needs_provisional = (
             submission.kind is RequestKind.PROVISIONAL_READ
             or submission.on_provisional
             or submission.on_rollback
         )
-        header = _TAG_KEY + encode_varint(self.tag)
+        header = _TAG_KEY + encode_varint(self.tag) + current_api_fields
         if self.has_writes:
             header += encode_field(_REQUEST_ID_KEY, self.request_id)
-            if session_token:
-                header += encode_field(_TOKENS_KEY, session_token)
             if submission.id_partition is not None:
                 header += encode_field(_ID_PARTITION_KEY, self.id_partition)
             if submission.discards_rejection:
@@ -249,8 +256,6 @@ class Request:
                 ).SerializeToString()
         elif submission.intends_to_write:
             header += _INTENDS_TO_WRITE_FIELD
-        if resend_timeout_ms:
-            header += _RESEND_TIMEOUT_KEY + encode_varint(resend_timeout_ms)
         if self.age:
             header += _AGE_KEY + encode_varint(self.age)
         if not needs_provisional:

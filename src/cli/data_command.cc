@@ -105,6 +105,7 @@ Result execute_write(const DataArguments& arguments, const client::Transaction& 
   install_interrupt_handler(hint);
   options.request_id = request_id;
   options.id_partition = arguments.id_partition;
+  options.id_scope = arguments.id_scope.value_or(client::IdScope::kGlobal);
   options.token = arguments.token;
   Result result = make_client(arguments).execute(transaction, options);
   if (result.outcome == Outcome::kUnknown) {
@@ -167,8 +168,15 @@ CommandBuilder& CommandBuilder::add_write_options() {
       ->check([](const std::string& id) { return id.empty() ? "the request id is empty" : ""; });
   command_
       ->add_option("--id-partition", arguments_->id_partition,
-                   "Partition to which the id is unique, such as the payer's")
+                   "Partition that stores the id, such as the payer's")
       ->type_name("NAME");
+  const auto set_id_scope = [arguments = arguments_](const std::string& name) {
+    arguments->id_scope = name == "global" ? client::IdScope::kGlobal : client::IdScope::kPartition;
+  };
+  command_
+      ->add_option_function<std::string>(
+          "--id-scope", set_id_scope, "Where the id is unique: in the cluster (default) or in --id-partition")
+      ->check(CLI::IsMember({"global", "partition"}));
   add_token_option(*command_, *arguments_);
   command_->add_flag("--print-token", arguments_->prints_token,
                      "Print a value for --token instead of the outcome");

@@ -19,6 +19,7 @@ struct DataArguments {
   double timeout_seconds = 10;
   std::string request_id;
   std::string id_partition;
+  std::optional<client::IdScope> id_scope;
   std::string partition;
   std::string item;
   std::string value;

@@ -85,12 +85,14 @@ v1::Transaction parse_message(const std::string& input) {
   refuse_octal_integers(text);
   if (message.operations().empty()) throw std::runtime_error("the transaction has no operations");
   const v1::ReadOptions& options = message.read_options();
-  if (message.age() != 0 || message.tag() != 0 || message.final_only() || message.discard_rejection() ||
-      message.intends_to_write() || message.reject_reason() != 0 || message.failed_operation() != 0 ||
-      !message.tokens().empty() || message.resend_timeout_ms() != 0 || options.has_page() ||
-      options.mode() < v1::ReadOptions::STRICT || options.mode() > v1::ReadOptions::FRESH) {
+  if (!v1::IdScope_IsValid(message.id_scope()) || message.age() != 0 || message.tag() != 0 ||
+      message.final_only() || message.discard_rejection() || message.intends_to_write() ||
+      message.reject_reason() != 0 || message.failed_operation() != 0 || !message.tokens().empty() ||
+      message.resend_timeout_ms() != 0 || options.has_page() || options.mode() < v1::ReadOptions::STRICT ||
+      options.mode() > v1::ReadOptions::FRESH) {
     throw std::runtime_error(
-        "the transaction may set only operations, request_id, id_partition, and read_options of the mode "
+        "the transaction may set only operations, request_id, id_partition, id_scope, and read_options of "
+        "the mode "
         "LOCAL or "
         "FRESH");
   }
@@ -152,6 +154,11 @@ void run_execute(const DataArguments& command_arguments) {
   merge_field(arguments.request_id, message.request_id(), "--id differs from request_id in " + input_name);
   merge_field(arguments.id_partition, message.id_partition(),
               "--id-partition differs from id_partition in " + input_name);
+  if (message.id_scope() != v1::ID_SCOPE_GLOBAL) {
+    if (arguments.id_scope == client::IdScope::kGlobal)
+      throw std::runtime_error("--id-scope differs from id_scope in " + input_name);
+    arguments.id_scope = client::IdScope::kPartition;
+  }
   client::Transaction transaction;
   for (const v1::Operation& operation : message.operations())
     client::OperationEncoder::append_message(transaction, operation);

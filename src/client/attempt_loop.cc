@@ -25,9 +25,9 @@ bool is_rejected_or_invalid(const Result& result) {
 
 AttemptLoop::AttemptLoop(Dispatcher& dispatcher, const RequestOptions& options, Callbacks callbacks)
     : dispatcher_(dispatcher),
-      commit_submission_(
-          dispatcher.make_submission(RequestKind::kInteractiveCommit,
-                                     {.timeout = options.timeout, .allow_resend = options.allow_resend})),
+      commit_submission_(dispatcher.make_submission(
+          RequestKind::kInteractiveCommit,
+          {.timeout = options.timeout, .allow_resend = options.allow_resend, .id_scope = options.id_scope})),
       request_id_(options.request_id),
       id_partition_(options.id_partition),
       token_(std::make_unique<std::string>(options.token)),
@@ -190,18 +190,18 @@ void AttemptLoop::end_with_failure(Result result, const std::exception_ptr& exce
     exception_ = exception;
     return end_loop(std::move(result));
   }
-  auto handle_rejection = [this, result, exception](Result rejection) {
+  const RejectReason own_reason =
+      result.outcome == Outcome::kRejected ? result.reject_reason : RejectReason::kCheckFailed;
+  auto handle_rejection = [this, result, exception, own_reason](Result rejection) {
     if (rejection.outcome == Outcome::kIdConflict) return handle_id_conflict(rejection);
     if (rejection.outcome != Outcome::kRejected) return end_loop(rejection);
-    const RejectReason own_reason =
-        result.outcome == Outcome::kRejected ? result.reject_reason : RejectReason::kCheckFailed;
     rejection.is_from_other_run = rejection.reject_reason != own_reason;
     if (!rejection.is_from_other_run) exception_ = exception;
     end_loop(exception || rejection.is_from_other_run ? rejection : result);
   };
   Submission submission = make_write_submission(/*discards_rejection=*/false);
-  submission.reject_reason = result.reject_reason;
-  dispatcher_.submit_request(make_id_rejection(id_partition_, get_guard_item(), *attempt_), submission,
+  submission.reject_reason = own_reason;
+  dispatcher_.submit_request(make_id_rejection(id_partition_, *attempt_), submission,
                              {.on_final = std::move(handle_rejection)});
 }
 

@@ -58,8 +58,12 @@ void Dispatcher::stop_thread() {
 }
 
 Submission Dispatcher::make_submission(RequestKind kind, const RequestOptions& options) const {
-  Submission submission{kind, options.request_id, get_deadline(options.timeout.value_or(default_timeout_)),
-                        options.allow_resend, options.id_partition};
+  Submission submission{kind,
+                        options.request_id,
+                        get_deadline(options.timeout.value_or(default_timeout_)),
+                        options.allow_resend,
+                        options.id_partition,
+                        options.id_scope};
   if (kind != RequestKind::kTransaction) return submission;
   static_assert(static_cast<int>(ReadMode::kFresh) == v1::ReadOptions::FRESH);
   submission.read_mode = static_cast<v1::ReadOptions::Mode>(options.read_mode);

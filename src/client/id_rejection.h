@@ -7,8 +7,9 @@
 
 namespace tideline::client {
 
-// Returns a transaction that always fails. It touches the partitions of `attempt`, as far as the limits of a
-// transaction allow, so that it finds an outcome of a send without id_partition there.
-Transaction make_id_rejection(std::string_view id_partition, std::string_view guard_item, Attempt& attempt);
+// Returns the operations of a send that must have a reject_reason, so that none runs. They name
+// `id_partition` and the partitions of `attempt`, as far as the limits of a transaction allow, as those in
+// which to check and store the id.
+Transaction make_id_rejection(std::string_view id_partition, Attempt& attempt);
 
 }  // namespace tideline::client

@@ -14,6 +14,8 @@ constexpr size_t kMaxEncodedBytes = (size_t{16} << 20) - 2048;
 constexpr size_t kMinSharedBytes = size_t{8} << 10;
 constexpr size_t kMinLongTransferBytes = size_t{64} << 10;
 
+static_assert(static_cast<int>(IdScope::kPartition) == v1::ID_SCOPE_PARTITION);
+
 void put_options(auto& transaction_fields, const Submission& submission) {
   transaction_fields.put_nonzero(v1::Transaction::kRejectReasonFieldNumber,
                                  static_cast<uint64_t>(submission.reject_reason));
@@ -49,6 +51,7 @@ void Request::assign_submission(const Transaction& transaction, const Submission
   const std::string_view operations = transaction.get_encoded_operations();
   const std::string_view id_partition = has_writes ? submission.id_partition : std::string_view();
   has_id_partition = !id_partition.empty();
+  id_scope = has_writes ? submission.id_scope : IdScope::kGlobal;
   discards_rejection = submission.discards_rejection;
   intends_to_write = submission.intends_to_write;
   request_id_size_ = request_id.size();
@@ -118,8 +121,9 @@ uint32_t Request::get_resend_timeout_ms(Clock::time_point now) const {
       std::clamp<int64_t>((deadline - now) / std::chrono::milliseconds(1) * 3 / 4, 1, UINT32_MAX));
 }
 
-void Request::append_send(rpc::MessageBuffer& batch, std::string_view session_token,
-                          uint32_t resend_timeout_ms) const {
+void Request::append_send(rpc::MessageBuffer& batch, bool has_current_api, std::string_view session_token,
+                          Clock::time_point now) const {
+  const uint32_t resend_timeout_ms = get_resend_timeout_ms(now);
   const bool needs_provisional =
       kind == RequestKind::kProvisionalRead || callbacks.on_provisional || callbacks.on_rollback;
   const bool shares_operations = operations_size_ >= kMinSharedBytes;
@@ -129,12 +133,15 @@ void Request::append_send(rpc::MessageBuffer& batch, std::string_view session_to
       fields.put_bytes(v1::Transaction::kIdPartitionFieldNumber,
                        {get_bytes() + id_partition_offset_, id_partition_size_});
     }
-    if (has_writes && !session_token.empty())
-      fields.put_bytes(v1::Transaction::kTokensFieldNumber, session_token);
+    if (has_current_api) {
+      if (has_writes && !session_token.empty())
+        fields.put_bytes(v1::Transaction::kTokensFieldNumber, session_token);
+      fields.put_nonzero(v1::Transaction::kIdScopeFieldNumber, static_cast<uint64_t>(id_scope));
+      fields.put_nonzero(v1::Transaction::kResendTimeoutMsFieldNumber, resend_timeout_ms);
+    }
     fields.put_nonzero(v1::Transaction::kDiscardRejectionFieldNumber, discards_rejection);
     fields.put_nonzero(v1::Transaction::kIntendsToWriteFieldNumber, intends_to_write);
     fields.put_nonzero(v1::Transaction::kAgeFieldNumber, age);
-    fields.put_nonzero(v1::Transaction::kResendTimeoutMsFieldNumber, resend_timeout_ms);
     fields.put_unsigned(v1::Transaction::kTagFieldNumber, tag);
     if (!needs_provisional) fields.put_unsigned(v1::Transaction::kFinalOnlyFieldNumber, 1);
     if (!shares_operations) fields.put_raw({get_bytes() + get_operations_offset(), operations_size_});

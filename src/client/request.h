@@ -36,8 +36,9 @@ struct Submission {
   std::string_view request_id;
   Clock::time_point deadline;
   bool allow_resend = true;
-  // RequestOptions::id_partition.
+  // Those of RequestOptions.
   std::string_view id_partition;
+  IdScope id_scope = IdScope::kGlobal;
   // v1::Transaction::discard_rejection.
   bool discards_rejection = false;
   // v1::Transaction::reject_reason and failed_operation.
@@ -84,6 +85,7 @@ class alignas(64) Request {
   RequestCounts counts;
   // The submission named an id_partition.
   bool has_id_partition = false;
+  IdScope id_scope = IdScope::kGlobal;
   bool discards_rejection = false;
   bool intends_to_write = false;
   // The result of EndpointSet::record_send_start for the current send.
@@ -109,11 +111,10 @@ class alignas(64) Request {
   // Returns the outcome to report if the request ends without a settling answer.
   Outcome get_unsettled_outcome() const;
 
-  // Returns v1::Transaction::resend_timeout_ms for a send at `now`.
-  uint32_t get_resend_timeout_ms(Clock::time_point now) const;
-  // Appends the next send to an ExecuteBatch. A write carries `session_token`, unless that is empty.
-  void append_send(rpc::MessageBuffer& batch, std::string_view session_token = {},
-                   uint32_t resend_timeout_ms = 0) const;
+  // Appends the next send to an ExecuteBatch. Only if the node `has_current_api` does it have a resend
+  // timeout, the id's scope and, for a write, `session_token`.
+  void append_send(rpc::MessageBuffer& batch, bool has_current_api, std::string_view session_token,
+                   Clock::time_point now) const;
   // These overwrite every field of `result`.
   void fill_result(Result& result, Outcome outcome, std::string_view message) const;
   // `answer` is COMMITTED, REJECTED or SNAPSHOT.
@@ -129,6 +130,7 @@ class alignas(64) Request {
   size_t get_operations_offset() const {
     return request_id_size_ + (has_id_partition ? id_partition_size_ : 0);
   }
+  uint32_t get_resend_timeout_ms(Clock::time_point now) const;
   void copy_request_state(Result& result) const;
 
   size_t request_id_size_ = 0;

@@ -128,11 +128,7 @@ void RequestTracker::start_send(Request& request, int endpoint_index, Clock::tim
       endpoints_.record_send_start(endpoint_index, request.get_size(), request.may_take_long(), now);
   if (request.counts.send_count++ == 0) request.first_send_time = now;
   request.endpoint_index = endpoint_index;
-  if (endpoints_.has_current_api(endpoint_index)) {
-    request.append_send(batch_, highest_token_, request.get_resend_timeout_ms(now));
-  } else {
-    request.append_send(batch_);
-  }
+  request.append_send(batch_, endpoints_.has_current_api(endpoint_index), highest_token_, now);
 }
 
 void RequestTracker::end_send(Request& request) {

@@ -348,7 +348,7 @@ class SingleEndpointTest : public AdminClientTest {
         });
   }
 
-  const AdminClient client_{{config_.nodes[2].client.advertised.to_string()}, {}};
+  const AdminClient client_{std::vector{config_.nodes[2].client.advertised.to_string()}, {}};
 };
 
 TEST_F(SingleEndpointTest, RepeatsAMoveUntilTheTargetHasAcceptedIt) {

@@ -1,4 +1,4 @@
-// The tokens that writes carry.
+// The tokens that writes carry, and the other fields that depend on the node's api_version.
 #include "client/test_support.h"
 
 namespace tideline::client {
@@ -38,6 +38,20 @@ TEST(TokenTest, TokenOfCallerAppliesOnlyToItsRequest) {
   EXPECT_THAT(node.get_sends().at(0).tokens(), ElementsAre("z"));
   EXPECT_FALSE(node.get_sends().at(0).has_read_options());
   EXPECT_THAT(node.get_sends().at(1).tokens(), UnorderedElementsAre("a", "y"));
+}
+
+TEST(TokenTest, IdScopeIsSentOnlyToANodeThatAcceptsIt) {
+  const RequestOptions options{.request_id = "7", .id_partition = "alice", .id_scope = IdScope::kPartition};
+  for (const uint32_t api_version : {0, 1}) {
+    FakeNode node;
+    node.set_api_version(api_version);
+    Client client(make_options({node.get_address()}));
+    ASSERT_TRUE(client.execute(make_write(), options).is_committed());
+    ASSERT_TRUE(client.transact([](InteractiveTransaction&) {}, options).is_committed());
+    for (const size_t index : {0, 1})
+      EXPECT_EQ(node.get_sends().at(index).id_scope(),
+                api_version == 0 ? v1::ID_SCOPE_GLOBAL : v1::ID_SCOPE_PARTITION);
+  }
 }
 
 TEST(TokenTest, NodeOfEarlierReleaseGetsNoNewField) {

@@ -39,6 +39,8 @@ CONFLICT: AbortReason
 DESCRIPTOR: _descriptor.FileDescriptor
 DIVISION_BY_ZERO: RejectReason
 ID_CONFLICT: Outcome
+ID_SCOPE_GLOBAL: IdScope
+ID_SCOPE_PARTITION: IdScope
 INTEGER_OVERFLOW: RejectReason
 INVALID: Outcome
 MISSING_KEY: RejectReason
@@ -537,12 +539,13 @@ class ShardView(_message.Message):
     def __init__(self, shard: _Optional[int] = ..., leader: _Optional[str] = ..., term: _Optional[int] = ..., durable_index: _Optional[int] = ..., waiter_count: _Optional[int] = ..., stalled_for_us: _Optional[int] = ...) -> None: ...
 
 class Transaction(_message.Message):
-    __slots__ = ["age", "discard_rejection", "failed_operation", "final_only", "id_partition", "intends_to_write", "operations", "read_options", "reject_reason", "request_id", "resend_timeout_ms", "tag", "tokens"]
+    __slots__ = ["age", "discard_rejection", "failed_operation", "final_only", "id_partition", "id_scope", "intends_to_write", "operations", "read_options", "reject_reason", "request_id", "resend_timeout_ms", "tag", "tokens"]
     AGE_FIELD_NUMBER: _ClassVar[int]
     DISCARD_REJECTION_FIELD_NUMBER: _ClassVar[int]
     FAILED_OPERATION_FIELD_NUMBER: _ClassVar[int]
     FINAL_ONLY_FIELD_NUMBER: _ClassVar[int]
     ID_PARTITION_FIELD_NUMBER: _ClassVar[int]
+    ID_SCOPE_FIELD_NUMBER: _ClassVar[int]
     INTENDS_TO_WRITE_FIELD_NUMBER: _ClassVar[int]
     OPERATIONS_FIELD_NUMBER: _ClassVar[int]
     READ_OPTIONS_FIELD_NUMBER: _ClassVar[int]
@@ -556,6 +559,7 @@ class Transaction(_message.Message):
     failed_operation: int
     final_only: bool
     id_partition: bytes
+    id_scope: IdScope
     intends_to_write: bool
     operations: _containers.RepeatedCompositeFieldContainer[Operation]
     read_options: ReadOptions
@@ -564,7 +568,10 @@ class Transaction(_message.Message):
     resend_timeout_ms: int
     tag: int
     tokens: _containers.RepeatedScalarFieldContainer[bytes]
-    def __init__(self, request_id: _Optional[bytes] = ..., operations: _Optional[_Iterable[_Union[Operation, _Mapping]]] = ..., age: _Optional[int] = ..., tag: _Optional[int] = ..., final_only: bool = ..., id_partition: _Optional[bytes] = ..., discard_rejection: bool = ..., read_options: _Optional[_Union[ReadOptions, _Mapping]] = ..., intends_to_write: bool = ..., reject_reason: _Optional[_Union[RejectReason, str]] = ..., failed_operation: _Optional[int] = ..., tokens: _Optional[_Iterable[bytes]] = ..., resend_timeout_ms: _Optional[int] = ...) -> None: ...
+    def __init__(self, request_id: _Optional[bytes] = ..., operations: _Optional[_Iterable[_Union[Operation, _Mapping]]] = ..., age: _Optional[int] = ..., tag: _Optional[int] = ..., final_only: bool = ..., id_partition: _Optional[bytes] = ..., discard_rejection: bool = ..., read_options: _Optional[_Union[ReadOptions, _Mapping]] = ..., intends_to_write: bool = ..., reject_reason: _Optional[_Union[RejectReason, str]] = ..., failed_operation: _Optional[int] = ..., id_scope: _Optional[_Union[IdScope, str]] = ..., tokens: _Optional[_Iterable[bytes]] = ..., resend_timeout_ms: _Optional[int] = ...) -> None: ...
+
+class IdScope(int, metaclass=_enum_type_wrapper.EnumTypeWrapper):
+    __slots__ = []
 
 class Outcome(int, metaclass=_enum_type_wrapper.EnumTypeWrapper):
     __slots__ = []
