@@ -153,6 +153,7 @@ TEST_F(InteractiveIdTest, ExceptionOtherThanDeclineLeavesTheIdFree) {
     if (transaction.get("virginia/payments", "order-1").is_present())
       throw std::logic_error("the order is paid");
     transaction.put_integer("virginia/payments", "order-1", 1);
+    pay_order(transaction);
   };
   for (int run = 0; run < 2; ++run) EXPECT_THAT(client.transact(pay_once, kOrder), is_committed());
   EXPECT_EQ(count_payments(), 1);
