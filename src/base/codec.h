@@ -4,6 +4,9 @@
 // or a sequence is a count followed by its elements. A struct is the fields that TIDELINE_FIELDS lists, in
 // order; a struct with conditional fields defines visit_fields itself. Decoding into a std::string_view
 // does not copy, and decoding never reads past its input.
+//
+// A field that a later cluster version adds is conditional: `if (visit.has_version(kVersion6)) visit(field)`.
+// That condition holds unless an earlier value, such as an AtVersion, has set an older version.
 #pragma once
 
 #include <concepts>
@@ -15,12 +18,31 @@
 #include <type_traits>
 
 #include "base/byte_buffer.h"
+#include "base/cluster_version.h"
 #include "base/varint.h"
 
-#define TIDELINE_FIELDS(...) \
+#define TIDELINE_FIELDS(...)                                                \
+  [[maybe_unused]] static constexpr const char* kFieldNames = #__VA_ARGS__; \
   void visit_fields(auto& visit) { visit(__VA_ARGS__); }
 
 namespace tideline {
+
+// Takes no bytes, and makes the values after it use the encoding of `version`.
+struct AtVersion {
+  ClusterVersion version = 0;
+  void visit_fields(auto& visit) const { visit.set_version(version); }
+};
+
+// The base of every visitor of fields.
+class VersionedVisitor {
+ public:
+  void set_version(ClusterVersion version) { version_ = version; }
+  bool has_version(ClusterVersion min_version) const { return version_ >= min_version; }
+
+ private:
+  ClusterVersion version_ = std::numeric_limits<ClusterVersion>::max();
+};
+
 namespace codec_internal {
 
 template <typename T>
@@ -33,7 +55,7 @@ concept Sequence = !Text<T> && requires(T sequence) {
 
 // Traverses values and passes their varints and bytes to `Sink`.
 template <typename Sink>
-struct Encoder : Sink {
+struct Encoder : Sink, VersionedVisitor {
   void operator()(const auto&... values) { (encode_value(values), ...); }
   // For an optional field at the very end of an encoding, which a later format version has added.
   static bool has_trailing_field(bool is_set) { return is_set; }
@@ -108,7 +130,7 @@ using PaddedSink = BasicMemorySink<false>;
 
 template <typename Sink>
 Sink run_encoder(Sink sink, const auto&... values) {
-  Encoder<Sink> encoder{sink};
+  Encoder<Sink> encoder{sink, {}};
   encoder(values...);
   return encoder;
 }
@@ -165,7 +187,7 @@ std::string encode(const auto&... values) {
 }
 
 // Reads values from bytes. After the first malformed value, the input is empty and every read fails.
-class Decoder {
+class Decoder : public VersionedVisitor {
  public:
   explicit Decoder(std::string_view input) : cursor_(input.data()), end_(cursor_ + input.size()) {}
 

@@ -13,6 +13,7 @@
 #include <string>
 #include <vector>
 
+#include "base/cluster_version.h"
 #include "base/shared_packet.h"
 #include "base/time.h"
 #include "model/ids.h"
@@ -43,6 +44,8 @@ struct TransportOptions {
   std::optional<TlsFiles> tls;
   // Allows a listen_address other than loopback without TLS.
   bool insecure = false;
+  // A peer whose versions are not compatible with these is refused.
+  ClusterVersions versions;
   // The largest UDP payload that this node sends. A path gets 1200 bytes while it drops this size.
   size_t max_datagram_bytes = 1372;
   // A frame is dropped if its lane already holds this many unacknowledged bytes for the receiver.
@@ -106,6 +109,10 @@ struct PeerStatistics {
   double send_rate_limit = 0;
   // The current limit of a datagram's size, or 0 before the first session.
   size_t datagram_bytes = 0;
+  // The newest version that both ends of the last session support, or 0 before the first session.
+  ClusterVersion negotiated_version = 0;
+  // Why this node refused a handshake in the peer's name, if it did in the last few seconds.
+  std::string refusal_cause;
 };
 
 // All methods are thread-safe, and all but flush_frames may be called from the callbacks. The destructor

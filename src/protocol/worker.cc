@@ -107,11 +107,23 @@ class Worker::State {
   bool receive_message(NodeId sender, std::string_view bytes) {
     Decoder decoder(bytes);
     Envelope envelope;
-    if (!decoder.read(envelope)) return false;
+    const ClusterVersions& versions = services.outbox.get_versions();
+    if (!decoder.read(envelope) || !versions.is_supported(envelope.version)) return false;
+    services.outbox.adopt_version(envelope.version);
     if (is_relayed_ && envelope.get_schema().relay == Relay::kNever) return false;
     if (!services.outbox.is_for_this_worker(envelope)) return true;
-    const std::string_view fields = decoder.get_remainder();
-    return dispatch_message(envelope.type, fields, [&]<typename Message>(Message& message) {
+    std::string_view fields = decoder.get_remainder();
+    std::string converted_fields;
+    return dispatch_message(envelope, fields, [&]<typename Message>(Message& message) {
+      // Only messages for a leader are kept or forwarded in their encoding, into which their views must
+      // point.
+      if constexpr (Message::kSchema.route == Route::kLeader) {
+        if (envelope.version < versions.newest) {
+          converted_fields = encode(message);
+          fields = converted_fields;
+          if (!decode(fields, message)) return false;
+        }
+      }
       if constexpr (Message::kSchema.route == Route::kAllWorkers ||
                     Message::kSchema.route == Route::kGateway) {
         return route_message(sender, message);

@@ -21,6 +21,7 @@ struct WorkerConfig {
   uint64_t random_seed = 0;
   // Shared by the workers of the node. If it is null, the worker has options.memory_limits to itself.
   std::shared_ptr<NodeMemory> memory;
+  ClusterVersions versions;
 };
 
 // The stored state of one replica. Topology::assign_workers says which worker owns it.

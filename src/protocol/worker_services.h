@@ -21,7 +21,7 @@ struct WorkerServices {
         tracker(topology.shards.size()),
         cluster_view(topology.nodes.size(), topology.shards.size(), options.election_timeout),
         outbox(cluster_view, memory, options.memory_limits, topology.nodes.size(), node, config.worker_index,
-               topology.assign_workers(node, config.worker_count)),
+               topology.assign_workers(node, config.worker_count), config.versions),
         router(topology.shards.size(), cluster_view, outbox, clock.now, options),
         replication{topology, options,         node,        config.start, cluster_view,
                     tracker,  heartbeat_delay, is_stopping, clock,        random,

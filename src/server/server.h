@@ -5,6 +5,7 @@
 
 #include <memory>
 
+#include "base/cluster_version.h"
 #include "config/cluster_config.h"
 #include "model/ids.h"
 #include "server/server_limits.h"
@@ -17,6 +18,7 @@ struct ServerOptions {
   // Allows listen addresses other than loopback without TLS.
   bool is_insecure = false;
   ServerLimits limits;
+  ClusterVersions versions;
 };
 
 // A running node.

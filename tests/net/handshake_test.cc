@@ -190,12 +190,103 @@ TEST_F(HandshakeTest, RefusesOtherTopology) {
   expect_refusal("topology fingerprint is 7, expected 0");
 }
 
-TEST_F(HandshakeTest, RefusesOtherProtocolVersion) {
-  intercept_datagram = [](NodeId, std::string& datagram) {
-    datagram[0] = 9;
+TEST_F(HandshakeTest, RefusesOtherDatagramFormat) {
+  char format = 9;
+  intercept_datagram = [&](NodeId, std::string& datagram) {
+    datagram[0] = format;
     make_checksum_protection()->seal_datagram(datagram.data(), datagram.size() - sizeof(uint32_t));
   };
-  expect_refusal(fmt::format("protocol version is 9, expected {}", kProtocolVersion));
+  expect_refusal("datagram format is 9, expected 5");
+  EXPECT_THAT(log_.get_text(), Not(HasSubstr("must be upgraded")));
+  format = 4;
+  run_for(1s);
+  expect_refusal("datagram format is 4, expected 5: the peer runs a release before 0.3.0");
+}
+
+TEST_P(HandshakeModeTest, NegotiatesTheNewestCommonVersion) {
+  const auto expect_version = [&](ClusterVersions first, ClusterVersions second, ClusterVersion expected) {
+    get_options(0).versions = first;
+    get_options(1).versions = second;
+    connect_nodes();
+    for (const NodeId node : {0, 1}) EXPECT_EQ(get_statistics(node).negotiated_version, expected);
+  };
+  expect_version({5, 5, 5}, {5, 5, 6}, 5);
+  expect_version({5, 5, 6}, {5, 5, 5}, 5);
+  expect_version({5, 5, 6}, {5, 5, 6}, 6);
+  expect_version({5, 6, 6}, {5, 5, 6}, 6);
+  expect_version({5, 6, 6}, {6, 6, 7}, 6);
+}
+
+TEST_F(HandshakeTest, RefusesPeerThatDoesNotSupportTheActiveVersion) {
+  get_options(0).versions = {5, 6, 6};
+  get_options(1).versions = {5, 5, 5};
+  const std::string cause =
+      "west uses cluster version 5 and supports 5 to 5, but east uses cluster version 6 and supports 5 to 6";
+  expect_refusal(cause);
+  EXPECT_EQ(get_statistics(0).refusal_cause, cause);
+
+  get_options(1).versions = {5, 5, 6};
+  start_node(1);
+  run_for(5s);
+  EXPECT_TRUE(get_statistics(0).is_connected);
+  EXPECT_EQ(get_statistics(0).refusal_cause, "");
+}
+
+TEST_F(HandshakeTest, RefusesPeerThatHasSkippedAVersion) {
+  get_options(0).versions = {5, 5, 6};
+  get_options(1).versions = {6, 6, 7};
+  expect_refusal("west uses cluster version 6 and supports 6 to 7, but east uses cluster version 5");
+}
+
+class DowngradeTest : public HandshakeTest, public testing::WithParamInterface<std::set<HandshakeStep>> {};
+INSTANTIATE_TEST_SUITE_P(AlteredSteps, DowngradeTest,
+                         testing::Values(std::set{HandshakeStep::kHello}, std::set{HandshakeStep::kReply},
+                                         std::set{HandshakeStep::kFinish},
+                                         std::set{HandshakeStep::kReply, HandshakeStep::kFinish}),
+                         [](const auto& info) { return "Case" + std::to_string(info.index); });
+
+TEST_P(DowngradeTest, AlteredVersionsYieldNoConnectionWithTls) {
+  enable_tls();
+  intercept_datagram = [](NodeId, std::string& datagram) {
+    const std::unique_ptr<Protection> checksum = make_checksum_protection();
+    HandshakeMessage message;
+    if (!decode(checksum->open_datagram(datagram).value_or(""), message) ||
+        !GetParam().contains(message.step))
+      return;
+    message.versions.newest = 5;
+    datagram = datagram.substr(0, sizeof(DatagramHeader)) + encode(message) + "crc.";
+    checksum->seal_datagram(datagram.data(), datagram.size() - checksum->get_trailer_size());
+  };
+  for (const NodeId node : {0, 1}) {
+    get_options(node).versions = {5, 5, 6};
+    start_node(node);
+  }
+  bool was_connected = false;
+  run_for(10s, [&] { was_connected |= get_statistics(0).is_connected || get_statistics(1).is_connected; });
+  EXPECT_FALSE(was_connected);
+
+  intercept_datagram = [](NodeId, std::string&) {};
+  run_for(10s);
+  for (const NodeId node : {0, 1}) {
+    EXPECT_TRUE(get_statistics(node).is_connected);
+    EXPECT_EQ(get_statistics(node).negotiated_version, 6);
+  }
+}
+
+// Every later release must send these bytes.
+TEST(HandshakeMessageTest, KeepsItsEncoding) {
+  const HandshakeMessage message{.step = HandshakeStep::kReply,
+                                 .cluster_id = "id",
+                                 .topology_fingerprint = 2,
+                                 .receiver = 3,
+                                 .uses_tls = true,
+                                 .initiator_nonce = 4,
+                                 .responder_nonce = 8,
+                                 .bytes = "tls",
+                                 .proof = "proof",
+                                 .challenge = 9,
+                                 .versions = {.oldest = 5, .active = 6, .newest = 7}};
+  EXPECT_EQ(encode(message), "\x01\x02id\x02\x03\x01\x04\x08\x03tls\x05proof\x09\x05\x06\x07");
 }
 
 TEST_F(HandshakeTest, RefusesPeerWithoutTls) {

@@ -50,8 +50,8 @@ TestCluster::TestCluster(TestClusterOptions options) : options_(options), server
 
 TestCluster::~TestCluster() { stop_all_nodes(); }
 
-void TestCluster::start_node(NodeId node) {
-  auto server = start_server(config_, {.node = node, .limits = options_.limits});
+void TestCluster::start_node(NodeId node, ClusterVersions versions) {
+  auto server = start_server(config_, {.node = node, .limits = options_.limits, .versions = versions});
   throw_on_error(server.status());
   servers_[node] = *std::move(server);
 }

@@ -39,7 +39,7 @@ class TestCluster {
   ~TestCluster();
 
   ClusterConfig& get_config() { return config_; }
-  void start_node(NodeId node);
+  void start_node(NodeId node, ClusterVersions versions = {});
   void stop_node(NodeId node) { servers_[node].reset(); }
   // Returns when every node knows that each shard is led at its home.
   void start_all_nodes();

@@ -17,6 +17,8 @@ using namespace std::chrono_literals;
 constexpr Duration kRetransmissionInterval = 100ms;
 // The time until this node initiates after a failure, or after it answered a hello.
 constexpr Duration kAttemptDelay = 1s;
+// A refused peer that still runs tries again within this time.
+constexpr Duration kRefusalLifetime = 3 * kAttemptDelay;
 constexpr size_t kMaxAnsweredCount = 4;
 // As many datagrams as the transport usually receives between two writes.
 constexpr size_t kMaxChallengedCount = 512;
@@ -30,6 +32,11 @@ uint64_t generate_nonce() {
 
 std::string escape_peer_text(const std::string& text) {
   return absl::CHexEscape(text.substr(0, kMaxLoggedBytes));
+}
+
+std::string describe_versions(std::string_view node_name, const ClusterVersions& versions) {
+  return fmt::format("{} uses cluster version {} and supports {} to {}", node_name, versions.active,
+                     versions.oldest, versions.newest);
 }
 
 }  // namespace
@@ -47,8 +54,10 @@ Handshaker::Handshaker(const TransportOptions& options, NodeId peer,
 std::optional<SessionKeys> Handshaker::receive_datagram(std::string_view datagram, Time now) {
   const std::optional<std::string_view> payload = checksum_->open_datagram(datagram);
   if (!payload) return std::nullopt;
-  if (const uint8_t version = load_value<DatagramHeader>(datagram).version; version != kProtocolVersion) {
-    const std::string cause = fmt::format("protocol version is {}, expected {}", version, kProtocolVersion);
+  if (const uint8_t format = load_value<DatagramHeader>(datagram).format; format != kDatagramFormat) {
+    const std::string cause = fmt::format(
+        "datagram format is {}, expected {}{}", format, kDatagramFormat,
+        format < kDatagramFormat ? ": the peer runs a release before 0.3.0 and must be upgraded" : "");
     refuse_message({.step = HandshakeStep::kRefusal}, absl::FailedPreconditionError(cause), now);
     return std::nullopt;
   }
@@ -78,6 +87,11 @@ absl::Status Handshaker::check_compatibility(const HandshakeMessage& message) co
   };
   if (message.cluster_id != options_.cluster_id) {
     return make_error("cluster id", escape_peer_text(message.cluster_id), options_.cluster_id);
+  }
+  if (!message.versions.is_compatible_with(options_.versions)) {
+    return absl::FailedPreconditionError(
+        fmt::format("{}, but {}", describe_versions(options_.nodes[peer_].name, message.versions),
+                    describe_versions(options_.nodes[options_.node].name, options_.versions)));
   }
   if (message.topology_fingerprint != options_.topology_fingerprint) {
     return make_error("topology fingerprint", message.topology_fingerprint, options_.topology_fingerprint);
@@ -193,11 +207,13 @@ std::optional<SessionKeys> Handshaker::complete_exchange(KeyExchange& key_exchan
                                                          const HandshakeMessage& message, std::string& output,
                                                          Time now) {
   next_attempt_time_ = now + kAttemptDelay;
-  // The context binds the keys to the fields of the handshake that TLS does not cover.
+  // The context binds the keys to the fields of the handshake that TLS does not cover. If either node's
+  // versions were altered in transit to force a downgrade, the two nodes derive different keys.
+  const auto get_versions = [&](NodeId node) { return node == peer_ ? message.versions : options_.versions; };
   const auto make_protection = [&](NodeId sender, NodeId receiver) {
-    return key_exchange.make_protection(encode(kProtocolVersion, options_.cluster_id,
-                                               options_.topology_fingerprint, message.initiator_nonce,
-                                               message.responder_nonce, sender, receiver));
+    return key_exchange.make_protection(
+        encode(kDatagramFormat, options_.cluster_id, options_.topology_fingerprint, message.initiator_nonce,
+               message.responder_nonce, sender, receiver, get_versions(sender), get_versions(receiver)));
   };
   absl::StatusOr<std::string> flight = key_exchange.exchange_flight(message.bytes);
   auto sending = make_protection(options_.node, peer_);
@@ -214,12 +230,15 @@ std::optional<SessionKeys> Handshaker::complete_exchange(KeyExchange& key_exchan
   unconfirmed_finish_.reset();
   const auto session_id = static_cast<uint32_t>(message.initiator_nonce ^ message.responder_nonce);
   return SessionKeys{session_id, *std::move(sending), *std::move(receiving),
-                     key_exchange.get_expiry_time(now)};
+                     key_exchange.get_expiry_time(now),
+                     std::min(message.versions.newest, options_.versions.newest)};
 }
 
 void Handshaker::refuse_message(const HandshakeMessage& message, const absl::Status& cause, Time now) {
   const std::string text(cause.message());
   ++statistics_.refused_handshakes;
+  statistics_.refusal_cause = text;
+  refusal_expiry_time_ = now + kRefusalLifetime;
   if (refusal_log_.admit_event(now)) spdlog::warn("refused peer {}: {}", options_.nodes[peer_].name, text);
   if (message.step == HandshakeStep::kRefusal) return;
   refusal_ = make_message(HandshakeStep::kRefusal, message.initiator_nonce, message.responder_nonce, text);
@@ -234,12 +253,16 @@ HandshakeMessage Handshaker::make_message(HandshakeStep step, uint64_t initiator
           options_.tls.has_value(),
           initiator_nonce,
           responder_nonce,
-          std::move(bytes)};
+          std::move(bytes),
+          /*proof=*/{},
+          /*challenge=*/0,
+          options_.versions};
 }
 
 Time Handshaker::write_datagrams(bool needs_session, bool is_session_confirmed, Time now,
                                  DatagramSink& sink) {
   write_responses(sink);
+  if (now >= refusal_expiry_time_) statistics_.refusal_cause.clear();
   if (is_session_confirmed) unconfirmed_finish_.reset();
   if (!needs_session) initiated_.reset();
   if (needs_session && !initiated_) {

@@ -97,6 +97,7 @@ class Handshaker {
   RateLimiter challenged_hello_limiter_{std::chrono::milliseconds(50)};
   Time retransmission_time_;
   Time next_attempt_time_;
+  Time refusal_expiry_time_;
   LogThrottle refusal_log_;
   LogThrottle peer_refusal_log_;
 };

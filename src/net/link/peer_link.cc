@@ -66,6 +66,7 @@ void PeerLink::record_send_error(const SocketAddress& address, int error, Time n
 
 void PeerLink::start_session(SessionKeys keys) {
   session_expiry_time_ = keys.expiry_time;
+  statistics_.negotiated_version = keys.version;
   statistics_.datagram_bytes = kBaseDatagramBytes;
   session_.emplace(options_, peer_, std::move(keys), statistics_);
   statistics_.is_connected = false;

@@ -17,6 +17,8 @@ struct SessionKeys {
   std::unique_ptr<Protection> receiving;
   // When the peer's certificate chain expires.
   Time expiry_time = Time::max();
+  // See PeerStatistics::negotiated_version.
+  ClusterVersion version = 0;
 };
 
 class Session {

@@ -16,7 +16,9 @@ namespace tideline::net {
 
 static_assert(std::endian::native == std::endian::little);
 
-constexpr uint8_t kProtocolVersion = 4;
+// Of the datagram header and the handshake. Later releases must keep it, and negotiate a cluster version
+// instead.
+constexpr uint8_t kDatagramFormat = 5;
 // Every path carries this UDP payload: it fits the minimum MTU of IPv6.
 constexpr size_t kBaseDatagramBytes = 1200;
 // A packet and its session header.
@@ -36,9 +38,9 @@ enum class DatagramType : uint8_t {
 };
 
 // A datagram is this header, a payload, and a checksum or authentication tag. The header and the checksum of
-// a handshake datagram must be the same in all protocol versions, so that a mismatch can be reported.
+// a handshake datagram must be the same in all formats, so that a mismatch can be reported.
 struct [[gnu::packed]] DatagramHeader {
-  uint8_t version = kProtocolVersion;
+  uint8_t format = kDatagramFormat;
   DatagramType type = DatagramType::kHandshake;
   NodeId sender = 0;
   uint32_t session_id = 0;
@@ -99,7 +101,7 @@ struct Report {
 
 enum class HandshakeStep : uint8_t { kHello, kReply, kFinish, kRefusal, kChallenge, kLast = kChallenge };
 
-// The payload of a kHandshake datagram.
+// The payload of a kHandshake datagram. It precedes the negotiation, so its encoding can never change.
 struct HandshakeMessage {
   HandshakeStep step = HandshakeStep::kHello;
   std::string cluster_id;
@@ -115,8 +117,10 @@ struct HandshakeMessage {
   std::string proof;
   // In a challenge: the value that the hello must repeat. In a hello: that value, or 0.
   uint64_t challenge = 0;
+  // The sender's.
+  ClusterVersions versions;
   TIDELINE_FIELDS(step, cluster_id, topology_fingerprint, receiver, uses_tls, initiator_nonce,
-                  responder_nonce, bytes, proof, challenge)
+                  responder_nonce, bytes, proof, challenge, versions)
 };
 
 // `bytes` must hold at least sizeof(T) bytes.

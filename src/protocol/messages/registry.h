@@ -42,9 +42,10 @@ constexpr auto kAllMessages = join_lists(assign_types<1, 3>(RelayMessages()),   
                                          assign_types<80, 95>(SnapshotReadMessages()));
 
 template <typename Message>
-bool decode_and_handle(std::string_view fields, const auto& handle) {
+bool decode_and_handle(AtVersion at_version, std::string_view fields, const auto& handle) {
   Message message;
-  return decode(fields, message) && handle(message);
+  return at_version.version >= Message::kSchema.min_version && decode(fields, at_version, message) &&
+         handle(message);
 }
 
 }  // namespace registry_internal
@@ -59,13 +60,15 @@ constexpr bool has_unique_types(MessageList<Messages...> /*messages*/) {
 }
 static_assert(has_unique_types(AllMessages()), "two messages have the same type");
 
-// Decodes `fields` as a message of `type` and passes it to `handle`. Returns false if either fails.
-bool dispatch_message(uint8_t type, std::string_view fields, const auto& handle) {
+// Decodes `fields` as the message that `envelope` names, and passes it to `handle`. Returns false if either
+// fails.
+template <typename List = AllMessages>
+bool dispatch_message(const Envelope& envelope, std::string_view fields, const auto& handle) {
   return [&]<typename... Messages>(MessageList<Messages...>) {
-    return (
-        (type == Messages::kSchema.type && registry_internal::decode_and_handle<Messages>(fields, handle)) ||
-        ...);
-  }(AllMessages());
+    return ((envelope.type == Messages::kSchema.type &&
+             registry_internal::decode_and_handle<Messages>({envelope.version}, fields, handle)) ||
+            ...);
+  }(List());
 }
 
 }  // namespace tideline

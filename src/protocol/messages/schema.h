@@ -3,10 +3,17 @@
 // A packet is a sequence of length-prefixed messages, each of which is an Envelope followed by the message's
 // fields. A message struct does not own its bytes. Each header in this directory has the messages of one
 // subsystem, and ends with their list. registry.h assigns each subsystem its range of types.
+//
+// Each message in a packet names its cluster version, because nodes switch versions at different times, and
+// packets are concatenated and relayed. Inside a worker, the encoded `fields` of a message always have the
+// newest version, which is that of plain `encode` and `decode`. They are converted on arrival and by the
+// Outbox.
 #pragma once
 
 #include <array>
 #include <cstdint>
+#include <string>
+#include <string_view>
 
 #include "base/cluster_version.h"
 #include "base/codec.h"
@@ -61,9 +68,18 @@ struct Envelope {
   uint8_t type = 0;
   // See Route.
   uint16_t target = 0;
+  // Of the fields that follow in a packet. The Outbox sets it.
+  ClusterVersion version = kNewestClusterVersion;
 
   const MessageSchema& get_schema() const { return kMessageSchemas[type]; }
-  TIDELINE_FIELDS(type, target)
+  // The same in all versions.
+  void visit_fields(auto& visit) {
+    visit(version, type, target);
+    visit.set_version(version);
+  }
 };
+
+// Returns the encoding at `version` of the well-formed message of `type` whose newest encoding is `fields`.
+std::string convert_to_version(ClusterVersion version, uint8_t type, std::string_view fields);
 
 }  // namespace tideline

@@ -43,20 +43,27 @@ void Outbox::send_epoch(NodeId receiver, ShardId shard, const Append& append,
   static_assert(Append::kSchema.relay == Relay::kNever);
   if (payload->size() <= max_open_bytes_) return send_message(receiver, shard, append, lane);
   SharedPacket packet{std::exchange(get_open_packet(receiver, lane), {}), payload};
-  packet.payload_offset = append_delimited_without(packet.bytes, append.payload,
-                                                   Envelope{get_message_type<Append>(), shard}, append);
+  packet.payload_offset = append_delimited_without(
+      packet.bytes, append.payload, Envelope{get_message_type<Append>(), shard, versions_.active}, append);
   large_packets_.push_back(std::make_shared<LargePacket>(*this, receiver, lane, std::move(packet)));
 }
 
-void Outbox::append_message(ByteBuffer& packet, NodeId receiver, Lane lane, const Envelope& envelope,
+void Outbox::append_message(ByteBuffer& packet, NodeId receiver, Lane lane, Envelope envelope,
                             std::string_view fields) {
+  TIDELINE_CHECK(envelope.get_schema().min_version <= versions_.active);
+  envelope.version = versions_.active;
+  std::string converted_fields;
+  if (versions_.active < versions_.newest) {
+    converted_fields = convert_to_version(versions_.active, envelope.type, fields);
+    fields = converted_fields;
+  }
   append_encoded(packet, get_encoded_size(envelope) + fields.size(), envelope);
   packet.append_bytes(fields);
   close_if_full(packet, receiver, lane);
 }
 
 void Outbox::append_stamp_announcement(ByteBuffer& packet) const {
-  append_delimited(packet, Envelope{get_message_type<StampAnnouncement>(), 0},
+  append_delimited(packet, Envelope{get_message_type<StampAnnouncement>(), 0, versions_.active},
                    StampAnnouncement{heard_stamp_clock_});
 }
 

@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "admission/node_memory.h"
+#include "base/check.h"
 #include "model/answer.h"
 #include "ports/network.h"
 #include "protocol/durability/dependency_vector.h"
@@ -34,8 +35,10 @@ class Outbox {
  public:
   // `shard_workers` is Topology::assign_workers for `node`.
   Outbox(const ClusterView& cluster_view, std::shared_ptr<NodeMemory> memory, const NodeMemoryLimits& limits,
-         size_t node_count, NodeId node, uint16_t worker_index, std::vector<uint16_t> shard_workers)
+         size_t node_count, NodeId node, uint16_t worker_index, std::vector<uint16_t> shard_workers,
+         ClusterVersions versions = {})
       : cluster_view_(cluster_view),
+        versions_(versions),
         memory_(std::move(memory)),
         max_uncharged_bytes_(limits.uncharged_packet_bytes),
         max_open_bytes_(limits.open_packet_bytes),
@@ -46,11 +49,18 @@ class Outbox {
         relayed_packets_(node_count),
         passed_stamp_clocks_(node_count) {}
 
+  // Messages are sent at the active version, so a caller must not send one whose min_version is above it.
+  const ClusterVersions& get_versions() const { return versions_; }
+  // A message of a supported `version` proves that the cluster has switched to it. Following at once keeps a
+  // reply or a forwarded message from losing the fields of that version.
+  void adopt_version(ClusterVersion version) { versions_.active = std::max(versions_.active, version); }
+
   // `target` is as in Envelope.
   template <typename Message>
   void send_message(NodeId receiver, uint16_t target, const Message& message,
                     Lane lane = Message::kSchema.default_lane) {
-    const Envelope envelope{get_message_type<Message>(), target};
+    TIDELINE_CHECK(Message::kSchema.min_version <= versions_.active);
+    const Envelope envelope{get_message_type<Message>(), target, versions_.active};
     ByteBuffer& packet = get_packet(receiver, envelope, lane);
     append_delimited(packet, envelope, message);
     close_if_full(packet, receiver, lane);
@@ -60,7 +70,7 @@ class Outbox {
                   const std::shared_ptr<const std::string>& payload, Lane lane);
   // Passes on the packet of another node. Drops a large one if the node has no memory to queue it.
   void forward_packet(const RelayedPacket& relayed);
-  // Sends a message whose fields are already encoded.
+  // Sends a message whose fields are already encoded, at the newest version.
   void send_encoded(NodeId receiver, const Envelope& envelope, std::string_view fields);
   template <typename Message>
   void broadcast_message(const Message& message) {
@@ -119,7 +129,7 @@ class Outbox {
     if (packet.get_size() > max_open_bytes_ && &packet != &get_relayed_packet(receiver, lane))
       close_packet(packet, receiver, lane);
   }
-  void append_message(ByteBuffer& packet, NodeId receiver, Lane lane, const Envelope& envelope,
+  void append_message(ByteBuffer& packet, NodeId receiver, Lane lane, Envelope envelope,
                       std::string_view fields);
   void append_stamp_announcement(ByteBuffer& packet) const;
   void send_relayed_packets();
@@ -151,6 +161,7 @@ class Outbox {
   void send_to_all_workers(NodeId receiver, const Envelope& envelope, std::string_view fields);
 
   const ClusterView& cluster_view_;
+  ClusterVersions versions_;
   std::shared_ptr<NodeMemory> memory_;
   const size_t max_uncharged_bytes_;
   const size_t max_open_bytes_;

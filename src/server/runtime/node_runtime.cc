@@ -31,7 +31,8 @@ TransportOptions make_transport_options(const ClusterConfig& config, const Topol
                              .cluster_id = config.cluster_id,
                              .topology_fingerprint = topology.compute_fingerprint(),
                              .tls = find_node_tls_files(config, options.node),
-                             .insecure = options.is_insecure};
+                             .insecure = options.is_insecure,
+                             .versions = options.versions};
   if (config.max_datagram_bytes) transport.max_datagram_bytes = *config.max_datagram_bytes;
   for (size_t peer = 0; peer < config.nodes.size(); ++peer) {
     const Address& address = config.get_peer_address(options.node, static_cast<NodeId>(peer));
@@ -212,7 +213,8 @@ void NodeRuntime::start_workers(const NodeStart& start) {
                                      .worker_count = static_cast<uint16_t>(workers_.size()),
                                      .start = start,
                                      .random_seed = generate_random_seed(),
-                                     .memory = memory};
+                                     .memory = memory,
+                                     .versions = options_.versions};
     workers_[index]->configure_worker(worker_config, *storage_);
   }
   worker_pool_.start_threads();
