@@ -9,7 +9,8 @@ if ! command -v dpkg-query >/dev/null; then
 fi
 
 mapfile -t missing < <(
-  dpkg-query --show --showformat='${db:Status-Status} ${Package}\n' | sed -n 's/^installed //p' |
+  # A package that provides a listed one, as other builds of Node.js provide npm, would conflict with it.
+  dpkg-query --show --showformat='${db:Status-Status} ${Package} ${Provides}\n' | sed -n 's/^installed //p' | tr ', ' '\n' |
     grep --invert-match --line-regexp --fixed-strings --file=- "$list_file" | sort --unique
 )
 ((${#missing[@]} > 0)) || exit 0

@@ -18,6 +18,7 @@ run_linter '*.sh .ci/run packaging/postinst' shellcheck
 run_linter '*.py' flake8
 run_linter ':(glob)python/tideline/*.py :(glob)examples/**/*.py scripts/*.py' mypy --config-file python/pyproject.toml
 run_linter '*.cc' scripts/run_clang_tidy.py --build-directory "$build_directory" --jobs "$job_count"
+scripts/lint-clients.sh || failed_linters+=(scripts/lint-clients.sh)
 
 ((${#failed_linters[@]} == 0)) && exit 0
 printf 'lint failed: %s\n' "${failed_linters[@]}" >&2

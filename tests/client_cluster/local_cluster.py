@@ -9,7 +9,7 @@ from contextlib import contextmanager
 from dataclasses import dataclass
 from pathlib import Path
 
-SOURCE_DIRECTORY = Path(__file__).parents[2]
+SOURCE_DIRECTORY = Path(__file__).resolve().parents[2]
 BUILD_DIRECTORY = Path(os.environ.get("TIDELINE_BUILD_DIRECTORY", SOURCE_DIRECTORY / "build"))
 
 

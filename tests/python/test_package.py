@@ -23,7 +23,7 @@ def test_generated_messages_match_proto_file(tmp_path: Path) -> None:
         return [*fields, *file.enum_type, *(enum for message in messages for enum in message.enum_type)]
 
     actual = descriptor_pb2.FileDescriptorProto.FromString(proto.DESCRIPTOR.serialized_pb)
-    advice = "run: protoc -Iproto --python_out=python --pyi_out=python tideline/v1/tideline.proto"
+    advice = "run scripts/generate-stubs.sh"
     assert list_fields(actual) == list_fields(expected), advice
 
 

@@ -1,0 +1,138 @@
+package tideline
+
+import (
+	"reflect"
+	"testing"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	pb "tideline.example/tideline/tidelinepb"
+)
+
+type scheduledAnswer struct {
+	time   time.Duration
+	answer *pb.Answer
+}
+
+// A simulation runs a dispatcher in virtual time. Each node confirms every send after its latency.
+type simulation struct {
+	*dispatcher
+	now       time.Duration
+	latencies map[string]time.Duration
+	// A request, but not a probe, blocks its connection for this long.
+	transferTime time.Duration
+}
+
+type simulatedConnection struct {
+	simulation *simulation
+	name       string
+	answers    []scheduledAnswer
+}
+
+func (c *simulatedConnection) isWritable() bool { return true }
+func (c *simulatedConnection) close()           {}
+
+func (c *simulatedConnection) writeBatch(batch *pb.ExecuteBatch) {
+	encoded, _ := proto.Marshal(batch)
+	if err := proto.Unmarshal(encoded, batch); err != nil {
+		panic(err)
+	}
+	for _, send := range batch.Transactions {
+		answerTime := c.simulation.now + c.simulation.latencies[c.name]
+		if !isProbeTag(send.Tag) {
+			answerTime += c.simulation.transferTime
+		}
+		c.answers = append(c.answers, scheduledAnswer{answerTime, &pb.Answer{Tag: send.Tag, Outcome: pb.Outcome_COMMITTED}})
+	}
+}
+
+func newSimulation() *simulation {
+	s := &simulation{latencies: map[string]time.Duration{"near:1": 70 * time.Millisecond, "far:1": 150 * time.Millisecond}}
+	options := Options{FailoverTimeout: time.Second}
+	open := func(e *endpoint) connection { return &simulatedConnection{simulation: s, name: e.name} }
+	s.dispatcher = newDispatcher(newEndpointSet([]string{"near:1", "far:1"}, options, open), options)
+	return s
+}
+
+func (s *simulation) submitWrite() *request {
+	r, _ := newRequest(NewTransaction().Add("ann", "balance", 1), &requestOptions{}, nil)
+	s.submitRequest(r, time.Minute, s.now)
+	return r
+}
+
+// advanceTime submits writeCount requests per tick, and returns the result of the last tick.
+func (s *simulation) advanceTime(duration time.Duration, writeCount int) (needsTick bool) {
+	for end := s.now + duration; s.now < end; s.now += tickInterval {
+		for index := 0; index < writeCount; index++ {
+			s.submitWrite()
+		}
+		needsTick = s.handleTick(s.now)
+		for _, e := range s.endpoints {
+			c, isConnected := e.connection.(*simulatedConnection)
+			for e.isOpen = isConnected; isConnected && len(c.answers) > 0 && c.answers[0].time <= s.now; {
+				s.handleAnswers(e, []*pb.Answer{c.answers[0].answer}, s.now)
+				c.answers = c.answers[1:]
+			}
+		}
+	}
+	return needsTick
+}
+
+func expectEqual(t *testing.T, actual, expected any) {
+	t.Helper()
+	if !reflect.DeepEqual(actual, expected) {
+		t.Fatalf("got %v, expected %v", actual, expected)
+	}
+}
+
+func TestEndpointChoiceFollowsLatency(t *testing.T) {
+	s := newSimulation()
+	for _, step := range []struct {
+		nearLatency, farLatency, duration time.Duration
+		expected                          string
+	}{
+		{70, 150, 3000, "near:1"},
+		// The whole cluster is slow.
+		{800, 700, 5000, "near:1"},
+		{70, 150, 9000, "near:1"},
+		{800, 150, 2000, "far:1"},
+		{800, 150, 9000, "far:1"},
+		{70, 150, 1900, "far:1"},
+		{70, 150, 2000, "near:1"},
+		{60_000, 150, 1100, "far:1"},
+	} {
+		s.latencies["near:1"], s.latencies["far:1"] = step.nearLatency*time.Millisecond, step.farLatency*time.Millisecond
+		s.advanceTime(step.duration*time.Millisecond, 1)
+		if s.current.name != step.expected {
+			t.Fatalf("at %v the current endpoint is %s, expected %s", s.now, s.current.name, step.expected)
+		}
+	}
+}
+
+func TestTransferLongerThanTheFailoverTimeoutFinishes(t *testing.T) {
+	s := newSimulation()
+	s.transferTime = 7 * time.Second
+	r := s.submitWrite()
+	s.advanceTime(13*time.Second, 0)
+	expectEqual(t, []any{r.isFinished, r.sendCount}, []any{true, 3})
+}
+
+func TestIdleClientNeedsNoTicksAndOneConnection(t *testing.T) {
+	s := newSimulation()
+	s.latencies["near:1"] = time.Hour
+	s.advanceTime(2*time.Second, 1)
+	expectEqual(t, s.advanceTime(6*time.Second, 0), false)
+	expectEqual(t, []bool{s.endpoints[0].isOpen, s.endpoints[1].isOpen}, []bool{false, true})
+}
+
+func TestEndpointKeepsItsAddressWhileTheNameHasIt(t *testing.T) {
+	s := newSimulation()
+	s.assignAddresses("near:1", []string{"a", "b", "c"})
+	s.assignAddresses("near:1", []string{"c", "d"})
+	var addresses []string
+	for _, e := range s.endpoints {
+		addresses = append(addresses, e.name+"="+e.address)
+	}
+	expectEqual(t, addresses, []string{"near:1=d", "near:1=", "near:1=c", "far:1="})
+}

@@ -1,0 +1,134 @@
+import { X509Certificate } from "node:crypto";
+import { lookup } from "node:dns/promises";
+import { readFileSync } from "node:fs";
+import { isIP, isIPv6 } from "node:net";
+import { checkServerIdentity, createSecureContext, type SecureContext } from "node:tls";
+import * as grpc from "@grpc/grpc-js";
+import { api } from "./api";
+import { checkOptions, parseEndpoint } from "./arguments";
+import type { Dispatcher } from "./dispatcher";
+import type { Connection, Endpoint } from "./endpoints";
+import { TLS_OPTION_TYPES, type TlsOptions } from "./options";
+import { decodeBytes, EMPTY_BYTES } from "./result";
+
+const SERVICE_PATH = "/tideline.v1.Tideline";
+
+/** Opens a channel to `target`, which is an address of the endpoint `name`. */
+export type ChannelFactory = (target: string, name: string) => grpc.Client;
+
+function loadSecureContext(tls: TlsOptions): SecureContext {
+  checkOptions(tls, TLS_OPTION_TYPES);
+  const { caFile, certificateFile, keyFile } = tls;
+  try {
+    const authority = readFileSync(caFile);
+    // Node.js would ignore a file without a certificate. This throws for one.
+    new X509Certificate(authority);
+    return createSecureContext({ ca: authority, key: readFileSync(keyFile), cert: readFileSync(certificateFile) });
+  } catch (cause) {
+    throw new Error(`cannot load ${JSON.stringify({ caFile, certificateFile, keyFile })}: ${cause}`, { cause });
+  }
+}
+
+export function createChannelFactory(tls: TlsOptions | undefined): ChannelFactory {
+  const context = tls === undefined ? undefined : loadSecureContext(tls);
+  return (target, name) => {
+    const serverName = tls?.serverName ?? parseEndpoint(name)?.host ?? name;
+    const credentials = context
+      ? grpc.credentials.createFromSecureContext(context, {
+          checkServerIdentity: (_, certificate) => checkServerIdentity(serverName, certificate),
+        })
+      : grpc.credentials.createInsecure();
+    return new grpc.Client(target, credentials, {
+      "grpc.default_authority": name,
+      // This only sets the server name indication, which must not be an IP address.
+      "grpc.ssl_target_name_override": isIP(serverName) ? "tideline.invalid" : serverName,
+      "grpc.max_receive_message_length": 32 << 20,
+      // Each stream has a connection of its own, without the reconnection backoff of an earlier one.
+      "grpc.use_local_subchannel_pool": 1,
+      // Only the dispatcher resends, so that its count of sends is exact.
+      "grpc.enable_retries": 0,
+      "grpc.enable_http_proxy": 0,
+      "grpc.enable_channelz": 0,
+      // The default allows 64 KiB of answers per round trip.
+      "grpc-node.flow_control_window": 4 << 20,
+    });
+  };
+}
+
+/** One ExecuteStream call on a TCP connection of its own. It passes its events to the dispatcher. */
+export class Stream implements Connection {
+  #channel: grpc.Client | undefined;
+  #describeCall: grpc.ClientUnaryCall | undefined;
+  #call: grpc.ClientDuplexStream<Uint8Array, api.AnswerBatch> | undefined;
+  #isClosed = false;
+
+  constructor(
+    private readonly dispatcher: Dispatcher,
+    private readonly endpoint: Endpoint,
+    openChannel: ChannelFactory,
+  ) {
+    this.#connectToNode(openChannel).catch((error: Error) => this.#reportEnd(error));
+  }
+
+  isWritable(): boolean {
+    return this.#call?.writableLength === 0;
+  }
+
+  writeBatch(batch: Uint8Array): void {
+    this.#call?.write(batch, () => setImmediate(() => this.dispatcher.sendQueuedRequests(performance.now())));
+  }
+
+  close(): void {
+    this.#isClosed = true;
+    this.#describeCall?.cancel();
+    this.#call?.cancel();
+    this.#channel?.close();
+  }
+
+  async #connectToNode(openChannel: ChannelFactory): Promise<void> {
+    const { dispatcher, endpoint } = this;
+    const { host = "", port } = parseEndpoint(endpoint.name) ?? {};
+    const addresses = await lookup(host, { all: true });
+    if (this.#isClosed) return;
+    dispatcher.endpointSet.assignAddresses(
+      endpoint,
+      addresses.map(({ address }) => address),
+    );
+    const { address } = endpoint;
+    if (address === undefined) throw new Error(`${host} has fewer addresses than before`);
+    const channel = openChannel(
+      isIPv6(address) ? `ipv6:[${address}]:${port}` : `ipv4:${address}:${port}`,
+      endpoint.name,
+    );
+    this.#channel = channel;
+
+    // The stream starts first, so Describe can use another connection only if the stream has ended.
+    this.#call = channel.makeBidiStreamRequest<Uint8Array, api.AnswerBatch>(
+      `${SERVICE_PATH}/ExecuteStream`,
+      decodeBytes,
+      api.AnswerBatch.decode,
+    );
+    this.#call.on("error", (error: Error) => this.#reportEnd(error));
+    this.#call.on("end", () => this.#reportEnd(new Error("the stream ended")));
+    this.#call.on("data", ({ answers }: api.AnswerBatch) => {
+      if (!this.#isClosed) dispatcher.handleAnswers(endpoint, answers as api.Answer[], performance.now());
+    });
+    const description = await new Promise<api.ClusterDescription>((resolve, reject) => {
+      this.#describeCall = channel.makeUnaryRequest(
+        `${SERVICE_PATH}/Describe`,
+        decodeBytes,
+        api.ClusterDescription.decode,
+        EMPTY_BYTES,
+        (error, response) => (response ? resolve(response) : reject(error)),
+      );
+    });
+    if (this.#isClosed) return;
+    dispatcher.endpointSet.acceptDescription(endpoint, description);
+    dispatcher.sendQueuedRequests(performance.now());
+  }
+
+  #reportEnd({ message, code }: Error & { code?: unknown }): void {
+    const isDenied = code === grpc.status.PERMISSION_DENIED || code === grpc.status.UNAUTHENTICATED;
+    if (!this.#isClosed) this.dispatcher.handleConnectionEnd(this.endpoint, message, isDenied, performance.now());
+  }
+}

@@ -1,0 +1,98 @@
+const assert = require("node:assert/strict");
+const { test } = require("node:test");
+const { api } = require("../dist/api");
+const { Dispatcher } = require("../dist/dispatcher");
+const { EndpointSet, isProbeTag } = require("../dist/endpoints");
+const { Request } = require("../dist/request");
+const { Transaction } = require("../dist/transaction");
+
+/** Runs a dispatcher in virtual time. Each node confirms every send after its latency. */
+class Simulation {
+  now = 0;
+  latencies = { "near:1": 70, "far:1": 150 };
+  /** A request, but not a probe, blocks its connection for this long. */
+  transferTime = 0;
+  outcomes = [];
+  endpointSet = new EndpointSet(["near:1", "far:1"], undefined, 1000, ({ name }) => this.openConnection(name));
+  dispatcher = new Dispatcher(this.endpointSet, 0);
+
+  openConnection(name) {
+    const answers = [];
+    const writeBatch = (batch) => {
+      for (const { tag } of api.ExecuteBatch.decode(batch).transactions) {
+        const time = this.now + this.latencies[name] + (isProbeTag(tag.toNumber()) ? 0 : this.transferTime);
+        answers.push({ time, answer: new api.Answer({ tag, outcome: api.Outcome.COMMITTED }) });
+      }
+    };
+    return { answers, writeBatch, isWritable: () => true, close: () => {} };
+  }
+
+  submitWrite() {
+    const deposit = new Transaction().add("ann", "balance", 1);
+    const request = new Request(deposit, {}, undefined, ({ outcome }) => this.outcomes.push(outcome));
+    this.dispatcher.submitRequest(request, 60_000, this.now);
+    return request;
+  }
+
+  /** Returns the result of the last tick. */
+  advanceTime(duration, hasLoad) {
+    let needsTick;
+    for (const end = this.now + duration; this.now < end; this.now += 10) {
+      if (hasLoad) this.submitWrite();
+      needsTick = this.dispatcher.handleTick(this.now);
+      for (const endpoint of this.endpointSet.endpoints) {
+        endpoint.health.isOpen = endpoint.connection !== undefined;
+        while (endpoint.connection?.answers[0]?.time <= this.now) {
+          this.dispatcher.handleAnswers(endpoint, [endpoint.connection.answers.shift().answer], this.now);
+        }
+      }
+    }
+    return needsTick;
+  }
+}
+
+test("the choice of the endpoint follows the latencies", () => {
+  const simulation = new Simulation();
+  for (const [nearLatency, farLatency, duration, expected] of [
+    [70, 150, 3000, "near:1"],
+    // The whole cluster is slow.
+    [800, 700, 5000, "near:1"],
+    [70, 150, 9000, "near:1"],
+    [800, 150, 2000, "far:1"],
+    [800, 150, 9000, "far:1"],
+    [70, 150, 1900, "far:1"],
+    [70, 150, 2000, "near:1"],
+    [60_000, 150, 1100, "far:1"],
+  ]) {
+    simulation.latencies = { "near:1": nearLatency, "far:1": farLatency };
+    simulation.advanceTime(duration, true);
+    assert.equal(simulation.endpointSet.current.name, expected, `at ${simulation.now} ms`);
+  }
+});
+
+test("a transfer longer than the failover timeout finishes", () => {
+  const simulation = new Simulation();
+  simulation.transferTime = 7000;
+  const request = simulation.submitWrite();
+  simulation.advanceTime(13_000, false);
+  assert.deepEqual([simulation.outcomes, request.sendCount], [["committed"], 3]);
+});
+
+test("an idle client needs no ticks and one connection", () => {
+  const simulation = new Simulation();
+  simulation.latencies["near:1"] = Infinity;
+  simulation.advanceTime(2000, true);
+  assert.equal(simulation.advanceTime(6000, false), false);
+  assert.deepEqual(
+    simulation.endpointSet.endpoints.map(({ health }) => health.isOpen),
+    [false, true],
+  );
+});
+
+test("an endpoint keeps its address while the name has it", () => {
+  const { endpointSet } = new Simulation();
+  endpointSet.assignAddresses(endpointSet.current, ["a", "b", "c"]);
+  endpointSet.assignAddresses(endpointSet.current, ["c", "d"]);
+  const addresses = endpointSet.endpoints.map(({ name, address = "" }) => `${name}=${address}`);
+  assert.deepEqual(addresses, ["near:1=d", "near:1=", "near:1=c", "far:1="]);
+});

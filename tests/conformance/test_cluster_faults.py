@@ -1,0 +1,21 @@
+"""Each request applies exactly once while the preferred node of a real cluster fails."""
+
+import pytest
+from operations import make_operation
+
+
+@pytest.mark.parametrize("fault", ["kill", "pause", "isolate"])
+def test_requests_apply_once(client, cluster, fault):
+    partitions = ("virginia/counts", "oregon/counts")
+    increment = [make_operation("add", partition, fault, 1) for partition in partitions]
+    client.connect(*cluster.endpoints, failover_timeout_ms=1000)
+    client.commit(*increment)
+    calls = [client.submit(*increment, provisional=True) for _ in range(100)]
+    cluster.run_command("cluster", "fault", fault, "virginia")
+    calls += [client.submit(*increment, provisional=True) for _ in range(100)]
+    for call in calls:
+        assert call.wait_for_result().outcome == "committed"
+        assert set(call.history[::2]) <= {"committed"} and set(call.history[1::2]) <= {"rollback"}
+    cluster.run_command("cluster", "up")
+    result = client.commit(*(make_operation("get", partition, fault) for partition in partitions))
+    assert result.values == {0: 201, 1: 201}
