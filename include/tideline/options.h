@@ -27,7 +27,8 @@ struct ClientOptions {
   std::optional<TlsOptions> tls;
   // The default for RequestOptions::timeout.
   std::chrono::milliseconds timeout{10'000};
-  // Requests move to another endpoint if the current one confirms nothing for this long.
+  // Requests move to another endpoint if the current one confirms nothing, or is far slower than another, for
+  // this long.
   std::chrono::milliseconds failover_timeout{1'000};
   // While requests arrive faster than this, they are sent in batches, at this interval or down to half of it.
   // A request that finds the client idle is sent at once.
@@ -46,6 +47,8 @@ struct ClientOptions {
   // The cluster_id of the cluster file. Nothing is sent to a node with another one. Empty means that of the
   // first node that answers.
   std::string cluster_id;
+  // If no endpoint works, requests go to other nodes that the cluster has named, at any site.
+  bool discover_nodes = true;
 };
 
 // A snapshot read sees the confirmed transactions up to one point of the serial order. It may have only gets,

@@ -12,6 +12,7 @@ from collections.abc import Sequence
 from ._budget import PendingBudget, ResendBudget
 from ._endpoints import Endpoint, EndpointSet
 from ._options import ClientOptions, convert_seconds
+from ._probe import MIN_PROBE_TAG
 from ._process import check_grpc_usable, record_client_close
 from ._request import Request, RequestKind, draw_backoff, run_callback
 from ._result import AbortReason, Cause, Invalid, Result, SnapshotRead
@@ -103,6 +104,7 @@ class Dispatcher:
 
     def handle_answers(self, endpoint: Endpoint, batch: proto.AnswerBatch) -> bool:
         has_confirmation = False
+        last_request = None
         for answer in batch.answers:
             request = endpoint.sends.get(answer.tag)
             outcome = answer.outcome
@@ -116,7 +118,12 @@ class Dispatcher:
             else:
                 has_confirmation |= outcome in (proto.COMMITTED, proto.NOT_FOUND)
             if request is not None:
+                last_request = request
                 self._handle_final_answer(request, answer)
+            elif outcome == proto.NOT_FOUND and answer.tag >= MIN_PROBE_TAG:
+                endpoint.probe_latency.record_confirmation(answer.tag, time.monotonic())
+        if has_confirmation and last_request is not None:
+            self._endpoints.record_request_latency(last_request.first_send_time, time.monotonic())
         return has_confirmation
 
     def handle_stream_end(self, endpoint: Endpoint, is_denied: bool) -> None:

@@ -1,34 +1,29 @@
 """The connections of a client, and the choice of the endpoint that gets its requests.
 
-The rules are those of src/client/endpoint_set.h. Only a confirmed answer shows that a node works. If the
-current endpoint confirms nothing for a third of the failover timeout, all endpoints get probes. After the
-whole timeout, requests move to the first endpoint that has confirmed one. Endpoints that precede the current
-one are always probed, and get the requests back when they confirm. A later endpoint is probed while its
-confirmation is overdue. An overdue endpoint with a long transfer is also probed on a second connection. While
-that confirms, the long transfers keep the first connection, and all other requests fail over as usual.
-No other node may be available for them, so each address is listed again, as a fallback after all others. A
-fallback connects only while its address has a long transfer.
+The rules are those that src/client/endpoint_set.h states.
 """
 
 import asyncio
 import math
 import random
-import re
 import time
 from collections.abc import Sequence
 from dataclasses import dataclass, field
 from functools import partial
 from typing import Protocol
 
+from ._node_directory import NodeAddress, NodeDirectory
 from ._options import ClientOptions
+from ._probe import ProbeLatency, encode_probes
 from ._request import Request
-from ._stream import ChannelFactory, ClusterIdError, Stream
+from ._stream import ChannelFactory, Stream
 from .v1 import tideline_pb2 as proto
 
 # ClusterDescription.api_version of this release. A node refuses the fields of a later version.
 _API_VERSION = 1
 _RECONNECT_INTERVAL = 0.1
-_LOOK_UPS_PER_PROBE = 4
+# A slow endpoint gets no requests for this many failover timeouts, unless no other works.
+_AVOIDED_TIMEOUTS = 2
 # A stream that delivers no message for this many failover timeouts is replaced, even with no alternative.
 _MAX_SILENT_TIMEOUTS = 10
 # The connections for probes of later endpoints stay open for this many failover timeouts.
@@ -37,7 +32,7 @@ _MAX_UNUSED_TIMEOUTS = 5
 
 @dataclass(eq=False)
 class Endpoint:
-    address: str
+    address: NodeAddress
     stream: Stream | None = None
     # The node of the open stream accepts all fields of _API_VERSION.
     has_current_api: bool = False
@@ -52,6 +47,9 @@ class Endpoint:
     setup_duration: float = 0.0
     next_connect_time: float = -math.inf
     next_probe_time: float = -math.inf
+    probe_latency: ProbeLatency = field(default_factory=ProbeLatency)
+    slow_since: float = math.inf
+    avoided_until: float = -math.inf
     # Why a stream has ended since the last confirmation.
     error: str = ""
     second_connection: "Endpoint | None" = None
@@ -84,8 +82,13 @@ class Endpoint:
 
     def describe_state(self) -> str:
         if self.error:
-            return f"{self.address}: {self.error}"
-        return self.address + (" is connected" if self.is_open() else " has not accepted the connection")
+            return f"{self.address.target}: {self.error}"
+        state = "is connected" if self.is_open() else "has not accepted the connection"
+        return f"{self.address.target} {state}"
+
+
+def _make_endpoint(address: NodeAddress, original: Endpoint | None = None) -> Endpoint:
+    return Endpoint(address, second_connection=Endpoint(address), original=original)
 
 
 class Listener(Protocol):
@@ -109,25 +112,18 @@ class EndpointSet:
     """All methods but the constructor run on the event loop."""
 
     def __init__(self, addresses: str | Sequence[str], options: ClientOptions, listener: Listener) -> None:
-        self._endpoints = [
-            Endpoint(address) for address in ([addresses] if isinstance(addresses, str) else addresses)
-        ]
-        if not self._endpoints:
-            raise ValueError("endpoints is empty")
-        for endpoint in self._endpoints:
-            match = re.fullmatch(r".+:([0-9]+)", endpoint.address)
-            if match is None or int(match[1]) > 0xFFFF:
-                raise ValueError(f"endpoint {endpoint.address!r} is not HOST:PORT")
-        self._endpoints += [Endpoint(endpoint.address, original=endpoint) for endpoint in self._endpoints]
-        self._second_connections = [Endpoint(endpoint.address) for endpoint in self._endpoints]
-        for endpoint, second in zip(self._endpoints, self._second_connections):
-            endpoint.second_connection = second
+        self._directory = NodeDirectory(addresses, options)
+        self._addresses: list[NodeAddress] = []
+        # In order of preference. The fallbacks are the second half.
+        self._endpoints: list[Endpoint] = []
+        self._second_connections: list[Endpoint] = []
+        self._assign_addresses()
         self.current = self._endpoints[0]
         self._failover_timeout = options.failover_timeout
         self._probe_interval = options.failover_timeout / 3
         self._channel_factory = ChannelFactory(options.tls)
-        # That of the options, or of the first node that has answered.
-        self._cluster_id = options.cluster_id
+        # Different clients probe different partitions.
+        self._first_round_id = random.getrandbits(31)
         self._listener = listener
         self._probe_all_until = -math.inf
         self._last_probe_all_time = -math.inf
@@ -143,6 +139,10 @@ class EndpointSet:
         self._last_request_time = time.monotonic()
         if self._is_idle:
             self._update_endpoints()
+
+    def record_request_latency(self, send_time: float, now: float) -> None:
+        if now - send_time >= self._probe_interval:
+            self._probe_all_until = now + self._failover_timeout
 
     def find_alternative(self) -> Endpoint | None:
         """Return a random other endpoint that is writable, if there is one, and probe them all."""
@@ -164,6 +164,24 @@ class EndpointSet:
                 endpoint.stream = None
         await asyncio.gather(*self._stream_tasks, return_exceptions=True)
 
+    def _assign_addresses(self) -> None:
+        if (addresses := self._directory.list_addresses()) == self._addresses:
+            return
+        self._addresses = addresses
+        # An address that is in use stays until a later change.
+        used_addresses = [
+            endpoint.address
+            for endpoint, second in zip(self._endpoints, self._second_connections)
+            if endpoint is self.current or endpoint.stream or second.stream
+        ]
+        known_fallbacks = {endpoint.address: endpoint for endpoint in self._endpoints if endpoint.original}
+        fallbacks = [
+            known_fallbacks.get(address) or _make_endpoint(address, original=_make_endpoint(address))
+            for address in dict.fromkeys(addresses + used_addresses)
+        ]
+        self._endpoints = [fallback.original for fallback in fallbacks if fallback.original] + fallbacks
+        self._second_connections = [e.second_connection for e in self._endpoints if e.second_connection]
+
     def _schedule_update(self, delay: float) -> None:
         if self._update_timer is not None:
             self._update_timer.cancel()
@@ -174,13 +192,16 @@ class EndpointSet:
         now = time.monotonic()
         has_recent_request = now - self._last_request_time < self._failover_timeout
         self._is_idle = not (has_recent_request or self._listener.has_requests())
+        self._assign_addresses()
+        slow_endpoint = self._mark_slow_endpoints(now)
         self._choose_current(now)
         is_current_suspect = (
             bool(self.current.error) or now - self.current.unconfirmed_since >= self._probe_interval
         )
-        should_probe_all = is_current_suspect or now < self._probe_all_until
+        should_probe_all = is_current_suspect or slow_endpoint is not None or now < self._probe_all_until
         if should_probe_all and not self._is_idle:
             self._last_probe_all_time = now
+            self._directory.start_resolution(now)
         unused_duration = now - self._last_probe_all_time
         needs_later_endpoints = unused_duration < _MAX_UNUSED_TIMEOUTS * self._failover_timeout
         current_index = self._endpoints.index(self.current)
@@ -199,7 +220,7 @@ class EndpointSet:
             is_overdue = now - endpoint.unconfirmed_since >= self._probe_interval
             if index < current_index or should_probe_all or is_overdue:
                 self._probe_if_due(endpoint, now)
-            self._update_second_connection(index, is_overdue, now)
+            self._update_second_connection(index, is_overdue, endpoint is slow_endpoint, now)
         self._listener.send_queued_requests()
 
     def _is_unused_fallback(self, endpoint: Endpoint) -> bool:
@@ -207,14 +228,17 @@ class EndpointSet:
             return False
         return not endpoint.original.has_long_transfer()
 
-    def _update_second_connection(self, index: int, is_overdue: bool, now: float) -> None:
+    def _update_second_connection(self, index: int, is_overdue: bool, is_slow: bool, now: float) -> None:
         second = self._second_connections[index]
-        if second.stream is not None and not self._endpoints[index].has_long_transfer():
+        if second.stream is not None and not is_slow and not self._endpoints[index].has_long_transfer():
             self._handle_stream_end(second, "the stream ended", False)
-        elif is_overdue and self._endpoints[index].has_long_transfer():
+        elif is_slow or (is_overdue and self._endpoints[index].has_long_transfer()):
             self._end_stream_if_stalled(second, now)
             self._connect_if_due(second, now)
             self._probe_if_due(second, now)
+            # A node that is too slow to accept this connection must not count as fast.
+            if second.stream is not None and not second.is_open():
+                second.probe_latency.expect_confirmation(now)
 
     def _is_stalled(self, endpoint: Endpoint, now: float) -> bool:
         return now - endpoint.unconfirmed_since >= self._failover_timeout
@@ -233,10 +257,35 @@ class EndpointSet:
         is_starting = now - second.connect_time < self._probe_interval + 3 * endpoint.setup_duration
         return (is_starting or self._is_confirming(second, now)) and endpoint.has_long_transfer()
 
+    def _mark_slow_endpoints(self, now: float) -> Endpoint | None:
+        """Return the current endpoint if the probes on its first connection are slow."""
+        delays = [
+            endpoint.probe_latency.get_delay(now)
+            for endpoint in self._endpoints
+            if now - endpoint.probe_latency.confirmation_time < self._failover_timeout
+        ]
+        max_delay = 2 * min(delays, default=math.inf) + self._failover_timeout / 5
+
+        def is_slow(endpoint: Endpoint) -> bool:
+            return endpoint.probe_latency.get_delay(now) > max_delay
+
+        for endpoint, second in zip(self._endpoints, self._second_connections):
+            if is_slow(endpoint) and (endpoint is not self.current or is_slow(second)):
+                endpoint.slow_since = min(endpoint.slow_since, now)
+                endpoint.avoided_until = now + _AVOIDED_TIMEOUTS * self._failover_timeout
+            else:
+                endpoint.slow_since = math.inf
+        return self.current if is_slow(self.current) else None
+
     def _choose_current(self, now: float) -> None:
         has_failed = self._is_failed(self.current, now)
-        eligible = self._endpoints if has_failed else self._endpoints[: self._endpoints.index(self.current)]
-        candidates = [endpoint for endpoint in eligible if self._is_confirming(endpoint, now)]
+        eligible = self._endpoints
+        if not has_failed and now - self.current.slow_since < self._failover_timeout:
+            eligible = eligible[: eligible.index(self.current)]
+        confirming = [endpoint for endpoint in eligible if self._is_confirming(endpoint, now)]
+        candidates = [endpoint for endpoint in confirming if now >= endpoint.avoided_until]
+        if has_failed:
+            candidates += confirming
         if has_failed and not self.current.is_open():
             # Without a connection there is nothing to lose, so an untested endpoint is tried at once.
             candidates += [e for e in eligible if e.original is None and not self._is_failed(e, now)]
@@ -271,23 +320,14 @@ class EndpointSet:
 
     def _handle_description(self, endpoint: Endpoint, description: proto.ClusterDescription) -> None:
         endpoint.has_current_api = description.api_version >= _API_VERSION
-        cluster_id = description.cluster_id
-        self._cluster_id = self._cluster_id or cluster_id
-        if cluster_id != self._cluster_id:
-            raise ClusterIdError(f"the node belongs to cluster {cluster_id}, not {self._cluster_id}")
+        self._directory.accept_description(description)
 
     def _probe_if_due(self, endpoint: Endpoint, now: float) -> None:
         if now < endpoint.next_probe_time or not endpoint.is_writable():
             return
         endpoint.next_probe_time = now + self._probe_interval
-        batch = proto.ExecuteBatch()
-        for _ in range(_LOOK_UPS_PER_PROBE):
-            # The tag is 0, which no request has.
-            operations = batch.transactions.add(final_only=True).operations
-            operations.add(
-                kind=proto.Operation.LOOK_UP, partition=b"probe-%d" % random.getrandbits(31), item=b"probe"
-            )
-        endpoint.write_batch(batch.SerializeToString())
+        endpoint.probe_latency.expect_confirmation(now)
+        endpoint.write_batch(encode_probes(self._first_round_id + int(now / self._probe_interval), now))
 
     def _handle_answers(self, endpoint: Endpoint, batch: proto.AnswerBatch) -> None:
         endpoint.silent_since = math.inf
@@ -303,6 +343,7 @@ class EndpointSet:
         endpoint.error = cause
         endpoint.unconfirmed_since = endpoint.silent_since = math.inf
         endpoint.confirmation_time = -math.inf
+        endpoint.probe_latency = ProbeLatency()
         endpoint.next_connect_time = time.monotonic() + _RECONNECT_INTERVAL
         self._listener.handle_stream_end(endpoint, is_denied)
         self._schedule_update(0)

@@ -42,7 +42,7 @@ class ClientOptions:
     tls: TlsOptions | None = None
     # The default time for all sends of a request together.
     timeout: float = 10.0
-    # Requests move to another endpoint if the current one confirms nothing for this long.
+    # Requests move to another endpoint if the current one confirms nothing, or is far slower, for this long.
     failover_timeout: float = 1.0
     # A new request waits while the unfinished ones reach either bound.
     max_pending_requests: int = 50_000
@@ -54,6 +54,8 @@ class ClientOptions:
     # The cluster_id of the cluster file. Nothing is sent to a node with another one. None means that of the
     # first node that answers.
     cluster_id: str | None = None
+    # If no endpoint works, requests go to other nodes that the cluster has named, at any site.
+    discover_nodes: bool = True
 
     def __post_init__(self) -> None:
         # The arithmetic of other numeric types may overflow, or fail on the client's thread.

@@ -12,6 +12,7 @@ from typing import Any
 
 import grpc
 
+from ._node_directory import ClusterIdError, NodeAddress
 from ._options import TlsOptions
 from ._process import record_grpc_object, select_poller
 from .v1 import tideline_pb2 as proto
@@ -46,6 +47,7 @@ class ChannelFactory:
             ("grpc.keepalive_timeout_ms", 10_000),
         ]
         self._credentials = None
+        self._server_name = None if tls is None else tls.server_name
         if tls is not None:
             paths = (tls.ca_file, tls.key_file, tls.certificate_file)
             contents = [Path(path).read_bytes() for path in paths]
@@ -53,14 +55,16 @@ class ChannelFactory:
             if not all(contents):
                 raise ValueError(f"TLS file '{paths[contents.index(b'')]}' is empty")
             self._credentials = grpc.ssl_channel_credentials(*contents)
-            if tls.server_name is not None:
-                self._arguments.append(("grpc.ssl_target_name_override", tls.server_name))
 
-    def open_channel(self, address: str) -> grpc.aio.Channel:
+    def open_channel(self, address: NodeAddress) -> grpc.aio.Channel:
+        arguments = self._arguments
+        # Without TLS, too, this sets the authority of the calls.
+        if name := self._server_name or address.authority:
+            arguments = [*arguments, ("grpc.ssl_target_name_override", name)]
         with select_poller():
             if self._credentials is None:
-                return grpc.aio.insecure_channel(address, self._arguments)
-            return grpc.aio.secure_channel(_make_channel_target(address), self._credentials, self._arguments)
+                return grpc.aio.insecure_channel(address.target, arguments)
+            return grpc.aio.secure_channel(_make_channel_target(address.target), self._credentials, arguments)
 
 
 def _find_grpc_tasks() -> set[asyncio.Task[Any]]:
@@ -89,10 +93,6 @@ def _start_call(
     record_grpc_object(call)
     loop.call_soon(lambda: grpc_tasks.update(_find_grpc_tasks() - earlier_tasks))
     return call
-
-
-class ClusterIdError(Exception):
-    """The node does not belong to the client's cluster."""
 
 
 class Stream:

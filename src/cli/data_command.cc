@@ -64,6 +64,8 @@ client::ClientOptions make_client_options(const DataArguments& arguments) {
   const ConnectionTarget target = arguments.connection.resolve_target();
   client::ClientOptions options{.endpoints = target.endpoints,
                                 .tls = find_client_tls_options(target.tls_directory, target.identity)};
+  // A cluster file has all nodes, and --endpoint selects some on purpose.
+  options.discover_nodes = false;
   if (target.config) options.cluster_id = target.config->cluster_id;
   options.timeout =
       std::chrono::ceil<std::chrono::milliseconds>(std::chrono::duration<double>(arguments.timeout_seconds));

@@ -1,16 +1,18 @@
 #include "client/endpoint_set.h"
 
-#include <charconv>
 #include <stdexcept>
-
-#include "client/operation_encoder.h"
 
 namespace tideline::client {
 namespace {
 
 constexpr auto kReconnectInterval = std::chrono::milliseconds(100);
 constexpr size_t kMaxSendBytes = size_t{48} << 20;
-constexpr int kLookUpsPerProbe = 4;
+// The layout of EndpointSet::endpoints_.
+constexpr int kEndpointsPerAddress = 4;
+constexpr int kSecondOffset = 1;
+constexpr int kFallbackOffset = 2;
+// A slow endpoint gets no requests for this many failover timeouts, unless no other works.
+constexpr int kAvoidedTimeouts = 2;
 // A stream that delivers no message for this many failover timeouts is replaced, even with no alternative.
 constexpr int kMaxSilentTimeouts = 10;
 // The connections for probes of later endpoints stay open for this many failover timeouts.
@@ -38,49 +40,63 @@ EndpointSet::EndpointSet(const ClientOptions& options, grpc::CompletionQueue& qu
     : failover_timeout_(std::min<std::chrono::milliseconds>(options.failover_timeout, std::chrono::years(1))),
       probe_interval_(failover_timeout_ / 3),
       channel_settings_(make_channel_settings(options.tls)),
-      cluster_id_(options.cluster_id),
+      directory_(options),
       queue_(queue),
-      listener_(listener),
-      address_count_(static_cast<int>(options.endpoints.size())) {
-  if (options.endpoints.empty()) throw std::invalid_argument("endpoints is empty");
+      listener_(listener) {
   if (options.failover_timeout.count() <= 0) throw std::invalid_argument("failover_timeout must be positive");
-  for (const std::string& address : options.endpoints) {
-    // gRPC would replace a missing port by 443, and reduce a large one to 16 bits.
-    const size_t colon = address.find_last_not_of("0123456789");
-    uint16_t port = 0;
-    if (colon == std::string::npos || colon == 0 || address[colon] != ':' ||
-        std::from_chars(&address[colon + 1], &address[address.size()], port).ec != std::errc()) {
-      throw std::invalid_argument("endpoint '" + address + "' is not HOST:PORT");
-    }
-    endpoints_.push_back({.address = address});
+  if (const auto addresses = directory_.take_changed_addresses()) assign_addresses(*addresses);
+}
+
+void EndpointSet::assign_addresses(const std::vector<NodeAddress>& addresses) {
+  std::vector<int> indexes;
+  for (const NodeAddress& address : addresses) {
+    const auto index =
+        static_cast<int>(std::ranges::find(endpoints_, address, &Endpoint::address) - endpoints_.begin());
+    while (std::ssize(endpoints_) < index + kEndpointsPerAddress) endpoints_.push_back({.address = address});
+    indexes.push_back(index);
   }
-  for (int index = address_count_; index < 2 * candidate_count_; ++index)
-    endpoints_.push_back({.address = options.endpoints[index % address_count_]});
+  // An address that is in use stays until a later change.
+  for (const int index : candidates_) {
+    const int first_index = index - index % kEndpointsPerAddress;
+    const bool is_used =
+        index == current_index_ || endpoints_[index].stream || endpoints_[index + kSecondOffset].stream;
+    if (is_used && std::ranges::count(indexes, first_index) == 0) indexes.push_back(first_index);
+  }
+  candidates_ = indexes;
+  for (const int index : indexes) candidates_.push_back(index + kFallbackOffset);
 }
 
 Clock::time_point EndpointSet::update_endpoints(Clock::time_point now) {
   destroy_ended_streams();
+  if (const auto addresses = directory_.take_changed_addresses()) assign_addresses(*addresses);
+  const bool is_current_slow = mark_slow_endpoints(now);
+  const int measured_index = current_index_;
   choose_current(now);
   const Endpoint& current = endpoints_[current_index_];
-  const bool is_current_suspect =
-      is_failed(current, now) || has_elapsed(current.unconfirmed_since, probe_interval_, now);
+  const bool is_current_suspect = is_current_slow || is_failed(current, now) ||
+                                  has_elapsed(current.unconfirmed_since, probe_interval_, now);
   const bool should_probe_all = is_current_suspect || now < probe_all_until_;
-  if (should_probe_all) last_probe_all_time_ = now;
+  if (should_probe_all) {
+    last_probe_all_time_ = now;
+    directory_.start_resolution(now);
+  }
   const bool needs_later_endpoints = now - last_probe_all_time_ < kMaxUnusedTimeouts * failover_timeout_;
   bool is_idle = current_index_ == 0 && !should_probe_all;
-  for (int index = 0; index < candidate_count_; ++index) {
+  bool is_preferred = true;
+  for (const int index : candidates_) {
     Endpoint& endpoint = endpoints_[index];
-    if (is_unused_fallback(index) ||
-        (index > current_index_ && endpoint.send_count == 0 && !needs_later_endpoints)) {
-      for (const int connection : {index, candidate_count_ + index}) close_unused_stream(connection, now);
+    const bool is_later = !is_preferred;
+    is_preferred &= index != current_index_;
+    if (is_unused_fallback(index) || (is_later && endpoint.send_count == 0 && !needs_later_endpoints)) {
+      for (const int connection : {index, index + kSecondOffset}) close_unused_stream(connection, now);
       continue;
     }
     if (endpoint.stream && !endpoint.is_open()) endpoint.setup_duration = now - endpoint.connect_time;
     end_stream_if_stalled(index, now);
-    if (index <= current_index_ || should_probe_all) connect_if_due(index, now);
-    const bool is_overdue = has_elapsed(endpoints_[index].unconfirmed_since, probe_interval_, now);
-    if (index < current_index_ || should_probe_all || is_overdue) probe_if_due(index, now);
-    update_second_connection(index, is_overdue, now);
+    if (!is_later || should_probe_all) connect_if_due(index, now);
+    const bool is_overdue = has_elapsed(endpoint.unconfirmed_since, probe_interval_, now);
+    if (is_preferred || should_probe_all || is_overdue) probe_if_due(index, now);
+    update_second_connection(index, is_overdue, is_current_slow && index == measured_index, now);
     is_idle &= endpoint.send_count == 0 && (!endpoint.stream || endpoint.is_open());
   }
   return now +
@@ -97,14 +113,14 @@ bool EndpointSet::is_confirming(const Endpoint& endpoint, Clock::time_point now)
 }
 
 bool EndpointSet::is_unused_fallback(int index) const {
-  return index >= address_count_ && index != current_index_ && endpoints_[index].send_count == 0 &&
-         endpoints_[index - address_count_].long_transfer_count == 0;
+  return index % kEndpointsPerAddress == kFallbackOffset && index != current_index_ &&
+         endpoints_[index].send_count == 0 && endpoints_[index - kFallbackOffset].long_transfer_count == 0;
 }
 
 bool EndpointSet::is_transferring(int index, Clock::time_point now) const {
   const Endpoint& endpoint = endpoints_[index];
   if (endpoint.long_transfer_count == 0) return false;
-  const Endpoint& second = endpoints_[candidate_count_ + index];
+  const Endpoint& second = endpoints_[index + kSecondOffset];
   // Its handshakes take about as long as those of the first connection did, and do not count as a stall.
   const bool is_starting =
       second.stream && now - second.connect_time < probe_interval_ + 3 * endpoint.setup_duration;
@@ -119,19 +135,47 @@ void EndpointSet::close_unused_stream(int index, Clock::time_point now) {
   endpoint.error = std::move(error);
 }
 
+bool EndpointSet::mark_slow_endpoints(Clock::time_point now) {
+  Clock::duration max_delay = Clock::duration::max();
+  for (const int index : candidates_) {
+    const ProbeLatency& latency = endpoints_[index].probe_latency;
+    if (latency.is_confirmed_after(now - failover_timeout_))
+      max_delay = std::min(max_delay, 2 * latency.get_delay(now) + failover_timeout_ / 5);
+  }
+  const auto is_slow = [&](int index) { return endpoints_[index].probe_latency.get_delay(now) > max_delay; };
+  for (const int index : candidates_) {
+    Endpoint& endpoint = endpoints_[index];
+    if (is_slow(index) && (index != current_index_ || is_slow(index + kSecondOffset))) {
+      endpoint.slow_since = endpoint.slow_since.value_or(now);
+      endpoint.avoided_until = now + kAvoidedTimeouts * failover_timeout_;
+    } else {
+      endpoint.slow_since.reset();
+    }
+  }
+  return is_slow(current_index_);
+}
+
 void EndpointSet::choose_current(Clock::time_point now) {
   const auto choose_first = [&](auto end, const auto& is_eligible) {
-    const auto chosen = std::find_if(endpoints_.begin(), end, is_eligible);
-    if (chosen != end) current_index_ = static_cast<int>(chosen - endpoints_.begin());
+    const auto chosen =
+        std::find_if(candidates_.begin(), end, [&](int index) { return is_eligible(endpoints_[index]); });
+    if (chosen != end) current_index_ = *chosen;
     return chosen != end;
   };
   const Endpoint& current = endpoints_[current_index_];
   const bool has_failed = is_failed(current, now);
-  const auto end = endpoints_.begin() + (has_failed ? candidate_count_ : current_index_);
-  if (choose_first(end, [&](const Endpoint& endpoint) { return is_confirming(endpoint, now); })) return;
-  if (!has_failed || current.is_open()) return;
+  const auto end = has_failed || has_elapsed(current.slow_since, failover_timeout_, now)
+                       ? candidates_.end()
+                       : std::ranges::find(candidates_, current_index_);
+  const auto is_healthy = [&](const Endpoint& endpoint) {
+    return is_confirming(endpoint, now) && now >= endpoint.avoided_until;
+  };
+  if (choose_first(end, is_healthy) || !has_failed) return;
+  if (choose_first(end, [&](const Endpoint& endpoint) { return is_confirming(endpoint, now); }) ||
+      current.is_open())
+    return;
   // Without a connection there is nothing to lose, so an untested endpoint is tried at once.
-  if (choose_first(endpoints_.begin() + address_count_,
+  if (choose_first(candidates_.begin() + std::ssize(candidates_) / 2,
                    [&](const Endpoint& endpoint) { return !is_failed(endpoint, now); }))
     return;
   choose_first(end, [](const Endpoint& endpoint) { return endpoint.is_open(); });
@@ -152,11 +196,11 @@ void EndpointSet::end_stream_if_stalled(int index, Clock::time_point now) {
   }
 }
 
-void EndpointSet::update_second_connection(int index, bool is_overdue, Clock::time_point now) {
-  const int second_index = candidate_count_ + index;
-  if (endpoints_[index].long_transfer_count == 0) {
+void EndpointSet::update_second_connection(int index, bool is_overdue, bool is_slow, Clock::time_point now) {
+  const int second_index = index + kSecondOffset;
+  if (endpoints_[index].long_transfer_count == 0 && !is_slow) {
     if (endpoints_[second_index].stream) record_stream_end(second_index, grpc::Status::OK, now);
-  } else if (is_overdue) {
+  } else if (is_overdue || is_slow) {
     end_stream_if_stalled(second_index, now);
     connect_if_due(second_index, now);
     probe_if_due(second_index, now);
@@ -167,9 +211,11 @@ void EndpointSet::connect_if_due(int index, Clock::time_point now) {
   Endpoint& endpoint = endpoints_[index];
   if (endpoint.stream || now < endpoint.next_connect_time) return;
   endpoint.stream =
-      std::make_unique<Stream>(endpoint.address, channel_settings_, cluster_id_, queue_, index, listener_);
+      std::make_unique<Stream>(endpoint.address, channel_settings_, directory_, queue_, index, listener_);
   endpoint.connect_time = endpoint.next_probe_time = now;
   endpoint.setup_duration = {};
+  // A node that is too slow to accept its second connection must not count as fast.
+  if (index % kFallbackOffset == kSecondOffset) endpoint.probe_latency.expect_confirmation(now);
   endpoint.expect_answer(now);
 }
 
@@ -178,22 +224,16 @@ void EndpointSet::probe_if_due(int index, Clock::time_point now) {
   if (now < endpoint.next_probe_time || !endpoint.stream || !endpoint.stream->is_writable()) return;
   endpoint.next_probe_time = now + probe_interval_;
   rpc::MessageBuffer batch;
-  for (int count = 0; count < kLookUpsPerProbe; ++count) {
-    const Transaction look_up = make_look_up("probe-" + std::to_string(generator_()), "probe");
-    // The tag is 0, which no request has.
-    rpc::append_message(batch, v1::ExecuteBatch::kTransactionsFieldNumber, [&](auto& fields) {
-      fields.put_raw(look_up.get_encoded_operations());
-      fields.put_unsigned(v1::Transaction::kFinalOnlyFieldNumber, 1);
-    });
-  }
+  append_probes(batch, first_round_id_ + now.time_since_epoch() / probe_interval_, now);
+  endpoint.probe_latency.expect_confirmation(now);
   write_batch(index, batch, now);
 }
 
 std::optional<int> EndpointSet::find_alternative(Clock::time_point now) {
   probe_all_until_ = now + failover_timeout_;
   const size_t start = generator_();
-  for (int offset = 0; offset < candidate_count_; ++offset) {
-    const auto index = static_cast<int>((start + offset) % candidate_count_);
+  for (size_t offset = 0; offset < candidates_.size(); ++offset) {
+    const int index = candidates_[(start + offset) % candidates_.size()];
     if (index != current_index_ && is_confirming(endpoints_[index], now) && can_send(index)) return index;
   }
   return std::nullopt;
@@ -242,13 +282,15 @@ void EndpointSet::record_stream_end(int index, const grpc::Status& status, Clock
   endpoint.unconfirmed_since.reset();
   endpoint.silent_since.reset();
   endpoint.confirmation_time.reset();
+  endpoint.probe_latency = {};
   endpoint.next_connect_time = now + kReconnectInterval;
 }
 
 std::string EndpointSet::describe_current() const {
   const Endpoint& endpoint = endpoints_[current_index_];
-  if (!endpoint.error.empty()) return endpoint.address + ": " + endpoint.error;
-  return endpoint.address + (endpoint.is_open() ? " is connected" : " has not accepted the connection");
+  if (!endpoint.error.empty()) return endpoint.address.target + ": " + endpoint.error;
+  return endpoint.address.target +
+         (endpoint.is_open() ? " is connected" : " has not accepted the connection");
 }
 
 void EndpointSet::cancel_streams() {

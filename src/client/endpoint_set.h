@@ -12,6 +12,11 @@
 // confirms, those sends keep the first connection. It may still be dead, so all others fail over as usual.
 // No other node may be available for them, so each address is listed again, as a fallback after all others. A
 // fallback connects only while its address has a long transfer.
+//
+// A late confirmation starts the probes too. An endpoint is slow if its probes take more than twice as long
+// as the fastest one's, plus a fifth of the failover timeout. The current one must also be slow on a second
+// connection, because its probes queue behind the client's own requests. It is left after a whole timeout,
+// and avoided until it has not been slow for two.
 #pragma once
 
 #include <memory>
@@ -20,6 +25,8 @@
 #include <vector>
 
 #include "client/clock.h"
+#include "client/node_directory.h"
+#include "client/probe.h"
 #include "client/stream.h"
 #include "rpc/message_buffer.h"
 
@@ -55,6 +62,13 @@ class EndpointSet {
   // Returns whether the send counts as a long transfer, which record_send_end must be told.
   bool record_send_start(int index, size_t byte_count, bool may_take_long, Clock::time_point now);
   void record_send_end(int index, size_t byte_count, bool is_long_transfer);
+  // These take a confirmation, and when its request or probe was sent.
+  void record_request_latency(Clock::time_point send_time, Clock::time_point now) {
+    if (now - send_time >= probe_interval_) probe_all_until_ = now + failover_timeout_;
+  }
+  void record_probe_latency(int index, Clock::time_point probe_time, Clock::time_point now) {
+    endpoints_[index].probe_latency.record_confirmation(probe_time, now);
+  }
   // Call it after the sends that the message ends have been recorded.
   void record_message(int index, bool has_confirmation, Clock::time_point now);
   void record_stream_end(int index, const grpc::Status& status, Clock::time_point now);
@@ -67,7 +81,7 @@ class EndpointSet {
 
  private:
   struct Endpoint {
-    std::string address;
+    NodeAddress address;
     std::unique_ptr<Stream> stream;
     // Requests that await their final answer.
     size_t send_count = 0;
@@ -82,6 +96,9 @@ class EndpointSet {
     Clock::duration setup_duration{};
     Clock::time_point next_connect_time;
     Clock::time_point next_probe_time;
+    ProbeLatency probe_latency;
+    std::optional<Clock::time_point> slow_since;
+    Clock::time_point avoided_until;
     // Why a stream has ended since the last confirmation.
     std::string error;
 
@@ -95,9 +112,12 @@ class EndpointSet {
   bool is_unused_fallback(int index) const;
   bool is_transferring(int index, Clock::time_point now) const;
   void close_unused_stream(int index, Clock::time_point now);
+  void assign_addresses(const std::vector<NodeAddress>& addresses);
+  // Returns whether the probes on the current connection are slow.
+  bool mark_slow_endpoints(Clock::time_point now);
   void choose_current(Clock::time_point now);
   void end_stream_if_stalled(int index, Clock::time_point now);
-  void update_second_connection(int index, bool is_overdue, Clock::time_point now);
+  void update_second_connection(int index, bool is_overdue, bool is_slow, Clock::time_point now);
   void connect_if_due(int index, Clock::time_point now);
   void probe_if_due(int index, Clock::time_point now);
   void retire_stream(Endpoint& endpoint);
@@ -105,20 +125,20 @@ class EndpointSet {
   const Clock::duration failover_timeout_;
   const Clock::duration probe_interval_;
   const ChannelSettings channel_settings_;
-  // ClientOptions::cluster_id, or that of the first node that has answered.
-  std::string cluster_id_;
+  NodeDirectory directory_;
   grpc::CompletionQueue& queue_;
   Listener& listener_;
-  const int address_count_;
-  // The endpoints that can get requests: one for each address, followed by the fallback of each.
-  const int candidate_count_ = 2 * address_count_;
-  // The candidates, followed by the second connection of each.
+  // Four for each address: its endpoint and its fallback, each followed by its second connection.
   std::vector<Endpoint> endpoints_;
+  // The indexes of those that can get requests, in order of preference. The fallbacks are the second half.
+  std::vector<int> candidates_;
   std::vector<std::unique_ptr<Stream>> ended_streams_;
   int current_index_ = 0;
   Clock::time_point probe_all_until_;
   Clock::time_point last_probe_all_time_;
   std::minstd_rand generator_{std::random_device{}()};
+  // Different clients probe different partitions.
+  const uint64_t first_round_id_ = generator_();
 };
 
 }  // namespace tideline::client

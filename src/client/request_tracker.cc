@@ -150,7 +150,14 @@ void RequestTracker::handle_answers(int endpoint_index, const AnswerBatch& batch
     }
     const AnswerView& answer = answers[index];
     Request* request = find_request(answer.tag);
-    has_confirmation |= is_confirmation(answer, request);
+    if (is_confirmation(answer, request)) {
+      has_confirmation = true;
+      if (request != nullptr) {
+        endpoints_.record_request_latency(request->first_send_time, now);
+      } else if (const auto probe_time = find_probe_time(answer.tag, now)) {
+        endpoints_.record_probe_latency(endpoint_index, *probe_time, now);
+      }
+    }
     if (request == nullptr || request->endpoint_index != endpoint_index) continue;
     if (answer.is_provisional) {
       handle_provisional_answer(*request, batch, answer);

@@ -28,6 +28,14 @@ std::string read_pem_file(const std::string& path) {
   return contents.str();
 }
 
+std::shared_ptr<grpc::Channel> open_channel(const NodeAddress& address, const ChannelSettings& settings) {
+  grpc::ChannelArguments arguments = settings.arguments;
+  // Without TLS, too, this sets the authority of the calls.
+  if (!address.authority.empty() && !settings.has_server_name)
+    arguments.SetSslTargetNameOverride(address.authority);
+  return grpc::CreateCustomChannel(make_channel_target(address.target), settings.credentials, arguments);
+}
+
 }  // namespace
 
 ChannelSettings make_channel_settings(const std::optional<TlsOptions>& tls) {
@@ -49,18 +57,18 @@ ChannelSettings make_channel_settings(const std::optional<TlsOptions>& tls) {
   }
   settings.credentials = grpc::SslCredentials(
       {read_pem_file(tls->ca_file), read_pem_file(tls->key_file), read_pem_file(tls->certificate_file)});
-  if (!tls->server_name.empty()) settings.arguments.SetSslTargetNameOverride(tls->server_name);
+  settings.has_server_name = !tls->server_name.empty();
+  if (settings.has_server_name) settings.arguments.SetSslTargetNameOverride(tls->server_name);
   return settings;
 }
 
-Stream::Stream(const std::string& address, const ChannelSettings& settings, std::string& cluster_id,
+Stream::Stream(const NodeAddress& address, const ChannelSettings& settings, NodeDirectory& directory,
                grpc::CompletionQueue& queue, int endpoint_index, Listener& listener)
     : endpoint_index_(endpoint_index),
       listener_(&listener),
-      cluster_id_(cluster_id),
+      directory_(directory),
       queue_(queue),
-      stub_(
-          grpc::CreateCustomChannel(make_channel_target(address), settings.credentials, settings.arguments)) {
+      stub_(open_channel(address, settings)) {
   call_ = stub_.PrepareCall(&context_, "/tideline.v1.Tideline/ExecuteStream", &queue);
   call_->StartCall(begin_operation(start_completion_));
 }
@@ -117,10 +125,7 @@ grpc::Status Stream::check_description() {
     return {grpc::INTERNAL, "the node sent a malformed ClusterDescription"};
   }
   has_current_api_ = description.api_version() >= kApiVersion;
-  if (cluster_id_.empty()) cluster_id_ = description.cluster_id();
-  if (description.cluster_id() == cluster_id_) return grpc::Status::OK;
-  return {grpc::FAILED_PRECONDITION,
-          "the node belongs to cluster " + description.cluster_id() + ", not " + cluster_id_};
+  return directory_.accept_description(description);
 }
 
 void Stream::handle_read(bool is_ok) {

@@ -9,6 +9,7 @@
 #include <string>
 
 #include "client/answer_batch.h"
+#include "client/node_directory.h"
 #include "tideline/options.h"
 
 namespace tideline::client {
@@ -16,6 +17,8 @@ namespace tideline::client {
 struct ChannelSettings {
   std::shared_ptr<grpc::ChannelCredentials> credentials;
   grpc::ChannelArguments arguments;
+  // TlsOptions::server_name is set.
+  bool has_server_name = false;
 };
 
 // Throws std::invalid_argument if a TLS file cannot be read.
@@ -30,8 +33,8 @@ class Stream {
     virtual void handle_stream_end(int endpoint_index, const grpc::Status& status) = 0;
   };
 
-  // `cluster_id` must outlive the stream. If it is empty when the node answers, it is set to the node's.
-  Stream(const std::string& address, const ChannelSettings& settings, std::string& cluster_id,
+  // `directory` gets the node's description, and must outlive the stream.
+  Stream(const NodeAddress& address, const ChannelSettings& settings, NodeDirectory& directory,
          grpc::CompletionQueue& queue, int endpoint_index, Listener& listener);
 
   // Handles an event of the completion queue whose tag a Stream made.
@@ -65,7 +68,7 @@ class Stream {
 
   const int endpoint_index_;
   Listener* listener_;
-  std::string& cluster_id_;
+  NodeDirectory& directory_;
   grpc::CompletionQueue& queue_;
   grpc::GenericStub stub_;
   grpc::ClientContext description_context_;

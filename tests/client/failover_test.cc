@@ -92,6 +92,23 @@ TEST(EndpointTest, RejectedLocalReadsDoNotKeepAClientOnACutOffNode) {
   }));
 }
 
+TEST(EndpointTest, BacklogOfTheClientDoesNotMakeItsNodeSlow) {
+  FakeNode first_node;
+  FakeNode second_node;
+  first_node.set_transfer_delay(200ms);
+  ClientOptions options = make_options({first_node.get_address(), second_node.get_address()});
+  options.failover_timeout = 2s;
+  Client client(options);
+  // The backlog, and with it the latency of probes on the first connection, grows by a second each second.
+  for (int count = 0; count < 70; ++count) {
+    client.submit(make_write(), {});
+    std::this_thread::sleep_for(100ms);
+  }
+  EXPECT_TRUE(wait_until([&] { return first_node.get_stream_count() == 2; }));
+  EXPECT_THAT(second_node.get_sends(), testing::IsEmpty());
+  first_node.set_transfer_delay({});
+}
+
 TEST(EndpointTest, UnreachableEndpointIsNamedInResult) {
   FakeNode node;
   node.stop_server();

@@ -40,6 +40,10 @@ inline v1::Answer make_rejection(uint32_t failed_operation, v1::RejectReason rea
   return answer;
 }
 
+inline bool is_probe(const v1::Transaction& send) {
+  return send.operations_size() == 1 && send.operations(0).item() == "probe";
+}
+
 class FakeNode final : public v1::Tideline::Service {
  public:
   // Takes a send and the number of earlier ones. The client's probes do not reach it.
@@ -116,11 +120,11 @@ class FakeNode final : public v1::Tideline::Service {
     for (v1::ExecuteBatch batch; stream->Read(&batch); ++batch_count_) {
       // As on a dead connection, the first stream with a send gives no further answer. Other streams work.
       Mode expected_mode = Mode::kDroppingAfterSend;
-      if (batch.transactions(0).tag() != 0)
+      if (!is_probe(batch.transactions(0)))
         is_dropping |= mode_.compare_exchange_strong(expected_mode, Mode::kServing);
       if (is_dropping) continue;
       if (mode_ == Mode::kDenying) return make_denial();
-      if (batch.transactions(0).tag() != 0) std::this_thread::sleep_for(transfer_delay_.load());
+      if (!is_probe(batch.transactions(0))) std::this_thread::sleep_for(transfer_delay_.load());
       v1::AnswerBatch answers;
       for (const v1::Transaction& send : batch.transactions()) {
         for (v1::Answer& answer : answer_send(send)) {
@@ -135,14 +139,13 @@ class FakeNode final : public v1::Tideline::Service {
   }
 
   Answers answer_send(const v1::Transaction& send) {
-    const bool is_probe = send.tag() == 0;
     const std::lock_guard lock(mutex_);
     const size_t send_index = sends_.size();
-    if (!is_probe && records_sends_) sends_.push_back(send);
+    if (!is_probe(send) && records_sends_) sends_.push_back(send);
     if (mode_ == Mode::kSilent) return {};
     if (mode_ == Mode::kCutOff && send.read_options().mode() != v1::ReadOptions::LOCAL)
       return {make_answer(v1::COMMITTED, true), make_abort(v1::UNAVAILABLE)};
-    return is_probe ? Answers{make_answer(v1::NOT_FOUND)} : script_(send, send_index);
+    return is_probe(send) ? Answers{make_answer(v1::NOT_FOUND)} : script_(send, send_index);
   }
 
   const Script script_;

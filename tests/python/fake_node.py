@@ -25,6 +25,10 @@ def make_rejection(failed_operation: int, reason: proto.RejectReason = proto.CHE
     return proto.Answer(outcome=proto.REJECTED, failed_operation=failed_operation, reject_reason=reason)
 
 
+def is_probe(send):
+    return len(send.operations) == 1 and send.operations[0].item == b"probe"
+
+
 class Mode(Enum):
     SERVING = auto()
     SILENT = auto()
@@ -50,6 +54,7 @@ class FakeNode:
         self.has_stream_ended = threading.Event()
         self.cluster_id = "payments"
         self.api_version = 1
+        self.peer_addresses: list[str] = []
         self.address = "127.0.0.1:0"
         self._script = script or ([COMMITTED],)
         self.start_server()
@@ -83,6 +88,8 @@ class FakeNode:
         time.sleep(self.setup_delay)
         self._check_role(context)
         description = proto.ClusterDescription(cluster_id=self.cluster_id, api_version=self.api_version)
+        for address in self.peer_addresses:
+            description.nodes.add(client_address=address)
         return description.SerializeToString()
 
     def _serve_stream(
@@ -91,13 +98,13 @@ class FakeNode:
         context.add_callback(self.has_stream_ended.set)
         is_dropping = False
         for batch in batches:
-            if self.mode is Mode.DROPPING_AFTER_SEND and batch.transactions[0].tag != 0:
+            if self.mode is Mode.DROPPING_AFTER_SEND and not is_probe(batch.transactions[0]):
                 is_dropping, self.mode = True, Mode.SERVING
                 self.has_dropped_send.set()
             if is_dropping:
                 continue
             self._check_role(context)
-            if self.transfer_delay and batch.transactions[0].tag != 0:
+            if self.transfer_delay and not is_probe(batch.transactions[0]):
                 time.sleep(self.transfer_delay)
             self.batch_count += 1
             reply = proto.AnswerBatch()
@@ -111,13 +118,12 @@ class FakeNode:
                 yield reply
 
     def _answer_send(self, send: proto.Transaction) -> Answers:
-        is_probe = send.tag == 0
-        if not is_probe:
+        if not is_probe(send):
             self.sends.append(send)
         if self.mode is Mode.SILENT:
             return []
         if self.mode is Mode.CUT_OFF and send.read_options.mode != proto.ReadOptions.LOCAL:
             return [PROVISIONAL, UNAVAILABLE]
-        if is_probe:
+        if is_probe(send):
             return [proto.Answer(outcome=proto.NOT_FOUND)]
         return self._script[min(len(self.sends), len(self._script)) - 1]

@@ -14,7 +14,7 @@ def test_idle_client_connects_again_only_for_a_request(monkeypatch):
     open_channel = ChannelFactory.open_channel
 
     def record_channel(factory, address):
-        addresses.append(address)
+        addresses.append(address.target)
         return open_channel(factory, address)
 
     async def run_client(address):

@@ -31,7 +31,8 @@ std::unique_ptr<client::Client> create_client(const ClusterConfig& config,
                                               std::vector<std::string> endpoints) {
   client::ClientOptions options{.endpoints = std::move(endpoints),
                                 .tls = find_client_tls_options(config.tls_directory),
-                                .cluster_id = config.cluster_id};
+                                .cluster_id = config.cluster_id,
+                                .discover_nodes = false};
   return std::make_unique<client::Client>(std::move(options));
 }
 

@@ -1,0 +1,61 @@
+// The addresses at which a client can reach its cluster. Not thread-safe.
+#pragma once
+
+#include <grpcpp/support/status.h>
+
+#include <future>
+#include <map>
+#include <string>
+#include <vector>
+
+#include "client/clock.h"
+#include "tideline/options.h"
+#include "tideline/v1/tideline.pb.h"
+
+namespace tideline::client {
+
+struct NodeAddress {
+  // "host:port".
+  std::string target;
+  // The endpoint whose host has resolved to that of `target`, or empty. The certificate must name its host.
+  std::string authority;
+
+  bool operator==(const NodeAddress&) const = default;
+};
+
+class NodeDirectory {
+ public:
+  // Throws std::invalid_argument unless `options` has endpoints, all well-formed.
+  explicit NodeDirectory(const ClientOptions& options);
+
+  // Adopts the nodes of `description`, unless it is that of another cluster.
+  grpc::Status accept_description(const v1::ClusterDescription& description);
+  // Resolves the endpoints' host names in the background, unless that happened recently. gRPC resolves them
+  // too, but keeps to the first address that accepts a connection, as that of a paused node does.
+  void start_resolution(Clock::time_point now);
+  // Returns all addresses if they have changed since the last call. The order of preference is: each
+  // endpoint, followed by its addresses if it has several, and then the discovered nodes.
+  std::optional<std::vector<NodeAddress>> take_changed_addresses();
+
+ private:
+  // The targets of each endpoint that has resolved.
+  using Resolution = std::map<std::string, std::vector<std::string>>;
+
+  std::vector<std::string> select_nodes(const v1::ClusterDescription& description) const;
+
+  const std::vector<std::string> endpoints_;
+  const bool discovers_nodes_;
+  // Different clients select different nodes of a site.
+  const size_t node_offset_ = std::random_device{}();
+  // ClientOptions::cluster_id, or that of the first node that has answered.
+  std::string cluster_id_;
+  // The site of that node.
+  std::string nearest_site_;
+  std::vector<std::string> discovered_targets_;
+  Resolution resolution_;
+  std::future<Resolution> pending_resolution_;
+  Clock::time_point next_resolution_time_;
+  bool has_changed_ = true;
+};
+
+}  // namespace tideline::client
