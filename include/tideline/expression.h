@@ -85,6 +85,7 @@ class Expression {
   const std::string& get_encoded_message() const { return encoded_message_; }
 
  private:
+  friend Expression get_cluster_time();
   friend class ReadHandle;
   friend class Transaction;
 
@@ -112,6 +113,7 @@ class Expression {
     kLessOrEqual,
     kMultiplyDivide,
     kSelect,
+    kNow,
   };
 
   Expression(Operator leaf, uint64_t argument);
@@ -121,6 +123,9 @@ class Expression {
   size_t node_count_ = 1;
   std::vector<RequiredGet> required_gets_;
 };
+
+// Returns the cluster's time in microseconds since 1970, as it is when the operation executes.
+inline Expression get_cluster_time() { return {Expression::Operator::kNow, 1}; }
 
 // A get of the transaction that the expression is used in; Transaction::read returns one. As an Expression it
 // is the integer that the get returns, and rejects the transaction if the key is absent or holds bytes.

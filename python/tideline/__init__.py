@@ -2,7 +2,7 @@
 
 from ._async_client import AsyncClient
 from ._blocking_client import Client
-from ._expression import Expression, ReadHandle, maximum, minimum, multiply_divide, select
+from ._expression import Expression, ReadHandle, get_cluster_time, maximum, minimum, multiply_divide, select
 from ._interactive import AsyncInteractiveTransaction, InteractiveTransaction
 from ._options import ClientOptions, IdScope, TlsOptions
 from ._request import generate_request_id
@@ -68,6 +68,7 @@ __all__ = [
     "UnsettledError",
     "Value",
     "generate_request_id",
+    "get_cluster_time",
     "maximum",
     "minimum",
     "multiply_divide",

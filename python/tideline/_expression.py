@@ -129,6 +129,11 @@ class ReadHandle(Expression):
         return select(self.exists(), self, default)
 
 
+def get_cluster_time() -> Expression:
+    """Return the cluster's time in microseconds since 1970, as it is when the operation executes."""
+    return Expression(_Message(now=True).SerializeToString())
+
+
 def minimum(left: Operand, right: Operand) -> Expression:
     return _apply_operator(_Message.MIN_FIELD_NUMBER, left, right)
 
@@ -158,7 +163,7 @@ def shift_references(message: Message, offset: int) -> None:
         if field.message_type is not None:
             for child in [value] if isinstance(value, Message) else value:
                 shift_references(child, offset)
-        elif isinstance(message, _Message) and field.number != _Message.CONSTANT_FIELD_NUMBER:
+        elif isinstance(message, _Message) and field.name in ("result_of", "exists"):
             setattr(message, field.name, value + offset)
 
 

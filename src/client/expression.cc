@@ -14,7 +14,7 @@ Expression::Expression(int64_t constant)
     : Expression(Operator::kConstant, rpc::WireFormat::ZigZagEncode64(constant)) {}
 
 Expression::Expression(Operator leaf, uint64_t argument) {
-  static_assert(static_cast<int>(Operator::kSelect) == v1::Expression::kSelectFieldNumber);
+  static_assert(static_cast<int>(Operator::kNow) == v1::Expression::kNowFieldNumber);
   rpc::append_fields(encoded_message_,
                      [&](auto& fields) { fields.put_unsigned(static_cast<int>(leaf), argument); });
 }

@@ -15,7 +15,8 @@ ExpressionResult narrow_integer(Int128 value) {
 
 ExpressionResult evaluate_leaf(const ExpressionNode& node, ResultReader read_result) {
   if (node.kind == NodeKind::kConstant) return {.value = node.argument};
-  const Value value = read_result(static_cast<uint16_t>(node.argument));
+  const Value value =
+      read_result(node.kind == NodeKind::kNow ? kClockIndex : static_cast<uint16_t>(node.argument));
   if (node.kind == NodeKind::kExists) return {.value = value.is_present() ? 1 : 0};
   if (value.kind == ValueKind::kInteger) return {.value = value.integer};
   return {value.is_present() ? RejectReason::kWrongType : RejectReason::kMissingKey};

@@ -32,13 +32,15 @@ enum class NodeKind : uint8_t {
   kMultiplyDivide,
   // a != 0 ? b : c. A failure of the operand that is not selected is ignored.
   kSelect,
-  kLast = kSelect,
+  // The shard's clock. It takes no operand, and its `argument` is 0.
+  kNow,
+  kLast = kNow,
 };
 
 struct ExpressionNode {
   bool reads_result() const { return kind == NodeKind::kValue || kind == NodeKind::kExists; }
   int get_operand_count() const {
-    return kind <= NodeKind::kExists ? 0 : kind < NodeKind::kMultiplyDivide ? 2 : 3;
+    return kind <= NodeKind::kExists || kind == NodeKind::kNow ? 0 : kind < NodeKind::kMultiplyDivide ? 2 : 3;
   }
 
   NodeKind kind = NodeKind::kConstant;
@@ -88,7 +90,11 @@ struct ExpressionResult {
   int64_t value = 0;
 };
 
-// Returns what the get with an operation index returned. Only the kind and the integer are used.
+// No operation has this index.
+constexpr uint16_t kClockIndex = UINT16_MAX;
+
+// Returns what the get with an operation index returned, or for kClockIndex the value of NodeKind::kNow, if
+// that is known. Only the kind and the integer are used.
 using ResultReader = absl::FunctionRef<Value(uint16_t)>;
 
 ExpressionResult evaluate_expression(const Expression& expression, ResultReader read_result);

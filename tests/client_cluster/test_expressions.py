@@ -2,6 +2,7 @@
 
 import operator
 import random
+import time
 from collections import Counter
 from collections.abc import Callable
 from pathlib import Path
@@ -21,6 +22,7 @@ from tideline import (
     RejectReason,
     ScanRange,
     Transaction,
+    get_cluster_time,
     maximum,
     minimum,
     multiply_divide,
@@ -204,3 +206,26 @@ def test_execute_reports_an_unreadable_file(cluster: LocalCluster, tmp_path: Pat
     assert "No such file" in cluster.run_command("execute", str(tmp_path / "absent"), expected_status=1)
     assert "Is a directory" in cluster.run_command("execute", str(tmp_path), expected_status=1)
     assert "more than 48 MiB" in cluster.run_command("execute", "/dev/zero", expected_status=1)
+
+
+def test_expired_hold_is_not_captured_and_its_resend_is_a_duplicate(client: Client) -> None:
+    payer = "tokyo/expiring"
+
+    def create_hold(item: str, duration_us: int) -> Committed[None]:
+        hold = Transaction().put(payer, item, get_cluster_time() + duration_us).get(payer, item)
+        return client.execute(hold, request_id=item).require_commit()
+
+    def make_capture(item: str) -> Transaction:
+        capture = Transaction()
+        capture.check(payer, get_cluster_time() < capture.read(payer, item))
+        return Transaction().add("oregon/expiring", "balance", 5).extend(capture)
+
+    start_us = time.time_ns() // 1000
+    hold = create_hold("short", 1)
+    assert start_us < hold.values[1] <= int.from_bytes(hold.stamp[:8])
+    resend = create_hold("short", 1)
+    assert resend.is_duplicate and resend.values == hold.values
+    assert client.execute(make_capture("short")).reason is RejectReason.CHECK_FAILED
+    create_hold("long", 3600 * 10**6)
+    client.execute(make_capture("long")).require_commit()
+    assert read_values(client, ("oregon/expiring", "balance")) == [5]

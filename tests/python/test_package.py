@@ -17,7 +17,10 @@ def test_generated_messages_match_proto_file(tmp_path: Path) -> None:
 
     def list_fields(file: descriptor_pb2.FileDescriptorProto) -> list[object]:
         """Return the enums, and the fields of the messages that the library uses."""
-        used_names = ("Operation", "Entry", "Transaction", "ExecuteBatch", "Result", "Answer", "AnswerBatch")
+        used_names = (
+            *("Operation", "Expression", "Entry", "Transaction", "ExecuteBatch"),
+            *("Result", "Answer", "AnswerBatch", "ClusterDescription"),
+        )
         messages = [message for message in file.message_type if message.name in used_names]
         fields = [(field.name, field.number, field.type) for message in messages for field in message.field]
         return [*fields, *file.enum_type, *(enum for message in messages for enum in message.enum_type)]

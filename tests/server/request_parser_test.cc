@@ -53,6 +53,7 @@ TEST(RequestParserTest, NamesTheCauseOfAMalformedOperation) {
 TEST(RequestParserTest, NamesTheCauseOfAMalformedExpression) {
   const std::pair<std::string, std::string> cases[] = {
       {"kind: CHECK_CONDITION", "condition is not set"},
+      {"kind: CHECK_CONDITION condition { now: false }", "now is false"},
       {"kind: CHECK_CONDITION condition {}", "an Expression sets no field"},
       {"kind: CHECK_CONDITION condition { constant: 1 exists: 0 }", "an Expression sets more than one field"},
       {"kind: CHECK_CONDITION condition { add { constant: 1 } }", "add takes 2 operands, but has 1"},

@@ -41,6 +41,8 @@ client::Expression convert_node(const ExpressionNode& node, std::span<const clie
       return client::ReadHandle(static_cast<uint32_t>(node.argument));
     case NodeKind::kExists:
       return client::ReadHandle(static_cast<uint32_t>(node.argument)).exists();
+    case NodeKind::kNow:
+      return client::get_cluster_time();
     case NodeKind::kAdd:
       return operands[0] + operands[1];
     case NodeKind::kSubtract:

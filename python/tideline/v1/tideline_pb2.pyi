@@ -154,7 +154,7 @@ class ExecuteBatch(_message.Message):
     def __init__(self, transactions: _Optional[_Iterable[_Union[Transaction, _Mapping]]] = ...) -> None: ...
 
 class Expression(_message.Message):
-    __slots__ = ["add", "constant", "equal", "exists", "less", "less_or_equal", "max", "min", "multiply_divide", "not_equal", "result_of", "select", "subtract"]
+    __slots__ = ["add", "constant", "equal", "exists", "less", "less_or_equal", "max", "min", "multiply_divide", "not_equal", "now", "result_of", "select", "subtract"]
     ADD_FIELD_NUMBER: _ClassVar[int]
     CONSTANT_FIELD_NUMBER: _ClassVar[int]
     EQUAL_FIELD_NUMBER: _ClassVar[int]
@@ -165,6 +165,7 @@ class Expression(_message.Message):
     MIN_FIELD_NUMBER: _ClassVar[int]
     MULTIPLY_DIVIDE_FIELD_NUMBER: _ClassVar[int]
     NOT_EQUAL_FIELD_NUMBER: _ClassVar[int]
+    NOW_FIELD_NUMBER: _ClassVar[int]
     RESULT_OF_FIELD_NUMBER: _ClassVar[int]
     SELECT_FIELD_NUMBER: _ClassVar[int]
     SUBTRACT_FIELD_NUMBER: _ClassVar[int]
@@ -178,10 +179,11 @@ class Expression(_message.Message):
     min: _containers.RepeatedCompositeFieldContainer[Expression]
     multiply_divide: _containers.RepeatedCompositeFieldContainer[Expression]
     not_equal: _containers.RepeatedCompositeFieldContainer[Expression]
+    now: bool
     result_of: int
     select: _containers.RepeatedCompositeFieldContainer[Expression]
     subtract: _containers.RepeatedCompositeFieldContainer[Expression]
-    def __init__(self, constant: _Optional[int] = ..., result_of: _Optional[int] = ..., exists: _Optional[int] = ..., add: _Optional[_Iterable[_Union[Expression, _Mapping]]] = ..., subtract: _Optional[_Iterable[_Union[Expression, _Mapping]]] = ..., min: _Optional[_Iterable[_Union[Expression, _Mapping]]] = ..., max: _Optional[_Iterable[_Union[Expression, _Mapping]]] = ..., equal: _Optional[_Iterable[_Union[Expression, _Mapping]]] = ..., not_equal: _Optional[_Iterable[_Union[Expression, _Mapping]]] = ..., less: _Optional[_Iterable[_Union[Expression, _Mapping]]] = ..., less_or_equal: _Optional[_Iterable[_Union[Expression, _Mapping]]] = ..., multiply_divide: _Optional[_Iterable[_Union[Expression, _Mapping]]] = ..., select: _Optional[_Iterable[_Union[Expression, _Mapping]]] = ...) -> None: ...
+    def __init__(self, constant: _Optional[int] = ..., result_of: _Optional[int] = ..., exists: _Optional[int] = ..., add: _Optional[_Iterable[_Union[Expression, _Mapping]]] = ..., subtract: _Optional[_Iterable[_Union[Expression, _Mapping]]] = ..., min: _Optional[_Iterable[_Union[Expression, _Mapping]]] = ..., max: _Optional[_Iterable[_Union[Expression, _Mapping]]] = ..., equal: _Optional[_Iterable[_Union[Expression, _Mapping]]] = ..., not_equal: _Optional[_Iterable[_Union[Expression, _Mapping]]] = ..., less: _Optional[_Iterable[_Union[Expression, _Mapping]]] = ..., less_or_equal: _Optional[_Iterable[_Union[Expression, _Mapping]]] = ..., multiply_divide: _Optional[_Iterable[_Union[Expression, _Mapping]]] = ..., select: _Optional[_Iterable[_Union[Expression, _Mapping]]] = ..., now: bool = ...) -> None: ...
 
 class GetStatusRequest(_message.Message):
     __slots__ = []

@@ -166,8 +166,10 @@ bool Evaluator::check_request_readers() {
 bool Evaluator::run_computed_operation(const PieceOperation& operation) {
   PieceOperation resolved(operation.index);
   static_cast<Operation&>(resolved) = operation;
-  const Resolution resolution =
-      resolve_expressions(resolved, [&](uint16_t index) { return get_results_[index]; });
+  const Resolution resolution = resolve_expressions(resolved, [&](uint16_t index) {
+    return index == kClockIndex ? Value::make_integer(static_cast<int64_t>(read_clock_()))
+                                : get_results_[index];
+  });
   if (resolution.failure != RejectReason::kNone)
     return observer_.reject_piece(resolution.failure, operation.index);
   if (resolution.is_skipped && !is_planted(PlantedBug::ignore_guard)) return true;

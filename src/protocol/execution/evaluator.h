@@ -3,6 +3,7 @@
 #pragma once
 
 #include <deque>
+#include <functional>
 #include <string>
 
 #include "protocol/execution/escrow.h"
@@ -13,9 +14,15 @@ namespace tideline {
 
 class Evaluator {
  public:
-  // `digest_salt` is a secret other than 0, with which new request rows store their digests.
-  Evaluator(PieceLoader& loader, KeyObserver& observer, uint32_t digest_salt)
-      : loader_(loader), observer_(observer), digest_salt_(digest_salt), range_reader_(observer, accesses_) {}
+  // `digest_salt` is a secret other than 0, with which new request rows store their digests. `read_clock`
+  // returns the value of NodeKind::kNow.
+  Evaluator(PieceLoader& loader, KeyObserver& observer, uint32_t digest_salt,
+            std::function<uint64_t()> read_clock)
+      : loader_(loader),
+        observer_(observer),
+        digest_salt_(digest_salt),
+        read_clock_(std::move(read_clock)),
+        range_reader_(observer, accesses_) {}
 
   // The result is valid until the next call, and while `content` exists.
   Evaluation& evaluate_piece(PieceContent& content, const LockPlan& lock_plan);
@@ -50,6 +57,7 @@ class Evaluator {
   PieceLoader& loader_;
   KeyObserver& observer_;
   const uint32_t digest_salt_;
+  const std::function<uint64_t()> read_clock_;
   AccessTable accesses_;
   RangeReader range_reader_;
 

@@ -16,7 +16,12 @@ Executor::Executor(const ProtocolOptions& options, WorkerClock& clock, const Clu
       scan_loader_(reader, load_budget_),
       piece_loader_(overlay_, reader, scan_loader_, load_budget_),
       observer_(builder.get_shard(), options, clock, tracker, cluster_view, overlay_, write_sets_),
-      evaluator_(piece_loader_, observer_, digest_salt),
+      evaluator_(piece_loader_, observer_, digest_salt,
+                 [this] {
+                   // The open epoch logs this clock, so no later leader returns a lower one.
+                   builder_.advance_clock(clock_.wall_clock);
+                   return builder_.get_clock();
+                 }),
       scheduler_(options, clock, cluster_view, counters, overlay_, evaluator_, piece_loader_, load_budget_,
                  hot_partitions_) {}
 

@@ -16,7 +16,7 @@ using rpc::FieldReader;
 
 // The fields are numbered in the order of the model's enumerations.
 constexpr int kFirstNodeField = v1::Expression::kConstantFieldNumber;
-constexpr int kLastNodeField = v1::Expression::kSelectFieldNumber;
+constexpr int kLastNodeField = v1::Expression::kNowFieldNumber;
 constexpr int kFirstRoleField = v1::Operation::kGuardFieldNumber;
 constexpr int kRoleCount = static_cast<int>(ExpressionRole::kLast) + 1;
 static_assert(kLastNodeField == kFirstNodeField + static_cast<int>(NodeKind::kLast));
@@ -44,6 +44,10 @@ absl::Status append_nodes(std::string_view bytes, size_t& node_count, Expression
     if (field_number != 0 && field_number != number)
       return absl::InvalidArgumentError("an Expression sets more than one field");
     field_number = number;
+    if (node.kind == NodeKind::kNow) {
+      if (fields.get_unsigned() == 0) return absl::InvalidArgumentError("now is false; it must be true");
+      continue;
+    }
     if (is_leaf) {
       node.argument =
           node.reads_result() ? static_cast<uint32_t>(fields.get_unsigned()) : fields.get_signed();
