@@ -47,7 +47,7 @@ struct ClientOptions {
   // The cluster_id of the cluster file. Nothing is sent to a node with another one. Empty means that of the
   // first node that answers.
   std::string cluster_id;
-  // If no endpoint works, requests go to other nodes that the cluster has named, at any site.
+  // If no endpoint accepts a connection, requests go to other nodes that the cluster has named, at any site.
   bool discover_nodes = true;
 };
 

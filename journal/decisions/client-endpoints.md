@@ -9,8 +9,11 @@ The name stays an endpoint, which gRPC resolves as before. Only once the current
 an endpoint, with the name as its TLS authority. So a healthy client makes no further query, and its start waits for none. gRPC's `round_robin` was rejected: `Describe` and the stream could reach different nodes,
 and the client could not remember which one had failed.
 
-Every `Describe` replaces the list of discovered nodes. It has at most two per site, chosen at random by each client, because every suspicion connects to all of them. `discover_nodes` turns this off,
+Every `Describe` replaces the list of discovered nodes. It has at most two per site, chosen at random by each client, because a failover connects to all of them. `discover_nodes` turns this off,
 for a client that must stay in its region or at one node. The commands and `tideline chaos` do so.
+
+The first version treated discovered nodes as further endpoints. A program that names one node to test it, as a health check does, then got a commit from an isolated node's address. So they are used only once no endpoint accepts a
+connection, which is the case of a crashed, paused or replaced node. A client whose only endpoint is cut off still waits for it, as in earlier releases.
 
 ## Slow nodes
 

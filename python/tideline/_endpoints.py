@@ -205,8 +205,10 @@ class EndpointSet:
         unused_duration = now - self._last_probe_all_time
         needs_later_endpoints = unused_duration < _MAX_UNUSED_TIMEOUTS * self._failover_timeout
         current_index = self._endpoints.index(self.current)
+        uses_discovered = self._needs_discovered_nodes(now)
         for index, endpoint in enumerate(self._endpoints):
-            is_unused = index > current_index and not endpoint.sends and not needs_later_endpoints
+            is_needed = needs_later_endpoints and (uses_discovered or not endpoint.address.is_discovered)
+            is_unused = index > current_index and not endpoint.sends and not is_needed
             if is_unused or self._is_unused_fallback(endpoint):
                 for connection in (endpoint, self._second_connections[index]):
                     if connection.stream is not None:
@@ -220,19 +222,33 @@ class EndpointSet:
             is_overdue = now - endpoint.unconfirmed_since >= self._probe_interval
             if index < current_index or should_probe_all or is_overdue:
                 self._probe_if_due(endpoint, now)
-            self._update_second_connection(index, is_overdue, endpoint is slow_endpoint, now)
+            is_silent = endpoint.is_open() and now - endpoint.silent_since >= self._failover_timeout
+            self._update_second_connection(index, is_overdue, is_silent or endpoint is slow_endpoint, now)
         self._listener.send_queued_requests()
+
+    def _needs_discovered_nodes(self, now: float) -> bool:
+        def is_unreachable(endpoint: Endpoint, second: Endpoint) -> bool:
+            if not endpoint.is_open():
+                return self._is_failed(endpoint, now)
+            is_connecting = second.stream is not None and not second.is_open()
+            return is_connecting and now - second.connect_time >= self._failover_timeout
+
+        return self.current.address.is_discovered or all(
+            is_unreachable(endpoint, second)
+            for endpoint, second in zip(self._endpoints, self._second_connections)
+            if endpoint.original is None and not endpoint.address.is_discovered
+        )
 
     def _is_unused_fallback(self, endpoint: Endpoint) -> bool:
         if endpoint.original is None or endpoint is self.current or endpoint.sends:
             return False
         return not endpoint.original.has_long_transfer()
 
-    def _update_second_connection(self, index: int, is_overdue: bool, is_slow: bool, now: float) -> None:
+    def _update_second_connection(self, index: int, is_overdue: bool, is_required: bool, now: float) -> None:
         second = self._second_connections[index]
-        if second.stream is not None and not is_slow and not self._endpoints[index].has_long_transfer():
+        if second.stream is not None and not is_required and not self._endpoints[index].has_long_transfer():
             self._handle_stream_end(second, "the stream ended", False)
-        elif is_slow or (is_overdue and self._endpoints[index].has_long_transfer()):
+        elif is_required or (is_overdue and self._endpoints[index].has_long_transfer()):
             self._end_stream_if_stalled(second, now)
             self._connect_if_due(second, now)
             self._probe_if_due(second, now)
@@ -288,7 +304,9 @@ class EndpointSet:
             candidates += confirming
         if has_failed and not self.current.is_open():
             # Without a connection there is nothing to lose, so an untested endpoint is tried at once.
-            candidates += [e for e in eligible if e.original is None and not self._is_failed(e, now)]
+            untested = [e for e in eligible if e.original is None and not self._is_failed(e, now)]
+            uses_discovered = self._needs_discovered_nodes(now)
+            candidates += [e for e in untested if uses_discovered or not e.address.is_discovered]
             candidates += [endpoint for endpoint in eligible if endpoint.is_open()]
         if candidates:
             self.current = candidates[0]

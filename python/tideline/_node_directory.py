@@ -26,6 +26,8 @@ class NodeAddress(NamedTuple):
     target: str
     # The endpoint whose host has resolved to that of `target`, or empty. The certificate must name its host.
     authority: str = ""
+    # Only the cluster has named it.
+    is_discovered: bool = False
 
 
 def _is_host_and_port(address: str) -> bool:
@@ -105,4 +107,7 @@ class NodeDirectory:
             addresses.append(NodeAddress(endpoint))
             if len(targets := self._resolution[endpoint]) > 1:
                 addresses += [NodeAddress(target, endpoint) for target in targets]
-        return list(dict.fromkeys(addresses + [NodeAddress(target) for target in self._discovered_targets]))
+        for target in self._discovered_targets:
+            if target not in self._endpoints:
+                addresses.append(NodeAddress(target, is_discovered=True))
+        return list(dict.fromkeys(addresses))

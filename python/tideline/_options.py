@@ -54,7 +54,7 @@ class ClientOptions:
     # The cluster_id of the cluster file. Nothing is sent to a node with another one. None means that of the
     # first node that answers.
     cluster_id: str | None = None
-    # If no endpoint works, requests go to other nodes that the cluster has named, at any site.
+    # If no endpoint accepts a connection, requests go to other nodes that the cluster has named, at any site.
     discover_nodes: bool = True
 
     def __post_init__(self) -> None:

@@ -82,12 +82,15 @@ Clock::time_point EndpointSet::update_endpoints(Clock::time_point now) {
   }
   const bool needs_later_endpoints = now - last_probe_all_time_ < kMaxUnusedTimeouts * failover_timeout_;
   bool is_idle = current_index_ == 0 && !should_probe_all;
+  const bool uses_discovered_nodes = needs_discovered_nodes(now);
   bool is_preferred = true;
   for (const int index : candidates_) {
     Endpoint& endpoint = endpoints_[index];
     const bool is_later = !is_preferred;
     is_preferred &= index != current_index_;
-    if (is_unused_fallback(index) || (is_later && endpoint.send_count == 0 && !needs_later_endpoints)) {
+    const bool is_needed =
+        needs_later_endpoints && (uses_discovered_nodes || !endpoint.address.is_discovered);
+    if (is_unused_fallback(index) || (is_later && endpoint.send_count == 0 && !is_needed)) {
       for (const int connection : {index, index + kSecondOffset}) close_unused_stream(connection, now);
       continue;
     }
@@ -96,7 +99,9 @@ Clock::time_point EndpointSet::update_endpoints(Clock::time_point now) {
     if (!is_later || should_probe_all) connect_if_due(index, now);
     const bool is_overdue = has_elapsed(endpoint.unconfirmed_since, probe_interval_, now);
     if (is_preferred || should_probe_all || is_overdue) probe_if_due(index, now);
-    update_second_connection(index, is_overdue, is_current_slow && index == measured_index, now);
+    const bool is_silent = endpoint.is_open() && has_elapsed(endpoint.silent_since, failover_timeout_, now);
+    update_second_connection(index, is_overdue, is_silent || (is_current_slow && index == measured_index),
+                             now);
     is_idle &= endpoint.send_count == 0 && (!endpoint.stream || endpoint.is_open());
   }
   return now +
@@ -110,6 +115,19 @@ bool EndpointSet::is_failed(const Endpoint& endpoint, Clock::time_point now) con
 bool EndpointSet::is_confirming(const Endpoint& endpoint, Clock::time_point now) const {
   return endpoint.is_open() && endpoint.confirmation_time &&
          now - *endpoint.confirmation_time < failover_timeout_;
+}
+
+bool EndpointSet::needs_discovered_nodes(Clock::time_point now) const {
+  const auto is_unreachable = [&](int index) {
+    const Endpoint& endpoint = endpoints_[index];
+    const Endpoint& second = endpoints_[index + kSecondOffset];
+    if (!endpoint.is_open()) return is_failed(endpoint, now);
+    return second.stream && !second.is_open() && now - second.connect_time >= failover_timeout_;
+  };
+  return endpoints_[current_index_].address.is_discovered ||
+         std::all_of(candidates_.begin(), candidates_.begin() + std::ssize(candidates_) / 2, [&](int index) {
+           return endpoints_[index].address.is_discovered || is_unreachable(index);
+         });
 }
 
 bool EndpointSet::is_unused_fallback(int index) const {
@@ -175,9 +193,10 @@ void EndpointSet::choose_current(Clock::time_point now) {
       current.is_open())
     return;
   // Without a connection there is nothing to lose, so an untested endpoint is tried at once.
-  if (choose_first(candidates_.begin() + std::ssize(candidates_) / 2,
-                   [&](const Endpoint& endpoint) { return !is_failed(endpoint, now); }))
-    return;
+  const auto is_untested = [&](const Endpoint& endpoint) {
+    return !is_failed(endpoint, now) && (!endpoint.address.is_discovered || needs_discovered_nodes(now));
+  };
+  if (choose_first(candidates_.begin() + std::ssize(candidates_) / 2, is_untested)) return;
   choose_first(end, [](const Endpoint& endpoint) { return endpoint.is_open(); });
 }
 
@@ -196,11 +215,12 @@ void EndpointSet::end_stream_if_stalled(int index, Clock::time_point now) {
   }
 }
 
-void EndpointSet::update_second_connection(int index, bool is_overdue, bool is_slow, Clock::time_point now) {
+void EndpointSet::update_second_connection(int index, bool is_overdue, bool is_required,
+                                           Clock::time_point now) {
   const int second_index = index + kSecondOffset;
-  if (endpoints_[index].long_transfer_count == 0 && !is_slow) {
+  if (endpoints_[index].long_transfer_count == 0 && !is_required) {
     if (endpoints_[second_index].stream) record_stream_end(second_index, grpc::Status::OK, now);
-  } else if (is_overdue || is_slow) {
+  } else if (is_overdue || is_required) {
     end_stream_if_stalled(second_index, now);
     connect_if_due(second_index, now);
     probe_if_due(second_index, now);

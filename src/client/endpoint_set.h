@@ -17,6 +17,9 @@
 // as the fastest one's, plus a fifth of the failover timeout. The current one must also be slow on a second
 // connection, because its probes queue behind the client's own requests. It is left after a whole timeout,
 // and avoided until it has not been slow for two.
+//
+// Discovered nodes are used only once no other endpoint accepts a connection. A second connection tests that
+// for one that is silent.
 #pragma once
 
 #include <memory>
@@ -109,6 +112,7 @@ class EndpointSet {
 
   bool is_failed(const Endpoint& endpoint, Clock::time_point now) const;
   bool is_confirming(const Endpoint& endpoint, Clock::time_point now) const;
+  bool needs_discovered_nodes(Clock::time_point now) const;
   bool is_unused_fallback(int index) const;
   bool is_transferring(int index, Clock::time_point now) const;
   void close_unused_stream(int index, Clock::time_point now);
@@ -117,7 +121,7 @@ class EndpointSet {
   bool mark_slow_endpoints(Clock::time_point now);
   void choose_current(Clock::time_point now);
   void end_stream_if_stalled(int index, Clock::time_point now);
-  void update_second_connection(int index, bool is_overdue, bool is_slow, Clock::time_point now);
+  void update_second_connection(int index, bool is_overdue, bool is_required, Clock::time_point now);
   void connect_if_due(int index, Clock::time_point now);
   void probe_if_due(int index, Clock::time_point now);
   void retire_stream(Endpoint& endpoint);

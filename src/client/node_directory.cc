@@ -124,7 +124,9 @@ std::optional<std::vector<NodeAddress>> NodeDirectory::take_changed_addresses() 
     if (resolution_[endpoint].size() < 2) continue;
     for (const std::string& target : resolution_[endpoint]) add_address({target, endpoint});
   }
-  for (const std::string& target : discovered_targets_) add_address({target});
+  for (const std::string& target : discovered_targets_) {
+    if (std::ranges::count(endpoints_, target) == 0) add_address({.target = target, .is_discovered = true});
+  }
   return addresses;
 }
 

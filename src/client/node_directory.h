@@ -19,6 +19,8 @@ struct NodeAddress {
   std::string target;
   // The endpoint whose host has resolved to that of `target`, or empty. The certificate must name its host.
   std::string authority;
+  // Only the cluster has named it.
+  bool is_discovered = false;
 
   bool operator==(const NodeAddress&) const = default;
 };

@@ -5,7 +5,7 @@ from concurrent.futures import ThreadPoolExecutor
 import pytest
 from local_cluster import LocalCluster
 
-from tideline import Client, Transaction
+from tideline import Client, ClientOptions, Transaction
 
 
 @pytest.mark.parametrize("fault", ["kill", "pause", "isolate"])
@@ -26,3 +26,12 @@ def test_requests_survive_fault_of_preferred_node(cluster: LocalCluster, client:
     cluster.run_command("cluster", "up")
     result = client.execute(Transaction().get("virginia/counts", fault).get("oregon/counts", fault))
     assert result.require_commit().values == {0: 1201, 1: 201}
+
+
+def test_client_with_one_endpoint_survives_its_pause(cluster: LocalCluster) -> None:
+    increment = Transaction().add("tokyo/counts", "discovery", 1)
+    with Client(cluster.endpoints[0], ClientOptions(timeout=120)) as client:
+        client.execute(increment).require_commit()
+        cluster.run_command("cluster", "fault", "pause", "virginia")
+        client.execute(increment).require_commit()
+    cluster.run_command("cluster", "up")
