@@ -225,6 +225,10 @@ class Dispatcher:
         elif outcome == proto.ID_CONFLICT:
             self._end_request(request, request.decode_conflict(answer))
         elif outcome == proto.INVALID:
+            # A node of another release may have accepted an earlier send.
+            if request.has_writes and request.counts.abort_count + 1 < request.counts.send_count:
+                message = f"a resend is invalid: {answer.error_message}"
+                return self._end_request(request, request.make_unknown(message))
             self._end_invalid(request, answer.error_message)
         elif outcome == proto.ABORTED:
             self._handle_abort(request, answer)

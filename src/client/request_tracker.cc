@@ -205,6 +205,10 @@ void RequestTracker::handle_final_answer(Request& request, const AnswerBatch& ba
       result_.token = answer.token;
       return deliver_result(request);
     case v1::INVALID:
+      // A node of another release may have accepted an earlier send.
+      if (request.has_writes && request.counts.abort_count + 1 < request.counts.send_count)
+        return end_request(request, Outcome::kUnknown,
+                           "a resend is invalid: " + std::string(answer.error_message));
       return end_request(request, Outcome::kInvalid, answer.error_message);
     case v1::ABORTED:
       return handle_abort(request, answer, now);

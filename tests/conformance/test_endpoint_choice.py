@@ -67,7 +67,6 @@ def test_failover_lasts_until_the_node_confirms_again(client, start_node, state)
     wait_until_used(client, first)
 
 
-@pytest.mark.libraries("go", "typescript", "java")
 def test_slow_node_is_left_until_it_recovers(client, start_node):
     first, second = start_node(), start_node()
     connect_to_first(client, first, second)
@@ -134,7 +133,6 @@ def test_reused_address_gets_no_send(client, start_node):
     assert "staging" in result.message
 
 
-@pytest.mark.libraries("go", "typescript", "java")
 def test_client_learns_the_other_nodes(client, start_node):
     first, second = start_node(), start_node()
     for name, node in (("virginia-0", first), ("ohio-0", second)):
@@ -146,7 +144,6 @@ def test_client_learns_the_other_nodes(client, start_node):
     wait_until_used(client, second)
 
 
-@pytest.mark.libraries("go", "typescript", "java")
 def test_each_address_of_a_name_is_an_endpoint(installation, driver_command, start_node, tmp_path):
     nodes = [start_node(host="127.0.0.2")]
     nodes.append(start_node(host="127.0.0.3", port=nodes[0].port))

@@ -84,7 +84,6 @@ def test_request_is_aborted_only_if_no_send_can_commit(client, start_node, first
     assert (result.cause, result.retry_after_ms) == (proto.CAUSE_DISK_FULL, LAST_REFUSAL.retry_after_ms)
 
 
-@pytest.mark.libraries("go", "typescript", "java")
 def test_invalid_resend_does_not_settle_an_unknown_send(client, start_node):
     client.connect(start_node([UNKNOWN], [INVALID]))
     assert client.execute(DEPOSIT).outcome == "unknown"
