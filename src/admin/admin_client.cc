@@ -8,11 +8,8 @@
 #include <set>
 #include <thread>
 
-#include "base/throw_on_error.h"
-#include "config/files.h"
+#include "admin/admin_credentials.h"
 #include "config/units.h"
-#include "net/certificates.h"
-#include "net/tls_context.h"
 #include "rpc/metadata_keys.h"
 
 namespace tideline {
@@ -26,17 +23,6 @@ constexpr Duration kResendInterval = std::chrono::seconds(1);
 // Several times what an epoch needs to reach every store, at the longest round trip between two regions.
 constexpr Duration kCatchUpTimeout = std::chrono::seconds(2);
 constexpr size_t kMaxReportedCauseCount = 4;
-
-std::shared_ptr<grpc::ChannelCredentials> make_credentials(const std::filesystem::path& tls_directory,
-                                                           const std::string& identity) {
-  if (tls_directory.empty()) return grpc::InsecureChannelCredentials();
-  const TlsFiles files =
-      get_tls_files(tls_directory, {CertificateRole::kAdmin, identity.empty() ? "admin" : identity});
-  // gRPC would trust the authorities of the system in place of an empty file.
-  throw_on_error(net::load_tls_context(files).status());
-  return grpc::SslCredentials(
-      {read_file(files.ca_certificate), read_file(files.private_key), read_file(files.certificate)});
-}
 
 // Throws if `result` is a failure that a repeated request would meet again.
 void check_not_refused(const grpc::Status& result, const NodeReport& node) {
@@ -176,7 +162,7 @@ bool ReplicaComparison::are_equal() const {
 AdminClient::AdminClient(const ClusterConfig& config, const std::string& identity)
     : cluster_id_(config.cluster_id),
       topology_(config.make_topology()),
-      credentials_(make_credentials(config.tls_directory, identity)) {
+      credentials_(make_admin_credentials(config.tls_directory, identity)) {
   for (const NodeConfig& node : config.nodes) {
     nodes_.push_back({node.name, config.sites[node.site].name, node.client.advertised.to_string()});
   }
@@ -184,7 +170,7 @@ AdminClient::AdminClient(const ClusterConfig& config, const std::string& identit
 
 AdminClient::AdminClient(const std::vector<std::string>& endpoints,
                          const std::filesystem::path& tls_directory, const std::string& identity)
-    : credentials_(make_credentials(tls_directory, identity)) {
+    : credentials_(make_admin_credentials(tls_directory, identity)) {
   for (const std::string& endpoint : endpoints) nodes_.push_back({endpoint, "", endpoint});
 }
 

@@ -1,0 +1,19 @@
+// How a command authenticates as an admin. `identity` names its certificate; empty means "admin". An empty
+// `tls_directory` means no TLS.
+#pragma once
+
+#include <grpcpp/security/credentials.h>
+
+#include <filesystem>
+
+#include "tideline/options.h"
+
+namespace tideline {
+
+std::optional<client::TlsOptions> find_admin_tls_options(const std::filesystem::path& tls_directory,
+                                                         const std::string& identity);
+// Throws std::runtime_error if a file is missing or invalid.
+std::shared_ptr<grpc::ChannelCredentials> make_admin_credentials(const std::filesystem::path& tls_directory,
+                                                                 const std::string& identity);
+
+}  // namespace tideline

@@ -1,0 +1,30 @@
+#include "server/stop_signals.h"
+
+#include <cstring>
+
+#include "server/logging.h"
+
+namespace tideline {
+
+sigset_t configure_signals() {
+  // The write that raises one of these then fails with an error, which names the cause.
+  for (const int signal_number : {SIGPIPE, SIGXFSZ}) std::signal(signal_number, SIG_IGN);
+  sigset_t signals;
+  sigemptyset(&signals);
+  for (const int signal_number : {SIGTERM, SIGINT, SIGHUP, SIGUSR1, SIGUSR2, SIGALRM})
+    sigaddset(&signals, signal_number);
+  pthread_sigmask(SIG_BLOCK, &signals, nullptr);
+  return signals;
+}
+
+// Log rotation and certificate tools send the other signals, whose default action would kill the node.
+int wait_for_stop_signal(const sigset_t& signals) {
+  while (true) {
+    int signal_number = 0;
+    sigwait(&signals, &signal_number);
+    if (signal_number == SIGTERM || signal_number == SIGINT) return signal_number;
+    log_event("signal ignored", {{"signal", sigabbrev_np(signal_number)}});
+  }
+}
+
+}  // namespace tideline
