@@ -1,0 +1,92 @@
+#include "archive/backup/archiver.h"
+
+#include <spdlog/spdlog.h>
+
+#include "archive/archive_error.h"
+#include "archive/backup/shard_archiver.h"
+#include "archive/maintenance/prune.h"
+#include "archive/tasks.h"
+#include "base/clock.h"
+#include "server/logging.h"
+
+namespace tideline::archive {
+namespace {
+
+constexpr Duration kRetryDelay = std::chrono::milliseconds(500);
+constexpr Duration kWarningInterval = std::chrono::seconds(10);
+constexpr Duration kDrainTimeout = std::chrono::seconds(5);
+constexpr Duration kMinPruneInterval = std::chrono::seconds(1);
+
+// Returns a task that retries `task` after an exception, and logs one of those per kWarningInterval.
+TaskLoop::Task retry_failures(const std::string& activity, const TaskLoop::Task& task) {
+  const auto next_warning_time = std::make_shared<std::atomic<Time>>();
+  return [=](size_t index, const std::stop_token& stop_token) {
+    try {
+      return task(index, stop_token);
+    } catch (const std::runtime_error& error) {
+      const Time now = read_monotonic_clock();
+      Time due_time = *next_warning_time;
+      if (!stop_token.stop_requested() && now >= due_time &&
+          next_warning_time->compare_exchange_strong(due_time, now + kWarningInterval))
+        spdlog::warn("cannot {}, and will retry: {}", activity, error.what());
+      return kRetryDelay;
+    }
+  };
+}
+
+// Archives every transaction that is confirmed by now, as far as the cluster still answers.
+void drain_logs(const ReplicaClient& client, std::deque<ShardArchiver>& shards) {
+  uint64_t clock = 0;
+  try {
+    clock = client.read_fresh_clock(kDrainTimeout);
+  } catch (const UnavailableError& error) {
+    spdlog::warn("stopping without the last transactions: {}", error.what());
+  }
+  const Time deadline = read_monotonic_clock() + kDrainTimeout;
+  run_in_parallel(shards.size(), kRequestThreadCount, [&](size_t index) {
+    if (!shards[index].drain_log(clock, deadline))
+      spdlog::warn("stopping without the last transactions of shard {}", shards[index].get_shard());
+  });
+}
+
+}  // namespace
+
+void run_archiver(ReplicaClient& client, Archive& archive, const ArchiverOptions& options,
+                  const std::function<void()>& wait_for_stop) {
+  const Topology& topology = client.get_topology();
+  Spool spool(options.spool_directory, options.max_spool_bytes, archive, topology);
+  std::deque<ShardArchiver> shards;
+  for (ShardId shard = 0; shard < topology.shards.size(); ++shard) {
+    if (std::ranges::any_of(options.nodes,
+                            [&](NodeId node) { return topology.find_replica_index(shard, node) >= 0; }))
+      shards.emplace_back(options, client, archive, spool, shard);
+  }
+  log_event("archiving", {{"url", archive.get_location().url}, {"shard_count", shards.size()}});
+
+  const auto spool_log = [&](size_t index, const std::stop_token&) { return shards[index].spool_log(); };
+  const auto upload_log = [&](size_t index, const std::stop_token&) { return shards[index].upload_log(); };
+  const auto renew_base = [&](size_t index, const std::stop_token& stop_token) {
+    return shards[index].renew_base(stop_token);
+  };
+  const auto prune_objects = [&](size_t, const std::stop_token& stop_token) {
+    const PruneResult result =
+        prune_archive(archive, {.keep_period = options.keep_period, .stop_token = stop_token});
+    if (result.removed_object_count > 0) log_event("pruned", {{"object_count", result.removed_object_count}});
+    // Objects become obsolete one base at a time.
+    return std::max(options.base_interval, kMinPruneInterval);
+  };
+  {
+    const TaskLoop spool_loop(shards.size(), kRequestThreadCount, retry_failures("copy the log", spool_log));
+    const TaskLoop upload_loop(shards.size(), kRequestThreadCount,
+                               retry_failures("upload the log", upload_log));
+    const TaskLoop base_loop(shards.size(), kTableThreadCount, retry_failures("upload a base", renew_base));
+    // A prune lists the whole archive, so only the archivers of one shard do it.
+    const size_t prune_task_count = !shards.empty() && shards.front().get_shard() == 0 ? 1 : 0;
+    const TaskLoop prune_loop(prune_task_count, 1, retry_failures("prune", prune_objects));
+    wait_for_stop();
+  }
+  drain_logs(client, shards);
+  log_event("stopped");
+}
+
+}  // namespace tideline::archive

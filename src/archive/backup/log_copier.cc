@@ -1,0 +1,96 @@
+#include "archive/backup/log_copier.h"
+
+#include <absl/cleanup/cleanup.h>
+#include <spdlog/spdlog.h>
+
+#include "archive/archive_error.h"
+#include "base/clock.h"
+
+namespace tideline::archive {
+namespace {
+
+constexpr size_t kMaxObjectBytes = size_t{8} << 20;
+
+// Returns the time until the shard's next multiple of `period`. Shards have different phases, so that their
+// requests and syncs do not come in bursts.
+Duration get_delay_to_tick(ShardId shard, Duration period) {
+  const Duration phase = period * (int{shard} * 618 % 1000) / 1000;
+  return period - (read_monotonic_clock().time_since_epoch() + phase) % period;
+}
+
+}  // namespace
+
+Duration LogCopier::copy_epochs() {
+  // After a failure, this bounds the memory, and saves the last epochs of a cluster that is gone.
+  if (open_bytes_ >= kMaxObjectBytes || read_monotonic_clock() >= flush_time_ + 2 * kPollInterval)
+    flush_epochs();
+  if (!cursor_) reposition_cursor();
+
+  std::vector<Epoch> epochs;
+  try {
+    epochs = source_.read_epochs(cursor_->get_last_epoch());
+  } catch (const LogGapError&) {
+    flush_epochs();
+    reposition_cursor();
+    return Duration(0);
+  }
+
+  absl::Cleanup discard_cursor = [this] {
+    cursor_.reset();
+    open_log_.epochs.clear();
+    open_bytes_ = 0;
+  };
+  for (Epoch& epoch : epochs) {
+    if (open_log_.epochs.empty()) open_log_.metadata = cursor_->encode_metadata();
+    cursor_->apply_epoch(epoch);
+    open_bytes_ += epoch.payload->size();
+    open_log_.epochs.push_back(std::move(epoch));
+  }
+  std::move(discard_cursor).Cancel();
+
+  if (read_monotonic_clock() >= flush_time_) flush_epochs();
+  if (!epochs.empty() && cursor_->get_last_epoch().index < source_.get_applied_index()) return Duration(0);
+  return get_delay_to_tick(source_.get_shard(), std::min(kPollInterval, log_interval_));
+}
+
+void LogCopier::flush_epochs() {
+  if (open_log_.epochs.empty()) return;
+  open_log_.name = {source_.get_shard(), open_log_.epochs.front().index, open_log_.epochs.back().index,
+                    compute_resolved_clock()};
+  write_log_(open_log_);
+  open_log_ = {};
+  open_bytes_ = 0;
+  flush_time_ = read_monotonic_clock() + get_delay_to_tick(source_.get_shard(), log_interval_);
+}
+
+void LogCopier::reposition_cursor() {
+  const EpochIndex index = cursor_ ? cursor_->get_last_epoch().index : 0;
+  std::optional<LogCursor> archived_end = read_archived_end(index);
+  const bool is_archived = archived_end.has_value();
+  cursor_ = is_archived ? *std::move(archived_end) : source_.read_current_state();
+  open_log_.follows_gap = !is_archived;
+  if (!is_archived && index > 0) {
+    spdlog::warn("shard {} has a gap in the archive, because its replicas no longer have epoch {}",
+                 source_.get_shard(), index + 1);
+  }
+}
+
+std::optional<LogCursor> LogCopier::read_archived_end(EpochIndex index) const {
+  std::optional<LogCursor> cursor;
+  for (const Archive* archive : archives_) {
+    const std::optional<LogName> name = archive->find_last_log(source_.get_shard());
+    if (!name || name->last_index <= index) continue;
+    try {
+      const LogObject log = archive->read_log(*name);
+      cursor.emplace(name->first_index - 1, log.metadata);
+      for (const Epoch& epoch : log.epochs) cursor->apply_epoch(epoch);
+      index = name->last_index;
+    } catch (const DamagedObjectError& error) {
+      // Old damage must not prevent new backups.
+      spdlog::warn("{}", error.what());
+    }
+  }
+  return cursor;
+}
+
+}  // namespace tideline::archive

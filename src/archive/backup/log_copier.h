@@ -1,0 +1,51 @@
+// Cuts the live log of one shard into log objects.
+#pragma once
+
+#include <functional>
+
+#include "archive/format/archive.h"
+#include "archive/log/replica_source.h"
+
+namespace tideline::archive {
+
+class LogCopier {
+ public:
+  // Well below AppliedEpochCache::kRetention, so that the nodes answer from memory.
+  static constexpr Duration kPollInterval = std::chrono::milliseconds(500);
+
+  // It continues after the last object in any of `archives`. If there is none, or if the replicas no longer
+  // have the next epoch, it starts at their current state. If `write_log` throws, a later call repeats it.
+  LogCopier(ReplicaSource source, std::vector<const Archive*> archives, Duration log_interval,
+            std::function<void(const LogObject&)> write_log)
+      : source_(std::move(source)),
+        archives_(std::move(archives)),
+        log_interval_(log_interval),
+        write_log_(std::move(write_log)) {}
+
+  // Reads one batch of epochs, and writes an object if it is due. Returns the delay before the next call.
+  Duration copy_epochs();
+  // Writes the epochs that have been read.
+  void flush_epochs();
+
+  EpochIndex get_applied_index() const { return source_.get_applied_index(); }
+  // Covers the epochs that have been read.
+  uint64_t compute_resolved_clock() const { return cursor_ ? cursor_->compute_resolved_clock() : 0; }
+
+ private:
+  // Moves the cursor forward, to where the replicas are expected to continue.
+  void reposition_cursor();
+  // Returns the end of the archived log, if it is readable and after `index`.
+  std::optional<LogCursor> read_archived_end(EpochIndex index) const;
+
+  ReplicaSource source_;
+  const std::vector<const Archive*> archives_;
+  const Duration log_interval_;
+  const std::function<void(const LogObject&)> write_log_;
+  // At the end of open_log_.
+  std::optional<LogCursor> cursor_;
+  LogObject open_log_;
+  size_t open_bytes_ = 0;
+  Time flush_time_;
+};
+
+}  // namespace tideline::archive

@@ -1,0 +1,15 @@
+// Clocks, which count microseconds since the Unix epoch, as operators read and write them.
+#pragma once
+
+#include <cstdint>
+#include <string>
+#include <string_view>
+
+namespace tideline::archive {
+
+// Returns RFC 3339 in UTC, with all six decimals.
+std::string format_clock(uint64_t clock);
+// Accepts an RFC 3339 time, or a token of the cluster `cluster_id` in hexadecimal.
+uint64_t parse_instant(const std::string& text, std::string_view cluster_id);
+
+}  // namespace tideline::archive

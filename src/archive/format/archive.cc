@@ -1,0 +1,156 @@
+#include "archive/format/archive.h"
+
+#include "archive/archive_error.h"
+#include "storage/io/checksum.h"
+
+namespace tideline::archive {
+namespace {
+
+void check_payload(bool is_valid, const std::string& name) {
+  if (!is_valid)
+    throw_error<DamagedObjectError>("the archive's object {:?} is damaged: its content is malformed", name);
+}
+
+template <typename Name>
+std::vector<Name> parse_names(const std::vector<ObjectInfo>& objects) {
+  std::vector<Name> names;
+  for (const ObjectInfo& object : objects) {
+    if (const std::optional<Name> name = Name::parse_name(object.name)) names.push_back(*name);
+  }
+  return names;
+}
+
+}  // namespace
+
+Archive::Archive(const ArchiveLocation& location)
+    : location_(location), store_(open_object_store(location.url)) {
+  if (!load_cluster()) throw_error("{} holds no archive", location.url);
+}
+
+Archive::Archive(const ArchiveLocation& location, const std::string& cluster_id, const Topology& topology)
+    : location_(location), store_(open_object_store(location.url)), cluster_id_(cluster_id) {
+  const ShardMap shard_map = ShardMap::from_topology(topology);
+  if (!load_cluster()) {
+    write_payload(kClusterName, encode(shard_map));
+    load_cluster();
+  }
+  if (cluster_id_ != cluster_id)
+    throw_error("{} belongs to cluster {:?}, not {:?}; each cluster needs its own", location.url, cluster_id_,
+                cluster_id);
+  if (shard_map_ != shard_map)
+    throw_error("{} belongs to a cluster with the same id, but other shards or prefixes", location.url);
+}
+
+bool Archive::load_cluster() {
+  // The list comes first, because another process may be creating the archive.
+  const bool has_bases = !list_bases(0).empty();
+  std::optional<std::string> bytes = store_->read_object(kClusterName);
+  if (!bytes && has_bases)
+    throw_error<DamagedObjectError>("the archive is incomplete: its object {:?} is missing", kClusterName);
+  if (!bytes) return false;
+  const OpenedObject object = open_object(kClusterName, std::move(*bytes), location_.key);
+  cluster_id_ = object.cluster_id;
+  check_payload(decode(object.payload, shard_map_) && shard_map_.shard_count > 0, kClusterName);
+  return true;
+}
+
+std::string Archive::read_payload(const std::string& name) const {
+  std::optional<std::string> bytes = store_->read_object(name);
+  if (!bytes) throw_error<DamagedObjectError>("the archive is incomplete: its object {:?} is missing", name);
+  OpenedObject object = open_object(name, std::move(*bytes), location_.key);
+  if (object.cluster_id != cluster_id_)
+    throw_error<DamagedObjectError>("the archive's object {:?} belongs to cluster {:?}, not {:?}", name,
+                                    object.cluster_id, cluster_id_);
+  return std::move(object.payload);
+}
+
+void Archive::write_payload(const std::string& name, std::string payload) {
+  const std::string bytes = seal_object(name, {cluster_id_, std::move(payload)}, location_.key);
+  store_->write_object(name, bytes);
+  written_bytes_ += bytes.size();
+}
+
+std::vector<LogName> Archive::list_logs(ShardId shard, EpochIndex min_last_index) const {
+  // No first_index is 0, so this name precedes all others with that last_index.
+  const std::string start_after = LogName{shard, 0, min_last_index}.format_name();
+  return parse_names<LogName>(store_->list_objects(format_shard_prefix(kLogPrefix, shard), start_after));
+}
+
+std::optional<LogName> Archive::find_last_log(ShardId shard) const {
+  // The log usually continues after the last base, which saves listing all of it.
+  const std::vector<BaseName> bases = list_bases(shard);
+  std::vector<LogName> logs = bases.empty() ? std::vector<LogName>() : list_logs(shard, bases.back().index);
+  if (logs.empty()) logs = list_logs(shard);
+  return logs.empty() ? std::nullopt : std::optional(logs.back());
+}
+
+LogObject Archive::read_log(const LogName& name) const {
+  const std::string payload = read_payload(name.format_name());
+  Decoder decoder(payload);
+  LogObject log{name};
+  bool is_valid = decoder.read(log.follows_gap, log.metadata);
+  for (EpochIndex index = name.first_index; is_valid && index <= name.last_index; ++index) {
+    Term term = 0;
+    std::string_view bytes;
+    is_valid = decoder.read(term, bytes);
+    log.epochs.push_back({index, term, std::make_shared<const std::string>(bytes)});
+  }
+  check_payload(is_valid && decoder.is_empty(), name.format_name());
+  return log;
+}
+
+void Archive::write_log(const LogObject& log) {
+  std::string payload = encode(log.follows_gap, log.metadata);
+  for (const Epoch& epoch : log.epochs) append_encoded(payload, epoch.term, *epoch.payload);
+  write_payload(log.name.format_name(), std::move(payload));
+}
+
+std::vector<BaseName> Archive::list_bases(ShardId shard) const {
+  return parse_names<BaseName>(store_->list_objects(format_shard_prefix(kBasePrefix, shard)));
+}
+
+BaseObject Archive::read_base(const BaseName& name) const {
+  const std::string payload = read_payload(name.format_name());
+  BaseObject base{name};
+  std::string_view manifest;
+  check_payload(decode(payload, base.source_node, manifest) && decode_manifest(manifest, base.manifest) &&
+                    base.manifest.index == name.index,
+                name.format_name());
+  return base;
+}
+
+std::optional<BaseObject> Archive::read_last_base(ShardId shard) const {
+  const std::vector<BaseName> bases = list_bases(shard);
+  try {
+    return bases.empty() ? std::nullopt : std::optional(read_base(bases.back()));
+  } catch (const DamagedObjectError&) {
+    return std::nullopt;
+  }
+}
+
+void Archive::write_base(const BaseObject& base) {
+  write_payload(base.name.format_name(), encode(base.source_node, encode_manifest(base.manifest)));
+}
+
+std::vector<ObjectInfo> Archive::list_tables() const {
+  std::vector<ObjectInfo> tables = store_->list_objects(kTablePrefix);
+  std::erase_if(tables, [](const ObjectInfo& object) { return !is_table_name(object.name); });
+  return tables;
+}
+
+std::string Archive::read_table(const TableInfo& table) const {
+  std::string bytes = read_payload(format_table_name(table));
+  check_payload(bytes.size() == table.size && extend_crc64(0, bytes) == table.checksum,
+                format_table_name(table));
+  return bytes;
+}
+
+std::vector<uint64_t> Archive::list_clocks(const std::string& prefix) const {
+  std::vector<uint64_t> clocks;
+  for (const ObjectInfo& object : store_->list_objects(prefix)) {
+    if (const std::optional<uint64_t> clock = parse_clock_name(prefix, object.name)) clocks.push_back(*clock);
+  }
+  return clocks;
+}
+
+}  // namespace tideline::archive

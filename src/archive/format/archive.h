@@ -1,0 +1,66 @@
+// Reads and writes the objects of one cluster's archive.
+#pragma once
+
+#include <atomic>
+
+#include "archive/format/envelope.h"
+#include "archive/format/objects.h"
+#include "archive/store/object_store.h"
+
+namespace tideline::archive {
+
+struct ArchiveLocation {
+  std::string url;
+  std::optional<EncryptionKey> key;
+};
+
+// Thread-safe. A read throws DamagedObjectError unless the object exists, is intact and is of this cluster.
+class Archive {
+ public:
+  // Opens an existing archive.
+  explicit Archive(const ArchiveLocation& location);
+  // Creates the archive unless it exists. Refuses that of another cluster.
+  Archive(const ArchiveLocation& location, const std::string& cluster_id, const Topology& topology);
+
+  const ArchiveLocation& get_location() const { return location_; }
+  const std::string& get_cluster_id() const { return cluster_id_; }
+  const ShardMap& get_shard_map() const { return shard_map_; }
+  ObjectStore& get_store() const { return *store_; }
+  // Counts the writes of this instance.
+  uint64_t get_written_bytes() const { return written_bytes_; }
+
+  // Returns the objects that end at or after `min_last_index`, ordered by last_index.
+  std::vector<LogName> list_logs(ShardId shard, EpochIndex min_last_index = 0) const;
+  std::optional<LogName> find_last_log(ShardId shard) const;
+  LogObject read_log(const LogName& name) const;
+  void write_log(const LogObject& log);
+
+  // Ordered by index.
+  std::vector<BaseName> list_bases(ShardId shard) const;
+  BaseObject read_base(const BaseName& name) const;
+  // Returns none if there is no base, or if the last one is damaged.
+  std::optional<BaseObject> read_last_base(ShardId shard) const;
+  // Its tables must have been written.
+  void write_base(const BaseObject& base);
+
+  std::vector<ObjectInfo> list_tables() const;
+  std::string read_table(const TableInfo& table) const;
+
+  // `prefix` is kBackupPrefix or kUnusedPrefix. The result is ascending.
+  std::vector<uint64_t> list_clocks(const std::string& prefix) const;
+
+  std::string read_payload(const std::string& name) const;
+  void write_payload(const std::string& name, std::string payload);
+
+ private:
+  // Returns false if there is no archive at the location.
+  bool load_cluster();
+
+  const ArchiveLocation location_;
+  const std::unique_ptr<ObjectStore> store_;
+  std::string cluster_id_;
+  ShardMap shard_map_;
+  std::atomic<uint64_t> written_bytes_ = 0;
+};
+
+}  // namespace tideline::archive

@@ -1,0 +1,90 @@
+// The names and the payloads of an archive's objects. The names alone tell which clocks are restorable.
+#pragma once
+
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "model/topology.h"
+#include "ports/log.h"
+#include "storage/table/manifest.h"
+
+namespace tideline::archive {
+
+constexpr char kClusterName[] = "cluster";
+constexpr char kLogPrefix[] = "log/";
+constexpr char kBasePrefix[] = "base/";
+constexpr char kTablePrefix[] = "table/";
+// Followed by the clock that a completed `tideline backup` has made restorable. The payload is empty.
+constexpr char kBackupPrefix[] = "backup/";
+// Followed by the time of a prune. The payload lists the tables that no base named then.
+constexpr char kUnusedPrefix[] = "unused/";
+
+// The payload of kClusterName: how the cluster maps partitions to shards.
+struct ShardMap {
+  struct Route {
+    std::string prefix;
+    std::vector<ShardId> shards;
+
+    bool operator==(const Route&) const = default;
+    TIDELINE_FIELDS(prefix, shards)
+  };
+
+  static ShardMap from_topology(const Topology& topology);
+
+  uint16_t shard_count = 0;
+  std::vector<Route> routes;
+
+  bool operator==(const ShardMap&) const = default;
+  TIDELINE_FIELDS(shard_count, routes)
+};
+
+// Names consecutive epochs of one shard. Names are ordered by last_index.
+struct LogName {
+  // Returns none if `name` is not of this kind.
+  static std::optional<LogName> parse_name(const std::string& name);
+  std::string format_name() const;
+
+  ShardId shard = 0;
+  EpochIndex first_index = 0;
+  EpochIndex last_index = 0;
+  // The shard's resolved clock after the last epoch.
+  uint64_t resolved_clock = 0;
+};
+
+struct LogObject {
+  LogName name;
+  // Its writer has not read the previous epoch, so the archive may lack that without being damaged.
+  bool follows_gap = false;
+  // An encoded CheckpointMetadata before the first epoch.
+  std::string metadata;
+  std::vector<Epoch> epochs;
+};
+
+// Names a base, which is a checkpoint of one shard. Names are ordered by index.
+struct BaseName {
+  static std::optional<BaseName> parse_name(const std::string& name);
+  std::string format_name() const;
+
+  ShardId shard = 0;
+  EpochIndex index = 0;
+  // The logged clock at `index`. No row of the base has a higher one.
+  uint64_t clock = 0;
+};
+
+struct BaseObject {
+  BaseName name;
+  // The node whose replica has written the tables.
+  std::string source_node;
+  Manifest manifest;
+};
+
+// `kind_prefix` is kLogPrefix or kBasePrefix.
+std::string format_shard_prefix(std::string_view kind_prefix, ShardId shard);
+std::string format_table_name(const TableInfo& table);
+bool is_table_name(const std::string& name);
+// `prefix` is kBackupPrefix or kUnusedPrefix.
+std::string format_clock_name(std::string_view prefix, uint64_t clock);
+std::optional<uint64_t> parse_clock_name(std::string_view prefix, const std::string& name);
+
+}  // namespace tideline::archive

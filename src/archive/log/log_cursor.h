@@ -1,0 +1,50 @@
+// Decodes a shard's log outside a node, as a follower does. It does no I/O.
+#pragma once
+
+#include "protocol/records/log_state.h"
+#include "protocol/records/term_history.h"
+
+namespace tideline::archive {
+
+// Returns the identity of `epoch`. Throws unless its header continues `previous`.
+EpochIdentity identify_epoch(const EpochIdentity& previous, const Epoch& epoch);
+
+// The state of a log after one of its epochs.
+class LogCursor {
+ public:
+  // `metadata` is the encoded CheckpointMetadata at `index`.
+  LogCursor(EpochIndex index, const std::string& metadata);
+  // Returns the end of a new log whose only epoch, in term 1, has logged `clock`.
+  static LogCursor start_new_log(TermId term_id, uint64_t clock);
+
+  // Applies the next epoch, and passes its confirmed rows to `write_row`. The cursor is unusable if it
+  // throws.
+  void apply_epoch(const Epoch& epoch, LogState::RowWriter write_row);
+  void apply_epoch(const Epoch& epoch);
+
+  const EpochIdentity& get_last_epoch() const { return last_epoch_; }
+  // No row so far has a higher clock.
+  uint64_t get_logged_clock() const { return state_.get_clock(); }
+  // No later transaction has this clock or a lower one. It visits every open record.
+  uint64_t compute_resolved_clock() const;
+  // Returns what the constructor needs to continue here. It has only the last term, and no membership.
+  std::string encode_metadata() const;
+
+ private:
+  LogCursor() = default;
+
+  LogState state_;
+  EpochIdentity last_epoch_;
+};
+
+// The applied epochs of one shard.
+class EpochSource {
+ public:
+  virtual ~EpochSource() = default;
+
+  // Returns some of the epochs that follow `after`, or none if the source ends there. Throws LogGapError if
+  // it has only later ones.
+  virtual std::vector<Epoch> read_epochs(const EpochIdentity& after) = 0;
+};
+
+}  // namespace tideline::archive

@@ -1,0 +1,32 @@
+#pragma once
+
+#include "archive/log/log_cursor.h"
+#include "archive/log/replica_client.h"
+
+namespace tideline::archive {
+
+// Reads one shard's epochs from whichever of its replicas has them. Methods throw UnavailableError if none
+// answers.
+class ReplicaSource final : public EpochSource {
+ public:
+  // `nodes` are the shard's replicas in order of preference.
+  ReplicaSource(ReplicaClient& client, ShardId shard, std::vector<NodeId> nodes)
+      : client_(client), shard_(shard), nodes_(std::move(nodes)) {}
+
+  ShardId get_shard() const { return shard_; }
+  // Returns the last epoch that any replica has reported as applied.
+  EpochIndex get_applied_index() const { return applied_index_; }
+  // Returns a cursor at the last applied epoch.
+  LogCursor read_current_state();
+  std::vector<Epoch> read_epochs(const EpochIdentity& after) override { return read_batch(after).epochs; }
+
+ private:
+  EpochBatch read_batch(const std::optional<EpochIdentity>& after);
+
+  ReplicaClient& client_;
+  const ShardId shard_;
+  const std::vector<NodeId> nodes_;
+  EpochIndex applied_index_ = 0;
+};
+
+}  // namespace tideline::archive

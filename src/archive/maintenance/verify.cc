@@ -1,0 +1,154 @@
+#include "archive/maintenance/verify.h"
+
+#include <absl/cleanup/cleanup.h>
+
+#include <set>
+
+#include "archive/archive_error.h"
+#include "archive/log/archive_source.h"
+#include "archive/restore/offline_store.h"
+#include "archive/restore/replay.h"
+#include "archive/tasks.h"
+#include "storage/io/checksum.h"
+
+namespace tideline::archive {
+namespace {
+
+class Verifier {
+ public:
+  Verifier(const Archive& archive, const Catalog& catalog, const std::optional<Path>& scratch_directory)
+      : archive_(archive),
+        catalog_(catalog),
+        scratch_directory_(scratch_directory),
+        progress_("verifying", catalog.shards.size(), "shards") {}
+
+  VerifyResult run_checks() {
+    run_check([&] { catalog_.select_newest_clock(); });
+    for (const uint64_t clock : catalog_.backup_clocks) run_check([&] { catalog_.select_bases(clock); });
+    run_in_parallel(catalog_.shards.size(), 2 * kTableThreadCount, [&](size_t index) {
+      const ShardCatalog& shard = catalog_.shards[index];
+      check_bases(shard);
+      check_logs(shard);
+      for (size_t base = 1; scratch_directory_ && base < shard.bases.size(); ++base)
+        run_check([&] { compare_bases(shard, shard.bases[base - 1], shard.bases[base]); });
+      progress_.finish_item();
+    });
+    return {object_count_, compared_base_count_, {problems_.begin(), problems_.end()}};
+  }
+
+ private:
+  // Records the exception of `check` as a problem.
+  void run_check(absl::FunctionRef<void()> check) {
+    try {
+      check();
+    } catch (const std::runtime_error& error) {
+      const std::lock_guard lock(mutex_);
+      problems_.insert(error.what());
+    }
+  }
+
+  void check_bases(const ShardCatalog& shard) {
+    std::set<std::string> checked_tables;
+    const auto check_table = [&](const TableInfo& table) {
+      if (!checked_tables.insert(format_table_name(table)).second) return;
+      ++object_count_;
+      run_check([&] { progress_.add_bytes(archive_.read_table(table).size()); });
+    };
+    for (const BaseName& name : shard.bases) {
+      ++object_count_;
+      run_check([&] {
+        const Manifest manifest = archive_.read_base(name).manifest;
+        visit_table_infos(manifest, check_table);
+        const LogCursor cursor(manifest.index, manifest.metadata);
+        // The source compares the history of the base with that of the log.
+        if (shard.find_resolved_clock(name) > 0)
+          ArchiveSource(archive_, shard.logs).read_epochs(cursor.get_last_epoch());
+      });
+    }
+  }
+
+  void check_logs(const ShardCatalog& shard) {
+    std::map<Term, TermId> term_ids;
+    for (const LogName& name : shard.logs) {
+      // No restore needs it, and a prune may be deleting it.
+      if (!shard.bases.empty() && name.last_index <= shard.bases.front().index) continue;
+      ++object_count_;
+      run_check([&] {
+        const LogObject log = archive_.read_log(name);
+        check_epochs(log, term_ids);
+        const bool needs_previous_epoch =
+            !log.follows_gap && !shard.bases.empty() && name.first_index > shard.bases.front().index + 1;
+        if (needs_previous_epoch &&
+            std::ranges::binary_search(shard.log_ranges, name.first_index, {}, &LogName::first_index))
+          throw_error("the archive is incomplete: the log object before {:?} is missing", name.format_name());
+      });
+    }
+  }
+
+  void check_epochs(const LogObject& log, std::map<Term, TermId>& term_ids) {
+    LogCursor cursor(log.name.first_index - 1, log.metadata);
+    size_t byte_count = 0;
+    for (const Epoch& epoch : log.epochs) {
+      cursor.apply_epoch(epoch);
+      byte_count += epoch.payload->size();
+      const TermId term_id = cursor.get_last_epoch().term_id;
+      if (term_ids.try_emplace(epoch.term, term_id).first->second != term_id)
+        throw_error("the archive's object {:?} is from another history of its shard than the earlier ones",
+                    log.name.format_name());
+    }
+    progress_.add_bytes(byte_count);
+    if (cursor.compute_resolved_clock() != log.name.resolved_clock)
+      throw_error("the archive's object {:?} does not resolve the clock in its name", log.name.format_name());
+  }
+
+  void compare_bases(const ShardCatalog& shard, const BaseName& older, const BaseName& newer) {
+    const auto connects_bases = [&](const LogName& range) {
+      return range.first_index <= older.index + 1 && range.last_index >= newer.index;
+    };
+    if (std::ranges::none_of(shard.log_ranges, connects_bases)) return;
+    if (compute_digest(shard, older, newer.index) != compute_digest(shard, newer, newer.index))
+      throw_error("the rows of {:?} differ from those of {:?} and the log between them", newer.format_name(),
+                  older.format_name());
+    ++compared_base_count_;
+  }
+
+  // Returns a digest of the rows of `base` after the epochs up to `index`.
+  uint64_t compute_digest(const ShardCatalog& shard, const BaseName& base, EpochIndex index) {
+    const Path directory = *scratch_directory_ / fmt::format("tideline-verify-{:016x}", generate_unique_id());
+    const absl::Cleanup remove_directory = [&] {
+      std::error_code ignored_error;
+      std::filesystem::remove_all(directory, ignored_error);
+    };
+    const Manifest manifest = archive_.read_base(base).manifest;
+    download_tables(archive_, manifest, directory, progress_);
+    OfflineStore store(directory, FileOwner(), manifest);
+    LogCursor cursor(manifest.index, manifest.metadata);
+    ArchiveSource source(archive_, shard.logs);
+    replay_to_index(cursor, source, index, [&](const RowKey& key, const Value& value, const RowVersion&) {
+      store.write_row(key, value);
+    });
+    uint64_t digest = 0;
+    store.visit_rows([&](Tree tree, std::string_view key, std::string_view value) {
+      digest = hash_bytes(value, hash_bytes(key, digest + tree));
+    });
+    return digest;
+  }
+
+  const Archive& archive_;
+  const Catalog& catalog_;
+  const std::optional<Path>& scratch_directory_;
+  Progress progress_;
+  std::atomic<size_t> object_count_ = 0;
+  std::atomic<size_t> compared_base_count_ = 0;
+  std::mutex mutex_;
+  std::set<std::string> problems_;
+};
+
+}  // namespace
+
+VerifyResult verify_archive(const Archive& archive, const Catalog& catalog,
+                            const std::optional<Path>& scratch_directory) {
+  return Verifier(archive, catalog, scratch_directory).run_checks();
+}
+
+}  // namespace tideline::archive

@@ -1,0 +1,214 @@
+#include "archive/restore/restore.h"
+
+#include <regex>
+#include <set>
+
+#include "archive/archive_error.h"
+#include "archive/clock_text.h"
+#include "archive/log/archive_source.h"
+#include "archive/restore/offline_store.h"
+#include "archive/restore/replay.h"
+#include "archive/restore/restored_directory.h"
+#include "archive/tasks.h"
+
+namespace tideline::archive {
+namespace {
+
+// The write buffers of all new shards together, while rows are routed to them.
+constexpr size_t kRoutingBufferBytes = size_t{1} << 30;
+// Each thread holds a table, or a write buffer and the memory to sort it.
+constexpr size_t kMemoryBytesPerThread = size_t{1} << 30;
+constexpr size_t kMaxRestoreThreadCount = 16;
+constexpr size_t kMaxIdStemBytes = 32;
+
+const std::regex& get_suffix_pattern() {
+  static const std::regex pattern("-at-([0-9]{1,18})-[0-9a-f]{6}$");
+  return pattern;
+}
+
+size_t choose_thread_count() {
+  return std::clamp<size_t>(
+      std::min<size_t>(count_cores(), get_usable_memory_bytes() / kMemoryBytesPerThread), 1,
+      kMaxRestoreThreadCount);
+}
+
+void check_cluster_id(const Archive& archive, uint64_t clock, const std::string& cluster_id,
+                      bool restores_all_nodes) {
+  const std::string suffix = format_cluster_id_suffix(archive, clock);
+  if (!cluster_id.ends_with(suffix) && (!restores_all_nodes || parse_cluster_id_clock(cluster_id))) {
+    throw_error(
+        "all nodes must be restored from one archive to one instant, so the cluster file must name both. For "
+        "{}, set cluster_id = \"{}{}\" on every node",
+        format_clock(clock),
+        std::regex_replace(cluster_id, get_suffix_pattern(), "").substr(0, kMaxIdStemBytes), suffix);
+  }
+  if (cluster_id == archive.get_cluster_id())
+    throw_error("cluster_id {:?} is that of the archived cluster; a restored cluster needs a new one",
+                cluster_id);
+}
+
+class Restore {
+ public:
+  Restore(const Archive& archive, const Catalog& catalog, uint64_t clock, const ClusterConfig& config,
+          std::vector<NodeId> nodes)
+      : archive_(archive),
+        catalog_(catalog),
+        clock_(clock),
+        bases_(catalog.select_bases(clock)),
+        topology_(config.make_topology()),
+        // Replicas with different term ids would refuse each other.
+        metadata_(
+            LogCursor::start_new_log(static_cast<TermId>(hash_bytes(config.cluster_id, clock)) | 1, clock)
+                .encode_metadata()),
+        nodes_(std::move(nodes)),
+        directories_(config.nodes.size()) {
+    run_in_parallel(nodes_.size(), kRequestThreadCount, [&](size_t index) {
+      directories_[nodes_[index]] = std::make_unique<RestoredDirectory>(config, nodes_[index]);
+    });
+    for (ShardId shard = 0; shard < topology_.shards.size(); ++shard) {
+      if (!list_directories(shard).empty()) shards_.push_back(shard);
+    }
+  }
+
+  void run_restore() {
+    if (archive_.get_shard_map() == ShardMap::from_topology(topology_)) {
+      restore_same_shards();
+    } else {
+      restore_other_shards();
+    }
+    run_in_parallel(nodes_.size(), kRequestThreadCount,
+                    [&](size_t index) { directories_[nodes_[index]]->complete_directory(); });
+    for (const NodeId node : nodes_) directories_[node]->keep_files();
+  }
+
+ private:
+  // Returns the directories that get a replica of the new `shard`. Its store is built in the first.
+  std::vector<const RestoredDirectory*> list_directories(ShardId shard) const {
+    std::vector<const RestoredDirectory*> directories;
+    for (const NodeId node : topology_.shards[shard].replicas) {
+      if (directories_[node] != nullptr) directories.push_back(directories_[node].get());
+    }
+    return directories;
+  }
+
+  // Replaces the checkpoint, and with it the old cluster's terms, members and open records.
+  Manifest reset_checkpoint(Manifest manifest) const {
+    manifest.index = manifest.snapshot_index = 1;
+    manifest.metadata = metadata_;
+    return manifest;
+  }
+
+  // Returns a store in `directory` with the snapshot of the archived `shard`.
+  std::unique_ptr<OfflineStore> load_shard(ShardId shard, const Path& directory, const FileOwner& owner,
+                                           Progress& progress) const {
+    const Manifest manifest = archive_.read_base(bases_[shard]).manifest;
+    download_tables(archive_, manifest, directory, progress);
+    auto store = std::make_unique<OfflineStore>(directory, owner, reset_checkpoint(manifest));
+    LogCursor cursor(manifest.index, manifest.metadata);
+    ArchiveSource source(archive_, catalog_.shards[shard].logs);
+    replay_to_clock(
+        cursor, source, clock_, [&](const RowKey& key, const Value& value) { store->write_row(key, value); },
+        [&](size_t byte_count) { progress.add_bytes(byte_count); });
+    return store;
+  }
+
+  void copy_to_replicas(ShardId shard, std::unique_ptr<OfflineStore> store) const {
+    const Manifest manifest = store->close_store();
+    store.reset();
+    const std::vector<const RestoredDirectory*> directories = list_directories(shard);
+    const Path source = directories.front()->get_store_directory(shard);
+    FileSystem file_system;
+    for (const RestoredDirectory* directory : std::span(directories).subspan(1)) {
+      const Path destination = directory->get_store_directory(shard);
+      create_directory(file_system, destination);
+      visit_table_infos(manifest, [&](const TableInfo& table) {
+        copy_file_durably(get_table_path(source, table.file_id), get_table_path(destination, table.file_id));
+      });
+      OfflineStore(destination, directory->get_owner(), manifest).close_store();
+    }
+  }
+
+  void restore_same_shards() const {
+    Progress progress("restoring", shards_.size(), "shards");
+    run_in_parallel(shards_.size(), choose_thread_count(), [&](size_t index) {
+      const ShardId shard = shards_[index];
+      const RestoredDirectory& directory = *list_directories(shard).front();
+      copy_to_replicas(
+          shard, load_shard(shard, directory.get_store_directory(shard), directory.get_owner(), progress));
+      progress.finish_item();
+    });
+  }
+
+  void restore_other_shards() const {
+    // Null for the shards of other nodes.
+    std::vector<std::unique_ptr<OfflineStore>> stores(topology_.shards.size());
+    const size_t buffer_bytes = std::min(OfflineStore::kDefaultBufferBytes,
+                                         kRoutingBufferBytes / std::max<size_t>(shards_.size(), 1));
+    run_in_parallel(shards_.size(), kRequestThreadCount, [&](size_t index) {
+      const ShardId shard = shards_[index];
+      const RestoredDirectory& directory = *list_directories(shard).front();
+      stores[shard] = std::make_unique<OfflineStore>(
+          directory.get_store_directory(shard), directory.get_owner(), reset_checkpoint({}), buffer_bytes);
+    });
+    route_rows(stores);
+    Progress progress("writing", shards_.size(), "new shards");
+    run_in_parallel(shards_.size(), choose_thread_count(), [&](size_t index) {
+      copy_to_replicas(shards_[index], std::move(stores[shards_[index]]));
+      progress.finish_item();
+    });
+  }
+
+  void route_rows(const std::vector<std::unique_ptr<OfflineStore>>& stores) const {
+    Progress progress("reading", bases_.size(), "archived shards");
+    run_in_parallel(bases_.size(), choose_thread_count(), [&](size_t shard) {
+      const RestoredDirectory& directory = *directories_[nodes_[shard % nodes_.size()]];
+      const Path path = directory.get_scratch_directory() / std::to_string(shard);
+      load_shard(static_cast<ShardId>(shard), path, directory.get_owner(), progress)
+          ->visit_rows([&](Tree tree, std::string_view stored_key, std::string_view encoded_value) {
+            const RowKey key = decode_stored_key(tree, stored_key);
+            Value value;
+            if (!decode(encoded_value, value))
+              throw_error("a table of shard {} has a malformed value", shard);
+            if (const auto& store = stores[topology_.find_shard(key.partition, key.partition_hash)])
+              store->write_row(key, value);
+          });
+      remove_path(path);
+      progress.finish_item();
+    });
+  }
+
+  const Archive& archive_;
+  const Catalog& catalog_;
+  const uint64_t clock_;
+  // Indexed by the archived ShardId.
+  const std::vector<BaseName> bases_;
+  const Topology topology_;
+  // That of every new checkpoint.
+  const std::string metadata_;
+  const std::vector<NodeId> nodes_;
+  // Indexed by NodeId. Null unless the node is in nodes_.
+  std::vector<std::unique_ptr<RestoredDirectory>> directories_;
+  // The new shards that have a replica on one of nodes_.
+  std::vector<ShardId> shards_;
+};
+
+}  // namespace
+
+std::string format_cluster_id_suffix(const Archive& archive, uint64_t clock) {
+  return fmt::format("-at-{}-{:06x}", clock, hash_bytes(archive.get_cluster_id()) >> 40);
+}
+
+std::optional<uint64_t> parse_cluster_id_clock(const std::string& cluster_id) {
+  std::smatch match;
+  if (!std::regex_search(cluster_id, match, get_suffix_pattern())) return std::nullopt;
+  return std::stoull(match[1]);
+}
+
+void restore_nodes(const Archive& archive, const Catalog& catalog, uint64_t clock,
+                   const ClusterConfig& config, const std::vector<NodeId>& nodes) {
+  const std::set<NodeId> distinct_nodes(nodes.begin(), nodes.end());
+  check_cluster_id(archive, clock, config.cluster_id, distinct_nodes.size() == config.nodes.size());
+  Restore(archive, catalog, clock, config, {distinct_nodes.begin(), distinct_nodes.end()}).run_restore();
+}
+
+}  // namespace tideline::archive

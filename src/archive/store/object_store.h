@@ -1,0 +1,53 @@
+// Named, immutable byte strings in a directory or an S3 bucket.
+#pragma once
+
+#include <filesystem>
+#include <memory>
+#include <optional>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "base/time.h"
+
+namespace tideline::archive {
+
+// A write that is interrupted may leave an object with this prefix.
+constexpr char kTemporaryPrefix[] = ".tideline-incomplete/";
+
+struct ObjectInfo {
+  std::string name;
+  uint64_t size = 0;
+  // Since the Unix epoch.
+  Duration modification_time{0};
+};
+
+// Thread-safe. Methods throw std::runtime_error.
+class ObjectStore {
+ public:
+  virtual ~ObjectStore() = default;
+
+  // Creates or replaces the object, atomically and durably.
+  virtual void write_object(const std::string& name, std::string_view bytes) = 0;
+  // These two return none if the object does not exist.
+  virtual std::optional<std::string> read_object(const std::string& name) = 0;
+  virtual std::optional<ObjectInfo> find_object(const std::string& name) = 0;
+  // Returns, in order, the objects whose names start with `prefix`, which ends in a slash, and are greater
+  // than `start_after`.
+  virtual std::vector<ObjectInfo> list_objects(const std::string& prefix,
+                                               const std::string& start_after = "") = 0;
+  // Does nothing if the object does not exist.
+  virtual void remove_object(const std::string& name) = 0;
+};
+
+// `url` is s3://BUCKET/PREFIX, file://PATH or a path. It creates nothing.
+std::unique_ptr<ObjectStore> open_object_store(const std::string& url);
+// Returns a form of `url` that does not depend on the working directory.
+std::string make_absolute_url(const std::string& url);
+
+std::unique_ptr<ObjectStore> open_directory_store(const std::filesystem::path& directory);
+// `location` is BUCKET or BUCKET/PREFIX. The credentials, the region and the endpoint come from the
+// environment.
+std::unique_ptr<ObjectStore> open_s3_store(const std::string& location);
+
+}  // namespace tideline::archive

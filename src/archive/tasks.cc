@@ -1,0 +1,55 @@
+#include "archive/tasks.h"
+
+#include <atomic>
+
+#include "base/clock.h"
+
+namespace tideline::archive {
+
+void run_in_parallel(size_t task_count, size_t thread_count, const std::function<void(size_t)>& run_task) {
+  std::atomic<size_t> next_index = 0;
+  std::atomic<bool> has_failed = false;
+  std::exception_ptr first_error;
+  const auto run_tasks = [&] {
+    try {
+      for (size_t index = next_index++; index < task_count && !has_failed; index = next_index++)
+        run_task(index);
+    } catch (...) {
+      if (!has_failed.exchange(true)) first_error = std::current_exception();
+    }
+  };
+  std::vector<std::jthread> threads;
+  while (threads.size() < std::min(task_count, thread_count)) threads.emplace_back(run_tasks);
+  threads.clear();
+  if (first_error) std::rethrow_exception(first_error);
+}
+
+TaskLoop::TaskLoop(size_t task_count, size_t thread_count, Task task) : task_(std::move(task)) {
+  for (size_t index = 0; index < task_count; ++index) schedule_.emplace(Time(), index);
+  while (threads_.size() < std::min(task_count, thread_count))
+    threads_.emplace_back([this] { run_thread(); });
+}
+
+TaskLoop::~TaskLoop() { stop_source_.request_stop(); }
+
+void TaskLoop::run_thread() {
+  const std::stop_token stop_token = stop_source_.get_token();
+  std::unique_lock lock(mutex_);
+  // There are at least as many tasks as threads, so an idle thread never finds the schedule empty.
+  while (!stop_token.stop_requested()) {
+    const Time due_time = schedule_.begin()->first;
+    if (due_time > read_monotonic_clock()) {
+      schedule_changed_.wait_until(lock, stop_token, due_time,
+                                   [&] { return schedule_.begin()->first < due_time; });
+      continue;
+    }
+    const size_t index = schedule_.extract(schedule_.begin()).value().second;
+    lock.unlock();
+    const Duration delay = task_(index, stop_token);
+    lock.lock();
+    schedule_.emplace(read_monotonic_clock() + delay, index);
+    schedule_changed_.notify_one();
+  }
+}
+
+}  // namespace tideline::archive

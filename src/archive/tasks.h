@@ -1,0 +1,45 @@
+// Runs one task for each index, such as each shard, on a bounded number of threads.
+#pragma once
+
+#include <condition_variable>
+#include <functional>
+#include <mutex>
+#include <set>
+#include <thread>
+#include <vector>
+
+#include "base/time.h"
+
+namespace tideline::archive {
+
+// For tasks that mostly wait for the network.
+constexpr size_t kRequestThreadCount = 16;
+// For tasks that hold a whole table in memory.
+constexpr size_t kTableThreadCount = 4;
+
+// Calls `run_task` once for each index below `task_count`. After an exception it starts no further task, and
+// rethrows it.
+void run_in_parallel(size_t task_count, size_t thread_count, const std::function<void(size_t)>& run_task);
+
+// Repeats each task until it is destroyed. No task runs on two threads at once.
+class TaskLoop {
+ public:
+  // Returns the delay before the task's next run, and must not throw.
+  using Task = std::function<Duration(size_t index, const std::stop_token&)>;
+
+  TaskLoop(size_t task_count, size_t thread_count, Task task);
+  ~TaskLoop();
+
+ private:
+  void run_thread();
+
+  const Task task_;
+  std::mutex mutex_;
+  std::condition_variable_any schedule_changed_;
+  // The next run of each task that is not running.
+  std::set<std::pair<Time, size_t>> schedule_;
+  std::stop_source stop_source_;
+  std::vector<std::jthread> threads_;
+};
+
+}  // namespace tideline::archive
