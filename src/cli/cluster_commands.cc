@@ -1,9 +1,11 @@
 // `tideline cluster up`, `down` and `fault`.
 #include <fmt/core.h>
 
+#include "cli/archive_flags.h"
 #include "cli/commands.h"
 #include "cli/local_cluster_flags.h"
 #include "cli/unit_flags.h"
+#include "cluster/local_archivers.h"
 
 namespace tideline {
 namespace {
@@ -37,6 +39,27 @@ void print_cluster(const LocalCluster& cluster) {
   }
 }
 
+void run_up(const std::string& path, const LocalClusterOptions& options,
+            const std::optional<ArchiveFlags>& archive_flags) {
+  std::vector<std::string> archiver_flags;
+  if (archive_flags) {
+    archiver_flags.push_back("--to=" + archive::make_absolute_url(archive_flags->resolve_location().url));
+    if (!archive_flags->key_file.empty())
+      archiver_flags.push_back("--key-file=" + std::filesystem::absolute(archive_flags->key_file).string());
+  }
+  const auto cluster = LocalCluster::start_in_directory(path, options);
+  const ClusterDirectory directory(path);
+  const FileDescriptor lock = directory.acquire_lock();
+  if (archive_flags) {
+    // An archive that this refuses must not replace the configured one.
+    const archive::Archive archive(archive_flags->resolve_location(), cluster->get_config().cluster_id,
+                                   cluster->get_topology());
+    configure_archivers(directory, archiver_flags);
+  }
+  start_archivers(directory, cluster->get_config());
+  print_cluster(*cluster);
+}
+
 void add_up_command(CLI::App& cluster) {
   auto directory = std::make_shared<std::string>();
   auto options = std::make_shared<LocalClusterOptions>();
@@ -45,7 +68,12 @@ void add_up_command(CLI::App& cluster) {
   add_directory_option(command, *directory);
   add_local_cluster_options(command, *options);
   add_duration_option(command, "--timeout", options->start_timeout, "How long to wait");
-  command.callback([=] { print_cluster(*LocalCluster::start_in_directory(*directory, *options)); });
+  auto archive_flags = std::make_shared<ArchiveFlags>();
+  const CLI::Option* url =
+      archive_flags->add_options(command, "--archive")
+          ->description("From now on, back up continuously to a directory or s3://BUCKET/PREFIX");
+  command.callback(
+      [=] { run_up(*directory, *options, url->empty() ? std::nullopt : std::optional(*archive_flags)); });
 }
 
 void add_down_command(CLI::App& cluster) {

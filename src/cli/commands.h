@@ -20,6 +20,12 @@ void add_data_commands(CLI::App& app);
 void add_execute_command(CLI::App& app);
 // export, sum
 void add_snapshot_commands(CLI::App& app);
+// backup, archiver
+void add_backup_commands(CLI::App& app);
+// restore
+void add_restore_command(CLI::App& app);
+// archive status, archive verify, archive prune
+void add_archive_commands(CLI::App& app);
 // bench, demo
 void add_bench_command(CLI::App& app);
 // chaos

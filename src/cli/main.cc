@@ -18,6 +18,9 @@ int run_program(int argc, char** argv) {
   add_execute_command(app);
   add_snapshot_commands(app);
   add_admin_commands(app);
+  add_backup_commands(app);
+  add_restore_command(app);
+  add_archive_commands(app);
   add_bench_command(app);
   add_chaos_command(app);
   add_emulator_command(app);

@@ -18,6 +18,7 @@ namespace fs = std::filesystem;
 constexpr char kMarkerFile[] = "local-cluster";
 constexpr char kMarkerText[] = "Tideline local cluster, layout version 1\n";
 constexpr char kProgramLink[] = "run/program";
+constexpr char kStagingDirectory[] = "run/new";
 constexpr size_t kLogTailLineCount = 5;
 
 }  // namespace
@@ -60,33 +61,56 @@ FileDescriptor ClusterDirectory::prepare_cluster(const LocalClusterOptions& opti
   fs::create_directory(path_ / "logs");
   fs::remove(path_ / kProgramLink);
   fs::create_symlink(program, path_ / kProgramLink);
-  if (!fs::exists(get_config_file())) create_cluster(options);
+  if (!fs::exists(get_config_file()))
+    create_cluster(options, [this](const ClusterConfig& config) { run_init(config); });
   return lock;
+}
+
+void ClusterDirectory::create_with_data(const LocalClusterOptions& options,
+                                        const DataWriter& write_data) const {
+  const bool is_new_directory = fs::create_directories(path_);
+  const FileDescriptor lock = acquire_lock();
+  if (!fs::is_empty(path_))
+    throw std::runtime_error(fmt::format("{} is not empty. A restore never overwrites data", path_.string()));
+  try {
+    create_cluster(options, write_data);
+  } catch (const std::exception&) {
+    fs::remove_all(is_new_directory ? path_ : path_ / "run");
+    throw;
+  }
+  // It comes last, or `cluster up` would complete an interrupted restore as an empty cluster.
+  replace_file(path_ / kMarkerFile, kMarkerText);
 }
 
 // The data directories are initialized under other names, and the cluster file appears last. So an
 // interrupted creation can be repeated, and existing data is never deleted.
-void ClusterDirectory::create_cluster(const LocalClusterOptions& options) const {
+void ClusterDirectory::create_cluster(const LocalClusterOptions& options,
+                                      const DataWriter& write_data) const {
   if (fs::exists(path_ / "data")) {
     throw std::runtime_error(
         fmt::format("{} has data, but {} is missing", path_.string(), get_config_file().string()));
   }
-  const ClusterDirectory staging(path_ / "run/new");
+  const ClusterDirectory staging(path_ / kStagingDirectory);
   fs::remove_all(staging.path_);
   fs::create_directories(staging.path_ / "data");
   ClusterConfig config = make_local_config(staging.path_, options);
   assign_free_ports(config);
   staging.write_config(config);
-  std::vector<std::string> arguments = {"init", "--config", staging.get_config_file()};
-  for (const NodeConfig& node : config.nodes) arguments.insert(arguments.end(), {"--node", node.name});
-  if (!run_command(make_command("init", arguments))) {
-    throw std::runtime_error("cannot initialize the data directories:\n" + read_log_tail("init"));
-  }
+  write_data(config);
   if (!config.tls_directory.empty()) create_cluster_certificates(config, path_ / "tls");
   fs::rename(staging.path_ / "data", path_ / "data");
   fs::rename(staging.get_config_file(), get_config_file());
   fs::remove(staging.path_);
   fsync(FileDescriptor(path_, O_RDONLY).get_descriptor());
+}
+
+void ClusterDirectory::run_init(const ClusterConfig& config) const {
+  std::vector<std::string> arguments = {"init", "--config",
+                                        ClusterDirectory(path_ / kStagingDirectory).get_config_file()};
+  for (const NodeConfig& node : config.nodes) arguments.insert(arguments.end(), {"--node", node.name});
+  if (!run_command(make_command("init", arguments))) {
+    throw std::runtime_error("cannot initialize the data directories:\n" + read_log_tail("init"));
+  }
 }
 
 void ClusterDirectory::write_config(ClusterConfig config) const {

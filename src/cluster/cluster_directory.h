@@ -7,6 +7,7 @@
 //   logs/NAME.log     the output of each node and of the emulator
 //   run/              pid files, the emulator's options and socket, and a symbolic link to the program
 //   tls/              certificates
+//   spool/SITE/       the spool of each archiver; archiver-flags.json names their archive
 #pragma once
 
 #include <filesystem>
@@ -20,6 +21,8 @@ namespace tideline {
 
 class ClusterDirectory {
  public:
+  using DataWriter = std::function<void(const ClusterConfig&)>;
+
   static constexpr char kEmulatorName[] = "emulator";
   // Relative to the directory, which is the working directory of every process.
   static constexpr char kControlSocket[] = "run/emulator.sock";
@@ -43,6 +46,9 @@ class ClusterDirectory {
   FileDescriptor acquire_lock() const;
   // Creates the cluster unless it exists, and records options.program. Returns the lock.
   FileDescriptor prepare_cluster(const LocalClusterOptions& options) const;
+  // Creates a cluster whose data directories `write_data` fills. The directory must be absent or empty, and
+  // is so again after a failure.
+  void create_with_data(const LocalClusterOptions& options, const DataWriter& write_data) const;
 
   void write_config(ClusterConfig config) const;
   // Returns a command that runs the recorded program, and writes to the log of `name`.
@@ -51,7 +57,8 @@ class ClusterDirectory {
   std::string read_log_tail(const std::string& name) const;
 
  private:
-  void create_cluster(const LocalClusterOptions& options) const;
+  void create_cluster(const LocalClusterOptions& options, const DataWriter& write_data) const;
+  void run_init(const ClusterConfig& config) const;
 
   std::filesystem::path path_;
 };

@@ -23,12 +23,6 @@ bool is_running(const ClusterDirectory& directory, const std::string& name) {
   return Process::find_lock_holder(directory.get_pid_file(name)).has_value();
 }
 
-void check_process_runs(const ClusterDirectory& directory, const std::string& name) {
-  if (is_running(directory, name)) return;
-  throw ProcessExitedError(fmt::format("{} does not run; {} ends with:\n{}", name,
-                                       directory.get_log_file(name).string(), directory.read_log_tail(name)));
-}
-
 std::vector<std::string> list_running_nodes(const ClusterDirectory& directory) {
   std::vector<std::string> names;
   std::error_code ignored_error;
@@ -111,6 +105,12 @@ void stop_processes(const ClusterDirectory& directory, const std::vector<std::st
 void stop_all_processes(const ClusterDirectory& directory, int signal_number) {
   stop_processes(directory, list_running_nodes(directory), signal_number);
   stop_processes(directory, {kEmulatorName}, signal_number);
+}
+
+void check_process_runs(const ClusterDirectory& directory, const std::string& name) {
+  if (is_running(directory, name)) return;
+  throw ProcessExitedError(fmt::format("{} does not run; {} ends with:\n{}", name,
+                                       directory.get_log_file(name).string(), directory.read_log_tail(name)));
 }
 
 void check_processes_run(const ClusterDirectory& directory, const ClusterConfig& config) {

@@ -26,6 +26,8 @@ void stop_processes(const ClusterDirectory& directory, const std::vector<std::st
 // Stops the nodes and then the emulator. It needs no valid cluster file.
 void stop_all_processes(const ClusterDirectory& directory, int signal_number);
 
+// Throws ProcessExitedError unless the process `name` runs.
+void check_process_runs(const ClusterDirectory& directory, const std::string& name);
 // Throws ProcessExitedError unless every process runs.
 void check_processes_run(const ClusterDirectory& directory, const ClusterConfig& config);
 

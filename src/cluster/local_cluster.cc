@@ -8,6 +8,7 @@
 #include "cluster/cluster_processes.h"
 #include "cluster/emulator_control.h"
 #include "cluster/file_corruption.h"
+#include "cluster/local_archivers.h"
 #include "cluster/temporary_directory.h"
 #include "config/unknown_name.h"
 #include "storage/log/local_witness.h"
@@ -91,6 +92,7 @@ void LocalCluster::stop_directory(const fs::path& directory, StopMode mode) {
   const ClusterDirectory cluster_directory(directory);
   cluster_directory.check_cluster_exists();
   const FileDescriptor lock = cluster_directory.acquire_lock();
+  if (mode == StopMode::kPlanned) stop_archivers(cluster_directory);
   stop_all_processes(cluster_directory, mode == StopMode::kKill ? SIGKILL : SIGTERM);
   remove_local_witnesses(read_cluster_config(cluster_directory.get_config_file()));
 }

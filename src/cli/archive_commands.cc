@@ -1,0 +1,133 @@
+// `tideline archive status`, `verify` and `prune`.
+#include <nlohmann/json.hpp>
+
+#include "archive/clock_text.h"
+#include "archive/maintenance/prune.h"
+#include "archive/maintenance/verify.h"
+#include "cli/archive_flags.h"
+#include "cli/commands.h"
+#include "cli/unit_flags.h"
+
+namespace tideline {
+namespace {
+
+using archive::Archive;
+using archive::Catalog;
+using archive::ClockInterval;
+using archive::format_clock;
+
+struct MaintenanceFlags {
+  ArchiveFlags archive;
+  bool prints_json = false;
+  std::optional<Duration> max_age;
+  bool is_deep = false;
+  Duration keep_period{0};
+};
+
+struct ArchiveStatus {
+  std::string cluster_id;
+  size_t shard_count = 0;
+  std::vector<ClockInterval> intervals;
+  std::vector<uint64_t> backup_clocks;
+  // Of the newest restorable instant.
+  std::optional<Duration> age;
+};
+
+double to_seconds(Duration duration) { return std::chrono::duration<double>(duration).count(); }
+
+void print_status_json(const ArchiveStatus& status) {
+  using Json = nlohmann::ordered_json;
+  Json json = {{"cluster_id", status.cluster_id},
+               {"shard_count", status.shard_count},
+               {"age_seconds", status.age ? Json(to_seconds(*status.age)) : Json()},
+               {"restorable", Json::array()},
+               {"backups", Json::array()}};
+  for (const ClockInterval& interval : status.intervals)
+    json["restorable"].push_back(
+        {{"first", format_clock(interval.first_clock)}, {"last", format_clock(interval.last_clock)}});
+  for (const uint64_t clock : status.backup_clocks) json["backups"].push_back(format_clock(clock));
+  fmt::print("{}\n", json.dump());
+}
+
+void print_status_text(const ArchiveStatus& status) {
+  fmt::print("cluster     {} ({} shards)\n", status.cluster_id, status.shard_count);
+  for (const uint64_t clock : status.backup_clocks) fmt::print("backup      {}\n", format_clock(clock));
+  uint64_t gap_start = 0;
+  for (const ClockInterval& interval : status.intervals) {
+    if (gap_start != 0)
+      fmt::print("gap         {} to {}\n", format_clock(gap_start), format_clock(interval.first_clock - 1));
+    fmt::print("restorable  {} to {}\n", format_clock(interval.first_clock),
+               format_clock(interval.last_clock));
+    gap_start = interval.last_clock + 1;
+  }
+  if (status.age) fmt::print("the newest restorable instant is {:.1f} s old\n", to_seconds(*status.age));
+}
+
+void run_status(const MaintenanceFlags& flags) {
+  const Archive archive(flags.archive.resolve_location());
+  // The time that the lists take must not count as the archive's age.
+  const Duration start_time = read_wall_clock();
+  const Catalog catalog = Catalog::from_archive(archive);
+  ArchiveStatus status{archive.get_cluster_id(), catalog.shards.size(), catalog.list_restorable_intervals(),
+                       catalog.backup_clocks};
+  if (!status.intervals.empty())
+    status.age = std::max(start_time - Duration(status.intervals.back().last_clock), Duration(0));
+  flags.prints_json ? print_status_json(status) : print_status_text(status);
+  std::fflush(stdout);
+  // It throws if a restore without --at would.
+  catalog.select_newest_clock();
+  if (flags.max_age && status.age > flags.max_age)
+    throw std::runtime_error("the newest restorable instant is older than " +
+                             format_duration(*flags.max_age));
+}
+
+void run_verify(const MaintenanceFlags& flags) {
+  const Archive archive(flags.archive.resolve_location());
+  const auto scratch_directory =
+      flags.is_deep ? std::optional(std::filesystem::temp_directory_path()) : std::nullopt;
+  const archive::VerifyResult result =
+      verify_archive(archive, Catalog::from_archive(archive), scratch_directory);
+  for (const std::string& problem : result.problems) fmt::print("{}\n", problem);
+  if (flags.is_deep) fmt::print("bases compared with a replay: {}\n", result.compared_base_count);
+  fmt::print("objects checked: {}, problems: {}\n", result.object_count, result.problems.size());
+  if (!result.problems.empty()) throw CLI::RuntimeError(1);
+}
+
+void run_prune(const MaintenanceFlags& flags) {
+  Archive archive(flags.archive.resolve_location());
+  const archive::PruneResult result =
+      prune_archive(archive, {.keep_period = flags.keep_period, .shows_progress = true});
+  fmt::print("objects deleted: {}\n", result.removed_object_count);
+  if (result.unused_table_count > 0)
+    fmt::print("unused tables, which a prune deletes a day from now: {}\n", result.unused_table_count);
+}
+
+}  // namespace
+
+void add_archive_commands(CLI::App& app) {
+  auto flags = std::make_shared<MaintenanceFlags>();
+  CLI::App& parent =
+      *app.add_subcommand("archive", "Inspect, verify or prune an archive of backups")->require_subcommand(1);
+  const auto add_command = [&](const std::string& name, const std::string& description,
+                               void (*run)(const MaintenanceFlags&)) -> CLI::App& {
+    CLI::App& command = *parent.add_subcommand(name, description)->callback([=] { run(*flags); });
+    flags->archive.add_options(command, "URL")->required();
+    return command;
+  };
+
+  CLI::App& status = add_command(
+      "status", "List the restorable instants; exit 1 if the newest backup is incomplete", run_status);
+  status.add_flag("--json", flags->prints_json, "Print one line of JSON");
+  add_duration_option(
+      status, "--max-age", [=](Duration value) { flags->max_age = value; },
+      "Also exit 1 if the newest instant is older than this");
+  add_command("verify", "Read and check every object; exit 1 if one is damaged or missing", run_verify)
+      .add_flag("--deep", flags->is_deep,
+                "Also replay the log between bases, in TMPDIR, and compare the rows");
+  CLI::App& prune = add_command("prune", "Delete what only old instants need", run_prune);
+  add_duration_option(prune, "--keep", flags->keep_period,
+                      "Keep the instants of this last period, and the newest one")
+      ->required();
+}
+
+}  // namespace tideline

@@ -1,0 +1,117 @@
+// The commands that write an archive: `tideline backup` and `archiver`.
+#include <absl/synchronization/mutex.h>
+
+#include <csignal>
+
+#include "archive/backup/archiver.h"
+#include "archive/backup/backup.h"
+#include "archive/clock_text.h"
+#include "cli/archive_flags.h"
+#include "cli/commands.h"
+#include "cli/connection_flags.h"
+#include "cli/unit_flags.h"
+#include "server/logging.h"
+#include "server/stop_signals.h"
+
+namespace tideline {
+namespace {
+
+constexpr Duration kMinInterval = std::chrono::milliseconds(100);
+
+struct BackupFlags {
+  ConnectionFlags connection;
+  ArchiveFlags archive;
+  Duration timeout = std::chrono::seconds(60);
+  std::string node_name;
+  std::string spool_directory;
+  archive::ArchiverOptions archiver;
+};
+
+archive::ReplicaClient make_replica_client(const ConnectionFlags& flags) {
+  if (!flags.has_target()) throw std::runtime_error("no cluster is given; pass --dir or --config");
+  ConnectionTarget target = flags.resolve_target();
+  target.config->tls_directory = target.tls_directory;
+  // Debian builds Abseil with a deadlock detector, which records a stack trace for the locks that gRPC takes.
+  absl::SetMutexDeadlockDetectionMode(absl::OnDeadlockCycle::kIgnore);
+  return archive::ReplicaClient(*target.config, target.identity);
+}
+
+void run_backup(const BackupFlags& flags) {
+  archive::ReplicaClient client = make_replica_client(flags.connection);
+  archive::Archive archive(flags.archive.resolve_location(), client.get_config().cluster_id,
+                           client.get_topology());
+  const uint64_t clock = back_up_cluster(client, archive, flags.timeout);
+  fmt::print("backed up {} shards as of {} to {} ({:.1f} MiB written)\n", client.get_topology().shards.size(),
+             archive::format_clock(clock), flags.archive.url,
+             static_cast<double>(archive.get_written_bytes()) / (1 << 20));
+}
+
+std::vector<NodeId> select_nodes(const BackupFlags& flags, const ClusterConfig& config) {
+  if (!flags.node_name.empty()) return {config.get_node_id(flags.node_name)};
+  if (!flags.connection.site.empty()) return config.get_site_nodes(config.get_site_id(flags.connection.site));
+  std::vector<NodeId> nodes;
+  for (NodeId node = 0; node < config.nodes.size(); ++node) nodes.push_back(node);
+  return nodes;
+}
+
+void run_archiver_process(const BackupFlags& flags) {
+  archive::ArchiverOptions options = flags.archiver;
+  if (std::min(options.log_interval, options.base_interval) < kMinInterval)
+    throw std::runtime_error("--log-interval and --base-interval must be at least " +
+                             format_duration(kMinInterval));
+  // Every thread must inherit the signal mask.
+  const sigset_t signals = configure_signals();
+  configure_process_logging("archiver");
+  archive::ReplicaClient client = make_replica_client(flags.connection);
+  options.nodes = select_nodes(flags, client.get_config());
+  options.spool_directory = flags.spool_directory;
+  archive::Archive archive(flags.archive.resolve_location(), client.get_config().cluster_id,
+                           client.get_topology());
+  run_archiver(client, archive, options, [&] { wait_for_stop_signal(signals); });
+  flush_logs();
+}
+
+CLI::App& add_command(CLI::App& app, BackupFlags& flags, const std::string& name,
+                      const std::string& description) {
+  CLI::App& command = *app.add_subcommand(name, description);
+  flags.archive.add_options(command, "--to")->required();
+  flags.connection.add_options(command);
+  // These commands need the addresses of all nodes.
+  command.remove_option(command.get_option("--endpoint"));
+  return command;
+}
+
+}  // namespace
+
+void add_backup_commands(CLI::App& app) {
+  auto flags = std::make_shared<BackupFlags>();
+  CLI::App& backup = add_command(app, *flags, "backup", "Add one backup of a running cluster to an archive");
+  backup.remove_option(backup.get_option("--site"));
+  add_duration_option(backup, "--timeout", flags->timeout, "How long to wait for an unavailable shard");
+  backup.callback([=] { run_backup(*flags); });
+
+  CLI::App& archiver =
+      add_command(app, *flags, "archiver", "Back up a cluster continuously, until SIGTERM or SIGINT");
+  CLI::Option* site =
+      archiver.get_option("--site")->description("Archive the replicas of this site (default: all shards)");
+  archiver.add_option("--node", flags->node_name, "Archive the replicas of this node")
+      ->type_name("NAME")
+      ->excludes(site);
+  archiver
+      .add_option("--spool", flags->spool_directory, "Local directory for the log that is not uploaded yet")
+      ->type_name("DIR")
+      ->required();
+  archive::ArchiverOptions& options = flags->archiver;
+  add_byte_count_option(
+      archiver, "--spool-limit", [&options](uint64_t value) { options.max_spool_bytes = value; },
+      "Size of that directory at which copying pauses")
+      ->default_str(format_byte_count(options.max_spool_bytes));
+  add_duration_option(archiver, "--keep", options.keep_period, "How long an instant stays restorable");
+  add_duration_option(archiver, "--log-interval", options.log_interval,
+                      "Time between two uploads of a shard's log");
+  add_duration_option(archiver, "--base-interval", options.base_interval,
+                      "Time between two uploads of a shard's new tables");
+  archiver.callback([=] { run_archiver_process(*flags); });
+}
+
+}  // namespace tideline

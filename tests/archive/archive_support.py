@@ -1,0 +1,99 @@
+"""Runs the archive commands, and compares clusters."""
+
+import json
+import shutil
+import subprocess
+import time
+import tomllib
+from contextlib import contextmanager
+from datetime import datetime, timedelta, timezone
+
+from local_cluster import BUILD_DIRECTORY, LocalCluster
+
+from tideline import Client, ClientOptions, Transaction
+
+PROGRAM = BUILD_DIRECTORY / "tideline"
+SITES = ("virginia", "oregon", "frankfurt", "tokyo", "singapore")
+CLUSTER_OPTIONS = ("--round-trip-scale", "0.1", "--memory", "512MiB")
+UNIX_EPOCH = datetime(1970, 1, 1, tzinfo=timezone.utc)
+
+
+def run_tideline(*arguments, expected_status=0):
+    """Return standard output, followed by standard error after a failure."""
+    process = subprocess.run([PROGRAM, *arguments], capture_output=True, text=True)
+    assert process.returncode == expected_status, process.stdout + process.stderr
+    return process.stdout + (process.stderr if expected_status else "")
+
+
+def wait_until(condition, timeout=120):
+    deadline = time.monotonic() + timeout
+    while not condition():
+        assert time.monotonic() < deadline
+        time.sleep(0.1)
+
+
+def read_status(url, *options):
+    process = subprocess.run([PROGRAM, "archive", "status", url, "--json", *options], capture_output=True)
+    return json.loads(process.stdout) if process.stdout else {"restorable": []}
+
+
+def format_token_time(token):
+    instant = UNIX_EPOCH + timedelta(microseconds=int.from_bytes(token[-8:], "big"))
+    return instant.strftime("%Y-%m-%dT%H:%M:%S.%fZ")
+
+
+def is_restorable(url, token, *options):
+    intervals = read_status(url, *options)["restorable"]
+    return any(interval["first"] <= format_token_time(token) <= interval["last"] for interval in intervals)
+
+
+def connect_client(cluster):
+    return Client(cluster.endpoints, ClientOptions(timeout=120))
+
+
+def read_snapshot(client):
+    """Return the token and the sorted rows of a new snapshot."""
+    snapshot = client.pin_snapshot()
+    return snapshot.token, sorted(snapshot.iterate_rows())
+
+
+def make_payment(number):
+    payer = f"{SITES[number % 5]}/payer-{number % 7}"
+    payee = f"{SITES[number % 3]}/payee"
+    return Transaction().add(payer, "balance", -number - 1).add(payee, "balance", number + 1)
+
+
+def send_payments(client, numbers):
+    futures = [client.submit(make_payment(number), request_id=f"payment-{number}") for number in numbers]
+    return [future.result().require_commit() for future in futures]
+
+
+@contextmanager
+def run_cluster(directory, *options, shard_count=10):
+    cluster = LocalCluster(directory / "cluster", [])
+    try:
+        cluster.run_command("cluster", "up", f"--shards={shard_count}", "--workers=1", *options)
+        config = tomllib.loads((cluster.directory / "cluster.toml").read_text())
+        cluster.endpoints = [node["client_address"] for node in config["nodes"]]
+        yield cluster
+    finally:
+        cluster.run_command("cluster", "down", "--force")
+        shutil.rmtree(cluster.directory)
+
+
+@contextmanager
+def run_restored_cluster(directory, url, *options, shard_count=10):
+    run_tideline(
+        "restore", "--from", url, "--dir", directory / "cluster", "--shards", str(shard_count), *options
+    )
+    with run_cluster(directory, *CLUSTER_OPTIONS, shard_count=shard_count) as cluster:
+        yield cluster
+
+
+@contextmanager
+def run_process(*arguments, **options):
+    with subprocess.Popen(arguments, **options) as process:
+        try:
+            yield process
+        finally:
+            process.kill()

@@ -1,0 +1,94 @@
+#include "archive/maintenance/prune.h"
+
+#include <gmock/gmock.h>
+#include <gtest/gtest.h>
+
+#include "archive/format/catalog.h"
+#include "support/temporary_directory.h"
+
+namespace tideline::archive {
+namespace {
+
+using testing::ElementsAre;
+using testing::SizeIs;
+using namespace std::chrono_literals;
+
+// One shard with bases that are 30, 20 and 10 hours old. Base N names the tables N and N + 1.
+class PruneTest : public testing::Test {
+ protected:
+  PruneTest() {
+    for (uint64_t id = 1; id <= 4; ++id) archive.write_payload(format_table_name(make_table(id)), "");
+    for (int number = 1; number <= 3; ++number) {
+      const EpochIndex index = uint64_t{10} * number;
+      BaseObject base{{0, index, get_clock(40h - number * 10h)}, "node", {.index = index}};
+      base.manifest.runs[kItemFamily] = {{make_table(number)}, {make_table(number + 1)}};
+      base.manifest.samples[kItemFamily].resize(2);
+      archive.write_base(base);
+      archive.write_log({.name = {0, index + 1, index + 10, get_clock(30h - number * 10h)}});
+    }
+  }
+
+  static TableInfo make_table(uint64_t id) {
+    return {.file_id = id, .first_key = "a", .last_key = "b", .table_id = id};
+  }
+  uint64_t get_clock(Duration age) const { return (start_time - age).count(); }
+  std::filesystem::path get_table_file(uint64_t id) const {
+    return directory.get_path() / format_table_name(make_table(id));
+  }
+  void prune_after(Duration delay, Duration keep_period) {
+    prune_archive(archive, {keep_period, start_time + delay});
+  }
+
+  const Duration start_time = read_wall_clock();
+  TemporaryDirectory directory;
+  Archive archive{{directory.get_path()}, "cluster", {.shards = {{}}}};
+};
+
+TEST_F(PruneTest, KeepsTheNewestBaseBeforeThePeriod) {
+  prune_after(0h, 15h);
+  EXPECT_THAT(Catalog::from_archive(archive).list_restorable_intervals(),
+              ElementsAre(ClockInterval{get_clock(20h) + 1, get_clock(0h)}));
+  EXPECT_THAT(archive.list_logs(0), SizeIs(2));
+}
+
+TEST_F(PruneTest, KeepsTheNewestInstantHoweverOldItIs) {
+  prune_after(1000h, 1h);
+  prune_after(2000h, 1h);
+  EXPECT_EQ(Catalog::from_archive(archive).select_newest_clock(), get_clock(0h));
+  EXPECT_THAT(archive.list_tables(), SizeIs(2));
+  EXPECT_TRUE(exists(get_table_file(3)) && exists(get_table_file(4)));
+}
+
+TEST_F(PruneTest, DeletesATableOnlyAfterNoBaseHasNamedItForADay) {
+  prune_after(100h, 115h);
+  prune_after(123h, 1000h);
+  EXPECT_TRUE(exists(get_table_file(1)));
+  prune_after(124h, 1000h);
+  EXPECT_FALSE(exists(get_table_file(1)));
+  EXPECT_THAT(archive.list_tables(), SizeIs(3));
+}
+
+TEST_F(PruneTest, KeepsAnUnusedTableThatAnUploadHasWrittenAgain) {
+  prune_after(100h, 115h);
+  last_write_time(get_table_file(1), std::filesystem::file_time_type::clock::now() + 120h);
+  prune_after(124h, 1000h);
+  EXPECT_TRUE(exists(get_table_file(1)));
+}
+
+TEST_F(PruneTest, DeletesNoTableWhileABaseIsUnreadable) {
+  prune_after(100h, 115h);
+  archive.get_store().write_object(archive.list_bases(0).back().format_name(), "damaged");
+  EXPECT_THROW(prune_after(200h, 1000h), std::runtime_error);
+  EXPECT_THAT(archive.list_tables(), SizeIs(4));
+}
+
+TEST_F(PruneTest, LeavesOtherFilesAlone) {
+  for (const char* name : {"table/notes", "log/0000/notes"}) archive.get_store().write_object(name, "x");
+  prune_after(1000h, 1h);
+  prune_after(2000h, 1h);
+  for (const char* name : {"table/notes", "log/0000/notes"})
+    EXPECT_TRUE(archive.get_store().find_object(name));
+}
+
+}  // namespace
+}  // namespace tideline::archive

@@ -1,0 +1,104 @@
+"""Encrypted archives on a real S3 server."""
+
+import secrets
+
+import pytest
+from archive_support import (
+    CLUSTER_OPTIONS,
+    PROGRAM,
+    connect_client,
+    is_restorable,
+    read_snapshot,
+    read_status,
+    run_cluster,
+    run_process,
+    run_restored_cluster,
+    run_tideline,
+    send_payments,
+    wait_until,
+)
+from local_cluster import BUILD_DIRECTORY
+from s3_server import ACCESS_KEY, SECRET_KEY, S3Server, install_program
+
+
+@pytest.fixture(scope="module")
+def server(tmp_path_factory):
+    program = install_program()
+    if program is None:
+        pytest.skip("needs SeaweedFS: put `weed` or `micromamba` on PATH")
+    server = S3Server(program, tmp_path_factory.mktemp("s3"))
+    try:
+        server.start_server()
+        server.create_bucket("backups")
+        yield server
+    finally:
+        server.kill_server()
+
+
+@pytest.fixture(autouse=True)
+def set_environment(server, monkeypatch):
+    monkeypatch.setenv("AWS_ENDPOINT_URL", server.endpoint)
+    monkeypatch.setenv("AWS_ACCESS_KEY_ID", ACCESS_KEY)
+    monkeypatch.setenv("AWS_SECRET_ACCESS_KEY", SECRET_KEY)
+    monkeypatch.setenv("no_proxy", "127.0.0.1")
+    monkeypatch.delenv("AWS_SESSION_TOKEN", raising=False)
+
+
+def test_behaves_like_a_directory(monkeypatch):
+    monkeypatch.setenv("TIDELINE_TEST_STORE_URL", "s3://backups/contract")
+    with run_process(
+        BUILD_DIRECTORY / "test_programs/archive_test", "--gtest_filter=ObjectStoreTest.*"
+    ) as process:
+        assert process.wait() == 0
+
+
+def test_the_spool_outlasts_an_outage_and_a_crash_of_the_archiver(server, tmp_path):
+    url = "s3://backups/prod eu/é+1"
+    (tmp_path / "key").write_text(secrets.token_hex(32))
+    key_option = f"--key-file={tmp_path / 'key'}"
+    with run_cluster(tmp_path, *CLUSTER_OPTIONS) as cluster, connect_client(cluster) as client:
+        send_payments(client, range(100))
+        cluster.run_command("backup", "--to", url, key_option)
+        command = [
+            PROGRAM,
+            "archiver",
+            "--dir",
+            cluster.directory,
+            "--to",
+            url,
+            key_option,
+            "--spool",
+            tmp_path,
+        ]
+        with run_process(*command, "--log-interval=500ms"):
+            token = send_payments(client, range(100, 200))[0].token
+            wait_until(lambda: is_restorable(url, token, key_option))
+            server.kill_server()
+            send_payments(client, range(200, 300))
+            token, rows = read_snapshot(client)
+
+            def count_spooled_shards():
+                paths = tmp_path.glob("tideline-spool/log/*/*/*")
+                clock = int.from_bytes(token[-8:], "big")
+                return len({path.parents[1] for path in paths if int(path.name.split("-")[2]) >= clock})
+
+            wait_until(lambda: count_spooled_shards() == 10)
+        cluster.run_command("cluster", "down", "--force")
+        server.start_server()
+        wait_until(lambda: read_status(url, key_option)["restorable"])
+        assert not is_restorable(url, token, key_option)
+        with run_process(*command):
+            wait_until(lambda: is_restorable(url, token, key_option))
+    run_tideline("archive", "prune", url, key_option, "--keep=0s")
+    run_tideline("archive", "verify", url, key_option)
+    with run_restored_cluster(tmp_path, url, key_option) as cluster, connect_client(cluster) as client:
+        assert read_snapshot(client)[1] == rows
+
+
+def test_names_the_cause_of_a_refusal(monkeypatch):
+    assert "holds no archive" in run_tideline("archive", "status", "s3://backups/none", expected_status=1)
+    assert "NoSuchBucket" in run_tideline("archive", "status", "s3://missing", expected_status=1)
+    monkeypatch.setenv("AWS_SECRET_ACCESS_KEY", "wrong")
+    assert "SignatureDoesNotMatch" in run_tideline("archive", "status", "s3://backups", expected_status=1)
+    monkeypatch.delenv("AWS_SECRET_ACCESS_KEY")
+    assert "AWS_SECRET_ACCESS_KEY" in run_tideline("archive", "status", "s3://backups", expected_status=1)
