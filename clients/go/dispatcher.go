@@ -15,7 +15,9 @@ const (
 	// A batch is larger only if it has a single request.
 	maxBatchBytes        = 1 << 20
 	maxBatchRequestCount = 65536
-	minResendDelay       = 10 * time.Millisecond
+	// An estimate of what startSend adds to the body of a request.
+	sendOverheadBytes = 36
+	minResendDelay    = 10 * time.Millisecond
 	// This many confirmations restore one resend of Options.ResendBudget.
 	confirmationsPerResend = 200
 	// The budget does not apply to a client with so few unfinished requests.
@@ -124,7 +126,7 @@ func (d *dispatcher) resendDelayedRequests(now time.Duration) {
 		if now < r.sendTime {
 			d.delayedRequests = append(d.delayedRequests, r)
 		} else if e := d.chooseAlternative(r, now); e != nil {
-			e.writeBatch(wrapBatch(d.startSend(nil, r, e, now)), now)
+			e.writeBatch(d.startSend(nil, r, e, now), now)
 		} else {
 			d.queuedRequests = append(d.queuedRequests, r)
 		}
@@ -150,12 +152,12 @@ func (d *dispatcher) sendQueuedRequests(now time.Duration) {
 	for e := d.current; len(d.queuedRequests) > 0 && e.isOpen && e.connection.isWritable(); {
 		count, size := 0, 0
 		for _, r := range d.queuedRequests {
-			if size += len(r.body); count > 0 && size > maxBatchBytes || count == maxBatchRequestCount {
+			if count > 0 && size+len(r.body) > maxBatchBytes || count == maxBatchRequestCount {
 				break
 			}
-			count++
+			count, size = count+1, size+len(r.body)+sendOverheadBytes
 		}
-		var batch []byte
+		batch := make([]byte, 0, size)
 		for index, r := range d.queuedRequests[:count] {
 			if !r.isFinished && now < r.deadline {
 				batch = d.startSend(batch, r, e, now)
@@ -164,16 +166,9 @@ func (d *dispatcher) sendQueuedRequests(now time.Duration) {
 		}
 		d.queuedRequests = d.queuedRequests[count:]
 		if len(batch) > 0 {
-			e.writeBatch(wrapBatch(batch), now)
+			e.writeBatch(batch, now)
 		}
 	}
-}
-
-// wrapBatch returns a message whose encoding is encodedBatch.
-func wrapBatch(encodedBatch []byte) *pb.ExecuteBatch {
-	batch := &pb.ExecuteBatch{}
-	batch.ProtoReflect().SetUnknown(encodedBatch)
-	return batch
 }
 
 // startSend registers a send of r on e, and appends it to the encoded batch.
@@ -325,7 +320,7 @@ func (d *dispatcher) close(now time.Duration) {
 	for r := range d.requests {
 		d.interruptRequest(r, ErrClosed.Error(), ErrClosed)
 	}
-	for _, e := range d.endpoints {
+	for _, e := range append(d.endpoints, d.secondConnection) {
 		if e.connection != nil {
 			d.closeConnection(e, ErrClosed.Error(), now)
 		}

@@ -22,24 +22,29 @@ type simulation struct {
 	latencies map[string]time.Duration
 	// A request, but not a probe, blocks its connection for this long.
 	transferTime time.Duration
+	// This delays all answers on the connection that gets the requests.
+	backlogDelay time.Duration
 }
 
 type simulatedConnection struct {
 	simulation *simulation
-	name       string
+	endpoint   *endpoint
 	answers    []scheduledAnswer
 }
 
 func (c *simulatedConnection) isWritable() bool { return true }
 func (c *simulatedConnection) close()           {}
 
-func (c *simulatedConnection) writeBatch(batch *pb.ExecuteBatch) {
-	encoded, _ := proto.Marshal(batch)
+func (c *simulatedConnection) writeBatch(encoded []byte) {
+	batch := &pb.ExecuteBatch{}
 	if err := proto.Unmarshal(encoded, batch); err != nil {
 		panic(err)
 	}
 	for _, send := range batch.Transactions {
-		answerTime := c.simulation.now + c.simulation.latencies[c.name]
+		answerTime := c.simulation.now + c.simulation.latencies[c.endpoint.name]
+		if c.endpoint == c.simulation.current {
+			answerTime += c.simulation.backlogDelay
+		}
 		if !isProbeTag(send.Tag) {
 			answerTime += c.simulation.transferTime
 		}
@@ -50,7 +55,7 @@ func (c *simulatedConnection) writeBatch(batch *pb.ExecuteBatch) {
 func newSimulation() *simulation {
 	s := &simulation{latencies: map[string]time.Duration{"near:1": 70 * time.Millisecond, "far:1": 150 * time.Millisecond}}
 	options := Options{FailoverTimeout: time.Second}
-	open := func(e *endpoint) connection { return &simulatedConnection{simulation: s, name: e.name} }
+	open := func(e *endpoint) connection { return &simulatedConnection{simulation: s, endpoint: e} }
 	s.dispatcher = newDispatcher(newEndpointSet([]string{"near:1", "far:1"}, options, open), options)
 	return s
 }
@@ -68,7 +73,7 @@ func (s *simulation) advanceTime(duration time.Duration, writeCount int) (needsT
 			s.submitWrite()
 		}
 		needsTick = s.handleTick(s.now)
-		for _, e := range s.endpoints {
+		for _, e := range append(s.endpoints, s.secondConnection) {
 			c, isConnected := e.connection.(*simulatedConnection)
 			for e.isOpen = isConnected; isConnected && len(c.answers) > 0 && c.answers[0].time <= s.now; {
 				s.handleAnswers(e, []*pb.Answer{c.answers[0].answer}, s.now)
@@ -107,6 +112,15 @@ func TestEndpointChoiceFollowsLatency(t *testing.T) {
 		if s.current.name != step.expected {
 			t.Fatalf("at %v the current endpoint is %s, expected %s", s.now, s.current.name, step.expected)
 		}
+	}
+}
+
+func TestOwnBacklogCausesNoFailover(t *testing.T) {
+	s := newSimulation()
+	s.backlogDelay = 800 * time.Millisecond
+	for second := 0; second < 10; second++ {
+		s.advanceTime(time.Second, 1)
+		expectEqual(t, s.current.name, "near:1")
 	}
 }
 

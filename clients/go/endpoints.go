@@ -4,11 +4,14 @@ import (
 	"fmt"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
 	pb "tideline.example/tideline/tidelinepb"
 )
 
 const (
-	lookUpsPerProbe = 4
+	lookUpsPerProbe           = 4
+	maxDiscoveredNodesPerSite = 2
 	// The following are multiples of the failover timeout.
 	// A preferred endpoint gets the requests back after it has been healthy for this long.
 	returnTimeouts = 2
@@ -21,8 +24,8 @@ const (
 // A connection is one stream to a node. Its methods do not block.
 type connection interface {
 	isWritable() bool
-	// writeBatch buffers the batch, also if the connection is not writable.
-	writeBatch(batch *pb.ExecuteBatch)
+	// writeBatch buffers an encoded ExecuteBatch, also if the connection is not writable.
+	writeBatch(batch []byte)
 	// close ends the stream, which then reports no further event.
 	close()
 }
@@ -65,7 +68,7 @@ func (e *endpoint) expectAnswer(now time.Duration) {
 	e.silentSince = minDuration(e.silentSince, now)
 }
 
-func (e *endpoint) writeBatch(batch *pb.ExecuteBatch, now time.Duration) {
+func (e *endpoint) writeBatch(batch []byte, now time.Duration) {
 	e.expectAnswer(now)
 	e.connection.writeBatch(batch)
 }
@@ -92,10 +95,12 @@ func isProbeTag(tag uint64) bool            { return tag&1 == 1 }
 // state machine without I/O.
 type endpointSet struct {
 	// In order of preference.
-	endpoints       []*endpoint
-	current         *endpoint
-	clusterID       string
-	failoverTimeout time.Duration
+	endpoints []*endpoint
+	current   *endpoint
+	// Another connection to the current node, which tells a slow node from a backlog of this client's own requests.
+	secondConnection *endpoint
+	clusterID        string
+	failoverTimeout  time.Duration
 	// All endpoints are probed until this time.
 	probeAllUntil  time.Duration
 	openConnection func(*endpoint) connection
@@ -109,7 +114,7 @@ func newEndpointSet(names []string, options Options, open func(*endpoint) connec
 	for _, name := range names {
 		s.addName(name, false)
 	}
-	s.current = s.endpoints[0]
+	s.current, s.secondConnection = s.endpoints[0], new(endpoint).resetState()
 	return s
 }
 
@@ -167,8 +172,10 @@ func (s *endpointSet) acceptDescription(e *endpoint, description *pb.ClusterDesc
 	}
 	s.clusterID, e.isOpen = description.ClusterId, true
 	isListed := map[string]bool{}
+	nodeCounts := map[string]int{}
 	for _, node := range description.Nodes {
-		if checkEndpointName(node.ClientAddress) == nil {
+		nodeCounts[node.Site]++
+		if nodeCounts[node.Site] <= maxDiscoveredNodesPerSite && checkEndpointName(node.ClientAddress) == nil {
 			isListed[node.ClientAddress] = true
 			s.addName(node.ClientAddress, true)
 		}
@@ -259,6 +266,23 @@ func (s *endpointSet) updateConnections(now time.Duration, isIdle bool) {
 		}
 		isPreferred = isPreferred && e != s.current
 	}
+	s.updateSecondConnection(now, isIdle)
+}
+
+func (s *endpointSet) updateSecondConnection(now time.Duration, isIdle bool) {
+	e, current := s.secondConnection, s.current
+	isProbing := !isIdle && now < s.probeAllUntil
+	switch {
+	case e.connection == nil:
+		if isProbing && current.slowSince != never && now >= e.nextConnectTime {
+			e.name, e.address = current.name, current.address
+			e.connection = s.openConnection(e)
+		}
+	case !isProbing || e.name != current.name || e.address != current.address:
+		s.closeConnection(e, "", now)
+	case e.isOpen && now >= e.nextProbeTime:
+		s.sendProbe(e, now)
+	}
 }
 
 func (s *endpointSet) updateHealth(now time.Duration) {
@@ -268,8 +292,10 @@ func (s *endpointSet) updateHealth(now time.Duration) {
 			minDelay = minDuration(minDelay, e.getProbeDelay(now))
 		}
 	}
+	maxDelay := 2*minDelay + s.failoverTimeout/5
+	hasOwnBacklog := s.isConfirming(s.secondConnection, now) && s.secondConnection.getProbeDelay(now) <= maxDelay
 	for _, e := range s.endpoints {
-		isSlow := e.getProbeDelay(now) > 2*minDelay+s.failoverTimeout/5
+		isSlow := e.getProbeDelay(now) > maxDelay && !(e == s.current && hasOwnBacklog)
 		e.slowSince = updateSince(e.slowSince, isSlow, now)
 		e.healthySince = updateSince(e.healthySince, !isSlow && s.isConfirming(e, now), now)
 	}
@@ -302,5 +328,7 @@ func (s *endpointSet) sendProbe(e *endpoint, now time.Duration) {
 			&pb.Transaction{Operations: lookUp.operations, Tag: makeProbeTag(now), FinalOnly: true})
 	}
 	e.nextProbeTime, e.probedSince = now+s.getProbeInterval(), minDuration(e.probedSince, now)
-	e.writeBatch(batch, now)
+	// Encoding fails only for string fields and required fields, which this message lacks.
+	encodedBatch, _ := proto.Marshal(batch)
+	e.writeBatch(encodedBatch, now)
 }

@@ -82,6 +82,12 @@ func applyOperator(message *pb.Expression, field *[]*pb.Expression, operands ...
 	return result
 }
 
+// ClusterTime is the time of the cluster when the operation executes, in microseconds since 1970.
+func ClusterTime() Expression {
+	isSet := true
+	return expressionNode{message: &pb.Expression{Now: &isSet}, nodeCount: 1}
+}
+
 // Add is left + right.
 func Add(left, right Expression) Expression {
 	message := &pb.Expression{}

@@ -13,6 +13,7 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/credentials"
 	"google.golang.org/grpc/status"
+	"google.golang.org/protobuf/proto"
 
 	pb "tideline.example/tideline/tidelinepb"
 )
@@ -27,6 +28,17 @@ func checkEndpointName(name string) error {
 	return nil
 }
 
+// batchCodec passes on the batches that the dispatcher has encoded.
+type batchCodec struct{}
+
+func (batchCodec) Name() string { return "proto" }
+
+func (batchCodec) Marshal(batch any) ([]byte, error) { return batch.([]byte), nil }
+
+func (batchCodec) Unmarshal(data []byte, batch any) error {
+	return proto.Unmarshal(data, batch.(*pb.AnswerBatch))
+}
+
 // A stream is one ExecuteStream call on a TCP connection of its own. It passes its events to the dispatcher.
 type stream struct {
 	client   *Client
@@ -34,7 +46,7 @@ type stream struct {
 	ctx      context.Context
 	cancel   context.CancelFunc
 	// The batches that gRPC has not accepted, which the client's mutex guards, and a signal that there are some.
-	batches    []*pb.ExecuteBatch
+	batches    [][]byte
 	hasBatches chan struct{}
 }
 
@@ -53,7 +65,7 @@ func (c *Client) openStream(e *endpoint) connection {
 
 func (s *stream) isWritable() bool { return len(s.batches) == 0 }
 
-func (s *stream) writeBatch(batch *pb.ExecuteBatch) {
+func (s *stream) writeBatch(batch []byte) {
 	s.batches = append(s.batches, batch)
 	sendSignal(s.hasBatches)
 }
@@ -85,7 +97,7 @@ func (s *stream) runCall(name string) error {
 	if s.client.options.DisableDiscovery {
 		description.Nodes = nil
 	}
-	call, err := stub.ExecuteStream(s.ctx, grpc.MaxCallRecvMsgSize(maxResponseBytes))
+	call, err := stub.ExecuteStream(s.ctx, grpc.MaxCallRecvMsgSize(maxResponseBytes), grpc.ForceCodec(batchCodec{}))
 	if err != nil {
 		return err
 	}
@@ -120,7 +132,8 @@ func (s *stream) openChannel(name string) (*grpc.ClientConn, error) {
 		if hasDialed.Swap(true) {
 			return nil, errors.New("the connection has ended")
 		}
-		return new(net.Dialer).DialContext(ctx, "tcp", net.JoinHostPort(address, port))
+		dialer := net.Dialer{Control: selectCongestionControl}
+		return dialer.DialContext(ctx, "tcp", net.JoinHostPort(address, port))
 	}
 	// The package credentials/insecure is newer than the gRPC of Debian 12.
 	security := grpc.WithInsecure()
@@ -137,16 +150,16 @@ func (s *stream) writeBatches(call pb.Tideline_ExecuteStreamClient) {
 			return
 		case <-s.hasBatches:
 		}
-		var batches []*pb.ExecuteBatch
+		var batches [][]byte
 		s.reportEvent(func(*dispatcher, time.Duration) { batches = s.batches })
 		for _, batch := range batches {
-			if call.Send(batch) != nil {
+			if call.SendMsg(batch) != nil {
 				// Recv fails too, and has the status.
 				return
 			}
 		}
 		s.reportEvent(func(*dispatcher, time.Duration) {
-			s.batches = append([]*pb.ExecuteBatch(nil), s.batches[len(batches):]...)
+			s.batches = append([][]byte(nil), s.batches[len(batches):]...)
 		})
 	}
 }

@@ -5,8 +5,8 @@ A driver reads one JSON command per line, and runs the commands concurrently. Fo
 hexadecimal, and 64-bit integers are decimal strings. Absent members of a result are empty, zero or false.
 
   command        members
-  connect        endpoints, cluster_id, timeout_ms, failover_timeout_ms, resend_budget, and optionally
-                 tls: [ca_file, certificate_file, key_file, server_name]
+  connect        endpoints, cluster_id, timeout_ms, failover_timeout_ms, resend_budget, discover_nodes, and
+                 optionally tls: [ca_file, certificate_file, key_file, server_name]
   close
   execute        operations, provisional, is_scoped, and optionally request_id, id_partition and token
   look_up        partition, request_id
@@ -158,7 +158,11 @@ class Driver:
         self.close()
         timeout_ms = TIMEOUT_SECONDS * 1000
         defaults = dict(
-            cluster_id="", timeout_ms=timeout_ms, failover_timeout_ms=timeout_ms, resend_budget=5000
+            cluster_id="",
+            timeout_ms=timeout_ms,
+            failover_timeout_ms=timeout_ms,
+            resend_budget=5000,
+            discover_nodes=True,
         )
         addresses = [getattr(endpoint, "address", endpoint) for endpoint in endpoints]
         return self._start_call("connect", endpoints=addresses, **defaults | options).wait_for_result()

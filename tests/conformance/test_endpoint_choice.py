@@ -3,7 +3,7 @@
 import pytest
 from driver import Driver, wait_until
 from operations import DEPOSIT, GET_BALANCE
-from scripted_node import COMMITTED, SNAPSHOT, UNAVAILABLE
+from scripted_node import BROKEN_STREAM, COMMITTED, SNAPSHOT, UNAVAILABLE
 
 FAILOVER_TIMEOUT_MS = 300
 
@@ -133,12 +133,27 @@ def test_reused_address_gets_no_send(client, start_node):
     assert "staging" in result.message
 
 
-def test_client_learns_the_other_nodes(client, start_node):
+def start_described_nodes(start_node):
     first, second = start_node(), start_node()
     for name, node in (("virginia-0", first), ("ohio-0", second)):
         for description in (first.description, second.description):
             description.nodes.add(name=name, site=name[:-2], client_address=node.address)
         node.description.node_name = name
+    return first, second
+
+
+def test_discovery_can_be_disabled(client, start_node):
+    first, second = start_described_nodes(start_node)
+    client.connect(first, discover_nodes=False)
+    client.commit(DEPOSIT)
+    first.script = [[BROKEN_STREAM]]
+    client.submit(DEPOSIT)
+    wait_until(lambda: len(first.sends) > 3 or second.description_count)
+    assert second.description_count == 0
+
+
+def test_client_learns_the_other_nodes(client, start_node):
+    first, second = start_described_nodes(start_node)
     connect_to_first(client, first)
     first.stop_server()
     wait_until_used(client, second)

@@ -253,6 +253,20 @@ def test_pass_reads_every_page_of_every_shard(client, start_node):
         assert options.page.HasField("item")
 
 
+def test_pin_is_renewed(client, start_node):
+    def refuse_until_renewal(send):
+        if not send.read_options.HasField("page"):
+            node.script = [answer_pinned_read]
+        return [make_refusal(200)]
+
+    node = start_node(answer_pinned_read, refuse_until_renewal)
+    client.connect(node)
+    assert client.read_pinned("", "balance").outcome == "snapshot"
+    assert proto.ReadOptions(mode=proto.ReadOptions.PINNED, token=b"p" * 17) in (
+        send.read_options for send in node.sends
+    )
+
+
 def test_pass_over_an_expired_snapshot_fails(client, start_node):
     expired = proto.Answer(
         outcome=proto.ABORTED, abort_reason=proto.UNAVAILABLE, cause=proto.CAUSE_SNAPSHOT_EXPIRED

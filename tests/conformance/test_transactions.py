@@ -127,6 +127,13 @@ def test_expressions(client):
     assert [(case[0], value) for case, (_, value) in zip(cases, rows)] == cases
 
 
+def test_cluster_time_lies_between_stamps(client):
+    first = client.commit(op("put", "clock", "time", 0))
+    second = client.commit(op("put", "clock", "time", ("now",)), op("get", "clock", "time"))
+    third = client.commit(op("put", "clock", "time", 0))
+    assert int.from_bytes(first.stamp[:8]) <= second.values[1] <= int.from_bytes(third.stamp[:8])
+
+
 def test_request_id_has_one_outcome(client):
     payment = [op("add", "ids", "balance", 5), op("get", "ids", "balance")]
     # As base64, the first three would be one id.

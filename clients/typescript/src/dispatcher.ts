@@ -135,7 +135,9 @@ export class Dispatcher {
   close(now: number): void {
     this.#isClosed = true;
     for (const request of this.#requests) this.interruptRequest(request, "the client is closed");
-    for (const endpoint of this.endpointSet.endpoints) this.endpointSet.closeConnection(endpoint, "disconnected", now);
+    for (const endpoint of [...this.endpointSet.endpoints, this.endpointSet.secondConnection]) {
+      this.endpointSet.closeConnection(endpoint, "disconnected", now);
+    }
   }
 
   #expireRequests(now: number): void {

@@ -6,6 +6,7 @@ import type { Request } from "./request";
 import { Transaction } from "./transaction";
 
 const LOOK_UPS_PER_PROBE = 4;
+const MAX_DISCOVERED_NODES_PER_SITE = 2;
 /** A preferred endpoint gets the requests back after it has been healthy for this many failover timeouts. */
 const RETURN_TIMEOUTS = 2;
 /** Connections that only probes have used, and the timer of a client without requests, last for this many. */
@@ -86,6 +87,8 @@ export class EndpointSet {
   /** In order of preference. */
   endpoints: Endpoint[];
   current: Endpoint;
+  /** Another connection to the current node, which tells a slow node from a backlog of this client's own requests. */
+  secondConnection = new Endpoint("", false);
   /** All endpoints are probed until this time. */
   #probeAllUntil = -Infinity;
   readonly #probeInterval: number;
@@ -130,7 +133,13 @@ export class EndpointSet {
       throw new Error(`the node belongs to cluster ${clusterId}, not ${this.clusterId}`);
     endpoint.health.isOpen = true;
     if (!this.discoverNodes) return;
-    const names = new Set(nodes.map((node) => node.clientAddress ?? "").filter(parseEndpoint));
+    const names = new Set<string>();
+    const nodeCounts = new Map<string, number>();
+    for (const { site, clientAddress } of nodes as api.ClusterDescription.Node[]) {
+      const nodeCount = (nodeCounts.get(site) ?? 0) + 1;
+      nodeCounts.set(site, nodeCount);
+      if (nodeCount <= MAX_DISCOVERED_NODES_PER_SITE && parseEndpoint(clientAddress)) names.add(clientAddress);
+    }
     this.endpoints = this.endpoints.filter(
       (other) => !other.isDiscovered || names.has(other.name) || other.connection || other === this.current,
     );
@@ -194,6 +203,21 @@ export class EndpointSet {
       }
       isPreferred &&= endpoint !== current;
     }
+    this.#updateSecondConnection(now, !isIdle && now < this.#probeAllUntil);
+  }
+
+  #updateSecondConnection(now: number, isProbing: boolean): void {
+    const { current, secondConnection: second } = this;
+    if (second.connection === undefined) {
+      if (!isProbing || now < Math.max(current.health.slowSince, second.nextConnectTime)) return;
+      this.secondConnection = new Endpoint(current.name, current.isDiscovered);
+      this.secondConnection.address = current.address;
+      this.secondConnection.connection = this.openConnection(this.secondConnection);
+    } else if (!isProbing || second.name !== current.name || second.address !== current.address) {
+      this.closeConnection(second, undefined, now);
+    } else if (second.health.isOpen && now >= second.health.nextProbeTime) {
+      this.#sendProbe(second, now);
+    }
   }
 
   #probeAll(now: number): void {
@@ -211,8 +235,11 @@ export class EndpointSet {
       if (isConfirming(health) && health.confirmedProbeTime > -Infinity)
         minDelay = Math.min(minDelay, health.getProbeDelay(now));
     }
+    const maxDelay = 2 * minDelay + this.failoverTimeout / 5;
+    const second = this.secondConnection.health;
+    const hasOwnBacklog = isConfirming(second) && second.getProbeDelay(now) <= maxDelay;
     for (const { health } of this.endpoints) {
-      const isSlow = health.getProbeDelay(now) > 2 * minDelay + this.failoverTimeout / 5;
+      const isSlow = health.getProbeDelay(now) > maxDelay && !(health === this.current.health && hasOwnBacklog);
       health.slowSince = isSlow ? Math.min(health.slowSince, now) : Infinity;
       health.healthySince = !isSlow && isConfirming(health) ? Math.min(health.healthySince, now) : Infinity;
     }

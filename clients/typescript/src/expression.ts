@@ -4,7 +4,7 @@ import { convertInteger, type Integer } from "./arguments";
 const MAX_NODE_COUNT = 64;
 
 export type Operand = Expression | Integer;
-type Operator = Exclude<keyof api.IExpression, "constant" | "resultOf" | "exists">;
+type Operator = Exclude<keyof api.IExpression, "constant" | "resultOf" | "exists" | "now">;
 
 /** An operation that a transaction must have to use an expression. */
 interface RequiredGet {
@@ -36,6 +36,11 @@ export class Expression {
   static from(operand: Operand): Expression {
     if (operand instanceof Expression) return operand;
     return new Expression({ constant: convertInteger("operand", operand) }, []);
+  }
+
+  /** The time of the cluster when the operation executes, in microseconds since 1970. */
+  static getClusterTime(): Expression {
+    return new Expression({ now: true }, []);
   }
 
   /** JavaScript's operators would compute with the object, not with the integer that it stands for. */

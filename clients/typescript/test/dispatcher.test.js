@@ -12,15 +12,18 @@ class Simulation {
   latencies = { "near:1": 70, "far:1": 150 };
   /** A request, but not a probe, blocks its connection for this long. */
   transferTime = 0;
+  /** This delays all answers on the connection that gets the requests. */
+  backlogDelay = 0;
   outcomes = [];
-  endpointSet = new EndpointSet(["near:1", "far:1"], undefined, 1000, ({ name }) => this.openConnection(name));
+  endpointSet = new EndpointSet(["near:1", "far:1"], undefined, 1000, (endpoint) => this.openConnection(endpoint));
   dispatcher = new Dispatcher(this.endpointSet, 0);
 
-  openConnection(name) {
+  openConnection(endpoint) {
     const answers = [];
     const writeBatch = (batch) => {
       for (const { tag } of api.ExecuteBatch.decode(batch).transactions) {
-        const time = this.now + this.latencies[name] + (isProbeTag(tag.toNumber()) ? 0 : this.transferTime);
+        const latency = this.latencies[endpoint.name] + (endpoint === this.endpointSet.current ? this.backlogDelay : 0);
+        const time = this.now + latency + (isProbeTag(tag.toNumber()) ? 0 : this.transferTime);
         answers.push({ time, answer: new api.Answer({ tag, outcome: api.Outcome.COMMITTED }) });
       }
     };
@@ -40,7 +43,7 @@ class Simulation {
     for (const end = this.now + duration; this.now < end; this.now += 10) {
       if (hasLoad) this.submitWrite();
       needsTick = this.dispatcher.handleTick(this.now);
-      for (const endpoint of this.endpointSet.endpoints) {
+      for (const endpoint of [...this.endpointSet.endpoints, this.endpointSet.secondConnection]) {
         endpoint.health.isOpen = endpoint.connection !== undefined;
         while (endpoint.connection?.answers[0]?.time <= this.now) {
           this.dispatcher.handleAnswers(endpoint, [endpoint.connection.answers.shift().answer], this.now);
@@ -67,6 +70,15 @@ test("the choice of the endpoint follows the latencies", () => {
     simulation.latencies = { "near:1": nearLatency, "far:1": farLatency };
     simulation.advanceTime(duration, true);
     assert.equal(simulation.endpointSet.current.name, expected, `at ${simulation.now} ms`);
+  }
+});
+
+test("the client's own backlog causes no failover", () => {
+  const simulation = new Simulation();
+  simulation.backlogDelay = 800;
+  for (let second = 0; second < 10; second++) {
+    simulation.advanceTime(1000, true);
+    assert.equal(simulation.endpointSet.current.name, "near:1");
   }
 });
 

@@ -37,6 +37,7 @@ Expression build_expression(const Json& operand, const Reads& reads) {
   const std::string kind = operand.at("kind");
   if (kind == "integer") return get_integer(operand);
   if (kind == "read") return static_cast<const Expression&>(reads.at(get_integer(operand)));
+  if (kind == "now") return get_cluster_time();
   if (kind == "exists") return reads.at(get_integer(operand)).exists();
   const Expression& left = operands.at(0);
   if (kind == "value_or") return reads.at(get_integer(operand)).value_or(left);
@@ -166,6 +167,7 @@ ClientOptions build_client_options(const Json& command) {
   options.cluster_id = command.at("cluster_id");
   options.timeout = get_duration(command, "timeout_ms");
   options.failover_timeout = get_duration(command, "failover_timeout_ms");
+  options.discover_nodes = command.at("discover_nodes");
   options.resend_budget = command.at("resend_budget");
   if (const auto tls = command.find("tls"); tls != command.end()) {
     options.tls = TlsOptions{tls->at(0), tls->at(1), tls->at(2), tls->at(3)};

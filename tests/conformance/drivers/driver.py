@@ -23,6 +23,7 @@ OPERATORS = {
     "greater_or_equal": operator.ge,
     "and": operator.and_,
     "or": operator.or_,
+    "now": tideline.get_cluster_time,
     "not": operator.invert,
 }
 OUTCOMES = {
@@ -119,6 +120,7 @@ def create_client(command):
         cluster_id=command["cluster_id"] or None,
         timeout=command["timeout_ms"] / 1000,
         failover_timeout=command["failover_timeout_ms"] / 1000,
+        discover_nodes=command["discover_nodes"],
         resend_budget=command["resend_budget"],
     )
     return tideline.AsyncClient(command["endpoints"], options)

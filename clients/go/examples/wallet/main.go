@@ -32,37 +32,38 @@ func exitOnError(err error) {
 // makePayments prints the number of confirmed payments every 100 ms, and returns the change of each balance.
 func makePayments(w wallet, runID string, accounts []string, rate, concurrency int) []atomic.Int64 {
 	changes := make([]atomic.Int64, len(accounts))
-	var startedCount, confirmedCount atomic.Int64
+	var confirmedCount atomic.Int64
 	var isStopping atomic.Bool
-	var workers sync.WaitGroup
-	startTime := time.Now()
-	runWorker := func() {
-		defer workers.Done()
-		for !isStopping.Load() {
-			number := startedCount.Add(1)
-			time.Sleep(time.Duration(number)*time.Second/time.Duration(rate) - time.Since(startTime))
-			payer, payee, amount := int(number%accountCount), rand.Intn(accountCount), 1+number%97
-			id := runID + "-" + strconv.FormatInt(number, 10)
-			exitOnError(w.transferMoney(context.Background(), payment{id, accounts[payer], accounts[payee], amount}))
-			changes[payer].Add(-amount)
-			changes[payee].Add(amount)
-			confirmedCount.Add(1)
-		}
-	}
-	workers.Add(concurrency)
-	for index := 0; index < concurrency; index++ {
-		go runWorker()
-	}
 	go func() {
 		_, err := io.Copy(io.Discard, os.Stdin)
 		exitOnError(err)
 		isStopping.Store(true)
 	}()
-	for !isStopping.Load() {
-		time.Sleep(100 * time.Millisecond)
-		fmt.Println("confirmed", confirmedCount.Load())
+	go func() {
+		for ; !isStopping.Load(); time.Sleep(100 * time.Millisecond) {
+			fmt.Println("confirmed", confirmedCount.Load())
+		}
+	}()
+
+	var payments sync.WaitGroup
+	semaphore := make(chan struct{}, concurrency)
+	makePayment := func(number int64) {
+		payer, payee, amount := int(number%accountCount), rand.Intn(accountCount), 1+number%97
+		id := runID + "-" + strconv.FormatInt(number, 10)
+		exitOnError(w.transferMoney(context.Background(), payment{id, accounts[payer], accounts[payee], amount}))
+		changes[payer].Add(-amount)
+		changes[payee].Add(amount)
+		confirmedCount.Add(1)
+		<-semaphore
+		payments.Done()
 	}
-	workers.Wait()
+	for number, startTime := int64(1), time.Now(); !isStopping.Load(); number++ {
+		time.Sleep(time.Duration(number)*time.Second/time.Duration(rate) - time.Since(startTime))
+		semaphore <- struct{}{}
+		payments.Add(1)
+		go makePayment(number)
+	}
+	payments.Wait()
 	return changes
 }
 

@@ -75,6 +75,8 @@ func (b *builder) buildExpression(o *operand) tideline.Expression {
 		return b.reads[number].Exists()
 	case "value_or":
 		return b.reads[number].ValueOr(operands[0])
+	case "now":
+		return tideline.ClusterTime()
 	case "negate":
 		return tideline.Negate(operands[0])
 	case "not":

@@ -21,6 +21,7 @@ type command struct {
 	TimeoutMs              int64      `json:"timeout_ms"`
 	FailoverTimeoutMs      int64      `json:"failover_timeout_ms"`
 	MaxStalenessMs         int64      `json:"max_staleness_ms"`
+	DiscoverNodes          bool       `json:"discover_nodes"`
 	ResendBudget           int        `json:"resend_budget"`
 	RequestID              *hexString `json:"request_id"`
 	IDPartition            *hexString `json:"id_partition"`
@@ -100,7 +101,7 @@ func encodeResult(r *tideline.Result, err error) object {
 
 func createClient(c *command) (_ *tideline.Client, err error) {
 	options := tideline.Options{
-		ClusterID: c.ClusterID, ResendBudget: c.ResendBudget,
+		ClusterID: c.ClusterID, ResendBudget: c.ResendBudget, DisableDiscovery: !c.DiscoverNodes,
 		Timeout: convertMilliseconds(c.TimeoutMs), FailoverTimeout: convertMilliseconds(c.FailoverTimeoutMs),
 	}
 	if c.TLS != nil {

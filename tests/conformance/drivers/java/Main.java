@@ -105,6 +105,7 @@ public final class Main {
                                 .setClusterId(command.get("cluster_id").getAsString())
                                 .setTimeout(getDuration(command, "timeout_ms"))
                                 .setFailoverTimeout(getDuration(command, "failover_timeout_ms"))
+                                .setDiscoverNodes(command.get("discover_nodes").getAsBoolean())
                                 .setResendBudget(command.get("resend_budget").getAsInt());
     String[] tls = GSON.fromJson(command.get("tls"), String[].class);
     if (tls != null)

@@ -62,6 +62,8 @@ final class TransactionParser {
         return reads.get(text.getAsInt()).exists();
       case "value_or":
         return reads.get(text.getAsInt()).valueOr(operands.get(0));
+      case "now":
+        return Expression.getClusterTime();
       case "negate":
         return operands.get(0).negate();
       case "not":

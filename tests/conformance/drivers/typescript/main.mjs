@@ -28,6 +28,7 @@ function decodeText(text) {
 function buildOperand({ kind, text, operands }, reads) {
   if (kind === "integer") return Number.isSafeInteger(Number(text)) ? Number(text) : BigInt(text);
   if (kind === "bytes") return decodeText(text);
+  if (kind === "now") return Expression.getClusterTime();
   if (kind === "read") return reads[text];
   const children = operands.map((child) => buildOperand(child, reads));
   const receiver = reads[text] ?? Expression.from(children.shift());
@@ -91,6 +92,7 @@ function createClient(command) {
     clusterId: command.cluster_id || undefined,
     timeoutMs: command.timeout_ms,
     failoverTimeoutMs: command.failover_timeout_ms,
+    discoverNodes: command.discover_nodes,
     resendBudget: command.resend_budget,
   });
 }

@@ -138,6 +138,7 @@ final class Dispatcher {
   void close(double now) {
     for (Request request : List.copyOf(requests)) interruptRequest(request, CLOSED_MESSAGE);
     for (Endpoint endpoint : endpointSet.endpoints) endpointSet.closeConnection(endpoint, CLOSED_MESSAGE, now);
+    endpointSet.closeConnection(endpointSet.secondConnection, CLOSED_MESSAGE, now);
   }
 
   private void expireRequests(double now) {

@@ -5,8 +5,11 @@ import static tideline.client.Endpoint.NEVER;
 import java.net.InetAddress;
 import java.net.ProtocolException;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Function;
@@ -24,11 +27,14 @@ final class EndpointSet {
   /** A preferred endpoint gets the requests back after it has been healthy for this many. */
   private static final int RETURN_TIMEOUTS = 2;
   private static final int LOOK_UPS_PER_PROBE = 4;
+  private static final int MAX_DISCOVERED_NODES_PER_SITE = 2;
 
   /** In order of preference. */
   final List<Endpoint> endpoints = new ArrayList<>();
   final double failoverTimeout;
   Endpoint current;
+  /** Another connection to the current node, which tells a slow node from a backlog of this client's own requests. */
+  Endpoint secondConnection = new Endpoint("", false);
 
   private final double probeInterval;
   private final Function<Endpoint, Connection> connectionFactory;
@@ -93,7 +99,11 @@ final class EndpointSet {
     if (!discoverNodes)
       return;
     Set<String> names = new LinkedHashSet<>();
-    description.getNodesList().forEach(node -> names.add(node.getClientAddress()));
+    Map<String, Integer> nodeCounts = new HashMap<>();
+    for (var node : description.getNodesList()) {
+      if (nodeCounts.merge(node.getSite(), 1, Integer::sum) <= MAX_DISCOVERED_NODES_PER_SITE)
+        names.add(node.getClientAddress());
+    }
     endpoints.removeIf(
         other -> other.isDiscovered && !names.contains(other.name) && other.connection == null && other != current);
     endpoints.forEach(other -> names.remove(other.name));
@@ -162,6 +172,22 @@ final class EndpointSet {
       }
       isPreferred &= endpoint != current;
     }
+    updateSecondConnection(now, !isIdle && now < probeAllUntil);
+  }
+
+  private void updateSecondConnection(double now, boolean isProbing) {
+    Endpoint second = secondConnection;
+    if (second.connection == null) {
+      if (!isProbing || now < Math.max(current.health.slowSince, second.nextConnectTime))
+        return;
+      secondConnection = new Endpoint(current.name, current.isDiscovered);
+      secondConnection.address = current.address;
+      secondConnection.connection = connectionFactory.apply(secondConnection);
+    } else if (!isProbing || !second.name.equals(current.name) || !Objects.equals(second.address, current.address)) {
+      closeConnection(second, null, now);
+    } else if (second.health.isOpen && now >= second.health.nextProbeTime) {
+      sendProbe(second, now);
+    }
   }
 
   private Optional<Endpoint> findEndpoint(Predicate<Endpoint> condition) {
@@ -188,9 +214,12 @@ final class EndpointSet {
         minDelay = Math.min(minDelay, endpoint.health.getProbeDelay(now));
       }
     }
+    double maxDelay = 2 * minDelay + failoverTimeout / 5;
+    boolean hasOwnBacklog =
+        isConfirming(secondConnection, now) && secondConnection.health.getProbeDelay(now) <= maxDelay;
     for (Endpoint endpoint : endpoints) {
       Endpoint.Health health = endpoint.health;
-      boolean isSlow = health.getProbeDelay(now) > 2 * minDelay + failoverTimeout / 5;
+      boolean isSlow = health.getProbeDelay(now) > maxDelay && !(endpoint == current && hasOwnBacklog);
       health.slowSince = isSlow ? Math.min(health.slowSince, now) : NEVER;
       health.healthySince = !isSlow && isConfirming(endpoint, now) ? Math.min(health.healthySince, now) : NEVER;
     }

@@ -26,6 +26,11 @@ public sealed class Expression implements Operand permits Read {
     return new Expression(tideline.v1.Expression.newBuilder().setConstant(constant), null, 1);
   }
 
+  /** The time of the cluster when the operation executes, in microseconds since 1970. */
+  public static Expression getClusterTime() {
+    return new Expression(tideline.v1.Expression.newBuilder().setNow(true), null, 1);
+  }
+
   public Expression add(Expression other) {
     return applyOperator(tideline.v1.Expression.ADD_FIELD_NUMBER, this, other);
   }

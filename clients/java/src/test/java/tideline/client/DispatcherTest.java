@@ -24,6 +24,8 @@ public final class DispatcherTest {
   private Map<String, Integer> latencies = Map.of("near:1", 70, "far:1", 150);
   /** A request, but not a probe, blocks its connection for this long. */
   private int transferTime;
+  /** This delays all answers on the connection that gets the requests. */
+  private int backlogDelay;
   private int now;
 
   private final class SimulatedConnection implements Connection {
@@ -44,6 +46,8 @@ public final class DispatcherTest {
     public void writeBatch(ExecuteBatch batch) {
       for (var send : batch.getTransactionsList()) {
         int time = now + latencies.get(endpoint.name) + (EndpointSet.isProbeTag(send.getTag()) ? 0 : transferTime);
+        if (endpoint == endpointSet.current)
+          time += backlogDelay;
         answers.add(Map.entry(time, Answer.newBuilder().setTag(send.getTag()).setOutcome(Outcome.COMMITTED).build()));
       }
     }
@@ -70,6 +74,12 @@ public final class DispatcherTest {
     assertEquals("far:1", runLoad(70, 150, 1900));
     assertEquals("near:1", runLoad(70, 150, 2000));
     assertEquals("far:1", runLoad(60_000, 150, 1100));
+  }
+
+  @Test
+  public void ownBacklogCausesNoFailover() {
+    backlogDelay = 800;
+    for (int second = 0; second < 10; second++) assertEquals("near:1", runLoad(70, 150, 1000));
   }
 
   @Test
@@ -131,6 +141,8 @@ public final class DispatcherTest {
         if (endpoint.connection instanceof SimulatedConnection connection)
           connection.deliverAnswers();
       }
+      if (endpointSet.secondConnection.connection instanceof SimulatedConnection second)
+        second.deliverAnswers();
     }
     return needsTick;
   }
