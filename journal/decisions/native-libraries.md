@@ -1,0 +1,53 @@
+# Libraries for Go, TypeScript and Java
+
+## The problem
+
+A Go client that followed the retry rule fell from 1,300 to 50 payments a second when its site was cut off, because each request tried the failed node again.
+In Node.js, the generic stubs decoded three order numbers to one request id.
+
+## Choices
+
+| Question | Chosen | Rejected |
+|---|---|---|
+| Sharing logic | Three ports of two state machines, and one conformance suite | A C interface, which brings cgo, JNI and a second gRPC into each service |
+| Long transfers | A send waits four times longer after each stall. A simulated transfer of 7 s takes three sends and about 12 s. | Classifying transfers as C++ and Python do. That resends less, but needs more state. |
+| A slow node | Compare the same probes on all endpoints | A fixed latency threshold, which also fires when the whole cluster is slow |
+| Outcomes | Typed errors in Go, a union in TypeScript, a sealed interface in Java | One exception type, whose handler would take an unknown outcome for a failure |
+| Go's generated code | Committed without comments, with a staleness test | Generating at build time, which Go modules cannot do. With comments, each reworded sentence of the `.proto` would outdate it. |
+| Messages in Node.js | Static code of protobufjs, which gRPC already depends on | `proto-loader`, which has no types and drops unknown fields |
+| Toolchains | Their own package list, installed by the suite and the linter | The main list, with which building the server would install a JDK |
+
+The first slow-node rule compared only the connection that carries the requests. A bulk loader's probes wait behind its own backlog there, so it would have left every node in turn.
+A second connection to the same node now decides that.
+
+## What went wrong
+
+- Debian's gRPC for Go installs `golang/protobuf` 1.3 by default. The library compiled and passed its unit tests, and then panicked on its first message. The package list names version 1.5.
+- Debian's Netty has no ALPN with the JDK's TLS. Its OpenSSL binding works only under another file name, and only as a copy, not as a symbolic link.
+- Debian's `grpc-protobuf` depends on an artifact that its package does not install, so the library has its own marshaller.
+- Debian's Checkstyle cannot parse sealed types. `javac -Xlint` and the Eclipse compiler lint instead.
+- gRPC for Node.js sends an IP address as the TLS server name, which Node.js has deprecated. An empty override is ignored, so the library sends a reserved name and verifies the address itself.
+- The suite found that C++ and Python reported a write as invalid, and so without effect, when only the resend of an unknown send was invalid.
+- The benchmark first reported recovery from a pause after 0.7 s, less than the failover timeout. It took the start of a half-second window that already held the catch-up burst. It now takes the end.
+
+## Measurements
+
+These are single runs of `tests/conformance/benchmark.py`, on 32 cores with a load average of 50 to 80, so they are noisy. They precede the second connection and the changes to Go below.
+The CPU time is that of the whole wallet example. The recovery times are the first figures plus the window's 0.5 s, and were not measured again. Every run passed its audit.
+
+| | Go | TypeScript | Java |
+|---|---|---|---|
+| Confirmed of 20,000/s offered | 20,136 | 19,974 | 19,977 |
+| CPU per payment at 20,000/s, µs | 65 | 42 | 44 |
+| CPU per payment at 1,000/s, µs | 589 | 278 | 642 |
+| Normal rate after a crash, s | 1.6 | 1.6 | 1.6 |
+| After a pause, s | 1.2 | 1.2 | 1.4 |
+| After the site's isolation, s | 1.2 | 1.4 | 1.4 |
+
+Go's largest cost is garbage collection. In one profile, scanning the stacks of the example's 10,000 workers took 31% of the time, so it now starts a goroutine per payment.
+That gained nothing measurable: three runs took 66 to 105 µs. A payment allocates about 3 KB, of which two copies of each batch were 20%. A codec that passes the encoded batch on removes them;
+its gain is not measured. The builder's messages are another 30%, and are the next thing to try.
+
+A pause of 400 µs between batches took Go from 56–65 to 52–59 µs with four threads. That is within the noise and delays provisional answers, so it was not kept.
+
+Not measured: the highest throughput. Not tried: builds from the Go module proxy and from Maven Central. `go.mod` names a later gRPC than the tested 1.33, and there is no `go.sum`.
