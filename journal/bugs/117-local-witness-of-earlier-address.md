@@ -25,3 +25,5 @@ Honoring the objection would close it, but the shards that have continued withou
 **Tests.** `DiskVerification.OneObjectionOutweighsTheLocalWitnessOfAnEarlierMachine` loses the write without the fix. `EarlierMachine.WaitsForAnotherSiteIfOneThatItsDiskHasWaivedObjects` and `LocalWitnessTest.DoesNotProveABackupAfterAStartUnderAnotherName`.
 
 **Cost.** A restart counts as a reboot beside a late site that was not waived, and after a copy of the node has started on its machine, which looks like a change of address.
+
+**Closed in 0.3.0** by [votes that belong to incarnations](../decisions/votes-belong-to-incarnations.md), which replace the objections and the tests above. The earlier machine has an incarnation that the shard has removed.

@@ -1,4 +1,4 @@
-# Bug 160: after two successive restores, an intact node stays out (open)
+# Bug 160: after two successive restores, an intact node stays out
 
 **Found by** a developer (a model), while tracing simulator seed 6064266 ([../decisions/loosened-checks.md](../decisions/loosened-checks.md#the-simulators-second-restore)).
 
@@ -16,3 +16,5 @@ replicas know. Clearing the mark as soon as that node is connected would let a s
 has been healthy since the last restore, or use an empty disk.
 
 **Test.** `SuccessiveRestores.ExpectedFailureIfALinkIsDownFromTheFirstToTheSecond` asserts the failure, and `.RecoverIfAllLinksWereUpBetweenThem` is its control. The random simulation may still inject this sequence.
+
+**Closed in 0.3.0** by [votes that belong to incarnations](../decisions/votes-belong-to-incarnations.md). No node keeps marks about another, and a replica clears its own loss when its shard admits it.

@@ -1,5 +1,7 @@
 # When a replica may vote
 
+This is the rule of release 0.2.0. [Votes now belong to incarnations](votes-belong-to-incarnations.md).
+
 ## The problem
 
 Eleven of the sixteen known ways to lose confirmed data had one cause: a replica voted although it could not show that it still held

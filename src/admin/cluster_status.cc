@@ -53,16 +53,8 @@ std::string describe_node_problem(const NodeReport& node) {
   if (node.has_unresponsive_worker)
     return fmt::format("has a worker thread that does not respond: {}", node.error);
   if (!node.status) return fmt::format("is unreachable at {}: {}", node.address, node.error);
-  if (const auto& sites = node.status->conflicting_sites(); !sites.empty()) {
-    return fmt::format("stays out of the cluster, because it has data that a restore has removed from {}",
-                       fmt::join(sites, ", "));
-  }
   if (node.status->state() == v1::NodeStatus::STOPPING) return "is stopping";
-  if (node.status->state() != v1::NodeStatus::SERVING) {
-    const auto& sites = node.status->missing_witness_sites();
-    return sites.empty() ? "is starting"
-                         : fmt::format("is starting and waits for {}", fmt::join(sites, ", "));
-  }
+  if (node.status->state() != v1::NodeStatus::SERVING) return "is starting";
   std::vector<std::string> peers;
   for (const v1::LinkStatus& link : node.status->links()) {
     if (!link.is_connected()) peers.push_back(link.node_name());
@@ -94,10 +86,8 @@ std::string describe_blocking_shard(const ShardReport& shard) {
       std::max(shard.stalled_for, Duration(shard.get_leader_status().replication_lag_us()));
   const auto is_recovering = [](const ReplicaReport& replica) { return replica.status.is_recovering(); };
   if (shard.leader.empty() && std::ranges::count_if(shard.replicas, is_recovering) > 1) {
-    return fmt::format(
-        "shard {} has no leader, because several of its copies are damaged, empty or restored "
-        "from backups that are older than the other nodes remember",
-        shard.shard);
+    return fmt::format("shard {} has no leader, because several of its copies are damaged, empty or restored",
+                       shard.shard);
   }
   const std::string cause =
       shard.leader.empty() ? "has no leader"
@@ -119,7 +109,7 @@ void list_replica_problems(const NodeReport& node, const std::vector<ShardReport
     } else if (replica.is_recovering() || replica.is_receiving_snapshot()) {
       shards_by_problem["is recovering"].push_back(replica.shard());
     } else if (replica.is_unverified()) {
-      shards_by_problem["must compare its disk with both other copies of"].push_back(replica.shard());
+      shards_by_problem["waits for both other copies to admit it to"].push_back(replica.shard());
     } else if (replica.shard() < shards.size() && shards[replica.shard()].is_behind(replica)) {
       shards_by_problem["is behind on"].push_back(replica.shard());
     }

@@ -22,6 +22,7 @@ struct ServerFlags {
   std::string metrics_listen;
   bool is_insecure = false;
   std::vector<std::string> waived_sites;
+  bool are_other_machines_retired = false;
   std::string cluster_id;
 };
 
@@ -118,11 +119,14 @@ void add_server_commands(CLI::App& app) {
   CLI::App& waive = *app.add_subcommand(
       "waive-site", "Let the next start of a stopped node proceed without a site that is lost for good");
   waive.add_option("site", flags->waived_sites, "Name of the lost site")->type_name("SITE")->required();
+  waive.add_flag("--other-machines-retired", flags->are_other_machines_retired,
+                 "Certify that every other machine that has run this node was since rebooted or destroyed");
   add_node_options(waive, *flags);
   waive.callback([=] {
     update_data_directories(
         *flags, "saved a waiver for the next start of", [&](const ClusterConfig& config, NodeId node) {
-          return waive_witness_sites(config, node, find_waived_sites(*flags, config, node));
+          return save_site_waiver(
+              config, node, {find_waived_sites(*flags, config, node), flags->are_other_machines_retired});
         });
   });
 

@@ -9,6 +9,7 @@
 #include "base/codec.h"
 #include "base/time.h"
 #include "model/ids.h"
+#include "ports/incarnation.h"
 
 namespace tideline {
 
@@ -33,28 +34,18 @@ struct LogEnd {
 struct VoteState {
   Term term = 0;
   NodeId voted_for = kNoNode;
-  // The value of NodeStart::recovery_start when this replica last completed a recovery, or kDamaged.
-  uint64_t recovered_start = 0;
-  // The value of NodeStart::continuity_id when this replica last showed that it holds all that it has
-  // acknowledged, or kRolledBack.
-  uint64_t verified_continuity_id = 0;
-  // The replica may have acknowledged epochs up to here, even if it no longer has them. It helps to elect no
-  // shorter log, not even its own.
+  Incarnation voted_incarnation = kInitialIncarnation;
+  // The *bound*: the replica may have acknowledged epochs up to here, even if it does not have them. Its
+  // incarnation votes for no shorter log, not even its own.
   LogEnd min_log_end;
+  // The last incarnation of this node to which a durable epoch in this log has given a slot.
+  Incarnation admitted_incarnation = kInitialIncarnation;
+  // The storage sets it when it begins a new incarnation, whose admission clears it.
+  DataLoss data_loss = DataLoss::kNone;
 
-  // The storage sets it when it cannot tell which votes and epochs this replica has lost. The replica must
-  // then recover.
-  static constexpr uint64_t kDamaged = UINT64_MAX;
-  // The local witness has shown that the log lacks syncs, and the replica has not been verified since.
-  static constexpr uint64_t kRolledBack = UINT64_MAX;
+  bool is_damaged() const { return data_loss == DataLoss::kLogLost; }
 
-  bool is_rolled_back() const { return verified_continuity_id == kRolledBack; }
-  bool is_damaged() const { return recovered_start == kDamaged; }
-  bool needs_recovery(uint64_t recovery_start) const {
-    return is_damaged() || recovered_start < recovery_start;
-  }
-
-  TIDELINE_FIELDS(term, voted_for, recovered_start, verified_continuity_id, min_log_end)
+  TIDELINE_FIELDS(term, voted_for, voted_incarnation, min_log_end, admitted_incarnation, data_loss)
 };
 
 // What the log held for one shard when the node started. All of it is synced.

@@ -16,17 +16,24 @@ constexpr int kCutOffStallFactor = 8;
 // Evaluator reserves the salt 0, and earlier formats have the term id 0.
 uint32_t draw_nonzero_integer(std::mt19937_64& random) { return static_cast<uint32_t>(random()) | 1; }
 
+std::deque<FollowerLink> create_links(ReplicaState& replica) {
+  std::deque<FollowerLink> links;
+  for (const NodeId peer : replica.peers) links.emplace_back(replica, peer);
+  return links;
+}
+
 }  // namespace
 
 Leader::Leader(WorkerServices& services, ReplicaState& replica, bool is_pinned)
     : replica_(replica),
       context_(replica.context),
       router_(services.router),
+      term_id_(draw_nonzero_integer(services.random)),
       builder_({replica.shard, replica.election.get_term(), replica.log.get_last_index() + 1},
-               {.format_version = kTermIdVersion,
-                .previous_term = replica.log.get_last_term(),
+               {.previous_term = replica.log.get_last_term(),
                 .durable_index = replica.applier.get_applied_index(),
-                .term_id = draw_nonzero_integer(services.random)}),
+                .term_id = term_id_}),
+      quorum_(replica, builder_),
       lag_monitor_(replica),
       executor_(services.options, services.clock, services.cluster_view, services.tracker, services.counters,
                 replica.reader, builder_, *services.memory, draw_nonzero_integer(services.random)),
@@ -36,7 +43,7 @@ Leader::Leader(WorkerServices& services, ReplicaState& replica, bool is_pinned)
       participant_(services.commit, builder_, lag_monitor_, executor_, admission_, open_attempts_),
       decider_(services.commit, builder_, executor_, admission_, open_attempts_, retained_commits_),
       origin_(services.commit, replica.shard, executor_, admission_, open_attempts_, participant_, decider_),
-      links_{FollowerLink(replica, replica.peers[0]), FollowerLink(replica, replica.peers[1])},
+      links_(create_links(replica)),
       handover_(replica, links_, is_pinned),
       idle_schedule_(services.topology.shards.size(), services.options.heartbeat_interval),
       next_seal_(context_.clock.now) {
@@ -55,8 +62,9 @@ Leader::Leader(WorkerServices& services, ReplicaState& replica, bool is_pinned)
   executor_.evict_writes(replica.applier.get_applied_index());
   const bool are_records_valid = state.visit_open_records(*this);
   TIDELINE_CHECK(are_records_valid);
+  const TermHistory terms = replica.log.get_term_history(last_index);
   context_.outbox.broadcast_message(
-      CutAnnouncement{replica.shard, {get_term(), replica.log.get_cuts(last_index)}});
+      CutAnnouncement{replica.shard, {get_term(), terms.cuts, term_id_, terms.term_ids}});
   broadcast_status();
 }
 
@@ -70,7 +78,8 @@ FollowerLink* Leader::find_link(NodeId node) {
 }
 
 void Leader::handle_follower_status(NodeId sender, const FollowerStatus& status) {
-  if (FollowerLink* link = find_link(sender)) link->handle_follower_status(status, builder_);
+  if (FollowerLink* link = find_link(sender)) link->handle_follower_status(status);
+  quorum_.handle_follower_status(sender, status);
 }
 
 void Leader::handle_snapshot_request(NodeId sender, const SnapshotRequest& request) {
@@ -114,6 +123,7 @@ void Leader::run_timers() {
 }
 
 void Leader::replicate_epochs() {
+  if (quorum_.advance_quorum()) broadcast_status();
   if (builder_.is_needed() && context_.clock.is_due(next_seal_)) seal_epoch();
   for (FollowerLink& link : links_) link.send_epochs();
   executor_.evict_writes(replica_.applier.get_applied_index());
@@ -138,6 +148,7 @@ LeaderClock Leader::take_clock() {
 
 void Leader::seal_epoch() {
   advance_clock();
+  quorum_.complete_header();
   lag_monitor_.record_sealed_epoch(builder_.get_index());
   replica_.log.append_epoch(builder_.seal_epoch(replica_.applier.get_applied_index()));
   next_seal_ = context_.clock.now + context_.options.epoch_interval;
@@ -151,7 +162,8 @@ void Leader::broadcast_status() {
                             .durable_index = get_watermark(),
                             .is_handing_over = handover_.is_active(),
                             .is_lagging = lag_monitor_.is_lagging(),
-                            .clock = builder_.get_clock()};
+                            .clock = builder_.get_clock(),
+                            .term_id = term_id_};
   context_.outbox.broadcast_message(status);
 }
 
@@ -176,6 +188,7 @@ Impairment Leader::find_impairment() const {
 
 void Leader::on_heartbeat() {
   for (FollowerLink& link : links_) link.on_heartbeat();
+  quorum_.on_heartbeat();
   if (const std::optional<HotPartitionList> list = executor_.take_hot_partitions())
     context_.outbox.broadcast_message(*list);
   handover_.on_heartbeat();
@@ -188,14 +201,14 @@ void Leader::on_heartbeat() {
 }
 
 void Leader::check_quorum() {
-  const bool has_contact = std::ranges::any_of(links_, [&](const FollowerLink& link) {
+  const Duration timeout = kQuorumTimeoutFactor * context_.options.election_timeout;
+  const auto has_direct_contact = [&](const FollowerLink& link) {
     return context_.clock.now - link.get_last_contact() <
-           kQuorumTimeoutFactor * context_.options.election_timeout +
-               2 * context_.cluster_view.get_round_trip(link.get_node());
-  });
+           timeout + 2 * context_.cluster_view.get_round_trip(link.get_node());
+  };
+  const bool has_contact = std::ranges::any_of(links_, has_direct_contact) && quorum_.has_contact(timeout);
   if (has_contact && !is_cut_off()) return;
-  replica_.report_event(has_contact ? "cannot replicate to either follower"
-                                    : "lost contact with both followers");
+  replica_.report_event(has_contact ? "cannot replicate to either follower" : "lost contact with a quorum");
   replica_.election.step_down();
 }
 
@@ -215,7 +228,7 @@ void Leader::continue_handover() {
 }
 
 EpochIndex Leader::get_replicated_index() const {
-  return std::min(links_[0].get_match_index(), links_[1].get_match_index());
+  return std::ranges::min_element(links_, {}, &FollowerLink::get_match_index)->get_match_index();
 }
 
 void Leader::describe_state(ReplicaStatus& status) const {

@@ -1,13 +1,14 @@
 // A replica's state while it leads: it executes transactions, seals epochs and streams them to the followers.
 #pragma once
 
-#include <array>
+#include <deque>
 
 #include "protocol/commit/origin.h"
 #include "protocol/messages/commit.h"
 #include "protocol/messages/replication.h"
 #include "protocol/messages/snapshot_read.h"
 #include "protocol/replication/handover.h"
+#include "protocol/replication/leader_quorum.h"
 #include "protocol/snapshot/idle_schedule.h"
 #include "protocol/worker_services.h"
 
@@ -39,6 +40,9 @@ class Leader : private OpenRecordVisitor {
     return true;
   }
   void handle_follower_status(NodeId sender, const FollowerStatus& status);
+  void handle_bound_reply(NodeId sender, const BoundReply& reply) {
+    quorum_.handle_bound_reply(sender, reply);
+  }
   void handle_snapshot_request(NodeId sender, const SnapshotRequest& request);
   void on_snapshot_chunk_read(const SnapshotChunkRead& event);
   void on_log_read(const LogRead& read);
@@ -68,10 +72,10 @@ class Leader : private OpenRecordVisitor {
   // Passes the work that has not begun to the next leader, after the replica has stepped down.
   void forward_pieces();
 
-  // False if neither follower would take over, as when the whole cluster stops.
-  bool has_successor() const { return links_[0].accepts_leadership() || links_[1].accepts_leadership(); }
+  // False if no follower would take over, as when the whole cluster stops.
+  bool has_successor() const { return std::ranges::any_of(links_, &FollowerLink::accepts_leadership); }
   Term get_term() const { return builder_.get_term(); }
-  // Returns the index up to which both followers have the log.
+  // Returns the index up to which all followers have the log.
   EpochIndex get_replicated_index() const;
   void describe_state(ReplicaStatus& status) const;
 
@@ -87,7 +91,7 @@ class Leader : private OpenRecordVisitor {
   }
 
   FollowerLink* find_link(NodeId node);
-  EpochIndex get_watermark() const { return context_.tracker.get_watermark(replica_.shard, get_term()); }
+  EpochIndex get_watermark() const { return quorum_.get_watermark(); }
   void handle_clock_demand() { idle_schedule_.record_demand(context_.clock.now); }
   void handle_move_request(const MoveRequest& request);
   // Advances the clock to the time of day, and to the clocks of the other leaders.
@@ -102,7 +106,9 @@ class Leader : private OpenRecordVisitor {
   ReplicaState& replica_;
   const ReplicationContext& context_;
   LeaderRouter& router_;
+  const TermId term_id_;
   EpochBuilder builder_;
+  LeaderQuorum quorum_;
   LagMonitor lag_monitor_;
   Executor executor_;
   Admission admission_;
@@ -111,7 +117,7 @@ class Leader : private OpenRecordVisitor {
   Participant participant_;
   Decider decider_;
   Origin origin_;
-  std::array<FollowerLink, kReplicaCount - 1> links_;
+  std::deque<FollowerLink> links_;
   Handover handover_;
   IdleSchedule idle_schedule_;
   Time next_seal_;

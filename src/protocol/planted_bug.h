@@ -6,54 +6,68 @@
 
 namespace tideline {
 
-#define TIDELINE_PLANTED_BUGS(X)                                                                            \
-  X(confirm_on_one_copy)       /* One publication makes a position durable. */                              \
-  X(publish_before_sync)       /* A replica publishes epochs that are not synced. */                        \
-  X(drop_dependency)           /* A read does not merge the vectors of the writes it observed. */           \
-  X(merge_across_terms)        /* Vector entries of one shard merge by maximum across terms. */             \
-  X(wiped_replica_votes)       /* A recovering replica votes and publishes. */                              \
-  X(ignore_stale_disk)         /* A starting node trusts its disk, whatever its witnesses say. */           \
-  X(unverified_replica_votes)  /* A replica trusts its disk unless a witness objects at the start. */       \
-  X(forget_lost_epochs)        /* A replica that has discarded epochs votes by those that remain. */        \
-  X(read_without_epoch)        /* A read takes no position of the open epoch. */                            \
-  X(ignore_request_id)         /* A resend executes again. */                                               \
-  X(skip_fence)                /* A decider answers "no commit" and still executes the attempt. */          \
-  X(forget_commit_early)       /* A decider forgets a commit before its acknowledgements. */                \
-  X(skip_read_locks)           /* A participant takes no read or range locks. */                            \
-  X(ignore_undecided_deltas)   /* An add is tested without the undecided deltas. */                         \
-  X(escrow_without_dependency) /* An add relies on unconfirmed deltas without depending on them. */         \
-  X(scan_ignores_deletes)      /* A scan does not observe the unconfirmed deletes that it covers. */        \
-  X(resolve_out_of_order)      /* A write reaches the store before earlier writes of its key. */            \
-  X(drop_deferred_keys)        /* A transaction does not see the sole user of its partition. */             \
-  X(resolve_foreign_writes)    /* Writes that depend on another shard are resolved at once. */              \
-  X(trust_wall_clock)          /* A node does not compare its wall clock with the cluster time. */          \
-  X(ignore_anchor)             /* A request id is stored only in the first operation's partition. */        \
-  X(ignore_written_partitions) /* Only the first partition and the anchor store a request id. */            \
-  X(ignore_read_partitions)    /* A request id is not checked in partitions that are only read. */          \
-  X(reject_before_anchor)      /* An origin rejects without asking the anchor for the request id. */        \
-  X(retry_with_other_results)  /* An origin's retry commits with other than its provisional results. */     \
-  X(abort_on_lost_vote)        /* A gateway aborts a send for a dependency that its retry does not have. */ \
-  X(ignore_guard)              /* An operation runs although its guard is 0. */                             \
-  X(export_without_locks)      /* An origin exports results, and then decides with others. */               \
-  X(resolve_from_heartbeat)    /* The resolved clock follows the leader's clock, not the durable one. */    \
-  X(prepare_clock_after_epoch) /* A prepare holds back the clock that its own epoch logged. */              \
-  X(checkpoint_drops_prepare_clock) /* A restored prepare holds back the checkpoint's clock. */             \
-  X(resolve_open_stamp)             /* The resolved clock includes the stamp of unresolved writes. */       \
-  X(skip_idle_epochs)               /* An idle leader does not log its clock. */                            \
-  X(ignore_heard_clock)             /* A leader does not advance to the clocks of other leaders. */         \
-  X(decision_without_clock)         /* Only a commit advances a participant's clock. */                     \
-  X(read_below_checkpoint)          /* A store reads at a clock below that of its checkpoint. */            \
-  X(version_delta_by_result)        /* A snapshot takes the result of a delta instead of its amount. */     \
-  X(ignore_token)                   /* A local read does not wait for its token. */                         \
-  X(age_without_round_trip)         /* A replica takes its own log for the newest. */                       \
-  X(fresh_from_one_shard)           /* A fresh snapshot has the clock of only one leader. */                \
-  X(fresh_without_epoch)            /* A fresh snapshot takes the clock of a leader that may be deposed. */ \
+#define TIDELINE_PLANTED_BUGS(X)                                                                             \
+  X(confirm_on_one_copy)        /* One publication makes a position durable. */                              \
+  X(publish_before_sync)        /* A replica publishes epochs that are not synced. */                        \
+  X(drop_dependency)            /* A read does not merge the vectors of the writes it observed. */           \
+  X(merge_across_terms)         /* Vector entries of one shard merge by maximum across terms. */             \
+  X(count_any_incarnation)      /* A reply counts for whichever incarnation of its node is listed. */        \
+  X(skip_joint_membership)      /* A leader replaces voters in one step. */                                  \
+  X(overlap_membership_changes) /* A change does not wait until the previous one is durable. */              \
+  X(campaign_below_bound)       /* A replica campaigns although its log ends before its bound. */            \
+  X(forget_lost_epochs)         /* A replica that has discarded epochs votes by those that remain. */        \
+  X(read_without_epoch)         /* A read takes no position of the open epoch. */                            \
+  X(ignore_request_id)          /* A resend executes again. */                                               \
+  X(skip_fence)                 /* A decider answers "no commit" and still executes the attempt. */          \
+  X(forget_commit_early)        /* A decider forgets a commit before its acknowledgements. */                \
+  X(skip_read_locks)            /* A participant takes no read or range locks. */                            \
+  X(ignore_undecided_deltas)    /* An add is tested without the undecided deltas. */                         \
+  X(escrow_without_dependency)  /* An add relies on unconfirmed deltas without depending on them. */         \
+  X(scan_ignores_deletes)       /* A scan does not observe the unconfirmed deletes that it covers. */        \
+  X(resolve_out_of_order)       /* A write reaches the store before earlier writes of its key. */            \
+  X(drop_deferred_keys)         /* A transaction does not see the sole user of its partition. */             \
+  X(resolve_foreign_writes)     /* Writes that depend on another shard are resolved at once. */              \
+  X(trust_wall_clock)           /* A node does not compare its wall clock with the cluster time. */          \
+  X(ignore_anchor)              /* A request id is stored only in the first operation's partition. */        \
+  X(ignore_written_partitions)  /* Only the first partition and the anchor store a request id. */            \
+  X(ignore_read_partitions)     /* A request id is not checked in partitions that are only read. */          \
+  X(reject_before_anchor)       /* An origin rejects without asking the anchor for the request id. */        \
+  X(retry_with_other_results)   /* An origin's retry commits with other than its provisional results. */     \
+  X(abort_on_lost_vote)         /* A gateway aborts a send for a dependency that its retry does not have. */ \
+  X(ignore_guard)               /* An operation runs although its guard is 0. */                             \
+  X(export_without_locks)       /* An origin exports results, and then decides with others. */               \
+  X(resolve_from_heartbeat)     /* The resolved clock follows the leader's clock, not the durable one. */    \
+  X(prepare_clock_after_epoch)  /* A prepare holds back the clock that its own epoch logged. */              \
+  X(checkpoint_drops_prepare_clock) /* A restored prepare holds back the checkpoint's clock. */              \
+  X(resolve_open_stamp)             /* The resolved clock includes the stamp of unresolved writes. */        \
+  X(skip_idle_epochs)               /* An idle leader does not log its clock. */                             \
+  X(ignore_heard_clock)             /* A leader does not advance to the clocks of other leaders. */          \
+  X(decision_without_clock)         /* Only a commit advances a participant's clock. */                      \
+  X(read_below_checkpoint)          /* A store reads at a clock below that of its checkpoint. */             \
+  X(version_delta_by_result)        /* A snapshot takes the result of a delta instead of its amount. */      \
+  X(ignore_token)                   /* A local read does not wait for its token. */                          \
+  X(age_without_round_trip)         /* A replica takes its own log for the newest. */                        \
+  X(fresh_from_one_shard)           /* A fresh snapshot has the clock of only one leader. */                 \
+  X(fresh_without_epoch)            /* A fresh snapshot takes the clock of a leader that may be deposed. */  \
   X(vote_for_stale_log)             /* A replica votes for a candidate whose log is behind its own. */
+
+// Only rare schedules reveal these bugs, so scripted tests must find them.
+#define TIDELINE_SCRIPTED_BUGS(Y)                                                                         \
+  Y(count_unheard_process)      /* A process counts for an election or epoch from before it was heard. */ \
+  Y(vote_for_node)              /* A vote is repeated for another incarnation of the candidate's node. */ \
+  Y(take_vote_of_other_process) /* A candidate counts a vote that another process requested. */           \
+  Y(publish_from_new_list)      /* A voter publishes although only the new list has it. */                \
+  Y(publish_under_any_leader)   /* A voter publishes although its leader has no slot. */                  \
+  Y(acknowledge_without_bound)  /* A voter answers a BoundRequest without raising its bound. */           \
+  Y(bound_replaces_copy)        /* An epoch that one site stores gets bounds, and becomes durable. */     \
+  Y(ignore_common_end)          /* Unanimity holds although two logs end before the common end. */        \
+  Y(ignore_data_loss)           /* Unanimity holds although two sites know that they have lost data. */   \
+  Y(ignore_veto)                /* A candidate does not ask for the watermarks of other nodes. */
 
 enum class PlantedBug : uint8_t {
   kNone,
 #define TIDELINE_DECLARE_BUG(name) name,
-  TIDELINE_PLANTED_BUGS(TIDELINE_DECLARE_BUG)
+  TIDELINE_PLANTED_BUGS(TIDELINE_DECLARE_BUG) TIDELINE_SCRIPTED_BUGS(TIDELINE_DECLARE_BUG)
 #undef TIDELINE_DECLARE_BUG
 };
 

@@ -2,11 +2,25 @@
 
 namespace tideline {
 
+bool Replica::check_history(NodeId sender) {
+  is_history_known_ = is_history_known_ || state_.history.shares_history(sender);
+  return is_history_known_;
+}
+
+bool Replica::check_directory(NodeId peer, const Membership& membership) {
+  if (!state_.incarnation.is_directory_superseded(membership)) return true;
+  state_.context.host.stop_node(
+      fmt::format("the data directory is as `tideline init` or an earlier release has left it, but {0} has "
+                  "seen this node run since. Check that its volume is mounted. If {0} has missed a restore "
+                  "of the whole cluster, or has files of an earlier cluster, stop it. If this node's data is "
+                  "lost for good, move the directory aside and run `tideline rebuild`",
+                  state_.context.topology.nodes[peer].name));
+  return false;
+}
+
 bool Replica::follow_leader(NodeId sender, Term term) {
   // The epochs of another history must never be applied to this replica's rows.
-  is_history_known_ = is_history_known_ || state_.survey.shares_history(sender);
-  if (sender == state_.context.node || !is_history_known_ || !state_.election.accept_leader(sender, term))
-    return false;
+  if (!check_history(sender) || !state_.election.accept_leader(sender, term)) return false;
   synchronize_role();
   return true;
 }
@@ -17,28 +31,32 @@ void Replica::route_message(NodeId sender, const LeaderStatus& status) {
     follower_.send_status(sender);
 }
 
-void Replica::route_message(NodeId sender, const VoteReply& reply) {
-  // The voter has compared only the ends of the logs, which says nothing across histories.
-  if (is_history_known_ || state_.survey.continues_history(sender))
-    state_.election.handle_vote_reply(sender, reply);
+void Replica::route_message(NodeId sender, const HistoryQuery& query) {
+  state_.election.record_process(sender, query.process);
+  state_.history.answer_query(sender, query);
 }
 
-void Replica::route_message(NodeId sender, const SurveyQuery& query) {
-  state_.election.observe_term(query.min_term);
-  state_.survey.answer_query(sender, query, state_.election.is_rebuilding());
-}
-
-void Replica::route_message(NodeId sender, const SurveyReply& reply) {
-  if (!needs_survey()) return;
-  const bool had_conflict = state_.survey.has_conflict();
-  const auto bound = state_.survey.handle_reply(sender, reply, state_.election.is_unverified());
-  if (state_.survey.has_conflict() && !had_conflict) {
+void Replica::route_message(NodeId sender, const HistoryReply& reply) {
+  if (reply.requester != state_.context.start.process || !needs_history_check() ||
+      !check_directory(sender, reply.membership))
+    return;
+  const bool had_conflict = state_.history.has_conflict();
+  if (state_.history.handle_reply(sender, reply)) {
+    state_.election.observe_term(state_.incarnation.update_waiver(sender, reply.term, reply.data_loss));
+  } else if (!had_conflict) {
     state_.report_event("has another history than " + state_.context.topology.nodes[sender].name +
                         ", so one of the two has files of an earlier cluster or from before a restore");
   }
-  if (!bound) return;
-  is_history_known_ = true;
-  state_.election.accept_survey(*bound);
+}
+
+void Replica::route_message(NodeId sender, const BoundRequest& request) {
+  if (!check_history(sender)) return;
+  state_.election.observe_term(request.term);
+  if (request.term == state_.election.get_term()) follower_.handle_bound_request(sender, request);
+}
+
+void Replica::route_message(NodeId sender, const BoundReply& reply) {
+  if (leader_ != nullptr && reply.term == leader_->get_term()) leader_->handle_bound_reply(sender, reply);
 }
 
 void Replica::route_message(NodeId sender, const FollowerStatus& status) {
@@ -53,6 +71,7 @@ void Replica::route_message(NodeId sender, const TakeOver& take_over) {
       state_.log.get_term(take_over.last_index) != take_over.term) {
     return;
   }
+  state_.election.record_process(sender, take_over.process);
   state_.election.start_election();
   if (take_over.is_pinned) pinned_term_ = state_.election.get_term();
 }
@@ -100,8 +119,9 @@ void Replica::update_health() {
 
 void Replica::on_heartbeat() {
   update_health();
-  state_.survey.record_connections();
-  if (needs_survey()) state_.survey.send_queries();
+  if (needs_history_check()) {
+    for (const NodeId peer : state_.peers) state_.history.send_query(peer);
+  }
   state_.election.on_heartbeat();
   follower_.on_heartbeat();
   tail_transfer_.on_heartbeat();
@@ -142,7 +162,8 @@ void Replica::advance_replica() {
     }
   }
   staleness_prober_.advance_bounds();
-  follower_.advance_recovery();
+  state_.incarnation.advance_admission(state_.applier.get_durable_index());
+  follower_.send_acknowledgements();
   if (leader_ != nullptr) leader_->replicate_epochs();
   synchronize_role();
   evict_epochs();
@@ -160,26 +181,28 @@ void Replica::evict_epochs() {
   while (log.get_bytes_after(0) > max_bytes) log.evict_epochs(log.get_first_cached_index());
 }
 
-std::optional<Position> Replica::take_publication(bool repeats) {
+std::optional<Publication> Replica::take_publication(bool repeats) {
   const EpochLog& log = state_.log;
   const EpochIndex index =
       is_planted(PlantedBug::publish_before_sync) ? log.get_last_index() : log.get_synced_index();
   const Term term = state_.election.get_term();
   if (index == publication_.index && term == publication_.term && !repeats) return std::nullopt;
   // An epoch of an earlier term can be on a majority and still be replaced.
-  if (index == 0 || log.get_term(index) != term || !state_.election.can_vote() || !is_history_known_)
-    return std::nullopt;
+  if (index == 0 || log.get_term(index) != term || !is_history_known_) return std::nullopt;
+  const std::optional<VoterSlot> slot = state_.find_publishing_slot(index);
+  if (!slot) return std::nullopt;
   publication_ = {state_.shard, term, index};
-  return publication_;
+  return Publication{publication_, *slot};
 }
 
 ReplicaStatus Replica::get_status() const {
   ReplicaStatus status{.shard = state_.shard,
                        .role = state_.election.get_role(),
                        .term = state_.election.get_term(),
-                       .is_recovering = state_.election.is_rebuilding(),
-                       .is_unverified = state_.election.is_unverified(),
-                       .has_history_conflict = needs_survey() && state_.survey.has_conflict(),
+                       .is_recovering = state_.incarnation.is_rebuilding(),
+                       .is_unverified = !state_.incarnation.is_admitted(),
+                       .has_history_conflict = needs_history_check() && state_.history.has_conflict(),
+                       .vetoing_node = state_.election.get_vetoing_node(),
                        .is_receiving_snapshot = follower_.is_receiving_snapshot(),
                        .impairment = state_.health.get_impairment(),
                        .last_index = state_.log.get_last_index(),

@@ -28,9 +28,9 @@ class Replica {
   template <typename Message>
   bool receive_message(NodeId sender, const Message& message, std::string_view fields) {
     if constexpr (Message::kSchema.route != Route::kLeader) {
-      const bool is_cut_request = std::is_same_v<Message, CutRequest>;
-      if (!is_cut_request && state_.context.topology.find_replica_index(state_.shard, sender) < 0)
-        return false;
+      constexpr bool kIsFromAnyNode =
+          std::is_same_v<Message, CutRequest> || std::is_same_v<Message, WatermarkReply>;
+      if (!kIsFromAnyNode && std::ranges::count(state_.peers, sender) == 0) return false;
       route_message(sender, message);
       synchronize_role();
     } else if (leader_ == nullptr) {
@@ -51,7 +51,7 @@ class Replica {
   // Runs elections, applies epochs, and seals and sends new ones.
   void advance_replica();
   // Returns the position to publish, if it is new or `repeats`.
-  std::optional<Position> take_publication(bool repeats);
+  std::optional<Publication> take_publication(bool repeats);
 
   // True while a planned stop of this replica would lose work: it can hand over, or others may still address
   // it as the leader, and it must forward their messages.
@@ -71,11 +71,18 @@ class Replica {
  private:
   void route_message(NodeId sender, const LeaderStatus& status);
   void route_message(NodeId sender, const VoteRequest& request) {
-    state_.election.handle_vote_request(sender, request);
+    if (check_directory(sender, request.membership)) state_.election.handle_vote_request(sender, request);
   }
-  void route_message(NodeId sender, const VoteReply& reply);
-  void route_message(NodeId sender, const SurveyQuery& query);
-  void route_message(NodeId sender, const SurveyReply& reply);
+  void route_message(NodeId sender, const VoteReply& reply) {
+    state_.election.handle_vote_reply(sender, reply);
+  }
+  void route_message(NodeId sender, const WatermarkReply& reply) {
+    state_.election.handle_watermark_reply(sender, reply);
+  }
+  void route_message(NodeId sender, const HistoryQuery& query);
+  void route_message(NodeId sender, const HistoryReply& reply);
+  void route_message(NodeId sender, const BoundRequest& request);
+  void route_message(NodeId sender, const BoundReply& reply);
   void route_message(NodeId sender, const TailRequest& request) {
     tail_transfer_.handle_request(sender, request);
   }
@@ -88,14 +95,11 @@ class Replica {
   void route_message(NodeId sender, const Append& append) {
     if (follow_leader(sender, append.term)) follower_.handle_append(append);
   }
-  void route_message(NodeId sender, const RecoveryPoint& point) {
-    if (follow_leader(sender, point.term)) follower_.handle_recovery_point(point);
-  }
   void route_message(NodeId sender, const SnapshotOffer& offer) {
     if (follow_leader(sender, offer.term)) follower_.handle_snapshot_offer(offer);
   }
   void route_message(NodeId sender, const AgeProbe& probe) { staleness_prober_.handle_probe(sender, probe); }
-  void route_message(NodeId /*sender*/, const AgeReply& reply) { staleness_prober_.handle_reply(reply); }
+  void route_message(NodeId sender, const AgeReply& reply) { staleness_prober_.handle_reply(sender, reply); }
   void route_event(ReadCompleted& read);
   void route_event(const SnapshotChunkRead& event) {
     if (leader_ != nullptr) leader_->on_snapshot_chunk_read(event);
@@ -106,7 +110,11 @@ class Replica {
     if (event.index > digest_.index) digest_ = event;
   }
   void update_health();
-  bool needs_survey() const { return !is_history_known_ || state_.election.needs_survey(); }
+  bool needs_history_check() const { return !is_history_known_ || !state_.incarnation.is_admitted(); }
+  // Returns true if the leader `sender` has the history of this replica.
+  bool check_history(NodeId sender);
+  // Stops the node, and returns false, if the `membership` of `peer` shows that its directory is superseded.
+  bool check_directory(NodeId peer, const Membership& membership);
   // Returns false if `term` is over, or if the sender may have another history.
   bool follow_leader(NodeId sender, Term term);
   // Creates or destroys leader_ to match the election's role.

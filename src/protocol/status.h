@@ -87,11 +87,14 @@ struct ReplicaStatus {
   ShardId shard = 0;
   Role role = Role::kFollower;
   Term term = 0;
+  // See ReplicaIncarnation::is_rebuilding.
   bool is_recovering = false;
-  // See Election::is_unverified.
+  // The opposite of ReplicaIncarnation::is_admitted.
   bool is_unverified = false;
-  // See PeerSurvey::has_conflict.
+  // See HistoryCheck::has_conflict.
   bool has_history_conflict = false;
+  // See ElectionVeto.
+  NodeId vetoing_node = kNoNode;
   bool is_receiving_snapshot = false;
   Impairment impairment = Impairment::kNone;
   EpochIndex last_index = 0;

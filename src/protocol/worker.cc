@@ -38,6 +38,12 @@ class Worker::State {
     for (Decoder messages(packet); !messages.is_empty();) {
       std::string_view bytes;
       if (!messages.read(bytes) || !receive_message(sender, bytes)) ++services.counters.malformed_messages;
+      if (const std::optional<ShardId> shard = services.tracker.get_contradicted_shard()) {
+        return host_.stop_node(fmt::format(
+            "shard {} has continued without epochs that this process has seen confirmed, so other nodes were "
+            "restored while it was running. It exits, and its data directory is unchanged",
+            *shard));
+      }
     }
   }
 
@@ -62,6 +68,7 @@ class Worker::State {
     iteration_read_bytes_ = 0;
     read_server.begin_iteration();
     const bool is_heartbeat = services.clock.now >= next_heartbeat_;
+    const size_t epoch_packet_bytes = services.memory->epoch_packets.get_total_bytes();
     poll_log();
     if (is_heartbeat) send_heartbeats();
     publish_positions(is_heartbeat);
@@ -81,6 +88,7 @@ class Worker::State {
     services.clock.request_wakeup(gateway.run_timers());
     submit_log_batch();
     services.outbox.send_packets(host_);
+    if (services.memory->epoch_packets.get_total_bytes() != epoch_packet_bytes) rotate_replicas();
     return std::min(services.clock.next_wakeup, next_heartbeat_);
   }
 
@@ -129,6 +137,10 @@ class Worker::State {
         return route_message(sender, message);
       } else if constexpr (std::is_same_v<Message, ReplicaRead>) {
         return read_server.handle_request(envelope.target, message);
+      } else if constexpr (std::is_same_v<Message, WatermarkQuery>) {
+        services.outbox.send_message(sender, envelope.target,
+                                     WatermarkReply{services.tracker.get_durable_end(envelope.target)});
+        return true;
       } else if constexpr (std::is_same_v<Message, Submit>) {
         if (replicas_by_shard_[envelope.target] == nullptr) return false;
         submit_queue_.receive_submit(envelope.target, message, fields);
@@ -143,11 +155,13 @@ class Worker::State {
 
   bool is_shard(ShardId shard) const { return shard < replicas_by_shard_.size(); }
   // The leaders share the memory for packets, and the first takes all that is freed. So each is first in
-  // turn.
-  void advance_replicas() {
+  // turn, for one iteration that uses some of it.
+  void rotate_replicas() {
     for (size_t count = 0; count < replicas.size(); ++count) {
       if (replicas[++replica_rotation_ % replicas.size()]->get_leader() != nullptr) break;
     }
+  }
+  void advance_replicas() {
     for (size_t offset = 0; offset < replicas.size(); ++offset)
       replicas[(replica_rotation_ + offset) % replicas.size()]->advance_replica();
   }
@@ -166,17 +180,17 @@ class Worker::State {
   }
 
   bool route_message(NodeId sender, const Publications& publications) {
-    for (const Position& position : publications.positions) {
-      const int replica_index =
-          is_shard(position.shard) ? services.topology.find_replica_index(position.shard, sender) : -1;
-      if (replica_index < 0) return false;
-      services.tracker.record_publication(replica_index, position);
+    for (const auto& [position, slot] : publications.entries) {
+      if (!is_replica(position.shard, sender) || slot >= kVoterCount) return false;
+      services.tracker.record_publication(slot, position);
     }
     return true;
   }
 
   bool route_message(NodeId sender, const LeaderStatus& status) {
     if (!is_replica(status.shard, sender)) return false;
+    services.tracker.compare_watermark(status.shard, {status.term, status.term_id, status.durable_index});
+    if (services.tracker.get_contradicted_shard()) return true;
     if (status.durable_index > 0)
       services.tracker.record_watermark({status.shard, status.term, status.durable_index});
     Replica* own_replica = replicas_by_shard_[status.shard];
@@ -296,13 +310,13 @@ class Worker::State {
   }
 
   void publish_positions(bool repeats) {
-    publications_.positions.clear();
+    publications_.entries.clear();
     for (const auto& replica : replicas) {
-      if (const std::optional<Position> position = replica->take_publication(repeats)) {
-        publications_.positions.push_back(*position);
+      if (const std::optional<Publication> publication = replica->take_publication(repeats)) {
+        publications_.entries.push_back(*publication);
       }
     }
-    if (!publications_.positions.empty()) services.outbox.broadcast_message(publications_);
+    if (!publications_.entries.empty()) services.outbox.broadcast_message(publications_);
   }
 
   void record_stamp(uint64_t clock) {

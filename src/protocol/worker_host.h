@@ -35,6 +35,8 @@ class WorkerHost {
   virtual void send_answer(ClientTag tag, const Answer& answer) = 0;
   // Reports a rare event of one replica, such as "became leader", for the operator's log.
   virtual void report_event(ShardId shard, Term term, std::string_view event) = 0;
+  // Ends the process with the error `reason`. No later output of the worker may leave it.
+  virtual void stop_node(std::string_view reason) = 0;
 };
 
 }  // namespace tideline

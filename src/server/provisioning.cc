@@ -20,8 +20,7 @@ absl::Status migrate_node(const ClusterConfig& config, NodeId node, MissingVolum
 
 absl::Status initialize_data_directory(const ClusterConfig& config, NodeId node) {
   const Topology topology = config.make_topology();
-  return NodeStorage::create_storage(make_storage_location(config, topology, node),
-                                     PeerSessions::create_record(topology));
+  return NodeStorage::create_storage(make_storage_location(config, topology, node), encode(NodeRecord()));
 }
 
 absl::Status declare_data_lost(const ClusterConfig& config, NodeId node) {
@@ -30,11 +29,11 @@ absl::Status declare_data_lost(const ClusterConfig& config, NodeId node) {
   return NodeStorage::declare_loss(make_storage_location(config, topology, node));
 }
 
-absl::Status waive_witness_sites(const ClusterConfig& config, NodeId node, const std::vector<SiteId>& sites) {
+absl::Status save_site_waiver(const ClusterConfig& config, NodeId node, const SiteWaiver& waiver) {
   if (absl::Status status = migrate_node(config, node, MissingVolumes::kRefuse); !status.ok()) return status;
   const Topology topology = config.make_topology();
   return NodeStorage::waive_sites(make_storage_location(config, topology, node),
-                                  config.get_local_witness_name(node), sites);
+                                  config.get_local_witness_name(node), waiver);
 }
 
 }  // namespace tideline

@@ -3,9 +3,8 @@
 
 #include <absl/status/status.h>
 
-#include <vector>
-
 #include "config/cluster_config.h"
+#include "ports/incarnation.h"
 
 namespace tideline {
 
@@ -16,7 +15,7 @@ absl::Status initialize_data_directory(const ClusterConfig& config, NodeId node)
 // from the other nodes. Fails if nothing is missing.
 absl::Status declare_data_lost(const ClusterConfig& config, NodeId node);
 
-// Lets the next start of `node`, and no later one, proceed without the witnesses at `sites`.
-absl::Status waive_witness_sites(const ClusterConfig& config, NodeId node, const std::vector<SiteId>& sites);
+// Lets the next start of `node`, and no later one, use `waiver`.
+absl::Status save_site_waiver(const ClusterConfig& config, NodeId node, const SiteWaiver& waiver);
 
 }  // namespace tideline

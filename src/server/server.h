@@ -30,7 +30,7 @@ class Server {
 };
 
 // Recovers the data directory, binds the addresses and starts the threads. The node serves transactions once
-// the other sites have answered as witnesses; until then its health check reports NOT_SERVING.
+// its peers have answered, or after a second; until then its health check reports NOT_SERVING.
 absl::StatusOr<std::unique_ptr<Server>> start_server(const ClusterConfig& config, ServerOptions options);
 
 // Runs the node until SIGTERM or SIGINT, with logfmt log lines on stderr. Call it before the process starts

@@ -52,6 +52,8 @@ struct ServerLimits {
   size_t node_buffer_bytes = size_t{512} << 20;
   // A call is cancelled if its client takes this long to accept one message.
   Duration write_timeout = std::chrono::seconds(30);
+  // A node starts its workers after this long even if some peers have not answered.
+  Duration max_start_delay = std::chrono::seconds(1);
 };
 
 }  // namespace tideline

@@ -190,13 +190,14 @@ void DataDirectory::check_files_exist() const {
   }
 }
 
-void DataDirectory::write_waiver(const std::vector<SiteId>& sites, const MachineState& machine_state) {
+void DataDirectory::write_waiver(const SiteWaiver& scope, const MachineState& machine_state) {
   Waiver waiver = read_waiver();
-  if (!waiver.machine_state.is_unchanged_in(machine_state)) waiver.sites.clear();
+  if (!waiver.machine_state.is_unchanged_in(machine_state)) waiver.scope = {};
   waiver.machine_state = machine_state;
-  for (const SiteId site : sites) {
-    if (std::ranges::count(waiver.sites, site) == 0) waiver.sites.push_back(site);
+  for (const SiteId site : scope.sites) {
+    if (std::ranges::count(waiver.scope.sites, site) == 0) waiver.scope.sites.push_back(site);
   }
+  waiver.scope.are_other_machines_retired |= scope.are_other_machines_retired;
   waiver.id = generate_unique_id();
   write_envelope_file(file_system_, directory_ / kWaiverName, encode(waiver));
 }

@@ -29,13 +29,13 @@ struct ReportedDamage {
 };
 
 struct Waiver {
-  std::vector<SiteId> sites;
+  SiteWaiver scope;
   // Random. It reveals a waiver that a backup has brought back.
   uint64_t id = 0;
   // At the time of the waiver, which counts only while that is unchanged.
   MachineState machine_state;
 
-  TIDELINE_FIELDS(sites, id, machine_state)
+  TIDELINE_FIELDS(scope, id, machine_state)
 };
 
 // The layout of a node's directory, and its small files: the identity, the node record, the waiver and the
@@ -76,8 +76,8 @@ class DataDirectory {
   // Throws if a copy of the identity or of the record is missing.
   void check_files_exist() const;
 
-  // Adds `sites` to the waiver of the next start.
-  void write_waiver(const std::vector<SiteId>& sites, const MachineState& machine_state);
+  // Adds `scope` to the waiver of the next start.
+  void write_waiver(const SiteWaiver& scope, const MachineState& machine_state);
   // Removes the waiver durably. The result has no sites if there is none.
   Waiver take_waiver();
 

@@ -64,9 +64,8 @@ class DiskNodeStorage final : public NodeStorage {
 
   const std::optional<std::string>& get_recovered_record() const override { return record_; }
   LogSequence get_recovered_sequence() const override { return recovered_sequence_; }
-  uint64_t get_continuity_id() const override { return log_->get_local_witness().get_continuity_id(); }
-  bool is_log_rolled_back() const override { return log_->get_local_witness().is_log_rolled_back(); }
-  const std::vector<SiteId>& get_waived_sites() const override { return waived_sites_; }
+  const IncarnationList& get_incarnations() const override { return log_->get_incarnations(); }
+  const SiteWaiver& get_waiver() const override { return waiver_; }
   Log& get_log(uint16_t worker_index) override { return worker_logs_.at(worker_index); }
   LogSequence get_synced_sequence() const override { return log_->get_synced_sequence(); }
   void request_log_sync(std::chrono::steady_clock::time_point next_deadline) override {
@@ -157,9 +156,9 @@ class DiskNodeStorage final : public NodeStorage {
   // `machine_state` is from before this start has opened the log.
   void take_waiver(const MachineState& machine_state) {
     const Waiver waiver = directory_.take_waiver();
-    if (waiver.sites.empty() || (waiver.machine_state.is_unchanged_in(machine_state) &&
-                                 LocalWitness::record_waiver(config_.local_witness_name, waiver.id))) {
-      waived_sites_ = waiver.sites;
+    if (waiver.scope.sites.empty() || (waiver.machine_state.is_unchanged_in(machine_state) &&
+                                       LocalWitness::record_waiver(config_.local_witness_name, waiver.id))) {
+      waiver_ = waiver.scope;
     } else {
       spdlog::warn(
           "ignoring the waiver, because it is from before an earlier start or a reboot, or from another peer "
@@ -414,7 +413,7 @@ class DiskNodeStorage final : public NodeStorage {
   std::unique_ptr<NodeLog> log_;
   std::deque<WorkerLog> worker_logs_;
   LogSequence recovered_sequence_ = 0;
-  std::vector<SiteId> waived_sites_;
+  SiteWaiver waiver_;
   ThreadPool record_pool_;
   std::unique_ptr<RemovalDetector> removal_detector_;
   std::unique_ptr<Scrubber> scrubber_;
@@ -446,10 +445,10 @@ absl::Status NodeStorage::declare_loss(const StorageLocation& location) {
 }
 
 absl::Status NodeStorage::waive_sites(const StorageLocation& location, const std::string& local_witness_name,
-                                      const std::vector<SiteId>& sites) {
+                                      const SiteWaiver& waiver) {
   return update_directory(location, DataDirectory::IfMissing::kRefuse, [&](DataDirectory& directory) {
     directory.check_contents();
-    directory.write_waiver(sites, LocalWitness::read_machine_state(local_witness_name));
+    directory.write_waiver(waiver, LocalWitness::read_machine_state(local_witness_name));
   });
 }
 

@@ -64,7 +64,7 @@ struct StorageConfig {
   std::function<void(const absl::Status& cause)> on_failure;
   // Null selects the operating system. Tests pass one that injects faults.
   FileSystem* file_system = nullptr;
-  // Names the node's LocalWitness. If it is empty, every start has a new continuity id.
+  // Names the node's LocalWitness. If it is empty, every start has a new incarnation.
   std::string local_witness_name;
 };
 
@@ -86,16 +86,16 @@ struct StorageStatistic {
 
 class NodeStorage {
  public:
-  // Initializes the directory of a node of a new cluster with `record`, from PeerSessions::create_record.
+  // Initializes the directory of a node of a new cluster with the node record `record`.
   // Fails if the directory exists and is not empty.
   static absl::Status create_storage(const StorageLocation& location, std::string_view record);
   // Accepts that the directory, or the subdirectories that it lacks, are lost, and creates them empty. The
   // replicas that depended on them will recover. Fails if nothing is missing.
   static absl::Status declare_loss(const StorageLocation& location);
-  // Saves `sites` for get_waived_sites of the next open_storage only. `local_witness_name` is as in
+  // Saves `waiver` for get_waiver of the next open_storage only. `local_witness_name` is as in
   // StorageConfig.
   static absl::Status waive_sites(const StorageLocation& location, const std::string& local_witness_name,
-                                  const std::vector<SiteId>& sites);
+                                  const SiteWaiver& waiver);
   // Locks and recovers the directory. Fails, and loses nothing, if another process holds it, if it or a file
   // in it belongs to another cluster, node, shard or topology, if it has another format version, or if it or
   // a subdirectory is missing or empty. The VoteState of a replica that has lost data to damage tells so.
@@ -103,12 +103,11 @@ class NodeStorage {
   // Stops the storage threads. The workers must have stopped.
   virtual ~NodeStorage() = default;
 
-  // The values at the time of `open`, for SessionConfig.
+  // The values at the time of open_storage.
   virtual const std::optional<std::string>& get_recovered_record() const = 0;
   virtual LogSequence get_recovered_sequence() const = 0;
-  virtual uint64_t get_continuity_id() const = 0;
-  virtual bool is_log_rolled_back() const = 0;
-  virtual const std::vector<SiteId>& get_waived_sites() const = 0;
+  virtual const IncarnationList& get_incarnations() const = 0;
+  virtual const SiteWaiver& get_waiver() const = 0;
   // Returns the replicas that `worker_index` owns, in shard order. Call it once per worker.
   virtual std::vector<StoredReplica> take_replicas(uint16_t worker_index) = 0;
   virtual Log& get_log(uint16_t worker_index) = 0;

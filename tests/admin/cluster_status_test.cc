@@ -17,13 +17,13 @@ TEST(ClusterStatus, NamesTheCausesOfAWaitForDisks) {
     v1::ReplicaStatus& replica = *status.add_replicas();
     replica.set_is_recovering(name != "c");
     replica.set_is_unverified(name == "c");
-    if (name == "c") status.add_conflicting_sites("oregon");
+    replica.set_has_history_conflict(name == "b");
     nodes.push_back({.name = name, .status = status});
   }
   const std::vector<std::string> problems = merge_node_reports(nodes, nullptr).list_problems();
   EXPECT_THAT(problems, Contains(HasSubstr("shard 0 has no leader, because several of its copies are")));
-  EXPECT_THAT(problems, Contains("node c must compare its disk with both other copies of shards 0"));
-  EXPECT_THAT(problems, Contains(HasSubstr("node c stays out of the cluster")));
+  EXPECT_THAT(problems, Contains("node c waits for both other copies to admit it to shards 0"));
+  EXPECT_THAT(problems, Contains(HasSubstr("node b has another history")));
 }
 
 }  // namespace

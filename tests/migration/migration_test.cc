@@ -352,7 +352,7 @@ TEST_P(MigrationTest, KeepsWhatTheOldLocalWitnessProves) {
                                            0};
     std::ofstream("/dev/shm" + name).write(reinterpret_cast<const char*>(words.data()), sizeof(words));
     ASSERT_EQ(node_.try_start(), absl::OkStatus());
-    EXPECT_EQ(node_.replicas[0].log.vote_state.is_rolled_back(), lost_sync_count > 0);
+    EXPECT_EQ(node_.replicas[0].log.vote_state.data_loss == DataLoss::kRolledBack, lost_sync_count > 0);
   }
   LocalWitness::remove_witness(name);
 }

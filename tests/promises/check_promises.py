@@ -30,7 +30,7 @@ from limits import LIMIT_CHECKS, check_stream_limit
 from local_cluster import LocalCluster
 from passes import run_passes
 from payments import run_payment_groups
-from recovery import check_two_lost_disks, check_witnesses
+from recovery import check_two_lost_disks, check_reboots
 from relays import check_relays
 from scans import check_scans_across_checkpoints
 from security import CERTIFICATE_CHECKS, check_certificate_renewal, check_metrics
@@ -149,7 +149,7 @@ def run_probes(cluster: LocalCluster, client: Client, partitions: list[bytes]) -
     cluster.run_command("compare-replicas")
     exclusive_probes = [check_stream_limit(cluster), check_scans_across_checkpoints(cluster, client),
                         check_relays(cluster, client), check_certificate_renewal(cluster),
-                        check_witnesses(cluster, client), check_two_lost_disks(cluster, client)]
+                        check_reboots(cluster, client), check_two_lost_disks(cluster, client)]
     return violation_count + report_in_sequence(exclusive_probes)
 
 

@@ -1,10 +1,12 @@
 """Checks what a cluster refuses to do while it cannot know its data. The cluster does not recover from it."""
 
 import json
+import os
 import random
 import subprocess
 import time
 from collections.abc import Callable, Iterator
+from pathlib import Path
 from typing import Any
 
 from client import Client, iterate_attempts
@@ -30,43 +32,37 @@ def list_nodes_in_state(status: Any, state: str) -> list[str]:
     return [node["name"] for node in status["nodes"] if node.get("state") == state]
 
 
-def serve_with_waived_site(cluster: LocalCluster, node: str, site: str) -> None:
-    """Restarts `node`, which lacks one witness, with a waiver until it serves, and then without it."""
+def reboot_node(cluster: LocalCluster, node: str) -> None:
+    """Restarts `node` without its local witness, which a reboot of its machine would delete."""
+    process_id = next(cluster.directory.rglob(f"{node}.pid")).read_text().strip()
+    open_paths = [Path(os.path.realpath(path)) for path in Path(f"/proc/{process_id}/fd").iterdir()]
+    (witness_path,) = (path for path in open_paths if path.match("/dev/shm/tideline-*"))
     cluster.inject_fault("kill", node)
+    witness_path.unlink()
+    cluster.inject_fault("start", node)
+
+
+def check_reboots(cluster: LocalCluster, client: Client) -> Iterator[str]:
+    """A rebooted copy counts only once both others admit it, or with a waiver, which lasts for one start."""
+    home, _, absent_node = client.describe_cluster(client.nodes[0]).shards[0].replicas
+    partition = f"{cluster.nodes[home]['site']}/reboot".encode()
     config_file = str(cluster.directory / "cluster.toml")
-    cluster.run_program("waive-site", site, "--config", config_file, "--node", node).check_returncode()
-    cluster.inject_fault("start", node)
-    wait_for_status(cluster, f"{node} serves with a waiver",
-                    lambda status: node in list_nodes_in_state(status, "serving"))
-    cluster.inject_fault("kill", node)
-    cluster.inject_fault("start", node)
-
-
-def check_witnesses(cluster: LocalCluster, client: Client) -> Iterator[str]:
-    """A starting node waits for all other sites but one, unless one is waived. It answers only Describe."""
-    *first_nodes, next_node, last_node = client.nodes
-    cluster.inject_fault("kill", "all")
-    for node in first_nodes:
-        cluster.inject_fault("start", node)
-    yield from compare_values("Describe", client.describe_cluster(first_nodes[0]).node_name, first_nodes[0])
-    time.sleep(1)
-    send = client.send_unary(first_nodes[0], make_transaction(make_put(b"starting")), OBSERVATION_SECONDS)
-    yield from compare_values("a starting node confirmed a write", send.is_confirmed, False)
-    status = wait_for_status(cluster, "any status", lambda status: True)
-    yield from compare_values("serving nodes without two sites", list_nodes_in_state(status, "serving"), [])
-    missing_sites = ", ".join(cluster.nodes[node]["site"] for node in (next_node, last_node))
-    for _ in iterate_attempts("status names the missing witnesses"):
-        output = cluster.run_command("status", expected_status=1)
-        if f"{first_nodes[0]} is starting and waits for {missing_sites}" in output:
-            break
-    serve_with_waived_site(cluster, first_nodes[0], cluster.nodes[last_node]["site"])
-    time.sleep(OBSERVATION_SECONDS)
-    status = wait_for_status(cluster, "any status", lambda status: True)
-    yield from compare_values("serving nodes after a used waiver", list_nodes_in_state(status, "serving"), [])
-    cluster.inject_fault("start", next_node)
-    wait_for_status(cluster, "serving nodes with one site down",
-                    lambda status: list_nodes_in_state(status, "serving") == [*first_nodes, next_node])
-    cluster.inject_fault("start", last_node)
+    cluster.wait_until_healthy()
+    cluster.inject_fault("kill", absent_node)
+    for _ in range(2):
+        reboot_node(cluster, home)
+        for _ in iterate_attempts("status names the copy that waits"):
+            if f"{home} waits for both other copies" in cluster.run_command("status", expected_status=1):
+                break
+        write = make_transaction(make_put(b"", partition=partition))
+        send = client.send_unary(home, write, OBSERVATION_SECONDS)
+        yield from compare_values("a rebooted copy confirmed a write", send.is_confirmed, False)
+        cluster.inject_fault("kill", home)
+        cluster.run_program("waive-site", cluster.nodes[absent_node]["site"], "--other-machines-retired",
+                            "--config", config_file, "--node", home).check_returncode()
+        cluster.inject_fault("start", home)
+        client.execute(write, random.Random(0), home)
+    cluster.inject_fault("start", absent_node)
     cluster.wait_until_healthy()
 
 

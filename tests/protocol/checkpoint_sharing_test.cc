@@ -30,7 +30,7 @@ TEST(CheckpointSharingTest, StateRefersToLargeRecordsAndOutlivesThem) {
   EXPECT_TRUE(is_shared);
 
   state = {};
-  ASSERT_TRUE(state.decode_state(std::string(encoding), kRecordFormatVersion));
+  ASSERT_TRUE(state.decode_state(std::string(encoding)));
   EXPECT_TRUE(get_pending_effects(state) == (std::vector<std::string_view>{"first", large_effects, "last"}));
 }
 

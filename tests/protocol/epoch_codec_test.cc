@@ -86,7 +86,7 @@ class EpochCodec : public ::testing::Test {
  protected:
   // Encodes the records so far, and requires that they decode unchanged.
   std::string seal_epoch() {
-    const std::string payload = encoder_.encode_epoch({}, traffic_.records);
+    const std::string payload = encoder_.encode_epoch({.previous_term = 1}, traffic_.records);
     EXPECT_TRUE(decoder_.decode_epoch(payload) == traffic_.records.get_view());
     traffic_.records.clear();
     return payload;
@@ -252,7 +252,7 @@ TEST_P(EpochSize, IsNoLargerThanWithLz4Alone) {
                                 }).size();
       const bool is_compressed = block_size < records.size();
       lz4_byte_count += std::min(block_size, records.size()) +
-                        get_encoded_size(EpochHeader{2, 0, 0, is_compressed ? uint32_t(records.size()) : 0});
+                        get_encoded_size(EpochHeader{2, 1, 0, is_compressed ? uint32_t(records.size()) : 0});
       byte_count += seal_epoch().size();
       ++epoch_count;
     }

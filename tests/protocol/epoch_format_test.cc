@@ -12,16 +12,19 @@ namespace {
 
 using ::testing::ElementsAre;
 
-// Written by the release 496d624. The first epoch is plain and prepares a debit, and the checkpoint follows
-// it. The second is compressed, commits that debit and puts 400 bytes.
-constexpr const char* kVersion2FirstEpoch =
-    "020000002b00030109040246010000000000021c0705616c6963650762616c616e63650901000a06000469642d31ac02"
+// The first epoch is plain and prepares a debit, and the checkpoint follows it. The second is compressed,
+// commits that debit and puts 400 bytes.
+constexpr const char* kFirstEpoch =
+    "05000000000000000000"
+    "2b00030109040246010000000000021c0705616c6963650762616c616e63650901000a06000469642d31ac02"
     "0305e307";
-constexpr const char* kVersion2Checkpoint =
-    "020101013102e307012b00030109040246010000000000021c0705616c6963650762616c616e63650901000a06000469"
-    "642d31ac0200";
-constexpr const char* kVersion2SecondEpoch =
-    "020100c303ff200e01010104023c00e807040200000005030201be01a8030700e907030100019d030303626f62046e6f"
+constexpr const char* kCheckpoint =
+    "050101010100000000"
+    "3302e30700012b00030109040246010000000000021c0705616c6963650762616c616e63650901000a06000469"
+    "642d31ac020000";
+constexpr const char* kSecondEpoch =
+    "050100c30300"
+    "ff200e01010104023c00e807040200000005030201be01a8030700e907030100019d030303626f62046e6f"
     "7465019003780100ff7d50000305e907";
 
 class EpochFormat : public ::testing::Test {
@@ -36,7 +39,7 @@ class EpochFormat : public ::testing::Test {
         [] {});
   }
   void apply_second_epoch() {
-    ASSERT_TRUE(apply_payload(absl::HexStringToBytes(kVersion2SecondEpoch)));
+    ASSERT_TRUE(apply_payload(absl::HexStringToBytes(kSecondEpoch)));
     EXPECT_THAT(
         rows_, ElementsAre("alice/balance: 95, 0 bytes", "alice/id-1: 0, 8 bytes", "bob/note: 0, 400 bytes"));
     EXPECT_EQ(state_.get_clock(), 1001U);
@@ -47,21 +50,21 @@ class EpochFormat : public ::testing::Test {
   std::vector<std::string> rows_;
 };
 
-TEST_F(EpochFormat, ReadsEpochsOfVersion2) {
-  ASSERT_TRUE(apply_payload(absl::HexStringToBytes(kVersion2FirstEpoch)));
+TEST_F(EpochFormat, ReadsEpochs) {
+  ASSERT_TRUE(apply_payload(absl::HexStringToBytes(kFirstEpoch)));
   apply_second_epoch();
 }
 
-TEST_F(EpochFormat, ReadsACheckpointOfVersion2) {
-  ASSERT_TRUE(decode_checkpoint({1, absl::HexStringToBytes(kVersion2Checkpoint)}, state_));
+TEST_F(EpochFormat, ReadsACheckpoint) {
+  ASSERT_TRUE(decode_checkpoint({1, absl::HexStringToBytes(kCheckpoint)}, state_));
   apply_second_epoch();
 }
 
 TEST_F(EpochFormat, RefusesOtherVersions) {
-  for (const uint32_t version : {1U, kRecordFormatVersion + 1}) {
-    EXPECT_FALSE(apply_payload(encode(version) + absl::HexStringToBytes(kVersion2FirstEpoch).substr(1)));
-    EXPECT_FALSE(decode_checkpoint(
-        {1, encode(version) + absl::HexStringToBytes(kVersion2Checkpoint).substr(1)}, state_));
+  for (const uint32_t version : {kRecordFormatVersion - 1, kRecordFormatVersion + 1}) {
+    EXPECT_FALSE(apply_payload(encode(version) + absl::HexStringToBytes(kFirstEpoch).substr(1)));
+    EXPECT_FALSE(
+        decode_checkpoint({1, encode(version) + absl::HexStringToBytes(kCheckpoint).substr(1)}, state_));
   }
 }
 
@@ -74,9 +77,22 @@ TEST_F(EpochFormat, RefusesTheEffectKindOfVersion1) {
   EXPECT_FALSE(is_valid(4));
 }
 
-TEST_F(EpochFormat, ReadsEveryStepOfVersion3) {
+TEST_F(EpochFormat, HeaderKeepsItsBytes) {
+  const Membership membership{.copies = {4, 5, 6},
+                              .voters = {{{4, 0x41}, {5, 0x51}, {6, 0x61}}},
+                              .old_voters = {{{4, 0x40}, {5, 0x51}, {6, 0x61}}},
+                              .leader = {5, 0x51}};
+  const EpochHeader header{.previous_term = 2,
+                           .durable_index = 9,
+                           .term_id = 0x33,
+                           .common_end = {2, 8},
+                           .membership = membership};
+  EXPECT_EQ(absl::BytesToHexString(encode(header)), "050033020803040506044104400551055106610661055102090000");
+}
+
+TEST_F(EpochFormat, ReadsEveryPackingStep) {
   const std::string payload = absl::HexStringToBytes(
-      "0300000001"  // The header, with the first packing number.
+      "0501000001"  // The header, with the first packing number.
       "6207"
       "07"        // A plain record of 2 bytes.
       "350c"      // Template 5, with 12 steps:

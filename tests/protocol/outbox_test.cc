@@ -39,6 +39,7 @@ class OutboxTest : public testing::Test, protected WorkerHost {
   }
   void send_answer(ClientTag /*tag*/, const Answer& /*answer*/) override {}
   void report_event(ShardId /*shard*/, Term /*term*/, std::string_view /*event*/) override {}
+  void stop_node(std::string_view /*reason*/) override {}
 
   const NodeMemoryLimits limits_{.control_packet_bytes = kPoolBytes};
   const std::shared_ptr<NodeMemory> memory_ = std::make_shared<NodeMemory>(limits_, make_topology());

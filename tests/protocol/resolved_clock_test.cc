@@ -73,15 +73,16 @@ TEST_F(ResolvedClockTest, CheckpointKeepsTheClockOfAPrepare) {
   builder_.open_record(make_prepare("written"));
   apply_epoch(200);
   LogState restored;
-  ASSERT_TRUE(restored.decode_state(std::string(state_.encode_state()), kRecordFormatVersion));
+  ASSERT_TRUE(restored.decode_state(std::string(state_.encode_state())));
   EXPECT_EQ(ResolvedClock(restored).compute_partition_clock(hash_bytes("written")), 100U);
 }
 
 TEST_F(ResolvedClockTest, PrepareInACheckpointOfVersion2ResolvesNothingOfItsPartition) {
   const std::string prepare = encode(PrepareRecord::kKind, make_prepare("written"));
   LogState restored;
-  // The next record id and the clock, and then the id and the two encodings of each open record.
-  ASSERT_TRUE(restored.decode_state(encode(2U, 200U, 1U, prepare, std::string()), 2));
+  // The next record id, the clock and the unpacking state, and then the id, the two encodings and the clock
+  // of each open record. The upgrade gives a record of version 2 the clock 0.
+  ASSERT_TRUE(restored.decode_state(encode(2U, 200U, std::string(), 1U, prepare, std::string(), 0U)));
   ResolvedClock resolved(restored);
   EXPECT_EQ(resolved.compute_partition_clock(hash_bytes("written")), 0U);
   EXPECT_EQ(resolved.compute_partition_clock(hash_bytes("other")), 200U);

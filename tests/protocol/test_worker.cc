@@ -66,10 +66,9 @@ void FakeStore::write_row(const RowKey& key, const Value& value, const RowVersio
   }
 }
 
-TestWorker::TestWorker(uint64_t recovery_start, const std::vector<SiteId>& waived_sites)
+TestWorker::TestWorker(const NodeStart& start)
     : topology(make_topology()),
-      services({.topology = &topology, .start = {recovery_start + 1, recovery_start, 0, waived_sites}}, *this,
-               *this, Time() + std::chrono::hours(1)) {
+      services({.topology = &topology, .start = start}, *this, *this, Time() + std::chrono::hours(1)) {
   services.clock.wall_clock = 1'700'000'000'000'000;
   services.cluster_view.set_links(std::array<LinkState, 3>{{{true}, {true, kRoundTrip}, {true, kRoundTrip}}});
 }

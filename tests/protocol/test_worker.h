@@ -71,8 +71,11 @@ class FakeStore : public ShardStore {
 class TestWorker final : private WorkerHost, private Log {
  public:
   static constexpr Duration kRoundTrip = std::chrono::milliseconds(70);
+  static constexpr ProcessId kProcess = 50;
 
-  explicit TestWorker(uint64_t recovery_start = 0, const std::vector<SiteId>& waived_sites = {});
+  static NodeStart make_start() { return {kProcess, {{{.incarnation = 100}}}}; }
+
+  explicit TestWorker(const NodeStart& start = make_start());
 
   void advance_time(Duration duration) { services.clock.now += duration; }
   // Removes and returns the sent messages of one type, each with its receiver. Their bytes stay valid.
@@ -91,6 +94,7 @@ class TestWorker final : private WorkerHost, private Log {
   const Topology topology;
   WorkerServices services;
   size_t log_read_count = 0;
+  std::string exit_reason;
 
  private:
   void receive_packets();
@@ -102,6 +106,7 @@ class TestWorker final : private WorkerHost, private Log {
   }
   void send_answer(ClientTag /*tag*/, const Answer& /*answer*/) override {}
   void report_event(ShardId /*shard*/, Term /*term*/, std::string_view /*event*/) override {}
+  void stop_node(std::string_view reason) override { exit_reason = reason; }
 
   void append_epoch(ShardId /*shard*/, const Epoch& /*epoch*/) override {}
   void append_vote_state(ShardId /*shard*/, const VoteState& /*vote_state*/) override {}

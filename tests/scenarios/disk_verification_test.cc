@@ -1,24 +1,19 @@
-// A replica that cannot show that it holds what it has acknowledged, although no witness objects.
-#include <gtest/gtest-spi.h>
-
-#include "protocol/session/node_record.h"
+// A replica that cannot show that it holds what it has acknowledged.
 #include "scenarios/scenario.h"
 
 namespace tideline::sim {
 namespace {
 
-using ::testing::IsEmpty;
-
 class DiskVerification : public Scenario {
  protected:
   void start_nodes(const std::vector<NodeId>& nodes, const std::vector<SiteId>& waived_sites = {}) {
-    for (const NodeId node : nodes) get_node(node).start_process(waived_sites);
+    for (const NodeId node : nodes) get_node(node).start_process({waived_sites});
     for (const NodeId node : nodes) wait_until([&] { return get_node(node).has_workers(); });
   }
 
   // Confirms the balance 1 on Virginia and Oregon, of which no other node hears, and crashes both. Returns
   // Virginia's disk from before.
-  Disk confirm_without_witnesses() {
+  Disk confirm_in_isolation() {
     add_link_fault({.senders = {kVirginia, kOregon},
                     .receivers = {kFrankfurt, kTokyo, kSingapore},
                     .is_bidirectional = true,
@@ -43,7 +38,7 @@ class DiskVerification : public Scenario {
 };
 
 TEST_F(DiskVerification, RestoredDiskWaitsForTheOnlyOtherCopy) {
-  get_node(kVirginia).replace_disk(confirm_without_witnesses());
+  get_node(kVirginia).replace_disk(confirm_in_isolation());
   start_nodes({kVirginia});
   expect_no_confirmed_read();
   EXPECT_TRUE(get_status(kVirginia, kVirginia).is_unverified);
@@ -52,7 +47,7 @@ TEST_F(DiskVerification, RestoredDiskWaitsForTheOnlyOtherCopy) {
 }
 
 TEST_F(DiskVerification, RestoredDiskWaitsForASlowCopy) {
-  const Disk backup = confirm_without_witnesses();
+  const Disk backup = confirm_in_isolation();
   get_node(kVirginia).replace_disk(backup);
   add_link_fault({.senders = {kOregon}, .is_bidirectional = true, .delay = 2s});
   start_nodes({kOregon, kVirginia});
@@ -63,17 +58,11 @@ TEST_F(DiskVerification, RestoredDiskWaitsForASlowCopy) {
 
 TEST_F(DiskVerification, LostLogEndElectsNoShorterLogAfterAPowerLossOfAllNodes) {
   get_node(kFrankfurt).crash_process();
-  std::vector<Disk> earlier_disks;
-  for (const SimulatedNode& node : cluster_->get_nodes()) earlier_disks.push_back(node.get_disk());
+  const Disk earlier_disk = get_node(kVirginia).get_disk();
   ASSERT_EQ(execute_request(kVirginia, {make_put(virginia_wallet_, 1)}), "committed");
   for (SimulatedNode& node : cluster_->get_nodes()) node.cut_power();
   run_for(1s);
-  // No witness has saved its record since.
-  for (SimulatedNode& node : cluster_->get_nodes()) {
-    Disk disk = node.get_id() == kVirginia ? earlier_disks[kVirginia] : node.get_disk();
-    disk.node_record = earlier_disks[node.get_id()].node_record;
-    node.replace_disk(disk);
-  }
+  get_node(kVirginia).replace_disk(earlier_disk);
   // Oregon's vote requests are late.
   delay_link(kOregon, kFrankfurt, 300ms);
   start_nodes({kVirginia, kOregon, kFrankfurt, kTokyo, kSingapore});
@@ -97,49 +86,18 @@ TEST_F(DiskVerification, FollowerThatConfirmedOnItsOwnSyncWaitsForTheLeader) {
 }
 
 TEST_F(DiskVerification, RestartOfAProcessNeedsOnlyOnePeer) {
-  confirm_without_witnesses();
+  confirm_in_isolation();
   start_nodes({kVirginia});
   EXPECT_EQ(read_values({virginia_wallet_}), "1");
 }
 
 TEST_F(DiskVerification, RestartOfAProcessDoesNotEndTheWaitOfARestoredDisk) {
-  get_node(kVirginia).replace_disk(confirm_without_witnesses());
+  get_node(kVirginia).replace_disk(confirm_in_isolation());
   start_nodes({kVirginia});
   run_for(2s);
   get_node(kVirginia).crash_process();
   start_nodes({kVirginia});
   expect_no_confirmed_read();
-}
-
-TEST_F(DiskVerification, OneObjectionOutweighsTheLocalWitnessOfAnEarlierMachine) {
-  get_node(kVirginia).crash_process();
-  const Disk earlier_disk = get_node(kVirginia).get_disk();
-  run_for(2s);
-  const std::array earlier_records{get_node(kTokyo).get_disk().node_record,
-                                   get_node(kSingapore).get_disk().node_record};
-  get_node(kVirginia).cut_power();
-  heal_and_settle();
-  confirm_without_witnesses();
-  run_for(1s);
-  // As with three sites, only Frankfurt can object.
-  for (const NodeId node : {kTokyo, kSingapore}) {
-    get_node(node).crash_process();
-    Disk disk = get_node(node).get_disk();
-    disk.node_record = earlier_records[node - kTokyo];
-    get_node(node).replace_disk(disk);
-  }
-  get_node(kVirginia).return_to_machine(earlier_disk);
-  // No witness objects to the second start.
-  for (int start = 0; start < 2; ++start) {
-    start_nodes({kVirginia, kTokyo, kSingapore});
-    expect_no_confirmed_read();
-    EXPECT_TRUE(get_status(kVirginia, kVirginia).is_unverified);
-    // The objection must be on the disk, because the next start may use another local witness.
-    get_node(kVirginia).crash_process();
-    get_node(kVirginia).return_to_machine(Disk(get_node(kVirginia).get_disk()));
-  }
-  heal_and_settle();
-  EXPECT_EQ(read_values({virginia_wallet_}), "1");
 }
 
 TEST_F(DiskVerification, BackupThatHasWaivedASiteStartsWhileAnotherIsDown) {
@@ -154,21 +112,14 @@ TEST_F(DiskVerification, BackupThatHasWaivedASiteStartsWhileAnotherIsDown) {
   run_for(1s);
   get_node(kVirginia).start_process();
   run_for(5s);
-  EXPECT_TRUE(get_node(kVirginia).has_workers());
+  EXPECT_FALSE(get_status(kVirginia, kVirginia).is_unverified);
 }
 
 TEST_F(DiskVerification, OlderLogIsStaleAfterAnInterruptedStart) {
-  Disk disk = get_node(kVirginia).get_disk();
+  const Disk disk = get_node(kVirginia).get_disk();
   expect_deposit_to_commit();
   get_node(kVirginia).crash_process();
-  const std::optional<std::string> record = get_node(kVirginia).get_disk().node_record;
-  const uint64_t start_count = decode_node_record(record.value_or("")).value_or(NodeRecord()).start_count;
   get_node(kVirginia).start_process();
-  const auto has_saved_start = [&] {
-    disk.node_record = get_node(kVirginia).get_disk().node_record;
-    return decode_node_record(disk.node_record.value_or("")).value_or(NodeRecord()).start_count > start_count;
-  };
-  wait_until(has_saved_start);
   get_node(kVirginia).replace_disk(disk);
   heal_and_settle();
   EXPECT_EQ(get_counters().replicas_recovered, 3U);
@@ -182,7 +133,11 @@ TEST_F(DiskVerification, RebootedNodeCountsAgainOnceBothPeersHaveAnswered) {
   EXPECT_EQ(get_counters().replicas_recovered, 0U);
 }
 
-TEST_F(DiskVerification, RebootedNodeCountsAgainIfItsPeersCannotReachEachOther) {
+class DiskVerificationWithRelays : public DiskVerification {
+  void configure_cluster(ClusterSpec& spec) override { spec.has_relays = true; }
+};
+
+TEST_F(DiskVerificationWithRelays, RebootedNodeCountsAgainIfItsPeersCannotReachEachOther) {
   move_leader(kVirginia, kOregon);
   add_link_fault({.senders = {kOregon}, .receivers = {kFrankfurt}, .is_bidirectional = true, .loss_rate = 1});
   get_node(kVirginia).cut_power();
@@ -201,7 +156,7 @@ TEST_F(DiskVerification, PowerLossOfAllNodesWithOneLostDiskNeedsNoOperator) {
 }
 
 TEST_F(DiskVerification, RestoredDiskBesideAnEmptyOneElectsNoShorterLog) {
-  const Disk backup = confirm_without_witnesses();
+  const Disk backup = confirm_in_isolation();
   get_node(kVirginia).replace_disk(backup);
   get_node(kOregon).replace_disk({});
   start_nodes({kVirginia, kOregon});
@@ -240,17 +195,31 @@ TEST_F(DiskVerification, WaiverEndsTheWaitAndAnIntactSiteRejoins) {
   EXPECT_EQ(read_values({virginia_wallet_}), "101");
 }
 
-TEST_F(DiskVerification, WaiverInABackupDoesNotVouchForItsRestore) {
-  get_node(kVirginia).crash_process();
+TEST_F(DiskVerification, WaiverDoesNotVouchForABackupOfAnEarlierIncarnation) {
+  get_node(kVirginia).cut_power();
   const Disk backup = get_node(kVirginia).get_disk();
   heal_and_settle();
-  confirm_without_witnesses();
-  // Only Frankfurt objects to the backup.
+  confirm_in_isolation();
   for (const NodeId node : {kTokyo, kSingapore}) get_node(node).crash_process();
   get_node(kVirginia).replace_disk(backup);
-  get_node(kVirginia).start_process(/*waived_sites=*/{kOregon, kTokyo, kSingapore});
+  get_node(kVirginia).start_process({.sites = {kOregon, kTokyo, kSingapore}});
   run_for(10s);
   EXPECT_EQ(cluster_->find_leader(kVirginia), kNoNode);
+  heal_and_settle();
+  EXPECT_EQ(read_values({virginia_wallet_}), "1");
+}
+
+TEST_F(DiskVerification, BackupFromTheTimeOfAWaiverDoesNotExcludeTheWaivedSite) {
+  get_node(kOregon).crash_process();
+  get_node(kVirginia).cut_power();
+  start_nodes({kVirginia}, /*waived_sites=*/{kOregon});
+  expect_deposit_to_commit();
+  const Disk backup = get_node(kVirginia).get_disk();
+  heal_and_settle();
+  confirm_in_isolation();
+  get_node(kVirginia).replace_disk(backup);
+  start_nodes({kVirginia});
+  expect_no_confirmed_read();
   heal_and_settle();
   EXPECT_EQ(read_values({virginia_wallet_}), "1");
 }
@@ -268,28 +237,23 @@ TEST_F(DiskVerification, ReplicaWithoutItsStoreElectsTheLastIntactCopy) {
 }
 
 TEST_F(DiskVerification, DisksFromBeforeTheFirstStartAreRefusedAndLeaveTheRealOnesIntact) {
-  const Topology& topology = cluster_->get_topology();
-  const std::string initial_record = PeerSessions::create_record(topology);
-  // A record of version 1 is converted to this.
-  const NodeRecord upgraded_record{.start_count = 1,
-                                   .witnessed = std::vector<WitnessRecord>(topology.nodes.size()),
-                                   .history = {.starts = {{{1}}}}};
-  for (const std::string& record : {initial_record, encode(upgraded_record)}) {
-    std::map<NodeId, Disk> volumes;
-    for (const NodeId node : {kVirginia, kOregon}) {
-      get_node(node).crash_process();
-      volumes[node] = get_node(node).get_disk();
-      get_node(node).replace_disk({.node_record = record});
-      get_node(node).start_process();
-    }
-    run_for(5s);
-    for (const auto& [node, volume] : volumes) {
-      EXPECT_TRUE(get_node(node).get_process()->is_start_refused());
-      get_node(node).replace_disk(volume);
-    }
-    heal_and_settle();
-    expect_deposit_to_commit();
+  std::map<NodeId, Disk> volumes;
+  for (const NodeId node : {kVirginia, kOregon}) {
+    get_node(node).crash_process();
+    volumes[node] = get_node(node).get_disk();
+    get_node(node).replace_disk({IncarnationList::make_initial_list()});
   }
+  for (int start = 0; start < 2; ++start) {
+    cluster_->heal_faults();
+    run_for(5s);
+    for (const NodeId node : {kVirginia, kOregon}) {
+      EXPECT_THAT(get_node(node).get_process()->get_exit_reason(), HasSubstr("its volume is mounted"));
+      get_node(node).crash_process();
+    }
+  }
+  for (const auto& [node, volume] : volumes) get_node(node).replace_disk(volume);
+  heal_and_settle();
+  expect_deposit_to_commit();
   EXPECT_EQ(get_counters().replicas_recovered, 0U);
 }
 
@@ -315,15 +279,20 @@ class TwoHistories : public DiskVerification {
     cluster_->get_monitor().restore_state(monitor);
   }
 
+  // None of Virginia's replicas leads or changes its log.
   void expect_virginia_to_stay_out() {
-    const LogSequence sequence = get_node(kVirginia).get_disk().log_sequence;
+    const Disk disk = get_node(kVirginia).get_disk();
+    cluster_->get_monitor().set_foreign_node(kVirginia);
     for (int start = 0; start < 2; ++start) {
       get_node(kVirginia).start_process();
       run_for(5s);
-      EXPECT_THAT(get_node(kVirginia).get_process()->get_conflicting_sites(), Not(IsEmpty()));
+      for (const auto& [shard, replica] : disk.shards) {
+        EXPECT_NE(cluster_->find_leader(shard), kVirginia);
+        EXPECT_EQ(get_node(kVirginia).get_disk().shards.at(shard).log_end, replica.log_end);
+      }
       get_node(kVirginia).crash_process();
     }
-    EXPECT_EQ(get_node(kVirginia).get_disk().log_sequence, sequence);
+    cluster_->get_monitor().set_foreign_node(kNoNode);
     get_node(kVirginia).replace_disk({});
     heal_and_settle();
   }
@@ -353,14 +322,14 @@ TEST_F(TwoHistories, SiteThatReturnsWhileTheOthersRestartMakesNoneOfThemRecover)
   expect_deposit_to_commit();
   for (const NodeId node : other_nodes_) get_node(node).crash_process();
   run_for(1s);
+  cluster_->get_monitor().set_foreign_node(kVirginia);
   get_node(kVirginia).start_process();
   start_nodes(other_nodes_);
-  EXPECT_THAT(get_node(kVirginia).get_process()->get_conflicting_sites(), Not(IsEmpty()));
+  wait_until([&] { return get_status(kVirginia, kVirginia).has_history_conflict; });
   EXPECT_EQ(read_values({virginia_wallet_}), "101");
   get_node(kVirginia).replace_disk({});
 }
 
-// The witnesses keep too few starts to notice.
 TEST_F(TwoHistories, SiteThatReturnsAfterManyStartsNeitherFollowsNorLeads) {
   restore_other_sites();
   start_nodes(other_nodes_, /*waived_sites=*/{kVirginia});
@@ -387,7 +356,6 @@ TEST_F(TwoHistories, SiteThatReturnsAfterManyStartsNeitherFollowsNorLeads) {
   EXPECT_EQ(read_values({virginia_wallet_}), "102");
 }
 
-// The witnesses cannot compare such a disk with the cluster's history, because it precedes their last starts.
 class DiskOfAnotherHistory : public DiskVerification, public ::testing::WithParamInterface<int> {
  protected:
   void restart_cluster(int start_count) {
@@ -463,7 +431,8 @@ TEST_P(DiskOfAnotherHistory, DoesNotWinAfterAPowerLossOfAllNodes) {
 class HistoryWithEqualTerms : public DiskOfAnotherHistory {};
 
 TEST_P(HistoryWithEqualTerms, NeitherFollowsNorLeads) {
-  // The discarded history then starts with a survey, as the restored one does, and reaches the same term.
+  // The discarded history then starts with new incarnations, as the restored one does, and reaches the same
+  // term.
   for (SimulatedNode& node : cluster_->get_nodes()) node.cut_power();
   const Disk disk = discard_history(/*clock_offset=*/{}, /*term_duration=*/10s);
   get_node(kVirginia).replace_disk(disk);
@@ -517,7 +486,6 @@ TEST_P(ThreeSites, NodeRestartsWhileASiteIsDown) {
   EXPECT_EQ(get_final_answer(write), "committed");
 }
 
-// The empty disk takes its start count from a witness that has missed a start, so that count is used twice.
 TEST(WaiverOnAnEmptyDisk, DoesNotExpelTheWaivedSite) {
   Environment environment(1);
   SimulatedCluster cluster(environment, make_cluster_spec(3, /*nodes_per_site=*/1, /*shard_count=*/1));
@@ -531,75 +499,13 @@ TEST(WaiverOnAnEmptyDisk, DoesNotExpelTheWaivedSite) {
   for (int start = 0; start < 2; ++start) {
     for (const NodeId node : {kVirginia, kOregon}) {
       cluster.get_node(node).crash_process();
-      cluster.get_node(node).start_process(start == 0 ? std::vector<SiteId>()
-                                                      : std::vector<SiteId>{kFrankfurt});
+      cluster.get_node(node).start_process(start == 0 ? SiteWaiver() : SiteWaiver{{kFrankfurt}});
     }
     cluster.run_for(5s);
   }
+  EXPECT_EQ(cluster.find_leader(0), kNoNode);
   cluster.get_node(kFrankfurt).start_process();
-  cluster.run_for(5s);
-  ASSERT_THAT(cluster.get_node(kFrankfurt).get_process()->get_conflicting_sites(), IsEmpty());
   wait_until_settled(cluster);
-}
-
-// Three sites, of which Frankfurt is down.
-class EarlierMachine : public ::testing::Test {
- protected:
-  EarlierMachine() {
-    wait_until_settled(cluster_);
-    cluster_.get_node(kFrankfurt).crash_process();
-  }
-
-  void reboot_with_waiver() {
-    virginia_.cut_power();
-    virginia_.start_process(/*waived_sites=*/{kFrankfurt});
-    cluster_.run_for(10s);
-  }
-  void commit_write() {
-    const SendHandle write = cluster_.submit_transaction(kVirginia, {"id", 0, {make_put(wallet_, 1)}});
-    cluster_.run_for(2s);
-    EXPECT_EQ(get_final_answer(write), "committed");
-  }
-  // Returns true if Virginia counts as a copy after a start on the machine with `disk`, while Oregon is down.
-  bool is_verified_after_return(const Disk& disk) {
-    cluster_.get_node(kOregon).crash_process();
-    virginia_.return_to_machine(disk);
-    cluster_.run_for(1s);
-    for (const NodeId node : {kVirginia, kFrankfurt}) cluster_.get_node(node).start_process();
-    return cluster_.run_until([&] { return virginia_.has_workers(); }, 10s, /*interval=*/10ms) &&
-           !virginia_.get_replica_status(0).value_or(ReplicaStatus()).is_unverified;
-  }
-
-  Environment environment_{1};
-  SimulatedCluster cluster_{environment_, make_cluster_spec(3, /*nodes_per_site=*/1, /*shard_count=*/1)};
-  SimulatedNode& virginia_ = cluster_.get_node(kVirginia);
-  const Key wallet_ = make_key(0, "wallet");
-};
-
-TEST_F(EarlierMachine, WaitsForAnotherSiteIfOneThatItsDiskHasWaivedObjects) {
-  reboot_with_waiver();
-  virginia_.cut_power();
-  const Disk earlier_disk = virginia_.get_disk();
-  cluster_.heal_faults();
-  wait_until_settled(cluster_);
-  cluster_.get_node(kOregon).crash_process();
-  commit_write();
-  ASSERT_FALSE(is_verified_after_return(earlier_disk));
-  cluster_.heal_faults();
-  wait_until_settled(cluster_);
-  const SendHandle read = cluster_.submit_transaction(kVirginia, {.operations = {make_get(wallet_)}});
-  cluster_.run_for(1s);
-  EXPECT_EQ(get_final_answer(read), "committed 1");
-}
-
-// Known issue 117. Frankfurt has missed Virginia's start on the other machine, so it cannot object.
-TEST_F(EarlierMachine, ExpectedFailureIfOnlyAWaivedSiteAnswersItsStart) {
-  virginia_.crash_process();
-  const Disk earlier_disk = virginia_.get_disk();
-  reboot_with_waiver();
-  commit_write();
-  const bool is_verified = is_verified_after_return(earlier_disk);
-  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(is_verified), "is_verified");
 }
 
 INSTANTIATE_TEST_SUITE_P(NodesPerSite, ThreeSites, ::testing::Values(1, 2));

@@ -36,7 +36,7 @@ TEST_F(EpochFormatScenario, FollowerRefusesAnEpochThatItCannotRead) {
   const std::string payload = *epoch->payload;
 
   EXPECT_FALSE(offer_epoch(encode(kRecordFormatVersion + 1) + payload.substr(1)));
-  EXPECT_FALSE(offer_epoch(encode(kOldestRecordFormatVersion - 1) + payload.substr(1)));
+  EXPECT_FALSE(offer_epoch(encode(kRecordFormatVersion - 1) + payload.substr(1)));
   EXPECT_FALSE(offer_epoch(payload.substr(0, 2)));
   EXPECT_TRUE(offer_epoch(payload));
   remove_link_fault(fault);

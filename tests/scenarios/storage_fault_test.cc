@@ -113,6 +113,7 @@ TEST_F(StorageFault, FailedSyncIsNeverAcknowledged) {
 }
 
 TEST_F(StorageFault, NodeRestartsTwiceWithATornTailAndNeedsNoRebuild) {
+  const Incarnation incarnation = get_node(kVirginia).get_process()->get_start().get_incarnation();
   start_checked_load();
   for (int crash_count = 0; crash_count < 2; ++crash_count) {
     run_for(2s);
@@ -121,7 +122,7 @@ TEST_F(StorageFault, NodeRestartsTwiceWithATornTailAndNeedsNoRebuild) {
     get_node(kVirginia).crash_process(UnsyncedWrites::kKeepSome);
     cluster_->heal_faults();
     wait_until([&] { return get_node(kVirginia).has_workers(); });
-    EXPECT_EQ(get_node(kVirginia).get_process()->get_start()->recovery_start, 0U);
+    EXPECT_EQ(get_node(kVirginia).get_process()->get_start().get_incarnation(), incarnation);
   }
 }
 

@@ -16,8 +16,8 @@ std::string get_start_error(const ClusterConfig& config, ServerOptions options =
   return std::string(start_server(config, std::move(options)).status().message());
 }
 
-TEST(LifecycleTest, NodeRefusesTransactionsUntilItsWitnessesAnswer) {
-  TestCluster cluster;
+TEST(LifecycleTest, NodeRefusesTransactionsUntilItsPeersAnswer) {
+  TestCluster cluster({.limits = {.max_start_delay = std::chrono::hours(1)}});
   cluster.start_node(0);
   const auto channel = cluster.connect_to_node(0);
   const grpc::Status status = try_execute(channel, make_get("a/1"));
@@ -25,14 +25,13 @@ TEST(LifecycleTest, NodeRefusesTransactionsUntilItsWitnessesAnswer) {
   EXPECT_EQ(status.error_message(), "node a-1 is starting");
   EXPECT_EQ(TestStream(channel).read_until_end().error_code(), grpc::StatusCode::UNAVAILABLE);
   EXPECT_EQ(cluster.get_status(0).state(), v1::NodeStatus::STARTING);
-  EXPECT_THAT(cluster.get_status(0).missing_witness_sites(), testing::ElementsAre("b", "c"));
 
   cluster.start_all_nodes();
   EXPECT_EQ(execute_transaction(channel, make_get("a/1")).outcome(), v1::COMMITTED);
 }
 
 TEST(LifecycleTest, HealthFollowsTheStateOfTheNode) {
-  TestCluster cluster;
+  TestCluster cluster({.limits = {.max_start_delay = std::chrono::hours(1)}});
   cluster.start_node(0);
   const auto health = Health::NewStub(cluster.connect_to_node(0));
   HealthCheckResponse response;

@@ -66,9 +66,12 @@ void TestCluster::start_all_nodes() {
            view.durable_index() > 0;
   };
   for (NodeId node = 0; node < kNodeCount; ++node) {
-    if (wait_until(
-            [&] { return std::ranges::count_if(get_status(node).shards(), is_at_home) == kShardCount; }))
-      continue;
+    const auto is_ready = [&] {
+      const v1::NodeStatus status = get_status(node);
+      return std::ranges::count_if(status.shards(), is_at_home) == kShardCount &&
+             std::ranges::none_of(status.replicas(), &v1::ReplicaStatus::is_unverified);
+    };
+    if (wait_until(is_ready)) continue;
     throw std::runtime_error("the cluster did not start: " + get_status(node).DebugString());
   }
 }

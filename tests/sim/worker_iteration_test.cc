@@ -42,6 +42,7 @@ class MockHost : public WorkerHost {
   MOCK_METHOD(void, send_large_packet, (NodeId, Lane, const std::shared_ptr<const SharedPacket>&),
               (override));
   MOCK_METHOD(void, send_answer, (ClientTag, const Answer&), (override));
+  MOCK_METHOD(void, stop_node, (std::string_view), (override));
   MOCK_METHOD(void, report_event, (ShardId, Term, std::string_view), (override));
 };
 

@@ -101,24 +101,24 @@ TEST_F(DataDirectoryTest, RefusesATinyMemoryBudget) {
 }
 
 TEST_F(DataDirectoryTest, AWaiverAppliesToOneStart) {
-  ASSERT_EQ(NodeStorage::waive_sites(node_.config.location, node_.config.local_witness_name, {2}),
+  ASSERT_EQ(NodeStorage::waive_sites(node_.config.location, node_.config.local_witness_name, {.sites = {2}}),
             absl::OkStatus());
   node_.reopen();
-  EXPECT_THAT(node_.storage->get_waived_sites(), ::testing::ElementsAre(2));
-  EXPECT_THAT(
-      NodeStorage::waive_sites(node_.config.location, node_.config.local_witness_name, {1}).ToString(),
-      HasSubstr("is in use"));
+  EXPECT_THAT(node_.storage->get_waiver().sites, ::testing::ElementsAre(2));
+  EXPECT_THAT(NodeStorage::waive_sites(node_.config.location, node_.config.local_witness_name, {.sites = {1}})
+                  .ToString(),
+              HasSubstr("is in use"));
   node_.reopen();
-  EXPECT_THAT(node_.storage->get_waived_sites(), ::testing::IsEmpty());
+  EXPECT_THAT(node_.storage->get_waiver().sites, ::testing::IsEmpty());
 }
 
 TEST_F(DataDirectoryTest, ASecondWaiverAddsItsSites) {
-  ASSERT_EQ(NodeStorage::waive_sites(node_.config.location, node_.config.local_witness_name, {2}),
+  ASSERT_EQ(NodeStorage::waive_sites(node_.config.location, node_.config.local_witness_name, {.sites = {2}}),
             absl::OkStatus());
-  ASSERT_EQ(NodeStorage::waive_sites(node_.config.location, node_.config.local_witness_name, {1}),
+  ASSERT_EQ(NodeStorage::waive_sites(node_.config.location, node_.config.local_witness_name, {.sites = {1}}),
             absl::OkStatus());
   node_.reopen();
-  EXPECT_THAT(node_.storage->get_waived_sites(), ::testing::ElementsAre(2, 1));
+  EXPECT_THAT(node_.storage->get_waiver().sites, ::testing::ElementsAre(2, 1));
 }
 
 TEST_F(DataDirectoryTest, AFailedRecordSyncStopsTheNodeAndKeepsTheOldRecord) {

@@ -304,7 +304,7 @@ class LocalWitnessTest : public FileIdentityTest {
   LocalWitnessTest() {
     node_.config.local_witness_name = "/" + directory_.parent_path().filename().string();
     node_.reopen();
-    continuity_id_ = node_.storage->get_continuity_id();
+    incarnation_ = node_.storage->get_incarnations().get_current();
     append_epoch();
   }
   ~LocalWitnessTest() override { LocalWitness::remove_witness(node_.config.local_witness_name); }
@@ -313,16 +313,16 @@ class LocalWitnessTest : public FileIdentityTest {
     node_.append_epoch(0, ++last_index_, kTerm, std::string(size, '.'));
     node_.sync_log();
   }
-  // Returns true if the start has the continuity id of the previous one.
+  // Returns true if the start has the incarnation of the previous one.
   bool reopen_and_compare() {
     node_.reopen();
-    const uint64_t previous_id = std::exchange(continuity_id_, node_.storage->get_continuity_id());
-    return continuity_id_ == previous_id;
+    const uint64_t previous_id = std::exchange(incarnation_, node_.storage->get_incarnations().get_current());
+    return incarnation_ == previous_id;
   }
 
   const Path backup_ = directory_.string() + ".backup";
   EpochIndex last_index_ = 2;
-  uint64_t continuity_id_ = 0;
+  uint64_t incarnation_ = 0;
 };
 
 TEST_F(LocalWitnessTest, ProvesTheLogAcrossStopsCrashesAndSegments) {
@@ -339,11 +339,35 @@ TEST_F(LocalWitnessTest, ProvesNothingAfterAReboot) {
   LocalWitness::remove_witness(node_.config.local_witness_name);
   EXPECT_FALSE(reopen_and_compare());
   EXPECT_TRUE(reopen_and_compare());
-  EXPECT_FALSE(node_.storage->is_log_rolled_back());
+  EXPECT_EQ(node_.replicas[0].log.vote_state.data_loss, DataLoss::kNone);
+}
+
+TEST_F(LocalWitnessTest, IsReplacedIfItIsDeletedUnderARunningNode) {
+  LocalWitness::remove_witness(node_.config.local_witness_name);
+  append_epoch();
+  node_.crash();
+  EXPECT_TRUE(reopen_and_compare());
+}
+
+TEST_F(LocalWitnessTest, ProvesNothingWhileAnotherProcessLocksIt) {
+  node_.close();
+  const LocalWitness other_process(node_.config.local_witness_name);
+  EXPECT_FALSE(reopen_and_compare());
+  EXPECT_TRUE(reopen_and_compare());
+}
+
+TEST_F(LocalWitnessTest, DoesNotProveALogThatHasSinceRunWithoutIt) {
+  const Incarnation first_incarnation = incarnation_;
+  const std::string name = std::exchange(node_.config.local_witness_name, "");
+  ASSERT_FALSE(reopen_and_compare());
+  node_.config.local_witness_name = name;
+  EXPECT_FALSE(reopen_and_compare());
+  EXPECT_NE(incarnation_, first_incarnation);
+  EXPECT_TRUE(node_.storage->get_incarnations().contains_incarnation(first_incarnation));
 }
 
 TEST_F(LocalWitnessTest, DoesNotProveABackupAfterAStartUnderAnotherName) {
-  const uint64_t backup_continuity_id = continuity_id_;
+  const uint64_t backup_incarnation = incarnation_;
   node_.close();
   replace_with_copy(directory_, backup_);
   std::string& name = node_.config.local_witness_name;
@@ -354,7 +378,7 @@ TEST_F(LocalWitnessTest, DoesNotProveABackupAfterAStartUnderAnotherName) {
   LocalWitness::remove_witness(std::exchange(name, earlier_name));
   replace_with_copy(backup_, directory_);
   node_.reopen();
-  EXPECT_NE(node_.storage->get_continuity_id(), backup_continuity_id);
+  EXPECT_NE(node_.storage->get_incarnations().get_current(), backup_incarnation);
 }
 
 TEST_F(LocalWitnessTest, NoticesALogThatLacksItsLastSync) {
@@ -363,32 +387,32 @@ TEST_F(LocalWitnessTest, NoticesALogThatLacksItsLastSync) {
   node_.close();
   std::ofstream(get_last_segment()) << content;
   EXPECT_FALSE(reopen_and_compare());
-  EXPECT_TRUE(node_.storage->is_log_rolled_back());
+  EXPECT_EQ(node_.replicas[0].log.vote_state.data_loss, DataLoss::kRolledBack);
   EXPECT_TRUE(reopen_and_compare());
-  EXPECT_TRUE(node_.storage->is_log_rolled_back());
+  EXPECT_EQ(node_.replicas[0].log.vote_state.data_loss, DataLoss::kRolledBack);
 }
 
 TEST_F(LocalWitnessTest, IgnoresAWaiverThatABackupBringsBack) {
   node_.close();
-  ASSERT_EQ(NodeStorage::waive_sites(node_.config.location, node_.config.local_witness_name, {2}),
+  ASSERT_EQ(NodeStorage::waive_sites(node_.config.location, node_.config.local_witness_name, {.sites = {2}}),
             absl::OkStatus());
   replace_with_copy(directory_, backup_);
   for (const size_t site_count : {1, 0}) {
     node_.reopen();
-    EXPECT_EQ(node_.storage->get_waived_sites().size(), site_count);
+    EXPECT_EQ(node_.storage->get_waiver().sites.size(), site_count);
     node_.close();
     replace_with_copy(backup_, directory_);
   }
-  ASSERT_EQ(NodeStorage::waive_sites(node_.config.location, node_.config.local_witness_name, {2}),
+  ASSERT_EQ(NodeStorage::waive_sites(node_.config.location, node_.config.local_witness_name, {.sites = {2}}),
             absl::OkStatus());
   node_.reopen();
-  EXPECT_EQ(node_.storage->get_waived_sites().size(), 1U);
+  EXPECT_EQ(node_.storage->get_waiver().sites.size(), 1U);
 }
 
 TEST_F(LocalWitnessTest, IgnoresAWaiverThatABackupBringsBackAfterTheSharedMemoryIsLost) {
   const std::string& name = node_.config.local_witness_name;
   node_.close();
-  ASSERT_EQ(NodeStorage::waive_sites(node_.config.location, name, {2}), absl::OkStatus());
+  ASSERT_EQ(NodeStorage::waive_sites(node_.config.location, name, {.sites = {2}}), absl::OkStatus());
   replace_with_copy(directory_, backup_);
   node_.reopen();
   // A new waiver does not revive the sites of the old one.
@@ -397,10 +421,11 @@ TEST_F(LocalWitnessTest, IgnoresAWaiverThatABackupBringsBackAfterTheSharedMemory
     replace_with_copy(backup_, directory_);
     LocalWitness::remove_witness(name);
     if (!new_sites.empty()) {
-      ASSERT_EQ(NodeStorage::waive_sites(node_.config.location, name, new_sites), absl::OkStatus());
+      ASSERT_EQ(NodeStorage::waive_sites(node_.config.location, name, {.sites = new_sites}),
+                absl::OkStatus());
     }
     node_.reopen();
-    EXPECT_EQ(node_.storage->get_waived_sites(), new_sites);
+    EXPECT_EQ(node_.storage->get_waiver().sites, new_sites);
   }
 }
 

@@ -46,14 +46,14 @@ class FullLogVolumeTest : public ::testing::Test {
 };
 
 TEST_F(FullLogVolumeTest, AStartRemovesOnlyTheCheckpointedSegmentsBeforeItsFirstWrite) {
-  const uint64_t continuity_id = node_.storage->get_continuity_id();
+  const uint64_t incarnation = node_.storage->get_incarnations().get_current();
   node_.get_log().append_vote_state(1, {.term = 7, .voted_for = 2});
   write_epochs(kEpochCount - 2);
   fail_start_on_full_volume();
   EXPECT_EQ(count_stored_epochs(), 2U);
   node_.reopen();
   EXPECT_FALSE(node_.is_rebuilt());
-  EXPECT_EQ(node_.storage->get_continuity_id(), continuity_id);
+  EXPECT_EQ(node_.storage->get_incarnations().get_current(), incarnation);
   EXPECT_EQ(node_.replicas[1].log.vote_state.term, 7U);
   EXPECT_EQ(node_.replicas[1].log.vote_state.voted_for, 2U);
   ASSERT_EQ(node_.replicas[0].log.epochs.size(), 2U);
@@ -93,7 +93,7 @@ TEST_F(FullLogVolumeTest, TheCheckpointOfADamagedStoreReleasesNoSegment) {
 }
 
 TEST_F(FullLogVolumeTest, InterruptedStartsKeepTheSegmentThatTheLocalWitnessNames) {
-  const uint64_t continuity_id = node_.storage->get_continuity_id();
+  const uint64_t incarnation = node_.storage->get_incarnations().get_current();
   write_epochs(kEpochCount);
   fail_start_on_full_volume();
   // One of these starts stops after it has published its segment, and before it has told the witness.
@@ -104,8 +104,8 @@ TEST_F(FullLogVolumeTest, InterruptedStartsKeepTheSegmentThatTheLocalWitnessName
   } while (!node_.try_open().ok());
   node_.file_system.set_remaining_sync_count(SIZE_MAX);
   EXPECT_FALSE(node_.is_rebuilt());
-  EXPECT_FALSE(node_.storage->is_log_rolled_back());
-  EXPECT_EQ(node_.storage->get_continuity_id(), continuity_id);
+  EXPECT_EQ(node_.replicas[0].log.vote_state.data_loss, DataLoss::kNone);
+  EXPECT_EQ(node_.storage->get_incarnations().get_current(), incarnation);
 }
 
 }  // namespace

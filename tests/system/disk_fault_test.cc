@@ -84,8 +84,6 @@ TEST_F(DiskFaultTest, WaivedSiteThatMissedARestoreErasesNoLaterCommit) {
   cluster_->kill_nodes(cluster_->find_nodes("all"), InFlightData::kDrop);
   for (const NodeId node : restored_nodes) cluster_->save_disk(node);
   heal_cluster();
-  // The witnesses save their records once a second.
-  std::this_thread::sleep_for(std::chrono::seconds(2));
   for (int count = 0; count < 50; ++count)
     ASSERT_THAT(execute_at(kVirginia, make_deposit("virginia/alice", 1)), is_committed());
   cluster_->kill_nodes(cluster_->find_nodes("all"), InFlightData::kDrop);
@@ -103,9 +101,7 @@ TEST_F(DiskFaultTest, WaivedSiteThatMissedARestoreErasesNoLaterCommit) {
   ASSERT_EQ(read_balance(kOregon, "virginia/alice"), 6000);
 
   cluster_->start_node(kVirginia);
-  // If the witnesses have saved too little of the discarded history, only the replicas notice it.
-  const auto names_conflict = testing::Contains(
-      testing::AnyOf(HasSubstr("stays out of the cluster"), HasSubstr("has another history")));
+  const auto names_conflict = testing::Contains(HasSubstr("has another history"));
   wait_until("the status names the conflict or is healthy", [&] {
     const std::vector<std::string> problems = admin_->collect_status().list_problems();
     return problems.empty() || testing::Value(problems, names_conflict);

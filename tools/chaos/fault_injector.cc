@@ -171,7 +171,7 @@ void FaultInjector::inject_disk_fault() {
   const bool has_lagging_copy = random_.draw_chance(60);
   if (has_lagging_copy) {
     record_fault("lagging copy", {lagging_node});
-    // If the other two are cut off together, no witness learns of their writes either.
+    // If the other two are cut off together, no other node learns of their writes either.
     cluster_.isolate_nodes(random_.draw_chance(50) ? NodeSet{lagging_node}
                                                    : NodeSet{faulty_node, intact_node});
     sleep_between(100, 2000);

@@ -17,13 +17,27 @@ constexpr auto kIsEarlier = [](const Position& left, const Position& right) {
 
 }  // namespace
 
-void DurabilityTracker::record_publication(int replica_index, const Position& position) {
+std::optional<EpochIdentity> CutTable::find_last_epoch(Term earlier_term) const {
+  const auto cut = std::ranges::lower_bound(cuts, earlier_term, {}, &Cut::term);
+  if (cut == cuts.end() || cut->term != earlier_term) return std::nullopt;
+  const auto index = static_cast<size_t>(cut - cuts.begin());
+  return EpochIdentity{cut->term, index < cut_term_ids.size() ? cut_term_ids[index] : 0, cut->last_index};
+}
+
+bool CutTable::contradicts_epoch(const EpochIdentity& epoch) const {
+  if (epoch.term >= term) return epoch.term == term && epoch.term_id != term_id;
+  const std::optional<EpochIdentity> last_epoch = find_last_epoch(epoch.term);
+  if (!last_epoch) return epoch.index > 0;
+  return epoch.term_id != last_epoch->term_id || epoch.index > last_epoch->index;
+}
+
+void DurabilityTracker::record_publication(VoterSlot slot, const Position& position) {
   auto& publications = shards_[position.shard].publications;
-  if (!kIsEarlier(publications[replica_index], position)) return;
-  publications[replica_index] = position;
+  if (!kIsEarlier(publications[slot], position)) return;
+  publications[slot] = position;
   if (is_planted(PlantedBug::confirm_on_one_copy)) record_watermark(position);
-  for (int other = 0; other < kReplicaCount; ++other) {
-    if (other == replica_index || publications[other].term != position.term) continue;
+  for (VoterSlot other = 0; other < kVoterCount; ++other) {
+    if (other == slot || publications[other].term != position.term) continue;
     record_watermark({position.shard, position.term, std::min(position.index, publications[other].index)});
   }
 }
@@ -39,7 +53,12 @@ void DurabilityTracker::record_watermark(const Position& position) {
   state.term = position.term;
   state.watermark = position.index;
   state.last_progress = now_;
-  apply_announced_table(state);
+  if (state.term == state.final_table.term) state.final_watermark = state.watermark;
+  apply_announced_table(position.shard);
+}
+
+void DurabilityTracker::compare_watermark(ShardId shard, const EpochIdentity& watermark) {
+  if (shards_[shard].final_table.contradicts_epoch(watermark)) contradicted_shard_ = shard;
 }
 
 void DurabilityTracker::release_buckets(ShardState& state, EpochIndex begin, EpochIndex end) {
@@ -66,22 +85,26 @@ void DurabilityTracker::record_cut_table(ShardId shard, CutTable table, bool is_
     state.watermark = 0;
   }
   state.announced_table = std::move(table);
-  apply_announced_table(state);
+  apply_announced_table(shard);
 }
 
-void DurabilityTracker::apply_announced_table(ShardState& state) {
+void DurabilityTracker::apply_announced_table(ShardId shard) {
+  ShardState& state = shards_[shard];
   if (state.announced_table.term != state.term || state.final_table.term == state.term) return;
+  if (state.announced_table.contradicts_epoch(
+          {state.final_table.term, state.final_table.term_id, state.final_watermark})) {
+    contradicted_shard_ = shard;
+    return;
+  }
+  state.final_watermark = state.watermark;
   state.final_table = std::exchange(state.announced_table, {});
   ++table_count_;
 }
 
 Durability DurabilityTracker::classify_other_term(const ShardState& state, const Position& position) {
   if (position.term >= state.final_table.term) return Durability::kPending;
-  const std::vector<Cut>& cuts = state.final_table.cuts;
-  const auto cut = std::lower_bound(cuts.begin(), cuts.end(), position.term,
-                                    [](const Cut& entry, Term term) { return entry.term < term; });
-  const bool is_kept = cut != cuts.end() && cut->term == position.term && position.index <= cut->last_index;
-  return is_kept ? Durability::kDurable : Durability::kLost;
+  const std::optional<EpochIdentity> last_epoch = state.final_table.find_last_epoch(position.term);
+  return last_epoch && position.index <= last_epoch->index ? Durability::kDurable : Durability::kLost;
 }
 
 Durability DurabilityTracker::prune_vector(DependencyVector& vector) const {

@@ -10,6 +10,7 @@
 #include "base/time.h"
 #include "protocol/durability/dependency_vector.h"
 #include "protocol/intrusive_list.h"
+#include "protocol/records/term_history.h"
 #include "protocol/status.h"
 
 namespace tideline {
@@ -18,10 +19,19 @@ enum class Durability : uint8_t { kPending, kDurable, kLost };
 
 // The cuts of all terms before `term`, according to the log of that term's leader.
 struct CutTable {
+  // Returns the last epoch of `earlier_term`, or none if the log has no epoch of it.
+  std::optional<EpochIdentity> find_last_epoch(Term earlier_term) const;
+  // True if `epoch`, which is durable unless its index is 0, cannot be of the history of this table, which
+  // has taken effect.
+  bool contradicts_epoch(const EpochIdentity& epoch) const;
+
   Term term = 0;
   std::vector<Cut> cuts;
+  // The ids of `term`, and of the term of each cut.
+  TermId term_id = 0;
+  std::vector<TermId> cut_term_ids;
 
-  TIDELINE_FIELDS(term, cuts)
+  TIDELINE_FIELDS(term, cuts, term_id, cut_term_ids)
 };
 
 // Waits until all of `dependencies` are durable or one is lost. Destroying it cancels the wait.
@@ -38,12 +48,18 @@ class DurabilityTracker {
  public:
   explicit DurabilityTracker(size_t shard_count) : shards_(shard_count) {}
 
-  // Replica `replica_index` has synced `position`, which is in its current term.
-  void record_publication(int replica_index, const Position& position);
+  // The voter in `slot` has synced `position`, which is in its current term.
+  void record_publication(VoterSlot slot, const Position& position);
   // A leader reports that `position` is durable.
   void record_watermark(const Position& position);
   // A table takes effect once an epoch of its term is known to be durable, which `is_final` asserts.
   void record_cut_table(ShardId shard, CutTable table, bool is_final);
+
+  // Compares a leader's watermark with what is known to be durable.
+  void compare_watermark(ShardId shard, const EpochIdentity& watermark);
+  // Returns a shard for which a watermark or a table has shown another history than the tracker's, as after a
+  // restore of the other nodes. The tracker would misjudge the positions of that history.
+  std::optional<ShardId> get_contradicted_shard() const { return contradicted_shard_; }
 
   Durability classify_position(const Position& position) const {
     if (position.shard >= shards_.size()) return Durability::kLost;
@@ -61,6 +77,7 @@ class DurabilityTracker {
 
   // Returns the highest index of `term` that is known to be durable through its watermark, or 0.
   EpochIndex get_watermark(ShardId shard, Term term) const;
+  LogEnd get_durable_end(ShardId shard) const { return {shards_[shard].term, shards_[shard].watermark}; }
   // Returns the highest position that any replica has published.
   Position get_last_publication(ShardId shard) const;
   const CutTable& get_final_table(ShardId shard) const { return shards_[shard].final_table; }
@@ -86,8 +103,10 @@ class DurabilityTracker {
     // The highest term with a durable epoch, and that term's watermark.
     Term term = 0;
     EpochIndex watermark = 0;
-    std::array<Position, kReplicaCount> publications;
+    std::array<Position, kVoterCount> publications;
     CutTable final_table;
+    // The watermark of final_table.term.
+    EpochIndex final_watermark = 0;
     CutTable announced_table;
     // A timing wheel: a position's bucket is its index modulo kBucketCount. It is allocated at its first use.
     std::bitset<kBucketCount> used_buckets;
@@ -98,7 +117,7 @@ class DurabilityTracker {
   };
 
   static Durability classify_other_term(const ShardState& state, const Position& position);
-  void apply_announced_table(ShardState& state);
+  void apply_announced_table(ShardId shard);
   // Makes the waiters of the indexes in (`begin`, `end`] ready.
   void release_buckets(ShardState& state, EpochIndex begin = 0, EpochIndex end = kBucketCount);
   // Files `waiter`, whose entries are pending, under the one that is likely to be durable last.
@@ -111,6 +130,7 @@ class DurabilityTracker {
   // The value of table_count_ when all waiters were last classified.
   uint64_t notified_table_count_ = 0;
   Time now_;
+  std::optional<ShardId> contradicted_shard_;
 };
 
 }  // namespace tideline

@@ -8,12 +8,19 @@
 
 namespace tideline {
 
+struct Publication {
+  Position position;
+  // Membership::find_publishing_slot at that position.
+  VoterSlot slot = 0;
+  TIDELINE_FIELDS(position, slot)
+};
+
 // The sender has synced these positions, each in its replica's current term.
 struct Publications {
   static constexpr MessageSchema kSchema{16, Route::kAllWorkers, Lane::kControl, Relay::kNever, kVersion5};
 
-  absl::InlinedVector<Position, 32> positions;
-  TIDELINE_FIELDS(positions)
+  absl::InlinedVector<Publication, 32> entries;
+  TIDELINE_FIELDS(entries)
 };
 
 struct CutAnnouncement {
@@ -31,6 +38,22 @@ struct CutRequest {
   void visit_fields(auto& /*visit*/) {}
 };
 
-using DurabilityMessages = MessageList<Publications, CutAnnouncement, CutRequest>;
+// From a candidate to every node, with or without a replica. See ElectionVeto.
+struct WatermarkQuery {
+  static constexpr MessageSchema kSchema{19, Route::kReplica, Lane::kControl, Relay::kAllowed, kVersion5};
+
+  void visit_fields(auto& /*visit*/) {}
+};
+
+struct WatermarkReply {
+  static constexpr MessageSchema kSchema{20, Route::kReplica, Lane::kControl, Relay::kAllowed, kVersion5};
+
+  // The last position that the sender knows to be durable.
+  LogEnd watermark;
+  TIDELINE_FIELDS(watermark)
+};
+
+using DurabilityMessages =
+    MessageList<Publications, CutAnnouncement, CutRequest, WatermarkQuery, WatermarkReply>;
 
 }  // namespace tideline

@@ -7,62 +7,90 @@
 #include "ports/log.h"
 #include "protocol/messages/schema.h"
 #include "protocol/records/term_history.h"
+#include "protocol/replication/replica_identity.h"
 
 namespace tideline {
 
+// A relay does not address a message to one process, so each relayable reply names its requester.
+
 struct VoteRequest {
-  static constexpr MessageSchema kSchema{24, Route::kReplica, Lane::kControl, Relay::kNever, kVersion5};
+  static constexpr MessageSchema kSchema{24, Route::kReplica, Lane::kControl, Relay::kAllowed, kVersion5};
 
   // For a pre-vote, the term that the candidate would take.
   Term term = 0;
   bool is_pre_vote = false;
-  Term last_term = 0;
-  EpochIndex last_index = 0;
-  TIDELINE_FIELDS(term, is_pre_vote, last_term, last_index)
+  LogEnd log_end;
+  ProcessId process = 0;
+  Incarnation incarnation = kInitialIncarnation;
+  Membership membership;
+  HistorySummary history;
+  TIDELINE_FIELDS(term, is_pre_vote, log_end, process, incarnation, membership, history)
 };
 
 struct VoteReply {
-  static constexpr MessageSchema kSchema{25, Route::kReplica, Lane::kControl, Relay::kNever, kVersion5};
+  static constexpr MessageSchema kSchema{25, Route::kReplica, Lane::kControl, Relay::kAllowed, kVersion5};
 
   Term requested_term = 0;
   bool is_pre_vote = false;
   bool is_granted = false;
   Term voter_term = 0;
-  TIDELINE_FIELDS(requested_term, is_pre_vote, is_granted, voter_term)
-};
-
-// From an unverified or recovering replica to its peers.
-struct SurveyQuery {
-  static constexpr MessageSchema kSchema{26, Route::kReplica, Lane::kControl, Relay::kNever, kVersion5};
-
-  uint64_t round = 0;
+  ProcessId requester = 0;
+  ReplicaIdentity identity;
+  // The greater of the voter's log end and its bound.
+  LogEnd acknowledged_end;
+  // As in QuorumReply.
+  bool ignores_bound = false;
   HistorySummary history;
-  // The receiver must take this term, so that it refuses the epochs of the third replica's earlier processes.
-  Term min_term = 0;
-  TIDELINE_FIELDS(round, history, min_term)
+  TIDELINE_FIELDS(requested_term, is_pre_vote, is_granted, voter_term, requester, identity, acknowledged_end,
+                  ignores_bound, history)
 };
 
-struct SurveyReply {
-  static constexpr MessageSchema kSchema{27, Route::kReplica, Lane::kControl, Relay::kNever, kVersion5};
+// From a started replica to its peers, until it follows a leader and is admitted. See HistoryCheck.
+struct HistoryQuery {
+  static constexpr MessageSchema kSchema{26, Route::kReplica, Lane::kControl, Relay::kAllowed, kVersion5};
 
-  uint64_t round = 0;
+  ProcessId process = 0;
+  HistorySummary history;
+  TIDELINE_FIELDS(process, history)
+};
+
+struct HistoryReply {
+  static constexpr MessageSchema kSchema{27, Route::kReplica, Lane::kControl, Relay::kAllowed, kVersion5};
+
+  ProcessId requester = 0;
   Term term = 0;
-  // Zero if the replier is recovering.
-  LogEnd log_end;
-  // The replier's process has been connected to the third replica.
-  bool was_connected_to_other = false;
-  // No earlier process of the replier has led in this term or a later one.
-  Term fencing_term = 0;
-  // The replier lacks epochs that it may have acknowledged.
+  DataLoss data_loss = DataLoss::kNone;
+  // ReplicaIncarnation::is_rebuilding.
   bool is_rebuilding = false;
-  // The replier's log was rolled back before its start, and has not grown since.
-  bool is_rolled_back = false;
+  Membership membership;
   HistorySummary history;
-  // These two compare the replier's log with the history in the query.
+  // The results of comparing the replier's log with the history in the query.
   bool has_conflict = false;
   bool has_durable_epoch = false;
-  TIDELINE_FIELDS(round, term, log_end, was_connected_to_other, fencing_term, is_rebuilding, is_rolled_back,
-                  history, has_conflict, has_durable_epoch)
+  TIDELINE_FIELDS(requester, term, data_loss, is_rebuilding, membership, history, has_conflict,
+                  has_durable_epoch)
+};
+
+// Asks a voter to acknowledge the leader's epoch `index` without storing it, by raising its bound. With the
+// index 0, it only asks for the voter's identity.
+struct BoundRequest {
+  static constexpr MessageSchema kSchema{32, Route::kReplica, Lane::kControl, Relay::kAllowed, kVersion5};
+
+  Term term = 0;
+  EpochIndex index = 0;
+  ProcessId process = 0;
+  TIDELINE_FIELDS(term, index, process)
+};
+
+// The sender was in `term`, and has synced a bound of at least `index` in that term.
+struct BoundReply {
+  static constexpr MessageSchema kSchema{39, Route::kReplica, Lane::kControl, Relay::kAllowed, kVersion5};
+
+  Term term = 0;
+  EpochIndex index = 0;
+  ProcessId requester = 0;
+  ReplicaIdentity identity;
+  TIDELINE_FIELDS(term, index, requester, identity)
 };
 
 // From a candidate that gets no vote. See TailTransfer.
@@ -104,7 +132,7 @@ struct Append {
   TIDELINE_FIELDS(term, stream, previous_index, previous_term, epoch_term, payload, is_missed)
 };
 
-// Serves flow control only: durability follows from publications.
+// Serves flow control, and the quorums that the leader counts.
 struct FollowerStatus {
   static constexpr MessageSchema kSchema{31, Route::kReplica, Lane::kControl, Relay::kNever, kVersion5};
 
@@ -115,8 +143,9 @@ struct FollowerStatus {
   uint32_t rejected_stream = 0;
   EpochIndex conflict_index = 0;
   Term conflict_term = 0;
-  // If not 0, the follower is recovering and asks for a RecoveryPoint.
-  uint64_t recovery_nonce = 0;
+  // The part of match_index that is synced.
+  EpochIndex synced_index = 0;
+  ReplicaIdentity identity;
   bool is_congested = false;
   // The missed epochs do not fit on the follower's disk, but a snapshot may.
   bool requests_snapshot = false;
@@ -125,19 +154,9 @@ struct FollowerStatus {
   bool is_handover_eligible = false;
   // HeartbeatDelay::get_average.
   uint32_t heartbeat_delay_us = 0;
-  TIDELINE_FIELDS(term, match_index, rejected_stream, conflict_index, conflict_term, recovery_nonce,
+  TIDELINE_FIELDS(term, match_index, rejected_stream, conflict_index, conflict_term, synced_index, identity,
                   is_congested, requests_snapshot, accepts_leadership, is_handover_eligible,
                   heartbeat_delay_us)
-};
-
-// The leader sealed epoch `index` after it first saw recovery_nonce.
-struct RecoveryPoint {
-  static constexpr MessageSchema kSchema{32, Route::kReplica, Lane::kControl, Relay::kNever, kVersion5};
-
-  Term term = 0;
-  uint64_t recovery_nonce = 0;
-  EpochIndex index = 0;
-  TIDELINE_FIELDS(term, recovery_nonce, index)
 };
 
 // The leader has stepped down, and the receiver should campaign if it has the log up to last_index.
@@ -148,7 +167,8 @@ struct TakeOver {
   EpochIndex last_index = 0;
   // An operator chose the receiver, so it does not return the shard to its home.
   bool is_pinned = false;
-  TIDELINE_FIELDS(term, last_index, is_pinned)
+  ProcessId process = 0;
+  TIDELINE_FIELDS(term, last_index, is_pinned, process)
 };
 
 // The leader no longer has epoch missing_index.
@@ -190,8 +210,8 @@ struct DigestRequest {
 };
 
 using ReplicationMessages =
-    MessageList<VoteRequest, VoteReply, SurveyQuery, SurveyReply, TailRequest, TailReply, Append,
-                FollowerStatus, RecoveryPoint, TakeOver, SnapshotOffer, SnapshotRequest, SnapshotChunk,
-                MoveRequest, DigestRequest>;
+    MessageList<VoteRequest, VoteReply, HistoryQuery, HistoryReply, TailRequest, TailReply, Append,
+                FollowerStatus, BoundRequest, BoundReply, TakeOver, SnapshotOffer, SnapshotRequest,
+                SnapshotChunk, MoveRequest, DigestRequest>;
 
 }  // namespace tideline

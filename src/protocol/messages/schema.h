@@ -33,9 +33,9 @@ enum class Route : uint8_t {
   kGateway,
 };
 
-// Whether a third node may carry a message between two nodes without a link. What transactions need may be
-// relayed. Replicas need direct links: a relayed heartbeat would keep a leader that cannot replicate, and a
-// relayed vote or publication would bypass the witnesses of a stale disk.
+// Whether a third node may carry a message between two nodes without a link. What transactions and elections
+// need may be relayed. Epochs and their acknowledgements need direct links, which address one process, and a
+// relayed heartbeat would keep a leader that cannot replicate.
 enum class Relay : uint8_t { kNever, kAllowed };
 
 // Each message struct has one, as its static member kSchema.

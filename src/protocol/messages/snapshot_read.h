@@ -6,6 +6,7 @@
 
 #include "admission/fair_queue.h"
 #include "model/answer.h"
+#include "ports/incarnation.h"
 #include "protocol/durability/dependency_vector.h"
 #include "protocol/messages/schema.h"
 #include "protocol/records/attempt.h"
@@ -70,7 +71,9 @@ struct AgeProbe {
   // The lower of the two nodes' cluster clocks, or the leader's for its own probe. It keeps the clock of a
   // snapshot as recent as its rows, but no proof relies on it.
   uint64_t clock = 0;
-  TIDELINE_FIELDS(nonce, elapsed_time_us, term, is_from_leader, last_index, clock)
+  // The follower's, once the probe has passed it.
+  Incarnation follower_incarnation = kInitialIncarnation;
+  TIDELINE_FIELDS(nonce, elapsed_time_us, term, is_from_leader, last_index, clock, follower_incarnation)
 };
 
 // The receiver of `probe` was still in its term.

@@ -5,6 +5,7 @@
 
 #include "admission/disk_space.h"
 #include "protocol/messages/schema.h"
+#include "protocol/records/epoch_format.h"
 
 namespace tideline {
 
@@ -20,7 +21,8 @@ struct LeaderStatus {
   bool is_handing_over = false;
   bool is_lagging = false;
   uint64_t clock = 0;
-  TIDELINE_FIELDS(shard, term, last_index, durable_index, is_handing_over, is_lagging, clock)
+  TermId term_id = 0;
+  TIDELINE_FIELDS(shard, term, last_index, durable_index, is_handing_over, is_lagging, clock, term_id)
 };
 
 struct HotPartition {

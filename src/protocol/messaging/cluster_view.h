@@ -30,8 +30,7 @@ class ClusterView {
   const Leader& get_leader(ShardId shard) const { return leaders_[shard]; }
   bool is_available(ShardId shard, Time now) const {
     const Leader& leader = leaders_[shard];
-    return leader.node != kNoNode && (is_connected(leader.node) || get_relay(leader.node) != kNoNode) &&
-           now - leader.last_heard < silence_timeout_;
+    return leader.node != kNoNode && is_reachable(leader.node) && now - leader.last_heard < silence_timeout_;
   }
   bool can_decide(ShardId shard, Time now) const {
     return is_available(shard, now) && !leaders_[shard].status.is_handing_over;
@@ -54,6 +53,7 @@ class ClusterView {
   void set_links(std::span<const LinkState> links);
   bool is_connected(NodeId node) const { return links_[node].is_connected; }
   NodeId get_relay(NodeId node) const { return links_[node].relay; }
+  bool is_reachable(NodeId node) const { return is_connected(node) || get_relay(node) != kNoNode; }
   Duration get_round_trip(NodeId node) const {
     return node == kNoNode ? Duration(0) : links_[node].round_trip;
   }

@@ -59,6 +59,9 @@ class EpochBuilder {
   EpochIndex get_index() const { return position_.index; }
   size_t get_size() const { return records_.get_size(); }
 
+  void set_membership(Membership membership) { header_.membership = std::move(membership); }
+  void set_common_end(const LogEnd& common_end) { header_.common_end = common_end; }
+
   // Returns the open epoch, which the caller must append to its log, and opens the next one.
   Epoch seal_epoch(EpochIndex durable_index) {
     if (has_unlogged_clock()) append_record(ClockRecord{clock_});

@@ -16,7 +16,7 @@ char* get_expansion_memory(size_t size) { return expanded_body.reserve_tail(size
 std::optional<std::string_view> EpochDecoder::decode_epoch(std::string_view payload) {
   Decoder decoder(payload);
   EpochHeader header;
-  if (!decoder.read(header) || !is_known_record_format(header.format_version)) return std::nullopt;
+  if (!decoder.read(header) || header.format_version != kRecordFormatVersion) return std::nullopt;
   return decode_body(decoder.get_remainder(), header.expanded_size, header.packing_number);
 }
 

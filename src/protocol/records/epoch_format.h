@@ -7,23 +7,16 @@
 
 #include "base/codec.h"
 #include "model/ids.h"
+#include "ports/log.h"
+#include "protocol/records/membership.h"
 
 namespace tideline {
 
 // The version of epoch payloads and checkpoint metadata.
-constexpr uint32_t kRecordFormatVersion = 4;
-constexpr uint32_t kOldestRecordFormatVersion = 2;
-// The first version with packed epochs.
-constexpr uint32_t kPackingVersion = 3;
-// The first version with term ids.
-constexpr uint32_t kTermIdVersion = 4;
+constexpr uint32_t kRecordFormatVersion = 5;
 
 // Random for each term. It is 0 for the terms of earlier format versions.
 using TermId = uint32_t;
-
-constexpr bool is_known_record_format(uint32_t version) {
-  return version >= kOldestRecordFormatVersion && version <= kRecordFormatVersion;
-}
 
 // The maximum size of the records of a packed epoch. It bounds what a malformed payload can allocate.
 constexpr size_t kMaxPackedEpochBytes = size_t{512} << 10;
@@ -40,8 +33,7 @@ constexpr uint8_t kFirstPackingNumber = 1;
 constexpr uint8_t get_next_packing_number(uint8_t number) { return number == 127 ? 2 : number + 1; }
 
 struct EpochHeader {
-  // Only the first epoch of a term needs kTermIdVersion.
-  uint32_t format_version = kPackingVersion;
+  uint32_t format_version = kRecordFormatVersion;
   Term previous_term = 0;
   // The log up to this index was durable when the epoch was opened, so a restart can apply it at once.
   EpochIndex durable_index = 0;
@@ -49,19 +41,29 @@ struct EpochHeader {
   uint32_t expanded_size = 0;
   // 0 if the records are plain.
   uint8_t packing_number = 0;
+  // Only the first epoch of a term has it.
   TermId term_id = 0;
+  // A durable position that the nodes of all voters have acknowledged. In an epoch without a membership,
+  // zero means that it is unchanged.
+  LogEnd common_end;
+  // Absent unless the epoch is the first of its term, or changes the membership.
+  Membership membership;
+
+  bool has_common_end() const { return common_end != LogEnd() || !membership.is_absent(); }
 
   void visit_fields(auto& visit) {
-    visit(format_version, previous_term, durable_index, expanded_size);
-    if (format_version >= kPackingVersion) visit(packing_number);
-    if (format_version >= kTermIdVersion) visit(term_id);
+    visit(format_version);
+    // Most epochs have none of these fields. Their marker is 0, which previous_term then never is.
+    if (visit.has_marker(0, previous_term == 0 || term_id != 0 || has_common_end()))
+      visit(term_id, common_end, membership);
+    visit(previous_term, durable_index, expanded_size, packing_number);
   }
 };
 
 // Returns false if `payload` has an unknown format version or no whole header.
 inline bool has_readable_header(std::string_view payload) {
   EpochHeader header;
-  return Decoder(payload).read(header) && is_known_record_format(header.format_version);
+  return Decoder(payload).read(header) && header.format_version == kRecordFormatVersion;
 }
 
 }  // namespace tideline

@@ -7,8 +7,6 @@ namespace tideline {
 namespace {
 
 constexpr size_t kMaxPrefetchBytes = 8192;
-// The first version whose checkpoints keep OpenRecord::preceding_clock.
-constexpr uint32_t kPrecedingClockVersion = 3;
 
 template <typename Record>
 bool decode_record(std::string_view bytes, Record& record) {
@@ -209,13 +207,12 @@ absl::Cord LogState::encode_state() const {
   return state;
 }
 
-bool LogState::decode_state(std::string_view bytes, uint32_t format_version) {
+bool LogState::decode_state(std::string_view bytes) {
   Decoder decoder(bytes);
   open_records_ = {};
   open_record_bytes_ = 0;
   std::string_view epoch_decoder_state;
-  if (!decoder.read(next_record_id_, clock_) ||
-      (format_version >= kPackingVersion && !decoder.read(epoch_decoder_state)) ||
+  if (!decoder.read(next_record_id_, clock_, epoch_decoder_state) ||
       !epoch_decoder_.decode_state(epoch_decoder_state)) {
     return false;
   }
@@ -223,9 +220,8 @@ bool LogState::decode_state(std::string_view bytes, uint32_t format_version) {
     std::string_view record;
     std::string_view prepare;
     if (!decoder.read(id, record, prepare) || id <= previous_id || id >= next_record_id_) return false;
-    // A prepare without this clock resolves nothing of its partitions until it is decided.
     uint64_t preceding_clock = 0;
-    if (format_version >= kPrecedingClockVersion && !decoder.read(preceding_clock)) return false;
+    if (!decoder.read(preceding_clock)) return false;
     if (is_planted(PlantedBug::checkpoint_drops_prepare_clock)) preceding_clock = clock_;
     add_open_record(id, {RecordBytes(record), RecordBytes(prepare), preceding_clock});
   }

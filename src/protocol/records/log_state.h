@@ -54,7 +54,7 @@ class LogState {
 
   // The result shares the bytes of large records.
   absl::Cord encode_state() const;
-  [[nodiscard]] bool decode_state(std::string_view bytes, uint32_t format_version);
+  [[nodiscard]] bool decode_state(std::string_view bytes);
 
   RecordId get_next_record_id() const { return next_record_id_; }
   // Returns the logged clock. No applied row has a higher one, and every later stamp of this shard does.

@@ -10,11 +10,14 @@
 
 namespace tideline {
 
-// The terms of a log up to some index.
+// What the headers of a log say, up to some index.
 struct TermHistory {
   std::vector<Cut> cuts;
   // One for each cut.
   std::vector<TermId> term_ids;
+  // Absent if no epoch has one.
+  Membership membership;
+  LogEnd common_end;
 };
 
 // Names an epoch and, with it, all epochs that precede it. The index 0 names the start of every log.

@@ -16,12 +16,11 @@ constexpr Duration kBatchPhaseStep = std::chrono::microseconds(7'639);
 std::optional<TermHistory> decode_checkpoint(const Checkpoint& checkpoint, LogState& state) {
   if (checkpoint.index == 0) return TermHistory();
   CheckpointMetadata metadata;
-  if (!decode(checkpoint.metadata, metadata) || !is_known_record_format(metadata.format_version))
+  if (!decode(checkpoint.metadata, metadata) || metadata.format_version != kRecordFormatVersion)
     return std::nullopt;
-  auto& [cuts, term_ids] = metadata.terms;
-  if (metadata.format_version < kTermIdVersion) term_ids.resize(cuts.size());
-  if (cuts.empty() || cuts.back().last_index != checkpoint.index || term_ids.size() != cuts.size() ||
-      !state.decode_state(metadata.log_state, metadata.format_version)) {
+  const std::vector<Cut>& cuts = metadata.terms.cuts;
+  if (cuts.empty() || cuts.back().last_index != checkpoint.index ||
+      metadata.terms.term_ids.size() != cuts.size() || !state.decode_state(metadata.log_state)) {
     return std::nullopt;
   }
   return std::move(metadata.terms);
@@ -92,8 +91,8 @@ void Applier::start_checkpoint() {
   // These are the fields of CheckpointMetadata, whose encoding would copy the open records.
   const TermHistory terms = log_.get_term_history(applied_index_);
   absl::Cord suffix = state_.encode_state();
-  std::string metadata = encode(kRecordFormatVersion, terms.cuts, suffix.size());
-  suffix.Append(encode(terms.term_ids));
+  std::string metadata = encode(kRecordFormatVersion, terms.cuts, terms.term_ids, terms.membership,
+                                terms.common_end, suffix.size());
   store_.start_checkpoint({applied_index_, std::move(metadata), std::move(suffix)});
 }
 

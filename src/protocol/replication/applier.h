@@ -18,10 +18,7 @@ struct CheckpointMetadata {
   // LogState::encode_state.
   std::string_view log_state;
 
-  void visit_fields(auto& visit) {
-    visit(format_version, terms.cuts, log_state);
-    if (format_version >= kTermIdVersion) visit(terms.term_ids);
-  }
+  TIDELINE_FIELDS(format_version, terms.cuts, terms.term_ids, terms.membership, terms.common_end, log_state)
 };
 
 // Decodes `checkpoint` into `state` and returns its terms, or none if it is malformed.

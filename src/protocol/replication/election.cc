@@ -10,66 +10,24 @@ constexpr int kJitterStepCount = 1 << 16;
 
 }  // namespace
 
-Election::Election(const ReplicationContext& context, ShardId shard, EpochLog& log)
+Election::Election(const ReplicationContext& context, ShardId shard, EpochLog& log,
+                   const ReplicaIncarnation& incarnation, const HistoryCheck& history)
     : context_(context),
       shard_(shard),
       log_(log),
-      has_lost_epochs_(log.get_end() < log.get_vote_state().min_log_end) {
+      incarnation_(incarnation),
+      history_(history),
+      veto_(context, shard) {
   reset_start_timer();
-  if (context.start.is_log_rolled_back && is_unverified() && !log.get_vote_state().is_rolled_back()) {
-    VoteState vote_state = log.get_vote_state();
-    vote_state.verified_continuity_id = VoteState::kRolledBack;
-    log.set_vote_state(vote_state);
-  }
-  if (is_unverified() &&
-      (is_planted(PlantedBug::ignore_stale_disk) || is_planted(PlantedBug::unverified_replica_votes)))
-    surveyed_end_ = LogEnd();
 }
 
-bool Election::is_unverified() const {
-  return !is_recovering() && log_.get_vote_state().verified_continuity_id != context_.start.continuity_id;
+LogEnd Election::get_acknowledged_end() const {
+  if (is_planted(PlantedBug::forget_lost_epochs)) return log_.get_end();
+  return std::max(log_.get_end(), log_.get_vote_state().min_log_end);
 }
 
-bool Election::can_vote() const {
-  if (is_recovering()) return is_planted(PlantedBug::wiped_replica_votes);
-  return !is_unverified() || surveyed_end_.has_value();
-}
-
-LogEnd Election::get_required_end() const {
-  const LogEnd stored_end =
-      is_planted(PlantedBug::forget_lost_epochs) ? LogEnd() : log_.get_vote_state().min_log_end;
-  return std::max({log_.get_end(), stored_end, surveyed_end_.value_or(LogEnd())});
-}
-
-void Election::accept_survey(const PeerSurvey::Bound& bound) {
-  if (surveyed_end_) {
-    // A peer may lose the unconfirmed end of its log, which nobody could reach then.
-    surveyed_end_ = std::min(*surveyed_end_, bound.log_end);
-    return;
-  }
-  surveyed_end_ = bound.log_end;
-  surveyed_durable_epoch_ = bound.durable_epoch;
-  observe_term(bound.term);
-  // It may have voted in that term.
-  if (get_term() == bound.term && log_.get_vote_state().voted_for == kNoNode)
-    log_.set_vote(get_term(), context_.node);
-  if (leader_ == kNoNode) reset_start_timer();
-}
-
-void Election::advance_verification() {
-  if (has_lost_epochs_ && log_.get_synced_end() >= log_.get_vote_state().min_log_end)
-    has_lost_epochs_ = false;
-  if (!surveyed_end_ || log_.get_synced_end() < *surveyed_end_ ||
-      !log_.contains_epoch(surveyed_durable_epoch_))
-    return;
-  VoteState vote_state = log_.get_vote_state();
-  vote_state.min_log_end = std::max(vote_state.min_log_end, *std::exchange(surveyed_end_, std::nullopt));
-  store_verification(vote_state);
-}
-
-void Election::store_verification(VoteState vote_state) {
-  vote_state.verified_continuity_id = context_.start.continuity_id;
-  log_.set_vote_state(vote_state);
+bool Election::can_be_elected() const {
+  return log_.get_end() >= get_acknowledged_end() || is_planted(PlantedBug::campaign_below_bound);
 }
 
 void Election::reset_start_timer() {
@@ -110,12 +68,13 @@ Time Election::compute_deadline(const Timer& timer) const {
 
 void Election::observe_term(Term term) {
   if (term <= get_term()) return;
-  log_.set_vote(term, kNoNode);
+  log_.set_term(term);
   if (role_ == Role::kLeader) step_down();
   role_ = Role::kFollower;
   leader_ = kNoNode;
-  pending_grant_ = kNoNode;
-  has_peer_vote_ = false;
+  pending_grant_.reset();
+  pre_votes_.clear();
+  votes_.clear();
   has_yielded_ = false;
 }
 
@@ -132,7 +91,7 @@ bool Election::accept_leader(NodeId sender, Term term) {
   leader_ = sender;
   last_leader_contact_ = context_.clock.now;
   failed_election_count_ = 0;
-  is_pre_voting_ = false;
+  stop_pre_vote();
   has_yielded_ = false;
   reset_timer();
   return true;
@@ -140,14 +99,15 @@ bool Election::accept_leader(NodeId sender, Term term) {
 
 std::strong_ordering Election::compare_logs(const VoteRequest& request) const {
   if (is_planted(PlantedBug::vote_for_stale_log)) return std::strong_ordering::equal;
-  return LogEnd{request.last_term, request.last_index} <=> get_required_end();
+  // A bound from lost epochs may be after every log. The vote then says that it ignores the bound.
+  return request.log_end <=> (incarnation_.has_lost_epochs() ? log_.get_end() : get_acknowledged_end());
 }
 
 bool Election::decide_pre_vote(NodeId sender, const VoteRequest& request) {
   const bool has_live_leader =
       role_ == Role::kLeader ||
       last_leader_contact_ > context_.clock.now - context_.options.election_timeout * 2 / 3;
-  if (!can_vote() || has_live_leader || request.term <= get_term() || compare_logs(request) < 0) return false;
+  if (has_live_leader || request.term <= get_term() || compare_logs(request) < 0) return false;
   // Of two replicas that ask at once with equal logs, only the one nearer to the home continues, so the votes
   // do not split.
   const Topology& topology = context_.topology;
@@ -158,86 +118,138 @@ bool Election::decide_pre_vote(NodeId sender, const VoteRequest& request) {
   // Yielding only once keeps a candidate that cannot hear its replies from blocking all others.
   if (!has_yielded_) {
     has_yielded_ = true;
-    is_pre_voting_ = false;
+    stop_pre_vote();
     extend_timer();
   }
   return true;
 }
 
 void Election::handle_vote_request(NodeId sender, const VoteRequest& request) {
-  if (request.is_pre_vote) {
-    context_.outbox.send_message(sender, shard_,
-                                 VoteReply{request.term, true, decide_pre_vote(sender, request), get_term()});
-    return;
-  }
+  // The ends of two logs say nothing across histories.
+  if (history_.conflicts_with(request.history)) return;
+  record_process(sender, request.process);
+  if (request.is_pre_vote) return send_vote_reply(sender, request, decide_pre_vote(sender, request));
   observe_term(request.term);
-  const NodeId voted_for = log_.get_vote_state().voted_for;
-  if (!can_vote() || request.term < get_term() || (voted_for != kNoNode && voted_for != sender) ||
-      compare_logs(request) < 0) {
-    context_.outbox.send_message(sender, shard_, VoteReply{request.term, false, false, get_term()});
-    return;
-  }
-  pending_grant_ = sender;
-  if (voted_for == sender) return;
-  log_.set_vote(request.term, sender);
-  is_pre_voting_ = false;
+  const Voter candidate{sender, is_planted(PlantedBug::vote_for_node) ? 0 : request.incarnation};
+  const Voter voted_for{log_.get_vote_state().voted_for, log_.get_vote_state().voted_incarnation};
+  if (request.term < get_term() || (voted_for.node != kNoNode && voted_for != candidate) ||
+      compare_logs(request) < 0)
+    return send_vote_reply(sender, request, /*is_granted=*/false);
+  pending_grant_ = {sender, request};
+  if (voted_for == candidate) return;
+  log_.set_vote(request.term, candidate);
+  stop_pre_vote();
   extend_timer();
 }
 
-void Election::handle_vote_reply(NodeId /*sender*/, const VoteReply& reply) {
+void Election::send_vote_reply(NodeId candidate, const VoteRequest& request, bool is_granted) {
+  context_.outbox.send_message(
+      candidate, shard_,
+      VoteReply{.requested_term = request.term,
+                .is_pre_vote = request.is_pre_vote,
+                .is_granted = is_granted,
+                .voter_term = get_term(),
+                .requester = request.process,
+                .identity = incarnation_.get_identity(),
+                .acknowledged_end = get_acknowledged_end(),
+                .ignores_bound = incarnation_.has_lost_epochs() && request.log_end < get_acknowledged_end(),
+                .history = history_.summarize_history()});
+}
+
+void Election::handle_vote_reply(NodeId sender, const VoteReply& reply) {
+  if (reply.requester != context_.start.process && !is_planted(PlantedBug::take_vote_of_other_process))
+    return;
+  if (history_.conflicts_with(reply.history)) return;
+  record_process(sender, reply.identity.process);
   observe_term(reply.voter_term);
-  if (!reply.is_granted) return;
-  if (!reply.is_pre_vote) {
-    has_peer_vote_ |= role_ == Role::kCandidate && reply.requested_term == get_term();
-  } else if (is_pre_voting_ && !has_peer_vote_ && reply.requested_term == get_term() + 1) {
-    ++context_.counters.elections;
-    start_election();
-  }
+  const bool was_heard =
+      electorate_[sender] == reply.identity.process || is_planted(PlantedBug::count_unheard_process);
+  const bool is_awaited = reply.is_pre_vote
+                              ? is_pre_voting_ && reply.requested_term == get_term() + 1
+                              : role_ == Role::kCandidate && reply.requested_term == get_term() && was_heard;
+  if (!is_awaited) return;
+  std::vector<QuorumReply>& votes = reply.is_pre_vote ? pre_votes_ : votes_;
+  std::erase_if(votes, [&](const QuorumReply& vote) { return vote.node == sender; });
+  const bool continues_history =
+      log_.contains_epoch(reply.history.durable_epoch) || is_planted(PlantedBug::vote_for_stale_log);
+  if (!reply.is_granted || !continues_history) return;
+  votes.push_back({.node = sender,
+                   .identity = reply.identity,
+                   .ignores_bound = reply.ignores_bound,
+                   .is_before_common_end = reply.acknowledged_end < log_.get_common_end()});
+  conclude_pre_vote();
+}
+
+void Election::handle_watermark_reply(NodeId sender, const WatermarkReply& reply) {
+  veto_.handle_reply(sender, reply);
+  conclude_pre_vote();
+}
+
+Quorum Election::count_votes(std::vector<QuorumReply> peer_votes) const {
+  peer_votes.push_back({context_.node, incarnation_.get_identity()});
+  return find_quorum(log_.get_memberships().get_latest(), peer_votes);
+}
+
+void Election::conclude_pre_vote() {
+  // A candidate that has its votes waits only for its own sync.
+  if (!is_pre_voting_ || (role_ == Role::kCandidate && count_votes(votes_) != Quorum::kNone)) return;
+  const Quorum quorum = count_votes(pre_votes_);
+  if (quorum == Quorum::kNone) return veto_.stop_poll();
+  if (quorum == Quorum::kUnlisted && !veto_.check_log_end(log_.get_end())) return;
+  ++context_.counters.elections;
+  start_election();
+}
+
+void Election::stop_pre_vote() {
+  if (!std::exchange(is_pre_voting_, false)) return;
+  pre_votes_.clear();
+  veto_.stop_poll();
 }
 
 void Election::start_election() {
-  log_.set_vote(get_term() + 1, context_.node);
+  log_.set_vote(get_term() + 1, incarnation_.get_voter());
   role_ = Role::kCandidate;
   leader_ = kNoNode;
-  pending_grant_ = kNoNode;
-  is_pre_voting_ = false;
-  has_peer_vote_ = false;
+  pending_grant_.reset();
+  stop_pre_vote();
+  votes_.clear();
+  electorate_ = heard_processes_;
   extend_timer();
   ++failed_election_count_;
   request_votes(false);
 }
 
 void Election::request_votes(bool is_pre_vote) {
-  const VoteRequest request{is_pre_vote ? get_term() + 1 : get_term(), is_pre_vote, log_.get_last_term(),
-                            log_.get_last_index()};
+  const VoteRequest request{.term = is_pre_vote ? get_term() + 1 : get_term(),
+                            .is_pre_vote = is_pre_vote,
+                            .log_end = log_.get_end(),
+                            .process = context_.start.process,
+                            .incarnation = context_.start.get_incarnation(),
+                            .membership = log_.get_memberships().get_latest(),
+                            .history = history_.summarize_history()};
   for (const NodeId node : context_.topology.shards[shard_].replicas) {
     if (node != context_.node) context_.outbox.send_message(node, shard_, request);
   }
 }
 
-void Election::finish_recovery() {
-  VoteState vote_state = log_.get_vote_state();
-  if (vote_state.voted_for == kNoNode) vote_state.voted_for = leader_;
-  vote_state.recovered_start = context_.start.recovery_start;
-  store_verification(vote_state);
-}
-
 void Election::advance_election(bool can_campaign, Duration campaign_delay) {
-  if (log_.is_vote_synced() && pending_grant_ != kNoNode) {
-    context_.outbox.send_message(std::exchange(pending_grant_, kNoNode), shard_,
-                                 VoteReply{get_term(), false, true, get_term()});
+  if (log_.is_vote_synced() && pending_grant_) {
+    send_vote_reply(pending_grant_->candidate, pending_grant_->request, /*is_granted=*/true);
+    pending_grant_.reset();
   }
-  if (log_.is_vote_synced() && role_ == Role::kCandidate && has_peer_vote_) {
-    TIDELINE_CHECK(can_vote() && log_.get_vote_state().voted_for == context_.node);
+  if (log_.is_vote_synced() && role_ == Role::kCandidate && can_be_elected() &&
+      count_votes(votes_) != Quorum::kNone) {
+    const VoteState& vote_state = log_.get_vote_state();
+    TIDELINE_CHECK((Voter{vote_state.voted_for, vote_state.voted_incarnation} == incarnation_.get_voter()));
+    TIDELINE_CHECK(!votes_.empty());
     role_ = Role::kLeader;
     leader_ = context_.node;
-    is_pre_voting_ = false;
-    has_peer_vote_ = false;
+    stop_pre_vote();
     has_yielded_ = false;
     failed_election_count_ = 0;
   }
   if (!can_campaign || !can_be_elected()) {
-    is_pre_voting_ = false;
+    stop_pre_vote();
   } else if (role_ != Role::kLeader && !is_pre_voting_ && context_.clock.is_due(deadline_ + campaign_delay)) {
     ++context_.counters.pre_votes;
     is_pre_voting_ = true;
@@ -248,8 +260,10 @@ void Election::advance_election(bool can_campaign, Duration campaign_delay) {
 void Election::on_heartbeat() {
   // A pause inflates the round trips for a moment, by its whole length.
   if (timer_) deadline_ = std::min(deadline_, compute_deadline(*timer_));
+  conclude_pre_vote();
+  veto_.send_queries();
   if (is_pre_voting_) request_votes(true);
-  if (role_ == Role::kCandidate && !has_peer_vote_) request_votes(false);
+  if (role_ == Role::kCandidate && count_votes(votes_) == Quorum::kNone) request_votes(false);
 }
 
 }  // namespace tideline

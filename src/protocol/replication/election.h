@@ -1,55 +1,45 @@
-// Raft's leader election with pre-vote, for one of three replicas. One vote besides its own elects a replica.
-//
-// A replica votes and counts as a copy only if it knows a bound of all that it has ever acknowledged, and it
-// elects no log that ends before that bound. docs/internals/replication.md has the argument.
+// Raft's leader election with pre-vote. A replica votes by term, log end and bound alone, and the candidate
+// counts the votes by the latest membership in its log. docs/internals/replication.md has the argument.
 #pragma once
 
+#include <map>
 #include <optional>
+#include <vector>
 
 #include "protocol/messages/replication.h"
-#include "protocol/replication/context.h"
-#include "protocol/replication/epoch_log.h"
-#include "protocol/replication/peer_survey.h"
+#include "protocol/replication/election_veto.h"
+#include "protocol/replication/history_check.h"
+#include "protocol/replication/quorum.h"
 
 namespace tideline {
 
 class Election {
  public:
-  Election(const ReplicationContext& context, ShardId shard, EpochLog& log);
+  Election(const ReplicationContext& context, ShardId shard, EpochLog& log,
+           const ReplicaIncarnation& incarnation, const HistoryCheck& history);
 
   Role get_role() const { return role_; }
   Term get_term() const { return log_.get_vote_state().term; }
   // Returns the leader of the current term, or kNoNode.
   NodeId get_leader() const { return leader_; }
   bool is_pre_voting() const { return is_pre_voting_; }
-  // A recovering replica may have forgotten votes and epochs, so it neither votes nor publishes.
-  bool is_recovering() const { return log_.get_vote_state().needs_recovery(context_.start.recovery_start); }
-  // Nothing shows that an unverified replica has lost anything, but nothing excludes it. It needs a
-  // PeerSurvey.
-  bool is_unverified() const;
-  bool needs_survey() const { return is_recovering() || is_unverified(); }
-  // True while the replica lacks epochs that it is known to have lost.
-  bool is_rebuilding() const { return is_recovering() || has_lost_epochs_; }
-  bool can_vote() const;
   // False while the replica may lack an epoch that it has acknowledged.
-  bool can_be_elected() const {
-    return can_vote() && log_.get_end() >= get_required_end() && log_.contains_epoch(surveyed_durable_epoch_);
-  }
+  bool can_be_elected() const;
+  // Returns the votes of the other replicas in the current term.
+  const std::vector<QuorumReply>& get_peer_votes() const { return votes_; }
+  NodeId get_vetoing_node() const { return veto_.get_vetoing_node(); }
 
+  void record_process(NodeId peer, ProcessId process) { heard_processes_[peer] = process; }
   // Becomes a follower if `term` is new.
   void observe_term(Term term);
   // Follows `sender` as the leader of `term`. Returns false if that term is over.
   bool accept_leader(NodeId sender, Term term);
   void handle_vote_request(NodeId sender, const VoteRequest& request);
   void handle_vote_reply(NodeId sender, const VoteReply& reply);
+  void handle_watermark_reply(NodeId sender, const WatermarkReply& reply);
   // Takes the next term without a pre-vote.
   void start_election();
   void step_down();
-  // Ends the recovery. The replica casts no vote in the current term.
-  void finish_recovery();
-  void accept_survey(const PeerSurvey::Bound& bound);
-  // Ends the verification or the rebuild once the synced log has reached its bound.
-  void advance_verification();
 
   // Sends what waited for a sync. If `can_campaign`, it starts a pre-vote `campaign_delay` after its timeout.
   void advance_election(bool can_campaign, Duration campaign_delay = {});
@@ -65,10 +55,19 @@ class Election {
     int jitter = 0;
   };
 
-  // Returns the end of the shortest log that this replica may elect.
-  LogEnd get_required_end() const;
-  // Stores that the replica holds all that it has acknowledged.
-  void store_verification(VoteState vote_state);
+  struct PendingGrant {
+    NodeId candidate = kNoNode;
+    VoteRequest request;
+  };
+
+  // Returns the greater of the log's end and its bound.
+  LogEnd get_acknowledged_end() const;
+  // Counts `peer_votes` and this replica's own vote.
+  Quorum count_votes(std::vector<QuorumReply> peer_votes) const;
+  // Starts the election if the pre-vote has succeeded.
+  void conclude_pre_vote();
+  void stop_pre_vote();
+  void send_vote_reply(NodeId candidate, const VoteRequest& request, bool is_granted);
   void reset_start_timer();
   void request_votes(bool is_pre_vote);
   bool decide_pre_vote(NodeId sender, const VoteRequest& request);
@@ -84,12 +83,9 @@ class Election {
   const ReplicationContext& context_;
   const ShardId shard_;
   EpochLog& log_;
-
-  // The least log_end of the bounds that an unverified replica has received.
-  std::optional<LogEnd> surveyed_end_;
-  // That of the first bound. A log of another history can reach any end without it.
-  EpochIdentity surveyed_durable_epoch_;
-  bool has_lost_epochs_;
+  const ReplicaIncarnation& incarnation_;
+  const HistoryCheck& history_;
+  ElectionVeto veto_;
 
   Role role_ = Role::kFollower;
   NodeId leader_ = kNoNode;
@@ -99,11 +95,16 @@ class Election {
   int failed_election_count_ = 0;
   // A candidate that has timed out also asks for pre-votes, and a late vote still elects it.
   bool is_pre_voting_ = false;
-  bool has_peer_vote_ = false;
+  std::vector<QuorumReply> pre_votes_;
+  std::vector<QuorumReply> votes_;
+  // The process of each peer that was heard last, now and when the election began. Only the votes of the
+  // latter count, so that a paused candidate collects no quorum across two successive disk faults.
+  std::map<NodeId, ProcessId> heard_processes_;
+  std::map<NodeId, ProcessId> electorate_;
   // It has made way for another candidate since it last had a leader or saw a new term.
   bool has_yielded_ = false;
-  // The candidate that gets a vote once the vote is synced.
-  NodeId pending_grant_ = kNoNode;
+  // It is sent once the vote is synced.
+  std::optional<PendingGrant> pending_grant_;
 };
 
 }  // namespace tideline

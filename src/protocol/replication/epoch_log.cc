@@ -12,6 +12,8 @@ EpochLog::EpochLog(ShardId shard, Log& log, TermHistory checkpoint_terms, Recove
       log_(log),
       cuts_(std::move(checkpoint_terms.cuts)),
       term_ids_(std::move(checkpoint_terms.term_ids)),
+      memberships_(std::move(checkpoint_terms.membership)),
+      common_end_(checkpoint_terms.common_end),
       vote_state_(recovered.vote_state) {
   const LogEnd stored_end = recovered.epochs.empty()
                                 ? LogEnd()
@@ -25,13 +27,9 @@ EpochLog::EpochLog(ShardId shard, Log& log, TermHistory checkpoint_terms, Recove
   }
   synced_index_ = get_last_index();
   // If the store has lost that snapshot, the dropped epochs are the ones that the replica has acknowledged.
-  if (stored_end > std::max(get_end(), vote_state_.min_log_end)) {
-    VoteState vote_state = vote_state_;
-    vote_state.min_log_end = stored_end;
-    set_vote_state(vote_state);
-  }
+  if (stored_end > get_end()) raise_bound(stored_end);
   // A snapshot can reach the disk before the term of the leader that sent it.
-  if (vote_state_.term < get_last_term()) set_vote(get_last_term(), kNoNode);
+  if (vote_state_.term < get_last_term()) set_term(get_last_term());
 }
 
 Term EpochLog::get_term(EpochIndex index) const {
@@ -56,7 +54,7 @@ std::vector<Cut> EpochLog::get_cuts(EpochIndex last_index) const {
 }
 
 TermHistory EpochLog::get_term_history(EpochIndex last_index) const {
-  TermHistory terms{get_cuts(last_index), term_ids_};
+  TermHistory terms{get_cuts(last_index), term_ids_, memberships_.get_membership(last_index), common_end_};
   terms.term_ids.resize(terms.cuts.size());
   return terms;
 }
@@ -117,9 +115,12 @@ void EpochLog::append_epoch(Epoch epoch) {
 }
 
 void EpochLog::push_epoch(Epoch epoch) {
+  EpochHeader header;
+  TIDELINE_CHECK(Decoder(*epoch.payload).read(header));
+  if (header.has_common_end()) common_end_ = header.common_end;
+  if (!header.membership.is_absent())
+    memberships_.append_membership(epoch.index, std::move(header.membership));
   if (epoch.term != get_last_term()) {
-    EpochHeader header;
-    TIDELINE_CHECK(Decoder(*epoch.payload).read(header));
     cuts_.push_back({epoch.term});
     term_ids_.push_back(header.term_id);
   }
@@ -135,6 +136,7 @@ void EpochLog::truncate_log(EpochIndex last_index) {
   }
   cuts_ = get_cuts(last_index);
   term_ids_.resize(cuts_.size());
+  memberships_.truncate_after(last_index);
   synced_index_ = std::min(synced_index_, last_index);
   for (size_t index = 0; index < batches_.size(); ++index)
     batches_[index].last_index = std::min(batches_[index].last_index, last_index);
@@ -142,12 +144,18 @@ void EpochLog::truncate_log(EpochIndex last_index) {
 
 void EpochLog::evict_epochs(EpochIndex index) {
   while (!epochs_.empty() && epochs_.front().epoch.index <= index) epochs_.pop_front();
+  memberships_.forget_before(get_first_cached_index() - 1);
 }
 
 void EpochLog::restart_from_snapshot(TermHistory terms) {
   TIDELINE_CHECK(!terms.cuts.empty());
   const Cut last = terms.cuts.back();
   if (get_term(last.last_index) != last.term) {
+    // A snapshot from before the first logged membership has none, and then this log has the initial one.
+    if (terms.membership.is_absent())
+      terms.membership = memberships_.get_membership(get_first_cached_index() - 1);
+    memberships_ = MembershipLog(std::move(terms.membership));
+    common_end_ = terms.common_end;
     truncate_log(0);
     cuts_ = std::move(terms.cuts);
     term_ids_ = std::move(terms.term_ids);
@@ -157,20 +165,30 @@ void EpochLog::restart_from_snapshot(TermHistory terms) {
 }
 
 void EpochLog::set_vote_state(const VoteState& vote_state) {
-  // A term never decreases, and has at most one vote.
-  TIDELINE_CHECK(vote_state.term > vote_state_.term ||
-                 (vote_state.term == vote_state_.term &&
-                  (vote_state_.voted_for == kNoNode || vote_state.voted_for == vote_state_.voted_for)));
+  // A term never decreases, and has at most one vote. A bound never decreases.
+  const bool keeps_vote =
+      vote_state_.voted_for == kNoNode || (vote_state.voted_for == vote_state_.voted_for &&
+                                           vote_state.voted_incarnation == vote_state_.voted_incarnation);
+  TIDELINE_CHECK(vote_state.term > vote_state_.term || (vote_state.term == vote_state_.term && keeps_vote));
+  TIDELINE_CHECK(vote_state.min_log_end >= vote_state_.min_log_end);
   vote_state_ = vote_state;
   ++vote_version_;
   log_.append_vote_state(shard_, vote_state);
   has_unsubmitted_writes_ = true;
 }
 
-void EpochLog::set_vote(Term term, NodeId voted_for) {
+void EpochLog::set_vote(Term term, const Voter& candidate) {
   VoteState vote_state = vote_state_;
   vote_state.term = term;
-  vote_state.voted_for = voted_for;
+  vote_state.voted_for = candidate.node;
+  vote_state.voted_incarnation = candidate.incarnation;
+  set_vote_state(vote_state);
+}
+
+void EpochLog::raise_bound(const LogEnd& bound) {
+  if (bound <= vote_state_.min_log_end) return;
+  VoteState vote_state = vote_state_;
+  vote_state.min_log_end = bound;
   set_vote_state(vote_state);
 }
 

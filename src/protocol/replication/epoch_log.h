@@ -1,5 +1,5 @@
-// One replica's log: the terms of all its epochs, the recent epochs themselves, its vote, and how much of
-// that is synced.
+// One replica's log: the terms of all its epochs, the recent epochs themselves, their memberships, its vote,
+// and how much of that is synced.
 #pragma once
 
 #include <optional>
@@ -9,12 +9,13 @@
 #include "base/time.h"
 #include "ports/log.h"
 #include "protocol/records/term_history.h"
+#include "protocol/replication/membership_log.h"
 
 namespace tideline {
 
 class EpochLog {
  public:
-  // `checkpoint_terms` describes the log up to the store's checkpoint.
+  // `checkpoint_terms` describes the log up to the store's checkpoint, and has a membership.
   EpochLog(ShardId shard, Log& log, TermHistory checkpoint_terms, RecoveredLog recovered);
 
   EpochIndex get_last_index() const { return cuts_.empty() ? 0 : cuts_.back().last_index; }
@@ -28,6 +29,9 @@ class EpochLog {
   // Returns the cuts of the log up to `last_index`.
   std::vector<Cut> get_cuts(EpochIndex last_index) const;
   TermHistory get_term_history(EpochIndex last_index) const;
+  const MembershipLog& get_memberships() const { return memberships_; }
+  // Returns that of the last epoch that has one.
+  const LogEnd& get_common_end() const { return common_end_; }
   // `index` is at most the last one.
   EpochIdentity get_epoch_identity(EpochIndex index) const;
   bool contains_epoch(const EpochIdentity& epoch) const;
@@ -49,8 +53,10 @@ class EpochLog {
 
   const VoteState& get_vote_state() const { return vote_state_; }
   void set_vote_state(const VoteState& vote_state);
-  // Keeps the rest of the vote state.
-  void set_vote(Term term, NodeId voted_for);
+  void set_vote(Term term, const Voter& candidate);
+  // Enters the later `term` without a vote.
+  void set_term(Term term) { set_vote(term, {}); }
+  void raise_bound(const LogEnd& bound);
   bool is_vote_synced() const { return synced_vote_version_ == vote_version_; }
 
   bool has_unsubmitted_writes() const { return has_unsubmitted_writes_; }
@@ -85,6 +91,8 @@ class EpochLog {
   std::vector<Cut> cuts_;
   // One for each cut.
   std::vector<TermId> term_ids_;
+  MembershipLog memberships_;
+  LogEnd common_end_;
   RingQueue<CachedEpoch> epochs_;
   size_t end_byte_offset_ = 0;
   VoteState vote_state_;

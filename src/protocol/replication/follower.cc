@@ -13,10 +13,7 @@ constexpr int kMaxChunkBackoffExponent = 4;
 }  // namespace
 
 Follower::Follower(ReplicaState& replica)
-    : replica_(replica),
-      context_(replica.context),
-      recovery_nonce_(context_.random() | 1),
-      charge_(context_.memory.followers, replica.shard) {}
+    : replica_(replica), context_(replica.context), charge_(context_.memory.followers, replica.shard) {}
 
 void Follower::synchronize_term() {
   if (term_ == replica_.election.get_term()) return;
@@ -26,7 +23,8 @@ void Follower::synchronize_term() {
   offered_bytes_ = 0;
   is_catching_up_ = false;
   if (early_snapshot_ == EarlySnapshot::kRequested) early_snapshot_ = EarlySnapshot::kUntried;
-  recovery_index_ = 0;
+  reported_synced_index_ = 0;
+  pending_bound_.reset();
   offer_expiry_ = context_.clock.now;
   chunk_deadline_ = context_.clock.now;
   chunk_timeout_count_ = 0;
@@ -70,7 +68,8 @@ bool Follower::is_congested() const {
 // The limit is below that of can_campaign, so a backlog that all copies share moves no shard, and cannot make
 // the target of a handover decline after its leader has stepped down.
 bool Follower::accepts_leadership() const {
-  return can_campaign() && replica_.applier.get_store_stall_duration() < context_.options.election_timeout;
+  return can_campaign() && replica_.incarnation.is_admitted() &&
+         replica_.applier.get_store_stall_duration() < context_.options.election_timeout;
 }
 
 void Follower::handle_append(const Append& append) {
@@ -123,7 +122,9 @@ void Follower::charge_missed_epoch(size_t byte_count) {
 void Follower::send_status(NodeId leader) {
   synchronize_term();
   unreported_bytes_ = 0;
-  const bool is_recovering = replica_.election.is_recovering();
+  // A deposed leader gets a status too, although this replica has not compared their histories.
+  const bool is_following = leader == replica_.election.get_leader();
+  if (is_following) reported_synced_index_ = get_synced_index();
   if (!lacks_catch_up_space()) space_wait_start_ = context_.clock.now;
   const bool requests_snapshot = get_early_snapshot() == EarlySnapshot::kRequested ||
                                  context_.clock.now > space_wait_start_ + kMaxSpaceWait;
@@ -135,7 +136,8 @@ void Follower::send_status(NodeId leader) {
           .rejected_stream = rejected_stream_,
           .conflict_index = conflict_index_,
           .conflict_term = replica_.log.get_term(conflict_index_),
-          .recovery_nonce = is_recovering ? recovery_nonce_ : 0,
+          .synced_index = is_following ? reported_synced_index_ : 0,
+          .identity = replica_.incarnation.get_identity(),
           .is_congested = is_congested(),
           .requests_snapshot = requests_snapshot,
           .accepts_leadership = accepts_leadership(),
@@ -143,28 +145,28 @@ void Follower::send_status(NodeId leader) {
           .heartbeat_delay_us = static_cast<uint32_t>(context_.heartbeat_delay.get_average().count())});
 }
 
-void Follower::handle_recovery_point(const RecoveryPoint& point) {
+void Follower::handle_bound_request(NodeId sender, const BoundRequest& request) {
   synchronize_term();
-  if (point.recovery_nonce == recovery_nonce_) recovery_index_ = point.index;
+  // On a slow disk, each further request would postpone the reply.
+  if (pending_bound_) return;
+  if (request.index > 0 && !is_planted(PlantedBug::acknowledge_without_bound))
+    replica_.log.raise_bound({request.term, request.index});
+  pending_bound_ = {sender, request};
 }
 
-bool Follower::has_recovery_epoch() {
+void Follower::send_acknowledgements() {
   synchronize_term();
-  // This replica does not publish, so both others stored the recovery epoch in this term after it restarted.
-  // That epoch follows everything that the replica had acknowledged or voted for on its former disk.
-  return recovery_index_ != 0 && replica_.log.get_synced_index() >= recovery_index_ &&
-         replica_.log.get_term(recovery_index_) == term_ &&
-         context_.tracker.classify_position({replica_.shard, term_, recovery_index_}) == Durability::kDurable;
-}
-
-void Follower::advance_recovery() {
-  Election& election = replica_.election;
-  const bool was_rebuilding = election.is_rebuilding();
-  if (election.is_recovering() && has_recovery_epoch()) election.finish_recovery();
-  election.advance_verification();
-  if (!was_rebuilding || election.is_rebuilding()) return;
-  ++context_.counters.replicas_recovered;
-  replica_.report_event("recovered");
+  if (pending_bound_ && replica_.log.is_vote_synced()) {
+    const auto& [sender, request] = *pending_bound_;
+    context_.outbox.send_message(
+        sender, replica_.shard,
+        BoundReply{request.term, request.index, request.process, replica_.incarnation.get_identity()});
+    pending_bound_.reset();
+  }
+  const NodeId leader = replica_.election.get_leader();
+  if (leader == kNoNode || leader == context_.node || get_synced_index() <= reported_synced_index_) return;
+  const EpochIndex index = replica_.log.get_synced_index();
+  if (!replica_.find_publishing_slot(index) && replica_.log.get_term(index) == term_) send_status(leader);
 }
 
 void Follower::on_heartbeat() {

@@ -1,4 +1,4 @@
-// The receiving side of replication: epochs, snapshots, and recovery after the loss of a disk.
+// The receiving side of replication: epochs, snapshots and bounds.
 #pragma once
 
 #include "protocol/messages/replication.h"
@@ -12,13 +12,16 @@ class Follower {
   explicit Follower(ReplicaState& replica);
 
   void handle_append(const Append& append);
-  void handle_recovery_point(const RecoveryPoint& point);
   void handle_snapshot_offer(const SnapshotOffer& offer);
   void handle_snapshot_chunk(const SnapshotChunk& chunk);
   void on_snapshot_chunk_stored(const SnapshotChunkStored& event);
   void on_snapshot_installed(const SnapshotInstalled& event);
 
-  void advance_recovery();
+  // `request` may have been relayed, so its sender need not be the accepted leader. It is of the current
+  // term.
+  void handle_bound_request(NodeId sender, const BoundRequest& request);
+  // Sends the acknowledgements that waited for a sync, and that no publication carries.
+  void send_acknowledgements();
   void on_heartbeat();
   // Charges the durable but unapplied epochs to the node's pool. Those of a leader are charged by Admission.
   void update_charge(bool is_leader) {
@@ -33,7 +36,7 @@ class Follower {
   bool is_receiving_snapshot() const { return is_storing_chunk_ || context_.clock.now < offer_expiry_; }
   bool can_campaign() const {
     return !context_.is_stopping && !is_storing_chunk_ && replica_.can_lead() &&
-           replica_.election.can_be_elected();
+           replica_.election.can_be_elected() && replica_.has_link_to_peer();
   }
 
  private:
@@ -53,11 +56,10 @@ class Follower {
   bool is_congested() const;
   bool accepts_leadership() const;
   void request_chunk();
-  bool has_recovery_epoch();
+  EpochIndex get_synced_index() const { return std::min(match_index_, replica_.log.get_synced_index()); }
 
   ReplicaState& replica_;
   const ReplicationContext& context_;
-  const uint64_t recovery_nonce_;
   MemoryCharge charge_;
 
   Term term_ = 0;
@@ -78,7 +80,10 @@ class Follower {
   // As in the leader's last status, and when that index last advanced or had no epoch to wait for.
   EpochIndex leader_durable_index_ = 0;
   Time last_shard_progress_;
-  EpochIndex recovery_index_ = 0;
+  // FollowerStatus::synced_index of the last status.
+  EpochIndex reported_synced_index_ = 0;
+  // The sender and the request that get a reply once the vote state is synced.
+  std::optional<std::pair<NodeId, BoundRequest>> pending_bound_;
 
   Time offer_expiry_;
   uint64_t chunk_sequence_ = 0;

@@ -36,7 +36,7 @@ FollowerLink::FollowerLink(ReplicaState& replica, NodeId node)
   status_.accepts_leadership = true;
 }
 
-void FollowerLink::handle_follower_status(const FollowerStatus& status, EpochBuilder& builder) {
+void FollowerLink::handle_follower_status(const FollowerStatus& status) {
   const bool is_request_changed = status.requests_snapshot != status_.requests_snapshot;
   status_ = status;
   // A follower that does not hear its leader still sends statuses.
@@ -56,11 +56,6 @@ void FollowerLink::handle_follower_status(const FollowerStatus& status, EpochBui
     advance_catch_up(previous_in_flight_bytes - in_flight_bytes_);
   }
   needs_snapshot_ |= status.requests_snapshot;
-  if (status.recovery_nonce == 0) return;
-  if (status.recovery_nonce != recovery_point_.recovery_nonce) {
-    recovery_point_ = {term_, status.recovery_nonce, builder.take_position().index};
-  }
-  context_.outbox.send_message(node_, replica_.shard, recovery_point_);
 }
 
 void FollowerLink::restart_stream(EpochIndex next_index) {

@@ -7,7 +7,6 @@
 #include <deque>
 
 #include "protocol/messages/replication.h"
-#include "protocol/records/epoch_builder.h"
 #include "protocol/replication/replica_state.h"
 
 namespace tideline {
@@ -16,7 +15,7 @@ class FollowerLink {
  public:
   FollowerLink(ReplicaState& replica, NodeId node);
 
-  void handle_follower_status(const FollowerStatus& status, EpochBuilder& builder);
+  void handle_follower_status(const FollowerStatus& status);
   void handle_snapshot_request(const SnapshotRequest& request);
   void on_snapshot_chunk_read(const SnapshotChunkRead& event);
   void on_log_read(const LogRead& read);
@@ -96,7 +95,6 @@ class FollowerLink {
   FollowerStatus status_;
   Time last_contact_;
   Time last_unhealthy_;
-  RecoveryPoint recovery_point_;
 };
 
 }  // namespace tideline

@@ -97,10 +97,10 @@ bool Handover::advance_handover(bool is_leader_idle) {
 }
 
 void Handover::transfer_leadership() {
-  context_.outbox.send_message(
-      target_->get_node(), replica_.shard,
-      TakeOver{replica_.election.get_term(), replica_.log.get_last_index(), pins_target_},
-      Lane::kReplication);
+  context_.outbox.send_message(target_->get_node(), replica_.shard,
+                               TakeOver{replica_.election.get_term(), replica_.log.get_last_index(),
+                                        pins_target_, context_.start.process},
+                               Lane::kReplication);
   replica_.election.step_down();
 }
 

@@ -2,7 +2,7 @@
 // The leader broadcasts its status whenever is_active() changes.
 #pragma once
 
-#include <span>
+#include <deque>
 
 #include "protocol/messages/commit.h"
 #include "protocol/messages/replication.h"
@@ -13,7 +13,7 @@ namespace tideline {
 class Handover {
  public:
   // A pinned leader does not return home.
-  Handover(ReplicaState& replica, std::span<FollowerLink> links, bool is_pinned)
+  Handover(ReplicaState& replica, std::deque<FollowerLink>& links, bool is_pinned)
       : replica_(replica), context_(replica.context), links_(links), is_pinned_(is_pinned) {}
 
   bool is_active() const { return target_ != nullptr; }
@@ -37,7 +37,7 @@ class Handover {
 
   ReplicaState& replica_;
   const ReplicationContext& context_;
-  std::span<FollowerLink> links_;
+  std::deque<FollowerLink>& links_;
   bool is_pinned_;
 
   // The rest describes the active handover.

@@ -5,17 +5,19 @@
 namespace tideline {
 namespace {
 
-std::array<NodeId, kReplicaCount - 1> find_peers(const Topology::Shard& shard, NodeId node) {
-  std::array<NodeId, kReplicaCount - 1> peers{};
-  TIDELINE_CHECK(std::ranges::count(shard.replicas, node) == 1);
-  std::ranges::remove_copy(shard.replicas, peers.begin(), node);
+std::vector<NodeId> find_peers(const Topology::Shard& shard, NodeId node) {
+  std::vector<NodeId> peers(shard.replicas.begin(), shard.replicas.end());
+  const size_t erased_count = std::erase(peers, node);
+  TIDELINE_CHECK(erased_count == 1);
   return peers;
 }
 
-TermHistory read_checkpoint(const Checkpoint& checkpoint, LogState& state) {
-  std::optional<TermHistory> terms = decode_checkpoint(checkpoint, state);
-  TIDELINE_CHECK(terms.has_value());
-  return std::move(terms).value_or(TermHistory());
+TermHistory read_checkpoint(const Topology::Shard& shard, const Checkpoint& checkpoint, LogState& state) {
+  std::optional<TermHistory> decoded = decode_checkpoint(checkpoint, state);
+  TIDELINE_CHECK(decoded.has_value());
+  TermHistory terms = std::move(decoded).value_or(TermHistory());
+  if (terms.membership.is_absent()) terms.membership = Membership::make_initial(shard.replicas);
+  return terms;
 }
 
 }  // namespace
@@ -26,10 +28,16 @@ ReplicaState::ReplicaState(const ReplicationContext& context, ReplicaDisk disk, 
       peers(find_peers(context.topology.shards[shard], context.node)),
       store(*disk.store),
       reader(store, context.clock, context.counters),
-      log(shard, context.log, read_checkpoint(disk.checkpoint, state), std::move(disk.log)),
-      election(context, shard, log),
+      log(shard, context.log, read_checkpoint(context.topology.shards[shard], disk.checkpoint, state),
+          std::move(disk.log)),
       applier(context, shard, log, store, std::move(state), disk.checkpoint.index),
-      survey(context, shard, peers, log, applier) {}
+      incarnation(context, shard, log),
+      history(context, shard, log, applier, incarnation),
+      election(context, shard, log, incarnation, history) {}
+
+bool ReplicaState::has_link_to_peer() const {
+  return std::ranges::any_of(peers, [&](NodeId peer) { return context.cluster_view.is_connected(peer); });
+}
 
 bool ReplicaState::is_log_stalled() const {
   return log.get_sync_delay(context.clock.now) >= 2 * context.options.election_timeout;

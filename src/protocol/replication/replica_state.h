@@ -1,7 +1,7 @@
 // The parts of a replica that exist in every role.
 #pragma once
 
-#include <array>
+#include <vector>
 
 #include "protocol/replication/applier.h"
 #include "protocol/replication/election.h"
@@ -18,6 +18,12 @@ struct ReplicaState {
   // Returns what keeps this replica from leading well, apart from what only a leader can measure.
   Impairment find_impairment() const;
   bool is_log_stalled() const;
+  // Epochs need a direct link, although votes do not.
+  bool has_link_to_peer() const;
+  // Returns the slot under which this replica may publish its epoch `index`.
+  std::optional<VoterSlot> find_publishing_slot(EpochIndex index) const {
+    return log.get_memberships().get_membership(index).find_publishing_slot(incarnation.get_voter());
+  }
   // False if the log or the store is too far behind for this replica to lead at all.
   bool can_lead() const { return !is_log_stalled() && !is_store_backlogged(); }
   void report_event(std::string_view event) const {
@@ -27,13 +33,14 @@ struct ReplicaState {
   const ReplicationContext& context;
   const ShardId shard;
   // The nodes of the other replicas.
-  const std::array<NodeId, kReplicaCount - 1> peers;
+  const std::vector<NodeId> peers;
   ShardStore& store;
   StoreReader reader;
   EpochLog log;
-  Election election;
   Applier applier;
-  PeerSurvey survey;
+  ReplicaIncarnation incarnation;
+  HistoryCheck history;
+  Election election;
   ReplicaHealth health;
 
  private:

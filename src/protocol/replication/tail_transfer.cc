@@ -25,11 +25,10 @@ void TailTransfer::send_request(NodeId peer) {
 }
 
 void TailTransfer::handle_request(NodeId sender, const TailRequest& request) {
-  const Election& election = replica_.election;
-  // The log of an unverified replica may be of another history, unless the faulty disk is known to be the
-  // third.
-  const bool is_log_trusted = !election.is_unverified() || replica_.survey.is_faulty_disk_elsewhere(sender);
-  if (requester_ != kNoNode || !election.can_vote() || !election.is_rebuilding() || !is_log_trusted ||
+  // The log of a new incarnation may be of another history, unless the faulty disk is known to be the third.
+  const bool is_log_trusted =
+      replica_.incarnation.is_admitted() || replica_.history.is_faulty_disk_elsewhere(sender);
+  if (requester_ != kNoNode || !replica_.incarnation.has_lost_epochs() || !is_log_trusted ||
       request.log_end >= replica_.log.get_vote_state().min_log_end ||
       !context_.outbox.has_capacity(sender, Lane::kBulk)) {
     return;

@@ -1,7 +1,7 @@
 // Obtains the proofs of one replica's AgeTracker, by a round trip between the leader and a follower.
 //
-// The two are a majority. If neither had left the leader's term when the probe was sent, no later term had a
-// leader then, so every transaction that was confirmed by then has a record in the leader's log.
+// The leader checks that the two are a quorum. If neither had left its term when the probe was sent, no later
+// term had a leader then, so every transaction that was confirmed by then has a record in the leader's log.
 #pragma once
 
 #include "protocol/commit/context.h"
@@ -20,7 +20,7 @@ class StalenessProber {
   // The replica calls this at every heartbeat.
   void send_probes();
   void handle_probe(NodeId sender, AgeProbe probe);
-  void handle_reply(const AgeReply& reply);
+  void handle_reply(NodeId sender, const AgeReply& reply);
   // The replica calls this after it may have applied epochs.
   void advance_bounds();
 
@@ -28,6 +28,8 @@ class StalenessProber {
 
  private:
   bool is_leader() const { return replica_.election.get_role() == Role::kLeader; }
+  // True if this replica leads in the term of `probe`, and is a quorum together with `follower`.
+  bool leads_quorum(NodeId follower, const AgeProbe& probe) const;
 
   const CommitContext& context_;
   ReplicaState& replica_;

@@ -100,12 +100,6 @@ void add_links(const NodeRuntime& runtime, v1::NodeStatus& status) {
     link.set_round_trip_us(links[node].round_trip.count());
     link.set_sent_bytes(statistics[node].sent_bytes);
   }
-  for (const SiteId site : runtime.get_peer_exchange().get_conflicting_sites())
-    status.add_conflicting_sites(topology.sites[site].name);
-  if (status.state() != v1::NodeStatus::STARTING) return;
-  for (const SiteId site : runtime.get_peer_exchange().get_missing_witness_sites()) {
-    status.add_missing_witness_sites(topology.sites[site].name);
-  }
 }
 
 void add_resource_usage(const fs::path& data_directory, v1::NodeStatus& status) {

@@ -8,7 +8,6 @@
 
 #include "net/certificates.h"
 #include "protocol/messaging/outbox.h"
-#include "protocol/session/node_record.h"
 #include "server/logging.h"
 #include "server/runtime/memory_plan.h"
 #include "storage/migration/migration.h"
@@ -132,17 +131,13 @@ absl::Status NodeRuntime::start_node() {
   auto storage = NodeStorage::open_storage(storage_config);
   if (!storage.ok()) return storage.status();
   storage_ = *std::move(storage);
+  save_start_count();
+  start_ = {generate_random_seed() | 1, storage_->get_incarnations(), storage_->get_waiver()};
 
   PeerListener& listener = *this;
-  exchange_ = std::make_unique<PeerExchange>(*storage_, listener, options_.limits);
-  const SessionConfig session_config{.topology = &topology_,
-                                     .node = options_.node,
-                                     .record = storage_->get_recovered_record(),
-                                     .log_sequence = storage_->get_recovered_sequence(),
-                                     .continuity_id = storage_->get_continuity_id(),
-                                     .is_log_rolled_back = storage_->is_log_rolled_back(),
-                                     .waived_sites = storage_->get_waived_sites(),
-                                     .random_seed = generate_random_seed()};
+  exchange_ = std::make_unique<PeerExchange>(listener, options_.limits);
+  const SessionConfig session_config{&topology_, options_.node, start_.process,
+                                     options_.limits.max_start_delay};
   TransportOptions transport_options = make_transport_options(config_, topology_, options_);
   transport_options.get_next_poll_time = [this](Time now) { return tick_clock_.get_next_input_time(now); };
   return exchange_->start_exchange(session_config, std::move(transport_options));
@@ -199,7 +194,17 @@ void NodeRuntime::send_to_frontend(uint16_t frontend_index, AnswerBatch batch) {
   answer_queues_[frontend_index].push_batch(std::move(batch));
 }
 
-void NodeRuntime::start_workers(const NodeStart& start) {
+void NodeRuntime::save_start_count() {
+  record_ = decode_node_record(storage_->get_recovered_record().value_or("")).value_or(NodeRecord());
+  ++record_.start_count;
+  // A failed save ends the process.
+  const auto is_saved = std::make_shared<std::promise<void>>();
+  const std::future<void> completion = is_saved->get_future();
+  storage_->save_record(encode(record_), [is_saved] { is_saved->set_value(); });
+  completion.wait();
+}
+
+void NodeRuntime::start_workers() {
   const size_t replica_count = topology_.count_replicas(options_.node);
   const ProtocolOptions protocol_options =
       MemoryPlan(get_node_config().resources.memory_budget_bytes)
@@ -211,17 +216,17 @@ void NodeRuntime::start_workers(const NodeStart& start) {
                                      .node = options_.node,
                                      .worker_index = static_cast<uint16_t>(index),
                                      .worker_count = static_cast<uint16_t>(workers_.size()),
-                                     .start = start,
+                                     .start = start_,
                                      .random_seed = generate_random_seed(),
                                      .memory = memory,
                                      .versions = options_.versions};
     workers_[index]->configure_worker(worker_config, *storage_);
   }
   worker_pool_.start_threads();
-  start_count_ = start.start_count;
+  start_count_ = record_.start_count;
   NodeState expected = NodeState::kStarting;
   if (!state_.compare_exchange_strong(expected, NodeState::kServing)) return;
-  log_event("serving", {{"start_count", start.start_count}, {"recovery_start", start.recovery_start}});
+  log_event("serving", {{"start_count", record_.start_count}, {"incarnation", start_.get_incarnation()}});
   wake_frontends();
 }
 

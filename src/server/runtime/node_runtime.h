@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "config/cluster_config.h"
+#include "protocol/session/node_record.h"
 #include "server/runtime/answer_queue.h"
 #include "server/runtime/peer_exchange.h"
 #include "server/runtime/worker_driver.h"
@@ -35,7 +36,7 @@ class NodeRuntime final : private WorkerOutputSink, private PeerListener, privat
   NodeRuntime(ClusterConfig config, ServerOptions options);
   ~NodeRuntime() override;
 
-  // Recovers the data directory and starts to register with the witnesses.
+  // Recovers the data directory and connects to the peers.
   absl::Status start_node();
   void drain_and_stop_workers();
 
@@ -71,7 +72,9 @@ class NodeRuntime final : private WorkerOutputSink, private PeerListener, privat
   void send_to_peers(std::vector<OutgoingFrame>& packets) override { exchange_->send_packets(packets); }
   void send_to_other_workers(uint16_t sender_index, SharedPacketBatch batch) override;
   void send_to_frontend(uint16_t frontend_index, AnswerBatch batch) override;
-  void start_workers(const NodeStart& start) override;
+  void start_workers() override;
+  // Counts this start in the node record.
+  void save_start_count();
   void update_links(std::span<const LinkState> links, const ClusterClock& clock) override;
   void deliver_packets(const SharedPacketBatch& batch) override;
   Time run_iteration(size_t worker_index) override { return workers_[worker_index]->run_iteration(); }
@@ -89,6 +92,8 @@ class NodeRuntime final : private WorkerOutputSink, private PeerListener, privat
   QueuedResultLimit queued_result_limit_;
   TickClock tick_clock_;
   std::atomic<NodeState> state_ = NodeState::kStarting;
+  NodeStart start_;
+  NodeRecord record_;
   std::atomic<uint64_t> start_count_ = 0;
   std::vector<AnswerQueue> answer_queues_;
   std::vector<std::unique_ptr<WorkerDriver>> workers_;

@@ -1,7 +1,5 @@
 #include "server/runtime/peer_exchange.h"
 
-#include <spdlog/spdlog.h>
-
 #include <algorithm>
 #include <iterator>
 #include <thread>
@@ -18,16 +16,14 @@ constexpr Duration kAcknowledgementTimeout = milliseconds(350);
 
 }  // namespace
 
-PeerExchange::PeerExchange(NodeStorage& storage, PeerListener& listener, const ServerLimits& limits)
-    : storage_(storage), listener_(listener), limits_(limits) {}
+PeerExchange::PeerExchange(PeerListener& listener, const ServerLimits& limits)
+    : listener_(listener), limits_(limits) {}
 
 absl::Status PeerExchange::start_exchange(const SessionConfig& session_config,
                                           TransportOptions transport_options) {
-  topology_ = session_config.topology;
   links_.resize(session_config.topology->nodes.size());
-  auto sessions = PeerSessions::create_sessions(session_config, *this, read_monotonic_clock());
-  if (!sessions.ok()) return sessions.status();
-  sessions_ = *std::move(sessions);
+  SessionHost& host = *this;
+  sessions_ = std::make_unique<PeerSessions>(session_config, host, read_monotonic_clock());
   scheduler_.emplace(*session_config.topology, session_config.node, limits_.frame_spacing);
   const std::lock_guard lock(inputs_mutex_);
   auto transport = Transport::create_transport(
@@ -36,12 +32,6 @@ absl::Status PeerExchange::start_exchange(const SessionConfig& session_config,
   if (!transport.ok()) return transport.status();
   transport_ = *std::move(transport);
   return absl::OkStatus();
-}
-
-void PeerExchange::post_input(const auto& add_input) {
-  const std::lock_guard lock(inputs_mutex_);
-  add_input(pending_inputs_);
-  if (transport_ != nullptr) transport_->wake_thread();
 }
 
 void PeerExchange::stop_receiving() {
@@ -70,37 +60,10 @@ void PeerExchange::wait_for_acknowledgements() const {
 }
 
 void PeerExchange::send_packets(std::vector<OutgoingFrame>& packets) {
-  post_input([&](Inputs& inputs) { std::ranges::move(packets, std::back_inserter(inputs.packets)); });
+  const std::lock_guard lock(inputs_mutex_);
+  std::ranges::move(packets, std::back_inserter(pending_packets_));
+  if (transport_ != nullptr) transport_->wake_thread();
   packets.clear();
-}
-
-std::vector<SiteId> PeerExchange::get_missing_witness_sites() const {
-  const std::lock_guard lock(sessions_mutex_);
-  return sessions_->get_missing_witness_sites();
-}
-
-std::vector<SiteId> PeerExchange::get_conflicting_sites() const {
-  const std::lock_guard lock(sessions_mutex_);
-  return conflicting_sites_;
-}
-
-void PeerExchange::report_history_conflict(const std::vector<SiteId>& sites) {
-  conflicting_sites_ = sites;
-  spdlog::error(
-      "other sites were restored to an earlier state and have continued without this node's data, so it "
-      "stays "
-      "out of the cluster. Keep a copy of its data directory, empty it, and run `tideline rebuild`");
-}
-
-void PeerExchange::refuse_start(NodeId witness) {
-  spdlog::critical(
-      "the data directory is as `tideline init` or an earlier release has left it, but {0} has seen this "
-      "node run since. Check that its volume is mounted. If {0} has missed a restore of the whole cluster, "
-      "or has files of an earlier cluster, stop it. If this node's data is lost for good, empty the "
-      "directory and run `tideline rebuild`",
-      topology_->nodes[witness].name);
-  flush_logs();
-  std::_Exit(EXIT_FAILURE);
 }
 
 Duration PeerExchange::get_clock_error() const {
@@ -116,29 +79,27 @@ std::vector<LinkState> PeerExchange::get_links() const {
 Time PeerExchange::collect_frames(std::vector<OutgoingFrame>& frames) {
   {
     const std::lock_guard lock(inputs_mutex_);
-    std::swap(inputs_, pending_inputs_);
+    std::swap(packets_, pending_packets_);
   }
-  scheduler_->add_packets(inputs_.packets);
-  const Time next_frame_time = scheduler_->take_due_frames(read_monotonic_clock(), inputs_.packets);
+  scheduler_->add_packets(packets_);
+  const Time next_frame_time = scheduler_->take_due_frames(read_monotonic_clock(), packets_);
   return std::min(run_sessions(frames), next_frame_time);
 }
 
-// Consumes inputs_, and moves the frames that are ready to `frames`. Returns the time of the next timer.
+// Consumes packets_, and moves the frames that are ready to `frames`. Returns the time of the next timer.
 Time PeerExchange::run_sessions(std::vector<OutgoingFrame>& frames) {
-  const LogSequence synced_sequence = storage_.get_synced_sequence();
   const std::lock_guard lock(sessions_mutex_);
   Time deadline = Time::max();
   if (is_receiving_) {
     // Read under the lock, so that PeerSessions never sees time go backwards.
     const Time now = read_monotonic_clock();
-    if (std::exchange(inputs_.is_record_saved, false)) sessions_->on_record_saved(now);
     deadline = sessions_->run_timers(now);
   }
-  for (OutgoingFrame& packet : inputs_.packets) {
-    packet.header = sessions_->make_frame_header(packet.receiver, packet.lane, synced_sequence);
+  for (OutgoingFrame& packet : packets_) {
+    packet.header = sessions_->make_frame_header(packet.receiver, packet.lane);
     ready_frames_.push_back(std::move(packet));
   }
-  inputs_.packets.clear();
+  packets_.clear();
   frames.swap(ready_frames_);
   return deadline;
 }
@@ -158,11 +119,6 @@ void PeerExchange::receive_frames(std::vector<IncomingFrame>& frames) {
 
 void PeerExchange::send_frame(NodeId receiver, std::string frame) {
   ready_frames_.push_back({.receiver = receiver, .lane = Lane::kControl, .body = std::move(frame)});
-}
-
-void PeerExchange::save_record(std::string record) {
-  storage_.save_record(std::move(record),
-                       [this] { post_input([](Inputs& inputs) { inputs.is_record_saved = true; }); });
 }
 
 void PeerExchange::update_links(std::span<const LinkState> links, const ClusterClock& clock) {

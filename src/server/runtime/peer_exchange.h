@@ -17,7 +17,6 @@
 #include "server/runtime/frame_scheduler.h"
 #include "server/runtime/packet_batch.h"
 #include "server/server_limits.h"
-#include "storage/node_storage.h"
 
 namespace tideline {
 
@@ -26,7 +25,7 @@ class PeerListener {
  public:
   virtual ~PeerListener() = default;
 
-  virtual void start_workers(const NodeStart& start) = 0;
+  virtual void start_workers() = 0;
   virtual void update_links(std::span<const LinkState> links, const ClusterClock& clock) = 0;
   virtual void deliver_packets(const SharedPacketBatch& batch) = 0;
 };
@@ -34,8 +33,7 @@ class PeerListener {
 // Between `start_exchange` and `stop_exchange`, all methods are thread-safe.
 class PeerExchange final : private SessionHost {
  public:
-  // `storage` may complete a save after `stop_exchange`, so it must be destroyed before the exchange.
-  PeerExchange(NodeStorage& storage, PeerListener& listener, const ServerLimits& limits);
+  PeerExchange(PeerListener& listener, const ServerLimits& limits);
   ~PeerExchange() override { stop_exchange(); }
 
   absl::Status start_exchange(const SessionConfig& session_config, TransportOptions transport_options);
@@ -48,9 +46,6 @@ class PeerExchange final : private SessionHost {
   void send_packets(std::vector<OutgoingFrame>& packets);
   // See Transport::flush_frames.
   void flush_packets() { transport_->flush_frames(); }
-  std::vector<SiteId> get_missing_witness_sites() const;
-  // See SessionHost::report_history_conflict.
-  std::vector<SiteId> get_conflicting_sites() const;
   // Returns how far the wall clock was ahead of the cluster time at the last comparison, or behind it if
   // negative.
   Duration get_clock_error() const;
@@ -59,38 +54,26 @@ class PeerExchange final : private SessionHost {
   std::vector<PeerStatistics> get_statistics() const { return transport_->get_statistics(); }
 
  private:
-  struct Inputs {
-    std::vector<OutgoingFrame> packets;
-    bool is_record_saved = false;
-  };
-
-  // Calls `add_input` with the pending Inputs, and wakes the transport's thread.
-  void post_input(const auto& add_input);
   Time collect_frames(std::vector<OutgoingFrame>& frames);
   Time run_sessions(std::vector<OutgoingFrame>& frames);
   void receive_frames(std::vector<IncomingFrame>& frames);
   void wait_for_acknowledgements() const;
 
   void send_frame(NodeId receiver, std::string frame) override;
-  void save_record(std::string record) override;
-  void start_workers(const NodeStart& start) override { listener_.start_workers(start); }
+  void start_workers() override { listener_.start_workers(); }
   void update_links(std::span<const LinkState> links, const ClusterClock& clock) override;
   uint64_t get_wall_clock() const override { return read_wall_clock().count(); }
-  void report_history_conflict(const std::vector<SiteId>& sites) override;
-  void refuse_start(NodeId witness) override;
 
-  NodeStorage& storage_;
   PeerListener& listener_;
   const ServerLimits limits_;
-  const Topology* topology_ = nullptr;
 
   // Used only by the transport's callbacks, which run one at a time.
   std::optional<FrameScheduler> scheduler_;
-  Inputs inputs_;
+  std::vector<OutgoingFrame> packets_;
 
-  // Guards pending_inputs_, and changes of transport_.
+  // Guards pending_packets_, and changes of transport_.
   std::mutex inputs_mutex_;
-  Inputs pending_inputs_;
+  std::vector<OutgoingFrame> pending_packets_;
 
   // Guards the members up to the next blank line.
   mutable std::mutex sessions_mutex_;
@@ -99,7 +82,6 @@ class PeerExchange final : private SessionHost {
   std::vector<OutgoingFrame> ready_frames_;
   std::vector<LinkState> links_;
   Duration clock_error_{0};
-  std::vector<SiteId> conflicting_sites_;
   bool is_receiving_ = true;
 
   std::unique_ptr<Transport> transport_;

@@ -173,4 +173,10 @@ void WorkerDriver::report_event(ShardId shard, Term term, std::string_view event
   log_event(event, {{"shard", int{shard}}, {"term", term}});
 }
 
+void WorkerDriver::stop_node(std::string_view reason) {
+  spdlog::critical("{}", reason);
+  flush_logs();
+  std::_Exit(EXIT_FAILURE);
+}
+
 }  // namespace tideline

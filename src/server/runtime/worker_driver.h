@@ -68,6 +68,7 @@ class WorkerDriver final : private WorkerHost {
                          const std::shared_ptr<const SharedPacket>& packet) override;
   void send_answer(ClientTag tag, const Answer& answer) override;
   void report_event(ShardId shard, Term term, std::string_view event) override;
+  void stop_node(std::string_view reason) override;
 
   WorkerOutputSink& sink_;
   QueuedResultLimit& result_limit_;

@@ -2,6 +2,7 @@
 
 #include <fcntl.h>
 #include <spdlog/spdlog.h>
+#include <sys/file.h>
 #include <sys/mman.h>
 #include <sys/stat.h>
 #include <unistd.h>
@@ -12,28 +13,16 @@
 #include <optional>
 #include <system_error>
 
-#include "storage/io/checksum.h"
+#include "base/hash.h"
 #include "storage/io/storage_error.h"
 
 namespace tideline {
 namespace {
 
-struct SyncPosition {
-  uint64_t continuity_id = 0;
-  uint64_t segment_salt = 0;
-  LogSequence sequence = 0;
-  uint64_t is_log_rolled_back = 0;
-};
-
-// Every user may create shared memory, so only an object of this one counts.
-std::optional<SyncPosition> read_position(int descriptor) {
-  struct stat status {};
-  SyncPosition position;
-  if (fstat(descriptor, &status) != 0 || status.st_uid != geteuid() ||
-      pread(descriptor, &position, sizeof(position), 0) != sizeof(position)) {
-    return std::nullopt;
-  }
-  return position;
+MachineId read_machine_id() {
+  std::string text;
+  std::ifstream("/etc/machine-id") >> text;
+  return text.empty() ? kUnknownMachine : hash_bytes(text);
 }
 
 // That object has the id of each waiver that the node has used.
@@ -52,34 +41,60 @@ void remove_witnesses_of_segments(std::span<const uint64_t> segment_salts) {
 
 }  // namespace
 
-LocalWitness::LocalWitness(const std::string& name, std::span<const uint64_t> segment_salts,
-                           LogSequence sequence)
-    : name_(name), continuity_id_(generate_unique_id()) {
-  if (name.empty()) return;
-  descriptor_ = shm_open(name.c_str(), O_RDWR, 0);
-  if (descriptor_ >= 0) {
-    const std::optional<SyncPosition> position = read_position(descriptor_);
-    if (position && position->sequence <= sequence &&
-        std::ranges::count(segment_salts, position->segment_salt) > 0) {
-      continuity_id_ = position->continuity_id;
-      is_log_rolled_back_ = position->is_log_rolled_back != 0;
-      return;
-    }
-    is_log_rolled_back_ = position.has_value();
-    close(descriptor_);
-    // A new object is out of reach of a process that still runs on another copy of the data.
-    shm_unlink(name.c_str());
+// Every user may create shared memory, so only an object of this one counts.
+std::optional<LocalWitness::SyncPosition> LocalWitness::read_position(int descriptor) {
+  struct stat status {};
+  SyncPosition position;
+  if (fstat(descriptor, &status) != 0 || status.st_uid != geteuid() ||
+      pread(descriptor, &position, sizeof(position), 0) != sizeof(position)) {
+    return std::nullopt;
   }
+  return position;
+}
+
+LocalWitness::LocalWitness(const std::string& name)
+    : name_(name), descriptor_(name.empty() ? -1 : shm_open(name.c_str(), O_RDWR, 0)) {
+  if (descriptor_ < 0) return;
+  is_previous_locked_ = flock(descriptor_, LOCK_EX | LOCK_NB) != 0;
+  previous_position_ = read_position(descriptor_);
+}
+
+LocalWitness::~LocalWitness() { close_object(); }
+
+StartEvidence LocalWitness::collect_evidence(std::span<const uint64_t> segment_salts,
+                                             LogSequence sequence) const {
+  StartEvidence evidence{.log_sequence = sequence, .machine_id = read_machine_id()};
+  if (previous_position_) {
+    evidence.witness = {
+        .incarnation = previous_position_->incarnation,
+        .log_sequence = previous_position_->sequence,
+        .is_segment_in_log = std::ranges::count(segment_salts, previous_position_->segment_salt) > 0,
+        .is_locked = is_previous_locked_};
+  }
+  return evidence;
+}
+
+void LocalWitness::begin_recording(Incarnation incarnation, std::span<const uint64_t> segment_salts) {
+  incarnation_ = incarnation;
+  if (name_.empty() || (previous_position_ && previous_position_->incarnation == incarnation)) return;
+  // A new object is out of reach of a process that still runs on another copy of the data.
+  shm_unlink(name_.c_str());
   remove_witnesses_of_segments(segment_salts);
-  descriptor_ = shm_open(name.c_str(), O_RDWR | O_CREAT | O_EXCL, S_IRUSR | S_IWUSR);
-  if (descriptor_ >= 0 && posix_fallocate(descriptor_, 0, sizeof(SyncPosition)) == 0) return;
-  spdlog::warn("cannot create the shared memory {}, so after a restart each replica needs both of its peers",
-               name);
+  create_object();
+}
+
+void LocalWitness::close_object() {
   if (descriptor_ >= 0) close(std::exchange(descriptor_, -1));
 }
 
-LocalWitness::~LocalWitness() {
-  if (descriptor_ >= 0) close(descriptor_);
+void LocalWitness::create_object() {
+  close_object();
+  descriptor_ = shm_open(name_.c_str(), O_RDWR | O_CREAT | O_EXCL, S_IRUSR | S_IWUSR);
+  if (descriptor_ >= 0 && flock(descriptor_, LOCK_EX | LOCK_NB) == 0 &&
+      posix_fallocate(descriptor_, 0, sizeof(SyncPosition)) == 0)
+    return;
+  spdlog::warn("cannot create the shared memory {}, so a restart of this process counts as a reboot", name_);
+  close_object();
 }
 
 void LocalWitness::remove_witness(const std::string& name) {
@@ -113,7 +128,14 @@ bool LocalWitness::record_waiver(const std::string& name, uint64_t waiver_id) {
 }
 
 void LocalWitness::record_sync(uint64_t segment_salt, LogSequence sequence) {
-  const SyncPosition position{continuity_id_, segment_salt, sequence, is_log_rolled_back_ ? 1U : 0U};
+  if (struct stat status{}; descriptor_ >= 0 && fstat(descriptor_, &status) == 0 && status.st_nlink == 0) {
+    spdlog::warn(
+        "the local witness /dev/shm{} was deleted, so it is created again. Check RemoveIPC in logind.conf "
+        "and in the node's systemd unit",
+        name_);
+    create_object();
+  }
+  const SyncPosition position{incarnation_, segment_salt, sequence};
   if (descriptor_ < 0 || pwrite(descriptor_, &position, sizeof(position), 0) == sizeof(position)) return;
   throw StorageError(absl::StatusCode::kInternal, fmt::format("cannot write the shared memory {}: {}", name_,
                                                               std::generic_category().message(errno)));

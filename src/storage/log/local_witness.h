@@ -1,6 +1,6 @@
 // The position of the log's last sync, in shared memory. It outlives the process but not a reboot, and no
 // restore of a disk changes it. So it can prove that a start has found the log as the last process left it,
-// which the disk cannot.
+// which the disk cannot. A process locks its witness.
 #pragma once
 
 #include <optional>
@@ -29,33 +29,45 @@ struct MachineState {
 // One thread at a time may call it.
 class LocalWitness {
  public:
-  // `name` is that of shm_open(3), and identifies the node. Nothing is recorded if it is empty. The recovered
-  // log ends at `sequence`, and its segments have the salts `segment_salts`.
-  LocalWitness(const std::string& name, std::span<const uint64_t> segment_salts, LogSequence sequence);
+  // Opens the previous process's witness. `name` is that of shm_open(3), and identifies the node. Nothing is
+  // recorded if it is empty.
+  explicit LocalWitness(const std::string& name);
   LocalWitness(const LocalWitness&) = delete;
   LocalWitness& operator=(const LocalWitness&) = delete;
   ~LocalWitness();
 
   // Frees the shared memory of a node that will not start again.
   static void remove_witness(const std::string& name);
-  // Returns the salt of the segment of the last recorded sync. A log without that segment counts as rolled
-  // back.
+  // Returns the salt of the segment of the last recorded sync. A log without that segment gets a new
+  // incarnation.
   static std::optional<uint64_t> read_segment_salt(const std::string& name);
   static MachineState read_machine_state(const std::string& name);
   // Returns false if the node has used the waiver `waiver_id` before on this machine.
   static bool record_waiver(const std::string& name, uint64_t waiver_id);
 
-  // These two are as in NodeStart, and constant.
-  uint64_t get_continuity_id() const { return continuity_id_; }
-  bool is_log_rolled_back() const { return is_log_rolled_back_; }
-  // Must precede every report of that sync. Throws StorageError.
+  // The recovered log ends at `sequence`, and its segments have the salts `segment_salts`.
+  StartEvidence collect_evidence(std::span<const uint64_t> segment_salts, LogSequence sequence) const;
+  // Precedes the first record_sync. A new incarnation gets a new shared memory object.
+  void begin_recording(Incarnation incarnation, std::span<const uint64_t> segment_salts);
+  // Must precede every report of that sync. Replaces a deleted object. Throws StorageError.
   void record_sync(uint64_t segment_salt, LogSequence sequence);
 
  private:
+  struct SyncPosition {
+    Incarnation incarnation = kInitialIncarnation;
+    uint64_t segment_salt = 0;
+    LogSequence sequence = 0;
+  };
+
+  static std::optional<SyncPosition> read_position(int descriptor);
+  void close_object();
+  void create_object();
+
   const std::string name_;
   int descriptor_ = -1;
-  uint64_t continuity_id_ = 0;
-  bool is_log_rolled_back_ = false;
+  std::optional<SyncPosition> previous_position_;
+  bool is_previous_locked_ = false;
+  Incarnation incarnation_ = kInitialIncarnation;
 };
 
 }  // namespace tideline

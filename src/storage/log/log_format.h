@@ -68,8 +68,11 @@ struct SegmentHeader {
   DirectoryIdentity owner;
   // See FileOwner. It is 0 in the segment of a new log.
   uint64_t start_id = 0;
+  // The last one has written the segment.
+  IncarnationList incarnations;
 
-  TIDELINE_FIELDS(format_version, number, previous_end_offset, shards, previous_salt, owner, start_id)
+  TIDELINE_FIELDS(format_version, number, previous_end_offset, shards, previous_salt, owner, start_id,
+                  incarnations)
 };
 
 enum class LogRecordKind : uint8_t {

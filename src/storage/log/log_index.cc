@@ -109,6 +109,7 @@ SegmentHeader LogIndex::make_next_segment_header() const {
   SegmentHeader header{kStorageFormatVersion, previous.number + 1, previous.end_offset, {}, previous.salt};
   for (const auto& [shard, log] : shards)
     header.shards.push_back({shard, log.vote_state, log.last_index, log.last_term});
+  header.incarnations = incarnations;
   return header;
 }
 

@@ -67,6 +67,7 @@ struct LogIndex {
   // Consecutive, oldest first.
   std::deque<Segment> segments;
   LogSequence sequence = 0;
+  IncarnationList incarnations;
 
   void add_segment(uint64_t number, uint64_t salt, uint64_t end_offset);
   // Adds the records of the next frame of the last segment, and passes each to `on_record`.

@@ -60,13 +60,20 @@ class LogRecovery {
         index_(index),
         known_damage_(known_damage) {}
 
-  std::map<ShardId, RecoveredLog> recover_shard_logs(SegmentWriter& writer) {
+  std::map<ShardId, RecoveredLog> recover_shard_logs(SegmentWriter& writer, LocalWitness& witness) {
     const std::vector<uint64_t> numbers = list_segments(directory_);
     LoadedSegment segment;
     replay_older_segments(numbers, segment);
     std::optional<Frame> last_frame;
     if (!segment.bytes.empty()) last_frame = replay_last_segment(segment);
+    // An interrupted start may have added segments since the last recorded sync.
+    std::vector<uint64_t> salts;
+    for (const Segment& replayed : index_.segments) salts.push_back(replayed.salt);
+    choose_incarnation(
+        witness.collect_evidence(salts, last_frame ? last_frame->header.sequence : index_.sequence));
     write_new_segment(writer, last_frame);
+    witness.begin_recording(index_.incarnations.get_current(), salts);
+    witness.record_sync(writer.get_salt(), index_.sequence);
     remove_unused_segments(numbers);
     for (const auto& [shard, log] : index_.shards) logs_[shard].vote_state = log.vote_state;
     return std::move(logs_);
@@ -124,6 +131,7 @@ class LogRecovery {
     index_.add_segment(segment.header.number, segment.first_frame.salt,
                        get_frame_size(segment.first_frame.body_size));
     index_.sequence = segment.first_frame.sequence;
+    index_.incarnations = segment.header.incarnations;
     while (index_.segments.back().end_offset < end_offset) {
       const size_t offset = index_.segments.back().end_offset;
       const std::optional<Frame> frame = parse_frame(segment.bytes, offset, segment.first_frame.salt);
@@ -150,6 +158,29 @@ class LogRecovery {
     return std::nullopt;
   }
 
+  static bool has_gap(const ShardLog& log) { return log.get_first_index() > log.checkpoint_index + 1; }
+  // The log may have no epoch behind a snapshot, and after a migration no term.
+  static bool is_end_known(const ShardLog& log) {
+    return log.last_index > 0 ? log.last_term != 0 : log.vote_state.min_log_end.term != 0;
+  }
+
+  void choose_incarnation(StartEvidence evidence) {
+    evidence.is_log_damaged = is_tail_lost_ || (known_damage_.is_record_lost && evidence.log_sequence > 0);
+    data_loss_ = evidence.get_data_loss();
+    if (data_loss_ == DataLoss::kLogLost) {
+      spdlog::error("{} is lost, so all replicas of this node have to recover",
+                    is_tail_lost_ ? "the end of the log" : "the node record");
+    } else if (data_loss_ == DataLoss::kRolledBack) {
+      spdlog::warn(
+          "the log lacks syncs that the local witness has seen, so all replicas of this node have to "
+          "recover");
+    }
+    // An incarnation must not continue if even one replica has no bound for what it has lost.
+    for (const auto& [shard, log] : index_.shards)
+      evidence.is_log_damaged |= (known_damage_.shards.contains(shard) || has_gap(log)) && !is_end_known(log);
+    index_.incarnations.record_start(evidence, generate_unique_id());
+  }
+
   void write_new_segment(SegmentWriter& writer, const std::optional<Frame>& last_frame) {
     const SegmentHeader header = index_.make_next_segment_header();
     const uint64_t header_end_offset = writer.start_segment(header, index_.sequence);
@@ -166,29 +197,21 @@ class LogRecovery {
   }
 
   std::string encode_damage_records() const {
-    const bool are_all_damaged = is_tail_lost_ || (known_damage_.is_record_lost && index_.sequence > 0);
-    if (are_all_damaged) {
-      spdlog::error("{} is lost, so all replicas of this node have to recover",
-                    is_tail_lost_ ? "the end of the log" : "the node record");
-    }
     std::string records;
     for (const auto& [shard, log] : index_.shards) {
       const bool is_store_lost = known_damage_.shards.contains(shard);
-      const bool has_gap = log.get_first_index() > log.checkpoint_index + 1;
-      if (has_gap && !is_store_lost) {
+      if (has_gap(log) && !is_store_lost) {
         spdlog::error(
             "shard {} has to recover: its checkpoint is at epoch {}, but its log starts at epoch {}", shard,
             log.checkpoint_index, log.get_first_index());
       }
       VoteState vote_state = log.vote_state;
-      if (are_all_damaged) vote_state.recovered_start = VoteState::kDamaged;
-      if (is_store_lost || has_gap) {
+      vote_state.data_loss = std::max(vote_state.data_loss, data_loss_);
+      if (is_store_lost || has_gap(log)) {
         append_encoded(records, LogRecord{.kind = LogRecordKind::kDiscardEpochs, .shard = shard});
         vote_state.min_log_end = std::max(vote_state.min_log_end, LogEnd{log.last_term, log.last_index});
-        // The log may have no epoch behind a snapshot, and after a migration no term.
-        const bool is_end_known = log.last_index > 0 ? log.last_term != 0 : vote_state.min_log_end.term != 0;
-        if (!is_end_known) vote_state.recovered_start = VoteState::kDamaged;
-      } else if (!are_all_damaged) {
+        if (!is_end_known(log)) vote_state.data_loss = DataLoss::kLogLost;
+      } else if (data_loss_ == DataLoss::kNone) {
         continue;
       }
       append_encoded(records,
@@ -225,6 +248,8 @@ class LogRecovery {
   LogIndex& index_;
   const KnownDamage& known_damage_;
   bool is_tail_lost_ = false;
+  // It applies to all replicas.
+  DataLoss data_loss_ = DataLoss::kNone;
   std::map<ShardId, RecoveredLog> logs_;
 };
 
@@ -233,8 +258,8 @@ class LogRecovery {
 void create_log(FileSystem& file_system, const Path& directory, const FileOwner& owner,
                 const std::vector<ShardId>& damaged_shards) {
   LogIndex index;
-  for (const ShardId shard : damaged_shards)
-    index.shards[shard].vote_state.recovered_start = VoteState::kDamaged;
+  for (const ShardId shard : damaged_shards) index.shards[shard].vote_state.data_loss = DataLoss::kLogLost;
+  if (damaged_shards.empty()) index.incarnations = IncarnationList::make_initial_list();
   create_directory(file_system, directory);
   SegmentWriter writer(file_system, directory, owner);
   writer.start_segment(index.make_next_segment_header(), 0);
@@ -251,9 +276,10 @@ uint64_t read_last_start_id(FileSystem& file_system, const Path& directory, cons
 }
 
 std::map<ShardId, RecoveredLog> recover_log(FileSystem& file_system, const Path& directory, LogIndex& index,
-                                            SegmentWriter& writer, const KnownDamage& known_damage) {
+                                            SegmentWriter& writer, LocalWitness& witness,
+                                            const KnownDamage& known_damage) {
   return LogRecovery(file_system, directory, writer.get_owner(), index, known_damage)
-      .recover_shard_logs(writer);
+      .recover_shard_logs(writer, witness);
 }
 
 }  // namespace tideline

@@ -44,16 +44,13 @@ NodeLog::NodeLog(NodeLogConfig config, std::map<ShardId, ShardLog> shards, FileS
       file_system_(file_system),
       stop_signal_(stop_signal),
       writer_(file_system, config_.directory, config_.owner),
+      local_witness_(config_.local_witness_name),
       index_{.shards = std::move(shards)},
       read_pool_({.thread_name = "log-read"}, stop_signal),
       retirement_pool_({.thread_name = "log-retire"}, stop_signal) {
-  recovered_logs_ = recover_log(file_system_, config_.directory, index_, writer_, config_.known_damage);
+  recovered_logs_ =
+      recover_log(file_system_, config_.directory, index_, writer_, local_witness_, config_.known_damage);
   synced_sequence_ = submitted_sequence_ = index_.sequence;
-  // The last segment is new, and an interrupted start may have added others since the last recorded sync.
-  std::vector<uint64_t> salts;
-  for (const Segment& segment : index_.segments) salts.push_back(segment.salt);
-  local_witness_ = std::make_unique<LocalWitness>(config_.local_witness_name, salts, index_.sequence);
-  local_witness_->record_sync(writer_.get_salt(), index_.sequence);
   writer_thread_ = std::thread([this] {
     pthread_setname_np(pthread_self(), "log-write");
     stop_signal_.run_task([this] { run_writer(); });
@@ -153,7 +150,7 @@ void NodeLog::write_frame(LogSequence sequence, bool is_relocation) {
   const Clock::time_point start_time = Clock::now();
   const Frame frame = writer_.write_frame(sequence);
   sync_latency_.record_sync(frame.body.size(), std::chrono::ceil<Duration>(Clock::now() - start_time));
-  local_witness_->record_sync(writer_.get_salt(), sequence);
+  local_witness_.record_sync(writer_.get_salt(), sequence);
   stop_signal_.throw_if_stopped();
   {
     const std::lock_guard lock(index_mutex_);
@@ -189,7 +186,7 @@ void NodeLog::roll_segment() {
   lock.unlock();
   const uint64_t end_offset = writer_.start_segment(header, get_synced_sequence());
   writer_.publish_segment();
-  local_witness_->record_sync(writer_.get_salt(), get_synced_sequence());
+  local_witness_.record_sync(writer_.get_salt(), get_synced_sequence());
   lock.lock();
   index_.add_segment(header.number, writer_.get_salt(), end_offset);
   lock.unlock();

@@ -69,7 +69,8 @@ class NodeLog {
   static Path get_retired_path(const Path& directory) { return directory / "retired"; }
 
   RecoveredLog take_recovered_log(ShardId shard) { return std::move(recovered_logs_.at(shard)); }
-  const LocalWitness& get_local_witness() const { return *local_witness_; }
+  // Constant.
+  const IncarnationList& get_incarnations() const { return index_.incarnations; }
   // True if the shard's replica has lost epochs, and has none in the log.
   bool has_lost_all_epochs(ShardId shard) const;
   LogSequence submit_batch(LogBatch batch);
@@ -127,7 +128,7 @@ class NodeLog {
   FileSystem& file_system_;
   StopSignal& stop_signal_;
   SegmentWriter writer_;
-  std::unique_ptr<LocalWitness> local_witness_;
+  LocalWitness local_witness_;
   std::map<ShardId, RecoveredLog> recovered_logs_;
   // The bytes written since the writer last called pace_checkpoints.
   size_t unpaced_bytes_ = 0;

@@ -6,8 +6,7 @@ namespace tideline {
 
 EpochHeader convert_epoch_header(const legacy::EpochHeader& header, const Topology& /*topology*/,
                                  ShardId /*shard*/) {
-  return {.format_version = std::max(header.format_version, kPackingVersion),
-          .previous_term = header.previous_term,
+  return {.previous_term = header.previous_term,
           .durable_index = header.durable_index,
           .term_id = header.term_id};
 }
@@ -29,17 +28,23 @@ std::optional<std::string> convert_checkpoint(const legacy::CheckpointMetadata& 
 }
 
 VoteState convert_vote_state(const legacy::VoteState& vote_state,
-                             const std::optional<legacy::NodeRecordHeader>& /*node_record*/) {
+                             const std::optional<legacy::NodeRecordHeader>& node_record) {
+  DataLoss data_loss = DataLoss::kNone;
+  if (vote_state.verified_continuity_id == legacy::VoteState::kRolledBack) data_loss = DataLoss::kRolledBack;
+  if (!node_record || vote_state.recovered_start == legacy::VoteState::kDamaged ||
+      vote_state.recovered_start < node_record->recovery_start)
+    data_loss = DataLoss::kLogLost;
+  // The vote names kInitialIncarnation, so it matches no candidate.
   return {.term = vote_state.term,
           .voted_for = vote_state.voted_for,
-          .recovered_start = vote_state.recovered_start,
-          .verified_continuity_id = vote_state.verified_continuity_id,
-          .min_log_end = {vote_state.min_log_end.term, vote_state.min_log_end.index}};
+          .min_log_end = {vote_state.min_log_end.term, vote_state.min_log_end.index},
+          .data_loss = data_loss};
 }
 
 std::optional<std::string> convert_node_record(std::string_view record, const Topology& /*topology*/) {
-  const std::optional<NodeRecord> converted = decode_node_record(record);
-  return converted ? std::optional(encode(*converted)) : std::nullopt;
+  const legacy::NodeRecordHeader header = legacy::decode_node_record_header(record);
+  if (header.format_version == 0) return std::nullopt;
+  return encode(NodeRecord{.start_count = header.start_count});
 }
 
 }  // namespace tideline

@@ -134,9 +134,11 @@ uint64_t ConvertedLog::estimate_disk_bytes() const {
 
 void ConvertedLog::write_segments(FileSystem& file_system, const Path& directory, const FileOwner& owner,
                                   uint64_t first_number) const {
-  LogIndex index{.sequence = sequence};
+  LogIndex index{.sequence = sequence, .incarnations = IncarnationList::make_initial_list()};
   for (const auto& [shard, log] : shards) {
     ShardLog& summary = index.shards[shard];
+    // No waiver may vouch for a log that has lost votes or epochs.
+    if (log.vote_state.is_damaged()) index.incarnations = {};
     summary.vote_state = log.vote_state;
     summary.last_index = log.last_epoch.index;
     summary.last_term = log.last_epoch.term;

@@ -54,7 +54,8 @@ bool run_log_segment(std::string_view bytes) {
   SegmentWriter writer(file_system, directory, {});
   bool is_accepted = true;
   try {
-    recover_log(file_system, directory, index, writer);
+    LocalWitness witness("");
+    recover_log(file_system, directory, index, writer, witness);
   } catch (const StorageError& error) {
     // The latter refuses the segment of another node.
     if (!error.is_corruption() && !absl::IsFailedPrecondition(error.get_status())) throw;

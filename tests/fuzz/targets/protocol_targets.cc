@@ -5,6 +5,7 @@
 #include "fuzz/targets/fuzz_target.h"
 #include "fuzz/targets/shared_cluster.h"
 #include "protocol/messages/relay.h"
+#include "protocol/session/node_record.h"
 
 namespace tideline::fuzz {
 namespace {
@@ -70,7 +71,12 @@ Corpus record_traffic() {
 bool run_untrusted_input(std::string_view input,
                          absl::FunctionRef<bool(sim::SimulatedCluster&)> apply_input) {
   try {
-    return run_on_shared_cluster(input, [&](BusyCluster& busy) { return apply_input(busy.cluster); });
+    return run_on_shared_cluster(input, [&](BusyCluster& busy) {
+      busy.cluster.get_observers().on_exit = [](NodeId /*node*/, std::string_view reason) {
+        throw sim::Violation(std::string(reason));
+      };
+      return apply_input(busy.cluster);
+    });
   } catch (const sim::Violation&) {
     return false;
   }
@@ -109,32 +115,9 @@ bool run_session_frame(std::string_view input) {
   });
 }
 
-// Restarts node 0 with the record `input`, and runs for a round trip to its witnesses.
-bool run_node_record(std::string_view input) {
-  return run_untrusted_input(input, [&](sim::SimulatedCluster& cluster) {
-    cluster.run_for(kInputInterval);
-    sim::SimulatedNode& node = cluster.get_node(0);
-    sim::Disk disk = node.get_disk();
-    disk.node_record = input;
-    node.replace_disk(disk);
-    try {
-      node.start_process();
-    } catch (const sim::Violation&) {
-      return false;
-    }
-    cluster.run_for(20ms);
-    return true;
-  });
-}
+bool run_node_record(std::string_view input) { return decode_node_record(input).has_value(); }
 
-Corpus record_node_records() {
-  BusyCluster busy;
-  Corpus corpus = {*busy.cluster.get_node(0).get_disk().node_record};
-  busy.run_all_protocols();
-  for (const sim::SimulatedNode& node : busy.cluster.get_nodes())
-    corpus.push_back(*node.get_disk().node_record);
-  return corpus;
-}
+Corpus record_node_records() { return {encode(NodeRecord()), encode(NodeRecord{.start_count = 1'000'000})}; }
 
 bool run_transaction(std::string_view input) {
   Transaction transaction;

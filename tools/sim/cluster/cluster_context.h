@@ -15,6 +15,8 @@ namespace tideline::sim {
 // Optional callbacks. They run inside a worker, so they must schedule any fault that they inject.
 struct ClusterObservers {
   std::function<void(NodeId node, ShardId shard, std::string_view event)> on_replica_event;
+  // See WorkerHost::stop_node.
+  std::function<void(NodeId node, std::string_view reason)> on_exit;
   // A frame that reaches a running node. `packet` is its suffix that is for the workers.
   std::function<void(NodeId sender, NodeId receiver, std::string_view frame, std::string_view packet)>
       on_frame;

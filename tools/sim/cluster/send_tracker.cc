@@ -33,6 +33,7 @@ void SendTracker::record_answer(NodeId gateway, ClientTag tag, const Answer& ans
   if (environment_.is_tracing)
     environment_.print_trace("node {} answer {}: {}", gateway, tag.request, format_answer(answer));
   environment_.add_to_fingerprint(encode(tag.request, answer));
+  if (abandoned_ids_.contains(tag.request)) return;
   const auto entry = pending_sends_.find(tag.request);
   require_condition(entry != pending_sends_.end() && entry->second->gateway == gateway,
                     "node {} answered send {}, which is not pending there", gateway, tag.request);
@@ -71,6 +72,13 @@ void SendTracker::disconnect_send(uint64_t id) {
   environment_.print_trace("node {} answer {}: disconnected", send->gateway, id);
   send->is_disconnected = true;
   if (send->on_update) send->on_update(*send);
+}
+
+void SendTracker::abandon_sends(NodeId gateway) {
+  for (const auto& [id, send] : pending_sends_) {
+    if (send->gateway == gateway) abandoned_ids_.insert(id);
+  }
+  disconnect_sends(gateway);
 }
 
 void SendTracker::disconnect_sends(NodeId gateway) {

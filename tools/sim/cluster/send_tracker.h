@@ -5,6 +5,7 @@
 #include <map>
 #include <memory>
 #include <optional>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -59,6 +60,8 @@ class SendTracker {
   void record_answer(NodeId gateway, ClientTag tag, const Answer& answer);
   void disconnect_send(uint64_t id);
   void disconnect_sends(NodeId gateway);
+  // Disconnects the sends of a process that has lost its address, and ignores its later answers to them.
+  void abandon_sends(NodeId gateway);
   size_t get_pending_count() const { return pending_sends_.size(); }
 
  private:
@@ -66,6 +69,7 @@ class SendTracker {
   const ReplicationMonitor& monitor_;
   StalenessMonitor staleness_monitor_;
   std::map<uint64_t, std::shared_ptr<Send>> pending_sends_;
+  std::set<uint64_t> abandoned_ids_;
   uint64_t next_id_ = 0;
 };
 

@@ -10,8 +10,7 @@ SimulatedCluster::SimulatedCluster(Environment& environment, ClusterSpec spec)
       stamps_(spec_.topology),
       network_(environment, spec_.round_trips, spec_.max_jitter,
                [this](NodeId sender, NodeId receiver, std::string frame) {
-                 SimulatedProcess* process = get_node(receiver).get_process();
-                 if (process != nullptr) process->receive_frame(sender, std::move(frame));
+                 get_node(receiver).receive_frame(sender, std::move(frame));
                }),
       sends_(environment, monitor_),
       context_{environment, spec_, monitor_, stamps_, network_, sends_, {}} {
@@ -114,8 +113,9 @@ Counters SimulatedCluster::get_counters() const {
 std::string SimulatedCluster::describe_replicas() const {
   std::string text;
   for (const SimulatedNode& node : nodes_) {
-    const char* state = node.has_workers() ? "running" : node.is_running() ? "waiting for witnesses" : "down";
-    text += fmt::format("node {}: {}\n", node.get_id(), state);
+    const char* state = node.has_workers() ? "running" : node.is_running() ? "starting" : "down";
+    text += fmt::format("node {}: {} {}\n", node.get_id(), state,
+                        node.is_running() ? node.get_process()->get_exit_reason() : "");
     for (const WorkerStatus& status : node.get_worker_statuses()) {
       for (const ReplicaStatus& replica : status.replicas)
         text += fmt::format("  {}\n", format_replica_status(replica));

@@ -18,26 +18,47 @@ void add_counters(Counters& total, const Counters& counters) {
 SimulatedNode::SimulatedNode(ClusterContext& cluster, NodeId id)
     : cluster_(cluster),
       id_(id),
-      disk_{.node_record = PeerSessions::create_record(cluster.spec.topology)},
       clock_(cluster.environment),
-      drain_alarm_(cluster.environment.scheduler, TaskGroup::kGlobal, [this] { exit_if_drained(); }) {}
+      drain_alarm_(cluster.environment.scheduler, TaskGroup::kGlobal, [this] { exit_if_drained(); }),
+      machine_(
+          std::make_unique<Machine>(Machine{++last_unique_id_, {IncarnationList::make_initial_list()}})) {}
 
-void SimulatedNode::start_process(const std::vector<SiteId>& waived_sites) {
+void SimulatedNode::open_log() {
+  Disk& disk = machine_->disk;
+  StartEvidence evidence{
+      .log_sequence = disk.log_sequence, .is_log_damaged = disk.is_log_lost(), .machine_id = machine_->id};
+  if (const std::optional<Machine::LocalWitness>& witness = machine_->witness) {
+    const bool is_segment_in_log =
+        witness->log_sequence != disk.log_sequence || witness->last_sync_time == disk.last_sync_time;
+    evidence.witness = {witness->incarnation, witness->log_sequence, is_segment_in_log};
+  }
+  disk.incarnations.record_start(evidence, ++last_unique_id_);
+  const Topology& topology = cluster_.spec.topology;
+  for (ShardId shard = 0; shard < topology.shards.size(); ++shard) {
+    if (topology.find_replica_index(shard, id_) < 0) continue;
+    DataLoss& data_loss = disk.shards[shard].vote_state.data_loss;
+    data_loss = std::max(data_loss, evidence.get_data_loss());
+  }
+}
+
+void SimulatedNode::start_process(const SiteWaiver& waiver) {
   if (is_running()) return;
   cluster_.environment.print_trace("node {} starts", id_);
-  clock_.reset_monotonic_time();
-  process_ = std::make_unique<SimulatedProcess>(cluster_, id_, disk_, clock_, continuity_id_,
-                                                is_log_rolled_back_, waived_sites);
-  has_local_witness_ = true;
+  // The machines of a node share its clocks.
+  if (!has_other_machine()) clock_.reset_monotonic_time();
+  open_log();
+  machine_->process = std::make_unique<SimulatedProcess>(cluster_, id_, machine_->disk, clock_, waiver);
   update_suspension();
 }
 
 void SimulatedNode::crash_process(UnsyncedWrites unsynced_writes) {
   if (!is_running()) return;
   cluster_.environment.print_trace("node {} stops", id_);
-  if (unsynced_writes == UnsyncedWrites::kKeepSome) process_->persist_some_unsynced_writes();
+  if (unsynced_writes == UnsyncedWrites::kKeepSome) machine_->process->persist_some_unsynced_writes();
   past_counters_ = get_counters();
-  process_.reset();
+  machine_->process.reset();
+  const Disk& disk = machine_->disk;
+  machine_->witness = {disk.incarnations.get_current(), disk.log_sequence, disk.last_sync_time};
   is_paused_ = false;
   is_shutting_down_ = false;
   cluster_.sends.disconnect_sends(id_);
@@ -46,16 +67,14 @@ void SimulatedNode::crash_process(UnsyncedWrites unsynced_writes) {
 void SimulatedNode::cut_power(UnsyncedWrites unsynced_writes) {
   crash_process(unsynced_writes);
   cluster_.environment.print_trace("node {} loses power", id_);
-  ++continuity_id_;
-  is_log_rolled_back_ = false;
-  has_local_witness_ = false;
+  machine_->witness.reset();
 }
 
 void SimulatedNode::begin_shutdown() {
   if (!has_workers()) return crash_process();
   if (std::exchange(is_shutting_down_, true)) return;
   cluster_.environment.print_trace("node {} begins a planned stop", id_);
-  for (SimulatedWorker& worker : process_->get_workers()) worker.post_input(&Worker::begin_shutdown);
+  for (SimulatedWorker& worker : machine_->process->get_workers()) worker.post_input(&Worker::begin_shutdown);
   drain_alarm_.request_after(kDrainPollInterval);
 }
 
@@ -76,40 +95,49 @@ void SimulatedNode::set_stores_backlogged(bool is_backlogged) {
   const Topology& topology = cluster_.spec.topology;
   for (ShardId shard = 0; shard < topology.shards.size(); ++shard) {
     if (topology.find_replica_index(shard, id_) < 0) continue;
-    process_->get_worker(shard).get_store(shard).set_backlogged(is_backlogged);
+    machine_->process->get_worker(shard).get_store(shard).set_backlogged(is_backlogged);
   }
 }
 
 void SimulatedNode::replace_disk(const Disk& disk) {
   crash_process();
-  cluster_.environment.print_trace("node {} gets a disk with log_sequence={} instead of {}, {} a node record",
-                                   id_, disk.log_sequence, disk_.log_sequence,
-                                   disk.node_record ? "with" : "without");
-  if (disk.log_sequence != disk_.log_sequence || disk.last_sync_time != disk_.last_sync_time) {
-    ++continuity_id_;
-    is_log_rolled_back_ = has_local_witness_;
-    cluster_.monitor.forget_votes(id_);
-  }
-  disk_ = disk;
+  cluster_.environment.print_trace("node {} gets a disk with log_sequence={} instead of {}", id_,
+                                   disk.log_sequence, get_disk().log_sequence);
+  machine_->disk = disk;
 }
 
-void SimulatedNode::return_to_machine(const Disk& disk) {
-  replace_disk(disk);
-  continuity_id_ = disk.shards.begin()->second.vote_state.verified_continuity_id;
-  is_log_rolled_back_ = false;
+void SimulatedNode::replace_machine(const Disk& disk, ReplacedProcess replaced_process) {
+  other_machine_ = std::make_unique<Machine>(Machine{++last_unique_id_, disk});
+  switch_machines(replaced_process);
+}
+
+void SimulatedNode::switch_machines(ReplacedProcess replaced_process) {
+  cluster_.environment.print_trace("node {} moves to machine {}", id_, other_machine_->id);
+  if (is_shutting_down_) crash_process();
+  if (is_running())
+    machine_->process->set_suspended(replaced_process == ReplacedProcess::kFrozen, /*is_disk_stalled=*/false);
+  std::swap(machine_, other_machine_);
+  replaced_process_ = replaced_process;
+  is_paused_ = false;
+  update_suspension();
+  cluster_.sends.abandon_sends(id_);
+}
+
+void SimulatedNode::receive_frame(NodeId sender, std::string frame) {
+  if (has_other_machine() && other_machine_->process != nullptr &&
+      replaced_process_ == ReplacedProcess::kDuplicate)
+    other_machine_->process->receive_frame(sender, frame);
+  if (is_running()) machine_->process->receive_frame(sender, std::move(frame));
 }
 
 bool SimulatedNode::is_recovered() const {
   if (!has_workers()) return false;
   for (const WorkerStatus& status : get_worker_statuses()) {
     for (const ReplicaStatus& replica : status.replicas) {
-      const auto stored = disk_.shards.find(replica.shard);
-      if (replica.is_recovering || stored == disk_.shards.end()) return false;
-      const VoteState& vote_state = stored->second.vote_state;
-      if (vote_state.needs_recovery(process_->get_start()->recovery_start) ||
-          vote_state.verified_continuity_id != process_->get_start()->continuity_id) {
+      const VoteState& vote_state = get_disk().shards.at(replica.shard).vote_state;
+      if (replica.is_recovering || replica.is_unverified ||
+          vote_state.admitted_incarnation != get_disk().incarnations.get_current())
         return false;
-      }
     }
   }
   return true;
@@ -118,14 +146,15 @@ bool SimulatedNode::is_recovered() const {
 std::vector<WorkerStatus> SimulatedNode::get_worker_statuses() const {
   std::vector<WorkerStatus> statuses;
   if (!is_running()) return statuses;
-  for (const SimulatedWorker& worker : process_->get_workers())
+  for (const SimulatedWorker& worker : machine_->process->get_workers())
     statuses.push_back(worker.get_worker().get_status());
   return statuses;
 }
 
 std::optional<ReplicaStatus> SimulatedNode::get_replica_status(ShardId shard) const {
   if (!has_workers()) return std::nullopt;
-  for (const ReplicaStatus& replica : process_->get_worker(shard).get_worker().get_status().replicas) {
+  for (const ReplicaStatus& replica :
+       machine_->process->get_worker(shard).get_worker().get_status().replicas) {
     if (replica.shard == shard) return replica;
   }
   return std::nullopt;
@@ -138,12 +167,12 @@ Counters SimulatedNode::get_counters() const {
 }
 
 void SimulatedNode::update_suspension() {
-  if (is_running()) process_->set_suspended(is_paused_, is_disk_stalled_);
+  if (is_running()) machine_->process->set_suspended(is_paused_, is_disk_stalled_);
 }
 
 void SimulatedNode::exit_if_drained() {
   if (!is_shutting_down_) return;
-  const auto& workers = process_->get_workers();
+  const auto& workers = machine_->process->get_workers();
   const bool is_drained = std::all_of(workers.begin(), workers.end(), [](const SimulatedWorker& worker) {
     return worker.get_worker().is_drained();
   });

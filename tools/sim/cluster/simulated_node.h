@@ -1,4 +1,5 @@
-// One machine: a disk, clocks and at most one server process. Every fault method is idempotent.
+// One node, and the machine that has its address. A replaced machine may still exist, and may get the address
+// back. Every fault method is idempotent, except those that change machines.
 #pragma once
 
 #include <memory>
@@ -11,6 +12,10 @@ namespace tideline::sim {
 
 enum class UnsyncedWrites : uint8_t { kDrop, kKeepSome };
 
+// What the process of a machine does when another machine takes its node. A duplicate keeps running, and
+// receives the same frames.
+enum class ReplacedProcess : uint8_t { kFrozen, kDuplicate };
+
 void add_counters(Counters& total, const Counters& counters);
 
 class SimulatedNode {
@@ -18,8 +23,7 @@ class SimulatedNode {
   // The node is down, and its disk is that of a newly created cluster.
   SimulatedNode(ClusterContext& cluster, NodeId id);
 
-  // The node does not wait for witnesses at `waived_sites`.
-  void start_process(const std::vector<SiteId>& waived_sites = {});
+  void start_process(const SiteWaiver& waiver = {});
   void crash_process(UnsyncedWrites unsynced_writes = UnsyncedWrites::kDrop);
   // Crashes the whole machine, which loses its local witness.
   void cut_power(UnsyncedWrites unsynced_writes = UnsyncedWrites::kDrop);
@@ -33,20 +37,26 @@ class SimulatedNode {
   // Crashes the node and replaces its disk. Disk{} wipes it, and an earlier get_disk() restores a backup.
   // The local witness notices if the log is another one.
   void replace_disk(const Disk& disk);
-  // Crashes the node and returns it to a machine that has kept `disk`, and whose local witness matches that.
-  // No witness may have objected to a start of `disk`.
-  void return_to_machine(const Disk& disk);
+  // Gives the node to a new machine with `disk`, on which it is down. The present one becomes the other
+  // machine.
+  void replace_machine(const Disk& disk, ReplacedProcess replaced_process = ReplacedProcess::kFrozen);
+  // Exchanges the present and the other machine, whose process resumes if it has one.
+  void switch_machines(ReplacedProcess replaced_process = ReplacedProcess::kFrozen);
+  void destroy_other_machine() { other_machine_.reset(); }
+  bool has_other_machine() const { return other_machine_ != nullptr; }
+
+  void receive_frame(NodeId sender, std::string frame);
 
   NodeId get_id() const { return id_; }
-  const Disk& get_disk() const { return disk_; }
+  const Disk& get_disk() const { return machine_->disk; }
   NodeClock& get_clock() { return clock_; }
   // Null while the node is down.
-  SimulatedProcess* get_process() { return process_.get(); }
-  const SimulatedProcess* get_process() const { return process_.get(); }
-  bool is_running() const { return process_ != nullptr; }
-  bool has_workers() const { return process_ != nullptr && process_->get_start().has_value(); }
+  SimulatedProcess* get_process() { return machine_->process.get(); }
+  const SimulatedProcess* get_process() const { return machine_->process.get(); }
+  bool is_running() const { return machine_->process != nullptr; }
+  bool has_workers() const { return is_running() && !get_process()->get_workers().empty(); }
   bool is_accepting_sends() const { return has_workers() && !is_shutting_down_; }
-  // True if the workers run, and the disk shows that every replica holds all that it has acknowledged.
+  // True if the workers run, and the disk shows that every replica is admitted and has reached its bound.
   bool is_recovered() const;
 
   // Empty unless has_workers().
@@ -56,23 +66,38 @@ class SimulatedNode {
   Counters get_counters() const;
 
  private:
+  struct Machine {
+    // Where the last process left the log.
+    struct LocalWitness {
+      Incarnation incarnation = kInitialIncarnation;
+      LogSequence log_sequence = 0;
+      Time last_sync_time;
+    };
+
+    MachineId id = kUnknownMachine;
+    Disk disk;
+    std::optional<LocalWitness> witness;
+    std::unique_ptr<SimulatedProcess> process;
+  };
+
+  // Chooses the incarnation and records known losses, as the real storage does when it opens the log.
+  void open_log();
   void update_suspension();
   void exit_if_drained();
 
   ClusterContext& cluster_;
   NodeId id_;
-  Disk disk_;
-  // As a local witness would report it at the next start.
-  uint64_t continuity_id_ = 1;
-  bool has_local_witness_ = false;
-  bool is_log_rolled_back_ = false;
+  // The last id of an incarnation or a machine.
+  uint64_t last_unique_id_ = 0;
   NodeClock clock_;
   bool is_paused_ = false;
   bool is_disk_stalled_ = false;
   bool is_shutting_down_ = false;
   Counters past_counters_;
   Alarm drain_alarm_;
-  std::unique_ptr<SimulatedProcess> process_;
+  std::unique_ptr<Machine> machine_;
+  std::unique_ptr<Machine> other_machine_;
+  ReplacedProcess replaced_process_ = ReplacedProcess::kFrozen;
 };
 
 }  // namespace tideline::sim

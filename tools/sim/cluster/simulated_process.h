@@ -14,13 +14,12 @@ namespace tideline::sim {
 class SimulatedProcess final : private SessionHost {
  public:
   SimulatedProcess(ClusterContext& cluster, NodeId node, Disk& disk, const NodeClock& clock,
-                   uint64_t continuity_id, bool is_log_rolled_back, const std::vector<SiteId>& waived_sites);
+                   const SiteWaiver& waiver);
   ~SimulatedProcess() override;
 
-  // Has a value once the workers have started.
-  const std::optional<NodeStart>& get_start() const { return start_; }
-  const std::vector<SiteId>& get_conflicting_sites() const { return conflicting_sites_; }
-  bool is_start_refused() const { return is_start_refused_; }
+  const NodeStart& get_start() const { return start_; }
+  // Not empty once a worker has stopped the node. The process then does nothing until it is destroyed.
+  const std::string& get_exit_reason() const { return exit_reason_; }
   const NodeMemory& get_memory() const { return *memory_; }
   void set_suspended(bool is_paused, bool is_disk_stalled);
   // Completes a random part of the unsynced writes, just before a crash.
@@ -37,13 +36,11 @@ class SimulatedProcess final : private SessionHost {
 
  private:
   void send_frame(NodeId receiver, std::string frame) override;
-  void save_record(std::string record) override;
-  void start_workers(const NodeStart& start) override;
+  void start_workers() override;
   void update_links(std::span<const LinkState> links, const ClusterClock& clock) override;
   uint64_t get_wall_clock() const override { return clock_.get_wall_clock(); }
-  void report_history_conflict(const std::vector<SiteId>& sites) override;
-  void refuse_start(NodeId /*witness*/) override { is_start_refused_ = true; }
 
+  void record_exit(std::string_view reason);
   void process_frame(NodeId sender, std::string_view frame);
   void route_packet(size_t worker_index, NodeId receiver, Lane lane, std::string_view packet);
   // Passes `packet` to every worker but the one at `skipped_index`.
@@ -56,14 +53,12 @@ class SimulatedProcess final : private SessionHost {
   NodeLog log_;
   Alarm session_alarm_;
   bool is_paused_ = false;
-  std::optional<std::string> unsynced_record_;
-  std::optional<NodeStart> start_;
-  std::vector<SiteId> conflicting_sites_;
-  bool is_start_refused_ = false;
+  const NodeStart start_;
+  std::string exit_reason_;
   std::vector<uint16_t> worker_indexes_;
   std::shared_ptr<NodeMemory> memory_;
   std::deque<SimulatedWorker> workers_;
-  std::unique_ptr<PeerSessions> sessions_;
+  PeerSessions sessions_;
   std::vector<LinkState> links_;
   ClusterClock cluster_clock_;
 };

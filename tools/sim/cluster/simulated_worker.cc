@@ -3,11 +3,13 @@
 namespace tideline::sim {
 
 SimulatedWorker::SimulatedWorker(ClusterContext& cluster, const StorageContext& storage, NodeLog& node_log,
-                                 const NodeClock& clock, const WorkerConfig& config, PacketSink packet_sink)
+                                 const NodeClock& clock, const WorkerConfig& config, PacketSink packet_sink,
+                                 ExitHandler exit_handler)
     : cluster_(cluster),
       clock_(clock),
       node_(config.node),
       packet_sink_(std::move(packet_sink)),
+      exit_handler_(std::move(exit_handler)),
       alarm_(cluster.environment.scheduler, storage.read_tasks, [this] { run_iteration(); }),
       log_(storage, node_log, [this] { request_iteration(); }) {
   const std::vector<uint16_t> owners = config.topology->assign_workers(node_, config.worker_count);
@@ -41,7 +43,7 @@ void SimulatedWorker::send_large_packet(NodeId receiver, Lane lane,
 }
 
 void SimulatedWorker::send_answer(ClientTag tag, const Answer& answer) {
-  if (tag.is_provisional_declined && !answer.is_final) return;
+  if (has_exited_ || (tag.is_provisional_declined && !answer.is_final)) return;
   cluster_.sends.record_answer(node_, tag, answer);
   cluster_.stamps.check_stamp(answer.verdict.stamp);
 }
@@ -49,6 +51,10 @@ void SimulatedWorker::send_answer(ClientTag tag, const Answer& answer) {
 void SimulatedWorker::report_event(ShardId shard, Term term, std::string_view event) {
   cluster_.environment.print_trace("node {} shard {} term {}: {}", node_, shard, term, event);
   if (cluster_.observers.on_replica_event) cluster_.observers.on_replica_event(node_, shard, event);
+}
+
+void SimulatedWorker::stop_node(std::string_view reason) {
+  if (!std::exchange(has_exited_, true)) exit_handler_(reason);
 }
 
 void SimulatedWorker::request_iteration() {

@@ -20,9 +20,11 @@ class SimulatedWorker final : private WorkerHost {
  public:
   using Input = std::function<void(Worker&)>;
   using PacketSink = std::function<void(NodeId receiver, Lane lane, std::string packet)>;
+  using ExitHandler = std::function<void(std::string_view reason)>;
 
   SimulatedWorker(ClusterContext& cluster, const StorageContext& storage, NodeLog& node_log,
-                  const NodeClock& clock, const WorkerConfig& config, PacketSink packet_sink);
+                  const NodeClock& clock, const WorkerConfig& config, PacketSink packet_sink,
+                  ExitHandler exit_handler);
 
   // Passes `input` to the worker in its next iteration.
   void post_input(Input input);
@@ -41,6 +43,7 @@ class SimulatedWorker final : private WorkerHost {
                          const std::shared_ptr<const SharedPacket>& packet) override;
   void send_answer(ClientTag tag, const Answer& answer) override;
   void report_event(ShardId shard, Term term, std::string_view event) override;
+  void stop_node(std::string_view reason) override;
 
   void request_iteration();
   void run_iteration();
@@ -49,6 +52,8 @@ class SimulatedWorker final : private WorkerHost {
   const NodeClock& clock_;
   NodeId node_;
   PacketSink packet_sink_;
+  ExitHandler exit_handler_;
+  bool has_exited_ = false;
   Alarm alarm_;
   SimulatedLog log_;
   std::map<ShardId, SimulatedStore> stores_;

@@ -77,8 +77,8 @@ struct ShardDisk {
   Rows rows;
   PartialSnapshot partial_snapshot;
 
-  // What the real storage does after damage to a log segment before the last, after damage to a manifest or a
-  // table, and after damage to the last segment.
+  // What the real storage does after damage to a log segment before the last, and after damage to a manifest
+  // or a table.
   void discard_epochs() {
     vote_state.min_log_end = std::max(vote_state.min_log_end, std::exchange(log_end, {}));
     if (epochs.get_last_index() > 0) discarded_epochs = std::exchange(epochs, {});
@@ -87,12 +87,15 @@ struct ShardDisk {
     discard_epochs();
     *this = {.vote_state = vote_state, .discarded_epochs = discarded_epochs};
   }
-  void mark_damaged() { vote_state.recovered_start = VoteState::kDamaged; }
 };
 
-// A default-constructed Disk is an empty one. A copy is an atomic backup.
+// A default-constructed Disk is a rebuilt one. A copy is an atomic backup.
 struct Disk {
-  std::optional<std::string> node_record;
+  // What the real storage does after damage to the last segment of the log.
+  void mark_log_damaged() { incarnations = {}; }
+  bool is_log_lost() const { return incarnations.entries.empty(); }
+
+  IncarnationList incarnations;
   LogSequence log_sequence = 0;
   // Tells apart two logs of the same length, as the salts of real segments do.
   Time last_sync_time;

@@ -17,6 +17,11 @@ void ReplicationMonitor::record_synced_epoch(NodeId node, ShardId shard, const E
   if (synced.payload == nullptr) {
     synced.payload = epoch.payload;
     synced.records = shards_[shard].decoders[epoch.term].decode_epoch(*epoch.payload).value_or("");
+    if (EpochHeader header; Decoder(*epoch.payload).read(header) && !header.membership.is_absent()) {
+      const Voter& leader = header.membership.leader;
+      require_condition(shards_[shard].leaders.try_emplace(epoch.term, leader).first->second == leader,
+                        "shard {} has two leaders in term {}", shard, epoch.term);
+    }
   }
   require_condition(*synced.payload == *epoch.payload,
                     "node {} synced a second payload for shard {} term {} index {}", node, shard, epoch.term,
@@ -24,20 +29,15 @@ void ReplicationMonitor::record_synced_epoch(NodeId node, ShardId shard, const E
   synced.replica_mask |= 1U << topology_.find_replica_index(shard, node);
 }
 
-void ReplicationMonitor::record_synced_vote(NodeId node, ShardId shard, const VoteState& vote_state) {
+void ReplicationMonitor::record_synced_vote(const Voter& voter, ShardId shard, const VoteState& vote_state) {
   if (vote_state.voted_for == kNoNode) return;
-  const NodeId first_vote =
+  const Voter candidate{vote_state.voted_for, vote_state.voted_incarnation};
+  const Voter& first_candidate =
       shards_[shard]
-          .votes.try_emplace({vote_state.term, node, vote_state.recovered_start}, vote_state.voted_for)
+          .votes.try_emplace({vote_state.term, voter.node, voter.incarnation}, candidate)
           .first->second;
-  require_condition(first_vote == vote_state.voted_for,
-                    "node {} voted for nodes {} and {} in shard {} term {}", node, first_vote,
-                    vote_state.voted_for, shard, vote_state.term);
-}
-
-void ReplicationMonitor::forget_votes(NodeId node) {
-  for (ShardRecord& shard : shards_)
-    std::erase_if(shard.votes, [&](const auto& entry) { return std::get<1>(entry.first) == node; });
+  require_condition(first_candidate == candidate, "node {} voted for nodes {} and {} in shard {} term {}",
+                    voter.node, first_candidate.node, candidate.node, shard, vote_state.term);
 }
 
 void ReplicationMonitor::record_applied_epoch(NodeId node, ShardId shard, const Epoch& epoch) {

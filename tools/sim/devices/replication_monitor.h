@@ -22,11 +22,10 @@ class ReplicationMonitor {
 
   const Topology& get_topology() const { return topology_; }
 
-  // One (index, term) has one payload, and a replica votes for one candidate per term.
+  // One (index, term) has one payload, a term has one leader, and an incarnation votes for one candidate per
+  // term.
   void record_synced_epoch(NodeId node, ShardId shard, const Epoch& epoch);
-  void record_synced_vote(NodeId node, ShardId shard, const VoteState& vote_state);
-  // The node has lost its log, and may vote again in a term of which no other replica has heard.
-  void forget_votes(NodeId node);
+  void record_synced_vote(const Voter& voter, ShardId shard, const VoteState& vote_state);
   // The whole cluster is restored from backups that were taken when `earlier` was copied.
   void restore_state(const ReplicationMonitor& earlier) { shards_ = earlier.shards_; }
   // The disk of `node` is of another history, so its applied epochs and rows are not compared. kNoNode ends
@@ -46,6 +45,11 @@ class ReplicationMonitor {
       for (const auto& [position, epoch] : shard.synced_epochs) visit(epoch.records);
     }
   }
+  // Returns the highest index that any disk has synced.
+  EpochIndex get_last_synced_index(ShardId shard) const {
+    const auto& epochs = shards_[shard].synced_epochs;
+    return epochs.empty() ? 0 : epochs.rbegin()->first.first;
+  }
   // Returns, for each shard, how many epochs a majority has synced.
   std::vector<size_t> count_durable_epochs() const;
 
@@ -61,8 +65,9 @@ class ReplicationMonitor {
     std::map<std::pair<EpochIndex, Term>, SyncedEpoch> synced_epochs;
     // The epochs of one term are first synced in order, and depend on no other term.
     std::map<Term, EpochDecoder> decoders;
-    // By term, voter and VoteState::recovered_start: a recovery ends with a stored vote that is never sent.
-    std::map<std::tuple<Term, NodeId, uint64_t>, NodeId> votes;
+    // By term and voter.
+    std::map<std::tuple<Term, NodeId, Incarnation>, Voter> votes;
+    std::map<Term, Voter> leaders;
     std::map<EpochIndex, Term> applied_terms;
     std::map<EpochIndex, uint64_t> row_digests;
   };

@@ -97,7 +97,8 @@ void NodeLog::persist_batches(size_t batch_count) {
                         "node {} shard {}: the stored term went from {} to {}", context_.node, shard,
                         stored.term, vote_state.term);
       stored = vote_state;
-      context_.monitor.record_synced_vote(context_.node, shard, vote_state);
+      context_.monitor.record_synced_vote({context_.node, context_.disk.incarnations.get_current()}, shard,
+                                          vote_state);
     }
     ++context_.disk.log_sequence;
     context_.disk.last_sync_time = context_.environment.get_time();

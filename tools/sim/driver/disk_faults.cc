@@ -1,8 +1,18 @@
 #include "sim/driver/disk_faults.h"
 
-#include "protocol/session/node_record.h"
-
 namespace tideline::sim {
+
+DiskFaults::DiskFaults(SimulatedCluster& cluster) : cluster_(cluster) {
+  // A node refuses a backup from before its first epochs, and its operator then gives it an empty disk.
+  cluster.get_observers().on_exit = [this](NodeId node, std::string_view reason) {
+    require_condition(reason.starts_with("the data directory is as") && !is_site_intact(node),
+                      "node {} exited: {}", node, reason);
+    cluster_.get_environment().scheduler.schedule_task(Duration(0), [this, node] {
+      destroy_other_machine(node);
+      wipe_disk(node);
+    });
+  };
+}
 
 void DiskFaults::take_backup(NodeId node) { backups_[node] = cluster_.get_node(node).get_disk(); }
 
@@ -11,17 +21,10 @@ bool DiskFaults::wipe_disk(NodeId node) { return replace_disk(node, {}); }
 bool DiskFaults::damage_replicas(NodeId node) {
   Disk disk = cluster_.get_node(node).get_disk();
   auto& random = cluster_.get_environment().random;
-  const bool is_tail_damaged = random.draw_bool(0.3);
+  if (random.draw_bool(0.3)) disk.mark_log_damaged();
   for (auto& [shard, replica] : disk.shards) {
-    if (is_tail_damaged) replica.mark_damaged();
     if (random.draw_bool(0.5)) random.draw_bool(0.5) ? replica.discard_epochs() : replica.discard_store();
   }
-  return replace_disk(node, disk);
-}
-
-bool DiskFaults::delete_node_record(NodeId node) {
-  Disk disk = cluster_.get_node(node).get_disk();
-  disk.node_record.reset();
   return replace_disk(node, disk);
 }
 
@@ -30,28 +33,51 @@ bool DiskFaults::restore_backup(NodeId node) {
   return backup != backups_.end() && replace_disk(node, backup->second);
 }
 
-bool DiskFaults::restore_log(NodeId node) {
+bool DiskFaults::damage_log_end(NodeId node) {
   Disk disk = backups_.at(node);
-  disk.node_record = cluster_.get_node(node).get_disk().node_record;
+  disk.mark_log_damaged();
   return replace_disk(node, disk);
 }
 
-void DiskFaults::replace_refused_backups() {
-  for (const auto& [node, backup] : backups_) {
-    const auto record = decode_node_record(cluster_.get_node(node).get_disk().node_record.value_or(""));
-    if (cluster_.get_topology().nodes[node].site == damaged_site_ && record && record->start_count == 0)
-      wipe_disk(node);
-  }
+bool DiskFaults::replace_machine(NodeId node, ReplacedProcess replaced_process) {
+  if (!begin_fault(node)) return false;
+  destroy_other_machine(node);
+  cluster_.get_node(node).replace_machine(has_backup(node) ? backups_.at(node) : Disk(), replaced_process);
+  return true;
+}
+
+void DiskFaults::destroy_other_machine(NodeId node) {
+  if (!cluster_.get_node(node).has_other_machine()) return;
+  cluster_.get_node(node).destroy_other_machine();
+  for (ShardId shard = 0; shard < cluster_.get_topology().shards.size(); ++shard)
+    destroyed_indexes_[shard] = cluster_.get_monitor().get_last_synced_index(shard);
+}
+
+bool DiskFaults::has_damaged_site_recovered() const {
+  return std::ranges::all_of(cluster_.get_nodes(), [&](const SimulatedNode& node) {
+    if (cluster_.get_topology().nodes[node.get_id()].site != damaged_site_) return true;
+    const auto has_later_epoch = [&](const auto& entry) {
+      const std::optional<ReplicaStatus> replica = node.get_replica_status(entry.first);
+      return !replica || replica->applied_index > entry.second;
+    };
+    return !node.has_other_machine() && node.is_recovered() &&
+           std::ranges::all_of(destroyed_indexes_, has_later_epoch);
+  });
+}
+
+bool DiskFaults::is_site_intact(NodeId node) const {
+  return cluster_.get_topology().nodes[node].site != damaged_site_ || has_damaged_site_recovered();
+}
+
+bool DiskFaults::begin_fault(NodeId node) {
+  const SiteId site = cluster_.get_topology().nodes[node].site;
+  if (site != damaged_site_ && !has_damaged_site_recovered()) return false;
+  damaged_site_ = site;
+  return true;
 }
 
 bool DiskFaults::replace_disk(NodeId node, const Disk& disk) {
-  const auto& nodes = cluster_.get_topology().nodes;
-  const SiteId site = nodes[node].site;
-  for (const SimulatedNode& other : cluster_.get_nodes()) {
-    const SiteId other_site = nodes[other.get_id()].site;
-    if (other_site != site && other_site == damaged_site_ && !other.is_recovered()) return false;
-  }
-  damaged_site_ = site;
+  if (!begin_fault(node)) return false;
   cluster_.get_node(node).replace_disk(disk);
   return true;
 }

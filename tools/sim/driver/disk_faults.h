@@ -1,5 +1,5 @@
-// Wipes disks and restores backups, within the fault model: the disks of one site at a time, until that site
-// has recovered.
+// Wipes disks, restores backups and replaces machines, within the fault model: the disks of one site at a
+// time, until that site has recovered.
 #pragma once
 
 #include <map>
@@ -11,7 +11,10 @@ namespace tideline::sim {
 
 class DiskFaults {
  public:
-  explicit DiskFaults(SimulatedCluster& cluster) : cluster_(cluster) {}
+  explicit DiskFaults(SimulatedCluster& cluster);
+  DiskFaults(const DiskFaults&) = delete;
+  DiskFaults& operator=(const DiskFaults&) = delete;
+  ~DiskFaults() { cluster_.get_observers().on_exit = nullptr; }
 
   // Copies the disk of `node`, which may be running.
   void take_backup(NodeId node);
@@ -22,20 +25,28 @@ class DiskFaults {
   // Some of the node's replicas lose their epochs, and some of those their stores too. The end of the log may
   // be damaged as well.
   bool damage_replicas(NodeId node);
-  bool delete_node_record(NodeId node);
   bool restore_backup(NodeId node);
-  // Like restore_backup, but the node record stays, as when the log silently loses its last frames.
-  bool restore_log(NodeId node);
+  // The log loses all since the backup, and its recovery finds that its end is damaged.
+  bool damage_log_end(NodeId node);
+  // Does not crash the node. The new machine gets the backup if there is one, and otherwise an empty disk.
+  bool replace_machine(NodeId node, ReplacedProcess replaced_process);
+  // The fault of a replaced machine is over only some time after this.
+  void destroy_other_machine(NodeId node);
 
-  // A node refuses a backup from before its first start, and its operator then gives it an empty disk.
-  void replace_refused_backups();
+  // True if the disks at the site of `node` have all that its nodes have acknowledged.
+  bool is_site_intact(NodeId node) const;
 
  private:
+  bool has_damaged_site_recovered() const;
+  // Returns false if the fault model forbids a fault at `node` now.
+  bool begin_fault(NodeId node);
   bool replace_disk(NodeId node, const Disk& disk);
 
   SimulatedCluster& cluster_;
   std::map<NodeId, Disk> backups_;
   std::optional<SiteId> damaged_site_;
+  // By shard: no destroyed machine has acknowledged a later epoch.
+  std::map<ShardId, EpochIndex> destroyed_indexes_;
 };
 
 }  // namespace tideline::sim

@@ -46,7 +46,10 @@ std::vector<FaultInjector::FaultKind> FaultInjector::list_fault_kinds() {
           TIDELINE_FAULT_KIND(move_leader),
           TIDELINE_FAULT_KIND(wipe_disk),
           TIDELINE_FAULT_KIND(restore_backup),
-          TIDELINE_FAULT_KIND(lose_log_end)};
+          TIDELINE_FAULT_KIND(lose_log_end),
+          TIDELINE_FAULT_KIND(replace_machine),
+          TIDELINE_FAULT_KIND(reboot_with_waiver),
+          TIDELINE_FAULT_KIND(restore_followers_of_paused_leader)};
 #undef TIDELINE_FAULT_KIND
 }
 
@@ -75,7 +78,7 @@ void FaultInjector::run_with_faults(Duration duration) {
   is_active_ = false;
   cluster_.get_observers().on_replica_event = nullptr;
   environment_.scheduler.cancel_group(tasks_);
-  disk_faults_.replace_refused_backups();
+  for (const SimulatedNode& node : cluster_.get_nodes()) disk_faults_.destroy_other_machine(node.get_id());
   cluster_.heal_faults();
 }
 

@@ -72,6 +72,9 @@ class FaultInjector {
   void wipe_disk(NodeId target, Duration duration);
   void restore_backup(NodeId target, Duration duration);
   void lose_log_end(NodeId target, Duration duration);
+  void replace_machine(NodeId target, Duration duration);
+  void reboot_with_waiver(NodeId target, Duration duration);
+  void restore_followers_of_paused_leader(NodeId target, Duration duration);
   // `replace_disk` returns false if it left the disk unchanged.
   void lose_disk(NodeId target, Duration duration, const std::function<bool()>& replace_disk);
 

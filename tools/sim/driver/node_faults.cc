@@ -82,9 +82,9 @@ void FaultInjector::move_leader(NodeId /*target*/, Duration /*duration*/) {
 }
 
 void FaultInjector::wipe_disk(NodeId target, Duration duration) {
-  const auto damage = random_.draw_element({&DiskFaults::wipe_disk, &DiskFaults::wipe_disk,
-                                            &DiskFaults::wipe_disk, &DiskFaults::damage_replicas,
-                                            &DiskFaults::damage_replicas, &DiskFaults::delete_node_record});
+  const auto damage =
+      random_.draw_element({&DiskFaults::wipe_disk, &DiskFaults::wipe_disk, &DiskFaults::wipe_disk,
+                            &DiskFaults::damage_replicas, &DiskFaults::damage_replicas});
   lose_disk(target, duration, [this, target, damage] { return (disk_faults_.*damage)(target); });
 }
 
@@ -99,14 +99,61 @@ void FaultInjector::restore_backup(NodeId target, Duration duration) {
   });
 }
 
-// No witness can object if all nodes crash before they have saved what they saw of the lost end.
+// A power loss erases the local witness, which alone shows a silent loss.
 void FaultInjector::lose_log_end(NodeId target, Duration duration) {
   disk_faults_.take_backup(target);
   lose_disk(target, duration, [this, target] {
-    if (!disk_faults_.restore_log(target)) return false;
+    const auto damage = random_.draw_element(
+        {&DiskFaults::restore_backup, &DiskFaults::restore_backup, &DiskFaults::damage_log_end});
+    if (!(disk_faults_.*damage)(target)) return false;
     if (random_.draw_bool(0.7)) cut_power(target, 20ms);
     return true;
   });
+}
+
+// The address moves between two machines a few times. The process that loses it crashes, freezes or runs on.
+void FaultInjector::replace_machine(NodeId target, Duration duration) {
+  if (random_.draw_bool(0.5)) disk_faults_.take_backup(target);
+  if (random_.draw_bool(0.3)) crash_node(target, duration);
+  const auto replaced_process =
+      random_.draw_element({ReplacedProcess::kFrozen, ReplacedProcess::kFrozen, ReplacedProcess::kDuplicate});
+  if (!disk_faults_.replace_machine(target, replaced_process)) return;
+  schedule_start(target, Duration(0));
+  const auto switch_machines = [=, this] {
+    SimulatedNode& node = cluster_.get_node(target);
+    if (node.has_other_machine()) node.switch_machines(replaced_process);
+    return node.has_other_machine();
+  };
+  Duration delay{0};
+  for (size_t count = random_.draw_index(4); count > 0; --count) {
+    delay += random_.draw_duration(2s);
+    schedule_task(delay, [=, this] { lose_disk(target, duration, switch_machines); });
+  }
+  schedule_task(delay + 1s + duration, [this, target] { disk_faults_.destroy_other_machine(target); });
+}
+
+void FaultInjector::reboot_with_waiver(NodeId target, Duration duration) {
+  const NodeId absent_node = draw_node();
+  const auto& nodes = cluster_.get_topology().nodes;
+  if (nodes[absent_node].site == nodes[target].site || !disk_faults_.is_site_intact(target)) return;
+  isolate_node(absent_node, 2s + duration);
+  cluster_.get_node(target).cut_power();
+  cluster_.get_node(target).start_process({.sites = {nodes[absent_node].site}});
+}
+
+// The leader resumes with its old term, beside followers whose backups have that term too.
+void FaultInjector::restore_followers_of_paused_leader(NodeId target, Duration duration) {
+  const auto& shards = cluster_.get_topology().shards;
+  Duration delay = 1s + duration;
+  pause_node(target, delay + random_.draw_duration(1500ms));
+  for (const NodeId follower : shards[random_.draw_index(shards.size())].replicas) {
+    if (follower == target) continue;
+    disk_faults_.take_backup(follower);
+    schedule_task(delay, [this, follower] {
+      if (disk_faults_.restore_backup(follower)) crash_node(follower, Duration(0));
+    });
+    delay += random_.draw_duration(1s, 4s);
+  }
 }
 
 void FaultInjector::lose_disk(NodeId target, Duration duration, const std::function<bool()>& replace_disk) {
@@ -118,21 +165,21 @@ void FaultInjector::lose_disk(NodeId target, Duration duration, const std::funct
     return;
   }
   // Only `target` and `holder` get the next epochs. Then `target` forgets them, and `holder` stops answering
-  // the other two once it has served as a witness.
+  // the other two once it has met the new process.
   const auto& replicas = topology.shards[shard].replicas;
   const NodeId holder = replicas[target_index == 0 ? 1 : 0];
   const NodeId lagging = replicas[target_index == 2 ? 1 : 2];
   const Duration lag_time = random_.draw_duration(300ms, 800ms);
-  const Duration witness_time = random_.draw_duration(3 * cluster_.get_spec().round_trips[target][holder]);
+  const Duration contact_time = random_.draw_duration(3 * cluster_.get_spec().round_trips[target][holder]);
   add_link_fault({.receivers = {lagging}, .lane = Lane::kReplication, .loss_rate = 1},
-                 lag_time + witness_time);
+                 lag_time + contact_time);
   add_link_fault({.senders = {holder}, .receivers = {lagging}, .lane = Lane::kReplication, .loss_rate = 1},
                  lag_time + 1s);
   schedule_task(lag_time, [=, this] {
     if (!replace_disk()) return;
-    add_link_fault({.senders = {holder}, .lane = Lane::kReplication, .loss_rate = 1}, witness_time);
+    add_link_fault({.senders = {holder}, .lane = Lane::kReplication, .loss_rate = 1}, contact_time);
     schedule_start(target, Duration(0));
-    schedule_task(witness_time, [=, this] { isolate_node(holder, 1s + duration); });
+    schedule_task(contact_time, [=, this] { isolate_node(holder, 1s + duration); });
   });
 }
 

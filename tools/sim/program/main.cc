@@ -30,7 +30,8 @@ void print_totals(const SeedTotals& totals) {
 #ifdef TIDELINE_WITH_PLANTED_BUGS
 void add_bug_option(CLI::App& app, SeedRange& range) {
 #define TIDELINE_NAME_BUG(name) {#name, PlantedBug::name},
-  static const std::map<std::string, PlantedBug> kBugs = {TIDELINE_PLANTED_BUGS(TIDELINE_NAME_BUG)};
+  static const std::map<std::string, PlantedBug> kBugs = {TIDELINE_PLANTED_BUGS(TIDELINE_NAME_BUG)
+                                                              TIDELINE_SCRIPTED_BUGS(TIDELINE_NAME_BUG)};
 #undef TIDELINE_NAME_BUG
   const auto plant_bug = [&range](const std::string& name) {
     planted_bug = kBugs.at(name);

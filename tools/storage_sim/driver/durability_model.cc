@@ -33,7 +33,7 @@ std::pair<std::string, uint64_t> DurabilityModel::make_record() {
 void DurabilityModel::forget_all_data() {
   log_ = {};
   for (ShardId shard = 0; shard < cluster_.histories.size(); ++shard) {
-    log_.reset_shard(shard, {.vote_state = {.recovered_start = VoteState::kDamaged}});
+    log_.reset_shard(shard, {.vote_state = {.data_loss = DataLoss::kLogLost}});
     mark_sequences_[shard] = 0;
   }
   synced_sequence_ = 0;
@@ -45,7 +45,7 @@ void DurabilityModel::forget_all_data() {
 void DurabilityModel::check_recovery(const NodeStorage& storage, const std::vector<StoredReplica>& replicas,
                                      const DamageList& damage) {
   check_record(storage.get_recovered_record(), damage.count_paths("/record") > 0);
-  // A lower sequence reports damage to the end of the log, because the node's witnesses compare it.
+  // A lower sequence reports damage to the end of the log, because the local witness compares it.
   const bool has_lost_batches = storage.get_recovered_sequence() < synced_sequence_;
   const bool has_log_damage = damage.count_paths("/log/") > 0;
   check_sequence(storage.get_recovered_sequence(), has_log_damage);

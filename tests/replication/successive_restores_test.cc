@@ -7,7 +7,7 @@ namespace {
 
 class SuccessiveRestores : public ::testing::Test {
  protected:
-  // Oregon is cut off when Virginia starts, so only Frankfurt objects, and Virginia keeps its history.
+  // Oregon is cut off when Virginia starts.
   void SetUp() override {
     wait_until_settled(cluster_);
     for (const NodeId node : {kVirginia, kOregon}) faults_.take_backup(node);
@@ -42,13 +42,10 @@ TEST_F(SuccessiveRestores, RecoverIfAllLinksWereUpBetweenThem) {
   wait_until_settled(cluster_);
 }
 
-// Frankfurt cannot tell this from a restore of both sites at once.
-TEST_F(SuccessiveRestores, ExpectedFailureIfALinkIsDownFromTheFirstToTheSecond) {
+TEST_F(SuccessiveRestores, RecoverIfALinkIsDownFromTheFirstToTheSecond) {
   restore_oregon_without_link_to_frankfurt();
-  cluster_.run_for(10s);
-  EXPECT_THAT(cluster_.get_node(kFrankfurt).get_process()->get_conflicting_sites(),
-              ::testing::ElementsAre(kVirginia, kOregon));
-  EXPECT_FALSE(cluster_.get_node(kOregon).is_recovered());
+  wait_until_settled(cluster_);
+  check_replica_digests(cluster_);
 }
 
 }  // namespace

@@ -1,0 +1,107 @@
+#include "protocol/replication/leader_quorum.h"
+
+#include "base/check.h"
+
+namespace tideline {
+
+LeaderQuorum::LeaderQuorum(ReplicaState& replica, EpochBuilder& builder)
+    : replica_(replica), context_(replica.context), builder_(builder), first_index_(builder.get_index()) {
+  record_contact(context_.node, replica.incarnation.get_identity());
+  for (const QuorumReply& vote : replica.election.get_peer_votes()) record_contact(vote.node, vote.identity);
+}
+
+VoterProgress& LeaderQuorum::record_contact(NodeId node, const ReplicaIdentity& identity) {
+  contact_times_[node] = context_.clock.now;
+  auto voter =
+      std::ranges::find(progress_, node, [](const VoterProgress& entry) { return entry.reply.node; });
+  if (voter == progress_.end() || voter->reply.identity.process != identity.process) {
+    if (voter == progress_.end()) voter = progress_.emplace(voter);
+    const EpochIndex open_index = builder_.take_position().index;
+    *voter = {.site = context_.topology.nodes[node].site,
+              .first_index = is_planted(PlantedBug::count_unheard_process) ? first_index_ : open_index};
+  }
+  voter->reply = {node, identity};
+  return *voter;
+}
+
+void LeaderQuorum::handle_follower_status(NodeId sender, const FollowerStatus& status) {
+  VoterProgress& voter = record_contact(sender, status.identity);
+  if (status.synced_index <= replica_.log.get_last_index())
+    voter.stored_index = std::max(voter.stored_index, status.synced_index);
+}
+
+void LeaderQuorum::handle_bound_reply(NodeId sender, const BoundReply& reply) {
+  if (reply.requester != context_.start.process) return;
+  VoterProgress& voter = record_contact(sender, reply.identity);
+  if (reply.index <= replica_.log.get_last_index())
+    voter.bound_index = std::max(voter.bound_index, reply.index);
+}
+
+EpochIndex LeaderQuorum::get_watermark() const {
+  return std::max(counted_watermark_, context_.tracker.get_watermark(replica_.shard, builder_.get_term()));
+}
+
+bool LeaderQuorum::advance_quorum() {
+  const EpochIndex previous_watermark = get_watermark();
+  progress_.front().reply.identity = replica_.incarnation.get_identity();
+  progress_.front().stored_index = replica_.log.get_synced_index();
+  if (find_replicated_index(progress_) > previous_watermark) {
+    counted_watermark_ = std::max(counted_watermark_, find_durable_index(get_membership(), progress_));
+    // An epoch of an earlier term can be on a quorum and still be replaced.
+    TIDELINE_CHECK(counted_watermark_ == 0 ||
+                   replica_.log.get_term(counted_watermark_) == builder_.get_term());
+  }
+  if (plan_change()) builder_.take_position();
+  return counted_watermark_ > previous_watermark;
+}
+
+std::optional<Membership> LeaderQuorum::plan_change() const {
+  const EpochIndex previous_change =
+      std::max(first_index_, replica_.log.get_memberships().get_latest_index());
+  if (get_watermark() < previous_change && !is_planted(PlantedBug::overlap_membership_changes))
+    return std::nullopt;
+  VoterList desired_voters = get_membership().voters;
+  for (Voter& voter : desired_voters) {
+    for (const VoterProgress& entry : progress_) {
+      if (entry.reply.node == voter.node) voter.incarnation = entry.reply.identity.incarnation;
+    }
+  }
+  return get_membership().plan_change(desired_voters);
+}
+
+void LeaderQuorum::complete_header() {
+  const EpochLog& log = replica_.log;
+  const EpochIndex common_index = std::min(get_watermark(), find_common_index(get_membership(), progress_));
+  const LogEnd common_end = std::max(log.get_common_end(), LogEnd{log.get_term(common_index), common_index});
+  std::optional<Membership> membership = plan_change();
+  if (!membership && builder_.get_index() == first_index_) membership = get_membership();
+  if (membership || common_end != log.get_common_end()) builder_.set_common_end(common_end);
+  if (!membership) return;
+  membership->leader = replica_.incarnation.get_voter();
+  builder_.set_membership(*std::move(membership));
+}
+
+// A position that two sites have stored for a whole heartbeat interval lacks only acknowledgements. The other
+// voters may be far behind or reachable only by a relay, so they are asked for a bound instead.
+void LeaderQuorum::on_heartbeat() {
+  const EpochIndex replicated_index = find_replicated_index(progress_);
+  const bool needs_bounds = std::exchange(heartbeat_replicated_index_, replicated_index) > get_watermark();
+  const BoundRequest request{builder_.get_term(), needs_bounds ? replicated_index : 0,
+                             context_.start.process};
+  for (const NodeId peer : replica_.peers) {
+    if (needs_bounds || context_.cluster_view.get_relay(peer) != kNoNode)
+      context_.outbox.send_message(peer, replica_.shard, request);
+  }
+}
+
+bool LeaderQuorum::has_contact(Duration timeout) const {
+  std::vector<QuorumReply> replies;
+  for (const VoterProgress& voter : progress_) {
+    const NodeId node = voter.reply.node;
+    const Time deadline = contact_times_.at(node) + timeout + 2 * context_.cluster_view.get_round_trip(node);
+    if (node == context_.node || context_.clock.now < deadline) replies.push_back(voter.reply);
+  }
+  return find_quorum(get_membership(), replies) != Quorum::kNone;
+}
+
+}  // namespace tideline

@@ -1,0 +1,92 @@
+#include "protocol/replication/replica_incarnation.h"
+
+#include <algorithm>
+
+namespace tideline {
+namespace {
+
+// If the waived site has data that this disk has lost, it may have later terms too. The gap keeps the epochs
+// of the two histories apart.
+constexpr Term kWaiverTermGap = 256;
+
+}  // namespace
+
+ReplicaIdentity ReplicaIncarnation::get_identity() const {
+  const NodeStart& start = context_.start;
+  ReplicaIdentity identity{.process = start.process,
+                           .incarnation = start.get_incarnation(),
+                           .data_loss = log_.get_vote_state().data_loss};
+  if (has_waiver_started_ && !is_admitted() && is_waiver_needed())
+    identity.waived_incarnations = start.incarnations.list_waivable(start.waiver.are_other_machines_retired);
+  return identity;
+}
+
+bool ReplicaIncarnation::is_admitted() const {
+  if (log_.get_vote_state().admitted_incarnation != context_.start.get_incarnation()) return false;
+  // Without its epochs, the replica has an outdated membership.
+  return has_lost_epochs_ || log_.get_memberships().get_latest().find_stable_slot(get_voter());
+}
+
+bool ReplicaIncarnation::is_directory_superseded(const Membership& membership) const {
+  const IncarnationList& incarnations = context_.start.incarnations;
+  const bool has_logged_membership = log_.get_memberships().get_latest().leader.node != kNoNode;
+  if (has_logged_membership || has_lost_epochs_ || !incarnations.contains_incarnation(kInitialIncarnation))
+    return false;
+  return std::ranges::any_of(membership.voters, [&](const Voter& voter) {
+    return voter.node == context_.node && !incarnations.contains_incarnation(voter.incarnation);
+  });
+}
+
+void ReplicaIncarnation::advance_admission(EpochIndex durable_index) {
+  const bool was_rebuilding = is_rebuilding();
+  if (has_lost_epochs_ && log_.get_synced_end() >= log_.get_vote_state().min_log_end)
+    has_lost_epochs_ = false;
+  if (log_.get_vote_state().admitted_incarnation != context_.start.get_incarnation() &&
+      log_.get_memberships()
+          .get_membership(std::min(durable_index, log_.get_synced_index()))
+          .find_stable_slot(get_voter())) {
+    VoteState vote_state = log_.get_vote_state();
+    vote_state.admitted_incarnation = context_.start.get_incarnation();
+    vote_state.data_loss = DataLoss::kNone;
+    log_.set_vote_state(vote_state);
+  }
+  if (!was_rebuilding || is_rebuilding()) return;
+  ++context_.counters.replicas_recovered;
+  context_.host.report_event(shard_, log_.get_vote_state().term, "recovered");
+}
+
+bool ReplicaIncarnation::is_waived(NodeId node) const {
+  return std::ranges::count(context_.start.waiver.sites, context_.topology.nodes[node].site) > 0;
+}
+
+bool ReplicaIncarnation::is_waiver_needed() const {
+  return std::ranges::any_of(context_.topology.shards[shard_].replicas, [&](NodeId node) {
+    if (const auto peer = waived_peer_losses_.find(node); peer != waived_peer_losses_.end())
+      return peer->second == DataLoss::kLogLost;
+    return is_waived(node) && !context_.cluster_view.is_reachable(node);
+  });
+}
+
+Term ReplicaIncarnation::update_waiver(NodeId peer, Term term, DataLoss data_loss) {
+  if (is_waived(peer)) waived_peer_losses_[peer] = data_loss;
+  // A peer without its log does not know the shard's term.
+  const bool is_term_known = data_loss != DataLoss::kLogLost;
+  return !has_waiver_started_ && is_term_known && !is_admitted() && is_waiver_needed() ? start_waiver(term)
+                                                                                       : 0;
+}
+
+Term ReplicaIncarnation::start_waiver(Term peer_term) {
+  has_waiver_started_ = true;
+  const std::vector<Incarnation> incarnations = get_identity().waived_incarnations;
+  const bool has_slot =
+      std::ranges::any_of(log_.get_memberships().get_latest().old_voters, [&](const Voter& voter) {
+        return voter.node == context_.node && std::ranges::count(incarnations, voter.incarnation) > 0;
+      });
+  context_.host.report_event(shard_, log_.get_vote_state().term,
+                             has_slot ? "uses its waiver"
+                                      : "cannot use its waiver, because its log was rebuilt or damaged, or "
+                                        "was last used on another machine or one without /etc/machine-id");
+  return incarnations.empty() ? 0 : std::max(log_.get_vote_state().term, peer_term) + kWaiverTermGap;
+}
+
+}  // namespace tideline

@@ -1,0 +1,56 @@
+// One replica's view of its node's incarnation: whether the shard has admitted it, what its disk has lost,
+// and whether a waiver lets it count for earlier incarnations.
+#pragma once
+
+#include <map>
+
+#include "protocol/replication/applier.h"
+#include "protocol/replication/replica_identity.h"
+
+namespace tideline {
+
+class ReplicaIncarnation {
+ public:
+  ReplicaIncarnation(const ReplicationContext& context, ShardId shard, EpochLog& log)
+      : context_(context),
+        shard_(shard),
+        log_(log),
+        has_lost_epochs_(log.get_end() < log.get_vote_state().min_log_end) {}
+
+  Voter get_voter() const { return {context_.node, context_.start.get_incarnation()}; }
+  ReplicaIdentity get_identity() const;
+  // True if the replica has stored a durable epoch that gives its incarnation a slot, and none that removes
+  // it.
+  bool is_admitted() const;
+  // True from a start at which the log ended before its bound, until it has reached that bound.
+  bool has_lost_epochs() const { return has_lost_epochs_; }
+  // True until the replica has made up for a known loss.
+  bool is_rebuilding() const {
+    return has_lost_epochs_ || log_.get_vote_state().data_loss != DataLoss::kNone;
+  }
+  // True if the log is as `init` or an upgrade has left it, although a peer's `membership` shows that the
+  // node has run on another one. The directory may be a mount point without its volume.
+  bool is_directory_superseded(const Membership& membership) const;
+
+  // Records the admission and the end of a rebuild. The log is durable up to `durable_index`.
+  void advance_admission(EpochIndex durable_index);
+  // Starts or ends the waiver. `peer` has this replica's history, and has reported `term` and `data_loss`.
+  // Returns the term that the replica must enter before it votes again, or 0.
+  [[nodiscard]] Term update_waiver(NodeId peer, Term term, DataLoss data_loss);
+
+ private:
+  bool is_waived(NodeId node) const;
+  // True if a voter at a waived site is unreachable, or has lost its log and with it all that it could add.
+  bool is_waiver_needed() const;
+  Term start_waiver(Term peer_term);
+
+  const ReplicationContext& context_;
+  const ShardId shard_;
+  EpochLog& log_;
+  bool has_lost_epochs_;
+  // The last report of each peer at a waived site.
+  std::map<NodeId, DataLoss> waived_peer_losses_;
+  bool has_waiver_started_ = false;
+};
+
+}  // namespace tideline

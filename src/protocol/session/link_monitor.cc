@@ -1,0 +1,58 @@
+#include "protocol/session/link_monitor.h"
+
+#include <algorithm>
+
+namespace tideline {
+namespace {
+
+using std::chrono::milliseconds;
+
+// A link is disconnected after this long without a HelloReply.
+constexpr Duration kLinkTimeout = milliseconds(700);
+
+}  // namespace
+
+bool LinkMonitor::Peer::is_connected(Time now) const { return last_reply > now - kLinkTimeout; }
+
+bool LinkMonitor::record_reply(NodeId peer, const HelloReply& reply, Duration round_trip, Time now) {
+  Peer& state = peers_[peer];
+  state.round_trip =
+      std::exchange(state.has_replied, true) ? (state.round_trip + round_trip) / 2 : round_trip;
+  if (!reply.is_running) return false;
+  const bool was_connected = state.is_connected(now);
+  state.last_reply = now;
+  state.round_trips_ms = reply.round_trips_ms;
+  return !was_connected;
+}
+
+bool LinkMonitor::has_heard_all() const {
+  return std::ranges::count(peers_, true, &Peer::has_replied) + 1 == std::ssize(peers_);
+}
+
+std::vector<LinkState> LinkMonitor::update_links(Time now) {
+  std::vector<LinkState> links;
+  links.reserve(peers_.size());
+  std::vector<uint32_t>& round_trips_ms = peers_[node_].round_trips_ms;
+  round_trips_ms.clear();
+  for (NodeId node = 0; node < peers_.size(); ++node) {
+    const Peer& peer = peers_[node];
+    const bool is_linked = node == node_ || peer.is_connected(now);
+    links.push_back({is_linked, peer.round_trip, is_linked ? kNoNode : find_relay(node, now)});
+    round_trips_ms.push_back(is_linked ? static_cast<uint32_t>(peer.round_trip / milliseconds(1) + 1) : 0);
+  }
+  return links;
+}
+
+NodeId LinkMonitor::find_relay(NodeId destination, Time now) const {
+  std::pair<Duration, NodeId> shortest(Duration::max(), kNoNode);
+  for (NodeId node = 0; node < peers_.size(); ++node) {
+    const Peer& peer = peers_[node];
+    if (!peer.is_connected(now) || destination >= peer.round_trips_ms.size() ||
+        peer.round_trips_ms[destination] == 0)
+      continue;
+    shortest = std::min(shortest, {peer.round_trip + milliseconds(peer.round_trips_ms[destination]), node});
+  }
+  return shortest.second;
+}
+
+}  // namespace tideline

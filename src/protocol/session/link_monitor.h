@@ -1,0 +1,41 @@
+// Derives the state of a node's links from the replies to its hellos, and chooses relays for those that fail.
+#pragma once
+
+#include <vector>
+
+#include "protocol/session/frames.h"
+
+namespace tideline {
+
+class LinkMonitor {
+ public:
+  LinkMonitor(size_t node_count, NodeId node) : node_(node), peers_(node_count) {}
+
+  // Returns true if the link to `peer` has just become connected.
+  bool record_reply(NodeId peer, const HelloReply& reply, Duration round_trip, Time now);
+  // True if every other node has replied at some time.
+  bool has_heard_all() const;
+  // The result is indexed by NodeId.
+  std::vector<LinkState> update_links(Time now);
+  // Returns HelloReply::round_trips_ms as of the last update_links.
+  const std::vector<uint32_t>& get_round_trips_ms() const { return peers_[node_].round_trips_ms; }
+
+ private:
+  struct Peer {
+    bool is_connected(Time now) const;
+
+    bool has_replied = false;
+    // Of a process whose workers run.
+    Time last_reply = Time::min();
+    Duration round_trip{0};
+    std::vector<uint32_t> round_trips_ms;
+  };
+
+  // Returns the node on the shortest path of two links to `destination`, or kNoNode.
+  NodeId find_relay(NodeId destination, Time now) const;
+
+  const NodeId node_;
+  std::vector<Peer> peers_;
+};
+
+}  // namespace tideline
