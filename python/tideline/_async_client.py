@@ -134,8 +134,8 @@ class AsyncClient:
 
         `request_id` requires `id_partition`. All calls with the same two have one outcome, whatever their
         bodies do, so at most one commits. If another run has committed, `body` runs once more on what that
-        run read, and the result is IdConflict unless it then writes the same. An exception rejects the id,
-        unless it is a failure of the network, which makes the result Unknown.
+        run read, and the result is IdConflict unless it then writes the same. A Decline rejects the id for
+        good before it propagates. Any other exception stores nothing, and makes the result Unknown.
         """
         deadline = self._dispatcher.get_deadline(timeout)
         submission = Submission(
