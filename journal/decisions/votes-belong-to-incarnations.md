@@ -25,6 +25,9 @@ They have one cause. An earlier machine or a frozen process has a consistent dis
   report a loss, and unanimity would fail for good. So a log counts as rolled back only if the witness has a higher sequence, and the log is not empty.
 - **The header grew too much.** With the term id, the common end and an empty membership in every epoch, an epoch of one transfer grew from 83 to 87 bytes. These fields now follow a marker, and the common end is written only when it changes.
 - **A waiver also applies while the waived site runs on an empty disk.** That site can add nothing, and the manual of 0.2.0 prescribes this case.
+- **A waiver must not outweigh evidence.** The first version let a waiver count for a disk that was known to be rolled back, and `WaiverInABackupDoesNotVouchForItsRestore` had been narrowed to match. A reviewer (a model) showed
+  that this lost a commit which 0.2.0 kept. Such a reply now forms no quorum with a listed voter while the third is absent, and the test has its old schedule.
+- **An admission is reported only once it is synced.** The same reviewer found that `status` could be healthy while the disk still had its mark of a loss. The simulator had hidden that, because it also looked at the disk.
 - **A start still waits up to a second for its peers.** Nothing depends on their answers, but the workers then begin with links and the cluster time.
 - **The sessions no longer order processes.** A node talks to the process that it heard first most recently, and returns to an earlier one if that answers a later hello. It keeps each process's sequence numbers, so no frame is delivered twice.
 - **Leaders shared a saturated link only on average.** The first leader of an iteration took all freed memory, and the order rotated in every iteration, so the shares were random. With this change's other
@@ -48,7 +51,6 @@ so they have no planted bugs; `IncarnationChoice` has one test for each of their
 | `EarlierMachine.ExpectedFailureIfOnlyAWaivedSiteAnswersItsStart` | `EarlierMachine.CannotBeReplacedByAWaiver` | Bug 117 is fixed. |
 | `EarlierMachine.WaitsForAnotherSiteIfOneThatItsDiskHasWaivedObjects`, `DiskVerification.OneObjectionOutweighsTheLocalWitnessOfAnEarlierMachine` | `EarlierMachine.FormsNoQuorumWithACopyThatMissedADeposit` | No node objects any more. It checks the reads, also for a frozen process. |
 | `SuccessiveRestores.ExpectedFailureIfALinkIsDownFromTheFirstToTheSecond` | `SuccessiveRestores.RecoverIfALinkIsDownFromTheFirstToTheSecond` | Bug 160 is fixed. |
-| `DiskVerification.WaiverInABackupDoesNotVouchForItsRestore` | `.WaiverDoesNotVouchForABackupOfAnEarlierIncarnation`, and the unchanged `LocalWitnessTest.IgnoresAWaiverThatABackupBringsBack` and its variant | **Narrower.** Only the storage now voids a restored waiver. A new waiver for a backup of the listed incarnation counts, as it did before. |
 | `TwoHistories.*`: the node reports conflicting sites and syncs nothing | No replica of it leads or changes its log | Detection is per shard. |
 | `DiskVerification.DisksFromBeforeTheFirstStartAreRefused...`, `.OlderLogIsStaleAfterAnInterruptedStart`, `.LostLogEndElectsNoShorterLog...` | The same names, without the node records | The record has only a start count. An upgraded log is now the same case as that of `init`. |
 | `DiskVerification.RebootedNodeCountsAgainIfItsPeersCannotReachEachOther` | The same, with relays | Votes now cross a cut link by a relay. Only the simulator can switch relays off. |

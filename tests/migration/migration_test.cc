@@ -357,6 +357,17 @@ TEST_P(MigrationTest, KeepsWhatTheOldLocalWitnessProves) {
   LocalWitness::remove_witness(name);
 }
 
+TEST_P(MigrationTest, ListsTheInitialIncarnationOnlyIfNoReplicaMustRecover) {
+  for (const bool is_record_lost : {false, true}) {
+    node_.restore_fixture();
+    if (is_record_lost) {
+      for (const char* name : {"record", "data/record"}) remove_path(directory_ / name);
+    }
+    ASSERT_EQ(node_.try_start(), absl::OkStatus());
+    EXPECT_EQ(node_.storage->get_incarnations().contains_incarnation(kInitialIncarnation), !is_record_lost);
+  }
+}
+
 TEST_P(MigrationTest, LeavesACopyWithHardLinksIntact) {
   fs::copy(directory_, volume_, fs::copy_options::recursive | fs::copy_options::create_hard_links);
   const FileContents files = read_files(volume_);

@@ -33,6 +33,17 @@ TEST(Publication, NeedsALeaderWithASlotInBothLists) {
   EXPECT_FALSE(publishes_epoch(TestWorker::make_start(), make_membership(replace_voter(1))));
 }
 
+TEST(Admission, IsReportedOnlyOnceItIsSynced) {
+  std::vector<Epoch> epochs = make_default_epochs();
+  epochs.push_back(make_epoch(6, 2, {.previous_term = 2, .durable_index = 5}));
+  TestReplica node({.vote_state = {.term = 2, .data_loss = DataLoss::kLogLost}, .epochs = epochs});
+  node.replica.advance_replica();
+  ASSERT_EQ(node.replica.get_log().get_vote_state().data_loss, DataLoss::kNone);
+  EXPECT_TRUE(node.get_status().is_unverified);
+  node.sync_log();
+  EXPECT_FALSE(node.get_status().is_unverified);
+}
+
 TEST(Bound, IsAcknowledgedAfterItsSyncAndBindsLaterVotes) {
   TestReplica node;
   node.follow_leader(1, 2);

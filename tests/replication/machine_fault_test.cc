@@ -166,5 +166,64 @@ TEST_F(MachineFault, NodeThatKeptRunningThroughARestoreOfAllOthersExits) {
   expect_balance_after_healing("100");
 }
 
+// The procedures of docs/operations/repair.md.
+class TwoRestoredSites : public ::testing::Test {
+ protected:
+  TwoRestoredSites() {
+    wait_until_settled(cluster_);
+    for (SimulatedNode& node : cluster_.get_nodes()) {
+      node.crash_process();
+      backups_.push_back(node.get_disk());
+    }
+  }
+
+  void restore_two_sites_after_a_write() {
+    cluster_.heal_faults();
+    wait_until_settled(cluster_);
+    cluster_.submit_transaction(kVirginia, {"id", 0, {make_put(wallet_, 1)}});
+    cluster_.run_for(3s);
+    for (const NodeId node : {kVirginia, kOregon}) cluster_.get_node(node).replace_disk(backups_[node]);
+  }
+  void start_without_a_leader() {
+    cluster_.heal_faults();
+    cluster_.run_for(10s);
+    ASSERT_EQ(cluster_.find_leader(0), kNoNode);
+    for (SimulatedNode& node : cluster_.get_nodes()) node.crash_process();
+  }
+  std::string heal_and_read() {
+    cluster_.heal_faults();
+    wait_until_settled(cluster_);
+    const SendHandle read = cluster_.submit_transaction(kVirginia, {.operations = {make_get(wallet_)}});
+    cluster_.run_for(1s);
+    return get_final_answer(read);
+  }
+
+  Environment environment_{1};
+  SimulatedCluster cluster_{environment_, make_cluster_spec(3, /*nodes_per_site=*/1, /*shard_count=*/1)};
+  const Key wallet_ = make_key(0, "wallet");
+  std::vector<Disk> backups_;
+};
+
+TEST_F(TwoRestoredSites, ContinueFromTheThirdAfterARebuildAndAWaiver) {
+  restore_two_sites_after_a_write();
+  start_without_a_leader();
+  cluster_.get_node(kOregon).replace_disk({});
+  cluster_.get_node(kVirginia).start_process({.sites = {kOregon}});
+  EXPECT_EQ(heal_and_read(), "committed 1");
+}
+
+TEST_F(TwoRestoredSites, AdmitAThirdThatWasRestoredAcrossARebootAfterAWaiver) {
+  const ReplicationMonitor monitor = cluster_.get_monitor();
+  restore_two_sites_after_a_write();
+  cluster_.get_node(kFrankfurt).cut_power();
+  cluster_.get_node(kFrankfurt).replace_disk(backups_[kFrankfurt]);
+  cluster_.get_monitor().restore_state(monitor);
+  start_without_a_leader();
+  for (const NodeId node : {kVirginia, kOregon})
+    cluster_.get_node(node).start_process({.sites = {kFrankfurt}});
+  cluster_.run_for(5s);
+  EXPECT_THAT(heal_and_read(), ::testing::AllOf(StartsWith("committed"), Not("committed 1")));
+}
+
 }  // namespace
 }  // namespace tideline::sim

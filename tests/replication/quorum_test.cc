@@ -39,6 +39,19 @@ TEST(Quorum, WaiverCountsOnlyForTheIncarnationsThatItNames) {
   EXPECT_EQ(count_replies({make_listed_reply(0), reply}), Quorum::kUnlisted);
 }
 
+TEST(Quorum, WaiverOfARestoredDiskDoesNotReplaceAnAbsentVoterBesideAListedOne) {
+  const auto make_waived_reply = [](NodeId node) {
+    QuorumReply reply = make_new_reply(node, DataLoss::kRolledBack);
+    reply.identity.waived_incarnations = {kListedVoters[node].incarnation};
+    return reply;
+  };
+  EXPECT_EQ(count_replies({make_listed_reply(0), make_waived_reply(1)}), Quorum::kNone);
+  EXPECT_EQ(count_replies({make_waived_reply(0), make_waived_reply(1)}), Quorum::kUnlisted);
+  EXPECT_EQ(
+      count_replies({make_listed_reply(0), make_waived_reply(1), make_new_reply(2, DataLoss::kLogLost)}),
+      Quorum::kUnlisted);
+}
+
 TEST(Quorum, UnanimityFailsAfterLossesAtTwoSitesUnlessTheClusterWasRestored) {
   const auto is_unanimous = [](DataLoss first, DataLoss second, DataLoss third) {
     return count_replies({make_new_reply(0, first), make_new_reply(1, second), make_new_reply(2, third)}) !=

@@ -195,8 +195,8 @@ TEST_F(DiskVerification, WaiverEndsTheWaitAndAnIntactSiteRejoins) {
   EXPECT_EQ(read_values({virginia_wallet_}), "101");
 }
 
-TEST_F(DiskVerification, WaiverDoesNotVouchForABackupOfAnEarlierIncarnation) {
-  get_node(kVirginia).cut_power();
+TEST_F(DiskVerification, WaiverInABackupDoesNotVouchForItsRestore) {
+  get_node(kVirginia).crash_process();
   const Disk backup = get_node(kVirginia).get_disk();
   heal_and_settle();
   confirm_in_isolation();

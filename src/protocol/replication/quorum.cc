@@ -16,6 +16,7 @@ Quorum find_list_quorum(const VoterList& voters, std::span<const QuorumReply> re
   size_t reply_count = 0;
   size_t listed_count = 0;
   size_t waived_count = 0;
+  size_t waived_loss_count = 0;
   size_t loss_count = 0;
   size_t restored_count = 0;
   for (const Voter& voter : voters) {
@@ -30,13 +31,18 @@ Quorum find_list_quorum(const VoterList& voters, std::span<const QuorumReply> re
       ++listed_count;
     } else if (std::ranges::count(identity.waived_incarnations, voter.incarnation) > 0) {
       ++waived_count;
+      if (has_lost_data(*reply)) ++waived_loss_count;
     }
   }
   if (listed_count >= 2) return Quorum::kListed;
   // An operator has set the whole cluster back to one backup, and may have replaced one of its disks.
   const bool is_cluster_restored = loss_count == kVoterCount && restored_count >= 2;
   const bool is_unanimous = reply_count == kVoterCount && (loss_count < 2 || is_cluster_restored);
-  return is_unanimous || listed_count + waived_count >= 2 ? Quorum::kUnlisted : Quorum::kNone;
+  // Beside a listed voter, a known loss is not that of a restored cluster, and the absent voter may have the
+  // only copy of a commit.
+  const bool is_waiver_refuted = listed_count > 0 && waived_loss_count > 0 && reply_count < kVoterCount;
+  const bool has_waived_majority = listed_count + waived_count >= 2 && !is_waiver_refuted;
+  return is_unanimous || has_waived_majority ? Quorum::kUnlisted : Quorum::kNone;
 }
 
 bool is_stored_at_two_sites(std::span<const VoterProgress> progress, EpochIndex index) {

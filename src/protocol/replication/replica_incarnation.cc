@@ -22,7 +22,9 @@ ReplicaIdentity ReplicaIncarnation::get_identity() const {
 }
 
 bool ReplicaIncarnation::is_admitted() const {
-  if (log_.get_vote_state().admitted_incarnation != context_.start.get_incarnation()) return false;
+  if (is_admission_unsynced_ ||
+      log_.get_vote_state().admitted_incarnation != context_.start.get_incarnation())
+    return false;
   // Without its epochs, the replica has an outdated membership.
   return has_lost_epochs_ || log_.get_memberships().get_latest().find_stable_slot(get_voter());
 }
@@ -49,7 +51,9 @@ void ReplicaIncarnation::advance_admission(EpochIndex durable_index) {
     vote_state.admitted_incarnation = context_.start.get_incarnation();
     vote_state.data_loss = DataLoss::kNone;
     log_.set_vote_state(vote_state);
+    is_admission_unsynced_ = true;
   }
+  if (log_.is_vote_synced()) is_admission_unsynced_ = false;
   if (!was_rebuilding || is_rebuilding()) return;
   ++context_.counters.replicas_recovered;
   context_.host.report_event(shard_, log_.get_vote_state().term, "recovered");
@@ -82,10 +86,17 @@ Term ReplicaIncarnation::start_waiver(Term peer_term) {
       std::ranges::any_of(log_.get_memberships().get_latest().old_voters, [&](const Voter& voter) {
         return voter.node == context_.node && std::ranges::count(incarnations, voter.incarnation) > 0;
       });
-  context_.host.report_event(shard_, log_.get_vote_state().term,
-                             has_slot ? "uses its waiver"
-                                      : "cannot use its waiver, because its log was rebuilt or damaged, or "
-                                        "was last used on another machine or one without /etc/machine-id");
+  std::string_view event = "uses its waiver";
+  if (!has_slot) {
+    event =
+        "cannot use its waiver, because its log was rebuilt or damaged, or was last used on another machine "
+        "or one without /etc/machine-id";
+  } else if (log_.get_vote_state().data_loss != DataLoss::kNone) {
+    event =
+        "has a restored disk, so its waiver counts only beside another waiver, or once the waived site runs "
+        "on an empty disk";
+  }
+  context_.host.report_event(shard_, log_.get_vote_state().term, event);
   return incarnations.empty() ? 0 : std::max(log_.get_vote_state().term, peer_term) + kWaiverTermGap;
 }
 

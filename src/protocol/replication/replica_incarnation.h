@@ -22,7 +22,8 @@ class ReplicaIncarnation {
   // True if the replica has stored a durable epoch that gives its incarnation a slot, and none that removes
   // it.
   bool is_admitted() const;
-  // True from a start at which the log ended before its bound, until it has reached that bound.
+  // True from a start at which the log ended before its bound, until it has reached that bound. A bound from
+  // a BoundRequest counts too, because the log does not tell it from a loss.
   bool has_lost_epochs() const { return has_lost_epochs_; }
   // True until the replica has made up for a known loss.
   bool is_rebuilding() const {
@@ -48,6 +49,8 @@ class ReplicaIncarnation {
   const ShardId shard_;
   EpochLog& log_;
   bool has_lost_epochs_;
+  // Until the sync, a crash would bring back VoteState::data_loss.
+  bool is_admission_unsynced_ = false;
   // The last report of each peer at a waived site.
   std::map<NodeId, DataLoss> waived_peer_losses_;
   bool has_waiver_started_ = false;

@@ -134,10 +134,7 @@ bool SimulatedNode::is_recovered() const {
   if (!has_workers()) return false;
   for (const WorkerStatus& status : get_worker_statuses()) {
     for (const ReplicaStatus& replica : status.replicas) {
-      const VoteState& vote_state = get_disk().shards.at(replica.shard).vote_state;
-      if (replica.is_recovering || replica.is_unverified ||
-          vote_state.admitted_incarnation != get_disk().incarnations.get_current())
-        return false;
+      if (replica.is_recovering || replica.is_unverified) return false;
     }
   }
   return true;

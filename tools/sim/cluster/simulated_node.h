@@ -56,7 +56,7 @@ class SimulatedNode {
   bool is_running() const { return machine_->process != nullptr; }
   bool has_workers() const { return is_running() && !get_process()->get_workers().empty(); }
   bool is_accepting_sends() const { return has_workers() && !is_shutting_down_; }
-  // True if the workers run, and the disk shows that every replica is admitted and has reached its bound.
+  // True if the workers run, and their status shows that every replica is admitted and has reached its bound.
   bool is_recovered() const;
 
   // Empty unless has_workers().
