@@ -126,7 +126,7 @@ void add_archive_commands(CLI::App& app) {
                 "Also replay the log between bases, in TMPDIR, and compare the rows");
   CLI::App& prune = add_command("prune", "Delete what only old instants need", run_prune);
   add_duration_option(prune, "--keep", flags->keep_period,
-                      "Keep the instants of this last period, and the newest one")
+                      "Keep the instants of this period before the newest one")
       ->required();
 }
 

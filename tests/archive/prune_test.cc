@@ -60,7 +60,7 @@ TEST_F(PruneTest, KeepsTheNewestInstantHoweverOldItIs) {
 }
 
 TEST_F(PruneTest, DeletesATableOnlyAfterNoBaseHasNamedItForADay) {
-  prune_after(100h, 115h);
+  prune_after(100h, 15h);
   prune_after(123h, 1000h);
   EXPECT_TRUE(exists(get_table_file(1)));
   prune_after(124h, 1000h);
@@ -69,14 +69,32 @@ TEST_F(PruneTest, DeletesATableOnlyAfterNoBaseHasNamedItForADay) {
 }
 
 TEST_F(PruneTest, KeepsAnUnusedTableThatAnUploadHasWrittenAgain) {
-  prune_after(100h, 115h);
+  prune_after(100h, 15h);
   last_write_time(get_table_file(1), std::filesystem::file_time_type::clock::now() + 120h);
   prune_after(124h, 1000h);
   EXPECT_TRUE(exists(get_table_file(1)));
 }
 
+TEST_F(PruneTest, RestartsTheDayOfATableThatABaseHasNamedMeanwhile) {
+  prune_after(100h, 15h);
+  BaseObject base{{0, 15, get_clock(25h)}, "node", {.index = 15}};
+  base.manifest.runs[kItemFamily] = {{make_table(1)}};
+  base.manifest.samples[kItemFamily].resize(1);
+  archive.write_base(base);
+  prune_after(123h, 15h);
+  prune_after(146h, 15h);
+  EXPECT_TRUE(exists(get_table_file(1)));
+  prune_after(147h, 15h);
+  EXPECT_FALSE(exists(get_table_file(1)));
+}
+
+TEST_F(PruneTest, DeletesNoInstantBecauseOfAWrongDate) {
+  prune_after(10'000h, 40h);
+  EXPECT_THAT(archive.list_bases(0), SizeIs(3));
+}
+
 TEST_F(PruneTest, DeletesNoTableWhileABaseIsUnreadable) {
-  prune_after(100h, 115h);
+  prune_after(100h, 15h);
   archive.get_store().write_object(archive.list_bases(0).back().format_name(), "damaged");
   EXPECT_THROW(prune_after(200h, 1000h), std::runtime_error);
   EXPECT_THAT(archive.list_tables(), SizeIs(4));

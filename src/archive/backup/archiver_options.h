@@ -16,7 +16,7 @@ struct ArchiverOptions {
   // The time that one log object covers.
   Duration log_interval = std::chrono::seconds(5);
   Duration base_interval = std::chrono::hours(6);
-  // Every instant of this period before the present stays restorable.
+  // See PruneOptions.
   Duration keep_period = std::chrono::days(7);
 };
 

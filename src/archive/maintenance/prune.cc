@@ -1,6 +1,7 @@
 #include "archive/maintenance/prune.h"
 
 #include <set>
+#include <span>
 
 #include "archive/archive_error.h"
 #include "archive/backup/base_upload.h"
@@ -16,8 +17,9 @@ class Pruner {
   Pruner(Archive& archive, const PruneOptions& options) : archive_(archive), options_(options) {}
 
   PruneResult run_prune() {
-    remove_old_instants();
-    remove_unused_tables();
+    // The first review records that the tables of the old bases were in use until now.
+    review_tables(options_.now - Duration(1));
+    if (remove_old_instants()) review_tables(options_.now);
     std::vector<std::string> temporary_names;
     for (const ObjectInfo& object : archive_.get_store().list_objects(kTemporaryPrefix)) {
       if (is_past_grace_period(object.modification_time)) temporary_names.push_back(object.name);
@@ -39,14 +41,16 @@ class Pruner {
     result_.removed_object_count += names.size();
   }
 
-  void remove_old_instants() {
+  // Returns true if it has removed a base.
+  bool remove_old_instants() {
     const Catalog catalog = Catalog::from_archive(archive_);
     const std::vector<ClockInterval> intervals = catalog.list_restorable_intervals();
-    if (intervals.empty()) return;
-    const uint64_t cutoff_clock = std::max(options_.now - options_.keep_period, Duration(0)).count();
+    if (intervals.empty()) return false;
+    // The period ends at the newest instant, so that a wrong date on this machine deletes nothing.
+    const uint64_t cutoff_clock =
+        std::max(Duration(intervals.back().last_clock) - options_.keep_period, Duration(0)).count();
     const auto interval = std::ranges::lower_bound(intervals, cutoff_clock, {}, &ClockInterval::last_clock);
-    const uint64_t oldest_clock = interval == intervals.end() ? intervals.back().last_clock
-                                                              : std::max(cutoff_clock, interval->first_clock);
+    const uint64_t oldest_clock = std::max(cutoff_clock, interval->first_clock);
 
     std::vector<std::string> bases;
     std::vector<std::string> logs;
@@ -63,11 +67,11 @@ class Pruner {
     }
     std::vector<std::string> backups;
     for (const uint64_t clock : catalog.backup_clocks) {
-      if (clock <= max_base_clock && clock < cutoff_clock)
-        backups.push_back(format_clock_name(kBackupPrefix, clock));
+      if (clock <= max_base_clock) backups.push_back(format_clock_name(kBackupPrefix, clock));
     }
     // In this order, no remaining object depends on a deleted one.
     for (const auto* names : {&backups, &bases, &logs}) remove_objects(*names);
+    return !bases.empty();
   }
 
   std::vector<ObjectInfo> list_unused_tables() const {
@@ -86,18 +90,33 @@ class Pruner {
     return tables;
   }
 
-  // A table goes if a prune before the grace period has found it unused too, and nobody has written it since.
-  void remove_unused_tables() {
-    std::vector<std::string> expired_lists;
-    std::set<std::string> expired_tables;
-    for (const uint64_t clock : archive_.list_clocks(kUnusedPrefix)) {
-      if (!is_past_grace_period(Duration(clock))) break;
-      const std::string& name = expired_lists.emplace_back(format_clock_name(kUnusedPrefix, clock));
+  // Returns the tables that all these lists of unused tables name.
+  std::set<std::string> intersect_lists(std::span<const uint64_t> list_times) const {
+    std::optional<std::set<std::string>> intersection;
+    for (const uint64_t time : list_times) {
+      const std::string name = format_clock_name(kUnusedPrefix, time);
       std::vector<std::string> tables;
       if (!decode(archive_.read_payload(name), tables))
         throw_error("the archive's object {:?} is malformed", name);
-      expired_tables.insert(tables.begin(), tables.end());
+      if (intersection)
+        std::erase_if(tables, [&](const std::string& table) { return !intersection->contains(table); });
+      intersection.emplace(tables.begin(), tables.end());
     }
+    return intersection.value_or(std::set<std::string>());
+  }
+
+  // Deletes the tables that every review of a whole grace period has found unused, and that nobody has
+  // written in it. Lists the other unused ones under `time`.
+  void review_tables(Duration time) {
+    const std::vector<uint64_t> list_times = archive_.list_clocks(kUnusedPrefix);
+    std::vector<std::string> expired_lists;
+    for (const uint64_t list_time : list_times) {
+      if (is_past_grace_period(Duration(list_time)))
+        expired_lists.push_back(format_clock_name(kUnusedPrefix, list_time));
+    }
+    std::set<std::string> expired_tables;
+    if (!expired_lists.empty())
+      expired_tables = intersect_lists(std::span(list_times).subspan(expired_lists.size() - 1));
 
     std::vector<std::string> removed_tables;
     std::vector<std::string> kept_tables;
@@ -106,11 +125,11 @@ class Pruner {
           expired_tables.contains(table.name) && is_past_grace_period(table.modification_time);
       (is_expired ? removed_tables : kept_tables).push_back(table.name);
     }
-    if (!kept_tables.empty())
-      archive_.write_payload(format_clock_name(kUnusedPrefix, options_.now.count()), encode(kept_tables));
+    if (!kept_tables.empty() || !list_times.empty())
+      archive_.write_payload(format_clock_name(kUnusedPrefix, time.count()), encode(kept_tables));
     result_.unused_table_count = kept_tables.size();
     remove_objects(removed_tables);
-    remove_objects(expired_lists);
+    for (const std::string& name : expired_lists) archive_.get_store().remove_object(name);
   }
 
   Archive& archive_;

@@ -9,6 +9,7 @@
 namespace tideline::archive {
 
 struct PruneOptions {
+  // Every instant of this period before the newest one stays restorable.
   Duration keep_period{0};
   // Since the Unix epoch.
   Duration now = read_wall_clock();
@@ -23,8 +24,7 @@ struct PruneResult {
   size_t unused_table_count = 0;
 };
 
-// The newest restorable instant stays, however old it is. It is safe beside archivers and other prunes, and
-// may be interrupted.
+// It is safe beside archivers and other prunes, and may be interrupted.
 PruneResult prune_archive(Archive& archive, const PruneOptions& options);
 
 }  // namespace tideline::archive
