@@ -1,5 +1,7 @@
 // The commands that write an archive: `tideline backup` and `archiver`.
 #include <absl/synchronization/mutex.h>
+#include <spdlog/sinks/stdout_sinks.h>
+#include <spdlog/spdlog.h>
 
 #include <csignal>
 
@@ -37,6 +39,8 @@ archive::ReplicaClient make_replica_client(const ConnectionFlags& flags) {
 }
 
 void run_backup(const BackupFlags& flags) {
+  spdlog::set_default_logger(spdlog::stderr_logger_mt("tideline"));
+  spdlog::set_pattern("%n: %v");
   archive::ReplicaClient client = make_replica_client(flags.connection);
   archive::Archive archive(flags.archive.resolve_location(), client.get_config().cluster_id,
                            client.get_topology());

@@ -75,7 +75,7 @@ void ReplicaExporter::release_checkpoints(std::chrono::milliseconds timeout) {
   const std::lock_guard lock(mutex_);
   for (auto& [shard, pins] : pins_) {
     std::erase_if(pins, [&](const Pin& pin) {
-      return context_.is_disk_space_low || now - pin.last_read_time > timeout;
+      return context_.is_disk_space_low || now - pin.last_read_time >= timeout;
     });
   }
 }

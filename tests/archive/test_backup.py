@@ -145,6 +145,27 @@ def test_reports_a_gap_after_the_nodes_have_truncated_their_logs(tmp_path):
         assert sorted(cluster.run_command("export").splitlines()[:-1]) == rows
 
 
+def test_writes_a_base_only_after_its_tables_and_replaces_incomplete_ones(tmp_path):
+    url = tmp_path / "archive"
+    with run_cluster(tmp_path, *CLUSTER_OPTIONS, shard_count=1) as cluster:
+        cluster.run_command("put", "a", "name", "Alice")
+        url.mkdir()
+        (url / "table").symlink_to("missing")
+        cluster.run_command("backup", "--to", url, expected_status=1)
+        assert not (url / "base").exists()
+        (url / "table").unlink()
+        cluster.run_command("backup", "--to", url)
+        first_table, second_table = (url / "table").iterdir()
+        first_table.unlink()
+        second_table.write_bytes(second_table.read_bytes()[:-1])
+        cluster.run_command("backup", "--to", url)
+        run_tideline("archive", "verify", url)
+        cluster.run_command("cluster", "down", "--force")
+        assert "no replica serves" in cluster.run_command(
+            "backup", "--to", url, "--timeout=1s", expected_status=1
+        )
+
+
 def test_refuses_a_cluster_that_was_created_again_with_the_same_id(tmp_path):
     url = tmp_path / "archive"
     with run_cluster(tmp_path, *CLUSTER_OPTIONS) as cluster:

@@ -67,6 +67,11 @@ def test_refuses_an_object_under_another_name(url, key_option):
     assert 'it was written as "base/0001/' in get_restore_error(url, key_option)
 
 
+def test_refuses_an_object_of_another_cluster(url, key_option, tmp_path_factory):
+    shutil.copy(write_archive(tmp_path_factory.mktemp("other")) / "cluster", url)
+    assert "belongs to cluster" in get_restore_error(url, key_option)
+
+
 def test_refuses_a_wrong_or_missing_key(url, key_option, tmp_path):
     assert "pass its key" in get_restore_error(url)
     (tmp_path / "key").write_text(KEY[::-1])

@@ -13,14 +13,19 @@ namespace tideline::archive {
 namespace {
 
 constexpr Duration kRetryDelay = std::chrono::milliseconds(500);
+constexpr Duration kMaxRetryDelay = std::chrono::seconds(30);
 constexpr Duration kWarningInterval = std::chrono::seconds(10);
 constexpr Duration kDrainTimeout = std::chrono::seconds(5);
 constexpr Duration kMinPruneInterval = std::chrono::seconds(1);
 
-// Returns a task that retries `task` after an exception, and logs one of those per kWarningInterval.
-TaskLoop::Task retry_failures(const std::string& activity, const TaskLoop::Task& task) {
+// Returns a loop that retries `task` after an exception, with a delay that doubles up to `max_retry_delay`.
+// It logs one failure per kWarningInterval.
+TaskLoop start_loop(const std::string& activity, size_t task_count, size_t thread_count,
+                    Duration max_retry_delay, const TaskLoop::Task& task) {
   const auto next_warning_time = std::make_shared<std::atomic<Time>>();
-  return [=](size_t index, const std::stop_token& stop_token) {
+  const auto retry_delays = std::make_shared<std::vector<Duration>>(task_count);
+  const auto run_task = [=](size_t index, const std::stop_token& stop_token) {
+    const Duration previous_delay = std::exchange((*retry_delays)[index], Duration(0));
     try {
       return task(index, stop_token);
     } catch (const std::runtime_error& error) {
@@ -29,9 +34,10 @@ TaskLoop::Task retry_failures(const std::string& activity, const TaskLoop::Task&
       if (!stop_token.stop_requested() && now >= due_time &&
           next_warning_time->compare_exchange_strong(due_time, now + kWarningInterval))
         spdlog::warn("cannot {}, and will retry: {}", activity, error.what());
-      return kRetryDelay;
+      return (*retry_delays)[index] = std::max(std::min(2 * previous_delay, max_retry_delay), kRetryDelay);
     }
   };
+  return {task_count, thread_count, run_task};
 }
 
 // Archives every transaction that is confirmed by now, as far as the cluster still answers.
@@ -76,13 +82,17 @@ void run_archiver(ReplicaClient& client, Archive& archive, const ArchiverOptions
     return std::max(options.base_interval, kMinPruneInterval);
   };
   {
-    const TaskLoop spool_loop(shards.size(), kRequestThreadCount, retry_failures("copy the log", spool_log));
-    const TaskLoop upload_loop(shards.size(), kRequestThreadCount,
-                               retry_failures("upload the log", upload_log));
-    const TaskLoop base_loop(shards.size(), kTableThreadCount, retry_failures("upload a base", renew_base));
+    const TaskLoop spool_loop =
+        start_loop("copy the log", shards.size(), kRequestThreadCount, kRetryDelay, spool_log);
+    const TaskLoop upload_loop =
+        start_loop("upload the log", shards.size(), kRequestThreadCount, kRetryDelay, upload_log);
+    const Duration max_retry_delay = std::min(options.base_interval, kMaxRetryDelay);
+    const TaskLoop base_loop =
+        start_loop("upload a base", shards.size(), kTableThreadCount, max_retry_delay, renew_base);
     // A prune lists the whole archive, so only the archivers of one shard do it.
     const size_t prune_task_count = !shards.empty() && shards.front().get_shard() == 0 ? 1 : 0;
-    const TaskLoop prune_loop(prune_task_count, 1, retry_failures("prune", prune_objects));
+    const TaskLoop prune_loop =
+        start_loop("prune", prune_task_count, 1, options.base_interval, prune_objects);
     wait_for_stop();
   }
   drain_logs(client, shards);

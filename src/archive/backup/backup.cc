@@ -1,5 +1,7 @@
 #include "archive/backup/backup.h"
 
+#include <spdlog/spdlog.h>
+
 #include <deque>
 
 #include "archive/archive_error.h"
@@ -15,6 +17,7 @@ namespace tideline::archive {
 namespace {
 
 constexpr Duration kRetryDelay = std::chrono::milliseconds(50);
+constexpr Duration kWarningDelay = std::chrono::seconds(2);
 // Nothing is restorable before the end, so the objects may be long.
 constexpr Duration kLogInterval = std::chrono::minutes(1);
 
@@ -45,15 +48,18 @@ class Backup {
   };
 
   template <typename Function>
-  std::invoke_result_t<Function> retry_while_unavailable(const Function& function) const {
-    std::optional<Time> deadline;
+  std::invoke_result_t<Function> retry_while_unavailable(const Function& function) {
+    std::optional<Time> failure_time;
     while (true) {
       try {
         return function();
       } catch (const UnavailableError& error) {
-        deadline = deadline.value_or(read_monotonic_clock() + timeout_);
-        if (read_monotonic_clock() >= *deadline)
+        failure_time = failure_time.value_or(read_monotonic_clock());
+        const Duration elapsed_time = read_monotonic_clock() - *failure_time;
+        if (elapsed_time >= timeout_)
           throw_error("timeout after {}: {}", format_duration(timeout_), error.what());
+        if (elapsed_time >= kWarningDelay && !has_warned_.exchange(true))
+          spdlog::warn("waiting for up to {}: {}", format_duration(timeout_), error.what());
       }
       std::this_thread::sleep_for(kRetryDelay);
     }
@@ -115,6 +121,7 @@ class Backup {
   Archive& archive_;
   const Duration timeout_;
   std::deque<ShardState> shards_;
+  std::atomic<bool> has_warned_ = false;
 };
 
 }  // namespace

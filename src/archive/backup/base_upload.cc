@@ -73,10 +73,9 @@ class BaseUpload {
 
   // A recent table without a base is that of an interrupted upload. A prune may be deleting an older one.
   bool is_reusable(const TableInfo& table) const {
-    const std::optional<ObjectInfo> object = archive_.get_store().find_object(format_table_name(table));
-    return object && object->size > table.size &&
-           (previous_tables_.contains(object->name) ||
-            read_wall_clock() - object->modification_time < kTableGracePeriod / 4);
+    const std::optional<ObjectInfo> object = archive_.find_table(table);
+    return object && (previous_tables_.contains(object->name) ||
+                      read_wall_clock() - object->modification_time < kTableGracePeriod / 4);
   }
 
   std::string read_table_part(const TableInfo& table, uint64_t offset) {

@@ -69,10 +69,7 @@ void LogCopier::reposition_cursor() {
   const bool is_archived = archived_end.has_value();
   cursor_ = is_archived ? *std::move(archived_end) : source_.read_current_state();
   open_log_.follows_gap = !is_archived;
-  if (!is_archived && index > 0) {
-    spdlog::warn("shard {} has a gap in the archive, because its replicas no longer have epoch {}",
-                 source_.get_shard(), index + 1);
-  }
+  if (!is_archived && index > 0) gap_index_ = index + 1;
 }
 
 std::optional<LogCursor> LogCopier::read_archived_end(EpochIndex index) const {

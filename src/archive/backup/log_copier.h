@@ -28,6 +28,8 @@ class LogCopier {
   void flush_epochs();
 
   EpochIndex get_applied_index() const { return source_.get_applied_index(); }
+  // Returns the first epoch of a gap that has arisen since the last call.
+  std::optional<EpochIndex> take_gap_index() { return std::exchange(gap_index_, std::nullopt); }
   // Covers the epochs that have been read.
   uint64_t compute_resolved_clock() const { return cursor_ ? cursor_->compute_resolved_clock() : 0; }
 
@@ -46,6 +48,7 @@ class LogCopier {
   LogObject open_log_;
   size_t open_bytes_ = 0;
   Time flush_time_;
+  std::optional<EpochIndex> gap_index_;
 };
 
 }  // namespace tideline::archive

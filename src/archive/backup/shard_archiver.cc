@@ -49,6 +49,13 @@ Duration ShardArchiver::compute_standby_delay() const {
   return rank * kStandbyIntervalCount * options_.log_interval;
 }
 
+Duration ShardArchiver::spool_log() {
+  if (const std::optional<EpochIndex> index = copier_.take_gap_index())
+    spdlog::warn("shard {} has a gap in the archive, because its replicas no longer have epoch {}", shard_,
+                 *index);
+  return copier_.copy_epochs();
+}
+
 Duration ShardArchiver::upload_log() {
   const std::optional<Spool::Entry> entry = spool_.find_oldest_log(shard_);
   if (!entry || read_monotonic_clock() < entry->creation_time + standby_delay_) return kIdleDelay;

@@ -33,7 +33,7 @@ class ShardArchiver {
   ShardId get_shard() const { return shard_; }
 
   // Copies epochs from the replicas to the spool.
-  Duration spool_log() { return copier_.copy_epochs(); }
+  Duration spool_log();
   // Moves an object from the spool to the archive, unless another archiver has written its epochs in time.
   Duration upload_log();
   // Uploads a base if one is due.

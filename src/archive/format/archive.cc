@@ -138,6 +138,13 @@ std::vector<ObjectInfo> Archive::list_tables() const {
   return tables;
 }
 
+std::optional<ObjectInfo> Archive::find_table(const TableInfo& table) const {
+  const std::string name = format_table_name(table);
+  const std::optional<ObjectInfo> object = store_->find_object(name);
+  const size_t trailer_size = seal_object(name, {cluster_id_, ""}, location_.key).size();
+  return object && object->size == table.size + trailer_size ? object : std::nullopt;
+}
+
 std::string Archive::read_table(const TableInfo& table) const {
   std::string bytes = read_payload(format_table_name(table));
   check_payload(bytes.size() == table.size && extend_crc64(0, bytes) == table.checksum,

@@ -44,6 +44,8 @@ class Archive {
   void write_base(const BaseObject& base);
 
   std::vector<ObjectInfo> list_tables() const;
+  // Returns none unless the table's object exists and has the right size.
+  std::optional<ObjectInfo> find_table(const TableInfo& table) const;
   std::string read_table(const TableInfo& table) const;
 
   // `prefix` is kBackupPrefix or kUnusedPrefix. The result is ascending.

@@ -11,6 +11,12 @@ namespace {
 constexpr size_t kMemoryBudgetBytes = size_t{512} << 20;
 constexpr Duration kBacklogPollInterval = std::chrono::milliseconds(20);
 
+// A pool takes megabytes, and thousands of stores may be open, so they share one.
+BlockPool& get_block_pool() {
+  static BlockPool pool(/*max_reserved_bytes=*/0);
+  return pool;
+}
+
 }  // namespace
 
 RowKey decode_stored_key(Tree tree, std::string_view stored_key) {
@@ -54,8 +60,8 @@ OfflineStore::OfflineStore(const Path& directory, const FileOwner& owner, const 
 
 std::unique_ptr<WriteBuffer> OfflineStore::replace_buffer() {
   if (buffer_ != nullptr) buffer_->close_buffer();
-  return std::exchange(buffer_, std::make_unique<WriteBuffer>(
-                                    context_.block_pool, context_.checkpoint_scheduler, scheduler_member_));
+  return std::exchange(buffer_, std::make_unique<WriteBuffer>(get_block_pool(), context_.checkpoint_scheduler,
+                                                              scheduler_member_));
 }
 
 void OfflineStore::write_row(const RowKey& key, const Value& value) {
