@@ -4,7 +4,7 @@ install(TARGETS tideline RUNTIME DESTINATION bin)
 install(FILES ../README.md ../CHANGELOG.md DESTINATION ${documentation_directory})
 install(DIRECTORY ../docs DESTINATION ${documentation_directory})
 install(DIRECTORY ../proto/tideline DESTINATION share/tideline/proto)
-install(FILES tideline@.service DESTINATION lib/systemd/system)
+install(FILES tideline@.service tideline-archiver@.service DESTINATION lib/systemd/system)
 install(FILES 60-tideline.conf DESTINATION lib/sysctl.d)
 
 set(sample_config ${CMAKE_CURRENT_BINARY_DIR}/cluster.toml)
