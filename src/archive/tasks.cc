@@ -32,23 +32,26 @@ TaskLoop::TaskLoop(size_t task_count, size_t thread_count, Task task) : task_(st
 
 TaskLoop::~TaskLoop() { stop_source_.request_stop(); }
 
-void TaskLoop::run_thread() {
-  const std::stop_token stop_token = stop_source_.get_token();
+std::optional<size_t> TaskLoop::take_due_task(const std::stop_token& stop_token) {
+  const std::lock_guard timer_lock(timer_mutex_);
   std::unique_lock lock(mutex_);
   // There are at least as many tasks as threads, so an idle thread never finds the schedule empty.
   while (!stop_token.stop_requested()) {
     const Time due_time = schedule_.begin()->first;
-    if (due_time > read_monotonic_clock()) {
-      schedule_changed_.wait_until(lock, stop_token, due_time,
-                                   [&] { return schedule_.begin()->first < due_time; });
-      continue;
-    }
-    const size_t index = schedule_.extract(schedule_.begin()).value().second;
-    lock.unlock();
-    const Duration delay = task_(index, stop_token);
-    lock.lock();
-    schedule_.emplace(read_monotonic_clock() + delay, index);
-    schedule_changed_.notify_one();
+    if (due_time <= read_monotonic_clock()) return schedule_.extract(schedule_.begin()).value().second;
+    schedule_changed_.wait_until(lock, stop_token, due_time,
+                                 [&] { return schedule_.begin()->first < due_time; });
+  }
+  return std::nullopt;
+}
+
+void TaskLoop::run_thread() {
+  const std::stop_token stop_token = stop_source_.get_token();
+  while (const std::optional<size_t> index = take_due_task(stop_token)) {
+    const Duration delay = task_(*index, stop_token);
+    const std::lock_guard lock(mutex_);
+    const auto entry = schedule_.emplace(read_monotonic_clock() + delay, *index).first;
+    if (entry == schedule_.begin()) schedule_changed_.notify_one();
   }
 }
 

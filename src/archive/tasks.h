@@ -4,6 +4,7 @@
 #include <condition_variable>
 #include <functional>
 #include <mutex>
+#include <optional>
 #include <set>
 #include <thread>
 #include <vector>
@@ -31,9 +32,13 @@ class TaskLoop {
   ~TaskLoop();
 
  private:
+  // Returns none after a stop.
+  std::optional<size_t> take_due_task(const std::stop_token& stop_token);
   void run_thread();
 
   const Task task_;
+  // Only its holder waits for the schedule, so that a due task does not wake every thread.
+  std::mutex timer_mutex_;
   std::mutex mutex_;
   std::condition_variable_any schedule_changed_;
   // The next run of each task that is not running.
