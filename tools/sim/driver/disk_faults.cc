@@ -9,7 +9,7 @@ DiskFaults::DiskFaults(SimulatedCluster& cluster) : cluster_(cluster) {
                       "node {} exited: {}", node, reason);
     cluster_.get_environment().scheduler.schedule_task(Duration(0), [this, node] {
       destroy_other_machine(node);
-      wipe_disk(node);
+      if (wipe_disk(node)) cluster_.get_node(node).start_process();
     });
   };
 }
