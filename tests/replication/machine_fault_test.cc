@@ -114,6 +114,18 @@ TEST_F(MachineFault, RebootedCopyIsAdmittedByTheBoundOfACopyWithoutALinkToTheLea
   EXPECT_GT(disk.vote_state.min_log_end, disk.log_end);
 }
 
+// Without the membership of their checkpoints, the two would need the third copy.
+TEST_F(MachineFault, TwoCopiesElectALeaderAfterARestartFromTheirCheckpoints) {
+  const EpochIndex admitted_index = get_leader_status(kVirginia).last_index;
+  for (const NodeId node : {kVirginia, kOregon}) {
+    wait_until(
+        [&] { return get_node(node).get_disk().shards.at(kVirginia).checkpoint.index > admitted_index; });
+  }
+  for (const NodeId node : {kVirginia, kOregon, kFrankfurt}) get_node(node).crash_process();
+  for (const NodeId node : {kVirginia, kOregon}) get_node(node).start_process();
+  commit_deposit();
+}
+
 TEST_F(MachineFault, PowerLossNeedsNoOperatorIfTheLongestLogLosesItsEpochs) {
   block_replication(kVirginia);
   run_sends(20, 5ms, [&](int) { return submit_transaction(kVirginia, {make_add(virginia_wallet_, 1)}); });

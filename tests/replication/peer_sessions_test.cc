@@ -1,0 +1,48 @@
+#include "protocol/session/peer_sessions.h"
+
+#include <gmock/gmock.h>
+
+namespace tideline {
+namespace {
+
+Time make_time(int seconds) { return Time(std::chrono::seconds(seconds)); }
+
+TEST(PeerChannel, ReplacedProcessIsChosenAgainOnlyByAReplyAndRepeatsNoFrame) {
+  PeerChannel channel;
+  channel.record_frame(1, make_time(1));
+  EXPECT_TRUE(channel.accept_frame(1, {.sequence = 5}));
+  channel.record_frame(2, make_time(3));
+  EXPECT_TRUE(channel.accept_frame(2, {.sequence = 1}));
+
+  channel.record_frame(1, make_time(4));
+  channel.record_reply(1, /*sent_at=*/make_time(2), make_time(4));
+  EXPECT_FALSE(channel.accept_frame(1, {.sequence = 6}));
+  EXPECT_EQ(channel.make_header(Lane::kReplication).receiver, 2);
+
+  channel.record_reply(1, /*sent_at=*/make_time(4), make_time(5));
+  EXPECT_FALSE(channel.accept_frame(1, {.sequence = 5}));
+  EXPECT_TRUE(channel.accept_frame(1, {.sequence = 6}));
+  EXPECT_EQ(channel.make_header(Lane::kReplication).receiver, 1);
+}
+
+class IdleSessionHost : public SessionHost {
+  void send_frame(NodeId /*receiver*/, std::string /*frame*/) override {}
+  void start_workers() override {}
+  void update_links(std::span<const LinkState> /*links*/, const ClusterClock& /*clock*/) override {}
+  uint64_t get_wall_clock() const override { return 0; }
+};
+
+TEST(PeerSessions, DeliversAFrameOnlyToTheProcessThatItAddresses) {
+  const Topology topology{.sites = {{"a"}, {"b"}}, .nodes = {{"a-1", 0}, {"b-1", 1}}};
+  IdleSessionHost host;
+  PeerSessions sessions({.topology = &topology, .node = 0, .process = 7}, host, make_time(1));
+  sessions.run_timers(make_time(5));
+  for (const ProcessId receiver : {6, 7}) {
+    const std::string frame =
+        encode(FrameKind::kData, ProcessId{9}, DataHeader{receiver, Lane::kReplication, 1}) + "packet";
+    EXPECT_EQ(sessions.receive_frame(1, frame, make_time(5)), receiver == 7 ? "packet" : "");
+  }
+}
+
+}  // namespace
+}  // namespace tideline
