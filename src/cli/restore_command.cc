@@ -88,6 +88,7 @@ void add_restore_command(CLI::App& app) {
       ->excludes(config);
   const size_t first_local_option = command.get_options().size();
   add_local_cluster_options(command, flags->local_options);
+  command.get_option("--shards")->description("Shard count (default: that of the archive)");
   const std::vector<CLI::Option*> options = command.get_options();
   for (size_t index = first_local_option; index < options.size(); ++index)
     options[index]->group("With --dir")->needs("--dir");

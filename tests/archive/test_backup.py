@@ -1,5 +1,6 @@
 """`tideline backup` and `restore` with real local clusters."""
 
+import os
 import re
 import shutil
 
@@ -143,6 +144,19 @@ def test_reports_a_gap_after_the_nodes_have_truncated_their_logs(tmp_path):
     run_tideline("archive", "verify", "--deep", url)
     with run_restored_cluster(tmp_path, url) as cluster:
         assert sorted(cluster.run_command("export").splitlines()[:-1]) == rows
+
+
+def test_does_not_start_at_an_isolated_replica_that_is_behind_the_logs_of_the_others(tmp_path):
+    url = tmp_path / "archive"
+    with run_cluster(tmp_path, "--log-retention", "1MiB", *CLUSTER_OPTIONS, shard_count=1) as cluster:
+        cluster.run_command("cluster", "fault", "isolate", "oregon")
+        with connect_client(cluster) as client:
+            for number in range(100):
+                client.execute(Transaction().put("a", str(number), os.urandom(60_000))).require_commit()
+            rows = read_snapshot(client)[1]
+        cluster.run_command("backup", "--to", url, "--timeout=20s")
+    with run_restored_cluster(tmp_path, url, shard_count=1) as cluster, connect_client(cluster) as client:
+        assert read_snapshot(client)[1] == rows
 
 
 def test_writes_a_base_only_after_its_tables_and_replaces_incomplete_ones(tmp_path):

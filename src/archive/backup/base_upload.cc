@@ -121,11 +121,8 @@ std::vector<NodeId> order_base_sources(const ReplicaClient& client, ShardId shar
 }
 
 BaseName upload_base(ReplicaClient& client, Archive& archive, const BaseRequest& request) {
-  std::vector<NodeId> nodes = request.nodes;
-  std::stable_partition(nodes.begin(), nodes.end(),
-                        [&](NodeId node) { return !client.is_unresponsive(node); });
   std::vector<std::string> causes;
-  for (const NodeId node : nodes) {
+  for (const NodeId node : client.put_unresponsive_last(request.nodes)) {
     try {
       return BaseUpload(client, archive, request, node).upload_checkpoint();
     } catch (const UnavailableError& error) {

@@ -86,6 +86,11 @@ std::vector<NodeId> ReplicaClient::list_replicas(ShardId shard) const {
 
 bool ReplicaClient::is_unresponsive(NodeId node) const { return connections_[node]->is_unresponsive(); }
 
+std::vector<NodeId> ReplicaClient::put_unresponsive_last(std::vector<NodeId> nodes) const {
+  std::stable_partition(nodes.begin(), nodes.end(), [this](NodeId node) { return !is_unresponsive(node); });
+  return nodes;
+}
+
 absl::StatusOr<EpochBatch> ReplicaClient::read_epochs(NodeId node, ShardId shard,
                                                       const std::optional<EpochIdentity>& after) {
   v1::ReadEpochsRequest request;

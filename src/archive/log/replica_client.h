@@ -30,6 +30,7 @@ class ReplicaClient {
   std::vector<NodeId> list_replicas(ShardId shard) const;
   // True if a call to `node` has timed out recently.
   bool is_unresponsive(NodeId node) const;
+  std::vector<NodeId> put_unresponsive_last(std::vector<NodeId> nodes) const;
 
   absl::StatusOr<EpochBatch> read_epochs(NodeId node, ShardId shard,
                                          const std::optional<EpochIdentity>& after);

@@ -7,14 +7,27 @@
 namespace tideline::archive {
 
 LogCursor ReplicaSource::read_current_state() {
-  const EpochBatch batch = read_batch(std::nullopt);
-  return {batch.applied_index, batch.metadata};
+  // A replica that is cut off may be behind the start of the other logs, so the newest state counts.
+  EpochBatch newest;
+  std::vector<std::string> causes;
+  for (const NodeId node : client_.put_unresponsive_last(nodes_)) {
+    if (newest.applied_index > 0 && client_.is_unresponsive(node)) break;
+    absl::StatusOr<EpochBatch> batch = client_.read_epochs(node, shard_, std::nullopt);
+    if (!batch.ok()) causes.emplace_back(batch.status().message());
+    if (batch.ok() && batch->applied_index > newest.applied_index) newest = *std::move(batch);
+  }
+  if (newest.applied_index == 0) throw_unavailable(causes);
+  applied_index_ = std::max(applied_index_, newest.applied_index);
+  return {newest.applied_index, newest.metadata};
 }
 
-EpochBatch ReplicaSource::read_batch(const std::optional<EpochIdentity>& after) {
-  std::vector<NodeId> nodes = nodes_;
-  std::stable_partition(nodes.begin(), nodes.end(),
-                        [&](NodeId node) { return !client_.is_unresponsive(node); });
+void ReplicaSource::throw_unavailable(const std::vector<std::string>& causes) const {
+  throw_error<UnavailableError>("no replica serves the log of shard {} ({})", shard_,
+                                fmt::join(causes, "; "));
+}
+
+std::vector<Epoch> ReplicaSource::read_epochs(const EpochIdentity& after) {
+  const std::vector<NodeId> nodes = client_.put_unresponsive_last(nodes_);
   bool is_at_end = false;
   std::vector<std::string> causes;
   std::map<absl::StatusCode, size_t> error_counts;
@@ -28,7 +41,7 @@ EpochBatch ReplicaSource::read_batch(const std::optional<EpochIdentity>& after) 
       continue;
     }
     applied_index_ = std::max(applied_index_, batch->applied_index);
-    if (!after || !batch->epochs.empty()) return *std::move(batch);
+    if (!batch->epochs.empty()) return std::move(batch->epochs);
     // This replica may be cut off from the others.
     is_at_end = true;
   }
@@ -40,7 +53,7 @@ EpochBatch ReplicaSource::read_batch(const std::optional<EpochIdentity>& after) 
         "the cluster was created again or set back since the archive was written, so it needs a new archive "
         "({})",
         cause);
-  if (!is_at_end) throw_error<UnavailableError>("no replica serves the log of shard {} ({})", shard_, cause);
+  if (!is_at_end) throw_unavailable(causes);
   return {};
 }
 

@@ -18,10 +18,10 @@ class ReplicaSource final : public EpochSource {
   EpochIndex get_applied_index() const { return applied_index_; }
   // Returns a cursor at the last applied epoch.
   LogCursor read_current_state();
-  std::vector<Epoch> read_epochs(const EpochIdentity& after) override { return read_batch(after).epochs; }
+  std::vector<Epoch> read_epochs(const EpochIdentity& after) override;
 
  private:
-  EpochBatch read_batch(const std::optional<EpochIdentity>& after);
+  [[noreturn]] void throw_unavailable(const std::vector<std::string>& causes) const;
 
   ReplicaClient& client_;
   const ShardId shard_;
