@@ -8,6 +8,8 @@
 #include <cmath>
 #include <map>
 
+#include "admin/node_versions.h"
+
 namespace tideline {
 namespace {
 
@@ -158,7 +160,7 @@ bool ClusterStatus::has_answer() const {
 }
 
 std::vector<std::string> ClusterStatus::list_problems() const {
-  std::vector<std::string> problems;
+  std::vector<std::string> problems = list_incompatibilities(nodes);
   for (const NodeReport& node : nodes) {
     const std::string problem = describe_node_problem(node);
     if (!problem.empty()) problems.push_back(fmt::format("node {} {}", node.name, problem));

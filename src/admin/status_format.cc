@@ -7,6 +7,8 @@
 #include <algorithm>
 #include <nlohmann/json.hpp>
 
+#include "admin/node_versions.h"
+
 namespace tideline {
 namespace {
 
@@ -64,6 +66,8 @@ Row make_node_row(const NodeReport& node) {
   for (const uint64_t byte_count : {node.status->resident_memory_bytes(), node.status->disk_used_bytes()}) {
     row.push_back(fmt::format("{:.0f}", static_cast<double>(byte_count) / kBytesPerMebibyte));
   }
+  row.push_back(node.status->version());
+  row.push_back(format_cluster_versions(*node.status));
   return row;
 }
 
@@ -119,6 +123,11 @@ Json make_node_json(const NodeReport& node) {
   }
   const v1::NodeStatus& status = *node.status;
   json["version"] = status.version();
+  json["cluster_versions"] = status.cluster_version() == 0
+                                 ? Json()
+                                 : Json{{"active", status.cluster_version()},
+                                        {"oldest", status.oldest_cluster_version()},
+                                        {"newest", status.newest_cluster_version()}};
   json["outage"] = status.outage() == v1::NodeStatus::NO_OUTAGE
                        ? Json()
                        : Json(absl::AsciiStrToLower(v1::NodeStatus::Outage_Name(status.outage())));
@@ -174,7 +183,8 @@ Json make_shard_json(const ShardReport& shard) {
 
 std::string format_status_table(const ClusterStatus& status, bool lists_all_shards) {
   std::vector<Row> node_rows = {{"SITE", "NODE", "ADDRESS", "STATE", "LEADS", "LAG_MS", "UNCONFIRMED",
-                                 "COMMITS", "ROLLBACKS", "RAM_MIB", "DISK_MIB"}};
+                                 "COMMITS", "ROLLBACKS", "RAM_MIB", "DISK_MIB", "RELEASE",
+                                 "CLUSTER_VERSIONS"}};
   for (const NodeReport& node : status.nodes) node_rows.push_back(make_node_row(node));
   std::vector<Row> shard_rows = {
       {"SHARD", "LEADER", "PREFERRED", "TERM", "DURABLE", "LAG_MS", "UNCONFIRMED", "UNDECIDED", "WAITERS"}};

@@ -67,5 +67,20 @@ TEST_F(ClusterVersionTest, UpgradeDowngradeAndSwitchConfirmEachRequestOnce) {
   }
 }
 
+TEST_F(ClusterVersionTest, StatusNamesTheVersionsOfARefusedPeer) {
+  cluster_.start_node(0, kFinalizedNextRelease);
+  cluster_.start_node(1, kCurrentRelease);
+  v1::NodeStatus status;
+  ASSERT_TRUE(wait_until([&] {
+    status = cluster_.get_status(0);
+    return !status.links(0).refusal_cause().empty();
+  }));
+  EXPECT_THAT(status.links(0).refusal_cause(),
+              testing::StartsWith("b-1 uses cluster version " + std::to_string(kCurrentVersion)));
+  EXPECT_EQ(status.oldest_cluster_version(), kCurrentVersion);
+  EXPECT_EQ(status.cluster_version(), kNextVersion);
+  EXPECT_EQ(status.newest_cluster_version(), kNextVersion);
+}
+
 }  // namespace
 }  // namespace tideline

@@ -97,6 +97,7 @@ void add_links(const NodeRuntime& runtime, v1::NodeStatus& status) {
     v1::LinkStatus& link = *status.add_links();
     link.set_node_name(topology.nodes[node].name);
     link.set_is_connected(links[node].is_connected);
+    if (!links[node].is_connected) link.set_refusal_cause(statistics[node].refusal_cause);
     link.set_round_trip_us(links[node].round_trip.count());
     link.set_sent_bytes(statistics[node].sent_bytes);
   }
@@ -161,6 +162,10 @@ absl::StatusOr<v1::NodeStatus> collect_node_status(const NodeMonitor& monitor, D
   status.set_node_name(node.name);
   status.set_site(runtime.get_config().sites[node.site].name);
   status.set_version(TIDELINE_VERSION);
+  const ClusterVersions& versions = runtime.get_options().versions;
+  status.set_cluster_version(versions.active);
+  status.set_oldest_cluster_version(versions.oldest);
+  status.set_newest_cluster_version(versions.newest);
   status.set_state(convert_state(runtime.get_state()));
   status.set_start_count(runtime.get_start_count());
   status.set_uptime_us(runtime.get_uptime().count());
