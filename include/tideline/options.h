@@ -49,6 +49,9 @@ struct ClientOptions {
   std::string cluster_id;
   // If no endpoint accepts a connection, requests go to other nodes that the cluster has named, at any site.
   bool discover_nodes = true;
+  // Above 1, requests rotate unbatched over this many connections, which open gradually. That loads a node
+  // like a fleet of small clients, as a load test needs. One connection costs the least CPU time.
+  size_t connections_per_node = 1;
 };
 
 // A snapshot read sees the confirmed transactions up to one point of the serial order. It may have only gets,

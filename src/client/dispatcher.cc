@@ -6,6 +6,7 @@
 #include <stdexcept>
 
 #include "base/prefetch.h"
+#include "rpc/empty_polls.h"
 
 namespace tideline::client {
 namespace {
@@ -14,9 +15,6 @@ namespace {
 constexpr auto kMaxEventHandlingTime = std::chrono::milliseconds(4);
 // A wait in the completion queue can end this late, because gRPC rounds its deadline up twice.
 constexpr auto kMaxWaitError = std::chrono::milliseconds(2);
-
-// A poll with a past deadline does not look at the socket if an operation has completed since the last poll.
-constexpr int kMaxEmptyPollCount = 3;
 
 // During the shutdown, callbacks may submit one request for each unfinished one, and this many more.
 constexpr size_t kShutdownSubmissionCount = 1000;
@@ -35,6 +33,7 @@ gpr_timespec convert_deadline(Clock::time_point deadline) {
 Dispatcher::Dispatcher(const ClientOptions& options)
     : default_timeout_(options.timeout),
       batch_interval_(options.batch_interval),
+      empty_poll_limit_(rpc::compute_empty_poll_limit(options.connections_per_node, /*queue_count=*/1)),
       pool_(options.max_pending_requests, options.max_pending_bytes,
             [this] {
               if (!is_wake_pending_.exchange(true))
@@ -44,6 +43,7 @@ Dispatcher::Dispatcher(const ClientOptions& options)
   if (options.max_pending_requests == 0 || options.max_pending_bytes == 0) {
     throw std::invalid_argument("max_pending_requests and max_pending_bytes must be positive");
   }
+  if (options.connections_per_node == 0) throw std::invalid_argument("connections_per_node must be positive");
   thread_ = std::thread([this] {
     pthread_setname_np(pthread_self(), "tideline-client");
     running_dispatcher = this;
@@ -150,7 +150,7 @@ void Dispatcher::handle_events(Clock::time_point deadline) {
   void* tag = nullptr;
   bool is_ok = false;
   std::optional<Clock::time_point> end_time;
-  for (int empty_poll_count = 0; empty_poll_count < kMaxEmptyPollCount;) {
+  for (size_t empty_poll_count = 0; empty_poll_count < empty_poll_limit_;) {
     if (queue_.AsyncNext(&tag, &is_ok, convert_deadline(deadline)) != grpc::CompletionQueue::GOT_EVENT) {
       ++empty_poll_count;
       continue;

@@ -45,6 +45,7 @@ class Dispatcher {
 
   const std::chrono::milliseconds default_timeout_;
   const Clock::duration batch_interval_;
+  const size_t empty_poll_limit_;
   grpc::CompletionQueue queue_;
   grpc::Alarm wake_alarm_;
   // An alarm may be set again only after its event has been taken from the queue.

@@ -40,6 +40,7 @@ EndpointSet::EndpointSet(const ClientOptions& options, grpc::CompletionQueue& qu
     : failover_timeout_(std::min<std::chrono::milliseconds>(options.failover_timeout, std::chrono::years(1))),
       probe_interval_(failover_timeout_ / 3),
       channel_settings_(make_channel_settings(options.tls)),
+      connections_per_node_(options.connections_per_node),
       directory_(options),
       queue_(queue),
       listener_(listener) {
@@ -231,7 +232,9 @@ void EndpointSet::connect_if_due(int index, Clock::time_point now) {
   Endpoint& endpoint = endpoints_[index];
   if (endpoint.stream || now < endpoint.next_connect_time) return;
   endpoint.stream =
-      std::make_unique<Stream>(endpoint.address, channel_settings_, directory_, queue_, index, listener_);
+      std::make_unique<StreamGroup>(connections_per_node_, [this, index, address = endpoint.address] {
+        return std::make_unique<Stream>(address, channel_settings_, directory_, queue_, index, listener_);
+      });
   endpoint.connect_time = endpoint.next_probe_time = now;
   endpoint.setup_duration = {};
   // A node that is too slow to accept its second connection must not count as fast.

@@ -30,7 +30,7 @@
 #include "client/clock.h"
 #include "client/node_directory.h"
 #include "client/probe.h"
-#include "client/stream.h"
+#include "client/stream_group.h"
 #include "rpc/message_buffer.h"
 
 namespace tideline::client {
@@ -85,7 +85,7 @@ class EndpointSet {
  private:
   struct Endpoint {
     NodeAddress address;
-    std::unique_ptr<Stream> stream;
+    std::unique_ptr<StreamGroup> stream;
     // Requests that await their final answer.
     size_t send_count = 0;
     size_t send_bytes = 0;
@@ -129,6 +129,7 @@ class EndpointSet {
   const Clock::duration failover_timeout_;
   const Clock::duration probe_interval_;
   const ChannelSettings channel_settings_;
+  const size_t connections_per_node_;
   NodeDirectory directory_;
   grpc::CompletionQueue& queue_;
   Listener& listener_;
@@ -136,7 +137,7 @@ class EndpointSet {
   std::vector<Endpoint> endpoints_;
   // The indexes of those that can get requests, in order of preference. The fallbacks are the second half.
   std::vector<int> candidates_;
-  std::vector<std::unique_ptr<Stream>> ended_streams_;
+  std::vector<std::unique_ptr<StreamGroup>> ended_streams_;
   int current_index_ = 0;
   Clock::time_point probe_all_until_;
   Clock::time_point last_probe_all_time_;

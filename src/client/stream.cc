@@ -6,6 +6,7 @@
 #include <sstream>
 #include <stdexcept>
 
+#include "client/socket_options.h"
 #include "rpc/api_version.h"
 #include "rpc/channel_target.h"
 #include "rpc/message_buffer.h"
@@ -41,6 +42,7 @@ std::shared_ptr<grpc::Channel> open_channel(const NodeAddress& address, const Ch
 ChannelSettings make_channel_settings(const std::optional<TlsOptions>& tls) {
   ChannelSettings settings{grpc::InsecureChannelCredentials()};
   settings.arguments.SetMaxReceiveMessageSize(32 << 20);
+  add_socket_options(settings.arguments);
   // Each stream connects anew, without the reconnection backoff of an earlier one.
   settings.arguments.SetInt(GRPC_ARG_USE_LOCAL_SUBCHANNEL_POOL, 1);
   // Only the dispatcher resends, so that its count of sends is exact.

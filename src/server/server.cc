@@ -2,11 +2,11 @@
 
 #include <absl/synchronization/mutex.h>
 #include <fmt/core.h>
-#include <sys/resource.h>
 
 #include <csignal>
 #include <cstring>
 
+#include "base/descriptor_limit.h"
 #include "server/frontend/frontend.h"
 #include "server/logging.h"
 #include "server/monitoring/metrics.h"
@@ -29,14 +29,6 @@ absl::Status check_listen_addresses(const ClusterConfig& config, const ServerOpt
         endpoint.listen.to_string()));
   }
   return absl::OkStatus();
-}
-
-// The usual soft limit of 1,024 exists only for programs that call select(2).
-void raise_descriptor_limit() {
-  rlimit limit{};
-  getrlimit(RLIMIT_NOFILE, &limit);
-  limit.rlim_cur = limit.rlim_max;
-  setrlimit(RLIMIT_NOFILE, &limit);
 }
 
 class NodeServer final : public Server {

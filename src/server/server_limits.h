@@ -42,7 +42,8 @@ struct ServerLimits {
   InFlightLimit node_in_flight{524'288, size_t{512} << 20};
   // Requests of more than kMaxSmallRequestBytes count against this instead of node_in_flight.bytes.
   size_t large_request_bytes = size_t{512} << 20;
-  size_t max_stream_count = 4096;
+  // Two for each possible connection: a stream of transactions and a health watch.
+  size_t max_stream_count = 131'072;
 
   // The node stops reading a stream that has this many bytes of unsent answers.
   size_t stream_pause_bytes = size_t{4} << 20;

@@ -5,6 +5,8 @@
 #include <boost/asio/ip/v6_only.hpp>
 #include <set>
 
+#include "rpc/congestion_control.h"
+
 namespace tideline {
 namespace {
 
@@ -20,6 +22,8 @@ error_code open_acceptor(tcp::acceptor& acceptor, const tcp::endpoint& endpoint)
   acceptor.open(endpoint.protocol(), error);
   if (!error) acceptor.set_option(tcp::acceptor::reuse_address(true), error);
   if (!error && endpoint.address().is_v6()) acceptor.set_option(asio::ip::v6_only(true), error);
+  // Accepted sockets inherit the algorithm.
+  if (!error) rpc::replace_bbr(acceptor.native_handle());
   if (!error) acceptor.bind(endpoint, error);
   if (!error) acceptor.listen(tcp::acceptor::max_listen_connections, error);
   return error;

@@ -8,6 +8,7 @@
 #include "server/tcp_listener.h"
 #include "server/test_client.h"
 #include "support/http_request.h"
+#include "support/tcp_sockets.h"
 #include "tideline/client.h"
 
 namespace tideline {
@@ -211,6 +212,17 @@ TEST_F(ConnectionTest, MetricsEndpointRefusesOtherRequests) {
   EXPECT_EQ(send_http_request(address, "not HTTP"), "");
   EXPECT_EQ(send_http_request(address, "GET /" + std::string(100'000, 'x') + " HTTP/1.1"), "");
   EXPECT_THAT(send_http_request(address, "GET /metrics?x=1 HTTP/1.1"), StartsWith("HTTP/1.1 200"));
+}
+
+TEST(CongestionControlTest, AcceptedConnectionsDoNotUseBbr) {
+  if (!is_bbr_default()) GTEST_SKIP() << "net.ipv4.tcp_congestion_control is not bbr";
+  TestCluster cluster;
+  cluster.start_node(0);
+  const auto channel = cluster.connect_to_node(0);
+  ASSERT_TRUE(channel->WaitForConnected(std::chrono::system_clock::now() + kTestTimeout));
+  // The listening socket and the accepted one.
+  EXPECT_THAT(list_congestion_controls(SocketEnd::kLocal, cluster.get_config().nodes[0].client.listen.port),
+              testing::AllOf(testing::SizeIs(2), testing::Each(testing::AnyOf("cubic", "reno"))));
 }
 
 }  // namespace

@@ -26,6 +26,11 @@ TEST(MemoryPlanTest, BudgetLimitsTheReplicasThatEnlargeTheWriteBuffers) {
   EXPECT_GE(MemoryPlan(8192 * kMebibyte).get_max_replica_count(), 4096U);
 }
 
+TEST(MemoryPlanTest, StreamLimitGrowsWithTheBudget) {
+  EXPECT_EQ(MemoryPlan(256 * kMebibyte).limit_frontend({}).max_stream_count, 4096U);
+  EXPECT_EQ(MemoryPlan(8192 * kMebibyte).limit_frontend({}).max_stream_count, 32'768U);
+}
+
 TEST(MemoryPlanTest, LowerConfiguredLimitsStay) {
   const ProtocolOptions options =
       MemoryPlan(8192 * kMebibyte).limit_options({.max_unconfirmed_bytes = 4096}, 1);

@@ -165,6 +165,8 @@ TEST(StreamTest, RefusesStreamsPastTheLimit) {
   const auto channel = cluster.connect_to_node(0);
   TestStream first(channel);
   first.wait_until_accepted();
+  EXPECT_EQ(fetch_metric(cluster, 0, "client_streams"), 1);
+  EXPECT_EQ(fetch_metric(cluster, 0, "client_stream_limit"), 1);
   EXPECT_EQ(TestStream(channel).finish_call().error_code(), grpc::StatusCode::RESOURCE_EXHAUSTED);
   first.write_batch(make_put_batch(1000));
   first.cancel_call();

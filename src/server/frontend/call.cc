@@ -21,7 +21,7 @@ void CallEnvironment::add_call(std::unique_ptr<Call> call) {
 
 Call::~Call() {
   set_buffered_bytes(0);
-  if (is_stream_) --environment_.services.stream_count;
+  if (is_stream_) --environment_.services.monitor->get_connections().stream_count;
 }
 
 void* Call::begin_operation(CallEvent event) {
@@ -78,7 +78,7 @@ void Call::set_buffered_bytes(size_t byte_count) {
 grpc::Status Call::register_stream() {
   is_stream_ = true;
   const size_t limit = environment_.limits.max_stream_count;
-  if (++environment_.services.stream_count <= limit) return grpc::Status::OK;
+  if (++environment_.services.monitor->get_connections().stream_count <= limit) return grpc::Status::OK;
   return {grpc::StatusCode::RESOURCE_EXHAUSTED,
           fmt::format("the node has its limit of {} open streams", limit)};
 }

@@ -2,6 +2,7 @@
 
 #include <fmt/core.h>
 
+#include "rpc/empty_polls.h"
 #include "server/frontend/health.h"
 #include "server/frontend/stream_call.h"
 #include "server/frontend/unary_call.h"
@@ -12,8 +13,6 @@ namespace {
 
 // Every call is flushed this often, which runs its timeouts.
 constexpr Duration kTickInterval = std::chrono::milliseconds(100);
-// A poll of the completion queue handles at most one socket, whose bytes need not complete an operation.
-constexpr int kMaxEmptyPollCount = 3;
 
 gpr_timespec get_past_deadline() { return gpr_inf_past(GPR_CLOCK_MONOTONIC); }
 
@@ -83,7 +82,10 @@ void FrontendThread::wait_for_input() {
 bool FrontendThread::poll_events() {
   const Time deadline = environment_.now + 2 * environment_.limits.min_tick_period;
   bool has_events = false;
-  for (int empty_poll_count = 0; empty_poll_count < kMaxEmptyPollCount;) {
+  const NodeMonitor& monitor = *environment_.services.monitor;
+  const size_t empty_poll_limit =
+      rpc::compute_empty_poll_limit(monitor.get_connections().open_count, monitor.get_frontends().size());
+  for (size_t empty_poll_count = 0; empty_poll_count < empty_poll_limit;) {
     void* tag = nullptr;
     bool is_ok = false;
     if (environment_.queue.AsyncNext(&tag, &is_ok, get_past_deadline()) != grpc::CompletionQueue::GOT_EVENT) {

@@ -1,8 +1,6 @@
 // The gRPC services that the front-end threads serve. "Raw" methods exchange serialized messages.
 #pragma once
 
-#include <atomic>
-
 #include "grpc/health/v1/health.grpc.pb.h"
 #include "server/frontend/authorization.h"
 #include "server/monitoring/node_monitor.h"
@@ -18,11 +16,8 @@ struct FrontendServices {
       Api::WithRawMethod_ExecuteStream<Api::WithRawMethod_LookUp<Api::WithRawMethod_Describe<Api::Service>>>>
       api;
   Health::WithRawMethod_Check<Health::WithRawMethod_Watch<Health::Service>> health;
-  // Answers `health`.
-  const NodeMonitor* monitor = nullptr;
+  NodeMonitor* monitor = nullptr;
   Authorizer authorizer;
-  // Open calls of ExecuteStream and Health.Watch, on all threads.
-  std::atomic<size_t> stream_count = 0;
 };
 
 }  // namespace tideline

@@ -213,7 +213,8 @@ class StreamCall final : public Call, private AnswerSink {
   size_t get_unsent_bytes() const override { return answers_.get_byte_count() + writing_bytes_; }
   bool exceeds_buffer_share() const override {
     return environment_.dispatcher.is_short_of_buffers() &&
-           get_unsent_bytes() * environment_.services.stream_count > environment_.limits.node_buffer_bytes;
+           get_unsent_bytes() * environment_.services.monitor->get_connections().stream_count >
+               environment_.limits.node_buffer_bytes;
   }
 
   void write_answer(const AnswerEncoder& answer) override {

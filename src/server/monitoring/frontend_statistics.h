@@ -67,6 +67,8 @@ struct ConnectionStatistics {
   std::atomic<uint64_t> open_count = 0;
   std::atomic<uint64_t> max_count = 0;
   std::atomic<uint64_t> refused_count = 0;
+  // Open calls of ExecuteStream and Health.Watch, which the front-end threads count.
+  std::atomic<uint64_t> stream_count = 0;
 };
 
 }  // namespace tideline

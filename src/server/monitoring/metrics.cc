@@ -198,7 +198,11 @@ void add_frontend_metrics(std::span<const FrontendStatistics> frontends, MetricL
                      frontends, &FrontendStatistics::final_latency);
 }
 
-void add_connection_metrics(const ConnectionStatistics& connections, MetricList& list) {
+void add_connection_metrics(const NodeMonitor& monitor, MetricList& list) {
+  const ConnectionStatistics& connections = monitor.get_connections();
+  list.add_value("client_streams", "Open streams of clients", connections.stream_count.load());
+  list.add_value("client_stream_limit", "Streams that the memory budget allows",
+                 monitor.get_runtime().get_options().limits.max_stream_count);
   list.add_value("client_connections", "Open connections of clients", connections.open_count.load());
   list.add_value("client_connection_limit", "Client connections that the limit on open files allows",
                  connections.max_count.load());
@@ -238,7 +242,7 @@ std::string format_metrics(const NodeMonitor& monitor) {
   add_peer_metrics(runtime, list);
   add_frontend_metrics(monitor.get_frontends(), list);
   add_cause_metrics(monitor.get_frontends(), list);
-  add_connection_metrics(monitor.get_connections(), list);
+  add_connection_metrics(monitor, list);
   for (const StorageStatistic& statistic : runtime.get_storage().get_statistics()) {
     list.add_value(statistic.name, statistic.description, statistic.value);
   }

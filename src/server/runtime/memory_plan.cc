@@ -29,6 +29,9 @@ constexpr uint64_t kMinGrpcBytes = 2 * kMaxRequestMessageBytes;
 constexpr uint64_t kMaxGrpcBytes = uint64_t{1} << 30;
 // The front end and the gateway use a quarter of this for each send, beside its request and results.
 constexpr uint64_t kInFlightBytesPerSend = 2048;
+// An open stream and its connection use a fraction of this.
+constexpr uint64_t kBudgetBytesPerStream = uint64_t{256} << 10;
+constexpr uint64_t kMinStreamLimit = 4096;
 
 uint64_t subtract_saturating(uint64_t minuend, uint64_t subtrahend) {
   return minuend - std::min(minuend, subtrahend);
@@ -85,6 +88,7 @@ ProtocolOptions MemoryPlan::limit_options(ProtocolOptions options, size_t replic
 ServerLimits MemoryPlan::limit_frontend(ServerLimits limits) const {
   lower_limit(limits.node_in_flight.send_count, in_flight_bytes_ / kInFlightBytesPerSend);
   lower_limit(limits.node_in_flight.bytes, in_flight_bytes_ / 8);
+  lower_limit(limits.max_stream_count, std::max(budget_bytes_ / kBudgetBytesPerStream, kMinStreamLimit));
   lower_limit(limits.large_request_bytes, pooled_bytes_ / 8);
   // One stream, with its last answer beyond its limit, must not make the node short of buffers.
   const size_t buffer_bytes = std::max(in_flight_bytes_ / 8, 2 * kMaxResultBytes);

@@ -1,0 +1,40 @@
+# Many client connections, and TCP BBR
+
+## Polling (issue 168)
+
+With 10,000 adds a second and two front-end threads, the mean provisional latency of 0.2.0 was 1.6 ms over 2 connections,
+17.6 ms over 500, and 102 ms over 4,000. A thread slept until the next tick after three empty polls, but gRPC handles one
+socket per poll, and that socket often completes nothing in the caller's queue. A build that allowed 32 empty polls had 1.9
+and 2.0 ms.
+
+gRPC does not tell whether a poll found a ready socket, so "poll until none is ready" cannot be exact.
+
+| Option | Result |
+|---|---|
+| Always 32 empty polls | A node with one busy connection would make 29 useless system calls in each tick. |
+| One empty poll per connection | Exact, but 4,000 polls outlast a tick. |
+| 3, plus 1 for every 4 connections, up to 16 per thread (chosen) | Unchanged for few connections, and 32 in the case above. The cap grows with the threads, because more sockets then belong to another queue. |
+
+The limit of 4,096 streams was below the connection limit, and had no metric. It is now one stream per 256 KiB of the memory
+budget, and never less than before.
+
+## A benchmark with many connections
+
+The first `--connections-per-site` used one `Client`, and so one thread, per connection. With 500 per site on a busy
+machine, the first read already timed out, and with 2,000 the clients' reconnections filled a node's 10,000 connections. The cause
+was not isolated. Now one client thread spreads its requests over `connections_per_node` streams. Unlike a real fleet, these
+fail over together.
+
+## BBR
+
+When its minimum round trip is 10 s old, BBR sends four segments per round trip for 200 ms. At a round trip of 3 ms, that
+carries about 11,000 transactions a second. On separate machines at 50,000 a second per connection, 23 of 420 client-seconds of
+0.1.0 had a provisional p99 above 100 ms with BBR, and none with CUBIC. Each direction stalls by itself, so both ends must change.
+
+A documented `sysctl` would leave the default wrong. So the node and the C++ library replace BBR on their sockets, and keep any
+other algorithm. The node sets it on its listening socket, so an accepted connection never starts with BBR.
+
+- gRPC installs no header for its socket mutator, so the C++ library repeats that struct's layout. Finding the socket in
+  `/proc/self/fd` would avoid that, but races with its reuse and costs time for each open file.
+- Python's gRPC has no supported access to its sockets.
+- CUBIC is slower than BBR on a long path with random loss, which a client meets after a failover to another site. That cost was not measured.
