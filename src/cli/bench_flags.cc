@@ -38,7 +38,9 @@ bench::FaultPlan make_fault_plan(const PlanFlags& flags, const ClusterConfig& co
   }
   if (!flags.fault_site.empty()) {
     if (!bench::is_site_fault(fault.kind))
-      throw std::runtime_error("--fault-site needs --fault site-loss, site-rejoin or node-crash");
+      throw std::runtime_error(
+          "--fault-site needs --fault site-loss, site-rejoin, node-crash, node-flap, node-starved or "
+          "reboot-beside-outage");
     fault.site = config.get_site_id(flags.fault_site);
   }
   return fault;
@@ -130,10 +132,15 @@ void PlanFlags::add_traffic_options(CLI::App& command) {
   command.add_option("--generators-per-site", generators_per_site, "Generator processes at each site")
       ->type_name("N")
       ->check(make_range_check(1, 256));
+  command
+      .add_option("--connections-per-site", connections_per_site,
+                  "Clients at each site, each with its own connection (default: one per generator)")
+      ->type_name("N")
+      ->check(make_range_check(1, 20'000));
   CLI::Option* fault = command.add_option("--fault", fault_name, "Fault during the run")
                            ->check(CLI::IsMember(bench::get_fault_names()));
   command
-      .add_option("--fault-duration", fault_duration_s, "Duration of the fault (default: 5 to 30, by fault)")
+      .add_option("--fault-duration", fault_duration_s, "Duration of the fault (default: 5 to 80, by fault)")
       ->type_name("SECONDS")
       ->check(make_range_check(0.25, kMaxSeconds))
       ->needs(fault);
@@ -158,6 +165,7 @@ bench::RunPlan PlanFlags::make_plan(const ClusterConfig& config) const {
       .seed = seed.value_or(std::random_device()()),
       .generators_per_site = generators_per_site,
       .timeout_ms = to_milliseconds(timeout_s),
+      .connections_per_site = connections_per_site,
   };
   const bench::AccountSpace accounts(config, plan.account_count);
   bench::check_workload_fits(parsed, accounts);

@@ -36,6 +36,7 @@ struct PlanFlags {
   std::optional<uint64_t> seed;
   std::optional<std::string> request_ids;
   uint32_t generators_per_site = 0;
+  uint32_t connections_per_site = 0;
   std::string fault_name;
   std::optional<ShardId> fault_shard;
   bool has_faulty_merchant = false;

@@ -212,7 +212,16 @@ TEST_P(BenchFault, PassesItsAuditAndReportsTheFault) {
 
 INSTANTIATE_TEST_SUITE_P(AllFaults, BenchFault,
                          testing::Values("slow-shard", "leader-crash", "leader-cutoff", "site-loss",
-                                         "packet-loss", "overload", "site-rejoin", "node-crash"));
+                                         "packet-loss", "overload", "site-rejoin", "node-crash", "node-flap",
+                                         "node-starved", "reboot-beside-outage"));
+
+TEST(BenchCommand, SpreadsItsRequestsOverManyConnections) {
+  const Json summary = run_for_json(
+      fmt::format("bench payments {} {} --duration 1 --generators-per-site 2 --connections-per-site 21",
+                  kSmallRun, kSmallCluster));
+  expect_audited_result(summary);
+  EXPECT_EQ(summary["connection_count"], 5 * 21);
+}
 
 TEST(BenchCommand, AnIsolatedSitesClientsKeepSendingAndWait) {
   const Json summary = run_for_json(fmt::format(

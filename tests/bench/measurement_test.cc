@@ -135,6 +135,21 @@ TEST_F(FaultSummary, SeparatesTheOthersAndTimesTheRecovery) {
   EXPECT_EQ(summary["confirmed_per_second"], 6.0 / 25);
 }
 
+TEST_F(FaultSummary, ReportsARejectionAgainstBothFloors) {
+  recorder.record_observation(
+      {.shards = {1}}, {.end_time = 210ms, .floor = 200ms, .payer_floor = 70ms, .ending = Ending::kRejected});
+  const Json summary = summarize_records();
+  EXPECT_NEAR(summary["excess_ms"]["max"], 10, 0.2);
+  EXPECT_NEAR(summary["payer_floor_excess_ms"]["max"], 140, 3);
+  EXPECT_EQ(summary["all_confirmed"], true);
+}
+
+TEST(RunPlan, DividesTheConnectionsOfASiteAmongItsGenerators) {
+  const RunPlan plan{.generators_per_site = 3, .connections_per_site = 11};
+  EXPECT_EQ(plan.count_connections(0) + plan.count_connections(1) + plan.count_connections(2), 11);
+  EXPECT_EQ(RunPlan{.generators_per_site = 3}.count_connections(0), 1);
+}
+
 TEST_F(FaultSummary, SeparatesThePhasesOfTheFault) {
   record_read(0, 6400ms, 900ms);
   record_read(0, 6500ms, 100ms);
@@ -179,6 +194,7 @@ TEST_F(FaultSummary, UnconfirmedArrivalsHaveInfiniteLatency) {
   const Json summary = summarize_records();
   EXPECT_EQ(summary["excess_ms"]["p50"], "infinite");
   EXPECT_EQ(summary["recovery_ms"], "infinite");
+  EXPECT_EQ(summary["all_confirmed"], false);
   EXPECT_EQ(summary["normal_latency_after_ms"], "infinite");
   EXPECT_EQ(summary["counts"]["unknown_outcomes"], 1);
   EXPECT_EQ(summary["confirmed_per_second"], 0);

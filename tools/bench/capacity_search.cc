@@ -70,6 +70,7 @@ Json summarize_trials(const std::vector<Trial>& trials) {
     summary["trials"].push_back({{"rate", trial.rate},
                                  {"confirmed_per_second", trial.summary["confirmed_per_second"]},
                                  {"excess_ms", trial.summary["excess_ms"]},
+                                 {"payer_floor_excess_ms", trial.summary["payer_floor_excess_ms"]},
                                  {"passed", trial.excess_ms <= kMaxExcessMs}});
   }
   return summary;

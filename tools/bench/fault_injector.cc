@@ -5,10 +5,13 @@
 #include <unistd.h>
 
 #include <algorithm>
+#include <future>
 #include <thread>
 
 #include "admin/admin_client.h"
 #include "base/file_descriptor.h"
+#include "bench/outages.h"
+#include "storage/log/local_witness.h"
 
 namespace tideline::bench {
 namespace {
@@ -16,6 +19,8 @@ namespace {
 constexpr LinkFault kSlowLink = {.extra_delay = std::chrono::seconds(1)};
 constexpr LinkFault kLossyLink = {.loss_probability = 0.01};
 constexpr Duration kRestartTimeout = std::chrono::seconds(120);
+constexpr Duration kStarvationPeriod = std::chrono::milliseconds(100);
+constexpr Duration kStarvationPause = std::chrono::milliseconds(90);
 
 // `node` is stopped, so its files do not change.
 void evict_node_files(const LocalCluster& cluster, NodeId node) {
@@ -46,21 +51,35 @@ void add_wan_loss(LocalCluster& cluster) {
   }
 }
 
-void start_fault(LocalCluster& cluster, const FaultPlan& fault) {
+// `node` is paused before and after the call.
+void starve_node(LocalCluster& cluster, NodeId node, Time start_time, Time end_time) {
+  for (Time time = start_time; time + kStarvationPeriod < end_time; time += kStarvationPeriod) {
+    std::this_thread::sleep_until(time + kStarvationPause);
+    cluster.resume_node(node);
+    std::this_thread::sleep_until(time + kStarvationPeriod);
+    cluster.pause_node(node);
+  }
+}
+
+void start_outage(LocalCluster& cluster, const FaultPlan& fault, const Outage& outage) {
   const auto [leader, first_follower, second_follower] = cluster.get_topology().shards[fault.shard].replicas;
   const LocalCluster::NodeSet replicas = {leader, first_follower, second_follower};
-  switch (fault.kind) {
+  switch (outage.kind) {
     case FaultKind::kSlowShard:
       return cluster.set_link_fault(replicas, replicas, kSlowLink);
     case FaultKind::kLeaderCrash:
-      return cluster.kill_node(leader, InFlightData::kDrop);
+    case FaultKind::kNodeFlap:
+    case FaultKind::kRebootBesideOutage:
+      return cluster.kill_node(outage.nodes[0], InFlightData::kDrop);
     case FaultKind::kLeaderCutoff:
       return cluster.set_link_fault({leader}, {first_follower, second_follower}, {.is_cut = true});
     case FaultKind::kSiteLoss:
     case FaultKind::kSiteRejoin:
       return cluster.isolate_site(fault.site);
     case FaultKind::kNodeCrash:
-      return cut_node_power(cluster, find_failed_nodes(fault, cluster.get_topology())[0]);
+      return cut_node_power(cluster, outage.nodes[0]);
+    case FaultKind::kNodeStarved:
+      return cluster.pause_node(outage.nodes[0]);
     case FaultKind::kPacketLoss:
       return add_wan_loss(cluster);
     case FaultKind::kOverload:
@@ -70,15 +89,37 @@ void start_fault(LocalCluster& cluster, const FaultPlan& fault) {
   }
 }
 
-void end_fault(LocalCluster& cluster, const FaultPlan& fault) {
-  const std::vector<NodeId> failed_nodes = find_failed_nodes(fault, cluster.get_topology());
-  if (fault.kind == FaultKind::kNodeCrash) {
-    cluster.kill_node(failed_nodes[0], InFlightData::kDrop);
-    evict_node_files(cluster, failed_nodes[0]);
+void end_outage(LocalCluster& cluster, const Outage& outage) {
+  switch (outage.kind) {
+    case FaultKind::kNodeStarved:
+      return cluster.resume_node(outage.nodes[0]);
+    case FaultKind::kNodeCrash:
+      cluster.kill_node(outage.nodes[0], InFlightData::kDrop);
+      evict_node_files(cluster, outage.nodes[0]);
+      cluster.heal_links();
+      return cluster.start_node(outage.nodes[0]);
+    case FaultKind::kRebootBesideOutage:
+      LocalWitness::remove_witness(cluster.get_config().get_local_witness_name(outage.nodes[0]));
+      evict_node_files(cluster, outage.nodes[0]);
+      [[fallthrough]];
+    case FaultKind::kLeaderCrash:
+    case FaultKind::kNodeFlap:
+      return cluster.start_node(outage.nodes[0]);
+    default:
+      return cluster.heal_links();
   }
-  cluster.heal_links();
-  if (fault.kind == FaultKind::kLeaderCrash || fault.kind == FaultKind::kNodeCrash)
-    cluster.start_node(failed_nodes[0]);
+}
+
+Duration inject_outage(LocalCluster& cluster, const RunPlan& plan, const Outage& outage) {
+  const Time start_time = plan.get_start_time() + outage.interval.start;
+  const Time end_time = plan.get_start_time() + outage.interval.end;
+  std::this_thread::sleep_until(start_time);
+  start_outage(cluster, plan.fault, outage);
+  const Duration injection_delay = read_monotonic_clock() - start_time;
+  if (outage.kind == FaultKind::kNodeStarved) starve_node(cluster, outage.nodes[0], start_time, end_time);
+  std::this_thread::sleep_until(end_time);
+  end_outage(cluster, outage);
+  return injection_delay;
 }
 
 }  // namespace
@@ -106,14 +147,22 @@ Duration restart_with_cold_caches(LocalCluster& cluster) {
 }
 
 Duration inject_fault(LocalCluster& cluster, const RunPlan& plan) {
-  const Time start_time = plan.get_start_time();
-  const Interval interval = plan.get_fault_interval();
-  std::this_thread::sleep_until(start_time + interval.start);
-  start_fault(cluster, plan.fault);
-  const Duration injection_delay = read_monotonic_clock() - (start_time + interval.start);
-  std::this_thread::sleep_until(start_time + interval.end);
-  end_fault(cluster, plan.fault);
-  return injection_delay;
+  // The outages of the same nodes follow each other, and those of different nodes can overlap.
+  std::map<std::vector<NodeId>, std::vector<Outage>> outages_by_nodes;
+  for (const Outage& outage : list_outages(plan, cluster.get_topology()))
+    outages_by_nodes[outage.nodes].push_back(outage);
+  const auto inject_outages = [&](const std::vector<Outage>& outages) {
+    Duration delay{0};
+    for (const Outage& outage : outages) delay = std::max(delay, inject_outage(cluster, plan, outage));
+    return delay;
+  };
+  std::vector<std::future<Duration>> delays;
+  delays.reserve(outages_by_nodes.size());
+  for (const auto& [nodes, outages] : outages_by_nodes)
+    delays.push_back(std::async(std::launch::async, inject_outages, outages));
+  Duration max_delay{0};
+  for (std::future<Duration>& delay : delays) max_delay = std::max(max_delay, delay.get());
+  return max_delay;
 }
 
 }  // namespace tideline::bench

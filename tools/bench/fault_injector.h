@@ -19,7 +19,7 @@ void check_shard_isolation(const Topology& topology, ShardId shard);
 Duration restart_with_cold_caches(LocalCluster& cluster);
 
 // Waits for the fault's start, injects it, and removes it at its end. Returns how long after the planned
-// start the fault was in force.
+// start the fault was in force, for its slowest outage.
 Duration inject_fault(LocalCluster& cluster, const RunPlan& plan);
 
 }  // namespace tideline::bench

@@ -11,7 +11,7 @@
 namespace tideline::bench {
 namespace {
 
-constexpr std::string_view kGeneratorHeader = "tideline generator result, version 6";
+constexpr std::string_view kGeneratorHeader = "tideline generator result, version 7";
 constexpr std::string_view kAuditHeader = "tideline audit result, version 2";
 
 void write_result(const std::filesystem::path& file, std::string_view header, const auto& result) {

@@ -17,6 +17,10 @@ constexpr uint32_t kMsAfterFault = 10'000;
 uint32_t get_fault_duration_ms(const FaultPlan& fault) {
   if (fault.duration_ms > 0) return fault.duration_ms;
   switch (fault.kind) {
+    case FaultKind::kNodeFlap:
+      return 80'000;
+    case FaultKind::kNodeStarved:
+    case FaultKind::kRebootBesideOutage:
     case FaultKind::kSiteLoss:
       return 30'000;
     case FaultKind::kSlowShard:
@@ -41,7 +45,8 @@ const std::map<std::string, FaultKind>& get_fault_names() {
       {"leader-cutoff", FaultKind::kLeaderCutoff}, {"site-loss", FaultKind::kSiteLoss},
       {"packet-loss", FaultKind::kPacketLoss},     {"overload", FaultKind::kOverload},
       {"site-rejoin", FaultKind::kSiteRejoin},     {"node-crash", FaultKind::kNodeCrash},
-      {"cold-start", FaultKind::kColdStart},
+      {"cold-start", FaultKind::kColdStart},       {"node-flap", FaultKind::kNodeFlap},
+      {"node-starved", FaultKind::kNodeStarved},   {"reboot-beside-outage", FaultKind::kRebootBesideOutage},
   };
   return names;
 }
@@ -57,14 +62,23 @@ bool is_shard_fault(FaultKind kind) {
   return kind == FaultKind::kSlowShard || kind == FaultKind::kLeaderCrash || kind == FaultKind::kLeaderCutoff;
 }
 
+bool is_node_fault(FaultKind kind) {
+  return kind == FaultKind::kNodeCrash || kind == FaultKind::kNodeFlap || kind == FaultKind::kNodeStarved;
+}
+
 bool is_site_fault(FaultKind kind) {
-  return kind == FaultKind::kSiteLoss || kind == FaultKind::kSiteRejoin || kind == FaultKind::kNodeCrash;
+  return kind == FaultKind::kSiteLoss || kind == FaultKind::kSiteRejoin ||
+         kind == FaultKind::kRebootBesideOutage || is_node_fault(kind);
 }
 
 Workload RunPlan::make_workload() const {
   Workload workload = parse_workload(workload_source, workload_name);
   workload.has_random_request_ids = has_random_request_ids;
   return workload;
+}
+
+uint32_t RunPlan::count_connections(uint32_t generator_index) const {
+  return std::max((connections_per_site + generator_index) / generators_per_site, 1U);
 }
 
 uint64_t RunPlan::get_run_id() const { return hash_bytes(encode(seed, start_unix_ms)); }
@@ -121,7 +135,7 @@ std::vector<NodeId> find_failed_nodes(const FaultPlan& fault, const Topology& to
   for (NodeId node = 0; is_site_fault(fault.kind) && node < topology.nodes.size(); ++node) {
     if (topology.nodes[node].site == fault.site) nodes.push_back(node);
   }
-  if (fault.kind == FaultKind::kNodeCrash) nodes.resize(1);
+  if (is_node_fault(fault.kind)) nodes.resize(1);
   return nodes;
 }
 

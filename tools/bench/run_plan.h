@@ -24,12 +24,17 @@ enum class FaultKind : uint8_t {
   kSiteRejoin,
   kNodeCrash,
   kColdStart,
-  kLast = kColdStart,
+  kNodeFlap,
+  kNodeStarved,
+  kRebootBesideOutage,
+  kLast = kRebootBesideOutage,
 };
 
 const std::map<std::string, FaultKind>& get_fault_names();
 std::string get_fault_name(FaultKind kind);
 bool is_shard_fault(FaultKind kind);
+// True for the faults of a site's first node, which are site faults too.
+bool is_node_fault(FaultKind kind);
 bool is_site_fault(FaultKind kind);
 
 constexpr double kOverloadFactor = 2.5;
@@ -69,8 +74,11 @@ struct RunPlan {
   FaultPlan fault;
   // For each request, over all of its sends.
   uint32_t timeout_ms = 20'000;
+  // Divided among the site's generators, each of which has at least one.
+  uint32_t connections_per_site = 0;
 
   Workload make_workload() const;
+  uint32_t count_connections(uint32_t generator_index) const;
   // Tells runs on one cluster apart, also if they have the same seed.
   uint64_t get_run_id() const;
   // Returns the start on this machine's monotonic clock.
@@ -82,7 +90,8 @@ struct RunPlan {
   void run_periodically(Interval interval, Duration period, absl::FunctionRef<void(Duration)> action) const;
 
   TIDELINE_FIELDS(workload_name, workload_source, has_random_request_ids, account_count, rate, warm_up_ms,
-                  duration_ms, seed, start_unix_ms, generators_per_site, fault, timeout_ms)
+                  duration_ms, seed, start_unix_ms, generators_per_site, fault, timeout_ms,
+                  connections_per_site)
 };
 
 inline double to_seconds(Duration duration) { return std::chrono::duration<double>(duration).count(); }

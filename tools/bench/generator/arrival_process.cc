@@ -15,7 +15,9 @@ ArrivalProcess::ArrivalProcess(const RunPlan& plan, SiteId site, TrafficSource& 
       start_time_(plan.get_start_time()),
       fault_interval_(plan.get_fault_interval()),
       end_(plan.get_measured_interval().end),
-      is_site_lost_(plan.fault.kind == FaultKind::kSiteLoss && plan.fault.site == site),
+      is_site_lost_(
+          (plan.fault.kind == FaultKind::kSiteLoss || plan.fault.kind == FaultKind::kRebootBesideOutage) &&
+          plan.fault.site == site),
       rate_(source.get_site_rate() / plan.generators_per_site),
       next_arrival_s_(source.draw_interval(rate_)) {
   schedule_release();

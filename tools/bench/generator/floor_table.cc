@@ -56,6 +56,8 @@ Duration FloorTable::compute_floor(SiteId gateway_site, ShardId shard, NodeId le
         to_leader + config_.get_round_trip(leader_site, site) + config_.get_round_trip(site, gateway_site);
     shortest_path = std::min(shortest_path, round_trips / 2);
   }
+  // The wait for a failed follower counts as excess.
+  if (shortest_path == Duration::max()) return compute_floor(gateway_site, shard, leader, {});
   return std::max(to_leader, shortest_path);
 }
 

@@ -6,6 +6,7 @@
 
 #include <future>
 
+#include "base/descriptor_limit.h"
 #include "bench/connection.h"
 #include "bench/generator/arrival_process.h"
 #include "bench/generator/node_monitor.h"
@@ -43,6 +44,7 @@ GeneratorResult run_generator(const ClusterConfig& config, const RunPlan& plan, 
   }
   // Debian builds Abseil with its deadlock detector, which slows every lock of gRPC.
   absl::SetMutexDeadlockDetectionMode(absl::OnDeadlockCycle::kIgnore);
+  raise_descriptor_limit();
   const Workload workload = plan.make_workload();
   const AccountSpace accounts(config, plan.account_count);
   TrafficSource source(workload, accounts,
@@ -55,12 +57,13 @@ GeneratorResult run_generator(const ClusterConfig& config, const RunPlan& plan, 
   Recorder recorder(plan, workload, accounts, site);
   client::ClientOptions client_options = make_client_options(config, site, generator_index);
   client_options.resend_budget = client::ClientOptions().resend_budget;
+  client_options.connections_per_node = plan.count_connections(generator_index);
   client_options.timeout = std::chrono::milliseconds(plan.timeout_ms);
   if (plan.fault.kind == FaultKind::kSiteRejoin && plan.fault.site == site) {
     // The link emulator does not cut client connections, so these clients could fail over to another site.
     client_options.endpoints.resize(std::max<size_t>(count_gateways(config, site), 1));
   }
-  PaymentClient client(config, plan, workload, accounts, floors, recorder, std::move(client_options));
+  PaymentClient client(config, plan, workload, accounts, floors, recorder, client_options);
   client.check_connection(accounts.get_ordinary(site, accounts.get_ordinary_count(site) - 1));
 
   const auto start_task = [](auto task) { return std::async(std::launch::async, task); };
@@ -79,6 +82,7 @@ GeneratorResult run_generator(const ClusterConfig& config, const RunPlan& plan, 
   result.measurements.servers = servers.get();
   result.measurements.client_cpu_us = cpu_time.get().count();
   result.measurements.client_peak_memory_bytes = read_process_usage(getpid()).value().peak_memory_bytes;
+  result.measurements.connection_count = client_options.connections_per_node;
   return result;
 }
 

@@ -52,6 +52,7 @@ std::vector<std::string> GeneratorProcess::make_arguments(const Launch& launch, 
   add_flag("--name", plan.workload_name);
   add_flag("--config", launch.config_file.string());
   if (!launch.config.tls_directory.empty()) add_flag("--tls-dir", launch.config.tls_directory.string());
+  if (plan.connections_per_site > 0) add_flag("--connections-per-site", plan.connections_per_site);
   add_flag("--accounts", plan.account_count);
   add_flag("--rate", plan.rate);
   add_flag("--duration", plan.duration_ms / 1000.0);

@@ -26,6 +26,7 @@ void GroupStatistics::merge_from(const GroupStatistics& other) {
   staleness.merge_from(other.staleness);
   max_attempt_count = std::max(max_attempt_count, other.max_attempt_count);
   excess.merge_from(other.excess);
+  payer_floor_excess.merge_from(other.payer_floor_excess);
 }
 
 void ExcessStatistics::merge_from(const ExcessStatistics& other) {
@@ -80,8 +81,11 @@ void Measurements::merge_from(const Measurements& other) {
   failed_send_counts.resize(std::max(failed_send_counts.size(), other.failed_send_counts.size()));
   for (size_t index = 0; index < other.failed_send_counts.size(); ++index)
     failed_send_counts[index] += other.failed_send_counts[index];
-  merge_elements(recoveries, other.recoveries);
+  recoveries.resize(std::max(recoveries.size(), other.recoveries.size()));
+  for (size_t index = 0; index < other.recoveries.size(); ++index)
+    merge_elements(recoveries[index], other.recoveries[index]);
   servers.merge_from(other.servers);
+  connection_count += other.connection_count;
   client_cpu_us += other.client_cpu_us;
   client_peak_memory_bytes += other.client_peak_memory_bytes;
 }

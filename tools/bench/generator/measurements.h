@@ -45,13 +45,15 @@ struct GroupStatistics {
   Histogram provisional;
   Histogram confirmation;
   Histogram excess;
+  // Like `excess`, but a rejected debit has the floor of its payer's shard alone.
+  Histogram payer_floor_excess;
   // Of the snapshot reads: the age of the snapshot when the answer arrived.
   Histogram staleness;
   // The most sends, or runs of an interactive body, that one transaction needed.
   uint32_t max_attempt_count = 0;
 
   void merge_from(const GroupStatistics& other);
-  TIDELINE_FIELDS(counts, provisional, confirmation, excess, staleness, max_attempt_count)
+  TIDELINE_FIELDS(counts, provisional, confirmation, excess, payer_floor_excess, staleness, max_attempt_count)
 };
 
 // A set of transactions, and the provisional answers among them that were rolled back.
@@ -84,7 +86,7 @@ struct ShardRecovery {
   static constexpr size_t kStepCount = 100;
   static constexpr int64_t kNever = INT64_MAX;
 
-  // Microseconds since the fault's start. The last step also covers all later arrivals.
+  // Microseconds since the outage's start. The last step also covers all later arrivals.
   std::vector<int64_t> first_commit_us = std::vector<int64_t>(kStepCount, kNever);
 
   void merge_from(const ShardRecovery& other);
@@ -142,17 +144,18 @@ struct Measurements {
   Histogram refusal_latency;
   // The sends that a node answered as aborted, refused or unknown, indexed by client::Cause.
   std::vector<uint64_t> failed_send_counts;
-  // Indexed by ShardId. Empty without a fault.
-  std::vector<ShardRecovery> recoveries;
+  // Indexed like list_outages, and then by ShardId.
+  std::vector<std::vector<ShardRecovery>> recoveries;
   ServerUsage servers;
   uint64_t client_cpu_us = 0;
   uint64_t client_peak_memory_bytes = 0;
+  uint64_t connection_count = 0;
 
   GroupStatistics get_total() const;
   void merge_from(const Measurements& other);
   TIDELINE_FIELDS(classes, routes, read_coverage, hot_accounts, snapshot_reads, buckets, others_before_fault,
                   others_during_fault, confirmed_during_fault, refusal_latency, failed_send_counts,
-                  recoveries, servers, client_cpu_us, client_peak_memory_bytes)
+                  recoveries, servers, client_cpu_us, client_peak_memory_bytes, connection_count)
 };
 
 // The transactions that ended in one second of a run.

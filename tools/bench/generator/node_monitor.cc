@@ -2,6 +2,7 @@
 
 #include "admin/admin_client.h"
 #include "bench/connection.h"
+#include "bench/outages.h"
 
 namespace tideline::bench {
 namespace {
@@ -70,31 +71,41 @@ ServerUsage measure_servers(const ClusterConfig& config, const RunPlan& plan, Si
 
 void track_leaders(const ClusterConfig& config, const RunPlan& plan, SiteId site, FloorTable& floors) {
   const Topology topology = config.make_topology();
-  std::vector<NodeId> failed_nodes = find_failed_nodes(plan.fault, topology);
-  if (failed_nodes.empty()) return;
-  const bool is_node_crash = plan.fault.kind == FaultKind::kNodeCrash;
-  const std::string failed_endpoint = config.nodes[failed_nodes[0]].client.advertised.to_string();
+  // Those that have not ended.
+  std::vector<Outage> outages = list_outages(plan, topology);
+  if (outages.empty() || outages[0].nodes.empty()) return;
+  std::vector<NodeId> failed_nodes;
+  // At most one gateway fails, and it does so in the last outage.
+  const NodeId failing_node = outages.back().nodes[0];
+  const bool has_gateway_fault = is_gateway_fault(outages.back().kind);
+  const std::string failed_endpoint = config.nodes[failing_node].client.advertised.to_string();
   std::vector<std::string> endpoints = config.get_client_endpoints(site);
-  const bool loses_gateway = is_node_crash && plan.fault.site == site && count_gateways(config, site) == 1;
-  if (is_node_crash) std::erase(endpoints, failed_endpoint);
+  const bool loses_gateway =
+      has_gateway_fault && config.nodes[failing_node].site == site && count_gateways(config, site) == 1;
+  if (has_gateway_fault) std::erase(endpoints, failed_endpoint);
   const AdminClient admin({endpoints.at(0)}, config.tls_directory);
   const AdminClient failed_node_admin({failed_endpoint}, config.tls_directory);
   const Interval fault_interval = plan.get_fault_interval();
-  const auto has_fault_ended = [&](Duration time) {
-    if (time < fault_interval.end) return false;
-    if (!is_node_crash) return true;
+  const auto has_ended = [&](const Outage& outage, Duration time) {
+    if (time < outage.interval.end) return false;
+    if (!is_gateway_fault(outage.kind)) return true;
     const NodeReport report = failed_node_admin.collect_status(kLeaderPollInterval).nodes.at(0);
     return report.status && report.status->state() == v1::NodeStatus::SERVING;
   };
   std::vector<NodeId> leaders;
   for (const Topology::Shard& shard : topology.shards) leaders.push_back(shard.replicas[0]);
   const auto update_floors = [&] {
-    floors.set_local_gateway(!loses_gateway || failed_nodes.empty());
+    floors.set_local_gateway(!loses_gateway || std::ranges::count(failed_nodes, failing_node) == 0);
     for (ShardId shard = 0; shard < leaders.size(); ++shard)
       floors.set_leader(shard, leaders[shard], failed_nodes);
   };
   const auto poll_leaders = [&](Duration time) {
-    if (!failed_nodes.empty() && has_fault_ended(time)) failed_nodes.clear();
+    std::erase_if(outages, [&](const Outage& outage) { return has_ended(outage, time); });
+    failed_nodes.clear();
+    for (const Outage& outage : outages) {
+      if (time >= outage.interval.start)
+        failed_nodes.insert(failed_nodes.end(), outage.nodes.begin(), outage.nodes.end());
+    }
     update_floors();
     const NodeReport report = admin.collect_status(kLeaderPollInterval).nodes.at(0);
     if (!report.status) return;

@@ -29,6 +29,7 @@ client::ClientOptions make_resolution_options(client::ClientOptions options) {
   // The audit needs every outcome, so a refused resolution is resent until kResolutionTimeout.
   options.resend_budget = SIZE_MAX;
   options.timeout = kResolutionTimeout;
+  options.connections_per_node = 1;
   options.max_pending_requests = kMaxPendingResolutions;
   return options;
 }
@@ -182,9 +183,10 @@ void PaymentClient::handle_final_result(Request& request, const client::Result& 
   if (result.is_snapshot()) {
     observation.staleness =
         start_unix_time_ + observation.end_time - Duration(tokens_.decode_clock(result.token));
-  } else if (is_debit_rejected(workload_, payment, result)) {
-    observation.floor = floors_.get_floor({payment.shards.data(), 1});
   } else {
+    if (is_debit_rejected(workload_, payment, result))
+      observation.payer_floor = floors_.get_floor({payment.shards.data(), 1});
+    // Every shard checks the request id, also that of a rejected payment.
     observation.floor = std::max(observation.floor, floors_.get_floor(payment.shards));
   }
   recorder_.record_observation(payment, observation);

@@ -50,10 +50,13 @@ Recorder::Recorder(const RunPlan& plan, const Workload& workload, const AccountS
       site_(site),
       measured_interval_(plan.get_measured_interval()),
       fault_interval_(plan.get_fault_interval()),
-      is_site_faulty_(is_site_fault(plan.fault.kind) && plan.fault.site == site),
+      outages_(list_outages(plan, accounts.get_topology())),
       is_shard_faulty_(accounts.get_topology().shards.size()) {
-  for (const ShardId shard : find_faulty_shards(plan.fault, accounts.get_topology())) {
-    is_shard_faulty_[shard] = true;
+  for (const Outage& outage : outages_) {
+    for (const ShardId shard : outage.shards) is_shard_faulty_[shard] = true;
+    for (const NodeId node : outage.nodes)
+      is_site_faulty_ |= is_site_fault(outage.kind) && accounts.get_topology().nodes[node].site == site;
+    measurements_.recoveries.emplace_back(is_shard_faulty_.size());
   }
   const size_t site_count = accounts.get_site_count();
   const Duration length = measured_interval_.end - measured_interval_.start;
@@ -63,7 +66,6 @@ Recorder::Recorder(const RunPlan& plan, const Workload& workload, const AccountS
   if (workload.has_snapshot_reads()) measurements_.snapshot_reads.resize(kSnapshotReadNames.size());
   measurements_.routes.resize(site_count * (site_count + 1));
   measurements_.buckets.resize((length + kBucketLength - Duration(1)) / kBucketLength);
-  if (plan.fault.kind != FaultKind::kNone) measurements_.recoveries.resize(is_shard_faulty_.size());
 }
 
 size_t Recorder::find_route(const Payment& payment) const {
@@ -94,13 +96,15 @@ void Recorder::record_confirmation(const Payment& payment, const Observation& ob
   if (measurements_.recoveries.empty() || observation.ending != Ending::kCommitted) return;
   // A snapshot read needs no leader.
   if (observation.snapshot_kind) return;
-  if (observation.arrival_time < fault_interval_.start) return;
-  const size_t step =
-      std::min<size_t>((observation.arrival_time - fault_interval_.start) / ShardRecovery::kStep,
-                       ShardRecovery::kStepCount - 1);
-  for (const ShardId shard : payment.shards) {
-    int64_t& first_commit_us = measurements_.recoveries[shard].first_commit_us[step];
-    first_commit_us = std::min(first_commit_us, (observation.end_time - fault_interval_.start).count());
+  for (size_t index = 0; index < outages_.size(); ++index) {
+    const Duration start = outages_[index].interval.start;
+    if (observation.arrival_time < start) return;
+    const size_t step = std::min<size_t>((observation.arrival_time - start) / ShardRecovery::kStep,
+                                         ShardRecovery::kStepCount - 1);
+    for (const ShardId shard : payment.shards) {
+      int64_t& first_commit_us = measurements_.recoveries[index][shard].first_commit_us[step];
+      first_commit_us = std::min(first_commit_us, (observation.end_time - start).count());
+    }
   }
 }
 
@@ -128,10 +132,12 @@ void Recorder::record_observation(const Payment& payment, const Observation& obs
   Duration provisional = Histogram::kInfinite;
   Duration confirmation = Histogram::kInfinite;
   Duration excess = Histogram::kInfinite;
+  Duration payer_floor_excess = Histogram::kInfinite;
   if (is_confirmed) {
     provisional = std::min(observation.provisional_time, observation.end_time) - observation.arrival_time;
     confirmation = observation.end_time - observation.arrival_time;
     excess = confirmation - observation.floor;
+    payer_floor_excess = confirmation - observation.payer_floor.value_or(observation.floor);
   }
 
   progress_.provisional.record_value(provisional);
@@ -143,6 +149,7 @@ void Recorder::record_observation(const Payment& payment, const Observation& obs
     group.provisional.record_value(provisional);
     group.confirmation.record_value(confirmation);
     group.excess.record_value(excess);
+    group.payer_floor_excess.record_value(payer_floor_excess);
     if (observation.staleness) group.staleness.record_value(*observation.staleness);
     group.max_attempt_count = std::max(group.max_attempt_count, count_attempts(observation.counts));
   };

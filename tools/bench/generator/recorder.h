@@ -2,7 +2,7 @@
 #pragma once
 
 #include "bench/generator/measurements.h"
-#include "bench/run_plan.h"
+#include "bench/outages.h"
 #include "bench/workload/payment.h"
 #include "tideline/result.h"
 
@@ -25,6 +25,8 @@ struct Observation {
   Duration provisional_time = Duration::max();
   Duration end_time{0};
   Duration floor{0};
+  // Set for a rejected debit: the floor of its payer's shard.
+  std::optional<Duration> payer_floor;
   Ending ending = Ending::kUnknown;
   // kAbandoned: the last send was refused.
   bool is_refused = false;
@@ -60,7 +62,8 @@ class Recorder {
   SiteId site_;
   Interval measured_interval_;
   Interval fault_interval_;
-  bool is_site_faulty_;
+  std::vector<Outage> outages_;
+  bool is_site_faulty_ = false;
   // Indexed by ShardId.
   std::vector<bool> is_shard_faulty_;
 

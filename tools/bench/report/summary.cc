@@ -3,6 +3,9 @@
 #include <fmt/format.h>
 
 #include <cmath>
+#include <set>
+
+#include "bench/outages.h"
 
 namespace tideline::bench {
 namespace {
@@ -36,9 +39,11 @@ Json summarize_group(const GroupStatistics& group) {
   Json summary = {{"provisional_ms", summarize_histogram(group.provisional)},
                   {"confirmation_ms", summarize_histogram(group.confirmation)},
                   {"excess_ms", summarize_histogram(group.excess)},
+                  {"payer_floor_excess_ms", summarize_histogram(group.payer_floor_excess)},
                   {"admitted_excess_ms", summarize_histogram(group.excess.copy_finite_values())},
                   {"revoked_provisional_share", compute_revoked_share(group.counts)},
                   {"max_attempts", group.max_attempt_count},
+                  {"all_confirmed", group.confirmation.get_infinite_count() == 0},
                   {"counts", counts}};
   if (group.staleness.get_count() > 0) summary["staleness_ms"] = summarize_histogram(group.staleness);
   return summary;
@@ -159,17 +164,21 @@ Json summarize_resources(const RunOutcome& outcome, uint64_t confirmed_count) {
       {"wan_bytes", if_sampled(servers.wan_bytes)},
       {"wan_bytes_per_transaction", if_sampled(divide(servers.wan_bytes))},
       {"election_count", if_sampled(servers.election_count)},
+      {"connection_count", measurements.connection_count},
       {"sampled_node_count", servers.node_count}};
 }
 
-// Returns the time until the last affected shard committed a transaction that arrived during the fault.
-double compute_recovery_ms(const RunOutcome& outcome, const std::vector<ShardId>& faulty_shards) {
+// Returns the time until the last affected shard committed a transaction that arrived after the start of the
+// outage.
+double compute_recovery_ms(const RunOutcome& outcome, size_t outage_index,
+                           const std::vector<ShardId>& faulty_shards) {
+  const std::vector<ShardRecovery>& recoveries = outcome.measurements.recoveries.at(outage_index);
   const size_t first_step =
       std::min<size_t>(outcome.injection_delay / ShardRecovery::kStep + 1, ShardRecovery::kStepCount - 1);
   int64_t recovery_us = 0;
-  for (ShardId shard = 0; shard < outcome.measurements.recoveries.size(); ++shard) {
+  for (ShardId shard = 0; shard < recoveries.size(); ++shard) {
     if (!faulty_shards.empty() && std::ranges::count(faulty_shards, shard) == 0) continue;
-    const std::span<const int64_t> commits = outcome.measurements.recoveries[shard].first_commit_us;
+    const std::span<const int64_t> commits = recoveries[shard].first_commit_us;
     recovery_us = std::max(recovery_us, std::ranges::min(commits.subspan(first_step)));
   }
   return recovery_us == ShardRecovery::kNever ? kInfinity : static_cast<double>(recovery_us) / 1000;
@@ -203,11 +212,31 @@ Json summarize_phase(const Measurements& measurements, Interval phase) {
           {"worst_250ms_excess_p99_ms", make_figure(worst_p99_ms)}};
 }
 
+Json summarize_outages(const ClusterConfig& config, const RunOutcome& outcome,
+                       const std::vector<Outage>& outages) {
+  const Duration warm_up = outcome.plan.get_measured_interval().start;
+  Json summaries = Json::array();
+  for (const Outage& outage : outages) {
+    const double recovery_ms = compute_recovery_ms(outcome, summaries.size(), outage.shards);
+    const double length_ms = to_seconds(outage.interval.end - outage.interval.start) * 1000;
+    Json node_names = Json::array();
+    for (const NodeId node : outage.nodes) node_names.push_back(config.nodes[node].name);
+    summaries.push_back({{"start_s", to_seconds(outage.interval.start - warm_up)},
+                         {"end_s", to_seconds(outage.interval.end - warm_up)},
+                         {"nodes", node_names},
+                         {"recovery_ms", make_figure(recovery_ms)},
+                         {"recovery_after_end_ms", make_figure(std::max(recovery_ms - length_ms, 0.0))}});
+  }
+  return summaries;
+}
+
 Json summarize_fault(const ClusterConfig& config, const RunOutcome& outcome) {
   const Measurements& measurements = outcome.measurements;
   const Interval interval = outcome.plan.get_fault_interval();
   const Duration warm_up = outcome.plan.get_measured_interval().start;
-  const std::vector<ShardId> faulty_shards = find_faulty_shards(outcome.plan.fault, config.make_topology());
+  const std::vector<Outage> outages = list_outages(outcome.plan, config.make_topology());
+  std::set<ShardId> faulty_shards;
+  for (const Outage& outage : outages) faulty_shards.insert(outage.shards.begin(), outage.shards.end());
   uint64_t others_rollback_count = 0;
   for (const TimeBucket& bucket : measurements.buckets) others_rollback_count += bucket.others.rollback_count;
   const double confirmed_per_second =
@@ -219,6 +248,7 @@ Json summarize_fault(const ClusterConfig& config, const RunOutcome& outcome) {
             {"site", is_site_fault(outcome.plan.fault.kind) ? Json(config.sites[outcome.plan.fault.site].name)
                                                             : Json()},
             {"shards", faulty_shards},
+            {"outages", summarize_outages(config, outcome, outages)},
             {"restart_s", make_figure(outcome.restart_seconds.value_or(kNoData))},
             {"after_failover", summarize_phase(measurements, {interval.start - warm_up + kFailoverDuration,
                                                               interval.end - warm_up})},
@@ -226,7 +256,7 @@ Json summarize_fault(const ClusterConfig& config, const RunOutcome& outcome) {
             {"confirmed_per_second", make_figure(confirmed_per_second)},
             {"admitted_excess_ms",
              summarize_histogram(measurements.others_during_fault.excess.copy_finite_values())}}},
-          {"recovery_ms", make_figure(compute_recovery_ms(outcome, faulty_shards))},
+          {"recovery_ms", make_figure(compute_recovery_ms(outcome, 0, outages[0].shards))},
           {"normal_latency_after_ms",
            make_figure(compute_normal_latency_ms(measurements, interval.end - warm_up))},
           {"rollback_count", measurements.get_total().counts.revoked_provisionals},

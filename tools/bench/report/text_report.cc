@@ -70,13 +70,15 @@ std::string format_counts(const Json& summary) {
       "Confirmed    {} commits, {} rejections, {} reads\n"
       "Unconfirmed  {} abandoned, {} unknown outcomes, {} dropped by the generators\n"
       "Sends        {} resends, {} retries, {} aborts, {} refusals; at most {} attempts for one transaction\n"
-      "Provisional  {} answers, of which {} were revoked ({}%)\n",
+      "Provisional  {} answers, of which {} were revoked ({}%)\n"
+      "Payer floor  p99 excess {} ms if a rejected debit has the floor of its payer's shard alone\n",
       format_count("commits"), format_count("rejections"), format_count("reads"), format_count("abandoned"),
       format_count("unknown_outcomes"), format_count("dropped"), format_count("resends"),
       format_count("retries"), format_count("aborts"), format_count("refusals"),
       format_figure(summary["max_attempts"]), format_count("provisionals"),
       format_count("revoked_provisionals"),
-      format_number(get_figure(summary["revoked_provisional_share"]) * 100, 4));
+      format_number(get_figure(summary["revoked_provisional_share"]) * 100, 4),
+      format_figure(summary["payer_floor_excess_ms"]["p99"], 1));
 }
 
 std::string format_staleness(const Json& quantiles) {
@@ -119,6 +121,17 @@ std::string format_phase(const Json& phase) {
                      format_figure(phase["worst_250ms_excess_p99_ms"], 1));
 }
 
+std::string format_outages(const Json& outages) {
+  std::string text;
+  for (const Json& outage : outages) {
+    text += fmt::format("Outage       from {} s to {} s; confirming again after {} ms\n",
+                        format_figure(outage["start_s"], 1), format_figure(outage["end_s"], 1),
+                        format_figure(outage["recovery_ms"]));
+  }
+  // A single outage is the fault itself.
+  return outages.size() > 1 ? text : "";
+}
+
 std::string format_fault(const Json& summary) {
   const Json& fault = summary["fault"];
   const Json& others = summary["others"];
@@ -127,13 +140,13 @@ std::string format_fault(const Json& summary) {
       "Recovery     confirming again after {} ms; normal latency {} ms after the fault's end\n"
       "Others       p99 excess {} ms ({} ms before the fault), {} rollbacks\n"
       "Failed over  {}, from {} s after the fault's start\n"
-      "Afterwards   {}\n",
+      "Afterwards   {}\n{}",
       fault["name"].get<std::string>(), format_figure(fault["start_s"], 1), format_figure(fault["end_s"], 1),
       format_figure(fault["confirmed_per_second"]), format_figure(summary["rollback_count"]),
       format_figure(summary["recovery_ms"]), format_figure(summary["normal_latency_after_ms"]),
       format_figure(others["excess_ms"]["p99"], 1), format_figure(others["excess_before_fault_ms"]["p99"], 1),
       format_figure(others["rollback_count"]), format_phase(fault["after_failover"]),
-      to_seconds(kFailoverDuration), format_phase(fault["after_end"]));
+      to_seconds(kFailoverDuration), format_phase(fault["after_end"]), format_outages(fault["outages"]));
 }
 
 }  // namespace
