@@ -140,7 +140,9 @@ StatementPage Wallet::get_statement(const std::string& account, uint32_t page_si
 Result Wallet::execute_write(const std::string& id, const Transaction& transaction) {
   if (id.empty()) throw std::invalid_argument("id is empty");
   // Each method starts with the account within which its ids are unique.
-  return client_.execute(transaction, {.request_id = id, .id_partition = transaction.get_id_partition()});
+  return client_.execute(transaction, {.request_id = id,
+                                       .id_partition = transaction.get_id_partition(),
+                                       .id_scope = tideline::client::IdScope::kPartition});
 }
 
 Result Wallet::execute_read(const Transaction& transaction) {

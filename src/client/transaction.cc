@@ -47,8 +47,7 @@ Transaction& append_with_range(Transaction& transaction, Operation::Kind kind, s
   });
 }
 
-// A constant uses the plain field. So the overload of Transaction::add changes neither the request's digest
-// nor its anchor.
+// A constant uses the plain field. So the overload of Transaction::add does not change the request's digest.
 void put_integer_argument(auto& fields, int constant_field, int expression_field,
                           const Expression& expression) {
   rpc::FieldReader root(expression.get_encoded_message());

@@ -31,10 +31,10 @@ Verdict get_stored_verdict(const Verdict& conflict) {
   return Decoder(conflict.results).read(stored) ? stored : Verdict();
 }
 
-ConflictSource get_conflict_source(const Verdict& conflict) {
+std::string_view get_conflict_partition(const Verdict& conflict) {
   Verdict stored;
-  ConflictSource source;
-  return decode(conflict.results, stored, source) ? source : ConflictSource();
+  std::string_view partition;
+  return decode(conflict.results, stored, partition) ? partition : std::string_view();
 }
 
 bool decode_results(std::string_view bytes, std::vector<OperationResult>& results) {

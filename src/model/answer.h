@@ -131,21 +131,11 @@ struct Answer {
   TIDELINE_FIELDS(is_final, verdict, is_duplicate, age, retry_after_ms, clock)
 };
 
-// The row of a request id that has caused an id conflict.
-struct ConflictSource {
-  std::string_view partition;
-  // The row is a conflict marker or a shadow row, which a look-up does not report.
-  bool is_marker = false;
-  // The send that stored the row had no id_partition.
-  bool has_global_scope = false;
-
-  TIDELINE_FIELDS(partition, is_marker, has_global_scope)
-};
-
 // `conflict` has the outcome kIdConflict. Its results are the encoded verdict (kCommitted or kRejected) of
-// the request that owns the id, and then a ConflictSource, which a client's history may lack.
+// the request that owns the id, and then a partition, which a client's history may lack.
 Verdict get_stored_verdict(const Verdict& conflict);
-ConflictSource get_conflict_source(const Verdict& conflict);
+// Returns a partition in which a look-up finds the stored verdict, or an empty string.
+std::string_view get_conflict_partition(const Verdict& conflict);
 
 // `is_stored` is true if `verdict` comes from a row of the request id, or from its absence in a look-up.
 // `clock` is the decider's.

@@ -6,7 +6,6 @@
 
 #include "model/computed_operation.h"
 #include "model/limits.h"
-#include "model/request_id_suffixes.h"
 
 namespace tideline {
 namespace {
@@ -115,10 +114,9 @@ absl::Status validate_transaction(const Transaction& transaction) {
     return absl::InvalidArgumentError(
         describe_excess("request_id", transaction.request_id.size(), kMaxRequestIdBytes));
   }
-  // A look-up may have such an id, because earlier releases stored it.
-  if (is_reserved_request_id(transaction.request_id)) {
-    return absl::InvalidArgumentError(
-        R"(request_id ends in \xff\xfeshadow or \xff\xferesend, which are reserved)");
+  if (transaction.id_scope == IdScope::kPartition && transaction.id_partition.empty() &&
+      std::ranges::any_of(operations, &Operation::is_write)) {
+    return absl::InvalidArgumentError("the id_scope ID_SCOPE_PARTITION requires an id_partition");
   }
   if (transaction.id_partition.size() > kMaxPartitionBytes) {
     return absl::InvalidArgumentError(

@@ -102,14 +102,22 @@ struct Operation {
   }
 };
 
+// Where the caller promises that no other request has the same request id.
+enum class IdScope : uint8_t {
+  kGlobal,
+  // Only among the requests with the same Transaction::id_partition.
+  kPartition,
+  kLast = kPartition,
+};
+
 struct Transaction {
   // Required if an operation writes, and otherwise ignored.
   std::string_view request_id;
   // Answer::age of an earlier aborted send of this request, or 0. Older requests win lock conflicts.
   uint64_t age = 0;
   std::vector<Operation> operations;
-  // The partition that stores `request_id` in addition to that of the first operation. If it is empty, every
-  // written partition stores the id, and every other one is checked. It is not part of the request's digest.
+  // A partition that stores `request_id`, whether or not an operation touches it (protocol/request_id). It
+  // may be empty, and is not part of the request's digest.
   std::string_view id_partition;
   // A rejection is not stored, so the request id stays free for other operations. It is not part of the
   // digest.
@@ -125,10 +133,12 @@ struct Transaction {
   uint16_t failed_operation = 0;
   // The highest clock among the client's tokens, or 0. The stamp exceeds it. It is not part of the digest.
   uint64_t token_clock = 0;
+  // It is not part of the digest.
+  IdScope id_scope = IdScope::kGlobal;
 
   // `read_options` comes first, so that a worker can route the encoding.
   TIDELINE_FIELDS(read_options, request_id, age, operations, id_partition, discards_rejection,
-                  intends_to_write, reject_reason, failed_operation, token_clock)
+                  intends_to_write, reject_reason, failed_operation, token_clock, id_scope)
 };
 
 // Returns the shard whose worker is the fastest gateway for the valid `transaction`.

@@ -14,8 +14,12 @@ enum class RowKind : uint8_t {
   // A stored outcome. `item` is the request id, in a key space of its own. It is written once and never
   // scanned or deleted. Almost every read finds it absent.
   kRequest,
-  kLast = kRequest,
+  // Like kRequest, in a third key space. Only the migration from release 0.2.0 creates such rows.
+  kShadowRequest,
+  kLast = kShadowRequest,
 };
+
+constexpr bool is_request_row(RowKind kind) { return kind >= RowKind::kRequest; }
 
 struct RowKey {
   RowKind kind = RowKind::kItem;

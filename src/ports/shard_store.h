@@ -73,6 +73,8 @@ class ShardStore {
   // nothing if the event has been returned.
   virtual void cancel_read(ReadId id) = 0;
 
+  // True if the store has any row of RowKind::kShadowRequest, which only migrated data can have.
+  virtual bool has_shadow_rows() const { return false; }
   // Reads the rows as of a clock, whether or not the store is serving.
   virtual VersionedReader& get_versioned_reader() = 0;
 

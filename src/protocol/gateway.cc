@@ -4,9 +4,7 @@
 
 #include "base/check.h"
 #include "base/hash.h"
-#include "model/anchor.h"
 #include "model/computed_operation.h"
-#include "protocol/commit/transaction_split.h"
 
 namespace tideline {
 
@@ -21,6 +19,12 @@ bool can_follow_handover(const Verdict& verdict) {
   return verdict.outcome == Outcome::kAborted &&
          (verdict.cause == Cause::kLeaderChanged || verdict.cause == Cause::kLockConflict ||
           verdict.cause == Cause::kVoteTimeout);
+}
+
+// Covers all that a provisional answer tells the client.
+uint64_t hash_verdict(const Verdict& verdict) {
+  if (verdict.outcome == Outcome::kCommitted) return hash_keyed(verdict.results);
+  return hash_keyed(encode(verdict.reject_reason, verdict.failed_operation));
 }
 
 }  // namespace
@@ -50,7 +54,6 @@ Gateway::Send& Gateway::create_successor(Send& send) {
   Send& successor = create_send(send.tag);
   successor.start_timestamp = send.start_timestamp;
   successor.deadline = send.deadline;
-  successor.id_copy = std::move(send.id_copy);
   successor.is_successor = true;
   successor_deadlines_.emplace(successor.deadline, successor.id);
   return successor;
@@ -63,17 +66,15 @@ void Gateway::submit_transaction(ClientTag tag, ClientId client, ShardId start_s
   ReadMode read_mode{};
   std::string_view request_id;
   uint16_t operation_count = 0;
-  const uint64_t timestamp = context_.clock.wall_clock & ~kStoredResultsBit;
+  const uint64_t timestamp = context_.clock.wall_clock;
   if (!decoder.read(read_mode, request_id, send.start_timestamp, operation_count) ||
       send.start_timestamp == 0)
     send.start_timestamp = timestamp;
   // A timestamp from the future would lose every lock conflict, in each resend.
-  send.start_timestamp =
-      std::min(send.start_timestamp, timestamp | (send.start_timestamp & kStoredResultsBit));
+  send.start_timestamp = std::min(send.start_timestamp, timestamp);
   send.origin = context_.options.scheduling.nearest_origin
                     ? choose_origin(start_shard, operation_count, decoder)
                     : start_shard;
-  if (!request_id.empty()) send.id_copy = find_id_copy(client, request_id, operation_count, decoder);
   ++context_.counters.sends;
   context_.router.send_to_leader(send.origin,
                                  Submit{.send = {context_.node, worker_index_, send.id},
@@ -82,74 +83,6 @@ void Gateway::submit_transaction(ClientTag tag, ClientId client, ShardId start_s
                                         .cost = estimate_cost(operation_count, transaction.size()),
                                         .transaction = transaction,
                                         .is_provisional_declined = tag.is_provisional_declined});
-}
-
-std::unique_ptr<Gateway::IdCopy> Gateway::find_id_copy(ClientId client, std::string_view request_id,
-                                                       uint16_t operation_count, Decoder decoder) {
-  std::string_view first_partition;
-  bool is_write = false;
-  bool starts_with_guard = false;
-  absl::InlinedVector<std::string_view, 2> debited_partitions;
-  for (uint16_t index = 0; index < operation_count; ++index) {
-    Operation operation;
-    if (!decoder.read(operation)) return nullptr;
-    if (index == 0) {
-      first_partition = operation.partition;
-      starts_with_guard = !operation.is_write() && operation.item.starts_with(kGuardItemPrefix);
-    }
-    is_write |= operation.is_write();
-    if (is_debit(operation)) debited_partitions.push_back(operation.partition);
-  }
-  std::string_view id_partition;
-  if (!is_write || !decoder.read(id_partition) || id_partition.empty()) return nullptr;
-  return std::make_unique<IdCopy>(
-      IdCopy{client, std::string(request_id), std::string(id_partition), std::string(first_partition),
-             std::ranges::count(debited_partitions, id_partition) > 0, starts_with_guard});
-}
-
-bool Gateway::needs_id_copy(const IdCopy& copy, const Answer& answer) {
-  if (answer.verdict.outcome == Outcome::kIdConflict)
-    return get_conflict_source(answer.verdict).partition != copy.id_partition;
-  return answer.is_duplicate && copy.first_partition != copy.id_partition;
-}
-
-Answer Gateway::choose_answer_after_copy(const IdCopy& copy, const Answer& answer) {
-  if (answer.verdict.outcome == Outcome::kAborted) return answer;
-  Answer withheld_answer;
-  TIDELINE_CHECK(decode(copy.withheld_answer, withheld_answer));
-  if (answer.verdict.outcome != Outcome::kIdConflict) return withheld_answer;
-  // For one outcome, the first row is at least as useful: that of id_partition may be a marker.
-  const Verdict first = get_stored_verdict(withheld_answer.verdict);
-  const Verdict second = get_stored_verdict(answer.verdict);
-  if (first.outcome == second.outcome && first.stamp == second.stamp) return withheld_answer;
-  // A conflict in the first partition proves that equal operations never execute. Any other one shows that
-  // id_partition had no row, so the new row may have their outcome. A resend checks both partitions first.
-  return get_conflict_source(withheld_answer.verdict).partition == copy.first_partition
-             ? answer
-             : make_abort_answer(Cause::kLockConflict);
-}
-
-void Gateway::start_id_copy(Send& send) {
-  Send& successor = create_successor(send);
-  IdCopy& copy = *successor.id_copy;
-  copy.withheld_answer = encode(send.answer);
-  successor.origin = context_.topology.find_shard(copy.id_partition);
-  const bool is_other_payer = send.answer.verdict.outcome == Outcome::kIdConflict &&
-                              copy.debits_id_partition &&
-                              !get_conflict_source(send.answer.verdict).has_global_scope;
-  const std::string stored_verdict =
-      encode(is_other_payer ? Verdict{.outcome = Outcome::kNotFound} : send.answer.verdict);
-  const std::string look_up =
-      encode(Transaction{.operations = {{OperationKind::kLookUp, copy.id_partition, copy.request_id}}});
-  erase_send(send);
-  if (copy.withheld_answer.size() > kSmallOutputBytes)
-    result_pool_.add_bytes(successor.origin, copy.withheld_answer.size());
-  context_.router.send_to_leader(successor.origin, Submit{{context_.node, worker_index_, successor.id},
-                                                          successor.start_timestamp,
-                                                          copy.client,
-                                                          estimate_cost(1, stored_verdict.size()),
-                                                          look_up,
-                                                          stored_verdict});
 }
 
 void Gateway::keep_submit(const Submit& submit) {
@@ -167,7 +100,7 @@ void Gateway::resubmit_send(Send& send) {
   Send& successor = create_successor(send);
   successor.origin = send.origin;
   successor.has_provisional_answer = send.has_provisional_answer;
-  successor.provisional_result_hash = send.provisional_result_hash;
+  successor.provisional_verdict_hash = send.provisional_verdict_hash;
   Submit submit;
   TIDELINE_CHECK(decode(*send.returned_submit, submit));
   submit.send.id = successor.id;
@@ -226,17 +159,14 @@ void Gateway::handle_report(const Report& report) {
   if (send.is_decided) return;
   const Verdict& verdict = report.answer.verdict;
   const bool has_large_results = verdict.results.size() > kSmallOutputBytes;
-  // The copy of an id has been admitted with its withheld answer, which may fill the pool by itself.
-  const bool is_id_copy = send.id_copy != nullptr && !send.id_copy->withheld_answer.empty();
-  if (report.answer.is_final && has_large_results && !is_id_copy && !result_pool_.has_capacity(send.origin)) {
+  if (report.answer.is_final && has_large_results && !result_pool_.has_capacity(send.origin)) {
     finish_send(send, make_dropped_result_answer(verdict));
     return;
   }
-  if (report.answer.is_duplicate && verdict.outcome == Outcome::kCommitted &&
-      send.provisional_result_hash.has_value() &&
-      send.provisional_result_hash != hash_keyed(verdict.results)) {
-    // The origin did not have the request id. A send may commit only with its provisional results.
-    send.start_timestamp |= kStoredResultsBit;
+  if (report.answer.is_duplicate && send.provisional_verdict_hash.has_value() &&
+      send.provisional_verdict_hash != hash_verdict(verdict)) {
+    // The origin did not have the request id. The abort withdraws its provisional answer, and the resend gets
+    // none (Origin::can_answer_provisionally).
     finish_send(send, make_abort_answer(Cause::kLockConflict));
     return;
   }
@@ -260,8 +190,9 @@ void Gateway::send_provisional_answer(Send& send, Answer answer) {
       (outcome != Outcome::kCommitted && outcome != Outcome::kRejected))
     return;
   send.has_provisional_answer = true;
-  if (!answer.is_final && !answer.verdict.results.empty() && !send.tag.is_provisional_declined)
-    send.provisional_result_hash = hash_keyed(answer.verdict.results);
+  const bool has_details = outcome == Outcome::kRejected || !answer.verdict.results.empty();
+  if (!answer.is_final && has_details && !send.tag.is_provisional_declined)
+    send.provisional_verdict_hash = hash_verdict(answer.verdict);
   answer.is_final = false;
   answer.verdict.stamp = {};
   answer.clock = 0;
@@ -272,10 +203,6 @@ void Gateway::settle_send(Send& send, Durability durability) {
   if (durability == Durability::kDurable) {
     if (send.returned_submit != nullptr && can_follow_handover(send.answer.verdict))
       return resubmit_send(send);
-    const IdCopy* copy = send.id_copy.get();
-    if (copy != nullptr && !copy->withheld_answer.empty())
-      return finish_send(send, choose_answer_after_copy(*copy, send.answer));
-    if (copy != nullptr && needs_id_copy(*copy, send.answer)) return start_id_copy(send);
     finish_send(send, send.answer);
   } else {
     // A presumed abort whose record is lost may have come from a deposed leader, about a forgotten commit.
@@ -293,16 +220,6 @@ void Gateway::abort_if_prepare_is_lost(Send& send) {
 void Gateway::finish_send(Send& send, Answer answer) {
   answer.is_final = true;
   if (answer.verdict.outcome == Outcome::kAborted) answer.age = send.start_timestamp;
-  // The `transact` of 2334fa5 reports any stored outcome as its own, but not one within a second conflict.
-  std::string nested_conflict;
-  if (answer.verdict.outcome == Outcome::kIdConflict && send.id_copy != nullptr &&
-      send.id_copy->starts_with_guard) {
-    const ConflictSource source = get_conflict_source(answer.verdict);
-    if (source.is_marker || source.partition != send.id_copy->id_partition) {
-      nested_conflict = encode(answer.verdict, source);
-      answer.verdict.results = nested_conflict;
-    }
-  }
   context_.counters.count_answer(answer.verdict);
   host_.send_answer(send.tag, answer);
   erase_send(send);
@@ -311,8 +228,6 @@ void Gateway::finish_send(Send& send, Answer answer) {
 void Gateway::erase_send(Send& send) {
   --pending_count_;
   if (send.is_successor) successor_deadlines_.erase({send.deadline, send.id});
-  if (send.id_copy != nullptr && send.id_copy->withheld_answer.size() > kSmallOutputBytes)
-    result_pool_.remove_bytes(send.origin, send.id_copy->withheld_answer.size());
   if (send.results.size() > kSmallOutputBytes) result_pool_.remove_bytes(send.origin, send.results.size());
   if (send.returned_submit != nullptr && send.returned_submit->size() > kSmallOutputBytes)
     result_pool_.remove_bytes(send.origin, send.returned_submit->size());

@@ -40,23 +40,6 @@ class Gateway {
   uint64_t get_pending_count() const { return pending_count_; }
 
  private:
-  // A send that finds its id stored writes nothing, so an id_partition that the earlier send did not have
-  // would lack the id. The gateway has the outcome stored there before it answers. After an id conflict, that
-  // outcome may be another payer's, so the row is a conflict marker. If id_partition has a row by then, an id
-  // conflict reports the outcome of that row, or is aborted. journal/decisions/request-id-rule.md has the
-  // whole rule.
-  struct IdCopy {
-    ClientId client = 0;
-    std::string request_id;
-    std::string id_partition;
-    std::string first_partition;
-    // Its id is then one per payer, so an id conflict with another payer's row leaves no marker.
-    bool debits_id_partition = false;
-    // It starts with a check of a guard item, as the sends of a library's interactive transaction do.
-    bool starts_with_guard = false;
-    // The encoded Answer for the client, once the send is the one that stores the copy.
-    std::string withheld_answer;
-  };
   // Until it is decided, `dependencies` has the origin's prepare, and the tracker does not watch it.
   struct Send final : DurabilityWaiter, ArenaAllocated<Gateway> {
     void on_settled(Durability durability) override { gateway->settle_send(*this, durability); }
@@ -69,14 +52,12 @@ class Gateway {
     bool is_decided = false;
     // It is in successor_deadlines_.
     bool is_successor = false;
-    // Set after a provisional commit with results.
-    std::optional<uint64_t> provisional_result_hash;
+    // Set after a provisional rejection, or a provisional commit with results.
+    std::optional<uint64_t> provisional_verdict_hash;
     uint64_t start_timestamp = 0;
     Time deadline;
     Answer answer;
     std::string results;
-    // Null unless the transaction has an id_partition.
-    std::unique_ptr<IdCopy> id_copy;
     // The encoded Submit of a ReturnedSubmit, or null.
     std::unique_ptr<std::string> returned_submit;
   };
@@ -92,15 +73,6 @@ class Gateway {
   Send& create_successor(Send& send);
   // Returns null if the send has been answered.
   Send* find_send(uint64_t id);
-  // Returns the value for Send::id_copy. `decoder` is at the first operation.
-  static std::unique_ptr<IdCopy> find_id_copy(ClientId client, std::string_view request_id,
-                                              uint16_t operation_count, Decoder decoder);
-  // True if `answer`, which is confirmed, may come from another row than that of the id_partition.
-  static bool needs_id_copy(const IdCopy& copy, const Answer& answer);
-  // Returns the answer for the client. `answer` is that of the send that start_id_copy has created.
-  static Answer choose_answer_after_copy(const IdCopy& copy, const Answer& answer);
-  // Replaces `send`, whose stored outcome is confirmed, by one that stores it in the id_partition.
-  void start_id_copy(Send& send);
   // Replaces `send`, which is aborted, by one with its returned_submit.
   void resubmit_send(Send& send);
   // Returns the shard that runs the transaction first. `decoder` is at its first operation.

@@ -28,10 +28,11 @@ namespace tideline {
   X(drop_deferred_keys)         /* A transaction does not see the sole user of its partition. */             \
   X(resolve_foreign_writes)     /* Writes that depend on another shard are resolved at once. */              \
   X(trust_wall_clock)           /* A node does not compare its wall clock with the cluster time. */          \
-  X(ignore_anchor)              /* A request id is stored only in the first operation's partition. */        \
-  X(ignore_written_partitions)  /* Only the first partition and the anchor store a request id. */            \
+  X(ignore_id_partition)        /* A request id is neither checked nor stored in id_partition. */            \
+  X(infer_id_scope)             /* Each id with an id_partition counts as unique only within it. */          \
+  X(ignore_written_partitions)  /* Only the first partition and id_partition store a request id. */          \
   X(ignore_read_partitions)     /* A request id is not checked in partitions that are only read. */          \
-  X(reject_before_anchor)       /* An origin rejects without asking the anchor for the request id. */        \
+  X(reject_before_id_check)     /* An origin rejects without asking other shards for the request id. */      \
   X(retry_with_other_results)   /* An origin's retry commits with other than its provisional results. */     \
   X(abort_on_lost_vote)         /* A gateway aborts a send for a dependency that its retry does not have. */ \
   X(ignore_guard)               /* An operation runs although its guard is 0. */                             \

@@ -14,6 +14,7 @@ class StoreReader {
   StoreReader(ShardStore& store, const WorkerClock& clock, Counters& counters)
       : store_(store), clock_(clock), counters_(counters) {}
 
+  bool has_shadow_rows() const { return store_.has_shadow_rows(); }
   void prefetch_row(const RowKey& key) { store_.prefetch_row(key); }
   std::optional<Value> read_cached(const RowKey& key) { return store_.read_cached(key); }
   ReadId start_read(const RowKey& key) {

@@ -6,11 +6,6 @@
 #include "model/computed_operation.h"
 
 namespace tideline::checker {
-namespace {
-
-std::string make_shadow_id(std::string_view id) { return std::string(id) + "/shadow"; }
-
-}  // namespace
 
 Answer ModelStore::execute_transaction(const Transaction& transaction) {
   const Operation& first = transaction.operations.front();
@@ -19,11 +14,9 @@ Answer ModelStore::execute_transaction(const Transaction& transaction) {
   const std::string payload = encode(transaction.operations);
   auto stored = requests_.end();
   for (const std::string_view partition : list_checked_partitions(transaction)) {
-    if (stored == requests_.end()) stored = requests_.find({partition, id});
-  }
-  for (const std::string_view partition : list_checked_partitions(transaction)) {
-    if (stored == requests_.end() && !is_look_up && transaction.id_partition.empty())
-      stored = requests_.find({partition, bytes_.emplace_back(make_shadow_id(id))});
+    const auto row = requests_.find({partition, id});
+    if (row == requests_.end() || ignores_stored_id(transaction, partition, row->second.scope)) continue;
+    if (stored == requests_.end()) stored = row;
   }
   if (stored != requests_.end() && !is_triggered(Defect::kIgnoreRequestId)) {
     if (!is_look_up && stored->second.payload != payload) {
@@ -44,9 +37,7 @@ Answer ModelStore::execute_transaction(const Transaction& transaction) {
   if (is_read_only) return {true, verdict};
   if (verdict.outcome == Outcome::kCommitted) commit_states(transaction.operations, states, verdict);
   for (const std::string_view partition : list_storing_partitions(transaction))
-    requests_[{partition, id}] = {payload, verdict};
-  for (const std::string_view partition : list_shadow_partitions(transaction))
-    requests_.insert({{partition, bytes_.emplace_back(make_shadow_id(id))}, {"", verdict}});
+    requests_[{partition, id}] = {payload, verdict, transaction.id_scope};
   return {true, is_triggered(Defect::kAbortAfterCommit) ? Verdict{Outcome::kAborted} : verdict};
 }
 

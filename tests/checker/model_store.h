@@ -35,6 +35,7 @@ class ModelStore {
   struct StoredRequest {
     std::string payload;
     Verdict verdict;
+    IdScope scope = IdScope::kGlobal;
   };
 
   bool is_triggered(Defect defect) { return defect == defect_ && random_.draw_chance(5); }

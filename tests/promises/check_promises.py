@@ -42,7 +42,7 @@ REQUIRED_EVENTS = ["COMMITTED", "REJECTED", "ABORTED", "UNKNOWN", "ID_CONFLICT",
                    "provisional, then COMMITTED", "sent to an isolated site", "LOCAL snapshot",
                    "LOCAL snapshot with a token", "FRESH snapshot", "snapshot read sent to an isolated site",
                    "COMMITTED with expressions", "REJECTED with expressions", "ID_CONFLICT with id_partition",
-                   "discarded rejection", "read of hot accounts", "sum", "export"]
+                   "ID_CONFLICT with id_scope", "discarded rejection", "read of hot accounts", "sum", "export"]
 DEFAULT_CLUSTER_FLAGS = "--shards 10 --workers 2 --frontends 1 --memory 256MiB --round-trip-scale 0.1"
 
 
@@ -99,6 +99,8 @@ def count_events(history: History) -> Counter[str]:
             counts[f"{outcome} with expressions"] += 1
         if send.transaction.id_partition:
             counts[f"{outcome} with id_partition"] += 1
+        if send.transaction.id_scope:
+            counts[f"{outcome} with id_scope"] += 1
         counts["discarded rejection"] += send.is_discarded
         counts["read of hot accounts"] += send.is_hot_read and send.is_confirmed
         counts["unconfirmed send of a read of hot accounts"] += send.is_hot_read and not send.is_confirmed

@@ -4,7 +4,14 @@ import itertools
 from collections import Counter
 from collections.abc import Callable, Iterator
 
-from history import HOT_GROUP_PREFIX, History, Request, group_confirmed_requests, list_id_partitions
+from history import (
+    HOT_GROUP_PREFIX,
+    History,
+    Request,
+    group_confirmed_requests,
+    list_digest_partitions,
+    list_id_partitions,
+)
 from model import get_results
 from serializability import find_order_violations
 from snapshot_checks import SNAPSHOT_CHECKS
@@ -200,7 +207,7 @@ def check_lost_majorities(history: History, requests: list[Request]) -> Iterator
             else:
                 # The outcome may precede the fault, and then any one partition that stores it can answer.
                 partitions = ([send.transaction.operations[0].partition] if send.is_look_up
-                              else list_id_partitions(send.transaction)[:2])
+                              else list_digest_partitions(send.transaction))
                 needs_target = set(map(get_site, partitions)) == {fault.target}
             if needs_target:
                 yield f"{send}: confirmed while both followers of its shard were down"

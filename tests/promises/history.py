@@ -17,14 +17,16 @@ HOT_GROUP_PREFIX = b"hot"
 
 
 def list_id_partitions(transaction: Message) -> list[bytes]:
-    """Returns the partitions that store the id of a write, by the manual. The first two have its digest."""
-    first_partition = transaction.operations[0].partition
-    if transaction.id_partition:
-        return [first_partition, transaction.id_partition]
-    writes = [operation for operation in transaction.operations if operation.kind in WRITE_KINDS]
-    debits = [operation for operation in writes if operation.amount < 0]
-    anchor = min(operation.partition for operation in debits or writes)
-    return [first_partition, anchor, *(operation.partition for operation in writes)]
+    """Returns the partitions that store the id of a write, by the manual."""
+    if transaction.id_scope == api.ID_SCOPE_PARTITION:
+        return [transaction.id_partition]
+    return list_digest_partitions(transaction) + [
+        operation.partition for operation in transaction.operations if operation.kind in WRITE_KINDS]
+
+
+def list_digest_partitions(transaction: Message) -> list[bytes]:
+    """Returns the partitions that can each show a write to be a duplicate."""
+    return list(filter(None, [transaction.operations[0].partition, transaction.id_partition]))
 
 
 def convert_to_json(value: Message | bytes) -> object:

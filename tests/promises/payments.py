@@ -81,9 +81,9 @@ class PaymentWorker:
     def run_steps(self) -> None:
         builders = [self._build_recipe, self._build_reordered_forms, self._build_unrelated_forms,
                     self._build_attempts, self._build_other_payer_forms,
-                    self._build_forms_with_added_id_partition]
+                    self._build_forms_with_other_id_partitions, self._build_scoped_forms]
         for step in range(STEPS_PER_WORKER):
-            forms = self._generator.choices(builders, weights=[6, 2, 2, 1, 2, 1])[0]()
+            forms = self._generator.choices(builders, weights=[6, 2, 2, 1, 2, 2, 2])[0]()
             for form in forms:
                 form.request_id = f"<{self._name}.{step}>".encode()
             self._send_discarding_forms(forms)
@@ -100,7 +100,7 @@ class PaymentWorker:
         return [api.Transaction(operations=self._generator.choice(RECIPES)(*self._choose_payment()))]
 
     def _build_reordered_forms(self) -> list[Message]:
-        """The forms may start in different partitions, but they share the anchor."""
+        """The forms may start in different partitions, but they write the same ones."""
         payer, payee, amount = self._choose_payment()
         transfer = make_transfer(payer, payee, amount)
         checked_partition = self._generator.choice(self._group.partitions)
@@ -109,15 +109,23 @@ class PaymentWorker:
         return [api.Transaction(operations=form) for form in self._generator.sample(forms, 3)]
 
     def _build_other_payer_forms(self) -> list[Message]:
-        """The forms may share only the payee, which is neither their first partition nor their anchor."""
+        """The forms may share only the payee, which is not their first partition."""
         payee, *payers = self._generator.sample(self._group.partitions, 3)
         amount = self._generator.randint(1, 30)
         return [api.Transaction(operations=make_transfer(payer, payee, amount)) for payer in payers]
 
-    def _build_forms_with_added_id_partition(self) -> list[Message]:
-        """The forms share only the payee. The second adds an id_partition, so it stores no id there."""
+    def _build_forms_with_other_id_partitions(self) -> list[Message]:
+        """The forms share only the payee. One or both name their payer as id_partition."""
         forms = self._build_other_payer_forms()
-        forms[1].id_partition = forms[1].operations[0].partition
+        for form in forms[self._generator.randrange(2):]:
+            form.id_partition = form.operations[0].partition
+        return forms
+
+    def _build_scoped_forms(self) -> list[Message]:
+        """The forms have one id_partition. One or both declare that as the scope of their id."""
+        forms = self._build_unrelated_forms()
+        for form in self._generator.sample(forms, self._generator.randint(1, 2)):
+            form.id_scope = api.ID_SCOPE_PARTITION
         return forms
 
     def _build_unrelated_forms(self) -> list[Message]:

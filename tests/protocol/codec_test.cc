@@ -57,17 +57,19 @@ TEST(Codec, RefusesValuesOutsideTheirType) {
 }
 
 // Stored logs depend on these bytes. A change needs a new kRecordFormatVersion and a migration.
-TEST(Codec, RecordsKeepTheBytesOfFormatVersion2) {
+TEST(Codec, RecordsKeepTheBytesOfFormatVersion5) {
   EffectWriter effects;
   effects.append_effect(
       {.kind = EffectKind::kPut, .partition = "p", .item = "a", .value = Value::make_integer(-2)});
-  effects.append_effect(
-      {.kind = EffectKind::kUnsaltedRequest, .partition = "p", .item = "i", .digest = {300}});
+  effects.append_effect({.kind = EffectKind::kRequest,
+                         .partition = "p",
+                         .item = "i",
+                         .request_header = {.scope = StoredScope::kPartition, .digest = {300, 5}}});
   WritesRecord record{.verdict = {.outcome = Outcome::kCommitted, .stamp = {9, 8, 7}},
                       .effects = effects.get_list()};
   record.dependencies.add_position({8, 7, 6});
-  const std::vector<uint8_t> expected = {1, 0, 1,   8, 7,   6, 0, 9, 8, 7, 0,   2,    13,
-                                         3, 1, 'p', 1, 'a', 2, 3, 6, 0, 1, 'i', 0xAC, 0x02};
+  const std::vector<uint8_t> expected = {1,   0, 1,   8, 7, 6, 0, 9, 8,   7, 0, 2, 16,   3,   1,
+                                         'p', 1, 'a', 2, 3, 6, 0, 1, 'i', 0, 1, 5, 0xAC, 0x02};
   EXPECT_EQ(encode(WritesRecord::kKind, record), std::string(expected.begin(), expected.end()));
 }
 

@@ -25,8 +25,11 @@ class DeciderTest : public testing::Test, protected TestExecutor {
   }
   void send_piece(const Operation& operation = make_add("a", 5), bool discards_rejection = false) {
     const std::string operations = encode(uint16_t{1}, operation);
-    const std::string fields = encode(DecideRequest{
-        attempt_, {operations, {"id", "operations", {"0/p"}}}, discards_rejection, make_vote(1)});
+    const std::string fields = encode(
+        DecideRequest{attempt_,
+                      {operations, {.id = "id", .first_partition = "0/p", .digest_input = "operations"}},
+                      discards_rejection,
+                      make_vote(1)});
     DecideRequest request;
     ASSERT_TRUE(decode(fields, request) && decider_.handle_decide_request(request, fields));
     run_until_idle();

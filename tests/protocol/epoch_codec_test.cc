@@ -32,7 +32,9 @@ class Traffic {
   }
   // Logs the puts so far, with the request id `id`.
   void commit_puts(std::string_view id) {
-    effects_.append_effect({.kind = EffectKind::kRequest, .item = id, .digest = {random.draw_bits(), 77777}});
+    effects_.append_effect({.kind = EffectKind::kRequest,
+                            .item = id,
+                            .request_header = {.digest = {random.draw_bits(), 77777}}});
     append_record(ResolvedWritesRecord{make_verdict(), effects_.get_list()});
   }
   void commit_put(std::string_view partition, std::string_view item, std::string_view value) {
@@ -49,8 +51,9 @@ class Traffic {
       append_put(partition, "last-order", row);
       effects_.append_effect(
           {.kind = EffectKind::kAdd, .item = "total", .amount = random.draw_integer(1, 999)});
-      effects_.append_effect(
-          {.kind = EffectKind::kRequest, .item = id, .digest = {random.draw_bits(), 77777}});
+      effects_.append_effect({.kind = EffectKind::kRequest,
+                              .item = id,
+                              .request_header = {.digest = {random.draw_bits(), 77777}}});
     };
     append_effects();
     append_record(PrepareRecord{{.id = {3, 1, ++record_id_}, .decider = shard, .start_timestamp = clock_},

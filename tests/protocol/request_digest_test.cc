@@ -1,12 +1,12 @@
 // Stored request ids are kept forever, so these bytes must never change. The unsalted values were produced by
 // the release with data directory version 2, and the salted digest by OpenSSL's SipHash.
-#include "protocol/records/request_digest.h"
+#include "protocol/request_id/request_digest.h"
 
 #include <absl/strings/escaping.h>
 #include <gtest/gtest.h>
 
 #include "model/transaction.h"
-#include "protocol/records/effects.h"
+#include "protocol/request_id/stored_row.h"
 
 namespace tideline {
 namespace {
@@ -52,38 +52,15 @@ TEST(RequestDigest, UnsaltedDigestTreatsAScanWithoutALimitAsOneOfAThousand) {
   EXPECT_FALSE(matches_request_digest(encode_operations(1000, -31), kUnsaltedDigest));
 }
 
-// Checks that `outcome` is encoded as `hex`, and that decoding restores all of it.
-void expect_encoding(const StoredOutcome& outcome, const std::string& hex) {
-  EXPECT_EQ(absl::BytesToHexString(encode(outcome)), hex);
-  const std::string bytes = absl::HexStringToBytes(hex);
-  StoredOutcome decoded;
-  ASSERT_TRUE(decode(bytes, decoded));
-  EXPECT_EQ(decoded.digest.value, outcome.digest.value);
-  EXPECT_EQ(decoded.digest.salt, outcome.digest.salt);
-  EXPECT_EQ(encode(decoded.verdict), encode(outcome.verdict));
-}
-
-TEST(StoredOutcome, CommitKeepsItsBytesInBothFormats) {
-  expect_encoding({kUnsaltedDigest, kCommit}, "efc3b3dfcecfc8f559008080f9c0c1c48203030203616263");
-  expect_encoding({kSaltedDigest, kCommit}, "b6a38787e2a690c69c01008080f9c0c1c48203030203616263f8acd19101");
-}
-
-TEST(StoredOutcome, RejectionKeepsItsBytesInBothFormats) {
-  const Verdict rejection{
-      .outcome = Outcome::kRejected, .reject_reason = RejectReason::kBelowMin, .failed_operation = 2};
-  expect_encoding({kUnsaltedDigest, rejection}, "efc3b3dfcecfc8f559010202");
-  expect_encoding({kSaltedDigest, rejection}, "b6a38787e2a690c69c01010202f8acd19101");
-}
-
-TEST(StoredOutcome, UnsaltedRequestEffectOfAnOldLogBecomesAnUnsaltedRow) {
-  const std::string effect = absl::HexStringToBytes("060170026964efc3b3dfcecfc8f559");
-  std::vector<std::string> rows;
-  EXPECT_TRUE(RowExpander().visit_rows({1, effect}, kCommit, [&](const Row& row) {
-    EXPECT_EQ(row.key.kind, RowKind::kRequest);
-    EXPECT_EQ(row.key.item, "id");
-    rows.emplace_back(row.value.bytes);
-  }));
-  EXPECT_EQ(rows, std::vector{encode(StoredOutcome{kUnsaltedDigest, kCommit})});
+TEST(RequestRowValue, HasADigestOnlyInAPrimaryRow) {
+  const auto encode_row = [](RequestRowKind kind, StoredScope scope) {
+    return absl::BytesToHexString(encode(RequestRowValue{{kind, scope, kSaltedDigest}, kCommit}));
+  };
+  const std::string commit = "008080f9c0c1c48203030203616263";
+  EXPECT_EQ(encode_row(RequestRowKind::kPrimary, StoredScope::kPartition),
+            "0001f8acd19101b6a38787e2a690c69c01" + commit);
+  EXPECT_EQ(encode_row(RequestRowKind::kSecondary, StoredScope::kGlobal), "0100" + commit);
+  EXPECT_EQ(encode_row(RequestRowKind::kMarker, StoredScope::kUndeclared), "0202" + commit);
 }
 
 }  // namespace

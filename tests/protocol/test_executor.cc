@@ -102,7 +102,9 @@ PieceState& TestExecutor::start_piece(const Operations& operations, const PieceO
     append_encoded(indexed_operations, static_cast<uint16_t>(index), operations[index]);
   const std::string digest_input = encode(operations);
   PieceRequest request{indexed_operations};
-  if (!options.request_id.empty()) request.claim = {options.request_id, digest_input, {kPartition}};
+  if (!options.request_id.empty())
+    request.request_id = {
+        .id = options.request_id, .first_partition = kPartition, .digest_input = digest_input};
   const std::string fields = encode(request);
 
   auto piece = std::make_unique<TestPiece>(*this, states_.emplace_back(), options.dependencies);

@@ -13,7 +13,7 @@ TEST(VoteTally, PassedVotesConcatenateTheirResultsAndListTheLockHolders) {
   VoteTally tally;
   tally.add_vote({.shard = 1, .verdict = make_commit("a"), .is_prepared = true, .has_primary_rows = true});
   tally.add_vote({.shard = 2, .verdict = make_commit("b"), .is_prepared = true});
-  tally.add_verdict(make_commit("c"), false);
+  tally.add_verdict(make_commit("c"), Finding::kNone);
   EXPECT_TRUE(tally.has_passed());
   EXPECT_EQ(tally.get_vote_count(), 2);
   EXPECT_EQ(tally.get_verdict().results, "abc");
@@ -22,10 +22,11 @@ TEST(VoteTally, PassedVotesConcatenateTheirResultsAndListTheLockHolders) {
 }
 
 TEST(VoteTally, DuplicateOverridesConflictOverridesRejectionInAnyOrder) {
-  const std::array<Vote, 4> votes{{{.verdict = make_commit("new")},
-                                   {.verdict = {.outcome = Outcome::kRejected, .failed_operation = 3}},
-                                   {.verdict = {.outcome = Outcome::kIdConflict}, .is_stored = true},
-                                   {.verdict = make_commit("stored"), .is_stored = true}}};
+  const std::array<Vote, 4> votes{
+      {{.verdict = make_commit("new")},
+       {.verdict = {.outcome = Outcome::kRejected, .failed_operation = 3}},
+       {.verdict = {.outcome = Outcome::kIdConflict}, .finding = Finding::kPrimaryRow},
+       {.verdict = make_commit("stored"), .finding = Finding::kDuplicate}}};
   std::array<size_t, 4> order{0, 1, 2, 3};
   do {
     VoteTally tally;
@@ -34,7 +35,7 @@ TEST(VoteTally, DuplicateOverridesConflictOverridesRejectionInAnyOrder) {
       tally.add_vote(votes[index]);
       strongest = std::max(strongest, index);
       EXPECT_EQ(encode(tally.get_verdict()), encode(votes[strongest].verdict));
-      EXPECT_EQ(tally.is_stored(), votes[strongest].is_stored);
+      EXPECT_EQ(tally.is_stored(), votes[strongest].finding != Finding::kNone);
       EXPECT_EQ(tally.has_passed(), strongest == 0);
     }
     EXPECT_TRUE(tally.get_participants().empty());
@@ -43,9 +44,9 @@ TEST(VoteTally, DuplicateOverridesConflictOverridesRejectionInAnyOrder) {
 
 TEST(VoteTally, ResultsThatTogetherExceedTheLimitAreRejectedAndFreed) {
   VoteTally tally;
-  tally.add_verdict(make_commit(std::string(kMaxResultBytes, 'x')), false);
+  tally.add_verdict(make_commit(std::string(kMaxResultBytes, 'x')), Finding::kNone);
   EXPECT_TRUE(tally.has_passed());
-  tally.add_verdict(make_commit("x"), false);
+  tally.add_verdict(make_commit("x"), Finding::kNone);
   EXPECT_EQ(tally.get_verdict().reject_reason, RejectReason::kResultTooLarge);
   EXPECT_EQ(tally.get_result_bytes(), 0);
 }

@@ -1,7 +1,7 @@
 // Provisional answers with results, from an origin that does not have the first operation.
 #include "base/hash.h"
-#include "protocol/records/effects.h"
-#include "scenarios/scenario.h"
+#include "protocol/request_id/stored_row.h"
+#include "scenarios/request_id_scenario.h"
 
 namespace tideline::sim {
 namespace {
@@ -14,7 +14,8 @@ class ProvisionalResults : public Scenario {
     const SendHandle send = submit_transaction(kVirginia, payment_);
     ASSERT_EQ(await_answer(send), "committed 90");
     const std::string row =
-        encode(StoredOutcome{{.value = hash_bytes(encode(payment_))}, send->final->answer.verdict});
+        encode(RequestRowValue{{.scope = StoredScope::kUndeclared, .digest = {hash_bytes(encode(payment_))}},
+                               send->final->answer.verdict});
     const RowKey key{RowKind::kRequest, tokyo_wallet_.partition, id, hash_bytes(tokyo_wallet_.partition)};
     // The monitor requires a confirmed id in the shard's log. A request in another partition logs it.
     ASSERT_EQ(execute_request(kTokyo, {make_put(make_key(kTokyo, "other"), 0)}, std::string(id)),
@@ -52,14 +53,14 @@ TEST_F(ProvisionalResults, AreLocalWhateverTheOrderOfOperations) {
   EXPECT_EQ(await_answer(submit_transaction(kVirginia, payment_, "payment")), "committed 90 (duplicate)");
 }
 
-TEST_F(ProvisionalResults, AreLocalIfTheNearestShardStoresNoId) {
-  const Operations deposit = {make_add(tokyo_wallet_, 10), make_get(virginia_wallet_)};
-  const Operations transfer = {deposit[0], make_add(virginia_wallet_, 0), deposit[1]};
-  for (const Transaction& transaction :
-       {Transaction{"deposit", 0, deposit}, Transaction{"transfer", 0, transfer, tokyo_wallet_.partition}}) {
+TEST_F(ProvisionalResults, AreLocalIfTheNearestShardStoresTheId) {
+  int64_t balance = 100;
+  for (const Transaction& transaction : {Transaction{"global", 0, payment_, tokyo_wallet_.partition},
+                                         make_scoped_request("scoped", payment_, virginia_wallet_)}) {
     const SendHandle send = cluster_->submit_transaction(kVirginia, transaction);
-    EXPECT_EQ(await_answer(send), "committed 100");
-    EXPECT_EQ(get_provisional_answer(send), "committed 100");
+    const std::string expected = fmt::format("committed {}", balance -= 10);
+    EXPECT_EQ(await_answer(send), expected);
+    EXPECT_EQ(get_provisional_answer(send), expected);
     EXPECT_LT(send->provisional.value().latency, 10ms);
   }
 }
@@ -81,9 +82,10 @@ TEST_F(ProvisionalResults, AreTheStoredOnesForAResendThroughAShardThatIsOnlyRead
       "committed 105");
 }
 
-TEST_F(ProvisionalResults, AreLocalForTheResendOfAnAbortedSend) {
+TEST_F(ProvisionalResults, AreLocalForAResendThatStartsInTheNearestShard) {
+  const Operations payment = {payment_[1], payment_[2], payment_[0]};
   get_node(kVirginia).set_stores_backlogged(true);
-  const SendHandle send = submit_transaction(kVirginia, payment_, "payment");
+  const SendHandle send = submit_transaction(kVirginia, payment, "payment");
   ASSERT_THAT(await_answer(send), StartsWith("aborted"));
   ASSERT_NE(send->final->answer.age, 0U);
   get_node(kVirginia).set_stores_backlogged(false);
@@ -91,7 +93,7 @@ TEST_F(ProvisionalResults, AreLocalForTheResendOfAnAbortedSend) {
   wait_for_new_leader(kVirginia, kVirginia);
   heal_and_settle();
   const SendHandle resend =
-      cluster_->submit_transaction(kVirginia, {"payment", send->final->answer.age, payment_});
+      cluster_->submit_transaction(kVirginia, {"payment", send->final->answer.age, payment});
   EXPECT_EQ(await_answer(resend), "committed 90");
   EXPECT_LT(resend->provisional.value().latency, 10ms);
 }
@@ -101,12 +103,26 @@ TEST_F(ProvisionalResults, AreNeverConfirmedWithTheResultsOfAnEarlierSend) {
   expect_abort_and_then_stored_results({"payment", 0, payment_});
 }
 
-// The first send leaves no row in Virginia that one with another id_partition finds.
-TEST_F(ProvisionalResults, AreNeverConfirmedWithTheResultsOfASendWithAnotherIdPartition) {
-  ASSERT_EQ(await_answer(
-                cluster_->submit_transaction(kVirginia, {"payment", 0, payment_, tokyo_wallet_.partition})),
+// In these two, the first send leaves no row in Virginia.
+TEST_F(ProvisionalResults, AreNeverConfirmedWithTheResultsOfASendWithAnotherScope) {
+  ASSERT_EQ(await_answer(cluster_->submit_transaction(
+                kVirginia, make_scoped_request("payment", payment_, tokyo_wallet_))),
             "committed 90");
   expect_abort_and_then_stored_results({"payment", 0, payment_, virginia_wallet_.partition});
+}
+
+TEST_F(ProvisionalResults, RejectionIsNeverFollowedByTheCommitOfASendWithAnotherScope) {
+  Transaction payment =
+      make_scoped_request("payment", make_transfer(virginia_wallet_, tokyo_wallet_, 100), tokyo_wallet_);
+  ASSERT_EQ(await_answer(cluster_->submit_transaction(kVirginia, payment)), "committed");
+  payment.id_scope = IdScope::kGlobal;
+  const SendHandle send = cluster_->submit_transaction(kVirginia, payment);
+  ASSERT_THAT(await_answer(send), StartsWith("aborted"));
+  EXPECT_EQ(get_provisional_answer(send), "rejected below_min at 0");
+  payment.age = send->final->answer.age;
+  const SendHandle resend = cluster_->submit_transaction(kVirginia, payment);
+  EXPECT_EQ(await_answer(resend), "committed (duplicate)");
+  EXPECT_EQ(get_provisional_answer(resend), "committed");
 }
 
 }  // namespace

@@ -1,4 +1,4 @@
-// Checks the promises of docs/applications/request-ids.md on all short sequences of sends of one id.
+// Checks the rule of docs/applications/request-ids.md on all short sequences of sends of one id.
 #include <set>
 
 #include "scenarios/scenario.h"
@@ -19,18 +19,27 @@ std::ostream& operator<<(std::ostream& output, Start start) {
 // A way to send the payment of an order.
 struct Form {
   std::string_view get_first_partition() const { return operations.front().partition; }
-  bool is_payer_request() const { return id_partition == payer.partition; }
+  bool is_global() const { return id_scope == IdScope::kGlobal; }
   bool has_operations_of(const Form& other) const { return encode(operations) == encode(other.operations); }
   bool touches_partition(std::string_view partition) const {
     return partition == id_partition || std::ranges::count(operations, partition, &Operation::partition) > 0;
   }
-  bool shares_written_partition(const Form& other) const {
-    return payer.partition == other.payer.partition || payee.partition == other.payee.partition;
+  std::vector<std::string_view> list_storing_partitions() const {
+    if (!is_global()) return {id_partition};
+    return {id_partition.empty() ? payer.partition : id_partition, get_first_partition(), payer.partition,
+            payee.partition};
+  }
+  // True if this form must not execute once `executed` has.
+  bool finds_id_of(const Form& executed) const {
+    if (!is_global() && !executed.is_global()) return id_partition == executed.id_partition;
+    return std::ranges::any_of(executed.list_storing_partitions(),
+                               [&](std::string_view partition) { return touches_partition(partition); });
   }
 
   Key payer;
   Key payee;
   std::string_view id_partition;
+  IdScope id_scope = IdScope::kGlobal;
   bool is_overdraft = false;
   Operations operations;
 };
@@ -57,63 +66,37 @@ std::string describe_sequence(const Sequence& sequence) {
   std::string text;
   for (const Step& step : sequence.steps) {
     const Form& form = *step.form;
-    text += fmt::format("\n  {} pays {}, starts in {}, id_partition '{}': {}", form.payer.partition,
-                        form.payee.partition, form.get_first_partition(), form.id_partition,
-                        format_answer(step.get_answer()));
+    text += fmt::format("\n  {} pays {}, starts in {}, id_partition '{}', global {}: {}",
+                        form.payer.partition, form.payee.partition, form.get_first_partition(),
+                        form.id_partition, form.is_global(), format_answer(step.get_answer()));
   }
   return text;
 }
 
-// The one conflict that leaves id_partition free: a payer has started in a partition of another's request.
-bool is_conflict_of_two_payers(std::span<const Step> earlier_steps, const Step& step) {
-  const Form& form = *step.form;
-  return step.is_conflict() && form.is_payer_request() && form.get_first_partition() != form.id_partition &&
-         std::ranges::any_of(earlier_steps, [&](const Step& other) {
-           const std::string_view id_partition = other.form->id_partition;
-           return !id_partition.empty() && id_partition != form.id_partition &&
-                  (form.get_first_partition() == id_partition ||
-                   form.get_first_partition() == other.form->get_first_partition());
-         });
-}
-
-// True if at most one of the two may execute, in any order and also concurrently.
-bool are_exclusive(const Form& left, const Form& right) {
-  if (left.get_first_partition() == right.get_first_partition()) return true;
-  if (left.id_partition.empty() || right.id_partition.empty()) return left.shares_written_partition(right);
-  return left.id_partition == right.id_partition;
-}
-
-// Returns the promise that `later` breaks after `earlier`, or an empty string.
-std::string_view find_violation(std::span<const Step> steps, const Step& earlier, const Step& later) {
-  const Form& first = *earlier.form;
-  const Form& second = *later.form;
-  if (earlier.has_executed() && later.has_executed() && are_exclusive(first, second))
-    return "exclusive sends have both executed";
-  if (earlier.has_executed() && first.has_operations_of(second) &&
-      !(later.get_answer().is_duplicate && later.get_stamp() == earlier.get_stamp()))
-    return "a resend is no duplicate";
-  if (&first == &second && later.has_executed()) return "the repeat of an answered send has executed";
-  if (first.id_partition.empty() || first.id_partition != second.id_partition ||
-      is_conflict_of_two_payers(steps.first(&earlier - steps.data()), earlier))
-    return {};
-  if (later.has_executed()) return "a send has executed after an answer with its id_partition";
-  if (!earlier.get_answer().is_duplicate && later.is_conflict() && later.get_stamp() != earlier.get_stamp())
-    return "two answers with one id_partition have different outcomes";
-  return {};
-}
-
-// True if no send of `earlier_steps` may keep `form` from executing.
-bool is_independent(std::span<const Step> earlier_steps, const Form& form) {
-  return std::ranges::all_of(earlier_steps, [&](const Step& step) {
-    const Form& other = *step.form;
-    if (form.is_payer_request() && form.get_first_partition() == form.id_partition &&
-        other.is_payer_request() && other.id_partition != form.id_partition)
-      return true;
-    return !form.touches_partition(other.id_partition.empty() ? other.payer.partition : other.id_partition) &&
-           std::ranges::none_of(other.operations, [&](const Operation& operation) {
-             return form.touches_partition(operation.partition);
-           });
+// Returns the promise that `step` breaks after `earlier_steps`, or an empty string.
+std::string_view find_violation(std::span<const Step> earlier_steps, const Step& step) {
+  const auto is_found = [&](const Step& other) {
+    return other.has_executed() && step.form->finds_id_of(*other.form);
+  };
+  if (std::ranges::none_of(earlier_steps, is_found))
+    return step.has_executed() ? "" : "an independent send has not executed";
+  if (step.has_executed()) return "exclusive sends have both executed";
+  const auto source = std::ranges::find_if(earlier_steps, [&](const Step& other) {
+    return is_found(other) && other.get_stamp() == step.get_stamp();
   });
+  if (source == earlier_steps.end()) return "an answer has the outcome of no send that it finds";
+  if (!step.is_conflict())
+    return source->form->has_operations_of(*step.form) ? "" : "a duplicate has other operations";
+  for (const Step& other : earlier_steps) {
+    if (!is_found(other)) continue;
+    const bool has_same_id_partition =
+        !other.form->id_partition.empty() && other.form->id_partition == step.form->id_partition;
+    if (other.form->has_operations_of(*step.form) && (other.form->is_global() || has_same_id_partition))
+      return "a resend is no duplicate";
+    if (has_same_id_partition && &other != &*source)
+      return "a conflict lacks the outcome of its id_partition";
+  }
+  return {};
 }
 
 class RequestIdRule : public Scenario, public ::testing::WithParamInterface<Start> {
@@ -124,10 +107,14 @@ class RequestIdRule : public Scenario, public ::testing::WithParamInterface<Star
         execute_request(kVirginia, {make_put(wallet_, kInitialBalance), make_put(card_, kInitialBalance)}),
         "committed");
     for (const auto& [payer, payee] : {std::pair(wallet_, shop_), {card_, shop_}, {card_, other_shop_}}) {
-      for (const std::string_view id_partition : {std::string_view(), order_.partition, payer.partition}) {
+      for (const auto& [id_partition, id_scope] : {std::pair(std::string_view(), IdScope::kGlobal),
+                                                   {order_.partition, IdScope::kGlobal},
+                                                   {payer.partition, IdScope::kGlobal},
+                                                   {payer.partition, IdScope::kPartition}}) {
         for (const Start start : {Start::kDebit, Start::kCredit, Start::kCheckOfOrder}) {
           for (const bool is_overdraft : {false, true}) {
-            forms_.push_back(make_form(payer, payee, id_partition, start, is_overdraft));
+            forms_.push_back({payer, payee, id_partition, id_scope, is_overdraft,
+                              make_payment(payer, payee, start, is_overdraft)});
             if (start == GetParam()) first_form_indexes_.push_back(forms_.size() - 1);
           }
         }
@@ -135,12 +122,12 @@ class RequestIdRule : public Scenario, public ::testing::WithParamInterface<Star
     }
   }
 
-  Form make_form(Key payer, Key payee, std::string_view id_partition, Start start, bool is_overdraft) const {
+  Operations make_payment(Key payer, Key payee, Start start, bool is_overdraft) const {
     Operations operations = make_transfer(payer, payee, is_overdraft ? 2 * kInitialBalance : 1);
     if (start == Start::kCredit) std::swap(operations[0], operations[1]);
     if (start == Start::kCheckOfOrder)
       operations.insert(operations.begin(), make_operation(OperationKind::kCheckAbsent, order_));
-    return {payer, payee, id_partition, is_overdraft, operations};
+    return operations;
   }
 
   void add_sequence(std::initializer_list<const Form*> forms) {
@@ -161,22 +148,24 @@ class RequestIdRule : public Scenario, public ::testing::WithParamInterface<Star
           ASSERT_FALSE(is_answered && outcome == Outcome::kUnknown);
           step.send = cluster_->submit_transaction(
               static_cast<NodeId>(environment_.random.draw_integer(0, kSiteCount - 1)),
-              {sequence.id, is_answered ? step.get_answer().age : 0, step.form->operations,
-               step.form->id_partition});
+              {.request_id = sequence.id,
+               .age = is_answered ? step.get_answer().age : 0,
+               .operations = step.form->operations,
+               .id_partition = step.form->id_partition,
+               .id_scope = step.form->id_scope});
         }
       }
     }
   }
 
-  // A conflict names no partition, or one in which a look-up finds its outcome.
+  // A conflict names a partition in which a look-up finds its outcome.
   void check_named_partitions(std::span<const Sequence> sequences) {
     std::vector<std::pair<const Step*, SendHandle>> look_ups;
     for (const Sequence& sequence : sequences) {
       const Step& step = sequence.steps.back();
       if (!step.is_conflict()) continue;
-      const ConflictSource source = get_conflict_source(step.get_answer().verdict);
-      if (source.is_marker) continue;
-      const Operation look_up = make_look_up({source.partition}, sequence.id);
+      const Operation look_up =
+          make_look_up({get_conflict_partition(step.get_answer().verdict)}, sequence.id);
       look_ups.emplace_back(&step, cluster_->submit_transaction(kTokyo, {.operations = {look_up}}));
     }
     for (const auto& [step, look_up] : look_ups) {
@@ -198,18 +187,8 @@ class RequestIdRule : public Scenario, public ::testing::WithParamInterface<Star
 
   void check_sequence(const Sequence& sequence) {
     const std::span steps(sequence.steps);
-    for (size_t index = 0; index < steps.size(); ++index) {
-      const Step& step = steps[index];
-      const auto is_source = [&](const Step& other) {
-        return other.has_executed() && other.get_stamp() == step.get_stamp();
-      };
-      if (std::ranges::none_of(steps.first(index + 1), is_source))
-        record_violation("an answer has the outcome of no send", sequence);
-      if (is_independent(steps.first(index), *step.form) && !step.has_executed())
-        record_violation("an independent send has not executed", sequence);
-      for (const Step& earlier : steps.first(index))
-        record_violation(find_violation(steps, earlier, step), sequence);
-    }
+    for (size_t index = 0; index < steps.size(); ++index)
+      record_violation(find_violation(steps.first(index), steps[index]), sequence);
   }
 
   // Reports only the first sequence that breaks each promise.
@@ -238,8 +217,9 @@ TEST_P(RequestIdRule, HoldsForThreeSendsInARow) {
   for (const size_t first_index : first_form_indexes_) {
     for (const Form& second : forms_) {
       for (const Form& third : forms_) {
-        // One overdraft before the last send covers every kind of row that a rejection leaves or finds.
-        if (!third.is_overdraft && !(second.is_overdraft && forms_[first_index].is_overdraft))
+        // An overdraft as the first send covers the rows that a rejection leaves, and as the second, those
+        // that it finds.
+        if (second.is_overdraft ? &third == &second : !third.is_overdraft)
           add_sequence({&forms_[first_index], &second, &third});
       }
     }
@@ -260,10 +240,12 @@ TEST_P(RequestIdRule, HoldsForTwoConcurrentSends) {
   for (size_t start = 0; start < sequences_.size(); start += kBatchSize)
     ASSERT_NO_FATAL_FAILURE(run_steps(get_batch(start), 0, 2));
   for (const Sequence& sequence : sequences_) {
-    const auto execution_count = std::ranges::count_if(sequence.steps, &Step::has_executed);
-    if (execution_count == 0) record_violation("no send has executed", sequence);
-    if (execution_count == 2 && are_exclusive(*sequence.steps[0].form, *sequence.steps[1].form))
-      record_violation("exclusive sends have both executed", sequence);
+    const auto is_serial_order = [](const Step& first, const Step& second) {
+      return first.has_executed() && find_violation({&first, 1}, second).empty();
+    };
+    if (!is_serial_order(sequence.steps[0], sequence.steps[1]) &&
+        !is_serial_order(sequence.steps[1], sequence.steps[0]))
+      record_violation("the answers fit neither order of the sends", sequence);
   }
   check_balances();
 }

@@ -6,6 +6,14 @@
 
 namespace tideline::sim {
 
+inline Transaction make_scoped_request(std::string_view id, const Operations& operations,
+                                       const Key& id_partition) {
+  return {.request_id = id,
+          .operations = operations,
+          .id_partition = id_partition.partition,
+          .id_scope = IdScope::kPartition};
+}
+
 class RequestIdScenario : public Scenario {
  protected:
   std::string send_once(NodeId gateway, const Transaction& transaction) {

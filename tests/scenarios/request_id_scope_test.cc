@@ -1,7 +1,7 @@
-// Every touched partition is checked for a request id. Without id_partition, every written one stores it.
+// Every touched partition is checked for a request id. Every written one stores it, unless its scope is a
+// partition.
 #include "model/limits.h"
-#include "model/request_id_suffixes.h"
-#include "protocol/records/effects.h"
+#include "protocol/request_id/stored_row.h"
 #include "scenarios/request_id_scenario.h"
 
 namespace tideline::sim {
@@ -54,9 +54,9 @@ TEST_F(RequestIdScope, RejectionIsAnsweredLocallyAndStoredInEveryWrittenPartitio
   expect_conflict(other_payment_, "rejected below_min at 0");
 }
 
-// With its first partition as id_partition, a send stores its id only there, as the first release did.
+// The first send stores its id only in its first partition, as the first release did.
 TEST_F(RequestIdScope, RetryFindsAnIdInAnyPartitionThatItTouches) {
-  ASSERT_EQ(send_once(kTokyo, {"payment", 0, {payment_[1], payment_[0]}, tokyo_wallet_.partition}),
+  ASSERT_EQ(send_once(kTokyo, make_scoped_request("payment", {payment_[1], payment_[0]}, tokyo_wallet_)),
             "committed");
   expect_conflict(payment_, "committed");
   expect_conflict({payment_[0], make_get(tokyo_wallet_)}, "committed");
@@ -77,17 +77,17 @@ TEST_F(RequestIdScope, PartitionThatIsOnlyReadStoresNoId) {
               "committed 100");
 }
 
-TEST_F(RequestIdScope, IdPartitionLetsTwoPayersUseOneId) {
+TEST_F(RequestIdScope, PartitionScopeLetsTwoPayersUseOneId) {
   for (const std::string_view expected : {"committed", "committed (duplicate)"}) {
-    EXPECT_EQ(send_once(kTokyo, {"payment", 0, payment_, virginia_wallet_.partition}), expected);
-    EXPECT_EQ(send_once(kTokyo, {"payment", 0, other_payment_, oregon_wallet_.partition}), expected);
+    EXPECT_EQ(send_once(kTokyo, make_scoped_request("payment", payment_, virginia_wallet_)), expected);
+    EXPECT_EQ(send_once(kTokyo, make_scoped_request("payment", other_payment_, oregon_wallet_)), expected);
   }
   EXPECT_EQ(read_values({tokyo_wallet_}), "120");
 }
 
 TEST_F(RequestIdScope, ResendIsADuplicateAlthoughAnotherRequestHasTheIdInOneOfItsPartitions) {
-  ASSERT_EQ(send_once(kVirginia, {"payment", 0, payment_, virginia_wallet_.partition}), "committed");
-  ASSERT_EQ(send_once(kOregon, {"payment", 0, {make_debit(tokyo_wallet_, 1)}, tokyo_wallet_.partition}),
+  ASSERT_EQ(send_once(kVirginia, make_scoped_request("payment", payment_, virginia_wallet_)), "committed");
+  ASSERT_EQ(send_once(kOregon, make_scoped_request("payment", {make_debit(tokyo_wallet_, 1)}, tokyo_wallet_)),
             "committed");
   for (NodeId gateway = 0; gateway < kSiteCount; ++gateway)
     EXPECT_EQ(send_once(gateway, {"payment", 0, payment_}), "committed (duplicate)");
@@ -116,13 +116,33 @@ TEST_F(RequestIdScope, RetryThatChangesItsIdPartitionIsAConflict) {
     expect_conflict({make_put(order, 1), payment_[0], payment_[1]}, "committed", order.partition);
   }
   expect_conflict({payment_[1], payment_[0]}, "committed", tokyo_wallet_.partition);
+  expect_conflict(other_payment_, "committed", oregon_wallet_.partition);
   EXPECT_EQ(read_values({virginia_wallet_, tokyo_wallet_}), "90 110");
 }
 
-TEST_F(RequestIdScope, GuardItemOfALibraryIsNoDebitOfTheIdPartition) {
-  ASSERT_EQ(send_once(kVirginia, {"payment", 0, payment_, virginia_wallet_.partition}), "committed");
-  const Key guard = make_key(kOregon, "order").with_item("\xFFtideline/request/payment");
-  expect_conflict({make_put(guard, 1), make_put(virginia_wallet_, 80)}, "committed", guard.partition);
+TEST_F(RequestIdScope, RetryForAnotherOrderIsAConflict) {
+  const auto make_payment = [&](const Key& order) {
+    return Operations{make_operation(OperationKind::kCheckAbsent, order), payment_[0], payment_[1]};
+  };
+  const Key first_order = make_key(kOregon, "order-1");
+  ASSERT_EQ(send_once(kVirginia, {"payment", 0, make_payment(first_order), first_order.partition}),
+            "committed");
+  for (int site = 0; site < kSiteCount; ++site) {
+    const Key order = make_key(site, "order-2");
+    expect_conflict(make_payment(order), "committed", order.partition);
+  }
+  EXPECT_EQ(read_values({virginia_wallet_, tokyo_wallet_}), "90 110");
+}
+
+TEST_F(RequestIdScope, GlobalIdStopsARetryThatDeclaresThePartitionScope) {
+  ASSERT_EQ(send_once(kVirginia, {"payment", 0, payment_}), "committed");
+  for (NodeId gateway = 0; gateway < kSiteCount; ++gateway) {
+    EXPECT_EQ(send_once(gateway, make_scoped_request("payment", payment_, singapore_wallet_)),
+              "committed (duplicate)");
+    EXPECT_EQ(send_once(gateway, make_scoped_request("payment", other_payment_, oregon_wallet_)),
+              "id_conflict");
+  }
+  EXPECT_EQ(read_values({tokyo_wallet_}), "110");
 }
 
 class RequestIdScopeWithSmallMemory : public RequestIdScope {
@@ -133,19 +153,6 @@ class RequestIdScopeWithSmallMemory : public RequestIdScope {
     spec.options.memory_limits.loaded_value_bytes = spec.options.memory_limits.guaranteed_load_bytes = 0;
   }
 };
-
-TEST_F(RequestIdScopeWithSmallMemory, RejectionWithTheOverdraftPermitKeepsTheShadowRowOfAnotherPayer) {
-  const Key alice = make_key(kVirginia, "alice");
-  const Key bob = make_key(kVirginia, "bob");
-  const Operation credit = make_add(virginia_wallet_, 1);
-  ASSERT_EQ(send_once(kVirginia, {"payment", 0, {make_add(alice, -1), credit}, alice.partition}),
-            "committed");
-  run_for(1s);
-  Transaction declined{"payment", 0, {make_add(bob, -1), credit}, bob.partition};
-  declined.reject_reason = RejectReason::kBelowMin;
-  ASSERT_THAT(send_once(kVirginia, declined), StartsWith("rejected"));
-  expect_conflict({credit}, "committed");
-}
 
 TEST_F(RequestIdScopeWithSmallMemory, ConflictIsAnsweredAlthoughItsResultsFillThePool) {
   const Key document = virginia_wallet_.with_item("document");
@@ -159,20 +166,6 @@ TEST_F(RequestIdScopeWithSmallMemory, ConflictIsAnsweredAlthoughItsResultsFillTh
   EXPECT_EQ(send_payment(2), "id_conflict");
 }
 
-// The library of 2334fa5 would report the outcome of the outer conflict as that of its own call.
-TEST_F(RequestIdScope, InteractiveTransactionGetsAnOutcomeOutsideItsIdPartitionInASecondConflict) {
-  ASSERT_EQ(send_once(kVirginia, {"payment", 0, payment_}), "committed");
-  const Key guard = oregon_wallet_.with_item("\xFFtideline/request/payment");
-  const Operations commit = {make_operation(OperationKind::kCheckAbsent, guard), other_payment_[0],
-                             payment_[1]};
-  for (int run = 0; run < 2; ++run) {
-    ASSERT_EQ(send_once(kOregon, {"payment", 0, commit, guard.partition}), "id_conflict");
-    const Verdict nested = get_stored_verdict(last_send_->final->answer.verdict);
-    ASSERT_EQ(nested.outcome, Outcome::kIdConflict);
-    EXPECT_EQ(get_stored_verdict(nested).outcome, Outcome::kCommitted);
-  }
-}
-
 TEST_F(RequestIdScope, PayersWithTheirOwnIdPartitionsPayEachOtherUnderOneId) {
   const Key stock = virginia_wallet_.with_item("stock");
   const std::vector<Operations> payments = {
@@ -182,7 +175,8 @@ TEST_F(RequestIdScope, PayersWithTheirOwnIdPartitionsPayEachOtherUnderOneId) {
       {make_put(singapore_wallet_, 96), make_put(virginia_wallet_, 97)}};
   for (const std::string_view expected : {"committed", "committed (duplicate)"}) {
     for (const Operations& payment : payments)
-      EXPECT_EQ(send_once(kVirginia, {"payment", 0, payment, payment[0].partition}), expected);
+      EXPECT_EQ(send_once(kVirginia, make_scoped_request("payment", payment, {payment[0].partition})),
+                expected);
   }
   EXPECT_EQ(read_values({virginia_wallet_, tokyo_wallet_, stock}), "97 109 -1");
 }
@@ -213,76 +207,26 @@ TEST_F(RequestIdScope, DelayedFirstSendFindsARetryThatHasAddedAnIdPartition) {
   EXPECT_EQ(read_values({virginia_wallet_, oregon_wallet_, tokyo_wallet_}), "100 90 110");
 }
 
-TEST_F(RequestIdScope, ConflictNeedsDiskSpaceForItsMarker) {
+TEST_F(RequestIdScope, SendThatFindsItsIdStoresNothingAndNeedsNoDiskSpace) {
   const Key order = make_key(kOregon, "order");
-  const Transaction retry{"payment", 0, {payment_[1], payment_[0]}, order.partition};
   ASSERT_EQ(send_once(kVirginia, {"payment", 0, payment_}), "committed");
   cluster_->set_disk_space(kOregon, DiskSpace::kExhausted);
   run_for(500ms);
-  EXPECT_THAT(send_once(kTokyo, retry), StartsWith("aborted overloaded"));
-  cluster_->set_disk_space(kOregon, DiskSpace::kLow);
-  run_for(500ms);
-  EXPECT_EQ(send_once(kTokyo, retry), "id_conflict");
-  cluster_->set_disk_space(kOregon, DiskSpace::kSufficient);
-  run_for(500ms);
-  expect_conflict(make_transfer(oregon_wallet_, singapore_wallet_, 10), "committed", order.partition);
+  for (NodeId gateway = 0; gateway < kSiteCount; ++gateway)
+    EXPECT_EQ(send_once(gateway, {"payment", 0, payment_, order.partition}), "committed (duplicate)");
+  expect_conflict({payment_[1], payment_[0]}, "committed", order.partition);
+  EXPECT_EQ(look_up_id(order), "not_found");
 }
 
-TEST_F(RequestIdScope, RetryThatAddsAnIdPartitionStoresTheOutcomeThere) {
-  const Operations payment = {payment_[0], payment_[1], make_get(virginia_wallet_)};
-  ASSERT_EQ(send_once(kVirginia, {"payment", 0, payment}), "committed 90");
-  const Stamp stamp = last_send_->final->answer.verdict.stamp;
-  for (int site = 0; site < kSiteCount; ++site) {
-    const Key order = make_key(site, "order");
-    EXPECT_EQ(send_once(kTokyo, {"payment", 0, payment, order.partition}), "committed 90 (duplicate)");
-    EXPECT_EQ(look_up_id(order), "committed 90 (duplicate)");
-    EXPECT_EQ(last_send_->final->answer.verdict.stamp, stamp);
-    EXPECT_EQ(send_once(kOregon, {"payment", 0, other_payment_, order.partition}), "id_conflict");
-    EXPECT_EQ(send_once(site, {"payment", 0, payment, order.partition}), "committed 90 (duplicate)");
-  }
-  EXPECT_EQ(read_values({tokyo_wallet_}), "110");
-}
-
-// The sender of the conflict may also be another payer, so no look-up there reports the commit.
-TEST_F(RequestIdScope, ChangedRetryThatAddsAnIdPartitionMakesLaterRetriesConflict) {
-  const Operations payment = {payment_[0], payment_[1], make_get(virginia_wallet_)};
-  ASSERT_EQ(send_once(kVirginia, {"payment", 0, payment}), "committed 90");
-  for (int site = 0; site < kSiteCount; ++site) {
-    const Key order = make_key(site, "order");
-    EXPECT_EQ(send_once(kTokyo, {"payment", 0, payment_, order.partition}), "id_conflict");
-    if (site % 2 == 0) {
-      restart_all_nodes();
-      heal_and_settle();
-    }
-    EXPECT_EQ(look_up_id(order), "not_found");
-    EXPECT_EQ(send_once(site, {"payment", 0, payment, order.partition}), "committed 90 (duplicate)");
-    EXPECT_EQ(send_once(kOregon, {"payment", 0, other_payment_, order.partition}), "id_conflict");
-    EXPECT_EQ(get_stored_answer(), "committed 90");
-  }
-  EXPECT_EQ(read_values({tokyo_wallet_}), "110");
-}
-
-TEST_F(RequestIdScope, ConflictBetweenTwoPayersLeavesTheSecondPayersIdFree) {
+TEST_F(RequestIdScope, PayersWithThePartitionScopeMayStartAtTheShop) {
   const Operation credit = payment_[1];
-  ASSERT_EQ(send_once(kTokyo, {"payment", 0, {credit, payment_[0]}, virginia_wallet_.partition}),
-            "committed");
-  ASSERT_EQ(send_once(kTokyo, {"payment", 0, {credit, other_payment_[0]}, oregon_wallet_.partition}),
-            "id_conflict");
-  EXPECT_EQ(look_up_id(oregon_wallet_), "not_found");
-  EXPECT_EQ(send_once(kTokyo, {"payment", 0, other_payment_, oregon_wallet_.partition}), "committed");
+  for (const Key& payer : {virginia_wallet_, oregon_wallet_}) {
+    EXPECT_EQ(send_once(kTokyo, make_scoped_request("payment", {credit, make_debit(payer, 10)}, payer)),
+              "committed");
+    EXPECT_EQ(look_up_id(payer), "committed (duplicate)");
+  }
+  EXPECT_EQ(look_up_id(tokyo_wallet_), "not_found");
   EXPECT_EQ(read_values({virginia_wallet_, oregon_wallet_, tokyo_wallet_}), "90 90 120");
-}
-
-TEST_F(RequestIdScope, AddedIdPartitionHasLargeResults) {
-  const Key document = virginia_wallet_.with_item("document");
-  const Key order = make_key(kOregon, "order");
-  const std::string value(kMaxCopiedResultBytes, 'x');
-  ASSERT_EQ(execute_request(kVirginia, {make_put(document, value)}), "committed");
-  const Operations operations = {make_get(document), make_debit(virginia_wallet_, 1)};
-  const std::string expected = send_once(kVirginia, {"payment", 0, operations}) + " (duplicate)";
-  ASSERT_GT(expected.size(), value.size());
-  EXPECT_TRUE(send_once(kVirginia, {"payment", 0, operations, order.partition}) == expected);
-  EXPECT_TRUE(look_up_id(order) == expected);
 }
 
 TEST_F(RequestIdScope, LargeResultsAreNotCopiedToEveryPartition) {
@@ -293,7 +237,7 @@ TEST_F(RequestIdScope, LargeResultsAreNotCopiedToEveryPartition) {
   Operations operations = {make_get(document), make_debit(oregon_wallet_, 1)};
   for (int index = 0; index < 60; ++index)
     operations.push_back(make_add(make_key(index % kSiteCount, fmt::format("payee-{}", index)), 1));
-  ASSERT_TRUE(send_once(kVirginia, {"payment", 0, operations}) == expected);
+  ASSERT_TRUE(send_once(kVirginia, {"payment", 0, operations, oregon_wallet_.partition}) == expected);
   restart_all_nodes();
   heal_and_settle();
   for (const Key& key : {document, oregon_wallet_}) EXPECT_TRUE(look_up_id(key) == expected + " (duplicate)");
@@ -301,9 +245,12 @@ TEST_F(RequestIdScope, LargeResultsAreNotCopiedToEveryPartition) {
     const Key payee = make_key(site, fmt::format("payee-{}", static_cast<int>(site)));
     EXPECT_EQ(look_up_id(payee).substr(0, 32), "committed (duplicate)");
     EXPECT_EQ(read_values({payee}), "1");
-    // The anchor supplies the results that the first partition lacks.
-    EXPECT_EQ(send_once(site, {"payment", 0, {make_add(payee, 1), make_debit(oregon_wallet_, 1)}}),
-              "id_conflict");
+    // id_partition supplies the results that the first partition lacks.
+    EXPECT_EQ(
+        send_once(
+            site,
+            {"payment", 0, {make_add(payee, 1), make_debit(oregon_wallet_, 1)}, oregon_wallet_.partition}),
+        "id_conflict");
     EXPECT_TRUE(get_stored_answer() == expected);
   }
 }
@@ -328,38 +275,19 @@ TEST_F(UncachedRequestIds, PayerIgnoresOtherPayersInTheMaximumNumberOfPartitions
     payout.push_back(make_add(make_key(kOregon, fmt::format("payee-{}", index)), 1));
   for (const std::string_view payer : {"first", "second"}) {
     payout[0] = make_add(make_key(kOregon, payer), -1);
-    ASSERT_EQ(send_once(kOregon, {"payment", 0, payout, payout[0].partition}), "committed");
+    ASSERT_EQ(send_once(kOregon, make_scoped_request("payment", payout, {payout[0].partition})), "committed");
     restart_all_nodes();
     heal_and_settle();
   }
 }
 
-class ShortSendTimeout : public RequestIdScope {
- protected:
-  void configure_cluster(ClusterSpec& spec) override { spec.options.send_timeout = 1s; }
-};
-
-TEST_F(ShortSendTimeout, CoversTheCopyToTheIdPartition) {
-  const Key order = make_key(kSingapore, "order");
-  ASSERT_EQ(send_once(kVirginia, {"payment", 0, payment_}), "committed");
-  block_replication(kSingapore);
-  delay_link(kVirginia, kOregon, 250ms);
-  delay_link(kVirginia, kFrankfurt, 250ms);
-  const SendHandle retry = cluster_->submit_transaction(kVirginia, {"payment", 0, payment_, order.partition});
-  run_for(250ms);
-  // This send precedes the copy in the gateway's queue, and has a later deadline.
-  submit_transaction(kVirginia, {make_put(order, 1)});
-  EXPECT_THAT(await_answer(retry), StartsWith("unknown"));
-  EXPECT_LT(retry->final->latency, 1150ms);
-}
-
-TEST_F(RequestIdScope, LookUpOfAReservedIdFindsNoShadowRow) {
-  ASSERT_EQ(send_once(kVirginia, {"payment", 0, make_transfer(virginia_wallet_, singapore_wallet_, 1),
-                                  virginia_wallet_.partition}),
-            "committed");
-  const std::string reserved_id = fmt::format("payment{}", kShadowSuffix);
-  EXPECT_EQ(send_once(kVirginia, {.operations = {make_look_up(singapore_wallet_, reserved_id)}}),
-            "not_found");
+TEST_F(UncachedRequestIds, TransferReadsOneRequestRowInEachPartition) {
+  run_for(1s);
+  const uint64_t read_count = get_counters().store_reads;
+  ASSERT_EQ(
+      send_once(kVirginia, {"payment", 0, {make_put(virginia_wallet_, 90), make_put(tokyo_wallet_, 110)}}),
+      "committed");
+  EXPECT_EQ(get_counters().store_reads - read_count, 2);
 }
 
 }  // namespace

@@ -175,15 +175,21 @@ TEST_F(OperationsTest, AcceptsRequestsAtTheLimits) {
               EqualsText("outcome: REJECTED reject_reason: RESULT_TOO_LARGE"));
 }
 
-TEST_F(OperationsTest, RefusesAWriteButNoLookUpWithAReservedRequestId) {
-  for (const std::string suffix : {R"(\377\376shadow)", R"(\377\376resend)"}) {
-    const std::string id = "\"r" + suffix + "\"";
-    EXPECT_EQ(
-        execute_text("request_id: " + id + R"( operations { kind: DELETE partition: "b/1" })").outcome(),
-        v1::INVALID);
-    EXPECT_EQ(execute_text(R"(operations { kind: LOOK_UP partition: "b/1" item: )" + id + "}").outcome(),
-              v1::NOT_FOUND);
-  }
+TEST_F(OperationsTest, OnlyTheDeclaredScopeSeparatesEqualIds) {
+  const auto delete_row = [&](const std::string& fields) {
+    return execute_text(fields + R"( operations { kind: DELETE partition: "b/1" })");
+  };
+  EXPECT_EQ(delete_row("request_id: 'r' id_partition: 'a/1' id_scope: ID_SCOPE_PARTITION").outcome(),
+            v1::COMMITTED);
+  const v1::Answer other = delete_row("request_id: 'r' id_partition: 'a/2' id_scope: ID_SCOPE_PARTITION");
+  EXPECT_EQ(other.outcome(), v1::COMMITTED);
+  EXPECT_FALSE(other.duplicate());
+  EXPECT_EQ(delete_row("request_id: 's' id_partition: 'a/1'").outcome(), v1::COMMITTED);
+  EXPECT_TRUE(delete_row("request_id: 's' id_partition: 'a/2'").duplicate());
+  EXPECT_EQ(delete_row("request_id: 't' id_scope: ID_SCOPE_PARTITION").error_message(),
+            "the id_scope ID_SCOPE_PARTITION requires an id_partition");
+  EXPECT_EQ(delete_row("request_id: 't' id_partition: 'a/1' id_scope: 2").error_message(),
+            "id_scope 2 is unknown");
 }
 
 TEST_F(OperationsTest, RefusesRequestsPastTheLimits) {

@@ -91,6 +91,8 @@ std::string describe_send(const History::Send& send, SendIndex index, const Tran
 std::string describe_request(RequestIndex request, const Transaction& transaction) {
   std::string text = fmt::format("  T{}", request);
   if (!transaction.request_id.empty()) text += fmt::format(" id={}", transaction.request_id);
+  if (!transaction.id_partition.empty()) text += fmt::format(" id_partition={}", transaction.id_partition);
+  if (transaction.id_scope == IdScope::kPartition) text += " id_scope=partition";
   text += format_read_options(transaction.read_options);
   for (const Operation& operation : transaction.operations) {
     text += " " + ViolationFormatter(operation.partition).format_operation(operation, operation.partition);

@@ -187,9 +187,15 @@ struct RequestClass {
   RequestIndex group = 0;
 };
 
+struct StoredId {
+  RequestIndex group = 0;
+  IdScope scope = IdScope::kGlobal;
+};
+
 std::vector<RequestClass> classify_requests(const History& history) {
   std::vector<RequestClass> classes;
-  absl::flat_hash_map<std::pair<std::string_view, std::string_view>, RequestIndex> groups, shadow_groups;
+  // By partition and request id.
+  absl::flat_hash_map<std::pair<std::string_view, std::string_view>, StoredId> stored_ids;
   for (RequestIndex request = 0; request < history.get_request_count(); ++request) {
     const Transaction transaction = history.get_transaction(request);
     if (transaction.read_options.is_snapshot()) {
@@ -199,21 +205,18 @@ std::vector<RequestClass> classify_requests(const History& history) {
     const Operation& first = transaction.operations.front();
     if (first.kind == OperationKind::kLookUp) {
       classes.push_back(
-          {RequestKind::kLookUp, groups.try_emplace({first.partition, first.item}, request).first->second});
+          {RequestKind::kLookUp,
+           stored_ids.try_emplace({first.partition, first.item}, StoredId{request}).first->second.group});
     } else if (std::ranges::any_of(transaction.operations, &Operation::is_write)) {
       RequestIndex group = request;
       for (const std::string_view partition : list_checked_partitions(transaction)) {
-        if (const auto row = groups.find({partition, transaction.request_id}); row != groups.end())
-          group = std::min(group, row->second);
-        if (const auto row = shadow_groups.find({partition, transaction.request_id});
-            row != shadow_groups.end() && transaction.id_partition.empty())
-          group = std::min(group, row->second);
+        const auto row = stored_ids.find({partition, transaction.request_id});
+        if (row != stored_ids.end() && !ignores_stored_id(transaction, partition, row->second.scope))
+          group = std::min(group, row->second.group);
       }
-      for (const std::string_view partition : list_shadow_partitions(transaction))
-        shadow_groups.try_emplace({partition, transaction.request_id}, group);
       classes.push_back({RequestKind::kWrite, group});
       for (const std::string_view partition : list_storing_partitions(transaction))
-        groups.try_emplace({partition, transaction.request_id}, group);
+        stored_ids.try_emplace({partition, transaction.request_id}, StoredId{group, transaction.id_scope});
     } else {
       classes.push_back({RequestKind::kRead, request});
     }

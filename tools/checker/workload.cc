@@ -10,7 +10,6 @@
 #include "checker/generator.h"
 #include "checker/id_partitions.h"
 #include "checker/snapshot_generator.h"
-#include "model/anchor.h"
 
 namespace tideline::checker {
 namespace {
@@ -49,7 +48,7 @@ struct PendingRequest {
 Transaction make_fence(const Transaction& original) {
   return {.request_id = original.request_id,
           .operations = {{OperationKind::kDelete, original.operations.front().partition, "unused"}},
-          .id_partition = find_anchor_partition(original)};
+          .id_partition = list_storing_partitions(original).back()};
 }
 
 // Shares only `partition` with `original`, as the retry of a payment from another account does.
@@ -57,7 +56,7 @@ Transaction make_overlapping_payload(const Transaction& original, std::string_vi
   return {.request_id = original.request_id, .operations = {{OperationKind::kDelete, partition, "unused"}}};
 }
 
-// The same, but it starts in an id_partition that nothing else uses, so `partition` gets only a shadow row.
+// The same, but it starts in an id_partition that nothing else uses, as a retry for another order does.
 Transaction make_payload_with_id_partition(const Transaction& original, std::string_view partition) {
   return {.request_id = original.request_id,
           .operations = {{OperationKind::kDelete, original.request_id, "unused"},
@@ -115,7 +114,9 @@ class Workload::Implementation {
 
   OutgoingSend start_request(Time now) {
     TIDELINE_CHECK(!is_final_phase_);
-    const RequestIndex request = history_.add_request(generator_.generate_transaction());
+    Transaction transaction = generator_.generate_transaction();
+    if (!transaction.request_id.empty() && random_.draw_chance(20)) draw_id_scope(transaction);
+    const RequestIndex request = history_.add_request(transaction);
     OutgoingSend send = send_request(request, now);
     add_snapshot_reads(snapshot_generator_.observe_request(send.transaction), now);
     // A second send through another site races with the first.
@@ -281,7 +282,7 @@ class Workload::Implementation {
     const Transaction transaction = history_.get_transaction(request);
     if (transaction.request_id.empty()) return;
     const int choice =
-        random_.draw_integer(0, conflicting_request_ids_.contains(transaction.request_id) ? 9 : 13);
+        random_.draw_integer(0, conflicting_request_ids_.contains(transaction.request_id) ? 9 : 15);
     if (choice < 3) request = add_look_up(request);
     if (choice == 6 || choice == 7) {
       const OperationKind check = choice == 6 ? OperationKind::kCheckExists : OperationKind::kCheckAbsent;
@@ -292,7 +293,9 @@ class Workload::Implementation {
     if (choice > 9) {
       const auto make_payload = choice < 12 ? make_overlapping_payload : make_reading_payload;
       Transaction payload = make_payload(transaction, draw_storing_partition(transaction));
-      if (choice == 13) payload.id_partition = payload.operations.front().partition;
+      if (choice >= 13) payload.id_partition = payload.operations.front().partition;
+      // This is another request if the original has the same scope and another id_partition.
+      if (choice >= 14) payload.id_scope = IdScope::kPartition;
       request = history_.add_request(payload);
     }
     if (random_.draw_chance(25)) return deferred_requests_.push_back(request);
@@ -324,6 +327,15 @@ class Workload::Implementation {
       const bool is_delayed = random_.draw_chance(30);
       schedule_send(request, now + random_.draw_duration({}, milliseconds(is_delayed ? 500 : 0)));
     }
+  }
+
+  // Names the partition of an operation, or one that nothing else uses.
+  void draw_id_scope(Transaction& transaction) {
+    const std::vector<Operation>& operations = transaction.operations;
+    transaction.id_partition = random_.draw_chance(25)
+                                   ? transaction.request_id
+                                   : operations[random_.draw_index(operations.size())].partition;
+    if (random_.draw_chance(50)) transaction.id_scope = IdScope::kPartition;
   }
 
   std::string_view draw_storing_partition(const Transaction& transaction) {

@@ -68,7 +68,7 @@ Cause Admission::admit_record(const Piece& piece, const Evaluation& evaluation) 
   const size_t result_bytes = evaluation.verdict.results.size();
   // A request id stores the results.
   const size_t record_bytes =
-      evaluation.effects.bytes.size() + (piece.content.has_primary_rows() ? result_bytes : 0) +
+      evaluation.effects.bytes.size() + (piece.content.has_primary_rows ? result_bytes : 0) +
       std::min(piece.content.secondary_row_count * result_bytes, kMaxCopiedResultBytes);
   const bool is_reserved = record_bytes <= 2 * piece.get_fields().size() + kSmallOutputBytes;
   // The pool counts the keys of a waiting piece twice: with the piece, and as objects of the overlay.

@@ -61,17 +61,10 @@ void Decider::start_own_attempt(const Attempt& attempt, const Piece& piece, bool
   std::string operations;
   for (const PieceOperation& operation : content.operations)
     append_encoded(operations, operation.index, operation);
-  DecideRequest request{
-      .attempt = attempt,
-      .piece = {operations, {content.request_id, content.digest_input}, {}, piece.lock_plan.intends_to_write},
-      .discards_rejection = discards_rejection};
-  request.piece.claim.scope = content.id_scope;
-  request.piece.claim.are_other_pieces_unconditional = content.are_other_pieces_unconditional;
+  DecideRequest request{.attempt = attempt,
+                        .piece = {operations, content.request_id, {}, piece.lock_plan.intends_to_write},
+                        .discards_rejection = discards_rejection};
   request.piece.priority_boost_us = piece.lock_plan.priority_boost_us;
-  for (const RequestRow& row : content.request_rows) {
-    if (row.role == RequestRow::Role::kPrimary)
-      request.piece.claim.partitions.push_back(row.partition_name.name);
-  }
   // The new piece needs its own copy of the bytes, and may be forwarded as this message.
   const std::string fields = encode(request);
   const bool is_valid = decode(fields, request) && add_piece(request, fields, std::move(reservation));
@@ -211,8 +204,7 @@ void Decider::decide_attempt(PendingAttempt& pending, const Piece& piece, Evalua
   // An attempt has one decision, which needs every vote.
   TIDELINE_CHECK(!fences_.contains(attempt.id) && attempt.decider_term == first_position_.term &&
                  tally.get_vote_count() >= attempt.vote_count);
-  tally.add_verdict(evaluation.verdict, evaluation.status == Evaluation::Status::kStored,
-                    evaluation.is_outside_id_partitions);
+  tally.add_verdict(evaluation.verdict, evaluation.finding);
   if (pending.refusal != Cause::kNone && !tally.is_stored()) return abort_attempt(pending, pending.refusal);
   tally.add_secondary_rows(piece.content.secondary_row_count);
   evaluation.verdict = tally.get_verdict();
@@ -225,7 +217,7 @@ void Decider::decide_attempt(PendingAttempt& pending, const Piece& piece, Evalua
     uint64_t touched_shards = get_shard_bit(get_shard());
     for (const ShardId participant : tally.get_participants()) touched_shards |= get_shard_bit(participant);
     const bool stores_results =
-        piece.content.has_primary_rows() || (piece.content.secondary_row_count > 0 && tally.copies_results());
+        piece.content.has_primary_rows || (piece.content.secondary_row_count > 0 && tally.copies_results());
     executor_.commit_evaluation(evaluation, stores_results, touched_shards);
     executor_.record_commit(evaluation.verdict, evaluation.effects, piece.lock_plan.get_original_timestamp());
   } else {

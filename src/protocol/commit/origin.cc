@@ -32,8 +32,6 @@ struct Origin::OriginPiece final : Piece, Recycled<OriginPiece> {
   ShardId decider = 0;
   // DecideRequest::refusal.
   Cause refusal = Cause::kNone;
-  // From Submit::verdict_to_store.
-  std::optional<Verdict> verdict_to_store;
 };
 
 bool Origin::handle_submit(const Submit& submit, std::string_view fields) {
@@ -69,15 +67,6 @@ bool Origin::submit_piece(const Submit& submit, std::string_view fields, SendPro
   if (!split_transaction(piece->rebase_view(submit.transaction, fields), shard_, context_.topology,
                          context_.cluster_view, piece->content, piece->split)) {
     return false;
-  }
-  if (!submit.verdict_to_store.empty() &&
-      !(piece->content.is_look_up &&
-        decode(piece->rebase_view(submit.verdict_to_store, fields), piece->verdict_to_store.emplace())))
-    return false;
-  if (const std::optional<Verdict>& verdict = piece->verdict_to_store) {
-    piece->content.reports_conflict =
-        verdict->outcome == Outcome::kIdConflict || verdict->outcome == Outcome::kNotFound;
-    piece->content.may_store_verdict = verdict->outcome != Outcome::kNotFound;
   }
   piece->lock_plan.intends_to_write = piece->split.intends_to_write;
   // A decider evaluates its piece again, and could then get other results than the client or another shard
@@ -176,7 +165,6 @@ bool Origin::lacks_disk_space(const OriginPiece& piece) const {
 void Origin::execute_piece(OriginPiece& piece, Evaluation& evaluation) {
   if (!try_advance_to_token(context_, executor_, piece.split.token_clock))
     return piece.on_aborted({Cause::kTokenTimeout});
-  if (piece.verdict_to_store.has_value()) return store_verdict(piece, evaluation);
   if (piece.split.reject_reason != RejectReason::kNone && evaluation.has_passed()) {
     executor_.reject_evaluation({.outcome = Outcome::kRejected,
                                  .reject_reason = piece.split.reject_reason,
@@ -194,63 +182,41 @@ void Origin::execute_piece(OriginPiece& piece, Evaluation& evaluation) {
       !is_planted(PlantedBug::retry_with_other_results)) {
     return piece.on_aborted({Cause::kLockConflict});
   }
-  if (!evaluation.has_passed()) keep_request_claims(piece, evaluation);
+  if (!evaluation.has_passed()) keep_id_checks(piece, evaluation);
   if (piece.split.remote_pieces.empty()) return finish_locally(piece, evaluation);
   if (!hold_if_unavailable(piece)) start_attempt(piece, evaluation);
 }
 
-// Every send of a request stores its id in the first operation's partition.
 void Origin::refuse_unless_stored(OriginPiece& piece, Evaluation& evaluation, Cause cause) {
-  if (piece.split.has_first_partition) return piece.on_aborted({cause});
+  if (detects_identical_send(piece.content.request_id)) return piece.on_aborted({cause});
   piece.refusal = cause;
   evaluation.verdict = {.outcome = Outcome::kNotFound};
   evaluation.effects = {};
   evaluation.exclusive_access.reset();
-  keep_request_claims(piece, evaluation);
+  keep_id_checks(piece, evaluation);
   if (piece.split.remote_pieces.empty()) return piece.on_aborted({cause});
   if (!hold_if_unavailable(piece)) start_attempt(piece, evaluation);
 }
 
 // A failure here may be the effect of an earlier send, such as a debit that has already spent the funds. If
 // that send had other operations, only the other rows of the request id can tell.
-void Origin::keep_request_claims(OriginPiece& piece, const Evaluation& evaluation) const {
+void Origin::keep_id_checks(OriginPiece& piece, const Evaluation& evaluation) const {
   auto& remote_pieces = piece.split.remote_pieces;
   const bool is_stored = evaluation.status == Evaluation::Status::kStored;
-  const bool is_conclusive =
-      is_stored && (evaluation.verdict.outcome != Outcome::kIdConflict ||
-                    (piece.split.has_first_partition && !evaluation.is_from_secondary_row &&
-                     !evaluation.is_outside_id_partitions));
-  // After an id conflict or a refusal, only a primary row can add to the answer. A discarded rejection
-  // settles nothing, so an optimistic loop with an id_partition repeats its attempt without asking the other
-  // rows.
-  const bool needs_only_primary_rows =
-      is_stored || piece.refusal != Cause::kNone ||
-      (piece.split.discards_rejection && piece.content.id_scope != IdScope::kGlobal);
+  // After an id conflict or a refusal, the send still needs to learn whether it is a duplicate. A discarded
+  // rejection settles nothing, so an optimistic loop with an id_partition does not wait for the other rows.
+  const bool needs_only_digests = is_stored || piece.refusal != Cause::kNone ||
+                                  (piece.split.discards_rejection && piece.split.has_id_partition);
   const auto is_unneeded = [&](const RemotePiece& remote) {
     const bool lacks_rows =
-        needs_only_primary_rows ? remote.claim.partitions.empty() : remote.claim.request_id.empty();
-    return is_conclusive || lacks_rows || is_planted(PlantedBug::reject_before_anchor);
+        needs_only_digests ? !remote.request_id.compares_digests() : remote.request_id.id.empty();
+    return evaluation.finding == Finding::kDuplicate || lacks_rows ||
+           is_planted(PlantedBug::reject_before_id_check);
   };
   remote_pieces.erase(std::remove_if(remote_pieces.begin(), remote_pieces.end(), is_unneeded),
                       remote_pieces.end());
   for (RemotePiece& remote : remote_pieces) remote.skips_operations = true;
   if (!remote_pieces.empty()) choose_decider(piece, /*may_decide=*/false);
-}
-
-// The answer promises that later sends with this id_partition find the id, so it needs the row. A low disk
-// accepts that row as it does the one of a delete.
-void Origin::store_verdict(OriginPiece& piece, Evaluation& evaluation) {
-  // A look-up does not report a conflict marker, but no row of a request id may be replaced.
-  const bool is_absent =
-      evaluation.verdict.outcome == Outcome::kNotFound && !evaluation.is_from_secondary_row;
-  if (is_absent && piece.verdict_to_store->outcome != Outcome::kNotFound) {
-    if (admission_.lacks_disk_space(shard_, /*adds_data=*/false)) return piece.on_aborted({Cause::kDiskFull});
-    executor_.store_verdict(piece.content, *piece.verdict_to_store, evaluation);
-  }
-  // Otherwise the gateway has its answer, and waits only for the dependencies.
-  if (evaluation.verdict.outcome != Outcome::kIdConflict)
-    evaluation.verdict = {.outcome = Outcome::kNotFound};
-  finish_locally(piece, evaluation);
 }
 
 void Origin::finish_locally(OriginPiece& piece, Evaluation& evaluation) {
@@ -290,21 +256,22 @@ bool Origin::hold_if_unavailable(OriginPiece& piece) {
 
 bool Origin::can_answer_provisionally(const OriginPiece& piece, const Evaluation& evaluation) const {
   const TransactionSplit& split = piece.split;
-  // Without a row in the first operation's partition, the other shards can only find an id conflict.
-  if (evaluation.status == Evaluation::Status::kExecuted && evaluation.verdict.outcome == Outcome::kRejected)
-    return split.has_first_partition && !piece.progress.has_provisional_answer;
-  const bool passes = evaluation.has_passed() || evaluation.waits_only_for_readers;
-  // A request id that only a remote shard stores would answer with the results of an earlier send. If an
-  // earlier release or another id_partition has left out the rows here, the gateway aborts the send, and its
-  // resend has kStoredResultsBit.
-  const auto is_absent_hint = [](const RequestRow& row) {
-    return row.role == RequestRow::Role::kResendHint && !row.is_present;
+  // A remote shard may find a duplicate, with another verdict. That is rare if an identical send would have
+  // left a row here: it takes an earlier release, or another id_partition or scope. The gateway then aborts
+  // the send, so a resend does not rely on such a row.
+  const auto is_duplicate_unlikely = [&](bool has_row_of_identical_send) {
+    return (has_row_of_identical_send && !split.is_resend) ||
+           std::ranges::none_of(split.remote_pieces, &ShardRequestId::compares_digests,
+                                &RemotePiece::request_id);
   };
-  const bool is_first_send =
-      passes && !split.has_stored_results &&
-      (piece.content.has_answering_rows() || std::ranges::any_of(piece.content.request_rows, is_absent_hint));
+  const PieceContent& content = piece.content;
+  if (evaluation.status == Evaluation::Status::kExecuted && evaluation.verdict.outcome == Outcome::kRejected)
+    return !piece.progress.has_provisional_answer &&
+           is_duplicate_unlikely(detects_identical_send(content.request_id));
+  const bool passes = evaluation.has_passed() || evaluation.waits_only_for_readers;
   const bool are_results_final =
-      evaluation.verdict.results.empty() || split.has_first_partition || is_first_send;
+      evaluation.verdict.results.empty() ||
+      is_duplicate_unlikely(content.has_primary_rows || content.secondary_row_count > 0);
   return passes && split.are_remote_pieces_predictable && are_results_final &&
          (evaluation.fits_reservations || piece.progress.has_provisional_answer);
 }

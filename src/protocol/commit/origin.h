@@ -42,9 +42,7 @@ class Origin {
   void refuse_unless_stored(OriginPiece& piece, Evaluation& evaluation, Cause cause);
   // The piece has not passed. Keeps the remote pieces that must still check the request id, which skip
   // their operations.
-  void keep_request_claims(OriginPiece& piece, const Evaluation& evaluation) const;
-  // Executes a look-up with Submit::verdict_to_store.
-  void store_verdict(OriginPiece& piece, Evaluation& evaluation);
+  void keep_id_checks(OriginPiece& piece, const Evaluation& evaluation) const;
   void finish_locally(OriginPiece& piece, Evaluation& evaluation);
   // Arranges to run the transaction again, and returns true, if one of its shards cannot take part now.
   bool hold_if_unavailable(OriginPiece& piece);

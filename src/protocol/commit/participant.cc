@@ -47,8 +47,7 @@ Vote Participant::make_vote(const Evaluation& evaluation) const {
           .verdict = evaluation.verdict,
           .dependencies = evaluation.dependencies,
           .clock = builder_.get_clock(),
-          .is_stored = evaluation.status == Evaluation::Status::kStored,
-          .is_outside_id_partitions = evaluation.is_outside_id_partitions,
+          .finding = evaluation.finding,
           .appended_byte_count = evaluation.appended_byte_count,
           .last_append = evaluation.last_append,
           .max_appended_bytes = context_.options.memory_limits.appended_bytes};
@@ -89,7 +88,7 @@ Participant::Prepared& Participant::prepare_piece(const Attempt& attempt, const 
   vote = make_vote(evaluation);
   vote.dependencies.add_position(prepared.position);
   vote.is_prepared = true;
-  vote.has_primary_rows = piece.content.has_primary_rows();
+  vote.has_primary_rows = piece.content.has_primary_rows;
   vote.secondary_row_count = piece.content.secondary_row_count;
   if (lag_monitor_.is_lagging()) {
     prepared.withholds_messages = true;

@@ -3,7 +3,6 @@
 #include <absl/container/btree_set.h>
 
 #include "base/check.h"
-#include "model/anchor.h"
 #include "model/computed_operation.h"
 #include "model/limits.h"
 
@@ -48,14 +47,9 @@ class Splitter {
     if (!decoder.read(operation) || !is_executable(operation, allows_look_up)) return false;
     split_.is_write |= operation.is_write();
     split_.adds_data |= operation.is_write() && operation.kind != OperationKind::kDelete;
-    anchor_finder_.add_operation(operation);
-    select_partition(operation.partition);
-    if (index == 0) {
-      first_partition_ = partition_;
-      split_.has_first_partition = remote_ == nullptr;
-    }
+    if (operation.partition != partition_.name) select_partition(PartitionName(operation.partition));
+    if (index == 0) first_partition_ = partition_;
     const bool is_predictable = operation.is_write() && !operation.has_min && !operation.has_max;
-    if (!is_predictable) record_unpredictable_operation();
     if (remote_ == nullptr) {
       operation.partition_name = partition_;
       return true;
@@ -70,57 +64,29 @@ class Splitter {
     return !is_misrouted_look_up;
   }
 
-  // Adds the primary rows of the request id: in the first operation's partition, and then in the anchor.
-  void claim_primary_rows(std::string_view request_id, std::string_view id_partition,
-                          std::string_view digest_input) {
-    const auto claim_in_selected_partition = [&] {
-      if (remote_ != nullptr) {
-        remote_->claim.request_id = request_id;
-        remote_->claim.digest_input = digest_input;
-        remote_->claim.partitions.push_back(partition_.name);
-      } else {
-        content_.request_id = request_id;
-        content_.digest_input = digest_input;
-        content_.request_rows.push_back({partition_});
-      }
+  // Gives each piece its part of the request id, after the last operation. `id_partition` may add a piece.
+  void assign_request_id(std::string_view id, IdScope scope, std::string_view id_partition,
+                         std::string_view digest_input) {
+    select_partition(first_partition_);
+    get_selected_request_id().first_partition = first_partition_.name;
+    if (!id_partition.empty()) {
+      select_partition(PartitionName(id_partition));
+      get_selected_request_id().id_partition = id_partition;
+      if (is_planted(PlantedBug::infer_id_scope)) scope = IdScope::kPartition;
+    }
+    const auto complete_request_id = [&](ShardRequestId& request_id) {
+      request_id.id = id;
+      request_id.scope = scope;
+      if (request_id.compares_digests()) request_id.digest_input = digest_input;
     };
-    if (split_.has_first_partition) {
-      partition_ = first_partition_;
-      remote_ = nullptr;
-    } else {
-      select_partition(first_partition_.name);
-    }
-    claim_in_selected_partition();
-    const std::string_view anchor = id_partition.empty() ? anchor_finder_.get_anchor() : id_partition;
-    if (anchor == first_partition_.name || is_planted(PlantedBug::ignore_anchor)) return;
-    select_partition(anchor);
-    claim_in_selected_partition();
-  }
-
-  // Adds the rows of the request id in all other partitions. It follows claim_primary_rows.
-  void claim_operation_rows(std::string_view request_id, IdScope scope) {
-    content_.id_scope = scope;
-    content_.request_id = request_id;
-    content_.are_other_pieces_unconditional = are_other_pieces_unconditional(origin_);
-    content_.add_operation_rows();
-    for (RemotePiece& remote : split_.remote_pieces) {
-      remote.claim.request_id = request_id;
-      remote.claim.scope = scope;
-      remote.claim.are_other_pieces_unconditional = are_other_pieces_unconditional(remote.shard);
-    }
+    complete_request_id(content_.request_id);
+    for (RemotePiece& remote : split_.remote_pieces) complete_request_id(remote.request_id);
+    content_.add_request_rows();
   }
 
  private:
-  void record_unpredictable_operation() {
-    const ShardId shard = remote_ == nullptr ? origin_ : remote_->shard;
-    if (unpredictable_shards_.empty() ||
-        (unpredictable_shards_.size() == 1 && !are_other_pieces_unconditional(shard)))
-      unpredictable_shards_.push_back(shard);
-  }
-
-  // See PieceContent::are_other_pieces_unconditional.
-  bool are_other_pieces_unconditional(ShardId shard) const {
-    return unpredictable_shards_.size() == 1 && unpredictable_shards_[0] == shard;
+  ShardRequestId& get_selected_request_id() {
+    return remote_ == nullptr ? content_.request_id : remote_->request_id;
   }
 
   // `operation` is the last of content_.operations, and the others are the origin's.
@@ -134,10 +100,9 @@ class Splitter {
   }
 
   // Sets partition_, and remote_ to the piece of its shard or to null.
-  void select_partition(std::string_view name) {
-    if (name == partition_.name) return;
-    partition_ = PartitionName(name);
-    const ShardId shard = topology_.find_shard(name, partition_.stored_hash);
+  void select_partition(const PartitionName& partition) {
+    partition_ = partition;
+    const ShardId shard = topology_.find_shard(partition_.name, partition_.stored_hash);
     remote_ = nullptr;
     if (shard == origin_) return;
     remote_ = std::ranges::find(split_.remote_pieces, shard, &RemotePiece::shard);
@@ -154,9 +119,6 @@ class Splitter {
   PieceContent& content_;
   TransactionSplit& split_;
 
-  AnchorFinder anchor_finder_;
-  // Up to two of the shards with a read, a check or a bound.
-  absl::InlinedVector<ShardId, 2> unpredictable_shards_;
   PartitionName first_partition_;
   PartitionName partition_;
   RemotePiece* remote_ = nullptr;
@@ -181,21 +143,22 @@ bool split_transaction(std::string_view transaction, ShardId origin, const Topol
   }
   digest_input.remove_suffix(decoder.get_remainder().size());
   std::string_view id_partition;
+  IdScope id_scope{};
   if (!decoder.read_all(id_partition, split.discards_rejection, split.intends_to_write, split.reject_reason,
-                        split.failed_operation, split.token_clock))
+                        split.failed_operation, split.token_clock, id_scope))
     return false;
-  split.has_stored_results = (age & kStoredResultsBit) != 0;
+  split.is_resend = age != 0;
+  split.has_id_partition = !id_partition.empty();
   split.intends_to_write &= !split.is_write;
 
   if (split.is_write) {
-    if (request_id.empty()) return false;
-    splitter.claim_primary_rows(request_id, id_partition, digest_input);
-    splitter.claim_operation_rows(request_id, find_id_scope(digest_input, id_partition));
+    if (request_id.empty() || (id_scope == IdScope::kPartition && id_partition.empty())) return false;
+    splitter.assign_request_id(request_id, id_scope, id_partition, digest_input);
     if (split.reject_reason != RejectReason::kNone) content.operations.clear();
   } else if (!content.operations.empty() && content.operations[0].kind == OperationKind::kLookUp) {
     content.is_look_up = true;
-    content.request_id = content.operations[0].item;
-    content.request_rows.push_back({content.operations[0].partition_name});
+    content.request_id.id = content.operations[0].item;
+    content.request_rows.push_back({content.operations[0].partition_name, RowRole::kLookUp});
     content.operations.clear();
   }
   return true;

@@ -16,24 +16,20 @@ struct RemotePiece {
   uint32_t exact_access_rate = 0;
   // Concatenated pairs of an operation index and an Operation.
   std::string operations;
-  RequestIdRows claim;
+  ShardRequestId request_id;
   bool has_expressions = false;
   bool skips_operations = false;
   // Set by export_results.
   std::vector<ImportedResult> imports;
 
   PieceRequest make_request(const LockPlan& origin_plan) const {
-    return {operations,       claim,
+    return {operations,       request_id,
             imports,          origin_plan.intends_to_write,
             skips_operations, origin_plan.priority_boost_us};
   }
 };
 
 // What the origin must know about the transaction, besides its own piece.
-// A gateway sets this bit in the age of a send that it aborts because its request id is stored with other
-// results than the provisional ones. It clears the bit in the timestamps that it takes from its clock.
-constexpr uint64_t kStoredResultsBit = 1;
-
 struct TransactionSplit {
   absl::InlinedVector<RemotePiece, 2> remote_pieces;
   bool is_write = false;
@@ -50,10 +46,9 @@ struct TransactionSplit {
   uint16_t failed_operation = 0;
   // Transaction::token_clock.
   uint64_t token_clock = 0;
-  // The origin has the first operation's partition.
-  bool has_first_partition = true;
-  // Transaction::age has kStoredResultsBit.
-  bool has_stored_results = false;
+  bool has_id_partition = false;
+  // Transaction::age is not 0.
+  bool is_resend = false;
   // An expression of a remote piece reads a get of the origin.
   bool exports_results = false;
   // A provisional answer can assume that the remote pieces pass and return nothing.

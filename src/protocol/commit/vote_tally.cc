@@ -12,29 +12,18 @@ void VoteTally::add_vote(const Vote& vote) {
   if (vote.appended_byte_count > 0)
     appends_.push_back({vote.shard, vote.appended_byte_count, vote.last_append, vote.max_appended_bytes});
   add_secondary_rows(vote.secondary_row_count);
-  add_verdict(vote.verdict, vote.is_stored, vote.is_outside_id_partitions);
+  add_verdict(vote.verdict, vote.finding);
 }
 
-void VoteTally::add_verdict(const Verdict& verdict, bool is_stored, bool is_outside_id_partitions) {
-  VerdictPrecedence precedence =
-      verdict.outcome == Outcome::kCommitted ? VerdictPrecedence::kPassed : VerdictPrecedence::kRejected;
-  if (is_stored)
-    precedence = verdict.outcome == Outcome::kIdConflict ? VerdictPrecedence::kIdConflict
-                                                         : VerdictPrecedence::kDuplicate;
-  if (is_outside_id_partitions) precedence = VerdictPrecedence::kOutsideIdConflict;
-  // A secondary row may lack the results that another row of the same request has.
-  const bool adds_stored_results =
-      verdict.outcome == Outcome::kIdConflict && precedence_ == precedence &&
-      get_stored_verdict(verdict).results.size() > get_stored_verdict(get_verdict()).results.size() &&
-      get_stored_verdict(verdict).stamp == get_stored_verdict(get_verdict()).stamp;
-  if (precedence > precedence_ || adds_stored_results) {
-    precedence_ = precedence;
+void VoteTally::add_verdict(const Verdict& verdict, Finding finding) {
+  if (finding > finding_ || (has_passed() && verdict.outcome != Outcome::kCommitted)) {
+    finding_ = finding;
     verdict_ = verdict;
     results_ = verdict.results;
   } else if (has_passed() && results_.append(verdict.results).size() > kMaxResultBytes) {
     // Each piece that passed holds its locks, so these results are those of one point in the serial order.
     add_verdict(make_result_limit_rejection(results_.size() - verdict.results.size(), verdict.results),
-                false);
+                Finding::kNone);
   }
 }
 

@@ -20,16 +20,16 @@ class VoteTally {
 
   // `vote` is not an abort. The caller keeps its dependencies.
   void add_vote(const Vote& vote);
-  // Adds the verdict of one piece. `is_stored` is true if it comes from a row of the request id.
-  void add_verdict(const Verdict& verdict, bool is_stored, bool is_outside_id_partitions = false);
+  // Adds the verdict of one piece. A stored request id explains any rejection, so a finding replaces it.
+  void add_verdict(const Verdict& verdict, Finding finding);
   // Counts those of the decider's piece.
   void add_secondary_rows(size_t row_count) { secondary_row_count_ += row_count; }
 
   uint16_t get_vote_count() const { return vote_count_; }
   // True while all pieces have passed.
-  bool has_passed() const { return precedence_ == VerdictPrecedence::kPassed; }
+  bool has_passed() const { return !is_stored() && verdict_.outcome == Outcome::kCommitted; }
   // True if the request id already has an outcome, so that the attempt must write nothing.
-  bool is_stored() const { return precedence_ >= VerdictPrecedence::kOutsideIdConflict; }
+  bool is_stored() const { return finding_ != Finding::kNone; }
   // It has no stamp unless is_stored(), and is valid until the next change.
   Verdict get_verdict() const;
   size_t get_result_bytes() const { return results_.size(); }
@@ -43,13 +43,8 @@ class VoteTally {
   const ShardList& get_id_holders() const { return copies_results() ? id_holders_ : primary_id_holders_; }
 
  private:
-  // A verdict replaces those of lower precedence. A row with the same digest proves that this request has
-  // run. A row with another digest shows the id to be in use, which explains any rejection. One that
-  // Evaluation::is_outside_id_partitions may be another request's, so it answers only if no other row does.
-  enum class VerdictPrecedence : uint8_t { kPassed, kRejected, kOutsideIdConflict, kIdConflict, kDuplicate };
-
   uint16_t vote_count_ = 0;
-  VerdictPrecedence precedence_ = VerdictPrecedence::kPassed;
+  Finding finding_ = Finding::kNone;
   Verdict verdict_{.outcome = Outcome::kCommitted};
   std::string results_;
   std::vector<PieceAppends> appends_;

@@ -7,6 +7,7 @@
 #include "model/answer.h"
 #include "protocol/execution/overlay.h"
 #include "protocol/records/effects.h"
+#include "protocol/request_id/finding.h"
 
 namespace tideline {
 
@@ -65,11 +66,8 @@ struct Evaluation {
   LockMode blocked_mode = LockMode::kWrite;
   // With kLocked: the piece would pass but for read locks, and its results and amounts are set.
   bool waits_only_for_readers = false;
-  // With kStored: the row may lack the results (RequestRow::Role::kSecondary).
-  bool is_from_secondary_row = false;
-  // With kStored: the send has an id_partition, and the row is neither there nor in its first partition. Or
-  // it is a shadow row.
-  bool is_outside_id_partitions = false;
+  // With kStored: that of the row which answers.
+  Finding finding = Finding::kNone;
 
   Verdict verdict;
   // Of the unconfirmed writes that the piece observed.

@@ -107,57 +107,35 @@ bool Evaluator::run_piece() {
   return true;
 }
 
-// The first row that has an outcome answers. Rows are in order of authority: the first operation's partition
-// precedes the others, where the id may belong to another request. Only a primary row can show a duplicate.
 bool Evaluator::check_request_rows() {
-  const bool is_look_up = content_->is_look_up;
-  for (RequestRow& row : content_->request_rows) {
-    const bool has_outcome = evaluation_->status == Status::kStored;
-    // The anchor may have the results that a secondary row lacks.
-    if (has_outcome && !(evaluation_->is_from_secondary_row && row.role == RequestRow::Role::kPrimary)) break;
+  for (const RequestRow& row : content_->request_rows) {
+    if (!needs_row(row.role, evaluation_->finding)) break;
     Key& key = *row.key;
     if (!observer_.check_lock(key, LockMode::kRead) || !observer_.load_value(key)) return false;
     const Value value = key.versions.get_value();
-    row.is_present = value.is_present();
-    if (!is_look_up && is_planted(PlantedBug::ignore_request_id)) continue;
-    if (!is_look_up && !value.is_present()) continue;
-    StoredOutcome stored{.verdict = {.outcome = Outcome::kNotFound}};
-    TIDELINE_CHECK(!value.is_present() || decode(value.bytes, stored));
-    const bool is_check_only = row.role == RequestRow::Role::kCheckOnly;
-    if (is_check_only && content_->id_scope == IdScope::kPayer && !stored.digest.has_global_scope()) continue;
+    if (!value.is_present()) continue;
+    RequestRowValue stored;
+    TIDELINE_CHECK(decode(value.bytes, stored));
+    const Finding finding = classify_row(content_->request_id, row.role, stored.header);
+    if (finding <= evaluation_->finding) continue;
     if (!observer_.observe_exact_write(key)) return false;
-    if (row.is_stored_if_absent()) continue;
-    const bool is_shadow = row.role == RequestRow::Role::kShadowCheck;
-    evaluation_->status = Status::kStored;
-    evaluation_->is_outside_id_partitions =
-        is_shadow || (is_check_only && content_->id_scope != IdScope::kGlobal);
-    // Under a reserved id, only the rows of earlier releases belong to a request, and those have a digest.
-    const bool is_internal_row =
-        stored.digest.is_placeholder() && is_reserved_request_id(content_->request_id);
-    const bool is_marker = is_shadow || is_internal_row || stored.digest.is_conflict_marker();
-    evaluation_->is_from_secondary_row = stored.digest.is_placeholder() || is_marker;
-    const bool is_conflict = is_look_up ? content_->reports_conflict && value.is_present()
-                                        : row.role != RequestRow::Role::kPrimary ||
-                                              !matches_request_digest(content_->digest_input, stored.digest);
-    if (is_conflict) {
-      results_ = encode(stored.verdict,
-                        ConflictSource{row.partition_name.name, is_marker, stored.digest.has_global_scope()});
-      evaluation_->verdict = {.outcome = Outcome::kIdConflict, .results = results_};
-    } else {
-      evaluation_->verdict = is_marker ? Verdict{.outcome = Outcome::kNotFound} : stored.verdict;
-    }
+    evaluation_->finding = finding;
+    evaluation_->verdict = make_finding_verdict(finding, row.partition_name.name, stored.verdict, results_);
   }
-  if (content_->may_store_verdict && !content_->request_rows.front().is_present) check_request_readers();
-  return evaluation_->status == Status::kExecuted && check_request_readers();
+  if (evaluation_->finding == Finding::kNone) {
+    if (!content_->is_look_up) return check_request_readers();
+    evaluation_->verdict = {.outcome = Outcome::kNotFound};
+  }
+  evaluation_->status = Status::kStored;
+  return false;
 }
 
 // A rejection stores its rows too, so unlike those of items, these readers block the piece before it runs.
 bool Evaluator::check_request_readers() {
   return std::ranges::all_of(content_->request_rows, [&](const RequestRow& row) {
-    Key& key =
-        *(row.role == RequestRow::Role::kShadow ? content_->request_rows[row.checked_row_index] : row).key;
-    return !row.is_written() || !key.is_locked_against(LockMode::kWrite) ||
-           observer_.block_piece(Status::kLocked, key);
+    Key& key = *row.key;
+    return !find_stored_kind(row.role, content_->request_id.scope).has_value() ||
+           !key.is_locked_against(LockMode::kWrite) || observer_.block_piece(Status::kLocked, key);
   });
 }
 
@@ -356,17 +334,18 @@ bool Evaluator::add_result(const PieceOperation& read, std::string_view entries)
 }
 
 void Evaluator::append_request_effects() {
-  const RequestDigest placeholder{.salt =
-                                      make_digest_salt(digest_salt_, content_->id_scope == IdScope::kGlobal)};
-  const RequestDigest digest = content_->has_primary_rows()
-                                   ? compute_request_digest(content_->digest_input, placeholder.salt)
-                                   : placeholder;
+  const ShardRequestId& request_id = content_->request_id;
+  const RequestDigest digest = content_->has_primary_rows
+                                   ? compute_request_digest(request_id.digest_input, digest_salt_)
+                                   : RequestDigest();
   for (const RequestRow& row : content_->request_rows) {
-    if (row.role == RequestRow::Role::kCheckOnly && may_lock_request_id_)
+    if (const std::optional<RequestRowKind> kind = find_stored_kind(row.role, request_id.scope)) {
+      append_effect(*row.key, {.kind = EffectKind::kRequest,
+                               .request_header = {*kind, get_stored_scope(request_id.scope), digest}});
+    } else if (may_lock_request_id_ && row.role != RowRole::kShadow) {
+      // No send stores a shadow row, so its absence needs no lock.
       append_effect(*row.key, {.kind = EffectKind::kReadRequest});
-    if (!row.is_written()) continue;
-    append_effect(*row.key, {.kind = EffectKind::kRequest,
-                             .digest = row.role == RequestRow::Role::kPrimary ? digest : placeholder});
+    }
   }
 }
 

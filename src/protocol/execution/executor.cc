@@ -55,22 +55,6 @@ void Executor::commit_evaluation(Evaluation& evaluation, bool stores_results, ui
       touched_shards);
 }
 
-// The record depends on no other shard, so it is never open, and its old stamp holds back no snapshot.
-void Executor::store_verdict(const PieceContent& content, const Verdict& verdict, Evaluation& evaluation) {
-  const bool is_conflict = verdict.outcome == Outcome::kIdConflict;
-  const Verdict stored_verdict = is_conflict ? get_stored_verdict(verdict) : verdict;
-  EffectWriter effects;
-  effects.append_effect({.kind = EffectKind::kRequest,
-                         .partition = content.request_rows.front().partition_name.name,
-                         .item = content.request_id,
-                         .digest = {.value = is_conflict ? RequestDigest::kConflictValue : 0, .salt = 1}});
-  builder_.advance_clock(stored_verdict.stamp.clock);
-  evaluation.dependencies.add_position(builder_.take_position());
-  WritesRecord record{
-      .dependencies = evaluation.dependencies, .verdict = stored_verdict, .effects = effects.get_list()};
-  write_sets_.install_writes(record, nullptr, get_shard_bit(builder_.get_shard()));
-}
-
 void Executor::finish_read(ReadCompleted& read) {
   if (const KeyRef key = overlay_.finish_load(read); key.get() != nullptr) {
     write_sets_.on_key_loaded(*key);

@@ -33,8 +33,6 @@ class Executor {
   // Like order_evaluation, but also stamps the verdict and installs the effects. `touched_shards` has
   // get_shard_bit of each shard of the transaction.
   void commit_evaluation(Evaluation& evaluation, bool stores_results, uint64_t touched_shards);
-  // `evaluation` is that of the look-up `content`, which has found nothing. Stores `verdict` in its row.
-  void store_verdict(const PieceContent& content, const Verdict& verdict, Evaluation& evaluation);
   // Takes the locks of `effects`, whose bytes must outlive `locks`.
   void take_locks(std::optional<LockSet>& locks, const EffectList& effects,
                   std::optional<ExclusivePartitionAccess> exclusive_access, const LockOwner& owner) {

@@ -17,7 +17,7 @@ Evaluation& KeyObserver::begin_evaluation(const PieceContent& content, const Loc
   evaluation_.fits_reservations = true;
   evaluation_.exclusive_access.reset();
   evaluation_.waits_only_for_readers = false;
-  evaluation_.is_outside_id_partitions = false;
+  evaluation_.finding = Finding::kNone;
   read_locked_key_ = nullptr;
   return evaluation_;
 }

@@ -92,7 +92,8 @@ QueueEntry* find_older_request(const Piece& piece, Time now) {
   };
   const auto always = [](const LockRequest&) { return true; };
   for (const RequestRow& row : piece.content.request_rows) {
-    if (row.role == RequestRow::Role::kCheckOnly) search_queue(row.key.get(), LockMode::kRead, always);
+    if (!find_stored_kind(row.role, piece.content.request_id.scope).has_value())
+      search_queue(row.key.get(), LockMode::kRead, always);
   }
   // The writes of each partition that has scans, in order of first use.
   std::vector<std::vector<const Key*>> writes;

@@ -21,8 +21,9 @@ std::pair<KeySpace, LockMode> get_lock_type(EffectKind kind) {
       return {KeySpace::kItem, LockMode::kDelta};
     case EffectKind::kStampedPut:
       return {KeySpace::kPrefix, LockMode::kDelta};
+    case EffectKind::kShadowRequest:
+      return {KeySpace::kShadowRequest, LockMode::kWrite};
     case EffectKind::kRequest:
-    case EffectKind::kUnsaltedRequest:
       break;
   }
   return {KeySpace::kRequest, LockMode::kWrite};

@@ -20,6 +20,16 @@ size_t estimate_object_bytes(const Partition& partition) {
 size_t estimate_object_bytes(const Key& key) { return sizeof(Key) + key.get_item().size() + sizeof(Write); }
 constexpr size_t kLockBytes = sizeof(KeyLocks) + sizeof(Lock);
 
+KeySpace get_key_space(RowKind kind) {
+  if (kind == RowKind::kShadowRequest) return KeySpace::kShadowRequest;
+  return kind == RowKind::kRequest ? KeySpace::kRequest : KeySpace::kItem;
+}
+
+RowKind get_row_kind(KeySpace space) {
+  if (space == KeySpace::kShadowRequest) return RowKind::kShadowRequest;
+  return space == KeySpace::kRequest ? RowKind::kRequest : RowKind::kItem;
+}
+
 }  // namespace
 
 void Overlay::create_locks(Key& key) {
@@ -78,8 +88,7 @@ void Overlay::add_write(const RowKey& key, Write& write) {
     write.key = find_or_create_key(partition, KeySpace::kPrefix, prefix);
     write.key->unindexed_rows.push_back(write);
   } else {
-    const KeySpace space = key.kind == RowKind::kRequest ? KeySpace::kRequest : KeySpace::kItem;
-    link_write(find_or_create_key(partition, space, key.item), write);
+    link_write(find_or_create_key(partition, get_key_space(key.kind), key.item), write);
   }
 }
 
@@ -115,6 +124,7 @@ KeyRef Overlay::find_or_create_key(Partition& partition, KeySpace space, std::st
   partition.overlay->object_bytes_ += estimate_object_bytes(*key);
   partition.keys.insert_commit(*key, insert_position);
   if (space == KeySpace::kRanges) partition.range_key = key;
+  if (space == KeySpace::kShadowRequest) partition.overlay->has_created_shadow_key_ = true;
   return KeyRef(*key);
 }
 
@@ -135,8 +145,8 @@ bool Overlay::load_key(Key& key) {
   if (key.versions.has_base() || key.is_loading) return key.versions.has_base();
   if (!budget_.admit_load(key.stored_byte_count)) return false;
   if (budget_.has_overdraft() && !std::exchange(key.is_overdraft, true)) overdraft_keys_.emplace_back(key);
-  const RowKey row_key{key.space == KeySpace::kRequest ? RowKind::kRequest : RowKind::kItem,
-                       key.partition->get_name(), key.get_item(), key.partition->stored_hash};
+  const RowKey row_key{get_row_kind(key.space), key.partition->get_name(), key.get_item(),
+                       key.partition->stored_hash};
   if (const std::optional<Value> value = reader_.read_cached(row_key)) {
     store_loaded_value(key, *value, budget_.admit_load(value->bytes.size()));
     return key.versions.has_base();

@@ -32,6 +32,7 @@ enum class KeySpace : uint8_t {
   kRanges,
   kItem,
   kRequest,
+  kShadowRequest,
   // Holds no value and is never locked: the key of checks that only test an expression.
   kConditions,
 };
@@ -179,6 +180,8 @@ class Overlay {
   // if any, must be released before it is used again.
   void defer_keys(DeferredKeys& keys, const ExclusivePartitionAccess& exclusive_access);
 
+  // False unless the store, or a record of an earlier term, has a row of RowKind::kShadowRequest.
+  bool may_have_shadow_rows() const { return has_created_shadow_key_ || reader_.has_shadow_rows(); }
   // Returns true if the key has its base. Otherwise a read is in progress, or the LoadBudget has refused it.
   bool load_key(Key& key);
   // Returns the key that `read` has loaded, or an empty reference if the read is not one of these.
@@ -216,6 +219,7 @@ class Overlay {
   StoreReader& reader_;
   LoadBudget& budget_;
   size_t object_bytes_ = 0;
+  bool has_created_shadow_key_ = false;
   PointerTable<std::unique_ptr<Partition>> partitions_;
   // By the table hash of a partition that is not in partitions_.
   PointerTable<DeferredKeys*> deferred_keys_;

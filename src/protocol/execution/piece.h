@@ -47,44 +47,8 @@ inline bool is_executable(const Operation& operation, bool allows_look_up) {
 
 // A partition of this shard in which the piece checks the request id.
 struct RequestRow {
-  enum class Role : uint8_t {
-    // The first operation's partition or the anchor. The row is locked, and stores the digest and the
-    // verdict.
-    kPrimary,
-    // Another written partition. The row is locked, and stores the verdict, with results up to
-    // kMaxCopiedResultBytes. It needs no digest, because a resend also finds the first operation's row.
-    kSecondary,
-    // A partition that is only read, or that id_partition leaves out. The row gets a read lock.
-    kCheckOnly,
-    // A written partition that id_partition leaves out also has this row, under the id and kShadowSuffix. If
-    // it is absent, it is locked and stored like a secondary row. It never answers this send.
-    kShadow,
-    // The same row for a send without id_partition, which checks it in every touched partition.
-    kShadowCheck,
-    // Stored like kShadow, by a piece with are_other_pieces_unconditional that has no row which each resend
-    // would find. Its
-    // absence rules out a resend, whose results would be the stored ones. It answers no send.
-    kResendHint,
-  };
-
-  // Returns what follows the request id in the key of the row.
-  std::string_view get_key_suffix() const {
-    if (role == Role::kResendHint) return kResendHintSuffix;
-    return role == Role::kShadow || role == Role::kShadowCheck ? kShadowSuffix : std::string_view();
-  }
-  // Such a row may be that of another request, and does not keep the send from executing.
-  bool is_stored_if_absent() const { return role == Role::kShadow || role == Role::kResendHint; }
-  // True if a piece that executes stores this row, as of the last evaluation.
-  bool is_written() const {
-    return role != Role::kCheckOnly && role != Role::kShadowCheck && !(is_stored_if_absent() && is_present);
-  }
-
   PartitionName partition_name;
-  Role role = Role::kPrimary;
-  // For kShadow: the index of the kCheckOnly row of its partition, whose read locks also cover this row.
-  uint16_t checked_row_index = 0;
-  // As of the last evaluation. The key's value may have been freed since.
-  bool is_present = false;
+  RowRole role = RowRole::kIdPartition;
   KeyRef key;
 };
 
@@ -93,32 +57,18 @@ struct PieceContent {
   // Decodes concatenated pairs of an index and an Operation, which must outlive the piece.
   [[nodiscard]] bool decode_operations(std::string_view bytes);
   bool has_writes() const { return std::ranges::any_of(operations, &Operation::is_write); }
-  // Adds a row for each partition of `operations` that has no primary row, and then the shadow rows.
-  void add_operation_rows();
-  bool has_primary_rows() const {
-    return !request_rows.empty() && request_rows[0].role == RequestRow::Role::kPrimary;
-  }
-  // True if an earlier send of the same form has left a row here that answers this one.
-  bool has_answering_rows() const {
-    return has_primary_rows() || (secondary_row_count > 0 && id_scope == IdScope::kGlobal);
-  }
+  // Fills `request_rows` from `request_id` and `operations`.
+  void add_request_rows();
+  void add_shadow_rows();
 
   absl::InlinedVector<PieceOperation, 4> operations;
-  std::string_view request_id;
-  // The primary rows come first.
+  ShardRequestId request_id;
+  // In the order of plan_rows.
   absl::InlinedVector<RequestRow, 2> request_rows;
-  // With the role kSecondary or kShadow.
+  // These two describe the rows that the piece stores if it executes.
   uint16_t secondary_row_count = 0;
-  IdScope id_scope = IdScope::kGlobal;
-  // All other pieces only write without bounds, so as the origin this one can answer provisionally.
-  bool are_other_pieces_unconditional = false;
+  bool has_primary_rows = false;
   bool is_look_up = false;
-  // For a look-up: any row, also a conflict marker, is reported as an id conflict.
-  bool reports_conflict = false;
-  // For a look-up: it stores a verdict if the row is absent.
-  bool may_store_verdict = false;
-  // The encoded operations of the whole transaction, whose digest the primary rows store.
-  std::string_view digest_input;
   std::vector<ImportedResult> imports;
   size_t max_result_bytes = kMaxResultBytes;
 

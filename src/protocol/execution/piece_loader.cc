@@ -31,7 +31,7 @@ void PieceLoader::prefetch_rows(const PieceContent& content) {
   }
   for (const RequestRow& row : content.request_rows) {
     reader_.prefetch_row(
-        {RowKind::kRequest, row.partition_name.name, content.request_id, row.partition_name.stored_hash});
+        {RowKind::kRequest, row.partition_name.name, content.request_id.id, row.partition_name.stored_hash});
   }
 }
 
@@ -60,11 +60,10 @@ const Partition* PieceLoader::bind_keys(PieceContent& content) {
           *partition, KeySpace::kPrefix, operation.item.substr(0, operation.item.size() - kStampSuffixBytes));
     }
   }
+  if (overlay_.may_have_shadow_rows()) content.add_shadow_rows();
   for (RequestRow& row : content.request_rows) {
-    const std::string_view suffix = row.get_key_suffix();
-    const std::string_view item =
-        suffix.empty() ? content.request_id : suffixed_id_.assign(content.request_id).append(suffix);
-    row.key = Overlay::find_or_create_key(find_partition(row.partition_name), KeySpace::kRequest, item);
+    const KeySpace space = row.role == RowRole::kShadow ? KeySpace::kShadowRequest : KeySpace::kRequest;
+    row.key = Overlay::find_or_create_key(find_partition(row.partition_name), space, content.request_id.id);
   }
   choose_lock_modes(content);
   if (has_scans) create_scan_buffers(content);
@@ -123,14 +122,11 @@ Key* PieceLoader::load_request_rows(PieceContent& content) {
        index < content.request_rows.size() && load_count < max_load_count; ++index) {
     const RequestRow& row = content.request_rows[index];
     Key& key = *row.key;
-    // Such a row may be another payer's in each partition, and the evaluation then continues.
-    const bool may_be_ignored = row.is_stored_if_absent() || (row.role == RequestRow::Role::kCheckOnly &&
-                                                              content.id_scope == IdScope::kPayer);
     if (!key.versions.has_value() && !overlay_.load_key(key)) {
       loading_key = &key;
       ++load_count;
       if (budget_.has_refused_load()) break;
-    } else if (key.versions.get_value().is_present() && !may_be_ignored) {
+    } else if (key.versions.get_value().is_present() && !may_ignore_row(row.role, content.request_id.scope)) {
       break;
     } else if (loading_key == nullptr) {
       content.loaded_request_row_count = static_cast<uint32_t>(index + 1);

@@ -36,8 +36,6 @@ class PieceLoader {
   ScanLoader& scan_loader_;
   const LoadBudget& budget_;
   AccessTable accesses_;
-  // The buffer for a request id with RequestRow::get_key_suffix.
-  std::string suffixed_id_;
 };
 
 // Frees the rows that the scans of `content` hold. Its next evaluation loads them again.

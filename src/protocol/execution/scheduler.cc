@@ -242,13 +242,13 @@ void Scheduler::wait_for_holders(Piece& piece, const Evaluation& evaluation) {
     locks.wait_for_change(piece);
   }
   // A resend that waits for its own first send will not execute, so nothing should wait for it.
-  const bool is_request_row = key.space == KeySpace::kRequest;
-  if (is_overdue || (is_request_row && key.is_locked_against(LockMode::kRead)) ||
+  const bool is_request_key = key.space == KeySpace::kRequest;
+  if (is_overdue || (is_request_key && key.is_locked_against(LockMode::kRead)) ||
       !options_.scheduling.drain || clock_.now < piece.start_time_) {
     return state.queue_entry.leave_queues(woken_);
   }
   state.queue_entry.join_queues();
-  if (!needs_all_holders_gone || is_request_row) state.queue_entry.request_exclusion(key);
+  if (!needs_all_holders_gone || is_request_key) state.queue_entry.request_exclusion(key);
   state.queue_entry.estimate_start(locks.get_last_expected_release(mode));
 }
 

@@ -13,7 +13,7 @@ constexpr size_t kMaxSmallSetBytes = size_t{1} << 20;
 constexpr size_t kMaxSeparateRecordCount = 1024;
 
 bool is_secondary_row(const Effect& effect) {
-  return effect.kind == EffectKind::kRequest && effect.digest.is_placeholder();
+  return effect.stores_request_row() && effect.request_header.kind != RequestRowKind::kPrimary;
 }
 
 void prefetch_writes(const WriteSet& set) {
@@ -67,9 +67,7 @@ void WriteSets::install_writes(WritesRecord& record, const ExclusivePartitionAcc
     secondary_row_count += is_secondary_row(effect);
     if (is_committed && follows_unresolved_write(effect, partition_hash)) blocked_writes.push_back(effect);
   }));
-  // A record with one effect is that of Executor::store_verdict, for an id_partition.
-  const bool omits_copies =
-      record.effects.count > 1 && secondary_row_count * record.verdict.results.size() > kMaxCopiedResultBytes;
+  const bool omits_copies = secondary_row_count * record.verdict.results.size() > kMaxCopiedResultBytes;
   if (blocked_writes.empty() && !omits_copies) return install_record(record, nullptr, touched_shards);
 
   EffectWriter secondary_rows;

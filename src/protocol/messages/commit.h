@@ -12,7 +12,7 @@
 #include "protocol/durability/dependency_vector.h"
 #include "protocol/messages/schema.h"
 #include "protocol/records/attempt.h"
-#include "protocol/records/id_scope.h"
+#include "protocol/request_id/finding.h"
 
 namespace tideline {
 
@@ -27,15 +27,11 @@ struct Submit {
   // From estimate_cost.
   uint32_t cost = 0;
   std::string_view transaction;
-  // Only for a look-up: an encoded, confirmed Verdict, which the row of the request id gets if it is absent.
-  // An id conflict becomes a marker, and kNotFound stores nothing. With these two, a row that is present is
-  // reported as an id conflict.
-  std::string_view verdict_to_store;
   // After a ReturnedSubmit: the encoded Verdict of the provisional answer that the client has, if any.
   std::string_view provisional_verdict;
   // As in ClientTag.
   bool is_provisional_declined = false;
-  TIDELINE_FIELDS(send, start_timestamp, client, cost, transaction, verdict_to_store, provisional_verdict,
+  TIDELINE_FIELDS(send, start_timestamp, client, cost, transaction, provisional_verdict,
                   is_provisional_declined)
 };
 
@@ -55,25 +51,6 @@ struct CancelledSends {
   TIDELINE_FIELDS(worker, ids)
 };
 
-// The rows of a request id that one shard must check, lock and store. It is empty for a read.
-struct RequestIdRows {
-  std::string_view request_id;
-  // If there are `partitions`: the encoded operations of the whole transaction. A stored digest can only be
-  // compared by computing it again with its own salt.
-  std::string_view digest_input;
-  // The first operation's partition, the anchor, or both in that order.
-  absl::InlinedVector<std::string_view, 2> partitions;
-  // It determines the rows of the piece's other partitions (PieceContent::add_operation_rows).
-  IdScope scope = IdScope::kGlobal;
-  // PieceContent::are_other_pieces_unconditional.
-  bool are_other_pieces_unconditional = false;
-
-  void visit_fields(auto& visit) {
-    visit(request_id);
-    if (!request_id.empty()) visit(digest_input, partitions, scope, are_other_pieces_unconditional);
-  }
-};
-
 // The result of a get on the origin, for the expressions of another shard. A bytes value comes without its
 // bytes.
 struct ImportedResult {
@@ -86,15 +63,16 @@ struct ImportedResult {
 struct PieceRequest {
   // Concatenated pairs of an operation index and an Operation.
   std::string_view operations;
-  RequestIdRows claim;
+  ShardRequestId request_id;
   std::vector<ImportedResult> imports;
   // Transaction::intends_to_write.
   bool intends_to_write = false;
-  // The origin's piece has not passed, so `operations` only name the partitions of `claim`.
+  // The origin's piece has not passed, so `operations` only name the partitions in which to check
+  // `request_id`.
   bool skips_operations = false;
   // LockPlan::priority_boost_us.
   uint32_t priority_boost_us = 0;
-  TIDELINE_FIELDS(operations, claim, imports, intends_to_write, skips_operations, priority_boost_us)
+  TIDELINE_FIELDS(operations, request_id, imports, intends_to_write, skips_operations, priority_boost_us)
 };
 
 // The result of a participant's piece.
@@ -103,17 +81,15 @@ struct Vote {
   Verdict verdict;
   DependencyVector dependencies;
   uint64_t clock = 0;
-  // The verdict comes from a row of the request id.
-  bool is_stored = false;
+  // Unless it is kNone, the verdict comes from a row of the request id.
+  Finding finding = Finding::kNone;
   // The participant has logged a PrepareRecord, and needs the decision.
   bool is_prepared = false;
-  // See RequestRow::Role.
+  // See RequestRowKind.
   bool has_primary_rows = false;
   uint16_t secondary_row_count = 0;
   // After a lock conflict: how long the origin should wait before it repeats the attempt.
   uint32_t retry_delay_us = 0;
-  // Evaluation::is_outside_id_partitions.
-  bool is_outside_id_partitions = false;
   // As in Evaluation.
   uint64_t appended_byte_count = 0;
   uint16_t last_append = 0;
@@ -123,9 +99,8 @@ struct Vote {
   void visit_fields(auto& visit) {
     visit(shard, verdict);
     if (verdict.outcome == Outcome::kAborted) return visit(retry_delay_us);
-    visit(dependencies, clock, is_stored, is_prepared, has_primary_rows, secondary_row_count,
+    visit(dependencies, clock, finding, is_prepared, has_primary_rows, secondary_row_count,
           appended_byte_count);
-    if (is_stored) visit(is_outside_id_partitions);
     if (appended_byte_count > 0) visit(last_append, max_appended_bytes);
   }
 };

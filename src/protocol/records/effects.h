@@ -8,8 +8,8 @@
 #include "base/hash.h"
 #include "model/answer.h"
 #include "ports/shard_store.h"
-#include "protocol/records/request_digest.h"
 #include "protocol/records/shard_buffer.h"
+#include "protocol/request_id/stored_row.h"
 
 namespace tideline {
 
@@ -20,23 +20,22 @@ enum class EffectKind : uint8_t {
   kReadRange,
   // Writes `value`, or deletes if it is absent.
   kPut,
-  kStampedPut = 5,
-  // A kRequest of format version 2, whose digest has no salt. Decoding replaces it.
-  kUnsaltedRequest,
+  kStampedPut,
   kAdd,
   // Stores the verdict under the request id `item`.
   kRequest,
-  // A lock only, on the row of the request id `item`. Since format version 4.
+  // A lock only, on the row of the request id `item`.
   kReadRequest,
-  kLast = kReadRequest,
+  // Like kRequest, for a RowKind::kShadowRequest row. Only the migration from release 0.2.0 creates it.
+  kShadowRequest,
+  kLast = kShadowRequest,
 };
 
-// No supported format version has the kind 4.
-constexpr bool is_unassigned(EffectKind kind) {
-  return kind > EffectKind::kPut && kind < EffectKind::kStampedPut;
-}
-
 struct Effect {
+  bool stores_request_row() const {
+    return kind == EffectKind::kRequest || kind == EffectKind::kShadowRequest;
+  }
+
   EffectKind kind = EffectKind::kRead;
   std::string_view partition;
   std::string_view item;
@@ -47,8 +46,8 @@ struct Effect {
   int64_t min_before = INT64_MIN;
   int64_t max_before = INT64_MAX;
   uint16_t operation_index = 0;
-  // kRequest.
-  RequestDigest digest;
+  // If stores_request_row().
+  RequestRowHeader request_header;
 
   void visit_fields(auto& visit) {
     visit(kind, partition, item);
@@ -62,8 +61,7 @@ struct Effect {
       if (has_max) visit(max_before);
     }
     if (kind == EffectKind::kStampedPut) visit(value, operation_index);
-    if (kind == EffectKind::kUnsaltedRequest) visit(digest.value);
-    if (kind == EffectKind::kRequest) visit(digest.salt, digest.value);
+    if (stores_request_row()) visit(request_header);
   }
 };
 
@@ -109,8 +107,7 @@ class EffectWriter {
   uint64_t partition_hash = 0;
   for (uint32_t index = 0; index < effects.count; ++index) {
     Effect effect;
-    if (!decoder.read(effect) || is_unassigned(effect.kind)) return false;
-    if (effect.kind == EffectKind::kUnsaltedRequest) effect.kind = EffectKind::kRequest;
+    if (!decoder.read(effect)) return false;
     if (effect.partition.empty()) {
       effect.partition = partition;
     } else {
@@ -129,21 +126,6 @@ struct Row {
   bool is_delta = false;
 };
 
-// A request id stores its results in the first operation's partition and in the anchor, and in its other
-// partitions if those copies together have at most this size.
-constexpr size_t kMaxCopiedResultBytes = size_t{1} << 20;
-
-// The value of a RowKind::kRequest row.
-struct StoredOutcome {
-  RequestDigest digest;
-  Verdict verdict;
-
-  void visit_fields(auto& visit) {
-    visit(digest.value, verdict);
-    if (visit.has_trailing_field(digest.salt != 0)) visit(digest.salt);
-  }
-};
-
 // Expands effects into rows, with reused buffers.
 class RowExpander {
  public:
@@ -151,7 +133,7 @@ class RowExpander {
   // The bytes of a row are valid only during its call.
   [[nodiscard]] bool visit_rows(const EffectList& effects, const Verdict& verdict, const auto& visit) {
     return visit_effects(effects, [&](const Effect& effect, uint64_t partition_hash) {
-      if (verdict.outcome != Outcome::kCommitted && effect.kind != EffectKind::kRequest) return;
+      if (verdict.outcome != Outcome::kCommitted && !effect.stores_request_row()) return;
       Row row{.key = {RowKind::kItem, effect.partition, effect.item, partition_hash}, .value = effect.value};
       if (effect.kind == EffectKind::kAdd) {
         row.value = Value::make_integer(effect.amount);
@@ -162,9 +144,9 @@ class RowExpander {
             {make_stamp_suffix(verdict.stamp, effect.operation_index).data(), kStampSuffixBytes});
         row.key.kind = RowKind::kStampedItem;
         row.key.item = buffer_.get_view();
-      } else if (effect.kind == EffectKind::kRequest) {
-        append_encoded(buffer_, StoredOutcome{effect.digest, verdict});
-        row.key.kind = RowKind::kRequest;
+      } else if (effect.stores_request_row()) {
+        append_encoded(buffer_, RequestRowValue{effect.request_header, verdict});
+        row.key.kind = effect.kind == EffectKind::kRequest ? RowKind::kRequest : RowKind::kShadowRequest;
         row.value = Value::make_bytes(buffer_.get_view());
       } else if (effect.kind != EffectKind::kPut) {
         return;

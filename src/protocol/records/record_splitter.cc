@@ -76,7 +76,7 @@ class RecordSplitter::Visitor {
       if constexpr (std::same_as<T, uint16_t>) {
         parent.append_field(StepKind::kSelector, std::exchange(selector_weight, kSecondSelectorWeight),
                             parent.read_value(value));
-      } else if constexpr (std::same_as<T, uint64_t> && std::same_as<Owner, Effect>) {
+      } else if constexpr (std::same_as<T, uint64_t> && std::same_as<Owner, RequestDigest>) {
         parent.append_field(StepKind::kWord, 0, parent.read_value(value));
       } else if constexpr (std::same_as<T, uint64_t>) {
         const std::string_view bytes = parent.read_value(value);

@@ -21,6 +21,7 @@ using Message = v1::Operation;
 
 static_assert(Message::GET == static_cast<int>(OperationKind::kGet) + 1 &&
               Message::Kind_MAX == static_cast<int>(OperationKind::kLast) + 1);
+static_assert(v1::ID_SCOPE_PARTITION == static_cast<int>(IdScope::kPartition));
 
 // A field mask has one bit for each field number of v1::Operation.
 constexpr uint32_t make_field_mask(int field_number, bool is_set = true) {
@@ -194,6 +195,7 @@ absl::Status TransactionParser::read_top_level_fields(std::string_view bytes) {
   resend_timeout_ = {};
   transaction_.failed_operation = 0;
   uint64_t reject_reason = 0;
+  uint64_t id_scope = 0;
   serialized_operations_.clear();
   absl::Status options_status;
   size_t operation_count = 0;
@@ -209,6 +211,9 @@ absl::Status TransactionParser::read_top_level_fields(std::string_view bytes) {
         break;
       case make_bytes_key(v1::Transaction::kIdPartitionFieldNumber):
         transaction_.id_partition = fields.get_bytes();
+        break;
+      case make_varint_key(v1::Transaction::kIdScopeFieldNumber):
+        id_scope = fields.get_unsigned();
         break;
       case make_varint_key(v1::Transaction::kDiscardRejectionFieldNumber):
         transaction_.discards_rejection = fields.get_unsigned() != 0;
@@ -255,6 +260,9 @@ absl::Status TransactionParser::read_top_level_fields(std::string_view bytes) {
   if (reject_reason > static_cast<uint64_t>(RejectReason::kLast))
     return absl::InvalidArgumentError(fmt::format("reject_reason {} is unknown", reject_reason));
   transaction_.reject_reason = static_cast<RejectReason>(reject_reason);
+  if (id_scope > static_cast<uint64_t>(IdScope::kLast))
+    return absl::InvalidArgumentError(fmt::format("id_scope {} is unknown", id_scope));
+  transaction_.id_scope = static_cast<IdScope>(id_scope);
   if (operation_count <= kMaxOperationCount) return options_status;
   return absl::InvalidArgumentError(
       fmt::format("transaction has {} operations; the limit is {}", operation_count, kMaxOperationCount));

@@ -3,6 +3,7 @@
 // An item's key is four bytes of its partition's hash, the length-prefixed partition, and the item. The hash
 // makes keys differ in their first bytes, which makes sorting and merging cheap. A request's key is the
 // length-prefixed request id and the partition, so that time-ordered ids give almost disjoint tables.
+// A shadow row has kShadowKeyTag before that, and so precedes all requests.
 #pragma once
 
 #include <algorithm>
@@ -21,7 +22,10 @@ enum Tree : uint8_t { kItemTree, kRequestTree };
 constexpr size_t kTreeCount = 2;
 constexpr Tree kTrees[kTreeCount] = {kItemTree, kRequestTree};
 
-constexpr Tree get_tree(RowKind kind) { return kind == RowKind::kRequest ? kRequestTree : kItemTree; }
+constexpr Tree get_tree(RowKind kind) { return is_request_row(kind) ? kRequestTree : kItemTree; }
+
+// No request id has this length.
+constexpr char kShadowKeyTag = 0;
 
 // The first bytes of an item's stored key.
 using PartitionTag = uint32_t;
@@ -32,14 +36,15 @@ constexpr PartitionTag make_partition_tag(uint64_t partition_hash) {
 }
 
 inline size_t get_stored_key_size(const RowKey& key) {
-  return key.kind == RowKind::kRequest
-             ? get_encoded_size(key.item) + key.partition.size()
-             : sizeof(PartitionTag) + get_encoded_size(key.partition) + key.item.size();
+  return is_request_row(key.kind) ? (key.kind == RowKind::kShadowRequest ? sizeof(kShadowKeyTag) : 0) +
+                                        get_encoded_size(key.item) + key.partition.size()
+                                  : sizeof(PartitionTag) + get_encoded_size(key.partition) + key.item.size();
 }
 
 // Writes get_stored_key_size(key) bytes to `output`.
 inline void write_stored_key(const RowKey& key, char* output) {
-  const bool is_request = key.kind == RowKind::kRequest;
+  const bool is_request = is_request_row(key.kind);
+  if (key.kind == RowKind::kShadowRequest) *output++ = kShadowKeyTag;
   if (!is_request) {
     const PartitionTag tag = make_partition_tag(key.partition_hash);
     std::memcpy(output, &tag, sizeof(tag));
@@ -47,6 +52,17 @@ inline void write_stored_key(const RowKey& key, char* output) {
   }
   const std::string_view suffix = is_request ? key.partition : key.item;
   std::copy(suffix.begin(), suffix.end(), write_encoded(output, is_request ? key.item : key.partition));
+}
+
+// Reverses write_stored_key for a key of kRequestTree. Returns none if `stored_key` is malformed.
+inline std::optional<RowKey> parse_request_key(std::string_view stored_key) {
+  const bool is_shadow = stored_key.starts_with(kShadowKeyTag);
+  Decoder decoder(stored_key.substr(is_shadow ? sizeof(kShadowKeyTag) : 0));
+  std::string_view id;
+  if (!decoder.read(id)) return std::nullopt;
+  const std::string_view partition = decoder.get_remainder();
+  return RowKey{is_shadow ? RowKind::kShadowRequest : RowKind::kRequest, partition, id,
+                hash_bytes(partition)};
 }
 
 // Returns the bytes of `stored_key` up to the end of the string at `offset`, or all if there is none.

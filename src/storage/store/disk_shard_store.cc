@@ -99,7 +99,7 @@ bool DiskShardStore::is_after_all_requests(std::string_view stored_key) const {
 void DiskShardStore::prefetch_row(const RowKey& key) {
   if (!cache_) return;
   const std::string_view stored_key = key_encoder_.encode_key(key);
-  if (key.kind != RowKind::kRequest) return cache_->queue_prefetch(hash_keyed(stored_key));
+  if (!is_request_row(key.kind)) return cache_->queue_prefetch(hash_keyed(stored_key));
   if (is_after_all_requests(stored_key)) return;
   const uint64_t chain_hash = compute_chain_hash(kRequestTree, stored_key);
   for (const auto& buffer : view_->buffers) buffer->prefetch_chain(kRequestTree, chain_hash);
@@ -148,9 +148,10 @@ void DiskShardStore::start_scan(ReadId id, const ScanRequest& request) {
 void DiskShardStore::write_row(const RowKey& key, const Value& value, const RowVersion& version) {
   const BufferedRow& row = open_buffer_->append_row(key, value, version);
   has_recent_write_ = true;
+  has_shadow_rows_ |= key.kind == RowKind::kShadowRequest;
   has_buffered_tombstone_ |= !value.is_present();
-  has_buffered_item_ |= key.kind != RowKind::kRequest;
-  if (cache_ && key.kind != RowKind::kRequest) cache_->write_row(key, row);
+  has_buffered_item_ |= !is_request_row(key.kind);
+  if (cache_ && !is_request_row(key.kind)) cache_->write_row(key, row);
 }
 
 bool DiskShardStore::is_backlogged() const {
@@ -209,6 +210,7 @@ std::shared_ptr<const StoreView> DiskShardStore::set_view(StoreView view) {
   }
   for (const Run& run : view.version->runs[kRequestTree]) {
     max_older_request_prefix_ = std::max(max_older_request_prefix_, run.last_prefix);
+    has_shadow_rows_ |= run.get_first_key().starts_with(kShadowKeyTag);
   }
   auto previous_view = std::exchange(view_, std::make_shared<const StoreView>(std::move(view)));
   versioned_reader_.set_view(view_);

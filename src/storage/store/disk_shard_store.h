@@ -50,6 +50,7 @@ class DiskShardStore final : public ShardStore {
   void start_read(ReadId id, const RowKey& key) override;
   void start_scan(ReadId id, const ScanRequest& request) override;
   void cancel_read(ReadId id) override { read_executor_.cancel_read(id); }
+  bool has_shadow_rows() const override { return has_shadow_rows_; }
   VersionedReader& get_versioned_reader() override { return versioned_reader_; }
   void write_row(const RowKey& key, const Value& value, const RowVersion& version = {}) override;
   bool is_backlogged() const override;
@@ -105,6 +106,7 @@ class DiskShardStore final : public ShardStore {
   bool is_compaction_backlogged_ = false;
   // The largest load_key_prefix of a request.
   uint64_t max_older_request_prefix_ = 0;
+  bool has_shadow_rows_ = false;
   // Since the last review_garbage.
   bool has_recent_write_ = false;
   // These four describe the open buffer.

@@ -10,15 +10,19 @@ SendHandle SendTracker::start_send(NodeId gateway, const Transaction& transactio
                                    std::function<void(const Send&)> on_update) {
   const auto& operations = transaction.operations;
   const bool is_write = std::any_of(operations.begin(), operations.end(), std::mem_fn(&Operation::is_write));
-  auto send = std::make_shared<Send>(Send{
-      .id = next_id_++,
-      .gateway = gateway,
-      .origin = find_first_shard(monitor_.get_topology(), transaction),
-      .id_shard = is_write ? monitor_.get_topology().find_shard(operations.front().partition) : ShardId{0},
-      .request_id = std::string(is_write ? transaction.request_id : ""),
-      .discards_rejection = transaction.discards_rejection,
-      .submission_time = environment_.get_time(),
-      .on_update = std::move(on_update)});
+  const auto find_id_shard = [&] {
+    return monitor_.get_topology().find_shard(transaction.id_scope == IdScope::kPartition
+                                                  ? transaction.id_partition
+                                                  : operations.front().partition);
+  };
+  auto send = std::make_shared<Send>(Send{.id = next_id_++,
+                                          .gateway = gateway,
+                                          .origin = find_first_shard(monitor_.get_topology(), transaction),
+                                          .id_shard = is_write ? find_id_shard() : ShardId{0},
+                                          .request_id = std::string(is_write ? transaction.request_id : ""),
+                                          .discards_rejection = transaction.discards_rejection,
+                                          .submission_time = environment_.get_time(),
+                                          .on_update = std::move(on_update)});
   if (transaction.read_options.mode == ReadMode::kFresh)
     send->durable_epoch_counts = monitor_.count_durable_epochs();
   staleness_monitor_.start_send(send->id, transaction, environment_.get_time());

@@ -10,13 +10,17 @@ namespace {
 uint64_t hash_row(std::string_view key, std::string_view value) { return hash_bytes(value, hash_bytes(key)); }
 
 // The key spaces of one partition, in key order.
-enum class KeySpace : uint8_t { kItems, kRequests, kLast = kRequests };
+enum class KeySpace : uint8_t { kItems, kRequests, kShadowRequests, kLast = kShadowRequests };
+
+KeySpace get_key_space(RowKind kind) {
+  if (kind == RowKind::kShadowRequest) return KeySpace::kShadowRequests;
+  return kind == RowKind::kRequest ? KeySpace::kRequests : KeySpace::kItems;
+}
 
 }  // namespace
 
 std::string Rows::encode_row_key(const RowKey& key) {
-  return encode(key.partition, key.kind == RowKind::kRequest ? KeySpace::kRequests : KeySpace::kItems)
-      .append(key.item);
+  return encode(key.partition, get_key_space(key.kind)).append(key.item);
 }
 
 std::string Rows::read_row(const std::string& key) const {

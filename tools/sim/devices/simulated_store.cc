@@ -52,9 +52,10 @@ void SimulatedStore::write_row(const RowKey& key, const Value& value, const RowV
   check_key(key);
   const auto& [row_key, row_value] =
       writes_since_checkpoint_.emplace_back(Rows::encode_row_key(key), encode(value));
-  if (key.kind == RowKind::kRequest && (!value.is_present() || rows_.has_row(row_key))) {
+  if (is_request_row(key.kind) && (!value.is_present() || rows_.has_row(row_key))) {
     check_contract(false, fmt::format("the outcome of request {} is replaced or deleted", key.item));
   }
+  has_shadow_rows_ |= key.kind == RowKind::kShadowRequest;
   versioned_reader_.record_write(key, value, version);
   rows_.write_row(row_key, row_value);
   invalidate_cached_value();

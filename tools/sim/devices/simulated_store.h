@@ -30,6 +30,7 @@ class SimulatedStore final : public ShardStore {
   void start_read(ReadId id, const RowKey& key) override;
   void start_scan(ReadId id, const ScanRequest& request) override;
   void cancel_read(ReadId id) override { pending_read_ids_.erase(id); }
+  bool has_shadow_rows() const override { return has_shadow_rows_; }
   VersionedReader& get_versioned_reader() override { return versioned_reader_; }
   void write_row(const RowKey& key, const Value& value, const RowVersion& version = {}) override;
   bool is_backlogged() const override { return is_backlogged_; }
@@ -77,6 +78,8 @@ class SimulatedStore final : public ShardStore {
   // The reads and scans that are neither cancelled nor polled.
   std::set<ReadId> pending_read_ids_;
   bool is_serving_ = false;
+  // Only scenarios write such rows, directly, so no restart keeps them.
+  bool has_shadow_rows_ = false;
   bool is_backlogged_ = false;
   Time next_checkpoint_time_;
   std::deque<Task> disk_writes_;

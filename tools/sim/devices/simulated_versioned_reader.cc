@@ -21,7 +21,7 @@ std::string add_amount(std::string_view encoded_value, int64_t amount) {
 
 void SimulatedVersionedReader::record_write(const RowKey& key, const Value& value,
                                             const RowVersion& version) {
-  if (key.kind == RowKind::kRequest) return;
+  if (is_request_row(key.kind)) return;
   const auto read_clock = partition_read_clocks_.find(key.partition);
   check_contract((read_clock == partition_read_clocks_.end() || version.clock > read_clock->second) &&
                      shard_read_clock_ < version.clock,

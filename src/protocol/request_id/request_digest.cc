@@ -1,4 +1,4 @@
-#include "protocol/records/request_digest.h"
+#include "protocol/request_id/request_digest.h"
 
 #include <sodium/crypto_shorthash_siphash24.h>
 

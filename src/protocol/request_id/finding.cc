@@ -1,0 +1,38 @@
+#include "protocol/request_id/finding.h"
+
+#include "protocol/planted_bug.h"
+
+namespace tideline {
+namespace {
+
+// For a row outside the id_partition of a send with IdScope::kPartition. Every release before 0.3.0 found its
+// ids in the first operation's partition, whatever the id_partition was, so those rows still count there.
+bool belongs_to_other_scope(RowRole role, StoredScope scope) {
+  return scope == StoredScope::kPartition ||
+         (scope == StoredScope::kUndeclared && role != RowRole::kFirstPartition);
+}
+
+}  // namespace
+
+Finding classify_row(const ShardRequestId& request, RowRole role, const RequestRowHeader& stored) {
+  const bool is_marker = stored.kind == RequestRowKind::kMarker;
+  if (role == RowRole::kLookUp) return is_marker ? Finding::kNone : Finding::kDuplicate;
+  if (is_planted(PlantedBug::ignore_request_id)) return Finding::kNone;
+  if (may_ignore_row(role, request.scope) && belongs_to_other_scope(role, stored.scope))
+    return Finding::kNone;
+  if (is_marker) return Finding::kMarker;
+  const bool is_primary = stored.kind == RequestRowKind::kPrimary;
+  if (is_primary && compares_digest(role) && matches_request_digest(request.digest_input, stored.digest))
+    return Finding::kDuplicate;
+  if (role == RowRole::kIdPartition) return Finding::kIdPartitionRow;
+  return is_primary ? Finding::kPrimaryRow : Finding::kSecondaryRow;
+}
+
+Verdict make_finding_verdict(Finding finding, std::string_view partition, const Verdict& stored,
+                             std::string& buffer) {
+  if (finding == Finding::kDuplicate) return stored;
+  buffer = encode(stored, finding == Finding::kMarker ? std::string_view() : partition);
+  return {.outcome = Outcome::kIdConflict, .results = buffer};
+}
+
+}  // namespace tideline

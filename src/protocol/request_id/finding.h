@@ -1,0 +1,41 @@
+// What the stored rows of a request id mean for a send.
+#pragma once
+
+#include <string>
+
+#include "protocol/request_id/row_plan.h"
+
+namespace tideline {
+
+// A send executes only if all its rows give kNone. Otherwise it stores nothing, and the row with the greatest
+// finding answers it. All findings between kNone and kDuplicate are id conflicts.
+enum class Finding : uint8_t {
+  kNone,
+  kMarker,
+  kSecondaryRow,
+  kPrimaryRow,
+  // The row in the send's id_partition, whose outcome `transact` takes for that of its own request.
+  kIdPartitionRow,
+  // An earlier send had the same operations. A look-up that finds an outcome has this finding too.
+  kDuplicate,
+  kLast = kDuplicate,
+};
+
+// False if every stored row with `role` has a finding for a send with `scope`.
+constexpr bool may_ignore_row(RowRole role, IdScope scope) {
+  return scope == IdScope::kPartition && role != RowRole::kIdPartition;
+}
+
+// A send with a finding reads only the rows that can make it a duplicate, since each may have large results.
+constexpr bool needs_row(RowRole role, Finding finding) {
+  return finding == Finding::kNone || (finding != Finding::kDuplicate && compares_digest(role));
+}
+
+Finding classify_row(const ShardRequestId& request, RowRole role, const RequestRowHeader& stored);
+
+// Returns the answer for `finding`, which is not kNone, from the verdict `stored` in the row of `partition`.
+// The result points into `stored` or `buffer`.
+Verdict make_finding_verdict(Finding finding, std::string_view partition, const Verdict& stored,
+                             std::string& buffer);
+
+}  // namespace tideline

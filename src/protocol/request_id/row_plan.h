@@ -1,0 +1,95 @@
+// Where a send checks and stores its request id (docs/applications/request-ids.md).
+//
+// It checks id_partition and every partition that it touches. If it executes, it stores a global id in
+// id_partition, the first operation's partition and every written one, and an id of IdScope::kPartition in
+// id_partition alone. It locks all these rows, so overlapping sends behave as they would in some order.
+#pragma once
+
+#include <absl/container/inlined_vector.h>
+
+#include <optional>
+
+#include "model/transaction.h"
+#include "protocol/request_id/stored_row.h"
+
+namespace tideline {
+
+// What one shard must know about the request id of a send, besides its own operations. It is empty for a
+// read.
+struct ShardRequestId {
+  bool compares_digests() const { return !id_partition.empty() || !first_partition.empty(); }
+
+  std::string_view id;
+  IdScope scope = IdScope::kGlobal;
+  // Transaction::id_partition and the partition of the first operation. Each is empty on the other shards.
+  std::string_view id_partition;
+  std::string_view first_partition;
+  // If compares_digests(): the encoded operations of the whole transaction. A stored digest can only be
+  // compared by computing it again with its own salt.
+  std::string_view digest_input;
+
+  void visit_fields(auto& visit) {
+    visit(id);
+    if (!id.empty()) visit(scope, id_partition, first_partition, digest_input);
+  }
+};
+
+// Why a send reads a row. A partition has the first role that applies to it.
+enum class RowRole : uint8_t {
+  kIdPartition,
+  kFirstPartition,
+  kWrittenPartition,
+  kReadPartition,
+  // The RowKind::kShadowRequest row of a partition that has one of the roles above.
+  kShadow,
+  // The only row of a look-up.
+  kLookUp,
+};
+
+constexpr bool compares_digest(RowRole role) { return role <= RowRole::kFirstPartition; }
+
+// Release 0.2.0 left a shadow row in each written partition that did not store an id with an id_partition.
+constexpr bool checks_shadow_rows(IdScope scope) { return scope == IdScope::kGlobal; }
+
+// Returns none if a send that executes only checks the row.
+constexpr std::optional<RequestRowKind> find_stored_kind(RowRole role, IdScope scope) {
+  if (role == RowRole::kIdPartition) return RequestRowKind::kPrimary;
+  if (scope == IdScope::kPartition || role > RowRole::kWrittenPartition) return std::nullopt;
+  return role == RowRole::kFirstPartition ? RequestRowKind::kPrimary : RequestRowKind::kSecondary;
+}
+
+constexpr StoredScope get_stored_scope(IdScope scope) {
+  return scope == IdScope::kGlobal ? StoredScope::kGlobal : StoredScope::kPartition;
+}
+
+struct PlannedRow {
+  std::string_view partition;
+  RowRole role = RowRole::kIdPartition;
+
+  auto operator<=>(const PlannedRow&) const = default;
+};
+using RowPlan = absl::InlinedVector<PlannedRow, 4>;
+
+// `operation_rows` has the partitions that `request` does not name, in any order and with repetitions.
+RowPlan merge_planned_rows(const ShardRequestId& request, RowPlan operation_rows);
+
+// Returns one row for each partition that the shard checks, starting with those that compare digests.
+// `operations` is a range of the shard's Operations.
+RowPlan plan_rows(const ShardRequestId& request, const auto& operations) {
+  RowPlan rows;
+  for (const Operation& operation : operations) {
+    const PlannedRow row{operation.partition,
+                         operation.is_write() ? RowRole::kWrittenPartition : RowRole::kReadPartition};
+    if (row.partition == request.first_partition || row.partition == request.id_partition) continue;
+    if (rows.empty() || rows.back() != row) rows.push_back(row);
+  }
+  return merge_planned_rows(request, std::move(rows));
+}
+
+// True if this shard has the first operation's partition, and the digest of any identical earlier send.
+constexpr bool detects_identical_send(const ShardRequestId& request) {
+  return !request.first_partition.empty() &&
+         (request.scope == IdScope::kGlobal || !request.id_partition.empty());
+}
+
+}  // namespace tideline
