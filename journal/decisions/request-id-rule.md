@@ -1,27 +1,57 @@
 # The rule of request ids
 
-Each fix of request ids (bugs 17, 82 and 100) handled one sequence of sends and broke another. This is the whole rule. `RequestIdRule` in `tests/scenarios` checks its promises on the protocol core,
-for 59,049 sequences of three sends and 2,916 concurrent pairs: three routes, three first operations, no `id_partition` or that of the order or the payer, and a commit or a rejection.
+## Problem
 
-F is the partition of the first operation, and P is `id_partition`.
+Each fix of request ids (bugs 17, 82, 100 and 105) handled one sequence of sends and broke another. By 0.2.0, `id_partition` had two meanings: "all retries meet here" and
+"my ids are unique only here". The node chose between them by looking for a debit in the operations. Two sequences still paid twice:
+[a retry from another wallet](../bugs/100-retry-starts-in-new-id-partition.md) that named that wallet, and [a retry for another order](../bugs/163-retry-for-another-order.md) that wrote the same two accounts.
 
-| A send | Finds | Stores if it executes |
+The rule had no owner. There were six row roles and three scopes, two definitions of the payer, and four places that ranked answers. Flags hid in a salt's parity, the digests 0 and 1,
+two key suffixes and the low bit of `age`. The gateway ran a second transaction to copy an outcome.
+
+## Decision
+
+The caller declares the scope, and the default is the safe one. [The manual](../../docs/applications/request-ids.md#the-rule) states the rule, and `src/protocol/request_id/` owns it:
+`plan_rows` lists a shard's rows, `find_stored_kind` says which are stored, `classify_row` turns a stored row into a `Finding`, and the greatest finding answers.
+
+| For a transfer | 0.2.0 | Now |
 |---|---|---|
-| without P | Any row or shadow row in a touched partition | A row in F and in each written partition |
-| with P | Any row in P or a touched partition | A row in F and P, and a shadow row in each other written partition that has none |
-| with P that names its payer | Any row in F and P; elsewhere only rows of sends without P | The same |
+| Id rows read | 4 | 2 |
+| Id rows written without `id_partition` | 2 | 2 |
+| Id rows written with ids per payer | 1 and a shadow row | 1 |
 
-A send that finds a row has no effect on data. Before its answer, P gets a row if it has none: the outcome after a duplicate, and a marker after a conflict. If P has one, a conflict reports that outcome.
-The one exception is a send that debits P and finds, in F, the row of a send with another P. That is a second payer who has started at the shop ([bug 82](../bugs/82-conflict-copies-commit.md)), and P stays free.
-A send [locks what it checks](../bugs/98-id-checked-without-lock.md), so overlapping sends execute as they would in some order.
+No send writes a key with a suffix any more, so time-ordered ids give disjoint runs whatever options their callers use. The effect on throughput is not measured.
 
-## Promises
+## Options
 
-1. Two sends never both execute if they have the same F or the same P, or if they write a common partition and one has no P. Their order and overlap do not matter.
-2. A send with the operations of an executed one is its duplicate.
-3. After a commit, a rejection or a conflict, no send with the same P executes, and its conflicts report the same outcome. The exception above applies.
-4. Payers who start in their own P, and debit it, never conflict with each other. Neither do sends without a common partition.
-5. A conflict names a partition in which a look-up finds its outcome, or none.
-6. `transact` reports an outcome as its own only if a look-up in P finds it.
+| Question | Rejected | Chosen |
+|---|---|---|
+| How can a caller declare the scope before the upgrade? | A field that old nodes ignore: they refuse every unknown field, on purpose. Reusing `intends_to_write` on writes: a program that sets it today would lose protection. gRPC metadata: it covers a stream, not a transaction. | A new field, which the libraries omit for nodes with `api_version` 0. |
+| What does a scoped send check? | Only `id_partition`, which is one look-up. A caller that adds the partition and the scope between two sends would pay twice, even with equal operations. | All touched partitions, ignoring only scoped rows. |
+| Is a scoped id stored in the first partition? | Yes, as before. Two payers who start at the shop then conflict (bug 82). | No. |
+| What becomes of the shadow rows of 0.2.0? | Dropping them loses protection. Moving them to the plain key takes the key of that partition's own payer, and one run would have to replace a row of another. | A row kind of their own, which sorts before all ids. Only a shard that has one checks them, and so still reads two rows per partition. |
+| Does a send that finds its id still fill an empty `id_partition`? | The gateway's second transaction: about 150 lines and bugs 105, 107 and 111, and the only rows below the resolved clock. A marker within the attempt: a third kind of decision on the commit path. | No. See below. |
+| Is the anchor needed? | Keeping it: it is the last guess of the payer, and ships all operations to a second shard. | No. Equal operations have the same first partition. |
+| How does an origin know that a provisional answer was withdrawn? | A bit in `age`, which the client also sets. A new field, which old clients would not return. | Any `age` means a resend. |
 
-Two sends with different P, and with different F, may both execute. [Bug 100](../bugs/100-retry-starts-in-new-id-partition.md) shows why no rule can prevent that and keep promise 4.
+### What was given up
+
+- **The copy.** A first send without `id_partition` commits, a second adds one and is a duplicate, and a third keeps it but shares no partition with the first. The third now executes.
+  No program could rely on the copy: one that can send the third can also crash before the second has arrived, and 0.2.0 then paid twice as well. The retry rule has always forbidden changing `id_partition`.
+- **Local provisional results in two cases**, where they now arrive with the decision: if the nearest shard stores no row of the id, which had a resend hint before, and for the resend of an aborted send whose first
+  partition or `id_partition` is remote. Payments that start with their debit, and answers without results, are as fast as before. No final answer is later.
+- A send without a scope that follows a scoped one is stopped only if it touches that `id_partition`.
+
+## Replaced tests
+
+`RequestIdRule` now compares every answer with an exact model, where it had partial promises, and covers the scope too.
+
+| Outdated | Replacement |
+|---|---|
+| The expected failure `retry_with_changed_id_partition.py`, `GuardItemOfALibraryIsNoDebitOfTheIdPartition` | `RetryThatChangesItsIdPartitionIsAConflict`, `RetryForAnotherOrderIsAConflict` |
+| The expected failure `reordered_retry_of_old_id.py` (issue 18, now an upgrade step) | `RetryFindsAnIdInAnyPartitionThatItTouches`, `RetryThatTouchesNoPartitionWithTheIdIsAnotherPayment` |
+| Tests in which payers share an id | The same, with the scope declared |
+| `ConflictBetweenTwoPayersLeavesTheSecondPayersIdFree` | `PayersWithThePartitionScopeMayStartAtTheShop` |
+| Tests of the copy: `RetryThatAddsAnIdPartitionStoresTheOutcomeThere`, `ChangedRetryThatAddsAnIdPartitionMakesLaterRetriesConflict`, `AddedIdPartitionHasLargeResults`, `ConflictNeedsDiskSpaceForItsMarker`, `CoversTheCopyToTheIdPartition`, `CopyOfAnIdWaitsForTheLock`, `CommitDuringIdConflict` | `SendThatFindsItsIdStoresNothingAndNeedsNoDiskSpace`. It is weaker by the sequence above. |
+| `RejectionWithTheOverdraftPermitKeepsTheShadowRowOfAnotherPayer`, the tests of reserved ids and of the nested conflict | None, as the mechanisms are gone. `ConvertRequests` and `Finding` cover their stored rows. |
+| `ProvisionalResults.AreLocalIfTheNearestShardStoresNoId`, `AreLocalForTheResendOfAnAbortedSend` | `AreLocalIfTheNearestShardStoresTheId`, `AreLocalForAResendThatStartsInTheNearestShard`. They are weaker by the two cases above. |

@@ -66,7 +66,8 @@ void Gateway::submit_transaction(ClientTag tag, ClientId client, ShardId start_s
   ReadMode read_mode{};
   std::string_view request_id;
   uint16_t operation_count = 0;
-  const uint64_t timestamp = context_.clock.wall_clock;
+  // It becomes the age of a resend, which must not be 0.
+  const uint64_t timestamp = std::max<uint64_t>(context_.clock.wall_clock, 1);
   if (!decoder.read(read_mode, request_id, send.start_timestamp, operation_count) ||
       send.start_timestamp == 0)
     send.start_timestamp = timestamp;

@@ -29,5 +29,6 @@ def make_operation(kind: int, partition: bytes, item: bytes = b"", **fields: Any
 
 def make_look_up(transaction: Message) -> Message:
     """Returns the LOOK_UP transaction for the request id of `transaction`."""
-    partition = transaction.operations[0].partition
+    is_scoped = transaction.id_scope == api.ID_SCOPE_PARTITION
+    partition = transaction.id_partition if is_scoped else transaction.operations[0].partition
     return api.Transaction(operations=[make_operation(Operation.LOOK_UP, partition, transaction.request_id)])
