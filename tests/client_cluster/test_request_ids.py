@@ -17,6 +17,7 @@ from tideline import (
     Committed,
     Decline,
     IdConflict,
+    IdScope,
     InteractiveTransaction,
     Rejected,
     RejectReason,
@@ -201,10 +202,22 @@ def test_interactive_rejection_and_decline_are_permanent(client: Client) -> None
         assert count_payments(client, order) == 0
 
 
+def test_retry_that_names_another_wallet_as_id_partition_is_a_conflict(client: Client) -> None:
+    shop, wallet, card = "tokyo/changed-shop", "virginia/changed-wallet", "oregon/changed-card"
+    payment = Transaction().add(shop, "balance", 10).add(wallet, "balance", -10)
+    client.execute(payment, request_id="changed", id_partition=wallet).require_commit()
+    retry = Transaction().add(card, "balance", -10).add(shop, "balance", 10)
+    assert isinstance(client.execute(retry, request_id="changed", id_partition=card), IdConflict)
+    assert client.execute(Transaction().get(shop, "balance")).require_commit().values == {0: 10}
+
+
 def test_interactive_ids_of_different_id_partitions_are_independent(client: Client) -> None:
     for id_partition in ("virginia/first", "tokyo/second"):
         client.transact(
-            lambda transaction: pay_order(transaction, "shared"), request_id="1", id_partition=id_partition
+            lambda transaction: pay_order(transaction, "shared"),
+            request_id="1",
+            id_partition=id_partition,
+            id_scope=IdScope.PARTITION,
         ).require_commit()
         assert client.execute(Transaction().scan(id_partition)).require_commit().rows[0] == []
     assert count_payments(client, "shared") == 2

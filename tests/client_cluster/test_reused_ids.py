@@ -11,6 +11,7 @@ from tideline import (
     ClientOptions,
     Decline,
     IdConflict,
+    IdScope,
     Rejected,
     ScanRange,
     Transaction,
@@ -216,7 +217,7 @@ def test_rejection_of_another_payer_is_a_conflict_also_for_the_repeat(client):
     client.execute(Transaction().add(bob, "balance", 50)).require_commit()
     repeat = client.transact(pay_alice, request_id="7", id_partition=bob)
     assert isinstance(first, IdConflict) and isinstance(repeat, IdConflict)
-    assert (first.stored_result.id_partition, repeat.stored_result.id_partition) == (alice.encode(), b"")
+    assert first.stored_result.id_partition == repeat.stored_result.id_partition == alice.encode()
     assert client.execute(Transaction().get(alice, "balance")).require_commit().values == {0: None}
 
 
@@ -251,10 +252,10 @@ def test_exception_is_not_hidden_by_the_equal_id_of_a_payer_that_the_body_reads(
         raise Decline("the offer has ended")
 
     debit = Transaction().add(alice, "balance", -1)
-    client.execute(debit, request_id="8", id_partition=alice).require_commit()
+    client.execute(debit, request_id="8", id_partition=alice, id_scope=IdScope.PARTITION).require_commit()
     for _ in range(2):
         with pytest.raises(Decline):
-            client.transact(decline_request, request_id="8", id_partition=bob)
+            client.transact(decline_request, request_id="8", id_partition=bob, id_scope=IdScope.PARTITION)
     assert isinstance(client.look_up(bob, "8"), Rejected)
 
 

@@ -42,7 +42,8 @@ REQUIRED_EVENTS = ["COMMITTED", "REJECTED", "ABORTED", "UNKNOWN", "ID_CONFLICT",
                    "provisional, then COMMITTED", "sent to an isolated site", "LOCAL snapshot",
                    "LOCAL snapshot with a token", "FRESH snapshot", "snapshot read sent to an isolated site",
                    "COMMITTED with expressions", "REJECTED with expressions", "ID_CONFLICT with id_partition",
-                   "ID_CONFLICT with id_scope", "discarded rejection", "read of hot accounts", "sum", "export"]
+                   "ID_CONFLICT with id_scope", "discarded rejection", "read of hot accounts", "sum",
+                   "export"]
 DEFAULT_CLUSTER_FLAGS = "--shards 10 --workers 2 --frontends 1 --memory 256MiB --round-trip-scale 0.1"
 
 

@@ -16,12 +16,12 @@ using ::testing::ElementsAre;
 // commits that debit and puts 400 bytes.
 constexpr const char* kFirstEpoch =
     "05000000000000000000"
-    "2b00030109040246010000000000021c0705616c6963650762616c616e63650901000a06000469642d31ac02"
+    "2e00030109040246010000000000021f0505616c6963650762616c616e63650901000a06000469642d31000000ac02"
     "0305e307";
 constexpr const char* kCheckpoint =
     "050101010100000000"
-    "3302e30700012b00030109040246010000000000021c0705616c6963650762616c616e63650901000a06000469"
-    "642d31ac020000";
+    "3602e30700012e00030109040246010000000000021f0505616c6963650762616c616e63650901000a06000469"
+    "642d31000000ac020000";
 constexpr const char* kSecondEpoch =
     "050100c30300"
     "ff200e01010104023c00e807040200000005030201be01a8030700e907030100019d030303626f62046e6f"
@@ -40,8 +40,8 @@ class EpochFormat : public ::testing::Test {
   }
   void apply_second_epoch() {
     ASSERT_TRUE(apply_payload(absl::HexStringToBytes(kSecondEpoch)));
-    EXPECT_THAT(
-        rows_, ElementsAre("alice/balance: 95, 0 bytes", "alice/id-1: 0, 8 bytes", "bob/note: 0, 400 bytes"));
+    EXPECT_THAT(rows_, ElementsAre("alice/balance: 95, 0 bytes", "alice/id-1: 0, 11 bytes",
+                                   "bob/note: 0, 400 bytes"));
     EXPECT_EQ(state_.get_clock(), 1001U);
     EXPECT_EQ(state_.get_open_record_count(), 0U);
   }
@@ -66,15 +66,6 @@ TEST_F(EpochFormat, RefusesOtherVersions) {
     EXPECT_FALSE(
         decode_checkpoint({1, encode(version) + absl::HexStringToBytes(kCheckpoint).substr(1)}, state_));
   }
-}
-
-TEST_F(EpochFormat, RefusesTheEffectKindOfVersion1) {
-  const auto is_valid = [](uint8_t kind) {
-    const std::string bytes = encode(kind, std::string("partition"), std::string("item"));
-    return visit_effects({1, bytes}, [](const Effect& /*effect*/, uint64_t /*partition_hash*/) {});
-  };
-  EXPECT_TRUE(is_valid(0));
-  EXPECT_FALSE(is_valid(4));
 }
 
 TEST_F(EpochFormat, HeaderKeepsItsBytes) {

@@ -177,7 +177,8 @@ TEST_F(OperationsTest, AcceptsRequestsAtTheLimits) {
 
 TEST_F(OperationsTest, OnlyTheDeclaredScopeSeparatesEqualIds) {
   const auto delete_row = [&](const std::string& fields) {
-    return execute_text(fields + R"( operations { kind: DELETE partition: "b/1" })");
+    return execute_transaction(
+        channel_, parse_text<v1::Transaction>(fields + R"( operations { kind: DELETE partition: "b/1" })"));
   };
   EXPECT_EQ(delete_row("request_id: 'r' id_partition: 'a/1' id_scope: ID_SCOPE_PARTITION").outcome(),
             v1::COMMITTED);

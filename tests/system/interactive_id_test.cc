@@ -128,13 +128,18 @@ TEST_F(InteractiveIdTest, OutcomesOutsideTheIdPartitionAreConflicts) {
   EXPECT_EQ(retry.stored_result->id_partition, "tokyo/bob");
 
   // Another payer's request with the id 7 is rejected.
-  options = {.request_id = "7", .timeout = kTimeout, .id_partition = "tokyo/bob"};
+  options = {.request_id = "7",
+             .timeout = kTimeout,
+             .id_partition = "tokyo/bob",
+             .id_scope = client::IdScope::kPartition};
   ASSERT_THAT(client.execute(client::Transaction().add("tokyo/bob", "balance", -9, {.min = 0}), options),
               HasOutcome(client::Outcome::kRejected));
   options.id_partition = "virginia/alice";
+  options.id_scope = client::IdScope::kGlobal;
   for (int run = 0; run < 2; ++run)
     EXPECT_THAT(client.transact(pay_order, options), HasOutcome(client::Outcome::kIdConflict));
   options.id_partition = "oregon/dave";
+  options.id_scope = client::IdScope::kPartition;
   EXPECT_THROW(static_cast<void>(client.transact(read_and_throw, options)), client::Decline);
   EXPECT_EQ(count_payments(), 1);
 }

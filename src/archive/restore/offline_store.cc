@@ -20,11 +20,15 @@ BlockPool& get_block_pool() {
 }  // namespace
 
 RowKey decode_stored_key(Tree tree, std::string_view stored_key) {
-  const bool is_request = tree == kRequestTree;
-  RowKey key{.kind = is_request ? RowKind::kRequest : RowKind::kItem};
-  Decoder decoder(stored_key.substr(is_request ? 0 : std::min(sizeof(PartitionTag), stored_key.size())));
-  if (!decoder.read(is_request ? key.item : key.partition)) throw_error("a table has a malformed key");
-  (is_request ? key.partition : key.item) = decoder.get_remainder();
+  if (tree == kRequestTree) {
+    const std::optional<RowKey> key = parse_request_key(stored_key);
+    if (!key.has_value()) throw_error("a table has a malformed request key");
+    return *key;
+  }
+  RowKey key;
+  Decoder decoder(stored_key.substr(std::min(sizeof(PartitionTag), stored_key.size())));
+  if (!decoder.read(key.partition)) throw_error("a table has a malformed key");
+  key.item = decoder.get_remainder();
   key.partition_hash = hash_bytes(key.partition);
   return key;
 }

@@ -10,19 +10,22 @@ SendHandle SendTracker::start_send(NodeId gateway, const Transaction& transactio
                                    std::function<void(const Send&)> on_update) {
   const auto& operations = transaction.operations;
   const bool is_write = std::any_of(operations.begin(), operations.end(), std::mem_fn(&Operation::is_write));
-  const auto find_id_shard = [&] {
-    return monitor_.get_topology().find_shard(transaction.id_scope == IdScope::kPartition
-                                                  ? transaction.id_partition
-                                                  : operations.front().partition);
+  const auto find_id_shard = [&](bool is_global) -> ShardId {
+    if (!is_write) return 0;
+    return monitor_.get_topology().find_shard(is_global || transaction.id_partition.empty()
+                                                  ? operations.front().partition
+                                                  : transaction.id_partition);
   };
-  auto send = std::make_shared<Send>(Send{.id = next_id_++,
-                                          .gateway = gateway,
-                                          .origin = find_first_shard(monitor_.get_topology(), transaction),
-                                          .id_shard = is_write ? find_id_shard() : ShardId{0},
-                                          .request_id = std::string(is_write ? transaction.request_id : ""),
-                                          .discards_rejection = transaction.discards_rejection,
-                                          .submission_time = environment_.get_time(),
-                                          .on_update = std::move(on_update)});
+  auto send = std::make_shared<Send>(
+      Send{.id = next_id_++,
+           .gateway = gateway,
+           .origin = find_first_shard(monitor_.get_topology(), transaction),
+           .id_shard = find_id_shard(transaction.id_scope == IdScope::kGlobal),
+           .other_scope_shard = find_id_shard(transaction.id_scope != IdScope::kGlobal),
+           .request_id = std::string(is_write ? transaction.request_id : ""),
+           .discards_rejection = transaction.discards_rejection,
+           .submission_time = environment_.get_time(),
+           .on_update = std::move(on_update)});
   if (transaction.read_options.mode == ReadMode::kFresh)
     send->durable_epoch_counts = monitor_.count_durable_epochs();
   staleness_monitor_.start_send(send->id, transaction, environment_.get_time());
@@ -65,7 +68,8 @@ void SendTracker::record_answer(NodeId gateway, ClientTag tag, const Answer& ans
     pending_sends_.erase(entry);
     staleness_monitor_.finish_send(send->id, answer, environment_.get_time());
     const bool is_discarded = send->discards_rejection && answer.verdict.outcome == Outcome::kRejected;
-    if (is_decided && !is_discarded && !send->request_id.empty())
+    if (is_decided && !is_discarded && !send->request_id.empty() &&
+        !(answer.is_duplicate && monitor_.is_request_durable(send->other_scope_shard, send->request_id)))
       monitor_.check_confirmed_request(send->id_shard, send->request_id);
   }
   if (send->on_update) send->on_update(*send);

@@ -32,9 +32,11 @@ struct Send {
   uint64_t id = 0;
   NodeId gateway = 0;
   ShardId origin = 0;
-  // Empty unless the transaction writes.
-  // That of the first operation, which stores the request id.
+  // The shard that stores the request id if this send executes.
   ShardId id_shard = 0;
+  // A duplicate may instead have the outcome that a send with the other IdScope has stored on this shard.
+  ShardId other_scope_shard = 0;
+  // Empty unless the transaction writes.
   std::string request_id;
   bool discards_rejection = false;
   Time submission_time;

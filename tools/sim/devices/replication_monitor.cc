@@ -59,15 +59,18 @@ void ReplicationMonitor::record_rows(NodeId node, ShardId shard, EpochIndex inde
                     index);
 }
 
-void ReplicationMonitor::check_confirmed_request(ShardId origin, std::string_view request_id) const {
-  const auto& epochs = shards_[origin].synced_epochs;
+bool ReplicationMonitor::is_request_durable(ShardId shard, std::string_view request_id) const {
+  const auto& epochs = shards_[shard].synced_epochs;
   const std::string encoded_id = encode(request_id);
-  const bool is_durable = std::any_of(epochs.rbegin(), epochs.rend(), [&](const auto& entry) {
+  return std::any_of(epochs.rbegin(), epochs.rend(), [&](const auto& entry) {
     return is_majority(entry.second.replica_mask) &&
            entry.second.records.find(encoded_id) != std::string::npos;
   });
-  require_condition(is_durable, "request {} was confirmed before a majority of shard {} synced it",
-                    request_id, origin);
+}
+
+void ReplicationMonitor::check_confirmed_request(ShardId origin, std::string_view request_id) const {
+  require_condition(is_request_durable(origin, request_id),
+                    "request {} was confirmed before a majority of shard {} synced it", request_id, origin);
 }
 
 std::vector<size_t> ReplicationMonitor::count_durable_epochs() const {

@@ -37,7 +37,8 @@ class ReplicationMonitor {
   void record_rows(NodeId node, ShardId shard, EpochIndex index, uint64_t digest);
   // A scenario has written a row directly to the stores of all replicas of `shard`, at one index.
   void forget_rows(ShardId shard) { shards_[shard].row_digests.clear(); }
-  // A majority of the origin's replicas has synced an epoch that contains the confirmed `request_id`.
+  // True if a majority of the shard's replicas has synced an epoch that contains `request_id`.
+  bool is_request_durable(ShardId shard, std::string_view request_id) const;
   void check_confirmed_request(ShardId origin, std::string_view request_id) const;
   // Calls `visit` with the decoded records of each synced epoch, by shard and index.
   void visit_synced_records(const auto& visit) const {
