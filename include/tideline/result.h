@@ -111,7 +111,7 @@ struct [[nodiscard]] Result {
   // The caller's id or the generated one. It is empty for a read-only transaction.
   std::string request_id;
   // A partition that stores `request_id`, for Client::look_up. It is empty if `request_id` is. After an id
-  // conflict, it is where stored_result was found, or empty if that was the marker of an earlier conflict.
+  // conflict, it is where stored_result was found, or empty if a look-up would not find it there.
   std::string id_partition;
 
   // kCommitted and kSnapshot: one element for each get and scan, sorted by operation index.

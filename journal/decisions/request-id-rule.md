@@ -42,6 +42,14 @@ No send writes a key with a suffix any more, so time-ordered ids give disjoint r
   partition or `id_partition` is remote. Payments that start with their debit, and answers without results, are as fast as before. No final answer is later.
 - A send without a scope that follows a scoped one is stopped only if it touches that `id_partition`.
 
+### Two wrong answers of the first version
+
+An independent reviewer (a model) found both, for programs whose ids are per payer and that have not declared it.
+
+- A payee's own request met its payer's row in its `id_partition`. `transact` and look-ups took that outcome for their own. A send with an `id_partition` now stores markers in its other written
+  partitions, under the plain key. The test is `PayeeCannotTakeTheOutcomeOfItsPayerForItsOwn`.
+- The nested conflict of [bug 112](../bugs/112-old-library-adopts-other-commit.md) was deleted as code for an old program. But global ids make that conflict common, and the old library then reports a payment that never ran. It is back, in `make_finding_verdict`.
+
 ## Replaced tests
 
 `RequestIdRule` now compares every answer with an exact model, where it had partial promises, and covers the scope too.
@@ -53,5 +61,5 @@ No send writes a key with a suffix any more, so time-ordered ids give disjoint r
 | Tests in which payers share an id | The same, with the scope declared |
 | `ConflictBetweenTwoPayersLeavesTheSecondPayersIdFree` | `PayersWithThePartitionScopeMayStartAtTheShop` |
 | Tests of the copy: `RetryThatAddsAnIdPartitionStoresTheOutcomeThere`, `ChangedRetryThatAddsAnIdPartitionMakesLaterRetriesConflict`, `AddedIdPartitionHasLargeResults`, `ConflictNeedsDiskSpaceForItsMarker`, `CoversTheCopyToTheIdPartition`, `CopyOfAnIdWaitsForTheLock`, `CommitDuringIdConflict` | `SendThatFindsItsIdStoresNothingAndNeedsNoDiskSpace`. It is weaker by the sequence above. |
-| `RejectionWithTheOverdraftPermitKeepsTheShadowRowOfAnotherPayer`, the tests of reserved ids and of the nested conflict | None, as the mechanisms are gone. `ConvertRequests` and `Finding` cover their stored rows. |
+| `RejectionWithTheOverdraftPermitKeepsTheShadowRowOfAnotherPayer` and the tests of reserved ids | None, as the mechanisms are gone. `ConvertRequests` and `Finding` cover their stored rows. |
 | `ProvisionalResults.AreLocalIfTheNearestShardStoresNoId`, `AreLocalForTheResendOfAnAbortedSend` | `AreLocalIfTheNearestShardStoresTheId`, `AreLocalForAResendThatStartsInTheNearestShard`. They are weaker by the two cases above. |

@@ -248,7 +248,7 @@ class IdConflict(_Unsettled):
     """The request id is stored with different operations. This request had no effect."""
 
     # The result of the request that owns the id. It is None only if the node is too old to report it. Its
-    # id_partition is where it was found, or empty if that was the marker of an earlier conflict.
+    # id_partition is where it was found, or empty if a look-up would not find it there.
     stored_result: Committed[None] | Rejected | None = None
     # As in Committed.
     token: bytes = field(default=b"", compare=False, repr=False)

@@ -17,9 +17,11 @@ HOT_GROUP_PREFIX = b"hot"
 
 
 def list_id_partitions(transaction: Message) -> list[bytes]:
-    """Returns the partitions that store the id of a write, by the manual."""
+    """Returns the partitions in which a look-up finds the id of a write, by the manual."""
     if transaction.id_scope == api.ID_SCOPE_PARTITION:
         return [transaction.id_partition]
+    if transaction.id_partition:
+        return list_digest_partitions(transaction)
     return list_digest_partitions(transaction) + [
         operation.partition for operation in transaction.operations if operation.kind in WRITE_KINDS]
 

@@ -1,4 +1,4 @@
-// The rows that only a migration creates. RequestIdRule in tests/scenarios covers those that sends store.
+// Markers and migrated rows. RequestIdRule in tests/scenarios covers the others.
 #include "protocol/request_id/finding.h"
 
 #include <gtest/gtest.h>
@@ -30,7 +30,7 @@ TEST(Finding, MarkerCausesAConflictThatNamesNoPartitionAndIsHiddenFromALookUp) {
   EXPECT_EQ(classify_row(kGlobalRequest, RowRole::kLookUp, marker), Finding::kNone);
   std::string buffer;
   const Verdict conflict =
-      make_finding_verdict(Finding::kMarker, "p", {.outcome = Outcome::kCommitted}, buffer);
+      make_finding_verdict(kGlobalRequest, Finding::kMarker, "p", {.outcome = Outcome::kCommitted}, buffer);
   EXPECT_EQ(get_stored_verdict(conflict).outcome, Outcome::kCommitted);
   EXPECT_EQ(get_conflict_partition(conflict), "");
 }

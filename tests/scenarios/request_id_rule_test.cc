@@ -158,12 +158,12 @@ class RequestIdRule : public Scenario, public ::testing::WithParamInterface<Star
     }
   }
 
-  // A conflict names a partition in which a look-up finds its outcome.
+  // A conflict names no partition, or one in which a look-up finds its outcome.
   void check_named_partitions(std::span<const Sequence> sequences) {
     std::vector<std::pair<const Step*, SendHandle>> look_ups;
     for (const Sequence& sequence : sequences) {
       const Step& step = sequence.steps.back();
-      if (!step.is_conflict()) continue;
+      if (!step.is_conflict() || get_conflict_partition(step.get_answer().verdict).empty()) continue;
       const Operation look_up =
           make_look_up({get_conflict_partition(step.get_answer().verdict)}, sequence.id);
       look_ups.emplace_back(&step, cluster_->submit_transaction(kTokyo, {.operations = {look_up}}));

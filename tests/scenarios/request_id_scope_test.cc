@@ -134,6 +134,27 @@ TEST_F(RequestIdScope, RetryForAnotherOrderIsAConflict) {
   EXPECT_EQ(read_values({virginia_wallet_, tokyo_wallet_}), "90 110");
 }
 
+TEST_F(RequestIdScope, PayeeCannotTakeTheOutcomeOfItsPayerForItsOwn) {
+  ASSERT_EQ(send_once(kVirginia, {"payment", 0, payment_, virginia_wallet_.partition}), "committed");
+  expect_conflict(make_transfer(tokyo_wallet_, oregon_wallet_, 1), "committed", tokyo_wallet_.partition);
+  EXPECT_EQ(get_conflict_partition(last_send_->final->answer.verdict), "");
+  EXPECT_EQ(look_up_id(tokyo_wallet_), "not_found");
+}
+
+// The library of 2334fa5 would report the outcome of the outer conflict as that of its own call.
+TEST_F(RequestIdScope, InteractiveTransactionGetsAnOutcomeOutsideItsIdPartitionInASecondConflict) {
+  ASSERT_EQ(send_once(kVirginia, {"payment", 0, payment_}), "committed");
+  const Key guard = oregon_wallet_.with_item("\xFFtideline/request/payment");
+  const Operations commit = {make_operation(OperationKind::kCheckAbsent, guard), other_payment_[0],
+                             payment_[1]};
+  for (int run = 0; run < 2; ++run) {
+    ASSERT_EQ(send_once(kOregon, {"payment", 0, commit, guard.partition}), "id_conflict");
+    const Verdict nested = get_stored_verdict(last_send_->final->answer.verdict);
+    ASSERT_EQ(nested.outcome, Outcome::kIdConflict);
+    EXPECT_EQ(get_stored_verdict(nested).outcome, Outcome::kCommitted);
+  }
+}
+
 TEST_F(RequestIdScope, GlobalIdStopsARetryThatDeclaresThePartitionScope) {
   ASSERT_EQ(send_once(kVirginia, {"payment", 0, payment_}), "committed");
   for (NodeId gateway = 0; gateway < kSiteCount; ++gateway) {
@@ -237,19 +258,18 @@ TEST_F(RequestIdScope, LargeResultsAreNotCopiedToEveryPartition) {
   Operations operations = {make_get(document), make_debit(oregon_wallet_, 1)};
   for (int index = 0; index < 60; ++index)
     operations.push_back(make_add(make_key(index % kSiteCount, fmt::format("payee-{}", index)), 1));
-  ASSERT_TRUE(send_once(kVirginia, {"payment", 0, operations, oregon_wallet_.partition}) == expected);
+  ASSERT_TRUE(send_once(kVirginia, {"payment", 0, operations}) == expected);
   restart_all_nodes();
   heal_and_settle();
-  for (const Key& key : {document, oregon_wallet_}) EXPECT_TRUE(look_up_id(key) == expected + " (duplicate)");
+  EXPECT_TRUE(look_up_id(document) == expected + " (duplicate)");
   for (const Site site : {kVirginia, kOregon, kFrankfurt, kTokyo, kSingapore}) {
     const Key payee = make_key(site, fmt::format("payee-{}", static_cast<int>(site)));
     EXPECT_EQ(look_up_id(payee).substr(0, 32), "committed (duplicate)");
     EXPECT_EQ(read_values({payee}), "1");
     // id_partition supplies the results that the first partition lacks.
     EXPECT_EQ(
-        send_once(
-            site,
-            {"payment", 0, {make_add(payee, 1), make_debit(oregon_wallet_, 1)}, oregon_wallet_.partition}),
+        send_once(site,
+                  {"payment", 0, {make_add(payee, 1), make_debit(oregon_wallet_, 1)}, document.partition}),
         "id_conflict");
     EXPECT_TRUE(get_stored_answer() == expected);
   }

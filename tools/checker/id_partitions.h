@@ -19,6 +19,13 @@ inline std::vector<std::string_view> list_storing_partitions(const Transaction& 
   return partitions;
 }
 
+// Returns those in which a look-up finds it.
+inline std::vector<std::string_view> list_look_up_partitions(const Transaction& transaction) {
+  if (transaction.id_scope == IdScope::kGlobal && !transaction.id_partition.empty())
+    return {transaction.operations.front().partition, transaction.id_partition};
+  return list_storing_partitions(transaction);
+}
+
 // True if `transaction` passes over its id in `partition`, where a request with `stored_scope` has stored it.
 inline bool ignores_stored_id(const Transaction& transaction, std::string_view partition,
                               IdScope stored_scope) {

@@ -147,13 +147,13 @@ class SendGroup {
                !are_equal(get_stored_verdict(view.answer.verdict), first.answer.verdict)) {
       add_violation(Anomaly::kOutcomeChanged, "An id conflict carries another verdict than the stored one.");
     } else if (view.get_outcome() == Outcome::kNotFound && view.send->invocation > first.send->response &&
-               is_in_storing_partition(view, executed)) {
+               is_in_look_up_partition(view, executed)) {
       add_violation(Anomaly::kOutcomeChanged, "A look-up missed an outcome that was already confirmed.");
     }
   }
 
-  bool is_in_storing_partition(const SendView& look_up, const SendView& executed) const {
-    return std::ranges::count(list_storing_partitions(history_.get_transaction(executed.send->request)),
+  bool is_in_look_up_partition(const SendView& look_up, const SendView& executed) const {
+    return std::ranges::count(list_look_up_partitions(history_.get_transaction(executed.send->request)),
                               history_.get_transaction(look_up.send->request).operations[0].partition) > 0;
   }
 

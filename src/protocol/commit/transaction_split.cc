@@ -48,7 +48,10 @@ class Splitter {
     split_.is_write |= operation.is_write();
     split_.adds_data |= operation.is_write() && operation.kind != OperationKind::kDelete;
     if (operation.partition != partition_.name) select_partition(PartitionName(operation.partition));
-    if (index == 0) first_partition_ = partition_;
+    if (index == 0) {
+      first_partition_ = partition_;
+      starts_with_guard_ = operation.is_check() && operation.item.starts_with(kGuardItemPrefix);
+    }
     const bool is_predictable = operation.is_write() && !operation.has_min && !operation.has_max;
     if (remote_ == nullptr) {
       operation.partition_name = partition_;
@@ -77,6 +80,8 @@ class Splitter {
     const auto complete_request_id = [&](ShardRequestId& request_id) {
       request_id.id = id;
       request_id.scope = scope;
+      request_id.has_id_partition = !id_partition.empty();
+      request_id.starts_with_guard = starts_with_guard_;
       if (request_id.compares_digests()) request_id.digest_input = digest_input;
     };
     complete_request_id(content_.request_id);
@@ -120,6 +125,7 @@ class Splitter {
   TransactionSplit& split_;
 
   PartitionName first_partition_;
+  bool starts_with_guard_ = false;
   PartitionName partition_;
   RemotePiece* remote_ = nullptr;
 };
@@ -148,7 +154,6 @@ bool split_transaction(std::string_view transaction, ShardId origin, const Topol
                         split.failed_operation, split.token_clock, id_scope))
     return false;
   split.is_resend = age != 0;
-  split.has_id_partition = !id_partition.empty();
   split.intends_to_write &= !split.is_write;
 
   if (split.is_write) {

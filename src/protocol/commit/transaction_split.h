@@ -46,7 +46,6 @@ struct TransactionSplit {
   uint16_t failed_operation = 0;
   // Transaction::token_clock.
   uint64_t token_clock = 0;
-  bool has_id_partition = false;
   // Transaction::age is not 0.
   bool is_resend = false;
   // An expression of a remote piece reads a get of the origin.

@@ -120,7 +120,8 @@ bool Evaluator::check_request_rows() {
     if (finding <= evaluation_->finding) continue;
     if (!observer_.observe_exact_write(key)) return false;
     evaluation_->finding = finding;
-    evaluation_->verdict = make_finding_verdict(finding, row.partition_name.name, stored.verdict, results_);
+    evaluation_->verdict = make_finding_verdict(content_->request_id, finding, row.partition_name.name,
+                                                stored.verdict, results_);
   }
   if (evaluation_->finding == Finding::kNone) {
     if (!content_->is_look_up) return check_request_readers();
@@ -134,7 +135,7 @@ bool Evaluator::check_request_rows() {
 bool Evaluator::check_request_readers() {
   return std::ranges::all_of(content_->request_rows, [&](const RequestRow& row) {
     Key& key = *row.key;
-    return !find_stored_kind(row.role, content_->request_id.scope).has_value() ||
+    return !find_stored_kind(row.role, content_->request_id).has_value() ||
            !key.is_locked_against(LockMode::kWrite) || observer_.block_piece(Status::kLocked, key);
   });
 }
@@ -339,7 +340,7 @@ void Evaluator::append_request_effects() {
                                    ? compute_request_digest(request_id.digest_input, digest_salt_)
                                    : RequestDigest();
   for (const RequestRow& row : content_->request_rows) {
-    if (const std::optional<RequestRowKind> kind = find_stored_kind(row.role, request_id.scope)) {
+    if (const std::optional<RequestRowKind> kind = find_stored_kind(row.role, request_id)) {
       append_effect(*row.key, {.kind = EffectKind::kRequest,
                                .request_header = {*kind, get_stored_scope(request_id.scope), digest}});
     } else if (may_lock_request_id_ && row.role != RowRole::kShadow) {

@@ -92,7 +92,7 @@ QueueEntry* find_older_request(const Piece& piece, Time now) {
   };
   const auto always = [](const LockRequest&) { return true; };
   for (const RequestRow& row : piece.content.request_rows) {
-    if (!find_stored_kind(row.role, piece.content.request_id.scope).has_value())
+    if (!find_stored_kind(row.role, piece.content.request_id).has_value())
       search_queue(row.key.get(), LockMode::kRead, always);
   }
   // The writes of each partition that has scans, in order of first use.

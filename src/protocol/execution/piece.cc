@@ -19,9 +19,9 @@ void PieceContent::add_request_rows() {
   const PartitionName hashed_name = operations.empty() ? PartitionName() : operations.front().partition_name;
   for (const auto& [partition, role] : plan_rows(request_id, operations)) {
     request_rows.push_back({partition == hashed_name.name ? hashed_name : PartitionName(partition), role});
-    const std::optional<RequestRowKind> kind = find_stored_kind(role, request_id.scope);
+    const std::optional<RequestRowKind> kind = find_stored_kind(role, request_id);
     has_primary_rows |= kind == RequestRowKind::kPrimary;
-    secondary_row_count += kind == RequestRowKind::kSecondary;
+    secondary_row_count += kind.has_value() && kind != RequestRowKind::kPrimary;
   }
 }
 

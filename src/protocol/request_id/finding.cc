@@ -28,10 +28,15 @@ Finding classify_row(const ShardRequestId& request, RowRole role, const RequestR
   return is_primary ? Finding::kPrimaryRow : Finding::kSecondaryRow;
 }
 
-Verdict make_finding_verdict(Finding finding, std::string_view partition, const Verdict& stored,
-                             std::string& buffer) {
+Verdict make_finding_verdict(const ShardRequestId& request, Finding finding, std::string_view partition,
+                             const Verdict& stored, std::string& buffer) {
   if (finding == Finding::kDuplicate) return stored;
-  buffer = encode(stored, finding == Finding::kMarker ? std::string_view() : partition);
+  if (finding == Finding::kMarker) partition = {};
+  buffer = encode(stored, partition);
+  // The `transact` of release 0.1.0 reports any stored outcome as its own, but not one within a second
+  // conflict.
+  if (request.starts_with_guard && finding != Finding::kIdPartitionRow)
+    buffer = encode(Verdict{.outcome = Outcome::kIdConflict, .results = buffer}, partition);
   return {.outcome = Outcome::kIdConflict, .results = buffer};
 }
 

@@ -35,7 +35,7 @@ Finding classify_row(const ShardRequestId& request, RowRole role, const RequestR
 
 // Returns the answer for `finding`, which is not kNone, from the verdict `stored` in the row of `partition`.
 // The result points into `stored` or `buffer`.
-Verdict make_finding_verdict(Finding finding, std::string_view partition, const Verdict& stored,
-                             std::string& buffer);
+Verdict make_finding_verdict(const ShardRequestId& request, Finding finding, std::string_view partition,
+                             const Verdict& stored, std::string& buffer);
 
 }  // namespace tideline

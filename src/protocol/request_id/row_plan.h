@@ -21,6 +21,10 @@ struct ShardRequestId {
 
   std::string_view id;
   IdScope scope = IdScope::kGlobal;
+  // The transaction has an id_partition, on any shard.
+  bool has_id_partition = false;
+  // Its first operation is a check of a guard item, as in the sends of a library's `transact`.
+  bool starts_with_guard = false;
   // Transaction::id_partition and the partition of the first operation. Each is empty on the other shards.
   std::string_view id_partition;
   std::string_view first_partition;
@@ -30,7 +34,8 @@ struct ShardRequestId {
 
   void visit_fields(auto& visit) {
     visit(id);
-    if (!id.empty()) visit(scope, id_partition, first_partition, digest_input);
+    if (!id.empty())
+      visit(scope, has_id_partition, starts_with_guard, id_partition, first_partition, digest_input);
   }
 };
 
@@ -52,10 +57,13 @@ constexpr bool compares_digest(RowRole role) { return role <= RowRole::kFirstPar
 constexpr bool checks_shadow_rows(IdScope scope) { return scope == IdScope::kGlobal; }
 
 // Returns none if a send that executes only checks the row.
-constexpr std::optional<RequestRowKind> find_stored_kind(RowRole role, IdScope scope) {
+constexpr std::optional<RequestRowKind> find_stored_kind(RowRole role, const ShardRequestId& request) {
   if (role == RowRole::kIdPartition) return RequestRowKind::kPrimary;
-  if (scope == IdScope::kPartition || role > RowRole::kWrittenPartition) return std::nullopt;
-  return role == RowRole::kFirstPartition ? RequestRowKind::kPrimary : RequestRowKind::kSecondary;
+  if (request.scope == IdScope::kPartition || role > RowRole::kWrittenPartition) return std::nullopt;
+  if (role == RowRole::kFirstPartition) return RequestRowKind::kPrimary;
+  // If the caller has ids per payer without declaring it, the payee must not take the row for its own
+  // request.
+  return request.has_id_partition ? RequestRowKind::kMarker : RequestRowKind::kSecondary;
 }
 
 constexpr StoredScope get_stored_scope(IdScope scope) {

@@ -14,8 +14,7 @@ enum class RequestRowKind : uint8_t {
   kPrimary,
   // It has no digest, and may lack the results.
   kSecondary,
-  // It causes id conflicts, but its verdict may be another request's, so a look-up ignores it. Only the
-  // migration from release 0.2.0 creates such rows.
+  // Like kSecondary, but a look-up ignores it, and its id conflicts name no partition.
   kMarker,
   kLast = kMarker,
 };

@@ -95,10 +95,22 @@ void AnswerEncoder::put_fields(auto& fields) const {
   } else if (verdict.outcome == Outcome::kCommitted || verdict.outcome == Outcome::kSnapshot) {
     put_commit(fields);
   } else if (verdict.outcome == Outcome::kIdConflict) {
-    fields.put_message(v1::Answer::kStoredAnswerFieldNumber, [&](auto& stored_fields) {
-      put_outcome(stored_fields, get_stored_verdict(verdict));
-      put_commit(stored_fields);
-    });
+    const Verdict stored = get_stored_verdict(verdict);
+    const bool is_nested = stored.outcome == Outcome::kIdConflict;
+    const auto put_stored_answer = [&](auto& outer_fields) {
+      outer_fields.put_message(v1::Answer::kStoredAnswerFieldNumber, [&](auto& stored_fields) {
+        put_outcome(stored_fields, is_nested ? get_stored_verdict(stored) : stored);
+        put_commit(stored_fields);
+      });
+    };
+    if (is_nested) {
+      fields.put_message(v1::Answer::kStoredAnswerFieldNumber, [&](auto& nested_fields) {
+        put_outcome(nested_fields, stored);
+        put_stored_answer(nested_fields);
+      });
+    } else {
+      put_stored_answer(fields);
+    }
     fields.put_bytes(v1::Answer::kIdPartitionFieldNumber, get_conflict_partition(verdict));
   } else if (verdict.outcome == Outcome::kAborted) {
     fields.put_nonzero(v1::Answer::kAbortReasonFieldNumber, static_cast<int>(verdict.abort_reason));
@@ -116,7 +128,7 @@ void AnswerEncoder::set_answer(uint64_t tag, const Answer& answer, std::optional
   result_sizes_.clear();
   stamp_.clear();
   Verdict verdict = answer.verdict;
-  if (verdict.outcome == Outcome::kIdConflict) verdict = get_stored_verdict(verdict);
+  while (verdict.outcome == Outcome::kIdConflict) verdict = get_stored_verdict(verdict);
   if (answer.clock != 0) token_ = token_codec_.encode_token(answer.clock);
   page_kind_ = verdict.outcome == Outcome::kSnapshot ? page_kind : std::nullopt;
   if (page_kind_) {
