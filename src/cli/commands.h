@@ -26,6 +26,7 @@ void add_backup_commands(CLI::App& app);
 void add_restore_command(CLI::App& app);
 // archive status, archive verify, archive prune
 void add_archive_commands(CLI::App& app);
+void add_import_command(CLI::App& app);
 // bench, demo
 void add_bench_command(CLI::App& app);
 // chaos

@@ -1,0 +1,94 @@
+// The command that loads an export or a CSV file.
+#include <absl/strings/ascii.h>
+
+#include "cli/commands.h"
+#include "cli/data_command.h"
+#include "cli/standard_streams.h"
+#include "import/importer.h"
+
+namespace tideline {
+namespace {
+
+// It covers a failover, and the queue of batches before a slow shard.
+constexpr double kDefaultTimeoutSeconds = 60;
+
+struct ImportArguments {
+  ImportOptions options;
+  std::string format;
+};
+
+InputFormat select_format(const ImportArguments& arguments) {
+  const InputFile& input = arguments.options.input;
+  const CsvMapping& mapping = input.csv_mapping;
+  if (!mapping.partition_column.empty()) {
+    if (arguments.format == "jsonl") throw std::runtime_error("--partition requires --format csv");
+    if (mapping.integer_columns.empty() && mapping.bytes_columns.empty())
+      throw std::runtime_error("--partition requires --integer or --bytes");
+    return InputFormat::kCsv;
+  }
+  const std::string extension = absl::AsciiStrToLower(input.path.extension().string());
+  const bool is_csv =
+      arguments.format.empty() ? extension == ".csv" || extension == ".tsv" : arguments.format == "csv";
+  return is_csv ? InputFormat::kCsv : InputFormat::kJsonLines;
+}
+
+void run_import_command(const DataArguments& data_arguments, const ImportArguments& arguments) {
+  ImportOptions options = arguments.options;
+  options.input.format = select_format(arguments);
+  if (options.progress_file.empty()) options.progress_file = options.input.path.string() + ".progress";
+  options.client = make_client_options(data_arguments);
+  if (const auto config = data_arguments.connection.resolve_target().config)
+    options.topology = config->make_topology();
+  options.report_progress = print_error;
+
+  ImportStatus status = run_import(options);
+  if (status.failure) {
+    status.failure->message += "; the import is incomplete, repeat the command to resume it";
+    exit_with_failure(std::move(*status.failure));
+  }
+  fmt::print("imported {} rows\n", status.imported_row_count);
+  if (status.conflicting_row_count == 0) return;
+  for (const auto& [line_number, key] : status.conflicts)
+    print_error(
+        fmt::format("{}: line {}: {} has another value", options.input.path.string(), line_number, key));
+  exit_with_message(ExitStatus::kRejected,
+                    fmt::format("{} rows were not imported, because their keys exist with other values; "
+                                "--overwrite replaces them",
+                                status.conflicting_row_count));
+}
+
+}  // namespace
+
+void add_import_command(CLI::App& app) {
+  const auto arguments = std::make_shared<ImportArguments>();
+  InputFile& input = arguments->options.input;
+  CommandBuilder builder(app);
+  builder.get_arguments().timeout_seconds = kDefaultTimeoutSeconds;
+  builder.add_command("import", "Load an export or a CSV file; repeat the command to resume",
+                      [arguments](const DataArguments& data) { run_import_command(data, *arguments); });
+  CLI::App& command = builder.get_command();
+  command.add_option("FILE", input.path, "JSON Lines as from export, or CSV with a header")->required();
+  command.add_option("--format", arguments->format, "Default: csv for *.csv and *.tsv, otherwise jsonl")
+      ->check(CLI::IsMember({"jsonl", "csv"}));
+  const auto add_column_option = [&](const std::string& name, auto& value, const std::string& description) {
+    return command.add_option(name, value, description)
+        ->type_name("COLUMN")
+        ->allow_extra_args(false)
+        ->check([](const std::string& column) { return column.empty() ? "the column name is empty" : ""; });
+  };
+  CLI::Option* const partition_option =
+      add_column_option("--partition", input.csv_mapping.partition_column, "CSV column with the partition");
+  add_column_option("--integer", input.csv_mapping.integer_columns, "Store this column as an integer item")
+      ->needs(partition_option);
+  add_column_option("--bytes", input.csv_mapping.bytes_columns, "Store this column as a bytes item")
+      ->needs(partition_option);
+  command.add_option("--add-prefix", input.partition_prefix,
+                     "Put this before each partition, such as tokyo/");
+  command.add_flag("--overwrite", arguments->options.overwrites, "Replace the values of existing keys");
+  command
+      .add_option("--progress", arguments->options.progress_file,
+                  "State for resuming (default: FILE.progress)")
+      ->type_name("FILE");
+}
+
+}  // namespace tideline

@@ -1,0 +1,75 @@
+#include "import/csv_header.h"
+
+#include <absl/strings/match.h>
+
+#include <algorithm>
+#include <sstream>
+
+#include "import/csv_records.h"
+
+namespace tideline {
+namespace {
+
+constexpr size_t kMaxHeaderEndOffset = size_t{1} << 20;
+constexpr uint64_t kMaxHeaderLineNumber = 100;
+
+// Returns a header without columns if `line` is malformed with this delimiter.
+CsvHeader parse_header(std::string_view line, char delimiter, uint64_t line_number) {
+  CsvHeader header{.delimiter = delimiter, .line_number = line_number};
+  std::istringstream input{std::string(line)};
+  try {
+    read_csv_records(input, delimiter, line_number, [&](const CsvRecord& record) {
+      for (const std::string_view field : record.fields)
+        header.column_names.emplace_back(trim_whitespace(field));
+    });
+  } catch (const InputError&) {
+    header.column_names.clear();
+  }
+  return header;
+}
+
+}  // namespace
+
+std::optional<size_t> CsvHeader::find_column(const std::string& name) const {
+  std::optional<size_t> match;
+  for (size_t index = 0; index < column_names.size(); ++index) {
+    if (!absl::EqualsIgnoreCase(column_names[index], name)) continue;
+    if (match) throw InputError(line_number, "the header has several columns " + quote_input(name));
+    match = index;
+  }
+  return match;
+}
+
+size_t CsvHeader::require_column(const std::string& name) const {
+  if (const std::optional<size_t> index = find_column(name)) return *index;
+  throw InputError(line_number, "expected a header in UTF-8 with the column " + quote_input(name));
+}
+
+CsvHeader seek_csv_header(std::istream& input, const std::vector<std::string>& required_names) {
+  std::string prefix(kMaxHeaderEndOffset, '\0');
+  prefix.resize(input.read(prefix.data(), kMaxHeaderEndOffset).gcount());
+  input.clear();
+  CsvHeader best_header;
+  ptrdiff_t best_match_count = 0;
+  std::string_view text = remove_byte_order_mark(prefix);
+  for (uint64_t line_number = 1; line_number <= kMaxHeaderLineNumber && !text.empty(); ++line_number) {
+    const std::string_view line = text.substr(0, text.find_first_of("\r\n"));
+    for (const char delimiter : {',', ';', '\t', '|'}) {
+      CsvHeader header = parse_header(line, delimiter, line_number);
+      const ptrdiff_t match_count = std::ranges::count_if(
+          required_names, [&](const std::string& name) { return header.find_column(name).has_value(); });
+      if (match_count <= best_match_count) continue;
+      best_match_count = match_count;
+      best_header = std::move(header);
+    }
+    if (best_match_count == std::ssize(required_names)) break;
+    text.remove_prefix(line.size());
+    if (text.starts_with('\r')) text.remove_prefix(1);
+    if (text.starts_with('\n')) text.remove_prefix(1);
+  }
+  for (const std::string& name : required_names) best_header.require_column(name);
+  input.seekg(text.data() - prefix.data());
+  return best_header;
+}
+
+}  // namespace tideline

@@ -1,0 +1,25 @@
+// The line of a CSV file that names its columns. Spreadsheets may save a title above it.
+#pragma once
+
+#include <istream>
+#include <optional>
+#include <string>
+#include <vector>
+
+namespace tideline {
+
+struct CsvHeader {
+  std::vector<std::string> column_names;
+  char delimiter = ',';
+  uint64_t line_number = 1;
+
+  // Ignores ASCII case. Throws InputError if several columns have `name`.
+  std::optional<size_t> find_column(const std::string& name) const;
+  // Also throws InputError if no column has `name`.
+  size_t require_column(const std::string& name) const;
+};
+
+// Returns the first line that has all of `required_names`, and seeks `input` to its start. Throws InputError.
+CsvHeader seek_csv_header(std::istream& input, const std::vector<std::string>& required_names);
+
+}  // namespace tideline

@@ -1,0 +1,81 @@
+#include "import/csv_reader.h"
+
+#include "import/csv_header.h"
+#include "import/csv_records.h"
+
+namespace tideline {
+namespace {
+
+using Kind = client::Value::Kind;
+
+void read_data_records(std::istream& input, const CsvHeader& header,
+                       absl::FunctionRef<void(const CsvRecord&)> visit_record) {
+  read_csv_records(input, header.delimiter, header.line_number, [&](const CsvRecord& record) {
+    if (record.line_number == header.line_number) return;
+    // Even an additional empty field is an error: in "a,1,234," the amount has an unquoted delimiter.
+    if (record.fields.size() != header.column_names.size()) {
+      throw InputError(record.line_number, fmt::format("the record has {} fields, expected {}",
+                                                       record.fields.size(), header.column_names.size()));
+    }
+    visit_record(record);
+  });
+}
+
+void set_value(InputRow& row, Kind kind, std::string_view text, std::string_view column_name) {
+  row.kind = kind;
+  row.integer = kind == Kind::kInteger ? parse_input_integer(text, column_name, row.line_number) : 0;
+  row.bytes = kind == Kind::kInteger ? std::string_view() : text;
+}
+
+void read_row_records(std::istream& input, InputRowVisitor visit_row) {
+  const CsvHeader header = seek_csv_header(input, {"partition", "item"});
+  const size_t partition_index = header.require_column("partition");
+  const size_t item_index = header.require_column("item");
+  const std::optional<size_t> integer_index = header.find_column("integer");
+  const std::optional<size_t> bytes_index = header.find_column("bytes");
+  if (!integer_index && !bytes_index)
+    throw InputError(header.line_number, R"(expected a column "integer" or "bytes")");
+  read_data_records(input, header, [&](const CsvRecord& record) {
+    InputRow row{
+        {trim_whitespace(record.fields[partition_index]), trim_whitespace(record.fields[item_index])},
+        record.line_number};
+    const std::string_view integer = integer_index ? trim_whitespace(record.fields[*integer_index]) : "";
+    const std::string_view bytes = bytes_index ? record.fields[*bytes_index] : "";
+    if (!integer.empty() && !bytes.empty())
+      throw InputError(row.line_number, R"(the record has both "integer" and "bytes")");
+    const bool is_bytes = bytes_index && integer.empty();
+    set_value(row, is_bytes ? Kind::kBytes : Kind::kInteger, is_bytes ? bytes : integer, "integer");
+    visit_row(row);
+  });
+}
+
+void read_partition_records(std::istream& input, const CsvMapping& mapping, InputRowVisitor visit_row) {
+  std::vector<std::string> names = mapping.integer_columns;
+  names.insert(names.end(), mapping.bytes_columns.begin(), mapping.bytes_columns.end());
+  const size_t item_count = names.size();
+  names.push_back(mapping.partition_column);
+  const CsvHeader header = seek_csv_header(input, names);
+  std::vector<size_t> column_indexes;
+  column_indexes.reserve(names.size());
+  for (const std::string& name : names) column_indexes.push_back(header.require_column(name));
+  read_data_records(input, header, [&](const CsvRecord& record) {
+    InputRow row{{trim_whitespace(record.fields[column_indexes.back()])}, record.line_number};
+    for (size_t index = 0; index < item_count; ++index) {
+      const Kind kind = index < mapping.integer_columns.size() ? Kind::kInteger : Kind::kBytes;
+      const std::string_view text = record.fields[column_indexes[index]];
+      if ((kind == Kind::kInteger ? trim_whitespace(text) : text).empty()) continue;
+      row.item = names[index];
+      set_value(row, kind, text, names[index]);
+      visit_row(row);
+    }
+  });
+}
+
+}  // namespace
+
+void read_csv(std::istream& input, const CsvMapping& mapping, InputRowVisitor visit_row) {
+  if (mapping.partition_column.empty()) return read_row_records(input, visit_row);
+  read_partition_records(input, mapping, visit_row);
+}
+
+}  // namespace tideline

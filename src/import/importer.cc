@@ -1,0 +1,95 @@
+#include "import/importer.h"
+
+namespace tideline {
+namespace {
+
+constexpr std::chrono::seconds kReportInterval(1);
+constexpr uint64_t kRowsPerClockRead = 256;
+
+class ReportTimer {
+ public:
+  // Returns true at most once per kReportInterval.
+  bool poll_expiry() {
+    const auto now = std::chrono::steady_clock::now();
+    if (now < start_time_ + kReportInterval) return false;
+    start_time_ = now;
+    return true;
+  }
+
+ private:
+  std::chrono::steady_clock::time_point start_time_ = std::chrono::steady_clock::now();
+};
+
+// Ends the pass over the input. ImportStatus::failure has the cause.
+struct BatchFailure : std::exception {};
+
+InputSummary validate_input(const ImportOptions& options) {
+  ReportTimer timer;
+  uint64_t row_count = 0;
+  return validate_input_file(options.input, [&](const InputRow& /*row*/) {
+    if (++row_count % kRowsPerClockRead == 0 && timer.poll_expiry())
+      options.report_progress(fmt::format("validated {} rows", row_count));
+  });
+}
+
+ImportProgress open_progress_file(const ImportOptions& options, const InputSummary& input) {
+  if (!std::filesystem::exists(options.progress_file)) {
+    ImportProgress progress{client::generate_request_id(), input, options.overwrites,
+                            options.topology.value_or(Topology{.shards = {Topology::Shard()}})};
+    write_progress_file(options.progress_file, progress);
+    return progress;
+  }
+  ImportProgress progress = read_progress_file(options.progress_file);
+  if (progress.input != input || progress.overwrites != options.overwrites) {
+    throw std::runtime_error(fmt::format(
+        "{} belongs to an import with {}; delete it to start a new import", options.progress_file.string(),
+        progress.input != input ? "other rows" : "another value of --overwrite"));
+  }
+  return progress;
+}
+
+void visit_batches(const InputFile& file, const ImportProgress& progress,
+                   absl::FunctionRef<void(RowBatch)> visit_batch) {
+  std::vector<RowBatch> batches(progress.routing.shards.size());
+  InputSummary summary;
+  read_input_file(file, [&](const InputRow& row) {
+    add_to_summary(row, summary);
+    RowBatch& batch = batches[progress.routing.find_shard(row.partition)];
+    batch.add_row(row);
+    if (batch.is_full()) visit_batch(std::exchange(batch, {}));
+  });
+  if (summary != progress.input) throw std::runtime_error(file.path.string() + " changed during the import");
+  for (RowBatch& batch : batches) {
+    if (batch.get_row_count() > 0) visit_batch(std::move(batch));
+  }
+}
+
+}  // namespace
+
+ImportStatus run_import(const ImportOptions& options) {
+  ImportProgress progress = open_progress_file(options, validate_input(options));
+  RowBatchWriter writer(options.client, progress);
+  const auto save_progress = [&] {
+    ImportStatus status = writer.get_status();
+    progress.confirmed = status.confirmed;
+    write_progress_file(options.progress_file, progress);
+    return status;
+  };
+  const auto report_progress = [&](const ImportStatus& status) {
+    const uint64_t row_count = status.imported_row_count + status.conflicting_row_count;
+    options.report_progress(fmt::format("confirmed {} of {} rows", row_count, progress.input.row_count));
+  };
+  try {
+    ReportTimer timer;
+    visit_batches(options.input, progress, [&](RowBatch batch) {
+      if (!writer.write_batch(std::move(batch))) throw BatchFailure();
+      if (timer.poll_expiry()) report_progress(save_progress());
+    });
+  } catch (const BatchFailure&) {
+    return save_progress();
+  }
+  while (!writer.wait_until_idle(kReportInterval)) report_progress(save_progress());
+  return save_progress();
+}
+
+}  // namespace tideline

@@ -1,0 +1,156 @@
+#include "import/row_batch_writer.h"
+
+namespace tideline {
+namespace {
+
+using Kind = client::Value::Kind;
+
+// Enough for 1,500,000 rows a second over a round trip of 330 ms.
+constexpr size_t kMaxPendingRequestCount = 1024;
+constexpr size_t kMaxPendingBytes = size_t{64} << 20;
+constexpr size_t kMaxListedConflictCount = 10;
+
+client::ClientOptions adapt_for_bulk_load(client::ClientOptions options) {
+  options.max_pending_requests = kMaxPendingRequestCount;
+  options.max_pending_bytes = kMaxPendingBytes;
+  options.resend_budget = SIZE_MAX;
+  options.failover_timeout = std::max(options.failover_timeout, options.timeout / 8);
+  return options;
+}
+
+}  // namespace
+
+RowBatchWriter::RowBatchWriter(client::ClientOptions options, const ImportProgress& progress)
+    : import_id_(progress.import_id),
+      overwrites_(progress.overwrites),
+      client_(adapt_for_bulk_load(std::move(options))) {
+  if (is_stored_in_cluster(progress.confirmed)) status_.confirmed = progress.confirmed;
+  skipped_batch_count_ = status_.confirmed.batch_count;
+}
+
+bool RowBatchWriter::write_batch(RowBatch rows) {
+  const uint32_t batch_index = next_batch_index_++;
+  const size_t row_count = rows.get_row_count();
+  {
+    const std::lock_guard lock(mutex_);
+    if (status_.failure) return false;
+    if (batch_index < skipped_batch_count_) {
+      status_.imported_row_count += row_count;
+      return true;
+    }
+    ++pending_request_count_;
+  }
+  submit_request({std::make_shared<Batch>(Batch{std::move(rows), batch_index}), 0, row_count});
+  return true;
+}
+
+bool RowBatchWriter::wait_until_idle(std::chrono::milliseconds timeout) {
+  std::unique_lock lock(mutex_);
+  return request_ended_.wait_for(lock, timeout, [&] { return pending_request_count_ == 0; });
+}
+
+ImportStatus RowBatchWriter::get_status() const {
+  const std::lock_guard lock(mutex_);
+  return status_;
+}
+
+// The result is a UUIDv7 with the time of the import's start.
+std::string RowBatchWriter::make_request_id(uint32_t batch_index, uint16_t request_number) const {
+  std::string request_id = import_id_;
+  uint64_t counter = uint64_t{batch_index} << 16 | request_number;
+  for (auto byte = request_id.rbegin(); counter != 0; ++byte, counter >>= 8)
+    *byte = static_cast<char>(static_cast<uint8_t>(*byte) ^ static_cast<uint8_t>(counter));
+  return request_id;
+}
+
+// Another or a restored cluster refuses the token. A new cluster with the same cluster id lacks the request
+// id.
+bool RowBatchWriter::is_stored_in_cluster(const ConfirmedPrefix& confirmed) {
+  if (confirmed.batch_count == 0) return false;
+  const client::Result read =
+      client_.execute(client::Transaction().get(confirmed.id_partition, ""),
+                      {.read_mode = client::ReadMode::kLocal, .token = confirmed.token});
+  if (!read.is_snapshot()) return false;
+  const client::Result stored =
+      client_.look_up(confirmed.id_partition, make_request_id(confirmed.batch_count - 1, 1));
+  return stored.is_committed() || stored.outcome == client::Outcome::kRejected;
+}
+
+client::Transaction RowBatchWriter::make_transaction(const Request& request) const {
+  client::Transaction transaction;
+  for (size_t index = request.begin_index; index < request.end_index; ++index) {
+    const InputRow row = request.batch->rows.get_row(index);
+    std::optional<client::Expression> guard;
+    if (request.number > 1) {
+      guard = !transaction.read(row.partition, row.item).exists();
+    } else if (!overwrites_) {
+      transaction.check_absent(row.partition, row.item);
+    }
+    if (row.kind == Kind::kInteger) {
+      transaction.put_integer(row.partition, row.item, row.integer);
+    } else {
+      transaction.put(row.partition, row.item, row.bytes);
+    }
+    if (guard) transaction.only_if(*guard);
+  }
+  return transaction;
+}
+
+void RowBatchWriter::submit_request(const Request& request) {
+  client_.submit(
+      make_transaction(request),
+      {.on_final = [this, request](const client::Result& result) { handle_result(request, result); }},
+      {.request_id = make_request_id(request.batch->index, request.number),
+       .id_partition = request.batch->rows.get_row(request.begin_index).partition,
+       .id_scope = client::IdScope::kPartition});
+}
+
+void RowBatchWriter::handle_result(const Request& request, const client::Result& result) {
+  const std::lock_guard lock(mutex_);
+  const size_t middle_index = (request.begin_index + request.end_index) / 2;
+  const bool can_split = request.number == 1 || middle_index > request.begin_index;
+  if (result.is_committed()) {
+    record_commit(request, result);
+  } else if (result.outcome == client::Outcome::kRejected && !overwrites_ && can_split) {
+    const auto submit_half = [&](size_t begin_index, size_t end_index, int number) {
+      if (begin_index == end_index) return;
+      ++pending_request_count_;
+      ++request.batch->pending_request_count;
+      submit_request({request.batch, begin_index, end_index, static_cast<uint16_t>(number)});
+    };
+    submit_half(request.begin_index, middle_index, 2 * request.number);
+    submit_half(middle_index, request.end_index, 2 * request.number + 1);
+    --request.batch->pending_request_count;
+  } else if (!status_.failure) {
+    status_.failure = result;
+  }
+  if (--pending_request_count_ == 0) request_ended_.notify_all();
+}
+
+void RowBatchWriter::record_commit(const Request& request, const client::Result& result) {
+  Batch& batch = *request.batch;
+  status_.imported_row_count += request.end_index - request.begin_index;
+  for (size_t index = 0; index < result.reads.size(); ++index) {
+    const client::Value& value = result.reads[index].value;
+    if (!value.is_present()) continue;
+    const InputRow row = batch.rows.get_row(request.begin_index + index);
+    if (value.kind == row.kind && value.integer == row.integer && value.bytes == row.bytes) continue;
+    --status_.imported_row_count;
+    batch.has_conflict = true;
+    ++status_.conflicting_row_count;
+    status_.conflicts.emplace(row.line_number, describe_key(row));
+    if (status_.conflicts.size() > kMaxListedConflictCount)
+      status_.conflicts.erase(--status_.conflicts.end());
+  }
+  ConfirmedPrefix& confirmed = status_.confirmed;
+  confirmed.token = std::max(confirmed.token, result.token);
+  // A resumed import must not skip a conflict, or it would end without reporting it.
+  if (--batch.pending_request_count > 0 || batch.has_conflict) return;
+  later_id_partitions_.emplace(batch.index, batch.rows.get_row(0).partition);
+  while (auto next = later_id_partitions_.extract(confirmed.batch_count)) {
+    confirmed.id_partition = std::move(next.mapped());
+    ++confirmed.batch_count;
+  }
+}
+
+}  // namespace tideline

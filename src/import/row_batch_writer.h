@@ -1,0 +1,78 @@
+// Writes the batches of an import concurrently, each at most once.
+//
+// Unless the import overwrites, a batch first requires all its keys to be absent. If that is rejected, each
+// half reads its keys and writes the absent ones. A half whose results are too large is split again.
+#pragma once
+
+#include <condition_variable>
+#include <map>
+#include <memory>
+#include <mutex>
+
+#include "import/progress_file.h"
+#include "import/row_batch.h"
+#include "tideline/client.h"
+
+namespace tideline {
+
+struct ImportStatus {
+  // Rows that this run or an earlier one has written, or whose key already had the file's value.
+  uint64_t imported_row_count = 0;
+  // Rows whose key has kept another value.
+  uint64_t conflicting_row_count = 0;
+  // The line numbers and keys of the first conflicting rows.
+  std::multimap<uint64_t, std::string> conflicts;
+  ConfirmedPrefix confirmed;
+  // The first result that was neither a commit nor an expected rejection.
+  std::optional<client::Result> failure;
+};
+
+class RowBatchWriter {
+ public:
+  // Skips the batches of `progress.confirmed` if the cluster has them.
+  RowBatchWriter(client::ClientOptions options, const ImportProgress& progress);
+
+  // Blocks while too many batches are unconfirmed. Returns false if an earlier batch has failed.
+  bool write_batch(RowBatch rows);
+  // Returns true if all batches have ended within `timeout`.
+  bool wait_until_idle(std::chrono::milliseconds timeout);
+  ImportStatus get_status() const;
+
+ private:
+  struct Batch {
+    RowBatch rows;
+    uint32_t index = 0;
+    size_t pending_request_count = 1;
+    bool has_conflict = false;
+  };
+  struct Request {
+    std::shared_ptr<Batch> batch;
+    size_t begin_index = 0;
+    size_t end_index = 0;
+    // The whole batch is 1, and the halves of n are 2n and 2n + 1.
+    uint16_t number = 1;
+  };
+
+  std::string make_request_id(uint32_t batch_index, uint16_t request_number) const;
+  bool is_stored_in_cluster(const ConfirmedPrefix& confirmed);
+  client::Transaction make_transaction(const Request& request) const;
+  void submit_request(const Request& request);
+  void handle_result(const Request& request, const client::Result& result);
+  void record_commit(const Request& request, const client::Result& result);
+
+  const std::string import_id_;
+  const bool overwrites_;
+  uint32_t skipped_batch_count_ = 0;
+  uint32_t next_batch_index_ = 0;
+
+  mutable std::mutex mutex_;
+  std::condition_variable request_ended_;
+  size_t pending_request_count_ = 0;
+  ImportStatus status_;
+  // The id partitions of the confirmed batches after `status_.confirmed`, by batch index.
+  std::map<uint32_t, std::string> later_id_partitions_;
+  // Its destructor runs callbacks that use the other members.
+  client::Client client_;
+};
+
+}  // namespace tideline

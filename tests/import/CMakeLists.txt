@@ -1,0 +1,1 @@
+add_component_test(import tideline_import)

@@ -1,0 +1,144 @@
+#include <gmock/gmock.h>
+
+#include <fstream>
+
+#include "import/input_file.h"
+#include "model/limits.h"
+#include "support/temporary_directory.h"
+
+namespace tideline {
+namespace {
+
+using ::testing::ElementsAre;
+using ::testing::HasSubstr;
+
+const InputFile kJsonLines;
+const InputFile kRowCsv{.format = InputFormat::kCsv};
+const InputFile kAccountCsv{.format = InputFormat::kCsv, .csv_mapping = {"account", {"balance"}, {"name"}}};
+const std::string kExportHeader = R"({"format":"tideline-export","version":1,"partition_prefix":""})"
+                                  "\n";
+const std::string kJsonRow = R"({"partition":"p","item":"i","integer":"1"})"
+                             "\n";
+
+// Returns "PARTITION|ITEM|VALUE" for each row, with bytes in angle brackets.
+std::vector<std::string> read_rows(InputFile file, const std::string& text) {
+  const TemporaryDirectory directory;
+  file.path = directory.get_path() / "input";
+  std::ofstream(file.path, std::ios::binary) << text;
+  std::vector<std::string> rows;
+  validate_input_file(file, [&](const InputRow& row) {
+    const bool is_integer = row.kind == client::Value::Kind::kInteger;
+    rows.push_back(fmt::format("{}|{}|{}", row.partition, row.item,
+                               is_integer ? std::to_string(row.integer) : fmt::format("<{}>", row.bytes)));
+  });
+  return rows;
+}
+
+std::string read_error(const InputFile& file, const std::string& text) {
+  try {
+    read_rows(file, text);
+  } catch (const std::runtime_error& error) {
+    return error.what();
+  }
+  return "no error";
+}
+
+TEST(JsonLinesReader, ReadsEveryNotationOfARow) {
+  EXPECT_THAT(read_rows(kJsonLines, "\xEF\xBB\xBF" + kExportHeader +
+                                        R"({"partition":"a","item":"","integer":"-9223372036854775808"})"
+                                        "\r\n\n"
+                                        R"({"integer":9007199254740993,"item":"i","partition":"b"})"
+                                        "\n"
+                                        R"({"partition_base64":"/w==","item":"\u00e9","bytes_base64":"/g=="})"
+                                        "\n"
+                                        R"({"row_count":3})"),
+              ElementsAre("a||-9223372036854775808", "b|i|9007199254740993", "\xFF|é|<\xFE>"));
+}
+
+TEST(JsonLinesReader, RefusesAnIncompleteExport) {
+  EXPECT_THAT(read_error(kJsonLines, kExportHeader + kJsonRow),
+              HasSubstr("line 2: the export is incomplete"));
+  EXPECT_THAT(read_error(kJsonLines, kExportHeader + kJsonRow + R"({"row_count":2})"),
+              HasSubstr("line 3: row_count is 2, but the file has 1 rows"));
+  EXPECT_THAT(read_error(kJsonLines, kExportHeader + "{\"row_count\":0}\n" + kJsonRow),
+              HasSubstr("line 3: expected the end of the file"));
+}
+
+TEST(JsonLinesReader, NamesTheLineAndTheCauseOfABadRow) {
+  const std::pair<std::string, std::string> cases[] = {
+      {R"({"partition":"q","item":"i")", "expected one JSON object"},
+      {R"({"partition":"q","item":"i"})", "expected one \"partition\""},
+      {R"({"partition":"q","item":"i","integer":1,"bytes":""})", "expected one \"partition\""},
+      {R"({"partition":"q","item":"i","value":1})", "unknown member \"value\""},
+      {R"({"partition":"q","item":"i","integer":1.5})", R"("integer" is "1.5")"},
+      {R"({"partition":"q","item":"i","integer":9223372036854775808})", "\"integer\" is"},
+      {R"({"partition":7,"item":"i","integer":1})", "\"partition\" is not a string"},
+      {R"({"partition":"","item":"i","integer":1})", "the partition is empty"},
+      {R"({"partition":"q","item":"i","bytes_base64":"*"})", "\"bytes_base64\" is not base64"},
+      {R"({"partition":"q","item":"i","bytes":")" + std::string(kMaxValueBytes + 1, 'x') + "\"}",
+       "the value has 1048577 bytes"},
+      {std::string(8 * kMaxValueBytes, 'x'), "the line exceeds"},
+      {kJsonRow, R"(item "i" of partition "p" is also on line 1)"}};
+  for (const auto& [line, cause] : cases)
+    EXPECT_THAT(read_error(kJsonLines, kJsonRow + line), HasSubstr("input: line 2: " + cause));
+}
+
+TEST(CsvReader, ReadsWhatDatabasesAndSpreadsheetsSave) {
+  for (const char* const text : {
+           "account,balance,name\na,5,Ann\nb,-7,\n",
+           "\xEF\xBB\xBF"
+           "Account;Balance;Name\r\na;5;Ann\r\n;;\r\nb;-7;",
+           "account\tbalance\tname\ra\t5\tAnn\rb\t-7\t\r",
+           "\"name\",\"city\",\"balance\",\"account\"\n\"Ann\",\"x\",\"+5\",\"a\"\n\"\",\"y\",\"-7\",\"b\"\n",
+           "sep=;\nThe \"final\" accounts\n\n account ; balance ; name ;;\n a ; 5 ;Ann;;\n\n b ; -7 ;;;\n\n",
+       }) {
+    EXPECT_THAT(read_rows(kAccountCsv, text), ElementsAre("a|balance|5", "a|name|<Ann>", "b|balance|-7"))
+        << text;
+  }
+}
+
+TEST(CsvReader, KeepsTheBytesOfValuesAndTheLeadingZerosOfKeys) {
+  InputFile file = kRowCsv;
+  file.partition_prefix = "tokyo/";
+  EXPECT_THAT(
+      read_rows(file,
+                "partition,item,integer,bytes\n007,a,, x \n007,b,,\"1,\"\"2\"\"\r\n3\"\n007,c,,\n007,d,0,"),
+      ElementsAre("tokyo/007|a|< x >", "tokyo/007|b|<1,\"2\"\r\n3>", "tokyo/007|c|<>", "tokyo/007|d|0"));
+}
+
+TEST(CsvReader, NamesTheLineAndTheCauseOfABadRecord) {
+  const std::pair<std::string, std::string> cases[] = {
+      {"b,12.50,x", R"("balance" is "12.50")"},
+      {"b,\"1,234\",x", R"("balance" is "1,234")"},
+      {"b,\x1b[2J,x", R"("balance" is "\x1b[2J")"},
+      {"b,1,234,x", "the record has 4 fields, expected 3"},
+      {"b,1,234,", "the record has 4 fields, expected 3"},
+      {"b,1", "the record has 2 fields, expected 3"},
+      {",1,x", "the partition is empty"},
+      {"b,1,\"x\nc,2,y", "a quote is misplaced or not closed"},
+      {"b,1,\"" + std::string(9 * kMaxValueBytes, 'x'), "the record exceeds"},
+      {"b,1,Andr\xE9", "the text is not UTF-8"},
+      {"a,2,", R"(item "balance" of partition "a" is also on line 3)"}};
+  for (const std::string_view line_end : {"\n", "\r\n", "\r"}) {
+    const std::string start = fmt::format("Title{0}account,balance,name{0}a,1,\"x{0}y\"{0}{0}", line_end);
+    for (const auto& [line, cause] : cases)
+      EXPECT_THAT(read_error(kAccountCsv, start + line), HasSubstr("line 6: " + cause));
+  }
+}
+
+TEST(CsvReader, RefusesAnUnquotedDelimiterInTheFirstRecord) {
+  EXPECT_THAT(read_error(kAccountCsv, "account,balance,name\na,1,234,\n"),
+              HasSubstr("line 2: the record has 4"));
+}
+
+TEST(CsvReader, NamesAMissingOrRepeatedColumn) {
+  EXPECT_THAT(read_error(kAccountCsv, "\naccount,amount,name\na,1,x\n"),
+              HasSubstr("line 2: expected a header in UTF-8 with the column \"balance\""));
+  EXPECT_THAT(read_error(kAccountCsv, "account,balance,name,Balance\n"),
+              HasSubstr("several columns \"balance\""));
+  EXPECT_THAT(read_error(kRowCsv, "partition,item,value\n"), HasSubstr("expected a column \"integer\" or"));
+  EXPECT_THAT(read_error(kRowCsv, ""), HasSubstr("line 1: expected a header"));
+}
+
+}  // namespace
+}  // namespace tideline
