@@ -68,8 +68,9 @@ class StreamLoop {
 
 struct UnaryCall {
   Lane* lane = nullptr;
-  // Of the first send, if this call is a resend.
+  // A resend keeps the start time and the request id of the first send.
   Time start_time;
+  std::string request_id;
   // Set while the call waits to be resent.
   std::optional<grpc::Alarm> resend_alarm;
   grpc::ClientContext context;
@@ -80,8 +81,9 @@ struct UnaryCall {
 
 // The completion queue returns the UnaryCall as its tag, together with its ownership.
 void start_call(v1::Tideline::Stub& stub, const OperationCase& operation, Lane& lane,
-                grpc::CompletionQueue& queue, Time start_time = read_monotonic_clock()) {
-  auto* call = new UnaryCall{.lane = &lane, .start_time = start_time};
+                grpc::CompletionQueue& queue, Time start_time = read_monotonic_clock(),
+                std::string request_id = client::generate_request_id()) {
+  auto* call = new UnaryCall{.lane = &lane, .start_time = start_time, .request_id = std::move(request_id)};
   call->context.set_deadline(std::chrono::system_clock::now() + kCallTimeout);
   if (operation.call == OperationCase::Call::kLookUp) {
     v1::LookUpRequest request;
@@ -94,15 +96,15 @@ void start_call(v1::Tideline::Stub& stub, const OperationCase& operation, Lane& 
     const std::string_view operations = transaction.get_encoded_operations();
     v1::Transaction request;
     TIDELINE_CHECK(request.ParseFromArray(operations.data(), static_cast<int>(operations.size())));
-    if (transaction.has_writes()) request.set_request_id(client::generate_request_id());
+    if (transaction.has_writes()) request.set_request_id(call->request_id);
     call->reader = stub.AsyncExecute(&call->context, request, &queue);
   }
   call->reader->Finish(&call->answer, &call->status, call);
 }
 
-// Like the library, the loop resends an aborted transaction after the node's retry hint.
+// Like the library, the loop resends an aborted or unknown transaction after the node's retry hint.
 bool should_resend(const UnaryCall& call) {
-  return call.status.ok() && call.answer.outcome() == v1::ABORTED &&
+  return call.status.ok() && (call.answer.outcome() == v1::ABORTED || call.answer.outcome() == v1::UNKNOWN) &&
          read_monotonic_clock() - call.start_time < kCallTimeout;
 }
 
@@ -132,7 +134,7 @@ LoopResult run_unary_loop(v1::Tideline::Stub& stub, const OperationCase& operati
     TIDELINE_CHECK(queue.Next(&tag, &is_ok));
     std::unique_ptr<UnaryCall> call(static_cast<UnaryCall*>(tag));
     if (call->resend_alarm) {
-      start_call(stub, operation, *call->lane, queue, call->start_time);
+      start_call(stub, operation, *call->lane, queue, call->start_time, call->request_id);
       continue;
     }
     if (should_resend(*call)) {
