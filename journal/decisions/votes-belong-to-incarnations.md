@@ -61,3 +61,10 @@ so they have no planted bugs; `IncarnationChoice` has one test for each of their
 | `NodeRecord.VersionOneKeepsItsCounts...`, `EpochFormat.Reads...OfVersion2` | The release fixtures; `EpochFormat.*` with version 5 | Only the migration reads old formats. |
 | `check_witnesses` | `check_reboots` | A shard waits instead of a node. |
 | `LifecycleTest.NodeRefusesTransactionsUntilItsWitnessesAnswer` | `...UntilItsPeersAnswer`, with a long `max_start_delay` | The wait is bounded. |
+
+## Open
+
+- A veto appears only in the candidate's log. `ReplicaStatus::vetoing_node` has yet to reach the `.proto` and `status`.
+- At `2f8c7a7`, seed 31221 failed the progress check under lasting cuts. Six leaders shared one link and a packet pool of 2 KiB. All kept confirming, but one shard lagged by more than the check's 4 s. The seed passed with a pool of 4 KiB, and
+  also with the earlier rotation of leaders. Either change alters the whole run, so that does not show whether the new rotation is worse.
+- The simulator rarely reaches two successive restores beside a deposed leader, because on fixed placement the first admission needs that leader's node. Only scripted tests find `count_unheard_process`.
