@@ -11,3 +11,5 @@
 **Test.** `tests/reproductions/restore_of_running_copies.py`, expected to fail; `ClusterStatus.NamesTheCausesOfAWaitForDisks`.
 
 **Cost.** None.
+
+**Since 0.3.0,** [`tideline backup`](../decisions/archive.md) replaces this procedure. The handling of such copies has not been changed for it.

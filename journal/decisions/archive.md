@@ -49,10 +49,38 @@ A replica that is cut off answers "no new epochs" for ever, so a reader that get
 - A prune counted `--keep` from the machine's date, so one wrong date would have deleted all history but the last base. It now counts from the newest instant.
 - A table was deleted if two prunes a day apart found it unused. A base could have named it in between, and an upload could be relying on that base.
   Now every prune in between must agree, and each looks before it removes bases.
+- A backup started at the state of the first replica that answered. One that had been cut off for longer than the others keep their logs gave a start that
+  no log continued, and the backup timed out. It now takes the newest of the three.
+- All 16 threads of a task loop waited for the same deadline. With one waiter, five archivers used 0.47 cores instead of 0.75 (the latter is a single run).
+
+## Measurements
+
+One machine with 32 cores ran five nodes, 64 shards and a directory archive. Other work kept its load average between 40 and 100, so all times are noisy.
+They are single runs unless stated. Nothing was measured at 250,000 transactions a second, on 40 million accounts, or through S3.
+
+| Data | Backup | Restore, same shards | Restore, other shards |
+|---|---|---|---|
+| None | 1.2 s | 0.9 s | |
+| 1 million accounts, 20 MiB | 1.6 s | 0.9 s | 1.6 s |
+| The same after 1.1 million requests of `payments` | 4.4 s for 88 MiB, to a new archive | 2.3 s, from the first base and 94 MB of log | |
+| 138 MiB of 60 KB values, in 5 shards | 1.5 s | | 2.7 s |
+
+`payments` at 20,000 a second, alternately without and with five archivers, for 8 s each:
+
+| | Without | With |
+|---|---|---|
+| p99 excess, ms | 44.5, 44.5, 45.1 | 47.1, 42.5, 54.3 |
+| CPU of the nodes per transaction, µs | 191, 193, 196 | 201, 205, 208 |
+| CPU of the archivers, cores | | 0.47, 0.47, 0.49 |
+
+That noise cannot show whether archivers add less than 2 ms. Their cost to the nodes, 5 to 6%, has not been profiled; it includes each archiver's catch-up
+from the disk after its start. The newest restorable instant was at most 5.6 s old under this load. On an idle cluster with one site paused and its archiver
+killed, it was at most 20.2 s old.
 
 ## Not done
 
 - An archiver needs the archive to start. One that is restarted during an outage spools nothing until that ends, and relies on the others.
 - S3 was tested only against SeaweedFS 4.18, with path-style addresses. Credentials are never renewed.
 - The shard map is fixed in the object `cluster`, and readers take a shard's nodes from the cluster file. Splits and moves will have to change both.
+- A reader stays with a replica that lags but still advances. Only the other sites' archivers then keep the archive recent.
 - Archivers have no metrics; `archive status --max-age` serves alerts.
