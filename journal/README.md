@@ -10,10 +10,14 @@ Entries describe the code of their time. [The manual](../README.md#documentation
 ## Decisions
 
 - [Admission control and slow clients](decisions/admission.md)
+- [Backup and restore](decisions/archive.md)
 - [Baseline](decisions/baseline.md)
 - [Keeping the benchmark away from live data](decisions/benchmark-safety.md)
+- [Many client connections, and TCP BBR](decisions/client-connections.md)
+- [Which nodes a library uses](decisions/client-endpoints.md)
 - [Client libraries](decisions/client-library.md)
 - [The clock guard](decisions/clock-guard.md)
+- [A schema and cluster versions for the peer protocol](decisions/cluster-versions.md)
 - [Column pages](decisions/column-pages.md)
 - [What the fixes cost](decisions/cost-of-fixes.md)
 - [The disk at 1,000,000/s](decisions/disk-contention.md)
@@ -25,15 +29,19 @@ Entries describe the code of their time. [The manual](../README.md#documentation
 - [Replicas that run but cannot work](decisions/gray-failures.md)
 - [The history checker](decisions/history-checker.md)
 - [Tables for history and for time-ordered ids](decisions/history-tables.md)
+- [Import](decisions/import.md)
 - [Request ids of interactive transactions](decisions/interactive-request-ids.md)
 - [Links that fail while they look connected](decisions/link-failures.md)
 - [The load generator and its audit](decisions/load-generator.md)
-- [One migration module](decisions/migration.md)
 - [Controlling the processes of a local cluster](decisions/local-cluster.md)
 - [Lock queues, retries at the origin, and the choice of origin and decider](decisions/lock-queues.md)
 - [The write-ahead log](decisions/log.md)
 - [Checks that were loosened, or that avoided a fault](decisions/loosened-checks.md)
+- [Measurements until 0.2.0](decisions/measurements-until-0.2.0.md)
+- [Review of incarnations, request ids and their replaced tests](decisions/membership-review.md)
 - [Keeping to the memory budget](decisions/memory-budget.md)
+- [One migration module](decisions/migration.md)
+- [Libraries for Go, TypeScript and Java](decisions/native-libraries.md)
 - [Connections, logs and health of a node](decisions/node-operation.md)
 - [CPU per transaction on the way to 1,000,000/s](decisions/performance.md)
 - [Epoch watermarks, dependency tracking and the consistent cut, beside published work](decisions/prior-art.md)
@@ -41,6 +49,8 @@ Entries describe the code of their time. [The manual](../README.md#documentation
 - [The protocol core: where it departs from the first design](decisions/protocol-core.md)
 - [The rule of request ids](decisions/request-id-rule.md)
 - [The scope and the digest of a request id](decisions/request-ids.md)
+- [The node repeats aborted sends](decisions/resends-in-the-node.md)
+- [The thresholds of memory, queues and disk space in 0.2.0](decisions/resource-thresholds.md)
 - [Reading rows at an earlier clock](decisions/row-versions.md)
 - [Scaling out to 40 machines](decisions/scale-out.md)
 - [Scans, and rejections for size](decisions/scans-and-limits.md)
@@ -53,5 +63,7 @@ Entries describe the code of their time. [The manual](../README.md#documentation
 - [Storage simulation](decisions/storage-simulation.md)
 - [Tests run without their fixes](decisions/tests-without-their-fixes.md)
 - [Threads of a node](decisions/threading.md)
+- [The cluster's time in expressions](decisions/time-in-expressions.md)
 - [The peer transport](decisions/transport.md)
+- [Votes belong to incarnations](decisions/votes-belong-to-incarnations.md)
 - [When a replica may vote](decisions/voting-rule.md)

@@ -1,5 +1,9 @@
 #include "import/csv_reader.h"
 
+#include <absl/strings/match.h>
+
+#include <algorithm>
+
 #include "import/csv_header.h"
 #include "import/csv_records.h"
 
@@ -49,6 +53,13 @@ void read_row_records(std::istream& input, InputRowVisitor visit_row) {
   });
 }
 
+bool is_total_label(std::string_view text) {
+  static constexpr absl::string_view kLabels[] = {"total", "totals", "grand total", "sum"};
+  return std::ranges::any_of(kLabels, [&](absl::string_view label) {
+    return absl::EqualsIgnoreCase({text.data(), text.size()}, label);
+  });
+}
+
 void read_partition_records(std::istream& input, const CsvMapping& mapping, InputRowVisitor visit_row) {
   std::vector<std::string> names = mapping.integer_columns;
   names.insert(names.end(), mapping.bytes_columns.begin(), mapping.bytes_columns.end());
@@ -58,8 +69,10 @@ void read_partition_records(std::istream& input, const CsvMapping& mapping, Inpu
   std::vector<size_t> column_indexes;
   column_indexes.reserve(names.size());
   for (const std::string& name : names) column_indexes.push_back(header.require_column(name));
+  uint64_t total_line_number = 0;
   read_data_records(input, header, [&](const CsvRecord& record) {
     InputRow row{{trim_whitespace(record.fields[column_indexes.back()])}, record.line_number};
+    total_line_number = is_total_label(row.partition) ? record.line_number : 0;
     for (size_t index = 0; index < item_count; ++index) {
       const Kind kind = index < mapping.integer_columns.size() ? Kind::kInteger : Kind::kBytes;
       const std::string_view text = record.fields[column_indexes[index]];
@@ -69,6 +82,10 @@ void read_partition_records(std::istream& input, const CsvMapping& mapping, Inpu
       visit_row(row);
     }
   });
+  // A spreadsheet's line of totals would become an account that doubles the money.
+  if (total_line_number != 0)
+    throw InputError(total_line_number,
+                     "the last record is a total; delete it, or move it up if it is a partition");
 }
 
 }  // namespace

@@ -114,6 +114,7 @@ TEST(CsvReader, NamesTheLineAndTheCauseOfABadRecord) {
       {"b,1,234,x", "the record has 4 fields, expected 3"},
       {"b,1,234,", "the record has 4 fields, expected 3"},
       {"b,1", "the record has 2 fields, expected 3"},
+      {"Total,1,", "the last record is a total"},
       {",1,x", "the partition is empty"},
       {"b,1,\"x\nc,2,y", "a quote is misplaced or not closed"},
       {"b,1,\"" + std::string(9 * kMaxValueBytes, 'x'), "the record exceeds"},
