@@ -119,8 +119,11 @@ def make_remote_rejection(start_time: float) -> list[Send]:
     """Returns a send at `start_time` that starts in FIRST, and a resend that another site rejects."""
     operations = [make_operation(Operation.GET, FIRST, BALANCE),
                   make_operation(Operation.ADD, b"other/group/0", BALANCE, must_exist=True)]
-    return [make_send(start_time, 12, operations, b"a", api.UNKNOWN),
-            make_send(12, 13, operations, b"a", api.REJECTED, failed_operation=1, duplicate=True)]
+    sends = [make_send(start_time, 12, operations, b"a", api.UNKNOWN),
+             make_send(12, 13, operations, b"a", api.REJECTED, failed_operation=1, duplicate=True)]
+    for send in sends:
+        send.transaction.id_partition = operations[1].partition
+    return sends
 
 
 def make_recipe_history(operations: list[Message], balances: tuple[int, int],
@@ -290,7 +293,7 @@ CASES: dict[checks.Check, dict[str, tuple[Sequence[Send | Pass], Sequence[Send |
                            [UNKNOWN_APPEND, make_append(11, 12, duplicate=True)]),
         "look-up": ([APPEND, make_append_look_up(21, api.COMMITTED)],
                     [APPEND, make_append_look_up(11, api.COMMITTED)]),
-        "rejection that only its anchor stores": (make_remote_rejection(9), make_remote_rejection(11)),
+        "rejection that only its id_partition stores": (make_remote_rejection(9), make_remote_rejection(11)),
         "second shard": ([make_append(11, 12, partitions=(b"other/group/0",))],
                          [make_append(11, 12, partitions=(b"other/group/0", FIRST))])},
     checks.check_durability: {

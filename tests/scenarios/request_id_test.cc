@@ -29,13 +29,13 @@ TEST_F(RequestId, ChangedRetryGetsAConflictWithTheStoredOutcomeThroughEveryGatew
   EXPECT_EQ(read_wallets(), "0 200");
 }
 
-TEST_F(RequestId, FirstPartitionAndAnchorBothAnswerALookUp) {
+TEST_F(RequestId, FirstPartitionAndWrittenPartitionBothAnswerALookUp) {
   ASSERT_EQ(send_once(kTokyo, {"payment", 0, {credit_, debit_}}), "committed");
   for (const Key& key : {tokyo_wallet_, virginia_wallet_})
     EXPECT_EQ(send_once(kOregon, {.operations = {make_look_up(key, "payment")}}), "committed (duplicate)");
 }
 
-TEST_F(RequestId, RejectionAtTheOriginIsAlsoStoredInTheAnchor) {
+TEST_F(RequestId, RejectionAtTheOriginIsAlsoStoredInTheOtherWrittenPartition) {
   ASSERT_EQ(send_once(kFrankfurt, {"payment", 0, {make_check_equals(frankfurt_wallet_, 0), debit_, credit_}}),
             "rejected check_failed at 0");
   EXPECT_EQ(send_once(kVirginia, {"payment", 0, {debit_, credit_}}), "id_conflict");
