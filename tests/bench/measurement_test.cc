@@ -279,6 +279,7 @@ Json search_with_limit(uint32_t first_rate, uint32_t max_rate) {
   return find_capacity(first_rate, [&](uint32_t rate) -> Json {
     return {{"audit_passed", true},
             {"confirmed_per_second", rate},
+            {"payer_floor_excess_ms", {{"p99", 70}}},
             {"excess_ms", {{"p99", rate <= max_rate ? Json(25) : Json("infinite")}}}};
   });
 }
@@ -298,6 +299,7 @@ TEST(CapacitySearch, ReportsTheSustainedRateOfANoisyHost) {
   const Json summary = find_capacity(100'000, [](uint32_t rate) -> Json {
     return {{"audit_passed", true},
             {"confirmed_per_second", rate},
+            {"payer_floor_excess_ms", {{"p99", 70}}},
             {"excess_ms", {{"p99", rate <= 300'000 ? Json(40) : Json("infinite")}}}};
   });
   EXPECT_EQ(summary["capacity"], 0);
@@ -311,6 +313,7 @@ TEST(CapacitySearch, RepeatsASingleFailure) {
     const bool has_failed = std::exchange(is_first_trial, false) || rate > 200'000;
     return {{"audit_passed", true},
             {"confirmed_per_second", rate},
+            {"payer_floor_excess_ms", {{"p99", 70}}},
             {"excess_ms", {{"p99", has_failed ? 90 : 9}}}};
   });
   EXPECT_GT(summary["capacity"], 188'000);
