@@ -132,6 +132,8 @@ class DiskNodeStorage final : public NodeStorage {
     add("store_compactions_total", "Completed compactions.", store.compaction_count);
     add("store_flushed_bytes_total", "Table bytes written by checkpoints.", store.flushed_bytes);
     add("store_compacted_bytes_total", "Table bytes written by compactions.", store.compacted_bytes);
+    add("store_purged_tables_total", "Tables that purges have rewritten or removed.",
+        store.purged_table_count);
     add("store_background_reads_total", "Reads that memory could not answer.", store.background_read_count);
     add("store_scans_total", "Completed scans.", store.scan_count);
     add("store_snapshot_sent_bytes_total", "Snapshot bytes served.", store.snapshot_sent_bytes);

@@ -83,8 +83,8 @@ TEST_F(CompactionSpaceTest, ACompactionLeavesSpaceForItsManifest) {
   EXPECT_GT(count_runs(), 1);
 }
 
-// Half of the rows are garbage. The output takes one run, and the allowance for its error half of one.
-TEST_F(CompactionSpaceTest, ACompactionOfGarbageRunsIfOnlyItsEstimateFits) {
+// Half of the rows are garbage.
+TEST_F(CompactionSpaceTest, GarbageIsFreedIfOnlyTheLiveRowsFit) {
   node_.file_system.available_bytes = kRunBytes * 5 / 4;
   node_.storage->set_disk_space_low(true);
   for (size_t index = 0; index < 2 * kRowsPerRun; ++index) {
@@ -92,8 +92,7 @@ TEST_F(CompactionSpaceTest, ACompactionOfGarbageRunsIfOnlyItsEstimateFits) {
     if ((index + 1) % kRowsPerRun == 0) node_.save_checkpoint(index);
   }
   node_.get_store().set_serving(true);
-  wait_for_compaction();
-  EXPECT_EQ(count_runs(), 1);
+  wait_until([&] { return count_runs() == 1; });
 }
 
 TEST_F(CompactionSpaceTest, TheNodeReportsUnfinishedCheckpointsAndCompactions) {

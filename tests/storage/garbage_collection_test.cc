@@ -61,16 +61,14 @@ TEST_F(GarbageCollectionTest, AnIdleStoreFreesTheSpaceOfOverwrittenRowsAfterARes
   EXPECT_EQ(node_.compute_digest(), digest);
 }
 
-TEST_F(GarbageCollectionTest, ACompactionThatCouldFillTheDiskWaits) {
+TEST_F(GarbageCollectionTest, APurgeReplacesAMergeThatCouldFillTheDisk) {
   for (int pass = 0; pass < 3; ++pass) write_rows();
   node_.file_system.available_bytes = kRowCount * kValueBytes;
   restart_node(std::chrono::milliseconds(40));
-  const auto end_time = std::chrono::steady_clock::now() + std::chrono::milliseconds(500);
-  run_worker_until([&] { return std::chrono::steady_clock::now() > end_time; });
-  EXPECT_EQ(list_files(node_.get_store_directory(), ".sst").size(), 3U);
-  // Without live rows, it needs no space.
+  wait_for_table_bytes(1.1 * kLiveBytes);
   for (int index = 0; index < kRowCount; ++index) delete_row("p", std::to_string(index));
   wait_for_table_bytes(0);
+  EXPECT_EQ(node_.get_statistic("store_compacted_bytes_total"), 0);
 }
 
 TEST_F(GarbageCollectionTest, AnIdleStoreFreesFewLargeRowsAmongManySmallOnes) {
@@ -129,29 +127,57 @@ TEST_F(GarbageCollectionTest, ScansThatPassTombstonesCauseACompaction) {
   EXPECT_EQ(node_.read_manifest().runs[kItemFamily].size(), 1U);
 }
 
-// Known issue 139. The deleted rows are 88% of the table, but 10% of its uncompressed bytes.
-// The compaction would start only if they were 70% of the sample.
-TEST_F(GarbageCollectionTest, ExpectedFailureIfDeletedRowsCompressWorseThanLiveRows) {
+// The deleted rows are 88% of the table, but 10% of its uncompressed bytes, by which samples weigh them.
+TEST_F(GarbageCollectionTest, ALowDiskFreesDeletedRowsThatCompressWorseThanLiveRows) {
   for (int index = 0; index < 9 * kRowCount; ++index)
-    node_.put_bytes("p", fmt::format("text-{}", index), std::string(kValueBytes, ' '));
+    node_.put_bytes("p", fmt::format("{}-text-{}", index / 9, index), std::string(kValueBytes, ' '));
   write_rows();
-  node_.file_system.available_bytes = kRowCount * kValueBytes / 3;
+  node_.file_system.available_bytes = kRowCount * kValueBytes / 30;
   for (int index = 0; index < kRowCount; ++index) delete_row("p", std::to_string(index));
   node_.save_checkpoint(++checkpoint_index_);
-  node_.close();
+  const uint64_t digest = node_.compute_digest();
+  restart_node(std::chrono::milliseconds(40));
+  node_.storage->set_disk_space_low(true);
+  wait_for_table_bytes(kLiveBytes / 6);
+  EXPECT_EQ(node_.compute_digest(), digest);
+}
 
-  StopSignal stop_signal([](const StorageError& error) { ADD_FAILURE() << error.what(); });
-  StoreContext context(node_.file_system, stop_signal, MemoryBudget(MemoryBudget::kMinTotalBytes));
-  context.file_owner = node_.read_owner();
-  context.is_disk_space_low = true;
-  VersionSet versions(context, node_.get_store_directory(), /*jitter=*/0, [](const Version&) {});
-  versions.record_usage(/*is_idle=*/true, /*skipped_tombstone_count=*/0);
-  versions.refresh_version();
-  wait_until([&] { return context.counters.unfinished_table_job_count == 0; });
-  const uint64_t run_bytes = versions.get_version()->runs[kItemFamily].back().get_size();
-  ASSERT_GT(run_bytes, kRowCount * kValueBytes) << "the deleted rows were freed: remove known issue 139";
-  // The live rows would fit twice.
-  EXPECT_LT(run_bytes - kRowCount * kValueBytes, node_.file_system.available_bytes / 2);
+TEST_F(GarbageCollectionTest, APurgeYieldsToADueMergeAndThenResumes) {
+  for (int pass = 0; pass < 2; ++pass) {
+    for (const char* partition : {"a", "b", "c"}) {
+      for (int index = 0; index < kRowCount; index += pass + 1)
+        node_.put_bytes(partition, std::to_string(index), make_random_bytes(kValueBytes, ++write_count_));
+    }
+    node_.save_checkpoint(++checkpoint_index_);
+  }
+  const auto count_runs = [&] { return node_.read_manifest().runs[kItemFamily].size(); };
+  // The merge of these runs is due, but has no space until the purge is writing its first table.
+  node_.file_system.available_bytes = 0;
+  for (size_t index = 0; index < get_tiering_rule(kItemFamily, /*jitter=*/0).min_run_count; ++index) {
+    node_.put_bytes("small", "item", make_random_bytes(60'000, index));
+    node_.save_checkpoint(++checkpoint_index_);
+  }
+  const uint64_t digest = node_.compute_digest();
+  restart_node(std::chrono::hours(1));
+  const size_t file_count = list_files(node_.get_store_directory(), ".sst").size();
+  node_.file_system.set_blocked_suffix(".sst");
+  node_.file_system.available_bytes = 100'000;
+  node_.storage->set_disk_space_low(true);
+  node_.get_store().set_serving(true);
+  run_worker_until([&] { return list_files(node_.get_store_directory(), ".sst").size() > file_count; });
+  node_.storage->set_disk_space_low(false);
+  node_.file_system.available_bytes = kRowCount * kValueBytes;
+  node_.save_checkpoint(++checkpoint_index_);
+  node_.file_system.take_synced_paths();
+  node_.file_system.set_blocked_suffix(std::nullopt);
+  run_worker_until([&] { return !node_.storage->is_writing_tables(); });
+  ASSERT_EQ(count_runs(), 3U);
+  std::vector<std::string> tables = node_.file_system.take_synced_paths();
+  std::erase_if(tables, [](const std::string& path) { return !path.ends_with(".sst"); });
+  const uint64_t merged_file_id = node_.read_manifest().runs[kItemFamily][0].at(0).file_id;
+  EXPECT_NE(Path(tables.back()).filename(), get_table_path("", merged_file_id));
+  wait_for_table_bytes(3.1 * kLiveBytes);
+  EXPECT_EQ(node_.compute_digest(), digest);
 }
 
 TEST(FullCompactionPolicyTest, ABusyStoreToleratesMoreGarbageThanAnIdleOne) {

@@ -18,6 +18,7 @@ StoreContext::StoreContext(FileSystem& file_system, StopSignal& stop_signal, Mem
       unlimited_scan_pool({"store-scan-max", budget.scan_thread_count / 2, 5}, stop_signal),
       flush_pool({"store-flush", 4, 2}, stop_signal),
       compaction_pool({"store-compact", kCompactionThreadCount, 5}, stop_signal),
+      purge_pool({"store-purge", 1, 5}, stop_signal),
       digest_pool({"store-digest", 2, 10}, stop_signal),
       page_pool({"store-page", kPageThreadCount, 5}, stop_signal),
       maintenance_pool({"store-maintain", 4, 5}, stop_signal),
@@ -40,7 +41,7 @@ void StoreContext::stop_threads() {
   completed_reads.stop_waiting();
   for (ThreadPool* pool :
        {&read_pool, &scan_pool, &long_scan_pool, &unlimited_scan_pool, &flush_pool, &compaction_pool,
-        &digest_pool, &page_pool, &maintenance_pool, &removal_pool, &retry_pool})
+        &purge_pool, &digest_pool, &page_pool, &maintenance_pool, &removal_pool, &retry_pool})
     pool->stop_threads();
 }
 

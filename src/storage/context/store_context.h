@@ -28,6 +28,7 @@ struct StoreCounters {
   std::atomic<uint64_t> compaction_count = 0;
   std::atomic<uint64_t> flushed_bytes = 0;
   std::atomic<uint64_t> compacted_bytes = 0;
+  std::atomic<uint64_t> purged_table_count = 0;
   std::atomic<uint64_t> background_read_count = 0;
   std::atomic<uint64_t> scan_count = 0;
   std::atomic<uint64_t> snapshot_sent_bytes = 0;
@@ -110,6 +111,8 @@ struct StoreContext {
   // Checkpoints and received snapshots.
   ThreadPool flush_pool;
   ThreadPool compaction_pool;
+  // A purge reads a whole family, so it must not occupy the threads that bound the number of runs.
+  ThreadPool purge_pool;
   ThreadPool digest_pool;
   // Visits of all items at a pinned clock.
   ThreadPool page_pool;

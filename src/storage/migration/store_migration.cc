@@ -7,6 +7,7 @@
 
 #include "storage/io/checksum.h"
 #include "storage/migration/conversions.h"
+#include "storage/store/garbage_tracking.h"
 #include "storage/store/version_set.h"
 
 namespace tideline {

@@ -58,11 +58,14 @@ RunWindow pick_compaction(std::span<const RunSummary> runs, const TieringRule& r
   return window;
 }
 
-bool is_full_compaction_due(const GarbageSummary& summary) {
+bool are_scans_slowed_by_tombstones(const GarbageSummary& summary) {
   // Passing a tombstone takes several times as long as compacting a byte.
-  if (summary.total_bytes > 0 &&
-      summary.skipped_tombstone_count > summary.total_bytes + kMinSkippedTombstoneCount)
-    return true;
+  return summary.total_bytes > 0 &&
+         summary.skipped_tombstone_count > summary.total_bytes + kMinSkippedTombstoneCount;
+}
+
+bool is_full_compaction_due(const GarbageSummary& summary) {
+  if (are_scans_slowed_by_tombstones(summary)) return true;
   // Only a compaction gives small runs a sample.
   const uint64_t garbage_bytes = summary.garbage_bytes + (summary.is_idle ? summary.unsampled_bytes : 0);
   const uint64_t live_bytes = summary.total_bytes - garbage_bytes;

@@ -59,6 +59,8 @@ struct GarbageSummary {
   bool is_disk_low = false;
 };
 
+// Returns true if scans have spent more time on tombstones than a merge of all runs would take.
+bool are_scans_slowed_by_tombstones(const GarbageSummary& summary);
 // Returns true if merging all runs of a family is worth its cost, which is then proportional to the space
 // that it frees, or to the work that scans have already wasted.
 bool is_full_compaction_due(const GarbageSummary& summary);

@@ -3,44 +3,10 @@
 #pragma once
 
 #include <algorithm>
-#include <chrono>
-#include <map>
 
 #include "storage/context/store_context.h"
-#include "storage/store/compaction_policy.h"
 
 namespace tideline {
-
-// What a compaction that ran out of space has shown about its output, so that it is not repeated in vain.
-struct OutputBound {
-  // Returns a lower bound of the output of a compaction of `byte_count` bytes. More input may contain
-  // deletes, so for that the bound only limits the rate of attempts.
-  uint64_t get_min_output_bytes(uint64_t byte_count, std::chrono::steady_clock::time_point now) const {
-    return byte_count == input_bytes || (byte_count > input_bytes && now < expiry) ? output_bytes : 0;
-  }
-
-  uint64_t input_bytes = 0;
-  uint64_t output_bytes = 0;
-  std::chrono::steady_clock::time_point expiry;
-};
-
-// The OutputBounds of one family. Several of its windows can be due at once, so each keeps its own bound.
-class OutputBounds {
- public:
-  void set_bound(const RunWindow& window, const OutputBound& bound) {
-    bounds_by_window_[{window.first_index, window.run_count}] = bound;
-  }
-  // A new run shifts the indexes of the others, so this considers the bounds of all windows.
-  uint64_t get_min_output_bytes(uint64_t byte_count, std::chrono::steady_clock::time_point now) const {
-    uint64_t output_bytes = 0;
-    for (const auto& [window, bound] : bounds_by_window_)
-      output_bytes = std::max(output_bytes, bound.get_min_output_bytes(byte_count, now));
-    return output_bytes;
-  }
-
- private:
-  std::map<std::pair<size_t, size_t>, OutputBound> bounds_by_window_;
-};
 
 class CompactionSpace {
  public:

@@ -41,6 +41,15 @@ void Run::append_table(std::shared_ptr<Table> table, std::shared_ptr<const Bloom
   last_prefix = load_key_prefix(get_last_key());
 }
 
+Run Run::replace_table(const Table& table, std::span<const RunTable> replacements) const {
+  Run run{.sample = sample};
+  for (const RunTable& entry : tables) {
+    for (const RunTable& new_entry : entry.table.get() == &table ? replacements : std::span(&entry, 1))
+      run.append_table(new_entry.table, new_entry.filter);
+  }
+  return run;
+}
+
 uint64_t Run::get_size() const {
   uint64_t size = 0;
   for (const RunTable& entry : tables) size += entry.table->get_info().size;

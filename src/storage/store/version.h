@@ -39,6 +39,9 @@ struct Run {
   std::shared_ptr<const RunSample> sample = std::make_shared<const RunSample>();
 
   void append_table(std::shared_ptr<Table> table, std::shared_ptr<const BloomFilter> filter = nullptr);
+  // Returns a copy in which `replacements`, which lie within its key range, stand for `table`. It may be
+  // empty.
+  Run replace_table(const Table& table, std::span<const RunTable> replacements) const;
   std::string_view get_first_key() const { return tables.front().table->get_info().first_key; }
   std::string_view get_last_key() const { return tables.back().table->get_info().last_key; }
   uint64_t get_size() const;

@@ -6,15 +6,11 @@
 #include <set>
 
 #include "storage/buffer/buffer_cursors.h"
-#include "storage/io/checksum.h"
-#include "storage/store/pinned_rows.h"
-#include "storage/table/table_writer.h"
+#include "storage/store/run_builder.h"
 
 namespace tideline {
 namespace {
 
-// Writes wait while a compaction of this many runs is due.
-constexpr size_t kBackloggedRunCount = 128;
 constexpr uint64_t kRequestFilterWeight = 32;
 // Runs of requests are concatenated only from this fraction of the memory budget, which a flush under load
 // exceeds. Smaller ones are merged first, so that a store does not collect tiny files.
@@ -22,10 +18,8 @@ constexpr size_t kBudgetPerConcatenatedByte = 8192;
 // Metadata has the open records of a shard, which can be as large as their transactions. It is needed only to
 // rewrite or send the manifest, so a larger one is read from the file then.
 constexpr size_t kMaxCachedMetadataBytes = size_t{256} << 10;
-// A compaction measures the free space after merging rows of this size.
-constexpr size_t kSpaceCheckIntervalBytes = size_t{1} << 20;
-// A compaction that ran out of space waits this many times its duration before it tries with further runs.
-constexpr int kRetryDelayFactor = 10;
+// An unchanged store looks for a periodic purge this often.
+constexpr std::chrono::hours kRefreshInterval(1);
 
 Version make_version(const Manifest& manifest,
                      absl::FunctionRef<std::shared_ptr<Table>(const TableInfo&)> get_table) {
@@ -67,6 +61,10 @@ void concatenate_disjoint_runs(std::vector<Run>& runs, uint64_t min_run_bytes) {
     for (const RunTable& entry : source->tables) destination->append_table(entry.table, entry.filter);
     runs.erase(source);
   }
+}
+
+CompactionPlanner make_planner(Family family, size_t jitter) {
+  return {family, jitter, std::chrono::steady_clock::now()};
 }
 
 std::string get_manifest_role(const Path& directory) {
@@ -130,54 +128,15 @@ void remove_unreferenced_files(const Path& directory, const Manifest& manifest) 
   remove_path((directory / kManifestName).concat(".tmp"));
 }
 
-// Writes one new run, and samples it unless it holds requests.
-class VersionSet::RunBuilder {
- public:
-  // `older_runs` are those of `family`, and must outlive the builder.
-  RunBuilder(VersionSet& versions, Family family, std::span<const Run> older_runs, CompactionPacer* pacer)
-      : versions_(versions),
-        writer_(versions.context_, versions.directory_,
-                {family, versions.read_mode_ != StoreReadMode::kNone, pacer}) {
-    if (family != kRequestFamily) sampler_.emplace(older_runs, generate_unique_id());
-  }
-
-  void add_row(const RowCursor& row) {
-    if (!sampler_ || sampler_->accept_row(row.get_key(), row.get_value()))
-      writer_.add_row(row.get_key(), row.get_value());
-  }
-
-  RunWriter& get_writer() { return writer_; }
-
-  // The run has no tables if there are no rows.
-  const Run& finish_run() {
-    for (const TableInfo& info : writer_.finish_run())
-      run_.append_table(std::make_shared<Table>(versions_.context_, versions_.directory_, info));
-    if (sampler_) run_.sample = std::make_shared<const RunSample>(sampler_->make_sample());
-    return run_;
-  }
-
-  // Makes the finished run the newest of `runs`.
-  void prepend_run(std::vector<Run>& runs) const {
-    if (run_.tables.empty()) return;
-    if (sampler_) {
-      for (Run& older_run : runs) sampler_->update_sample(older_run, run_);
-    }
-    runs.insert(runs.begin(), run_);
-  }
-
- private:
-  VersionSet& versions_;
-  RunWriter writer_;
-  std::optional<RunSampler> sampler_;
-  Run run_;
-};
-
 VersionSet::VersionSet(StoreContext& context, Path directory, size_t jitter,
                        std::function<void(const Version&)> on_published)
     : context_(context),
       directory_(std::move(directory)),
-      jitter_(jitter),
-      on_published_(std::move(on_published)) {
+      on_published_(std::move(on_published)),
+      next_refresh_time_(std::chrono::steady_clock::now() + kRefreshInterval),
+      families_{{{make_planner(kItemFamily, jitter)},
+                 {make_planner(kRequestFamily, jitter)},
+                 {make_planner(kStampedFamily, jitter)}}} {
   const Path manifest_path = directory_ / kManifestName;
   Manifest manifest;
   if (const std::optional<std::string> bytes = read_manifest_file(context_, directory_)) {
@@ -207,9 +166,13 @@ std::shared_ptr<const Version> VersionSet::get_version() const {
 
 bool VersionSet::record_usage(bool is_idle, uint64_t skipped_tombstone_count) {
   is_idle_ = is_idle;
-  bool is_due = has_deferred_compaction_.exchange(false);
+  bool is_due = has_deferred_compaction_.exchange(false) || context_.is_disk_space_low;
+  if (const auto now = std::chrono::steady_clock::now(); now >= next_refresh_time_) {
+    next_refresh_time_ = now + kRefreshInterval;
+    is_due = true;
+  }
   for (const Family family : {kItemFamily, kStampedFamily}) {
-    skipped_tombstone_counts_[family] += skipped_tombstone_count;
+    families_[family].skipped_tombstone_count += skipped_tombstone_count;
     is_due |= is_full_compaction_due(summarize_garbage(*get_version(), family));
   }
   return is_due;
@@ -228,7 +191,8 @@ void VersionSet::flush_buffer(const WriteBuffer& buffer, std::shared_ptr<const C
   const std::shared_ptr<const Version> older_version = get_version();
   std::array<std::optional<RunBuilder>, kFamilyCount> builders;
   for (const Family family : kFamilies)
-    builders[family].emplace(*this, family, older_version->runs[family], /*pacer=*/nullptr);
+    builders[family].emplace(context_, directory_, get_write_options(family, /*pacer=*/nullptr),
+                             older_version->runs[family]);
   for (const Tree tree : kTrees) {
     for (const auto rows = make_sorted_cursor(buffer.get_extents(tree), sort_memory); rows->advance_row();)
       builders[get_family(tree, rows->get_key())]->add_row(*rows);
@@ -242,7 +206,12 @@ void VersionSet::flush_buffer(const WriteBuffer& buffer, std::shared_ptr<const C
   version.checkpoint = std::move(checkpoint);
   version.is_metadata_on_disk = false;
   ++version.flushed_buffer_count;
-  for (const Family family : kFamilies) builders[family]->prepend_run(version.runs[family]);
+  for (const Family family : kFamilies) {
+    const size_t run_count = version.runs[family].size();
+    builders[family]->prepend_run(version.runs[family]);
+    if (version.runs[family].size() > run_count)
+      families_[family].planner.get_purge_schedule().record_change();
+  }
   commit_version(std::move(version));
   ++context_.counters.checkpoint_count;
 }
@@ -252,6 +221,7 @@ void VersionSet::install_snapshot(const Manifest& manifest,
   const std::lock_guard lock(commit_mutex_);
   Version version = make_version(manifest, get_table);
   ++snapshot_count_;
+  for (FamilyState& state : families_) state.planner.get_purge_schedule().record_change();
   version.snapshot_index = manifest.index;
   version.flushed_buffer_count = get_version()->flushed_buffer_count;
   commit_version(std::move(version));
@@ -309,7 +279,7 @@ std::pair<std::shared_ptr<const Version>, std::string> VersionSet::read_manifest
 
 void VersionSet::commit_version(Version version) {
   // A running compaction finds its inputs by their positions.
-  if (!is_compacting_[kRequestFamily]) {
+  if (!families_[kRequestFamily].is_compacting) {
     concatenate_disjoint_runs(version.runs[kRequestFamily],
                               context_.budget.total / kBudgetPerConcatenatedByte);
   }
@@ -338,22 +308,7 @@ void VersionSet::commit_version(Version version) {
 void VersionSet::publish_version(Version version) {
   assign_filters(version);
   version.is_backlogged = false;
-  for (const Family family : kFamilies) {
-    // The compaction reserves its space again when it starts.
-    CompactionSpace space(context_, directory_, manifest_bytes_);
-    const RunWindow window = pick_window(version, family, space);
-    const auto overdue_count = static_cast<ptrdiff_t>(window.overdue_run_count);
-    context_.compaction_pacer.add_overdue_runs(overdue_count -
-                                               std::exchange(overdue_run_counts_[family], overdue_count));
-    version.is_backlogged |= window.overdue_run_count > 0 && window.run_count >= kBackloggedRunCount;
-    if (space.is_reserved() && !std::exchange(is_compacting_[family], true)) {
-      ++context_.counters.unfinished_table_job_count;
-      context_.compaction_pool.post_task([this, family] {
-        compact_family(family);
-        --context_.counters.unfinished_table_job_count;
-      });
-    }
-  }
+  for (const Family family : kFamilies) schedule_compaction(version, family);
   auto exchanged_version = std::make_shared<const Version>(std::move(version));
   {
     const std::lock_guard lock(version_mutex_);
@@ -389,141 +344,6 @@ void VersionSet::assign_filters(Version& version) const {
     available_bytes -= size;
     if (!entry->filter) entry->filter = entry->table->read_filter();
   }
-}
-
-RunWindow VersionSet::pick_window(const Version& version, Family family, CompactionSpace& space) {
-  std::vector<RunSummary> summaries;
-  for (const Run& run : version.runs[family]) {
-    summaries.push_back({run.get_size(), run.get_first_key(), run.get_last_key()});
-  }
-  RunWindow window = pick_compaction(summaries, get_tiering_rule(family, jitter_));
-  if (window.run_count == 0 && family == kStampedFamily && read_mode_ != StoreReadMode::kNone) {
-    window = pick_compaction(summaries, get_serving_stamped_rule(jitter_));
-    // A new leader has many such runs, and must not merge them at full speed.
-    window.overdue_run_count = 0;
-  }
-  SpaceLedger::Result result = SpaceLedger::Result::kGranted;
-  const auto reserve_output = [&](const RunWindow& inputs, std::optional<uint64_t> output_bytes = {}) {
-    const uint64_t input_bytes = get_input_bytes(summaries, inputs);
-    result = space.try_reserve_output(
-        std::max(output_bytes.value_or(input_bytes),
-                 output_bounds_[family].get_min_output_bytes(input_bytes, std::chrono::steady_clock::now())));
-    if (!space.is_reserved()) has_deferred_compaction_ = true;
-    return space.is_reserved();
-  };
-  if (window.run_count > 0 && reserve_output(window)) return window;
-  const bool waits_for_others = result == SpaceLedger::Result::kWaitForOthers;
-  if (family != kRequestFamily) {
-    const GarbageSummary garbage = summarize_garbage(version, family);
-    const uint64_t live_bytes = garbage.total_bytes - garbage.garbage_bytes;
-    // A quarter of the input is about three standard errors of a sample of 32 rows.
-    const uint64_t error_bytes = std::min({live_bytes, garbage.garbage_bytes, garbage.total_bytes / 4});
-    const RunWindow all_runs{0, summaries.size()};
-    // An attempt that may run out of space is better than none.
-    if (is_full_compaction_due(garbage) &&
-        (reserve_output(all_runs, live_bytes + error_bytes) ||
-         (result == SpaceLedger::Result::kNoSpace && reserve_output(all_runs, live_bytes))))
-      return all_runs;
-  }
-  if (waits_for_others) return window;
-  // A part of the window may fit. It is not overdue, because a backlog would block the deletes that free
-  // space.
-  for (size_t run_count = window.run_count / 2; run_count >= 2; run_count /= 2) {
-    const RunWindow part{window.first_index, run_count};
-    if (reserve_output(part)) return part;
-  }
-  return {};
-}
-
-GarbageSummary VersionSet::summarize_garbage(const Version& version, Family family) const {
-  GarbageSummary summary{.skipped_tombstone_count = skipped_tombstone_counts_[family],
-                         .is_idle = is_idle_,
-                         .is_disk_low = context_.is_disk_space_low};
-  for (const Run& run : version.runs[family]) {
-    const uint64_t size = run.get_size();
-    const uint64_t row_count = run.sample->row_count;
-    summary.total_bytes += size;
-    if (row_count == 0) {
-      summary.unsampled_bytes += size;
-    } else {
-      summary.garbage_bytes += size * (row_count - run.sample->live_keys.size()) / row_count;
-    }
-  }
-  return summary;
-}
-
-std::optional<Run> VersionSet::merge_runs(Family family, std::span<const Run> inputs,
-                                          std::span<const Run> older_runs, CompactionSpace& space) {
-  CursorList cursors;
-  for (const Run& run : inputs) cursors.push_back(run.make_sequential_cursor(kAllKeys));
-  RunBuilder builder(*this, family, older_runs, &context_.compaction_pacer);
-  size_t unchecked_bytes = 0;
-  for (MergeCursor rows(std::move(cursors), /*is_reverse=*/false); rows.advance_row();) {
-    builder.add_row(rows);
-    unchecked_bytes += rows.get_key().size() + rows.get_value().size();
-    if (unchecked_bytes < kSpaceCheckIntervalBytes) continue;
-    unchecked_bytes = 0;
-    if (!space.renew_reservation(builder.get_writer().get_written_bytes())) {
-      builder.get_writer().discard_run();
-      return std::nullopt;
-    }
-  }
-  return builder.finish_run();
-}
-
-void VersionSet::compact_family(Family family) {
-  std::unique_lock lock(commit_mutex_);
-  std::vector<Run> initial_runs = get_version()->runs[family];
-  CompactionSpace space(context_, directory_, manifest_bytes_);
-  RunWindow window = pick_window(*get_version(), family, space);
-  if (!space.is_reserved()) window = {};
-  const uint64_t initial_snapshot_count = snapshot_count_;
-  lock.unlock();
-  const auto inputs = std::span(initial_runs).subspan(window.first_index, window.run_count);
-  const auto older_runs = std::span(initial_runs).subspan(window.first_index + window.run_count);
-  const auto start_time = std::chrono::steady_clock::now();
-  std::optional<Run> merged_run = merge_runs(family, inputs, older_runs, space);
-  space.release_reservation();
-  if (!merged_run) {
-    lock.lock();
-    is_compacting_[family] = false;
-    if (space.has_exceeded_estimate()) {
-      const auto now = std::chrono::steady_clock::now();
-      OutputBound bound{.output_bytes = space.get_written_bytes() + kSpaceCheckIntervalBytes,
-                        .expiry = now + kRetryDelayFactor * (now - start_time)};
-      for (const Run& run : inputs) bound.input_bytes += run.get_size();
-      output_bounds_[family].set_bound(window, bound);
-    }
-    return publish_version(*get_version());
-  }
-  Run& output = *merged_run;
-  context_.counters.compacted_bytes += output.get_size();
-
-  // Most reads for the sample precede the commit, so that they delay no checkpoint.
-  lock.lock();
-  std::vector<Run> checked_runs = get_version()->runs[family];
-  // Without a snapshot, runs have only been added at the front.
-  checked_runs.resize(snapshot_count_ == initial_snapshot_count
-                          ? checked_runs.size() - inputs.size() - older_runs.size()
-                          : 0);
-  lock.unlock();
-  update_sample_from_disk(output, checked_runs);
-
-  lock.lock();
-  is_compacting_[family] = false;
-  Version version = *get_version();
-  if (inputs.empty() || snapshot_count_ != initial_snapshot_count) {
-    for (const RunTable& entry : output.tables) entry.table->set_obsolete(true);
-    return publish_version(std::move(version));
-  }
-  std::vector<Run>& runs = version.runs[family];
-  const auto inputs_end = runs.end() - std::ssize(older_runs);
-  const auto position = runs.erase(inputs_end - std::ssize(inputs), inputs_end);
-  update_sample_from_disk(output, {runs.begin(), position - std::ssize(checked_runs)});
-  if (!output.tables.empty()) runs.insert(position, output);
-  if (inputs.size() == initial_runs.size()) skipped_tombstone_counts_[family] = 0;
-  commit_version(std::move(version));
-  ++context_.counters.compaction_count;
 }
 
 }  // namespace tideline

@@ -7,10 +7,11 @@
 #include <mutex>
 
 #include "storage/buffer/write_buffer.h"
-#include "storage/store/compaction_policy.h"
+#include "storage/store/compaction_planner.h"
 #include "storage/store/compaction_space.h"
-#include "storage/store/garbage_tracking.h"
+#include "storage/store/purge.h"
 #include "storage/store/version.h"
+#include "storage/table/table_writer.h"
 
 namespace tideline {
 
@@ -57,16 +58,34 @@ class VersionSet {
   void verify_files(absl::FunctionRef<void(size_t)> on_read) const;
 
  private:
-  class RunBuilder;
+  // The compactions of one family, of which one runs at a time. The fields that are not atomic need
+  // commit_mutex_.
+  struct FamilyState {
+    CompactionPlanner planner;
+    // A merge is queued or running, or a purge is running.
+    bool is_compacting = false;
+    bool is_purge_queued = false;
+    // A kTieringMerge is due, so a running purge yields.
+    std::atomic<bool> is_merge_due = false;
+    // As last reported to the pacer.
+    ptrdiff_t overdue_run_count = 0;
+    // A scan does not know the family of a tombstone, so each counts for both families of items.
+    std::atomic<uint64_t> skipped_tombstone_count = 0;
+  };
 
-  // Returns none, and leaves no file, if the rest of the output no longer fits on the volume.
-  std::optional<Run> merge_runs(Family family, std::span<const Run> inputs, std::span<const Run> older_runs,
-                                CompactionSpace& space);
-  // Needs commit_mutex_. The window may be merged only if `space` is then reserved. Otherwise it waits for
-  // the volume's other writers.
-  RunWindow pick_window(const Version& version, Family family, CompactionSpace& space);
+  // version_set_compaction.cc defines this group. The first two need commit_mutex_.
+  void schedule_compaction(Version& version, Family family);
+  CompactionPlan plan_compaction(const Version& version, Family family, CompactionSpace& space);
   GarbageSummary summarize_garbage(const Version& version, Family family) const;
-  void compact_family(Family family);
+  void merge_family(Family family);
+  void purge_family(Family family);
+  // Commits nothing if snapshot_count_ is no longer `snapshot_count`.
+  TableRewrite rewrite_table(Family family, uint64_t snapshot_count, const Table& table, RowCursor& live_rows,
+                             uint64_t estimated_bytes);
+
+  RunWriteOptions get_write_options(Family family, CompactionPacer* pacer) const {
+    return {family, read_mode_ != StoreReadMode::kNone, pacer};
+  }
   // These need commit_mutex_.
   void ensure_marker();
   absl::Cord encode_complete_manifest(const Version& version) const;
@@ -76,16 +95,13 @@ class VersionSet {
 
   StoreContext& context_;
   const Path directory_;
-  const size_t jitter_;
   const std::function<void(const Version&)> on_published_;
   std::atomic<StoreReadMode> read_mode_ = StoreReadMode::kNone;
   std::atomic<bool> is_idle_ = false;
-  std::atomic<bool> is_identifying_ = false;
-  std::atomic<bool> is_rewriting_ = false;
   // A compaction has lacked disk space since the last record_usage.
   std::atomic<bool> has_deferred_compaction_ = false;
-  // A scan does not know the family of a tombstone, so each counts for both families of items.
-  std::array<std::atomic<uint64_t>, kFamilyCount> skipped_tombstone_counts_{};
+  // Only record_usage uses it.
+  std::chrono::steady_clock::time_point next_refresh_time_;
   bool has_directory_ = false;
   // A commit writes the next manifest beside the current one, so a compaction leaves this much free.
   std::atomic<uint64_t> manifest_bytes_ = 0;
@@ -93,12 +109,9 @@ class VersionSet {
   // Held from reading the current Version until its successor is published.
   mutable std::mutex commit_mutex_;
   bool has_marker_ = false;
-  std::array<bool, kFamilyCount> is_compacting_{};
-  std::array<OutputBounds, kFamilyCount> output_bounds_{};
+  std::array<FamilyState, kFamilyCount> families_;
   // The number of installed snapshots. Each invalidates the running compactions.
-  uint64_t snapshot_count_ = 0;
-  // As last reported to the pacer.
-  std::array<ptrdiff_t, kFamilyCount> overdue_run_counts_{};
+  std::atomic<uint64_t> snapshot_count_ = 0;
   mutable std::mutex version_mutex_;
   std::shared_ptr<const Version> version_;
 };

@@ -16,6 +16,8 @@ namespace tideline {
 namespace {
 
 constexpr size_t kMaxTableRowBytes = size_t{256} << 20;
+// A purge needs free space for one table.
+constexpr size_t kMaxTableFileBytes = size_t{64} << 20;
 // A log sync may queue behind one such write.
 constexpr size_t kWriteBytes = size_t{128} << 10;
 // A new request id is tested against every run, so that family needs the lower false-positive rate.
@@ -154,9 +156,10 @@ class RunWriter::TableWriter {
 
   uint64_t get_file_id() const { return info_.file_id; }
   uint64_t get_size() const { return output_.get_size(); }
-  // Bounds the memory of the filter's hashes.
+  // Also bounds the memory of the filter's hashes.
   bool is_full() const {
-    return row_bytes_ >= std::min(kMaxTableRowBytes, context_.budget.total / 16) ||
+    return get_size() >= kMaxTableFileBytes ||
+           row_bytes_ >= std::min(kMaxTableRowBytes, context_.budget.total / 16) ||
            hashes_.size() >= context_.budget.total / 2048;
   }
 

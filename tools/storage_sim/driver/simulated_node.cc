@@ -176,6 +176,7 @@ void SimulatedNode::run_workers(Process& process, const std::vector<std::vector<
   while (!process.should_stop) {
     context_.scheduler.wait_for_wake(&process, context_.get_time() + milliseconds(50));
     read_statistics(process);
+    process.storage->set_disk_space_low(!cluster_.is_settling && context_.random.draw_chance(20));
     if (!cluster_.is_settling && context_.random.draw_chance(20)) save_record(process);
   }
   for (WorkerDriver& worker : process.workers) worker.request_stop();
@@ -196,6 +197,7 @@ void SimulatedNode::read_statistics(Process& process) {
   };
   context_.coverage.checkpoints += read_increase("store_checkpoints_total");
   context_.coverage.compactions += read_increase("store_compactions_total");
+  context_.coverage.purged_tables += read_increase("store_purged_tables_total");
   // A table that is being written or removed counts as leaked only until that ends.
   double table_bytes = get_statistic(*process.storage, "store_table_bytes");
   for (const auto& [path, inode] : list_tables())

@@ -28,6 +28,7 @@
   X(truncated_log_reads, "Log reads of epochs that the log no longer had")                         \
   X(checkpoints, "Completed checkpoints")                                                          \
   X(compactions, "Completed compactions")                                                          \
+  X(purged_tables, "Tables that purges rewrote or removed") \
   X(backlogs, "Iterations in which a backlogged store delayed an epoch")                           \
   X(snapshots, "Installed snapshots")                                                              \
   X(identical_tables, "Tables equal to another of their store when a snapshot was installed")      \
