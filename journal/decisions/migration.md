@@ -15,6 +15,7 @@ module shares those decoders. Whoever changes one must first copy it to `legacy/
 | Committing a table | A progress file beside the untouched old manifest | A manifest with old and new tables: the current encoder would need the fields that this change deletes. |
 | Converted keys change their order | Sort each table in memory, and append it to the first run that ends before it | An external sort of the family: it needs space for all request ids. |
 | Damage | Leave the store without a manifest, or the log with a gap, for the normal recovery | Repairing it here: a second copy of the rules about bounds and votes. |
+| Data with a valid checksum that does not convert | Stop with an error | Treating it as damage, as the first version did: a bug in a conversion would have discarded all three replicas at once. |
 | A shard's volume that is mounted only after the upgrade | Refuse every manifest of an earlier version | The `upgraded-empty` marker, which told that case from a restored backup. The backup now costs the operator one `mv`. |
 
 A migration removes the old local witness, because the new segments have other salts. It first compares that witness with the old log, and keeps a rollback in the vote states.

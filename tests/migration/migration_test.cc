@@ -251,6 +251,24 @@ TEST_P(MigrationTest, RefusesFormatVersionOne) {
   expect_refusal("identity has format version 1");
 }
 
+TEST_P(MigrationTest, RefusesAnIntactEpochThatItCannotConvert) {
+  const std::string payload = encode(legacy::EpochHeader{2}) + "\x7F truncated record";
+  append_record({.position = {log_end_.term, log_end_.index + 1}, .payload = payload});
+  expect_refusal("cannot convert epoch " + std::to_string(log_end_.index + 1) + " of shard 0");
+}
+
+TEST(VersionFourMigrationTest, RefusesAStoreThatWasNotMountedDuringThePreviousUpgrade) {
+  const ReleasedNode earlier_node(3);
+  ReleasedNode node(4);
+  swap_paths(node.get_store_directory(), earlier_node.get_store_directory());
+  const Path marker = node.get_directory() / "data/shard-0.upgraded-empty";
+  std::ofstream(marker).flush();
+  EXPECT_THAT(node.try_start().ToString(), HasSubstr("was not mounted during the upgrade"));
+  remove_path(marker);
+  ASSERT_EQ(node.try_start(), absl::OkStatus());
+  EXPECT_TRUE(node.is_rebuilt());
+}
+
 TEST_P(MigrationTest, ADamagedStoreIsLeftToItsPeers) {
   const std::vector<std::function<void()>> faults = {
       [&] { flip_byte(store_ / "manifest", 20); },

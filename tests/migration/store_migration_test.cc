@@ -2,6 +2,7 @@
 #include "storage/migration/store_migration.h"
 
 #include <fstream>
+#include <set>
 
 #include "model/answer.h"
 #include "storage/io/checksum.h"
@@ -43,6 +44,9 @@ class StoreMigrationTest : public ::testing::Test {
     RunWriter writer(context_, directory_, {kItemFamily});
     for (const std::string& item : items)
       writer.add_row(KeyEncoder().encode_key(make_key(partition_, item)), encode(value));
+    return finish_table(writer);
+  }
+  static legacy::TableInfo finish_table(RunWriter& writer) {
     const TableInfo table = writer.finish_run().at(0);
     return {table.file_id, table.size, table.checksum, table.filter_size, table.first_key, table.last_key};
   }
@@ -55,7 +59,7 @@ class StoreMigrationTest : public ::testing::Test {
     const std::string metadata =
         encode(record_format, std::vector<legacy::LogPosition>{{1, 1}}, encode(uint64_t{1}, uint64_t{0}));
     std::ofstream(directory_ / "manifest")
-        << wrap_in_envelope(encode(EpochIndex{1}, EpochIndex{0}, metadata, item_runs, Runs()), 2);
+        << wrap_in_envelope(encode(EpochIndex{1}, EpochIndex{0}, metadata, item_runs, request_runs_), 2);
     return {context_, {.owner = {context_.file_owner.identity, true}}, node_.topology, 0, directory_};
   }
   void migrate_store(const Runs& item_runs) {
@@ -73,6 +77,7 @@ class StoreMigrationTest : public ::testing::Test {
   TestNode node_;
   const Path directory_ = node_.get_store_directory();
   std::string partition_ = "p";
+  Runs request_runs_;
   StopSignal stop_signal_{[](const StorageError& error) { ADD_FAILURE() << error.what(); }};
   StoreContext context_{node_.file_system, stop_signal_, MemoryBudget(size_t{64} << 20)};
 };
@@ -97,6 +102,30 @@ TEST_F(StoreMigrationTest, SplitsTablesByFamilyAndKeepsTheirTombstones) {
   EXPECT_EQ(node_.scan_rows({partition_, "", "", false, SIZE_MAX, SIZE_MAX}),
             encode(Entry{items[0], Value::make_bytes("new")}, Entry{items[4], old_value},
                    Entry{items[5], old_value}));
+}
+
+// The keys of shadow rows lose their suffix, and so move in between the keys of earlier tables.
+TEST_F(StoreMigrationTest, FindsRequestRowsWhoseKeysChangeTheirOrder) {
+  constexpr int kIdCount = 30;
+  const auto make_id = [](int index) { return fmt::format("id-{:02}", index); };
+  std::set<std::string> old_keys;
+  for (int index = 0; index < kIdCount; ++index)
+    old_keys.insert(encode(make_id(index) + (index % 2 == 0 ? "" : "\xFF\xFEshadow")) + partition_);
+  const std::string old_value = encode(/*digest=*/0U, Verdict{.outcome = Outcome::kCommitted}, /*salt=*/7U);
+  std::vector<legacy::TableInfo>& run = request_runs_.emplace_back();
+  for (auto key = old_keys.begin(); key != old_keys.end();) {
+    RunWriter writer(context_, directory_, {kRequestFamily});
+    for (int count = 0; count < kIdCount / 5; ++count)
+      writer.add_row(*key++, encode(Value::make_bytes(old_value)));
+    run.push_back(finish_table(writer));
+  }
+  migrate_store({});
+  EXPECT_EQ(node_.read_manifest().runs[kRequestFamily].size(), 3U);
+  node_.reopen();
+  for (int index = 0; index < kIdCount; ++index) {
+    const RowKind kind = index % 2 == 0 ? RowKind::kRequest : RowKind::kShadowRequest;
+    EXPECT_NE(node_.read_row(make_key(partition_, make_id(index), kind)), encode(Value{})) << index;
+  }
 }
 
 TEST_F(StoreMigrationTest, RemovesEachTableBeforeItRewritesTheNext) {

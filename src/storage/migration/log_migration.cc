@@ -5,6 +5,7 @@
 #include "storage/log/log_index.h"
 #include "storage/log/segment_writer.h"
 #include "storage/migration/conversions.h"
+#include "storage/migration/unconvertible_data.h"
 
 namespace tideline {
 namespace {
@@ -88,6 +89,7 @@ std::deque<Epoch> convert_epochs(std::deque<legacy::Epoch> epochs, const legacy:
                                  const Topology& topology, ShardId shard) {
   const auto checkpoint = legacy::decode_checkpoint_metadata(manifest.metadata);
   EpochDecoder unpacker;
+  bool continues_checkpoint = false;
   const auto convert_epoch = [&](const legacy::Epoch& epoch) -> std::optional<std::string> {
     Decoder decoder(epoch.payload);
     legacy::EpochHeader header;
@@ -95,6 +97,7 @@ std::deque<Epoch> convert_epochs(std::deque<legacy::Epoch> epochs, const legacy:
     // An epoch with another previous term is from the history that a snapshot has replaced.
     const bool follows_checkpoint = checkpoint && epoch.position.index == manifest.index + 1 &&
                                     header.previous_term == checkpoint->term_ends.back().term;
+    continues_checkpoint |= follows_checkpoint;
     if (follows_checkpoint && !unpacker.decode_state(checkpoint->unpacking_state)) return std::nullopt;
     const std::optional<std::string_view> records =
         unpacker.decode_body(decoder.get_remainder(), header.expanded_size, header.packing_number);
@@ -106,6 +109,8 @@ std::deque<Epoch> convert_epochs(std::deque<legacy::Epoch> epochs, const legacy:
     const auto [term, index] = epochs.front().position;
     if (std::optional<std::string> payload = convert_epoch(epochs.front())) {
       converted.push_back({index, term, std::make_shared<const std::string>(std::move(*payload))});
+    } else if (continues_checkpoint) {
+      throw_unconvertible_data(fmt::format("epoch {} of shard {}", index, shard));
     } else {
       converted.clear();
       unpacker = {};

@@ -13,7 +13,8 @@ namespace tideline {
 
 // Returns the longest suffix of `epochs` that can be unpacked, from the checkpoint of `manifest` or from an
 // epoch that restarts the packing. `manifest` is empty if the store has no intact checkpoint. The results are
-// not packed, so each depends only on its own records.
+// not packed, so each depends only on its own records. Throws StorageError if an epoch that continues the
+// checkpoint is malformed.
 std::deque<Epoch> convert_epochs(std::deque<legacy::Epoch> epochs, const legacy::Manifest& manifest,
                                  const Topology& topology, ShardId shard);
 

@@ -7,6 +7,7 @@
 
 #include "storage/io/checksum.h"
 #include "storage/migration/conversions.h"
+#include "storage/migration/unconvertible_data.h"
 #include "storage/store/garbage_tracking.h"
 #include "storage/store/version_set.h"
 
@@ -76,6 +77,9 @@ StoreMigration::StoreMigration(StoreContext& context, const MigrationState& stat
              envelope && envelope->version > legacy::kNewestVersion) {
     // NodeStorage checks its owner and its start id.
     status_ = Status::kConverted;
+  } else if (envelope && envelope->version < legacy::kOwnerVersion && !state.owner.accepts_unowned_files &&
+             path_exists(Path(directory_).concat(".upgraded-empty"))) {
+    throw_misplaced_file(path, "is on a volume that was not mounted during the upgrade to format version 4");
   } else {
     try {
       read_old_manifest(state);
@@ -98,6 +102,11 @@ void StoreMigration::read_old_manifest(const MigrationState& state) {
   if (state.old_start_id != 0 && std::ranges::count(file->start_ids, state.old_start_id) == 0)
     throw_corruption(path, "{} lacks the start id {} of the log", state.old_start_id);
   check_record_format(manifest->metadata, path);
+  const auto old_metadata = legacy::decode_checkpoint_metadata(manifest->metadata);
+  std::optional<std::string> metadata =
+      old_metadata ? convert_checkpoint(*old_metadata, topology_, shard_) : std::nullopt;
+  if (!metadata) throw_unconvertible_data("the checkpoint in " + path.string());
+  converted_metadata_ = std::move(*metadata);
   old_manifest_ = std::move(*manifest);
 }
 
@@ -213,13 +222,10 @@ Manifest StoreMigration::make_manifest() const {
 
 void StoreMigration::write_manifest() const {
   Manifest manifest = make_manifest();
-  const auto old_metadata = legacy::decode_checkpoint_metadata(old_manifest_.metadata);
-  const std::optional<std::string> metadata =
-      old_metadata ? convert_checkpoint(*old_metadata, topology_, shard_) : std::nullopt;
-  if (!metadata) throw_corruption((directory_ / kManifestName), "{} has a malformed checkpoint");
   for (const Family family : {kItemFamily, kStampedFamily})
     add_missing_samples(context_, directory_, family, manifest);
-  write_manifest_file(context_, directory_, encode_manifest(manifest, make_cord_reference(*metadata)));
+  write_manifest_file(context_, directory_,
+                      encode_manifest(manifest, make_cord_reference(converted_metadata_)));
 }
 
 void StoreMigration::mark_damaged(std::string_view cause) {

@@ -62,6 +62,7 @@ class StoreMigration {
   const Path directory_;
   Status status_ = Status::kOld;
   legacy::Manifest old_manifest_;
+  std::string converted_metadata_;
   // The keys are the file ids of rewritten tables.
   std::map<uint64_t, TablesByFamily> replacements_;
 };

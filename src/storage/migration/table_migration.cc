@@ -1,6 +1,7 @@
 #include "storage/migration/table_migration.h"
 
 #include "storage/migration/conversions.h"
+#include "storage/migration/unconvertible_data.h"
 #include "storage/table/table_writer.h"
 
 namespace tideline {
@@ -71,7 +72,7 @@ TablesByFamily rewrite_table(StoreContext& context, const Path& directory, const
                             if (tree == kItemTree) {
                               writers[get_family(tree, key)]->add_row(key, value);
                             } else if (!convert_request_row(key, value, add_request)) {
-                              throw_corruption(path, "{} has a malformed request row");
+                              throw_unconvertible_data("a row of " + path.string());
                             }
                           });
   requests.write_rows(*writers[kRequestFamily]);

@@ -5,6 +5,7 @@
 #include "storage/io/direct_reader.h"
 #include "storage/io/storage_error.h"
 #include "storage/migration/legacy/row_delta.h"
+#include "storage/migration/unconvertible_data.h"
 #include "storage/table/column_page.h"
 
 namespace tideline::legacy {
@@ -65,7 +66,7 @@ class TableParser {
 
  private:
   void check_format(bool is_valid) const {
-    if (!is_valid) throw_corruption(path_, "{} is malformed");
+    if (!is_valid) throw_unconvertible_data(path_.string());
   }
 
   // The footer ends with the root's size and the magic number. In version 4, the table id precedes them.
