@@ -41,6 +41,9 @@ node that still sends version 5 and supports 6 would connect to one that support
 triples enter the key derivation. The newest common version is recorded for the link, for a later change of the transport's
 reports or of the session frames, which are never relayed.
 
+A node of 0.3.0 that was started among four of 0.2.0 got no link. They logged "protocol version is 5, expected 4", and `status`
+named both releases. The new node logged no refusal in 4 s, presumably because the others kept their old sessions and sent no hello.
+
 ## What remains for `finalize-upgrade`
 
 - `ServerOptions::versions.active` is the oldest supported version at every start. It must come from the stored topology.

@@ -9,12 +9,11 @@
 #include <map>
 
 #include "admin/node_versions.h"
+#include "protocol/timeouts.h"
 
 namespace tideline {
 namespace {
 
-// Several times the longest round trip between two regions.
-constexpr Duration kStallThreshold = std::chrono::seconds(1);
 // At least two seconds of a shard's work at the default epoch interval.
 constexpr EpochIndex kMaxFollowerLagEpochs = 2000;
 constexpr std::chrono::days kCertificateWarningPeriod{30};
@@ -133,7 +132,7 @@ const v1::ReplicaStatus& ShardReport::get_leader_status() const {
 }
 
 bool ShardReport::is_blocking() const {
-  return leader.empty() || get_leader_status().is_lagging() || stalled_for > kStallThreshold;
+  return leader.empty() || get_leader_status().is_lagging() || stalled_for > Timeouts::kShardStall;
 }
 
 bool ShardReport::is_behind(const v1::ReplicaStatus& replica) const {

@@ -80,7 +80,7 @@ void add_down_command(CLI::App& cluster) {
   auto directory = std::make_shared<std::string>();
   CLI::App& command = *cluster.add_subcommand("down", "Stop the cluster and keep its data");
   add_directory_option(command, *directory);
-  const CLI::Option* force = command.add_flag("--force")->description("Send SIGKILL instead of SIGTERM");
+  const CLI::Option* force = command.add_flag("--force")->description("Send SIGKILL instead of SIGINT");
   command.callback([=] {
     LocalCluster::stop_directory(*directory, force->as<bool>() ? StopMode::kKill : StopMode::kPlanned);
   });
@@ -159,6 +159,18 @@ void add_link_faults(CLI::App& parent, const std::shared_ptr<FaultFlags>& flags)
   });
 }
 
+void add_client_faults(CLI::App& parent, const std::shared_ptr<FaultFlags>& flags) {
+  add_fault(
+      parent, flags, "cut-clients", "Cut the client connections of TARGET without closing them",
+      [](LocalCluster& cluster, const auto& nodes) { cluster.set_client_fault(nodes, {.is_cut = true}); });
+  CLI::App& delay = add_fault(parent, flags, "delay-clients", "Delay the client connections of TARGET",
+                              [=](LocalCluster& cluster, const auto& nodes) {
+                                cluster.set_client_fault(nodes, {.extra_delay = flags->delay});
+                              });
+  add_duration_option(delay, "--delay", flags->delay, "Delay in each direction");
+  delay.get_option("--delay")->required();
+}
+
 void add_fault_commands(CLI::App& cluster) {
   auto flags = std::make_shared<FaultFlags>();
   CLI::App& command = *cluster.add_subcommand("fault", "Inject a fault, or end one");
@@ -168,6 +180,7 @@ void add_fault_commands(CLI::App& cluster) {
   add_process_faults(command, flags);
   add_disk_faults(command, flags);
   add_link_faults(command, flags);
+  add_client_faults(command, flags);
 }
 
 }  // namespace

@@ -36,6 +36,9 @@ void add_local_cluster_options(CLI::App& command, LocalClusterOptions& options) 
   command.add_option("--leader-site", options.leader_site, "Site that leads all shards");
   command.add_flag_callback(
       "--tls", [&options] { options.use_tls = true; }, "Create certificates and use TLS");
+  command.add_flag_callback(
+      "--proxy-clients", [&options] { options.proxies_clients = true; },
+      "Route clients through the emulator, so that their connections can get faults");
   command.add_option("--workers", options.worker_threads, "Worker threads per node (default: by core count)");
   command.add_option("--frontends", options.frontend_threads,
                      "gRPC threads per node (default: by core count)");

@@ -49,7 +49,7 @@ ClusterConfig update_config(const ClusterDirectory& directory, const LocalCluste
   update_local_config(config, options);
   if (format_cluster_config(config) != format_cluster_config(existing) ||
       !can_stopped_processes_bind(directory, config)) {
-    stop_all_processes(directory, SIGTERM);
+    stop_all_processes(directory, SIGINT);
     assign_free_ports(config);
     directory.write_config(config);
   }

@@ -32,6 +32,14 @@ void EmulatorControl::set_faults(const std::vector<Link>& links, const LinkFault
   check_status(client_.set_rules(rules));
 }
 
+void EmulatorControl::set_client_fault(const std::string& node_name, const LinkFault& fault) const {
+  check_status(client_.set_rule({.name = "clients:" + node_name,
+                                 .to = node_name,
+                                 .delay = fault.extra_delay,
+                                 .is_blocked = fault.is_cut,
+                                 .is_for_clients = true}));
+}
+
 void EmulatorControl::remove_faults() const { check_status(client_.reset_rules()); }
 
 void EmulatorControl::drop_output_during(const std::vector<std::string>& node_names,

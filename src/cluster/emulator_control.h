@@ -20,6 +20,7 @@ class EmulatorControl {
   bool is_serving() const;
   // Replaces the faults of `links`, all at once.
   void set_faults(const std::vector<Link>& links, const LinkFault& fault) const;
+  void set_client_fault(const std::string& node_name, const LinkFault& fault) const;
   void remove_faults() const;
   // Drops what the nodes have in flight or send while `action` runs. Their link faults are unaffected.
   void drop_output_during(const std::vector<std::string>& node_names,

@@ -9,6 +9,7 @@
 #include "cluster/emulator_control.h"
 #include "cluster/file_corruption.h"
 #include "cluster/local_archivers.h"
+#include "cluster/local_config.h"
 #include "cluster/temporary_directory.h"
 #include "config/unknown_name.h"
 #include "storage/log/local_witness.h"
@@ -93,7 +94,7 @@ void LocalCluster::stop_directory(const fs::path& directory, StopMode mode) {
   cluster_directory.check_cluster_exists();
   const FileDescriptor lock = cluster_directory.acquire_lock();
   if (mode == StopMode::kPlanned) stop_archivers(cluster_directory);
-  stop_all_processes(cluster_directory, mode == StopMode::kKill ? SIGKILL : SIGTERM);
+  stop_all_processes(cluster_directory, mode == StopMode::kKill ? SIGKILL : SIGINT);
   remove_local_witnesses(read_cluster_config(cluster_directory.get_config_file()));
 }
 
@@ -153,7 +154,7 @@ void LocalCluster::kill_nodes(const NodeSet& nodes, InFlightData in_flight) {
 }
 
 void LocalCluster::stop_node(NodeId node) {
-  stop_processes(state_->directory, {state_->get_name(node)}, SIGTERM);
+  stop_processes(state_->directory, {state_->get_name(node)}, SIGINT);
 }
 
 void LocalCluster::start_node(NodeId node) {
@@ -223,6 +224,14 @@ void LocalCluster::isolate_nodes(const NodeSet& nodes) {
 }
 
 void LocalCluster::isolate_site(SiteId site) { isolate_nodes(get_config().get_site_nodes(site)); }
+
+void LocalCluster::set_client_fault(const NodeSet& nodes, const LinkFault& fault) {
+  if (!has_client_proxy(get_config()))
+    throw std::runtime_error(
+        "faults of client connections need a cluster that was created with --proxy-clients");
+  for (const NodeId node : nodes)
+    EmulatorControl(state_->directory).set_client_fault(state_->get_name(node), fault);
+}
 
 void LocalCluster::heal_links() { EmulatorControl(state_->directory).remove_faults(); }
 

@@ -30,6 +30,9 @@ struct LocalClusterOptions {
   std::optional<std::string> leader_site;
   // Creates certificates in ClusterConfig::tls_directory and uses them on all connections.
   std::optional<bool> use_tls;
+  // Routes client connections through the emulator, which set_client_fault needs. It costs CPU time and
+  // latency.
+  std::optional<bool> proxies_clients;
 
   // A change of these restarts all processes. Unset: the value in the existing directory, or else a default
   // that suits this machine.
@@ -102,7 +105,7 @@ class LocalCluster {
   void kill_node(NodeId node, InFlightData in_flight = InFlightData::kDeliver);
   // Sends SIGKILL to all of `nodes` before it waits for any.
   void kill_nodes(const NodeSet& nodes, InFlightData in_flight = InFlightData::kDeliver);
-  // A planned stop (SIGTERM): the node hands over its shards first.
+  // A planned stop (SIGINT): the node hands over its shards first, but does not wait for other replicas.
   void stop_node(NodeId node);
   // Does not wait until the node serves.
   void start_node(NodeId node);
@@ -126,7 +129,9 @@ class LocalCluster {
   // Cuts the links between `nodes` and all other nodes.
   void isolate_nodes(const NodeSet& nodes);
   void isolate_site(SiteId site);
-  // Removes all link faults.
+  // Replaces the fault of all client connections of `nodes`. Only is_cut and extra_delay apply.
+  void set_client_fault(const NodeSet& nodes, const LinkFault& fault);
+  // Removes all link faults, also those of clients.
   void heal_links();
 
  private:

@@ -14,6 +14,8 @@ constexpr uint64_t kGibibyte = 1 << 30;
 constexpr int kMaxNodesPerSite = 64;
 constexpr double kMaxRoundTripScale = 100;
 constexpr NodeResources kDedicatedNodeResources = {1, 1, kGibibyte, kGibibyte};
+// The proxy uses the node's own port on another loopback address.
+constexpr const char* kClientProxyHost = "127.0.0.2";
 
 template <typename T>
 void check_range(std::string_view name, const std::optional<T>& value, T min, T max) {
@@ -57,6 +59,7 @@ void check_layout_unchanged(const ClusterConfig& config, const LocalClusterOptio
                   static_cast<int>(regular_node_count / config.sites.size()));
   check_unchanged("the shard count", options.shard_count, config.shard_count);
   check_unchanged("the TLS setting", options.use_tls, !config.tls_directory.empty());
+  check_unchanged("the client proxy setting", options.proxies_clients, has_client_proxy(config));
   check_unchanged("the leader site", options.leader_site,
                   config.leader_site ? config.sites[*config.leader_site].name : "unset");
   if (options.isolated_shard && !config.shard_placements.contains(*options.isolated_shard)) {
@@ -87,7 +90,10 @@ ClusterConfig make_local_config(const std::filesystem::path& directory, const Lo
     }
   }
   if (options.isolated_shard) isolate_shard(config, *options.isolated_shard);
-  for (NodeConfig& node : config.nodes) node.data_directory = directory / "data" / node.name;
+  for (NodeConfig& node : config.nodes) {
+    node.data_directory = directory / "data" / node.name;
+    if (options.proxies_clients.value_or(false)) node.client.advertised.host = kClientProxyHost;
+  }
   update_local_config(config, options);
   return config;
 }
@@ -114,12 +120,20 @@ void update_local_config(ClusterConfig& config, const LocalClusterOptions& optio
   }
 }
 
+bool has_client_proxy(const ClusterConfig& config) {
+  const Endpoint& client = config.nodes[0].client;
+  return client.advertised.host == kClientProxyHost && client.listen.host == Address().host;
+}
+
 EmulatorOptions make_emulator_options(const ClusterConfig& config,
                                       const std::filesystem::path& control_socket) {
   EmulatorOptions options{.control_socket = control_socket};
   for (const NodeConfig& node : config.nodes) {
     options.nodes.push_back({node.name, config.sites[node.site].name, node.peer.listen.to_string(),
                              node.peer.advertised.to_string()});
+    if (!has_client_proxy(config)) continue;
+    options.nodes.back().client_listen_address = node.client.listen.to_string();
+    options.nodes.back().client_proxy_address = node.client.advertised.to_string();
   }
   for (SiteId from = 0; from < config.sites.size(); ++from) {
     for (SiteId to = from + 1; to < config.sites.size(); ++to) {

@@ -16,4 +16,7 @@ void update_local_config(ClusterConfig& config, const LocalClusterOptions& optio
 EmulatorOptions make_emulator_options(const ClusterConfig& config,
                                       const std::filesystem::path& control_socket);
 
+// See LocalClusterOptions::proxies_clients.
+bool has_client_proxy(const ClusterConfig& config);
+
 }  // namespace tideline

@@ -49,7 +49,8 @@ void set_port_block(NodeConfig& node, int first_port) {
   const auto make_address = [&](int offset) {
     return Address{.port = static_cast<uint16_t>(first_port + offset)};
   };
-  node.client = {make_address(0), make_address(0)};
+  node.client.listen = make_address(0);
+  node.client.advertised.port = node.client.listen.port;
   node.metrics = {make_address(1), make_address(1)};
   node.peer = {make_address(2), make_address(3)};
 }

@@ -1,2 +1,3 @@
 find_package(nlohmann_json REQUIRED GLOBAL)
-add_component(emulator tideline_net nlohmann_json::nlohmann_json)
+find_package(Boost REQUIRED GLOBAL)
+add_component(emulator tideline_net Boost::headers nlohmann_json::nlohmann_json)

@@ -5,6 +5,8 @@
 
 #include <algorithm>
 
+#include "base/descriptor_limit.h"
+#include "emulator/client_proxy.h"
 #include "emulator/control_socket.h"
 #include "emulator/forwarder.h"
 #include "emulator/json_format.h"
@@ -66,6 +68,10 @@ class UdpEmulator final : public Emulator {
     for (std::vector<Destination>& group : groups) {
       forwarders_.push_back(std::make_unique<Forwarder>(options_, listen_addresses, std::move(group)));
     }
+    raise_descriptor_limit();
+    auto client_proxy = ClientProxy::create_proxy(options_.nodes);
+    if (!client_proxy.ok()) return client_proxy.status();
+    client_proxy_ = *std::move(client_proxy);
     poller_.add_descriptor(control_socket_.get_descriptor());
     control_thread_ = std::jthread([this](const std::stop_token& stop) { run_control_loop(stop); });
     return absl::OkStatus();
@@ -123,6 +129,7 @@ class UdpEmulator final : public Emulator {
     rules_ = rules;
     rules.insert(rules.end(), options_.base_rules.begin(), options_.base_rules.end());
     for (const std::unique_ptr<Forwarder>& forwarder : forwarders_) forwarder->apply_rules(rules);
+    client_proxy_->apply_rules(rules);
     return absl::OkStatus();
   }
 
@@ -130,6 +137,7 @@ class UdpEmulator final : public Emulator {
   const FileDescriptor control_socket_;
   net::Poller poller_;
   std::vector<std::unique_ptr<Forwarder>> forwarders_;
+  std::unique_ptr<ClientProxy> client_proxy_;
   std::vector<LinkRule> rules_;
   std::jthread control_thread_;
 };

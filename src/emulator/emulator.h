@@ -1,4 +1,4 @@
-// The link emulator: a UDP proxy that delays, limits and drops datagrams. See docs/internals/network.md.
+// The link emulator: a UDP proxy that delays, limits and drops datagrams. See README.md.
 //
 // Each node has one proxy address, to which all other nodes send. The emulator identifies the sender by its
 // source address, which is its listen address.
@@ -26,6 +26,10 @@ struct EmulatedNode {
   std::string listen_address;
   // HOST:PORT (UDP, loopback) where the emulator receives datagrams for the node.
   std::string proxy_address;
+  // HOST:PORT (TCP, IPv4 loopback) where the node and the emulator accept clients. Empty if clients connect
+  // directly.
+  std::string client_listen_address;
+  std::string client_proxy_address;
 };
 
 struct EmulatorOptions {

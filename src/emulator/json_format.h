@@ -18,8 +18,10 @@ namespace tideline {
 constexpr int kEmulatorFormatVersion = 1;
 
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(LinkRule, name, from, to, is_bidirectional, is_wan_only,
-                                                delay, jitter, loss_probability, bytes_per_second, is_blocked)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(EmulatedNode, name, site, listen_address, proxy_address)
+                                                delay, jitter, loss_probability, bytes_per_second, is_blocked,
+                                                is_for_clients)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(EmulatedNode, name, site, listen_address, proxy_address,
+                                                client_listen_address, client_proxy_address)
 
 // Adds the format version to `object`. Replaces bytes that are not UTF-8.
 std::string format_versioned_json(nlohmann::json object);

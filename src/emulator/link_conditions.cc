@@ -15,7 +15,7 @@ bool is_selected(const std::string& selector, const EmulatedNode& node) {
 }
 
 bool is_applicable(const LinkRule& rule, const EmulatedNode& from, const EmulatedNode& to) {
-  if (rule.is_wan_only && from.site == to.site) return false;
+  if (rule.is_for_clients || (rule.is_wan_only && from.site == to.site)) return false;
   return (is_selected(rule.from, from) && is_selected(rule.to, to)) ||
          (rule.is_bidirectional && is_selected(rule.from, to) && is_selected(rule.to, from));
 }
@@ -51,6 +51,16 @@ LinkConditions combine_rules(std::span<const LinkRule> rules, const EmulatedNode
         (conditions.bytes_per_second == 0 || rule.bytes_per_second < conditions.bytes_per_second)) {
       conditions.bytes_per_second = rule.bytes_per_second;
     }
+    conditions.is_blocked |= rule.is_blocked;
+  }
+  return conditions;
+}
+
+LinkConditions combine_client_rules(std::span<const LinkRule> rules, const EmulatedNode& node) {
+  LinkConditions conditions;
+  for (const LinkRule& rule : rules) {
+    if (!rule.is_for_clients || !is_selected(rule.to, node)) continue;
+    conditions.delay += rule.delay;
     conditions.is_blocked |= rule.is_blocked;
   }
   return conditions;

@@ -24,5 +24,6 @@ absl::Status check_rule(const LinkRule& rule, std::span<const EmulatedNode> node
 
 LinkConditions combine_rules(std::span<const LinkRule> rules, const EmulatedNode& from,
                              const EmulatedNode& to);
+LinkConditions combine_client_rules(std::span<const LinkRule> rules, const EmulatedNode& node);
 
 }  // namespace tideline::emulator

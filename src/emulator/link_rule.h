@@ -30,6 +30,9 @@ struct LinkRule {
   uint64_t bytes_per_second = 0;
   // Drops every datagram, also those that are in flight when the rule is set.
   bool is_blocked = false;
+  // Applies `delay` and `is_blocked` to both directions of the client connections of `to`, and to no
+  // datagram.
+  bool is_for_clients = false;
 
   bool operator==(const LinkRule&) const = default;
 };

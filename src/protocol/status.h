@@ -135,6 +135,9 @@ struct WorkerStatus {
   // The snapshot reads that this worker's replicas hold, and the snapshots that they have pinned.
   uint64_t snapshot_read_count = 0;
   uint64_t pin_count = 0;
+  // The replicas that have not caught up, and those that their shards cannot spare. See RestartReadiness.
+  uint64_t lagging_replica_count = 0;
+  uint64_t needed_replica_count = 0;
   std::vector<ReplicaStatus> replicas;
   // Indexed by ShardId.
   std::vector<ShardView> shards;

@@ -3,6 +3,7 @@
 #include "protocol/gateway.h"
 #include "protocol/messages/registry.h"
 #include "protocol/replica.h"
+#include "protocol/restart/restart_readiness.h"
 #include "protocol/snapshot/read_server.h"
 #include "protocol/snapshot/snapshot_gateway.h"
 #include "protocol/submit_queue.h"
@@ -18,6 +19,8 @@ class Worker::State {
         read_server(services.commit, services.memory->snapshot_reads),
         snapshot_gateway(services.commit, host, services.memory->snapshot_reads, read_server.get_pins(),
                          config.worker_index, services.random()),
+        restart_readiness(services.topology, services.node, Timeouts(services.options), services.cluster_view,
+                          services.clock.now),
         host_(host),
         log_(log),
         worker_index_(config.worker_index),
@@ -98,6 +101,7 @@ class Worker::State {
   std::vector<std::unique_ptr<Replica>> replicas;
   ReadServer read_server;
   SnapshotGateway snapshot_gateway;
+  RestartReadiness restart_readiness;
   DiskSpace disk_space = DiskSpace::kSufficient;
 
  private:
@@ -231,6 +235,11 @@ class Worker::State {
     return true;
   }
 
+  bool route_message(NodeId sender, const ReadinessReport& report) {
+    restart_readiness.record_report(sender, report);
+    return true;
+  }
+
   bool route_message(NodeId sender, const CancelledSends& cancelled) {
     submit_queue_.cancel_sends(sender, cancelled);
     read_server.cancel_reads(sender, cancelled);
@@ -301,6 +310,8 @@ class Worker::State {
     services.cluster_view.recompute_highest_clock();
     for (const auto& replica : replicas) replica->on_heartbeat();
     read_server.on_heartbeat();
+    for (const auto& replica : replicas) restart_readiness.update_replica(replica->get_status());
+    restart_readiness.send_reports(services.is_stopping, services.outbox);
     if (worker_index_ == 0) services.outbox.broadcast_message(DiskStatus{disk_space});
     for (ShardId shard = 0; is_shard(shard); ++shard) {
       if (!services.tracker.is_missing_cut_table(shard)) continue;
@@ -455,7 +466,11 @@ WorkerStatus Worker::get_status() const {
                       .pending_send_count = state_->get_pending_send_count(),
                       .snapshot_read_count = state_->read_server.get_read_count(),
                       .pin_count = state_->read_server.get_pins().get_count()};
-  for (const auto& replica : state_->replicas) status.replicas.push_back(replica->get_status());
+  for (const auto& replica : state_->replicas) {
+    status.replicas.push_back(replica->get_status());
+    status.lagging_replica_count += state_->restart_readiness.has_caught_up(replica->get_shard()) ? 0 : 1;
+    status.needed_replica_count += state_->restart_readiness.is_needed(replica->get_shard()) ? 1 : 0;
+  }
   for (ShardId shard = 0; shard < services.topology.shards.size(); ++shard) {
     const ClusterView::Leader& leader = services.cluster_view.get_leader(shard);
     const bool is_available = services.cluster_view.is_available(shard, services.clock.now);

@@ -13,6 +13,7 @@
 #include "server/monitoring/metrics_endpoint.h"
 #include "server/runtime/node_runtime.h"
 #include "server/runtime/process_allocator.h"
+#include "server/stop_delay.h"
 #include "server/stop_signals.h"
 
 namespace tideline {
@@ -38,6 +39,10 @@ class NodeServer final : public Server {
   ~NodeServer() override {
     monitor_.stop_monitoring();
     runtime_.drain_and_stop_workers();
+  }
+
+  void delay_stop(absl::FunctionRef<bool(Duration)> wait_for_cancellation) override {
+    delay_stop_while_needed(runtime_, wait_for_cancellation);
   }
 
   absl::Status start_components() {
@@ -89,7 +94,11 @@ absl::Status run_server(const ClusterConfig& config, ServerOptions options) {
     return server.status();
   }
 
-  log_event("stopping", {{"signal", sigabbrev_np(wait_for_stop_signal(signals))}});
+  const int signal_number = wait_for_stop_signal(signals);
+  // SIGINT skips the delay, or ends it.
+  if (signal_number == SIGTERM)
+    (*server)->delay_stop([&](Duration timeout) { return poll_stop_signal(signals, timeout) == SIGINT; });
+  log_event("stopping", {{"signal", sigabbrev_np(signal_number)}});
   server->reset();
   log_event("stopped");
   flush_logs();

@@ -1,6 +1,7 @@
 // One Tideline node: its storage, peer transport, protocol workers, gRPC front end and metrics endpoint.
 #pragma once
 
+#include <absl/functional/function_ref.h>
 #include <absl/status/statusor.h>
 
 #include <memory>
@@ -27,6 +28,9 @@ class Server {
   // A planned stop: refuses new sends, hands over leadership, answers the sends in flight and joins the
   // threads. It takes about ServerLimits::drain_timeout at most, even if every other node is down.
   virtual ~Server() = default;
+
+  // See delay_stop_while_needed.
+  virtual void delay_stop(absl::FunctionRef<bool(Duration)> wait_for_cancellation) = 0;
 };
 
 // Recovers the data directory, binds the addresses and starts the threads. The node serves transactions once

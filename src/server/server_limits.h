@@ -30,6 +30,8 @@ struct ServerLimits {
   // See FrameScheduler. At five sites, a busy node sends to a peer at another site at every tick among 5
   // nodes, and every 7.25 ms among 40.
   Duration frame_spacing = std::chrono::microseconds(250);
+  // See delay_stop_while_needed. With drain_timeout, it fits the 30 s that Kubernetes allows by default.
+  Duration max_stop_delay = std::chrono::seconds(20);
   // A planned stop waits this long for handovers and answers.
   Duration drain_timeout = std::chrono::seconds(8);
   // See PacketBacklog. The backlogs of all workers share their batches.

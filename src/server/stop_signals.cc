@@ -1,5 +1,7 @@
 #include "server/stop_signals.h"
 
+#include <absl/time/time.h>
+
 #include <cstring>
 
 #include "server/logging.h"
@@ -18,12 +20,18 @@ sigset_t configure_signals() {
 }
 
 // Log rotation and certificate tools send the other signals, whose default action would kill the node.
+int poll_stop_signal(const sigset_t& signals, Duration timeout) {
+  const timespec time = absl::ToTimespec(absl::FromChrono(timeout));
+  const int signal_number = sigtimedwait(&signals, nullptr, &time);
+  if (signal_number == SIGTERM || signal_number == SIGINT) return signal_number;
+  if (signal_number > 0) log_event("signal ignored", {{"signal", sigabbrev_np(signal_number)}});
+  return 0;
+}
+
 int wait_for_stop_signal(const sigset_t& signals) {
   while (true) {
-    int signal_number = 0;
-    sigwait(&signals, &signal_number);
-    if (signal_number == SIGTERM || signal_number == SIGINT) return signal_number;
-    log_event("signal ignored", {{"signal", sigabbrev_np(signal_number)}});
+    if (const int signal_number = poll_stop_signal(signals, std::chrono::hours(1)); signal_number != 0)
+      return signal_number;
   }
 }
 

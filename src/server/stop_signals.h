@@ -3,11 +3,15 @@
 
 #include <csignal>
 
+#include "base/time.h"
+
 namespace tideline {
 
 // Blocks the signals that wait_for_stop_signal takes, and returns them. Call it before starting any thread.
 sigset_t configure_signals();
 // Returns SIGTERM or SIGINT.
 int wait_for_stop_signal(const sigset_t& signals);
+// Like wait_for_stop_signal, but returns 0 after `timeout`, or after another signal.
+int poll_stop_signal(const sigset_t& signals, Duration timeout);
 
 }  // namespace tideline

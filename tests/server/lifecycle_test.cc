@@ -94,6 +94,27 @@ TEST(LifecycleTest, NodeWithoutAQuorumAnswersItsSendsAndStops) {
   EXPECT_THAT(stream.answers.at(0).back().outcome(), testing::AnyOf(v1::UNKNOWN, v1::ABORTED));
 }
 
+TEST(LifecycleTest, DelayOfAStopEndsAtItsLimitOrWhenCancelled) {
+  constexpr Duration kMaxDelay = std::chrono::seconds(3);
+  TestCluster cluster({.limits = {.max_stop_delay = kMaxDelay}});
+  cluster.start_all_nodes();
+  cluster.stop_node(1);
+  const auto count_polls = [&](bool is_cancelled) {
+    int poll_count = 0;
+    cluster.get_server(0).delay_stop([&](Duration /*timeout*/) {
+      if (!is_cancelled) std::this_thread::sleep_for(kMaxDelay);
+      return ++poll_count > 1 || is_cancelled;
+    });
+    return poll_count;
+  };
+  for (const bool is_cancelled : {true, false}) {
+    int poll_count = 0;
+    // There is no delay until node 0 has noticed the stop of node 1.
+    ASSERT_TRUE(wait_until([&] { return (poll_count = count_polls(is_cancelled)) > 0; }));
+    EXPECT_EQ(poll_count, 1);
+  }
+}
+
 TEST(LifecycleTest, DataSurvivesARestartOfAllNodes) {
   TestCluster cluster;
   cluster.start_all_nodes();

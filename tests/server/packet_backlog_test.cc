@@ -35,7 +35,8 @@ std::string make_submit(ShardId shard, std::string_view transaction) {
 
 // The worker has shard 0.
 PacketBacklog make_backlog(Duration election_timeout = milliseconds(450)) {
-  return {kLimitBytes, election_timeout, [](const Envelope& envelope) { return envelope.target == 0; }};
+  return {kLimitBytes, Timeouts({.election_timeout = election_timeout}),
+          [](const Envelope& envelope) { return envelope.target == 0; }};
 }
 
 void add_peer_batches(PacketBacklog& backlog, std::string_view contents, int time_ms) {

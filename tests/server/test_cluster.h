@@ -40,6 +40,7 @@ class TestCluster {
 
   ClusterConfig& get_config() { return config_; }
   void start_node(NodeId node, ClusterVersions versions = {});
+  Server& get_server(NodeId node) { return *servers_[node]; }
   void stop_node(NodeId node) { servers_[node].reset(); }
   // Returns when every node knows that each shard is led at its home.
   void start_all_nodes();

@@ -18,7 +18,7 @@ namespace fs = std::filesystem;
 using testing::HasSubstr;
 using NodeOperationTest = SystemTest;
 
-bool is_serving(const NodeConfig& node) {
+bool is_serving(const NodeConfig& node, const std::string& service = "") {
   namespace health = grpc::health::v1;
   grpc::ChannelArguments arguments;
   arguments.SetInt(GRPC_ARG_ENABLE_HTTP_PROXY, 0);
@@ -27,14 +27,46 @@ bool is_serving(const NodeConfig& node) {
   grpc::ClientContext context;
   context.set_deadline(std::chrono::system_clock::now() + kTimeout);
   context.set_wait_for_ready(true);
+  health::HealthCheckRequest request;
+  request.set_service(service);
   health::HealthCheckResponse response;
-  const grpc::Status status = stub->Check(&context, {}, &response);
+  const grpc::Status status = stub->Check(&context, request, &response);
   if (!status.ok()) throw std::runtime_error("Health.Check failed: " + status.error_message());
   return response.status() == health::HealthCheckResponse::SERVING;
 }
 
 std::string fetch_metrics(const NodeConfig& node) {
   return send_http_request(node.metrics->listen, "GET /metrics HTTP/1.0");
+}
+
+TEST_F(NodeOperationTest, SigtermWaitsUntilARestartedNodeHasCaughtUp) {
+  start_cluster();
+  const std::vector<NodeConfig>& nodes = cluster_->get_config().nodes;
+  const auto begin_delayed_stop = [&](NodeId node) {
+    wait_until("a shard needs the node", [&] { return !is_serving(nodes[node], "tideline.v1.SafeToStop"); });
+    kill(cluster_->find_node_pid(node).value(), SIGTERM);
+    wait_until("the node delays its stop",
+               [&] { return read_log(node).find("stop delayed") != std::string::npos; });
+    EXPECT_TRUE(is_serving(nodes[node]));
+  };
+  wait_until("oregon may stop", [&] { return is_serving(nodes[kOregon], "tideline.v1.SafeToStop"); });
+  cluster_->stop_node(kFrankfurt);
+  cluster_->isolate_nodes({kFrankfurt});
+  cluster_->start_node(kFrankfurt);
+  begin_delayed_stop(kOregon);
+  EXPECT_FALSE(is_serving(nodes[kFrankfurt], "tideline.v1.CaughtUp"));
+  EXPECT_THAT(execute_at(kVirginia, make_deposit("virginia/alice", 1)), is_committed());
+  cluster_->heal_links();
+  wait_for_exit(kOregon);
+  EXPECT_THAT(read_log(kOregon), testing::Not(HasSubstr("stopping although")));
+  wait_until("frankfurt has caught up",
+             [&] { return is_serving(nodes[kFrankfurt], "tideline.v1.CaughtUp"); });
+
+  begin_delayed_stop(kVirginia);
+  kill(cluster_->find_node_pid(kVirginia).value(), SIGINT);
+  wait_for_exit(kVirginia);
+  EXPECT_THAT(read_log(kVirginia), HasSubstr("stopping although"));
+  heal_cluster();
 }
 
 TEST_F(NodeOperationTest, OrdinarySignalsDoNotStopANode) {

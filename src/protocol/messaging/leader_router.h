@@ -9,7 +9,7 @@
 #include "protocol/messages/schema.h"
 #include "protocol/messaging/cluster_view.h"
 #include "protocol/messaging/outbox.h"
-#include "protocol/options.h"
+#include "protocol/timeouts.h"
 
 namespace tideline {
 
@@ -22,8 +22,7 @@ class LeaderRouter {
         outbox_(outbox),
         now_(now),
         max_held_bytes_(options.memory_limits.held_message_bytes),
-        // Longer than a failover, so that a transaction waits for one instead of being aborted.
-        hold_timeout_(2 * options.election_timeout + std::chrono::milliseconds(1100)),
+        hold_timeout_(Timeouts(options).message_hold),
         queues_(shard_count) {}
 
   template <typename Message>

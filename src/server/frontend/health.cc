@@ -5,7 +5,7 @@
 namespace tideline {
 namespace {
 
-enum class HealthSubject : uint8_t { kUnknown, kAdmin, kTransactions };
+enum class HealthSubject : uint8_t { kUnknown, kAdmin, kTransactions, kCaughtUp, kSafeToStop };
 
 // No request for a known service is large.
 HealthSubject parse_subject(std::string_view request_bytes) {
@@ -15,8 +15,16 @@ HealthSubject parse_subject(std::string_view request_bytes) {
     return HealthSubject::kUnknown;
   }
   if (request.service() == v1::Admin::service_full_name()) return HealthSubject::kAdmin;
+  if (request.service() == "tideline.v1.CaughtUp") return HealthSubject::kCaughtUp;
+  if (request.service() == "tideline.v1.SafeToStop") return HealthSubject::kSafeToStop;
   const bool is_known = request.service().empty() || request.service() == v1::Tideline::service_full_name();
   return is_known ? HealthSubject::kTransactions : HealthSubject::kUnknown;
+}
+
+bool is_serving(const NodeMonitor& monitor, HealthSubject subject) {
+  if (subject == HealthSubject::kCaughtUp) return monitor.has_caught_up();
+  if (subject == HealthSubject::kSafeToStop) return monitor.is_safe_to_stop();
+  return subject == HealthSubject::kAdmin || monitor.is_serving();
 }
 
 HealthResponse make_response(const NodeMonitor& monitor, HealthSubject subject) {
@@ -24,8 +32,7 @@ HealthResponse make_response(const NodeMonitor& monitor, HealthSubject subject) 
   if (subject == HealthSubject::kUnknown) {
     response.set_status(HealthResponse::SERVICE_UNKNOWN);
   } else {
-    const bool is_serving = subject == HealthSubject::kAdmin || monitor.is_serving();
-    response.set_status(is_serving ? HealthResponse::SERVING : HealthResponse::NOT_SERVING);
+    response.set_status(is_serving(monitor, subject) ? HealthResponse::SERVING : HealthResponse::NOT_SERVING);
   }
   return response;
 }

@@ -1,5 +1,6 @@
 // The standard gRPC health service. The node and tideline.v1.Tideline are SERVING while the node accepts
-// transactions and has no outage, and tideline.v1.Admin always is.
+// transactions and has no outage, and tideline.v1.Admin always is. docs/operations/restart.md describes
+// tideline.v1.CaughtUp and tideline.v1.SafeToStop.
 #pragma once
 
 #include <string_view>

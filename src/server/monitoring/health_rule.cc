@@ -2,16 +2,15 @@
 
 #include <algorithm>
 
+#include "protocol/timeouts.h"
+
 namespace tideline {
 namespace {
-
-// Several times the longest round trip between two regions.
-constexpr Duration kStallThreshold = std::chrono::seconds(1);
 
 bool can_confirm(const std::vector<WorkerStatus>& workers, size_t shard) {
   bool has_leader = false;
   for (const WorkerStatus& worker : workers) {
-    if (worker.shards[shard].stalled_for > kStallThreshold) return false;
+    if (worker.shards[shard].stalled_for > Timeouts::kShardStall) return false;
     has_leader |= worker.shards[shard].leader != kNoNode;
   }
   return has_leader;

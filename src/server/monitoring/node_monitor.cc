@@ -1,6 +1,7 @@
 #include "server/monitoring/node_monitor.h"
 
 #include "net/tls_context.h"
+#include "protocol/timeouts.h"
 #include "server/logging.h"
 #include "server/monitoring/health_rule.h"
 #include "server/runtime/named_thread.h"
@@ -10,9 +11,9 @@ namespace {
 
 constexpr Duration kSampleInterval = std::chrono::milliseconds(500);
 
-// A failover takes one election timeout and a few round trips, and more after a split vote.
-Duration compute_grace_period(const ProtocolOptions& options) {
-  return std::chrono::seconds(3) + 4 * options.election_timeout;
+// True if the workers have answered, and `count` is 0 on each.
+bool is_zero_on_all(const absl::StatusOr<std::vector<WorkerStatus>>& workers, uint64_t WorkerStatus::*count) {
+  return workers.ok() && !workers->empty() && std::ranges::count(*workers, 0, count) == std::ssize(*workers);
 }
 
 }  // namespace
@@ -38,12 +39,14 @@ void NodeMonitor::stop_monitoring() {
 }
 
 void NodeMonitor::sample_workers() {
-  HealthRule rule(compute_grace_period(runtime_.get_config().protocol));
+  HealthRule rule(Timeouts(runtime_.get_config().protocol).outage_grace);
   const std::future<void> stop_request = stop_request_.get_future();
   while (stop_request.wait_for(kSampleInterval) == std::future_status::timeout) {
     const Time request_time = read_monotonic_clock();
     const absl::StatusOr<std::vector<WorkerStatus>> workers = runtime_.collect_worker_statuses();
     const v1::NodeStatus::Outage outage = rule.evaluate_sample(workers, request_time, read_monotonic_clock());
+    has_caught_up_ = is_zero_on_all(workers, &WorkerStatus::lagging_replica_count);
+    is_safe_to_stop_ = is_zero_on_all(workers, &WorkerStatus::needed_replica_count);
     if (outage_.exchange(outage) != outage)
       log_event("health changed", {{"outage", v1::NodeStatus::Outage_Name(outage)}});
   }

@@ -40,6 +40,9 @@ class NodeMonitor {
   bool is_serving() const {
     return runtime_.get_state() == NodeState::kServing && get_outage() == v1::NodeStatus::NO_OUTAGE;
   }
+  // These two are as of the last sample. See RestartReadiness.
+  bool has_caught_up() const { return is_serving() && has_caught_up_; }
+  bool is_safe_to_stop() const { return is_safe_to_stop_; }
   // When the first certificate of the node's chain expires, since the Unix epoch. None without TLS.
   std::optional<std::chrono::seconds> get_certificate_expiry() const { return certificate_expiry_; }
 
@@ -51,6 +54,8 @@ class NodeMonitor {
   ConnectionStatistics connections_;
   std::optional<std::chrono::seconds> certificate_expiry_;
   std::atomic<v1::NodeStatus::Outage> outage_ = v1::NodeStatus::NO_OUTAGE;
+  std::atomic<bool> has_caught_up_ = false;
+  std::atomic<bool> is_safe_to_stop_ = false;
   std::unique_ptr<DiskSpaceMonitor> disk_monitor_;
   std::promise<void> stop_request_;
   std::thread thread_;

@@ -99,7 +99,7 @@ NodeRuntime::NodeRuntime(ClusterConfig config, ServerOptions options)
       worker_pool_(get_node_config().resources.worker_threads, tick_clock_, *this) {
   WorkerOutputSink& sink = *this;
   for (int index = 0; index < get_node_config().resources.worker_threads; ++index) {
-    PacketBacklog backlog(options_.limits.packet_backlog_bytes, config_.protocol.election_timeout,
+    PacketBacklog backlog(options_.limits.packet_backlog_bytes, Timeouts(config_.protocol),
                           [this, index](const Envelope& envelope) {
                             return is_for_worker(envelope, static_cast<uint16_t>(index), shard_workers_);
                           });

@@ -1,14 +1,11 @@
 #include "server/runtime/packet_backlog.h"
 
-#include <algorithm>
 #include <utility>
 
 #include "base/check.h"
 
 namespace tideline {
 namespace {
-
-constexpr Duration kMinExpiryTimeout = std::chrono::seconds(1);
 
 // The structures of a batch of heartbeats are larger than its packets.
 size_t get_memory_bytes(const PacketBatch& batch) {
@@ -22,9 +19,9 @@ size_t get_memory_bytes(const PacketBatch& batch) {
 
 }  // namespace
 
-PacketBacklog::PacketBacklog(size_t limit_bytes, Duration election_timeout, EnvelopeFilter is_for_worker)
+PacketBacklog::PacketBacklog(size_t limit_bytes, const Timeouts& timeouts, EnvelopeFilter is_for_worker)
     : limit_bytes_(limit_bytes),
-      expiry_timeout_(std::max(2 * election_timeout, kMinExpiryTimeout)),
+      expiry_timeout_(timeouts.worker_stall),
       is_for_worker_(std::move(is_for_worker)) {}
 
 void PacketBacklog::add_batch(SharedPacketBatch batch, Time now) {

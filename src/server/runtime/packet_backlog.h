@@ -8,11 +8,12 @@
 
 #include "base/time.h"
 #include "protocol/messages/schema.h"
+#include "protocol/timeouts.h"
 #include "server/runtime/packet_batch.h"
 
 namespace tideline {
 
-// While the backlog exceeds its limit, a batch expires after two election timeouts, and at least 1 s. So a
+// While the backlog exceeds its limit, a batch expires after Timeouts::worker_stall. So a
 // burst costs a worker nothing unless its peers already regard it as failed. An expired batch from peers is
 // lost, which ports/network.h allows. Messages between the workers of a node are never lost.
 // Reads no clock, and is not thread-safe.
@@ -20,7 +21,7 @@ class PacketBacklog {
  public:
   using EnvelopeFilter = std::function<bool(const Envelope&)>;
 
-  PacketBacklog(size_t limit_bytes, Duration election_timeout, EnvelopeFilter is_for_worker);
+  PacketBacklog(size_t limit_bytes, const Timeouts& timeouts, EnvelopeFilter is_for_worker);
 
   void add_batch(SharedPacketBatch batch, Time now);
   // Moves the backlog to the end of `batches`, in the order of each sender. Returns the number of packets

@@ -1,0 +1,61 @@
+// Tells whether a worker's replicas have caught up, and which shards could not continue without them. It only
+// guides planned restarts, so safety never depends on it.
+#pragma once
+
+#include <array>
+#include <map>
+#include <optional>
+#include <vector>
+
+#include "model/topology.h"
+#include "protocol/messages/restart.h"
+#include "protocol/messaging/outbox.h"
+#include "protocol/status.h"
+#include "protocol/timeouts.h"
+
+namespace tideline {
+
+class RestartReadiness {
+ public:
+  // `now` is the worker's current time. The references must outlive this object.
+  RestartReadiness(const Topology& topology, NodeId node, const Timeouts& timeouts,
+                   const ClusterView& cluster_view, const Time& now)
+      : topology_(topology), node_(node), timeouts_(timeouts), cluster_view_(cluster_view), now_(now) {}
+
+  // Call it for each of the worker's replicas at every heartbeat, and then call send_reports.
+  void update_replica(const ReplicaStatus& status);
+  void send_reports(bool is_stopping, Outbox& outbox) const;
+  void record_report(NodeId sender, const ReadinessReport& report);
+
+  // `shard` has a replica on this worker in both.
+  bool has_caught_up(ShardId shard) const;
+  // True if another replica of `shard` runs, but fewer than two others are ready.
+  bool is_needed(ShardId shard) const;
+
+ private:
+  // What the leader had at `time`.
+  struct Target {
+    Term term = 0;
+    EpochIndex last_index = 0;
+    Time time;
+  };
+  struct PeerReplica {
+    bool is_ready = false;
+    Time expiry_time = Time::min();
+  };
+  struct ShardState {
+    std::optional<Target> target;
+    Time caught_up_until = Time::min();
+    // Indexed like Topology::Shard::replicas. This node's entry is always expired.
+    std::array<PeerReplica, kReplicaCount> peers;
+  };
+
+  const Topology& topology_;
+  const NodeId node_;
+  const Timeouts timeouts_;
+  const ClusterView& cluster_view_;
+  const Time& now_;
+  std::map<ShardId, ShardState> shards_;
+};
+
+}  // namespace tideline

@@ -1,0 +1,71 @@
+// Whether a node has caught up, and whether its shards can spare it.
+#include "scenarios/scenario.h"
+
+namespace tideline::sim {
+namespace {
+
+class RestartReadinessScenario : public Scenario {
+ protected:
+  uint64_t sum_counts(NodeId node, uint64_t WorkerStatus::*count) {
+    uint64_t sum = 0;
+    for (const WorkerStatus& worker : get_node(node).get_worker_statuses()) sum += worker.*count;
+    return sum;
+  }
+  uint64_t count_lagging_replicas(NodeId node) {
+    return sum_counts(node, &WorkerStatus::lagging_replica_count);
+  }
+  uint64_t count_needed_replicas(NodeId node) {
+    return sum_counts(node, &WorkerStatus::needed_replica_count);
+  }
+  bool are_all_nodes_ready() {
+    for (NodeId node = 0; node < kSiteCount; ++node) {
+      if (count_lagging_replicas(node) + count_needed_replicas(node) > 0) return false;
+    }
+    return true;
+  }
+};
+
+TEST_F(RestartReadinessScenario, NodesStayReadyUnderLoadAndDuringAHandover) {
+  start_checked_load();
+  wait_until([&] { return are_all_nodes_ready(); });
+  int unready_sample_count = 0;
+  for (Duration delay = 0ms; delay < 5s; delay += 20ms)
+    schedule_task(delay, [&] { unready_sample_count += are_all_nodes_ready() ? 0 : 1; });
+  move_leader(kFrankfurt, kSingapore);
+  run_for(2s);
+  move_leader(kFrankfurt, kFrankfurt);
+  run_for(5s);
+  EXPECT_EQ(unready_sample_count, 0);
+}
+
+TEST_F(RestartReadinessScenario, NodesThatShareAShardWithAStoppedOneAreNeeded) {
+  get_node(kVirginia).crash_process();
+  run_for(5s);
+  EXPECT_EQ(count_needed_replicas(kOregon), 2);
+  EXPECT_EQ(count_needed_replicas(kTokyo), 1);
+
+  // Oregon has the last replica of Virginia's shard, which no wait can help. Its own shard still needs it.
+  get_node(kFrankfurt).crash_process();
+  run_for(5s);
+  EXPECT_EQ(count_needed_replicas(kOregon), 1);
+}
+
+TEST_F(RestartReadinessScenario, RestartedNodeCountsOnlyOnceItHasTheEpochsThatItMissed) {
+  get_node(kFrankfurt).crash_process();
+  EXPECT_THAT(execute_request(kVirginia, {make_add(virginia_wallet_, 1)}), StartsWith("committed"));
+  std::vector<LinkFaultId> faults;
+  for (const Lane lane : {Lane::kReplication, Lane::kBulk})
+    faults.push_back(
+        add_link_fault({.senders = {kVirginia}, .receivers = {kFrankfurt}, .lane = lane, .loss_rate = 1}));
+  get_node(kFrankfurt).start_process();
+  run_for(5s);
+  EXPECT_EQ(count_lagging_replicas(kFrankfurt), 1);
+  EXPECT_EQ(count_needed_replicas(kOregon), 1);
+  EXPECT_EQ(count_needed_replicas(kTokyo), 0);
+
+  for (const LinkFaultId fault : faults) remove_link_fault(fault);
+  wait_until([&] { return are_all_nodes_ready(); });
+}
+
+}  // namespace
+}  // namespace tideline::sim
