@@ -68,6 +68,6 @@ For request ids, no sequence was found that keeps `id_partition` and the scope a
 | `UpgradeTest`, `TableRewriteTest` and the other tests of old formats | Stricter: real directories of three releases, and a fault at every file operation. |
 | The fuzz target's row-delta blocks | **Weaker.** No fuzz target reaches `storage/migration/legacy`. A table's checksum is verified before it is decoded. |
 | `RequestIdRule` | Stricter, by its exact model. Its payees never pay, so it could not show finding 4. |
-| The copy of an id to an added `id_partition`, and two cases of `ProvisionalResults` | **Weaker,** because that behaviour was given up, as its entry states. |
+| The copy of an id to an added `id_partition`, and two cases of `ProvisionalResults` | **Weaker,** because that behaviour was given up, as its entry states. The copy has since been [restored](../bugs/added-id-partition-stays-empty.md). |
 | The nested id conflict | **Deleted without a replacement** (finding 5). |
 | Exceptions of `transact`, the stamps' expected failure, and `sum` of no rows | As strict, for the new rules. |

@@ -30,14 +30,14 @@ No send writes a key with a suffix any more, so time-ordered ids give disjoint r
 | What does a scoped send check? | Only `id_partition`, which is one look-up. A caller that adds the partition and the scope between two sends would pay twice, even with equal operations. | All touched partitions, ignoring only scoped rows. |
 | Is a scoped id stored in the first partition? | Yes, as before. Two payers who start at the shop then conflict (bug 82). | No. |
 | What becomes of the shadow rows of 0.2.0? | Dropping them loses protection. Moving them to the plain key takes the key of that partition's own payer, and one run would have to replace a row of another. | A row kind of their own, which sorts before all ids. Only a shard that has one checks them, and so still reads two rows per partition. |
-| Does a send that finds its id still fill an empty `id_partition`? | The gateway's second transaction: about 150 lines and bugs 105, 107 and 111, and the only rows below the resolved clock. A marker within the attempt: a third kind of decision on the commit path. | No. See below. |
+| Does a send that finds its id still fill an empty `id_partition`? | The gateway's second transaction: about 150 lines and bugs 105, 107 and 111, and the only rows below the resolved clock. Not filling it: a retry paid twice. | Yes, [within the attempt](../bugs/added-id-partition-stays-empty.md). |
 | Is the anchor needed? | Keeping it: it is the last guess of the payer, and ships all operations to a second shard. | No. Equal operations have the same first partition. |
 | How does an origin know that a provisional answer was withdrawn? | A bit in `age`, which the client also sets. A new field, which old clients would not return. | Any `age` means a resend. |
 
 ### What was given up
 
-- **The copy.** A first send without `id_partition` commits, a second adds one and is a duplicate, and a third keeps it but shares no partition with the first. The third now executes.
-  No program could rely on the copy: one that can send the third can also crash before the second has arrived, and 0.2.0 then paid twice as well. The retry rule has always forbidden changing `id_partition`.
+- **The copy to an added `id_partition`, by mistake.** The argument was that a program which relies on it can also crash before the copying send arrives. But a program that has got that send's
+  answer could rely on it, and then [paid twice](../bugs/added-id-partition-stays-empty.md). The behaviour is back.
 - **Local provisional results in two cases**, where they now arrive with the decision: if the nearest shard stores no row of the id, which had a resend hint before, and for the resend of an aborted send whose first
   partition or `id_partition` is remote. Payments that start with their debit, and answers without results, are as fast as before. No final answer is later.
 - A send without a scope that follows a scoped one is stopped only if it touches that `id_partition`.
@@ -60,6 +60,6 @@ An independent reviewer (a model) found both, for programs whose ids are per pay
 | The expected failure `reordered_retry_of_old_id.py` (issue 18, now an upgrade step) | `RetryFindsAnIdInAnyPartitionThatItTouches`, `RetryThatTouchesNoPartitionWithTheIdIsAnotherPayment` |
 | Tests in which payers share an id | The same, with the scope declared |
 | `ConflictBetweenTwoPayersLeavesTheSecondPayersIdFree` | `PayersWithThePartitionScopeMayStartAtTheShop` |
-| Tests of the copy: `RetryThatAddsAnIdPartitionStoresTheOutcomeThere`, `ChangedRetryThatAddsAnIdPartitionMakesLaterRetriesConflict`, `AddedIdPartitionHasLargeResults`, `ConflictNeedsDiskSpaceForItsMarker`, `CoversTheCopyToTheIdPartition`, `CopyOfAnIdWaitsForTheLock`, `CommitDuringIdConflict` | `SendThatFindsItsIdStoresNothingAndNeedsNoDiskSpace`. It is weaker by the sequence above. |
+| Tests of the copy: `RetryThatAddsAnIdPartitionStoresTheOutcomeThere`, `ChangedRetryThatAddsAnIdPartitionMakesLaterRetriesConflict`, `AddedIdPartitionHasLargeResults`, `ConflictNeedsDiskSpaceForItsMarker`, `CoversTheCopyToTheIdPartition`, `CopyOfAnIdWaitsForTheLock`, `CommitDuringIdConflict` | Restored in `IdPartitionFill`. |
 | `RejectionWithTheOverdraftPermitKeepsTheShadowRowOfAnotherPayer` and the tests of reserved ids | None, as the mechanisms are gone. `ConvertRequests` and `Finding` cover their stored rows. |
 | `ProvisionalResults.AreLocalIfTheNearestShardStoresNoId`, `AreLocalForTheResendOfAnAbortedSend` | `AreLocalIfTheNearestShardStoresTheId`, `AreLocalForAResendThatStartsInTheNearestShard`. They are weaker by the two cases above. |

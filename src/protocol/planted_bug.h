@@ -29,6 +29,7 @@ namespace tideline {
   X(resolve_foreign_writes)     /* Writes that depend on another shard are resolved at once. */              \
   X(trust_wall_clock)           /* A node does not compare its wall clock with the cluster time. */          \
   X(ignore_id_partition)        /* A request id is neither checked nor stored in id_partition. */            \
+  X(skip_id_partition_fill)     /* A send that finds its id elsewhere leaves its id_partition empty. */      \
   X(infer_id_scope)             /* Each id with an id_partition counts as unique only within it. */          \
   X(ignore_written_partitions)  /* Only the first partition and id_partition store a request id. */          \
   X(ignore_read_partitions)     /* A request id is not checked in partitions that are only read. */          \

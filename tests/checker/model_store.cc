@@ -19,6 +19,11 @@ Answer ModelStore::execute_transaction(const Transaction& transaction) {
     if (stored == requests_.end()) stored = row;
   }
   if (stored != requests_.end() && !is_triggered(Defect::kIgnoreRequestId)) {
+    if (!transaction.id_partition.empty()) {
+      auto copy = stored->second;
+      copy.scope = transaction.id_scope;
+      requests_.try_emplace({transaction.id_partition, id}, std::move(copy));
+    }
     if (!is_look_up && stored->second.payload != payload) {
       return {
           true,

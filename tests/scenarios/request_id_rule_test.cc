@@ -29,11 +29,9 @@ struct Form {
     return {id_partition.empty() ? payer.partition : id_partition, get_first_partition(), payer.partition,
             payee.partition};
   }
-  // True if this form must not execute once `executed` has.
-  bool finds_id_of(const Form& executed) const {
-    if (!is_global() && !executed.is_global()) return id_partition == executed.id_partition;
-    return std::ranges::any_of(executed.list_storing_partitions(),
-                               [&](std::string_view partition) { return touches_partition(partition); });
+  // True if this form must not execute once `other` has stored the id in `partition`.
+  bool finds_row(const Form& other, std::string_view partition) const {
+    return is_global() || other.is_global() ? touches_partition(partition) : partition == id_partition;
   }
 
   Key payer;
@@ -73,10 +71,27 @@ std::string describe_sequence(const Sequence& sequence) {
   return text;
 }
 
+// Returns the step that has stored the id in each partition.
+std::map<std::string_view, const Step*> list_rows(std::span<const Step> steps) {
+  std::map<std::string_view, const Step*> rows;
+  for (const Step& step : steps) {
+    if (step.has_executed()) {
+      for (const std::string_view partition : step.form->list_storing_partitions())
+        rows.emplace(partition, &step);
+    } else if (!step.form->id_partition.empty()) {
+      rows.emplace(step.form->id_partition, &step);
+    }
+  }
+  return rows;
+}
+
 // Returns the promise that `step` breaks after `earlier_steps`, or an empty string.
 std::string_view find_violation(std::span<const Step> earlier_steps, const Step& step) {
+  const std::map<std::string_view, const Step*> rows = list_rows(earlier_steps);
   const auto is_found = [&](const Step& other) {
-    return other.has_executed() && step.form->finds_id_of(*other.form);
+    return std::ranges::any_of(rows, [&](const auto& row) {
+      return row.second == &other && step.form->finds_row(*other.form, row.first);
+    });
   };
   if (std::ranges::none_of(earlier_steps, is_found))
     return step.has_executed() ? "" : "an independent send has not executed";
@@ -86,14 +101,17 @@ std::string_view find_violation(std::span<const Step> earlier_steps, const Step&
   });
   if (source == earlier_steps.end()) return "an answer has the outcome of no send that it finds";
   if (!step.is_conflict())
-    return source->form->has_operations_of(*step.form) ? "" : "a duplicate has other operations";
+    return source->has_executed() && source->form->has_operations_of(*step.form)
+               ? ""
+               : "a duplicate has other operations";
   for (const Step& other : earlier_steps) {
-    if (!is_found(other)) continue;
+    if (!is_found(other) || other.is_conflict()) continue;
     const bool has_same_id_partition =
         !other.form->id_partition.empty() && other.form->id_partition == step.form->id_partition;
-    if (other.form->has_operations_of(*step.form) && (other.form->is_global() || has_same_id_partition))
+    if (other.has_executed() && other.form->has_operations_of(*step.form) &&
+        (other.form->is_global() || has_same_id_partition))
       return "a resend is no duplicate";
-    if (has_same_id_partition && &other != &*source)
+    if (has_same_id_partition && other.get_stamp() != step.get_stamp())
       return "a conflict lacks the outcome of its id_partition";
   }
   return {};

@@ -24,6 +24,17 @@ class RequestIdScenario : public Scenario {
     return format_answer(
         {.is_final = true, .verdict = get_stored_verdict(last_send_->final->answer.verdict)});
   }
+  // These two use the request id "payment".
+  void expect_conflict(const Operations& operations, const std::string& stored_answer,
+                       std::string_view id_partition = {}) {
+    for (NodeId gateway = 0; gateway < kSiteCount; ++gateway) {
+      ASSERT_EQ(send_once(gateway, {"payment", 0, operations, id_partition}), "id_conflict");
+      EXPECT_EQ(get_stored_answer(), stored_answer);
+    }
+  }
+  std::string look_up_id(const Key& key) {
+    return send_once(kOregon, {.operations = {make_look_up(key, "payment")}});
+  }
 
   SendHandle last_send_;
 };

@@ -9,17 +9,6 @@ namespace {
 
 class RequestIdScope : public RequestIdScenario {
  protected:
-  void expect_conflict(const Operations& operations, const std::string& stored_answer,
-                       std::string_view id_partition = {}) {
-    for (NodeId gateway = 0; gateway < kSiteCount; ++gateway) {
-      ASSERT_EQ(send_once(gateway, {"payment", 0, operations, id_partition}), "id_conflict");
-      EXPECT_EQ(get_stored_answer(), stored_answer);
-    }
-  }
-  std::string look_up_id(const Key& key) {
-    return send_once(kOregon, {.operations = {make_look_up(key, "payment")}});
-  }
-
   const Operations payment_ = make_transfer(virginia_wallet_, tokyo_wallet_, 10);
   const Operations other_payment_ = make_transfer(oregon_wallet_, tokyo_wallet_, 10);
 };
@@ -226,17 +215,6 @@ TEST_F(RequestIdScope, DelayedFirstSendFindsARetryThatHasAddedAnIdPartition) {
     EXPECT_EQ(get_stored_answer(), "committed absent");
   }
   EXPECT_EQ(read_values({virginia_wallet_, oregon_wallet_, tokyo_wallet_}), "100 90 110");
-}
-
-TEST_F(RequestIdScope, SendThatFindsItsIdStoresNothingAndNeedsNoDiskSpace) {
-  const Key order = make_key(kOregon, "order");
-  ASSERT_EQ(send_once(kVirginia, {"payment", 0, payment_}), "committed");
-  cluster_->set_disk_space(kOregon, DiskSpace::kExhausted);
-  run_for(500ms);
-  for (NodeId gateway = 0; gateway < kSiteCount; ++gateway)
-    EXPECT_EQ(send_once(gateway, {"payment", 0, payment_, order.partition}), "committed (duplicate)");
-  expect_conflict({payment_[1], payment_[0]}, "committed", order.partition);
-  EXPECT_EQ(look_up_id(order), "not_found");
 }
 
 TEST_F(RequestIdScope, PayersWithThePartitionScopeMayStartAtTheShop) {

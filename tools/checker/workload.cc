@@ -71,6 +71,14 @@ Transaction make_reading_payload(const Transaction& original, std::string_view p
                          {OperationKind::kCheckAbsent, partition, "unused"}}};
 }
 
+// Shares only the id_partition with `retry`, so it executes unless `retry` has left the id there.
+Transaction make_payload_in_id_partition(const Transaction& retry) {
+  return {.request_id = retry.request_id,
+          .operations = {{OperationKind::kDelete, retry.id_partition, "filled"}},
+          .id_partition = retry.id_partition,
+          .id_scope = retry.id_scope};
+}
+
 // Prepends a check, as a new release of a caller might. It moves the first operation to another partition if
 // the transaction has several, so that only the written partitions can recognize the request id.
 Transaction make_reordered_payload(Transaction transaction, OperationKind check,
@@ -167,6 +175,7 @@ class Workload::Implementation {
       add_snapshot_reads(snapshot_generator_.observe_answer(history_.get_transaction(request), stored_answer),
                          now);
     }
+    if (outcome == Outcome::kIdConflict) verify_id_partition(request, now);
     if (finished.purpose == Purpose::kFence && outcome == Outcome::kIdConflict) {
       add_verification(finished.fenced_request, now);
     } else if (finished.purpose == Purpose::kOriginal) {
@@ -301,6 +310,13 @@ class Workload::Implementation {
     if (random_.draw_chance(25)) return deferred_requests_.push_back(request);
     add_verification(request,
                      now + random_.draw_duration({}, milliseconds(random_.draw_chance(50) ? 0 : 1000)));
+  }
+
+  // `request` has found its id, so its id_partition must have a row.
+  void verify_id_partition(RequestIndex request, Time now) {
+    const Transaction retry = history_.get_transaction(request);
+    if (retry.id_partition.empty() || retry.operations.size() == 1) return;
+    add_verification(history_.add_request(make_payload_in_id_partition(retry)), now);
   }
 
   // The final reads start once no write can execute any more, so that they must show all committed data.

@@ -210,6 +210,7 @@ void Decider::decide_attempt(PendingAttempt& pending, const Piece& piece, Evalua
   evaluation.verdict = tally.get_verdict();
   evaluation.dependencies.merge_vector(pending.dependencies);
   evaluation.dependencies.merge_vector(pending.colocated_dependencies);
+  if (tally.is_stored() && !fill_id_partition(pending, evaluation)) return;
 
   const bool writes =
       !attempt.is_read_only && !tally.is_stored() && (tally.has_passed() || !pending.discards_rejection);
@@ -241,6 +242,28 @@ void Decider::decide_attempt(PendingAttempt& pending, const Piece& piece, Evalua
     context_.outbox.send_report(attempt.send, answer, evaluation.dependencies);
   }
   attempts_.erase_object(pending);
+}
+
+// A participant's fill is neither retained nor acknowledged. The origin repeats the attempt instead, which
+// then finds the row.
+bool Decider::fill_id_partition(PendingAttempt& pending, Evaluation& evaluation) {
+  const std::optional<ShardId> shard =
+      evaluation.has_empty_id_partition ? get_shard() : pending.tally.get_empty_id_shard();
+  if (!shard.has_value()) return true;
+  if (admission_.lacks_disk_space(*shard, /*adds_data=*/false)) {
+    abort_attempt(pending, Cause::kDiskFull);
+    return false;
+  }
+  if (shard == get_shard()) {
+    executor_.fill_id_partition(evaluation.effects, evaluation.verdict, evaluation.dependencies);
+    return true;
+  }
+  executor_.order_evaluation(evaluation);
+  context_.router.send_to_leader(*shard,
+                                 Decision{pending.attempt.id, get_shard(), Decision::Kind::kFillIdPartition,
+                                          builder_.get_clock(), evaluation.verdict, evaluation.dependencies});
+  abort_attempt(pending, Cause::kLockConflict);
+  return false;
 }
 
 void Decider::abort_attempt(PendingAttempt& pending, Cause cause, Duration retry_delay) {

@@ -83,6 +83,8 @@ class Decider {
   void submit_piece(PendingAttempt& pending);
   void reject_excess_appends(const VoteTally& tally, const Evaluation& evaluation);
   void decide_attempt(PendingAttempt& pending, const Piece& piece, Evaluation& evaluation);
+  // For a stored request id. Returns false if it has aborted the attempt.
+  bool fill_id_partition(PendingAttempt& pending, Evaluation& evaluation);
   void abort_attempt(PendingAttempt& pending, Cause cause, Duration retry_delay = {});
   // Tells `participant`, which may be this shard as the origin, that `attempt` is aborted.
   void send_abort(const Attempt& attempt, ShardId participant, Decision::Kind kind);

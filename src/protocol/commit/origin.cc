@@ -170,7 +170,7 @@ void Origin::execute_piece(OriginPiece& piece, Evaluation& evaluation) {
                                  .reject_reason = piece.split.reject_reason,
                                  .failed_operation = piece.split.failed_operation});
   }
-  // The resend of a stored request id writes nothing, so it gets its outcome even from a full disk.
+  // The resend of a stored request id writes no data, so it gets its outcome even from a full disk.
   if (evaluation.status != Evaluation::Status::kStored && lacks_disk_space(piece))
     return refuse_unless_stored(piece, evaluation, Cause::kDiskFull);
   Cause cause = Cause::kNone;
@@ -190,9 +190,7 @@ void Origin::execute_piece(OriginPiece& piece, Evaluation& evaluation) {
 void Origin::refuse_unless_stored(OriginPiece& piece, Evaluation& evaluation, Cause cause) {
   if (detects_identical_send(piece.content.request_id)) return piece.on_aborted({cause});
   piece.refusal = cause;
-  evaluation.verdict = {.outcome = Outcome::kNotFound};
-  evaluation.effects = {};
-  evaluation.exclusive_access.reset();
+  executor_.reject_evaluation({.outcome = Outcome::kNotFound});
   keep_id_checks(piece, evaluation);
   if (piece.split.remote_pieces.empty()) return piece.on_aborted({cause});
   if (!hold_if_unavailable(piece)) start_attempt(piece, evaluation);
@@ -211,8 +209,10 @@ void Origin::keep_id_checks(OriginPiece& piece, const Evaluation& evaluation) co
   const auto is_unneeded = [&](const RemotePiece& remote) {
     const bool lacks_rows =
         needs_only_digests ? !remote.request_id.compares_digests() : remote.request_id.id.empty();
-    return evaluation.finding == Finding::kDuplicate || lacks_rows ||
-           is_planted(PlantedBug::reject_before_id_check);
+    // No row outranks a duplicate, but the id_partition may have to be filled.
+    const bool is_answered =
+        evaluation.finding == Finding::kDuplicate && remote.request_id.id_partition.empty();
+    return is_answered || lacks_rows || is_planted(PlantedBug::reject_before_id_check);
   };
   remote_pieces.erase(std::remove_if(remote_pieces.begin(), remote_pieces.end(), is_unneeded),
                       remote_pieces.end());
@@ -222,7 +222,11 @@ void Origin::keep_id_checks(OriginPiece& piece, const Evaluation& evaluation) co
 
 void Origin::finish_locally(OriginPiece& piece, Evaluation& evaluation) {
   const bool is_stored = evaluation.status == Evaluation::Status::kStored;
-  if (piece.split.is_write && !is_stored && (evaluation.has_passed() || !piece.split.discards_rejection)) {
+  if (is_stored && evaluation.has_empty_id_partition) {
+    if (admission_.lacks_disk_space(shard_, /*adds_data=*/false)) return piece.on_aborted({Cause::kDiskFull});
+    executor_.fill_id_partition(evaluation.effects, evaluation.verdict, evaluation.dependencies);
+  } else if (piece.split.is_write && !is_stored &&
+             (evaluation.has_passed() || !piece.split.discards_rejection)) {
     executor_.commit_evaluation(evaluation, /*stores_results=*/true, get_shard_bit(shard_));
     executor_.record_commit(evaluation.verdict, evaluation.effects, piece.lock_plan.get_original_timestamp());
   } else {

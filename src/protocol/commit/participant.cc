@@ -88,6 +88,7 @@ Participant::Prepared& Participant::prepare_piece(const Attempt& attempt, const 
   vote = make_vote(evaluation);
   vote.dependencies.add_position(prepared.position);
   vote.is_prepared = true;
+  vote.has_empty_id_partition = evaluation.has_empty_id_partition;
   vote.has_primary_rows = piece.content.has_primary_rows;
   vote.secondary_row_count = piece.content.secondary_row_count;
   if (lag_monitor_.is_lagging()) {
@@ -152,6 +153,10 @@ void Participant::apply_decision(const Prepared& prepared, const Decision& decis
   // Whatever waited for the locks, even those of a read, must follow the attempt in stamp order.
   builder_.advance_clock(is_planted(PlantedBug::decision_without_clock) ? decision.verdict.stamp.clock
                                                                         : decision.clock);
+  if (decision.kind == Decision::Kind::kFillIdPartition) {
+    DependencyVector dependencies = decision.dependencies;
+    executor_.fill_id_partition(prepared.effects, decision.verdict, dependencies);
+  }
   if (decision.kind == Decision::Kind::kCommit) {
     WritesRecord record{prepared.record, decision.dependencies, decision.verdict, prepared.effects};
     executor_.install_writes(
@@ -166,6 +171,8 @@ void Participant::apply_decision(const Prepared& prepared, const Decision& decis
   if (decision.kind == Decision::Kind::kAbort) {
     open_attempts_.report_abort(prepared.attempt,
                                 {decision.verdict.cause, Duration(decision.retry_delay_us)});
+  } else if (decision.kind == Decision::Kind::kFillIdPartition) {
+    open_attempts_.report_abort(prepared.attempt, {Cause::kLockConflict});
   } else if (decision.kind == Decision::Kind::kPresumedAbort) {
     // If this leader is deposed, its successor may have acknowledged a commit that the decider then forgot.
     // The abort is therefore true only if this leader's record of it becomes durable.

@@ -7,6 +7,7 @@ namespace tideline {
 void VoteTally::add_vote(const Vote& vote) {
   ++vote_count_;
   if (vote.is_prepared) participants_.push_back(vote.shard);
+  if (vote.has_empty_id_partition) empty_id_shard_ = vote.shard;
   if (vote.has_primary_rows) primary_id_holders_.push_back(vote.shard);
   if (vote.has_primary_rows || vote.secondary_row_count > 0) id_holders_.push_back(vote.shard);
   if (vote.appended_byte_count > 0)

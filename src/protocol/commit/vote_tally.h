@@ -1,6 +1,7 @@
 // Combines the votes of one attempt, and the decider's own evaluation, into its verdict.
 #pragma once
 
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -32,6 +33,8 @@ class VoteTally {
   bool is_stored() const { return finding_ != Finding::kNone; }
   // It has no stamp unless is_stored(), and is valid until the next change.
   Verdict get_verdict() const;
+  // Returns the voter that has Vote::has_empty_id_partition.
+  std::optional<ShardId> get_empty_id_shard() const { return empty_id_shard_; }
   size_t get_result_bytes() const { return results_.size(); }
   // Those of the voters that append.
   const std::vector<PieceAppends>& get_appends() const { return appends_; }
@@ -45,6 +48,7 @@ class VoteTally {
  private:
   uint16_t vote_count_ = 0;
   Finding finding_ = Finding::kNone;
+  std::optional<ShardId> empty_id_shard_;
   Verdict verdict_{.outcome = Outcome::kCommitted};
   std::string results_;
   std::vector<PieceAppends> appends_;

@@ -40,7 +40,8 @@ struct Evaluation {
   enum class Status : uint8_t {
     // `verdict` says whether the piece passed or was rejected.
     kExecuted,
-    // `verdict` comes from the row of the request id, or from its absence in a look-up. There are no effects.
+    // `verdict` comes from the row of the request id, or from its absence in a look-up. The only possible
+    // effect is that of has_empty_id_partition.
     kStored,
     // The piece must wait for a read of `blocker` from the store.
     kLoading,
@@ -68,6 +69,8 @@ struct Evaluation {
   bool waits_only_for_readers = false;
   // With kStored: that of the row which answers.
   Finding finding = Finding::kNone;
+  // The send's id_partition is on this shard, and has no row. The first EffectKind::kRequest names that row.
+  bool has_empty_id_partition = false;
 
   Verdict verdict;
   // Of the unconfirmed writes that the piece observed.

@@ -37,7 +37,7 @@ Evaluation& Evaluator::evaluate_piece(PieceContent& content, const LockPlan& loc
   }
   begin_evaluation(content, lock_plan);
   if (!run_piece()) effects_.clear();
-  if (evaluation_->status == Status::kExecuted) append_request_effects();
+  if (!evaluation_->is_blocked()) append_request_effects();
   evaluation_->effects = effects_.get_list();
   evaluation_->appended_byte_count = appended_byte_count_;
   // The effects have a copy, and logging them makes more.
@@ -113,7 +113,11 @@ bool Evaluator::check_request_rows() {
     Key& key = *row.key;
     if (!observer_.check_lock(key, LockMode::kRead) || !observer_.load_value(key)) return false;
     const Value value = key.versions.get_value();
-    if (!value.is_present()) continue;
+    if (!value.is_present()) {
+      evaluation_->has_empty_id_partition |=
+          row.role == RowRole::kIdPartition && !is_planted(PlantedBug::skip_id_partition_fill);
+      continue;
+    }
     RequestRowValue stored;
     TIDELINE_CHECK(decode(value.bytes, stored));
     const Finding finding = classify_row(content_->request_id, row.role, stored.header);
@@ -126,14 +130,22 @@ bool Evaluator::check_request_rows() {
   if (evaluation_->finding == Finding::kNone) {
     if (!content_->is_look_up) return check_request_readers();
     evaluation_->verdict = {.outcome = Outcome::kNotFound};
+  } else if (!check_request_readers()) {
+    return false;
   }
   evaluation_->status = Status::kStored;
   return false;
 }
 
+std::span<const RequestRow> Evaluator::get_claimed_request_rows() const {
+  const std::span rows(content_->request_rows);
+  if (evaluation_->finding == Finding::kNone && !content_->is_look_up) return rows;
+  return rows.first(evaluation_->has_empty_id_partition ? 1 : 0);
+}
+
 // A rejection stores its rows too, so unlike those of items, these readers block the piece before it runs.
 bool Evaluator::check_request_readers() {
-  return std::ranges::all_of(content_->request_rows, [&](const RequestRow& row) {
+  return std::ranges::all_of(get_claimed_request_rows(), [&](const RequestRow& row) {
     Key& key = *row.key;
     return !find_stored_kind(row.role, content_->request_id).has_value() ||
            !key.is_locked_against(LockMode::kWrite) || observer_.block_piece(Status::kLocked, key);
@@ -339,7 +351,7 @@ void Evaluator::append_request_effects() {
   const RequestDigest digest = content_->has_primary_rows
                                    ? compute_request_digest(request_id.digest_input, digest_salt_)
                                    : RequestDigest();
-  for (const RequestRow& row : content_->request_rows) {
+  for (const RequestRow& row : get_claimed_request_rows()) {
     if (const std::optional<RequestRowKind> kind = find_stored_kind(row.role, request_id)) {
       append_effect(*row.key, {.kind = EffectKind::kRequest,
                                .request_header = {*kind, get_stored_scope(request_id.scope), digest}});

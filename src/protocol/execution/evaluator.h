@@ -4,6 +4,7 @@
 
 #include <deque>
 #include <functional>
+#include <span>
 #include <string>
 
 #include "protocol/execution/escrow.h"
@@ -26,7 +27,7 @@ class Evaluator {
 
   // The result is valid until the next call, and while `content` exists.
   Evaluation& evaluate_piece(PieceContent& content, const LockPlan& lock_plan);
-  // Replaces the verdict of the last evaluation, which has passed, and drops its writes.
+  // Replaces the verdict of the last evaluation, which has executed, and drops its writes.
   void reject_evaluation(const Verdict& rejection);
   // Invalidates the last evaluation, and frees the buffers that a large piece has grown.
   void release_large_buffers();
@@ -51,6 +52,9 @@ class Evaluator {
   bool load_value(Key& key);
   bool finish_accesses();
 
+  // Returns the request rows that the piece stores or locks. After a finding, that is at most its
+  // id_partition.
+  std::span<const RequestRow> get_claimed_request_rows() const;
   void append_request_effects();
   void append_effect(const Key& key, Effect effect);
 

@@ -1,6 +1,7 @@
 #include "protocol/execution/executor.h"
 
 #include "base/check.h"
+#include "protocol/request_id/id_partition_fill.h"
 
 namespace tideline {
 
@@ -53,6 +54,23 @@ void Executor::commit_evaluation(Evaluation& evaluation, bool stores_results, ui
   write_sets_.install_writes(
       record, evaluation.exclusive_access.has_value() ? &*evaluation.exclusive_access : nullptr,
       touched_shards);
+}
+
+void Executor::fill_id_partition(const EffectList& effects, const Verdict& answer,
+                                 DependencyVector& dependencies) {
+  EffectWriter writer;
+  TIDELINE_CHECK(visit_effects(effects, [&](const Effect& effect, uint64_t /*partition_hash*/) {
+    if (effect.kind != EffectKind::kRequest || writer.get_list().count > 0) return;
+    const std::string row = encode_fill_row(effect.request_header.scope, answer);
+    writer.append_effect({EffectKind::kCopiedRequest, effect.partition, effect.item, Value::make_bytes(row)});
+  }));
+  // The record has a new stamp, so no row appears below a resolved clock. It is a rejection, so no reader of
+  // the log takes it for a second commit of the request.
+  Evaluation fill{.verdict = {.outcome = Outcome::kRejected, .reject_reason = RejectReason::kCheckFailed},
+                  .dependencies = dependencies,
+                  .effects = writer.get_list()};
+  commit_evaluation(fill, /*stores_results=*/false, get_shard_bit(builder_.get_shard()));
+  dependencies = fill.dependencies;
 }
 
 void Executor::finish_read(ReadCompleted& read) {

@@ -33,6 +33,10 @@ class Executor {
   // Like order_evaluation, but also stamps the verdict and installs the effects. `touched_shards` has
   // get_shard_bit of each shard of the transaction.
   void commit_evaluation(Evaluation& evaluation, bool stores_results, uint64_t touched_shards);
+  // Copies the outcome of `answer`, a duplicate or conflict that holds once `dependencies` is durable, into
+  // the send's id_partition, and adds the position of that write. `effects` are those of an evaluation with
+  // has_empty_id_partition, which is current or still holds its locks.
+  void fill_id_partition(const EffectList& effects, const Verdict& answer, DependencyVector& dependencies);
   // Takes the locks of `effects`, whose bytes must outlive `locks`.
   void take_locks(std::optional<LockSet>& locks, const EffectList& effects,
                   std::optional<ExclusivePartitionAccess> exclusive_access, const LockOwner& owner) {

@@ -18,6 +18,7 @@ Evaluation& KeyObserver::begin_evaluation(const PieceContent& content, const Loc
   evaluation_.exclusive_access.reset();
   evaluation_.waits_only_for_readers = false;
   evaluation_.finding = Finding::kNone;
+  evaluation_.has_empty_id_partition = false;
   read_locked_key_ = nullptr;
   return evaluation_;
 }

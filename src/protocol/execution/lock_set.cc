@@ -24,6 +24,7 @@ std::pair<KeySpace, LockMode> get_lock_type(EffectKind kind) {
     case EffectKind::kShadowRequest:
       return {KeySpace::kShadowRequest, LockMode::kWrite};
     case EffectKind::kRequest:
+    case EffectKind::kCopiedRequest:
       break;
   }
   return {KeySpace::kRequest, LockMode::kWrite};

@@ -88,6 +88,8 @@ struct Vote {
   // See RequestRowKind.
   bool has_primary_rows = false;
   uint16_t secondary_row_count = 0;
+  // As in Evaluation. It implies is_prepared.
+  bool has_empty_id_partition = false;
   // After a lock conflict: how long the origin should wait before it repeats the attempt.
   uint32_t retry_delay_us = 0;
   // As in Evaluation.
@@ -100,7 +102,7 @@ struct Vote {
     visit(shard, verdict);
     if (verdict.outcome == Outcome::kAborted) return visit(retry_delay_us);
     visit(dependencies, clock, finding, is_prepared, has_primary_rows, secondary_row_count,
-          appended_byte_count);
+          has_empty_id_partition, appended_byte_count);
     if (appended_byte_count > 0) visit(last_append, max_appended_bytes);
   }
 };
@@ -163,7 +165,11 @@ struct Decision {
     kAbort,
     // The decider has no commit of the attempt, but may have forgotten one.
     kPresumedAbort,
-    kLast = kPresumedAbort,
+    // Like kAbort after a lock conflict, but the participant first copies the verdict, which comes from a row
+    // of
+    // the request id, into its empty id_partition.
+    kFillIdPartition,
+    kLast = kFillIdPartition,
   };
 
   AttemptId attempt;

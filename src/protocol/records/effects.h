@@ -28,7 +28,10 @@ enum class EffectKind : uint8_t {
   kReadRequest,
   // Like kRequest, for a RowKind::kShadowRequest row. Only the migration from release 0.2.0 creates it.
   kShadowRequest,
-  kLast = kShadowRequest,
+  // Stores `value`, an encoded RequestRowValue, under the request id `item`, whatever the record's verdict
+  // is.
+  kCopiedRequest,
+  kLast = kCopiedRequest,
 };
 
 struct Effect {
@@ -52,7 +55,7 @@ struct Effect {
   void visit_fields(auto& visit) {
     visit(kind, partition, item);
     if (kind == EffectKind::kReadRange) visit(end_item);
-    if (kind == EffectKind::kPut) visit(value);
+    if (kind == EffectKind::kPut || kind == EffectKind::kCopiedRequest) visit(value);
     if (kind == EffectKind::kAdd) {
       bool has_min = min_before != INT64_MIN;
       bool has_max = max_before != INT64_MAX;
@@ -133,7 +136,9 @@ class RowExpander {
   // The bytes of a row are valid only during its call.
   [[nodiscard]] bool visit_rows(const EffectList& effects, const Verdict& verdict, const auto& visit) {
     return visit_effects(effects, [&](const Effect& effect, uint64_t partition_hash) {
-      if (verdict.outcome != Outcome::kCommitted && !effect.stores_request_row()) return;
+      const bool is_copied_request = effect.kind == EffectKind::kCopiedRequest;
+      if (verdict.outcome != Outcome::kCommitted && !effect.stores_request_row() && !is_copied_request)
+        return;
       Row row{.key = {RowKind::kItem, effect.partition, effect.item, partition_hash}, .value = effect.value};
       if (effect.kind == EffectKind::kAdd) {
         row.value = Value::make_integer(effect.amount);
@@ -148,6 +153,8 @@ class RowExpander {
         append_encoded(buffer_, RequestRowValue{effect.request_header, verdict});
         row.key.kind = effect.kind == EffectKind::kRequest ? RowKind::kRequest : RowKind::kShadowRequest;
         row.value = Value::make_bytes(buffer_.get_view());
+      } else if (is_copied_request) {
+        row.key.kind = RowKind::kRequest;
       } else if (effect.kind != EffectKind::kPut) {
         return;
       }

@@ -7,8 +7,9 @@
 
 namespace tideline {
 
-// A send executes only if all its rows give kNone. Otherwise it stores nothing, and the row with the greatest
-// finding answers it. All findings between kNone and kDuplicate are id conflicts.
+// A send executes only if all its rows give kNone. Otherwise the row with the greatest finding answers it,
+// and it stores at most the row of id_partition_fill.h. All findings between kNone and kDuplicate are id
+// conflicts.
 enum class Finding : uint8_t {
   kNone,
   kMarker,

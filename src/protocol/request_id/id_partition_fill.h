@@ -1,0 +1,19 @@
+// A send that finds its id outside its id_partition copies the outcome into that partition, if it has no row.
+// Otherwise a later send that shares only the id_partition would execute.
+//
+// The invariant: a duplicate or conflict is reported only by an attempt that has read or written a row in the
+// id_partition, and depends on that row. So a lost fill needs no recovery: the next attempt or send repeats
+// it.
+#pragma once
+
+#include <string>
+
+#include "protocol/request_id/stored_row.h"
+
+namespace tideline {
+
+// Returns the encoded row for the empty id_partition of a send with `scope`. `answer` is the send's verdict
+// from make_finding_verdict.
+std::string encode_fill_row(StoredScope scope, const Verdict& answer);
+
+}  // namespace tideline
