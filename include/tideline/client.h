@@ -5,6 +5,7 @@
 #include <string>
 #include <string_view>
 
+#include "tideline/feed.h"
 #include "tideline/interactive.h"
 #include "tideline/options.h"
 #include "tideline/result.h"
@@ -78,12 +79,19 @@ class Client {
   // client.
   Snapshot pin_snapshot(std::optional<std::chrono::milliseconds> timeout = {});
 
+  // Calls `consume` on this thread with each batch of the change feed, at least once a second, until it
+  // returns false or the feed reaches the end that `options` sets. The batch is valid only during the call.
+  // After a failure, the feed continues at the last cursor. Throws FeedError if the cluster refuses the
+  // request, or serves no batch for ClientOptions::timeout.
+  void read_feed(const FeedOptions& options, const std::function<bool(const FeedBatch&)>& consume) const;
+
   // Runs `task` on the client's thread at `time`, or under load up to ClientOptions::batch_interval later.
   // The rules of callbacks apply to it. What it submits is sent at once, without a switch of threads. A task
   // that has not started when the client is destroyed never runs.
   void schedule_task(std::chrono::steady_clock::time_point time, std::function<void()> task);
 
  private:
+  const ClientOptions options_;
   std::unique_ptr<Dispatcher> dispatcher_;
 };
 

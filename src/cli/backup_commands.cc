@@ -8,6 +8,7 @@
 #include "archive/backup/archiver.h"
 #include "archive/backup/backup.h"
 #include "archive/clock_text.h"
+#include "archive/feed/feed_server.h"
 #include "cli/archive_flags.h"
 #include "cli/commands.h"
 #include "cli/connection_flags.h"
@@ -27,6 +28,8 @@ struct BackupFlags {
   std::string node_name;
   std::string spool_directory;
   archive::ArchiverOptions archiver;
+  uint16_t feed_port = 0;
+  bool disables_feed = false;
 };
 
 archive::ReplicaClient make_replica_client(const ConnectionFlags& flags) {
@@ -71,6 +74,15 @@ void run_archiver_process(const BackupFlags& flags) {
   options.spool_directory = flags.spool_directory;
   archive::Archive archive(flags.archive.resolve_location(), client.get_config().cluster_id,
                            client.get_topology());
+  // The feed uses a node's host and certificate, which an archiver elsewhere does not have.
+  const NodeId node = options.nodes.front();
+  const bool shares_host = !flags.node_name.empty() || flags.feed_port != 0 ||
+                           client.get_config().nodes[node].client.listen.is_loopback();
+  std::optional<archive::FeedServer> feed_server;
+  if (shares_host && !flags.disables_feed) {
+    feed_server.emplace(client, archive, node, flags.feed_port);
+    log_event("serving the feed", {{"address", feed_server->get_address()}});
+  }
   run_archiver(client, archive, options, [&] { wait_for_stop_signal(signals); });
   flush_logs();
 }
@@ -115,6 +127,12 @@ void add_backup_commands(CLI::App& app) {
                       "Time between two uploads of a shard's log");
   add_duration_option(archiver, "--base-interval", options.base_interval,
                       "Time between two uploads of a shard's new tables");
+  CLI::Option* feed_port =
+      archiver
+          .add_option("--feed-port", flags->feed_port,
+                      "Serve the change feed on this port of the first node's host (default: any free port)")
+          ->type_name("PORT");
+  archiver.add_flag("--no-feed", flags->disables_feed, "Do not serve the change feed")->excludes(feed_port);
   archiver.callback([=] { run_archiver_process(*flags); });
 }
 

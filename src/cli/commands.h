@@ -20,6 +20,7 @@ void add_data_commands(CLI::App& app);
 void add_execute_command(CLI::App& app);
 // export, sum
 void add_snapshot_commands(CLI::App& app);
+void add_feed_command(CLI::App& app);
 // backup, archiver
 void add_backup_commands(CLI::App& app);
 // restore

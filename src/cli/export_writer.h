@@ -1,11 +1,10 @@
 // Writes rows as JSON Lines, as in docs/applications/snapshot-reads.md. Equal rows have equal lines.
 #pragma once
 
-#include <fmt/format.h>
-
 #include <cstdio>
 #include <string_view>
 
+#include "cli/json_lines_writer.h"
 #include "tideline/snapshot.h"
 
 namespace tideline {
@@ -20,13 +19,7 @@ class ExportWriter {
   void finish_export();
 
  private:
-  // Appends the member `name` if `bytes` is UTF-8, and otherwise `name`_base64, without the opening quote.
-  void append_member(std::string_view name, std::string_view bytes);
-  void append_text(std::string_view text) { buffer_.append(text); }
-  void flush_buffer();
-
-  std::FILE* const output_;
-  fmt::memory_buffer buffer_;
+  JsonLinesWriter writer_;
   uint64_t row_count_ = 0;
 };
 

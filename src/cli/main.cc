@@ -18,6 +18,7 @@ int run_program(int argc, char** argv) {
   add_execute_command(app);
   add_snapshot_commands(app);
   add_import_command(app);
+  add_feed_command(app);
   add_admin_commands(app);
   add_backup_commands(app);
   add_restore_command(app);

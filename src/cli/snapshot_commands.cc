@@ -5,6 +5,7 @@
 #include "cli/commands.h"
 #include "cli/data_command.h"
 #include "cli/export_writer.h"
+#include "cli/feed_files.h"
 #include "cli/shell_quoting.h"
 #include "cli/standard_streams.h"
 
@@ -25,11 +26,12 @@ void use_snapshot(const DataArguments& arguments, const std::function<void(const
   }
 }
 
-void run_export(const DataArguments& arguments) {
+void run_export(const DataArguments& arguments, const std::string& cursor_file) {
   use_snapshot(arguments, [&](const client::Snapshot& snapshot) {
     ExportWriter writer(stdout, arguments.partition);
     snapshot.visit_rows({arguments.partition}, [&](const client::RowView& row) { writer.write_row(row); });
     writer.finish_export();
+    if (!cursor_file.empty()) write_cursor_file(cursor_file, snapshot.get_token());
   });
 }
 
@@ -65,8 +67,14 @@ void add_snapshot_commands(CLI::App& app) {
   const auto add_prefix_option = [&](CommandBuilder& command) {
     command.get_command().add_option("--prefix", arguments.partition, "Only partitions that start with this");
   };
-  add_prefix_option(
-      builder.add_command("export", "Print one snapshot of all rows as JSON Lines", run_export));
+  auto cursor_file = std::make_shared<std::string>();
+  add_prefix_option(builder.add_command(
+      "export", "Print one snapshot of all rows as JSON Lines",
+      [=](const DataArguments& export_arguments) { run_export(export_arguments, *cursor_file); }));
+  builder.get_command()
+      .add_option("--cursor-file", *cursor_file,
+                  "Write the cursor at which `tideline feed` continues this snapshot")
+      ->type_name("FILE");
   add_prefix_option(
       builder.add_command("sum", "Print the sum of an item over all partitions, in one snapshot", run_sum)
           .add_positional("ITEM", arguments.item, "Item to add up, such as balance"));

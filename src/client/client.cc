@@ -54,7 +54,8 @@ void continue_run(const std::shared_ptr<AsyncRun>& run) {
 
 }  // namespace
 
-Client::Client(ClientOptions options) : dispatcher_(std::make_unique<Dispatcher>(options)) {}
+Client::Client(ClientOptions options)
+    : options_(std::move(options)), dispatcher_(std::make_unique<Dispatcher>(options_)) {}
 
 Client::~Client() { dispatcher_->stop_thread(); }
 

@@ -37,6 +37,10 @@ absl::StatusOr<uint64_t> TokenCodec::decode_token(std::string_view token) const 
   }
   if (!token.starts_with({template_.data(), kClockOffset}))
     return absl::InvalidArgumentError("token was issued by another cluster");
+  return get_token_clock(token);
+}
+
+uint64_t get_token_clock(std::string_view token) {
   uint64_t clock = 0;
   std::memcpy(&clock, &token[kClockOffset], sizeof(clock));
   return __builtin_bswap64(clock);

@@ -14,6 +14,9 @@ namespace tideline {
 // tokens of one cluster, compared as bytes, covers the other.
 using Token = std::array<char, 17>;
 
+// `token` has the size of a Token.
+uint64_t get_token_clock(std::string_view token);
+
 class TokenCodec {
  public:
   explicit TokenCodec(std::string_view cluster_id);

@@ -67,6 +67,14 @@ void run_archiver(ReplicaClient& client, Archive& archive, const ArchiverOptions
                             [&](NodeId node) { return topology.find_replica_index(shard, node) >= 0; }))
       shards.emplace_back(options, client, archive, spool, shard);
   }
+  // The archive and the feed then have every transaction after the event.
+  run_in_parallel(shards.size(), kRequestThreadCount, [&](size_t index) {
+    try {
+      shards[index].spool_log();
+    } catch (const std::runtime_error&) {
+      // The loop repeats and reports it.
+    }
+  });
   log_event("archiving", {{"url", archive.get_location().url}, {"shard_count", shards.size()}});
 
   const auto spool_log = [&](size_t index, const std::stop_token&) { return shards[index].spool_log(); };

@@ -30,9 +30,12 @@ LogCursor LogCursor::start_new_log(TermId term_id, uint64_t clock) {
   return cursor;
 }
 
-void LogCursor::apply_epoch(const Epoch& epoch, LogState::RowWriter write_row) {
+void LogCursor::apply_epoch(const Epoch& epoch, LogState::RowWriter write_row,
+                            TransactionObserver* observer) {
   const EpochIdentity identity = identify_epoch(last_epoch_, epoch);
-  if (!state_.apply_epoch(epoch, write_row, [] {})) throw_error("epoch {} is malformed", epoch.index);
+  if (!state_.apply_epoch(
+          epoch, write_row, [] {}, observer))
+    throw_error("epoch {} is malformed", epoch.index);
   last_epoch_ = identity;
 }
 

@@ -19,10 +19,12 @@ class LogCursor {
 
   // Applies the next epoch, and passes its confirmed rows to `write_row`. The cursor is unusable if it
   // throws.
-  void apply_epoch(const Epoch& epoch, LogState::RowWriter write_row);
+  void apply_epoch(const Epoch& epoch, LogState::RowWriter write_row,
+                   TransactionObserver* observer = nullptr);
   void apply_epoch(const Epoch& epoch);
 
   const EpochIdentity& get_last_epoch() const { return last_epoch_; }
+  const LogState& get_state() const { return state_; }
   // No row so far has a higher clock.
   uint64_t get_logged_clock() const { return state_.get_clock(); }
   // No later transaction has this clock or a lower one. It visits every open record.

@@ -127,6 +127,18 @@ absl::StatusOr<std::string> ReplicaClient::read_table(NodeId node, ShardId shard
   return std::move(*response->mutable_data());
 }
 
+absl::Status ReplicaClient::announce_feed(NodeId node, const std::string& address, bool is_local) {
+  v1::AnnounceFeedRequest request;
+  request.set_cluster_id(config_.cluster_id);
+  request.set_address(address);
+  request.set_is_local(is_local);
+  grpc::ClientContext context;
+  context.set_deadline(std::chrono::system_clock::now() + kCallTimeout);
+  v1::AnnounceFeedResponse response;
+  const grpc::Status status = connections_[node]->stub->AnnounceFeed(&context, request, &response);
+  return {static_cast<absl::StatusCode>(status.error_code()), status.error_message()};
+}
+
 uint64_t ReplicaClient::read_fresh_clock(Duration timeout) const {
   client::Client client({.endpoints = config_.get_client_endpoints(0),
                          .tls = find_admin_tls_options(config_.tls_directory, identity_),

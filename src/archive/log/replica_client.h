@@ -36,6 +36,7 @@ class ReplicaClient {
                                          const std::optional<EpochIdentity>& after);
   absl::StatusOr<std::string> open_checkpoint(NodeId node, ShardId shard, EpochIndex min_index);
   absl::StatusOr<std::string> read_table(NodeId node, ShardId shard, uint64_t table_id, uint64_t offset);
+  absl::Status announce_feed(NodeId node, const std::string& address, bool is_local);
   // Returns a clock that covers every transaction that was confirmed before the call.
   uint64_t read_fresh_clock(Duration timeout) const;
 

@@ -17,7 +17,9 @@ bool decode_record(std::string_view bytes, Record& record) {
 
 }  // namespace
 
-bool LogState::apply_epoch(const Epoch& epoch, RowWriter write_row, absl::FunctionRef<void()> start_digest) {
+bool LogState::apply_epoch(const Epoch& epoch, RowWriter write_row, absl::FunctionRef<void()> start_digest,
+                           TransactionObserver* observer) {
+  observer_ = observer;
   prefetch_bytes(epoch.payload->data(), std::min(epoch.payload->size(), kMaxPrefetchBytes));
   const std::optional<std::string_view> record_bytes = epoch_decoder_.decode_epoch(*epoch.payload);
   if (!record_bytes.has_value()) return false;
@@ -37,7 +39,7 @@ bool LogState::apply_epoch(const Epoch& epoch, RowWriter write_row, absl::Functi
         add_open_record(next_record_id_++, {.record = RecordBytes(bytes), .preceding_clock = clock_});
         break;
       case RecordKind::kCommit:
-        add_open_record(next_record_id_++, {.record = RecordBytes(bytes)});
+        if (!open_commit(bytes)) return false;
         break;
       case RecordKind::kWrites:
         if (!open_writes(bytes, fields)) return false;
@@ -103,6 +105,15 @@ bool LogState::open_writes(std::string_view bytes, Decoder& fields) {
   return true;
 }
 
+bool LogState::open_commit(std::string_view bytes) {
+  add_open_record(next_record_id_++, {.record = RecordBytes(bytes)});
+  if (observer_ == nullptr) return true;
+  CommitRecord record;
+  if (!decode_record(bytes, record)) return false;
+  observer_->observe_commit(record);
+  return true;
+}
+
 bool LogState::decode_writes(const OpenRecord& open_record, WritesRecord& record) {
   if (!decode_record(open_record.record.get_view(), record)) return false;
   if (record.prepare == 0) return true;
@@ -122,6 +133,7 @@ bool LogState::resolve_writes(const ResolveRecord& record, RowWriter write_row) 
 
 bool LogState::write_rows(const EffectList& effects, const Verdict& verdict,
                           const DeltaResults& delta_results, RowWriter write_row) {
+  if (observer_ != nullptr) observer_->begin_rows(verdict);
   size_t delta_count = 0;
   const bool is_valid = row_expander_.visit_rows(effects, verdict, [&](const Row& row) {
     RowVersion version{verdict.stamp.clock};

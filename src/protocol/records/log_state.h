@@ -29,6 +29,15 @@ class OpenRecordVisitor {
   virtual void visit_record(RecordId id, const CommitRecord& record) = 0;
 };
 
+// Tells a reader of the log which transaction each row belongs to.
+class TransactionObserver {
+ public:
+  virtual ~TransactionObserver() = default;
+  // The rows that are written until the next call are those of `verdict`.
+  virtual void begin_rows(const Verdict& verdict) = 0;
+  virtual void observe_commit(const CommitRecord& record) = 0;
+};
+
 // An open record whose rows may still reach the store.
 struct PendingWrites {
   RecordId record = 0;
@@ -43,7 +52,8 @@ class LogState {
 
   // Returns false if the payload is malformed; the state is then unusable.
   [[nodiscard]] bool apply_epoch(const Epoch& epoch, RowWriter write_row,
-                                 absl::FunctionRef<void()> start_digest);
+                                 absl::FunctionRef<void()> start_digest,
+                                 TransactionObserver* observer = nullptr);
   // Visits the open records in log order. Returns false if one is malformed.
   [[nodiscard]] bool visit_open_records(OpenRecordVisitor& visitor) const;
   // Visits those from `min_id` on.
@@ -81,6 +91,7 @@ class LogState {
   std::optional<OpenRecord> take_open_record(RecordId id);
   bool apply_clock(Decoder& fields, RecordId first_id);
   bool open_writes(std::string_view bytes, Decoder& fields);
+  bool open_commit(std::string_view bytes);
   bool write_rows(const EffectList& effects, const Verdict& verdict, const DeltaResults& delta_results,
                   RowWriter write_row);
   bool resolve_writes(const ResolveRecord& record, RowWriter write_row);
@@ -97,6 +108,8 @@ class LogState {
   uint64_t clock_ = 0;
   uint64_t applied_bytes_ = 0;
   RowExpander row_expander_;
+  // Valid only during apply_epoch.
+  TransactionObserver* observer_ = nullptr;
 };
 
 }  // namespace tideline

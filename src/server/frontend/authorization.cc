@@ -5,6 +5,8 @@
 
 #include "base/check.h"
 #include "base/clock.h"
+#include "config/config_error.h"
+#include "config/files.h"
 
 namespace tideline {
 namespace {
@@ -32,13 +34,22 @@ bool CallerAccess::has_expired() const {
   return std::chrono::floor<std::chrono::seconds>(read_wall_clock()) >= expiry;
 }
 
-absl::Status Authorizer::enable_tls(const TlsFiles& files) {
+absl::StatusOr<std::shared_ptr<grpc::ServerCredentials>> Authorizer::make_credentials(
+    const std::optional<TlsFiles>& files) {
+  if (!files) return grpc::InsecureServerCredentials();
   static std::once_flag restriction_flag;
   std::call_once(restriction_flag, restrict_tls_connections);
-  auto context = net::load_tls_context(files);
+  auto context = net::load_tls_context(*files);
   if (!context.ok()) return context.status();
   tls_context_ = *std::move(context);
-  return absl::OkStatus();
+  grpc::SslServerCredentialsOptions options(GRPC_SSL_REQUEST_AND_REQUIRE_CLIENT_CERTIFICATE_AND_VERIFY);
+  try {
+    options.pem_root_certs = read_file(files->ca_certificate);
+    options.pem_key_cert_pairs.push_back({read_file(files->private_key), read_file(files->certificate)});
+  } catch (const ConfigError& error) {
+    return absl::FailedPreconditionError(error.what());
+  }
+  return grpc::SslServerCredentials(options);
 }
 
 CallerAccess Authorizer::check_caller(const grpc::ServerContext& context, CertificateRole role) {

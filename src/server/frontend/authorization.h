@@ -2,6 +2,7 @@
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
+#include <grpcpp/security/server_credentials.h>
 #include <grpcpp/server_context.h>
 
 #include <mutex>
@@ -21,8 +22,10 @@ struct CallerAccess {
 
 class Authorizer {
  public:
-  // Must precede the first connection. Without it, callers have no identities, and every call is permitted.
-  absl::Status enable_tls(const TlsFiles& files);
+  // Returns the credentials of a server whose callers this object checks. Without `files`, callers have no
+  // identities, and every call is permitted.
+  absl::StatusOr<std::shared_ptr<grpc::ServerCredentials>> make_credentials(
+      const std::optional<TlsFiles>& files);
 
   // Fails with PERMISSION_DENIED unless the caller's certificate has `role` or the role admin, and with
   // UNAUTHENTICATED once its chain has expired, which the handshake checks only once. Thread-safe.

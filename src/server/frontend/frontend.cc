@@ -6,7 +6,7 @@
 
 #include <mutex>
 
-#include "config/files.h"
+#include "server/frontend/feed_directory.h"
 #include "server/frontend/reflection_limit.h"
 #include "server/frontend/replica_service.h"
 #include "server/runtime/memory_plan.h"
@@ -23,21 +23,6 @@ constexpr int kKeepaliveTimeoutMs = 20'000;
 // Threads for Admin and reflection, which exist only during calls.
 constexpr int kMaxSynchronousThreadCount = 64;
 constexpr auto kShutdownTimeout = std::chrono::milliseconds(300);
-
-absl::StatusOr<std::shared_ptr<grpc::ServerCredentials>> make_credentials(const NodeRuntime& runtime,
-                                                                          Authorizer& authorizer) {
-  const std::optional<TlsFiles> files = find_node_tls_files(runtime.get_config(), runtime.get_options().node);
-  if (!files) return grpc::InsecureServerCredentials();
-  if (absl::Status status = authorizer.enable_tls(*files); !status.ok()) return status;
-  grpc::SslServerCredentialsOptions options(GRPC_SSL_REQUEST_AND_REQUIRE_CLIENT_CERTIFICATE_AND_VERIFY);
-  try {
-    options.pem_root_certs = read_file(files->ca_certificate);
-    options.pem_key_cert_pairs.push_back({read_file(files->private_key), read_file(files->certificate)});
-  } catch (const ConfigError& error) {
-    return absl::FailedPreconditionError(error.what());
-  }
-  return grpc::SslServerCredentials(options);
-}
 
 void configure_transport(grpc::ServerBuilder& builder, uint64_t memory_budget_bytes) {
   builder.AddChannelArgument(GRPC_ARG_SERVER_HANDSHAKE_TIMEOUT_MS, kHandshakeTimeoutMs);
@@ -81,7 +66,8 @@ Frontend::~Frontend() {
 absl::Status Frontend::start_serving() {
   static std::once_flag reflection_flag;
   std::call_once(reflection_flag, grpc::reflection::InitProtoReflectionServerBuilderPlugin);
-  const auto credentials = make_credentials(runtime_, services_.authorizer);
+  const auto credentials = services_.authorizer.make_credentials(
+      find_node_tls_files(runtime_.get_config(), runtime_.get_options().node));
   if (!credentials.ok()) return credentials.status();
   const absl::StatusOr<size_t> connection_limit = compute_connection_limit(sysconf(_SC_OPEN_MAX));
   if (!connection_limit.ok()) return connection_limit.status();
@@ -93,8 +79,9 @@ absl::Status Frontend::start_serving() {
   auto acceptor = builder.experimental().AddExternalConnectionAcceptor(
       grpc::ServerBuilder::experimental_type::ExternalConnectionType::FROM_FD, *credentials);
   builder.RegisterService(&services_.api).RegisterService(&services_.health).RegisterService(&admin_service_);
-  replica_service_ = make_replica_service(runtime_, services_.authorizer);
-  builder.RegisterService(replica_service_.get());
+  feed_directory_ = std::make_unique<FeedDirectory>(runtime_.get_config().cluster_id, services_.authorizer);
+  replica_service_ = make_replica_service(runtime_, services_.authorizer, *feed_directory_);
+  builder.RegisterService(replica_service_.get()).RegisterService(feed_directory_.get());
   while (queues_.size() < statistics.size()) queues_.push_back(builder.AddCompletionQueue());
   server_ = builder.BuildAndStart();
   if (server_ == nullptr)

@@ -13,6 +13,8 @@
 
 namespace tideline {
 
+class FeedDirectory;
+
 class Frontend {
  public:
   explicit Frontend(NodeMonitor& monitor);
@@ -28,6 +30,7 @@ class Frontend {
   NodeMonitor& monitor_;
   FrontendServices services_;
   AdminService admin_service_;
+  std::unique_ptr<FeedDirectory> feed_directory_;
   std::unique_ptr<grpc::Service> replica_service_;
   std::vector<std::unique_ptr<grpc::ServerCompletionQueue>> queues_;
   std::unique_ptr<grpc::Server> server_;

@@ -6,6 +6,7 @@
 #include "protocol/replication/epoch_export.h"
 #include "server/frontend/authorization.h"
 #include "server/frontend/call.h"
+#include "server/frontend/feed_directory.h"
 #include "storage/replica_exporter.h"
 #include "tideline/v1/replica.grpc.pb.h"
 
@@ -24,9 +25,10 @@ constexpr Duration kStopPollInterval = std::chrono::milliseconds(50);
 
 class ReplicaService final : public v1::Replica::Service {
  public:
-  ReplicaService(NodeRuntime& runtime, Authorizer& authorizer)
+  ReplicaService(NodeRuntime& runtime, Authorizer& authorizer, FeedDirectory& feed_directory)
       : runtime_(runtime),
         authorizer_(authorizer),
+        feed_directory_(feed_directory),
         budget_bytes_(runtime.get_node_config().resources.memory_budget_bytes),
         replica_count_(runtime.get_topology().count_replicas(runtime.get_options().node)) {}
 
@@ -55,6 +57,12 @@ class ReplicaService final : public v1::Replica::Service {
           get_exporter().read_table(shard, request->table_id(), request->offset(), kMaxTableBytes),
           *response->mutable_data());
     });
+  }
+
+  grpc::Status AnnounceFeed(grpc::ServerContext* context, const v1::AnnounceFeedRequest* request,
+                            v1::AnnounceFeedResponse* /*response*/) override {
+    const grpc::Status status = authorizer_.check_caller(*context, CertificateRole::kAdmin).status;
+    return status.ok() ? feed_directory_.add_server(*request) : status;
   }
 
  private:
@@ -158,6 +166,7 @@ class ReplicaService final : public v1::Replica::Service {
 
   NodeRuntime& runtime_;
   Authorizer& authorizer_;
+  FeedDirectory& feed_directory_;
   const size_t budget_bytes_;
   const size_t replica_count_;
   std::atomic<size_t> call_count_ = 0;
@@ -166,8 +175,9 @@ class ReplicaService final : public v1::Replica::Service {
 
 }  // namespace
 
-std::unique_ptr<grpc::Service> make_replica_service(NodeRuntime& runtime, Authorizer& authorizer) {
-  return std::make_unique<ReplicaService>(runtime, authorizer);
+std::unique_ptr<grpc::Service> make_replica_service(NodeRuntime& runtime, Authorizer& authorizer,
+                                                    FeedDirectory& feed_directory) {
+  return std::make_unique<ReplicaService>(runtime, authorizer, feed_directory);
 }
 
 }  // namespace tideline

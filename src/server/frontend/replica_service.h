@@ -8,8 +8,10 @@
 namespace tideline {
 
 class Authorizer;
+class FeedDirectory;
 class NodeRuntime;
 
-std::unique_ptr<grpc::Service> make_replica_service(NodeRuntime& runtime, Authorizer& authorizer);
+std::unique_ptr<grpc::Service> make_replica_service(NodeRuntime& runtime, Authorizer& authorizer,
+                                                    FeedDirectory& feed_directory);
 
 }  // namespace tideline

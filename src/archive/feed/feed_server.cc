@@ -1,0 +1,64 @@
+#include "archive/feed/feed_server.h"
+
+#include <grpcpp/ext/proto_server_reflection_plugin.h>
+#include <grpcpp/grpcpp.h>
+
+#include "archive/archive_error.h"
+#include "base/throw_on_error.h"
+#include "server/frontend/feed_directory.h"
+#include "server/runtime/node_runtime.h"
+
+namespace tideline::archive {
+namespace {
+
+constexpr int kHandshakeTimeoutMs = 10'000;
+// A connection ends if its consumer is gone. That also ends a write that waits for it.
+constexpr int kKeepaliveIntervalMs = 30'000;
+constexpr int kKeepaliveTimeoutMs = 60'000;
+constexpr int kMaxRequestBytes = 64 << 10;
+
+}  // namespace
+
+FeedServer::FeedServer(ReplicaClient& client, const Archive& archive, NodeId node, uint16_t port)
+    : service_({client, archive, client.get_config().nodes[node].site}, authorizer_) {
+  const ClusterConfig& config = client.get_config();
+  const Endpoint& endpoint = config.nodes[node].client;
+  const std::string listen_address = Address{endpoint.listen.host, port}.to_string();
+  grpc::reflection::InitProtoReflectionServerBuilderPlugin();
+  grpc::ServerBuilder builder;
+  int bound_port = 0;
+  builder.AddListeningPort(
+      listen_address, get_value_or_throw(authorizer_.make_credentials(find_node_tls_files(config, node))),
+      &bound_port);
+  builder.AddChannelArgument(GRPC_ARG_ALLOW_REUSEPORT, 0);
+  builder.AddChannelArgument(GRPC_ARG_SERVER_HANDSHAKE_TIMEOUT_MS, kHandshakeTimeoutMs);
+  builder.AddChannelArgument(GRPC_ARG_KEEPALIVE_TIME_MS, kKeepaliveIntervalMs);
+  builder.AddChannelArgument(GRPC_ARG_KEEPALIVE_TIMEOUT_MS, kKeepaliveTimeoutMs);
+  builder.SetMaxReceiveMessageSize(kMaxRequestBytes);
+  builder.SetCompressionAlgorithmSupportStatus(GRPC_COMPRESS_DEFLATE, false);
+  builder.SetCompressionAlgorithmSupportStatus(GRPC_COMPRESS_GZIP, false);
+  // One more thread accepts calls.
+  builder.SetResourceQuota(grpc::ResourceQuota().SetMaxThreads(FeedService::kMaxStreamCount + 1));
+  server_ = builder.RegisterService(&service_).BuildAndStart();
+  if (server_ == nullptr) throw_error("cannot serve the change feed on {}", listen_address);
+  address_ = Address{endpoint.advertised.host, static_cast<uint16_t>(bound_port)}.to_string();
+
+  const auto announce_feed = [this, &client, &config, node](size_t index) {
+    // The next announcement repeats one that has failed.
+    client
+        .announce_feed(static_cast<NodeId>(index), address_,
+                       config.nodes[index].site == config.nodes[node].site)
+        .IgnoreError();
+  };
+  run_in_parallel(config.nodes.size(), kRequestThreadCount, announce_feed);
+  loop_.emplace(config.nodes.size(), kRequestThreadCount,
+                [this, announce_feed](size_t index, const std::stop_token&) {
+                  announce_feed(index);
+                  service_.release_idle_feed();
+                  return FeedDirectory::kAnnouncementInterval;
+                });
+}
+
+FeedServer::~FeedServer() { server_->Shutdown(std::chrono::system_clock::now()); }
+
+}  // namespace tideline::archive

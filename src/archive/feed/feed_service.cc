@@ -1,0 +1,181 @@
+#include "archive/feed/feed_service.h"
+
+#include <absl/cleanup/cleanup.h>
+
+#include "archive/archive_error.h"
+#include "archive/feed/batch_builder.h"
+#include "base/clock.h"
+#include "server/frontend/feed_directory.h"
+
+namespace tideline::archive {
+namespace {
+
+constexpr Duration kHeartbeatInterval = std::chrono::milliseconds(500);
+constexpr Duration kWaitInterval = std::chrono::milliseconds(250);
+// Below the 5 s after which a consumer gives up.
+constexpr Duration kStartTimeout = std::chrono::seconds(3);
+// A consumer that restarts within this time continues from memory.
+constexpr Duration kIdleTimeout = std::chrono::seconds(30);
+constexpr int kMaxLaggingStreamCount = 16;
+constexpr size_t kMaxReadAheadBytes = size_t{32} << 20;
+constexpr uint32_t kMaxConsumerCount = 4096;
+
+// Ends a stream with `code`.
+struct StreamError : std::runtime_error {
+  StreamError(grpc::StatusCode code, const std::string& message) : std::runtime_error(message), code(code) {}
+
+  grpc::StatusCode code;
+};
+
+void check_status(const grpc::Status& status) {
+  if (!status.ok()) throw StreamError(status.error_code(), status.error_message());
+}
+
+}  // namespace
+
+class FeedService::Stream {
+ public:
+  Stream(FeedService& service, grpc::ServerContext& context, const v1::FeedRequest& request,
+         grpc::ServerWriter<v1::FeedBatch>& writer)
+      : service_(service),
+        context_(context),
+        request_(request),
+        writer_(writer),
+        token_codec_(service.sources_.client.get_config().cluster_id),
+        access_(service.authorizer_.check_caller(context, CertificateRole::kClient)) {}
+
+  void send_batches() {
+    check_request();
+    const std::optional<uint64_t> start_clock = decode_cursor("cursor", request_.cursor());
+    const std::optional<uint64_t> end_clock = decode_cursor("end_cursor", request_.end_cursor());
+    live_feed_ = service_.acquire_live_feed();
+    builder_.emplace(request_, token_codec_, start_clock ? *start_clock : find_start_clock(),
+                     end_clock                  ? *end_clock
+                     : request_.until_present() ? read_present_clock()
+                                                : UINT64_MAX,
+                     [this](const v1::FeedBatch& batch) { send_batch(batch); });
+    builder_->flush_batch();
+    while (!builder_->has_reached_end()) {
+      if (const std::optional<uint64_t> number =
+              live_feed_->find_first_step(builder_->get_cursor_clock(), kWaitInterval)) {
+        follow_live_feed(*number);
+      } else {
+        catch_up();
+      }
+    }
+    builder_->flush_batch();
+  }
+
+ private:
+  void check_request() const {
+    check_status(access_.status);
+    check_status(check_feed_cluster(request_, service_.sources_.client.get_config().cluster_id));
+    const uint32_t consumer_count = std::max(request_.consumer_count(), 1U);
+    if (request_.consumer_index() >= consumer_count || consumer_count > kMaxConsumerCount) {
+      throw StreamError(grpc::INVALID_ARGUMENT,
+                        fmt::format("expected consumer_index < consumer_count <= {}, found {} and {}",
+                                    kMaxConsumerCount, request_.consumer_index(), consumer_count));
+    }
+  }
+
+  std::optional<uint64_t> decode_cursor(std::string_view field_name, const std::string& cursor) const {
+    if (cursor.empty()) return std::nullopt;
+    const absl::StatusOr<uint64_t> clock = token_codec_.decode_token(cursor);
+    if (clock.ok()) return *clock;
+    throw StreamError(grpc::INVALID_ARGUMENT,
+                      fmt::format("{}: {}", field_name, std::string(clock.status().message())));
+  }
+
+  uint64_t read_present_clock() const { return service_.sources_.client.read_fresh_clock(kStartTimeout); }
+
+  uint64_t find_start_clock() const {
+    if (!request_.from_oldest()) return read_present_clock();
+    std::vector<uint64_t> clocks(service_.sources_.client.get_topology().shards.size());
+    run_in_parallel(clocks.size(), kRequestThreadCount, [&](size_t shard) {
+      clocks[shard] = ShardLog(service_.sources_, static_cast<ShardId>(shard)).find_oldest_clock();
+    });
+    return std::ranges::max(clocks);
+  }
+
+  void send_batch(const v1::FeedBatch& batch) {
+    if (access_.has_expired())
+      throw StreamError(grpc::UNAUTHENTICATED, "the caller's certificate has expired");
+    if (!writer_.Write(batch)) throw StreamError(grpc::UNAVAILABLE, "the stream has ended");
+    last_send_time_ = read_monotonic_clock();
+  }
+
+  void add_step(const FeedStep& step, bool is_ordered) {
+    if (context_.IsCancelled()) throw StreamError(grpc::UNAVAILABLE, "the stream has ended");
+    builder_->add_step(step, is_ordered);
+    if (read_monotonic_clock() >= last_send_time_ + kHeartbeatInterval) builder_->flush_batch();
+  }
+
+  // Returns at the end of the stream, or if the consumer has fallen behind.
+  void follow_live_feed(uint64_t step_number) {
+    while (!builder_->has_reached_end()) {
+      const std::shared_ptr<const FeedStep> step = live_feed_->read_step(step_number, kWaitInterval);
+      if (step == nullptr) return;
+      add_step(*step, !request_.unordered());
+    }
+  }
+
+  // Returns at the end of the stream, or once the live feed has all further transactions. It sends in order,
+  // so that the live feed repeats none.
+  void catch_up() {
+    const absl::Cleanup decrement_count = [this] { --service_.lagging_stream_count_; };
+    if (++service_.lagging_stream_count_ > kMaxLaggingStreamCount) {
+      throw StreamError(
+          grpc::RESOURCE_EXHAUSTED,
+          fmt::format("the archiver has its limit of {} streams that are behind", kMaxLaggingStreamCount));
+    }
+    ClusterReader reader(service_.sources_, builder_->get_cursor_clock(), kMaxReadAheadBytes);
+    while (!builder_->has_reached_end() &&
+           !live_feed_->find_first_step(builder_->get_cursor_clock(), Duration(0)))
+      add_step(reader.take_step(kWaitInterval), /*is_ordered=*/true);
+  }
+
+  FeedService& service_;
+  grpc::ServerContext& context_;
+  const v1::FeedRequest& request_;
+  grpc::ServerWriter<v1::FeedBatch>& writer_;
+  const TokenCodec token_codec_;
+  const CallerAccess access_;
+  std::shared_ptr<const LiveFeed> live_feed_;
+  std::optional<BatchBuilder> builder_;
+  Time last_send_time_;
+};
+
+grpc::Status FeedService::ReadFeed(grpc::ServerContext* context, const v1::FeedRequest* request,
+                                   grpc::ServerWriter<v1::FeedBatch>* writer) {
+  try {
+    Stream(*this, *context, *request, *writer).send_batches();
+    return grpc::Status::OK;
+  } catch (const StreamError& error) {
+    return {error.code, error.what()};
+  } catch (const LogGapError& error) {
+    return {grpc::OUT_OF_RANGE, error.what()};
+  } catch (const DamagedObjectError& error) {
+    return {grpc::OUT_OF_RANGE, error.what()};
+  } catch (const std::runtime_error& error) {
+    return {grpc::UNAVAILABLE, error.what()};
+  }
+}
+
+std::shared_ptr<const LiveFeed> FeedService::acquire_live_feed() {
+  // Its destructor waits for calls to nodes, so it runs after the lock is released.
+  std::shared_ptr<const LiveFeed> failed_feed;
+  const std::lock_guard lock(mutex_);
+  if (live_feed_ == nullptr || live_feed_->has_failed())
+    failed_feed = std::exchange(live_feed_, std::make_shared<const LiveFeed>(sources_));
+  last_use_time_ = read_monotonic_clock();
+  return live_feed_;
+}
+
+void FeedService::release_idle_feed() {
+  std::shared_ptr<const LiveFeed> idle_feed;
+  const std::lock_guard lock(mutex_);
+  if (live_feed_.use_count() > 1) last_use_time_ = read_monotonic_clock();
+  if (read_monotonic_clock() > last_use_time_ + kIdleTimeout) idle_feed = std::exchange(live_feed_, nullptr);
+}
+
+}  // namespace tideline::archive

@@ -1,0 +1,80 @@
+#include "archive/feed/shard_decoder.h"
+
+#include "archive/archive_error.h"
+
+namespace tideline::archive {
+namespace {
+
+// Most transactions then need one allocation.
+constexpr size_t kInitialChangeBytes = 192;
+
+using PartTable = absl::flat_hash_map<StampKey, TransactionPart>;
+
+// Moves the parts that have an open WritesRecord. A shard logs all WritesRecords of a transaction in one
+// epoch, but may resolve them in different ones.
+class OpenPartCollector final : public OpenRecordVisitor {
+ public:
+  OpenPartCollector(PartTable& parts, PartTable& open_parts) : parts_(parts), open_parts_(open_parts) {}
+
+  void visit_record(RecordId /*id*/, const PrepareRecord& /*record*/) override {}
+  void visit_record(RecordId /*id*/, const CommitRecord& /*record*/) override {}
+  void visit_record(RecordId /*id*/, const WritesRecord& record) override {
+    if (auto entry = parts_.extract(make_stamp_key(record.verdict.stamp)))
+      open_parts_.insert(std::move(entry));
+  }
+
+ private:
+  PartTable& parts_;
+  PartTable& open_parts_;
+};
+
+}  // namespace
+
+ShardUpdate ShardDecoder::decode_epochs(std::span<const Epoch> epochs) {
+  const auto write_row = [this](const RowKey& key, const Value& value, const RowVersion& version) {
+    if (current_part_ != nullptr) add_row(key, value, version);
+  };
+  for (const Epoch& epoch : epochs) cursor_.apply_epoch(epoch, write_row, this);
+
+  PartTable open_parts;
+  open_parts.reserve(parts_.size());
+  OpenPartCollector collector(parts_, open_parts);
+  if (!parts_.empty() && !cursor_.get_state().visit_open_records(collector))
+    throw_error("an open record of epoch {} is malformed", get_last_epoch().index);
+  resolved_clock_ = std::max(resolved_clock_, cursor_.compute_resolved_clock());
+  ShardUpdate update{.resolved_clock = resolved_clock_, .logged_clock = cursor_.get_logged_clock()};
+  update.parts.reserve(parts_.size());
+  for (auto& [stamp, part] : parts_) update.parts.push_back(std::move(part));
+  parts_ = std::move(open_parts);
+  return update;
+}
+
+TransactionPart* ShardDecoder::find_part(const Verdict& verdict) {
+  if (verdict.outcome != Outcome::kCommitted || verdict.stamp.clock <= after_clock_) return nullptr;
+  TransactionPart& part = parts_[make_stamp_key(verdict.stamp)];
+  part.transaction.stamp = verdict.stamp;
+  return &part;
+}
+
+void ShardDecoder::observe_commit(const CommitRecord& record) {
+  if (TransactionPart* part = find_part(record.verdict)) part->participants = record.participants;
+}
+
+void ShardDecoder::add_row(const RowKey& key, const Value& value, const RowVersion& version) {
+  // A consumer may already have a cursor beyond this row.
+  if (version.clock <= resolved_clock_)
+    throw_error("the log has a row at clock {}, after resolving clock {}", version.clock, resolved_clock_);
+  FeedTransaction& transaction = current_part_->transaction;
+  if (is_request_row(key.kind)) {
+    transaction.request_id = key.item;
+    return;
+  }
+  if (transaction.changes.empty()) transaction.changes.reserve(kInitialChangeBytes);
+  // Deltas resolve out of stamp order, so the logged result of one is not the value at its stamp.
+  append_encoded(transaction.changes,
+                 Change{key.partition_hash, key.partition, key.item,
+                        version.delta_amount ? Value::make_integer(*version.delta_amount) : value,
+                        version.delta_amount.has_value()});
+}
+
+}  // namespace tideline::archive

@@ -1,0 +1,38 @@
+// Groups the confirmed rows of one shard's log by transaction. It does no I/O.
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include <span>
+
+#include "archive/feed/transaction.h"
+#include "archive/log/log_cursor.h"
+
+namespace tideline::archive {
+
+class ShardDecoder final : private TransactionObserver {
+ public:
+  // It omits the transactions up to `after_clock`, which is at least the logged clock of `cursor`.
+  ShardDecoder(LogCursor cursor, uint64_t after_clock)
+      : cursor_(std::move(cursor)), after_clock_(after_clock) {}
+
+  const EpochIdentity& get_last_epoch() const { return cursor_.get_last_epoch(); }
+  // The decoder is unusable if this throws.
+  ShardUpdate decode_epochs(std::span<const Epoch> epochs);
+
+ private:
+  void begin_rows(const Verdict& verdict) override { current_part_ = find_part(verdict); }
+  void observe_commit(const CommitRecord& record) override;
+  void add_row(const RowKey& key, const Value& value, const RowVersion& version);
+  // Returns null if the feed omits the transaction.
+  TransactionPart* find_part(const Verdict& verdict);
+
+  LogCursor cursor_;
+  const uint64_t after_clock_;
+  uint64_t resolved_clock_ = 0;
+  // The parts that may get further rows.
+  absl::flat_hash_map<StampKey, TransactionPart> parts_;
+  TransactionPart* current_part_ = nullptr;
+};
+
+}  // namespace tideline::archive

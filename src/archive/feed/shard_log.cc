@@ -1,0 +1,104 @@
+#include "archive/feed/shard_log.h"
+
+#include <algorithm>
+
+#include "archive/archive_error.h"
+#include "archive/clock_text.h"
+#include "archive/log/archive_source.h"
+
+namespace tideline::archive {
+namespace {
+
+// The first search for a start lists the objects of this many epochs, and each further one 16 times as many.
+constexpr EpochIndex kFirstSearchDistance = 4096;
+// A reader that is this many epochs behind tries the archive, which spares the disks of the nodes.
+constexpr EpochIndex kArchiveLag = 8192;
+
+std::vector<NodeId> list_nearest_replicas(const LogSources& sources, ShardId shard) {
+  std::vector<NodeId> nodes = sources.client.list_replicas(shard);
+  std::stable_partition(nodes.begin(), nodes.end(), [&](NodeId node) {
+    return sources.client.get_topology().nodes[node].site == sources.site;
+  });
+  return nodes;
+}
+
+}  // namespace
+
+ShardLog::ShardLog(const LogSources& sources, ShardId shard)
+    : archive_(sources.archive),
+      shard_(shard),
+      replicas_(sources.client, shard, list_nearest_replicas(sources, shard)) {}
+
+LogCursor ShardLog::read_start(const LogName& name) const {
+  return {name.first_index - 1, archive_.read_log(name).metadata};
+}
+
+LogCursor ShardLog::find_state(uint64_t clock) {
+  LogCursor current_state = read_current_state();
+  if (current_state.get_logged_clock() <= clock) return current_state;
+  reads_archive_ = true;
+  const EpochIndex end_index = current_state.get_last_epoch().index;
+  for (EpochIndex distance = kFirstSearchDistance;; distance *= 16) {
+    logs_ = archive_.list_logs(shard_, end_index - std::min(end_index, distance));
+    // The start of the first object that resolves a higher clock is usually early enough.
+    const auto later_log =
+        std::ranges::find_if(logs_, [&](const LogName& log) { return log.resolved_clock > clock; });
+    const auto candidates_end = later_log == logs_.end() ? later_log : later_log + 1;
+    for (auto log = std::reverse_iterator(candidates_end); log != logs_.rend(); ++log) {
+      if (LogCursor state = read_start(*log); state.get_logged_clock() <= clock) return state;
+    }
+    if (distance >= end_index) break;
+  }
+  const uint64_t oldest_clock = find_oldest_clock();
+  if (oldest_clock <= clock)
+    throw_error<UnavailableError>("the archive of shard {} is being written", shard_);
+  throw_error<LogGapError>("the cursor is at {}, but the archive of shard {} starts at {}",
+                           format_clock(clock), shard_, format_clock(oldest_clock));
+}
+
+uint64_t ShardLog::find_oldest_clock() {
+  const std::vector<LogName> logs = archive_.list_logs(shard_);
+  if (logs.empty()) throw_error<UnavailableError>("the archive has no log of shard {} yet", shard_);
+  return read_start(std::ranges::min(logs, {}, &LogName::first_index)).get_logged_clock();
+}
+
+std::vector<Epoch> ShardLog::read_archived_epochs(const EpochIdentity& after) {
+  const bool is_listed = std::ranges::any_of(logs_, [&](const LogName& log) {
+    return log.first_index <= after.index + 1 && log.last_index > after.index;
+  });
+  if (!is_listed) logs_ = archive_.list_logs(shard_, after.index + 1);
+  try {
+    return ArchiveSource(archive_, logs_).read_epochs(after);
+  } catch (const DamagedObjectError&) {
+    // A prune may have removed the object.
+    logs_.clear();
+    throw;
+  }
+}
+
+std::vector<Epoch> ShardLog::read_epochs(const EpochIdentity& after) {
+  std::exception_ptr archive_error;
+  const bool tries_archive = reads_archive_ || replicas_.get_applied_index() > after.index + kArchiveLag;
+  reads_archive_ = false;
+  if (tries_archive) {
+    try {
+      std::vector<Epoch> epochs = read_archived_epochs(after);
+      reads_archive_ = !epochs.empty();
+      if (reads_archive_) return epochs;
+    } catch (const std::runtime_error&) {
+      archive_error = std::current_exception();
+    }
+  }
+  try {
+    return replicas_.read_epochs(after);
+  } catch (const LogGapError&) {
+    reads_archive_ = true;
+    if (!tries_archive) return {};
+    if (archive_error) std::rethrow_exception(archive_error);
+    // A spool may still have it.
+    throw_error<UnavailableError>("neither the replicas nor the archive have epoch {} of shard {}",
+                                  after.index + 1, shard_);
+  }
+}
+
+}  // namespace tideline::archive
