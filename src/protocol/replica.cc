@@ -181,6 +181,16 @@ void Replica::evict_epochs() {
   while (log.get_bytes_after(0) > max_bytes) log.evict_epochs(log.get_first_cached_index());
 }
 
+bool Replica::is_needed() const {
+  if (leader_ != nullptr) return leader_->has_successor();
+  const ReplicationContext& context = state_.context;
+  // A shard that was elected by unanimity has no quorum without this replica until it has admitted the
+  // others.
+  const bool awaits_admission = !state_.incarnation.is_admitted() && !state_.incarnation.is_rebuilding() &&
+                                state_.election.is_leader_expected();
+  return awaits_admission || context.clock.now < forwarding_deadline_;
+}
+
 std::optional<Publication> Replica::take_publication(bool repeats) {
   const EpochLog& log = state_.log;
   const EpochIndex index =

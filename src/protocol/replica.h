@@ -53,11 +53,9 @@ class Replica {
   // Returns the position to publish, if it is new or `repeats`.
   std::optional<Publication> take_publication(bool repeats);
 
-  // True while a planned stop of this replica would lose work: it can hand over, or others may still address
-  // it as the leader, and it must forward their messages.
-  bool is_needed() const {
-    return leader_ != nullptr ? leader_->has_successor() : state_.context.clock.now < forwarding_deadline_;
-  }
+  // True while a planned stop of this replica would lose work: it can hand over, others may still address
+  // it as the leader and it must forward their messages, or the leader may need it to admit the voters.
+  bool is_needed() const;
   ShardId get_shard() const { return state_.shard; }
   ReplicaState& get_state() { return state_; }
   const LogState& get_applied_state() const { return state_.applier.get_state(); }

@@ -68,8 +68,7 @@ void TestCluster::start_all_nodes() {
   for (NodeId node = 0; node < kNodeCount; ++node) {
     const auto is_ready = [&] {
       const v1::NodeStatus status = get_status(node);
-      return std::ranges::count_if(status.shards(), is_at_home) == kShardCount &&
-             std::ranges::none_of(status.replicas(), &v1::ReplicaStatus::is_unverified);
+      return std::ranges::count_if(status.shards(), is_at_home) == kShardCount;
     };
     if (wait_until(is_ready)) continue;
     throw std::runtime_error("the cluster did not start: " + get_status(node).DebugString());

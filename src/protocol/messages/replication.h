@@ -149,13 +149,15 @@ struct FollowerStatus {
   bool is_congested = false;
   // The missed epochs do not fit on the follower's disk, but a snapshot may.
   bool requests_snapshot = false;
+  // It can take over, at the latest once it is admitted.
   bool accepts_leadership = false;
+  bool awaits_admission = false;
   // ReplicaHealth::is_handover_eligible.
   bool is_handover_eligible = false;
   // HeartbeatDelay::get_average.
   uint32_t heartbeat_delay_us = 0;
   TIDELINE_FIELDS(term, match_index, rejected_stream, conflict_index, conflict_term, synced_index, identity,
-                  is_congested, requests_snapshot, accepts_leadership, is_handover_eligible,
+                  is_congested, requests_snapshot, accepts_leadership, awaits_admission, is_handover_eligible,
                   heartbeat_delay_us)
 };
 

@@ -23,6 +23,8 @@ class Election {
   // Returns the leader of the current term, or kNoNode.
   NodeId get_leader() const { return leader_; }
   bool is_pre_voting() const { return is_pre_voting_; }
+  // True until the timeout, if the replica follows a leader or has voted for one.
+  bool is_leader_expected() const { return timer_ && context_.clock.now < deadline_; }
   // False while the replica may lack an epoch that it has acknowledged.
   bool can_be_elected() const;
   // Returns the votes of the other replicas in the current term.

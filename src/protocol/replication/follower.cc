@@ -68,7 +68,7 @@ bool Follower::is_congested() const {
 // The limit is below that of can_campaign, so a backlog that all copies share moves no shard, and cannot make
 // the target of a handover decline after its leader has stepped down.
 bool Follower::accepts_leadership() const {
-  return can_campaign() && replica_.incarnation.is_admitted() &&
+  return can_campaign() && !replica_.incarnation.is_rebuilding() &&
          replica_.applier.get_store_stall_duration() < context_.options.election_timeout;
 }
 
@@ -141,6 +141,7 @@ void Follower::send_status(NodeId leader) {
           .is_congested = is_congested(),
           .requests_snapshot = requests_snapshot,
           .accepts_leadership = accepts_leadership(),
+          .awaits_admission = !replica_.incarnation.is_admitted(),
           .is_handover_eligible = replica_.health.is_handover_eligible(context_.clock.now),
           .heartbeat_delay_us = static_cast<uint32_t>(context_.heartbeat_delay.get_average().count())});
 }

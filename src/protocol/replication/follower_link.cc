@@ -200,7 +200,7 @@ void FollowerLink::on_snapshot_chunk_read(const SnapshotChunkRead& event) {
 }
 
 bool FollowerLink::can_lead() const {
-  return status_.accepts_leadership && mode_ == Mode::kLive && is_window_open() &&
+  return is_ready_for_leadership() && mode_ == Mode::kLive && is_window_open() &&
          next_index_ > replica_.log.get_last_index() && replica_.log.get_term(match_index_) == term_ &&
          has_recent_contact();
 }

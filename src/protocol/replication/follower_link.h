@@ -33,12 +33,13 @@ class FollowerLink {
   // True if the follower receives new epochs as they are sealed, and could take over.
   bool can_lead() const;
   Duration get_heartbeat_delay() const { return Duration(status_.heartbeat_delay_us); }
+  // True if the follower can take over once it has caught up and is admitted.
   bool accepts_leadership() const { return status_.accepts_leadership; }
   // True if the follower could take over, and has had no impairment for a while.
   bool is_handover_eligible() const { return can_lead() && status_.is_handover_eligible; }
   // True if the follower is well and has been sent all that it can take, whether or not that has arrived.
   bool awaits_epochs() const {
-    return status_.accepts_leadership && status_.is_handover_eligible && !status_.is_congested &&
+    return is_ready_for_leadership() && status_.is_handover_eligible && !status_.is_congested &&
            !needs_snapshot_ && mode_ == Mode::kLive && has_recent_contact();
   }
   // Returns how long can_lead has held at every heartbeat.
@@ -58,6 +59,7 @@ class FollowerLink {
   // Sends the epoch next_index_, or a probe if `epoch` is null.
   void send_append(const Epoch* epoch);
   void restart_stream(EpochIndex next_index);
+  bool is_ready_for_leadership() const { return status_.accepts_leadership && !status_.awaits_admission; }
   bool is_window_open() const;
   Lane get_lane() const { return mode_ == Mode::kLive ? Lane::kReplication : Lane::kBulk; }
   // Returns false, and requests a wakeup, if the node lacks the memory to queue `byte_count` more bytes.
