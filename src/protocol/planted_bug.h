@@ -6,15 +6,13 @@
 
 namespace tideline {
 
+// clang-format off
 #define TIDELINE_PLANTED_BUGS(X)                                                                             \
   X(confirm_on_one_copy)        /* One publication makes a position durable. */                              \
   X(publish_before_sync)        /* A replica publishes epochs that are not synced. */                        \
   X(drop_dependency)            /* A read does not merge the vectors of the writes it observed. */           \
   X(merge_across_terms)         /* Vector entries of one shard merge by maximum across terms. */             \
   X(count_any_incarnation)      /* A reply counts for whichever incarnation of its node is listed. */        \
-  X(skip_joint_membership)      /* A leader replaces voters in one step. */                                  \
-  X(overlap_membership_changes) /* A change does not wait until the previous one is durable. */              \
-  X(campaign_below_bound)       /* A replica campaigns although its log ends before its bound. */            \
   X(forget_lost_epochs)         /* A replica that has discarded epochs votes by those that remain. */        \
   X(read_without_epoch)         /* A read takes no position of the open epoch. */                            \
   X(ignore_request_id)          /* A resend executes again. */                                               \
@@ -40,7 +38,6 @@ namespace tideline {
   X(export_without_locks)       /* An origin exports results, and then decides with others. */               \
   X(resolve_from_heartbeat)     /* The resolved clock follows the leader's clock, not the durable one. */    \
   X(prepare_clock_after_epoch)  /* A prepare holds back the clock that its own epoch logged. */              \
-  X(checkpoint_drops_prepare_clock) /* A restored prepare holds back the checkpoint's clock. */              \
   X(resolve_open_stamp)             /* The resolved clock includes the stamp of unresolved writes. */        \
   X(skip_idle_epochs)               /* An idle leader does not log its clock. */                             \
   X(ignore_heard_clock)             /* A leader does not advance to the clocks of other leaders. */          \
@@ -64,7 +61,13 @@ namespace tideline {
   Y(bound_replaces_copy)        /* An epoch that one site stores gets bounds, and becomes durable. */     \
   Y(ignore_common_end)          /* Unanimity holds although two logs end before the common end. */        \
   Y(ignore_data_loss)           /* Unanimity holds although two sites know that they have lost data. */   \
+  Y(skip_joint_membership)      /* A leader replaces voters in one step. */                                  \
+  Y(overlap_membership_changes) /* A change does not wait until the previous one is durable. */              \
+  Y(campaign_below_bound)       /* A replica campaigns although its log ends before its bound. */            \
+  Y(checkpoint_drops_prepare_clock) /* A restored prepare holds back the checkpoint's clock. */              \
   Y(ignore_veto)                /* A candidate does not ask for the watermarks of other nodes. */
+
+// clang-format on
 
 enum class PlantedBug : uint8_t {
   kNone,
