@@ -226,7 +226,7 @@ func (d *dispatcher) handleFinalAnswer(r *request, answer *pb.Answer, now time.D
 		d.highestToken = append(d.highestToken[:0], answer.Token...)
 	}
 	switch answer.Outcome {
-	case pb.Outcome_COMMITTED, pb.Outcome_REJECTED, pb.Outcome_SNAPSHOT, pb.Outcome_ID_CONFLICT:
+	case pb.Outcome_COMMITTED, pb.Outcome_REJECTED, pb.Outcome_SNAPSHOT, pb.Outcome_ID_CONFLICT, pb.Outcome_EXPIRED:
 		if d.resendDebt > 0 {
 			d.resendDebt--
 		}

@@ -70,6 +70,7 @@ type RequestOption func(*requestOptions)
 type requestOptions struct {
 	requestID, idPartition *string
 	idScope                pb.IdScope
+	requestTime            uint64
 	token                  []byte
 	onProvisional          func(*Result, error)
 	onRollback             func()
@@ -98,6 +99,17 @@ const (
 // WithIDScope declares where the request id is unique.
 func WithIDScope(scope pb.IdScope) RequestOption {
 	return func(o *requestOptions) { o.idScope = scope }
+}
+
+// WithRequestTime states when the application created the request. Keep it the same in all calls. A cluster with
+// a retention of request ids needs it unless the id is a UUIDv7, as generated ones are.
+func WithRequestTime(requestTime time.Time) RequestOption {
+	// On the wire, 0 selects the time of the id. A node refuses 1, like any other time before 2020.
+	microseconds := uint64(1)
+	if requestTime.UnixMicro() > 0 {
+		microseconds = uint64(requestTime.UnixMicro())
+	}
+	return func(o *requestOptions) { o.requestTime = microseconds }
 }
 
 // WithToken orders the transaction after the request of another client that returned the token.

@@ -112,7 +112,7 @@ func (r *request) setWriteOptions(message *pb.Transaction, options *requestOptio
 	} else if r.requestID = *options.requestID; r.requestID == "" {
 		return &InvalidError{"the argument of WithRequestID is empty"}
 	}
-	message.RequestId, message.IdScope = []byte(r.requestID), options.idScope
+	message.RequestId, message.IdScope, message.RequestTime = []byte(r.requestID), options.idScope, options.requestTime
 	if options.idPartition == nil {
 		r.idPartition = string(message.Operations[0].Partition)
 	} else if r.idPartition = *options.idPartition; r.idPartition == "" {

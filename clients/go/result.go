@@ -27,6 +27,8 @@ type Result struct {
 	Stamp []byte
 	// Duplicate is true if an earlier send of the request id stored this outcome.
 	Duplicate bool
+	// ResultsExpired is true if Values and Rows of a stored commit are empty because their retention has ended.
+	ResultsExpired bool
 	// Token is a value for SnapshotOptions.Token and WithToken. The bytewise greater of two covers the other.
 	Token []byte
 }
@@ -90,6 +92,12 @@ func (e *IDConflictError) Error() string {
 	return fmt.Sprintf("tideline: request id %q is stored with different operations", e.RequestID)
 }
 
+// An ExpiredError means that the request is older than the cluster's retention of request ids, or has no request
+// time. The last send had no effect, but an earlier one may have committed.
+type ExpiredError struct{ RequestID, Message string }
+
+func (e *ExpiredError) Error() string { return "tideline: expired: " + e.Message }
+
 var (
 	// ErrClosed is wrapped by the error of a request that Client.Close has ended or preceded.
 	ErrClosed = errors.New("the client is closed")
@@ -114,11 +122,13 @@ func decodeValue(bytesValue []byte, integerValue *int64) Value {
 	return nil
 }
 
-// decodeAnswer converts an answer that is COMMITTED, SNAPSHOT, REJECTED or ID_CONFLICT.
+// decodeAnswer converts an answer that is COMMITTED, SNAPSHOT, REJECTED, ID_CONFLICT or EXPIRED.
 func decodeAnswer(answer *pb.Answer, requestID, idPartition string) (*Result, error) {
 	switch answer.Outcome {
 	case pb.Outcome_REJECTED:
 		return nil, decodeRejection(answer, requestID, idPartition)
+	case pb.Outcome_EXPIRED:
+		return nil, &ExpiredError{RequestID: requestID, Message: answer.ErrorMessage}
 	case pb.Outcome_ID_CONFLICT:
 		conflict := &IDConflictError{RequestID: requestID, Token: answer.Token}
 		if stored := answer.StoredAnswer; stored != nil {
@@ -144,7 +154,7 @@ func decodeRejection(answer *pb.Answer, requestID, idPartition string) *Rejected
 func decodeResult(answer *pb.Answer, requestID, idPartition string) *Result {
 	result := &Result{
 		RequestID: requestID, IDPartition: idPartition,
-		Stamp: answer.Stamp, Duplicate: answer.Duplicate, Token: answer.Token,
+		Stamp: answer.Stamp, Duplicate: answer.Duplicate, ResultsExpired: answer.ResultsExpired, Token: answer.Token,
 	}
 	if len(answer.Results) > 0 {
 		result.Values, result.Rows = map[int]Value{}, map[int][]Row{}

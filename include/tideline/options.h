@@ -93,6 +93,9 @@ struct RequestOptions {
   // before the request. The default is 2 s.
   std::optional<std::chrono::milliseconds> max_staleness;
   IdScope id_scope = IdScope::kGlobal;
+  // When the application created the request, such as the time of its order. Keep it the same in all calls. A
+  // cluster with a retention of request ids needs it unless the id is a UUIDv7, as generated ones are.
+  std::optional<std::chrono::system_clock::time_point> request_time;
 };
 
 // Callbacks run on the client's thread, one at a time. They may submit requests, but must not block, throw

@@ -32,6 +32,10 @@ enum class Outcome : uint8_t {
   kIdConflict,
   // A snapshot read has its results, which may lack recent commits.
   kSnapshot,
+  // The request is older than the cluster's retention of request ids, or has no request time. The last send
+  // had
+  // no effect, but an earlier one may have committed.
+  kExpired,
 };
 
 enum class RejectReason : uint8_t {
@@ -121,6 +125,8 @@ struct [[nodiscard]] Result {
   std::string stamp;
   // The outcome was stored by an earlier send of the request id.
   bool is_duplicate = false;
+  // A stored commit has no `reads`, because their retention has ended.
+  bool has_expired_results = false;
   // Client::transact with a request id: the outcome was stored by a run of the body that read or wrote
   // something else. What this call's body computed is void, and `failed_operation` is 0.
   bool is_from_other_run = false;
@@ -132,7 +138,7 @@ struct [[nodiscard]] Result {
   AbortReason abort_reason = AbortReason::kNone;
   // kAborted and kUnknown: the last cause that a node named.
   Cause cause = Cause::kNone;
-  // kAborted, kUnknown, kInvalid and kIdConflict: the cause, in English.
+  // kAborted, kUnknown, kInvalid, kIdConflict and kExpired: the cause, in English.
   std::string message;
 
   RequestCounts counts;
@@ -149,7 +155,8 @@ struct [[nodiscard]] Result {
   // or null.
   std::exception_ptr exception;
 
-  // Both are false for kUnknown, kIdConflict and kSnapshot, so neither is the negation of the other.
+  // Both are false for kUnknown, kIdConflict, kSnapshot and kExpired, so neither is the negation of the
+  // other.
   bool is_committed() const { return outcome == Outcome::kCommitted; }
   bool is_failed() const {
     return outcome == Outcome::kRejected || outcome == Outcome::kAborted || outcome == Outcome::kInvalid;

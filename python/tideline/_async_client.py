@@ -3,6 +3,7 @@
 import asyncio
 import time
 from collections.abc import Awaitable, Callable, Sequence
+from datetime import datetime
 from typing import Any, Self, TypeVar
 
 from ._attempt_loop import AttemptLoop
@@ -53,6 +54,7 @@ class AsyncClient:
         request_id: Bytes | None = None,
         id_partition: Bytes | None = None,
         id_scope: IdScope = IdScope.GLOBAL,
+        request_time: datetime | None = None,
         token: bytes = b"",
         timeout: float | None = None,
         allow_resend: bool = True,
@@ -65,6 +67,9 @@ class AsyncClient:
         a retry may share no written partition with the first send. If ids are unique only per payer, set it
         to the payer's partition, and `id_scope` to IdScope.PARTITION.
 
+        `request_time` is when the application created the request, with its time zone. Keep it the same in
+        all calls. A cluster with a retention of request ids needs it unless the id is a UUIDv7.
+
         A write is stamped above all earlier results of this client, and above the result behind `token`.
 
         `on_provisional` gets each provisional answer, and `on_rollback` is called when the last one no longer
@@ -72,7 +77,15 @@ class AsyncClient:
         """
         deadline = self._dispatcher.get_deadline(timeout)
         submission = Submission(
-            deadline, request_id, allow_resend, on_provisional, on_rollback, id_partition, id_scope, token
+            deadline,
+            request_id,
+            allow_resend,
+            on_provisional,
+            on_rollback,
+            id_partition,
+            id_scope,
+            token,
+            request_time,
         )
         future: asyncio.Future[Result[None]] = self._start_request(transaction, submission)
         return await future
@@ -122,6 +135,7 @@ class AsyncClient:
         request_id: Bytes | None = None,
         id_partition: Bytes | None = None,
         id_scope: IdScope = IdScope.GLOBAL,
+        request_time: datetime | None = None,
         token: bytes = b"",
         timeout: float | None = None,
         allow_resend: bool = True,
@@ -139,7 +153,15 @@ class AsyncClient:
         """
         deadline = self._dispatcher.get_deadline(timeout)
         submission = Submission(
-            deadline, request_id, allow_resend, on_provisional, on_rollback, id_partition, id_scope, token
+            deadline,
+            request_id,
+            allow_resend,
+            on_provisional,
+            on_rollback,
+            id_partition,
+            id_scope,
+            token,
+            request_time,
         )
         loop = AttemptLoop(
             self._execute_all, lambda attempt: body(AsyncInteractiveTransaction(attempt)), submission

@@ -9,6 +9,7 @@ import time
 from collections import deque
 from collections.abc import Callable, Sequence
 from concurrent.futures import Future
+from datetime import datetime
 from typing import Any, Self, TypeVar
 
 from ._attempt_loop import AttemptLoop
@@ -91,6 +92,7 @@ class Client:
         request_id: Bytes | None = None,
         id_partition: Bytes | None = None,
         id_scope: IdScope = IdScope.GLOBAL,
+        request_time: datetime | None = None,
         token: bytes = b"",
         timeout: float | None = None,
         allow_resend: bool = True,
@@ -98,7 +100,13 @@ class Client:
         """Execute `transaction`, and block until its outcome is confirmed or `timeout` seconds pass."""
         deadline = self._dispatcher.get_deadline(timeout)
         submission = Submission(
-            deadline, request_id, allow_resend, id_partition=id_partition, id_scope=id_scope, token=token
+            deadline,
+            request_id,
+            allow_resend,
+            id_partition=id_partition,
+            id_scope=id_scope,
+            token=token,
+            request_time=request_time,
         )
         return self._wait_for_result(transaction, submission)
 
@@ -109,6 +117,7 @@ class Client:
         request_id: Bytes | None = None,
         id_partition: Bytes | None = None,
         id_scope: IdScope = IdScope.GLOBAL,
+        request_time: datetime | None = None,
         token: bytes = b"",
         timeout: float | None = None,
         allow_resend: bool = True,
@@ -118,7 +127,15 @@ class Client:
         """Start `transaction`. While the bounds on pending requests are reached, it first blocks."""
         deadline = self._dispatcher.get_deadline(timeout)
         submission = Submission(
-            deadline, request_id, allow_resend, on_provisional, on_rollback, id_partition, id_scope, token
+            deadline,
+            request_id,
+            allow_resend,
+            on_provisional,
+            on_rollback,
+            id_partition,
+            id_scope,
+            token,
+            request_time,
         )
         return self._start_request(transaction, submission)
 
@@ -172,6 +189,7 @@ class Client:
         request_id: Bytes | None = None,
         id_partition: Bytes | None = None,
         id_scope: IdScope = IdScope.GLOBAL,
+        request_time: datetime | None = None,
         token: bytes = b"",
         timeout: float | None = None,
         allow_resend: bool = True,
@@ -194,7 +212,15 @@ class Client:
 
         deadline = self._dispatcher.get_deadline(timeout)
         submission = Submission(
-            deadline, request_id, allow_resend, on_provisional, on_rollback, id_partition, id_scope, token
+            deadline,
+            request_id,
+            allow_resend,
+            on_provisional,
+            on_rollback,
+            id_partition,
+            id_scope,
+            token,
+            request_time,
         )
         return run_without_loop(AttemptLoop(execute_all, run_body, submission).run_attempts())
 

@@ -224,6 +224,8 @@ class Dispatcher:
             self._end_request(request, request.make_unknown("no outcome is stored under the request id"))
         elif outcome == proto.ID_CONFLICT:
             self._end_request(request, request.decode_conflict(answer))
+        elif outcome == proto.EXPIRED:
+            self._end_request(request, request.decode_expiry(answer))
         elif outcome == proto.INVALID:
             # A node of another release may have accepted an earlier send.
             if request.has_writes and request.counts.abort_count + 1 < request.counts.send_count:

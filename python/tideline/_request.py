@@ -8,6 +8,7 @@ import threading
 import time
 from collections.abc import Callable
 from dataclasses import dataclass
+from datetime import UTC, datetime, timedelta
 from enum import Enum, auto
 from typing import Any
 
@@ -17,6 +18,7 @@ from ._result import (
     AbortReason,
     Cause,
     Committed,
+    Expired,
     IdConflict,
     Rejected,
     RejectReason,
@@ -42,6 +44,7 @@ _REQUEST_ID_KEY = make_bytes_key(proto.Transaction.REQUEST_ID_FIELD_NUMBER)
 _ID_PARTITION_KEY = make_bytes_key(proto.Transaction.ID_PARTITION_FIELD_NUMBER)
 _TOKENS_KEY = make_bytes_key(proto.Transaction.TOKENS_FIELD_NUMBER)
 _AGE_KEY = make_varint_key(proto.Transaction.AGE_FIELD_NUMBER)
+_REQUEST_TIME_KEY = make_varint_key(proto.Transaction.REQUEST_TIME_FIELD_NUMBER)
 _RESEND_TIMEOUT_KEY = make_varint_key(proto.Transaction.RESEND_TIMEOUT_MS_FIELD_NUMBER)
 _TAG_KEY = make_varint_key(proto.Transaction.TAG_FIELD_NUMBER)
 _DISCARD_REJECTION_FIELD = proto.Transaction(discard_rejection=True).SerializeToString()
@@ -117,6 +120,7 @@ class Submission:
     id_scope: IdScope = IdScope.GLOBAL
     # The caller's element of v1.Transaction.tokens.
     token: bytes = b""
+    request_time: datetime | None = None
     kind: RequestKind = RequestKind.TRANSACTION
     # The minimum time before the first send.
     delay: float = 0.0
@@ -147,6 +151,16 @@ def _decode_rows(read: proto.Result) -> list[Row]:
     ]
 
 
+def _encode_request_time(request_time: datetime) -> bytes:
+    if not isinstance(request_time, datetime):
+        raise TypeError(f"request_time is {type(request_time).__name__}; expected datetime")
+    if request_time.utcoffset() is None:
+        raise ValueError(f"request_time {request_time} has no time zone")
+    microseconds = (request_time - datetime.fromtimestamp(0, UTC)) // timedelta(microseconds=1)
+    # On the wire, 0 selects the time of the id. A node refuses 1, like any other time before 2020.
+    return _REQUEST_TIME_KEY + encode_varint(max(microseconds, 1))
+
+
 def _decode_reads(answer: proto.Answer, result: Committed[None] | SnapshotRead) -> None:
     for read in answer.results:
         if read.is_scan:
@@ -167,6 +181,8 @@ class Request:
         self.encoded_operations = transaction.encode_operations() + submission.read_options
         if submission.token != b"":
             self.encoded_operations += encode_field(_TOKENS_KEY, check_token(submission.token))
+        if submission.request_time is not None:
+            self.encoded_operations += _encode_request_time(submission.request_time)
         self.has_writes = transaction.has_writes
         self.request_id = b""
         # No other client can send this request id.
@@ -304,6 +320,7 @@ class Request:
             id_partition=self.id_partition,
             counts=counts,
             stamp=answer.stamp,
+            has_expired_results=answer.results_expired,
             is_duplicate=answer.duplicate,
             token=answer.token,
         )
@@ -316,6 +333,9 @@ class Request:
             result.page = answer.page
         _decode_reads(answer, result)
         return result
+
+    def decode_expiry(self, answer: proto.Answer) -> Expired:
+        return Expired(request_id=self.request_id, counts=self.counts, message=answer.error_message)
 
     def decode_conflict(self, answer: proto.Answer) -> IdConflict:
         conflict = IdConflict(request_id=self.request_id, counts=self.counts, token=answer.token)

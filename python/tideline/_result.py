@@ -112,6 +112,8 @@ class Committed(Generic[T]):
     stamp: bytes = b""
     # An earlier send of the request id stored this outcome.
     is_duplicate: bool = False
+    # `values` and `rows` of a stored commit are empty, because their retention has ended.
+    has_expired_results: bool = False
     # transact with a request id: a run of the body that read or wrote something else stored this outcome.
     # Reading return_value then raises AttributeError.
     is_from_other_run: bool = False
@@ -160,7 +162,7 @@ class _OtherResult:
     counts: RequestCounts = field(default_factory=RequestCounts)
 
     def require_snapshot(self) -> NoReturn:
-        assert isinstance(self, (Rejected, Aborted, Invalid, Unknown, IdConflict))
+        assert isinstance(self, (Rejected, Aborted, Invalid, Unknown, IdConflict, Expired))
         raise SnapshotError(self)
 
 
@@ -181,7 +183,7 @@ class _Unsettled(_OtherResult):
     """The request id may have committed, so the result is neither true nor false."""
 
     def require_commit(self) -> NoReturn:
-        assert isinstance(self, (Unknown, IdConflict))
+        assert isinstance(self, (Unknown, IdConflict, Expired))
         raise UnsettledError(self)
 
     def __bool__(self) -> NoReturn:
@@ -254,8 +256,18 @@ class IdConflict(_Unsettled):
     token: bytes = field(default=b"", compare=False, repr=False)
 
 
+@dataclass(slots=True, kw_only=True)
+class Expired(_Unsettled):
+    """The request is older than the cluster's retention of request ids, or has no request time.
+
+    The last send had no effect, but an earlier one may have committed.
+    """
+
+    message: str
+
+
 Failure = Rejected | Aborted | Invalid
-OtherResult = Failure | Unknown | IdConflict
+OtherResult = Failure | Unknown | IdConflict | Expired
 Result = Committed[T] | OtherResult
 SnapshotResult = SnapshotRead | OtherResult
 
@@ -289,7 +301,7 @@ class UnsettledError(Exception):
     It is no NotCommittedError, so that a handler of failures does not take it for one.
     """
 
-    def __init__(self, result: Unknown | IdConflict) -> None:
+    def __init__(self, result: Unknown | IdConflict | Expired) -> None:
         super().__init__(result)
         self.result = result
         if isinstance(result, Unknown) and result.exception is not None:

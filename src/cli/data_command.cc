@@ -1,6 +1,8 @@
 #include "cli/data_command.h"
 
 #include <absl/strings/escaping.h>
+#include <absl/strings/str_replace.h>
+#include <absl/time/time.h>
 #include <fmt/core.h>
 #include <unistd.h>
 
@@ -43,6 +45,15 @@ std::string parse_token(const std::string& text) {
   if (text.empty() || text.size() % 2 != 0 || text.find_first_not_of("0123456789abcdef") != std::string::npos)
     throw CLI::ValidationError("--token", "expected the hexadecimal digits that --print-token printed");
   return absl::HexStringToBytes(text);
+}
+
+std::chrono::system_clock::time_point parse_request_time(const std::string& text) {
+  absl::Time time;
+  // RFC 3339 permits a space between the date and the time.
+  if (!absl::ParseTime(absl::RFC3339_full, absl::StrReplaceAll(text, {{" ", "T"}}), &time, nullptr))
+    throw CLI::ValidationError("--request-time",
+                               "expected a time with its zone, such as 2027-01-09T12:00:00Z");
+  return absl::ToChronoTime(time);
 }
 
 CLI::Option* add_token_option(CLI::App& command, DataArguments& arguments) {
@@ -108,6 +119,7 @@ Result execute_write(const DataArguments& arguments, const client::Transaction& 
   options.request_id = request_id;
   options.id_partition = arguments.id_partition;
   options.id_scope = arguments.id_scope.value_or(client::IdScope::kGlobal);
+  options.request_time = arguments.request_time;
   options.token = arguments.token;
   Result result = make_client(arguments).execute(transaction, options);
   if (result.outcome == Outcome::kUnknown) {
@@ -179,6 +191,14 @@ CommandBuilder& CommandBuilder::add_write_options() {
       ->add_option_function<std::string>(
           "--id-scope", set_id_scope, "Where the id is unique: in the cluster (default) or in --id-partition")
       ->check(CLI::IsMember({"global", "partition"}));
+  command_
+      ->add_option_function<std::string>(
+          "--request-time",
+          [arguments = arguments_](const std::string& text) {
+            arguments->request_time = parse_request_time(text);
+          },
+          "When the request was created; a retention of ids needs it unless --id is a UUIDv7")
+      ->type_name("TIME");
   add_token_option(*command_, *arguments_);
   command_->add_flag("--print-token", arguments_->prints_token,
                      "Print a value for --token instead of the outcome");

@@ -20,6 +20,7 @@ struct DataArguments {
   std::string request_id;
   std::string id_partition;
   std::optional<client::IdScope> id_scope;
+  std::optional<std::chrono::system_clock::time_point> request_time;
   std::string partition;
   std::string item;
   std::string value;

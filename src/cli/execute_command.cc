@@ -3,6 +3,7 @@
 #include <absl/strings/escaping.h>
 #include <absl/strings/str_replace.h>
 #include <absl/strings/strip.h>
+#include <absl/time/time.h>
 #include <fmt/core.h>
 #include <google/protobuf/io/tokenizer.h>
 #include <google/protobuf/io/zero_copy_stream_impl_lite.h>
@@ -91,10 +92,8 @@ v1::Transaction parse_message(const std::string& input) {
       message.resend_timeout_ms() != 0 || options.has_page() || options.mode() < v1::ReadOptions::STRICT ||
       options.mode() > v1::ReadOptions::FRESH) {
     throw std::runtime_error(
-        "the transaction may set only operations, request_id, id_partition, id_scope, and read_options of "
-        "the mode "
-        "LOCAL or "
-        "FRESH");
+        "the transaction may set only operations, request_id, id_partition, id_scope, request_time, and "
+        "read_options of the mode LOCAL or FRESH");
   }
   return message;
 }
@@ -158,6 +157,12 @@ void run_execute(const DataArguments& command_arguments) {
     if (arguments.id_scope == client::IdScope::kGlobal)
       throw std::runtime_error("--id-scope differs from id_scope in " + input_name);
     arguments.id_scope = client::IdScope::kPartition;
+  }
+  if (message.request_time() != 0) {
+    const auto time = absl::ToChronoTime(absl::FromUnixMicros(static_cast<int64_t>(message.request_time())));
+    if (arguments.request_time.value_or(time) != time)
+      throw std::runtime_error("--request-time differs from request_time in " + input_name);
+    arguments.request_time = time;
   }
   client::Transaction transaction;
   for (const v1::Operation& operation : message.operations())

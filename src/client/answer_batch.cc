@@ -49,6 +49,9 @@ bool AnswerBatch::parse_answer(std::string_view bytes) {
       case make_varint_key(v1::Answer::kDuplicateFieldNumber):
         answer.is_duplicate = number != 0;
         break;
+      case make_varint_key(v1::Answer::kResultsExpiredFieldNumber):
+        answer.has_expired_results = number != 0;
+        break;
       case make_varint_key(v1::Answer::kRejectReasonFieldNumber):
         answer.reject_reason = static_cast<RejectReason>(number);
         break;

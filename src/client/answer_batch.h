@@ -43,6 +43,7 @@ struct AnswerView {
   Cause cause = Cause::kNone;
   bool is_provisional = false;
   bool is_duplicate = false;
+  bool has_expired_results = false;
 
   bool is_executed() const { return outcome == v1::COMMITTED || outcome == v1::REJECTED; }
   // The outcome must be COMMITTED, REJECTED or SNAPSHOT.

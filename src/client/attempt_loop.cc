@@ -25,9 +25,11 @@ bool is_rejected_or_invalid(const Result& result) {
 
 AttemptLoop::AttemptLoop(Dispatcher& dispatcher, const RequestOptions& options, Callbacks callbacks)
     : dispatcher_(dispatcher),
-      commit_submission_(dispatcher.make_submission(
-          RequestKind::kInteractiveCommit,
-          {.timeout = options.timeout, .allow_resend = options.allow_resend, .id_scope = options.id_scope})),
+      commit_submission_(dispatcher.make_submission(RequestKind::kInteractiveCommit,
+                                                    {.timeout = options.timeout,
+                                                     .allow_resend = options.allow_resend,
+                                                     .id_scope = options.id_scope,
+                                                     .request_time = options.request_time})),
       request_id_(options.request_id),
       id_partition_(options.id_partition),
       token_(std::make_unique<std::string>(options.token)),
@@ -139,6 +141,7 @@ void AttemptLoop::handle_commit_result(Result result, bool stores_rejection) {
   }
   // A rejection is ordered where its shard failed, so the checks on other shards may not have run.
   if (is_rejected_or_invalid(result)) return validate_reads(std::move(result), nullptr);
+  if (result.outcome == Outcome::kExpired) return end_loop(std::move(result));
   if (!result.is_committed() && !attempt_->get_writes().has_writes()) return end_without_effect(result);
   end_loop(std::move(result));
 }

@@ -64,6 +64,11 @@ Submission Dispatcher::make_submission(RequestKind kind, const RequestOptions& o
                         options.allow_resend,
                         options.id_partition,
                         options.id_scope};
+  // On the wire, 0 selects the time of the id. A node refuses 1, like any other time before 2020.
+  if (options.request_time) {
+    submission.request_time =
+        std::max<int64_t>(options.request_time->time_since_epoch() / std::chrono::microseconds(1), 1);
+  }
   if (kind != RequestKind::kTransaction) return submission;
   static_assert(static_cast<int>(ReadMode::kFresh) == v1::ReadOptions::FRESH);
   submission.read_mode = static_cast<v1::ReadOptions::Mode>(options.read_mode);

@@ -20,6 +20,7 @@ void put_options(auto& transaction_fields, const Submission& submission) {
   transaction_fields.put_nonzero(v1::Transaction::kRejectReasonFieldNumber,
                                  static_cast<uint64_t>(submission.reject_reason));
   transaction_fields.put_nonzero(v1::Transaction::kFailedOperationFieldNumber, submission.failed_operation);
+  transaction_fields.put_nonzero(v1::Transaction::kRequestTimeFieldNumber, submission.request_time);
   if (submission.read_mode == v1::ReadOptions::STRICT && !submission.token.empty())
     transaction_fields.put_bytes(v1::Transaction::kTokensFieldNumber, submission.token);
   if (!submission.has_read_options()) return;
@@ -164,7 +165,7 @@ void Request::fill_result(Result& result, Outcome outcome, std::string_view mess
   result.stamp.clear();
   result.token.clear();
   result.encoded_page.clear();
-  result.is_duplicate = false;
+  result.is_duplicate = result.has_expired_results = false;
   result.failed_operation = 0;
   result.reject_reason = RejectReason::kNone;
   result.abort_reason = abort_reason;
@@ -181,6 +182,7 @@ void Request::fill_result(Result& result, const AnswerBatch& batch, const Answer
   assign_bytes(result.token, answer.token);
   assign_bytes(result.encoded_page, answer.page);
   result.is_duplicate = answer.is_duplicate;
+  result.has_expired_results = answer.has_expired_results;
   result.failed_operation = answer.failed_operation;
   result.reject_reason = answer.reject_reason;
   result.abort_reason = AbortReason::kNone;

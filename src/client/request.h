@@ -39,6 +39,8 @@ struct Submission {
   // Those of RequestOptions.
   std::string_view id_partition;
   IdScope id_scope = IdScope::kGlobal;
+  // v1::Transaction::request_time.
+  uint64_t request_time = 0;
   // v1::Transaction::discard_rejection.
   bool discards_rejection = false;
   // v1::Transaction::reject_reason and failed_operation.

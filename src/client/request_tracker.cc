@@ -204,6 +204,8 @@ void RequestTracker::handle_final_answer(Request& request, const AnswerBatch& ba
       if (answer.id_partition) result_.id_partition = *answer.id_partition;
       result_.token = answer.token;
       return deliver_result(request);
+    case v1::EXPIRED:
+      return end_request(request, Outcome::kExpired, answer.error_message);
     case v1::INVALID:
       // A node of another release may have accepted an earlier send.
       if (request.has_writes && request.counts.abort_count + 1 < request.counts.send_count)

@@ -34,6 +34,7 @@ std::string Result::to_string() const {
     text += ": operation " + std::to_string(failed_operation) + ": ";
     text += client::to_string(reject_reason);
   }
+  if (has_expired_results) text += ", and its results have expired";
   if (!message.empty()) text += ": " + message;
   if (stored_result) text += "; the stored outcome is " + stored_result->to_string();
   return text;
@@ -53,6 +54,8 @@ std::string_view to_string(Outcome outcome) {
       return "id conflict";
     case Outcome::kSnapshot:
       return "snapshot";
+    case Outcome::kExpired:
+      return "expired";
     default:
       return "unknown";
   }

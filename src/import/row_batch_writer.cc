@@ -109,7 +109,8 @@ void RowBatchWriter::handle_result(const Request& request, const client::Result&
   const std::lock_guard lock(mutex_);
   const size_t middle_index = (request.begin_index + request.end_index) / 2;
   const bool can_split = request.number == 1 || middle_index > request.begin_index;
-  if (result.is_committed()) {
+  // Only the results of a stored commit tell whether its rows had conflicts.
+  if (result.is_committed() && !result.has_expired_results) {
     record_commit(request, result);
   } else if (result.outcome == client::Outcome::kRejected && !overwrites_ && can_split) {
     const auto submit_half = [&](size_t begin_index, size_t end_index, int number) {

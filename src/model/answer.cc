@@ -38,7 +38,7 @@ std::string_view get_conflict_partition(const Verdict& conflict) {
 }
 
 bool decode_results(std::string_view bytes, std::vector<OperationResult>& results) {
-  if (!decode_concatenation(bytes, results)) return false;
+  if (!decode_concatenation(bytes == kExpiredResults ? std::string_view() : bytes, results)) return false;
   std::sort(results.begin(), results.end(),
             [](const auto& left, const auto& right) { return left.operation_index < right.operation_index; });
   return true;

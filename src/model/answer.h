@@ -29,7 +29,10 @@ enum class Outcome : uint8_t {
   kIdConflict,
   // A snapshot read has its results. One whose check fails is kRejected.
   kSnapshot,
-  kLast = kSnapshot,
+  // The request is older than the retention of ids, or has no time. This send had no effect, but an earlier
+  // one may have committed.
+  kExpired,
+  kLast = kExpired,
 };
 
 enum class RejectReason : uint8_t {
@@ -78,6 +81,9 @@ struct OperationResult {
   TIDELINE_FIELDS(operation_index, is_scan, entries)
 };
 
+// Stands for the results of a stored commit after their retention. No OperationResult has a single byte.
+constexpr std::string_view kExpiredResults = "\x7F";
+
 // The part of an answer that is stored under the request id.
 struct Verdict {
   Outcome outcome = Outcome::kUnknown;
@@ -91,7 +97,7 @@ struct Verdict {
   // kCommitted, and kRejected if it is stored. Only a final answer has a stamp.
   Stamp stamp;
   // kCommitted and kSnapshot: concatenated OperationResults, in any order, or the PageAnswer of a PageQuery.
-  // kIdConflict: see get_stored_verdict.
+  // kCommitted may instead have kExpiredResults. kIdConflict: see get_stored_verdict.
   std::string_view results;
 
   void visit_fields(auto& visit) {

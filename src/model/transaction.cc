@@ -6,6 +6,7 @@
 
 #include "model/computed_operation.h"
 #include "model/limits.h"
+#include "model/request_time.h"
 
 namespace tideline {
 namespace {
@@ -117,6 +118,11 @@ absl::Status validate_transaction(const Transaction& transaction) {
   if (transaction.id_scope == IdScope::kPartition && transaction.id_partition.empty() &&
       std::ranges::any_of(operations, &Operation::is_write)) {
     return absl::InvalidArgumentError("the id_scope ID_SCOPE_PARTITION requires an id_partition");
+  }
+  if (transaction.request_time != 0 && !is_valid_request_time(transaction.request_time)) {
+    return absl::InvalidArgumentError(fmt::format(
+        "request_time is {}; it must be in microseconds since 1970, and in the years 2020 to 2099",
+        transaction.request_time));
   }
   if (transaction.id_partition.size() > kMaxPartitionBytes) {
     return absl::InvalidArgumentError(

@@ -135,10 +135,12 @@ struct Transaction {
   uint64_t token_clock = 0;
   // It is not part of the digest.
   IdScope id_scope = IdScope::kGlobal;
+  // See get_request_time. It is not part of the digest.
+  uint64_t request_time = 0;
 
   // `read_options` comes first, so that a worker can route the encoding.
   TIDELINE_FIELDS(read_options, request_id, age, operations, id_partition, discards_rejection,
-                  intends_to_write, reject_reason, failed_operation, token_clock, id_scope)
+                  intends_to_write, reject_reason, failed_operation, token_clock, id_scope, request_time)
 };
 
 // Returns the shard whose worker is the fastest gateway for the valid `transaction`.

@@ -8,7 +8,8 @@ hexadecimal, and 64-bit integers are decimal strings. Absent members of a result
   connect        endpoints, cluster_id, timeout_ms, failover_timeout_ms, resend_budget, discover_nodes, and
                  optionally tls: [ca_file, certificate_file, key_file, server_name]
   close
-  execute        operations, provisional, is_scoped, and optionally request_id, id_partition and token
+  execute        operations, provisional, is_scoped, and optionally request_id, id_partition, token and
+                 request_time_ms
   look_up        partition, request_id
   read_snapshot  operations, fresh, token, max_staleness_ms (0 for the default)
   read_pinned    partition (a prefix), item; it pins a snapshot and makes each kind of pass
@@ -48,8 +49,8 @@ def decode_value(text):
 
 @dataclass
 class Result:
-    # committed, snapshot, rejected, aborted, unknown, invalid or id_conflict; ok for connect and close; and
-    # error if the library raised an exception.
+    # committed, snapshot, rejected, aborted, unknown, invalid, id_conflict or expired; ok for connect and
+    # close; and error if the library raised an exception.
     outcome: str
     message: str = ""
     request_id: bytes = ""
@@ -57,6 +58,7 @@ class Result:
     stamp: bytes = ""
     token: bytes = ""
     duplicate: bool = False
+    results_expired: bool = False
     # By operation index: a value, or the pairs [item, value] of a scan.
     values: dict = field(default_factory=dict)
     rows: dict = field(default_factory=dict)

@@ -46,6 +46,20 @@ def test_send_carries_the_scope_of_its_id(client, start_node):
     assert [send.id_scope for send in node.sends] == [proto.ID_SCOPE_GLOBAL, proto.ID_SCOPE_PARTITION]
 
 
+def test_every_send_carries_the_callers_request_time_and_no_other(client, start_node):
+    node = start_node([UNKNOWN], [COMMITTED])
+    client.connect(node)
+    client.commit(DEPOSIT, request_id="order-1", request_time_ms=1_800_000_000_125)
+    client.commit(DEPOSIT, request_id="order-2")
+    assert [send.request_time for send in node.sends] == [1_800_000_000_125_000, 1_800_000_000_125_000, 0]
+
+
+def test_commit_reports_that_its_results_have_expired(client, start_node):
+    stored = proto.Answer(outcome=proto.COMMITTED, duplicate=True, results_expired=True)
+    client.connect(start_node([stored], [COMMITTED]))
+    assert [client.commit(DEPOSIT, request_id="order-1").results_expired for _ in range(2)] == [True, False]
+
+
 def test_each_write_gets_a_new_id_and_a_read_none(client, start_node):
     node = start_node()
     client.connect(node)
@@ -57,7 +71,12 @@ def test_each_write_gets_a_new_id_and_a_read_none(client, start_node):
 
 @pytest.mark.parametrize(
     "outcome, answer",
-    [("rejected", REJECTED), ("invalid", INVALID), ("id_conflict", proto.Answer(outcome=proto.ID_CONFLICT))],
+    [
+        ("rejected", REJECTED),
+        ("invalid", INVALID),
+        ("id_conflict", proto.Answer(outcome=proto.ID_CONFLICT)),
+        ("expired", proto.Answer(outcome=proto.EXPIRED, error_message="too old")),
+    ],
 )
 def test_settled_request_is_not_resent(client, start_node, outcome, answer):
     node = start_node([answer], [COMMITTED])

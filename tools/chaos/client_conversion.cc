@@ -190,6 +190,8 @@ Outcome convert_outcome(const client::Result& result) {
       return Outcome::kIdConflict;
     case client::Outcome::kSnapshot:
       return Outcome::kSnapshot;
+    case client::Outcome::kExpired:
+      return Outcome::kExpired;
     default:
       if (result.message.starts_with(kNotFoundMessage)) return Outcome::kNotFound;
       return counts.abort_count == counts.send_count ? Outcome::kAborted : Outcome::kUnknown;

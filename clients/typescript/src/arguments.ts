@@ -34,6 +34,13 @@ export function convertInteger(name: string, integer: Integer): Long {
   return new Long(Number(BigInt.asIntN(32, integer)), Number(integer >> 32n));
 }
 
+/** Returns microseconds since 1970. */
+export function convertTime(name: string, time: Date): Long {
+  if (!(time instanceof Date)) throw new TypeError(`${name} is ${time}; expected a Date`);
+  if (!(time.getTime() > 0)) throw new RangeError(`${name} is ${time}; it must be after 1970`);
+  return Long.fromNumber(time.getTime(), true).multiply(1000);
+}
+
 export function convertDuration(name: string, milliseconds: number): number {
   if (!(milliseconds > 0)) throw new RangeError(`${name} is ${milliseconds}; it must be positive`);
   return Math.min(milliseconds, MAX_DURATION_MS);

@@ -208,7 +208,8 @@ export class Dispatcher {
 
   #handleFinalAnswer(request: Request, answer: api.Answer, now: number): void {
     const { outcome, errorMessage } = answer;
-    if (isExecuted(answer) || outcome === Outcome.SNAPSHOT || outcome === Outcome.ID_CONFLICT) {
+    const isRefusedId = outcome === Outcome.ID_CONFLICT || outcome === Outcome.EXPIRED;
+    if (isExecuted(answer) || outcome === Outcome.SNAPSHOT || isRefusedId) {
       if (this.#resendDebt > 0) this.#resendDebt--;
       if (outcome === request.provisionalOutcome) request.provisionalOutcome = undefined;
       this.#finishRequest(request, decodeAnswer(answer, request));

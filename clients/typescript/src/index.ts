@@ -7,6 +7,7 @@ export type {
   Aborted,
   Cause,
   Committed,
+  Expired,
   IdConflict,
   Invalid,
   Rejected,

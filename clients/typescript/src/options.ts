@@ -62,6 +62,11 @@ export interface ExecuteOptions extends CallOptions {
   idPartition?: Bytes;
   /** "partition" declares that the id is unique only within `idPartition`. The default is "global". */
   idScope?: "global" | "partition";
+  /**
+   * When the application created the request. Keep it the same in all calls. A cluster with a retention of request
+   * ids needs it unless the id is a UUIDv7, as generated ones are.
+   */
+  requestTime?: Date;
   /** Orders the transaction after the request of another client that returned this token. */
   token?: Uint8Array;
   /** Reports that the transaction has executed, but may still be rolled back. */
@@ -75,6 +80,7 @@ export const EXECUTE_OPTION_TYPES: OptionTypes<ExecuteOptions> = {
   requestId: "any",
   idPartition: "any",
   idScope: "string",
+  requestTime: "object",
   token: "object",
   onProvisional: "function",
   onRollback: "function",

@@ -1,6 +1,6 @@
 import { randomUUID } from "node:crypto";
 import { api } from "./api";
-import { type Bytes, convertBytes, convertNonEmptyBytes } from "./arguments";
+import { type Bytes, convertBytes, convertNonEmptyBytes, convertTime } from "./arguments";
 import type { Endpoint } from "./endpoints";
 import type { ExecuteOptions } from "./options";
 import {
@@ -82,6 +82,7 @@ export class Request {
         : generateRequestId();
       message.requestId = this.requestId;
       message.idScope = convertIdScope(options.idScope);
+      if (options.requestTime !== undefined) message.requestTime = convertTime("requestTime", options.requestTime);
       if (options.idPartition !== undefined)
         message.idPartition = convertNonEmptyBytes("idPartition", options.idPartition);
       this.idPartition = decodeBytes(message.idPartition ?? first?.partition);

@@ -36,6 +36,8 @@ export interface Committed extends RequestKey, Reads {
   stamp: Buffer;
   /** An earlier send of the request id stored this outcome. */
   duplicate: boolean;
+  /** `values` and `rows` of a stored commit are empty, because their retention has ended. */
+  resultsExpired: boolean;
 }
 
 /** The results of a snapshot read, which may lack recent commits. */
@@ -87,7 +89,17 @@ export interface IdConflict {
   token: Buffer;
 }
 
-export type Result = Committed | Rejected | Aborted | Unknown | Invalid | IdConflict;
+/**
+ * The request is older than the cluster's retention of request ids, or has no request time. The last send had no
+ * effect, but an earlier one may have committed.
+ */
+export interface Expired {
+  outcome: "expired";
+  requestId: Buffer;
+  message: string;
+}
+
+export type Result = Committed | Rejected | Aborted | Unknown | Invalid | IdConflict | Expired;
 export type SnapshotResult = SnapshotRead | Rejected | Aborted | Unknown | Invalid;
 
 /** The request certainly had no effect. */
@@ -105,8 +117,8 @@ export class FailedError extends Error {
 export class UnsettledError extends Error {
   override readonly name = "UnsettledError";
 
-  constructor(readonly result: Unknown | IdConflict) {
-    const details = result.outcome === "unknown" ? result.message : "it is stored with different operations";
+  constructor(readonly result: Unknown | IdConflict | Expired) {
+    const details = result.outcome === "idConflict" ? "it is stored with different operations" : result.message;
     super(`the request id may have committed: ${details}`);
   }
 }
@@ -116,7 +128,8 @@ export function requireSuccess(result: Result): Committed;
 export function requireSuccess(result: SnapshotResult): SnapshotRead;
 export function requireSuccess(result: Result | SnapshotResult): Committed | SnapshotRead {
   if (result.outcome === "committed" || result.outcome === "snapshot") return result;
-  if (result.outcome === "unknown" || result.outcome === "idConflict") throw new UnsettledError(result);
+  if (result.outcome === "unknown" || result.outcome === "idConflict" || result.outcome === "expired")
+    throw new UnsettledError(result);
   throw new FailedError(result);
 }
 
@@ -150,23 +163,24 @@ function decodeReads(answer: api.Answer): Reads {
 
 /** Converts an answer that is COMMITTED or REJECTED. */
 export function decodeExecution(answer: api.Answer, { requestId, idPartition }: RequestKey): Committed | Rejected {
-  const { duplicate, failedOperation } = answer;
+  const { duplicate, failedOperation, resultsExpired } = answer;
   const { values, rows, token } = decodeReads(answer);
   if (answer.outcome === api.Outcome.COMMITTED) {
     const stamp = decodeBytes(answer.stamp);
-    return { outcome: "committed", requestId, idPartition, values, rows, stamp, duplicate, token };
+    return { outcome: "committed", requestId, idPartition, values, rows, stamp, duplicate, resultsExpired, token };
   }
   const reason = (api.RejectReason[answer.rejectReason] ?? "REJECT_REASON_UNSPECIFIED") as RejectReason;
   return { outcome: "rejected", requestId, idPartition, reason, failedOperation, duplicate, token };
 }
 
-/** Converts an answer that is COMMITTED, REJECTED, SNAPSHOT or ID_CONFLICT. */
+/** Converts an answer that is COMMITTED, REJECTED, SNAPSHOT, ID_CONFLICT or EXPIRED. */
 export function decodeAnswer(answer: api.Answer, key: RequestKey): Result | SnapshotRead {
   if (isExecuted(answer)) return decodeExecution(answer, key);
   if (answer.outcome === api.Outcome.SNAPSHOT) {
     return { outcome: "snapshot", ...decodeReads(answer), ...(answer.page && { page: answer.page as api.Page }) };
   }
   const { requestId } = key;
+  if (answer.outcome === api.Outcome.EXPIRED) return { outcome: "expired", requestId, message: answer.errorMessage };
   const token = decodeBytes(answer.token);
   const stored = new api.Answer({ ...answer.storedAnswer, duplicate: true, token });
   const storedKey = { requestId, idPartition: decodeBytes(answer.idPartition) };

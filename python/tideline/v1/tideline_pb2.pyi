@@ -38,6 +38,7 @@ COMMITTED: Outcome
 CONFLICT: AbortReason
 DESCRIPTOR: _descriptor.FileDescriptor
 DIVISION_BY_ZERO: RejectReason
+EXPIRED: Outcome
 ID_CONFLICT: Outcome
 ID_SCOPE_GLOBAL: IdScope
 ID_SCOPE_PARTITION: IdScope
@@ -58,7 +59,7 @@ VALUE_TOO_LARGE: RejectReason
 WRONG_TYPE: RejectReason
 
 class Answer(_message.Message):
-    __slots__ = ["abort_reason", "age", "cause", "duplicate", "error_message", "failed_operation", "id_partition", "outcome", "page", "provisional", "reject_reason", "results", "retry_after_ms", "stamp", "stored_answer", "tag", "token"]
+    __slots__ = ["abort_reason", "age", "cause", "duplicate", "error_message", "failed_operation", "id_partition", "outcome", "page", "provisional", "reject_reason", "results", "results_expired", "retry_after_ms", "stamp", "stored_answer", "tag", "token"]
     ABORT_REASON_FIELD_NUMBER: _ClassVar[int]
     AGE_FIELD_NUMBER: _ClassVar[int]
     CAUSE_FIELD_NUMBER: _ClassVar[int]
@@ -70,6 +71,7 @@ class Answer(_message.Message):
     PAGE_FIELD_NUMBER: _ClassVar[int]
     PROVISIONAL_FIELD_NUMBER: _ClassVar[int]
     REJECT_REASON_FIELD_NUMBER: _ClassVar[int]
+    RESULTS_EXPIRED_FIELD_NUMBER: _ClassVar[int]
     RESULTS_FIELD_NUMBER: _ClassVar[int]
     RETRY_AFTER_MS_FIELD_NUMBER: _ClassVar[int]
     STAMP_FIELD_NUMBER: _ClassVar[int]
@@ -88,12 +90,13 @@ class Answer(_message.Message):
     provisional: bool
     reject_reason: RejectReason
     results: _containers.RepeatedCompositeFieldContainer[Result]
+    results_expired: bool
     retry_after_ms: int
     stamp: bytes
     stored_answer: Answer
     tag: int
     token: bytes
-    def __init__(self, tag: _Optional[int] = ..., outcome: _Optional[_Union[Outcome, str]] = ..., provisional: bool = ..., results: _Optional[_Iterable[_Union[Result, _Mapping]]] = ..., stamp: _Optional[bytes] = ..., duplicate: bool = ..., reject_reason: _Optional[_Union[RejectReason, str]] = ..., failed_operation: _Optional[int] = ..., abort_reason: _Optional[_Union[AbortReason, str]] = ..., age: _Optional[int] = ..., retry_after_ms: _Optional[int] = ..., error_message: _Optional[str] = ..., stored_answer: _Optional[_Union[Answer, _Mapping]] = ..., cause: _Optional[_Union[Cause, str]] = ..., token: _Optional[bytes] = ..., page: _Optional[_Union[Page, _Mapping]] = ..., id_partition: _Optional[bytes] = ...) -> None: ...
+    def __init__(self, tag: _Optional[int] = ..., outcome: _Optional[_Union[Outcome, str]] = ..., provisional: bool = ..., results: _Optional[_Iterable[_Union[Result, _Mapping]]] = ..., stamp: _Optional[bytes] = ..., duplicate: bool = ..., reject_reason: _Optional[_Union[RejectReason, str]] = ..., failed_operation: _Optional[int] = ..., abort_reason: _Optional[_Union[AbortReason, str]] = ..., age: _Optional[int] = ..., retry_after_ms: _Optional[int] = ..., error_message: _Optional[str] = ..., stored_answer: _Optional[_Union[Answer, _Mapping]] = ..., cause: _Optional[_Union[Cause, str]] = ..., token: _Optional[bytes] = ..., page: _Optional[_Union[Page, _Mapping]] = ..., id_partition: _Optional[bytes] = ..., results_expired: bool = ...) -> None: ...
 
 class AnswerBatch(_message.Message):
     __slots__ = ["answers"]
@@ -541,7 +544,7 @@ class ShardView(_message.Message):
     def __init__(self, shard: _Optional[int] = ..., leader: _Optional[str] = ..., term: _Optional[int] = ..., durable_index: _Optional[int] = ..., waiter_count: _Optional[int] = ..., stalled_for_us: _Optional[int] = ...) -> None: ...
 
 class Transaction(_message.Message):
-    __slots__ = ["age", "discard_rejection", "failed_operation", "final_only", "id_partition", "id_scope", "intends_to_write", "operations", "read_options", "reject_reason", "request_id", "resend_timeout_ms", "tag", "tokens"]
+    __slots__ = ["age", "discard_rejection", "failed_operation", "final_only", "id_partition", "id_scope", "intends_to_write", "operations", "read_options", "reject_reason", "request_id", "request_time", "resend_timeout_ms", "tag", "tokens"]
     AGE_FIELD_NUMBER: _ClassVar[int]
     DISCARD_REJECTION_FIELD_NUMBER: _ClassVar[int]
     FAILED_OPERATION_FIELD_NUMBER: _ClassVar[int]
@@ -553,6 +556,7 @@ class Transaction(_message.Message):
     READ_OPTIONS_FIELD_NUMBER: _ClassVar[int]
     REJECT_REASON_FIELD_NUMBER: _ClassVar[int]
     REQUEST_ID_FIELD_NUMBER: _ClassVar[int]
+    REQUEST_TIME_FIELD_NUMBER: _ClassVar[int]
     RESEND_TIMEOUT_MS_FIELD_NUMBER: _ClassVar[int]
     TAG_FIELD_NUMBER: _ClassVar[int]
     TOKENS_FIELD_NUMBER: _ClassVar[int]
@@ -567,10 +571,11 @@ class Transaction(_message.Message):
     read_options: ReadOptions
     reject_reason: RejectReason
     request_id: bytes
+    request_time: int
     resend_timeout_ms: int
     tag: int
     tokens: _containers.RepeatedScalarFieldContainer[bytes]
-    def __init__(self, request_id: _Optional[bytes] = ..., operations: _Optional[_Iterable[_Union[Operation, _Mapping]]] = ..., age: _Optional[int] = ..., tag: _Optional[int] = ..., final_only: bool = ..., id_partition: _Optional[bytes] = ..., discard_rejection: bool = ..., read_options: _Optional[_Union[ReadOptions, _Mapping]] = ..., intends_to_write: bool = ..., reject_reason: _Optional[_Union[RejectReason, str]] = ..., failed_operation: _Optional[int] = ..., id_scope: _Optional[_Union[IdScope, str]] = ..., tokens: _Optional[_Iterable[bytes]] = ..., resend_timeout_ms: _Optional[int] = ...) -> None: ...
+    def __init__(self, request_id: _Optional[bytes] = ..., operations: _Optional[_Iterable[_Union[Operation, _Mapping]]] = ..., age: _Optional[int] = ..., tag: _Optional[int] = ..., final_only: bool = ..., id_partition: _Optional[bytes] = ..., discard_rejection: bool = ..., read_options: _Optional[_Union[ReadOptions, _Mapping]] = ..., intends_to_write: bool = ..., reject_reason: _Optional[_Union[RejectReason, str]] = ..., failed_operation: _Optional[int] = ..., id_scope: _Optional[_Union[IdScope, str]] = ..., tokens: _Optional[_Iterable[bytes]] = ..., resend_timeout_ms: _Optional[int] = ..., request_time: _Optional[int] = ...) -> None: ...
 
 class IdScope(int, metaclass=_enum_type_wrapper.EnumTypeWrapper):
     __slots__ = []

@@ -69,7 +69,7 @@ class Splitter {
 
   // Gives each piece its part of the request id, after the last operation. `id_partition` may add a piece.
   void assign_request_id(std::string_view id, IdScope scope, std::string_view id_partition,
-                         std::string_view digest_input) {
+                         std::string_view digest_input, uint64_t declared_time) {
     select_partition(first_partition_);
     get_selected_request_id().first_partition = first_partition_.name;
     if (!id_partition.empty()) {
@@ -80,6 +80,7 @@ class Splitter {
     const auto complete_request_id = [&](ShardRequestId& request_id) {
       request_id.id = id;
       request_id.scope = scope;
+      request_id.declared_time = declared_time;
       request_id.has_id_partition = !id_partition.empty();
       request_id.starts_with_guard = starts_with_guard_;
       if (request_id.compares_digests()) request_id.digest_input = digest_input;
@@ -150,15 +151,16 @@ bool split_transaction(std::string_view transaction, ShardId origin, const Topol
   digest_input.remove_suffix(decoder.get_remainder().size());
   std::string_view id_partition;
   IdScope id_scope{};
+  uint64_t request_time = 0;
   if (!decoder.read_all(id_partition, split.discards_rejection, split.intends_to_write, split.reject_reason,
-                        split.failed_operation, split.token_clock, id_scope))
+                        split.failed_operation, split.token_clock, id_scope, request_time))
     return false;
   split.is_resend = age != 0;
   split.intends_to_write &= !split.is_write;
 
   if (split.is_write) {
     if (request_id.empty() || (id_scope == IdScope::kPartition && id_partition.empty())) return false;
-    splitter.assign_request_id(request_id, id_scope, id_partition, digest_input);
+    splitter.assign_request_id(request_id, id_scope, id_partition, digest_input, request_time);
     if (split.reject_reason != RejectReason::kNone) content.operations.clear();
   } else if (!content.operations.empty() && content.operations[0].kind == OperationKind::kLookUp) {
     content.is_look_up = true;

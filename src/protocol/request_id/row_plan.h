@@ -31,11 +31,14 @@ struct ShardRequestId {
   // If compares_digests(): the encoded operations of the whole transaction. A stored digest can only be
   // compared by computing it again with its own salt.
   std::string_view digest_input;
+  // Transaction::request_time.
+  uint64_t declared_time = 0;
 
   void visit_fields(auto& visit) {
     visit(id);
     if (!id.empty())
-      visit(scope, has_id_partition, starts_with_guard, id_partition, first_partition, digest_input);
+      visit(scope, has_id_partition, starts_with_guard, id_partition, first_partition, digest_input,
+            declared_time);
   }
 };
 

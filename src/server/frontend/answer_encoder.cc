@@ -9,10 +9,15 @@ namespace {
 
 // The enums of the API list their values in the order of the model's, which lacks INVALID.
 static_assert(v1::ID_CONFLICT == static_cast<int>(Outcome::kIdConflict) + 1);
-static_assert(v1::SNAPSHOT == static_cast<int>(Outcome::kLast) + 2);
+static_assert(v1::EXPIRED == static_cast<int>(Outcome::kLast) + 2);
 static_assert(v1::DIVISION_BY_ZERO == static_cast<int>(RejectReason::kLast));
 static_assert(v1::Cause_MAX == static_cast<int>(Cause::kLast));
 static_assert(v1::UNAVAILABLE == static_cast<int>(AbortReason::kLast));
+
+constexpr std::string_view kExpiryMessage =
+    "the request is older than the retention of request ids, or has neither a request_time nor a UUIDv7 as "
+    "its "
+    "request_id; this send had no effect, but an earlier one may have committed";
 
 // `Message` is v1::Result, v1::Entry or v1::Page::Row.
 template <typename Message>
@@ -37,9 +42,12 @@ void put_result(auto& fields, const OperationResult& result) {
 }
 
 void put_outcome(auto& fields, const Verdict& verdict) {
-  fields.put_unsigned(v1::Answer::kOutcomeFieldNumber, verdict.outcome == Outcome::kSnapshot
-                                                           ? v1::SNAPSHOT
-                                                           : static_cast<int>(verdict.outcome) + 1);
+  fields.put_unsigned(v1::Answer::kOutcomeFieldNumber,
+                      static_cast<int>(verdict.outcome) + (verdict.outcome > Outcome::kIdConflict ? 2 : 1));
+  if (verdict.outcome == Outcome::kCommitted && verdict.results == kExpiredResults)
+    fields.put_unsigned(v1::Answer::kResultsExpiredFieldNumber, 1);
+  if (verdict.outcome == Outcome::kExpired)
+    fields.put_bytes(v1::Answer::kErrorMessageFieldNumber, kExpiryMessage);
   if (verdict.outcome != Outcome::kRejected) return;
   fields.put_nonzero(v1::Answer::kRejectReasonFieldNumber, static_cast<int>(verdict.reject_reason));
   fields.put_nonzero(v1::Answer::kFailedOperationFieldNumber, verdict.failed_operation);

@@ -188,7 +188,7 @@ absl::Status TransactionParser::parse_transaction(std::string_view bytes) {
 }
 
 absl::Status TransactionParser::read_top_level_fields(std::string_view bytes) {
-  tag_ = transaction_.age = transaction_.token_clock = 0;
+  tag_ = transaction_.age = transaction_.token_clock = transaction_.request_time = 0;
   is_final_only_ = transaction_.discards_rejection = transaction_.intends_to_write = false;
   transaction_.request_id = transaction_.id_partition = {};
   transaction_.read_options = {};
@@ -227,6 +227,9 @@ absl::Status TransactionParser::read_top_level_fields(std::string_view bytes) {
       case make_varint_key(v1::Transaction::kFailedOperationFieldNumber):
         transaction_.failed_operation =
             static_cast<uint16_t>(std::min<uint64_t>(fields.get_unsigned(), kMaxOperationCount));
+        break;
+      case make_varint_key(v1::Transaction::kRequestTimeFieldNumber):
+        transaction_.request_time = fields.get_unsigned();
         break;
       case make_varint_key(v1::Transaction::kAgeFieldNumber):
         transaction_.age = fields.get_unsigned();

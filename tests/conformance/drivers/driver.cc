@@ -141,6 +141,7 @@ Json encode_result(const Result& result) {
       {"stamp", encode_bytes(result.stamp)},
       {"token", encode_bytes(result.token)},
       {"duplicate", result.is_duplicate},
+      {"results_expired", result.has_expired_results},
       {"reason", result.reject_reason},
       {"cause", result.cause},
       {"failed_operation", result.failed_operation},
@@ -206,6 +207,8 @@ void submit_request(Client& client, const Json& command) {
   RequestOptions options{.request_id = request_id, .id_partition = id_partition};
   options.token = token;
   if (command.value("is_scoped", false)) options.id_scope = IdScope::kPartition;
+  if (command.contains("request_time_ms"))
+    options.request_time.emplace(std::chrono::milliseconds(command.at("request_time_ms").get<int64_t>()));
   if (command.at("command") == "read_snapshot") {
     options.read_mode = command.at("fresh") ? ReadMode::kFresh : ReadMode::kLocal;
     if (command.at("max_staleness_ms") > 0) options.max_staleness = get_duration(command, "max_staleness_ms");

@@ -4,6 +4,7 @@ import asyncio
 import json
 import operator
 import sys
+from datetime import UTC, datetime
 
 import tideline
 
@@ -34,6 +35,7 @@ OUTCOMES = {
     tideline.Unknown: "unknown",
     tideline.Invalid: "invalid",
     tideline.IdConflict: "id_conflict",
+    tideline.Expired: "expired",
 }
 
 
@@ -95,6 +97,7 @@ def encode_result(result):
         *((name, name, lambda member: member.value) for name in ("reason", "cause")),
         ("message", "message", str),
         ("is_duplicate", "duplicate", bool),
+        ("has_expired_results", "results_expired", bool),
         ("failed_operation", "failed_operation", int),
         ("retry_after", "retry_after_ms", lambda seconds: round(seconds * 1000)),
         ("stored_result", "stored", encode_result),
@@ -152,6 +155,8 @@ async def run_command(clients, command):
         case "execute":
             if command["is_scoped"]:
                 options["id_scope"] = tideline.IdScope.PARTITION
+            if "request_time_ms" in command:
+                options["request_time"] = datetime.fromtimestamp(command["request_time_ms"] / 1000, UTC)
             if command["provisional"]:
                 options["on_provisional"] = lambda r: print_event(command, "provisional", encode_result(r))
                 options["on_rollback"] = lambda: print_event(command, "rollback")

@@ -26,6 +26,7 @@ type command struct {
 	RequestID              *hexString `json:"request_id"`
 	IDPartition            *hexString `json:"id_partition"`
 	IsScoped               bool       `json:"is_scoped"`
+	RequestTimeMs          int64      `json:"request_time_ms"`
 	Token, Partition, Item hexString
 	Operations             []operation
 	Provisional, Fresh     bool
@@ -67,6 +68,8 @@ func encodeError(err error) object {
 		return encodeInterruption("unknown", e.Interruption)
 	case *tideline.InvalidError:
 		return object{"outcome": "invalid", "message": e.Message}
+	case *tideline.ExpiredError:
+		return object{"outcome": "expired", "request_id": hexString(e.RequestID), "message": e.Message}
 	case *tideline.IDConflictError:
 		encoded := object{"outcome": "id_conflict", "request_id": hexString(e.RequestID), "token": hexString(e.Token)}
 		if e.StoredResult != nil {
@@ -96,6 +99,7 @@ func encodeResult(r *tideline.Result, err error) object {
 	return object{
 		"outcome": "committed", "request_id": hexString(r.RequestID), "id_partition": hexString(r.IDPartition),
 		"values": values, "rows": scans, "stamp": hexString(r.Stamp), "duplicate": r.Duplicate, "token": hexString(r.Token),
+		"results_expired": r.ResultsExpired,
 	}
 }
 
@@ -120,6 +124,9 @@ func buildRequestOptions(c *command) []tideline.RequestOption {
 	}
 	if c.IDPartition != nil {
 		options = append(options, tideline.WithIDPartition(string(*c.IDPartition)))
+	}
+	if c.RequestTimeMs != 0 {
+		options = append(options, tideline.WithRequestTime(time.UnixMilli(c.RequestTimeMs)))
 	}
 	if c.IsScoped {
 		options = append(options, tideline.WithIDScope(tideline.ScopePartition))

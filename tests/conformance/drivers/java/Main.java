@@ -8,6 +8,7 @@ import java.io.IOException;
 import java.io.InputStreamReader;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HexFormat;
@@ -38,8 +39,8 @@ public final class Main {
           .registerTypeAdapter(Row.class, makeSerializer((Row row) -> List.of(row.item(), row.value())))
           .registerTypeAdapter(Duration.class, makeSerializer(Duration::toMillis))
           .create();
-  private static final Map<String, String> IRREGULAR_NAMES = Map.of(
-      "SnapshotRead", "snapshot", "isDuplicate", "duplicate", "retryAfter", "retry_after_ms", "storedResult", "stored");
+  private static final Map<String, String> IRREGULAR_NAMES = Map.of("SnapshotRead", "snapshot", "isDuplicate",
+      "duplicate", "retryAfter", "retry_after_ms", "storedResult", "stored", "hasExpiredResults", "results_expired");
 
   private static Client client;
 
@@ -120,6 +121,8 @@ public final class Main {
     if (command.has("id_partition")) {
       options.setIdPartition(TransactionParser.getBytes(command, "id_partition"));
     }
+    if (command.has("request_time_ms"))
+      options.setRequestTime(Instant.ofEpochMilli(command.get("request_time_ms").getAsLong()));
     if (command.get("is_scoped").getAsBoolean())
       options.setIdScope(IdScope.ID_SCOPE_PARTITION);
     if (command.has("token"))

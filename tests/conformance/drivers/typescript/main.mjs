@@ -71,6 +71,7 @@ function encodeResult(result) {
     stamp: encodeBytes(result.stamp),
     token: encodeBytes(result.token),
     duplicate: result.duplicate,
+    results_expired: result.resultsExpired,
     values: mapValues(result.values, encodeValue),
     rows: mapValues(result.rows, (rows) => rows.map(({ item, value }) => [encodeBytes(item), encodeValue(value)])),
     reason: result.reason,
@@ -101,6 +102,7 @@ function buildExecuteOptions(command) {
   const options = { token: decodeBytes(command.token ?? "") };
   if ("request_id" in command) options.requestId = decodeText(command.request_id);
   if ("id_partition" in command) options.idPartition = decodeText(command.id_partition);
+  if ("request_time_ms" in command) options.requestTime = new Date(command.request_time_ms);
   if (command.is_scoped) options.idScope = "partition";
   if (command.provisional) {
     options.onProvisional = (result) => printEvent(command, "provisional", encodeResult(result));

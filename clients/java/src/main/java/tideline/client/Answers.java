@@ -17,13 +17,15 @@ final class Answers {
     return answer.getOutcome() == Outcome.COMMITTED || answer.getOutcome() == Outcome.REJECTED;
   }
 
-  /** Converts an answer that is COMMITTED, REJECTED, SNAPSHOT or ID_CONFLICT. */
+  /** Converts an answer that is COMMITTED, REJECTED, SNAPSHOT, ID_CONFLICT or EXPIRED. */
   static Result decodeAnswer(Answer answer, ByteString requestId, ByteString idPartition) {
     ByteString token = answer.getToken();
     if (answer.getOutcome() == Outcome.REJECTED) {
       return new Result.Rejected(
           requestId, idPartition, answer.getRejectReason(), answer.getFailedOperation(), answer.getDuplicate(), token);
     }
+    if (answer.getOutcome() == Outcome.EXPIRED)
+      return new Result.Expired(requestId, answer.getErrorMessage());
     if (answer.getOutcome() == Outcome.ID_CONFLICT) {
       Answer stored = answer.getStoredAnswer().toBuilder().setDuplicate(true).setToken(token).build();
       Result storedResult = isExecuted(stored) ? decodeAnswer(stored, requestId, answer.getIdPartition()) : null;
@@ -43,7 +45,8 @@ final class Answers {
     }
     if (answer.getOutcome() == Outcome.SNAPSHOT)
       return new Result.SnapshotRead(values, rows, token);
-    return new Result.Committed(requestId, idPartition, values, rows, answer.getStamp(), answer.getDuplicate(), token);
+    return new Result.Committed(requestId, idPartition, values, rows, answer.getStamp(), answer.getDuplicate(),
+        answer.getResultsExpired(), token);
   }
 
   private static Row decodeRow(Entry entry) {

@@ -218,7 +218,8 @@ final class Dispatcher {
       highestToken = answer.getToken();
     }
     Outcome outcome = answer.getOutcome();
-    if (Answers.isExecuted(answer) || outcome == Outcome.SNAPSHOT || outcome == Outcome.ID_CONFLICT) {
+    boolean isRefusedId = outcome == Outcome.ID_CONFLICT || outcome == Outcome.EXPIRED;
+    if (Answers.isExecuted(answer) || outcome == Outcome.SNAPSHOT || isRefusedId) {
       if (resendDebt > 0)
         resendDebt--;
       finishRequest(request, request.acceptLastAnswer());

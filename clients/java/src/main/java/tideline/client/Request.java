@@ -68,6 +68,7 @@ final class Request {
       requestId = hasCallerId ? options.requestId : generateRequestId();
       idPartition = options.idPartition.isEmpty() ? first.getPartition() : options.idPartition;
       builder.setRequestId(requestId).setIdPartition(options.idPartition).setIdScope(options.idScope);
+      builder.setRequestTime(options.requestTimeUs);
     } else {
       hasCallerId = first.getKind() == Kind.LOOK_UP;
       requestId = hasCallerId ? first.getItem() : ByteString.EMPTY;

@@ -2,6 +2,8 @@ package tideline.client;
 
 import com.google.protobuf.ByteString;
 import java.time.Duration;
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
 import java.util.Objects;
 import java.util.function.Consumer;
 import tideline.v1.IdScope;
@@ -11,6 +13,8 @@ public final class RequestOptions {
   ByteString requestId = ByteString.EMPTY;
   ByteString idPartition = ByteString.EMPTY;
   IdScope idScope = IdScope.ID_SCOPE_GLOBAL;
+  /** In microseconds since 1970. 0 selects the time of the id. */
+  long requestTimeUs;
   ByteString token = ByteString.EMPTY;
   /** 0 selects the client's timeout. */
   long timeoutMs;
@@ -43,6 +47,17 @@ public final class RequestOptions {
   /** ID_SCOPE_PARTITION declares that the id is unique only within the id partition. The default is global. */
   public RequestOptions setIdScope(IdScope idScope) {
     this.idScope = Objects.requireNonNull(idScope);
+    return this;
+  }
+
+  /**
+   * States when the application created the request. Keep it the same in all calls. A cluster with a retention of
+   * request ids needs it unless the id is a UUIDv7, as generated ones are.
+   */
+  public RequestOptions setRequestTime(Instant requestTime) {
+    if (!requestTime.isAfter(Instant.EPOCH))
+      throw new IllegalArgumentException("requestTime is " + requestTime + "; it must be after 1970");
+    requestTimeUs = ChronoUnit.MICROS.between(Instant.EPOCH, requestTime);
     return this;
   }
 

@@ -16,6 +16,7 @@ import tideline.v1.RejectReason;
  *   <li>idPartition: a partition in which {@link Client#lookUp} finds that id.
  *   <li>values and rows: the results of the gets and of the scans, by operation index.
  *   <li>isDuplicate: an earlier send of the request id stored this outcome.
+ *   <li>hasExpiredResults: values and rows of a stored commit are empty, because their retention has ended.
  *   <li>token: a value for the option token. The bytewise greater of two covers the other.
  *   <li>cause and retryAfter: the last cause that a node named, and the delay that it asked for.
  * </ul>
@@ -23,7 +24,8 @@ import tideline.v1.RejectReason;
 public sealed interface Result {
   /** The transaction took effect exactly once. {@code stamp} is what putStamped appended to its prefix. */
   record Committed(ByteString requestId, ByteString idPartition, Map<Integer, Value> values,
-      Map<Integer, List<Row>> rows, ByteString stamp, boolean isDuplicate, ByteString token) implements Result {}
+      Map<Integer, List<Row>> rows, ByteString stamp, boolean isDuplicate, boolean hasExpiredResults, ByteString token)
+      implements Result {}
 
   /** A snapshot read has its results, which may lack recent commits. */
   record SnapshotRead(Map<Integer, Value> values, Map<Integer, List<Row>> rows, ByteString token) implements Result {}
@@ -53,6 +55,12 @@ public sealed interface Result {
 
   /** The id is stored with different operations. {@code storedResult} is that of the request that owns it. */
   record IdConflict(ByteString requestId, Optional<Result> storedResult, ByteString token) implements Unsettled {}
+
+  /**
+   * The request is older than the cluster's retention of request ids, or has no request time. The last send had no
+   * effect, but an earlier one may have committed.
+   */
+  record Expired(ByteString requestId, String message) implements Unsettled {}
 
   /** Returns this result. For any other outcome it throws FailedException or UnsettledException. */
   default Committed requireCommit() {
