@@ -8,6 +8,8 @@ namespace {
 // Another thread can free what a shard lacks without waking the worker.
 constexpr Duration kPollInterval = std::chrono::milliseconds(2);
 constexpr Duration kCleanupInterval = std::chrono::seconds(1);
+// Spans many iterations, and fits twice into the default burst_delay.
+constexpr Duration kTrendWindow = std::chrono::milliseconds(40);
 // An empty flow may always add a send of this size, so others' large sends cannot get it refused.
 constexpr size_t kGuaranteedFlowBytes = 4096;
 
@@ -20,6 +22,7 @@ uint64_t get_flow_key(const FlowId& id) {
 void FairQueue::push_send(const FlowId& id, uint32_t cost, std::string_view message, Time now) {
   Flow& flow = flows_[get_flow_key(id)];
   flow.id = id;
+  groups_[id.is_taken_over].cost_growth += cost;
   if (const Cause cause = admit_send(flow, message.size(), now); cause != Cause::kNone)
     return consumer_.refuse_send(message, cause);
   flow.sends.push_back({now, cost, std::string(message)});
@@ -34,9 +37,10 @@ Cause FairQueue::admit_send(Flow& flow, size_t byte_count, Time now) const {
   if (!flow.sends.empty()) {
     const Time arrival = flow.sends.front().arrival;
     // A pause of the worker since last_iteration_ is no evidence that the flow exceeds its share.
-    const bool is_late = is_overloaded(flow, now) ? now - arrival > limits_.overload_delay
-                                                  : last_iteration_ - arrival > limits_.burst_delay;
-    if (is_late) {
+    const Duration delay = last_iteration_ - arrival;
+    const bool is_late =
+        is_overloaded(flow, now) ? now - arrival > limits_.overload_delay : delay > limits_.burst_delay;
+    if (is_late && (delay > limits_.backlog_delay || !is_backlog(flow, now))) {
       flow.last_refusal = now;
       return flow.delay_cause;
     }
@@ -66,6 +70,7 @@ void FairQueue::start_sends() {
       continue;
     }
     remaining_cost_ -= send.cost;
+    groups_[flow.id.is_taken_over].cost_growth -= send.cost;
     virtual_time_ = std::max(virtual_time_, flow.virtual_deadline);
     release_send(flow, send);
     flow.sends.pop_front();
@@ -88,11 +93,14 @@ bool FairQueue::postpones_large_send(uint32_t cost) {
 Time FairQueue::finish_iteration(Time now) {
   const bool is_budget_spent = std::exchange(remaining_cost_, limits_.cost_per_iteration) <= 0;
   last_iteration_ = now;
+  // What arrives between two ticks may exceed one budget.
+  const bool is_saturated = std::exchange(was_budget_spent_, is_budget_spent) && is_budget_spent;
   auto& [home, taken_over] = groups_;
   // The time that the other shards get is spare for the home shards.
-  record_spare_time(
-      home, !is_budget_spent || (home.client_counts.empty() && !taken_over.client_counts.empty()), now);
-  record_spare_time(taken_over, !is_budget_spent, now);
+  record_spare_time(home, !is_saturated || (home.client_counts.empty() && !taken_over.client_counts.empty()),
+                    now);
+  record_spare_time(taken_over, !is_saturated, now);
+  update_trends(now);
   if (now >= next_cleanup_) {
     next_cleanup_ = now + kCleanupInterval;
     absl::erase_if(flows_, [&](const auto& entry) {
@@ -133,6 +141,13 @@ void FairQueue::record_spare_time(FlowGroup& group, bool has_spare_time, Time no
   group.spare_time_start = has_spare_time ? std::min(group.spare_time_start, now) : Time::max();
   // Otherwise each short pause of a worker with spare time would cause refusals, and so renew the overload.
   if (has_spare_time && now - group.spare_time_start >= limits_.overload_delay) group.last_recovery = now;
+}
+
+void FairQueue::update_trends(Time now) {
+  if (now < trend_window_end_) return;
+  trend_window_end_ = now + kTrendWindow;
+  for (FlowGroup& group : groups_)
+    group.is_draining = -std::exchange(group.cost_growth, 0) > limits_.cost_per_iteration;
 }
 
 void FairQueue::schedule_first_send(Flow& flow) {

@@ -33,7 +33,8 @@ constexpr uint32_t estimate_cost(size_t operation_count, size_t byte_count) {
 
 struct FairQueueLimits {
   // An iteration starts sends until they have this cost. That keeps the iterations of an overloaded worker
-  // short, which matters because a transaction passes through several.
+  // short, which matters because a transaction passes through several. It does not limit the rate, because
+  // the next iteration is then due at once.
   uint32_t cost_per_iteration = 1200;
   // While both have sends waiting, the home shards get this many times the share of the shards that the
   // worker has taken over. Those come with a backlog and a cold cache, which must not displace the site's own
@@ -45,6 +46,10 @@ struct FairQueueLimits {
   Duration burst_delay = std::chrono::milliseconds(100);
   Duration overload_delay = std::chrono::milliseconds(5);
   Duration overload_hold_time = std::chrono::milliseconds(50);
+  // This replaces both delays while the queue is a backlog rather than an overload: for backlog_period after
+  // expect_backlog, and while the worker starts more than arrives.
+  Duration backlog_delay = std::chrono::seconds(1);
+  Duration backlog_period = std::chrono::seconds(3);
   // A send that has waited this long is refused.
   Duration timeout = std::chrono::seconds(2);
   // A flow may add a send while it holds fewer bytes than are free of these.
@@ -79,6 +84,8 @@ class FairQueue {
   void record_bypass(uint32_t cost) { remaining_cost_ -= cost; }
   // Queues a copy of `message`, or refuses it.
   void push_send(const FlowId& id, uint32_t cost, std::string_view message, Time now);
+  // Reports the end of an outage, whose requests now arrive all at once.
+  void expect_backlog(Time now) { backlog_end_ = now + limits_.backlog_period; }
   // Starts waiting sends, as far as the iteration's budget and the shards allow.
   void start_sends();
   // Refuses the sends that have timed out, and renews the budget. Returns when the next iteration is due.
@@ -112,15 +119,23 @@ class FairQueue {
     // The number of flows with sends per client, and the number of such clients per gateway. None is 0.
     absl::flat_hash_map<std::pair<NodeId, ClientId>, uint32_t> flow_counts;
     absl::flat_hash_map<NodeId, uint32_t> client_counts;
-    // Since when no iteration has lacked the budget for the group, and when that had last been so for
-    // overload_delay.
+    // Since when no two iterations in a row have lacked the budget for the group, and when that had last been
+    // so for overload_delay.
     Time spare_time_start = Time::max();
     Time last_recovery = Time::min();
+    // The cost that was pushed in this trend window, even if it was refused, minus the cost that was started.
+    int64_t cost_growth = 0;
+    // In the last window, the queue shrank by more than the budget of an iteration.
+    bool is_draining = false;
   };
 
   bool is_overloaded(const Flow& flow, Time now) const {
     return flow.last_refusal >
            std::max(groups_[flow.id.is_taken_over].last_recovery, now - limits_.overload_hold_time);
+  }
+  bool is_backlog(const Flow& flow, Time now) const {
+    return now < backlog_end_ ||
+           (flow.delay_cause == Cause::kWorkerQueue && groups_[flow.id.is_taken_over].is_draining);
   }
   // Returns Cause::kNone if `flow` may add a send of `byte_count`.
   Cause admit_send(Flow& flow, size_t byte_count, Time now) const;
@@ -128,6 +143,7 @@ class FairQueue {
   // sends that have started are logged and replicated while it executes.
   bool postpones_large_send(uint32_t cost);
   void record_spare_time(FlowGroup& group, bool has_spare_time, Time now) const;
+  void update_trends(Time now);
   void schedule_first_send(Flow& flow);
   // Removes the bytes of `send` from the counts.
   void release_send(Flow& flow, const WaitingSend& send);
@@ -138,10 +154,14 @@ class FairQueue {
   SendConsumer& consumer_;
   int64_t remaining_cost_;
   bool has_postponed_send_ = false;
+  // The previous iteration has spent its budget.
+  bool was_budget_spent_ = false;
   // Self-clocked fair queueing: the highest virtual_deadline that has been served.
   uint64_t virtual_time_ = 0;
   Time last_iteration_;
   Time next_cleanup_;
+  Time trend_window_end_;
+  Time backlog_end_ = Time::min();
   size_t send_count_ = 0;
   size_t byte_count_ = 0;
 

@@ -20,6 +20,7 @@ class SubmitQueue final : private SendConsumer {
 
   // `fields` is the encoding of `submit`.
   void receive_submit(ShardId origin, const Submit& submit, std::string_view fields);
+  void expect_backlog() { queue_.expect_backlog(context_.clock.now); }
   void start_sends() { queue_.start_sends(); }
   // Returns when the queue needs the next iteration.
   Time finish_iteration() { return queue_.finish_iteration(context_.clock.now); }

@@ -203,7 +203,10 @@ class Worker::State {
     const LeaderStatus& previous = services.cluster_view.get_leader(status.shard).status;
     const bool follows_handover = previous.is_handing_over && previous.term + 1 == status.term;
     const bool is_new_term = services.cluster_view.record_leader(sender, status, services.clock.now);
-    if (is_new_term) gateway.on_new_term(status.shard, follows_handover);
+    if (is_new_term) {
+      gateway.on_new_term(status.shard, follows_handover);
+      submit_queue_.expect_backlog();
+    }
     if (!is_new_term && !status.is_handing_over) return true;
     HandoverAcknowledgement acknowledgement{status.term};
     for (const auto& replica : replicas) {

@@ -6,7 +6,9 @@
 
 #include <cstddef>
 #include <cstdint>
+#include <functional>
 
+#include "base/clock.h"
 #include "base/time.h"
 
 namespace tideline {
@@ -55,6 +57,8 @@ struct ServerLimits {
   size_t node_buffer_bytes = size_t{512} << 20;
   // A call is cancelled if its client takes this long to accept one message.
   Duration write_timeout = std::chrono::seconds(30);
+  // The clock of write_timeout, and of the timeout after which a stream's reads count as stalled.
+  std::function<Time()> read_timeout_clock = read_monotonic_clock;
   // A node starts its workers after this long even if some peers have not answered.
   Duration max_start_delay = std::chrono::seconds(1);
 };

@@ -10,6 +10,7 @@ namespace {
 using namespace std::chrono_literals;
 using testing::ElementsAre;
 using testing::IsEmpty;
+using testing::Not;
 using testing::Pair;
 
 class FairQueueTest : public testing::Test, private SendConsumer {
@@ -123,6 +124,52 @@ TEST_F(FairQueueTest, SpareTimeEndsAnOverloadSoThatAPauseCausesNoRefusal) {
 TEST_F(FairQueueTest, BacklogOfAShardThatWasTakenOverDoesNotRenewTheOverloadOfAHomeShard) {
   push_sends(100, {.client = 1, .shard = 1, .is_taken_over = true}, 1200, "taken over");
   expect_overload_to_end_before_pause();
+}
+
+TEST_F(FairQueueTest, BurstIsWorkedOffWhileTheQueueShrinks) {
+  // The worker starts 1,200 units per millisecond. The burst takes it 400 ms, and the later sends half its
+  // time.
+  push_sends(400, {}, 1200, "burst");
+  for (int count = 0; count < 1000; ++count) {
+    push_sends(1, {}, 600, "later");
+    run_iteration();
+  }
+  EXPECT_THAT(refused_, IsEmpty());
+  EXPECT_EQ(queue_.get_send_count(), 0);
+}
+
+TEST_F(FairQueueTest, GrowingQueueIsABacklogOnlyAfterAnOutage) {
+  const auto offer_triple_capacity = [&](int iteration_count) {
+    for (int count = 0; count < iteration_count; ++count) {
+      push_sends(3, {}, 1200, "send");
+      run_iteration();
+    }
+  };
+  queue_.expect_backlog(now_);
+  offer_triple_capacity(1400);
+  EXPECT_THAT(refused_, IsEmpty());
+  offer_triple_capacity(200);
+  EXPECT_THAT(refused_, Not(IsEmpty()));
+  // The overload outlasts backlog_period, and then has a short queue.
+  offer_triple_capacity(4000);
+  EXPECT_LT(queue_.get_send_count(), 20);
+}
+
+TEST_F(FairQueueTest, SecondIterationPerTickStillCountsAsSpareTime) {
+  push_sends(3, {}, 1200, "burst");
+  run_iteration(101ms);
+  run_iteration();
+  push_sends(1, {}, 1200, "late");
+  run_iteration();
+  for (int tick = 0; tick < 5; ++tick) {
+    push_sends(3, {}, 600, "tick");
+    for (int count = 0; count < 2; ++count) run_iteration();
+    if (tick == 0) run_iteration();
+  }
+  push_sends(2, {}, 1200, "before pause");
+  run_iteration(20ms);
+  push_sends(1, {}, 1200, "after pause");
+  EXPECT_THAT(refused_, ElementsAre(Pair("late", Cause::kWorkerQueue)));
 }
 
 TEST_F(FairQueueTest, BlockedShardDelaysNoOtherAndNamesItsCause) {

@@ -116,6 +116,20 @@ TEST_F(SlowWorkers, ForwardedBacklogDoesNotDelayLocalClients) {
 // The parameter is the gateway of the backlog: the failed site's clients have failed over, or are elsewhere.
 class TakeoverWithSlowWorkers : public SlowWorkers, public testing::WithParamInterface<NodeId> {};
 
+// The worker starts 1,000 sends a second. For 300 ms after the failover, three times as many arrive.
+TEST_P(TakeoverWithSlowWorkers, BacklogOfAFailoverIsNotRefused) {
+  const auto submit_add = [&] { return submit_transaction(GetParam(), {make_add(virginia_wallet_, 1)}); };
+  get_node(kVirginia).crash_process();
+  run_for(2s);
+  ASSERT_EQ(await_answer(submit_add()), "committed");
+  std::vector<SendHandle> backlog;
+  for (int round = 0; round < 30; ++round) {
+    for (int count = 0; count < 30; ++count) backlog.push_back(submit_add());
+    run_for(10ms);
+  }
+  EXPECT_THAT(await_answers(backlog), Each("committed"));
+}
+
 // Oregon's own clients need 70% of its worker.
 TEST_P(TakeoverWithSlowWorkers, BacklogForTheFailedSitesShardDoesNotDisplaceLocalClients) {
   get_node(kVirginia).crash_process();

@@ -79,6 +79,18 @@ TEST(PacketBacklogTest, BurstBeyondTheLimitLosesNothingBeforeTheTimeout) {
   }
 }
 
+TEST(PacketBacklogTest, PartialTakeLeavesTheLaterBatchesInOrder) {
+  PacketBacklog backlog = make_backlog();
+  add_peer_batches(backlog, "abcd", 0);
+  std::vector<SharedPacketBatch> batches;
+  backlog.take_batches(batches, 2 * kPacketBytes);
+  EXPECT_EQ(batches.size(), 2);
+  EXPECT_FALSE(backlog.is_empty());
+  // The batches that were taken no longer count against the limit.
+  add_peer_batches(backlog, "e", 1000);
+  EXPECT_EQ(take_packets(backlog, 0), make_peer_packets("cde"));
+}
+
 TEST(PacketBacklogTest, StalledWorkerKeepsTheNewestPacketsOfPeers) {
   PacketBacklog backlog = make_backlog();
   add_peer_batches(backlog, "abcd", 0);

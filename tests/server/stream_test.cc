@@ -174,22 +174,32 @@ TEST(StreamTest, RefusesStreamsPastTheLimit) {
 }
 
 TEST(StreamTest, ClientThatDoesNotReadIsPausedAndThenCancelled) {
-  TestCluster cluster(
-      {.limits = {.stream_in_flight = {1000, 4 << 20}, .write_timeout = std::chrono::seconds(3)}});
+  // With a real clock, a late first answer would mark the reads as stalled, and those are not paced.
+  std::atomic<Time> now;
+  const ServerLimits limits{.stream_in_flight = {1000, 4 << 20},
+                            .read_timeout_clock = [&] { return now.load(); }};
+  TestCluster cluster({.limits = limits});
   cluster.start_all_nodes();
   execute_transaction(cluster.connect_to_node(0), make_put("a/large", std::string(kMaxValueBytes, 'v')));
   TestStream stream(connect_with_small_window(cluster));
   // The results of this batch would take 10 GiB.
   stream.write_batch(make_batch(10'000, [](uint64_t tag) { return make_get("a/large", tag); }));
-  ASSERT_TRUE(wait_until([&] { return get_counter(cluster, "write_timeouts") == 1; }));
+  ASSERT_TRUE(wait_until(
+      [&] { return fetch_metric(cluster, 0, "client_buffer_bytes") >= limits.stream_pause_bytes; }));
+  EXPECT_EQ(get_counter(cluster, "write_timeouts"), 0);
+  ASSERT_TRUE(wait_until([&] {
+    now = now.load() + limits.write_timeout;
+    return get_counter(cluster, "write_timeouts") == 1;
+  }));
   EXPECT_LT(get_counter(cluster, "sends"), 100);
   EXPECT_EQ(stream.read_until_end().error_code(), grpc::StatusCode::CANCELLED);
   EXPECT_EQ(execute_transaction(cluster.connect_to_node(0), make_get("a/large")).outcome(), v1::COMMITTED);
 }
 
 TEST(StreamTest, StreamIsPausedWhileItsUnconfirmedResultsFillThePool) {
-  // This window admits 16 reads before the first answer.
-  TestCluster cluster({.limits = {.stream_in_flight = {1000, 4 << 20}}});
+  // This window admits 16 reads before the first answer. The clock keeps them from counting as stalled.
+  TestCluster cluster(
+      {.limits = {.stream_in_flight = {1000, 4 << 20}, .read_timeout_clock = [] { return Time(); }}});
   cluster.start_all_nodes();
   execute_transaction(cluster.connect_to_node(0), make_put("a/large", std::string(kMaxValueBytes, 'v')));
   TestStream stream(cluster.connect_to_node(0));

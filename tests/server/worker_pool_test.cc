@@ -25,6 +25,8 @@ class WorkerPoolTest : public testing::Test, private PooledWorkers {
     std::mutex mutex;
     std::vector<std::function<void()>> tasks;
     std::atomic<Duration> timer_interval{1h};
+    // Until this iteration, the worker reports that work is left.
+    std::atomic<size_t> backlog_end = 0;
     std::atomic<bool> is_running = false;
     std::atomic<size_t> iteration_count = 0;
   };
@@ -74,6 +76,7 @@ class WorkerPoolTest : public testing::Test, private PooledWorkers {
     for (const auto& task : tasks) task();
     ++worker.iteration_count;
     worker.is_running = false;
+    if (worker.iteration_count < worker.backlog_end) return Time::min();
     return read_monotonic_clock() + worker.timer_interval.load();
   }
   void flush_log(Time /*next_deadline*/) override {}
@@ -97,6 +100,14 @@ TEST_F(WorkerPoolTest, BlockedWorkerDoesNotBlockTheTimersOfAnother) {
   const std::promise<void> block = block_worker(0);
   const size_t iteration_count = workers_[1].iteration_count;
   EXPECT_TRUE(wait_until([&] { return workers_[1].iteration_count > iteration_count + 10; }));
+}
+
+TEST_F(WorkerPoolTest, WorkerWithABacklogDoesNotWaitForTicks) {
+  // At one iteration per tick, these would take 3 minutes.
+  constexpr size_t kIterationCount = 300'000;
+  workers_[0].backlog_end = kIterationCount;
+  post_task(0, [] {});
+  EXPECT_TRUE(wait_until([&] { return workers_[0].iteration_count >= kIterationCount; }));
 }
 
 TEST_F(WorkerPoolTest, TwoBusyWorkersDivideTheCoresAndOneThreadHasAll) {

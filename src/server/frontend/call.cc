@@ -26,7 +26,7 @@ Call::~Call() {
 
 void* Call::begin_operation(CallEvent event) {
   add_reference();
-  if (is_write(event)) write_start_ = environment_.now;
+  if (is_write(event)) write_start_ = environment_.timeout_time;
   CallTag& tag = tags_[static_cast<size_t>(event)];
   tag = {this, event};
   return &tag;
@@ -62,7 +62,7 @@ void Call::enforce_write_timeout() {
   if (!write_start_) return;
   Duration timeout = environment_.limits.write_timeout;
   if (environment_.dispatcher.is_short_of_buffers()) timeout = std::min(timeout, kShortWriteTimeout);
-  if (environment_.now - *write_start_ < timeout) return;
+  if (environment_.timeout_time - *write_start_ < timeout) return;
   write_start_.reset();
   environment_.statistics.write_timeouts.add_amount(1);
   log_event("cancelled a call whose client does not read",

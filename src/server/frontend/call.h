@@ -29,6 +29,8 @@ struct CallEnvironment {
   Dispatcher dispatcher;
   SendWindow unary_window;
   Time now;
+  // From ServerLimits::read_timeout_clock.
+  Time timeout_time;
   absl::flat_hash_map<Call*, std::unique_ptr<Call>> calls;
   // The calls to flush at the end of the iteration.
   std::vector<Call*> active_calls;

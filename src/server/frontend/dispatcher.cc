@@ -123,7 +123,7 @@ void Dispatcher::dispatch_transaction(std::string_view bytes, AnswerSink& sink, 
     std::ranges::copy(bytes, send.request.get());
   }
   sink.get_window().add_send(send.request_bytes, send.has_results);
-  if (pacer != nullptr) pacer->add_read(read_group, now);
+  if (pacer != nullptr) pacer->add_read(read_group, limits_.read_timeout_clock());
   if (send.is_in_reserve) {
     reserve_.add_send(slot, std::move(reserve_shards), reserve_bytes);
   } else {
@@ -282,7 +282,8 @@ void Dispatcher::route_answer(uint32_t slot, Answer answer, Time now) {
     return;
   }
   statistics_.final_latency.record_latency(now - send.arrival);
-  if (pacer != nullptr) pacer->remove_read(send.read_group, read_state, answer.verdict.cause, now);
+  if (pacer != nullptr)
+    pacer->remove_read(send.read_group, read_state, answer.verdict.cause, limits_.read_timeout_clock());
   window.remove_send(send.request_bytes, send.has_results);
   if (send.is_in_reserve) {
     reserve_.remove_send(slot);

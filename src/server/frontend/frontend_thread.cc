@@ -54,6 +54,7 @@ void FrontendThread::run_loop() {
       wait_for_input();
     }
     const Time start = environment_.now = read_monotonic_clock();
+    environment_.timeout_time = environment_.limits.read_timeout_clock();
     const bool has_events = poll_events();
     // Sends go first, so that the workers can start on them while this thread writes answers.
     environment_.dispatcher.submit_batches();
@@ -75,6 +76,7 @@ void FrontendThread::wait_for_input() {
       kTickInterval, environment_.dispatcher.get_next_resend_time() - read_monotonic_clock());
   const auto result =
       environment_.queue.AsyncNext(&tag, &is_ok, gpr_time_from_micros(timeout.count(), GPR_TIMESPAN));
+  environment_.timeout_time = environment_.limits.read_timeout_clock();
   if (is_armed) is_alarm_pending_ = answer_queue_.disarm_wakeup();
   if (result == grpc::CompletionQueue::GOT_EVENT) handle_event(tag, is_ok);
 }

@@ -84,7 +84,7 @@ class StreamCall final : public Call, private AnswerSink {
     close_if_access_expired();
     if (environment_.now >= next_stall_check_) {
       next_stall_check_ = environment_.now + kStallCheckInterval;
-      pacer_.mark_stalled_groups(environment_.now);
+      pacer_.mark_stalled_groups(environment_.timeout_time);
     }
     consume_input();
     if (writing_bytes_ == 0 && answers_.get_byte_count() > 0) {

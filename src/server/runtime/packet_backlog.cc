@@ -36,14 +36,18 @@ void PacketBacklog::add_batch(SharedPacketBatch batch, Time now) {
   }
 }
 
-size_t PacketBacklog::take_batches(std::vector<SharedPacketBatch>& batches) {
+size_t PacketBacklog::take_batches(std::vector<SharedPacketBatch>& batches, size_t max_bytes) {
   if (!local_frame_.body.empty()) {
     std::vector<OutgoingFrame> frames;
     frames.push_back(std::exchange(local_frame_, {}));
     batches.push_back(make_local_batch(std::move(frames)));
   }
-  for (; !entries_.empty(); entries_.pop_front()) batches.push_back(std::move(entries_.front().batch));
-  memory_bytes_ = 0;
+  size_t taken_bytes = 0;
+  for (; !entries_.empty() && taken_bytes < max_bytes; entries_.pop_front()) {
+    taken_bytes += entries_.front().memory_bytes;
+    batches.push_back(std::move(entries_.front().batch));
+  }
+  memory_bytes_ -= taken_bytes;
   return std::exchange(lost_packet_count_, 0);
 }
 

@@ -24,9 +24,10 @@ class PacketBacklog {
   PacketBacklog(size_t limit_bytes, const Timeouts& timeouts, EnvelopeFilter is_for_worker);
 
   void add_batch(SharedPacketBatch batch, Time now);
-  // Moves the backlog to the end of `batches`, in the order of each sender. Returns the number of packets
-  // that were lost since the last call.
-  size_t take_batches(std::vector<SharedPacketBatch>& batches);
+  // Moves the oldest batches to the end of `batches`, in the order of each sender, until their memory reaches
+  // `max_bytes`. Returns the number of packets that were lost since the last call.
+  size_t take_batches(std::vector<SharedPacketBatch>& batches, size_t max_bytes = SIZE_MAX);
+  bool is_empty() const { return entries_.empty(); }
 
  private:
   struct Entry {

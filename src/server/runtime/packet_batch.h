@@ -20,6 +20,8 @@ struct PacketBatch {
   // From another worker of this node.
   std::vector<OutgoingFrame> local_frames;
   std::vector<Packet> packets;
+  // All packets are from Lane::kTransaction of peers. An overloaded worker reads other batches first.
+  bool is_deferrable = false;
 };
 
 using SharedPacketBatch = std::shared_ptr<const PacketBatch>;

@@ -1,6 +1,7 @@
 #include "server/runtime/peer_exchange.h"
 
 #include <algorithm>
+#include <array>
 #include <iterator>
 #include <thread>
 
@@ -105,16 +106,28 @@ Time PeerExchange::run_sessions(std::vector<OutgoingFrame>& frames) {
 }
 
 void PeerExchange::receive_frames(std::vector<IncomingFrame>& frames) {
-  auto batch = std::make_shared<PacketBatch>();
-  batch->frames.swap(frames);
   const std::lock_guard lock(sessions_mutex_);
   if (!is_receiving_) return;
   const Time now = read_monotonic_clock();
-  for (const IncomingFrame& frame : batch->frames) {
+  // Indexed by PacketBatch::is_deferrable.
+  std::array<std::shared_ptr<PacketBatch>, 2> batches;
+  for (IncomingFrame& received_frame : frames) {
+    const bool is_deferrable = received_frame.lane == Lane::kTransaction;
+    std::shared_ptr<PacketBatch>& batch = batches[is_deferrable];
+    if (batch == nullptr) {
+      batch = std::make_shared<PacketBatch>();
+      batch->is_deferrable = is_deferrable;
+      // The packets point into the frames, which therefore must not move.
+      batch->frames.reserve(frames.size());
+      batch->packets.reserve(frames.size());
+    }
+    const IncomingFrame& frame = batch->frames.emplace_back(std::move(received_frame));
     const std::string_view packet = sessions_->receive_frame(frame.sender, frame.bytes, now);
     if (!packet.empty()) batch->packets.push_back({frame.sender, packet});
   }
-  if (!batch->packets.empty()) listener_.deliver_packets(std::move(batch));
+  for (const std::shared_ptr<PacketBatch>& batch : batches) {
+    if (batch != nullptr && !batch->packets.empty()) listener_.deliver_packets(batch);
+  }
 }
 
 void PeerExchange::send_frame(NodeId receiver, std::string frame) {

@@ -10,6 +10,10 @@ namespace tideline {
 namespace {
 
 constexpr size_t kMaxCopiedAnswerBytes = size_t{64} << 10;
+// No admission limits the pieces that other workers send to a hot shard. An iteration that took them all
+// would grow without bound, and so delay heartbeats until the followers campaign. This is about 30 ms of
+// work.
+constexpr size_t kMaxDeferrableBytes = size_t{256} << 10;
 
 // Returns the value of ClientTag::request for a SendHeader::slot.
 uint64_t make_request_key(uint16_t frontend_index, uint32_t slot) {
@@ -48,6 +52,7 @@ WorkerDriver::WorkerDriver(size_t frontend_count, WorkerOutputSink& sink, Queued
     : sink_(sink),
       result_limit_(result_limit),
       wake_worker_(std::move(wake_worker)),
+      deferrable_backlog_(packet_backlog),
       packet_backlog_(std::move(packet_backlog)),
       answer_batches_(frontend_count) {}
 
@@ -70,8 +75,8 @@ void WorkerDriver::post_input(const auto& add_input) {
 }
 
 void WorkerDriver::post_packets(SharedPacketBatch batch) {
-  post_input(
-      [&](Inputs& /*inputs*/) { packet_backlog_.add_batch(std::move(batch), read_monotonic_clock()); });
+  PacketBacklog& backlog = batch->is_deferrable ? deferrable_backlog_ : packet_backlog_;
+  post_input([&](Inputs& /*inputs*/) { backlog.add_batch(std::move(batch), read_monotonic_clock()); });
 }
 
 void WorkerDriver::post_sends(SendBatch batch) {
@@ -90,23 +95,27 @@ Time WorkerDriver::run_iteration() {
     worker_.emplace(config_, host, storage_->get_log(index), take_disks(*storage_, index),
                     read_monotonic_clock());
   }
-  take_inputs();
-  worker_->set_time(read_monotonic_clock(), read_wall_clock().count(), elapsed_clock_.read_time());
+  const bool has_all_inputs = take_inputs();
+  const Time now = read_monotonic_clock();
+  worker_->set_time(now, read_wall_clock().count(), elapsed_clock_.read_time());
   apply_inputs(*worker_);
   const Time deadline = worker_->finish_iteration();
   publish_outputs();
-  return deadline;
+  return has_all_inputs && deadline > now ? deadline : Time::min();
 }
 
-void WorkerDriver::take_inputs() {
+bool WorkerDriver::take_inputs() {
   std::unique_lock lock(inputs_mutex_);
   std::swap(inputs_, pending_inputs_);
-  const size_t lost_packet_count = packet_backlog_.take_batches(packet_batches_);
+  size_t lost_packet_count = packet_backlog_.take_batches(packet_batches_);
+  lost_packet_count += deferrable_backlog_.take_batches(packet_batches_, kMaxDeferrableBytes);
+  const bool has_all_inputs = deferrable_backlog_.is_empty();
   lock.unlock();
   if (lost_packet_count > 0) {
     spdlog::warn("worker {} was stalled, and has missed {} packets from peers that exceeded its backlog",
                  config_.worker_index, lost_packet_count);
   }
+  return has_all_inputs;
 }
 
 void WorkerDriver::apply_inputs(Worker& worker) {

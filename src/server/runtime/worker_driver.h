@@ -34,14 +34,15 @@ class WorkerDriver final : private WorkerHost {
  public:
   using Task = std::function<void(Worker&)>;
 
-  // `wake_worker` is called after each post, and must cause a run_iteration.
+  // `wake_worker` is called after each post, and must cause a run_iteration. The deferrable batches and the
+  // others each get a copy of `packet_backlog`.
   WorkerDriver(size_t frontend_count, WorkerOutputSink& sink, QueuedResultLimit& result_limit,
                PacketBacklog packet_backlog, std::function<void()> wake_worker);
   ~WorkerDriver() override { destroy_worker(); }
 
   // The first run_iteration constructs the Worker from these. Earlier inputs wait for it.
   void configure_worker(const WorkerConfig& config, NodeStorage& storage);
-  // Applies the posted inputs. Returns the deadline of the next iteration.
+  // Applies the posted inputs. Returns the deadline of the next iteration, or Time::min() if work is left.
   Time run_iteration();
   // Must precede the destruction of the storage. Later inputs are ignored.
   void destroy_worker();
@@ -58,7 +59,8 @@ class WorkerDriver final : private WorkerHost {
 
   // Calls `add_input` with the pending Inputs.
   void post_input(const auto& add_input);
-  void take_inputs();
+  // Returns false if it has left packets for the next iteration.
+  bool take_inputs();
   void apply_inputs(Worker& worker);
   void publish_outputs();
   void queue_packet(OutgoingFrame packet);
@@ -75,6 +77,7 @@ class WorkerDriver final : private WorkerHost {
   const std::function<void()> wake_worker_;
   std::mutex inputs_mutex_;
   Inputs pending_inputs_;
+  PacketBacklog deferrable_backlog_;
   PacketBacklog packet_backlog_;
 
   WorkerConfig config_;

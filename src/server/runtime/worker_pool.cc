@@ -57,9 +57,10 @@ void WorkerPool::wake_worker(size_t worker_index) {
 void WorkerPool::run_loop(size_t thread_index) {
   IterationPacer pacer;
   size_t bound_thread_count = 0;
+  bool has_backlog = false;
   for (bool is_last_round = false; !is_last_round;) {
     std::optional<Time> tick;
-    if (const Time now = read_monotonic_clock(); now < pacer.get_next_start()) {
+    if (const Time now = read_monotonic_clock(); !has_backlog && now < pacer.get_next_start()) {
       tick = tick_clock_.join_next_tick(now);
       std::this_thread::sleep_until(*tick);
     }
@@ -78,6 +79,7 @@ void WorkerPool::run_loop(size_t thread_index) {
       lock.lock();
     }
     const bool has_run = run_workers(thread_index, lock);
+    has_backlog = get_first_deadline(thread_index) == Time::min();
     lock.unlock();
     if (has_run || tick) flush_outputs(tick, start);
     if (has_run) pacer.record_iteration(start, tick_clock_.get_period());
@@ -87,13 +89,19 @@ void WorkerPool::run_loop(size_t thread_index) {
 void WorkerPool::wait_for_input(size_t thread_index, Lock& lock) {
   const bool checks_stalls = thread_index == assignment_.get_thread_count();
   const Time now = read_monotonic_clock();
-  Time deadline = now + (checks_stalls ? kStallCheckInterval : kMaxWait);
+  const Time deadline =
+      std::min(now + (checks_stalls ? kStallCheckInterval : kMaxWait), get_first_deadline(thread_index));
+  ThreadState& thread = threads_[thread_index];
+  if (deadline > now) thread.condition.wait_until(lock, deadline, [&] { return thread.is_signaled; });
+}
+
+Time WorkerPool::get_first_deadline(size_t thread_index) const {
+  Time deadline = Time::max();
   for (size_t index = 0; index < worker_states_.size(); ++index) {
     if (assignment_.get_thread(index) == thread_index && !assignment_.is_running(index))
       deadline = std::min(deadline, worker_states_[index].deadline);
   }
-  ThreadState& thread = threads_[thread_index];
-  if (deadline > now) thread.condition.wait_until(lock, deadline, [&] { return thread.is_signaled; });
+  return deadline;
 }
 
 bool WorkerPool::run_workers(size_t thread_index, Lock& lock) {

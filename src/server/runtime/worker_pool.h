@@ -17,8 +17,8 @@ class PooledWorkers {
  public:
   virtual ~PooledWorkers() = default;
 
-  // Runs one iteration, and returns the deadline of the next. The first call for each worker has a thread
-  // of its own.
+  // Runs one iteration, and returns the deadline of the next. Time::min() starts it without waiting for a
+  // tick. The first call for each worker has a thread of its own.
   virtual Time run_iteration(size_t worker_index) = 0;
   // Starts the sync of all workers' log batches. See TickClock::Flush.
   virtual void flush_log(Time next_deadline) = 0;
@@ -56,6 +56,8 @@ class WorkerPool {
   void wait_for_input(size_t thread_index, Lock& lock);
   // Runs those of the thread's workers that have an input or a due deadline. Returns false if none has.
   bool run_workers(size_t thread_index, Lock& lock);
+  // Returns the first deadline of those of the thread's workers that are not running.
+  Time get_first_deadline(size_t thread_index) const;
   void update_assignment(Time now);
   void signal_thread(size_t thread_index);
   void flush_outputs(std::optional<Time> tick, Time start);

@@ -1,0 +1,47 @@
+# Backlogs, and iterations under overload
+
+[Admission control](admission.md) describes the fair queue that these changes extend.
+
+## A budget that limited the rate
+
+An iteration starts sends of 1,200 cost units, about 255 payments. A busy thread ran one iteration per tick, and a tick
+lasts up to 2.4 ms, so a worker could not start more than about 106,000 a second, whatever its spare time.
+
+| Option | Verdict |
+|---|---|
+| Scale the budget with the tick | Still a fixed rate, only a higher one. |
+| A budget of CPU time | The protocol core reads no clock, and most of a send's work comes after its start. |
+| **A worker with work left runs again at once** | The CPU is the only limit. Chosen. |
+
+A second iteration in a tick must not count as saturation, or an overload would never end at a high load. Now only two
+spent budgets in a row do.
+
+## A backlog is no overload
+
+After a failover, a second's requests arrive within a few hundred milliseconds. The queue reached 100 ms, switched to its
+limit of 5 ms, and refused most of them, although the node had the capacity to work them off.
+
+| Option | Verdict |
+|---|---|
+| Raise the 100 ms for all cases | At 2.5 times the capacity, the queue holds 2.5 times that delay when the first refusal comes. Every overload would begin with seconds of delay. |
+| Serve the newest first while the queue is long | It reorders a client's sends, and an overload's refusals would come only at the timeout. |
+| **Allow 1 s while the queue shrinks** | Covers a pause of a client or of the node. Refused sends count as arrivals, so an overload never looks like this. Chosen. |
+| **Allow 1 s for 3 s after a new term** | While a backlog arrives, it cannot be told from an overload, except by its cause. Chosen too. |
+
+The cost: an overload that begins with a failover has a queue of 1 to 2 s for its first seconds.
+
+## Elections under overload
+
+The fair queue admits only new sends. The pieces that all other workers send to a hot shard pass no queue, and an iteration
+took all packets that had arrived. If those alone exceed the worker, each iteration is longer than the previous one, and the
+heartbeats wait for its end. Now the batches of the peers' transaction lane wait apart, and an iteration takes 256 KiB of them
+after all other packets. The network's contract already lets one lane overtake another.
+
+## A test that depended on a stall timeout
+
+`ClientThatDoesNotReadIsPausedAndThenCancelled` failed once, under ThreadSanitizer on a saturated machine, and its output was
+lost. The code has two races. If the first answer takes 500 ms, the stream's reads count as stalled, are no longer paced, and
+fill the window of 1,000 sends, where the test expects under 100. And its `write_timeout` of 3 s also applied to its healthy
+calls. Both timeouts now read `ServerLimits::read_timeout_clock`, which the test advances once the stream is paused. It keeps
+its assertions, and adds that no timeout comes earlier. `StreamIsPausedWhileItsUnconfirmedResultsFillThePool` had the first
+race too.
